@@ -1,0 +1,25 @@
+function(add_each_subdirectory parent)
+  file(GLOB lists CONFIGURE_DEPENDS ${parent}/*/CMakeLists.txt)
+  foreach(list IN LISTS lists)
+    get_filename_component(folder ${list} DIRECTORY)
+    add_subdirectory(${folder})
+  endforeach()
+endfunction()
+
+# Makes this folder the static library fa_NAME. The other arguments are what it depends on.
+function(framealign_part name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp *.h)
+  add_library(fa_${name} STATIC ${sources})
+  set_target_properties(fa_${name} PROPERTIES LINKER_LANGUAGE CXX)
+  target_include_directories(fa_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(fa_${name} PUBLIC ${ARGN})
+endfunction()
+
+# Makes this folder a GoogleTest program whose tests carry the CTest label NAME.
+function(framealign_tests name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_executable(${name}_tests ${sources})
+  target_include_directories(${name}_tests PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name}_tests PRIVATE GTest::gtest_main GTest::gmock ${ARGN})
+  gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES LABELS ${name})
+endfunction()

@@ -1,0 +1,1 @@
+framealign_part(agent fa_capture fa_cluster)

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "barrier/group.h"
+#include "clock/cluster_clock.h"
+#include "core/host.h"
+#include "core/limits.h"
+
+namespace framealign {
+
+enum class OutputMode : uint8_t {
+  live = 0,      // the deadline wins
+  complete = 1,  // waits for every saved frame
+};
+
+struct OutputOptions {
+  std::string name = "output";
+  std::vector<Address> nodes;  // any of them leads to the rest
+  std::vector<std::string> cameras;
+  OutputMode mode = OutputMode::live;
+  Duration delay = kDefaultDelay;
+  bool auto_delay = false;           // `delay` is then the most that it may be
+  Duration rewind{};                 // complete: start this long before now
+  std::optional<ClusterTime> start;  // complete: or start here
+  Duration patience = 75s;           // complete: how long to wait for a camera that makes no progress
+  bool decode_order = false;
+  bool instant_picture = false;  // implies decode_order
+  bool keep_unaligned = false;   // complete only
+  bool both_holders = false;     // have both holders send every frame, at twice the traffic
+  // From Output::cursor(). It replaces `cameras`, `delay` and the starting point.
+  std::vector<std::byte> cursor;
+  ClockOptions clock{.coarse = true};
+};
+
+// A subscription to some cameras: the barrier and its cursor. It reads from the stores directly.
+class Output {
+ public:
+  // `on_ready` is called whenever next() may have become able to give a group, at each due time too.
+  static Result<std::unique_ptr<Output>> start(Host& host, const OutputOptions& options,
+                                               std::function<void()> on_ready);
+  virtual ~Output() = default;
+
+  // The hand-over. Call it until it gives null, or come back later: a live group that is left too long turns into gaps.
+  // The group is valid until the next call, and its payloads can be kept.
+  virtual const Group* next() = 0;
+  // Ends the subscription with one last group, which drops every camera and names what is still unaccounted for.
+  virtual const Group* close() = 0;
+  virtual std::vector<std::byte> cursor() const = 0;  // the place just after the last group given
+
+  virtual Result<> add_camera(const std::string& name) = 0;
+  virtual void drop_camera(const std::string& name) = 0;
+  // One saved frame of a subscribed camera, by number, whatever its kind.
+  virtual void fetch(const std::string& camera, RunId run, uint64_t seq, std::function<void(Result<Frame>)> done) = 0;
+
+  virtual std::optional<ClockReading> now() const = 0;
+  virtual const View& view() const = 0;
+  virtual std::string problem() const = 0;  // empty, or why no node can be used, such as a refused key
+};
+
+}  // namespace framealign

@@ -1,0 +1,1 @@
+framealign_part(beat fa_wire)

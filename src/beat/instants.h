@@ -1,0 +1,29 @@
+#pragma once
+
+#include <optional>
+
+#include "wire/view.h"
+
+namespace framealign {
+
+struct ChosenInstant {
+  ClusterTime instant{};
+  ClusterTime tick{};
+};
+
+// The coarsest candidate later than `after` whose window holds all of [earliest, latest]. Empty if there is none.
+// It works with no beat for this rate too, on a grid that every machine derives alike.
+std::optional<ChosenInstant> choose_instant(const View& view, FrameRate rate, ClusterTime earliest, ClusterTime latest,
+                                            ClusterTime after);
+
+// The first tick of a camera at this rate that is later than `after`.
+ClusterTime next_tick(const View& view, FrameRate rate, ClusterTime after);
+
+// Whether a fitted beat for this rate is in force at `time`, so that genlocked exposures will stay together.
+bool beat_settled(const View& view, FrameRate rate, ClusterTime time);
+
+// Empty while there is no timebase.
+std::optional<WallTime> time_of_day(const View& view, ClusterTime time);
+std::optional<ClusterTime> cluster_time_of(const View& view, WallTime time_of_day);
+
+}  // namespace framealign

@@ -1,0 +1,1 @@
+framealign_part(capture fa_clock fa_beat)

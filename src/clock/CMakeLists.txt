@@ -1,0 +1,1 @@
+framealign_part(clock fa_wire)

@@ -1,0 +1,1 @@
+framealign_part(cluster fa_wire)

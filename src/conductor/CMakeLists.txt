@@ -1,0 +1,1 @@
+framealign_part(conductor fa_clock fa_beat)

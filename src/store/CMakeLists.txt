@@ -1,0 +1,1 @@
+framealign_part(store fa_cluster)

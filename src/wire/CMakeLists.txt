@@ -1,0 +1,1 @@
+framealign_part(wire fa_core)
