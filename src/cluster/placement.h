@@ -1,0 +1,19 @@
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "wire/view.h"
+
+namespace framealign {
+
+inline constexpr size_t kCopies = 2;
+inline constexpr size_t kCandidates = kCopies + 1;
+
+// All members, in the order that this camera prefers them (rendezvous hashing), whatever their state.
+std::vector<const Member*> rank_members(const View& view, std::string_view camera);
+
+// Where a camera's frames normally are: the head of the ranking, up to its kCandidates-th member that is up.
+std::vector<const Member*> candidates_for(const View& view, std::string_view camera);
+
+}  // namespace framealign
