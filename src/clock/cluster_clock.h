@@ -2,7 +2,9 @@
 
 #include <memory>
 #include <optional>
+#include <string>
 
+#include "clock/timebase.h"
 #include "core/host.h"
 #include "wire/reports.h"
 #include "wire/view.h"
@@ -13,7 +15,8 @@ struct ClockOptions {
   std::optional<Duration> declared_asymmetry;
   bool trust_quiet_paths = true;  // off for radio and satellite paths, whose delay can creep without jitter
   DatagramOptions probes;
-  bool coarse = false;  // an output needs only a millisecond or so, and probes less
+  bool coarse = false;   // an output needs only a millisecond or so, and probes less
+  std::string own_node;  // on a node, its name: it never probes itself, and takes its time from the conductor if it can
 };
 
 struct ClockReading {
@@ -34,6 +37,10 @@ class ClusterClock {
   virtual std::optional<ClockReading> at(MachineTime time) const = 0;
   // A time that this process has used, such as a cursor's. A new era starts above it, and above `at(now)`.
   virtual void note_used(uint32_t era, ClusterTime time) = 0;
+  // For a node: the line to answer probes with, or to continue as conductor. Empty unless certified. Cheap.
+  virtual std::optional<Timebase> timebase(MachineTime now) const = 0;
+  // For a node that was conductor until now: carries on from its own line, as if it had been following it.
+  virtual void resume_from(const Timebase& own) = 0;
   virtual ClockReport report() const = 0;
 };
 

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "core/time.h"
+#include "wire/time_messages.h"
+
+namespace framealign {
+
+inline constexpr Duration kHandoverAllowance = 300us;
+
+// Far past any real time, and small enough that sums and differences of times cannot overflow.
+inline constexpr ClusterTime kLatestClusterTime{Duration(int64_t{1} << 62)};
+
+// Cluster time as a line over this machine's clock. The conductor's line defines cluster time; a follower's is an
+// estimate (ClusterClock::timebase), good for a few seconds around `machine`.
+struct Timebase {
+  Lineage lineage;
+  MachineTime machine{};
+  ClusterTime cluster{};  // at `machine`
+  double rate = 0;        // cluster time runs at 1 + rate
+  Duration bound{};       // without the allowance; zero on the conductor
+  double rate_bound = 0;
+  uint8_t hops = 0;  // from the conductor
+
+  static Timebase begin_era(uint32_t era, uint64_t epoch, MachineTime now, ClusterTime start) {
+    return {.lineage = {.era = era, .epoch = epoch, .allowance = kHandoverAllowance}, .machine = now, .cluster = start};
+  }
+
+  // The line of a follower that becomes conductor: its estimate turns into the definition, and its doubt is announced
+  // as a possible jump. Whoever misses the announcement stays right only if `bound` was within the allowance.
+  Timebase taken_over(uint64_t epoch) const {
+    Timebase next{.lineage = lineage, .machine = machine, .cluster = cluster, .rate = rate};
+    next.lineage.epoch = epoch;
+    next.lineage.jumps += bound;
+    next.lineage.rate_jumps += rate_bound;
+    return next;
+  }
+
+  ClusterTime at(MachineTime time) const {
+    const Duration elapsed = time - machine;
+    return cluster + elapsed + from_seconds(to_seconds(elapsed) * rate);
+  }
+};
+
+}  // namespace framealign
