@@ -1,0 +1,17 @@
+find_package(CLI11 REQUIRED GLOBAL)
+
+# A program is this library, main.cpp, and the files that define its subcommands.
+add_library(fa_cli STATIC subcommand.cpp)
+target_compile_definitions(fa_cli PRIVATE FRAMEALIGN_VERSION="${PROJECT_VERSION}")
+target_link_libraries(fa_cli PUBLIC fa_core CLI11::CLI11)
+
+file(GLOB subcommands CONFIGURE_DEPENDS *_command.cpp)
+add_executable(framealign main.cpp ${subcommands})
+set_target_properties(framealign PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+target_link_libraries(framealign PRIVATE
+  fa_cli
+)
+
+# What scripts/build builds.
+add_custom_target(programs)
+add_dependencies(programs framealign)
