@@ -1,0 +1,1 @@
+framealign_part(access fa_wire)

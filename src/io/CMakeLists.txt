@@ -1,0 +1,1 @@
+framealign_part(io fa_access)
