@@ -1,0 +1,1 @@
+framealign_part(client fa_io fa_barrier)

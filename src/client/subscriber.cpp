@@ -1,0 +1,29 @@
+#include "client/subscriber.h"
+
+#include "client/deadline.h"
+
+namespace framealign {
+
+Result<std::unique_ptr<Subscriber>> Subscriber::open(const OutputOptions& options, HostOptions host_options) {
+  auto host = RealHost::create(std::move(host_options));
+  if (!host) return tl::unexpected(host.error());
+  std::unique_ptr<Subscriber> self(new Subscriber(std::move(*host)));
+  auto output = Output::start(*self->host_, options, [subscriber = self.get()] { subscriber->may_have_group_ = true; });
+  if (!output) return tl::unexpected(output.error());
+  self->output_ = std::move(*output);
+  return self;
+}
+
+const Group* Subscriber::next(Duration timeout) {
+  const MachineTime deadline = deadline_after(*host_, timeout);
+  // An application that is always behind must still let the loop serve its sockets and signals.
+  if (may_have_group_) host_->run_until(MachineTime::min());
+  do {
+    if (!host_->run_until([this] { return may_have_group_; }, deadline)) return nullptr;
+    if (const Group* group = output_->next()) return group;
+    may_have_group_ = false;
+  } while (host_->now() < deadline);
+  return nullptr;
+}
+
+}  // namespace framealign

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <memory>
+
+#include "barrier/output.h"
+#include "io/real_host.h"
+
+namespace framealign {
+
+// An output for programs that would rather block than have a loop. It has no thread: it works only inside next(), so
+// a live application should come back within a few tens of milliseconds. What it misses by staying away turns into
+// gaps.
+class Subscriber {
+ public:
+  static Result<std::unique_ptr<Subscriber>> open(const OutputOptions& options, HostOptions host_options = {});
+
+  // Sleeps until a group is due. Null after `timeout` or interrupt(). Output::next() says how long the group lasts.
+  const Group* next(Duration timeout);
+  void interrupt() { host_->stop(); }  // from any thread
+
+  Output& output() { return *output_; }  // for the cursor, changes of camera, problem() and close()
+  RealHost& host() { return *host_; }    // for timers and signals, which are served inside next()
+
+ private:
+  explicit Subscriber(std::unique_ptr<RealHost> host) : host_(std::move(host)) {}
+
+  std::unique_ptr<RealHost> host_;
+  std::unique_ptr<Output> output_;
+  bool may_have_group_ = false;
+};
+
+}  // namespace framealign
