@@ -1,0 +1,1 @@
+framealign_part(scenario fa_toml_reader fa_cluster)
