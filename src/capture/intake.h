@@ -12,7 +12,8 @@ namespace framealign {
 
 struct IntakeOptions {
   Address listen;
-  size_t max_waiting_bytes = 0;  // for frames that cannot be named yet, because the cluster has never answered
+  // For frames that cannot be named yet, because the cluster has never answered.
+  size_t max_waiting_bytes = size_t{1} << 30;
 };
 
 // The encoders' side of an agent: turns their frames and anchors into log entries with numbers and instants.

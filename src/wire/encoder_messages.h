@@ -44,6 +44,15 @@ struct EncodedFrame {
   FRAMEALIGN_FIELDS(slot, tag, pts, dts, key, hash)
 };
 
+// The encoder knows that the stamps of the frames after this are wrong. They are saved as unsynced, and the camera is
+// `unanchored` for this reason, until a Doubt with no reason.
+struct Doubt {
+  static constexpr auto kType = MessageType::doubt;
+  uint32_t slot = 0;
+  std::string reason;
+  FRAMEALIGN_FIELDS(slot, reason)
+};
+
 struct CloseCamera {
   static constexpr auto kType = MessageType::close_camera;
   uint32_t slot = 0;

@@ -48,6 +48,7 @@ enum class MessageType : uint8_t {
   camera_state = 68,
   frame_taken = 69,
   frames_saved = 70,
+  doubt = 71,
   // Reports and control (reports.h, view.h).
   phase_report = 80,
   agent_report = 81,

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstddef>
+
+#include "capture/camera_log.h"
+#include "clock/cluster_clock.h"
+#include "core/host.h"
+
+namespace framealign {
+
+// What all of an agent's cameras share.
+struct IntakeContext {
+  Host& host;
+  const ClusterClock& clock;
+  const View& view;
+  CameraLogs& logs;
+  size_t max_waiting_bytes = 0;
+  size_t waiting_bytes = 0;
+  bool clock_answered = false;
+  bool expect_lock = true;  // the clock has never been certified, and is young enough that it soon may be
+};
+
+}  // namespace framealign

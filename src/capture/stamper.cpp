@@ -1,0 +1,75 @@
+#include "capture/stamper.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "beat/instants.h"
+
+namespace framealign {
+namespace {
+
+// A guess that is too late would shut out the well-timed frames after it, since instants never go back. One that is
+// too early harms nothing. So guesses err early: by the clock's bound, and by the deepest buffering that we expect.
+constexpr Duration kLongestBuffering = 2100ms;
+constexpr Duration kMaxCaution = 1s;
+constexpr int kBriefDoubt = 64;  // frames; so few are placed by their neighbours alone, even in a stall's burst
+
+uint32_t to_us(Duration span) {
+  const int64_t us = std::chrono::ceil<std::chrono::microseconds>(span).count();
+  return static_cast<uint32_t>(std::clamp<int64_t>(us, 0, std::numeric_limits<uint32_t>::max()));
+}
+
+}  // namespace
+
+MachineTime Stamper::guess_capture(Duration period, MachineTime arrival) {
+  const MachineTime earliest = arrival - kLongestBuffering;
+  if (!last_capture_) return earliest;
+  const MachineTime next = std::min(*last_capture_ + period, arrival);
+  if (guesses_in_a_row_ == kBriefDoubt) return std::max(next, earliest);
+  ++guesses_in_a_row_;
+  return next;
+}
+
+void Stamper::stamp(EntryHeader& header, const CaptureTime& capture, MachineTime arrival, MachineTime now) {
+  if (capture.known()) guesses_in_a_row_ = 0;
+  const MachineTime captured = capture.known() ? capture.moment.time : guess_capture(header.rate.period(), arrival);
+  const ClockReading reading = clock_.at(captured).value_or(ClockReading{last_instant_, kMaxCaution, last_era_});
+  const Duration bound = reading.bound + (capture.known() ? capture.moment.error : kLongestBuffering);
+  header.era = reading.era;
+  header.capture = std::max(reading.estimate, ClusterTime(1ns));
+  header.bound_us = to_us(bound);
+  header.age_us = to_us(now - captured);
+
+  std::optional<ChosenInstant> chosen;
+  if (capture.known() && reading.certified && reading.estimate - bound > ClusterTime{}) {
+    chosen = choose_instant(view_, header.rate, reading.estimate - bound, reading.estimate + bound, last_instant_);
+  }
+  if (chosen) {
+    header.kind = EntryKind::aligned;
+    header.instant = chosen->instant;
+    header.tick = std::max(chosen->tick, ClusterTime{});
+  } else {
+    const Duration caution = capture.known() ? bound : reading.bound + header.rate.period();
+    header.kind = EntryKind::unsynced;
+    header.instant = std::max({reading.estimate - std::min(caution, kMaxCaution), last_instant_, ClusterTime(1ns)});
+    header.tick = header.instant;
+  }
+  last_instant_ = header.instant;
+  last_era_ = reading.era;
+  last_capture_ = captured;
+}
+
+void Stamper::stamp_end(EntryHeader& header, MachineTime now) const {
+  header.kind = EntryKind::end;
+  header.era = last_era_;
+  header.instant = last_instant_;
+  // A run without frames has no last instant. Its end must still be recent enough for the stores to keep.
+  const auto reading = last_capture_ ? std::nullopt : clock_.at(now - kLongestBuffering);
+  if (reading) {
+    header.era = reading->era;
+    header.instant = std::max(last_instant_, reading->estimate);
+  }
+  header.bundle_time = header.tick = header.capture = header.instant;
+}
+
+}  // namespace framealign

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <optional>
+
+#include "capture/timeline.h"
+#include "clock/cluster_clock.h"
+#include "wire/entry.h"
+
+namespace framealign {
+
+// Gives one camera's frames their cluster times, in capture order, and keeps those from running backwards.
+class Stamper {
+ public:
+  Stamper(const ClusterClock& clock, const View& view) : clock_(clock), view_(view) {}
+
+  void start_run() { last_capture_.reset(); }
+  // Fills in the kind and the times, except `bundle_time`. The header has its rate, and the clock has a reading.
+  void stamp(EntryHeader& header, const CaptureTime& capture, MachineTime arrival, MachineTime now);
+  void stamp_end(EntryHeader& header, MachineTime now) const;
+
+ private:
+  MachineTime guess_capture(Duration period, MachineTime arrival);
+
+  const ClusterClock& clock_;
+  const View& view_;
+  ClusterTime last_instant_{};  // of any run
+  uint32_t last_era_ = 0;
+  std::optional<MachineTime> last_capture_;
+  int guesses_in_a_row_ = 0;
+};
+
+}  // namespace framealign

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "capture/anchor_fit.h"
+#include "core/result.h"
+#include "wire/encoder_messages.h"
+
+namespace framealign {
+
+// When a frame was captured, or why that is not known.
+struct CaptureTime {
+  Moment moment;
+  std::string_view problem;  // a literal; empty if `moment` holds
+
+  bool known() const { return problem.empty(); }
+};
+
+// One encoder timeline, and its tie to the machine's clock: anchors, or else a declared delay.
+class Timeline {
+ public:
+  static Result<> check(const OpenCamera& camera);
+  explicit Timeline(const OpenCamera& camera);
+
+  // Takes ticks as the value nearest to the last one, so B-frames may step back across a wrap.
+  TimelineTime unwrap(uint64_t ticks);
+  void add_anchor(const Anchor& anchor, MachineTime now);
+  void note_arrival(TimelineTime pts, MachineTime arrival);
+
+  bool tied() const;
+  CaptureTime capture_of(TimelineTime pts, MachineTime arrival) const;
+  CaptureTime latest_exposure(MachineTime now) const;
+  void forget_before(TimelineTime pts) { fit_.forget_before(pts); }
+
+ private:
+  // The quickest hand-over seen lately, which is the one that a declared delay describes.
+  struct Quickest {
+    TimelineTime pts{};
+    MachineTime arrival{};
+  };
+
+  bool declared() const { return declared_delay_ >= 0ns; }
+  Moment by_declared_delay(TimelineTime pts) const;
+
+  double ns_per_tick_;
+  int unused_bits_;
+  Duration offset_;
+  Duration declared_delay_;
+
+  std::optional<uint64_t> origin_;
+  uint64_t last_ticks_ = 0;  // from the origin, modulo 2^64
+  AnchorFit fit_;
+  bool foreign_anchors_ = false;
+  std::optional<Quickest> quickest_;
+  MachineTime first_arrival_{};
+  MachineTime last_arrival_{};
+  TimelineTime latest_exposure_{};
+};
+
+}  // namespace framealign
