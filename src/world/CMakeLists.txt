@@ -1,0 +1,1 @@
+framealign_part(world fa_core)

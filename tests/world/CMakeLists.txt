@@ -1,0 +1,1 @@
+framealign_tests(world fa_world)
