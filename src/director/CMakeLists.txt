@@ -1,0 +1,1 @@
+framealign_part(director fa_check)
