@@ -18,6 +18,26 @@ struct Member {
   Address address;
   MemberState state = MemberState::up;
   FRAMEALIGN_FIELDS(name, address, state)
+  bool operator==(const Member&) const = default;
+};
+
+// A straight stretch of a beat: it has a tick at `origin`, and one every `period` before and after that.
+struct BeatSegment {
+  ClusterTime start{};  // in force from here until the next segment's start
+  ClusterTime origin{};
+  uint64_t period = 0;  // in units of 2^-32 ns
+  bool settled = true;  // false while only the phase has been measured, and not yet the rate
+  FRAMEALIGN_FIELDS(start, origin, period, settled)
+  bool operator==(const BeatSegment&) const = default;
+};
+
+// When the cameras of one family of rates expose. Rates that differ by a power of two are one family.
+struct Beat {
+  uint64_t family = 0;                // the nominal period of its rate above 32 and up to 64 fps, in units of 2^-32 ns
+  ClusterTime since{};                // before this, the family keeps to its nominal grid
+  std::vector<BeatSegment> segments;  // by start; the first reaches back to `since`, and the last has no end
+  FRAMEALIGN_FIELDS(family, since, segments)
+  bool operator==(const Beat&) const = default;
 };
 
 // What the conductor publishes. Any node passes it on, and the newest wins.
@@ -28,7 +48,10 @@ struct View {
   uint64_t version = 0;  // within the epoch
   std::string conductor;
   std::vector<Member> members;  // before any election, a node lists the seats that it was configured with
-  FRAMEALIGN_FIELDS(era, epoch, version, conductor, members)
+  std::vector<Beat> beats;      // oldest first; where ticks nearly coincide, the older beat's wins
+  Duration allowance{};         // the most that a handover is meant to move cluster time
+  Duration time_of_day_lead{};  // the conductor's wall clock minus cluster time
+  FRAMEALIGN_FIELDS(era, epoch, version, conductor, members, beats, allowance, time_of_day_lead)
 
   bool newer_than(const View& other) const {
     return std::tie(era, epoch, version) > std::tie(other.era, other.epoch, other.version);

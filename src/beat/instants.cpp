@@ -1,0 +1,163 @@
+#include "beat/instants.h"
+
+#include <algorithm>
+#include <span>
+
+#include "beat/grid.h"
+#include "core/limits.h"
+
+namespace framealign {
+namespace {
+
+using beat::Step;
+using beat::Stretch;
+using beat::time_at;
+
+constexpr Duration kFinestSpacing = 2100us;
+// Genlocked cameras of up to 256 fps expose on this level's points, so these are the ones that families share.
+constexpr int kSharedLevel = 2;
+constexpr Duration kSharingReach = 500us;
+
+// The time of a point, once it has given way to an older beat's point nearby, and that one to an older one still.
+ClusterTime shared_time(std::span<const Beat> older, ClusterTime time) {
+  while (!older.empty()) {
+    Duration closest = kSharingReach;
+    ClusterTime winner = time;
+    size_t winner_index = 0;
+    for (size_t index = 0; index < older.size(); ++index) {
+      const Stretch stretch = beat::stretch_at(&older[index], older[index].family, time);
+      if (!stretch.fitted) continue;
+      const ClusterTime point = time_at(stretch.segment, beat::nearest_step(stretch.segment, time, kSharedLevel));
+      if (point <= time - closest || point >= time + closest) continue;
+      closest = std::chrono::abs(point - time);
+      winner = point;
+      winner_index = index;
+    }
+    time = winner;
+    older = older.first(winner_index);
+  }
+  return time;
+}
+
+// The candidate instants of one frame rate, under one view.
+class Candidates {
+ public:
+  Candidates(const View& view, FrameRate rate)
+      : tempo_(beat::tempo_of(rate)), beat_(beat::find_beat(view, tempo_.family)) {
+    if (beat_ != nullptr) older_ = {view.beats.data(), beat_};
+  }
+
+  std::optional<ChosenInstant> choose(ClusterTime earliest, ClusterTime latest, ClusterTime after) const {
+    const Range range{std::max(latest - kHalfWindow, after + 1ns), earliest + kHalfWindow,
+                      earliest + (latest - earliest) / 2};
+    if (range.first > range.last) return std::nullopt;
+    // The window is narrower than the base period, so levels below 0 would add nothing. A faster camera starts at its
+    // own ticks: a coarser one might fit, but it belongs to the next exposure.
+    const int first_level = std::max(tempo_.level, 0);
+    for (int level = first_level;; ++level) {
+      const Duration spacing = beat::spacing_at(tempo_.family, level);
+      const bool finest = spacing <= kFinestSpacing && level >= tempo_.level + 2;
+      // A very fast camera that was once pushed a tick late would otherwise stay late for good.
+      const Duration reach = finest ? kHalfWindow : spacing * 3 / 4;
+      const auto point = nearest(range, level);
+      if (point && std::chrono::abs(point->instant - range.middle) <= reach) return with_tick(*point);
+      if (finest) return std::nullopt;
+    }
+  }
+
+  ClusterTime next_tick(ClusterTime after) const {
+    // Sharing can move a tick from before `after` to behind it.
+    ClusterTime from = after - kSharingReach * std::ssize(older_);
+    while (true) {
+      const Stretch stretch = stretch_at(from);
+      for (Step step = beat::round_down(beat::step_at(stretch.segment, from), tempo_.level);;
+           step += beat::steps_at(tempo_.level)) {
+        const ClusterTime own = time_at(stretch.segment, step);
+        if (own >= stretch.until) break;
+        if (own < from) continue;
+        if (const ClusterTime tick = instant_at(stretch, step); tick > after) return tick;
+      }
+      from = stretch.until;
+    }
+  }
+
+  bool settled(ClusterTime time) const { return stretch_at(time).segment.settled; }
+
+ private:
+  struct Range {
+    ClusterTime first;
+    ClusterTime last;
+    ClusterTime middle;  // of the capture interval
+  };
+  struct Point {
+    ClusterTime instant;
+    Stretch stretch;
+    Step step = 0;
+  };
+
+  Stretch stretch_at(ClusterTime time) const { return beat::stretch_at(beat_, tempo_.family, time); }
+
+  ClusterTime instant_at(const Stretch& stretch, Step step) const {
+    const ClusterTime own = time_at(stretch.segment, step);
+    return stretch.fitted && step == beat::round_down(step, kSharedLevel) ? shared_time(older_, own) : own;
+  }
+
+  // Of this level's points in the range, the one nearest the middle.
+  std::optional<Point> nearest(const Range& range, int level) const {
+    std::optional<Point> best;
+    auto distance = [&](ClusterTime time) { return std::chrono::abs(time - range.middle); };
+    const ClusterTime target = std::clamp(range.middle, range.first, range.last);
+    for (ClusterTime from = range.first; from <= range.last;) {
+      const Stretch stretch = stretch_at(from);
+      const Step below = beat::round_down(beat::step_at(stretch.segment, target), level);
+      for (const Step step : {below, below + beat::steps_at(level)}) {
+        if (!stretch.governs(time_at(stretch.segment, step))) continue;
+        const ClusterTime instant = instant_at(stretch, step);
+        if (instant < range.first || instant > range.last) continue;
+        if (!best || distance(instant) < distance(best->instant)) best = Point{instant, stretch, step};
+      }
+      from = stretch.until;
+    }
+    return best;
+  }
+
+  ChosenInstant with_tick(const Point& point) const {
+    const Step step = beat::round_down(point.step, tempo_.level);
+    if (step == point.step) return {point.instant, point.instant};
+    const ClusterTime own = time_at(point.stretch.segment, step);
+    if (point.stretch.governs(own)) return {point.instant, std::min(point.instant, instant_at(point.stretch, step))};
+    const ClusterTime boundary = point.stretch.from - 1ns;
+    const Stretch before = stretch_at(boundary);
+    const Step last = beat::round_down(beat::step_at(before.segment, boundary), tempo_.level);
+    return {point.instant, std::min(point.instant, instant_at(before, last))};
+  }
+
+  beat::Tempo tempo_;
+  const Beat* beat_;
+  std::span<const Beat> older_;
+};
+
+}  // namespace
+
+std::optional<ChosenInstant> choose_instant(const View& view, FrameRate rate, ClusterTime earliest, ClusterTime latest,
+                                            ClusterTime after) {
+  return Candidates(view, rate).choose(earliest, latest, after);
+}
+
+ClusterTime next_tick(const View& view, FrameRate rate, ClusterTime after) {
+  return Candidates(view, rate).next_tick(after);
+}
+
+bool beat_settled(const View& view, FrameRate rate, ClusterTime time) { return Candidates(view, rate).settled(time); }
+
+std::optional<WallTime> time_of_day(const View& view, ClusterTime time) {
+  if (view.era == 0) return std::nullopt;
+  return WallTime(time.time_since_epoch() + view.time_of_day_lead);
+}
+
+std::optional<ClusterTime> cluster_time_of(const View& view, WallTime time_of_day) {
+  if (view.era == 0) return std::nullopt;
+  return ClusterTime(time_of_day.time_since_epoch() - view.time_of_day_lead);
+}
+
+}  // namespace framealign

@@ -1,0 +1,1 @@
+framealign_tests(beat fa_beat)

@@ -1,0 +1,144 @@
+#include "beat/instants.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+#include <set>
+
+#include "beat/grid.h"
+#include "core/limits.h"
+
+namespace framealign {
+namespace {
+
+constexpr ClusterTime kStart{1'800'000'000s};
+constexpr Duration kBound = 900us;
+
+Beat beat_for(FrameRate rate, ClusterTime origin) {
+  const uint64_t family = beat::tempo_of(rate).family;
+  return {family, kStart - 1s, {{kStart - 1s, origin, family}}};
+}
+
+ClusterTime exposure(FrameRate rate, int64_t number) {
+  return kStart + Duration(number * 1'000'000'000 * rate.seconds / rate.frames);
+}
+
+ChosenInstant choose(const View& view, FrameRate rate, ClusterTime capture, ClusterTime after = {}) {
+  const auto chosen = choose_instant(view, rate, capture - kBound, capture + kBound, after);
+  EXPECT_TRUE(chosen.has_value());
+  return chosen.value_or(ChosenInstant{});
+}
+
+TEST(Tempo, RatesAnOctaveApartShareAFamily) {
+  const auto sixty = beat::tempo_of({60, 1});
+  EXPECT_EQ(sixty.level, 0);
+  for (const auto& [rate, level] : {std::pair{FrameRate{30, 1}, -1}, {{240, 1}, 2}, {{600, 10}, 0}, {{15, 2}, -3}}) {
+    EXPECT_EQ(beat::tempo_of(rate).family, sixty.family);
+    EXPECT_EQ(beat::tempo_of(rate).level, level);
+  }
+  EXPECT_NE(beat::tempo_of({60000, 1001}).family, sixty.family);
+  EXPECT_EQ(beat::tempo_of({60000, 1001}).family, beat::tempo_of({30000, 1001}).family);
+}
+
+TEST(Tempo, AnyRateHasABasePeriodInOneOctave) {
+  std::mt19937_64 random(1);
+  for (int trial = 0; trial < 100'000; ++trial) {
+    auto draw = [&] { return std::max<uint32_t>(1, static_cast<uint32_t>(random()) >> (random() % 32)); };
+    const Duration period = beat::spacing_at(beat::tempo_of({draw(), draw()}).family, 0);
+    ASSERT_GE(period, 15625us);
+    ASSERT_LT(period, 31250us);
+  }
+}
+
+TEST(ChooseInstant, EveryFrameOfAnyRateFitsItsWindowAndIncreases) {
+  View view;
+  view.beats = {beat_for({60, 1}, kStart + 3ms), beat_for({25, 1}, kStart), beat_for({24, 1}, kStart + 1ms)};
+  view.beats[0].segments.push_back({kStart + 1s, kStart + 8ms, view.beats[0].family});
+  std::mt19937_64 random(2);
+  for (const FrameRate rate : {FrameRate{1, 10}, {24, 1}, {25, 1}, {60, 1}, {240, 1}, {48000, 1024}, {10000, 1}}) {
+    ClusterTime last{};
+    for (int number = 0; number < 20'000; ++number) {
+      const ClusterTime capture = exposure(rate, number) + Duration(random() % 80'000);
+      const auto chosen = choose(view, rate, capture, last);
+      ASSERT_GT(chosen.instant, last);
+      ASSERT_LE(std::chrono::abs(chosen.instant - capture) + kBound, kHalfWindow);
+      ASSERT_LE(chosen.tick, chosen.instant);
+      ASSERT_LT(chosen.instant - chosen.tick, rate.period() + 1ms + 5ms);
+      last = chosen.instant;
+    }
+  }
+}
+
+TEST(ChooseInstant, RefusesAnIntervalWiderThanTheWindow) {
+  EXPECT_FALSE(choose_instant(View{}, {60, 1}, kStart, kStart + 8400us, {}));
+  EXPECT_FALSE(choose_instant(View{}, {60, 1}, kStart, kStart + 1ms, kStart + 5ms));
+}
+
+TEST(ChooseInstant, CoincidingExposuresOfDifferentFamiliesTakeOneInstant) {
+  View view;
+  view.beats = {beat_for({60000, 1001}, kStart + 5ms), beat_for({30, 1}, kStart + 700us),
+                beat_for({25, 1}, kStart + 600us), beat_for({24, 1}, kStart + 650us)};
+  for (int second = 0; second < 2000; ++second) {
+    std::set<ClusterTime> instants;
+    Duration clock_error = -300us;
+    for (const uint32_t fps : {24, 25, 30, 50, 120, 240}) {
+      instants.insert(choose(view, {fps, 1}, kStart + second * 1s + (clock_error += 100us)).instant);
+    }
+    ASSERT_EQ(instants.size(), 1U) << second;
+  }
+}
+
+TEST(ChooseInstant, FreeRunningCamerasNeedFourGroupsThatNameOneTick) {
+  for (const FrameRate rate : {FrameRate{48, 1}, {50, 1}, {60, 1}, {120, 1}}) {
+    View view;
+    view.beats = {beat_for(rate, kStart)};
+    std::set<ClusterTime> instants;
+    for (Duration phase = -30ms; phase < 50ms; phase += 10us) {
+      const auto chosen = choose(view, rate, kStart + phase);
+      if (chosen.tick == kStart) instants.insert(chosen.instant);
+    }
+    EXPECT_GE(instants.size(), 1U);
+    EXPECT_LE(instants.size(), 4U);
+  }
+}
+
+TEST(ChooseInstant, AVeryFastCameraReturnsToItsOwnTicks) {
+  constexpr FrameRate kRate{960, 1};
+  View view;
+  view.beats = {beat_for(kRate, kStart)};
+  ClusterTime last = kStart + 1ms;
+  for (int number = 0; number < 20; ++number) last = choose(view, kRate, exposure(kRate, number), last).instant;
+  EXPECT_EQ(last, choose(view, kRate, exposure(kRate, 19)).instant);
+}
+
+TEST(NextTick, StepsThroughTheInstantsOfGenlockedFrames) {
+  View view;
+  view.beats = {beat_for({60, 1}, kStart + 200us), beat_for({25, 1}, kStart)};
+  view.beats[1].segments.push_back({kStart + 1010ms, kStart + 100us, view.beats[1].family});
+  ClusterTime tick = kStart - 1ms;
+  for (int number = 0; number < 100; ++number) {
+    tick = next_tick(view, {25, 1}, tick);
+    ASSERT_EQ(tick, choose(view, {25, 1}, exposure({25, 1}, number)).instant);
+  }
+}
+
+TEST(BeatSettled, HoldsOnlyFromAFittedSegmentOn) {
+  View view;
+  EXPECT_FALSE(beat_settled(view, {60, 1}, kStart));
+  view.beats = {beat_for({60, 1}, kStart)};
+  EXPECT_TRUE(beat_settled(view, {30, 1}, kStart));
+  EXPECT_FALSE(beat_settled(view, {30, 1}, kStart - 2s));
+  EXPECT_FALSE(beat_settled(view, {25, 1}, kStart));
+}
+
+TEST(TimeOfDay, MapsBothWaysOnceThereIsATimebase) {
+  View view{.time_of_day_lead = -3h};
+  EXPECT_FALSE(time_of_day(view, kStart));
+  view.era = 1;
+  const WallTime wall(kStart.time_since_epoch() - 3h);
+  EXPECT_EQ(time_of_day(view, kStart), wall);
+  EXPECT_EQ(cluster_time_of(view, wall), kStart);
+}
+
+}  // namespace
+}  // namespace framealign
