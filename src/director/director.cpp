@@ -84,7 +84,9 @@ void Director::abort(std::string what) {
     begin_closing();
   } else {
     act_ = Act::over;
-    verdict_ = Verdict{.name = plan_.scenario.name, .seed = plan_.scenario.seed, .failures = early_failures_};
+    verdict_->name = plan_.scenario.name;
+    verdict_->seed = plan_.scenario.seed;
+    verdict_->failures = early_failures_;
   }
 }
 

@@ -115,9 +115,11 @@ Drive& Computer::add_drive(uint64_t size) {
   return *drives_.emplace_back(std::make_unique<Drive>(world_.scheduler(), size));
 }
 
-void Computer::lose_power() {
+void Computer::lose_power(const Process* spared) {
   powered_ = false;
-  for (const auto& process : processes_) process->end(false);
+  for (const auto& process : processes_) {
+    if (process.get() != spared) process->end(false);
+  }
 }
 
 size_t Computer::cut_off(Partition partition) {
@@ -130,7 +132,6 @@ size_t Computer::cut_off_from(const Computer& other, bool one_way) {
 }
 
 bool Computer::is_cut_from(const Computer& other) const {
-  if (&other == this) return false;
   const auto stops_sending = [&](const auto& entry) { return !entry.second.from || entry.second.from(other); };
   const auto stops_receiving = [&](const auto& entry) {
     return !entry.second.one_way && (!entry.second.from || entry.second.from(*this));

@@ -87,7 +87,8 @@ class Computer {
   Address address(uint16_t port = kDefaultPort) const { return {name_, port}; }
 
   // Ends every process without a word to its peers, who get a reset if they send once the power is back.
-  void lose_power();
+  // `spared` stands for equipment on another supply, such as an encoder.
+  void lose_power(const Process* spared = nullptr);
   void restore_power() { powered_ = true; }
 
   size_t cut_off(Partition partition = {});  // returns what heal() takes
@@ -95,6 +96,7 @@ class Computer {
   void heal(size_t partition) { partitions_.erase(partition); }
   void heal() { partitions_.clear(); }
   bool reaches(const Computer& other) const {
+    if (&other == this) return true;
     return powered_ && other.powered_ && ((partitions_.empty() && other.partitions_.empty()) || !is_cut_from(other));
   }
 

@@ -112,7 +112,7 @@ void Connection::send_handshake() {
 }
 
 void Connection::finish_handshake() {
-  if (!server_computer_->powered()) return send_handshake();
+  if (!client_.process->computer().reaches(*server_computer_)) return send_handshake();
   const auto listening = server_computer_->listener_at(to_);
   if (!listening) return fail("connection refused");
   server_.process = listening->process;

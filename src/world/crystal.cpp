@@ -40,7 +40,6 @@ void Crystal::jump(Duration by) {
 void Crystal::follow(std::function<MachineTime(TrueTime)> curve) {
   const MachineTime before = now();
   curve_ = std::move(curve);
-  jumped_ = 0ns;
   follow_curve();
   wall_offset_ -= reading_ - before;
 }
