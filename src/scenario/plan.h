@@ -37,7 +37,7 @@ struct CameraPlan {
   Duration exposure_offset{};
   double exposure_ppm = 0;
   double encoder_drift_ppm = 0;
-  std::optional<Duration> wrap_after;  // from the start of capture; empty: the timeline starts anywhere
+  std::optional<Duration> wrap_after;  // from the start of each timeline; empty: it starts anywhere
   Duration buffer{};
   Duration buffer_jitter{};
 };
@@ -98,6 +98,7 @@ struct Plan {
 };
 
 Plan make_plan(const Scenario& scenario);
+uint32_t seats_for(uint32_t nodes);  // how many of the first nodes vote
 
 // An output's cameras after its repick number `step` (from 1), given those before it. Both lists are in order.
 std::vector<uint32_t> repick(const Plan& plan, const OutputPlan& output, uint64_t step, std::vector<uint32_t> cameras);
