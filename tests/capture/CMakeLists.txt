@@ -1,0 +1,1 @@
+framealign_tests(capture fa_capture)

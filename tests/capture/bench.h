@@ -1,0 +1,152 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "capture/intake.h"
+
+// An intake between a scripted encoder and a log that keeps what it is given.
+namespace framealign::test {
+
+class ManualHost final : public Host {
+ public:
+  MachineTime now() const override { return now_; }
+  WallTime wall_now() const override { return {}; }
+  uint64_t random() override { return 0; }
+  std::unique_ptr<Link> connect(const Address& /*to*/, Link::Handler& /*handler*/) override { return nullptr; }
+  void log(Severity /*severity*/, std::string_view /*text*/) override {}
+  void count(std::string_view /*event*/) override {}
+  Result<std::unique_ptr<DatagramSocket>> open_datagrams(const DatagramOptions& /*options*/,
+                                                         DatagramSocket::Receive /*receive*/) override {
+    return failure("no datagrams here");
+  }
+  Result<std::unique_ptr<Listener>> listen(const Address& /*at*/, Listener::Accept on_accept) override {
+    accept = std::move(on_accept);
+    return std::make_unique<Listener>();
+  }
+  std::unique_ptr<Timer> make_timer(std::function<void()> fire) override {
+    return std::make_unique<ManualTimer>(timers_, std::move(fire));
+  }
+
+  void run_until(MachineTime end) {
+    while (!timers_.empty()) {
+      ManualTimer& next = **std::ranges::min_element(timers_, {}, &ManualTimer::due);
+      if (next.due > end) break;
+      now_ = std::max(now_, next.due);
+      next.cancel();
+      next.fire();
+    }
+    now_ = std::max(now_, end);
+  }
+
+  Listener::Accept accept;
+
+ private:
+  struct ManualTimer final : Timer {
+    ManualTimer(std::vector<ManualTimer*>& all, std::function<void()> fire) : all(all), fire(std::move(fire)) {
+      all.push_back(this);
+    }
+    ~ManualTimer() override { std::erase(all, this); }
+    void set(MachineTime when) override { due = when; }
+    void cancel() override { due = MachineTime::max(); }
+
+    std::vector<ManualTimer*>& all;
+    std::function<void()> fire;
+    MachineTime due = MachineTime::max();
+  };
+
+  MachineTime now_{5h};
+  std::vector<ManualTimer*> timers_;
+};
+
+struct ScriptedClock final : ClusterClock {
+  static ClusterTime truth(MachineTime time) { return ClusterTime(time.time_since_epoch() + 100h); }
+
+  std::optional<ClockReading> at(MachineTime time) const override {
+    if (!answered) return std::nullopt;
+    return ClockReading{truth(time) + error, bound, 1, certified};
+  }
+  void follow(const View& /*view*/) override {}
+  void note_used(uint32_t /*era*/, ClusterTime /*time*/) override {}
+  std::optional<Timebase> timebase(MachineTime /*now*/) const override { return {}; }
+  void resume_from(const Timebase& /*own*/) override {}
+  ClockReport report() const override { return {}; }
+
+  bool answered = true;
+  bool certified = true;
+  Duration error{};
+  Duration bound = 300us;
+};
+
+struct KeptLogs final : CameraLogs {
+  struct Log final : CameraLog {
+    Log(KeptLogs& logs, std::string name) : logs(logs), name(std::move(name)) {}
+    ~Log() override { logs.observers.erase(name); }
+    RunId begin_run() override { return ++logs.last_run; }
+    void append(Entry entry) override { logs.entries.push_back(entry.header); }
+
+    KeptLogs& logs;
+    std::string name;
+  };
+
+  Result<std::unique_ptr<CameraLog>> open(const std::string& name, CameraLog::Observer& observer) override {
+    if (!observers.emplace(name, &observer).second) return failure("already open");
+    return std::make_unique<Log>(*this, name);
+  }
+
+  std::map<std::string, CameraLog::Observer*> observers;
+  std::vector<EntryHeader> entries;
+  RunId last_run = 0;
+};
+
+class ScriptedEncoder {
+ public:
+  explicit ScriptedEncoder(ManualHost& host) : agent_(host.accept(std::make_unique<AgentEnd>(*this))) {}
+
+  template <class T>
+  void send(const T& message, Bytes payload = {}) {
+    send_raw(static_cast<uint8_t>(T::kType), wire::encode(message), std::move(payload));
+  }
+  void send_raw(uint8_t type, ByteView body, Bytes payload = {}) {
+    Message message{type, body, std::move(payload)};
+    if (connected) agent_->on_message(message);
+  }
+  void vanish() { agent_->on_closed("gone"); }
+
+  template <class T>
+  std::vector<T> heard() const {
+    std::vector<T> messages;
+    for (const auto& [type, body] : heard_) {
+      if (type == static_cast<uint8_t>(T::kType)) messages.push_back(*wire::decode<T>(body));
+    }
+    return messages;
+  }
+
+  bool connected = true;
+
+ private:
+  struct AgentEnd final : Link {
+    explicit AgentEnd(ScriptedEncoder& encoder) : encoder(encoder) {}
+    ~AgentEnd() override { encoder.connected = false; }
+    void send(uint8_t type, ByteView body, Bytes /*payload*/) override {
+      encoder.heard_.emplace_back(type, std::vector(body.begin(), body.end()));
+    }
+    size_t queued_bytes() const override { return 0; }
+    const Identity& peer() const override { return identity; }
+    std::string peer_address() const override { return "encoder"; }
+
+    ScriptedEncoder& encoder;
+    Identity identity;
+  };
+
+  std::vector<std::pair<uint8_t, std::vector<std::byte>>> heard_;
+  Link::Handler* agent_;
+};
+
+}  // namespace framealign::test
