@@ -19,6 +19,7 @@ struct NodeOptions {
   std::vector<Member> seats;  // the voters, the same on every node; a node that is not among them just joins
   size_t memory_bytes = size_t{448} << 20;  // for recent frames; older ones are read from disk
   uint8_t probe_dscp = 0;
+  Capacity capacity;  // only reported
 };
 
 enum class Departure : uint8_t {

@@ -46,7 +46,8 @@ struct AgentReport {
   ClockReport clock;
   UplinkReport uplink;
   std::vector<CameraReport> cameras;
-  FRAMEALIGN_FIELDS(name, instance, number, clock, uplink, cameras)
+  Duration silence{};  // in a NodeReport: since that node heard this
+  FRAMEALIGN_FIELDS(name, instance, number, clock, uplink, cameras, silence)
 };
 
 enum class GapReason : uint8_t {
@@ -79,7 +80,8 @@ struct OutputReport {
   uint32_t cameras = 0;
   uint64_t frames = 0;  // this and `gaps`: since the output started
   std::vector<GapTotal> gaps;
-  FRAMEALIGN_FIELDS(name, instance, number, complete, delay, last_instant, cameras, frames, gaps)
+  Duration silence{};  // in a NodeReport: since that node heard this
+  FRAMEALIGN_FIELDS(name, instance, number, complete, delay, last_instant, cameras, frames, gaps, silence)
 };
 
 struct StoreReport {
@@ -100,6 +102,13 @@ struct StoreReport {
                     commit_time, oldest, horizon, single_copy_frames, cameras)
 };
 
+// What a node's machine can carry, in bytes a second. Zero is unknown.
+struct Capacity {
+  uint64_t link = 0;
+  uint64_t disk = 0;
+  FRAMEALIGN_FIELDS(link, disk)
+};
+
 // On a link opened with Purpose::control.
 struct StatusRequest {
   static constexpr auto kType = MessageType::status_request;
@@ -117,7 +126,9 @@ struct NodeReport {
   StoreReport store;
   std::vector<AgentReport> agents;
   std::vector<OutputReport> outputs;
-  FRAMEALIGN_FIELDS(name, ready, draining, now, view, clock, store, agents, outputs)
+  std::vector<Member> seats;
+  Capacity capacity;
+  FRAMEALIGN_FIELDS(name, ready, draining, now, view, clock, store, agents, outputs, seats, capacity)
 };
 
 enum class CommandKind : uint8_t { drain = 0, promote = 1 };
