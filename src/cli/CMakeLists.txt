@@ -1,9 +1,9 @@
 find_package(CLI11 REQUIRED GLOBAL)
 
 # A program is this library, main.cpp, and the files that define its subcommands.
-add_library(fa_cli STATIC subcommand.cpp)
+add_library(fa_cli STATIC cluster_options.cpp subcommand.cpp)
 target_compile_definitions(fa_cli PRIVATE FRAMEALIGN_VERSION="${PROJECT_VERSION}")
-target_link_libraries(fa_cli PUBLIC fa_core CLI11::CLI11)
+target_link_libraries(fa_cli PUBLIC fa_settings CLI11::CLI11)
 
 file(GLOB subcommands CONFIGURE_DEPENDS *_command.cpp)
 add_executable(framealign main.cpp ${subcommands})

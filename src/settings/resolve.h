@@ -1,0 +1,26 @@
+#pragma once
+
+#include "agent/agent.h"
+#include "io/real_host.h"
+#include "node/node.h"
+#include "settings/settings.h"
+
+// From settings, where much is left empty, to the options of the things that run.
+namespace framealign {
+
+struct NodePlan {
+  NodeOptions options;
+  std::filesystem::path folder;  // this node's own
+  uint64_t ring_bytes = 0;
+  std::optional<Address> status;
+};
+
+Result<NodePlan> plan_node(const Settings& settings);
+AgentOptions agent_options(const Settings& settings);
+Address agent_socket(const Settings& settings);
+std::vector<Address> node_addresses(const Settings& settings);
+
+// With the key for this role, if there is one. The logger is left empty.
+HostOptions host_options(const Settings& settings, Role role);
+
+}  // namespace framealign
