@@ -1,0 +1,1 @@
+framealign_part(explore fa_sim)
