@@ -1,1 +1,2 @@
-framealign_part(access fa_wire)
+find_package(OpenSSL 3 REQUIRED)
+framealign_part(access fa_wire OpenSSL::Crypto)

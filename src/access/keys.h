@@ -55,6 +55,7 @@ class Issuer {
   Secret cluster_secret_;
 };
 
+bool is_issuable(Role role);
 std::string_view name_of(Role role);
 Result<Role> parse_role(std::string_view name);
 Role role_of(const KeyId& id);

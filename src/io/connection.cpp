@@ -1,0 +1,186 @@
+#include "io/connection.h"
+
+#include <array>
+#include <climits>
+
+#include "io/dialer.h"
+#include "io/switchboard.h"
+#include "wire/session.h"
+
+namespace framealign::io {
+namespace {
+
+// What one link may do in one turn, so that a flood delays the others very little.
+constexpr size_t kReadBytesPerTurn = size_t{2} << 20;
+constexpr size_t kMessagesPerTurn = 1024;
+constexpr size_t kWriteBytesPerTurn = size_t{4} << 20;
+
+constexpr size_t kScratchBytes = size_t{128} << 10;
+constexpr size_t kEncryptedWeight = 3;
+constexpr Duration kLinger = 1s;
+
+std::span<std::byte> scratch() {
+  thread_local std::vector<std::byte> buffer(kScratchBytes);
+  return buffer;
+}
+
+}  // namespace
+
+Connection::Connection(Switchboard& board) : board_(board), socket_(board.loop().context()) {}
+
+Connection::~Connection() = default;
+
+void Connection::dial(const Address& to) {
+  peer_address_ = to.text();
+  dialer_ = std::make_unique<Dialer>(board_.loop(), board_.tls(), to, [this](Result<Channel> channel) {
+    if (channel) {
+      open(std::move(*channel));
+    } else {
+      close(fmt::format("cannot connect to {}: {}", peer_address_, channel.error()));
+    }
+  });
+}
+
+void Connection::open(Channel channel) {
+  socket_ = std::move(channel.socket);
+  transport_ = std::move(channel.transport);
+  peer_address_ = std::move(channel.peer_address);
+  peer_ = std::move(channel.peer);
+  peer_key_ = channel.peer_key;
+  board_.on_opened(*this);
+  board_.read_next(shared_from_this());
+  want_write();
+}
+
+void Connection::send(uint8_t type, ByteView body, Bytes payload) {
+  if (closed_ || linger_ || write_flow_ == Flow::ended) return;
+  queue_.push(type, body, std::move(payload));
+  want_write();
+}
+
+void Connection::want_write() {
+  if (write_wanted_ || !transport_) return;
+  write_wanted_ = true;
+  board_.write_next(shared_from_this());
+}
+
+void Connection::refuse(const std::string& reason) {
+  send(static_cast<uint8_t>(Goodbye::kType), wire::encode(Goodbye{reason}), {});
+  Link::Handler* const handler = handler_;
+  release();
+  if (handler != nullptr) handler->on_closed(reason);
+}
+
+void Connection::release() {
+  handler_ = nullptr;
+  if (closed_ || linger_) return;
+  if (!transport_ && queue_.size() == 0) {
+    close({});
+    return;
+  }
+  linger_ = board_.loop().make_timer([this] { close({}); });
+  linger_->set(board_.loop().now() + kLinger);
+  want_write();
+}
+
+void Connection::close(const std::string& reason) {
+  if (closed_) return;
+  const auto self = shared_from_this();
+  closed_ = true;
+  asio::error_code ignored;
+  // The stream ends in the middle anyway, so what the kernel holds should not take up the network.
+  if (queued_bytes() > 0) ignored = socket_.set_option(Socket::linger(true, 0), ignored);
+  transport_.reset();
+  ignored = socket_.close(ignored);
+  queue_ = {};
+  linger_.reset();
+  dialer_.reset();
+  board_.on_closed(self);
+  if (auto* handler = std::exchange(handler_, nullptr)) handler->on_closed(reason);
+}
+
+size_t Connection::queued_bytes() const { return queue_.size() + (transport_ ? transport_->held_bytes() : 0); }
+
+size_t Connection::weigh(size_t bytes) const {
+  return transport_ && transport_->encrypted() ? bytes * kEncryptedWeight : bytes;
+}
+
+size_t Connection::write_weight() const { return weigh(std::min(queue_.size(), kWriteBytesPerTurn)); }
+
+void Connection::read() {
+  if (!transport_) return;
+  const std::span<std::byte> spill = scratch();
+  last_read_bytes_ = 0;
+  do {
+    const std::span<std::byte> direct = violation_ ? std::span<std::byte>() : reader_.payload_space();
+    std::array<iovec, 2> slots{{{direct.data(), direct.size()}, {spill.data(), spill.size()}}};
+    last_read_ = transport_->read(slots);
+    last_read_bytes_ += last_read_.bytes;
+    if (violation_) continue;
+    const size_t direct_bytes = std::min(last_read_.bytes, direct.size());
+    reader_.payload_written(direct_bytes);
+    if (auto fed = reader_.feed(spill.first(last_read_.bytes - direct_bytes)); !fed) violation_ = fed.error();
+  } while (last_read_.flow == Flow::open && last_read_bytes_ < kReadBytesPerTurn &&
+           reader_.complete_count() < kMessagesPerTurn);
+}
+
+void Connection::finish_reading() {
+  reader_.deliver([this](Message& message) { deliver(message); });
+  if (violation_ && handler_ != nullptr) {
+    board_.loop().count("oversized_message");
+    refuse(*violation_);
+  }
+  if (closed_) return;
+  switch (last_read_.flow) {
+    case Flow::open:
+      board_.read_next(shared_from_this());
+      break;
+    case Flow::blocked:
+      socket_.async_wait(Socket::wait_read, [self = shared_from_this()](asio::error_code /*closed*/) mutable {
+        if (!self->closed_) self->board_.read_next(self);
+      });
+      break;
+    case Flow::ended:
+      close(last_read_.why_ended);
+      break;
+  }
+}
+
+void Connection::deliver(Message& message) {
+  if (handler_ != nullptr && !board_.intercept(*this, message)) handler_->on_message(message);
+}
+
+void Connection::write() {
+  if (!transport_ || write_flow_ == Flow::ended) return;
+  std::array<iovec, IOV_MAX> slots;  // NOLINT(*-member-init): front() fills what is used
+  write_flow_ = Flow::open;
+  for (size_t sent = 0; write_flow_ == Flow::open && queued_bytes() > 0 && sent < kWriteBytesPerTurn;) {
+    const Transfer transfer = transport_->write(queue_.front(slots, kWriteBytesPerTurn - sent));
+    queue_.consume(transfer.bytes);
+    sent += transfer.bytes;
+    write_flow_ = transfer.flow;
+  }
+}
+
+void Connection::finish_writing() {
+  if (closed_) return;
+  if (write_flow_ == Flow::blocked) {
+    socket_.async_wait(Socket::wait_write, [self = shared_from_this()](asio::error_code /*closed*/) mutable {
+      if (!self->closed_) self->board_.write_next(self);
+    });
+    return;
+  }
+  write_wanted_ = false;
+  if (write_flow_ == Flow::ended) {
+    // The peer may have said why before it left, so the reading side reports the end.
+    queue_ = {};
+    shutdown(socket_.native_handle(), SHUT_RDWR);
+  } else if (queued_bytes() > 0) {
+    want_write();
+  } else if (linger_) {
+    // Closing with unread input would reset the connection and could lose the last message.
+    shutdown(socket_.native_handle(), SHUT_WR);
+  }
+}
+
+}  // namespace framealign::io

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "io/message_reader.h"
+#include "io/send_queue.h"
+#include "io/sockets.h"
+
+namespace framealign::io {
+
+class Dialer;
+class Switchboard;
+
+// What is behind a Link. It outlives the Link for as long as it takes to send what was queued.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  explicit Connection(Switchboard& board);
+  Connection(const Connection&) = delete;
+  Connection& operator=(const Connection&) = delete;
+  ~Connection();
+
+  void dial(const Address& to);
+  void open(Channel channel);
+  void set_handler(Link::Handler* handler) { handler_ = handler; }
+
+  void send(uint8_t type, ByteView body, Bytes payload);
+  // Tells the peer and the handler why, and closes.
+  void refuse(const std::string& reason);
+  // Nobody listens any more: send what is queued, then close.
+  void release();
+  void close(const std::string& reason);
+
+  size_t queued_bytes() const;
+  const Identity& peer() const { return peer_; }
+  const std::optional<KeyId>& peer_key() const { return peer_key_; }
+  const std::string& peer_address() const { return peer_address_; }
+
+  // A turn reads and writes in two steps each. The first touches only this connection, so any thread may take it.
+  void read();
+  void finish_reading();
+  void write();
+  void finish_writing();
+  // About how long read() and write() will take, in plain bytes.
+  size_t read_weight() const { return weigh(last_read_bytes_); }
+  size_t write_weight() const;
+
+ private:
+  size_t weigh(size_t bytes) const;
+  void want_write();
+  void deliver(Message& message);
+
+  Switchboard& board_;
+  Link::Handler* handler_ = nullptr;
+  std::unique_ptr<Dialer> dialer_;
+  Socket socket_;
+  std::unique_ptr<Transport> transport_;  // only while open
+  std::string peer_address_;
+  Identity peer_;
+  std::optional<KeyId> peer_key_;
+
+  MessageReader reader_;
+  Transfer last_read_;
+  size_t last_read_bytes_ = 0;
+  std::optional<std::string> violation_;  // after one, the stream is read and thrown away
+
+  SendQueue queue_;
+  Flow write_flow_ = Flow::open;
+  bool write_wanted_ = false;  // it is in the switchboard's list, or waits for room in the socket
+
+  std::unique_ptr<Timer> linger_;  // set once released
+  bool closed_ = false;
+};
+
+}  // namespace framealign::io

@@ -1,0 +1,12 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "io/loop.h"
+
+namespace framealign::io {
+
+Result<std::unique_ptr<Disk>> open_file_disk(Loop& loop, const std::filesystem::path& path, uint64_t size);
+
+}  // namespace framealign::io

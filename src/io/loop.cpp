@@ -1,0 +1,156 @@
+#include "io/loop.h"
+
+#include <asio/post.hpp>
+#include <ctime>
+#include <thread>
+
+namespace framealign {
+namespace {
+
+Duration read_clock(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+}  // namespace
+
+Duration raw_now() { return read_clock(CLOCK_MONOTONIC_RAW); }
+
+namespace io {
+namespace {
+
+constexpr Duration kRation = 500us;
+// The kernel sleeps by a clock that a time daemon may slew. A long sleep stops short, and the rest is measured afresh.
+constexpr Duration kLongSleep = 20ms;
+constexpr Duration kLongestSleep = 1h;
+constexpr Duration kLongestSleepOnInjectedClock = 10ms;
+
+void log_problems_to_stderr(Severity severity, std::string_view text) {
+  if (severity >= Severity::warning) std::fputs(fmt::format("framealign: {}\n", text).c_str(), stderr);
+}
+
+}  // namespace
+
+Duration time_of_day() { return read_clock(CLOCK_REALTIME); }
+
+class Loop::LoopTimer final : public Timer {
+ public:
+  LoopTimer(Loop& loop, Work fire) : loop_(loop), fire_(std::make_shared<Work>(std::move(fire))) {}
+  LoopTimer(const LoopTimer&) = delete;
+  LoopTimer& operator=(const LoopTimer&) = delete;
+  ~LoopTimer() override { cancel(); }
+
+  void set(MachineTime when) override {
+    cancel();
+    entry_ = loop_.timers_.emplace(TimerKey{when, ++loop_.timers_set_}, this).first;
+  }
+
+  void cancel() override {
+    if (entry_) loop_.timers_.erase(*entry_);
+    entry_.reset();
+  }
+
+  void fire() {
+    cancel();
+    const auto callback = fire_;  // it may destroy this timer
+    (*callback)();
+  }
+
+ private:
+  Loop& loop_;
+  std::shared_ptr<Work> fire_;
+  std::optional<Timers::iterator> entry_;
+};
+
+Loop::Loop(const HostOptions& options)
+    : clocks_(options.clocks),
+      logger_(options.logger ? options.logger : log_problems_to_stderr),
+      coalesce_(options.coalesce) {}
+
+WallTime Loop::wall_now() const { return clocks_ ? clocks_->wall_time(raw_now()) : WallTime(time_of_day()); }
+
+std::unique_ptr<Timer> Loop::make_timer(Work fire) { return std::make_unique<LoopTimer>(*this, std::move(fire)); }
+
+void Loop::post(Work work) {
+  asio::post(context_, [this, work = std::move(work)]() mutable { defer(std::move(work)); });
+}
+
+void Loop::wait(MachineTime deadline) {
+  if (!timers_.empty()) deadline = std::min(deadline, timers_.begin()->first.first);
+  const bool may_sleep = deferred_.empty() && rationed_.empty() && deadline > now();
+  if (may_sleep && coalesce_ > Duration::zero()) {
+    const MachineTime next_poll = machine_time(last_poll_ + coalesce_);
+    std::this_thread::sleep_for(std::min(std::min(deadline, next_poll) - now(), coalesce_));
+    if (context_.poll() == 0) sleep_until_event(deadline);
+  } else if (may_sleep) {
+    sleep_until_event(deadline);
+  } else {
+    context_.poll();
+  }
+  last_poll_ = raw_now();
+}
+
+void Loop::sleep_until_event(MachineTime deadline) {
+  if (deadline <= now()) return;
+  if (alarm_set_for_ != deadline) set_alarm(deadline);
+  do {
+    alarm_was_replaced_ = false;
+    context_.run_one();
+  } while (alarm_was_replaced_);
+  context_.poll();
+}
+
+void Loop::set_alarm(MachineTime deadline) {
+  const MachineTime start = now();
+  Duration sleep = std::min(deadline, start + (clocks_ ? kLongestSleepOnInjectedClock : kLongestSleep)) - start;
+  if (sleep > kLongSleep) sleep -= sleep / 16;
+  alarm_set_for_ = deadline;
+  alarm_.expires_after(sleep);
+  alarm_.async_wait([this](asio::error_code replaced) {
+    if (replaced) {
+      alarm_was_replaced_ = true;
+    } else {
+      alarm_set_for_.reset();
+    }
+  });
+}
+
+void Loop::run_deferred() {
+  running_.swap(deferred_);
+  for (const Work& work : running_) work();
+  running_.clear();
+
+  if (rationed_.empty()) return;
+  const Duration end = raw_now() + kRation;
+  do {
+    const Work work = std::move(rationed_.front());
+    rationed_.pop_front();
+    work();
+  } while (!rationed_.empty() && raw_now() < end);
+}
+
+void Loop::drop_deferred() {
+  deferred_.clear();
+  rationed_.clear();
+}
+
+void Loop::fire_timers() {
+  const MachineTime time = now();
+  due_.clear();
+  for (auto entry = timers_.begin(); entry != timers_.end() && entry->first.first <= time; ++entry) {
+    due_.push_back(entry->first);
+  }
+  for (const TimerKey& key : due_) {
+    if (const auto entry = timers_.find(key); entry != timers_.end()) entry->second->fire();
+  }
+}
+
+void Loop::count(std::string_view event) {
+  auto counter = counters_.find(event);
+  if (counter == counters_.end()) counter = counters_.emplace(event, 0).first;
+  ++counter->second;
+}
+
+}  // namespace io
+}  // namespace framealign

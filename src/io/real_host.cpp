@@ -1,0 +1,136 @@
+#include "io/real_host.h"
+
+#include <algorithm>
+#include <atomic>
+#include <random>
+#include <thread>
+
+#include "io/file_disk.h"
+#include "io/gate.h"
+#include "io/listener.h"
+#include "io/udp_socket.h"
+#include "io/watches.h"
+
+namespace framealign {
+namespace io {
+namespace {
+
+constexpr Duration kLastSends = 200ms;
+
+std::mt19937_64 seeded_by_the_system() {
+  std::random_device device;
+  std::seed_seq seed{device(), device(), device(), device(), device(), device(), device(), device()};
+  return std::mt19937_64(seed);
+}
+
+class Driver final : public RealHost {
+ public:
+  Driver(const HostOptions& options, RevokedKeys revoked)
+      : loop_(options),
+        gate_(options.key ? std::make_unique<Gate>(loop_, *options.key, options, std::move(revoked)) : nullptr),
+        board_(loop_, gate_.get(), options.worker_threads) {}
+  Driver(const Driver&) = delete;
+  Driver& operator=(const Driver&) = delete;
+
+  // Only links get turns here: work that was posted too late may refer to objects that are gone.
+  ~Driver() override {
+    const MachineTime deadline = loop_.now() + kLastSends;
+    for (board_.write_all(); board_.has_unsent() && loop_.now() < deadline; board_.write_all()) {
+      loop_.drop_deferred();
+      loop_.wait(board_.has_work() ? MachineTime::min() : deadline);
+      board_.read_all();
+    }
+  }
+
+  MachineTime now() const override { return loop_.now(); }
+  WallTime wall_now() const override { return loop_.wall_now(); }
+  uint64_t random() override { return random_(); }
+  void log(Severity severity, std::string_view text) override { loop_.log(severity, text); }
+  void count(std::string_view event) override { loop_.count(event); }
+  const Counters& counters() const override { return loop_.counters(); }
+
+  std::unique_ptr<Timer> make_timer(std::function<void()> fire) override { return loop_.make_timer(std::move(fire)); }
+
+  std::unique_ptr<Link> connect(const Address& to, Link::Handler& handler) override {
+    return board_.connect(to, handler);
+  }
+
+  Result<std::unique_ptr<Listener>> listen(const Address& at, Listener::Accept accept) override {
+    if (gate_ && !gate_->is_node() && !at.is_local_socket()) {
+      return failure("listening on {} needs a key with the role \"node\"", at.text());
+    }
+    return open_listener(board_, at, std::move(accept));
+  }
+
+  Result<std::unique_ptr<DatagramSocket>> open_datagrams(const DatagramOptions& options,
+                                                         DatagramSocket::Receive receive) override {
+    return open_udp_socket(loop_, gate_.get(), options, std::move(receive));
+  }
+
+  Result<std::unique_ptr<Disk>> open_disk(const std::filesystem::path& file, uint64_t size) override {
+    return open_file_disk(loop_, file, size);
+  }
+
+  std::unique_ptr<Watch> watch_signals(const std::vector<int>& signals, std::function<void(int)> caught) override {
+    return make_signal_watch(loop_, signals, std::move(caught));
+  }
+
+  Result<std::unique_ptr<Watch>> watch_readable(int descriptor, std::function<void()> ready) override {
+    return make_readable_watch(loop_, descriptor, std::move(ready));
+  }
+
+  bool run_until(const std::function<bool()>& done, MachineTime deadline) override {
+    board_.write_all();
+    if (done()) return true;
+    while (!stopping_.exchange(false)) {
+      turn(deadline);
+      if (done()) return true;
+      if (now() >= deadline) break;
+    }
+    return false;
+  }
+
+  void stop() override {
+    stopping_ = true;
+    loop_.post([] {});
+  }
+
+  void post(std::function<void()> work) override { loop_.post(std::move(work)); }
+
+ private:
+  // Input comes before timers, so that a process that was held up does not take its own delay for a peer's silence.
+  void turn(MachineTime deadline) {
+    loop_.wait(board_.has_work() ? MachineTime::min() : deadline);
+    loop_.run_deferred();
+    board_.read_all();
+    loop_.fire_timers();
+    board_.write_all();
+  }
+
+  Loop loop_;
+  std::unique_ptr<Gate> gate_;
+  Switchboard board_;
+  std::mt19937_64 random_ = seeded_by_the_system();
+  std::atomic<bool> stopping_ = false;
+};
+
+}  // namespace
+}  // namespace io
+
+HostOptions HostOptions::for_node() {
+  constexpr unsigned kMaxWorkers = 15;
+  return {.coalesce = 2ms, .worker_threads = std::min(kMaxWorkers, std::max(std::thread::hardware_concurrency(), 1U) - 1)};
+}
+
+Result<std::unique_ptr<RealHost>> RealHost::create(HostOptions options) {
+  if (!options.key && !options.key_file.empty()) {
+    auto key = Key::load(options.key_file);
+    if (!key) return tl::unexpected(key.error());
+    options.key = std::move(*key);
+  }
+  auto revoked = options.revoked_file.empty() ? RevokedKeys() : load_revoked_keys(options.revoked_file);
+  if (!revoked) return tl::unexpected(revoked.error());
+  return std::make_unique<io::Driver>(options, std::move(*revoked));
+}
+
+}  // namespace framealign

@@ -1,0 +1,70 @@
+#include "io/send_queue.h"
+
+#include <algorithm>
+
+#include "core/limits.h"
+#include "io/envelope.h"
+
+namespace framealign::io {
+namespace {
+
+constexpr size_t kSparePackedBytes = size_t{128} << 10;
+
+}  // namespace
+
+void SendQueue::push(uint8_t type, ByteView body, Bytes payload) {
+  invariant(body.size() <= kMaxBodyBytes);
+  const Envelope envelope(type, body.size(), payload.view().size());
+  const ByteView head = std::as_bytes(std::span(&envelope, 1));
+  auto& [packed, pieces] = filling_;
+  packed.insert(packed.end(), head.begin(), head.end());
+  packed.insert(packed.end(), body.begin(), body.end());
+  size_ += head.size() + body.size() + envelope.payload_size();
+  if (!pieces.empty() && pieces.back().payload.empty()) pieces.pop_back();
+  pieces.push_back({packed.size(), std::move(payload)});
+}
+
+std::span<iovec> SendQueue::front(std::span<iovec> slots, size_t wanted) {
+  if (leaving_.pieces.empty()) std::swap(leaving_, filling_);
+  size_t used = 0;
+  size_t total = 0;
+  auto add = [&](ByteView bytes) {
+    if (!bytes.empty()) slots[used++] = {const_cast<std::byte*>(bytes.data()), bytes.size()};
+    total += bytes.size();
+  };
+  size_t packed_from = packed_sent_;
+  size_t payload_from = payload_sent_;
+  for (const Piece& piece : std::span(leaving_.pieces).subspan(next_piece_)) {
+    if (used + 2 > slots.size() || total >= wanted) break;
+    add(ByteView(leaving_.packed).subspan(packed_from, piece.packed_end - packed_from));
+    add(piece.payload.view().subspan(payload_from));
+    packed_from = piece.packed_end;
+    payload_from = 0;
+  }
+  return slots.first(used);
+}
+
+void SendQueue::consume(size_t bytes) {
+  size_ -= bytes;
+  for (; next_piece_ < leaving_.pieces.size(); ++next_piece_) {
+    Piece& piece = leaving_.pieces[next_piece_];
+    const size_t of_packed = std::min(bytes, piece.packed_end - packed_sent_);
+    packed_sent_ += of_packed;
+    const size_t of_payload = std::min(bytes - of_packed, piece.payload.view().size() - payload_sent_);
+    payload_sent_ += of_payload;
+    bytes -= of_packed + of_payload;
+    if (packed_sent_ < piece.packed_end || payload_sent_ < piece.payload.view().size()) return;
+    piece.payload = {};
+    payload_sent_ = 0;
+  }
+  start_next_batch();
+}
+
+void SendQueue::start_next_batch() {
+  if (leaving_.packed.capacity() > kSparePackedBytes) leaving_ = {};
+  leaving_.packed.clear();
+  leaving_.pieces.clear();
+  next_piece_ = packed_sent_ = 0;
+}
+
+}  // namespace framealign::io

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <sys/uio.h>
+
+#include <span>
+#include <vector>
+
+#include "core/bytes.h"
+
+namespace framealign::io {
+
+// Messages waiting to leave. Envelopes and bodies are packed together, and payloads stay where they are.
+class SendQueue {
+ public:
+  void push(uint8_t type, ByteView body, Bytes payload);
+  size_t size() const { return size_; }
+
+  // Points `slots` at the queue's front, for at least `wanted` bytes if it can, and returns those that it used.
+  std::span<iovec> front(std::span<iovec> slots, size_t wanted);
+  void consume(size_t bytes);  // no more than front() gave
+
+ private:
+  // A stretch of `packed`, then one payload.
+  struct Piece {
+    size_t packed_end;
+    Bytes payload;
+  };
+  struct Batch {
+    std::vector<std::byte> packed;
+    std::vector<Piece> pieces;
+  };
+
+  void start_next_batch();
+
+  // Two batches take turns, so that nothing is ever moved to close a gap.
+  Batch filling_;
+  Batch leaving_;
+  size_t next_piece_ = 0;
+  size_t packed_sent_ = 0;
+  size_t payload_sent_ = 0;
+  size_t size_ = 0;
+};
+
+}  // namespace framealign::io

@@ -1,0 +1,95 @@
+#include "io/sockets.h"
+
+#include <netinet/tcp.h>
+#include <sys/un.h>
+
+#include <algorithm>
+#include <asio/local/stream_protocol.hpp>
+
+namespace framealign::io {
+namespace {
+
+using Resolver = asio::ip::tcp::resolver;
+
+constexpr int kLocalSendBufferBytes = 4 << 20;
+constexpr int kFirstReceiveWindowBytes = 1 << 20;
+constexpr int kKeepAliveIdleSeconds = 10;
+constexpr int kKeepAliveGapSeconds = 5;
+constexpr int kKeepAliveProbes = 12;
+
+Result<IpAddresses> addresses_in(const Resolver::results_type& results, const std::string& host,
+                                 asio::error_code error) {
+  if (error || results.empty()) return failure("cannot find the host \"{}\": {}", host, error.message());
+  IpAddresses addresses;
+  for (const auto& result : results) addresses.push_back(result.endpoint().address());
+  std::ranges::stable_partition(addresses, &asio::ip::address::is_v4);
+  return addresses;
+}
+
+}  // namespace
+
+Channel Channel::plain(Socket socket, std::string peer_address) {
+  auto transport = std::make_unique<PlainTransport>(socket.native_handle());
+  return {std::move(socket), std::move(peer_address), std::move(transport)};
+}
+
+void tune_stream(Socket& socket, bool local) {
+  const int handle = socket.native_handle();
+  fcntl(handle, F_SETFD, FD_CLOEXEC);
+  if (local) {
+    set_option(handle, SOL_SOCKET, SO_SNDBUF, kLocalSendBufferBytes);
+    return;
+  }
+  set_option(handle, IPPROTO_TCP, TCP_NODELAY, 1);
+  // SO_RCVBUF would be cut to the system's small limit, and would end autotuning. Raising the low-water mark for a
+  // moment makes room for a burst of keyframes without either.
+  set_option(handle, SOL_SOCKET, SO_RCVLOWAT, kFirstReceiveWindowBytes);
+  set_option(handle, SOL_SOCKET, SO_RCVLOWAT, 1);
+  set_option(handle, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(handle, IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdleSeconds);
+  set_option(handle, IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveGapSeconds);
+  set_option(handle, IPPROTO_TCP, TCP_KEEPCNT, kKeepAliveProbes);
+}
+
+Result<Endpoint> local_endpoint(const std::string& path) {
+  constexpr size_t kMaxPathBytes = sizeof(sockaddr_un::sun_path) - 1;
+  if (path.empty() || path.size() > kMaxPathBytes) {
+    return failure("a local socket's path needs 1 to {} bytes, unlike \"{}\"", kMaxPathBytes, path);
+  }
+  return Endpoint(asio::local::stream_protocol::endpoint(path));
+}
+
+std::optional<asio::ip::address> numeric_address(const std::string& host) {
+  asio::error_code error;
+  const auto address = asio::ip::make_address(host, error);
+  return error ? std::nullopt : std::optional(address);
+}
+
+Result<asio::ip::address> address_to_bind(Loop& loop, const Address& at, bool has_keys) {
+  asio::error_code error;
+  const auto results = Resolver(loop.context()).resolve(at.host, "0", Resolver::passive, error);
+  const auto addresses = addresses_in(results, at.host, error);
+  if (!addresses) return tl::unexpected(addresses.error());
+  if (!has_keys && at.port != 0 && !addresses->front().is_loopback()) {
+    return failure(
+        "other machines could reach {}, so it needs keys: make them with `framealign init`, and name this node's key "
+        "file in its settings",
+        at.text());
+  }
+  return addresses->front();
+}
+
+void resolve(Loop& loop, const std::string& host, std::function<void(Result<IpAddresses>)> done) {
+  if (const auto address = numeric_address(host)) {
+    loop.defer([done = std::move(done), address] { done(IpAddresses{*address}); });
+    return;
+  }
+  const auto resolver = std::make_shared<Resolver>(loop.context());
+  resolver->async_resolve(
+      host, "0", Resolver::numeric_service,
+      [&loop, resolver, host, done = std::move(done)](asio::error_code error, const Resolver::results_type& results) {
+        loop.defer([done, addresses = addresses_in(results, host, error)] { done(addresses); });
+      });
+}
+
+}  // namespace framealign::io

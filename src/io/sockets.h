@@ -1,0 +1,45 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <asio/generic/stream_protocol.hpp>
+#include <asio/ip/tcp.hpp>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "access/keys.h"
+#include "io/loop.h"
+#include "io/transport.h"
+
+namespace framealign::io {
+
+using Socket = asio::generic::stream_protocol::socket;
+using Endpoint = asio::generic::stream_protocol::endpoint;
+using IpAddresses = std::vector<asio::ip::address>;  // IPv4 first, so that TCP and UDP pick the same one
+
+// A connected socket, and who has proved to be at its other end.
+struct Channel {
+  Socket socket;
+  std::string peer_address;
+  std::unique_ptr<Transport> transport;
+  Identity peer;
+  std::optional<KeyId> peer_key;  // on the accepting side
+
+  static Channel plain(Socket socket, std::string peer_address);
+};
+
+// Options only tune, so one that the system refuses is left as it was.
+inline void set_option(int socket, int level, int name, int value) {
+  setsockopt(socket, level, name, &value, sizeof value);
+}
+void tune_stream(Socket& socket, bool local);
+
+Result<Endpoint> local_endpoint(const std::string& path);
+std::optional<asio::ip::address> numeric_address(const std::string& host);
+// Blocks, so it is for start-up. Without keys it refuses an address that other machines could reach.
+Result<asio::ip::address> address_to_bind(Loop& loop, const Address& at, bool has_keys);
+// Calls `done` in a later turn.
+void resolve(Loop& loop, const std::string& host, std::function<void(Result<IpAddresses>)> done);
+
+}  // namespace framealign::io

@@ -1,0 +1,126 @@
+#include "io/switchboard.h"
+
+#include <algorithm>
+
+#include "core/limits.h"
+#include "io/gate.h"
+
+namespace framealign::io {
+namespace {
+
+// About a millisecond of work. Waking a thread for less costs more than it saves.
+constexpr size_t kWeightPerHelper = size_t{8} << 20;
+// Past this, even a refusal is not worth its descriptor.
+constexpr size_t kMaxConnectionsWithRefused = kMaxConnectionsPerNode + 1024;
+
+class ConnectionLink final : public Link {
+ public:
+  explicit ConnectionLink(std::shared_ptr<Connection> connection) : connection_(std::move(connection)) {}
+  ConnectionLink(const ConnectionLink&) = delete;
+  ConnectionLink& operator=(const ConnectionLink&) = delete;
+  ~ConnectionLink() override { connection_->release(); }
+
+  void send(uint8_t type, ByteView body, Bytes payload) override { connection_->send(type, body, std::move(payload)); }
+  size_t queued_bytes() const override { return connection_->queued_bytes(); }
+  const Identity& peer() const override { return connection_->peer(); }
+  std::string peer_address() const override { return connection_->peer_address(); }
+
+ private:
+  std::shared_ptr<Connection> connection_;
+};
+
+}  // namespace
+
+Switchboard::Switchboard(Loop& loop, Gate* gate, unsigned worker_threads)
+    : loop_(loop), gate_(gate), crew_(worker_threads) {}
+
+Switchboard::~Switchboard() {
+  for (const Shared& connection : std::exchange(connections_, {})) {
+    connection->set_handler(nullptr);
+    connection->close({});
+  }
+}
+
+const TlsContext* Switchboard::tls() const { return gate_ != nullptr ? &gate_->tls() : nullptr; }
+
+Switchboard::Shared Switchboard::add() { return *connections_.insert(std::make_shared<Connection>(*this)).first; }
+
+std::unique_ptr<Link> Switchboard::connect(const Address& to, Link::Handler& handler) {
+  const Shared connection = add();
+  connection->set_handler(&handler);
+  connection->dial(to);
+  return std::make_unique<ConnectionLink>(connection);
+}
+
+std::optional<std::string> Switchboard::reason_to_refuse(const Channel& channel) const {
+  if (connections_.size() >= kMaxConnectionsPerNode) {
+    return fmt::format("this process already has {} connections, which is the limit", kMaxConnectionsPerNode);
+  }
+  return channel.peer_key ? gate_->reason_to_refuse(*channel.peer_key, channel.peer.key_name) : std::nullopt;
+}
+
+void Switchboard::admit(Channel channel, const Listener::Accept& accept) {
+  if (const auto reason = reason_to_refuse(channel)) {
+    refuse(std::move(channel), *reason);
+    return;
+  }
+  const Shared connection = add();
+  connection->open(std::move(channel));
+  auto link = std::make_unique<ConnectionLink>(connection);
+  const Listener::Accept hand_over = accept;  // it may destroy its own listener
+  connection->set_handler(hand_over(std::move(link)));
+}
+
+void Switchboard::refuse(Channel channel, const std::string& reason) {
+  loop_.count("connection_refused");
+  loop_.log(Severity::debug, fmt::format("refused {}: {}", channel.peer_address, reason));
+  if (connections_.size() >= kMaxConnectionsWithRefused) return;
+  channel.peer = {};  // so that the gate tells it nothing
+  channel.peer_key.reset();
+  const Shared connection = add();
+  connection->open(std::move(channel));
+  connection->refuse(reason);
+}
+
+void Switchboard::read_all() {
+  take_step(to_read_, {&Connection::read_weight, &Connection::read, &Connection::finish_reading});
+}
+
+void Switchboard::write_all() {
+  take_step(to_write_, {&Connection::write_weight, &Connection::write, &Connection::finish_writing});
+}
+
+void Switchboard::take_step(std::vector<Shared>& waiting, const Step& step) {
+  if (waiting.empty()) return;
+  in_step_.swap(waiting);
+  size_t weight = 0;
+  for (const Shared& connection : in_step_) weight += std::invoke(step.weight, connection);
+  const size_t helpers = std::min({weight / kWeightPerHelper, size_t{crew_.size()}, in_step_.size() - 1});
+  if (helpers > 0) {
+    crew_.share(in_step_.size(), helpers, [&](size_t index) { std::invoke(step.anywhere, in_step_[index]); });
+  }
+  for (const Shared& connection : in_step_) {
+    if (helpers == 0) std::invoke(step.anywhere, connection);
+    std::invoke(step.on_loop, connection);
+  }
+  in_step_.clear();
+}
+
+bool Switchboard::has_unsent() const {
+  return std::ranges::any_of(connections_, [](const Shared& connection) { return connection->queued_bytes() > 0; });
+}
+
+void Switchboard::on_opened(Connection& connection) {
+  if (gate_ != nullptr) gate_->on_opened(connection);
+}
+
+void Switchboard::on_closed(const Shared& connection) {
+  if (gate_ != nullptr) gate_->on_closed(*connection);
+  connections_.erase(connection);
+}
+
+bool Switchboard::intercept(Connection& connection, const Message& message) {
+  return gate_ != nullptr && gate_->intercept(connection, message);
+}
+
+}  // namespace framealign::io

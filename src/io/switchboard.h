@@ -1,0 +1,67 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <unordered_set>
+#include <vector>
+
+#include "io/connection.h"
+#include "io/crew.h"
+
+namespace framealign::io {
+
+class Gate;
+class TlsContext;
+
+// All of a host's connections, and which of them have work in the next turn.
+class Switchboard {
+ public:
+  using Shared = std::shared_ptr<Connection>;
+
+  // `gate` is null for a host with no key.
+  Switchboard(Loop& loop, Gate* gate, unsigned worker_threads);
+  Switchboard(const Switchboard&) = delete;
+  Switchboard& operator=(const Switchboard&) = delete;
+  ~Switchboard();
+
+  Loop& loop() { return loop_; }
+  const TlsContext* tls() const;
+
+  std::unique_ptr<Link> connect(const Address& to, Link::Handler& handler);
+  // Hands the channel to `accept`, unless its key is revoked or a limit is reached.
+  void admit(Channel channel, const Listener::Accept& accept);
+  void refuse(Channel channel, const std::string& reason);
+
+  void read_all();
+  void write_all();
+  bool has_work() const { return !to_read_.empty() || !to_write_.empty(); }
+  bool has_unsent() const;
+
+  // For connections.
+  void read_next(Shared connection) { to_read_.push_back(std::move(connection)); }
+  void write_next(Shared connection) { to_write_.push_back(std::move(connection)); }
+  void on_opened(Connection& connection);
+  void on_closed(const Shared& connection);
+  bool intercept(Connection& connection, const Message& message);  // true if it was for the driver
+
+ private:
+  struct Step {
+    size_t (Connection::*weight)() const;
+    void (Connection::*anywhere)();
+    void (Connection::*on_loop)();
+  };
+
+  Shared add();
+  std::optional<std::string> reason_to_refuse(const Channel& channel) const;
+  void take_step(std::vector<Shared>& waiting, const Step& step);
+
+  Loop& loop_;
+  Gate* gate_;
+  Crew crew_;
+  std::unordered_set<Shared> connections_;
+  std::vector<Shared> to_read_;
+  std::vector<Shared> to_write_;
+  std::vector<Shared> in_step_;
+};
+
+}  // namespace framealign::io

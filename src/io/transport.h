@@ -1,0 +1,41 @@
+#pragma once
+
+#include <sys/uio.h>
+
+#include <memory>
+#include <span>
+#include <string>
+
+namespace framealign::io {
+
+enum class Flow : uint8_t { open, blocked, ended };
+
+struct Transfer {
+  size_t bytes = 0;
+  Flow flow = Flow::open;  // what another call would find
+  std::string why_ended;
+};
+
+// Moves a stream's bytes through a socket that never blocks. Any one thread at a time may use it.
+class Transport {
+ public:
+  virtual ~Transport() = default;
+  virtual Transfer read(std::span<iovec> into) = 0;
+  virtual Transfer write(std::span<iovec> from) = 0;  // with nothing, sends what is held
+  virtual size_t held_bytes() const = 0;              // taken by write(), and not yet by the socket
+  virtual bool encrypted() const = 0;
+};
+
+class PlainTransport final : public Transport {
+ public:
+  explicit PlainTransport(int socket) : socket_(socket) {}
+  Transfer read(std::span<iovec> into) override;
+  Transfer write(std::span<iovec> from) override;
+  size_t held_bytes() const override { return 0; }
+  bool encrypted() const override { return false; }
+
+ private:
+  int socket_;
+};
+
+}  // namespace framealign::io

@@ -1,0 +1,12 @@
+#pragma once
+
+#include <memory>
+
+#include "io/loop.h"
+
+namespace framealign::io {
+
+std::unique_ptr<Watch> make_signal_watch(Loop& loop, const std::vector<int>& signals, std::function<void(int)> caught);
+Result<std::unique_ptr<Watch>> make_readable_watch(Loop& loop, int descriptor, Loop::Work ready);
+
+}  // namespace framealign::io
