@@ -31,7 +31,7 @@ Result<> write_private_file(const std::filesystem::path& file, std::string_view 
 
 Result<std::string> read_private_file(const std::filesystem::path& file) {
   const Descriptor in(open(file.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
-  struct stat status {};
+  struct stat status{};
   if (!in || fstat(in.get(), &status) != 0) return failure("cannot read {}: {}", file.string(), errno_text());
   if (!S_ISREG(status.st_mode) || status.st_size > kMaxFileBytes) {
     return failure("{} is not a small, regular file", file.string());

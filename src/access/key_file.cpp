@@ -50,8 +50,9 @@ Result<Key> Key::load(const std::filesystem::path& file) {
 }
 
 Result<> Key::save(const std::filesystem::path& file) const {
-  std::string text = fmt::format("# A framealign key. Keep it private. Changing any line makes it useless.\nname {}\nrole {}\n",
-                                 grant.identity.key_name, name_of(grant.identity.role));
+  std::string text =
+      fmt::format("# A framealign key. Keep it private. Changing any line makes it useless.\nname {}\nrole {}\n",
+                  grant.identity.key_name, name_of(grant.identity.role));
   for (const std::string& pattern : grant.identity.cameras) text += fmt::format("camera {}\n", pattern);
   text += fmt::format("serial {}\nsecret {}\n", to_hex(std::as_bytes(std::span(&grant.serial, 1))), to_hex(secret));
   if (cluster_secret) text += fmt::format("cluster {}\n", to_hex(*cluster_secret));

@@ -70,7 +70,9 @@ Result<Key> Issuer::issue(const Identity& identity) const {
   return key;
 }
 
-Secret Issuer::secret_of(const KeyId& id) const { return hmac_sha256(cluster_secret_, {bytes_of("framealign key"), id}); }
+Secret Issuer::secret_of(const KeyId& id) const {
+  return hmac_sha256(cluster_secret_, {bytes_of("framealign key"), id});
+}
 
 bool is_issuable(Role role) { return role >= Role::node && role <= Role::admin; }
 

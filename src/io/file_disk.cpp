@@ -192,7 +192,8 @@ Result<uint64_t> reserve(int file, const std::filesystem::path& path, uint64_t w
   const uint64_t size = block_floor(std::max(wanted, static_cast<uint64_t>(old_size)));
   if (const int error = posix_fallocate(file, 0, static_cast<off_t>(size)); error != 0) {
     std::ignore = ftruncate(file, old_size);  // gives back only what the attempt took
-    return failure("cannot reserve {} MiB for {}: {}", size >> 20, path.string(), std::generic_category().message(error));
+    return failure("cannot reserve {} MiB for {}: {}", size >> 20, path.string(),
+                   std::generic_category().message(error));
   }
   if (fsync(file) != 0) return failure("cannot sync {}: {}", path.string(), errno_text());
   return sync_folder_of(path).map([&] { return size; });

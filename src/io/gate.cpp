@@ -33,8 +33,10 @@ Gate::~Gate() {
 
 std::optional<std::string> Gate::reason_to_refuse(const KeyId& key, const std::string& key_name) const {
   if (is_revoked(key)) return revoked_text(key_name);
-  if (const auto found = accepted_.find(key); found != accepted_.end() && found->second.size() >= kMaxConnectionsPerKey) {
-    return fmt::format("the key \"{}\" already has {} connections, which is the limit", key_name, kMaxConnectionsPerKey);
+  if (const auto found = accepted_.find(key);
+      found != accepted_.end() && found->second.size() >= kMaxConnectionsPerKey) {
+    return fmt::format("the key \"{}\" already has {} connections, which is the limit", key_name,
+                       kMaxConnectionsPerKey);
   }
   return std::nullopt;
 }

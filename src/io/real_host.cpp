@@ -119,7 +119,8 @@ class Driver final : public RealHost {
 
 HostOptions HostOptions::for_node() {
   constexpr unsigned kMaxWorkers = 15;
-  return {.coalesce = 2ms, .worker_threads = std::min(kMaxWorkers, std::max(std::thread::hardware_concurrency(), 1U) - 1)};
+  return {.coalesce = 2ms,
+          .worker_threads = std::min(kMaxWorkers, std::max(std::thread::hardware_concurrency(), 1U) - 1)};
 }
 
 Result<std::unique_ptr<RealHost>> RealHost::create(HostOptions options) {

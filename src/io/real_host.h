@@ -66,7 +66,7 @@ class RealHost : public Host {
   virtual void post(std::function<void()> work) = 0;
 
   virtual std::unique_ptr<Watch> watch_signals(const std::vector<int>& signals, std::function<void(int)> caught) = 0;
-  // Calls `ready` each turn while `descriptor` can be read. The caller closes it, after destroying the watch.
+  // Calls `ready` each turn while `descriptor` can be read, and makes it non-blocking. It must outlive the watch.
   virtual Result<std::unique_ptr<Watch>> watch_readable(int descriptor, std::function<void()> ready) = 0;
 
   // Creates the file, or grows it, with all its space reserved. A larger file is never cut: its own size is used.

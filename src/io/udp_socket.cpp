@@ -66,7 +66,8 @@ class UdpSocket final : public DatagramSocket {
       tune(options.dscp);
       error = socket_.bind(local, error);
     }
-    if (error) return failure("cannot open a UDP socket on {}:{}: {}", options.bind.host, local.port(), error.message());
+    if (error)
+      return failure("cannot open a UDP socket on {}:{}: {}", options.bind.host, local.port(), error.message());
     wait();
     return {};
   }

@@ -47,9 +47,9 @@ class ReadableWatch final : public Watch {
  private:
   // A regular file cannot be waited for and gives an error here, but it can always be read.
   void wait() {
-    descriptor_.async_wait(asio::posix::descriptor::wait_read, lifetime_.guard([this](asio::error_code /*error*/) {
-      loop_.defer(lifetime_.guard([this] { call(); }));
-    }));
+    descriptor_.async_wait(
+        asio::posix::stream_descriptor::wait_read,
+        lifetime_.guard([this](asio::error_code /*error*/) { loop_.defer(lifetime_.guard([this] { call(); })); }));
   }
 
   void call() {

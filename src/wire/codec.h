@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <bit>
 #include <cstring>
 #include <optional>
@@ -23,7 +24,7 @@ static_assert(std::endian::native == std::endian::little);
 
 template <class T>
 concept Scalar = std::is_arithmetic_v<T> || std::is_enum_v<T> || std::is_same_v<T, Duration> ||
-                 requires(T time) { time.time_since_epoch(); };
+                 requires(T time) { time.time_since_epoch(); } || std::is_same_v<T, std::array<std::byte, sizeof(T)>>;
 template <class T>
 concept List = requires(T list) { list.emplace_back(); };
 

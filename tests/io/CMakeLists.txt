@@ -1,0 +1,1 @@
+framealign_tests(io fa_io)

@@ -1,0 +1,124 @@
+#pragma once
+
+#include <gtest/gtest.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <filesystem>
+#include <list>
+#include <optional>
+#include <random>
+
+#include "access/files.h"
+#include "io/real_host.h"
+
+namespace framealign::testing {
+
+inline constexpr Duration kPatience = 20s;
+
+template <class T>
+T must(Result<T> result) {
+  if (!result) throw std::runtime_error(result.error());
+  if constexpr (!std::is_void_v<T>) return std::move(*result);
+}
+
+inline sockaddr_in loopback_at(uint16_t port) { return {AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}}; }
+
+inline Address free_address() {
+  const Descriptor probe(socket(AF_INET, SOCK_STREAM, 0));
+  sockaddr_in address = loopback_at(0);
+  socklen_t size = sizeof address;
+  auto* generic = reinterpret_cast<sockaddr*>(&address);
+  invariant(bind(probe.get(), generic, size) == 0 && getsockname(probe.get(), generic, &size) == 0);
+  return {"127.0.0.1", ntohs(address.sin_port)};
+}
+
+// A blocking socket that bypasses the driver.
+inline Descriptor raw_connection(const Address& to, int type = SOCK_STREAM) {
+  Descriptor connection(socket(AF_INET, type, 0));
+  const sockaddr_in address = loopback_at(to.port);
+  invariant(connect(connection.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0);
+  return connection;
+}
+
+inline void raw_send(const Descriptor& connection, ByteView bytes) {
+  invariant(send(connection.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL) == std::ssize(bytes));
+}
+
+inline Bytes noise(size_t size, uint64_t seed) {
+  std::vector<uint64_t> words(size / sizeof(uint64_t) + 1);
+  std::ranges::generate(words, std::mt19937_64(seed));
+  return Bytes::copy_of(std::as_bytes(std::span(words)).first(size));
+}
+
+inline std::string text_of(ByteView bytes) { return {reinterpret_cast<const char*>(bytes.data()), bytes.size()}; }
+
+class TempFolder {
+ public:
+  TempFolder() {
+    std::string pattern = std::filesystem::temp_directory_path() / "framealign-XXXXXX";
+    invariant(mkdtemp(pattern.data()) != nullptr);
+    path_ = pattern;
+  }
+  TempFolder(const TempFolder&) = delete;
+  TempFolder& operator=(const TempFolder&) = delete;
+  ~TempFolder() { std::filesystem::remove_all(path_); }
+
+  std::filesystem::path operator/(const std::string& name) const { return path_ / name; }
+
+ private:
+  std::filesystem::path path_;
+};
+
+// Gives the hosts turns until `done`.
+inline bool run_until(const std::vector<RealHost*>& hosts, const std::function<bool()>& done,
+                      Duration patience = kPatience) {
+  for (const Duration end = raw_now() + patience; !done();) {
+    if (raw_now() > end) return false;
+    for (RealHost* host : hosts) host->run_until(done, host->now() + 200us);
+  }
+  return true;
+}
+
+// One end of a link, which remembers what it was told.
+struct Peer final : Link::Handler {
+  struct Received {
+    uint8_t type;
+    std::string body;
+    Bytes payload;
+  };
+
+  Peer() = default;
+  Peer(Host& host, const Address& to) : link(host.connect(to, *this)) {}
+
+  void on_message(Message& message) override {
+    received.push_back({message.type, text_of(message.body), message.payload});
+    if (after_message) after_message();
+  }
+  void on_closed(const std::string& reason) override { closed = reason; }
+
+  std::vector<Received> received;
+  std::optional<std::string> closed;
+  std::function<void()> after_message;
+  std::unique_ptr<Link> link;
+};
+
+struct Server {
+  explicit Server(Host& host, Address at = free_address())
+      : address(std::move(at)), listener(must(host.listen(address, [this](std::unique_ptr<Link> link) {
+          peers.emplace_back().link = std::move(link);
+          return &peers.back();
+        }))) {}
+
+  size_t message_count() const {
+    size_t count = 0;
+    for (const Peer& peer : peers) count += peer.received.size();
+    return count;
+  }
+
+  Address address;
+  std::list<Peer> peers;
+  std::unique_ptr<Listener> listener;
+};
+
+}  // namespace framealign::testing

@@ -1,0 +1,173 @@
+#include <gmock/gmock.h>
+
+#include "core/limits.h"
+#include "io/envelope.h"
+#include "io/harness.h"
+#include "wire/session.h"
+
+namespace framealign::testing {
+namespace {
+
+using ::testing::HasSubstr;
+
+enum class Security : uint8_t { none, encrypted, authenticated };
+
+class LinkTest : public ::testing::TestWithParam<Security> {
+ protected:
+  std::unique_ptr<RealHost> make_host(Role role, HostOptions options = {}) const {
+    if (GetParam() != Security::none) options.key = must(issuer.issue({"key", role}));
+    options.encrypt = GetParam() == Security::encrypted;
+    return must(RealHost::create(options));
+  }
+  bool run(const std::function<bool()>& done) { return run_until({node.get(), client.get()}, done); }
+
+  Issuer issuer = Issuer::for_new_cluster();
+  std::unique_ptr<RealHost> node = make_host(Role::node, {.coalesce = 100us, .worker_threads = 3});
+  std::unique_ptr<RealHost> client = make_host(Role::agent);
+  Server server{*node};
+};
+
+TEST_P(LinkTest, CarriesEverySizeIntactAndInOrder) {
+  const std::vector<size_t> sizes{0, 1, 7, 0, 0, 16384, 16700, 131072, 600'000, 3, kMaxFrameBytes, 0, 5'000'000, 9};
+  Peer peer(*client, server.address);
+  for (size_t index = 0; index < sizes.size(); ++index) {
+    peer.link->send(static_cast<uint8_t>(index), noise(sizes[(index + 3) % sizes.size()] % 700'001, index).view(),
+                    noise(sizes[index], index));
+  }
+  ASSERT_TRUE(run([&] { return server.message_count() == sizes.size(); }));
+  for (size_t index = 0; index < sizes.size(); ++index) {
+    const auto& [type, body, payload] = server.peers.front().received[index];
+    EXPECT_EQ(type, index);
+    EXPECT_TRUE(body == text_of(noise(sizes[(index + 3) % sizes.size()] % 700'001, index).view()));
+    EXPECT_EQ(hash_of(payload.view()), hash_of(noise(sizes[index], index).view()));
+  }
+  EXPECT_EQ(peer.link->queued_bytes(), 0);
+}
+
+TEST_P(LinkTest, WorkerThreadsKeepEachLinksOrder) {
+  constexpr size_t kLinks = 12;
+  constexpr size_t kMessages = 40;
+  std::list<Peer> peers;
+  for (size_t count = 0; count < kLinks; ++count) peers.emplace_back(*client, server.address);
+  ASSERT_TRUE(run([&] { return server.peers.size() == kLinks; }));
+  const Bytes payload = noise(100'000, 1);
+  auto send_all = [&](std::list<Peer>& side) {
+    for (Peer& peer : side) {
+      for (size_t index = 0; index < kMessages; ++index) peer.link->send(1, bytes_of(std::to_string(index)), payload);
+    }
+  };
+  send_all(peers);
+  send_all(server.peers);
+  peers.splice(peers.end(), server.peers);
+  ASSERT_TRUE(run([&] { return std::ranges::all_of(peers, [](auto& p) { return p.received.size() == kMessages; }); }));
+  for (const Peer& peer : peers) {
+    for (size_t index = 0; index < kMessages; ++index) {
+      ASSERT_EQ(peer.received[index].body, std::to_string(index));
+      ASSERT_EQ(hash_of(peer.received[index].payload.view()), hash_of(payload.view()));
+    }
+  }
+}
+
+TEST_P(LinkTest, DestroyingALinkSendsWhatWasQueued) {
+  Peer peer(*client, server.address);
+  peer.link->send(1, {}, noise(3'000'000, 1));
+  peer.link.reset();
+  ASSERT_TRUE(run([&] { return !server.peers.empty() && server.peers.front().closed; }));
+  EXPECT_EQ(server.message_count(), 1);
+  EXPECT_FALSE(peer.closed);
+}
+
+TEST_P(LinkTest, ALinkDestroyedInItsCallbackGetsNoMore) {
+  Peer peer(*client, server.address);
+  peer.after_message = [&] { peer.link.reset(); };
+  ASSERT_TRUE(run([&] { return !server.peers.empty(); }));
+  for (int count = 0; count < 3; ++count) server.peers.front().link->send(1, {}, {});
+  ASSERT_TRUE(run([&] { return server.peers.front().closed.has_value(); }));
+  EXPECT_EQ(peer.received.size(), 1);
+}
+
+TEST_P(LinkTest, AnOversizedMessageIsRefusedAfterThoseBeforeIt) {
+  Peer peer(*client, server.address);
+  peer.link->send(1, {}, {});
+  peer.link->send(2, {}, noise(kMaxFrameBytes + 1, 1));
+  ASSERT_TRUE(run([&] { return peer.closed.has_value(); }));
+  EXPECT_EQ(server.message_count(), 1);
+  EXPECT_THAT(*server.peers.front().closed, HasSubstr("over the limit"));
+  ASSERT_EQ(peer.received.size(), 1);
+  EXPECT_EQ(peer.received[0].type, static_cast<uint8_t>(Goodbye::kType));
+  EXPECT_THAT(peer.received[0].body, HasSubstr("over the limit"));
+}
+
+TEST_P(LinkTest, APeerThatDoesNotReadShowsInQueuedBytes) {
+  Peer peer(*client, server.address);
+  ASSERT_TRUE(run([&] { return !server.peers.empty(); }));
+  const Bytes payload = noise(1'000'000, 1);
+  for (int count = 0; count < 100; ++count) peer.link->send(1, {}, payload);
+  client->run_until(client->now() + 50ms);
+  EXPECT_GT(peer.link->queued_bytes(), 40'000'000);
+  EXPECT_TRUE(run([&] { return server.message_count() == 100; }));
+}
+
+TEST_P(LinkTest, FindsAHostByName) {
+  Peer peer(*client, {"localhost", server.address.port});
+  peer.link->send(1, {}, {});
+  EXPECT_TRUE(run([&] { return server.message_count() == 1; }));
+}
+
+TEST_P(LinkTest, ReportsAFailedConnectionLater) {
+  const Peer peer(*client, free_address());
+  EXPECT_FALSE(peer.closed);
+  ASSERT_TRUE(run([&] { return peer.closed.has_value(); }));
+  EXPECT_THAT(*peer.closed, HasSubstr("refused"));
+}
+
+TEST_P(LinkTest, RefusesAPortInUse) { EXPECT_THAT(node->listen(server.address, {}).error(), HasSubstr("in use")); }
+
+std::string name_case(const ::testing::TestParamInfo<Security>& info) {
+  return std::array{"Plain", "Encrypted", "Authenticated"}[static_cast<size_t>(info.param)];
+}
+INSTANTIATE_TEST_SUITE_P(Each, LinkTest,
+                         ::testing::Values(Security::none, Security::encrypted, Security::authenticated), name_case);
+
+TEST(Flood, OneLinkGetsABoundedShareOfATurn) {
+  const auto host = must(RealHost::create());
+  Server server(*host);
+  const Descriptor flood = raw_connection(server.address);
+  const Descriptor modest = raw_connection(server.address);
+  ASSERT_TRUE(run_until({host.get()}, [&] { return server.peers.size() == 2; }));
+  const std::vector<io::Envelope> many(50'000, io::Envelope(1, 0, 0));
+  raw_send(flood, std::as_bytes(std::span(many)));
+  raw_send(modest, std::as_bytes(std::span(many).first(1)));
+  ASSERT_TRUE(host->run_until([&] { return !server.peers.back().received.empty(); }, host->now() + kPatience));
+  EXPECT_LT(server.peers.front().received.size(), many.size() / 2);
+}
+
+TEST(LocalSocket, IsPrivateAndReplacesOnlyAStaleFile) {
+  const TempFolder folder;
+  const auto host = must(RealHost::create());
+  const Address address{folder / "live"};
+  const Address stale{folder / "stale"};
+  {
+    const Server server(*host, address);
+    EXPECT_EQ(std::filesystem::status(address.host).permissions(), std::filesystem::perms{0660});
+    EXPECT_THAT(host->listen(address, {}).error(), HasSubstr("in use"));
+    std::filesystem::create_hard_link(address.host, stale.host);
+  }
+  EXPECT_FALSE(std::filesystem::exists(address.host));
+  Server server(*host, stale);
+  Peer peer(*host, stale);
+  peer.link->send(1, {}, {});
+  EXPECT_TRUE(run_until({host.get()}, [&] { return server.message_count() == 1; }));
+}
+
+TEST(LocalSocket, NeverReplacesAnOrdinaryFile) {
+  const TempFolder folder;
+  const auto host = must(RealHost::create());
+  must(write_private_file(folder / "notes", "keep", IfExists::fail));
+  EXPECT_FALSE(host->listen({folder / "notes"}, {}));
+  EXPECT_EQ(must(read_private_file(folder / "notes")), "keep");
+  EXPECT_THAT(host->listen({std::string(200, 'x')}, {}).error(), HasSubstr("107 bytes"));
+}
+
+}  // namespace
+}  // namespace framealign::testing
