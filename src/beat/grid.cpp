@@ -49,6 +49,10 @@ Duration spacing_at(uint64_t period, int level) {
   return Duration(static_cast<int64_t>(period >> (kPeriodFractionBits + level)));
 }
 
+double drift_of(const BeatSegment& segment, uint64_t family) {
+  return static_cast<double>(static_cast<int64_t>(segment.period - family)) / static_cast<double>(family);
+}
+
 BeatSegment nominal_segment(uint64_t family) { return {.period = family, .settled = false}; }
 
 const Beat* find_beat(const View& view, uint64_t family) {

@@ -11,6 +11,8 @@ inline constexpr int kPeriodFractionBits = 32;
 // Level 0 is a family's base period. Each level above it halves the spacing, and each one below doubles it.
 inline constexpr int kFinestLevel = 12;
 inline constexpr int kCoarsestLevel = -20;
+// A tick this close to an older beat's takes that instant.
+inline constexpr Duration kSharingReach = 500us;
 
 // A frame rate as a family and a level: 120 fps is level 1 of the family of 60, and 30 fps is level -1.
 struct Tempo {
@@ -28,6 +30,7 @@ ClusterTime time_at(const BeatSegment& segment, Step step);
 Step step_at(const BeatSegment& segment, ClusterTime time);  // the last step at or before `time`
 Step nearest_step(const BeatSegment& segment, ClusterTime time, int level);
 Duration spacing_at(uint64_t period, int level);
+double drift_of(const BeatSegment& segment, uint64_t family);
 
 // The grid that a family has without a beat.
 BeatSegment nominal_segment(uint64_t family);

@@ -9,6 +9,7 @@
 namespace framealign {
 namespace {
 
+using beat::kSharingReach;
 using beat::Step;
 using beat::Stretch;
 using beat::time_at;
@@ -16,7 +17,6 @@ using beat::time_at;
 constexpr Duration kFinestSpacing = 2100us;
 // Genlocked cameras of up to 256 fps expose on this level's points, so these are the ones that families share.
 constexpr int kSharedLevel = 2;
-constexpr Duration kSharingReach = 500us;
 
 // The time of a point, once it has given way to an older beat's point nearby, and that one to an older one still.
 ClusterTime shared_time(std::span<const Beat> older, ClusterTime time) {

@@ -1,0 +1,108 @@
+#include "beat/fitter.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "beat/schedule.h"
+#include "core/limits.h"
+
+namespace framealign::beat {
+namespace {
+
+constexpr Duration kFitInterval = 1s;
+constexpr Duration kOldestSample = 8s;
+constexpr Duration kFurthestAhead = 2s;
+constexpr Duration kLeastRollCall = 10s;
+constexpr double kSameHouseDrift = 3e-6;
+
+bool plausible(const CameraPhase& phase, ClusterTime now) {
+  return phase.rate.valid() && phase.exposure > now - kOldestSample && phase.exposure < now + kFurthestAhead &&
+         phase.bound >= 0ns && phase.bound <= kHalfWindow;
+}
+
+bool share_a_house(const Fit& a, const Fit& b) {
+  return a.settled && b.settled &&
+         std::abs(a.line.drift - b.line.drift) <=
+             kSameHouseDrift + 3 * std::hypot(a.line.drift_error, b.line.drift_error);
+}
+
+struct Party {
+  Beat* beat = nullptr;
+  Fit fit;
+  const Party* leader = nullptr;
+};
+
+// Families on one house signal follow the oldest of them, and all take the average of their rates.
+void join_houses(std::vector<Party>& parties) {
+  for (auto party = parties.begin(); party != parties.end(); ++party) {
+    const auto leader = std::find_if(parties.begin(), party, [&](const Party& older) {
+      return older.leader == nullptr && share_a_house(older.fit, party->fit);
+    });
+    if (leader == party) continue;
+    party->leader = &*leader;
+    Line& pooled = leader->fit.line;
+    const Line& own = party->fit.line;
+    const double both = std::hypot(pooled.drift_error, own.drift_error);
+    pooled.drift += (own.drift - pooled.drift) * std::pow(pooled.drift_error / both, 2);
+    pooled.drift_error *= own.drift_error / both;
+  }
+  for (Party& party : parties) {
+    if (party.leader != nullptr) party.fit.line.drift = party.leader->fit.line.drift;
+  }
+}
+
+}  // namespace
+
+void Fitter::hear(const std::vector<PhaseSample>& samples, ClusterTime now) {
+  for (const PhaseSample& sample : samples) {
+    if (!plausible(sample.phase, now)) continue;
+    const uint64_t family = tempo_of(sample.phase.rate).family;
+    if (families_.size() >= kMaxFamilies && !families_.contains(family)) continue;
+    families_.try_emplace(family, family, now).first->second.hear(sample);
+  }
+}
+
+// A full list gives up its youngest idle beat, on whose ticks the fewest others rest.
+bool Fitter::make_room(std::vector<Beat>& beats, ClusterTime now) const {
+  if (beats.size() < kMaxFamilies) return true;
+  if (now - started_ < kLeastRollCall) return false;
+  const auto idle =
+      std::find_if(beats.rbegin(), beats.rend(), [&](const Beat& beat) { return !families_.contains(beat.family); });
+  if (idle == beats.rend()) return false;
+  beats.erase(std::next(idle).base());
+  return true;
+}
+
+void Fitter::revise(std::vector<Beat>& beats, ClusterTime now) {
+  if (started_ == ClusterTime{}) started_ = now;
+  const auto awaits_beat = [&](const auto& entry) {
+    const auto beat = std::ranges::find(beats, entry.first, &Beat::family);
+    return beat == beats.end() || beat->segments.empty() || !beat->segments.back().settled;
+  };
+  if (now < next_fit_ && std::ranges::none_of(families_, awaits_beat)) return;
+  next_fit_ = now + kFitInterval;
+
+  for (auto& [id, family] : families_) family.forget_the_silent(now);
+  std::erase_if(families_, [](const auto& entry) { return entry.second.empty(); });
+  std::map<uint64_t, Fit> fits;
+  for (auto& [id, family] : families_) {
+    const auto published = std::ranges::find(beats, id, &Beat::family);
+    const bool is_new = published == beats.end();
+    const auto fit = family.fit(now, is_new ? nullptr : &*published);
+    if (!fit || (is_new && !make_room(beats, now))) continue;
+    if (is_new) beats.push_back({.family = id});
+    fits.emplace(id, *fit);
+  }
+
+  std::vector<Party> parties;
+  for (Beat& beat : beats) {
+    if (const auto fit = fits.find(beat.family); fit != fits.end()) parties.push_back({&beat, fit->second});
+  }
+  join_houses(parties);
+  for (const Party& party : parties) {
+    const auto leader = party.leader ? std::optional(Leader{*party.leader->beat, party.leader->fit}) : std::nullopt;
+    revise_beat(*party.beat, party.fit, leader ? &*leader : nullptr, now);
+  }
+}
+
+}  // namespace framealign::beat

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "beat/family.h"
+
+namespace framealign::beat {
+
+// The conductor's side of the beats: hears cameras' phases, and keeps the published beats on them.
+class Fitter {
+ public:
+  void hear(const std::vector<PhaseSample>& samples, ClusterTime now);
+  // Call several times a second. Mostly it changes nothing.
+  void revise(std::vector<Beat>& beats, ClusterTime now);
+
+ private:
+  bool make_room(std::vector<Beat>& beats, ClusterTime now) const;
+
+  std::map<uint64_t, Family> families_;
+  ClusterTime started_{};
+  ClusterTime next_fit_{};
+};
+
+}  // namespace framealign::beat

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "beat/family.h"
+
+// Turns fits into published segments.
+//
+// Two agents choose the same instant only if they hold the same segment, and an agent may have been cut off for a
+// minute. So a correction is published further ahead than that, unless frames would stop fitting their tick first.
+namespace framealign::beat {
+
+inline constexpr Duration kFullNotice = 80s;
+
+// A beat that another one keeps step with, errors included, so that their coinciding ticks stay together.
+struct Leader {
+  const Beat& beat;
+  const Fit& fit;
+};
+
+void revise_beat(Beat& beat, const Fit& fit, const Leader* leader, ClusterTime now);
+
+}  // namespace framealign::beat

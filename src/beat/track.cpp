@@ -1,0 +1,67 @@
+#include "beat/track.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace framealign::beat {
+namespace {
+
+constexpr double kMemorySeconds = 12;
+// Exposures closer than this rest on the same anchors, and would count one error several times.
+constexpr Duration kLeastGap = 450ms;
+constexpr double kSampleError = 80e-6;
+constexpr double kDriftPrior = 300e-6;
+constexpr double kMaxDrift = 2000e-6;
+
+}  // namespace
+
+BeatSegment Line::segment(uint64_t family) const {
+  return {.origin = origin,
+          .period = family + static_cast<uint64_t>(std::llround(static_cast<double>(family) * drift))};
+}
+
+Track::Track(const CameraPhase& first)
+    : level_(tempo_of(first.rate).level),
+      period_(static_cast<double>(first.rate.seconds) / first.rate.frames),
+      bound_(first.bound),
+      first_(first.exposure),
+      latest_(first.exposure) {}
+
+void Track::add(const CameraPhase& phase) {
+  if (phase.exposure - latest_ < kLeastGap) return;
+  const Line expected = line();
+  const double gap = to_seconds(phase.exposure - latest_);
+  const double from_origin = to_seconds(phase.exposure - expected.origin);
+  const double period = period_ * (1 + expected.drift);
+  const double periods = std::round(from_origin / period);
+  const double surprise = std::abs(from_origin - periods * period);
+  if (surprise > to_seconds(phase.bound) + 3 * expected.drift_error * gap) {
+    *this = Track(phase);
+    return;
+  }
+
+  const double x = periods * period_;
+  mean_x_ -= x;
+  mean_y_ -= gap - x;
+  const double kept = std::exp(-gap / kMemorySeconds);
+  const double old_weight = weight_ * kept;
+  weight_ = old_weight + 1;
+  const double old_share = old_weight / weight_;
+  spread_xx_ = spread_xx_ * kept + old_share * mean_x_ * mean_x_;
+  spread_xy_ = spread_xy_ * kept + old_share * mean_x_ * mean_y_;
+  mean_x_ *= old_share;
+  mean_y_ *= old_share;
+  latest_ = phase.exposure;
+  bound_ = phase.bound;
+}
+
+Line Track::line() const {
+  // The prior only fills in for missing samples: pulling the drift toward zero would bias every camera alike.
+  const bool measured = spread_xx_ > 0;
+  const double drift = measured ? std::clamp(spread_xy_ / spread_xx_, -kMaxDrift, kMaxDrift) : 0;
+  return {.origin = latest_ + from_seconds(mean_y_ - drift * mean_x_),
+          .drift = drift,
+          .drift_error = measured ? kSampleError / std::sqrt(spread_xx_) : kDriftPrior};
+}
+
+}  // namespace framealign::beat

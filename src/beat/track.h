@@ -1,0 +1,43 @@
+#pragma once
+
+#include "beat/grid.h"
+
+namespace framealign::beat {
+
+// Exposures as a straight line over cluster time.
+struct Line {
+  ClusterTime origin{};    // an exposure
+  double drift = 0;        // the true period is the nominal one times 1 + drift
+  double drift_error = 0;  // one standard deviation
+
+  BeatSegment segment(uint64_t family) const;
+};
+
+// Follows one camera's exposures, by a regression that forgets old samples.
+class Track {
+ public:
+  explicit Track(const CameraPhase& first);
+
+  void add(const CameraPhase& phase);
+
+  Line line() const;
+  int level() const { return level_; }
+  Duration bound() const { return bound_; }
+  ClusterTime latest() const { return latest_; }
+  Duration span() const { return latest_ - first_; }
+
+ private:
+  int level_;
+  double period_;  // nominal, in seconds
+  Duration bound_;
+  ClusterTime first_;
+  ClusterTime latest_;
+  // Weighted sums. x is nominal time and y is how late an exposure was, both in seconds from the latest sample.
+  double weight_ = 1;
+  double mean_x_ = 0;
+  double mean_y_ = 0;
+  double spread_xx_ = 0;
+  double spread_xy_ = 0;
+};
+
+}  // namespace framealign::beat

@@ -1,0 +1,304 @@
+#include "conductor/conductor.h"
+
+#include <algorithm>
+#include <set>
+
+#include "beat/fitter.h"
+#include "clock/probe_server.h"
+#include "conductor/election.h"
+#include "conductor/members.h"
+#include "conductor/timekeeper.h"
+#include "conductor/view_links.h"
+
+namespace framealign::conductor {
+namespace {
+
+constexpr Duration kTick = 100ms;
+constexpr uint64_t kTicksPerSlowCall = 2;
+// After its own pause, or its promotion, a conductor gives the others this long to be heard.
+constexpr Duration kSilenceGrace = 500ms;
+constexpr Duration kTimeOfDayTolerance = 2ms;
+// Of each family, all nodes together relay about this many cameras.
+constexpr size_t kRelayedCameras = 512;
+constexpr size_t kLeastRelayedCameras = 8;
+
+Result<> check(const ConductorOptions& options) {
+  const size_t seats = options.seats.size();
+  if (seats != 1 && seats != 3 && seats != 5) return failure("a cluster needs 1, 3 or 5 seats, not {}", seats);
+  std::set<std::string_view> names;
+  for (const Member& seat : options.seats) {
+    if (auto valid = check_name(seat.name); !valid) return failure("a seat's name is wrong: {}", valid.error());
+    if (!names.insert(seat.name).second) return failure("two seats are named {}", seat.name);
+  }
+  return check_name(options.name);
+}
+
+class NodeConductor final : public Conductor {
+ public:
+  NodeConductor(Host& host, const ConductorOptions& options, std::unique_ptr<ClusterClock> clock,
+                std::function<void(const View&)> on_view)
+      : host_(host),
+        options_(options),
+        on_view_(std::move(on_view)),
+        view_{.members = options.seats},
+        peers_(host, options.name),
+        election_(host, peers_, options.name, options.seats),
+        time_(host, std::move(clock)),
+        links_(host, {.purpose = Purpose::conduct, .name = options.name, .instance = peers_.instance()}, view_,
+               {.on_view = [this](View view) { adopt_view(std::move(view)); },
+                .on_phases = [this](const PhaseRelay& relay) { take_phases(relay.era, relay.samples); }}),
+        timer_(host.make_timer([this] { tick(); })) {
+    if (options_.advertise.host.empty()) options_.advertise = options_.listen;
+    tell_clock();
+    tick_soon();
+  }
+
+  Result<> open() {
+    return host_
+        .open_datagrams({options_.listen, options_.probe_dscp},
+                        [this](const Datagram& datagram) { on_datagram(datagram); })
+        .map([&](auto socket) { socket_ = std::move(socket); });
+  }
+
+  void note_stored(uint32_t era, ClusterTime newest) override {
+    disk_read_ = true;
+    time_.note_used({era, newest});
+  }
+
+  void on_phase_report(uint64_t agent_instance, const PhaseReport& report) override {
+    take_phases(report.era, beat::samples_of(agent_instance, report));
+  }
+
+  Link::Handler* adopt(std::unique_ptr<Link> link, const Hello& hello) override {
+    return links_.adopt(std::move(link), hello);
+  }
+
+  void begin_draining() override { announce(Intent::drain); }
+  void leave() override { announce(Intent::leave); }
+
+  Result<> promote() override {
+    if (leading()) return {};
+    if (const Peer* leader = election_.live_leader()) return failure("node {} is conducting", leader->status.name);
+    if (!disk_read_ || !election_.waited_out_a_lease()) return failure("this node is still starting; try again");
+    if (election_.hears_majority(status())) return failure("a majority of the seats is up, and will elect a conductor");
+    resign_if_lapsed();
+    host_.count("conductor_promoted");
+    election_.promote();
+    judge_silence_from_ = host_.now() + kSilenceGrace;
+    tick_soon();
+    return {};
+  }
+
+  const View& view() const override { return view_; }
+  bool leading() const override { return in_office() && election_.won(); }
+  std::optional<ClockReading> now() const override { return time_.now(leading()); }
+  ClockReport clock_report() const override { return time_.report(leading()); }
+
+ private:
+  bool in_office() const { return election_.office() == Office::leading; }
+  void tick_soon() { timer_->set(host_.now()); }
+
+  void announce(Intent intent) {
+    intent_ = std::max(intent_, intent);
+    tick_soon();
+  }
+
+  Status status() const {
+    Status own{.name = options_.name,
+               .address = options_.advertise,
+               .seats_hash = election_.seats_hash(),
+               .edition = Edition::of(view_),
+               .high_water = time_.high_water(),
+               .office = election_.office(),
+               .intent = intent_,
+               .disk_read = disk_read_,
+               .may_vote = election_.is_seat() && disk_read_ && election_.waited_out_a_lease()};
+    const Fitness fitness = time_.fitness();
+    own.has_time = fitness > Fitness::timeless;
+    if (own.may_vote && election_.hears_majority(own) && better_informed_peer() == nullptr) {
+      own.fitness = intent_ == Intent::stay ? fitness : std::min(fitness, Fitness::departing);
+    }
+    return own;
+  }
+
+  const Peer* better_informed_peer() const {
+    const Peer* best = nullptr;
+    for (const Peer& peer : peers_.live()) {
+      if (peer.status.edition > (best ? best->status.edition : Edition::of(view_))) best = &peer;
+    }
+    return best;
+  }
+
+  void on_datagram(const Datagram& datagram) {
+    resign_if_lapsed();
+    if (is_time_message(datagram.bytes)) return on_probe(datagram);
+    const auto heard = peers_.hear(datagram);
+    if (!heard) return;
+    const Status& theirs = heard->beacon.status;
+    if (heard->believed) time_.note_used(theirs.high_water);
+    if (heard->believed && in_office() && theirs.edition > Edition::of(view_)) resign("a later conductor has led");
+
+    const Status own = status();
+    const bool granted = election_.hear(*heard, own);
+    if (heard->beacon.type == BeaconType::call) peers_.answer(datagram, heard->beacon, own, granted);
+    if (election_.office() == Office::standing && election_.won()) tick_soon();
+  }
+
+  void on_probe(const Datagram& datagram) {
+    const auto timebase = time_.timebase();
+    const auto used = answer_probe(host_, datagram, timebase);
+    // A later era would interrupt a running show, so only those who write frames can call for one.
+    if (used && (!timebase || datagram.sender.may(Action::publish))) time_.note_used({used->era, used->time});
+  }
+
+  void tick() {
+    const MachineTime now = host_.now();
+    timer_->set(now + kTick);
+    if (now > last_tick_ + kSilenceGrace) judge_silence_from_ = now + kSilenceGrace;
+    last_tick_ = now;
+    ++ticks_;
+
+    resign_if_lapsed();
+    time_.note_present();
+    peers_.forget_the_long_silent();
+    if (!election_.won() || in_office()) election_.campaign(status());
+    if (election_.won()) conduct();
+    if (in_office() && intent_ != Intent::stay && election_.has_successor()) resign("this node is draining");
+    follow_and_relay();
+    call_peers();
+  }
+
+  void call_peers() {
+    const Status own = status();
+    const bool slow_turn = ticks_ % kTicksPerSlowCall == 0;
+    if (own.office == Office::none && own.intent == Intent::stay && !slow_turn) return;
+    const auto is_seat = [&](const Member& member) {
+      return std::ranges::find(options_.seats, member.name, &Member::name) != options_.seats.end();
+    };
+    for (const Member& seat : options_.seats) {
+      if (seat.name != own.name) peers_.call(*socket_, seat, own);
+    }
+    if (!slow_turn) return;
+    for (const Member& member : view_.members) {
+      if (member.name == own.name) continue;
+      const bool live = peers_.find_live(member.name) != nullptr;
+      // A seat may have moved, and a promoted node is unknown to those who call only the seats.
+      const bool wanted = is_seat(member) ? !live : member.name == view_.conductor || (in_office() && !live);
+      if (wanted) peers_.call(*socket_, member, own);
+    }
+  }
+
+  void follow_and_relay() {
+    const Peer* leader = in_office() ? nullptr : election_.live_leader();
+    links_.keep_following(leader != nullptr ? leader : better_informed_peer());
+    if (ticks_ % kTicksPerSlowCall != 0) return;
+    const PhaseRelay relay{view_.era, to_relay_.take()};
+    if (leader != nullptr && !relay.samples.empty()) links_.pass_phases_up(relay);
+  }
+
+  void take_phases(uint32_t era, const std::vector<beat::PhaseSample>& samples) {
+    if (era == 0 || era != view_.era) return;
+    if (const auto reading = now(); leading()) return fitter_.hear(samples, reading->estimate);
+    const size_t share = kRelayedCameras / std::max<size_t>(view_.members.size(), 1);
+    to_relay_.add(samples, std::max(share, kLeastRelayedCameras));
+  }
+
+  void conduct() {
+    View next = view_;
+    if (!in_office() || !time_.timebase()) open_epoch(next);
+    const ClusterTime cluster_now = time_.now(true)->estimate;
+    const Duration lead = host_.wall_now().time_since_epoch() - cluster_now.time_since_epoch();
+    if (std::chrono::abs(lead - next.time_of_day_lead) > kTimeOfDayTolerance) next.time_of_day_lead = lead;
+    next.members = revise_members(next.members, status(), peers_, host_.now(), host_.now() >= judge_silence_from_);
+    fitter_.revise(next.beats, cluster_now);
+
+    if (next.epoch == view_.epoch && next.members == view_.members && next.beats == view_.beats &&
+        next.time_of_day_lead == view_.time_of_day_lead) {
+      return;
+    }
+    ++next.version;
+    publish(std::move(next));
+  }
+
+  void open_epoch(View& next) {
+    election_.take_office();
+    const Lineage lineage = time_.lead(view_.epoch).lineage;
+    if (lineage.era != next.era) next.beats.clear();
+    host_.log(Severity::info,
+              fmt::format("conducting {} era {}", lineage.era == next.era ? "on in" : "the new", lineage.era));
+    next.era = lineage.era;
+    next.epoch = lineage.epoch;
+    next.version = 0;
+    next.conductor = options_.name;
+    next.allowance = lineage.allowance;
+    fitter_ = {};
+  }
+
+  void resign_if_lapsed() {
+    if (!in_office() || election_.won()) return;
+    host_.count("conductor_lease_lapsed");
+    resign("no majority of the seats renewed the lease");
+  }
+
+  void resign(std::string_view reason) {
+    host_.log(Severity::info, fmt::format("no longer conducting: {}", reason));
+    election_.give_up();
+    time_.stop_leading();
+    tell_clock();
+  }
+
+  void adopt_view(View view) {
+    if (!view.newer_than(view_)) return;
+    if (in_office()) resign("a later conductor has led");
+    publish(std::move(view));
+  }
+
+  void publish(View view) {
+    view_ = std::move(view);
+    tell_clock();
+    links_.pass_view_down();
+    if (on_view_) on_view_(view_);
+  }
+
+  // The view may still name this node as conductor, from before it resigned or restarted. The clock must probe then.
+  void tell_clock() {
+    View view = view_;
+    if (!in_office() && view.conductor == options_.name) view.conductor.clear();
+    time_.follow(view);
+  }
+
+  Host& host_;
+  ConductorOptions options_;
+  std::function<void(const View&)> on_view_;
+  View view_;
+  Peers peers_;
+  Election election_;
+  Timekeeper time_;
+  ViewLinks links_;
+  beat::Fitter fitter_;
+  beat::SampleBox to_relay_;
+  Intent intent_ = Intent::stay;
+  bool disk_read_ = false;
+  uint64_t ticks_ = 0;
+  MachineTime last_tick_ = host_.now();
+  MachineTime judge_silence_from_ = MachineTime::min();
+  std::unique_ptr<Timer> timer_;
+  std::unique_ptr<DatagramSocket> socket_;
+};
+
+}  // namespace
+}  // namespace framealign::conductor
+
+namespace framealign {
+
+Result<std::unique_ptr<Conductor>> Conductor::start(Host& host, const ConductorOptions& options,
+                                                    std::function<void(const View&)> on_view) {
+  if (auto valid = conductor::check(options); !valid) return tl::unexpected(valid.error());
+  auto clock = ClusterClock::start(host, {.probes = {.dscp = options.probe_dscp}, .own_node = options.name});
+  if (!clock) return tl::unexpected(clock.error());
+  auto started = std::make_unique<conductor::NodeConductor>(host, options, std::move(*clock), std::move(on_view));
+  if (auto opened = started->open(); !opened) return tl::unexpected(opened.error());
+  return started;
+}
+
+}  // namespace framealign

@@ -1,0 +1,100 @@
+#include "conductor/timekeeper.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace framealign::conductor {
+namespace {
+
+constexpr Duration kEraGap = 10s;
+// A time this far ahead of ours is no clock error: it comes from an era that nobody mentioned when ours began.
+constexpr Duration kForeignLead = 5s;
+constexpr uint32_t kLastEra = uint32_t{1} << 31;
+constexpr ClusterTime kLatestStart = kLatestClusterTime - std::chrono::years(10);
+constexpr double kExactRateBound = 20e-6;
+// Each handover adds its estimator's rate error. Leaning toward the new conductor's crystal keeps their sum in bounds.
+constexpr double kRateLean = 0.5e-6;
+
+// Epochs count milliseconds of cluster time, so they rise even if every node that knew the last one has restarted.
+uint64_t epoch_at(ClusterTime time, uint64_t last_epoch) {
+  return std::max(last_epoch + 1, static_cast<uint64_t>(time.time_since_epoch() / 1ms));
+}
+
+Timebase rebased(Timebase timebase, MachineTime time) {
+  timebase.cluster = timebase.at(time);
+  timebase.machine = time;
+  return timebase;
+}
+
+}  // namespace
+
+void Timekeeper::note_used(HighWater used) {
+  if (used.era == 0 || used.era >= kLastEra || used.time > kLatestStart) return;
+  high_water_ = {std::max(high_water_.era, used.era), std::max(high_water_.time, used.time)};
+}
+
+void Timekeeper::note_present() {
+  const MachineTime now = host_.now();
+  if (own_) {
+    last_led_ = now;
+    note_used({own_->lineage.era, own_->at(now)});
+  } else if (const auto estimate = clock_->timebase(now)) {
+    note_used({estimate->lineage.era, estimate->at(now)});
+  }
+}
+
+void Timekeeper::follow(const View& view) {
+  note_used({.era = view.era});
+  clock_->follow(view);
+}
+
+bool Timekeeper::is_overtaken(const Timebase& timebase) const {
+  return high_water_.era > timebase.lineage.era || high_water_.time > timebase.at(host_.now()) + kForeignLead;
+}
+
+std::optional<Timebase> Timekeeper::timebase() const {
+  auto timebase = own_ ? own_ : clock_->timebase(host_.now());
+  if (timebase && is_overtaken(*timebase)) timebase.reset();
+  return timebase;
+}
+
+Fitness Timekeeper::fitness() const {
+  const auto line = timebase();
+  if (!line) return Fitness::timeless;
+  return line->bound <= kHandoverAllowance && line->rate_bound <= kExactRateBound ? Fitness::exact : Fitness::rough;
+}
+
+std::optional<ClockReading> Timekeeper::now(bool lease_holds) const {
+  if (!own_) return clock_->at(host_.now());
+  return ClockReading{own_->at(host_.now()), own_->lineage.allowance, own_->lineage.era, lease_holds};
+}
+
+ClockReport Timekeeper::report(bool lease_holds) const {
+  if (!own_) return clock_->report();
+  return {.certified = lease_holds, .bound = own_->lineage.allowance, .drift_ppm = -own_->rate * 1e6};
+}
+
+const Timebase& Timekeeper::lead(uint64_t last_epoch) {
+  const MachineTime now = host_.now();
+  last_led_ = now;
+  if (const auto estimate = timebase()) {
+    Timebase line = rebased(*estimate, now);
+    const double lean = std::clamp(line.rate, -kRateLean, kRateLean);
+    line.rate -= lean;
+    line.rate_bound += std::abs(lean);
+    host_.count(line.bound <= kHandoverAllowance ? "conductor_handover" : "conductor_rough_handover");
+    return own_.emplace(line.taken_over(epoch_at(line.cluster, last_epoch)));
+  }
+  const ClusterTime wall(host_.wall_now().time_since_epoch());
+  const ClusterTime start = std::max(std::min(wall, kLatestStart), high_water_.time + kEraGap);
+  host_.count("conductor_new_era");
+  return own_.emplace(Timebase::begin_era(high_water_.era + 1, epoch_at(start, last_epoch), now, start));
+}
+
+void Timekeeper::stop_leading() {
+  // Doubt grows from the last moment when the line was known to be the definition, which a pause may leave far back.
+  if (own_) clock_->resume_from(rebased(*own_, last_led_));
+  own_.reset();
+}
+
+}  // namespace framealign::conductor

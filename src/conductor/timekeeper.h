@@ -1,0 +1,42 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "clock/cluster_clock.h"
+#include "conductor/messages.h"
+
+namespace framealign::conductor {
+
+// A node's time: the line that it defines while it leads, or else its estimate of the conductor's.
+class Timekeeper {
+ public:
+  Timekeeper(Host& host, std::unique_ptr<ClusterClock> clock) : host_(host), clock_(std::move(clock)) {}
+
+  const HighWater& high_water() const { return high_water_; }
+  void note_used(HighWater used);
+  // Call often, while the lease still holds if there is one.
+  void note_present();
+  void follow(const View& view);
+
+  // Empty unless this node can vouch for the time in the newest era that it has heard of.
+  std::optional<Timebase> timebase() const;
+  Fitness fitness() const;
+  std::optional<ClockReading> now(bool lease_holds) const;
+  ClockReport report(bool lease_holds) const;
+
+  // Continues the timebase if it can, and begins a new era otherwise. The epoch will be above `last_epoch`.
+  const Timebase& lead(uint64_t last_epoch);
+  void stop_leading();
+
+ private:
+  bool is_overtaken(const Timebase& timebase) const;
+
+  Host& host_;
+  std::unique_ptr<ClusterClock> clock_;
+  std::optional<Timebase> own_;
+  MachineTime last_led_{};
+  HighWater high_water_;
+};
+
+}  // namespace framealign::conductor
