@@ -28,7 +28,6 @@ std::optional<UsedTime> answer_probe(const Host& host, const Datagram& datagram,
     reply.received = timebase->at(std::clamp(datagram.received, now - kOldestStamp, now));
     reply.sent = timebase->at(now);
     reply.bound = timebase->bound;
-    reply.hops = timebase->hops;
   }
   datagram.reply(wire::encode(reply));
   return UsedTime{.era = probe->era, .time = probe->used};

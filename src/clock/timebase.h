@@ -19,7 +19,6 @@ struct Timebase {
   double rate = 0;        // cluster time runs at 1 + rate
   Duration bound{};       // without the allowance; zero on the conductor
   double rate_bound = 0;
-  uint8_t hops = 0;  // from the conductor
 
   static Timebase begin_era(uint32_t era, uint64_t epoch, MachineTime now, ClusterTime start) {
     return {.lineage = {.era = era, .epoch = epoch, .allowance = kHandoverAllowance}, .machine = now, .cluster = start};

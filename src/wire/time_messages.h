@@ -29,8 +29,7 @@ struct TimeReply {
   ClusterTime received{};  // may be late, never early
   ClusterTime sent{};      // may be early, never late
   Duration bound{};        // the answering node's own, on both stamps
-  uint8_t hops = 0;        // from the conductor
-  FRAMEALIGN_FIELDS(type, nonce, lineage, received, sent, bound, hops)
+  FRAMEALIGN_FIELDS(type, nonce, lineage, received, sent, bound)
 };
 
 // Padded with zeros to the size of a reply, so that a forged sender gains nothing from a node.

@@ -1,0 +1,251 @@
+#include "clock/cluster_clock.h"
+
+#include <algorithm>
+#include <deque>
+#include <utility>
+
+#include "clock/estimator.h"
+#include "clock/node_picker.h"
+#include "clock/probe_server.h"
+
+namespace framealign {
+namespace {
+
+using timing::Estimator;
+using timing::RoundTrip;
+
+constexpr Duration kLongestRoundTrip = 5s;
+constexpr Duration kLongestNodeBound = 1s;
+constexpr Duration kOverdue = 3s;
+
+struct SentProbe {
+  uint64_t nonce = 0;
+  MachineTime time{};
+  Address node;
+};
+
+bool within(Duration span, Duration most) { return span >= Duration::zero() && span <= most; }
+
+bool is_plausible(const TimeReply& reply) {
+  const Lineage& lineage = reply.lineage;
+  return reply.type == TimeMessageType::reply && lineage.era > 0 && reply.received >= ClusterTime{} &&
+         reply.sent >= reply.received && reply.sent <= kLatestClusterTime && within(reply.bound, kLongestNodeBound) &&
+         within(lineage.allowance, kLongestNodeBound) && within(lineage.jumps, kLatestClusterTime.time_since_epoch()) &&
+         std::isfinite(lineage.rate_jumps) && lineage.rate_jumps >= 0;
+}
+
+class ProbingClock final : public ClusterClock {
+ public:
+  ProbingClock(Host& host, const ClockOptions& options)
+      : host_(host),
+        options_(options),
+        picker_(host, options.own_node),
+        probe_timer_(host.make_timer([this] { probe(); })),
+        second_ticker_(host, 1s, [this] { end_second(); }) {}
+
+  Result<> open() {
+    auto socket = host_.open_datagrams(options_.probes, [this](const Datagram& datagram) { receive(datagram); });
+    if (!socket) return failure("cannot open the socket for clock probes: {}", socket.error());
+    socket_ = std::move(*socket);
+    return {};
+  }
+
+  void follow(const View& view) override {
+    picker_.follow(view);
+    if (!std::exchange(probing_, true)) probe_timer_->set(host_.now());
+  }
+
+  std::optional<ClockReading> at(MachineTime time) const override {
+    if (!estimator_) return {};
+    const timing::Estimate estimate = estimator_->at(time);
+    return ClockReading{.estimate = estimate.time,
+                        .bound = estimate.bound + lineage_.allowance,
+                        .era = lineage_.era,
+                        .certified = estimate.certified};
+  }
+
+  void note_used(uint32_t era, ClusterTime time) override { used_ = std::max(used_, UsedTime{era, time}); }
+
+  std::optional<Timebase> timebase(MachineTime now) const override {
+    if (!is_certified(now)) return {};
+    Timebase line = estimator_->line_at(now);
+    line.lineage = lineage_;
+    return line;
+  }
+
+  void resume_from(const Timebase& own) override {
+    lineage_ = own.lineage;
+    estimator_ = Estimator::following(assumptions(), own, host_.now());
+    last_answer_ = host_.now();
+  }
+
+  ClockReport report() const override {
+    const MachineTime now = host_.now();
+    ClockReport report{.round_trip = round_trip_};
+    if (const auto reading = at(now)) {
+      report.certified = reading->certified;
+      report.bound = reading->bound;
+      const double rate = estimator_->line_at(now).rate;
+      report.drift_ppm = -rate / (1 + rate) / timing::kPpm;
+    }
+    if (!report.certified) report.problem = problem(now);
+    return report;
+  }
+
+ private:
+  timing::Assumptions assumptions() const { return {options_.declared_asymmetry, options_.trust_quiet_paths}; }
+  bool is_certified(MachineTime now) const { return estimator_ && estimator_->at(now).certified; }
+
+  void probe() {
+    std::optional<Address> node = picker_.next();
+    probing_ = node.has_value();
+    if (!node) return;
+
+    const UsedTime used = newest_used();
+    std::vector<std::byte> bytes = wire::encode(TimeProbe{.nonce = ++nonce_, .era = used.era, .used = used.time});
+    bytes.resize(wire::encoded_size(TimeReply{}));
+    const MachineTime now = host_.now();
+    socket_->send(*node, bytes);
+    sent_.push_back({nonce_, now, std::move(*node)});
+    while (sent_.front().time < now - kLongestRoundTrip) sent_.pop_front();
+
+    // Random instants cannot fall into step with the frames' bursts.
+    const Duration interval = probe_interval(now);
+    probe_timer_->set(now + interval / 2 + Duration(host_.random() % static_cast<uint64_t>(interval.count())));
+  }
+
+  Duration probe_interval(MachineTime now) const {
+    // Haste helps to find the gaps in a queue, but not when nothing comes back at all.
+    const bool unanswered = now - last_answer_ > kOverdue;
+    const Duration interval = timing::probe_interval(unanswered || (estimator_ && estimator_->calm()));
+    return options_.coarse ? 2 * interval : interval;
+  }
+
+  UsedTime newest_used() const {
+    const auto reading = at(host_.now());
+    UsedTime used = reading ? std::max(used_, UsedTime{reading->era, reading->estimate}) : used_;
+    used.time = std::clamp(used.time, ClusterTime{}, kLatestClusterTime);
+    return used;
+  }
+
+  void receive(const Datagram& datagram) {
+    const auto reply = wire::decode<TimeReply>(datagram.bytes);
+    if (!reply || sent_.empty()) return;
+    const uint64_t index = reply->nonce - sent_.front().nonce;
+    if (index >= sent_.size() || sent_[index].node.host.empty()) return;
+    const Address node = std::exchange(sent_[index].node, {});  // so that a replay matches nothing
+    if (!is_plausible(*reply)) return;
+
+    RoundTrip trip{sent_[index].time, reply->received, reply->sent, datagram.received, reply->bound};
+    if (trip.returned < trip.sent || !adopt(reply->lineage)) return;
+    trip.on_usual_path = picker_.on_answer(node, trip.delay() + 2 * trip.node_bound);
+    last_answer_ = host_.now();
+    least_round_trip_ = std::min(least_round_trip_, trip.delay());
+    if (estimator_) return estimator_->add(trip);
+    estimator_.emplace(assumptions(), trip);
+    round_trip_ = trip.delay();
+  }
+
+  // Moves on to a newer timebase. An older one is refused for as long as the present one can be vouched for.
+  bool adopt(const Lineage& offered) {
+    const auto order = std::tie(offered.era, offered.epoch) <=> std::tie(lineage_.era, lineage_.epoch);
+    if (std::is_eq(order)) return true;
+    if (std::is_lt(order) && (is_certified(host_.now()) || host_.now() - last_answer_ < kOverdue)) return false;
+    if (estimator_ && offered.era == lineage_.era && std::is_gt(order)) {
+      host_.count("clock_handover");
+      const Duration announced = offered.jumps - lineage_.jumps;
+      estimator_->allow_for_handover(announced < Duration::zero() ? offered.allowance - announced : announced,
+                                     std::min(std::abs(offered.rate_jumps - lineage_.rate_jumps), timing::kMaxRate));
+    } else if (estimator_) {
+      host_.count("clock_new_era");
+      used_ = newest_used();
+      estimator_.reset();
+      counted_ = {};
+    }
+    lineage_ = offered;
+    return true;
+  }
+
+  void end_second() {
+    picker_.end_second();
+    if (least_round_trip_ != Duration::max()) round_trip_ = std::exchange(least_round_trip_, Duration::max());
+    if (!estimator_) return;
+    estimator_->end_second(host_.now());
+    count_rare_paths();
+    if (probing_) log_changes();
+  }
+
+  void count_rare_paths() {
+    const Estimator::Counts before = std::exchange(counted_, estimator_->counts());
+    if (counted_.clock_steps > before.clock_steps) host_.count("clock_step");
+    if (counted_.sudden_rate_changes > before.sudden_rate_changes) host_.count("clock_sudden_rate_change");
+    const Estimator::Support support = estimator_->support();
+    if (support == std::exchange(support_, support)) return;
+    if (support == Estimator::Support::quiet_direction) host_.count("clock_on_quiet_direction");
+    if (support == Estimator::Support::steady_floors) host_.count("clock_on_steady_floors");
+  }
+
+  void log_changes() {
+    constexpr int kSecondsBeforeWarning = 5;
+    const MachineTime now = host_.now();
+    if (is_certified(now)) {
+      if (uncertified_seconds_ >= kSecondsBeforeWarning) host_.log(Severity::info, "the clock is locked again");
+      uncertified_seconds_ = 0;
+    } else if (uncertified_seconds_ < kSecondsBeforeWarning && ++uncertified_seconds_ == kSecondsBeforeWarning) {
+      host_.count("clock_unsynced");
+      host_.log(options_.coarse ? Severity::info : Severity::warning, "the clock is not locked: " + problem(now));
+    }
+  }
+
+  std::string problem(MachineTime now) const {
+    if (!estimator_ || now - last_answer_ > kOverdue) {
+      return "no node answers clock probes with a time; check that the cluster has a conductor and that UDP reaches "
+             "the nodes' ports";
+    }
+    const double round_trip = to_ms(round_trip_);
+    if (to_seconds(round_trip_) < 2 * timing::kWidestBound) {
+      return "the nodes that answer are unsure of the time themselves; check their links to the conductor";
+    }
+    if (!options_.declared_asymmetry) {
+      return fmt::format(
+          "the round trip of {:.1f} ms is too long to vouch for; if that is distance, set declared_asymmetry_ms to the "
+          "most that its two directions can differ; if it is congestion, give probes a clear path",
+          round_trip);
+    }
+    return fmt::format(
+        "the round trip of {:.1f} ms is too congested to vouch for, or declared_asymmetry_ms is over about 4; give "
+        "probes a clear path",
+        round_trip);
+  }
+
+  Host& host_;
+  ClockOptions options_;
+  timing::NodePicker picker_;
+  std::unique_ptr<DatagramSocket> socket_;
+  std::unique_ptr<Timer> probe_timer_;
+  Ticker second_ticker_;
+  bool probing_ = false;
+  uint64_t nonce_ = host_.random();
+  std::deque<SentProbe> sent_;
+
+  Lineage lineage_;
+  std::optional<Estimator> estimator_;
+  UsedTime used_;
+
+  MachineTime last_answer_ = host_.now();
+  Duration round_trip_{};
+  Duration least_round_trip_ = Duration::max();  // in this second
+  Estimator::Counts counted_;
+  Estimator::Support support_ = Estimator::Support::round_trips;
+  int uncertified_seconds_ = 0;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<ClusterClock>> ClusterClock::start(Host& host, const ClockOptions& options) {
+  auto clock = std::make_unique<ProbingClock>(host, options);
+  if (auto opened = clock->open(); !opened) return tl::unexpected(opened.error());
+  return clock;
+}
+
+}  // namespace framealign

@@ -1,0 +1,236 @@
+#include "clock/estimator.h"
+
+namespace framealign::timing {
+namespace {
+
+using Outcome = OffsetRange::Outcome;
+
+constexpr double kCleanRoundTrip = 1.5 * kMs;
+
+constexpr int kLeastIdleSeconds = 3;
+constexpr double kIdleJitter = 500 * kUs;
+constexpr double kIdleSlack = 100 * kUs;
+
+// A contradiction that this much explains is put down to the rate; a larger one is a step.
+constexpr double kSuddenJump = 500 * kUs;
+constexpr double kSuddenRateChange = 200 * kPpm;
+
+// A machine may be cut off for a minute and lose nothing.
+constexpr double kLongestSilence = 75;
+constexpr double kSilenceOnset = 3;
+
+constexpr double kUnprovenDisagreement = 2 * kMs;
+
+Cone cone_around(const OffsetRange& range, double offset, double rate) {
+  return {.error = range.offset().reach_from(offset), .growth = range.rate().reach_from(rate)};
+}
+
+Outcome narrow_or_loosen(OffsetRange& range, Direction direction, Point limit, uint64_t& loosenings) {
+  const Outcome outcome = range.narrow(direction, limit);
+  if (outcome != Outcome::contradiction) return outcome;
+  ++loosenings;
+  range.loosen(kSuddenJump, kSuddenRateChange);
+  return range.narrow(direction, limit);
+}
+
+}  // namespace
+
+Estimator::Estimator(const Assumptions& assumptions, const RoundTrip& first)
+    : assumptions_(assumptions), origin_(first.sent), cluster_origin_(first.received) {
+  add(first);
+}
+
+Estimator Estimator::following(const Assumptions& assumptions, const Timebase& line, MachineTime now) {
+  constexpr Duration kReplayed = 30s;
+  constexpr Duration kRounding = 20us;
+  const auto exact_at = [&](MachineTime time) {
+    return RoundTrip{time, line.at(time), line.at(time), time, line.bound + kRounding, false};
+  };
+  Estimator estimator(assumptions, exact_at(now - kReplayed));
+  for (MachineTime time = now - kReplayed + 1s; time <= now; time += 1s) estimator.add(exact_at(time));
+  return estimator;
+}
+
+void Estimator::add(const RoundTrip& trip) {
+  const double sent = seconds_at(trip.sent);
+  const double returned = seconds_at(trip.returned);
+  const Sample sample{
+      .leg = {Point{sent, to_seconds((trip.received - cluster_origin_) - (trip.sent - origin_))},
+              Point{returned, to_seconds((trip.returned - origin_) - (trip.answered - cluster_origin_))}},
+      .node_bound = to_seconds(trip.node_bound)};
+  advance(returned);
+  if (idle_round_trip_) idle_round_trip_ = std::min(*idle_round_trip_, sample.round_trip());
+  if (!measure(sample)) {
+    restart_after_step(std::min(last_heard_, sent) - kSilenceOnset);
+    measure(sample);
+  }
+  if (trip.on_usual_path) path_.add(sample);
+  last_heard_ = returned;
+  if (sample.round_trip() / 2 - least_delay() > kWidestBound) last_queued_ = returned;
+  publish();
+}
+
+void Estimator::advance(double now) {
+  measured_.advance(now);
+  witnessed_.advance(now);
+}
+
+// Every packet is a hard limit, since none arrives before it was sent. False if the limits contradict earlier ones.
+bool Estimator::measure(const Sample& sample) {
+  for (const Direction direction : kDirections) {
+    Point limit = sample.leg[direction];
+    limit.value += sample.node_bound - least_delay();
+    if (narrow_or_loosen(measured_, direction, limit, counts_.sudden_rate_changes) == Outcome::contradiction) {
+      return false;
+    }
+    const Outcome outcome = narrow_or_loosen(witnessed_, direction, limit, counts_.sudden_rate_changes);
+    if (outcome == Outcome::contradiction) drop_witnesses();
+    if (outcome != Outcome::nothing_new) narrowed_since_anchor_[direction] = true;
+  }
+  return true;
+}
+
+// What a declared asymmetry says that each direction takes at least.
+double Estimator::least_delay() const {
+  if (!idle_round_trip_ || !assumptions_.declared_asymmetry) return 0;
+  return std::max(0.0, (*idle_round_trip_ - to_seconds(*assumptions_.declared_asymmetry)) / 2 - kIdleSlack);
+}
+
+// The least round trip seen is the idle one only once round trips have shown no queue for a while.
+void Estimator::learn_idle_round_trip(const Second& second) {
+  if (idle_round_trip_) return;
+  const bool steady = second.round_trip - second.least_round_trip < kIdleJitter;
+  steady_round_trip_seconds_ = steady ? steady_round_trip_seconds_ + 1 : 0;
+  if (steady_round_trip_seconds_ >= kLeastIdleSeconds) idle_round_trip_ = second.least_round_trip;
+}
+
+void Estimator::restart_after_step(double since) {
+  ++counts_.clock_steps;
+  history_.withdraw_since(since, measured_.now());
+  measured_ = OffsetRange(measured_.now());
+  drop_witnesses();
+}
+
+void Estimator::drop_witnesses() {
+  witnessed_ = measured_;
+  holdover_.distrust();
+  path_ = {};
+  quiet_ = {QuietWitness(up), QuietWitness(down)};
+  floors_ = {};
+}
+
+void Estimator::end_second(MachineTime now) {
+  advance(seconds_at(now));
+  support_ = Support::none;
+  if (const Second* ended = path_.end_second(witnessed_, history_.current().rate)) {
+    const Second second = *ended;
+    const bool clean = second.round_trip + 2 * second.node_bound < kCleanRoundTrip;
+    calm_ = clean || (second.quiet[up] && second.quiet[down]);
+    learn_idle_round_trip(second);
+    if (clean) {
+      quiet_ = {QuietWitness(up), QuietWitness(down)};
+      floors_ = {};
+      doubt_ = 0;
+      support_ = Support::round_trips;
+    } else if (path_.shows_clock_step(history_.current().rate)) {
+      restart_after_step(second.end - kStepDetectionSeconds);
+      measure({.leg = second.lowest, .node_bound = second.node_bound});
+    } else {
+      support_ = hear_witnesses(second);
+    }
+  }
+  publish();
+  history_.keep_current();
+}
+
+Estimator::Support Estimator::hear_witnesses(const Second& second) {
+  const std::optional<Floors> floors = path_.floors();
+  const std::optional<Testimony> from_floors = floors_.observe(floors);
+  bool quiet_spoke = false;
+  doubt_ = 0;
+  for (QuietWitness& witness : quiet_) {
+    const auto testimony = witness.observe(second, floors, witnessed_.rate());
+    if (!testimony || !assumptions_.trust_quiet_paths) continue;
+    quiet_spoke = true;
+    doubt_ = std::max(doubt_, witness.doubt());
+    believe(*testimony);
+  }
+  if (quiet_spoke) return Support::quiet_direction;
+  if (!from_floors) return Support::none;
+
+  believe(*from_floors);
+  if (!floors_.proven()) narrowed_since_anchor_ = {};
+  return Support::steady_floors;
+}
+
+void Estimator::believe(const Testimony& testimony) {
+  for (const Direction direction : kDirections) {
+    const Point limit{testimony.time, testimony.offset.most[direction]};
+    const Outcome outcome = narrow_or_loosen(witnessed_, direction, limit, counts_.sudden_rate_changes);
+    if (outcome == Outcome::contradiction) return drop_witnesses();
+    if (outcome == Outcome::narrowed) narrowed_since_anchor_[direction] = true;
+  }
+}
+
+void Estimator::allow_for_handover(Duration jump, double rate_jump) {
+  measured_.loosen(to_seconds(jump), rate_jump);
+  witnessed_.loosen(to_seconds(jump), rate_jump);
+  holdover_.allow_for_jump(to_seconds(jump));
+  path_.allow_for_jump(to_seconds(jump));
+}
+
+void Estimator::publish() {
+  const double now = witnessed_.now();
+  if (narrowed_since_anchor_[up] && narrowed_since_anchor_[down] && witnessed_.offset().half_width() < kWidestBound) {
+    holdover_.anchor(witnessed_);
+    narrowed_since_anchor_ = {};
+  }
+
+  Fix fix{.time = now, .offset = witnessed_.offset().middle(), .rate = witnessed_.rate().middle()};
+  bool disputed = doubt_ > kWidestBound;
+  if (holdover_.started()) {
+    const double held = holdover_.offset_at(now);
+    if (support_ == Support::steady_floors && !floors_.proven() && holdover_.anchored_at() < now - kSilenceOnset) {
+      disputed |= std::abs(fix.offset - held) > kUnprovenDisagreement;
+    } else {
+      fix.offset = measured_.offset().clamp(held);
+      fix.rate = measured_.rate().clamp(holdover_.rate());
+    }
+    fix.coasting = holdover_.error_at(now);
+    fix.coasting.error += std::abs(fix.offset - held);
+    if (last_queued_ < holdover_.anchored_at() + kSilenceOnset) {
+      fix.silent_until = holdover_.anchored_at() + kLongestSilence;
+    }
+  }
+  fix.measured = cone_around(measured_, fix.offset, fix.rate);
+  fix.witnessed = cone_around(witnessed_, fix.offset, fix.rate);
+  if (disputed) {
+    fix.witnessed = fix.measured;
+    fix.coasting = {};
+  }
+  history_.update(fix);
+}
+
+ClusterTime Estimator::cluster_time(MachineTime time, double offset) const {
+  return cluster_origin_ + (time - origin_) + from_seconds(offset);
+}
+
+Estimate Estimator::at(MachineTime time) const {
+  constexpr double kLargestBound = 1e6;
+  const Fix::Value value = history_.at(seconds_at(time));
+  return {.time = cluster_time(time, value.offset),
+          .bound = from_seconds(std::min(value.bound, kLargestBound)),
+          .certified = value.certified};
+}
+
+Timebase Estimator::line_at(MachineTime now) const {
+  const Fix& fix = history_.current();
+  const double moment = seconds_at(now);
+  return {.machine = now,
+          .cluster = cluster_time(now, fix.at(moment).offset),
+          .rate = fix.rate,
+          .bound = from_seconds(fix.witnessed_bound_at(moment)),
+          .rate_bound = fix.witnessed.growth + kMaxRateChange * std::abs(moment - fix.time)};
+}
+
+}  // namespace framealign::timing

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "clock/fix.h"
+#include "clock/holdover.h"
+#include "clock/path.h"
+#include "clock/timebase.h"
+#include "clock/witnesses.h"
+#include "core/time.h"
+
+namespace framealign::timing {
+
+struct RoundTrip {
+  MachineTime sent{};
+  ClusterTime received{};
+  ClusterTime answered{};
+  MachineTime returned{};
+  Duration node_bound{};
+  bool on_usual_path = true;  // witnesses must not mix paths, but any round trip is a hard limit
+
+  Duration delay() const { return (returned - sent) - (answered - received); }
+};
+
+struct Assumptions {
+  std::optional<Duration> declared_asymmetry;
+  bool trust_quiet_paths = true;
+};
+
+struct Estimate {
+  ClusterTime time{};
+  Duration bound{};
+  bool certified = false;
+};
+
+constexpr Duration probe_interval(bool calm) { return calm ? 100ms : 10ms; }
+
+// Turns the round trips of one era into cluster time with a bound. It knows nothing of packets or nodes.
+class Estimator {
+ public:
+  enum class Support : uint8_t { round_trips, quiet_direction, steady_floors, none };
+  struct Counts {
+    uint64_t clock_steps = 0;
+    uint64_t sudden_rate_changes = 0;
+  };
+
+  Estimator(const Assumptions& assumptions, const RoundTrip& first);
+  // As if it had been following a line that is known exactly.
+  static Estimator following(const Assumptions& assumptions, const Timebase& line, MachineTime now);
+
+  void add(const RoundTrip& trip);
+  void end_second(MachineTime now);  // call about once a second
+  void allow_for_handover(Duration jump, double rate_jump);
+
+  Estimate at(MachineTime time) const;
+  // The line for others to follow. Its bound never rests on coasting, so passing it on cannot make it look fresher.
+  Timebase line_at(MachineTime now) const;
+  // Whether the last second's probes met so little queueing that more of them would tell nothing new.
+  bool calm() const { return calm_; }
+  Support support() const { return support_; }
+  const Counts& counts() const { return counts_; }
+
+ private:
+  double seconds_at(MachineTime time) const { return to_seconds(time - origin_); }
+  ClusterTime cluster_time(MachineTime time, double offset) const;
+  void advance(double now);
+  double least_delay() const;
+  void learn_idle_round_trip(const Second& second);
+  bool measure(const Sample& sample);
+  void restart_after_step(double since);
+  Support hear_witnesses(const Second& second);
+  void believe(const Testimony& testimony);
+  void drop_witnesses();
+  void publish();
+
+  Assumptions assumptions_;
+  MachineTime origin_;
+  ClusterTime cluster_origin_;
+
+  OffsetRange measured_{0};
+  OffsetRange witnessed_{0};
+  std::array<bool, 2> narrowed_since_anchor_{};
+  Holdover holdover_;
+  double last_heard_ = 0;
+  double last_queued_ = 0;
+  FixHistory history_{{}};
+
+  Path path_;
+  std::array<QuietWitness, 2> quiet_{QuietWitness(up), QuietWitness(down)};
+  FloorWitness floors_;
+  double doubt_ = 0;
+  std::optional<double> idle_round_trip_;
+  int steady_round_trip_seconds_ = 0;
+
+  bool calm_ = false;
+  Support support_ = Support::round_trips;
+  Counts counts_;
+};
+
+}  // namespace framealign::timing

@@ -1,0 +1,58 @@
+#include "clock/fix.h"
+
+namespace framealign::timing {
+namespace {
+
+// Coasting may not vouch for a time that a changing rate could have put this far out.
+constexpr double kWorstCoastingError = 4 * kMs;
+constexpr double kLeastBound = 150 * kUs;
+constexpr double kHistorySeconds = 300;
+constexpr double kHindsightSeconds = 60;
+
+double with_rate_change(const Cone& cone, double distance) {
+  return cone.error + std::min(cone.growth + kMaxRateChange * distance / 2, 2 * kMaxRate) * distance;
+}
+
+}  // namespace
+
+double Fix::witnessed_bound_at(double moment) const { return with_rate_change(witnessed, std::abs(moment - time)); }
+
+Fix::Value Fix::at(double moment) const {
+  const double distance = std::abs(moment - time);
+  const double estimate = offset + rate * (moment - time);
+  const double bound = witnessed_bound_at(moment);
+  const bool may_coast = coasting.error + coasting.growth * distance < kWidestBound &&
+                         (bound < kWorstCoastingError || (moment < silent_until && moment > time - 2));
+  if (!withdrawn && (bound < kWidestBound || may_coast)) {
+    return {.offset = estimate, .bound = std::clamp(bound, kLeastBound, kWidestBound), .certified = true};
+  }
+  return {.offset = estimate, .bound = with_rate_change(measured, distance)};
+}
+
+void FixHistory::keep_current() {
+  past_.push_back(current_);
+  while (past_.front().time < current_.time - kHistorySeconds) past_.pop_front();
+}
+
+void FixHistory::withdraw_since(double time, double now) {
+  // Repeated steps share one marker, so that the history stays bounded.
+  if (!past_.empty() && past_.back().withdrawn) past_.pop_back();
+  Fix marker = current_;
+  marker.offset += marker.rate * (now - marker.time);
+  marker.time = now;
+  past_.push_back(marker);
+  for (auto fix = past_.rbegin(); fix != past_.rend() && fix->time > time; ++fix) fix->withdrawn = true;
+}
+
+Fix::Value FixHistory::at(double moment) const {
+  if (past_.empty() || moment > past_.back().time) return current_.at(moment);
+  const auto next = std::ranges::lower_bound(past_, moment, {}, &Fix::time);
+  for (auto fix = next; fix != past_.end(); ++fix) {
+    if (fix->withdrawn || fix->time > moment + kHindsightSeconds) return next->at(moment);
+    if (const Fix::Value value = fix->at(moment); value.certified) return value;
+  }
+  const Fix::Value latest = current_.at(moment);
+  return latest.certified ? latest : next->at(moment);
+}
+
+}  // namespace framealign::timing

@@ -1,0 +1,37 @@
+#include "clock/holdover.h"
+
+namespace framealign::timing {
+namespace {
+
+constexpr double kRateBaseline = 60;
+constexpr double kAnchorSpacing = 1;
+constexpr double kRateWander = 5 * kPpm;
+// A range's middle is steadier than its width suggests, since a path's asymmetry is the same at both ends of a
+// baseline.
+constexpr double kMiddleNoise = 300 * kUs;
+
+}  // namespace
+
+void Holdover::anchor(const OffsetRange& range) {
+  const Point anchor{range.now(), range.offset().middle()};
+  const double coasted = error_at(anchor.time).error + std::abs(anchor.value - offset_at(anchor.time));
+  error_ = {.error = std::min(range.offset().half_width(), coasted), .growth = range.rate().half_width()};
+  started_ = true;
+  anchor_ = anchor;
+  rate_ = range.rate().middle();
+
+  if (earlier_.empty() || anchor.time >= earlier_.back().time + kAnchorSpacing) earlier_.push_back(anchor);
+  while (earlier_.size() > 1 && earlier_[1].time < anchor.time - kRateBaseline) earlier_.pop_front();
+  if (const double baseline = anchor.time - earlier_.front().time; baseline >= kAnchorSpacing) {
+    rate_ = range.rate().clamp((anchor.value - earlier_.front().value) / baseline);
+    error_.growth = std::min(error_.growth, kMiddleNoise / baseline);
+  }
+  error_.growth += kRateWander;
+}
+
+void Holdover::distrust() {
+  error_ = {};
+  earlier_.clear();
+}
+
+}  // namespace framealign::timing

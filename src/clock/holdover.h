@@ -1,0 +1,32 @@
+#pragma once
+
+#include <deque>
+
+#include "clock/fix.h"
+
+namespace framealign::timing {
+
+// The line through the offset's recent fixes, to coast along until the next.
+class Holdover {
+ public:
+  // Moves the line to the middle of a range that fresh evidence has just narrowed from both sides.
+  void anchor(const OffsetRange& range);
+  void allow_for_jump(double jump) { error_.error += jump; }
+  // The line stays as the best guess, but vouches for nothing until it is anchored again.
+  void distrust();
+
+  bool started() const { return started_; }
+  double anchored_at() const { return anchor_.time; }
+  double rate() const { return rate_; }
+  double offset_at(double time) const { return anchor_.value + rate_ * (time - anchor_.time); }
+  Cone error_at(double time) const { return {error_.error + error_.growth * (time - anchor_.time), error_.growth}; }
+
+ private:
+  bool started_ = false;
+  Point anchor_;
+  double rate_ = 0;
+  Cone error_;
+  std::deque<Point> earlier_;
+};
+
+}  // namespace framealign::timing

@@ -1,0 +1,76 @@
+#include "clock/node_picker.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace framealign::timing {
+namespace {
+
+// In a cluster this small the conductor can answer everybody, and its answers are the tightest.
+constexpr size_t kSmallCluster = 5;
+constexpr Duration kSilence = 600ms;
+constexpr uint64_t kScoutEvery = 8;
+constexpr uint64_t kScoutEveryInSilence = 2;
+constexpr Duration kGoodWidth = 1500us;
+constexpr Duration kAboutAsGood = 300us;
+
+}  // namespace
+
+void NodePicker::follow(const View& view) {
+  const bool wants_conductor = !own_node_.empty() || view.members.size() <= kSmallCluster;
+  std::vector<Address> candidates;
+  nodes_.clear();
+  if (!own_node_.empty() && view.conductor == own_node_) return;
+  for (const Member& member : view.members) {
+    if (!own_node_.empty() && member.name == own_node_) continue;
+    nodes_.push_back(member.address);
+    if (wants_conductor ? member.name == view.conductor : member.state == MemberState::up) {
+      candidates.push_back(member.address);
+    }
+  }
+  if (!favourite_ || std::ranges::count(candidates, *favourite_) == 0) {
+    favourite_.reset();
+    if (!candidates.empty()) favourite_ = candidates[host_.random() % candidates.size()];
+    next_scouted_ = host_.random() % std::max<size_t>(nodes_.size(), 1);
+  }
+  if (!usual_ || std::ranges::count(nodes_, *usual_) == 0) {
+    usual_ = favourite_;
+    usual_heard_ = host_.now();
+    best_width_ = best_width_before_ = Duration::max();
+  }
+}
+
+bool NodePicker::usual_is_silent() const { return !usual_ || host_.now() - usual_heard_ > kSilence; }
+
+std::optional<Address> NodePicker::next() {
+  if (nodes_.empty()) return {};
+  const bool silent = usual_is_silent();
+  const uint64_t period = silent ? kScoutEveryInSilence : kScoutEvery;
+  if (++probes_ % period != 0 && usual_) return usual_;
+  if (!silent && std::min(best_width_, best_width_before_) < kGoodWidth) return favourite_ ? favourite_ : usual_;
+  return nodes_[next_scouted_++ % nodes_.size()];
+}
+
+bool NodePicker::on_answer(const Address& node, Duration width) {
+  if (node == usual_) {
+    usual_heard_ = host_.now();
+    best_width_ = std::min(best_width_, width);
+    return true;
+  }
+  const Duration to_beat = std::min(best_width_, best_width_before_);
+  const bool better = node == favourite_ ? width - kAboutAsGood < to_beat : to_beat > kGoodWidth && width < to_beat / 2;
+  if (!better && !usual_is_silent()) return false;
+  move_to(node, width);
+  return true;
+}
+
+void NodePicker::move_to(const Address& node, Duration width) {
+  if (usual_) host_.count("clock_changed_node");
+  usual_ = node;
+  usual_heard_ = host_.now();
+  best_width_ = best_width_before_ = width;
+}
+
+void NodePicker::end_second() { best_width_before_ = std::exchange(best_width_, Duration::max()); }
+
+}  // namespace framealign::timing

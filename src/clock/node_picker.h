@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/host.h"
+#include "wire/view.h"
+
+namespace framealign::timing {
+
+// Chooses which node each probe goes to. Most go to one *usual* node, since witnesses need one path. Some scout the
+// others while the usual one is silent or slow, or is not the one that this client should be using.
+class NodePicker {
+ public:
+  NodePicker(Host& host, std::string own_node) : host_(host), own_node_(std::move(own_node)) {}
+
+  void follow(const View& view);
+  // Empty if there is nobody to ask.
+  std::optional<Address> next();
+  // `width` is how much room the answer left for the offset. Returns whether the node is the usual one.
+  bool on_answer(const Address& node, Duration width);
+  void end_second();
+  bool usual_is_silent() const;
+
+ private:
+  void move_to(const Address& node, Duration width);
+
+  Host& host_;
+  std::string own_node_;
+  std::vector<Address> nodes_;
+  std::optional<Address> favourite_;
+  std::optional<Address> usual_;
+  MachineTime usual_heard_{};
+  Duration best_width_ = Duration::max();  // of the usual node, in this second and the last
+  Duration best_width_before_ = Duration::max();
+  uint64_t probes_ = 0;
+  uint64_t next_scouted_ = 0;
+};
+
+}  // namespace framealign::timing

@@ -1,0 +1,1 @@
+framealign_tests(clock fa_clock fa_world)

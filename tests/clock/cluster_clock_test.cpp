@@ -1,0 +1,323 @@
+#include "clock/cluster_clock.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "clock/probe_server.h"
+#include "world/world.h"
+
+namespace framealign {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr ClusterTime kEraStart{1000h};
+
+// Stands for a node: it answers with its own line while it leads, and otherwise with what it follows.
+struct TimeNode {
+  TimeNode(sim::World& world, const std::string& name, double drift_ppm)
+      : computer(world.add_computer(name, {.drift_ppm = drift_ppm})),
+        process(computer.start_process()),
+        clock(*ClusterClock::start(process, {.own_node = name})),
+        socket(*process.open_datagrams({.bind = computer.address()}, [this](const Datagram& datagram) {
+          const auto told = answer_probe(process, datagram, own ? own : clock->timebase(process.now()));
+          if (told) used = std::max(used, *told);
+        })) {}
+
+  sim::Computer& computer;
+  sim::Process& process;
+  std::optional<Timebase> own;
+  UsedTime used;
+  std::unique_ptr<ClusterClock> clock;
+  std::unique_ptr<DatagramSocket> socket;
+};
+
+struct Clocks : testing::Test {
+  void SetUp() override {
+    for (const double drift : {-190.0, 40.0, 170.0}) add_node(drift);
+    lead(0, Timebase::begin_era(1, 1, nodes[0].process.now(), kEraStart));
+  }
+
+  void add_node(double drift_ppm) {
+    const TimeNode& node = nodes.emplace_back(world, fmt::format("node{}", nodes.size()), drift_ppm);
+    view.members.push_back({.name = node.computer.name(), .address = node.computer.address()});
+  }
+  void lead(size_t index, const Timebase& line) {
+    leader = index;
+    nodes[index].own = line;
+    view.conductor = nodes[index].computer.name();
+    for (TimeNode& node : nodes) node.clock->follow(view);
+    if (clock) clock->follow(view);
+  }
+  void hand_over_to(size_t index) {
+    const auto followed = nodes[index].clock->timebase(nodes[index].process.now());
+    ASSERT_TRUE(followed);
+    lead(index, followed->taken_over(followed->lineage.epoch + 1));
+  }
+  void start(const ClockOptions& options = {}) {
+    clock = *ClusterClock::start(process, options);
+    clock->follow(view);
+  }
+
+  ClusterTime truth() const { return nodes[leader].own->at(nodes[leader].process.now()); }
+  bool certified() const {
+    const auto reading = clock->at(process.now());
+    return reading && reading->certified;
+  }
+  // Checks twenty times a second that the reading is certified and right, and returns its widest bound.
+  Duration expect_locked_for(Duration span) {
+    Duration widest{};
+    for (const TrueTime end = world.now() + span; world.now() < end && !HasFailure();) {
+      world.run_for(50ms);
+      const ClockReading reading = clock->at(process.now()).value_or(ClockReading{});
+      EXPECT_TRUE(reading.certified) << "at " << to_seconds(world.now().time_since_epoch());
+      EXPECT_LE(to_ms(abs(reading.estimate - truth())), to_ms(reading.bound));
+      widest = std::max(widest, reading.bound);
+    }
+    return widest;
+  }
+  void congest_both_ways() { machine.up.congestion = machine.down.congestion = {.floor = 10ms, .queue = 20ms}; }
+
+  sim::World world;
+  std::deque<TimeNode> nodes;
+  View view;
+  size_t leader = 0;
+  sim::Computer& machine = world.add_computer("machine", {.drift_ppm = 200, .clock_reads = MachineTime(7h)});
+  sim::Process& process = machine.start_process();
+  std::unique_ptr<ClusterClock> clock;
+};
+
+TEST_F(Clocks, LocksOnTheFirstAnswerAndThenProbesSlowly) {
+  start();
+  EXPECT_FALSE(clock->at(process.now()));
+  world.run_for(5ms);
+  EXPECT_LT(expect_locked_for(2s), 700us);
+  const uint64_t sent = machine.sent.datagrams;
+  EXPECT_LT(expect_locked_for(60s), 500us);
+  EXPECT_LT(machine.sent.datagrams - sent, 11 * 60);
+  EXPECT_NEAR(clock->report().drift_ppm, 390, 2);
+}
+
+TEST_F(Clocks, TimesMomentsLongPastAndBeforeTheFirstAnswer) {
+  const MachineTime then = process.now();
+  const ClusterTime truth_then = truth();
+  world.run_for(8s);
+  start();
+  world.run_for(200s);
+  const auto reading = clock->at(then);
+  EXPECT_TRUE(reading->certified);
+  EXPECT_LE(abs(reading->estimate - truth_then), reading->bound);
+}
+
+TEST_F(Clocks, RidesThroughTheConductorsSilentDeath) {
+  start();
+  world.run_for(3s);
+  nodes[0].computer.cut_off();
+  expect_locked_for(3s);
+  hand_over_to(2);
+  EXPECT_LT(expect_locked_for(30s), 1500us);
+  EXPECT_LT(clock->at(process.now())->bound, 500us);
+}
+
+TEST_F(Clocks, RidesThroughManyHandoversWhileStarvedBothWays) {
+  start();
+  world.run_for(30s);
+  congest_both_ways();
+  for (size_t round = 1; round < 12; ++round) {
+    expect_locked_for(40s);
+    TimeNode& old = nodes[leader];
+    old.computer.cut_off();
+    expect_locked_for(2s);
+    hand_over_to(round % nodes.size());
+    old.clock->resume_from(*std::exchange(old.own, {}));
+    expect_locked_for(5s);
+    old.computer.heal();
+  }
+}
+
+TEST_F(Clocks, FollowsAnotherNodeWhenCutOffFromTheConductor) {
+  start();
+  world.run_for(1s);
+  machine.cut_off_from(nodes[0].computer);
+  EXPECT_LT(expect_locked_for(200s), 1ms);
+}
+
+TEST_F(Clocks, LeavesANodeWhoseLinkIsCongested) {
+  start();
+  world.run_for(5s);
+  hand_over_to(1);
+  nodes[0].own.reset();
+  world.run_for(5s);
+  machine.cut_off_from(nodes[1].computer);
+  expect_locked_for(5s);
+  for (const size_t congested : {0, 2}) {
+    nodes[congested].computer.down.congestion = {.floor = 10ms, .queue = 20ms};
+    expect_locked_for(100s);
+    EXPECT_LT(clock->at(process.now())->bound, 700us);
+    nodes[congested].computer.down.congestion = {};
+  }
+}
+
+TEST_F(Clocks, CoastsThroughAMinuteOfSilenceButNotForever) {
+  start();
+  world.run_for(10s);
+  machine.cut_off();
+  expect_locked_for(62s);
+  world.run_for(30s);
+  EXPECT_FALSE(certified());
+  EXPECT_THAT(clock->report().problem, HasSubstr("no node answers"));
+  machine.heal();
+  EXPECT_TRUE(world.run_until([&] { return certified(); }, 1s));
+}
+
+TEST_F(Clocks, NodesWithoutAConductorCannotKeepEachOtherLocked) {
+  start();
+  world.run_for(60s);
+  nodes[0].computer.cut_off();
+  expect_locked_for(60s);
+  world.run_for(240s);
+  EXPECT_FALSE(certified());
+  EXPECT_FALSE(nodes[1].clock->timebase(nodes[1].process.now()));
+}
+
+TEST_F(Clocks, NamesTheSettingForALongRoundTrip) {
+  machine.up.delay = machine.down.delay = 20ms;
+  start();
+  world.run_for(10s);
+  EXPECT_FALSE(certified());
+  EXPECT_THAT(clock->report().problem, HasSubstr("set declared_asymmetry_ms"));
+}
+
+TEST_F(Clocks, ADeclaredAsymmetryKeepsARemoteSiteLockedThroughAHandover) {
+  machine.up.delay = 96'500us;
+  machine.down.delay = 93'500us;
+  start({.declared_asymmetry = 3ms});
+  world.run_for(5s);
+  expect_locked_for(30s);
+  nodes[0].computer.cut_off();
+  expect_locked_for(2s);
+  hand_over_to(1);
+  expect_locked_for(60s);
+}
+
+TEST_F(Clocks, AnUncertifiedEstimateCoastsInsteadOfSplittingTheRoundTrip) {
+  start({.trust_quiet_paths = false, .coarse = true});
+  world.run_for(60s);
+  for (int second = 0; second < 600; ++second) {
+    machine.up.congestion = {.floor = 40ms + second % 7 * 9ms + second / 20 % 2 * 9ms, .queue = 50ms};
+    world.run_for(1s);
+  }
+  const auto reading = clock->at(process.now());
+  EXPECT_FALSE(reading->certified);
+  EXPECT_LT(abs(reading->estimate - truth()), 2ms);
+  EXPECT_GT(reading->bound, 20ms);
+}
+
+TEST_F(Clocks, TellsNodesWithoutATimebaseWhatItHasUsedAndFollowsTheNewEra) {
+  start();
+  world.run_for(5s);
+  nodes[0].own.reset();
+  clock->note_used(1, kEraStart + 1h);
+  world.run_for(2s);
+  EXPECT_EQ(nodes[0].used, (UsedTime{1, kEraStart + 1h}));
+
+  lead(0, Timebase::begin_era(2, 2, nodes[0].process.now(), kEraStart + 2h));
+  world.run_for(1500ms);
+  expect_locked_for(5s);
+  EXPECT_EQ(clock->at(process.now())->era, 2);
+}
+
+TEST_F(Clocks, IgnoresADeposedConductor) {
+  start();
+  world.run_for(10s);
+  hand_over_to(1);
+  world.run_for(2s);
+  nodes[0].own->cluster += 50ms;
+  machine.cut_off_from(nodes[1].computer);
+  expect_locked_for(30s);
+}
+
+TEST_F(Clocks, SpreadsClientsOverALargeCluster) {
+  while (nodes.size() < 10) add_node(0);
+  lead(0, *nodes[0].own);
+  world.run_for(2s);
+  std::vector<std::unique_ptr<ClusterClock>> clients;
+  for (int count = 0; count < 200; ++count) {
+    clients.emplace_back(*ClusterClock::start(process, {}))->follow(view);
+  }
+  world.run_for(5s);
+  EXPECT_LT(nodes[0].computer.received.datagrams, machine.sent.datagrams / 4);
+  for (const auto& client : clients) EXPECT_LT(client->at(process.now())->bound, 700us);
+}
+
+TEST_F(Clocks, AWallClockStepChangesNothing) {
+  start();
+  world.run_for(5s);
+  machine.clock.step_wall(-1h);
+  nodes[0].computer.clock.step_wall(30s);
+  EXPECT_LT(expect_locked_for(5s), 500us);
+}
+
+TEST_F(Clocks, WithdrawsTheMomentsAroundAStepOfTheMachineClock) {
+  start();
+  world.run_for(20s);
+  const MachineTime well_before = process.now() - 10s;
+  machine.clock.jump(5ms);
+  const MachineTime just_after = process.now();
+  world.run_for(200ms);
+  expect_locked_for(5s);
+  EXPECT_FALSE(clock->at(just_after)->certified);
+  EXPECT_TRUE(clock->at(well_before)->certified);
+}
+
+TEST_F(Clocks, SurvivesItsOwnPauseAndTheNodes) {
+  start();
+  for (sim::Process* paused : {&process, &nodes[0].process}) {
+    world.run_for(5s);
+    paused->pause();
+    world.run_for(4s);
+    paused->resume();
+    expect_locked_for(5s);
+  }
+}
+
+TEST_F(Clocks, CountsAReplyOnceAndRefusesNonsense) {
+  std::vector<std::function<void(TimeReply&)>> faults{
+      [](TimeReply& reply) { reply.nonce += 1'000'000; }, [](TimeReply& reply) { reply.bound = -1s; },
+      [](TimeReply& reply) { reply.sent = ClusterTime::max(); }, [](TimeReply& reply) { reply.sent -= 1s; },
+      [](TimeReply& reply) { reply.lineage.rate_jumps = std::nan(""); }};
+  size_t count = 0;
+  nodes[0].socket.reset();
+  nodes[0].socket = *nodes[0].process.open_datagrams({.bind = nodes[0].computer.address()}, [&](const Datagram& probe) {
+    TimeReply wrong{.nonce = wire::decode<TimeProbe>(probe.bytes)->nonce, .lineage = nodes[0].own->lineage};
+    wrong.received = wrong.sent = truth() + 1s;
+    if (++count % 2 == 0) {
+      answer_probe(nodes[0].process, probe, nodes[0].own);
+    } else {
+      faults[count / 2 % faults.size()](wrong);
+    }
+    probe.reply(wire::encode(wrong));
+  });
+  start();
+  world.run_for(500ms);
+  expect_locked_for(10s);
+  EXPECT_EQ(world.count_of("clock_step"), 0);
+}
+
+TEST_F(Clocks, ANodeNeverAnswersWithMoreThanItWasSent) {
+  std::vector<size_t> replies;
+  const auto socket =
+      *process.open_datagrams({}, [&](const Datagram& reply) { replies.push_back(reply.bytes.size()); });
+  std::vector<std::byte> probe = wire::encode(TimeProbe{});
+  for (; replies.empty(); probe.emplace_back()) {
+    socket->send(nodes[0].computer.address(), probe);
+    world.run_for(1ms);
+    ASSERT_LT(probe.size(), 100);
+  }
+  EXPECT_LT(replies[0], probe.size());
+}
+
+}  // namespace
+}  // namespace framealign
