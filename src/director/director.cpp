@@ -145,7 +145,10 @@ void Director::run_cues() {
 void Director::fire(const PlannedEvent& planned) {
   const Event& event = planned.event;
   const std::optional<uint32_t> index = resolve(event.target);
-  if (!index) return tell(fmt::format("{} finds no {}", name_of(event.kind), event.target.text()));
+  if (!index) {
+    tell(fmt::format("{} finds no {}", name_of(event.kind), event.target.text()));
+    return;
+  }
   const Party party{event.target.kind, *index};
   tell(fmt::format("{} {}:{}{}", name_of(event.kind), name_of(party.kind), party.index,
                    planned.length ? fmt::format(" for {:g} s", to_seconds(*planned.length)) : ""));
@@ -153,21 +156,27 @@ void Director::fire(const PlannedEvent& planned) {
   switch (event.kind) {
     case EventKind::kill:
     case EventKind::power_loss:
-      return begin_outage(party, planned);
+      begin_outage(party, planned);
+      break;
     case EventKind::stall:
     case EventKind::restart_encoder:
-      return stage_.apply_to_encoders(party.kind == TargetKind::camera ? plan_.cameras[*index].machine : *index,
-                                      planned);
+      stage_.apply_to_encoders(party.kind == TargetKind::camera ? plan_.cameras[*index].machine : *index, planned);
+      break;
     case EventKind::step_clock:
-      return stage_.step_wall(party, from_ms(event.ms));
+      stage_.step_wall(party, from_ms(event.ms));
+      break;
     case EventKind::change_drift:
-      return stage_.change_drift(party, planned.length.value_or(0ns), event.ppm);
+      stage_.change_drift(party, planned.length.value_or(0ns), event.ppm);
+      break;
     case EventKind::add_node:
-      return start(party);
+      start(party);
+      break;
     case EventKind::drain_node:
-      return begin_drain(party, id);
+      begin_drain(party, id);
+      break;
     default:
-      return begin_condition(party, planned);
+      begin_condition(party, planned);
+      break;
   }
 }
 

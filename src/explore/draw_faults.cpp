@@ -125,7 +125,7 @@ void draw_faults(Dice& dice, Scenario& scenario) {
   } else if (dice.chance(0.95)) {
     draw_storm(dice, scenario);
   }
-  std::ranges::stable_sort(scenario.events, {}, &Event::at_s);
+  std::ranges::sort(scenario.events, {}, &Event::at_s);
   double last = 0;
   for (const Event& event : scenario.events) last = std::max(last, end_of(event));
   if (dice.chance(0.75) && !scenario.events.empty()) {

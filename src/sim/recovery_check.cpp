@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kLastStretch = 3s;
 constexpr Duration kDeliverySlack = 250ms;
+constexpr double kAmpleNodeMbps = 25000;
 constexpr size_t kMostReported = 5;
 
 // A fault that never ends is allowed only as the loss of one node among three or more.
@@ -28,7 +29,7 @@ bool calm_at_the_end(const Plan& plan) {
   };
   return !plan.events.empty() && nodes_lost <= 1 && plan.first_nodes >= 2 + nodes_lost &&
          std::ranges::all_of(plan.machines, has_room) &&
-         (std::ranges::none_of(plan.nodes, capped) || plan.cameras.size() * 100.0 < *plan.nodes.front().link_mbps);
+         (std::ranges::none_of(plan.nodes, capped) || *plan.nodes.front().link_mbps >= kAmpleNodeMbps);
 }
 
 }  // namespace

@@ -12,10 +12,7 @@ constexpr Duration kJitter = 20us;
 constexpr Duration kLinuxRetransmitLimit = 120s;
 constexpr MachineTime kClockAfterBoot{5s};
 
-const Address& encoder_socket() {
-  static const Address kSocket{"/run/framealign/encoders"};
-  return kSocket;
-}
+Address encoder_socket() { return {"/run/framealign/encoders"}; }
 
 Congestion congestion_of(const Conditions::Queueing& queueing) {
   return {queueing.floor, queueing.queue, queueing.clean_share, queueing.loss};
@@ -83,9 +80,9 @@ void SimStage::start(Party party) {
   if (!computer.powered() && party.kind == TargetKind::node)
     computer.clock.jump(kClockAfterBoot - computer.clock.now());
   computer.restore_power();
-  if (party.kind == TargetKind::node) return start_node(party.index);
-  if (party.kind == TargetKind::machine) return start_machine(party.index);
-  start_output(party.index);
+  if (party.kind == TargetKind::node) start_node(party.index);
+  if (party.kind == TargetKind::machine) start_machine(party.index);
+  if (party.kind == TargetKind::output) start_output(party.index);
 }
 
 void SimStage::start_node(uint32_t index) {
@@ -99,7 +96,10 @@ void SimStage::start_node(uint32_t index) {
   };
   auto node =
       Node::start(*site.process, site.process->open(*site.drive), node_options(plan_, index, addresses_), on_stop);
-  if (!node) return hooks_.fail(fmt::format("{} did not start: {}", site.computer->name(), node.error()));
+  if (!node) {
+    hooks_.fail(fmt::format("{} did not start: {}", site.computer->name(), node.error()));
+    return;
+  }
   site.node = std::move(*node);
 }
 

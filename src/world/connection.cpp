@@ -20,8 +20,8 @@ class Connection::Handle final : public Link {
   }
   size_t queued_bytes() const override { return end_.peer->incoming.queued_bytes(); }
   const Identity& peer() const override {
-    static const Identity kUnknown;
-    return end_.peer->process != nullptr ? end_.peer->process->identity() : kUnknown;
+    static const Identity unknown;
+    return end_.peer->process != nullptr ? end_.peer->process->identity() : unknown;
   }
   std::string peer_address() const override {
     return &end_ == &connection_->client_ ? connection_->to_.text() : end_.peer->process->computer().name();
@@ -91,8 +91,10 @@ Connection::Connection(Process& client, Computer* server, Address to, Link::Hand
 }
 
 void Connection::send_handshake() {
-  if (server_computer_ == nullptr) return fail("no such host");
-  if (handshakes_ == kMostHandshakes) return fail("connection timed out");
+  if (server_computer_ == nullptr || handshakes_ == kMostHandshakes) {
+    fail(server_computer_ == nullptr ? "no such host" : "connection timed out");
+    return;
+  }
   Scheduler& scheduler = world_.scheduler();
   Computer& here = client_.process->computer();
   Computer& there = *server_computer_;
@@ -112,9 +114,15 @@ void Connection::send_handshake() {
 }
 
 void Connection::finish_handshake() {
-  if (!client_.process->computer().reaches(*server_computer_)) return send_handshake();
+  if (!client_.process->computer().reaches(*server_computer_)) {
+    send_handshake();
+    return;
+  }
   const auto listening = server_computer_->listener_at(to_);
-  if (!listening) return fail("connection refused");
+  if (!listening) {
+    fail("connection refused");
+    return;
+  }
   server_.process = listening->process;
   server_.wake.set_owner(&server_.process->state());
   server_.wake.schedule(world_.now());

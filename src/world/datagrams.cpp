@@ -80,13 +80,19 @@ void DatagramPort::arrive(Packet& packet) {
   }
   const auto found = to.datagram_ports_.find(packet.to_port);
   DatagramPort* port = found == to.datagram_ports_.end() ? nullptr : found->second;
-  if (port == nullptr || !port->process_.alive() || port->waiting_.size() == kMostWaiting) return world.recycle(packet);
+  if (port == nullptr || !port->process_.alive() || port->waiting_.size() == kMostWaiting) {
+    world.recycle(packet);
+    return;
+  }
   if (&packet.sender->computer() != &to) {
     ++to.received.datagrams;
     to.received.bytes += packet.bytes.size();
   }
   packet.received = to.clock.now();
-  if (port->process_.state() == RunState::running && port->waiting_.empty()) return port->deliver(packet);
+  if (port->process_.state() == RunState::running && port->waiting_.empty()) {
+    port->deliver(packet);
+    return;
+  }
   port->waiting_.push_back(&packet);
   if (!port->wake_.scheduled()) port->wake_.schedule(world.now());
 }

@@ -85,7 +85,10 @@ void Stream::transmit() {
   while (started_ && !transmit_.scheduled()) {
     const bool closes = closing_ && !close_sent_ && transmitted_ == written_;
     if (transmitted_ == flushed_ && !closes) return;
-    if (!from_.reaches(to_)) return retry_later();
+    if (!from_.reaches(to_)) {
+      retry_later();
+      return;
+    }
     const size_t bytes = sendable_bytes();
     if (bytes == 0 && !closes) return;
     backoff_ = 0ns;

@@ -39,7 +39,7 @@ struct Network : testing::Test {
     prober = *calling.open_datagrams({}, [this](const Datagram&) { answers.push_back(world.now()); });
     world.run_for(1s);
   }
-  void probe() { prober->send(b.address(), bytes_of("probe")); }
+  void probe() const { prober->send(b.address(), bytes_of("probe")); }
 
   World world;
   Computer& a = world.add_computer("a");

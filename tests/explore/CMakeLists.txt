@@ -1,1 +1,0 @@
-framealign_tests(explore fa_explore)
