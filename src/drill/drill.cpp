@@ -1,0 +1,49 @@
+#include "drill/drill.h"
+
+#include "drill/needs.h"
+#include "drill/ports.h"
+#include "drill/strangers.h"
+#include "drill/venue.h"
+
+namespace framealign::drill {
+namespace {
+
+Result<std::unique_ptr<Venue>> open_venue(const Plan& plan, const DrillOptions& options) {
+  uint64_t disk_bytes = 0;
+  for (const NodePlan& node : plan.nodes) disk_bytes += disk_bytes_for(plan, node);
+  auto workspace = Workspace::create(options.folder, disk_bytes);
+  if (!workspace) return tl::unexpected(workspace.error());
+  return Venue::open(plan, std::move(*workspace));
+}
+
+}  // namespace
+
+Result<std::optional<Verdict>> run_drill(const Plan& plan, const DrillOptions& options) {
+  const auto opened = open_venue(plan, options);
+  if (!opened) return tl::unexpected(opened.error());
+  Venue& venue = **opened;
+
+  PortReservations ports;
+  StageOptions stage{.keys = plan.scenario.cluster.tls ? DrillKeys::for_new_cluster() : DrillKeys()};
+  while (stage.nodes.size() < plan.nodes.size()) {
+    const Result<Address> address = ports.reserve();
+    if (!address) return tl::unexpected(address.error());
+    stage.nodes.push_back(*address);
+  }
+  if (const Result<> built = venue.build_stage(stage, options.verbose); !built) return tl::unexpected(built.error());
+  venue.console().say(fmt::format("{}: {} cameras on {} machines, {} outputs, {} nodes; the first node is at {}",
+                                  plan.scenario.name, plan.cameras.size(), plan.machines.size(), plan.outputs.size(),
+                                  plan.first_nodes, stage.nodes.front().text()));
+
+  std::optional<Strangers> strangers;
+  if (options.strangers > 0) strangers.emplace(std::span(stage.nodes).first(plan.first_nodes), options.strangers);
+  Director director(plan, venue.stage(), options.record);
+  if (!venue.perform(director)) return std::nullopt;
+  if (strangers) {
+    venue.console().say(
+        fmt::format("{} strangers connected {} times", options.strangers, strangers->connections_made()));
+  }
+  return director.verdict();
+}
+
+}  // namespace framealign::drill
