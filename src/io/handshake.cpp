@@ -10,7 +10,7 @@ namespace {
 
 constexpr Duration kHandshakeTimeout = 5s;
 constexpr std::string_view kKeyNeeded =
-    "this cluster needs a key; make one with `framealign key issue`, and name its file with --key-file";
+    "this cluster needs a key; make one with `framealign key issue`, and name its file in the settings";
 
 }  // namespace
 

@@ -47,6 +47,7 @@ class Driver final : public RealHost {
   uint64_t random() override { return random_(); }
   void log(Severity severity, std::string_view text) override { loop_.log(severity, text); }
   void count(std::string_view event) override { loop_.count(event); }
+  bool is_revoked(const KeyId& key) const override { return gate_ && gate_->is_revoked(key); }
   const Counters& counters() const override { return loop_.counters(); }
 
   std::unique_ptr<Timer> make_timer(std::function<void()> fire) override { return loop_.make_timer(std::move(fire)); }

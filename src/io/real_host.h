@@ -73,6 +73,8 @@ class RealHost : public Host {
   // Fails if another process has it open.
   virtual Result<std::unique_ptr<Disk>> open_disk(const std::filesystem::path& file, uint64_t size) = 0;
 
+  virtual bool is_revoked(const KeyId& key) const = 0;  // as far as this node has heard
+
   using Counters = std::map<std::string, uint64_t, std::less<>>;
   virtual const Counters& counters() const = 0;  // from count()
 };

@@ -1,0 +1,1 @@
+framealign_tests(access fa_io)

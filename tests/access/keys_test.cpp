@@ -1,0 +1,118 @@
+#include <gmock/gmock.h>
+
+#include "access/crypto.h"
+#include "access/datagram_seal.h"
+#include "access/key_folder.h"
+#include "io/harness.h"
+
+namespace framealign::testing {
+namespace {
+
+namespace fs = std::filesystem;
+using ::testing::HasSubstr;
+using ::testing::Not;
+
+TEST(KeyFile, IsPrivateAndReadsBackTheSameKey) {
+  const TempFolder folder;
+  const Key key = must(Issuer::for_new_cluster().issue({"red team ", Role::output, {"red/* ", "stage-?"}}));
+  must(key.save(folder / "key"));
+  EXPECT_EQ(fs::status(folder / "key").permissions(), fs::perms{0600});
+  const Key loaded = must(Key::load(folder / "key"));
+  EXPECT_EQ(loaded.grant.id(), key.grant.id());
+  EXPECT_EQ(loaded.secret, key.secret);
+  EXPECT_FALSE(loaded.cluster_secret);
+  EXPECT_THAT(key.save(folder / "key").error(), HasSubstr("exists"));
+
+  fs::permissions(folder / "key", fs::perms{0640});
+  EXPECT_THAT(Key::load(folder / "key").error(), HasSubstr("chmod 600"));
+}
+
+TEST(KeyFile, ADamagedOneIsRefusedWithoutQuotingIt) {
+  const TempFolder folder;
+  const Key key = must(Issuer::for_new_cluster().issue({"n", Role::node}));
+  must(key.save(folder / "key"));
+  const std::string text = must(read_private_file(folder / "key"));
+  must(write_private_file(folder / "key", text.substr(0, text.size() - 5), IfExists::replace));
+  EXPECT_THAT(Key::load(folder / "key").error(),
+              AllOf(HasSubstr("not a key file"), Not(HasSubstr(to_hex(key.secret)))));
+  EXPECT_FALSE(Key::load(folder / "missing"));
+  EXPECT_FALSE(Key::load(folder / ""));
+}
+
+TEST(Issuer, RefusesGrantsThatMakeNoSense) {
+  const Issuer issuer = Issuer::for_new_cluster();
+  EXPECT_FALSE(issuer.issue({"key", Role::anyone}));
+  EXPECT_FALSE(issuer.issue({"", Role::agent}));
+  EXPECT_FALSE(issuer.issue({"key", Role::agent, {"a\nrole node"}}));
+  EXPECT_FALSE(issuer.issue({"key", Role::node, {"some"}}));
+  EXPECT_FALSE(issuer.issue({"key", Role::agent, std::vector(100, std::string(100, 'x'))}));
+}
+
+TEST(KeyFolder, KeepsOneValidKeyForEachNameAndNeverReplacesACluster) {
+  const TempFolder temp;
+  must(KeyFolder::create(temp / "keys"));
+  EXPECT_THAT(KeyFolder::create(temp / "keys").error(), HasSubstr("already"));
+  const KeyFolder keys = must(KeyFolder::open(temp / "keys"));
+  const Key first = must(Key::load(must(keys.issue({"red", Role::agent}))));
+  EXPECT_THAT(keys.issue({"red", Role::output}).error(), HasSubstr("already"));
+  EXPECT_FALSE(keys.issue({"../escape", Role::output}));
+
+  must(keys.mark_revoked(first.grant.id()));
+  const Key second = must(Key::load(must(keys.issue({"red", Role::agent}))));
+  EXPECT_NE(second.grant.id(), first.grant.id());
+  const auto records = must(keys.list());
+  ASSERT_EQ(records.size(), 2);
+  EXPECT_EQ(records[0].grant.id(), second.grant.id());
+  EXPECT_FALSE(records[0].revoked);
+  EXPECT_TRUE(records[1].revoked);
+}
+
+class SealTest : public ::testing::Test {
+ protected:
+  static std::vector<std::byte> sealed(const DatagramSeal& seal, const DatagramSeal::Opened* answered = nullptr) {
+    std::vector<std::byte> datagram(20, std::byte{7});
+    const auto trailer = seal.seal(datagram, answered);
+    datagram.insert(datagram.end(), trailer.begin(), trailer.end());
+    return datagram;
+  }
+
+  Issuer issuer = Issuer::for_new_cluster();
+  DatagramSeal node{must(issuer.issue({"node", Role::node}))};
+  Key agent_key = must(issuer.issue({"agent", Role::agent}));
+  DatagramSeal agent{agent_key};
+  Key other_key = must(issuer.issue({"other", Role::agent}));
+};
+
+TEST_F(SealTest, ANodeChecksAProbeAndItsReplyOpensOnlyForTheAsker) {
+  const auto probe = sealed(agent);
+  const auto opened = node.open(probe);
+  ASSERT_TRUE(opened);
+  EXPECT_EQ(opened->sender, Role::agent);
+  const auto reply = sealed(node, &*opened);
+  EXPECT_EQ(agent.open(reply)->sender, Role::node);
+  EXPECT_FALSE(DatagramSeal(other_key).open(reply));
+  EXPECT_FALSE(agent.open(probe)) << "reflected";
+  EXPECT_FALSE(node.open(reply)) << "reflected";
+}
+
+TEST_F(SealTest, ChangingAnyBitSpoilsIt) {
+  auto probe = sealed(agent);
+  for (size_t bit = 0; bit < probe.size() * 8; ++bit) {
+    probe[bit / 8] ^= std::byte{1} << bit % 8;
+    EXPECT_FALSE(node.open(probe)) << bit;
+    probe[bit / 8] ^= std::byte{1} << bit % 8;
+  }
+}
+
+TEST_F(SealTest, AClientCannotForgeAReplyToAnotherOrPoseAsANode) {
+  const auto own = sealed(DatagramSeal(other_key));
+  DatagramSeal::Opened forged = *node.open(own);  // holds nothing that the forger could not work out
+  forged.key = agent_key.grant.id();
+  EXPECT_FALSE(agent.open(sealed(DatagramSeal(other_key), &forged)));
+
+  other_key.grant.identity.role = Role::node;
+  EXPECT_FALSE(node.open(sealed(DatagramSeal(other_key))));
+}
+
+}  // namespace
+}  // namespace framealign::testing
