@@ -51,9 +51,12 @@ void add_event(Conditions& sum, TargetKind kind, const Event& event) {
 Director::Director(const Plan& plan, Stage& stage, std::optional<std::filesystem::path> record)
     : plan_(plan), stage_(stage), record_(std::move(record)) {}
 
+Director::Director(const Plan& plan, Stage& stage, TrueTime agreed_start, std::unique_ptr<Audit> audit)
+    : plan_(plan), stage_(stage), agreed_start_(agreed_start), given_audit_(std::move(audit)) {}
+
 std::optional<TrueTime> Director::advance() {
   if (act_ == Act::opening) open();
-  if (act_ == Act::locking && (locked() || stage_.now() >= act_began_ + kLockLimit)) begin_capture();
+  if (act_ == Act::locking && time_to_capture()) begin_capture();
   if (act_ == Act::running) run_cues();
   if (stage_.now() >= next_check_) {
     next_check_ = stage_.now() + kCheckEvery;
@@ -102,10 +105,15 @@ bool Director::locked() const {
       plan_.machines, [&](const MachinePlan& machine) { return !machine.can_lock || stage_.aligned(machine.index); });
 }
 
+bool Director::time_to_capture() const {
+  if (agreed_start_) return stage_.now() >= *agreed_start_ - kLeadIn;
+  return locked() || stage_.now() >= act_began_ + kLockLimit;
+}
+
 void Director::begin_capture() {
   tell(fmt::format("{} after {:.1f} s", locked() ? "locked" : "not locked", to_seconds(stage_.now() - act_began_)));
-  capture_start_ = stage_.now() + kLeadIn;
-  auto audit = Audit::open(plan_, capture_start_, record_);
+  capture_start_ = agreed_start_.value_or(stage_.now() + kLeadIn);
+  auto audit = given_audit_ ? std::move(given_audit_) : Audit::open(plan_, capture_start_, record_);
   if (!audit) {
     verdict_ = tl::unexpected(audit.error());
     act_ = Act::over;
@@ -118,6 +126,7 @@ void Director::begin_capture() {
   for (const OutputPlan& output : plan_.outputs) start({TargetKind::output, output.index});
   schedule_disk_copies();
   for (const PlannedEvent& planned : plan_.events) {
+    if (capture_start_ + planned.at < act_began_ && planned.event.kind != EventKind::add_node) continue;
     cues_.emplace(capture_start_ + planned.at, [this, &planned] { fire(planned); });
   }
 }

@@ -20,6 +20,8 @@ class Director {
  public:
   // `plan` and `stage` outlive it.
   Director(const Plan& plan, Stage& stage, std::optional<std::filesystem::path> record);
+  // For one machine's share of a run. Capture starts as agreed, locked or not, and events that are past are left out.
+  Director(const Plan& plan, Stage& stage, TrueTime agreed_start, std::unique_ptr<Audit> audit);
 
   // Does what is due. Returns when to call it again (earlier is harmless), or nothing once the run is over.
   std::optional<TrueTime> advance();
@@ -44,6 +46,7 @@ class Director {
 
   void open();
   bool locked() const;
+  bool time_to_capture() const;
   void begin_capture();
   void schedule_disk_copies();
   void run_cues();
@@ -62,6 +65,8 @@ class Director {
   const Plan& plan_;
   Stage& stage_;
   std::optional<std::filesystem::path> record_;
+  std::optional<TrueTime> agreed_start_;
+  std::unique_ptr<Audit> given_audit_;
   Act act_ = Act::opening;
   TrueTime act_began_{};
   TrueTime capture_start_{};

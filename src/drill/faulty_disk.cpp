@@ -10,6 +10,14 @@ constexpr Duration kStep = 10ms;
 
 }  // namespace
 
+std::vector<Disk::Extent> DiskState::writes_under_way() const {
+  std::vector<Disk::Extent> writes;
+  for (const Write& write : unsynced) {
+    if (write.size > 0) writes.push_back({write.offset, static_cast<uint32_t>(write.size)});
+  }
+  return writes;
+}
+
 FaultyDisk::FaultyDisk(Host& host, Disk& disk, DiskState& state)
     : host_(host), disk_(disk), state_(state), timer_(host.make_timer([this] { pump(); })) {}
 

@@ -19,6 +19,8 @@ struct DiskState {
   std::atomic<uint64_t> bits_per_second{0};  // 0 for no cap
   std::atomic<bool> full{false};
   std::array<Write, 16> unsynced;  // begun, but not yet reported as durable: what a power loss takes
+
+  std::vector<Disk::Extent> writes_under_way() const;
 };
 
 // A real disk that can be slow or full, and that tells which of its writes are under way.

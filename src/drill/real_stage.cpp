@@ -1,5 +1,7 @@
 #include "drill/real_stage.h"
 
+#include <algorithm>
+
 #include "drill/needs.h"
 #include "drill/ring_files.h"
 
@@ -73,7 +75,9 @@ RealStage::RealStage(RealHost& host, const Plan& plan, const Workspace& workspac
 }
 
 std::string RealStage::lock_progress() const {
-  const std::string count = fmt::format("{} of {} machines aligned", aligned_.size(), plan_.machines.size());
+  const auto waiting =
+      std::ranges::count_if(plan_.machines, [&](const MachinePlan& machine) { return !aligned(machine.index); });
+  std::string count = fmt::format("before capture: {} machines still to lock", waiting);
   if (problems_.empty()) return count;
   return fmt::format("{}; machine {}: {}", count, problems_.begin()->first, problems_.begin()->second);
 }
@@ -97,18 +101,11 @@ void RealStage::cut_power(Party party) {
   });
   if (!options_.runs_here(party)) return;
   crew_->freeze(PartId::of(party));
-  if (party.kind == TargetKind::node) drop_unsynced_writes(party.index);
-}
-
-void RealStage::drop_unsynced_writes(uint32_t node) {
-  const auto chore = [ring = workspace_.path() / ring_file(node), &disk = board_.disks.at(node)] {
-    std::vector<Disk::Extent> writes;
-    for (const DiskState::Write& write : disk.unsynced) {
-      if (write.size > 0) writes.push_back({write.offset, static_cast<uint32_t>(write.size)});
-    }
-    return erase_writes(ring, writes);
-  };
-  crew_->add_chore_after_exit({PartKind::node, node}, chore);
+  if (party.kind != TargetKind::node) return;
+  crew_->add_chore_after_exit(
+      PartId::of(party), [ring = workspace_.path() / ring_file(party.index), &disk = board_.disks.at(party.index)] {
+        return erase_writes(ring, disk.writes_under_way());
+      });
 }
 
 void RealStage::set_conditions(Party party, const Conditions& conditions) {
@@ -160,6 +157,10 @@ void RealStage::step_wall(Party party, Duration by) {
 
 void RealStage::change_drift(Party party, Duration over, double ppm) {
   board_.announce({.station = station_of(plan_, party), .at = now() + kDriftNotice, .drift_ppm = ppm, .over = over});
+}
+
+bool RealStage::aligned(uint32_t machine) const {
+  return aligned_.contains(machine) || !options_.runs_here({TargetKind::machine, machine});
 }
 
 void RealStage::capture(TrueTime start, TrueTime end) {

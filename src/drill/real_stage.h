@@ -43,7 +43,7 @@ class RealStage : public Stage, private Crew::Observer {
   NodeStanding standing(uint32_t node) const override { return standings_.at(node); }
   void step_wall(Party party, Duration by) override;
   void change_drift(Party party, Duration over, double ppm) override;
-  bool aligned(uint32_t machine) const override { return aligned_.contains(machine); }
+  bool aligned(uint32_t machine) const override;
   void capture(TrueTime start, TrueTime end) override;
   void apply_to_encoders(uint32_t machine, const PlannedEvent& event) override;
   bool close_viewers() override;
@@ -62,7 +62,6 @@ class RealStage : public Stage, private Crew::Observer {
   void hear(PartId part, const LogLine& message) const;
 
   void rewire(Party party, const std::function<void(Wiring&)>& change);
-  void drop_unsynced_writes(uint32_t node);
   std::unique_ptr<Timer> measure_at(TrueTime time, std::optional<std::map<PartId, Crew::Use>>& use);
 
   RealHost& host_;

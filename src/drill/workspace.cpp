@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -91,15 +92,36 @@ Result<std::unique_ptr<Workspace>> Workspace::create(const fs::path& parent, uin
     rmdir(path.c_str());
     return failure("cannot start a process: {}", error);
   }
-  const int folder = open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC);
-  return std::make_unique<Workspace>(path, folder, lifeline[1], janitor);
+  return std::make_unique<Workspace>(path, lifeline[1], janitor);
 }
 
-Workspace::Workspace(fs::path path, int folder, int lifeline, pid_t janitor)
-    : path_(std::move(path)), folder_(folder), lifeline_(lifeline), janitor_(janitor) {}
+Result<std::unique_ptr<Workspace>> Workspace::resume(const fs::path& parent, uint64_t needed_bytes,
+                                                     std::string_view name) {
+  const auto chosen = choose_parent(parent, 0);
+  if (!chosen) return tl::unexpected(chosen.error());
+  const fs::path path = *chosen / fmt::format("framealign-share-{}", name);
+  struct stat found{};
+  if (lstat(path.c_str(), &found) == 0 && S_ISDIR(found.st_mode) && found.st_uid == geteuid()) {
+    return std::make_unique<Workspace>(path);
+  }
+  if (const auto roomy = choose_parent(*chosen, needed_bytes); !roomy) return tl::unexpected(roomy.error());
+  if (mkdir(path.c_str(), S_IRWXU) != 0) return failure("cannot make {}: {}", path.string(), last_error());
+  return std::make_unique<Workspace>(path);
+}
+
+Workspace::Workspace(fs::path path, int lifeline, pid_t janitor)
+    : path_(std::move(path)),
+      folder_(open(path_.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC)),
+      lifeline_(lifeline),
+      janitor_(janitor) {}
 
 Workspace::~Workspace() {
   close(folder_);
+  if (janitor_ < 0) {
+    std::error_code ignored;
+    fs::remove_all(path_, ignored);
+    return;
+  }
   close(lifeline_);
   while (waitpid(janitor_, nullptr, 0) < 0 && errno == EINTR) continue;
 }

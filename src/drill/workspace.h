@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <string_view>
 
 #include "core/result.h"
 
@@ -16,7 +17,10 @@ class Workspace {
   // An empty `parent` means the first of $TMPDIR, /var/tmp and the current folder that is on a disk with room.
   // Call it before starting any thread.
   static Result<std::unique_ptr<Workspace>> create(const std::filesystem::path& parent, uint64_t needed_bytes);
-  Workspace(std::filesystem::path path, int folder, int lifeline, pid_t janitor);
+  // A folder that a kill or a power loss leaves in place, for the next call with this name to find.
+  static Result<std::unique_ptr<Workspace>> resume(const std::filesystem::path& parent, uint64_t needed_bytes,
+                                                   std::string_view name);
+  explicit Workspace(std::filesystem::path path, int lifeline = -1, pid_t janitor = -1);
   Workspace(const Workspace&) = delete;
   Workspace& operator=(const Workspace&) = delete;
   ~Workspace();  // returns once the folder is gone
