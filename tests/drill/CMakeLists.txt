@@ -1,0 +1,1 @@
+framealign_tests(drill fa_drill)
