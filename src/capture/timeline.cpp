@@ -18,7 +18,6 @@ constexpr Duration kMaxFrameAge = 20min;    // no stall is this long; the stamp 
 constexpr Duration kMaxAnchorLead = 1s;     // an encoder may announce an exposure a little ahead
 constexpr Duration kStampSlack = 1ms;       // a frame may seem to arrive this much before its capture
 constexpr Duration kAnchorsFreshFor = 15s;  // a few times the spacing of RTP sender reports
-constexpr double kMaxStampNs = 0x1p59;      // keeps sums of wild stamps from overflowing
 
 // A declared delay is tied to the quickest hand-over, which takes a while to see, and must follow the timeline's drift.
 constexpr Duration kQuickestSeenAfter = 500ms;
@@ -55,18 +54,9 @@ Result<> Timeline::check(const OpenCamera& camera) {
 }
 
 Timeline::Timeline(const OpenCamera& camera)
-    : ns_per_tick_(1e9 / camera.ticks_per_second),
-      unused_bits_(64 - camera.wrap_bits),
+    : counter_(camera.ticks_per_second, camera.wrap_bits),
       offset_(camera.offset),
       declared_delay_(camera.declared_delay) {}
-
-TimelineTime Timeline::unwrap(uint64_t ticks) {
-  if (!origin_) origin_ = ticks;
-  const int64_t step = static_cast<int64_t>((ticks - *origin_ - last_ticks_) << unused_bits_) >> unused_bits_;
-  last_ticks_ += static_cast<uint64_t>(step);
-  const double ns = static_cast<double>(static_cast<int64_t>(last_ticks_)) * ns_per_tick_;
-  return TimelineTime(Duration(static_cast<int64_t>(std::clamp(ns, -kMaxStampNs, kMaxStampNs))));
-}
 
 void Timeline::add_anchor(const Anchor& anchor, MachineTime now) {
   foreign_anchors_ = anchor.time > now + kMaxAnchorLead || anchor.time < now - kMaxFrameAge;

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "capture/anchor_fit.h"
+#include "capture/tick_counter.h"
 #include "core/result.h"
 #include "wire/encoder_messages.h"
 
@@ -24,8 +25,7 @@ class Timeline {
   static Result<> check(const OpenCamera& camera);
   explicit Timeline(const OpenCamera& camera);
 
-  // Takes ticks as the value nearest to the last one, so B-frames may step back across a wrap.
-  TimelineTime unwrap(uint64_t ticks);
+  TimelineTime unwrap(uint64_t ticks) { return counter_.unwrap(ticks); }
   void add_anchor(const Anchor& anchor, MachineTime now);
   void note_arrival(TimelineTime pts, MachineTime arrival);
 
@@ -44,13 +44,10 @@ class Timeline {
   bool declared() const { return declared_delay_ >= 0ns; }
   Moment by_declared_delay(TimelineTime pts) const;
 
-  double ns_per_tick_;
-  int unused_bits_;
+  TickCounter counter_;
   Duration offset_;
   Duration declared_delay_;
 
-  std::optional<uint64_t> origin_;
-  uint64_t last_ticks_ = 0;  // from the origin, modulo 2^64
   AnchorFit fit_;
   bool foreign_anchors_ = false;
   std::optional<Quickest> quickest_;

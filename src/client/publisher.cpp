@@ -65,6 +65,14 @@ Result<> Publisher::anchor(Slot slot, uint64_t ticks, MachineTime time, Duration
   });
 }
 
+Result<> Publisher::doubt(Slot slot, std::string_view reason) {
+  return find(slot).map([&](Source* source) {
+    if (source->doubt == reason) return;
+    source->doubt = reason;
+    if (link_) wire::send(*link_, Doubt{slot, source->doubt});
+  });
+}
+
 Result<bool> Publisher::send(Slot slot, FrameTiming timing, Bytes payload) {
   if (payload.empty() || payload.size() > kMaxFrameBytes) {
     return failure("a frame needs 1 to {} bytes, and this one has {}", kMaxFrameBytes, payload.size());
@@ -118,6 +126,7 @@ void Publisher::announce(Source& source) {
   if (!link_) return;
   wire::send(*link_, source.setup);
   if (source.last_anchor) wire::send(*link_, *source.last_anchor);
+  if (!source.doubt.empty()) wire::send(*link_, Doubt{source.setup.slot, source.doubt});
 }
 
 // Whatever stays queued here waits for the encoder's next call, so it is worth a short wait.

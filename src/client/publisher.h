@@ -44,6 +44,8 @@ class Publisher final : private Link::Handler {
 
   // `time` is now() at the exposure whose PTS is `ticks`. One a second is enough.
   Result<> anchor(Slot slot, uint64_t ticks, MachineTime time, Duration error = Anchor().error);
+  // While there is a reason, frames are saved as unsynced: the encoder knows that their stamps are wrong.
+  Result<> doubt(Slot slot, std::string_view reason);
   // In decode order. False if it was left out: there is no agent, or the camera awaits a keyframe. It waits only a
   // moment for a busy agent.
   Result<bool> send(Slot slot, FrameTiming timing, Bytes payload);
@@ -62,6 +64,7 @@ class Publisher final : private Link::Handler {
     OpenCamera setup;
     CameraState state;
     std::optional<Anchor> last_anchor;
+    std::string doubt;
     bool awaits_keyframe = true;
     uint64_t unanswered_tag = 0;  // the last frame sent, until the agent takes it
     bool closed = false;
