@@ -1,0 +1,117 @@
+#include "settings/settings.h"
+
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "settings/resolve.h"
+
+namespace framealign {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr auto kThreeSeats = R"(
+[[seats]]
+name = "c"
+address = "10.0.0.3:7400"
+[[seats]]
+name = "a"
+address = "10.0.0.1:7400"
+[[seats]]
+name = "b"
+address = "10.0.0.2:7400"
+)";
+
+std::filesystem::path scratch_file() { return testing::TempDir() + fmt::format("settings-{}.toml", getpid()); }
+
+Result<Settings> read_text(const std::string& text) {
+  std::ofstream(scratch_file(), std::ios::binary) << text;
+  Result<Settings> settings = read_settings(scratch_file());
+  std::filesystem::remove(scratch_file());
+  return settings;
+}
+
+std::string complaint_about(const std::string& text) {
+  const Result<Settings> settings = read_text(text);
+  return settings ? "accepted" : settings.error();
+}
+
+std::string reference_text() { return (std::ostringstream() << std::ifstream(REFERENCE_FILE).rdbuf()).str(); }
+
+TEST(Settings, TheCommentedFileHoldsTheDefaults) { EXPECT_TRUE(read_settings(REFERENCE_FILE).value() == Settings{}); }
+
+TEST(Settings, TheCommentedFileShowsEveryKey) {
+  const std::string reference = reference_text();
+  for (const std::string table : {"keys", "node", "agent", "clock"}) {
+    const std::string complaint = complaint_about(fmt::format("[{}]\nunheard_of = 1", table));
+    const size_t start = reference.find(fmt::format("\n[{}]", table));
+    const std::string section = reference.substr(start, reference.find("\n[", start + 1) - start);
+    std::istringstream keys(complaint.substr(complaint.find(" are ") + 4) + ",");
+    for (std::string key; keys >> key;) EXPECT_THAT(section, HasSubstr(key.substr(0, key.size() - 1) + " = "));
+  }
+}
+
+TEST(Settings, AFileSavedOnWindowsMeansTheSame) {
+  std::string saved = "\xEF\xBB\xBF";
+  for (const char letter : std::string(kThreeSeats)) saved += letter == '\n' ? "\r\n" : std::string(1, letter);
+  EXPECT_TRUE(read_text(saved).value() == read_text(kThreeSeats).value());
+}
+
+TEST(Settings, MistakesNameTheirLine) {
+  EXPECT_THAT(complaint_about("[node]\n\nring_bg = 8"), HasSubstr(":3: node.ring_bg: unknown key"));
+  EXPECT_THAT(complaint_about("[node]\nring_gb = \"8\""), HasSubstr(":2: node.ring_gb: must be a number"));
+  EXPECT_THAT(complaint_about("[node]\nlisten = \"10.0.0.1\""), HasSubstr(":2: node.listen: \"10.0.0.1\" is not"));
+  EXPECT_THAT(complaint_about("[node]\nstatus = \"on\""), HasSubstr(":2: node.status:"));
+  EXPECT_THAT(complaint_about("[keys]\nnode = \"~/node.key\""), HasSubstr(":2: keys.node:"));
+  EXPECT_THAT(complaint_about("log_level = \"loud\""), HasSubstr(":1: log_level:"));
+}
+
+TEST(Settings, SeatsAreDistinctAndOddInNumber) {
+  const std::string first = "[[seats]]\nname = \"a\"\naddress = \"h:1\"\n[[seats]]\n";
+  EXPECT_THAT(complaint_about(first + "name = \"a\"\naddress = \"h:2\""), HasSubstr(":5: seats.name: another seat"));
+  EXPECT_THAT(complaint_about(first + "name = \"b\"\naddress = \"h:1\""), HasSubstr(":6: seats.address: another"));
+  EXPECT_THAT(complaint_about(first + "name = \"b\"\naddress = \"h:2\""), HasSubstr("1, 3 or 5 seats, not 2"));
+}
+
+TEST(Settings, RelativePathsStartAtTheFile) {
+  const Settings settings = read_text("[keys]\nnode = \"node.key\"\nagent = \"/keys/agent.key\"").value();
+  EXPECT_EQ(settings.keys.node, scratch_file().parent_path() / "node.key");
+  EXPECT_EQ(settings.keys.agent, "/keys/agent.key");
+}
+
+TEST(NodePlan, ASeatGivesTheAddresses) {
+  Settings settings = read_text(kThreeSeats).value();
+  settings.node.name = "b";
+  const NodePlan plan = plan_node(settings).value();
+  EXPECT_EQ(plan.options.listen.text(), "10.0.0.2:7400");
+  EXPECT_EQ(plan.status.value().text(), "10.0.0.2:8400");
+  EXPECT_EQ(plan.options.seats.front().name, "a");
+}
+
+TEST(NodePlan, ANodeWithNoSeatNeedsAnAddressThatOthersCanReach) {
+  Settings settings = read_text(kThreeSeats).value();
+  settings.node.name = "d";
+  EXPECT_THAT(plan_node(settings).error(), HasSubstr("one of a, b, c with --name"));
+  settings.node.listen = Address{"0.0.0.0", 7400};
+  EXPECT_THAT(plan_node(settings).error(), HasSubstr("--advertise"));
+  settings.node.advertise = Address{"10.0.0.4", 7400};
+  EXPECT_EQ(plan_node(settings).value().options.advertise.text(), "10.0.0.4:7400");
+}
+
+TEST(NodePlan, ANameCannotLeaveTheDataFolder) {
+  Settings settings;
+  settings.node = {.name = "../etc", .listen = Address{"127.0.0.1", 7401}, .data = "/data"};
+  EXPECT_EQ(plan_node(settings).value().folder, "/data/%2E.%2Fetc");
+}
+
+TEST(NodePlan, TheSmallestRingThatSettingsAllowIsLargeEnough) {
+  Settings settings;
+  settings.node.ring_gb = kMinRingGb;
+  EXPECT_GE(plan_node(settings).value().ring_bytes, kMinRingBytes);
+}
+
+}  // namespace
+}  // namespace framealign
