@@ -5,17 +5,20 @@ cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
 readonly KIB_PER_COMPILER=1200000
 
+as_root() {
+  if ((EUID == 0)); then "$@"; else sudo "$@"; fi
+}
+
 # Installs the Debian packages in the given lists that are not there yet.
 install_packages() {
-  local package missing=() as_root=()
+  local package missing=()
   while read -r package; do
     [[ $(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null) == installed* ]] || missing+=("$package")
   done < <(cat "$@")
   ((${#missing[@]} > 0)) || return 0
   echo "Installing ${missing[*]}"
-  ((EUID == 0)) || as_root=(sudo)
-  "${as_root[@]}" apt-get update -qq
-  "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive \
+  as_root apt-get update -qq
+  as_root env DEBIAN_FRONTEND=noninteractive \
     apt-get -o DPkg::Lock::Timeout=300 install -y -qq --no-install-recommends "${missing[@]}"
 }
 

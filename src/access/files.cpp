@@ -46,6 +46,14 @@ Result<std::string> read_private_file(const std::filesystem::path& file) {
   return text;
 }
 
+Result<> make_private_folder(const std::filesystem::path& folder) {
+  std::error_code error;
+  if (!folder.empty() && std::filesystem::create_directories(folder, error)) {
+    std::filesystem::permissions(folder, std::filesystem::perms::owner_all, error);
+  }
+  return error ? failure("cannot make the folder {}: {}", folder.string(), error.message()) : Result<>();
+}
+
 Result<> sync_folder_of(const std::filesystem::path& file) {
   const std::filesystem::path folder = file.has_parent_path() ? file.parent_path() : ".";
   const Descriptor handle(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));

@@ -36,6 +36,8 @@ enum class IfExists : uint8_t { fail, replace };
 Result<> write_private_file(const std::filesystem::path& file, std::string_view text, IfExists if_exists);
 // Refuses a file that its group or others can use.
 Result<std::string> read_private_file(const std::filesystem::path& file);
+// With its parents. A folder that exists keeps its permissions, and an empty path is the current folder.
+Result<> make_private_folder(const std::filesystem::path& folder);
 // Makes the file's name durable.
 Result<> sync_folder_of(const std::filesystem::path& file);
 

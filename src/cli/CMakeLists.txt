@@ -10,6 +10,8 @@ add_executable(framealign main.cpp ${subcommands})
 set_target_properties(framealign PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 target_link_libraries(framealign PRIVATE
   fa_cli
+  fa_client
+  fa_status
 )
 
 # What scripts/build builds.

@@ -14,6 +14,8 @@ inline constexpr int kSuccess = 0;
 inline constexpr int kFailure = 1;   // it ran, and the answer is no: a broken promise, a failed check
 inline constexpr int kBadUsage = 2;  // it could not run: a bad option, file or setting
 
+inline constexpr double kLongestSeconds = 1e7;  // for options that are spans of time
+
 // Gives the exit code. An error is printed, and exits with kBadUsage.
 using Run = std::function<Result<int>()>;
 

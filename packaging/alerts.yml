@@ -1,0 +1,39 @@
+# Prometheus alert rules. Every node reports the whole cluster, so each rule merges the nodes that are scraped.
+groups:
+  - name: framealign
+    rules:
+      - alert: NodeDown
+        expr: max by (node) (framealign_node_up) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Node {{ $labels.node }} is down. Start it again.
+      - alert: NoConductor
+        expr: max(framealign_conductor_present) == 0 or absent(framealign_conductor_present)
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: No conductor answers. Start the other seats, or run framealign promote.
+      - alert: NodeCannotSave
+        expr: max by (node) (framealign_node_saving) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: Node {{ $labels.node }} cannot write its ring. Check its disk.
+      - alert: CameraOffAir
+        expr: max by (camera) (framealign_camera_on_air) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: Camera {{ $labels.camera }} is off air. The status page says why.
+      - alert: CameraNearCutoff
+        expr: min by (camera) (framealign_camera_margin_seconds) < 0.1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Camera {{ $labels.camera }} has under 100 ms to spare. Cut its encoder's buffering.
+      - alert: OutputLosingFrames
+        expr: max by (output) (increase(framealign_output_gap_frames_total{reason=~"slow_output|expired|lost"}[1m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Output {{ $labels.output }} is losing frames. Check its CPU and link.

@@ -1,0 +1,96 @@
+// An admin's orders to one node: drain and promote.
+#include <algorithm>
+
+#include "cli/cluster_options.h"
+#include "status/control_link.h"
+#include "status/monitor.h"
+
+namespace framealign::cli {
+namespace {
+
+constexpr Duration kAnswerWithin = 5s;
+constexpr Duration kElectionWithin = 15s;
+
+struct OrderArguments {
+  ClusterOptions cluster;
+  std::string node;
+};
+
+const NodeStatus* find_running(const Overview& overview, const std::string& name) {
+  const auto found = std::ranges::find(overview.nodes, name, &NodeStatus::name);
+  return found != overview.nodes.end() && found->state != NodeState::down ? &*found : nullptr;
+}
+
+Result<> give_order(RealHost& host, const Address& node, CommandKind kind) {
+  std::optional<std::string> error;
+  ControlLink link(host, node,
+                   {.done = [&](const CommandDone& done) { error = done.error; },
+                    .closed = [&](const std::string& reason) { error = error.value_or(reason); }});
+  link.send(Command{kind});
+  if (!host.run_until([&] { return error.has_value(); }, host.now() + kAnswerWithin)) error = "it does not answer";
+  return error->empty() ? Result<>() : failure("{}", *error);
+}
+
+// Draining could never end, for want of a place for the second copies.
+Result<> check_can_leave(const Overview& overview, const std::string& name) {
+  const auto others = std::ranges::count_if(
+      overview.nodes, [&](const NodeStatus& node) { return node.name != name && node.state == NodeState::up; });
+  if (others >= 2) return {};
+  return failure("two other nodes must be up to take over its copies; to stop it for a while, send it SIGTERM");
+}
+
+int await_departure(Monitor& monitor, const std::string& name) {
+  fmt::print(stderr, "{} is handing over its work and its history\n", name);
+  Overview overview = monitor.look();
+  while (find_running(overview, name) != nullptr) overview = monitor.look();
+  fmt::print("{} has stopped{}\n", name, overview.single_copy_frames() > 0 ? "; repair goes on without it" : "");
+  return kSuccess;
+}
+
+int await_promotion(Monitor& monitor, const std::string& name) {
+  const Duration deadline = raw_now() + kElectionWithin;
+  bool leads = false;
+  while (!leads && raw_now() < deadline) leads = monitor.look().conductor == name;
+  fmt::print("{} {}\n", name, leads ? "is the conductor" : "has not become the conductor; see its log");
+  return leads ? kSuccess : kFailure;
+}
+
+Result<int> run_order(const OrderArguments& arguments, CommandKind kind) {
+  const auto setup = arguments.cluster.resolve();
+  if (!setup) return tl::unexpected(setup.error());
+  const auto host = RealHost::create(setup->host);
+  if (!host) return tl::unexpected(host.error());
+  Monitor monitor(**host, setup->nodes);
+  const Overview overview = monitor.look();
+  if (overview.nodes_answering() == 0) return failure("no node answers: {}", overview.nodes.front().error);
+  const NodeStatus* node = find_running(overview, arguments.node);
+  if (node == nullptr) return failure("no running node is named {}; `framealign status` lists them", arguments.node);
+
+  const bool drains = kind == CommandKind::drain;
+  const Result<> accepted = (drains ? check_can_leave(overview, node->name) : Result<>()).and_then([&] {
+    return give_order(**host, node->address, kind);
+  });
+  if (!accepted) return failure("{}: {}", node->name, accepted.error());
+  return drains ? await_departure(monitor, node->name) : await_promotion(monitor, node->name);
+}
+
+Run configure_order(CLI::App& app, CommandKind kind, const std::string& footer) {
+  auto arguments = std::make_shared<OrderArguments>();
+  app.add_option("node", arguments->node, "The node's name")->type_name("NAME")->required();
+  arguments->cluster.add_to(app, Role::admin);
+  app.footer(footer);
+  return [arguments, kind] { return run_order(*arguments, kind); };
+}
+
+const Subcommand kDrain("drain", "Retire a node for good, once its history has two copies elsewhere",
+                        [](CLI::App& app) {
+                          return configure_order(app, CommandKind::drain,
+                                                 "To restart a node instead, send it SIGTERM, as systemctl does.");
+                        });
+
+const Subcommand kPromote("promote", "Make a survivor the conductor, when most seats are gone", [](CLI::App& app) {
+  return configure_order(app, CommandKind::promote, "First make sure that the other seats are off, not just cut off.");
+});
+
+}  // namespace
+}  // namespace framealign::cli

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "io/real_host.h"
+#include "node/node.h"
+
+namespace framealign {
+
+// A node's status page, metrics, health and readiness. It runs on threads of its own and asks the nodes, its own too,
+// as any client would. All that it costs the node's loop is one report and one timer a second.
+class StatusServer {
+ public:
+  // Call it on the node's thread, with the options that its host and the node were made with. Port 0 picks a free
+  // one. Beyond loopback it needs the node's key, and asks for a password.
+  static Result<std::unique_ptr<StatusServer>> start(RealHost& node_host, const HostOptions& host_options,
+                                                     const NodeOptions& node, const Address& listen);
+  virtual ~StatusServer() = default;
+  virtual std::string url() const = 0;
+};
+
+}  // namespace framealign

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "core/address.h"
+#include "core/result.h"
+
+namespace framealign {
+
+struct WebRequest {
+  std::string path;
+  std::string host;      // the Host header
+  std::string password;  // from Basic or Bearer authorization
+};
+
+struct WebResponse {
+  int status = 200;
+  std::string body;
+  std::string type = "text/plain; charset=utf-8";
+};
+
+// Answers GET requests on a few threads of its own. Each request's size and time are capped, and so is the number
+// of connections, so that no client can use up the memory or descriptors of the process.
+class WebServer {
+ public:
+  using Answer = std::function<WebResponse(const WebRequest&)>;  // called from several threads at once
+
+  static Result<std::unique_ptr<WebServer>> start(const Address& at, Answer answer);  // port 0 picks a free one
+  virtual ~WebServer() = default;
+  virtual uint16_t port() const = 0;
+};
+
+// For threads that must give way to those that carry frames. Threads that they start inherit it.
+void run_in_background();
+
+}  // namespace framealign

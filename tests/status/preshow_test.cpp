@@ -1,0 +1,92 @@
+#include "status/preshow.h"
+
+#include <gmock/gmock.h>
+
+#include "status/made_up_show.h"
+#include "status/wind_down.h"
+
+namespace framealign {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+std::vector<std::string> reasons_against(MadeUpShow& show, const PreshowOptions& options = {}) {
+  std::vector<std::string> reasons;
+  for (const Finding& finding : check_preshow(show.step(2), options)) {
+    reasons.insert(reasons.end(), finding.reasons.begin(), finding.reasons.end());
+  }
+  return reasons;
+}
+
+TEST(Preshow, AHealthyShowPassesUnlessCamerasAreMissing) {
+  MadeUpShow show(60);
+  EXPECT_THAT(reasons_against(show), IsEmpty());
+  EXPECT_THAT(reasons_against(show, {.cameras = 241}), ElementsAre("240 cameras are on air, and the show needs 241"));
+}
+
+TEST(Preshow, HeadroomAndHistoryAreJudgedWithOneNodeDown) {
+  MadeUpShow show(60);  // 160 MB/s a node now, and 240 with one down
+  show.nodes[0].capacity.disk = 250'000'000;
+  show.nodes[1].capacity.link = 250'000'000;
+  show.nodes[2].store.ring_bytes = 24'000'000'000;
+  EXPECT_THAT(reasons_against(show),
+              ElementsAre(HasSubstr("node2 needs 1920 Mbps of its link's 2000"),
+                          HasSubstr("node1 needs 240 MB/s of its disk's 250"), HasSubstr("set ring_gb to 29 or more")));
+}
+
+TEST(Preshow, AnUnknownSpeedIsNotTakenOnTrust) {
+  MadeUpShow show;
+  show.nodes[0].capacity.link = 0;
+  EXPECT_THAT(reasons_against(show), ElementsAre(HasSubstr("set link_mbps")));
+}
+
+TEST(Preshow, TwoNodesDoNotSurviveAnotherFailure) {
+  MadeUpShow show;
+  show.dead_node = "node3";
+  const auto reasons = reasons_against(show);
+  EXPECT_THAT(reasons, Contains(HasSubstr("nothing could then be saved twice")));
+  EXPECT_THAT(reasons, Contains(HasSubstr("no conductor could then be chosen")));
+}
+
+TEST(Preshow, AnUnanchoredCameraFails) {
+  MadeUpShow show;
+  show.agents[0].cameras[0].condition = CameraCondition::unanchored;
+  show.agents[0].cameras[0].reason = "no anchors";
+  EXPECT_THAT(reasons_against(show), ElementsAre("stage-0 is unanchored: no anchors"));
+}
+
+TEST(WindDown, WaitsForEncodersThenBacklogsThenRecordersThenCopies) {
+  MadeUpShow show(1);
+  show.outputs.push_back({.name = "iso", .instance = 1, .complete = true});
+  WindDown wind_down;
+  EXPECT_THAT(wind_down.awaited(show.step()), Contains(HasSubstr("pc-0 is still capturing")));
+
+  show.agents[0].cameras.clear();
+  show.agents[0].uplink.unsaved_frames = 7;
+  show.outputs[0].last_instant = show.cluster_now();
+  EXPECT_THAT(wind_down.awaited(show.step(5)), Contains(HasSubstr("pc-0 is saving its backlog")));
+
+  show.agents[0].uplink.unsaved_frames = 0;
+  EXPECT_THAT(wind_down.awaited(show.step()), ElementsAre(HasSubstr("recorder iso")));
+
+  show.outputs[0].last_instant = show.cluster_now();
+  show.nodes[1].store.single_copy_frames = 1;
+  EXPECT_THAT(wind_down.awaited(show.step()), ElementsAre(HasSubstr("second copies")));
+
+  show.nodes[1].store.single_copy_frames = 0;
+  EXPECT_THAT(wind_down.awaited(show.step()), IsEmpty());
+}
+
+TEST(WindDown, IsNeverSafeWhileAMachineIsCutOffOrNoNodeAnswers) {
+  MadeUpShow show(1);
+  show.agents[0].silence = 20s;
+  EXPECT_THAT(WindDown().awaited(show.step()), ElementsAre(HasSubstr("pc-0 went silent")));
+  show.dead_node = "all";
+  EXPECT_THAT(WindDown().awaited(show.step()), ElementsAre(HasSubstr("no node")));
+}
+
+}  // namespace
+}  // namespace framealign

@@ -1,0 +1,102 @@
+#include "status/site.h"
+
+#include <gmock/gmock.h>
+#include <httplib.h>
+
+#include <nlohmann/json.hpp>
+
+#include "access/revocations.h"
+#include "status/made_up_show.h"
+#include "status/password.h"
+
+namespace framealign {
+namespace {
+
+using testing::HasSubstr;
+
+class SiteTest : public testing::Test {
+ protected:
+  void serve(std::optional<SiteLock> lock = {}) {
+    site.emplace("node1", std::move(lock));
+    site->show(show.step());
+    server =
+        WebServer::start({"127.0.0.1", 0}, [this](const WebRequest& request) { return site->answer(request); }).value();
+  }
+
+  httplib::Response get(const std::string& path, const httplib::Headers& headers = {}) const {
+    const httplib::Result result = httplib::Client("127.0.0.1", server->port()).Get(path, headers);
+    return result ? *result : httplib::Response();
+  }
+
+  int status_with(const Key& key) const {
+    return get("/metrics", {httplib::make_basic_authentication_header("me", page_password(key))}).status;
+  }
+
+  MadeUpShow show;
+  std::optional<Site> site;
+  std::unique_ptr<WebServer> server;
+};
+
+TEST_F(SiteTest, NamesStayTextInJsonAndMetrics) {
+  const std::string name = R"(a"} 1\ <b>é)";
+  show.agents[0].cameras[0].name = name;
+  show.agents[0].cameras[1].name = "broken\xff";
+  serve();
+  EXPECT_EQ(nlohmann::json::parse(get("/status.json").body)["cameras"][0]["name"], name);
+  const std::string metrics = get("/metrics").body;
+  EXPECT_THAT(metrics, HasSubstr(R"(framealign_camera_on_air{camera="a\"} 1\\ <b>é",machine="pc-0"} 1)"));
+  EXPECT_THAT(metrics, HasSubstr("camera=\"broken\uFFFD\""));
+}
+
+TEST_F(SiteTest, ADrainingNodeIsHealthyButNotReady) {
+  serve();
+  EXPECT_EQ(get("/readyz").status, 200);
+  show.nodes[0].draining = true;
+  site->show(show.step());
+  EXPECT_EQ(get("/readyz").status, 503);
+  EXPECT_EQ(get("/healthz").status, 200);
+}
+
+TEST_F(SiteTest, WithoutAKeyOnlyLoopbackNamesAreAnswered) {
+  serve();
+  EXPECT_EQ(get("/", {{"Host", "localhost"}}).status, 200);
+  EXPECT_EQ(get("/", {{"Host", "[::1]:8400"}}).status, 200);
+  EXPECT_EQ(get("/status.json", {{"Host", "127.0.0.1.example.com:8400"}}).status, 403);
+}
+
+TEST_F(SiteTest, ALockedSiteOpensOnlyToAViewersUnrevokedKey) {
+  const Issuer issuer = Issuer::for_new_cluster();
+  const std::string revoked_file = testing::TempDir() + fmt::format("revoked-{}", getpid());
+  serve(SiteLock{issuer, revoked_file});
+  const Key viewer = issuer.issue({"desk", Role::viewer}).value();
+
+  EXPECT_EQ(get("/").status, 401);
+  EXPECT_EQ(get("/status.json", {{"Authorization", "Basic !"}}).status, 401);
+  EXPECT_EQ(get("/healthz").status, 200);
+  EXPECT_EQ(status_with(viewer), 200);
+  EXPECT_EQ(get("/metrics", {{"Authorization", "Bearer " + page_password(viewer)}}).status, 200);
+  EXPECT_EQ(status_with(issuer.issue({"pc", Role::agent}).value()), 401);
+  EXPECT_EQ(status_with(Issuer::for_new_cluster().issue({"desk", Role::viewer}).value()), 401);
+
+  ASSERT_TRUE(save_revoked_keys(revoked_file, {viewer.grant.id()}));
+  EXPECT_EQ(status_with(viewer), 401);
+  std::filesystem::remove(revoked_file);
+}
+
+TEST_F(SiteTest, OversizedAndOddRequestsHarmNothing) {
+  serve();
+  httplib::Headers many;
+  for (int count = 0; count < 100; ++count) many.emplace("Filler", std::string(4000, 'x'));
+  EXPECT_NE(get("/", many).status, 200);
+  EXPECT_EQ(get("/healthz", {{"Range", "bytes=0-999999"}}).body, "ok\n");
+  EXPECT_EQ(get("/../etc/passwd").status, 404);
+  EXPECT_EQ(get("/").status, 200);
+}
+
+TEST_F(SiteTest, APortInUseIsAnError) {
+  serve();
+  EXPECT_THAT(WebServer::start({"127.0.0.1", server->port()}, {}).error(), HasSubstr("in use"));
+}
+
+}  // namespace
+}  // namespace framealign
