@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <deque>
 
-#include "check/camera_feed.h"
+#include "check/camera_player.h"
 
 namespace framealign {
 namespace {
@@ -19,21 +19,21 @@ class MachineGenerator final : public Generator, Link::Handler {
         states_(options_.cameras.size()),
         upkeep_(host, kUpkeepInterval, [this] { keep_up(); }) {
     for (const CameraPlan& camera : options_.cameras) {
-      feeds_.emplace_back(context_, camera, static_cast<uint32_t>(feeds_.size()));
+      players_.emplace_back(context_, camera, static_cast<uint32_t>(players_.size()));
     }
     connect();
   }
 
   void capture(TrueTime start, TrueTime end) override {
-    for (CameraFeed& feed : feeds_) feed.capture(start, end);
+    for (CameraPlayer& player : players_) player.capture(start, end);
   }
 
   void apply(const PlannedEvent& planned) override {
     const Target& target = planned.event.target;
-    for (CameraFeed& feed : feeds_) {
-      if (target.kind == TargetKind::camera && target.first != feed.camera().index) continue;
-      if (planned.event.kind == EventKind::stall) feed.stall(planned.length);
-      if (planned.event.kind == EventKind::restart_encoder) feed.restart(planned.length);
+    for (CameraPlayer& player : players_) {
+      if (target.kind == TargetKind::camera && target.first != player.camera().index) continue;
+      if (planned.event.kind == EventKind::stall) player.stall(planned.length);
+      if (planned.event.kind == EventKind::restart_encoder) player.restart(planned.length);
     }
   }
 
@@ -52,13 +52,13 @@ class MachineGenerator final : public Generator, Link::Handler {
     context_.link = context_.host.connect(options_.agent, *this);
     wire::send(*context_.link,
                Hello{.purpose = Purpose::encode, .name = "generator", .instance = context_.host.random()});
-    for (CameraFeed& feed : feeds_) feed.on_connected();
+    for (CameraPlayer& player : players_) player.on_connected();
   }
 
   void keep_up() {
-    const bool closed = std::ranges::all_of(feeds_, &CameraFeed::closed);
+    const bool closed = std::ranges::all_of(players_, &CameraPlayer::closed);
     if (!context_.link && !closed) connect();
-    const bool finished = closed && std::ranges::none_of(feeds_, &CameraFeed::awaits_answers);
+    const bool finished = closed && std::ranges::none_of(players_, &CameraPlayer::awaits_answers);
     CaptureBatch& rows = context_.rows;
     if (rows.taken.empty() && rows.saved.empty() && finished == finished_) return;
     rows.machine = options_.machine;
@@ -73,7 +73,7 @@ class MachineGenerator final : public Generator, Link::Handler {
     const Result<> handled = wire::dispatch<FrameTaken, FramesSaved, CameraState, Welcome, Heartbeat, Goodbye>(
         message, [this](const auto& decoded) -> Result<> {
           if constexpr (requires { decoded.slot; }) {
-            if (decoded.slot >= feeds_.size()) return failure("the agent spoke of an unknown slot, {}", decoded.slot);
+            if (decoded.slot >= players_.size()) return failure("the agent spoke of an unknown slot, {}", decoded.slot);
           }
           return handle(decoded);
         });
@@ -85,11 +85,11 @@ class MachineGenerator final : public Generator, Link::Handler {
   void on_closed(const std::string& reason) override {
     link_problem_ = fmt::format("no link to the agent at {}: {}", options_.agent.text(), reason);
     std::ranges::fill(states_, CameraState{});
-    for (CameraFeed& feed : feeds_) feed.on_disconnected();
+    for (CameraPlayer& player : players_) player.on_disconnected();
     context_.link.reset();
   }
 
-  Result<> handle(const FrameTaken& taken) { return feeds_[taken.slot].on_taken(taken); }
+  Result<> handle(const FrameTaken& taken) { return players_[taken.slot].on_taken(taken); }
 
   Result<> handle(const FramesSaved& saved) {
     context_.rows.saved.push_back(
@@ -109,8 +109,8 @@ class MachineGenerator final : public Generator, Link::Handler {
 
   GeneratorOptions options_;
   RowSink& sink_;
-  FeedContext context_;
-  std::deque<CameraFeed> feeds_;
+  PlayerContext context_;
+  std::deque<CameraPlayer> players_;
   std::vector<CameraState> states_;
   std::string link_problem_;
   bool finished_ = false;

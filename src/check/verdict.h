@@ -38,6 +38,8 @@ inline constexpr auto kBreachNames = std::to_array<std::string_view>(
     {"misaligned", "altered", "repeated", "missing", "disordered", "overdue", "mismarked", "shifted", "undecodable",
      "frozen", "split", "scattered", "withheld", "unsaved", "incomplete", "unheeded"});
 
+inline std::string_view name_of(Breach breach) { return kBreachNames.at(static_cast<size_t>(breach)); }
+
 struct Violation {
   Breach breach = Breach::misaligned;
   Duration at{};  // from the start of capture
@@ -88,6 +90,7 @@ struct Verdict {
   std::vector<ProcessUse> processes;
 
   uint64_t count(Breach breach) const { return counts.at(static_cast<size_t>(breach)); }
+  uint64_t breaches() const;
   bool held() const;
   int exit_code() const { return held() ? kExitHeld : kExitBroken; }
   std::string text() const;

@@ -9,7 +9,7 @@
 namespace framealign {
 
 // What one machine's cameras share.
-struct FeedContext {
+struct PlayerContext {
   Host& host;
   const ClockModel& clock;
   TrueClock true_now;
@@ -19,9 +19,9 @@ struct FeedContext {
 };
 
 // Plays one camera into the agent, on time, and notes which frames the agent took.
-class CameraFeed {
+class CameraPlayer {
  public:
-  CameraFeed(FeedContext& context, CameraPlan camera, uint32_t slot);
+  CameraPlayer(PlayerContext& context, CameraPlan camera, uint32_t slot);
 
   void capture(TrueTime start, TrueTime end);
   void stall(std::optional<Duration> length);
@@ -50,7 +50,7 @@ class CameraFeed {
   template <class Message>
   void send(Message message, Bytes payload = {});
 
-  FeedContext& context_;
+  PlayerContext& context_;
   CameraPlan camera_;
   uint32_t slot_;
   EncoderModel model_;

@@ -1,4 +1,4 @@
-#include "check/camera_feed.h"
+#include "check/camera_player.h"
 
 #include <algorithm>
 
@@ -14,7 +14,7 @@ constexpr size_t kMaxUnansweredFrames = size_t{1} << 16;
 
 }  // namespace
 
-CameraFeed::CameraFeed(FeedContext& context, CameraPlan camera, uint32_t slot)
+CameraPlayer::CameraPlayer(PlayerContext& context, CameraPlan camera, uint32_t slot)
     : context_(context),
       camera_(std::move(camera)),
       slot_(slot),
@@ -25,19 +25,19 @@ CameraFeed::CameraFeed(FeedContext& context, CameraPlan camera, uint32_t slot)
 }
 
 template <class Message>
-void CameraFeed::send(Message message, Bytes payload) {
+void CameraPlayer::send(Message message, Bytes payload) {
   message.slot = slot_;
   if (context_.link) wire::send(*context_.link, message, std::move(payload));
 }
 
-void CameraFeed::capture(TrueTime start, TrueTime end) {
+void CameraPlayer::capture(TrueTime start, TrueTime end) {
   start_ = start;
   end_ = end;
   model_.encode(start, end);
   wake();
 }
 
-void CameraFeed::stall(std::optional<Duration> length) {
+void CameraPlayer::stall(std::optional<Duration> length) {
   if (length) {
     held_until_ = std::max(held_until_, context_.true_now() + *length);
   } else {
@@ -45,7 +45,7 @@ void CameraFeed::stall(std::optional<Duration> length) {
   }
 }
 
-void CameraFeed::restart(std::optional<Duration> length) {
+void CameraPlayer::restart(std::optional<Duration> length) {
   if (closed_) return;
   const TrueTime now = context_.true_now();
   give_up();
@@ -54,15 +54,15 @@ void CameraFeed::restart(std::optional<Duration> length) {
 }
 
 // No more frames come from this timeline.
-void CameraFeed::give_up() { model_.encode(start_, start_); }
+void CameraPlayer::give_up() { model_.encode(start_, start_); }
 
-void CameraFeed::on_connected() {
+void CameraPlayer::on_connected() {
   if (!closed_ && !restarts_at_) open(context_.true_now());
 }
 
-void CameraFeed::on_disconnected() { unanswered_.clear(); }
+void CameraPlayer::on_disconnected() { unanswered_.clear(); }
 
-Result<> CameraFeed::on_taken(const FrameTaken& taken) {
+Result<> CameraPlayer::on_taken(const FrameTaken& taken) {
   while (!unanswered_.empty() && unanswered_.front().tag < taken.tag) unanswered_.pop_front();
   if (unanswered_.empty() || unanswered_.front().tag != taken.tag) {
     return failure("the agent took frame {} of {} twice, or out of order", taken.tag, camera_.name);
@@ -75,7 +75,7 @@ Result<> CameraFeed::on_taken(const FrameTaken& taken) {
   return {};
 }
 
-void CameraFeed::wake() {
+void CameraPlayer::wake() {
   if (closed_) return;
   const TrueTime now = context_.true_now();
   if (restarts_at_ && now >= *restarts_at_ && now < end_) {
@@ -100,12 +100,12 @@ void CameraFeed::wake() {
 }
 
 // When the next bundle leaves the encoder, or else when the camera closes.
-TrueTime CameraFeed::next_output() const {
+TrueTime CameraPlayer::next_output() const {
   const std::optional<TrueTime> due = model_.next_bundle_due();
   return due ? std::max(*due, held_until_) : end_;
 }
 
-void CameraFeed::open(TrueTime now) {
+void CameraPlayer::open(TrueTime now) {
   send(OpenCamera{.name = camera_.name,
                   .rate = camera_.rate,
                   .format = kGeneratedFormat,
@@ -116,13 +116,13 @@ void CameraFeed::open(TrueTime now) {
   if (recent_anchors_.empty()) send_anchor(now);
 }
 
-void CameraFeed::send_anchor(TrueTime now) {
+void CameraPlayer::send_anchor(TrueTime now) {
   next_anchor_ = now + std::max(kAnchorInterval, camera_.rate.period());
   if (recent_anchors_.size() == kAnchorsKept) recent_anchors_.pop_front();
   send(recent_anchors_.emplace_back(model_.anchor(now)));
 }
 
-void CameraFeed::hand_over(const ModelFrame& frame, TrueTime now) {
+void CameraPlayer::hand_over(const ModelFrame& frame, TrueTime now) {
   const bool blocked =
       !context_.link || context_.link->queued_bytes() > kMaxQueuedBytes || unanswered_.size() >= kMaxUnansweredFrames;
   awaits_keyframe_ = blocked || (awaits_keyframe_ && !frame.key);

@@ -1,0 +1,157 @@
+#include "check/faults.h"
+
+#include <map>
+
+#include "cluster/placement.h"
+
+namespace framealign::checking {
+namespace {
+
+constexpr Duration kRepairTime = 30s;
+constexpr uint32_t kNodesForFailover = 3;
+constexpr double kChokingDelayMs = 200;
+
+using SpansByNode = std::map<uint32_t, Spans>;
+
+bool is_death(EventKind kind) { return kind == EventKind::kill || kind == EventKind::power_loss; }
+bool is_bad_disk(EventKind kind) { return kind == EventKind::slow_disk || kind == EventKind::full_disk; }
+
+// A short queue delays packets, but still carries the show.
+bool stops_traffic(const Event& event) {
+  if (event.kind == EventKind::congest) return event.loss > 0 || event.floor_ms + event.queue_ms > kChokingDelayMs;
+  return is_death(event.kind) || event.kind == EventKind::pause || event.kind == EventKind::partition ||
+         event.kind == EventKind::throttle;
+}
+
+Span span_of(const EventInfo& info, Duration recovery) { return {info.from, later_by(info.until, recovery)}; }
+
+// While a node's copies are gone, or out of reach for longer than a recorder need wait.
+std::optional<Span> without_copies(const EventInfo& info) {
+  if (!stops_traffic(info.event)) return std::nullopt;
+  if (info.event.disk != DiskFate::kept || span_of(info, 0s).longer_than(kRepairTime))
+    return span_of(info, kRepairTime);
+  return std::nullopt;
+}
+
+// When two nodes were down at once, or one was during `fragile`.
+Spans too_many(const SpansByNode& nodes, const Spans& fragile, Duration recovery) {
+  std::vector<Span> all = fragile.all();
+  for (const auto& [node, spans] : nodes) all.insert(all.end(), spans.all().begin(), spans.all().end());
+  std::ranges::sort(all, {}, &Span::from);
+  Spans result;
+  TrueTime down_until = TrueTime::min();
+  for (const Span& span : all) {
+    if (span.from <= down_until) result.add({span.from, later_by(std::min(span.until, down_until), recovery)});
+    down_until = std::max(down_until, span.until);
+  }
+  return result;
+}
+
+// When the cluster had too few members to do without one.
+Spans fragile_times(const RunInfo& run) {
+  std::multimap<TrueTime, int> changes{{TrueTime{}, 0}};
+  for (const EventInfo& info : run.events) {
+    if (info.event.kind == EventKind::add_node) changes.emplace(info.from + kNodeRecovery, 1);
+    if (info.event.kind == EventKind::drain_node) changes.emplace(later_by(info.until, 1ns), -1);
+  }
+  Spans fragile;
+  int64_t members = run.nodes;
+  for (auto change = changes.begin(); change != changes.end(); ++change) {
+    members += change->second;
+    const TrueTime next = std::next(change) == changes.end() ? kNever : std::next(change)->first;
+    if (members < kNodesForFailover && change->first != kNever) fragile.add({change->first, next});
+  }
+  return fragile;
+}
+
+}  // namespace
+
+Faults::Faults(const RunInfo& run)
+    : run_(run), machines_(run.machines()), cameras_(run.cameras.size()), outputs_(run.outputs.size()) {
+  for (size_t event = 0; event < run.events.size(); ++event) update(event);
+  rebuild_cluster();
+}
+
+void Faults::update(size_t event) {
+  const EventInfo& info = run_.events[event];
+  const Target& target = info.event.target;
+  std::vector<size_t>& events = events_by_target_[{target.kind, target.first}];
+  if (events.empty() || events.back() < event) events.push_back(event);
+  anywhere_.add(span_of(info, kMachineRecovery));
+  if (target.kind == TargetKind::node) rebuild_cluster();
+  if (target.kind == TargetKind::machine) rebuild_machine(target.first);
+  if (target.kind == TargetKind::camera) rebuild_camera(target.first);
+  if (target.kind == TargetKind::output) rebuild_output(target.first);
+}
+
+template <class Visit>
+void Faults::for_events_on(TargetKind kind, uint32_t index, const Visit& visit) const {
+  const auto found = events_by_target_.find({kind, index});
+  if (found == events_by_target_.end()) return;
+  for (const size_t event : found->second) visit(run_.events[event]);
+}
+
+void Faults::rebuild_machine(uint32_t index) {
+  MachineFaults& faults = machines_[index] = {};
+  for_events_on(TargetKind::machine, index, [&](const EventInfo& info) {
+    const EventKind kind = info.event.kind;
+    if (kind != EventKind::stall && kind != EventKind::step_clock) faults.trouble.add(span_of(info, kMachineRecovery));
+    if (stops_traffic(info.event)) faults.outages.add(span_of(info, kMachineRecovery));
+    if (is_death(kind)) faults.deaths.add(span_of(info, 0s));
+  });
+  const auto cameras = std::ranges::equal_range(run_.cameras, index, {}, &CameraInfo::machine);
+  for (const CameraInfo& camera : cameras) rebuild_camera(static_cast<uint32_t>(&camera - run_.cameras.data()));
+}
+
+void Faults::rebuild_camera(uint32_t index) {
+  CameraFaults& faults = cameras_[index] = {};
+  const auto note = [&](const EventInfo& info) {
+    if (info.event.kind == EventKind::stall)
+      (info.until == kNever ? faults.silences : faults.stalls).add(span_of(info, 0s));
+    if (info.event.kind == EventKind::restart_encoder) faults.silences.add(span_of(info, 0s));
+  };
+  for_events_on(TargetKind::machine, run_.cameras[index].machine, note);
+  for_events_on(TargetKind::camera, index, note);
+}
+
+void Faults::rebuild_output(uint32_t index) {
+  OutputFaults& faults = outputs_[index] = {};
+  for_events_on(TargetKind::output, index, [&](const EventInfo& info) {
+    faults.trouble.add(span_of(info, kOutputRecovery));
+    if (info.event.kind == EventKind::pause) faults.pause_starts.add({info.from, info.from});
+  });
+}
+
+void Faults::rebuild_cluster() {
+  SpansByNode down;
+  SpansByNode not_saving;
+  SpansByNode emptied;
+  cluster_ = {};
+  for (const EventInfo& info : run_.events) {
+    const Event& event = info.event;
+    if (event.target.kind != TargetKind::node) continue;
+    const bool drains = event.kind == EventKind::drain_node;
+    const bool disturbs = drains || stops_traffic(event) || event.kind == EventKind::congest;
+    const Span span = span_of(info, drains ? 0s : kNodeRecovery);
+    if (disturbs) down[event.target.first].add(span);
+    if (drains || stops_traffic(event) || is_bad_disk(event.kind)) not_saving[event.target.first].add(span);
+    if (disturbs || is_bad_disk(event.kind)) cluster_.one_node.add(span);
+    if (const auto gone = without_copies(info)) emptied[event.target.first].add(*gone);
+  }
+  const Spans fragile = fragile_times(run_);
+  cluster_.trouble = too_many(down, fragile, kClusterRecovery);
+  cluster_.cannot_save = too_many(not_saving, fragile, kClusterRecovery);
+  cluster_.copies_lost = too_many(emptied, {}, 0s);
+  if (run_.nodes < kCopies) cluster_.cannot_save.add(fragile.all().front());
+}
+
+bool Faults::cut_off_too_long(uint32_t machine, Span span, Duration limit) const {
+  Spans outages = machines_[machine].outages;
+  for (const Span& outage : cluster_.cannot_save.all()) outages.add(outage);
+  return std::ranges::any_of(outages.all(), [&](const Span& outage) {
+    return outage.from <= span.until && outage.until >= span.from &&
+           outage.longer_than(limit + kMachineRecovery + 100ms);
+  });
+}
+
+}  // namespace framealign::checking

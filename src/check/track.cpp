@@ -1,0 +1,282 @@
+#include "check/track.h"
+
+#include "core/limits.h"
+
+namespace framealign::checking {
+namespace {
+
+constexpr Duration kTimelyMargin = 120ms;
+constexpr Duration kHandOverSlack = 100ms;  // a fault this soon after a due time may still catch the hand-over
+constexpr Duration kGuessError = 1s;        // of an unsynced frame's instant
+constexpr Duration kLookBack = 2s;          // from where a subscription certainly began to where it may have
+constexpr uint64_t kNoHole = UINT64_MAX;
+
+}  // namespace
+
+void Track::subscribe(TrueTime from) {
+  if (subscriptions_.empty()) {
+    next_ = std::max(next_, ledger_.first_place_from(std::min(from, output_.received - output_.delay) - kLookBack));
+    first_hole_ = 0;
+    last_released_.reset();
+  }
+  subscriptions_.push_back({from, kNever});
+}
+
+void Track::unsubscribe(TrueTime until) { subscriptions_.back().until = until; }
+
+void Track::resubscribe() {
+  if (!subscriptions_.empty()) subscriptions_.back().until = kNever;
+}
+
+void Track::on_frame(uint64_t place) {
+  const Fact& fact = ledger_.at(place);
+  const TrueTime received = output_.received;
+  if (released_.find(fact.name) != nullptr) {
+    findings_.report(Breach::repeated, received, "{} was released twice", describe(fact));
+    return;
+  }
+  released_.add({fact.name, fact.name});
+  if (gaps_.find(fact.name) != nullptr) {
+    findings_.report(Breach::repeated, received, "{} was released after {}", describe(fact), describe_gap(fact));
+  }
+  if (!subscribed()) {
+    findings_.report(Breach::unheeded, received, "{} was released with no subscription", describe(fact));
+    return;
+  }
+  if (place < next_ || std::exchange(last_frame_group_, output_.group) == output_.group) {
+    findings_.report(Breach::disordered, received, "{} was released out of capture order", describe(fact));
+    return;
+  }
+  for (next_ = std::max(next_, ledger_.begin()); next_ <= place; ++next_) pass(ledger_.at(next_), next_ == place);
+}
+
+void Track::on_gap(const OutputRow& row) {
+  const FrameRanges::Range gap{{row.run, row.seq}, {row.run, row.last_seq}, row.reason};
+  const auto complain = [&](Breach breach, std::string_view what, const FrameRanges::Range& other) {
+    findings_.report(breach, output_.received, "output {} camera {}: the {} gap of run {} seq {} to {} {} {}",
+                     output_.index, ledger_.camera(), name_of(row.reason), row.run, row.seq,
+                     static_cast<int64_t>(row.last_seq), what, std::max(row.seq, other.first.seq));
+  };
+  if (row.last_seq < row.seq) {
+    complain(Breach::disordered, "runs backwards from seq", gap);
+    return;
+  }
+  if (const auto* both = released_.first_overlap(gap.first, gap.last)) {
+    complain(Breach::repeated, "names a released frame, seq", *both);
+  }
+  if (const auto* twice = gaps_.first_overlap(gap.first, gap.last)) {
+    complain(Breach::repeated, "repeats an earlier gap from seq", *twice);
+  }
+  gaps_.add(gap);
+}
+
+void Track::on_late(Span instant) {
+  if (last_frame_group_ == output_.group) {
+    findings_.report(Breach::mismarked, output_.received, "output {} camera {}: marked late in group {}, which has it",
+                     output_.index, ledger_.camera(), output_.group);
+  }
+  late_marks_.add({instant.from - ledger_.period(), instant.until + ledger_.period()});
+}
+
+void Track::settle(TrueTime passed, TrueTime overdue) {
+  const TrueTime until = std::max(passed, overdue);
+  next_ = std::max(next_, ledger_.begin());
+  for (; !subscriptions_.empty() && next_ < ledger_.end() && ledger_.at(next_).captured < until; ++next_) {
+    pass(ledger_.at(next_), false);
+  }
+  while (!debts_.empty() && close_debt(debts_.front(), ledger_.at(debts_.front().place).captured < overdue)) {
+    debts_.pop_front();
+  }
+  if (ledger_.begin() == ledger_.end() || !ledger_.at(ledger_.begin()).taken()) return;
+  const Fact& oldest = ledger_.at(ledger_.begin());
+  released_.forget_before(oldest.name);
+  gaps_.forget_before(oldest.name);
+  late_marks_.forget_before(oldest.captured);
+}
+
+uint64_t Track::first_needed() const {
+  if (!debts_.empty()) return debts_.front().place;
+  return subscriptions_.empty() ? UINT64_MAX : next_;
+}
+
+bool Track::all_accounted_for() {
+  for (uint64_t place = std::max(next_, ledger_.begin()); place < ledger_.end(); ++place) {
+    const Fact& fact = ledger_.at(place);
+    if (fact.saved && subscription_of(fact) != nullptr && gaps_.find(fact.name) == nullptr) return false;
+  }
+  return !asked_to_add;
+}
+
+const Span* Track::subscription_of(const Fact& fact) const {
+  for (const Span& span : subscriptions_) {
+    if (fact.captured < span.from || fact.captured > span.until) continue;
+    const bool at_an_edge = fact.captured - kGuessError < span.from || fact.captured + kGuessError > span.until;
+    return at_an_edge && ledger_.clock_in_doubt({fact.captured, fact.handed}) ? nullptr : &span;
+  }
+  return nullptr;
+}
+
+void Track::pass(const Fact& fact, bool released) {
+  if (!fact.taken()) return;
+  const bool after_hole = follow_gop(fact, released);
+  const Span* subscription = subscription_of(fact);
+  const bool releasable =
+      subscription != nullptr && fact.gop_start >= subscription->from && fact.needs_until <= subscription->until;
+  if (released || subscription != nullptr) tally(findings_.figures().delivered, released);
+  if (output_.live()) {
+    judge_live(fact, releasable, released);
+    if (subscription != nullptr && !released) check_late_mark(fact);
+  } else if (released) {
+    tally(findings_.figures().recorded, true);
+  }
+  if (subscription != nullptr && !released) {
+    debts_.push_back({next_, findings_.now, !output_.live() && releasable && !after_hole});
+  }
+  while (!subscriptions_.empty() && subscriptions_.front().until < fact.captured - kLookBack) {
+    subscriptions_.erase(subscriptions_.begin());
+  }
+}
+
+// Says whether a frame before this one in its GOP's decode order was not released.
+bool Track::follow_gop(const Fact& fact, bool released) {
+  if (fact.key) {
+    first_hole_ = kNoHole;
+    last_released_.reset();
+  }
+  const bool was_whole = !last_released_ || *last_released_ < first_hole_;
+  if (released) {
+    last_released_ = std::max(last_released_.value_or(0), fact.index);
+  } else {
+    first_hole_ = std::min(first_hole_, fact.index);
+  }
+  // A B-frame leaves before its reference does, and the output's own fault can come between them.
+  const bool interrupted = !released && output_.faults.trouble.overlaps({fact.captured, findings_.now});
+  if (was_whole && last_released_ && *last_released_ >= first_hole_ && !interrupted) {
+    findings_.report(Breach::undecodable, output_.received, "{}: decode index {} was released, but not one before it",
+                     describe(fact), *last_released_);
+  }
+  return first_hole_ < fact.index;
+}
+
+void Track::judge_live(const Fact& fact, bool releasable, bool released) {
+  const TrueTime due = fact.captured + output_.delay;
+  // An automatic delay that is too short must not make its own figure look good.
+  const Duration allowed = output_.info.delay.value_or(kDefaultDelay);
+  if (releasable && fact.worst_lag + kTimelyMargin <= allowed) tally(findings_.figures().on_air, released);
+
+  if (releasable && is_timely(fact)) {
+    tally(findings_.figures().timely, released);
+    if (!released && frozen_since_) {
+      findings_.count(Breach::withheld);
+    } else if (!released) {
+      findings_.report(Breach::withheld, due, "{} left its encoder {:.0f} ms before it was due, but got {}",
+                       describe(fact), to_ms(due - fact.handed), describe_gap(fact));
+    }
+    if (!frozen_since_) frozen_since_ = due;
+  }
+  if (!frozen_since_) return;
+  note_freeze(released ? output_.received : due + ledger_.period());
+  if (released || subscription_of(fact) == nullptr) {
+    frozen_since_.reset();
+    freeze_reported_ = false;
+  }
+}
+
+bool Track::is_timely(const Fact& fact) const {
+  const CameraInfo& camera = ledger_.info();
+  if (fact.worst_lag + kTimelyMargin + camera.transit + findings_.reference_error > output_.delay) return false;
+  const Span at_source{fact.gop_start, fact.needs_until + output_.delay};
+  const Span at_output{fact.gop_start + output_.delay, at_source.until + kHandOverSlack};
+  if (ledger_.clock_in_doubt(at_source) || output_.faults.trouble.overlaps(at_output)) return false;
+  // B-frames cannot be numbered until the next frame is out, and a capped link is slow to clear a stall's burst.
+  const CameraFaults& encoder = faults_.camera(ledger_.camera());
+  if (camera.b_frames > 0 && (encoder.stalls.overlaps(at_source) || encoder.silences.overlaps(at_source))) return false;
+  return camera.transit == 0s || !encoder.stalls.overlaps({at_source.from - kMachineRecovery, at_source.until});
+}
+
+void Track::check_late_mark(const Fact& fact) {
+  const TrueTime due = fact.captured + output_.delay;
+  const Span waiting{fact.captured - ledger_.period(), fact.handed};
+  if (fact.handed < due + kHalfWindow + findings_.reference_error ||
+      late_marks_.overlaps({fact.captured, fact.captured}))
+    return;
+  if (ledger_.clock_in_doubt(waiting) || output_.faults.trouble.overlaps({due, due + kHandOverSlack})) return;
+  findings_.report(Breach::mismarked, due, "{} left its encoder after it was due, but no group marked the camera late",
+                   describe(fact));
+}
+
+void Track::note_freeze(TrueTime until) {
+  const Duration freeze = until - *frozen_since_;
+  raise_to(findings_.figures().picture_freeze, freeze);
+  if (freeze <= kMaxFreeze || std::exchange(freeze_reported_, true)) return;
+  findings_.report(Breach::frozen, *frozen_since_, "output {} camera {}: the picture stood still for more than 2 s",
+                   output_.index, ledger_.camera());
+}
+
+// Says whether the account is closed.
+bool Track::close_debt(const Debt& debt, bool overdue) {
+  const Fact& fact = ledger_.at(debt.place);
+  const FrameRanges::Range* gap = gaps_.find(fact.name);
+  const bool undecided = ledger_.may_yet_be_saved(fact);
+  if (!overdue && (gap == nullptr ? fact.saved || undecided : debt.owed_to_recorder && undecided)) return false;
+
+  if (gap != nullptr) ++findings_.figures().gap_frames[std::string(name_of(gap->reason))];
+  if (!fact.saved || released_.find(fact.name) != nullptr) return true;
+  if (gap == nullptr && !beyond_reach(fact, findings_.now)) {
+    if (std::exchange(last_missing_, debt.place) + 1 == debt.place) {
+      findings_.count(Breach::missing);
+    } else {
+      findings_.report(Breach::missing, fact.captured, "{} was saved, but neither released nor named in a gap",
+                       describe(fact));
+    }
+  }
+  if (!debt.owed_to_recorder) return true;
+  tally(findings_.figures().recorded, false);
+  if (!recorder_excused(fact, debt, gap)) {
+    findings_.report(Breach::incomplete, fact.captured, "{} was saved, but got {}", describe(fact), describe_gap(fact));
+  }
+  return true;
+}
+
+// Whether the output may have had no way to learn of this frame by `until`.
+bool Track::beyond_reach(const Fact& fact, TrueTime until) const {
+  const Span waiting{fact.captured, until};
+  const auto lasts = [&](const Spans& trouble) {
+    return std::ranges::any_of(trouble.all(), [&](const Span& span) {
+      return span.from <= until && span.until >= waiting.from && span.longer_than(findings_.run.history);
+    });
+  };
+  return lasts(output_.faults.trouble) || lasts(faults_.cluster().trouble) ||
+         faults_.cluster().copies_lost.overlaps(waiting);
+}
+
+bool Track::recorder_excused(const Fact& fact, const Debt& debt, const FrameRanges::Range* gap) const {
+  const CameraInfo& camera = ledger_.info();
+  const Duration patience = std::min(kSurvivableCut, findings_.run.history);
+  const Span at_source{fact.captured, fact.handed + kTimeToSave};
+  if (beyond_reach(fact, debt.passed) || camera.slow_link || fact.worst_lag > patience ||
+      faults_.cut_off_too_long(camera.machine, at_source, patience)) {
+    return true;
+  }
+  if (camera.b_frames > 0 && ledger_.agent_died_soon_after(fact)) return true;  // its bundle may not be whole
+  if (gap == nullptr) return false;
+  if (gap->reason == GapReason::expired) {
+    const bool fell_behind = output_.info.rewind > 0s || faults_.anywhere().overlaps({fact.captured, debt.passed});
+    return fell_behind && debt.passed - fact.captured > findings_.run.history;
+  }
+  const bool unsynced = gap->reason == GapReason::unsynced || gap->reason == GapReason::awaiting_keyframe;
+  return unsynced && ledger_.clock_in_doubt(at_source);
+}
+
+std::string Track::describe(const Fact& fact) const {
+  return fmt::format("output {} camera {} (machine {}): run {} seq {}, captured at {:.4f} s,", output_.index,
+                     ledger_.camera(), ledger_.info().machine, fact.name.run, fact.name.seq,
+                     findings_.seconds(fact.captured));
+}
+
+std::string Track::describe_gap(const Fact& fact) const {
+  const FrameRanges::Range* gap = gaps_.find(fact.name);
+  return gap != nullptr ? fmt::format("a gap ({})", name_of(gap->reason)) : "no gap so far";
+}
+
+}  // namespace framealign::checking
