@@ -12,6 +12,8 @@ endif()
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -fno-semantic-interposition")
 set(CMAKE_CXX_FLAGS_SANITIZE "-O1 -g1 -D_GLIBCXX_ASSERTIONS -fsanitize=address,undefined -fno-sanitize-recover=all")
 set(CMAKE_C_FLAGS_SANITIZE "${CMAKE_CXX_FLAGS_SANITIZE}")
+set(CMAKE_CXX_FLAGS_FUZZ "${CMAKE_CXX_FLAGS_SANITIZE} -fsanitize=fuzzer-no-link")
+set(CMAKE_C_FLAGS_FUZZ "${CMAKE_CXX_FLAGS_FUZZ}")
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
 
 include(CTest)

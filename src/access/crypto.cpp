@@ -18,7 +18,7 @@ uint8_t* writable_octets(std::span<std::byte> bytes) { return reinterpret_cast<u
 
 // Looking the algorithm up costs more than using it, so each thread does that once.
 EVP_MAC_CTX* hmac_context() {
-  thread_local const auto kContext = [] {
+  thread_local const auto cached = [] {
     const std::unique_ptr<EVP_MAC, void (*)(EVP_MAC*)> mac(EVP_MAC_fetch(nullptr, "HMAC", nullptr), EVP_MAC_free);
     invariant(mac != nullptr);
     std::unique_ptr<EVP_MAC_CTX, void (*)(EVP_MAC_CTX*)> context(EVP_MAC_CTX_new(mac.get()), EVP_MAC_CTX_free);
@@ -28,7 +28,7 @@ EVP_MAC_CTX* hmac_context() {
     invariant(context != nullptr && EVP_MAC_CTX_set_params(context.get(), parameters.data()) == 1);
     return context;
   }();
-  return kContext.get();
+  return cached.get();
 }
 
 }  // namespace

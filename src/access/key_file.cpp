@@ -26,7 +26,9 @@ std::string only(const Fields& fields, const std::string& name) {
   return fields.count(name) == 1 ? fields.find(name)->second : std::string();
 }
 
-std::optional<Key> parse_key(const std::string& text) {
+}  // namespace
+
+std::optional<Key> Key::parse(const std::string& text) {
   const Fields fields = fields_in(text);
   const Result<Role> role = parse_role(only(fields, "role"));
   if (!role) return std::nullopt;
@@ -40,23 +42,23 @@ std::optional<Key> parse_key(const std::string& text) {
   return complete && Grant::decode(key.grant.encode()) ? std::optional(key) : std::nullopt;
 }
 
-}  // namespace
-
 Result<Key> Key::load(const std::filesystem::path& file) {
   return read_private_file(file).and_then([&](const std::string& text) -> Result<Key> {
-    if (auto key = parse_key(text)) return *key;
+    if (auto key = parse(text)) return *key;
     return failure("{} is not a key file; make one with `framealign key issue`", file.string());
   });
 }
 
-Result<> Key::save(const std::filesystem::path& file) const {
+std::string Key::text() const {
   std::string text =
       fmt::format("# A framealign key. Keep it private. Changing any line makes it useless.\nname {}\nrole {}\n",
                   grant.identity.key_name, name_of(grant.identity.role));
   for (const std::string& pattern : grant.identity.cameras) text += fmt::format("camera {}\n", pattern);
   text += fmt::format("serial {}\nsecret {}\n", to_hex(std::as_bytes(std::span(&grant.serial, 1))), to_hex(secret));
   if (cluster_secret) text += fmt::format("cluster {}\n", to_hex(*cluster_secret));
-  return write_private_file(file, text, IfExists::fail);
+  return text;
 }
+
+Result<> Key::save(const std::filesystem::path& file) const { return write_private_file(file, text(), IfExists::fail); }
 
 }  // namespace framealign

@@ -37,6 +37,8 @@ struct Key {
   Secret secret{};
   std::optional<Secret> cluster_secret;  // in a node's key
 
+  static std::optional<Key> parse(const std::string& text);
+  std::string text() const;
   static Result<Key> load(const std::filesystem::path& file);  // refuses a file that others can read
   Result<> save(const std::filesystem::path& file) const;      // private, and never over an existing file
 };

@@ -31,7 +31,7 @@ class Step {
 }  // namespace
 
 void Crew::share(size_t count, size_t helpers, const std::function<void(size_t)>& job) {
-  if (!pool_) pool_.emplace(threads_);
+  if (!pool_) pool_ = std::make_unique<asio::thread_pool>(threads_);
   const auto step = std::make_shared<Step>(count, job);
   for (size_t helper = 0; helper < helpers; ++helper) asio::post(*pool_, [step] { step->work(); });
   step->work();

@@ -2,7 +2,7 @@
 
 #include <asio/thread_pool.hpp>
 #include <functional>
-#include <optional>
+#include <memory>
 
 namespace framealign::io {
 
@@ -18,7 +18,7 @@ class Crew {
 
  private:
   unsigned threads_;
-  std::optional<asio::thread_pool> pool_;  // started when first needed
+  std::unique_ptr<asio::thread_pool> pool_;  // started when first needed
 };
 
 }  // namespace framealign::io

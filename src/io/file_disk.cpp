@@ -27,13 +27,13 @@ constexpr uint64_t block_ceiling(uint64_t offset) { return block_floor(offset + 
 
 // Direct I/O needs aligned memory, and pins it page by page, so this asks for huge ones.
 std::span<std::byte> staging() {
-  thread_local const auto kMemory = [] {
+  thread_local const auto owned = [] {
     std::unique_ptr<void, void (*)(void*)> memory(std::aligned_alloc(kHugePageBytes, kStagingBytes), std::free);
     invariant(memory != nullptr);
     madvise(memory.get(), kStagingBytes, MADV_HUGEPAGE);
     return memory;
   }();
-  return {static_cast<std::byte*>(kMemory.get()), kStagingBytes};
+  return {static_cast<std::byte*>(owned.get()), kStagingBytes};
 }
 
 template <class Call>

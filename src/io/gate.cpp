@@ -99,7 +99,7 @@ void Gate::save_and_confirm(std::weak_ptr<Connection> asker) {
     if (!saved) loop_.log(Severity::error, saved.error());
     if (const auto connection = asker.lock()) send(*connection, RevokeDone{saved ? "" : saved.error()});
   });
-  if (!saver_) saver_.emplace(1);
+  if (!saver_) saver_ = std::make_unique<asio::thread_pool>(1);
   asio::post(*saver_, [&loop = loop_, file = revoked_file_, keys = revoked_, confirm] {
     const Result<> saved = file.empty() ? Result<>() : save_revoked_keys(file, keys);
     loop.post([confirm = confirm, saved]() mutable { confirm(saved); });

@@ -43,7 +43,7 @@ class Gate {
   std::filesystem::path revoked_file_;
   std::map<KeyId, std::set<Connection*>> accepted_;
   std::set<Connection*> nodes_;
-  std::optional<asio::thread_pool> saver_;
+  std::unique_ptr<asio::thread_pool> saver_;
   Lifetime lifetime_;
 };
 

@@ -22,7 +22,7 @@ Result<IpAddresses> addresses_in(const Resolver::results_type& results, const st
   if (error || results.empty()) return failure("cannot find the host \"{}\": {}", host, error.message());
   IpAddresses addresses;
   for (const auto& result : results) addresses.push_back(result.endpoint().address());
-  std::ranges::stable_partition(addresses, &asio::ip::address::is_v4);
+  std::ranges::sort(addresses);  // IPv4 sorts first
   return addresses;
 }
 

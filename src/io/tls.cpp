@@ -92,7 +92,7 @@ struct TlsTransport::Callbacks {
   }
 
   static const BIO_METHOD* method() {
-    static const BIO_METHOD* const kMethod = [] {
+    static const BIO_METHOD* const shared = [] {
       BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "framealign");
       invariant(method != nullptr);
       BIO_meth_set_write_ex(method, hold);
@@ -100,7 +100,7 @@ struct TlsTransport::Callbacks {
       BIO_meth_set_ctrl(method, control);
       return method;
     }();
-    return kMethod;
+    return shared;
   }
 };
 
@@ -153,7 +153,7 @@ Result<bool> TlsTransport::shake_hands() {
   return true;
 }
 
-std::string TlsTransport::explain_failure() {
+std::string TlsTransport::explain_failure() const {
   const auto error = ERR_peek_error();
   ERR_clear_error();
   switch (ERR_GET_REASON(error)) {

@@ -48,7 +48,7 @@ class TlsTransport final : public Transport {
   friend class TlsContext;
   struct Callbacks;
 
-  std::string explain_failure();
+  std::string explain_failure() const;
   size_t encrypt(std::span<const iovec> from);
   void seal_record(ByteView plain);
   Transfer send_held();

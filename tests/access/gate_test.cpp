@@ -78,7 +78,7 @@ TEST_P(GateTest, AClientSaysNothingToAnImpostor) {
 
 TEST_P(GateTest, MediaIsReadableOnTheWireOnlyIfTheNodeChoseSo) {
   const Address tap_address = free_address();
-  const Descriptor tap(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0));
+  const Descriptor tap = new_socket(SOCK_STREAM | SOCK_NONBLOCK);
   const sockaddr_in at = loopback_at(tap_address.port);
   ASSERT_EQ(bind(tap.get(), reinterpret_cast<const sockaddr*>(&at), sizeof at), 0);
   ASSERT_EQ(listen(tap.get(), 1), 0);

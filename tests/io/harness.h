@@ -24,8 +24,14 @@ T must(Result<T> result) {
 
 inline sockaddr_in loopback_at(uint16_t port) { return {AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}}; }
 
+inline Descriptor new_socket(int type) {
+  const int handle = socket(AF_INET, type, 0);
+  if (handle < 0) throw std::runtime_error(errno_text());
+  return Descriptor(handle);
+}
+
 inline Address free_address() {
-  const Descriptor probe(socket(AF_INET, SOCK_STREAM, 0));
+  const Descriptor probe = new_socket(SOCK_STREAM);
   sockaddr_in address = loopback_at(0);
   socklen_t size = sizeof address;
   auto* generic = reinterpret_cast<sockaddr*>(&address);
@@ -34,8 +40,8 @@ inline Address free_address() {
 }
 
 // A blocking socket that bypasses the driver.
-inline Descriptor raw_connection(const Address& to, int type = SOCK_STREAM) {
-  Descriptor connection(socket(AF_INET, type, 0));
+inline Descriptor raw_connection(const Address& to) {
+  Descriptor connection = new_socket(SOCK_STREAM);
   const sockaddr_in address = loopback_at(to.port);
   invariant(connect(connection.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0);
   return connection;
