@@ -52,8 +52,7 @@ Result<std::unique_ptr<Crew>> Crew::create(RealHost& host, std::filesystem::path
 }
 
 Crew::Crew(RealHost& host, std::filesystem::path program, const Workspace& workspace, Observer& observer)
-    : host_(host),
-      program_(std::move(program)),
+    : program_(std::move(program)),
       workspace_(workspace),
       observer_(observer),
       tender_(host, kTendInterval, [this] { tend(); }) {}

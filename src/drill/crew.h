@@ -78,7 +78,6 @@ class Crew {
   Result<> launch(PartId part, Slot& slot);
   static void flush(Slot& slot);
 
-  RealHost& host_;
   std::filesystem::path program_;
   const Workspace& workspace_;
   Observer& observer_;

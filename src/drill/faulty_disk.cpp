@@ -52,7 +52,7 @@ void FaultyDisk::pump() {
 }
 
 bool FaultyDisk::pay_for(Queued& queued) {
-  const auto rate = static_cast<double>(state_.bits_per_second);
+  const double rate = state_.bits_per_second;
   const MachineTime now = host_.now();
   queued.bits_left -= rate * to_seconds(now - std::exchange(paid_until_, now));
   if (rate == 0 || queued.bits_left <= 0) return true;
@@ -61,7 +61,7 @@ bool FaultyDisk::pay_for(Queued& queued) {
 }
 
 bool FaultyDisk::begin(Queued& queued) {
-  const auto slot =
+  auto* const slot =
       std::ranges::find_if(state_.unsynced, [](const DiskState::Write& write) { return write.size == 0; });
   if (slot == state_.unsynced.end()) return false;
   slot->offset = queued.offset;

@@ -16,7 +16,7 @@ struct DiskState {
     std::atomic<uint64_t> size{0};  // 0: the slot is free
   };
 
-  std::atomic<uint64_t> bits_per_second{0};  // 0 for no cap
+  std::atomic<double> bits_per_second{0};  // 0 for no cap
   std::atomic<bool> full{false};
   std::array<Write, 16> unsynced;  // begun, but not yet reported as durable: what a power loss takes
 

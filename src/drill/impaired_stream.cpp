@@ -21,6 +21,8 @@ constexpr size_t kMostBurstBytes = 64 << 10;
 // Below this backlog a stream sends freely, so that a late timer does not leave the link idle.
 constexpr Duration kShortBacklog = 2ms;
 
+const Identity kNobody;
+
 // The first message of a connection between two of the drill's processes. The product never sees it.
 struct Introduction {
   static constexpr uint8_t kType = 255;
@@ -42,8 +44,8 @@ std::optional<Duration> sooner(std::optional<Duration> one, std::optional<Durati
 
 }  // namespace
 
-ImpairedStream::ImpairedStream(Vantage& vantage, const Address& to, StationId peer)
-    : vantage_(vantage), to_(to), peer_(peer), timer_(vantage.host.make_timer([this] { pump(); })) {
+ImpairedStream::ImpairedStream(Vantage& vantage, Address to, StationId peer)
+    : vantage_(vantage), to_(std::move(to)), peer_(peer), timer_(vantage.host.make_timer([this] { pump(); })) {
   if (const auto next = advance(raw_now())) vantage_.set(*timer_, *next);
 }
 
@@ -65,10 +67,7 @@ void ImpairedStream::send(uint8_t type, ByteView body, Bytes payload) {
 
 size_t ImpairedStream::queued_bytes() const { return waiting_bytes_ + (socket_ ? socket_->queued_bytes() : 0); }
 
-const Identity& ImpairedStream::peer() const {
-  static const Identity kNobody;
-  return socket_ ? socket_->peer() : kNobody;
-}
+const Identity& ImpairedStream::peer() const { return socket_ ? socket_->peer() : kNobody; }
 
 std::string ImpairedStream::peer_address() const { return socket_ ? socket_->peer_address() : to_.text(); }
 

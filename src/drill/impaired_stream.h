@@ -15,7 +15,7 @@ namespace framealign::drill {
 // would have arrived, and only then hands it to the socket, so the bytes still make just one hop.
 class ImpairedStream : public Link::Handler {
  public:
-  ImpairedStream(Vantage& vantage, const Address& to, StationId peer);  // connects
+  ImpairedStream(Vantage& vantage, Address to, StationId peer);  // connects
   ImpairedStream(Vantage& vantage, std::unique_ptr<Link> accepted);
 
   void report_to(Link::Handler* handler) { handler_ = handler; }

@@ -122,7 +122,7 @@ void RealStage::set_conditions(Party party, const Conditions& conditions) {
   if (!options_.runs_here(party)) return;
   if (party.kind == TargetKind::node) {
     DiskState& disk = board_.disks.at(party.index);
-    disk.bits_per_second = conditions.disk_mbps ? std::max(1.0, *conditions.disk_mbps * kMega) : 0;
+    disk.bits_per_second = conditions.disk_mbps.value_or(0) * kMega;
     disk.full = conditions.disk_full;
   }
   crew_->set_paused(PartId::of(party), conditions.paused);

@@ -153,8 +153,8 @@ Result<std::unique_ptr<ReferenceFollower>> find_reference(Venue& venue, const Sh
 
 Result<Slice> Slice::parse(std::string_view text) {
   Slice slice;
-  const char* end = text.data() + text.size();
-  const auto first = std::from_chars(text.data(), end, slice.place);
+  const char* end = text.end();
+  const auto first = std::from_chars(text.begin(), end, slice.place);
   if (first.ec == std::errc() && first.ptr != end && *first.ptr == '/') {
     const auto second = std::from_chars(first.ptr + 1, end, slice.count);
     if (second.ec == std::errc() && second.ptr == end && slice.place < slice.count) return slice;

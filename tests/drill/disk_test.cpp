@@ -47,7 +47,7 @@ class DiskFaults : public testing::Test {
 };
 
 TEST_F(DiskFaults, ASlowDiskTakesItsTime) {
-  state.bits_per_second = 8 * kWriteBytes * 5;
+  state.bits_per_second = 8.0 * kWriteBytes * 5;
   const MachineTime begun = host->now();
   EXPECT_TRUE(write(0));
   EXPECT_GE(host->now() - begun, 199ms);
