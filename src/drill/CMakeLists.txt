@@ -1,1 +1,1 @@
-framealign_part(drill fa_director fa_node fa_agent fa_io)
+framealign_part(drill fa_director fa_node fa_agent fa_status)

@@ -25,15 +25,20 @@ Result<std::optional<Verdict>> run_drill(const Plan& plan, const DrillOptions& o
 
   PortReservations ports;
   StageOptions stage{.keys = plan.scenario.cluster.tls ? DrillKeys::for_new_cluster() : DrillKeys()};
-  while (stage.nodes.size() < plan.nodes.size()) {
+  for (size_t node = 0; node < plan.nodes.size(); ++node) {
     const Result<Address> address = ports.reserve();
-    if (!address) return tl::unexpected(address.error());
+    const Result<Address> page = options.status ? ports.reserve() : address;
+    if (!address || !page) return tl::unexpected(address ? page.error() : address.error());
     stage.nodes.push_back(*address);
+    if (options.status) stage.status_pages.push_back(*page);
   }
   if (const Result<> built = venue.build_stage(stage, options.verbose); !built) return tl::unexpected(built.error());
   venue.console().say(fmt::format("{}: {} cameras on {} machines, {} outputs, {} nodes; the first node is at {}",
                                   plan.scenario.name, plan.cameras.size(), plan.machines.size(), plan.outputs.size(),
                                   plan.first_nodes, stage.nodes.front().text()));
+  for (size_t node = 0; node < stage.status_pages.size(); ++node) {
+    venue.console().say(fmt::format("node:{} shows the cluster at http://{}/", node, stage.status_pages[node].text()));
+  }
 
   std::optional<Strangers> strangers;
   if (options.strangers > 0) strangers.emplace(std::span(stage.nodes).first(plan.first_nodes), options.strangers);

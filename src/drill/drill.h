@@ -12,6 +12,7 @@ struct DrillOptions {
   std::optional<std::filesystem::path> record;
   std::filesystem::path folder;  // for the rings; empty: see Workspace::create()
   size_t strangers = 0;          // idle or garbage connections to hold open to the nodes
+  bool status = false;           // have each node serve its status page
   bool verbose = false;          // show every process's log
 };
 

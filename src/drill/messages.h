@@ -41,6 +41,7 @@ struct Briefing {
   PartId part;
   std::string scenario;
   std::vector<Address> nodes;
+  std::vector<Address> status_pages;  // one for each node, or none
   bool beyond_loopback = false;
   std::string board;
   TrueTime origin{};  // of the clock models
@@ -50,8 +51,8 @@ struct Briefing {
   DrillKeys keys;
   TrueTime capture_start{};  // for an output
   std::vector<std::byte> cursor;
-  FRAMEALIGN_FIELDS(part, scenario, nodes, beyond_loopback, board, origin, impaired_network, faulty_disk, logs, keys,
-                    capture_start, cursor)
+  FRAMEALIGN_FIELDS(part, scenario, nodes, status_pages, beyond_loopback, board, origin, impaired_network, faulty_disk,
+                    logs, keys, capture_start, cursor)
 };
 
 enum class Control : uint8_t {

@@ -11,6 +11,7 @@
 #include "drill/impaired_host.h"
 #include "drill/keys.h"
 #include "drill/messages.h"
+#include "status/status_server.h"
 
 namespace framealign::drill {
 namespace {
@@ -62,15 +63,15 @@ class Part : public Link::Handler, public RowSink {
 
  private:
   Result<> open_host() {
-    HostOptions options = briefing_.part.kind == PartKind::node ? HostOptions::for_node() : HostOptions();
-    options.clocks = clocks_;
-    options.logger = [this](Severity severity, std::string_view text) {
+    if (briefing_.part.kind == PartKind::node) host_options_ = HostOptions::for_node();
+    host_options_.clocks = clocks_;
+    host_options_.logger = [this](Severity severity, std::string_view text) {
       if (briefing_.logs && control_ && severity > Severity::debug) wire::send(*control_, LogLine{std::string(text)});
     };
     if (briefing_.keys.in_use && briefing_.part.kind != PartKind::generator) {
-      if (Result<> keyed = briefing_.keys.equip(options, role_of(briefing_.part.kind)); !keyed) return keyed;
+      if (Result<> keyed = briefing_.keys.equip(host_options_, role_of(briefing_.part.kind)); !keyed) return keyed;
     }
-    auto host = RealHost::create(std::move(options));
+    auto host = RealHost::create(host_options_);
     if (!host) return tl::unexpected(host.error());
     real_host_ = std::move(*host);
     control_ = real_host_->connect({std::string(kControlSocket), 0}, *this);
@@ -127,7 +128,9 @@ class Part : public Link::Handler, public RowSink {
     node_ = std::move(*node);
     reporter_.emplace(*real_host_, kStateInterval,
                       [this] { wire::send(*control_, NodeState{{node_->leading(), node_->streams_served(), left_}}); });
-    return {};
+    if (briefing_.status_pages.empty()) return {};
+    return StatusServer::start(*real_host_, host_options_, options, briefing_.status_pages.at(index_))
+        .map([&](auto page) { status_page_ = std::move(page); });
   }
 
   void start_generator() {
@@ -158,12 +161,14 @@ class Part : public Link::Handler, public RowSink {
   std::optional<Result<>> outcome_;
   bool left_ = false;
 
+  HostOptions host_options_;
   std::unique_ptr<RealHost> real_host_;
   std::unique_ptr<Link> control_;
   std::unique_ptr<ImpairedHost> impaired_host_;
   std::unique_ptr<Disk> real_disk_;
   std::optional<FaultyDisk> faulty_disk_;
   std::unique_ptr<Node> node_;
+  std::unique_ptr<StatusServer> status_page_;
   std::unique_ptr<Agent> agent_;
   std::unique_ptr<Generator> generator_;
   std::unique_ptr<Viewer> viewer_;

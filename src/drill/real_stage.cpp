@@ -57,6 +57,7 @@ RealStage::RealStage(RealHost& host, const Plan& plan, const Workspace& workspac
       options_(std::move(options)),
       briefing_{.scenario = to_toml(plan.scenario),
                 .nodes = options_.nodes,
+                .status_pages = options_.status_pages,
                 .beyond_loopback = options_.beyond_loopback,
                 .board = board.name(),
                 .origin = board_.true_now(),

@@ -13,7 +13,8 @@ namespace framealign::drill {
 
 struct StageOptions {
   std::filesystem::path program = "/proc/self/exe";
-  std::vector<Address> nodes;  // one for each of Plan::nodes
+  std::vector<Address> nodes;         // one for each of Plan::nodes
+  std::vector<Address> status_pages;  // likewise, or none
   bool beyond_loopback = false;
   DrillKeys keys;
   std::function<bool(Party)> runs_here = [](Party) { return true; };
