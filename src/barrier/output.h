@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "barrier/group.h"
+#include "barrier/timing.h"
 #include "clock/cluster_clock.h"
 #include "core/host.h"
 #include "core/limits.h"
@@ -24,10 +25,10 @@ struct OutputOptions {
   std::vector<std::string> cameras;
   OutputMode mode = OutputMode::live;
   Duration delay = kDefaultDelay;
-  bool auto_delay = false;           // `delay` is then the most that it may be
-  Duration rewind{};                 // complete: start this long before now
-  std::optional<ClusterTime> start;  // complete: or start here
-  Duration patience = 75s;           // complete: how long to wait for a camera that makes no progress
+  bool auto_delay = false;               // `delay` is then the most that it may be
+  Duration rewind{};                     // complete: start this long before now
+  std::optional<ClusterTime> start;      // complete: or start here
+  Duration patience = kDefaultPatience;  // complete: how long to wait for a camera that makes no progress
   bool decode_order = false;
   bool instant_picture = false;  // implies decode_order
   bool keep_unaligned = false;   // complete only

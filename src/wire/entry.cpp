@@ -3,19 +3,13 @@
 #include "core/limits.h"
 
 namespace framealign {
-namespace {
-
-// Keeps sums and differences of a peer's numbers far from overflow.
-constexpr uint64_t kMaxIndex = uint64_t{1} << 48;
-bool plausible(ClusterTime time) { return to_ns(time) >= 0 && to_ns(time) < int64_t{1} << 62; }
-
-}  // namespace
 
 bool EntryHeader::well_formed() const {
-  return run > 0 && run < uint64_t{1} << 63 && index < kMaxIndex && kind <= EntryKind::end && rate.valid() &&
-         rate.period() >= 100us && rate.period() <= 1h && bundle_size <= kMaxBundleFrames &&
-         bundle_offset < bundle_size && bundle_offset <= index && seq >= bundle_first() && seq < bundle_end() &&
-         plausible(bundle_time) && plausible(instant) && plausible(tick) && plausible(capture) &&
+  constexpr uint64_t kMaxIndex = uint64_t{1} << 48;
+  return run > 0 && run < uint64_t{1} << 63 && index < kMaxIndex && kind <= EntryKind::end && plausible_rate(rate) &&
+         bundle_size <= kMaxBundleFrames && bundle_offset < bundle_size && bundle_offset <= index &&
+         seq >= bundle_first() && seq < bundle_end() && (kind != EntryKind::end || bundle_size == 1) &&
+         plausible_time(bundle_time) && plausible_time(instant) && plausible_time(tick) && plausible_time(capture) &&
          bundle_time <= instant;
 }
 

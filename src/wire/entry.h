@@ -9,7 +9,16 @@
 
 namespace framealign {
 
-using RunId = uint64_t;  // below 2^63; 0 is no run
+// Below 2^63; 0 is no run. The high bits name an agent's tenure of the camera's name, and the low ones count that
+// tenure's runs from 1, so a reader can tell when it has missed a run.
+using RunId = uint64_t;
+inline constexpr int kRunCountBits = 12;
+constexpr uint64_t tenure_of(RunId run) { return run >> kRunCountBits; }
+constexpr RunId first_run_of(uint64_t tenure) { return (tenure << kRunCountBits) + 1; }
+
+// These keep sums and differences of a peer's numbers far from overflow.
+constexpr bool plausible_time(ClusterTime time) { return to_ns(time) >= 0 && to_ns(time) < int64_t{1} << 62; }
+constexpr bool plausible_rate(FrameRate rate) { return rate.valid() && rate.period() >= 100us && rate.period() <= 1h; }
 
 // A place in a camera's log.
 struct Position {

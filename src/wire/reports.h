@@ -60,6 +60,7 @@ enum class GapReason : uint8_t {
   source_ended = 6,
   lost = 7,
 };
+inline constexpr size_t kGapReasons = 8;
 std::string_view name_of(GapReason reason);
 
 struct GapTotal {

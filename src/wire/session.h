@@ -35,6 +35,8 @@ enum class MessageType : uint8_t {
   delivery = 37,
   notices = 38,
   presence = 39,
+  lookup = 40,
+  found = 41,
   // A plain client and the barrier in a node (group_messages.h).
   watch = 48,
   change_cameras = 49,

@@ -1,0 +1,95 @@
+#include "agent/agent.h"
+
+#include "agent/uplink.h"
+#include "capture/intake.h"
+#include "cluster/view_follower.h"
+
+namespace framealign {
+namespace {
+
+constexpr Duration kUpkeepInterval = 250ms;
+constexpr uint64_t kTicksPerPhaseReport = 2;
+constexpr uint64_t kTicksPerReport = 4;
+constexpr uint64_t kTicksBeforeComplaining = 16;
+
+class CaptureAgent final : public Agent {
+ public:
+  CaptureAgent(Host& host, const AgentOptions& options, std::unique_ptr<ClusterClock> clock)
+      : host_(host),
+        hello_{.name = options.name, .instance = host.random()},
+        clock_(std::move(clock)),
+        follower_(host, options.nodes, hello_, [this] { on_view(); }),
+        uplink_(host, hello_, follower_.view(), *clock_, options.backlog_bytes),
+        upkeep_(host, kUpkeepInterval, [this] { maintain(); }) {}
+
+  Result<> open(const AgentOptions& options) {
+    return Intake::start(host_, {options.encoders, options.backlog_bytes}, *clock_, follower_.view(), uplink_)
+        .map([this](std::unique_ptr<Intake> intake) { intake_ = std::move(intake); });
+  }
+
+  void finish(std::function<void()> done) override {
+    intake_.reset();
+    on_finished_ = std::move(done);
+  }
+
+  std::optional<ClockReading> clock_at(MachineTime time) const override { return clock_->at(time); }
+
+  UplinkReport uplink_report() const override {
+    UplinkReport report = uplink_.report();
+    if (report.problem.empty()) report.problem = follower_.problem();
+    return report;
+  }
+
+ private:
+  void on_view() {
+    clock_->follow(follower_.view());
+    uplink_.on_view();
+  }
+
+  void maintain() {
+    follower_.maintain(host_.now());
+    ++ticks_;
+    if (intake_ && ticks_ % kTicksPerPhaseReport == 0) follower_.report(intake_->phases());
+    if (ticks_ % kTicksPerReport == 0) report();
+    if (on_finished_ && uplink_.idle()) std::exchange(on_finished_, nullptr)();
+  }
+
+  void report() {
+    AgentReport report{hello_.name, hello_.instance, ticks_, clock_->report(), uplink_report()};
+    if (intake_) report.cameras = intake_->take_reports();
+    follower_.report(report);
+    if (ticks_ < kTicksBeforeComplaining) return;
+    log_change(uplink_troubled_, report.uplink.problem, "frames are being saved again");
+    log_change(clock_troubled_, report.clock.problem, "the clock is locked again");
+  }
+
+  void log_change(bool& troubled, const std::string& problem, std::string_view recovery) {
+    if (std::exchange(troubled, !problem.empty()) == !problem.empty()) return;
+    host_.log(troubled ? Severity::warning : Severity::info, troubled ? problem : recovery);
+  }
+
+  Host& host_;
+  Hello hello_;
+  std::unique_ptr<ClusterClock> clock_;
+  ViewFollower follower_;
+  Uplink uplink_;
+  std::unique_ptr<Intake> intake_;
+  std::function<void()> on_finished_;
+  uint64_t ticks_ = 0;
+  bool uplink_troubled_ = false;
+  bool clock_troubled_ = false;
+  Ticker upkeep_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Agent>> Agent::start(Host& host, const AgentOptions& options) {
+  if (options.nodes.empty()) return failure("an agent needs the address of at least one node");
+  if (auto valid = check_name(options.name); !valid) return failure("the agent's name: {}", valid.error());
+  return ClusterClock::start(host, options.clock).and_then([&](std::unique_ptr<ClusterClock> clock) {
+    auto agent = std::make_unique<CaptureAgent>(host, options, std::move(clock));
+    return agent->open(options).map([&]() -> std::unique_ptr<Agent> { return std::move(agent); });
+  });
+}
+
+}  // namespace framealign

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "agent/outbox.h"
+#include "agent/tenure.h"
+#include "capture/camera_log.h"
+#include "clock/cluster_clock.h"
+
+namespace framealign {
+
+// The stores' side of an agent: gets each camera's entries onto two of them.
+class Uplink : public CameraLogs, private StoreLink::Observer {
+ public:
+  // `view` is kept current by the caller, who then calls on_view().
+  Uplink(Host& host, Hello hello, const View& view, const ClusterClock& clock, size_t backlog_bytes);
+
+  Result<std::unique_ptr<CameraLog>> open(const std::string& name, CameraLog::Observer& observer) override;
+  void on_view();
+  bool idle() const { return cameras_.empty(); }
+  UplinkReport report() const;
+
+ private:
+  struct CameraUplink {
+    std::string name;
+    CameraLog::Observer* observer = nullptr;  // null once the log is closed
+    Tenure tenure;
+    Outbox outbox;
+    RangeSet dropped;
+    bool must_tell_state = false;
+  };
+  class Log;
+
+  void on_connection_change(StoreLink& store) override;
+  void on_answer(StoreLink& store, const ClaimAnswer& answer) override;
+  void on_receipt(StoreLink& store, const Receipt& receipt) override;
+
+  void append(CameraUplink& camera, Entry entry);
+  void tick();
+  bool assess_stores(MachineTime now);
+  Duration lag_of_best_stores(MachineTime now) const;
+  void route(uint32_t slot, CameraUplink& camera, MachineTime now);
+  void route_all();
+  bool send_backlog(MachineTime now);
+  void enforce_backlog_limit();
+
+  Host& host_;
+  Hello hello_;
+  const View& view_;
+  const ClusterClock& clock_;
+  size_t backlog_limit_;
+  Pacer pacer_;
+  std::vector<Member> members_;
+  std::map<std::string, StoreLink> stores_;
+  std::map<uint32_t, CameraUplink> cameras_;  // by slot
+  uint32_t last_slot_ = 0;
+  uint64_t dropped_frames_ = 0;
+  MachineTime last_saved_;
+  std::unique_ptr<Timer> timer_;
+};
+
+}  // namespace framealign

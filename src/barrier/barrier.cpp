@@ -1,0 +1,325 @@
+#include <algorithm>
+
+#include "barrier/output.h"
+#include "barrier/schedule.h"
+#include "cluster/view_follower.h"
+
+namespace framealign {
+namespace {
+
+constexpr uint64_t kTicksPerUpkeep = 4;
+constexpr size_t kMaxReportedGaps = 4096;
+constexpr uint64_t kTicksPerSecond = 1s / kAdvanceInterval;
+
+// A timer that only ever moves earlier until it fires.
+class Alarm {
+ public:
+  Alarm(Host& host, const std::function<void()>& ring)
+      : timer_(host.make_timer([this, ring] {
+          when_ = MachineTime::max();
+          ring();
+        })) {}
+
+  void set_no_later_than(MachineTime when) {
+    if (when < when_) timer_->set(when_ = when);
+  }
+
+ private:
+  std::unique_ptr<Timer> timer_;
+  MachineTime when_ = MachineTime::max();
+};
+
+class Barrier final : public Output, private Feeds::Observer {
+ public:
+  Barrier(Host& host, OutputOptions options, std::unique_ptr<ClusterClock> clock, std::function<void()> on_ready)
+      : host_(host),
+        options_(std::move(options)),
+        hello_{.name = options_.name, .instance = host.random()},
+        clock_(std::move(clock)),
+        follower_(host, options_.nodes, hello_, [this] { on_view(); }),
+        rules_{.decode_order = options_.decode_order || options_.instant_picture,
+               .instant_picture = options_.instant_picture,
+               .keep_unaligned = options_.keep_unaligned},
+        delay_(options_.delay),
+        feeds_(host, hello_, follower_.view(), rules_, options_.both_holders, *this),
+        schedule_((options_.mode == OutputMode::live ? Schedule::live : Schedule::complete)(
+            {options_, follower_.view(), feeds_, rules_, delay_})),
+        ready_(host, on_ready),
+        fetch_(host, [this] { with_time([this](const Now& now) { fetch_missing(now); }); }),
+        tick_(host, [this] { tick(); }) {
+    tick_.set_no_later_than(host.now());
+  }
+
+  Result<> open() {
+    if (options_.cursor.empty()) {
+      for (const std::string& camera : options_.cameras) {
+        if (auto added = add_camera(camera); !added) return added;
+      }
+      return {};
+    }
+    return decode_cursor(options_.cursor).and_then([this](Cursor cursor) { return resume(std::move(cursor)); });
+  }
+
+  const Group* next() override {
+    const auto now = read_time();
+    if (!now || !started_ || closed_) return nullptr;
+    const Schedule::Next next = schedule_->next(*now);
+    if (next.retry) ready_.set_no_later_than(*next.retry);
+    if (!next.seal) return nullptr;
+
+    begin_group(next.seal->instant, next.seal->due, now->cluster.era);
+    rules_.sealed = next.seal->too_old ? group_.instant : group_.instant - 1ns;
+    for (Feed* feed : feeds_.active()) {
+      if (!feed->track.seal(group_, feed->supply.newest_run())) continue;
+      (feed->supply.blind(now->machine) ? group_.blind : group_.late).push_back(&feed->track.camera());
+    }
+    finish_group();
+    if (schedule_->wants_more_credit(*now)) advance(*now);
+    return &group_;
+  }
+
+  const Group* close() override {
+    if (std::exchange(closed_, true) || !started_) return nullptr;
+    begin_group(rules_.sealed + 1ns, rules_.sealed + 1ns + delay_, era_);
+    for (Feed* feed : feeds_.active()) feed->track.close(group_, feed->supply.newest_run());
+    finish_group();
+    return &group_;
+  }
+
+  std::vector<std::byte> cursor() const override {
+    if (!started_) return {};
+    Cursor cursor{next_group_, rules_.sealed, era_, delay_};
+    cursor.tracks.reserve(feeds_.all().size());
+    for (const Feed& feed : feeds_.all()) cursor.tracks.push_back(feed.track.state());
+    return encode_cursor(cursor);
+  }
+
+  Result<> add_camera(const std::string& name) override {
+    if (auto valid = check_name(name); !valid) return failure("the camera's name: {}", valid.error());
+    Feed* feed = feeds_.find(name);
+    if (feed == nullptr) {
+      if (feeds_.all().size() >= kMaxCamerasPerOutput)
+        return failure("an output has at most {} cameras", kMaxCamerasPerOutput);
+      feed = &feeds_.add({.camera = name});
+      schedule_->prepare(feed->track);
+    }
+    if (std::ranges::find(to_add_, feed) == to_add_.end()) to_add_.push_back(feed);
+    tick_.set_no_later_than(host_.now());
+    return {};
+  }
+
+  void drop_camera(const std::string& name) override {
+    Feed* feed = feeds_.find(name);
+    if (feed == nullptr) return;
+    std::erase(to_add_, feed);
+    feed->track.unsubscribe();
+  }
+
+  void fetch(const std::string& camera, RunId run, uint64_t seq, std::function<void(Result<Frame>)> done) override {
+    feeds_.find_frame(camera, run, seq, std::move(done));
+  }
+
+  std::optional<ClockReading> now() const override { return clock_->at(host_.now()); }
+  const View& view() const override { return follower_.view(); }
+
+  std::string problem() const override {
+    std::string problem = follower_.problem();
+    if (problem.empty()) problem = feeds_.problem();
+    return problem.empty() && !now() ? "the cluster has no timebase yet; a majority of its seats must be up" : problem;
+  }
+
+ private:
+  Result<> resume(Cursor cursor) {
+    next_group_ = cursor.next_group;
+    rules_.sealed = cursor.last_instant;
+    era_ = cursor.era;
+    delay_ = options_.auto_delay ? std::min(cursor.delay, options_.delay) : cursor.delay;
+    clock_->note_used(era_, rules_.sealed);
+    for (TrackState& state : cursor.tracks) {
+      if (feeds_.find(state.camera) != nullptr) return failure("the cursor is damaged");
+      Feed& feed = feeds_.add(std::move(state));
+      schedule_->prepare(feed.track);
+      if (!feed.track.owes_nothing()) feeds_.activate(feed);
+    }
+    started_ = true;
+    return {};
+  }
+
+  std::optional<Now> read_time() const {
+    const MachineTime machine = host_.now();
+    const auto cluster = clock_->at(machine);
+    return cluster ? std::optional(Now{machine, *cluster}) : std::nullopt;
+  }
+
+  template <class Work>
+  void with_time(Work work) {
+    if (const auto now = read_time()) work(*now);
+  }
+
+  void on_view() {
+    clock_->follow(follower_.view());
+    feeds_.on_view();
+  }
+
+  void tick() {
+    const MachineTime machine = host_.now();
+    // Until the clock answers, each millisecond of waiting would delay the first frame.
+    tick_.set_no_later_than(machine + (started_ ? kAdvanceInterval : kAdvanceInterval / 10));
+    if (++ticks_ % kTicksPerUpkeep == 0) {
+      follower_.maintain(machine);
+      feeds_.maintain_links(machine);
+    }
+    with_time([this](const Now& now) {
+      if (closed_) return;
+      add_waiting_cameras(now);
+      schedule_->tick(now);
+      advance(now);
+      if (options_.mode == OutputMode::complete || !std::exchange(woken_, true)) ready_.set_no_later_than(now.machine);
+    });
+    if (started_ && ticks_ % kTicksPerSecond == 0) {
+      feeds_.review_placement(machine);
+      follower_.report(report());
+      clock_->note_used(era_, rules_.sealed);
+    }
+  }
+
+  void add_waiting_cameras(const Now& now) {
+    if (started_ && to_add_.empty()) return;
+    const ClusterTime start = schedule_->start_for_camera(now, !started_);
+    if (!std::exchange(started_, true)) rules_.sealed = start - 1ns;
+    for (Feed* feed : std::exchange(to_add_, {})) {
+      feed->track.subscribe(start);
+      feeds_.activate(*feed);
+    }
+  }
+
+  void advance(const Now& now) {
+    fetch_missing(now);
+    const Schedule::Credit credit = schedule_->credit(now);
+    feeds_.advance(credit.since, credit.until, now.machine);
+  }
+
+  void fetch_missing(const Now& now) {
+    for (Feed* feed : feeds_.active()) {
+      if (!feed->supply.first_on_offer()) continue;
+      const auto again =
+          feed->supply.fetch_missing(now.machine, schedule_->needed_by(feed->track, now), schedule_->fetch_limit());
+      // The next tick looks anyway.
+      if (again && *again < now.machine + kAdvanceInterval) fetch_.set_no_later_than(*again);
+    }
+  }
+
+  void on_entry(const EntryHeader& header) override {
+    // Reading the clock for each frame is costly, and a recent reading tells due times just as well.
+    if (!recent_) return;
+    if (const auto ready = schedule_->ready_time(header, *recent_)) ready_.set_no_later_than(*ready);
+  }
+
+  void on_notices() override {
+    with_time([this](const Now& now) {
+      recent_ = now;
+      fetch_missing(now);
+      if (schedule_->on_notices(now)) ready_.set_no_later_than(now.machine);
+    });
+  }
+
+  void on_store_up(ReaderLink& store) override {
+    if (!started_) return;
+    with_time([&](const Now& now) {
+      const Schedule::Credit credit = schedule_->credit(now);
+      store.advance(credit.since, credit.until, now.machine);
+    });
+  }
+
+  void begin_group(ClusterTime instant, ClusterTime due, uint32_t era) {
+    group_.number = next_group_++;
+    group_.instant = instant;
+    group_.due = due;
+    group_.era = era;
+    for (auto* frames : {&group_.frames, &group_.to_decode, &group_.unaligned}) frames->clear();
+    for (auto* cameras : {&group_.late, &group_.blind, &group_.added, &group_.dropped}) cameras->clear();
+    group_.gaps.clear();
+  }
+
+  void finish_group() {
+    rules_.sealed = group_.instant;
+    era_ = std::max(era_, group_.era);
+    frames_released_ += group_.frames.size();
+    for (const Gap& gap : group_.gaps) {
+      const uint64_t frames = gap.last_seq == Gap::kToEndOfRun ? 1 : gap.last_seq - gap.first_seq + 1;
+      feeds_.all()[gap.camera->number].gapped_frames[static_cast<size_t>(gap.reason)] += frames;
+    }
+    feeds_.retire_finished();
+  }
+
+  OutputReport report() const {
+    OutputReport report{options_.name,
+                        hello_.instance,
+                        ticks_,
+                        options_.mode == OutputMode::complete,
+                        delay_,
+                        rules_.sealed,
+                        static_cast<uint32_t>(feeds_.active().size()),
+                        frames_released_};
+    for (const Feed& feed : feeds_.all()) {
+      for (size_t reason = 0; reason < kGapReasons && report.gaps.size() < kMaxReportedGaps; ++reason) {
+        const uint64_t frames = feed.gapped_frames[reason];
+        if (frames > 0) report.gaps.push_back({feed.track.camera().name, static_cast<GapReason>(reason), frames});
+      }
+    }
+    return report;
+  }
+
+  Host& host_;
+  OutputOptions options_;
+  Hello hello_;
+  std::unique_ptr<ClusterClock> clock_;
+  ViewFollower follower_;
+  ReleaseRules rules_;
+  Duration delay_;
+  Feeds feeds_;
+  std::unique_ptr<Schedule> schedule_;
+  std::vector<Feed*> to_add_;
+  std::optional<Now> recent_;
+  Group group_;
+  uint64_t next_group_ = 0;
+  uint32_t era_ = 0;
+  uint64_t frames_released_ = 0;
+  uint64_t ticks_ = 0;
+  bool started_ = false;
+  bool woken_ = false;
+  bool closed_ = false;
+  Alarm ready_;
+  Alarm fetch_;
+  Alarm tick_;
+};
+
+Result<> check_options(const OutputOptions& options) {
+  if (options.nodes.empty()) return failure("an output needs the address of at least one node");
+  if (auto valid = check_name(options.name); !valid) return failure("the output's name: {}", valid.error());
+  if (options.delay < kMinDelay || options.delay > kMaxDelay) {
+    return failure("the delay must be from {:.0f} to {:.0f} ms", to_ms(kMinDelay), to_ms(kMaxDelay));
+  }
+  if (options.rewind < Duration{} || options.rewind > 24h * 365 ||
+      !plausible_time(options.start.value_or(ClusterTime{}))) {
+    return failure("the starting point is out of range");
+  }
+  if (options.mode == OutputMode::live && (options.rewind > Duration{} || options.start || options.keep_unaligned)) {
+    return failure("only a complete output can start in the past or keep unaligned frames");
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Output>> Output::start(Host& host, const OutputOptions& options,
+                                              std::function<void()> on_ready) {
+  return check_options(options)
+      .and_then([&] { return ClusterClock::start(host, options.clock); })
+      .and_then([&](std::unique_ptr<ClusterClock> clock) {
+        auto barrier = std::make_unique<Barrier>(host, options, std::move(clock), std::move(on_ready));
+        return barrier->open().map([&]() -> std::unique_ptr<Output> { return std::move(barrier); });
+      });
+}
+
+}  // namespace framealign

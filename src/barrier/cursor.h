@@ -1,0 +1,59 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "wire/entry.h"
+
+namespace framealign {
+
+// How far an output has got in one camera's log. Every frame before this place was released or named in a gap.
+struct Progress {
+  static constexpr uint64_t kIntact = UINT64_MAX;
+  RunId run = 0;             // 0 before the first entry
+  uint64_t bundle = 0;       // the index that the current bundle starts at
+  uint64_t seq = 0;          // the next frame
+  uint64_t broken_from = 0;  // the first index since the keyframe that the output was not given
+  uint64_t decoded = 0;      // the first index not yet offered in decode order
+  bool ended = false;
+  ClusterTime last_time{};
+  FrameRate rate;
+  FRAMEALIGN_FIELDS(run, bundle, seq, broken_from, decoded, ended, last_time, rate)
+
+  Position next() const { return ended ? Position{run + 1, 0} : Position{run, bundle}; }
+};
+
+// The instants [from, to) for which a camera is subscribed.
+struct Window {
+  ClusterTime from{};
+  ClusterTime to = ClusterTime::max();
+  FRAMEALIGN_FIELDS(from, to)
+
+  bool open() const { return to == ClusterTime::max(); }
+};
+
+struct TrackState {
+  std::string camera;
+  Progress progress;
+  std::vector<Window> windows;  // a closed one stays until all its frames are accounted for
+  bool announced = true;        // the last window's `added` has been given
+  bool drop_wanted = false;
+  std::vector<RunId> runs;    // the latest that were reached or named in a gap, in order
+  std::vector<RunId> strays;  // runs that turned up after the output had passed them; each is owed a gap
+  FRAMEALIGN_FIELDS(camera, progress, windows, announced, drop_wanted, runs, strays)
+};
+
+// All the state that an output needs to carry on, in another process or through another node.
+struct Cursor {
+  uint64_t next_group = 0;
+  ClusterTime last_instant{};
+  uint32_t era = 0;
+  Duration delay{};
+  std::vector<TrackState> tracks;
+  FRAMEALIGN_FIELDS(next_group, last_instant, era, delay, tracks)
+};
+
+std::vector<std::byte> encode_cursor(const Cursor& cursor);
+Result<Cursor> decode_cursor(ByteView bytes);
+
+}  // namespace framealign

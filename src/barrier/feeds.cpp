@@ -1,0 +1,198 @@
+#include "barrier/feeds.h"
+
+#include <algorithm>
+
+#include "cluster/placement.h"
+
+namespace framealign {
+namespace {
+
+constexpr Duration kWideTime = 10s;
+
+}  // namespace
+
+Feeds::Feeds(Host& host, Hello hello, const View& view, const ReleaseRules& rules, bool both_holders,
+             Observer& observer)
+    : host_(host),
+      hello_(std::move(hello)),
+      view_(view),
+      rules_(rules),
+      both_holders_(both_holders),
+      observer_(observer),
+      search_timer_(host.make_timer([this] { pursue_searches(); })) {
+  hello_.purpose = Purpose::read;
+}
+
+Feed* Feeds::find(const std::string& camera) {
+  const auto found = by_name_.find(camera);
+  return found == by_name_.end() ? nullptr : found->second;
+}
+
+Feed& Feeds::add(TrackState state) {
+  Feed& feed =
+      feeds_.emplace_back(host_, std::move(state), static_cast<uint32_t>(feeds_.size()), rules_, both_holders_);
+  by_name_[feed.track.camera().name] = &feed;
+  return feed;
+}
+
+void Feeds::activate(Feed& feed) {
+  auto number = [](const Feed* each) { return each->track.camera().number; };
+  const auto place_in_order = std::ranges::lower_bound(active_, number(&feed), {}, number);
+  if (place_in_order == active_.end() || *place_in_order != &feed) active_.insert(place_in_order, &feed);
+  place(feed);
+}
+
+void Feeds::retire_finished() {
+  std::erase_if(active_, [](Feed* feed) {
+    if (feed->track.owes_nothing()) feed->supply.place({});
+    return feed->track.owes_nothing();
+  });
+}
+
+ReaderLink& Feeds::link_to(const Member& member) {
+  ReaderLink::Observer& observer = *this;
+  return stores_.try_emplace(member.name, host_, member.address, hello_, observer).first->second;
+}
+
+void Feeds::place(Feed& feed) {
+  const std::string& camera = feed.track.camera().name;
+  const std::vector<const Member*> ranked = rank_members(view_, camera);
+  const size_t wanted = feed.wide_until ? ranked.size() : candidates_for(view_, camera).size();
+  std::vector<ReaderLink*> stores;
+  std::vector<size_t> usual_holders;
+  for (size_t rank = 0; rank < ranked.size(); ++rank) {
+    const Member& member = *ranked[rank];
+    const auto known = stores_.find(member.name);
+    if (rank >= wanted && (known == stores_.end() || &known->second != feed.supply.source())) continue;
+    if (member.state == MemberState::up && usual_holders.size() < kCopies) usual_holders.push_back(stores.size());
+    stores.push_back(&link_to(member));
+  }
+  // Outputs take turns between a camera's two holders, so a popular camera does not fill one node's link.
+  if (!usual_holders.empty()) {
+    std::swap(stores.front(), stores[usual_holders[hash_of(bytes_of(camera), hello_.instance) % usual_holders.size()]]);
+  }
+  feed.supply.place(stores);
+}
+
+void Feeds::on_view() {
+  if (members_ == view_.members) return;
+  members_ = view_.members;
+  for (Feed* feed : active_) place(*feed);
+  for (auto next = stores_.begin(); next != stores_.end();) {
+    const auto member = std::ranges::find(members_, next->first, &Member::name);
+    if (member != members_.end()) next->second.move_to(member->address);
+    next = member != members_.end() ? std::next(next) : stores_.erase(next);
+  }
+}
+
+void Feeds::widen(Feed& feed, MachineTime now) {
+  if (std::exchange(feed.wide_until, now + kWideTime) || at_every_member(feed)) return;
+  host_.count("asked_every_member");
+  place(feed);
+}
+
+void Feeds::review_placement(MachineTime now) {
+  for (Feed* feed : active_) {
+    Supply& supply = feed->supply;
+    const bool starved = std::exchange(feed->deliveries_a_second_ago, supply.deliveries()) == supply.deliveries();
+    // Its agent may be able to reach only stores far down the ranking.
+    if (starved && supply.agent() <= AgentState::silent) widen(*feed, now);
+    if (feed->wide_until && now > *feed->wide_until && !starved) {
+      feed->wide_until.reset();
+      place(*feed);
+    }
+    supply.return_to_preferred_source(now);
+  }
+}
+
+void Feeds::advance(ClusterTime since, ClusterTime until, MachineTime now) {
+  for (auto& [name, store] : stores_) store.advance(since, until, now);
+}
+
+void Feeds::maintain_links(MachineTime now) {
+  for (auto& [name, store] : stores_) store.maintain(now);
+  pursue_searches();
+}
+
+void Feeds::find_frame(const std::string& camera, RunId run, uint64_t seq, FrameFinder::Done done) {
+  const Feed* feed = find(camera);
+  finder_.find(feed != nullptr ? &feed->track.camera() : nullptr, run, seq, std::move(done));
+  search_timer_->set(host_.now());
+}
+
+void Feeds::pursue_searches() {
+  if (!finder_.busy()) return;
+  std::vector<ReaderLink*> stores;
+  stores.reserve(members_.size());
+  for (const Member& member : members_) stores.push_back(&link_to(member));
+  finder_.maintain(stores, host_.now());
+}
+
+void Feeds::on_connection_change(ReaderLink& store) {
+  for (Feed* feed : active_) feed->supply.on_connection_change(store);
+  if (store.up()) observer_.on_store_up(store);
+  observer_.on_notices();
+}
+
+Result<> Feeds::on_received(ReaderLink& store, const Delivery& delivery, Bytes& payload) {
+  Entry entry{delivery.header, std::move(payload)};
+  if (delivery.slot >= feeds_.size() || !entry.header.well_formed() || (delivery.with_payload && !entry.intact())) {
+    return failure("it sent a damaged frame");
+  }
+  Feed& feed = feeds_[delivery.slot];
+  if (!feed.supply.on_delivered(store, entry.header.position())) return {};
+  feed.age.observe(entry.header);
+  feed.track.accept(std::move(entry), delivery.with_payload);
+  observer_.on_entry(delivery.header);
+  return {};
+}
+
+Result<> Feeds::on_received(ReaderLink& store, const Notices& notices, Bytes& /*payload*/) {
+  for (const auto* list : {&notices.held, &notices.gone, &notices.dropped}) {
+    if (std::ranges::any_of(*list, [&](const SlotRange& item) { return item.slot >= feeds_.size(); })) {
+      return failure("its notices are malformed");
+    }
+  }
+  const MachineTime now = host_.now();
+  for (const auto& [slot, range] : notices.gone) feeds_[slot].supply.on_gone(store, range);
+  for (const auto& [slot, range] : notices.held) feeds_[slot].supply.on_held(store, range, now);
+  for (const auto& [slot, range] : notices.dropped) feeds_[slot].track.note_dropped(range);
+  observer_.on_notices();
+  return {};
+}
+
+Result<> Feeds::on_received(ReaderLink& store, const Presence& presence, Bytes& /*payload*/) {
+  if (presence.slot >= feeds_.size() || presence.newest_run >= uint64_t{1} << 63)
+    return failure("its news is malformed");
+  feeds_[presence.slot].supply.on_presence(store, presence);
+  return {};
+}
+
+Result<> Feeds::on_received(ReaderLink& /*store*/, const Found& found, Bytes& payload) {
+  search_timer_->set(host_.now());
+  return finder_.on_found(found, payload);
+}
+
+Duration Feeds::least_lag(MachineTime now) const {
+  Duration least = Duration::max();
+  for (const auto& [name, store] : stores_) {
+    if (store.up() && store.subscriptions > 0) least = std::min(least, store.lag(now));
+  }
+  return least;
+}
+
+std::string Feeds::problem() const {
+  for (const Feed* feed : active_) {
+    if (feed->supply.agent() == AgentState::forbidden) {
+      return fmt::format("this key may not watch the camera \"{}\"", feed->track.camera().name);
+    }
+  }
+  std::string problem;
+  for (const auto& [name, store] : stores_) {
+    if (store.up()) return {};
+    if (problem.empty()) problem = store.problem();
+  }
+  return problem;
+}
+
+}  // namespace framealign

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <map>
+#include <string>
+
+#include "barrier/auto_delay.h"
+#include "barrier/frame_finder.h"
+#include "barrier/patience.h"
+#include "barrier/supply.h"
+#include "wire/view.h"
+
+namespace framealign {
+
+// All that an output keeps for one camera.
+struct Feed {
+  Feed(Host& host, TrackState state, uint32_t number, const ReleaseRules& rules, bool both_holders)
+      : track(std::move(state), number, rules), supply(host, track, both_holders, rules.instant_picture) {}
+
+  Track track;
+  Supply supply;
+  Patience patience;
+  SteadyAge age;
+  std::array<uint64_t, kGapReasons> gapped_frames{};
+  std::optional<MachineTime> wide_until;  // subscribed at every member, not only the likely ones
+  uint64_t deliveries_a_second_ago = 0;
+};
+
+// An output's cameras, and its links to the stores that hold them.
+class Feeds : private ReaderLink::Observer {
+ public:
+  struct Observer {
+    virtual ~Observer() = default;
+    virtual void on_entry(const EntryHeader& header) = 0;
+    virtual void on_notices() = 0;
+    virtual void on_store_up(ReaderLink& store) = 0;
+  };
+
+  Feeds(Host& host, Hello hello, const View& view, const ReleaseRules& rules, bool both_holders, Observer& observer);
+
+  Feed* find(const std::string& camera);
+  Feed& add(TrackState state);
+  void activate(Feed& feed);  // after its track is subscribed
+  void retire_finished();
+  std::deque<Feed>& all() { return feeds_; }
+  const std::deque<Feed>& all() const { return feeds_; }
+  const std::vector<Feed*>& active() const { return active_; }
+
+  void on_view();
+  void widen(Feed& feed, MachineTime now);
+  bool at_every_member(const Feed& feed) const { return feed.supply.holders().size() >= members_.size(); }
+  void advance(ClusterTime since, ClusterTime until, MachineTime now);
+  void maintain_links(MachineTime now);
+  void review_placement(MachineTime now);  // once a second
+  void find_frame(const std::string& camera, RunId run, uint64_t seq, FrameFinder::Done done);
+
+  Duration least_lag(MachineTime now) const;
+  std::string problem() const;
+
+ private:
+  void on_connection_change(ReaderLink& store) override;
+  Result<> on_received(ReaderLink& store, const Delivery& delivery, Bytes& payload) override;
+  Result<> on_received(ReaderLink& store, const Notices& notices, Bytes& payload) override;
+  Result<> on_received(ReaderLink& store, const Presence& presence, Bytes& payload) override;
+  Result<> on_received(ReaderLink& store, const Found& found, Bytes& payload) override;
+
+  ReaderLink& link_to(const Member& member);
+  void place(Feed& feed);
+  void pursue_searches();
+
+  Host& host_;
+  Hello hello_;
+  const View& view_;
+  const ReleaseRules& rules_;
+  bool both_holders_;
+  Observer& observer_;
+  std::vector<Member> members_;
+  std::map<std::string, ReaderLink> stores_;
+  std::deque<Feed> feeds_;  // by Camera::number, which is also the slot
+  std::map<std::string, Feed*> by_name_;
+  std::vector<Feed*> active_;
+  FrameFinder finder_;
+  std::unique_ptr<Timer> search_timer_;
+};
+
+}  // namespace framealign

@@ -1,0 +1,136 @@
+#include <algorithm>
+
+#include "barrier/schedule.h"
+#include "barrier/timing.h"
+#include "beat/instants.h"
+
+namespace framealign {
+namespace {
+
+constexpr Duration kJoinTime = 150ms;        // for a new camera's first frames to get here
+constexpr Duration kHandOverMargin = 2ms;    // from our last look at the clock to the application
+constexpr Duration kAutoListenTime = 400ms;  // before the first group, to learn how old the cameras' frames are
+constexpr size_t kFetchLimit = 4096;
+
+// Seals each instant at its due time, whatever has arrived.
+class LiveSchedule final : public Schedule {
+ public:
+  explicit LiveSchedule(const Parts& parts) : parts_(parts), target_delay_(parts.delay) {}
+
+  ClusterTime start_for_camera(const Now& now, bool first) override {
+    const bool listen_first = first && parts_.options.auto_delay;
+    if (listen_first) listening_until_ = now.machine + kAutoListenTime;
+    const ClusterTime earliest =
+        now.cluster.estimate - parts_.delay + (listen_first ? kAutoListenTime : 0ms) + kJoinTime;
+    return next_tick(parts_.view, pace(), std::max(earliest, parts_.rules.sealed));
+  }
+
+  void prepare(Track& track) override { track.give_up_through(ClusterTime::max()); }
+
+  Credit credit(const Now& now) override {
+    return {std::max(parts_.rules.sealed, now.cluster.estimate - kMaxLiveAge),
+            now.cluster.estimate - parts_.delay + kLead};
+  }
+  bool wants_more_credit(const Now& /*now*/) override { return false; }
+
+  MachineTime needed_by(const Track& track, const Now& now) const override {
+    return now.when(track.newest_time() + parts_.delay - kFetchBeforeDue);
+  }
+  size_t fetch_limit() const override { return kFetchLimit; }
+
+  void tick(const Now& now) override {
+    const Duration away = now.machine - std::exchange(last_tick_, now.machine).value_or(now.machine);
+    if (std::max(away, parts_.feeds.least_lag(now.machine)) > kLead - kAdvanceInterval) {
+      parts_.rules.own_fault = now.cluster.estimate - parts_.delay + kAdvanceInterval;
+    }
+    if (parts_.options.auto_delay) follow_cameras(now, std::min(away, 2 * kAdvanceInterval));
+  }
+
+  bool on_notices(const Now& /*now*/) override { return false; }
+
+  std::optional<MachineTime> ready_time(const EntryHeader& header, const Now& now) const override {
+    if (header.instant <= parts_.rules.sealed && header.bundle_size == 1) return std::nullopt;
+    return now.when(header.bundle_time + parts_.delay);
+  }
+
+  Next next(const Now& now) override {
+    if (listening_until_) return {.retry = *listening_until_ + kAdvanceInterval};
+    if (std::exchange(parts_.rules.era, now.cluster.era) != now.cluster.era) {
+      for (Feed* feed : parts_.feeds.active()) feed->track.forget_outlook();
+    }
+    const ClusterTime latest_due = now.cluster.estimate - parts_.delay;
+    const ClusterTime instant = next_instant(latest_due);
+    if (instant > latest_due) return {.retry = now.when(instant + parts_.delay)};
+
+    const ClusterTime too_old = now.cluster.estimate + now.cluster.bound + kHalfWindow + kHandOverMargin - kMaxLiveAge;
+    if (instant > too_old) return {Seal{instant, instant + parts_.delay}};
+    const ClusterTime swept = std::min(too_old, latest_due);
+    parts_.rules.own_fault = std::max(parts_.rules.own_fault, swept);
+    return {Seal{swept, swept + parts_.delay, true}};
+  }
+
+ private:
+  FrameRate pace() const {
+    const std::vector<Feed*>& feeds = parts_.feeds.active();
+    return feeds.empty() ? FrameRate{} : feeds.front()->track.state().progress.rate;
+  }
+
+  // The next frame's instant, or an empty tick if no frame comes near it.
+  ClusterTime next_instant(ClusterTime latest_due) const {
+    ClusterTime release = ClusterTime::max();
+    ClusterTime start = ClusterTime::max();
+    for (Feed* feed : parts_.feeds.active()) {
+      release = std::min(release, feed->track.outlook().release.value_or(release));
+      start = std::min(start, feed->track.unannounced_start().value_or(start));
+    }
+    const ClusterTime sealed = parts_.rules.sealed;
+    start = std::max(start, sealed + 1ns);
+    const Duration period = std::min(pace().period(), kAdvanceInterval);
+    if (release <= sealed + period * 3 / 2) return std::min(release, start);
+    const FrameRate rate = period == pace().period() ? pace() : FrameRate{};
+    const ClusterTime tick = next_tick(parts_.view, rate, std::max(sealed + period / 2, latest_due - period));
+    return std::min(release <= tick + period / 2 ? release : tick, start);
+  }
+
+  void follow_cameras(const Now& now, Duration elapsed) {
+    const bool choosing_first_delay = listening_until_ && now.machine >= *listening_until_;
+    if (choosing_first_delay || now.machine >= next_second_) {
+      next_second_ = now.machine + 1s;
+      std::optional<Duration> needed;
+      bool all_heard = true;
+      for (Feed* feed : parts_.feeds.active()) {
+        feed->age.next_second();
+        const auto age = feed->age.value();
+        all_heard &= age.has_value();
+        if (age) needed = std::max(needed, delay_for(*age, parts_.options.delay));
+      }
+      target_delay_ = needed.value_or(parts_.delay);
+      if (choosing_first_delay && all_heard) jump_to_target(now);
+      if (choosing_first_delay) listening_until_.reset();
+    }
+    if (!listening_until_) parts_.delay = slew_delay(parts_.delay, target_delay_, elapsed);
+  }
+
+  // Nothing has been shown yet, so the delay may jump.
+  void jump_to_target(const Now& now) {
+    parts_.delay = target_delay_;
+    const ClusterTime start = start_for_camera(now, false);
+    parts_.rules.sealed = start - 1ns;
+    for (Feed* feed : parts_.feeds.active()) {
+      feed->track.unsubscribe();
+      feed->track.subscribe(start);
+    }
+  }
+
+  Parts parts_;
+  Duration target_delay_;
+  std::optional<MachineTime> listening_until_;
+  std::optional<MachineTime> last_tick_;
+  MachineTime next_second_;
+};
+
+}  // namespace
+
+std::unique_ptr<Schedule> Schedule::live(const Parts& parts) { return std::make_unique<LiveSchedule>(parts); }
+
+}  // namespace framealign

@@ -1,0 +1,111 @@
+#include "barrier/patience.h"
+
+#include <algorithm>
+
+#include "barrier/timing.h"
+
+namespace framealign {
+namespace {
+
+constexpr Duration kAbsenceWait = 10s;  // for one store, which holds an only copy just after another was wiped
+constexpr Duration kQuietWait = 5s;     // agents reconnect sooner than this
+constexpr Duration kWidenAfter = 1s;
+
+}  // namespace
+
+Patience::Answers Patience::collect_answers(const Supply& supply, MachineTime now) {
+  Answers answers{.missing_for = Duration::max(), .quiet_for = now - stuck_since_};
+  questions_.resize(supply.holders().size());
+  auto question = questions_.begin();
+  for (const Supply::Holder& holder : supply.holders()) {
+    const ReaderLink& store = *holder.store;
+    if (question->store != &store || question->connection != store.connection()) {
+      *question = {&store, store.connection(), store.asked() + 1};
+    }
+    if (holder.presence && store.answered() >= question->advance) {
+      ++answers.given;
+      answers.horizon = std::max(answers.horizon, store.horizon());
+      answers.at_risk = std::max(answers.at_risk, store.at_risk());
+      answers.quiet_for = std::min(answers.quiet_for, now - store.changed_at());
+    } else {
+      ++answers.missing;
+      answers.missing_for = std::min(answers.missing_for, store.up() ? store.lag(now) : now - store.changed_at());
+    }
+    ++question;
+  }
+  return answers;
+}
+
+Patience::Outcome Patience::review(Track& track, Supply& supply, const Moment& moment) {
+  const Track::Outlook outlook = track.outlook();
+  const auto on_offer = supply.first_on_offer();
+  if (outlook.release || outlook.watermark >= moment.asked_until ||
+      (on_offer && (!outlook.hole || *on_offer < outlook.hole->resume))) {
+    if (outlook.release || on_offer) stuck_at_.reset();
+    return Outcome::waiting;
+  }
+  if (stuck_at_ != outlook.stop.next()) {
+    stuck_at_ = outlook.stop.next();
+    stuck_since_ = moment.now;
+    questions_.clear();
+    abandoned_ = false;
+  }
+  const Answers answers = collect_answers(supply, moment.now);
+
+  // A saved frame has two copies, so one silent store hides nothing.
+  const bool between_runs = outlook.stop.run == 0 || outlook.stop.ended;
+  const bool heard_enough = answers.given > 0 && answers.missing <= 1 && answers.missing_for > kAdvanceInterval;
+  if (between_runs && heard_enough && outlook.hole) {
+    const Position resume = outlook.hole->resume;
+    if (resume.index == 0 && (outlook.stop.run == 0 || resume.run == first_run_of(tenure_of(resume.run)))) {
+      track.give_up_before(resume, GapReason::lost);
+      return Outcome::gave_up;
+    }
+  }
+  const AgentState agent = supply.agent();
+  const bool off_air =
+      agent != AgentState::silent && (agent != AgentState::alive || supply.newest_run() <= outlook.stop.run);
+  if (!outlook.hole && (abandoned_ || (between_runs && heard_enough && off_air))) {
+    track.give_up_through(moment.cluster_now - kEncoderAllowance);
+    return Outcome::gave_up;
+  }
+  if (!heard_enough && answers.quiet_for < moment.limit) return Outcome::waiting;
+  return judge_loss(track, supply, answers, moment);
+}
+
+Patience::Outcome Patience::judge_loss(Track& track, const Supply& supply, const Answers& answers,
+                                       const Moment& moment) {
+  const Track::Outlook outlook = track.outlook();
+  const std::optional<Track::Hole>& hole = outlook.hole;
+  const ClusterTime last_time = std::max(outlook.stop.last_time, track.state().windows.front().from);
+  const Duration age = moment.cluster_now - last_time;
+  const RunId run = outlook.stop.run == 0 && hole ? hole->resume.run : outlook.stop.run;
+  const bool absent_waited_for = answers.missing == 0 || answers.missing_for > kAbsenceWait;
+  const RangeSet& dropped = track.dropped();
+
+  const bool overflowed = hole && !dropped.empty() && dropped.ranges().back().limit() > outlook.stop.next() &&
+                          dropped.ranges().back().limit() >= Position{hole->resume.run, hole->first_in_hand};
+  const bool expired = hole && last_time < answers.horizon;
+  const bool agent_is_gone = tenure_of(supply.newest_run()) > tenure_of(run) || supply.agent() == AgentState::released;
+  const bool never_coming = hole && agent_is_gone && age > kQuietWait && absent_waited_for;
+  const bool out_of_patience = age > moment.limit && answers.quiet_for > kQuietWait && absent_waited_for;
+  // Waiting any longer would cost the other cameras their frames.
+  const bool history_runs_out = outlook.watermark < answers.at_risk && answers.quiet_for > kWidenAfter;
+
+  if (!moment.everyone_is_asked) {
+    const bool hopeless = overflowed || expired || never_coming || out_of_patience;
+    return hopeless || answers.quiet_for > kWidenAfter ? Outcome::ask_everyone : Outcome::waiting;
+  }
+  if (overflowed || expired || never_coming || (hole && out_of_patience)) {
+    track.give_up_before(hole->resume, expired ? GapReason::expired : GapReason::lost);
+  } else if (out_of_patience) {
+    abandoned_ = true;
+  } else if (history_runs_out) {
+    track.give_up_through(answers.at_risk);
+  } else {
+    return Outcome::waiting;
+  }
+  return Outcome::gave_up;
+}
+
+}  // namespace framealign

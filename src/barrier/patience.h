@@ -1,0 +1,47 @@
+#pragma once
+
+#include <vector>
+
+#include "barrier/supply.h"
+
+namespace framealign {
+
+// Decides when a complete output stops waiting for one camera's missing entries.
+class Patience {
+ public:
+  struct Moment {
+    MachineTime now;
+    ClusterTime cluster_now;
+    ClusterTime asked_until;  // the stores have been told to send up to here
+    Duration limit;
+    bool everyone_is_asked = false;  // the supply is placed at every member
+  };
+  enum class Outcome : uint8_t { waiting, ask_everyone, gave_up };
+
+  Outcome review(Track& track, Supply& supply, const Moment& moment);
+
+ private:
+  struct Question {
+    const ReaderLink* store = nullptr;
+    uint32_t connection = 0;
+    uint64_t advance = 0;  // once this is answered, the store has told all that it had when we got stuck
+  };
+  struct Answers {
+    size_t given = 0;
+    size_t missing = 0;
+    Duration missing_for{};  // the least time that a store has failed to answer
+    Duration quiet_for{};    // since anything changed
+    ClusterTime horizon{};
+    ClusterTime at_risk{};
+  };
+
+  Answers collect_answers(const Supply& supply, MachineTime now);
+  Outcome judge_loss(Track& track, const Supply& supply, const Answers& answers, const Moment& moment);
+
+  std::optional<Position> stuck_at_;
+  MachineTime stuck_since_;
+  std::vector<Question> questions_;
+  bool abandoned_ = false;
+};
+
+}  // namespace framealign

@@ -1,0 +1,39 @@
+#include "barrier/reader_link.h"
+
+namespace framealign {
+namespace {
+
+constexpr uint64_t kMaxUnanswered = 8;
+
+}  // namespace
+
+void ReaderLink::advance(ClusterTime since, ClusterTime until, MachineTime now) {
+  if (!up() || subscriptions == 0 || asked_ - answered_ >= kMaxUnanswered) return;
+  send(Advance{++asked_, since, until});
+  lag_.asked(asked_, now);
+}
+
+void ReaderLink::on_up() {
+  lag_.reset();
+  answered_ = asked_;
+  draining_ = false;
+  observer_.on_connection_change(*this);
+}
+
+Result<> ReaderLink::handle(Message& message) {
+  return wire::dispatch<Delivery, Notices, Presence, Found>(message, [&]<class T>(const T& body) -> Result<> {
+    if constexpr (std::is_same_v<T, Notices>) {
+      if (body.answered > asked_ || !plausible_time(body.horizon) || !plausible_time(body.at_risk)) {
+        return failure("its notices are malformed");
+      }
+      answered_ = std::max(answered_, body.answered);
+      lag_.answered(body.answered, host().now());
+      horizon_ = body.horizon;
+      at_risk_ = body.at_risk;
+      draining_ = body.draining;
+    }
+    return observer_.on_received(*this, body, message.payload);
+  });
+}
+
+}  // namespace framealign

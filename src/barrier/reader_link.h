@@ -1,0 +1,49 @@
+#pragma once
+
+#include "cluster/node_link.h"
+#include "wire/store_messages.h"
+
+namespace framealign {
+
+// A barrier's link to one store.
+class ReaderLink : public NodeLink {
+ public:
+  struct Observer {
+    virtual ~Observer() = default;
+    virtual void on_connection_change(ReaderLink& store) = 0;
+    virtual Result<> on_received(ReaderLink& store, const Delivery& delivery, Bytes& payload) = 0;
+    virtual Result<> on_received(ReaderLink& store, const Notices& notices, Bytes& payload) = 0;
+    virtual Result<> on_received(ReaderLink& store, const Presence& presence, Bytes& payload) = 0;
+    virtual Result<> on_received(ReaderLink& store, const Found& found, Bytes& payload) = 0;
+  };
+
+  ReaderLink(Host& host, const Address& address, const Hello& hello, Observer& observer)
+      : NodeLink(host, address, hello), observer_(observer) {}
+
+  // Does nothing while too many are unanswered, so a slow link bounds its own queue.
+  void advance(ClusterTime since, ClusterTime until, MachineTime now);
+
+  Duration lag(MachineTime now) const { return lag_.current(now); }
+  uint64_t asked() const { return asked_; }
+  uint64_t answered() const { return answered_; }
+  ClusterTime horizon() const { return horizon_; }
+  ClusterTime at_risk() const { return at_risk_; }
+  bool draining() const { return draining_; }
+
+  size_t subscriptions = 0;
+
+ private:
+  void on_up() override;
+  void on_down() override { observer_.on_connection_change(*this); }
+  Result<> handle(Message& message) override;
+
+  Observer& observer_;
+  Lag lag_;
+  uint64_t asked_ = 0;
+  uint64_t answered_ = 0;
+  ClusterTime horizon_{};
+  ClusterTime at_risk_{};
+  bool draining_ = false;
+};
+
+}  // namespace framealign

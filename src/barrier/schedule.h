@@ -1,0 +1,63 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "barrier/feeds.h"
+#include "barrier/output.h"
+
+namespace framealign {
+
+// This machine's time and the cluster's, read together.
+struct Now {
+  MachineTime machine;
+  ClockReading cluster;
+
+  MachineTime when(ClusterTime time) const { return machine + (time - cluster.estimate); }
+};
+
+// What differs between a live output and a complete one: when to ask for frames, and when to seal an instant.
+class Schedule {
+ public:
+  struct Parts {
+    const OutputOptions& options;
+    const View& view;
+    Feeds& feeds;
+    ReleaseRules& rules;
+    Duration& delay;
+  };
+  struct Credit {
+    ClusterTime since{};
+    ClusterTime until{};
+  };
+  struct Seal {
+    ClusterTime instant{};
+    ClusterTime due{};
+    bool too_old = false;  // even its own frames become gaps
+  };
+  // A group to hand over now, or else when to try again, if that is known.
+  struct Next {
+    std::optional<Seal> seal;
+    std::optional<MachineTime> retry;
+  };
+
+  static std::unique_ptr<Schedule> live(const Parts& parts);
+  static std::unique_ptr<Schedule> complete(const Parts& parts);
+  virtual ~Schedule() = default;
+
+  // The first instant of a camera that is added now. `first`: the output is starting, with no cursor.
+  virtual ClusterTime start_for_camera(const Now& now, bool first) = 0;
+  virtual void prepare(Track& track) = 0;
+  virtual Credit credit(const Now& now) = 0;
+  virtual bool wants_more_credit(const Now& now) = 0;  // before the next regular Advance
+  virtual MachineTime needed_by(const Track& track, const Now& now) const = 0;
+  virtual size_t fetch_limit() const = 0;
+
+  virtual void tick(const Now& now) = 0;
+  virtual bool on_notices(const Now& now) = 0;  // whether a group may have become ready
+  // When next() could first give a group because of this entry.
+  virtual std::optional<MachineTime> ready_time(const EntryHeader& header, const Now& now) const = 0;
+  virtual Next next(const Now& now) = 0;
+};
+
+}  // namespace framealign

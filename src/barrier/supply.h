@@ -1,0 +1,77 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "barrier/reader_link.h"
+#include "barrier/track.h"
+
+namespace framealign {
+
+// Gets one camera's entries to its track. One store is the source and sends them; the others only say what they have,
+// and whatever the source does not bring in time is fetched there. That covers dead, paused and slow stores alike.
+class Supply {
+ public:
+  struct Holder {
+    ReaderLink* store = nullptr;
+    std::optional<Presence> presence;  // once it has confirmed the subscription
+    bool subscribed = false;
+    Position reached;  // it has delivered or noticed up to here
+    RangeSet offered;
+    RangeSet asked;
+    MachineTime waiting_since;  // for something that we asked it for
+  };
+
+  Supply(Host& host, Track& track, bool everyone_sends, bool from_keyframe)
+      : host_(host), track_(track), everyone_sends_(everyone_sends), from_keyframe_(from_keyframe) {}
+
+  // Subscribes at these stores and leaves the others. The first is the preferred source.
+  void place(const std::vector<ReaderLink*>& stores);
+  void on_connection_change(ReaderLink& store);
+
+  bool on_delivered(const ReaderLink& store, Position position);  // whether it is news
+  void on_held(const ReaderLink& store, Range range, MachineTime now);
+  void on_gone(const ReaderLink& store, Range range);
+  void on_presence(const ReaderLink& store, const Presence& presence);
+
+  // Fetches what is overdue, up to `limit` entries ahead. `needed_by`: when the source's chance is over.
+  // Returns when to look again, if anything is missing.
+  std::optional<MachineTime> fetch_missing(MachineTime now, MachineTime needed_by, size_t limit);
+  void return_to_preferred_source(MachineTime now);
+  std::optional<Position> first_on_offer();
+
+  const std::vector<Holder>& holders() const { return holders_; }
+  const ReaderLink* source() const { return source_; }
+  AgentState agent() const { return agent_; }
+  RunId newest_run() const { return newest_run_; }
+  uint64_t deliveries() const { return deliveries_; }
+  bool blind(MachineTime now) const;
+
+ private:
+  Holder* holder_at(const ReaderLink* store);
+  void subscribe(Holder& holder);
+  void choose_source(ReaderLink* store);
+  void merge_presence();
+  RangeSet overdue_entries(MachineTime now, Position first, size_t limit) const;
+  void ask(Holder& holder, RangeSet& wanted, MachineTime now);
+  uint32_t slot() const { return track_.camera().number; }
+
+  Host& host_;
+  Track& track_;
+  bool everyone_sends_;
+  bool from_keyframe_;
+  std::vector<Holder> holders_;
+  ReaderLink* source_ = nullptr;
+  RangeSet received_;
+  uint64_t deliveries_ = 0;
+  bool has_offers_ = false;
+  Position first_missing_;
+  MachineTime missing_since_;
+  MachineTime last_notice_;
+  MachineTime stay_until_;  // with a source that is not the preferred one
+  Duration stay_time_{};
+  AgentState agent_ = AgentState::unknown;
+  RunId newest_run_ = 0;
+};
+
+}  // namespace framealign

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "core/time.h"
+
+namespace framealign {
+
+// A live output asks for frames this long before they are due. The lead hides keyframe bursts and a store's death.
+inline constexpr Duration kLead = 250ms;
+inline constexpr Duration kAdvanceInterval = 50ms;
+// A frame that one store has noticed and the source has not delivered is fetched by this long before it is due.
+inline constexpr Duration kFetchBeforeDue = 90ms;
+static_assert(kFetchBeforeDue + kAdvanceInterval < kLead);
+
+// A camera with no open run may still produce frames this old: 2 s in an encoder, and 2 s until a cut is noticed.
+inline constexpr Duration kEncoderAllowance = 4500ms;
+inline constexpr Duration kDefaultPatience = 75s;
+
+}  // namespace framealign

@@ -1,0 +1,189 @@
+#include "barrier/track.h"
+
+#include <algorithm>
+
+#include "core/limits.h"
+
+// Walking the log and judging its frames. track_accounts.cpp turns those decisions into a group's records.
+namespace framealign {
+namespace {
+
+constexpr size_t kMaxEntriesInHand = 65536;
+
+}  // namespace
+
+Track::Track(TrackState state, uint32_t number, const ReleaseRules& rules)
+    : state_(std::move(state)), camera_{state_.camera, number}, rules_(rules) {}
+
+void Track::subscribe(ClusterTime from) {
+  state_.drop_wanted = false;
+  if (subscribed()) return;
+  state_.windows.push_back({from});
+  state_.announced = false;
+  outlook_.reset();
+}
+
+void Track::unsubscribe() {
+  if (!subscribed()) return;
+  state_.drop_wanted = state_.announced;
+  if (!std::exchange(state_.announced, true)) state_.windows.pop_back();
+  outlook_.reset();
+}
+
+std::optional<ClusterTime> Track::unannounced_start() const {
+  return state_.announced ? std::nullopt : std::optional(state_.windows.back().from);
+}
+
+void Track::accept(Entry entry, bool has_payload) {
+  const Position position = entry.header.position();
+  if (position < state_.progress.next()) {
+    note_run(position.run);
+  } else if (hand_.empty() || hand_.back().entry.header.position() < position) {
+    if (hand_.size() < kMaxEntriesInHand) hand_.push_back({std::move(entry), has_payload});
+    if (outlook_ && !outlook_->release) outlook_.reset();
+  } else if (const size_t place = in_hand_before(position); hand_[place].entry.header.position() != position) {
+    hand_.insert(hand_.begin() + static_cast<ptrdiff_t>(place), {std::move(entry), has_payload});
+    outlook_.reset();
+  }
+}
+
+size_t Track::in_hand_before(Position position) const {
+  const auto found =
+      std::ranges::lower_bound(hand_, position, {}, [](const InHand& item) { return item.entry.header.position(); });
+  return static_cast<size_t>(found - hand_.begin());
+}
+
+ClusterTime Track::newest_time() const {
+  return hand_.empty() ? state_.progress.last_time : hand_.back().entry.header.bundle_time;
+}
+
+void Track::give_up_before(Position position, GapReason reason) {
+  given_up_before_ = position;
+  given_up_reason_ = reason;
+  outlook_.reset();
+}
+
+void Track::give_up_through(ClusterTime time) {
+  given_up_through_ = std::max(given_up_through_, time);
+  outlook_.reset();
+}
+
+const Track::InHand* Track::next_entry(const Walk& walk, std::optional<Hole>& hole) const {
+  hole.reset();
+  if (walk.at == hand_.size()) return nullptr;
+  const EntryHeader& head = hand_[walk.at].entry.header;
+  const Position start{head.run, head.bundle_first()};
+  if (start > walk.progress.next()) {
+    hole = {start, head.bundle_time, head.bundle_time, head.rate, start.index};
+    return nullptr;
+  }
+  const size_t end = walk.at + head.bundle_size;
+  if (start == walk.progress.next() && head.bundle_offset == 0 && end <= hand_.size() &&
+      hand_[end - 1].entry.header.position() == Position{head.run, head.bundle_end() - 1}) {
+    const uint64_t seq = walk.progress.ended ? 0 : walk.progress.seq;
+    for (size_t at = walk.at; at < end; ++at) {
+      const EntryHeader& header = hand_[at].entry.header;
+      if (header.seq == seq && header.bundle_end() == head.bundle_end() && header.bundle_size == head.bundle_size) {
+        return &hand_[at];
+      }
+    }
+  }
+  // A bundle that is not whole is of no use.
+  hole = {{head.run, head.bundle_end()},
+          head.bundle_time,
+          head.bundle_time + head.bundle_size * head.rate.period(),
+          head.rate,
+          start.index};
+  return nullptr;
+}
+
+const Window* Track::first_window_in(ClusterTime after, ClusterTime before) const {
+  const auto found = std::ranges::find_if(
+      state_.windows, [&](const Window& window) { return after < window.to - 1ns && window.from < before; });
+  return found == state_.windows.end() ? nullptr : &*found;
+}
+
+bool Track::may_pass(const Progress& progress, const Hole& hole) const {
+  return hole.due <= given_up_through_ || hole.resume <= given_up_before_ ||
+         first_window_in(progress.last_time, hole.reach) == nullptr;
+}
+
+void Track::pass(Walk& walk, const Hole& hole) const {
+  Progress& progress = walk.progress;
+  const bool same_run = hole.resume.run == progress.run;
+  progress = {.run = hole.resume.run,
+              .bundle = hole.resume.index,
+              .seq = hole.resume.index,
+              .broken_from = same_run ? std::min(progress.broken_from, progress.bundle) : 0,
+              .last_time = std::max(progress.last_time, hole.due - 1ns),
+              .rate = hole.rate};
+  while (walk.at < hand_.size() && hand_[walk.at].entry.header.position() < hole.resume) ++walk.at;
+}
+
+bool Track::references_are_given(const Walk& walk, const EntryHeader& header) const {
+  if (header.key) return true;
+  if (walk.progress.ended || header.index >= walk.progress.broken_from) return false;
+  // References that are shown later have not been judged yet.
+  for (size_t at = walk.at; at < walk.at + header.bundle_offset; ++at) {
+    const EntryHeader& reference = hand_[at].entry.header;
+    if (reference.seq > header.seq && (reference.kind != EntryKind::aligned || !hand_[at].has_payload)) return false;
+  }
+  return true;
+}
+
+GapReason Track::lateness_at(ClusterTime time) const {
+  return time <= rules_.own_fault ? GapReason::slow_output : GapReason::late;
+}
+
+Track::Verdict Track::judge(const Walk& walk, const InHand& item) const {
+  const EntryHeader& header = item.entry.header;
+  if (header.kind == EntryKind::end) return {Fate::ignore};
+  if (first_window_in(header.instant - 1ns, header.instant + 1ns) == nullptr) {
+    const bool leads_in = rules_.instant_picture && subscribed() && header.instant < state_.windows.back().from;
+    return {leads_in && item.has_payload && references_are_given(walk, header) ? Fate::decode_only : Fate::ignore};
+  }
+  if (header.kind == EntryKind::unsynced) return {Fate::gap, GapReason::unsynced};
+  if (header.instant <= std::max(rules_.sealed, walk.progress.last_time) || !item.has_payload)
+    return {Fate::gap, lateness_at(header.instant)};
+  if (rules_.era != 0 && header.era != rules_.era) return {Fate::gap, GapReason::unsynced};
+  if (!references_are_given(walk, header)) return {Fate::gap, GapReason::awaiting_keyframe};
+  return {Fate::release};
+}
+
+void Track::step_over(Walk& walk, const EntryHeader& header, Fate fate) {
+  Progress& progress = walk.progress;
+  if (progress.ended) progress = {.run = header.run, .last_time = progress.last_time};
+  if (header.key) progress.broken_from = Progress::kIntact;
+  if (fate != Fate::release && fate != Fate::decode_only) {
+    progress.broken_from = std::min(progress.broken_from, header.index);
+  }
+  progress.ended = header.kind == EntryKind::end;
+  progress.rate = header.rate;
+  // A guessed instant does not rule out a later frame at that very instant.
+  progress.last_time = std::max(progress.last_time, header.instant - (header.kind == EntryKind::aligned ? 0ns : 1ns));
+  if (++progress.seq == header.bundle_end()) {
+    progress.bundle = progress.seq;
+    walk.at += header.bundle_size;
+  }
+}
+
+const Track::Outlook& Track::outlook() {
+  if (outlook_) return *outlook_;
+  Walk walk{state_.progress};
+  std::optional<Hole> hole;
+  for (;;) {
+    if (const InHand* item = next_entry(walk, hole)) {
+      const EntryHeader& header = item->entry.header;
+      const Fate fate = judge(walk, *item).fate;
+      if (fate == Fate::release) return outlook_.emplace(Outlook{header.instant, header.instant});
+      step_over(walk, header, fate);
+    } else if (hole && may_pass(walk.progress, *hole)) {
+      pass(walk, *hole);
+    } else {
+      const ClusterTime watermark = std::max(walk.progress.last_time, given_up_through_);
+      return outlook_.emplace(Outlook{std::nullopt, watermark, walk.progress, hole});
+    }
+  }
+}
+
+}  // namespace framealign

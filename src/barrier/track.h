@@ -1,0 +1,114 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "barrier/cursor.h"
+#include "barrier/group.h"
+#include "wire/range_set.h"
+
+namespace framealign {
+
+// What is the same for all of an output's cameras.
+struct ReleaseRules {
+  ClusterTime sealed{};     // nothing at or before this instant can be released any more
+  ClusterTime own_fault{};  // frames missed up to here were missed because the output itself was slow
+  uint32_t era = 0;         // the only era that may be released, or 0 for any
+  bool decode_order = false;
+  bool instant_picture = false;
+  bool keep_unaligned = false;
+};
+
+// One camera at one output: the entries in hand, and the decision for each frame, in capture order.
+class Track {
+ public:
+  // Entries that are not in hand, with later ones that are.
+  struct Hole {
+    Position resume;      // where the log goes on
+    ClusterTime due{};    // the time of the first entry in hand after it
+    ClusterTime reach{};  // its frames are earlier than this
+    FrameRate rate;
+    uint64_t first_in_hand = 0;  // where the bundle of that entry starts
+  };
+  struct Outlook {
+    std::optional<ClusterTime> release;  // the instant of the next frame that will be released
+    ClusterTime watermark{};             // no other frame will be released at or before this
+    // Without a `release`: where the entries in hand run out, and the hole there, if there is one.
+    Progress stop;
+    std::optional<Hole> hole;
+  };
+
+  Track(TrackState state, uint32_t number, const ReleaseRules& rules);
+
+  void subscribe(ClusterTime from);
+  void unsubscribe();
+  bool subscribed() const { return !state_.windows.empty() && state_.windows.back().open(); }
+  bool owes_nothing() const { return state_.windows.empty(); }
+  std::optional<ClusterTime> unannounced_start() const;
+
+  void accept(Entry entry, bool has_payload);
+  void note_run(RunId run);  // some store holds entries of it
+  void note_dropped(Range range) { dropped_.add(range); }
+  // Stops waiting for missing entries: those before a place, or those up to a time.
+  void give_up_before(Position position, GapReason reason);
+  void give_up_through(ClusterTime time);
+  void forget_outlook() { outlook_.reset(); }
+
+  const Outlook& outlook();
+  // Adds this camera's part to the group. Returns whether the group leaves without it because it is behind.
+  bool seal(Group& group, RunId newest_run);
+  // Ends the subscription with this group, and names whatever may still be unaccounted for.
+  void close(Group& group, RunId newest_run);
+
+  const Camera& camera() const { return camera_; }
+  const TrackState& state() const { return state_; }
+  const RangeSet& dropped() const { return dropped_; }
+  size_t in_hand_before(Position position) const;
+  ClusterTime newest_time() const;
+
+ private:
+  struct InHand {
+    Entry entry;
+    bool has_payload = true;
+  };
+  struct Walk {
+    Progress progress;
+    size_t at = 0;  // the current bundle's place in `hand_`
+  };
+  enum class Fate : uint8_t { ignore, decode_only, gap, release };
+  struct Verdict {
+    Fate fate = Fate::ignore;
+    GapReason reason = GapReason::late;
+  };
+
+  // The next entry in capture order, or else the hole in its way, or else nothing.
+  const InHand* next_entry(const Walk& walk, std::optional<Hole>& hole) const;
+  bool may_pass(const Progress& progress, const Hole& hole) const;
+  void pass(Walk& walk, const Hole& hole) const;
+  Verdict judge(const Walk& walk, const InHand& item) const;
+  bool references_are_given(const Walk& walk, const EntryHeader& header) const;
+  static void step_over(Walk& walk, const EntryHeader& header, Fate fate);
+
+  void account_through(ClusterTime time, Group& group);
+  void carry_out(Walk& walk, const InHand& item, Verdict verdict, Group& group);
+  void name_hole(const Progress& progress, const Hole& hole, Group& group);
+  void name_the_rest(Group& group, RunId newest_run);
+  void add_gap(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const;
+  void remember_run(RunId run);
+  const Window* first_window_in(ClusterTime after, ClusterTime before) const;
+  GapReason lateness_at(ClusterTime time) const;
+  bool knows_next_frame(RunId newest_run) const;
+  void retire_windows(Group& group, RunId newest_run);
+
+  TrackState state_;
+  Camera camera_;
+  const ReleaseRules& rules_;
+  std::deque<InHand> hand_;  // by position, from the current bundle on
+  RangeSet dropped_;
+  Position given_up_before_;
+  GapReason given_up_reason_ = GapReason::late;
+  ClusterTime given_up_through_{};
+  std::optional<Outlook> outlook_;
+};
+
+}  // namespace framealign

@@ -1,0 +1,200 @@
+#include <algorithm>
+
+#include "barrier/timing.h"
+#include "barrier/track.h"
+#include "core/limits.h"
+
+// Turns a track's decisions into a group's frames, gaps and marks, so that each frame is named exactly once.
+namespace framealign {
+namespace {
+
+constexpr size_t kRememberedRuns = 16;
+
+// At least as many as a camera at this rate captures in `span`.
+uint64_t most_frames_in(Duration span, FrameRate rate) {
+  return static_cast<uint64_t>(std::max(span + kHalfWindow, Duration{}) / rate.period());
+}
+
+}  // namespace
+
+bool Track::seal(Group& group, RunId newest_run) {
+  const ClusterTime instant = group.instant;
+  if (const auto start = unannounced_start()) {
+    if (instant < *start && state_.windows.size() == 1) return false;
+    if (instant >= *start) {
+      state_.windows.back().from = instant;
+      state_.announced = true;
+      group.added.push_back(&camera_);
+      outlook_.reset();
+    }
+  }
+  for (const RunId run : std::exchange(state_.strays, {})) add_gap(group, run, 0, Gap::kToEndOfRun, GapReason::late);
+  if (state_.drop_wanted) {
+    account_through(instant - 1ns, group);
+    // Inside a bundle, frames already released still need their references.
+    if (state_.progress.seq == state_.progress.bundle || hand_.empty()) {
+      state_.windows.back().to = instant;
+      state_.drop_wanted = false;
+      group.dropped.push_back(&camera_);
+      outlook_.reset();
+    }
+  }
+  account_through(instant, group);
+  retire_windows(group, newest_run);
+
+  const Progress& progress = state_.progress;
+  return subscribed() && state_.announced && progress.last_time + progress.rate.period() * 3 / 4 <= instant &&
+         !knows_next_frame(newest_run);
+}
+
+void Track::close(Group& group, RunId newest_run) {
+  unsubscribe();
+  account_through(group.instant - 1ns, group);
+  if (subscribed()) group.dropped.push_back(&camera_);
+  name_the_rest(group, newest_run);
+}
+
+bool Track::knows_next_frame(RunId newest_run) const {
+  const Progress& progress = state_.progress;
+  const bool between_runs = progress.run == 0 || progress.ended;
+  std::optional<Hole> hole;
+  if (next_entry({progress}, hole) != nullptr) return true;
+  return between_runs && (hole ? hole->resume.index == 0 : newest_run <= progress.run);
+}
+
+void Track::retire_windows(Group& group, RunId newest_run) {
+  while (!state_.windows.empty() && !state_.windows.front().open()) {
+    const ClusterTime to = state_.windows.front().to;
+    const bool accounted_for = state_.progress.last_time >= to - 1ns ||
+                               (group.instant > to + kEncoderAllowance && knows_next_frame(newest_run));
+    if (!accounted_for) {
+      if (state_.windows.size() > 1 || group.instant < to + kDefaultPatience) return;
+      name_the_rest(group, newest_run);
+      break;
+    }
+    state_.windows.erase(state_.windows.begin());
+  }
+  if (owes_nothing()) hand_.clear();
+}
+
+void Track::name_the_rest(Group& group, RunId newest_run) {
+  Progress& progress = state_.progress;
+  if (!owes_nothing() && !knows_next_frame(newest_run)) {
+    const GapReason reason = lateness_at(progress.last_time);
+    if (progress.run != 0 && !progress.ended) add_gap(group, progress.run, progress.seq, Gap::kToEndOfRun, reason);
+    const RunId first =
+        progress.run == 0 ? newest_run : std::max(progress.run + 1, first_run_of(tenure_of(newest_run)));
+    for (RunId run = first; run != 0 && run <= newest_run; ++run) add_gap(group, run, 0, Gap::kToEndOfRun, reason);
+  }
+  state_.windows.clear();
+  state_.drop_wanted = false;
+  outlook_.reset();
+}
+
+void Track::account_through(ClusterTime time, Group& group) {
+  Walk walk{state_.progress};
+  std::optional<Hole> hole;
+  for (;;) {
+    if (const InHand* item = next_entry(walk, hole)) {
+      if (item->entry.header.instant > time) break;
+      carry_out(walk, *item, judge(walk, *item), group);
+    } else if (hole && hole->due <= time && may_pass(walk.progress, *hole)) {
+      name_hole(walk.progress, *hole, group);
+      pass(walk, *hole);
+    } else {
+      break;
+    }
+    outlook_.reset();
+    if (walk.progress.run != state_.progress.run) remember_run(walk.progress.run);
+  }
+  state_.progress = walk.progress;
+  for (; walk.at > 0; --walk.at) hand_.pop_front();
+  if (!dropped_.empty()) dropped_.remove_before(state_.progress.next());
+}
+
+void Track::carry_out(Walk& walk, const InHand& item, Verdict verdict, Group& group) {
+  const EntryHeader& header = item.entry.header;
+  const size_t bundle_at = walk.at;
+  // Two eras could meet at one instant only by chance, but a group never mixes them.
+  if (verdict.fate == Fate::release && !group.frames.empty() && header.era != group.era) {
+    verdict = {Fate::gap, GapReason::unsynced};
+  }
+  step_over(walk, header, verdict.fate);
+  if (verdict.fate == Fate::ignore) return;
+  if (verdict.fate == Fate::gap) {
+    add_gap(group, header.run, header.seq, header.seq, verdict.reason);
+    if (rules_.keep_unaligned && item.has_payload) group.unaligned.push_back({&camera_, header, item.entry.payload});
+    return;
+  }
+  if (verdict.fate == Fate::release) {
+    group.era = header.era;
+    group.frames.push_back({&camera_, header, item.entry.payload});
+  }
+  if (!rules_.decode_order) return;
+  uint64_t& decoded = walk.progress.decoded;
+  for (decoded = std::max(decoded, header.key ? header.index : header.bundle_first()); decoded <= header.index;
+       ++decoded) {
+    const Entry& entry = hand_[bundle_at + (decoded - header.bundle_first())].entry;
+    group.to_decode.push_back({&camera_, entry.header, entry.payload});
+  }
+}
+
+void Track::name_hole(const Progress& progress, const Hole& hole, Group& group) {
+  const Window* window = first_window_in(progress.last_time, hole.reach);
+  if (window == nullptr) return;
+  const auto overflowed = dropped_.first_from(progress.next());
+  GapReason reason = hole.resume <= given_up_before_ ? given_up_reason_ : lateness_at(progress.last_time);
+  if (overflowed && overflowed->start() < hole.resume) reason = GapReason::agent_overflow;
+
+  const bool same_run = hole.resume.run == progress.run;
+  if (!same_run && progress.run != 0) {
+    const RunId first_of_tenure = first_run_of(tenure_of(hole.resume.run));
+    if (!progress.ended) {
+      add_gap(group, progress.run, progress.seq, Gap::kToEndOfRun,
+              progress.run < first_of_tenure ? GapReason::source_ended : reason);
+    }
+    for (RunId run = std::max(progress.run + 1, first_of_tenure); run < hole.resume.run; ++run) {
+      add_gap(group, run, 0, Gap::kToEndOfRun, reason);
+      remember_run(run);
+    }
+  }
+
+  // We have not seen these frames' instants, so the camera's rate tells which of them the subscription covers.
+  uint64_t first = same_run ? progress.seq : 0;
+  uint64_t end = hole.resume.index;
+  if (progress.last_time < window->from)
+    first = std::max(first, end - std::min(end, most_frames_in(hole.reach - window->from, hole.rate)));
+  if (const ClusterTime to = state_.windows.back().to; same_run && to < hole.reach) {
+    end = std::min(end, progress.seq + most_frames_in(to - progress.last_time, hole.rate));
+  }
+  if (first < end) add_gap(group, hole.resume.run, first, end - 1, reason);
+}
+
+void Track::add_gap(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const {
+  if (!group.gaps.empty()) {
+    Gap& previous = group.gaps.back();
+    if (previous.camera == &camera_ && previous.run == run && previous.reason == reason &&
+        previous.last_seq + 1 == first) {
+      previous.last_seq = last;
+      return;
+    }
+  }
+  group.gaps.push_back({&camera_, run, first, last, reason});
+}
+
+void Track::remember_run(RunId run) {
+  std::vector<RunId>& runs = state_.runs;
+  const auto place = std::ranges::lower_bound(runs, run);
+  if (place == runs.end() || *place != run) runs.insert(place, run);
+  if (runs.size() > kRememberedRuns) runs.erase(runs.begin());
+}
+
+// A displaced agent can come back with runs that began while it was cut off.
+void Track::note_run(RunId run) {
+  const std::vector<RunId>& runs = state_.runs;
+  if (run >= state_.progress.run || runs.empty() || run < runs.front() || std::ranges::binary_search(runs, run)) return;
+  remember_run(run);
+  state_.strays.push_back(run);
+}
+
+}  // namespace framealign

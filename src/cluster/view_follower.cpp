@@ -1,0 +1,72 @@
+#include "cluster/view_follower.h"
+
+#include <algorithm>
+
+namespace framealign {
+namespace {
+
+constexpr size_t kSources = 2;
+constexpr Duration kDownLimit = 1s;
+constexpr Duration kStaleLimit = 4s;  // the node may be cut off from the conductor
+
+}  // namespace
+
+ViewFollower::Source::Source(ViewFollower& owner, const Address& address)
+    : NodeLink(owner.host_, address, owner.hello_), last_current(owner.host_.now()), owner_(owner) {}
+
+void ViewFollower::Source::on_up() { send(FollowView{}); }
+
+Result<> ViewFollower::Source::handle(Message& message) {
+  return wire::dispatch<View>(message, [this](View& view) -> Result<> {
+    if (!owner_.view_.newer_than(view)) last_current = host().now();
+    if (view.newer_than(owner_.view_) || owner_.view_.members.empty()) {
+      owner_.view_ = std::move(view);
+      owner_.on_view_();
+    }
+    return {};
+  });
+}
+
+ViewFollower::ViewFollower(Host& host, std::vector<Address> seeds, Hello hello, std::function<void()> on_view)
+    : host_(host),
+      hello_(std::move(hello)),
+      on_view_(std::move(on_view)),
+      seeds_(std::move(seeds)),
+      turn_(host.random() >> 1) {
+  hello_.purpose = Purpose::control;
+  maintain(host.now());
+}
+
+void ViewFollower::maintain(MachineTime now) {
+  std::erase_if(sources_, [&](const auto& source) {
+    source->maintain(now);
+    if (!source->problem().empty()) last_problem_ = source->problem();
+    return source->up() ? now - source->last_current > kStaleLimit : now - source->changed_at() > kDownLimit;
+  });
+  while (sources_.size() < kSources) {
+    auto source = try_another();
+    if (!source) break;
+    sources_.push_back(std::move(source));
+  }
+}
+
+std::unique_ptr<ViewFollower::Source> ViewFollower::try_another() {
+  std::vector<Address> known;
+  for (const Member& member : view_.members) known.push_back(member.address);
+  for (const Address& seed : seeds_) {
+    if (std::ranges::find(known, seed) == known.end()) known.push_back(seed);
+  }
+  for (size_t tried = 0; tried < known.size(); ++tried) {
+    const Address& address = known[turn_++ % known.size()];
+    if (std::ranges::none_of(sources_, [&](const auto& source) { return source->address() == address; })) {
+      return std::make_unique<Source>(*this, address);
+    }
+  }
+  return nullptr;
+}
+
+std::string ViewFollower::problem() const {
+  return std::ranges::any_of(sources_, &Source::up) ? std::string() : last_problem_;
+}
+
+}  // namespace framealign

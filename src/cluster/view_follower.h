@@ -1,0 +1,50 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "cluster/node_link.h"
+#include "wire/view.h"
+
+namespace framealign {
+
+// Keeps a client's view current through links to two nodes, which also carry its reports.
+class ViewFollower {
+ public:
+  ViewFollower(Host& host, std::vector<Address> seeds, Hello hello, std::function<void()> on_view);
+
+  void maintain(MachineTime now);
+  const View& view() const { return view_; }
+  std::string problem() const;  // empty while some node answers
+
+  template <class T>
+  void report(const T& message) {
+    for (const auto& source : sources_) source->send(message);
+  }
+
+ private:
+  class Source : public NodeLink {
+   public:
+    Source(ViewFollower& owner, const Address& address);
+    MachineTime last_current;  // when it last passed on a view as new as any
+
+   private:
+    void on_up() override;
+    Result<> handle(Message& message) override;
+    ViewFollower& owner_;
+  };
+
+  std::unique_ptr<Source> try_another();
+
+  Host& host_;
+  Hello hello_;
+  std::function<void()> on_view_;
+  std::vector<Address> seeds_;
+  uint64_t turn_;
+  View view_;
+  std::string last_problem_ = "no node has answered yet";
+  std::vector<std::unique_ptr<Source>> sources_;
+};
+
+}  // namespace framealign

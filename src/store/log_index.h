@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "wire/range_set.h"
+
+namespace framealign {
+
+// An entry that a store holds: in memory, on disk, or both.
+struct Held {
+  static constexpr uint64_t kUnsaved = UINT64_MAX;
+  ClusterTime time{};  // its bundle's
+  uint64_t offset = kUnsaved;
+  const Entry* in_memory = nullptr;
+  uint32_t payload_bytes = 0;
+  bool key = false;
+
+  bool saved() const { return offset != kUnsaved; }
+};
+
+// What a store holds of one camera's log. It may have holes anywhere.
+class LogIndex {
+ public:
+  struct Item {
+    Position position;
+    const Held* held = nullptr;  // valid until the index changes
+  };
+
+  Held* find(Position position);
+  Held& insert(Position position, const Held& held);  // it must be new
+  void erase(Position position);
+
+  std::optional<Item> first_from(Position position) const;
+  // The first place after `from` that is not held, is in memory, or is at `time` or later.
+  Position end_of_cold_stretch(Position from, ClusterTime time) const;
+  // Where the last bundle before `time` starts, or else where the last keyframe before it is. Zero if there is none.
+  Position last_before(ClusterTime time, bool keyframe) const;
+  bool empty() const { return spans_.empty(); }
+
+ private:
+  struct Span {
+    Position start;
+    std::deque<Held> entries;
+    Position limit() const { return {start.run, start.index + entries.size()}; }
+  };
+
+  size_t span_reaching(Position position) const;  // the first that ends after it
+
+  std::deque<Span> spans_;
+};
+
+}  // namespace framealign

@@ -1,0 +1,116 @@
+#include "store/repair_link.h"
+
+#include <algorithm>
+
+namespace framealign {
+namespace {
+
+constexpr Duration kAbsenceGrace = 5s;  // a restart is over sooner than a repair would be
+constexpr size_t kChunkBytes = size_t{512} << 10;
+constexpr size_t kMaxWindow = size_t{10} << 20;
+constexpr Duration kQueueingLag = 60ms;  // past this we are in the way of live frames
+
+}  // namespace
+
+RepairLink::RepairLink(Host& host, Store& store, const Address& address, const Hello& hello)
+    : WriterLink(host, address, hello), store_(store), last_answer_(host.now()), window_(kChunkBytes) {}
+
+void RepairLink::on_up() {
+  start_afresh();
+  window_ = kChunkBytes;
+}
+
+void RepairLink::on_down() {
+  for (const Sent& sent : unconfirmed_) open_bytes_ -= sent.bytes;
+  unconfirmed_.clear();
+  bound_.clear();
+  copying_.clear();
+  jobs_.clear();
+}
+
+void RepairLink::survey(std::vector<std::string> cameras) { send(Survey{std::move(cameras)}); }
+
+bool RepairLink::answering(MachineTime now) const { return up() && now - last_answer_ < kAbsenceGrace; }
+
+std::optional<RangeSet> RepairLink::holdings(const StoredCamera& camera, MachineTime now) const {
+  if (now - last_answer_ > kAbsenceGrace) return RangeSet();
+  const auto found = holdings_.find(camera.id);
+  return found == holdings_.end() ? std::nullopt : std::optional(found->second);
+}
+
+Result<> RepairLink::handle(Message& message) {
+  return wire::dispatch<Receipt, Holdings>(message, [this](const auto& answer) -> Result<> {
+    take(answer);
+    return {};
+  });
+}
+
+void RepairLink::take(const Holdings& holdings) {
+  last_answer_ = host().now();
+  horizon_ = holdings.horizon;
+  holdings_.clear();
+  for (const CameraHoldings& item : holdings.cameras) {
+    const StoredCamera* camera = store_.find_camera(item.camera);
+    if (camera == nullptr) continue;
+    RangeSet& held = holdings_[camera->id];
+    for (const Range& range : item.saved) held.add(range);
+  }
+}
+
+void RepairLink::take(const Receipt& receipt) {
+  note_receipt(receipt);
+  for (const auto& [slot, range] : receipt.saved) {
+    copying_[slot].remove(range);
+    if (const auto found = holdings_.find(slot); found != holdings_.end()) found->second.add(range);
+  }
+  for (const auto& [slot, range] : receipt.unsaved) copying_[slot].remove(range);
+  for (; !unconfirmed_.empty() && unconfirmed_.front().message <= receipt.received; unconfirmed_.pop_front()) {
+    open_bytes_ -= unconfirmed_.front().bytes;
+  }
+  window_ = std::clamp(lag(host().now()) > kQueueingLag ? window_ / 2 : window_ + kChunkBytes, kChunkBytes, kMaxWindow);
+  send_more();
+}
+
+void RepairLink::copy(StoredCamera& camera, RangeSet entries) {
+  if (const auto found = copying_.find(camera.id); found != copying_.end()) entries.remove(found->second);
+  if (entries.empty()) return;
+  const Range& last = entries.ranges().back();
+  const Held* newest = camera.index.find({last.run, last.end - 1});
+  jobs_.emplace(newest != nullptr ? newest->time : ClusterTime{}, Job{&camera, std::move(entries)});
+}
+
+void RepairLink::send_more() {
+  while (up() && saving() && open_bytes_ < window_ && !jobs_.empty()) {
+    Job job = std::move(jobs_.extract(std::prev(jobs_.end())).mapped());
+    std::vector<Store::Wanted> wanted = take_newest(*job.camera, job.entries, kChunkBytes);
+    for (const Store::Wanted& item : wanted) copying_[job.camera->id].add(Range::of(item.position));
+    const size_t bytes = size_on_disk(wanted);
+    open_bytes_ += bytes;
+    auto done = [this, camera = job.camera, bytes, connection = connection(), wanted](const auto& entries) {
+      if (!up() || connection != this->connection()) {
+        open_bytes_ -= bytes;
+        return;
+      }
+      for (size_t i = 0; i < wanted.size(); ++i) {
+        if (!entries[i]) copying_[camera->id].remove(Range::of(wanted[i].position));
+      }
+      send_read(*camera, bytes, entries);
+    };
+    store_.read(std::move(wanted), lifetime_.guard(std::move(done)));
+    copy(*job.camera, std::move(job.entries));
+  }
+}
+
+void RepairLink::send_read(const StoredCamera& camera, size_t bytes, const std::vector<std::optional<Entry>>& entries) {
+  if (bound_.insert(camera.id).second) send(Claim{camera.id, camera.name});
+  const MachineTime now = host().now();
+  for (const auto& entry : entries) {
+    if (!entry) continue;
+    put(camera.id, *entry, false, now);
+    store_.note_sent(entry->payload.size());
+    host().count("frame_repaired");
+  }
+  unconfirmed_.push_back({sent(), bytes});
+}
+
+}  // namespace framealign

@@ -1,0 +1,271 @@
+#include "store/store.h"
+
+#include <algorithm>
+
+#include "core/limits.h"
+
+namespace framealign {
+namespace {
+
+constexpr Duration kCommitInterval = 25ms;
+constexpr Duration kPassingHold = 100ms;
+constexpr Duration kSlowDisk = 500ms;
+constexpr Duration kDiskRest = 1s;        // before it asks for frames again
+constexpr Duration kDiskWellAgain = 10s;  // before the problem is no longer reported
+constexpr Duration kOwnPause = 1s;
+constexpr size_t kMaxEntriesAtOnce = 256;
+
+Held describe(const Entry& entry) {
+  return {.time = entry.header.bundle_time,
+          .payload_bytes = static_cast<uint32_t>(entry.payload.size()),
+          .key = entry.header.key};
+}
+
+void announce(StoredCamera& camera, Position position, ClusterTime time) {
+  const RunId newest = camera.claim.newest_run();
+  camera.claim.note_run(position.run);
+  if (camera.claim.newest_run() != newest) camera.tell_presence();
+  for (StoredCamera::Watcher* watcher : camera.watchers) watcher->on_entry(position, time);
+}
+
+void forget_saved(StoredCamera& camera, Position position, Held& held) {
+  camera.saved.remove(Range::of(position));
+  held.offset = Held::kUnsaved;
+  if (held.in_memory == nullptr) camera.index.erase(position);
+}
+
+}  // namespace
+
+Store::Store(Host& host, Disk& disk, size_t memory_bytes, std::function<void(Result<>)> on_recovered)
+    : host_(host),
+      disk_(disk),
+      memory_limit_(memory_bytes),
+      on_recovered_(std::move(on_recovered)),
+      last_tick_(host.now()),
+      listening_since_(last_tick_),
+      ring_(host, disk, *this),
+      ticker_(host, kCommitInterval, [this] { tick(); }) {}
+
+StoredCamera* Store::find_camera(const std::string& name) {
+  const auto found = by_name_.find(name);
+  return found == by_name_.end() ? nullptr : found->second;
+}
+
+StoredCamera& Store::add_camera(const std::string& name) {
+  if (free_ids_.empty()) {
+    free_ids_.push_back(static_cast<uint32_t>(cameras_.size()));
+    cameras_.emplace_back();
+  }
+  StoredCamera& camera = cameras_[free_ids_.back()] = {.name = name, .id = free_ids_.back()};
+  free_ids_.pop_back();
+  by_name_[name] = &camera;
+  return camera;
+}
+
+Result<StoredCamera*> Store::open_camera(const std::string& name, Use use) {
+  StoredCamera* camera = find_camera(name);
+  if (camera == nullptr) {
+    // Readers cannot crowd out cameras by naming ones that do not exist.
+    const size_t limit = use == Use::writing ? kMaxCamerasPerNode : kMaxCamerasPerNode / 2;
+    if (by_name_.size() >= limit) return failure("this node already knows {} camera names", limit);
+    if (auto valid = check_name(name); !valid) return failure("{}", valid.error());
+    camera = &add_camera(name);
+  }
+  camera->written |= use == Use::writing;
+  return camera;
+}
+
+void Store::forget_if_unused(StoredCamera& camera) {
+  if (camera.written || !camera.watchers.empty()) return;
+  by_name_.erase(camera.name);
+  free_ids_.push_back(camera.id);
+}
+
+uint64_t Store::add_writer(Writer& writer) {
+  writers_[++last_writer_] = &writer;
+  return last_writer_;
+}
+
+void Store::tell_writer(uint64_t writer, uint32_t slot, Position position, bool saved) {
+  if (const auto found = writers_.find(writer); found != writers_.end())
+    found->second->on_outcome(slot, position, saved);
+}
+
+void Store::put(StoredCamera& camera, Entry entry, bool live, uint64_t writer, uint32_t slot) {
+  const Position position = entry.header.position();
+  const MachineTime now = host_.now();
+  received_bytes_ += entry.payload.size();
+  Held* held = camera.index.find(position);
+  const bool is_new = held == nullptr;
+  // A copy that is only on disk may be torn, so it is written again.
+  if (!is_new && held->in_memory != nullptr && held->saved()) {
+    tell_writer(writer, slot, position, true);
+  } else if (ring_.has_room_for(entry)) {
+    ring_.append({&camera.name, camera.id, entry, writer, slot, now});
+  } else {
+    note_disk_problem("the disk is too slow for the show");
+    tell_writer(writer, slot, position, false);
+  }
+  if (!is_new) host_.count("store_duplicate");
+  if (is_new) held = &camera.index.insert(position, describe(entry));
+  if (held->in_memory != nullptr) return;
+
+  memory_bytes_ += sizeof(InMemory) + entry.payload.size();
+  held->in_memory = &(live ? live_ : passing_).emplace_back(InMemory{std::move(entry), &camera, now}).entry;
+  if (is_new) announce(camera, position, held->time);
+  while (memory_bytes_ > memory_limit_) evict_oldest(passing_.empty() ? live_ : passing_);
+}
+
+void Store::evict_oldest(std::deque<InMemory>& queue) {
+  const InMemory& oldest = queue.front();
+  const Position position = oldest.entry.header.position();
+  Held* held = oldest.camera->index.find(position);
+  invariant(held != nullptr && held->in_memory == &oldest.entry);
+  held->in_memory = nullptr;
+  if (!held->saved()) oldest.camera->index.erase(position);
+  memory_bytes_ -= sizeof(InMemory) + oldest.entry.payload.size();
+  queue.pop_front();
+}
+
+void Store::tick() {
+  const MachineTime now = host_.now();
+  if (now - std::exchange(last_tick_, now) > kOwnPause) listening_since_ = now;
+  ring_.commit();
+  while (!live_.empty() && now - live_.front().arrived > kMaxLiveAge) evict_oldest(live_);
+  while (!passing_.empty() && now - passing_.front().arrived > kPassingHold) evict_oldest(passing_);
+
+  if (ring_.oldest_wait(now) > kSlowDisk && now - listening_since_ > kSlowDisk) {
+    note_disk_problem("the disk is too slow for the show");
+  }
+  if (now - last_disk_problem_ > kDiskRest) saving_ = true;
+  if (now - last_disk_problem_ > kDiskWellAgain) disk_problem_.clear();
+  for (const auto& [id, writer] : writers_) writer->on_tick(now);
+}
+
+void Store::note_disk_problem(std::string problem) {
+  if (disk_problem_.empty()) host_.log(Severity::warning, problem);
+  if (saving_) host_.count("store_stopped_saving");
+  saving_ = false;
+  disk_problem_ = std::move(problem);
+  last_disk_problem_ = host_.now();
+}
+
+Duration Store::listening_for() const {
+  const MachineTime now = host_.now();
+  return now - last_tick_ > kOwnPause ? Duration{} : now - listening_since_;
+}
+
+uint32_t Store::on_found(const RecordSummary& record, uint64_t offset) {
+  StoredCamera* known = find_camera(record.camera);
+  StoredCamera& camera = known != nullptr ? *known : add_camera(record.camera);
+  camera.written = true;
+  if (camera.index.find(record.position) == nullptr) {
+    camera.index.insert(record.position, {record.bundle_time, offset, nullptr, record.payload_bytes, record.key});
+    camera.saved.add(Range::of(record.position));
+    camera.claim.note_run(record.position.run);
+  }
+  return camera.id;
+}
+
+void Store::on_recovered(Result<> result) {
+  listening_since_ = host_.now();
+  on_recovered_(std::move(result));
+}
+
+void Store::on_committed(std::span<const Ring::Write> writes, const Result<>& result) {
+  if (!result) note_disk_problem(fmt::format("the disk refuses writes: {}", result.error()));
+  for (const Ring::Write& write : writes) {
+    const Position position = write.entry.header.position();
+    tell_writer(write.writer, write.slot, position, result.has_value());
+    if (!result) continue;
+    StoredCamera& camera = cameras_[write.camera_id];
+    camera.saved.add(Range::of(position));
+    Held* held = camera.index.find(position);
+    const bool was_evicted = held == nullptr;
+    if (was_evicted) held = &camera.index.insert(position, describe(write.entry));
+    held->offset = write.offset;
+    held->payload_bytes = static_cast<uint32_t>(write.entry.payload.size());
+    if (was_evicted) announce(camera, position, held->time);
+  }
+  for (const auto& [id, writer] : writers_) writer->on_commit();
+}
+
+void Store::on_overwriting(uint32_t camera_id, const RangeSet& entries, uint64_t segment) {
+  StoredCamera& camera = cameras_[camera_id];
+  for (const Range& range : entries.ranges()) {
+    for (Position position = range.start(); position < range.limit(); ++position.index) {
+      Held* held = camera.index.find(position);
+      if (held != nullptr && held->offset / kSegmentBytes == segment) forget_saved(camera, position, *held);
+    }
+  }
+  if (!camera.saved.empty()) camera.dropped.remove_before({camera.saved.ranges().front().run, 0});
+}
+
+void Store::read(std::vector<Wanted> wanted, ReadDone done) {
+  std::vector<Disk::Extent> extents;
+  extents.reserve(2 * wanted.size());
+  for (const Wanted& item : wanted) {
+    const Held* held = item.camera->index.find(item.position);
+    invariant(held != nullptr && held->saved());
+    extents.push_back({held->offset, static_cast<uint32_t>(kRecordHeaderBytes)});
+    extents.push_back({held->offset + kRecordHeaderBytes, held->payload_bytes});
+  }
+  auto finish = [this, wanted = std::move(wanted), extents, done = std::move(done)](std::vector<Bytes> pieces) {
+    std::vector<std::optional<Entry>> entries;
+    entries.reserve(wanted.size());
+    for (size_t i = 0; i < wanted.size(); ++i) {
+      const auto [camera, position] = wanted[i];
+      entries.push_back(decode_record(pieces[2 * i].view(), std::move(pieces[2 * i + 1]), camera->name, position));
+      Held* held = entries.back() ? nullptr : camera->index.find(position);
+      if (held != nullptr && held->offset == extents[2 * i].offset) {
+        host_.count("store_record_damaged");
+        forget_saved(*camera, position, *held);
+      }
+    }
+    done(std::move(entries));
+  };
+  disk_.read(std::move(extents), lifetime_.guard(std::move(finish)));
+}
+
+StoreReport Store::report() const {
+  StoreReport report;
+  report.recovering = !ring_.recovered();
+  report.saving = ring_.recovered() && disk_problem_.empty();
+  report.ring_bytes = ring_.capacity();
+  report.used_bytes = ring_.used();
+  report.memory_bytes = memory_bytes_;
+  report.received_bytes = received_bytes_;
+  report.sent_bytes = sent_bytes_;
+  report.written_bytes = ring_.written();
+  report.commit_time = ring_.commit_time();
+  report.oldest = ring_.oldest();
+  report.horizon = ring_.horizon();
+  for (const StoredCamera& camera : cameras_) report.cameras += camera.index.empty() ? 0 : 1;
+  return report;
+}
+
+std::vector<Store::Wanted> take_newest(StoredCamera& camera, RangeSet& ranges, size_t bytes) {
+  std::vector<Store::Wanted> wanted;
+  const Range last = ranges.ranges().back();
+  Position position = last.limit();
+  for (size_t total = 0;
+       position.index > last.first && total < bytes && last.end - position.index < kMaxEntriesAtOnce;) {
+    --position.index;
+    const Held* held = camera.index.find(position);
+    if (held == nullptr || !held->saved()) continue;
+    wanted.push_back({&camera, position});
+    total += held->payload_bytes;
+  }
+  ranges.remove({last.run, position.index, last.end});
+  std::ranges::reverse(wanted);
+  return wanted;
+}
+
+size_t size_on_disk(const std::vector<Store::Wanted>& entries) {
+  size_t bytes = 0;
+  for (const auto& [camera, position] : entries)
+    bytes += kRecordHeaderBytes + camera->index.find(position)->payload_bytes;
+  return bytes;
+}
+
+}  // namespace framealign

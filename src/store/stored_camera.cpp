@@ -1,0 +1,31 @@
+#include "store/stored_camera.h"
+
+namespace framealign {
+
+ClaimAnswer NameClaim::decide(const Claim& claim, const Claimant& claimant, bool listened_long_enough) {
+  ClaimAnswer answer{.slot = claim.slot, .run = claim.run, .newest_run = newest_};
+  const bool asking = claim.run == 0;
+  const bool rival_alive = state_ == AgentState::alive && owner_.instance != claimant.instance;
+  if (asking && rival_alive) {
+    answer.verdict = ClaimVerdict::taken;
+    answer.reason = fmt::format("agent \"{}\" already has the camera name \"{}\"", owner_.name, claim.camera);
+  } else if (asking && !listened_long_enough) {
+    answer.verdict = ClaimVerdict::too_soon;
+  } else if (!asking && tenure_of(claim.run) < tenure_of(newest_)) {
+    answer.verdict = ClaimVerdict::superseded;
+    answer.reason = fmt::format("another agent took over the camera name \"{}\"", claim.camera);
+  } else {
+    owner_ = claimant;
+    state_ = AgentState::alive;
+    note_run(claim.run);
+  }
+  return answer;
+}
+
+void NameClaim::set_state(uint64_t writer, AgentState state) {
+  if (owner_.writer != writer) return;
+  state_ = state;
+  if (state == AgentState::released) owner_ = {};
+}
+
+}  // namespace framealign

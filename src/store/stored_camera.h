@@ -1,0 +1,57 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "store/log_index.h"
+#include "wire/store_messages.h"
+
+namespace framealign {
+
+// Which agent has a camera's name, as far as one store can tell.
+class NameClaim {
+ public:
+  struct Claimant {
+    uint64_t instance = 0;
+    std::string name;
+    uint64_t writer = 0;  // its session at this store
+  };
+
+  // `listened_long_enough`: an agent that has the name would have told this store by now.
+  ClaimAnswer decide(const Claim& claim, const Claimant& claimant, bool listened_long_enough);
+  void note_run(RunId run) { newest_ = std::max(newest_, run); }
+  void set_state(uint64_t writer, AgentState state);  // ignored unless that session has the name
+
+  AgentState state() const { return state_; }
+  // The newest run that has begun, or 0 if its tenure has had none.
+  RunId newest_run() const { return newest_ < first_run_of(tenure_of(newest_)) ? 0 : newest_; }
+
+ private:
+  Claimant owner_;
+  AgentState state_ = AgentState::unknown;
+  RunId newest_ = 0;
+};
+
+struct StoredCamera {
+  struct Watcher {
+    virtual ~Watcher() = default;
+    virtual void on_entry(Position position, ClusterTime time) = 0;
+    virtual void on_dropped(Range range) = 0;
+    virtual void on_presence() = 0;
+  };
+
+  std::string name;
+  uint32_t id = 0;
+  LogIndex index;
+  RangeSet saved;
+  RangeSet dropped;
+  NameClaim claim;
+  std::vector<Watcher*> watchers;
+  bool written = false;  // otherwise only readers have named it
+
+  void tell_presence() const {
+    for (Watcher* watcher : watchers) watcher->on_presence();
+  }
+};
+
+}  // namespace framealign

@@ -1,0 +1,143 @@
+#include "store/writer_session.h"
+
+#include "core/limits.h"
+
+namespace framealign {
+namespace {
+
+constexpr Duration kAgentSilence = 2s;
+constexpr Duration kReceiptInterval = 40ms;  // when no commit sends one sooner
+constexpr size_t kMaxDroppedRanges = 1024;
+
+}  // namespace
+
+WriterSession::WriterSession(Host& host, Store& store, Link& link, const Hello& hello, Plausible plausible)
+    : host_(host),
+      store_(store),
+      link_(link),
+      from_agent_(hello.purpose == Purpose::publish),
+      plausible_(std::move(plausible)),
+      claimant_{hello.instance, hello.name, store.add_writer(*this)},
+      last_heard_(host.now()) {}
+
+WriterSession::~WriterSession() {
+  set_silent(true);
+  store_.remove_writer(claimant_.writer);
+}
+
+Result<> WriterSession::on_message(Message& message) {
+  ++receipt_.received;
+  if (silent_) set_silent(false);
+  return wire::dispatch<Put, Heartbeat, Claim, Release, Dropped, Survey>(
+      message, [&](const auto& body) { return handle(body, message.payload); });
+}
+
+Result<StoredCamera*> WriterSession::camera_in(uint32_t slot) const {
+  const auto found = slots_.find(slot);
+  if (found == slots_.end()) return failure("slot {} has no camera", slot);
+  return found->second;
+}
+
+Result<> WriterSession::handle(const Claim& claim, Bytes& /*payload*/) {
+  if (from_agent_ && !link_.peer().may(Action::publish, claim.camera)) {
+    wire::send(link_, ClaimAnswer{claim.slot, claim.run, ClaimVerdict::forbidden, 0,
+                                  fmt::format("this key may not publish the camera \"{}\"", claim.camera)});
+    return {};
+  }
+  const size_t limit = from_agent_ ? kMaxCamerasPerAgent : kMaxCamerasPerNode;
+  if (slots_.size() >= limit && !slots_.contains(claim.slot)) return failure("a link has at most {} cameras", limit);
+  if (claim.run >= uint64_t{1} << 63) return failure("a run id must be below 2^63");
+  const auto opened = store_.open_camera(claim.camera, Store::Use::writing);
+  if (!opened) return failure("{}", opened.error());
+  StoredCamera& camera = **opened;
+  if (slots_.try_emplace(claim.slot, &camera).first->second != &camera) {
+    return failure("slot {} already has another camera", claim.slot);
+  }
+  if (from_agent_) {
+    wire::send(link_, camera.claim.decide(claim, claimant_, store_.listening_for() > kAgentSilence));
+    camera.tell_presence();
+  }
+  return {};
+}
+
+Result<> WriterSession::handle(const Release& release, Bytes& /*payload*/) {
+  if (auto bound = slots_.extract(release.slot)) set_state(*bound.mapped(), AgentState::released);
+  return {};
+}
+
+Result<> WriterSession::handle(const Put& put, Bytes& payload) {
+  const auto camera = camera_in(put.slot);
+  if (!camera) return failure("{}", camera.error());
+  Entry entry{put.header, std::move(payload)};
+  if (!entry.header.well_formed()) return failure("a frame's header is malformed");
+  if (!entry.intact()) return failure("a frame's payload does not match its checksum");
+  if (plausible_(entry.header)) {
+    store_.put(**camera, std::move(entry), put.live, claimant_.writer, put.slot);
+  } else {
+    host_.count("frame_from_the_future");
+    receipt_.problem = "a frame is stamped in the future";
+    on_outcome(put.slot, entry.header.position(), false);
+  }
+  return {};
+}
+
+Result<> WriterSession::handle(const Dropped& dropped, Bytes& /*payload*/) {
+  return camera_in(dropped.frames.slot).map([&](StoredCamera* camera) {
+    camera->dropped.add(dropped.frames.range);
+    if (camera->dropped.ranges().size() > kMaxDroppedRanges) camera->dropped.remove(camera->dropped.ranges().front());
+    for (StoredCamera::Watcher* watcher : camera->watchers) watcher->on_dropped(dropped.frames.range);
+  });
+}
+
+Result<> WriterSession::handle(const Survey& survey, Bytes& /*payload*/) {
+  if (from_agent_) return failure("only a node may survey a store");
+  Holdings holdings{.horizon = store_.ring().horizon()};
+  for (const std::string& name : survey.cameras) {
+    const StoredCamera* camera = store_.find_camera(name);
+    holdings.cameras.push_back({name, camera != nullptr ? camera->saved.ranges() : std::vector<Range>()});
+  }
+  if (wire::encoded_size(holdings) > kMaxBodyBytes) return failure("the survey's answer is too large");
+  wire::send(link_, holdings);
+  return {};
+}
+
+void WriterSession::set_state(StoredCamera& camera, AgentState state) const {
+  camera.claim.set_state(claimant_.writer, state);
+  camera.tell_presence();
+}
+
+void WriterSession::set_silent(bool silent) {
+  silent_ = silent;
+  if (!from_agent_) return;
+  for (const auto& [slot, camera] : slots_) set_state(*camera, silent ? AgentState::silent : AgentState::alive);
+}
+
+void WriterSession::on_outcome(uint32_t slot, Position position, bool saved) {
+  append_range(saved ? receipt_.saved : receipt_.unsaved, slot, Range::of(position));
+}
+
+void WriterSession::on_commit() {
+  if (!receipt_.saved.empty()) send_receipt();
+}
+
+void WriterSession::on_tick(MachineTime now) {
+  if (std::exchange(received_at_last_tick_, receipt_.received) != receipt_.received) last_heard_ = now;
+  if (!silent_ && std::min(now - last_heard_, store_.listening_for()) > kAgentSilence) set_silent(true);
+  const bool has_news = receipt_.received > confirmed_ || !receipt_.unsaved.empty() ||
+                        receipt_.saving != store_.saving() || receipt_.draining != store_.draining();
+  if (has_news && now - last_receipt_ > kReceiptInterval) send_receipt();
+}
+
+void WriterSession::send_receipt() {
+  receipt_.saving = store_.saving();
+  receipt_.draining = store_.draining();
+  if (receipt_.problem.empty()) receipt_.problem = store_.disk_problem();
+  wire::send(link_, receipt_);
+  confirmed_ = receipt_.received;
+  last_receipt_ = host_.now();
+  receipt_.saved.clear();
+  receipt_.unsaved.clear();
+  receipt_.problem.clear();
+}
+
+}  // namespace framealign
