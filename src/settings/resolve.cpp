@@ -90,9 +90,9 @@ const fs::path& key_file(const KeySettings& keys, Role role) {
 
 }  // namespace
 
-Result<NodePlan> plan_node(const Settings& settings) {
+Result<NodeSetup> plan_node(const Settings& settings) {
   const NodeSettings& node = settings.node;
-  NodePlan plan;
+  NodeSetup plan;
   NodeOptions& options = plan.options;
   options.name = node_name(settings);
   const auto advertise = check_name(options.name).and_then([&] { return advertised_address(settings, options.name); });

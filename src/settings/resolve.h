@@ -8,14 +8,14 @@
 // From settings, where much is left empty, to the options of the things that run.
 namespace framealign {
 
-struct NodePlan {
+struct NodeSetup {
   NodeOptions options;
   std::filesystem::path folder;  // this node's own
   uint64_t ring_bytes = 0;
   std::optional<Address> status;
 };
 
-Result<NodePlan> plan_node(const Settings& settings);
+Result<NodeSetup> plan_node(const Settings& settings);
 AgentOptions agent_options(const Settings& settings);
 Address agent_socket(const Settings& settings);
 std::vector<Address> node_addresses(const Settings& settings);

@@ -82,16 +82,16 @@ TEST(Settings, RelativePathsStartAtTheFile) {
   EXPECT_EQ(settings.keys.agent, "/keys/agent.key");
 }
 
-TEST(NodePlan, ASeatGivesTheAddresses) {
+TEST(NodeSetup, ASeatGivesTheAddresses) {
   Settings settings = read_text(kThreeSeats).value();
   settings.node.name = "b";
-  const NodePlan plan = plan_node(settings).value();
+  const NodeSetup plan = plan_node(settings).value();
   EXPECT_EQ(plan.options.listen.text(), "10.0.0.2:7400");
   EXPECT_EQ(plan.status.value().text(), "10.0.0.2:8400");
   EXPECT_EQ(plan.options.seats.front().name, "a");
 }
 
-TEST(NodePlan, ANodeWithNoSeatNeedsAnAddressThatOthersCanReach) {
+TEST(NodeSetup, ANodeWithNoSeatNeedsAnAddressThatOthersCanReach) {
   Settings settings = read_text(kThreeSeats).value();
   settings.node.name = "d";
   EXPECT_THAT(plan_node(settings).error(), HasSubstr("one of a, b, c with --name"));
@@ -101,13 +101,13 @@ TEST(NodePlan, ANodeWithNoSeatNeedsAnAddressThatOthersCanReach) {
   EXPECT_EQ(plan_node(settings).value().options.advertise.text(), "10.0.0.4:7400");
 }
 
-TEST(NodePlan, ANameCannotLeaveTheDataFolder) {
+TEST(NodeSetup, ANameCannotLeaveTheDataFolder) {
   Settings settings;
   settings.node = {.name = "../etc", .listen = Address{"127.0.0.1", 7401}, .data = "/data"};
   EXPECT_EQ(plan_node(settings).value().folder, "/data/%2E.%2Fetc");
 }
 
-TEST(NodePlan, TheSmallestRingThatSettingsAllowIsLargeEnough) {
+TEST(NodeSetup, TheSmallestRingThatSettingsAllowIsLargeEnough) {
   Settings settings;
   settings.node.ring_gb = kMinRingGb;
   EXPECT_GE(plan_node(settings).value().ring_bytes, kMinRingBytes);
