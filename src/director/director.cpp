@@ -191,7 +191,10 @@ void Director::fire(const PlannedEvent& planned) {
 
 // With no leader, as during an election, `timebase` is the first node that runs.
 std::optional<uint32_t> Director::resolve(const Target& target) const {
-  if (target.selection == Selection::numbers) return target.first;
+  if (target.selection == Selection::numbers) {
+    const auto known = parties_.find({target.kind, target.first});
+    return known != parties_.end() && known->second.left ? std::nullopt : std::optional(target.first);
+  }
   std::optional<uint32_t> best;
   std::pair<size_t, bool> best_score;
   for (const auto& [party, state] : parties_) {
@@ -208,7 +211,7 @@ std::optional<uint32_t> Director::resolve(const Target& target) const {
 
 void Director::begin_outage(Party party, const PlannedEvent& planned) {
   PartyState& state = parties_[party];
-  if (!state.running && state.outages == 0) return;  // it has left, or has yet to join
+  if (!state.running && state.outages == 0) return;  // it has yet to join
   if (planned.event.kind == EventKind::power_loss) {
     stage_.cut_power(party);
   } else if (state.running) {
@@ -253,6 +256,7 @@ void Director::watch_drains() {
     tell(fmt::format("node:{} has left", party.index));
     stage_.kill(party);
     state.running = false;
+    state.left = true;
     for (const size_t id : std::exchange(state.drains, {})) audit_->event_ended(id, stage_.now());
   }
 }

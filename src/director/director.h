@@ -38,6 +38,7 @@ class Director {
   enum class Act : uint8_t { opening, locking, running, closing, over };
   struct PartyState {
     bool running = false;
+    bool left = false;
     int outages = 0;
     std::vector<DiskFate> disk_fates;
     std::vector<const Event*> in_force;

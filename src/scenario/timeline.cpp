@@ -40,8 +40,8 @@ class TargetResolver {
     } else if (event.target.selection == Selection::any) {
       if (!members.empty()) chosen = {members[random_.below(members.size())]};
     } else {
-      chosen.assign(std::ranges::lower_bound(members, event.target.first),
-                    std::ranges::upper_bound(members, event.target.last));
+      // A node that is named is hit even while it drains. Only the run can tell when it has left.
+      for (uint32_t number = event.target.first; number <= event.target.last; ++number) chosen.push_back(number);
     }
     if (event.kind == EventKind::drain_node) {
       std::erase_if(members, [&](uint32_t node) { return std::ranges::binary_search(chosen, node); });

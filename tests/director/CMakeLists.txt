@@ -1,0 +1,1 @@
+framealign_tests(director fa_director)
