@@ -11,6 +11,7 @@ set_target_properties(framealign PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_B
 target_link_libraries(framealign PRIVATE
   fa_cli
   fa_client
+  fa_drill
   fa_status
 )
 
