@@ -1,5 +1,7 @@
 #include "clock/estimator.h"
 
+#include <utility>
+
 namespace framealign::timing {
 namespace {
 
@@ -11,10 +13,6 @@ constexpr int kLeastIdleSeconds = 3;
 constexpr double kIdleJitter = 500 * kUs;
 constexpr double kIdleSlack = 100 * kUs;
 
-// A contradiction that this much explains is put down to the rate; a larger one is a step.
-constexpr double kSuddenJump = 500 * kUs;
-constexpr double kSuddenRateChange = 200 * kPpm;
-
 // A machine may be cut off for a minute and lose nothing.
 constexpr double kLongestSilence = 75;
 constexpr double kSilenceOnset = 3;
@@ -23,14 +21,6 @@ constexpr double kUnprovenDisagreement = 2 * kMs;
 
 Cone cone_around(const OffsetRange& range, double offset, double rate) {
   return {.error = range.offset().reach_from(offset), .growth = range.rate().reach_from(rate)};
-}
-
-Outcome narrow_or_loosen(OffsetRange& range, Direction direction, Point limit, uint64_t& loosenings) {
-  const Outcome outcome = range.narrow(direction, limit);
-  if (outcome != Outcome::contradiction) return outcome;
-  ++loosenings;
-  range.loosen(kSuddenJump, kSuddenRateChange);
-  return range.narrow(direction, limit);
 }
 
 }  // namespace
@@ -80,12 +70,8 @@ bool Estimator::measure(const Sample& sample) {
   for (const Direction direction : kDirections) {
     Point limit = sample.leg[direction];
     limit.value += sample.node_bound - least_delay();
-    if (narrow_or_loosen(measured_, direction, limit, counts_.sudden_rate_changes) == Outcome::contradiction) {
-      return false;
-    }
-    const Outcome outcome = narrow_or_loosen(witnessed_, direction, limit, counts_.sudden_rate_changes);
-    if (outcome == Outcome::contradiction) drop_witnesses();
-    if (outcome != Outcome::nothing_new) narrowed_since_anchor_[direction] = true;
+    if (measured_.narrow(direction, limit) == Outcome::contradiction) return false;
+    narrow_witnessed(direction, limit);
   }
   return true;
 }
@@ -115,8 +101,14 @@ void Estimator::drop_witnesses() {
   witnessed_ = measured_;
   holdover_.distrust();
   path_ = {};
+  reset_witnesses();
+}
+
+void Estimator::reset_witnesses() {
   quiet_ = {QuietWitness(up), QuietWitness(down)};
   floors_ = {};
+  leaning_on_unproven_floors_ = false;
+  doubt_ = 0;
 }
 
 void Estimator::end_second(MachineTime now) {
@@ -128,9 +120,7 @@ void Estimator::end_second(MachineTime now) {
     calm_ = clean || (second.quiet[up] && second.quiet[down]);
     learn_idle_round_trip(second);
     if (clean) {
-      quiet_ = {QuietWitness(up), QuietWitness(down)};
-      floors_ = {};
-      doubt_ = 0;
+      reset_witnesses();
       support_ = Support::round_trips;
     } else if (path_.shows_clock_step(history_.current().rate)) {
       restart_after_step(second.end - kStepDetectionSeconds);
@@ -145,31 +135,52 @@ void Estimator::end_second(MachineTime now) {
 
 Estimator::Support Estimator::hear_witnesses(const Second& second) {
   const std::optional<Floors> floors = path_.floors();
-  const std::optional<Testimony> from_floors = floors_.observe(floors);
-  bool quiet_spoke = false;
-  doubt_ = 0;
-  for (QuietWitness& witness : quiet_) {
-    const auto testimony = witness.observe(second, floors, witnessed_.rate());
-    if (!testimony || !assumptions_.trust_quiet_paths) continue;
-    quiet_spoke = true;
-    doubt_ = std::max(doubt_, witness.doubt());
-    believe(*testimony);
-  }
-  if (quiet_spoke) return Support::quiet_direction;
-  if (!from_floors) return Support::none;
+  const bool quiet_spoke = assumptions_.trust_quiet_paths && hear_quiet_directions(second, floors);
+  if (!floors) return quiet_spoke ? Support::quiet_direction : Support::none;
 
-  believe(*from_floors);
-  if (!floors_.proven()) narrowed_since_anchor_ = {};
+  if (floors_.is_refuted_by(*floors)) {
+    floors_ = {};
+    if (std::exchange(leaning_on_unproven_floors_, false)) {
+      witnessed_ = measured_;
+      path_ = {};
+      return Support::none;
+    }
+  }
+  const std::optional<Testimony> testimony = floors_.observe(*floors, second.end);
+  if (quiet_spoke) return Support::quiet_direction;
+  if (!testimony) return Support::none;
+
+  believe(*testimony);
+  leaning_on_unproven_floors_ = !floors_.proven();
+  if (leaning_on_unproven_floors_) narrowed_since_anchor_ = {};
   return Support::steady_floors;
 }
 
-void Estimator::believe(const Testimony& testimony) {
-  for (const Direction direction : kDirections) {
-    const Point limit{testimony.time, testimony.offset.most[direction]};
-    const Outcome outcome = narrow_or_loosen(witnessed_, direction, limit, counts_.sudden_rate_changes);
-    if (outcome == Outcome::contradiction) return drop_witnesses();
-    if (outcome == Outcome::narrowed) narrowed_since_anchor_[direction] = true;
+bool Estimator::hear_quiet_directions(const Second& second, const std::optional<Floors>& floors) {
+  std::optional<double> doubt;
+  for (QuietWitness& witness : quiet_) {
+    if (const auto testimony = witness.observe(second, floors, measured_)) {
+      doubt = std::max(doubt.value_or(0), witness.doubt());
+      believe(*testimony);
+    }
   }
+  if (doubt) doubt_ = *doubt;
+  return doubt.has_value();
+}
+
+void Estimator::believe(const Testimony& testimony) {
+  witnessed_.narrow_rate(testimony.rate);
+  for (const Direction direction : kDirections) {
+    if (!narrow_witnessed(direction, {testimony.time, testimony.offset.most[direction]})) return;
+  }
+}
+
+bool Estimator::narrow_witnessed(Direction direction, Point limit) {
+  const Outcome outcome = witnessed_.narrow(direction, limit);
+  if (outcome == Outcome::rate_changed) ++counts_.sudden_rate_changes;
+  if (outcome != Outcome::nothing_new) narrowed_since_anchor_[direction] = true;
+  if (outcome == Outcome::contradiction) drop_witnesses();
+  return outcome != Outcome::contradiction;
 }
 
 void Estimator::allow_for_handover(Duration jump, double rate_jump) {
@@ -187,7 +198,7 @@ void Estimator::publish() {
   }
 
   Fix fix{.time = now, .offset = witnessed_.offset().middle(), .rate = witnessed_.rate().middle()};
-  bool disputed = doubt_ > kWidestBound;
+  bool disputed = false;
   if (holdover_.started()) {
     const double held = holdover_.offset_at(now);
     if (support_ == Support::steady_floors && !floors_.proven() && holdover_.anchored_at() < now - kSilenceOnset) {
@@ -204,6 +215,8 @@ void Estimator::publish() {
   }
   fix.measured = cone_around(measured_, fix.offset, fix.rate);
   fix.witnessed = cone_around(witnessed_, fix.offset, fix.rate);
+  fix.witnessed.error = std::min(fix.witnessed.error + doubt_, std::max(fix.measured.error, fix.witnessed.error));
+  fix.coasting.error += doubt_;
   if (disputed) {
     fix.witnessed = fix.measured;
     fix.coasting = {};

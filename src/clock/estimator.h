@@ -70,7 +70,10 @@ class Estimator {
   bool measure(const Sample& sample);
   void restart_after_step(double since);
   Support hear_witnesses(const Second& second);
+  bool hear_quiet_directions(const Second& second, const std::optional<Floors>& floors);
   void believe(const Testimony& testimony);
+  bool narrow_witnessed(Direction direction, Point limit);
+  void reset_witnesses();
   void drop_witnesses();
   void publish();
 
@@ -89,6 +92,7 @@ class Estimator {
   Path path_;
   std::array<QuietWitness, 2> quiet_{QuietWitness(up), QuietWitness(down)};
   FloorWitness floors_;
+  bool leaning_on_unproven_floors_ = false;
   double doubt_ = 0;
   std::optional<double> idle_round_trip_;
   int steady_round_trip_seconds_ = 0;

@@ -24,7 +24,7 @@ void Holdover::anchor(const OffsetRange& range) {
   while (earlier_.size() > 1 && earlier_[1].time < anchor.time - kRateBaseline) earlier_.pop_front();
   if (const double baseline = anchor.time - earlier_.front().time; baseline >= kAnchorSpacing) {
     rate_ = range.rate().clamp((anchor.value - earlier_.front().value) / baseline);
-    error_.growth = std::min(error_.growth, kMiddleNoise / baseline);
+    error_.growth = std::min(error_.growth, std::min(range.offset().half_width(), kMiddleNoise) / baseline);
   }
   error_.growth += kRateWander;
 }

@@ -6,6 +6,8 @@ namespace {
 constexpr double kUnknownOffset = 1e12;
 constexpr double kLimitMemory = 64;  // an older limit says less about the rate than a newer one
 constexpr double kLimitSpacing = 1;
+constexpr double kSuddenJump = 500 * kUs;
+constexpr double kSuddenRateChange = 200 * kPpm;
 
 }  // namespace
 
@@ -24,6 +26,18 @@ void OffsetRange::advance(double now) {
 }
 
 OffsetRange::Outcome OffsetRange::narrow(Direction direction, Point limit) {
+  const Outcome outcome = try_to_narrow(direction, limit);
+  if (outcome != Outcome::contradiction) return outcome;
+  loosen(kSuddenJump, kSuddenRateChange);
+  return try_to_narrow(direction, limit) == Outcome::contradiction ? Outcome::contradiction : Outcome::rate_changed;
+}
+
+void OffsetRange::narrow_rate(const Span& rate) {
+  const Span both = rate_.overlap(rate);
+  rate_ = both.half_width() >= 0 ? both : rate;
+}
+
+OffsetRange::Outcome OffsetRange::try_to_narrow(Direction direction, Point limit) {
   const Direction other = opposite(direction);
   const double age = now_ - limit.time;
   const double bend = kMaxRateChange * age * age / 2;
@@ -63,8 +77,8 @@ void OffsetRange::remember(Direction direction, Point limit) {
 }
 
 void OffsetRange::loosen(double jump, double rate_jump) {
-  offset_.widen(jump);
-  rate_.widen(rate_jump);
+  offset_ = offset_.widened(jump);
+  rate_ = rate_.widened(rate_jump);
   for (auto& limits : limits_) {
     for (Point& limit : limits) limit.value += jump + rate_jump * (now_ - limit.time);
   }

@@ -37,20 +37,25 @@ struct Span {
   double half_width() const { return (most[up] + most[down]) / 2; }
   double reach_from(double centre) const { return half_width() + std::abs(centre - middle()); }
   double clamp(double value) const { return std::max(std::min(value, most[up]), -most[down]); }
-  void widen(double amount) { most = {most[up] + amount, most[down] + amount}; }
+  Span widened(double amount) const { return {{most[up] + amount, most[down] + amount}}; }
+  Span shifted(double amount) const { return {{most[up] + amount, most[down] - amount}}; }
+  Span overlap(const Span& other) const {
+    return {{std::min(most[up], other.most[up]), std::min(most[down], other.most[down])}};
+  }
 };
 
 // The offsets and rates that the limits seen so far allow, if the rate changes by at most kMaxRateChange.
 class OffsetRange {
  public:
-  enum class Outcome { nothing_new, narrowed, contradiction };
+  enum class Outcome : uint8_t { nothing_new, narrowed, rate_changed, contradiction };
 
   explicit OffsetRange(double now);
 
   void advance(double now);
   // Takes in that the direction's signed offset was at most `limit.value` at `limit.time`, which is not in the future.
-  // A contradiction changes nothing.
+  // A near miss is put down to a sudden change of rate. After a contradiction the range is of no further use.
   Outcome narrow(Direction direction, Point limit);
+  void narrow_rate(const Span& rate);
   // Allows for a sudden change of up to this much, just now.
   void loosen(double jump, double rate_jump);
 
@@ -59,6 +64,7 @@ class OffsetRange {
   const Span& rate() const { return rate_; }
 
  private:
+  Outcome try_to_narrow(Direction direction, Point limit);
   double most_rate_at(Direction direction, Point limit) const;
   void remember(Direction direction, Point limit);
 

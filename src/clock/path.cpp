@@ -29,7 +29,7 @@ double lowest_third(std::vector<double>& values) {
 }
 
 Second summarise(const std::vector<Sample>& samples, double rate, double now) {
-  Second second{.end = now};
+  Second second{.end = now, .best_rate = rate};
   std::vector<double> values(samples.size());
   for (const Direction direction : kDirections) {
     std::ranges::transform(samples, values.begin(), [&](const Sample& sample) {
@@ -69,6 +69,7 @@ const Second* Path::end_second(const OffsetRange& known, double rate) {
   if (answered) {
     seconds_.push_back(summarise(samples_, rate, known.now()));
     seconds_.back().offset = known.offset();
+    seconds_.back().rate = known.rate();
     samples_.clear();
   }
   while (!seconds_.empty() && seconds_.front().end < known.now() - kWindowSeconds) seconds_.pop_front();
@@ -82,7 +83,7 @@ void Path::allow_for_jump(double jump) {
 std::optional<Floors> Path::floors() const {
   if (seconds_.size() < 2 * kLeastSecondsEachSide) return {};
   const Second& middle = seconds_[(seconds_.size() - 1) / 2];
-  Floors floors{.time = middle.end, .offset = middle.offset};
+  Floors floors{.time = middle.end, .earliest = seconds_.front().end, .offset = middle.offset};
   for (const Direction direction : kDirections) floors.level[direction] = hull_at(seconds_, direction, middle.end);
   floors.node_bound = std::ranges::max(seconds_, {}, &Second::node_bound).node_bound;
   if (!std::isfinite(floors.sum())) return {};

@@ -25,12 +25,16 @@ struct Second {
   double round_trip = 0;        // a third of the round trips took at most this
   double least_round_trip = 0;
   double node_bound = 0;
-  Span offset;  // as far as it was known at `end`
+  // What was known at `end`.
+  Span offset;
+  Span rate;
+  double best_rate = 0;
 };
 
 // The level that each direction's legs never go under, which is its least delay plus its signed offset.
 struct Floors {
   double time = 0;
+  double earliest = 0;  // of the seconds that they are drawn from
   std::array<double, 2> level{};
   double node_bound = 0;
   Span offset;  // as far as it was known at `time`

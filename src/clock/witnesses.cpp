@@ -5,10 +5,10 @@ namespace {
 
 constexpr int kLeastQuietSeconds = 3;
 constexpr double kLongestQuietGap = 10;
-constexpr double kQuietStep = 200 * kUs;
+constexpr double kQuietStep = 500 * kUs;
 constexpr double kQuietSlack = 100 * kUs;
 
-constexpr double kCrossCheckSeconds = 60;
+constexpr double kCrossCheckSeconds = 120;
 constexpr double kRestlessFloor = 1 * kMs;
 
 constexpr double kSteadySum = 1.3 * kMs;
@@ -16,31 +16,32 @@ constexpr double kLeastSteadySeconds = 9;
 constexpr double kProvenSeconds = 120;
 constexpr double kFloorSlack = 150 * kUs;
 
-Span shifted(const Span& span, double amount) { return {{span.most[up] + amount, span.most[down] - amount}}; }
-
 double midway(const Floors& floors) { return (floors.level[up] - floors.level[down]) / 2; }
 
 }  // namespace
 
 std::optional<Testimony> QuietWitness::observe(const Second& second, const std::optional<Floors>& floors,
-                                               const Span& rate) {
+                                               const OffsetRange& measured) {
   if (!second.quiet[direction_]) return {};
   const Point leg = second.lowest[direction_];
   const Point reading{leg.time, sign_of(direction_) * leg.value};
-  if (!continues(reading, rate)) {
-    *this = QuietWitness(direction_);
+  const auto lead_given = [&](const Span& offset) {
     const double age = second.end - reading.time;
-    lead_ = shifted(second.offset, -reading.value - rate.middle() * age);
-    lead_.widen(rate.half_width() * age + second.node_bound);
-    reference_rate_ = rate.middle();
+    const Span then = offset.shifted(-second.rate.middle() * age).widened(second.rate.half_width() * age);
+    return then.shifted(-reading.value).widened(second.node_bound);
+  };
+  if (continues(reading, second.rate)) {
+    lead_ = lead_.overlap(lead_given(measured.offset()).widened(kQuietSlack + doubt_));
+  } else {
+    *this = QuietWitness(direction_);
+    began_ = second.end;
+    lead_ = lead_given(second.offset);
+    reference_rate_ = second.best_rate;
   }
   last_ = reading;
-  if (floors) cross_check(*floors, rate.middle());
+  if (floors && floors->earliest >= began_) cross_check(*floors, second.best_rate);
   if (seconds_ < kLeastQuietSeconds && ++seconds_ < kLeastQuietSeconds) return {};
-
-  Testimony testimony{reading.time, shifted(lead_, reading.value)};
-  testimony.offset.widen(kQuietSlack + second.node_bound + doubt_);
-  return testimony;
+  return Testimony{reading.time, lead_.shifted(reading.value).widened(kQuietSlack + second.node_bound)};
 }
 
 bool QuietWitness::continues(Point reading, const Span& rate) const {
@@ -52,10 +53,11 @@ bool QuietWitness::continues(Point reading, const Span& rate) const {
 // A change in the floors' sum counts against this direction, unless the other floor is seen to move by itself.
 void QuietWitness::cross_check(const Floors& floors, double rate) {
   const Direction other = opposite(direction_);
+  const double least_move = std::max(kRestlessFloor, doubt_ / 2);
   const bool other_is_restless = std::ranges::any_of(recent_floors_, [&](const Floors& earlier) {
     const double drift = sign_of(other) * reference_rate_ * (floors.time - earlier.time);
-    return std::abs(floors.sum() - earlier.sum()) > kRestlessFloor &&
-           std::abs(floors.level[other] - earlier.level[other] - drift) > kRestlessFloor;
+    return std::abs(floors.sum() - earlier.sum()) > least_move &&
+           std::abs(floors.level[other] - earlier.level[other] - drift) > least_move;
   });
   if (other_is_restless) {
     recent_floors_.clear();
@@ -67,23 +69,34 @@ void QuietWitness::cross_check(const Floors& floors, double rate) {
   doubt_ = std::abs(floors.sum() - reference_sum_);
 }
 
-std::optional<Testimony> FloorWitness::observe(const std::optional<Floors>& floors) {
-  if (!floors) return {};
-  newest_ = floors->time;
-  least_sum_ = std::min(least_sum_, floors->sum());
-  most_sum_ = std::max(most_sum_, floors->sum());
-  if (!base_ || most_sum_ - least_sum_ > kSteadySum) {
-    base_ = floors;
-    least_sum_ = most_sum_ = floors->sum();
-  }
-  if (newest_ - base_->time < kLeastSteadySeconds) return {};
-
-  Testimony testimony{floors->time, shifted(base_->offset, midway(*floors) - midway(*base_))};
-  const double unexplained = (floors->sum() + base_->sum()) / 2 - least_sum_;
-  testimony.offset.widen(kFloorSlack + unexplained + base_->node_bound + floors->node_bound);
-  return testimony;
+bool FloorWitness::is_refuted_by(const Floors& floors) const {
+  return base_ && std::max(most_sum_, floors.sum()) - std::min(least_sum_, floors.sum()) > kSteadySum;
 }
 
-bool FloorWitness::proven() const { return base_ && newest_ - base_->time >= kProvenSeconds; }
+std::optional<Testimony> FloorWitness::observe(const Floors& floors, double now) {
+  if (!base_) {
+    base_ = floors;
+    midway_ = OffsetRange(floors.time);
+    least_sum_ = most_sum_ = floors.sum();
+  }
+  least_sum_ = std::min(least_sum_, floors.sum());
+  most_sum_ = std::max(most_sum_, floors.sum());
+
+  // Whatever the sum is above its least may belong to either floor. The lead cancels out of the reading's own rate.
+  const auto noise_of = [&](const Floors& some) { return (some.sum() - least_sum_) / 2 + some.node_bound; };
+  midway_.advance(floors.time);
+  for (const Direction direction : kDirections) {
+    const Point limit{floors.time, sign_of(direction) * midway(floors) + noise_of(floors) + kFloorSlack};
+    if (midway_.narrow(direction, limit) == OffsetRange::Outcome::contradiction) base_.reset();
+  }
+  if (!base_ || floors.time - base_->time < kLeastSteadySeconds) return {};
+
+  OffsetRange reading = midway_;
+  reading.advance(now);
+  const Span lead = base_->offset.shifted(-midway(*base_)).widened(noise_of(*base_));
+  return Testimony{now, lead.shifted(reading.offset().middle()).widened(reading.offset().half_width()), reading.rate()};
+}
+
+bool FloorWitness::proven() const { return base_ && midway_.now() - base_->time >= kProvenSeconds; }
 
 }  // namespace framealign::timing

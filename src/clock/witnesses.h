@@ -5,21 +5,23 @@
 
 #include "clock/path.h"
 
-// While queues hide the offset from round trips, a *witness* carries it: something measurable that has differed from
-// the offset by a constant since a moment when the offset was known.
+// While queues hide the offset from round trips, a *witness* carries it: a reading that has differed from the offset by
+// a constant, its *lead*, since a moment when the offset was known.
 namespace framealign::timing {
 
 struct Testimony {
   double time = 0;
   Span offset;
+  Span rate{{kMaxRate, kMaxRate}};
 };
 
 // One direction whose delay has no jitter, and is taken not to creep while the other floor gives no sign that it does.
 class QuietWitness {
  public:
   explicit QuietWitness(Direction direction) : direction_(direction) {}
-  std::optional<Testimony> observe(const Second& second, const std::optional<Floors>& floors, const Span& rate);
-  // How far its delay may have crept. Its testimony includes this.
+  std::optional<Testimony> observe(const Second& second, const std::optional<Floors>& floors,
+                                   const OffsetRange& measured);
+  // How far its delay may have crept. Its testimony leaves this out, so that the estimate is not pulled aside.
   double doubt() const { return doubt_; }
 
  private:
@@ -28,8 +30,9 @@ class QuietWitness {
 
   Direction direction_;
   int seconds_ = 0;
+  double began_ = 0;
   Point last_;
-  Span lead_;  // the offset minus the reading
+  Span lead_;
 
   std::deque<Floors> recent_floors_;
   double reference_sum_ = 0;
@@ -40,13 +43,15 @@ class QuietWitness {
 // The point midway between two floors whose sum holds still. They are taken not to move in opposite directions at once.
 class FloorWitness {
  public:
-  std::optional<Testimony> observe(const std::optional<Floors>& floors);
+  // Whether the floors' sum has moved too far for this witness to go on.
+  bool is_refuted_by(const Floors& floors) const;
+  std::optional<Testimony> observe(const Floors& floors, double now);
   // Two wandering floors can cancel by chance, but not for long.
   bool proven() const;
 
  private:
   std::optional<Floors> base_;
-  double newest_ = 0;
+  OffsetRange midway_{0};
   double least_sum_ = 0;
   double most_sum_ = 0;
 };
