@@ -17,6 +17,7 @@ constexpr double kIdleSlack = 100 * kUs;
 constexpr double kLongestSilence = 75;
 constexpr double kSilenceOnset = 3;
 
+constexpr double kLongestBridge = 15;
 constexpr double kUnprovenDisagreement = 2 * kMs;
 
 Cone cone_around(const OffsetRange& range, double offset, double rate) {
@@ -106,15 +107,26 @@ void Estimator::drop_witnesses() {
 
 void Estimator::reset_witnesses() {
   quiet_ = {QuietWitness(up), QuietWitness(down)};
-  floors_ = {};
+  floors_ = FloorWitness(measured_.now() + 1.5);  // the second to come may still have a clean part
   leaning_on_unproven_floors_ = false;
   doubt_ = 0;
+}
+
+// What a witness may start from. It needs a few seconds to form, and those are covered by coasting.
+Known Estimator::known() const {
+  const double now = witnessed_.now();
+  Known known{now, witnessed_.offset(), witnessed_.rate(), history_.current().rate};
+  if (now < holdover_.anchored_at() + kLongestBridge) {
+    const Span coasted = Span{}.shifted(holdover_.offset_at(now)).widened(holdover_.error_at(now).error);
+    if (const Span both = known.offset.overlap(coasted); both.half_width() > 0) known.offset = both;
+  }
+  return known;
 }
 
 void Estimator::end_second(MachineTime now) {
   advance(seconds_at(now));
   support_ = Support::none;
-  if (const Second* ended = path_.end_second(witnessed_, history_.current().rate)) {
+  if (const Second* ended = path_.end_second(known())) {
     const Second second = *ended;
     const bool clean = second.round_trip + 2 * second.node_bound < kCleanRoundTrip;
     calm_ = clean || (second.quiet[up] && second.quiet[down]);
@@ -123,7 +135,7 @@ void Estimator::end_second(MachineTime now) {
       reset_witnesses();
       support_ = Support::round_trips;
     } else if (path_.shows_clock_step(history_.current().rate)) {
-      restart_after_step(second.end - kStepDetectionSeconds);
+      restart_after_step(second.known.time - kStepDetectionSeconds);
       measure({.leg = second.lowest, .node_bound = second.node_bound});
     } else {
       support_ = hear_witnesses(second);
@@ -139,15 +151,18 @@ Estimator::Support Estimator::hear_witnesses(const Second& second) {
   if (!floors) return quiet_spoke ? Support::quiet_direction : Support::none;
 
   if (floors_.is_refuted_by(*floors)) {
-    floors_ = {};
+    floors_ = FloorWitness(floors->time);
     if (std::exchange(leaning_on_unproven_floors_, false)) {
       witnessed_ = measured_;
       path_ = {};
       return Support::none;
     }
   }
-  const std::optional<Testimony> testimony = floors_.observe(*floors, second.end);
-  if (quiet_spoke) return Support::quiet_direction;
+  const std::optional<Testimony> testimony = floors_.observe(*floors, second.known.time);
+  if (quiet_spoke) {
+    if (testimony && floors_.proven()) believe(*testimony);
+    return Support::quiet_direction;
+  }
   if (!testimony) return Support::none;
 
   believe(*testimony);
@@ -157,15 +172,15 @@ Estimator::Support Estimator::hear_witnesses(const Second& second) {
 }
 
 bool Estimator::hear_quiet_directions(const Second& second, const std::optional<Floors>& floors) {
-  std::optional<double> doubt;
+  bool spoke = false;
   for (QuietWitness& witness : quiet_) {
     if (const auto testimony = witness.observe(second, floors, measured_)) {
-      doubt = std::max(doubt.value_or(0), witness.doubt());
+      spoke = true;
       believe(*testimony);
     }
   }
-  if (doubt) doubt_ = *doubt;
-  return doubt.has_value();
+  doubt_ = std::max(quiet_[up].doubt(), quiet_[down].doubt());
+  return spoke;
 }
 
 void Estimator::believe(const Testimony& testimony) {
@@ -177,7 +192,10 @@ void Estimator::believe(const Testimony& testimony) {
 
 bool Estimator::narrow_witnessed(Direction direction, Point limit) {
   const Outcome outcome = witnessed_.narrow(direction, limit);
-  if (outcome == Outcome::rate_changed) ++counts_.sudden_rate_changes;
+  if (outcome == Outcome::rate_changed || outcome == Outcome::contradiction) {
+    ++counts_.sudden_rate_changes;
+    measured_.allow_for_sudden_rate_change();
+  }
   if (outcome != Outcome::nothing_new) narrowed_since_anchor_[direction] = true;
   if (outcome == Outcome::contradiction) drop_witnesses();
   return outcome != Outcome::contradiction;
@@ -201,8 +219,8 @@ void Estimator::publish() {
   bool disputed = false;
   if (holdover_.started()) {
     const double held = holdover_.offset_at(now);
-    if (support_ == Support::steady_floors && !floors_.proven() && holdover_.anchored_at() < now - kSilenceOnset) {
-      disputed |= std::abs(fix.offset - held) > kUnprovenDisagreement;
+    if (support_ == Support::steady_floors && holdover_.anchored_at() < now - kSilenceOnset) {
+      disputed = !floors_.proven() && std::abs(fix.offset - held) > kUnprovenDisagreement;
     } else {
       fix.offset = measured_.offset().clamp(held);
       fix.rate = measured_.rate().clamp(holdover_.rate());

@@ -65,6 +65,7 @@ class Estimator {
   double seconds_at(MachineTime time) const { return to_seconds(time - origin_); }
   ClusterTime cluster_time(MachineTime time, double offset) const;
   void advance(double now);
+  Known known() const;
   double least_delay() const;
   void learn_idle_round_trip(const Second& second);
   bool measure(const Sample& sample);

@@ -22,11 +22,16 @@ class Holdover {
   Cone error_at(double time) const { return {error_.error + error_.growth * (time - anchor_.time), error_.growth}; }
 
  private:
+  struct Earlier {
+    Point anchor;
+    double half_width = 0;
+  };
+
   bool started_ = false;
   Point anchor_;
   double rate_ = 0;
   Cone error_;
-  std::deque<Point> earlier_;
+  std::deque<Earlier> earlier_;
 };
 
 }  // namespace framealign::timing

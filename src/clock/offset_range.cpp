@@ -28,7 +28,7 @@ void OffsetRange::advance(double now) {
 OffsetRange::Outcome OffsetRange::narrow(Direction direction, Point limit) {
   const Outcome outcome = try_to_narrow(direction, limit);
   if (outcome != Outcome::contradiction) return outcome;
-  loosen(kSuddenJump, kSuddenRateChange);
+  allow_for_sudden_rate_change();
   return try_to_narrow(direction, limit) == Outcome::contradiction ? Outcome::contradiction : Outcome::rate_changed;
 }
 
@@ -67,7 +67,7 @@ double OffsetRange::most_rate_at(Direction direction, Point limit) const {
 
 void OffsetRange::remember(Direction direction, Point limit) {
   auto& limits = limits_[direction];
-  if (!limits.empty() && limit.time < limits.back().time + kLimitSpacing) {
+  if (limits.size() > 1 && limit.time < limits.back().time + kLimitSpacing) {
     const Point last = limits.back();
     if (limit.value >= last.value + sign_of(direction) * rate_.middle() * (limit.time - last.time)) return;
     if (std::floor(limit.time / kLimitSpacing) <= std::floor(last.time / kLimitSpacing)) limits.pop_back();
@@ -75,6 +75,8 @@ void OffsetRange::remember(Direction direction, Point limit) {
   limits.push_back(limit);
   while (limits.front().time < limit.time - kLimitMemory) limits.pop_front();
 }
+
+void OffsetRange::allow_for_sudden_rate_change() { loosen(kSuddenJump, kSuddenRateChange); }
 
 void OffsetRange::loosen(double jump, double rate_jump) {
   offset_ = offset_.widened(jump);

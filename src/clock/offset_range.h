@@ -58,6 +58,7 @@ class OffsetRange {
   void narrow_rate(const Span& rate);
   // Allows for a sudden change of up to this much, just now.
   void loosen(double jump, double rate_jump);
+  void allow_for_sudden_rate_change();
 
   double now() const { return now_; }
   const Span& offset() const { return offset_; }

@@ -28,12 +28,12 @@ double lowest_third(std::vector<double>& values) {
   return *ranked;
 }
 
-Second summarise(const std::vector<Sample>& samples, double rate, double now) {
-  Second second{.end = now, .best_rate = rate};
+Second summarise(const std::vector<Sample>& samples, const Known& known) {
+  Second second{.known = known};
   std::vector<double> values(samples.size());
   for (const Direction direction : kDirections) {
     std::ranges::transform(samples, values.begin(), [&](const Sample& sample) {
-      return without_drift(direction, sample.leg[direction], rate, now);
+      return without_drift(direction, sample.leg[direction], known.best_rate, known.time);
     });
     const auto lowest = std::ranges::min_element(values);
     const double lowest_value = *lowest;
@@ -64,15 +64,11 @@ double hull_at(const std::deque<Second>& seconds, Direction direction, double ti
 
 }  // namespace
 
-const Second* Path::end_second(const OffsetRange& known, double rate) {
+const Second* Path::end_second(const Known& known) {
   const bool answered = !samples_.empty();
-  if (answered) {
-    seconds_.push_back(summarise(samples_, rate, known.now()));
-    seconds_.back().offset = known.offset();
-    seconds_.back().rate = known.rate();
-    samples_.clear();
-  }
-  while (!seconds_.empty() && seconds_.front().end < known.now() - kWindowSeconds) seconds_.pop_front();
+  if (answered) seconds_.push_back(summarise(samples_, known));
+  samples_.clear();
+  while (!seconds_.empty() && seconds_.front().known.time < known.time - kWindowSeconds) seconds_.pop_front();
   return answered ? &seconds_.back() : nullptr;
 }
 
@@ -83,8 +79,9 @@ void Path::allow_for_jump(double jump) {
 std::optional<Floors> Path::floors() const {
   if (seconds_.size() < 2 * kLeastSecondsEachSide) return {};
   const Second& middle = seconds_[(seconds_.size() - 1) / 2];
-  Floors floors{.time = middle.end, .earliest = seconds_.front().end, .offset = middle.offset};
-  for (const Direction direction : kDirections) floors.level[direction] = hull_at(seconds_, direction, middle.end);
+  Floors floors{.time = middle.known.time, .earliest = seconds_.front().known.time, .offset = middle.known.offset};
+  for (const Direction direction : kDirections)
+    floors.level[direction] = hull_at(seconds_, direction, middle.known.time);
   floors.node_bound = std::ranges::max(seconds_, {}, &Second::node_bound).node_bound;
   if (!std::isfinite(floors.sum())) return {};
   return floors;
@@ -99,7 +96,7 @@ bool Path::shows_clock_step(double rate) const {
   const auto lowest_of = [&](Direction direction, size_t first, size_t end) {
     double lowest = kInfinity;
     for (size_t index = first; index < end; ++index) {
-      lowest = std::min(lowest, without_drift(direction, seconds_[index].lowest[direction], rate, newest.end));
+      lowest = std::min(lowest, without_drift(direction, seconds_[index].lowest[direction], rate, newest.known.time));
     }
     return lowest;
   };

@@ -17,18 +17,22 @@ struct Sample {
   double round_trip() const { return leg[up].value + leg[down].value; }
 };
 
+// What the estimator knew as a second ended.
+struct Known {
+  double time = 0;
+  Span offset;
+  Span rate;
+  double best_rate = 0;
+};
+
 // What one second of probes to one node showed.
 struct Second {
-  double end = 0;
   std::array<Point, 2> lowest;  // each direction's least delayed leg
   std::array<bool, 2> quiet{};  // a third of the direction's legs were hardly more delayed than that
   double round_trip = 0;        // a third of the round trips took at most this
   double least_round_trip = 0;
   double node_bound = 0;
-  // What was known at `end`.
-  Span offset;
-  Span rate;
-  double best_rate = 0;
+  Known known;
 };
 
 // The level that each direction's legs never go under, which is its least delay plus its signed offset.
@@ -48,7 +52,7 @@ class Path {
  public:
   void add(const Sample& sample) { samples_.push_back(sample); }
   // Returns the second that ends now, or null if it had no answer.
-  const Second* end_second(const OffsetRange& known, double rate);
+  const Second* end_second(const Known& known);
   void allow_for_jump(double jump);
 
   // The floors as they were some seconds ago, once there are enough seconds on both sides of that moment.

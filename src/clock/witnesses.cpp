@@ -10,6 +10,7 @@ constexpr double kQuietSlack = 100 * kUs;
 
 constexpr double kCrossCheckSeconds = 120;
 constexpr double kRestlessFloor = 1 * kMs;
+constexpr double kHiddenCreep = 10 * kPpm;  // by an error in the old course
 
 constexpr double kSteadySum = 1.3 * kMs;
 constexpr double kLeastSteadySeconds = 9;
@@ -26,20 +27,23 @@ std::optional<Testimony> QuietWitness::observe(const Second& second, const std::
   const Point leg = second.lowest[direction_];
   const Point reading{leg.time, sign_of(direction_) * leg.value};
   const auto lead_given = [&](const Span& offset) {
-    const double age = second.end - reading.time;
-    const Span then = offset.shifted(-second.rate.middle() * age).widened(second.rate.half_width() * age);
+    const double age = second.known.time - reading.time;
+    const Span then = offset.shifted(-second.known.rate.middle() * age).widened(second.known.rate.half_width() * age);
     return then.shifted(-reading.value).widened(second.node_bound);
   };
-  if (continues(reading, second.rate)) {
-    lead_ = lead_.overlap(lead_given(measured.offset()).widened(kQuietSlack + doubt_));
+  if (continues(reading, second.known.rate)) {
+    const Span lead = lead_given(measured.offset());
+    if (lead.half_width() + kQuietSlack < lead_.half_width()) lead_ = lead;
   } else {
+    const double inherited = std::max(0.0, doubt() - kRestlessFloor / 2);
     *this = QuietWitness(direction_);
-    began_ = second.end;
-    lead_ = lead_given(second.offset);
-    reference_rate_ = second.best_rate;
+    inherited_doubt_ = inherited;
+    began_ = second.known.time;
+    lead_ = lead_given(second.known.offset);
+    reference_rate_ = second.known.best_rate;
   }
   last_ = reading;
-  if (floors && floors->earliest >= began_) cross_check(*floors, second.best_rate);
+  if (floors && floors->earliest >= began_) cross_check(*floors, second.known.best_rate);
   if (seconds_ < kLeastQuietSeconds && ++seconds_ < kLeastQuietSeconds) return {};
   return Testimony{reading.time, lead_.shifted(reading.value).widened(kQuietSlack + second.node_bound)};
 }
@@ -50,23 +54,31 @@ bool QuietWitness::continues(Point reading, const Span& rate) const {
   return seconds_ > 0 && gap < kLongestQuietGap && surprise < kQuietStep + rate.half_width() * gap;
 }
 
-// A change in the floors' sum counts against this direction, unless the other floor is seen to move by itself.
+// A change in the floors' sum counts against this direction, as fast as its own level leaves the clock's old course.
+// It is forgiven if the other floor is seen to move by itself.
 void QuietWitness::cross_check(const Floors& floors, double rate) {
-  const Direction other = opposite(direction_);
   const double least_move = std::max(kRestlessFloor, doubt_ / 2);
-  const bool other_is_restless = std::ranges::any_of(recent_floors_, [&](const Floors& earlier) {
-    const double drift = sign_of(other) * reference_rate_ * (floors.time - earlier.time);
-    return std::abs(floors.sum() - earlier.sum()) > least_move &&
-           std::abs(floors.level[other] - earlier.level[other] - drift) > least_move;
-  });
-  if (other_is_restless) {
-    recent_floors_.clear();
-    if (doubt_ < kRestlessFloor / 2) reference_rate_ = rate;
+  bool other_is_restless = false;
+  double doubt = std::abs(floors.sum() - reference_sum_);
+  for (const Check& earlier : checks_) {
+    const double elapsed = floors.time - earlier.floors.time;
+    const auto departure = [&](Direction direction) {
+      const double drift = sign_of(direction) * reference_rate_ * elapsed;
+      return std::abs(floors.level[direction] - earlier.floors.level[direction] - drift);
+    };
+    doubt = std::min(doubt, earlier.doubt + departure(direction_) + kHiddenCreep * elapsed);
+    other_is_restless |=
+        std::min(departure(opposite(direction_)), std::abs(floors.sum() - earlier.floors.sum())) > least_move;
   }
-  if (recent_floors_.empty()) reference_sum_ = floors.sum();
-  recent_floors_.push_back(floors);
-  while (recent_floors_.front().time < floors.time - kCrossCheckSeconds) recent_floors_.pop_front();
-  doubt_ = std::abs(floors.sum() - reference_sum_);
+  if (other_is_restless && doubt_ < kRestlessFloor / 2) reference_rate_ = rate;
+  if (other_is_restless || checks_.empty()) {
+    checks_.clear();
+    reference_sum_ = floors.sum();
+    doubt = 0;
+  }
+  doubt_ = doubt;
+  checks_.push_back({floors, doubt});
+  while (checks_.front().floors.time < floors.time - kCrossCheckSeconds) checks_.pop_front();
 }
 
 bool FloorWitness::is_refuted_by(const Floors& floors) const {
@@ -74,6 +86,7 @@ bool FloorWitness::is_refuted_by(const Floors& floors) const {
 }
 
 std::optional<Testimony> FloorWitness::observe(const Floors& floors, double now) {
+  if (floors.earliest < not_before_) return {};
   if (!base_) {
     base_ = floors;
     midway_ = OffsetRange(floors.time);

@@ -22,9 +22,14 @@ class QuietWitness {
   std::optional<Testimony> observe(const Second& second, const std::optional<Floors>& floors,
                                    const OffsetRange& measured);
   // How far its delay may have crept. Its testimony leaves this out, so that the estimate is not pulled aside.
-  double doubt() const { return doubt_; }
+  double doubt() const { return inherited_doubt_ + doubt_; }
 
  private:
+  struct Check {
+    Floors floors;
+    double doubt = 0;
+  };
+
   bool continues(Point reading, const Span& rate) const;
   void cross_check(const Floors& floors, double rate);
 
@@ -34,15 +39,18 @@ class QuietWitness {
   Point last_;
   Span lead_;
 
-  std::deque<Floors> recent_floors_;
+  std::deque<Check> checks_;
   double reference_sum_ = 0;
   double reference_rate_ = 0;
   double doubt_ = 0;
+  double inherited_doubt_ = 0;  // from earlier runs, whose error this run began with
 };
 
 // The point midway between two floors whose sum holds still. They are taken not to move in opposite directions at once.
 class FloorWitness {
  public:
+  // It begins with the first floors that are drawn wholly from after `not_before`.
+  explicit FloorWitness(double not_before = 0) : not_before_(not_before) {}
   // Whether the floors' sum has moved too far for this witness to go on.
   bool is_refuted_by(const Floors& floors) const;
   std::optional<Testimony> observe(const Floors& floors, double now);
@@ -50,6 +58,7 @@ class FloorWitness {
   bool proven() const;
 
  private:
+  double not_before_;
   std::optional<Floors> base_;
   OffsetRange midway_{0};
   double least_sum_ = 0;

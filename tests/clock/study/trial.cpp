@@ -135,6 +135,7 @@ class Trial {
       if (index % readings_a_second == 0 && estimator_) estimator_->end_second(machine_time(now_));
     }
     score_.on_share_sum = 1 - lapsed_s_ / condition_.scored_s;
+    score_.wrong_seeds = score_.wrong_s > 0 ? 1 : 0;
     return score_;
   }
 
@@ -221,6 +222,7 @@ void Score::add(const Score& other) {
   on_share_sum += other.on_share_sum;
   first_lapse_s = std::min(first_lapse_s, other.first_lapse_s);
   out_of_bound_seeds += other.out_of_bound_seeds;
+  wrong_seeds += other.wrong_seeds;
   wrong_s = std::max(wrong_s, other.wrong_s);
   probe_rate_sum += other.probe_rate_sum;
 }
