@@ -12,6 +12,7 @@ target_link_libraries(framealign PRIVATE
   fa_cli
   fa_client
   fa_drill
+  fa_explore
   fa_status
 )
 
