@@ -75,8 +75,8 @@ class ProbingClock final : public ClusterClock {
 
   void resume_from(const Timebase& own) override {
     lineage_ = own.lineage;
-    estimator_ = Estimator::following(assumptions(), own, host_.now());
-    last_answer_ = host_.now();
+    estimator_ = Estimator::following(assumptions(), own, own.machine);
+    last_answer_ = own.machine;
   }
 
   ClockReport report() const override {

@@ -257,11 +257,13 @@ Estimate Estimator::at(MachineTime time) const {
 Timebase Estimator::line_at(MachineTime now) const {
   const Fix& fix = history_.current();
   const double moment = seconds_at(now);
+  const double rate_bound =
+      std::isfinite(fix.coasting.error) ? std::min(fix.witnessed.growth, fix.coasting.growth) : fix.witnessed.growth;
   return {.machine = now,
           .cluster = cluster_time(now, fix.at(moment).offset),
           .rate = fix.rate,
           .bound = from_seconds(fix.witnessed_bound_at(moment)),
-          .rate_bound = fix.witnessed.growth + kMaxRateChange * std::abs(moment - fix.time)};
+          .rate_bound = rate_bound + kMaxRateChange * std::abs(moment - fix.time)};
 }
 
 }  // namespace framealign::timing
