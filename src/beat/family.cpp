@@ -9,7 +9,9 @@ namespace framealign::beat {
 namespace {
 
 constexpr size_t kMaxTracks = 256;
+constexpr Duration kMissed = 700ms;
 constexpr Duration kSilence = 8s;
+constexpr Duration kLongestAbsence = 70s;
 constexpr Duration kFirstWait = 200ms;
 constexpr Duration kRipeSpan = 1800ms;
 constexpr Duration kLongestRipening = 4s;
@@ -21,7 +23,9 @@ constexpr Duration kBestBound = 1ms;  // a camera with a wider bound may stray b
 constexpr double kDriftScatter = 1.5e-6;
 constexpr double kFreeDriftRange = 200e-6;
 // A camera with these odds of keeping step counts as half a member of a party, when its line is averaged.
-constexpr double kEvenOdds = 10;
+constexpr double kEvenOdds = 5;
+
+constexpr double kYoungFitSeconds = 4;  // turns a young fit's doubt about the rate into one about the phase
 
 struct Camera {
   Line line;
@@ -105,6 +109,7 @@ class Crowd {
     fit.line.origin += from_seconds(lateness / phase_weight);
     fit.line.drift = drift / drift_weight;
     fit.line.drift_error = std::min(head.line.drift_error, 1 / std::sqrt(drift_weight));
+    fit.phase_doubt = from_seconds(fit.line.drift_error * kYoungFitSeconds);
     return fit;
   }
 
@@ -124,32 +129,35 @@ Line line_of(const Beat& beat, ClusterTime now) {
 
 }  // namespace
 
-void Family::hear(const PhaseSample& sample) {
-  const auto [track, added] = tracks_.try_emplace(sample.camera, sample.phase);
-  if (!added) track->second.add(sample.phase);
+void Family::hear(const PhaseSample& sample, ClusterTime now) {
+  const auto [track, added] = tracks_.try_emplace(sample.camera, sample.phase, now);
+  if (!added) track->second.add(sample.phase, now);
   if (tracks_.size() > kMaxTracks) tracks_.erase(std::prev(tracks_.end()));
 }
 
 void Family::forget_the_silent(ClusterTime now) {
+  const auto is_missing = [&](const auto& entry) { return now - entry.second.heard() > kMissed; };
+  if (std::ranges::any_of(tracks_, is_missing)) missing_until_ = now + kLongestAbsence;
   std::erase_if(tracks_, [&](const auto& entry) { return now - entry.second.latest() > kSilence; });
 }
 
 // Waits for most cameras, or the first few to report would choose the beat alone.
 bool Family::is_ripe(ClusterTime now) const {
   const auto ripe = std::ranges::count_if(tracks_, [](const auto& entry) { return entry.second.span() >= kRipeSpan; });
-  return 3 * ripe >= 2 * std::ssize(tracks_) || now - first_heard_ >= kLongestRipening;
+  return settling_ || 3 * ripe >= 2 * std::ssize(tracks_) || now - first_heard_ >= kLongestRipening;
 }
 
 std::optional<Fit> Family::fit(ClusterTime now, const Beat* published) {
   if (now - first_heard_ < kFirstWait) return std::nullopt;
   const bool was_settled = settled_;
-  settled_ = settled_ || is_ripe(now);
+  settled_ = settling_;
   std::vector<Camera> cameras;
   for (const auto& [key, track] : tracks_) cameras.push_back({track.line(), track.level(), track.bound()});
   const Crowd crowd(family_, std::move(cameras));
 
   if (!was_settled && published != nullptr && stretch_at(published, family_, ClusterTime::max()).segment.settled) {
     followed_ = line_of(*published, now);
+    missing_until_ = first_heard_ + kLongestAbsence;  // only the earlier conductor knew
   } else if (!was_settled) {
     followed_.reset();
   }
@@ -168,9 +176,10 @@ std::optional<Fit> Family::fit(ClusterTime now, const Beat* published) {
   }
 
   // The first average leans toward the head's own errors, so it is taken again around itself.
-  const Fit rough = crowd.party_of(*head);
-  Fit fit = crowd.party_of({rough.line, rough.slowest, kBestBound});
+  Fit fit = crowd.party_of(*head);
+  for (int pass = 0; pass < (was_settled ? 1 : 3); ++pass) fit = crowd.party_of({fit.line, fit.slowest, kBestBound});
   fit.settled = settled_;
+  fit.someone_missing = now < missing_until_;
   followed_ = fit.line;
   followed_level_ = fit.slowest;
   return fit;

@@ -13,6 +13,8 @@ constexpr Duration kFitInterval = 1s;
 constexpr Duration kOldestSample = 8s;
 constexpr Duration kFurthestAhead = 2s;
 constexpr Duration kLeastRollCall = 10s;
+// While the timebase changes rate, families notice at different speeds. They stay together through that.
+constexpr Duration kHouseMemory = 20s;
 constexpr double kSameHouseDrift = 3e-6;
 
 bool plausible(const CameraPhase& phase, ClusterTime now) {
@@ -20,45 +22,55 @@ bool plausible(const CameraPhase& phase, ClusterTime now) {
          phase.bound >= 0ns && phase.bound <= kHalfWindow;
 }
 
-bool share_a_house(const Fit& a, const Fit& b) {
+bool agree_in_rate(const Fit& a, const Fit& b) {
   return a.settled && b.settled &&
          std::abs(a.line.drift - b.line.drift) <=
-             kSameHouseDrift + 3 * std::hypot(a.line.drift_error, b.line.drift_error);
+             kSameHouseDrift + 4 * std::hypot(a.line.drift_error, b.line.drift_error);
 }
 
-struct Party {
+void pool_rates(Line& pooled, const Line& other) {
+  const double both = std::hypot(pooled.drift_error, other.drift_error);
+  pooled.drift += (other.drift - pooled.drift) * std::pow(pooled.drift_error / both, 2);
+  pooled.drift_error *= other.drift_error / both;
+}
+
+}  // namespace
+
+struct Fitter::Party {
   Beat* beat = nullptr;
   Fit fit;
   const Party* leader = nullptr;
 };
 
 // Families on one house signal follow the oldest of them, and all take the average of their rates.
-void join_houses(std::vector<Party>& parties) {
+void Fitter::join_houses(std::vector<Party>& parties, ClusterTime now) {
+  std::erase_if(housemates_until_, [&](const auto& entry) { return entry.second < now; });
   for (auto party = parties.begin(); party != parties.end(); ++party) {
-    const auto leader = std::find_if(parties.begin(), party, [&](const Party& older) {
-      return older.leader == nullptr && share_a_house(older.fit, party->fit);
-    });
-    if (leader == party) continue;
-    party->leader = &*leader;
-    Line& pooled = leader->fit.line;
-    const Line& own = party->fit.line;
-    const double both = std::hypot(pooled.drift_error, own.drift_error);
-    pooled.drift += (own.drift - pooled.drift) * std::pow(pooled.drift_error / both, 2);
-    pooled.drift_error *= own.drift_error / both;
+    for (auto older = parties.begin(); older != party && party->leader == nullptr; ++older) {
+      if (older->leader != nullptr) continue;
+      const std::pair pair(older->fit.family, party->fit.family);
+      if (agree_in_rate(older->fit, party->fit)) {
+        housemates_until_[pair] = now + kHouseMemory;
+        pool_rates(older->fit.line, party->fit.line);
+      }
+      if (!housemates_until_.contains(pair)) continue;
+      party->leader = &*older;
+      older->fit.fastest = std::max(older->fit.fastest, party->fit.fastest);
+      older->fit.widest_bound = std::max(older->fit.widest_bound, party->fit.widest_bound);
+      older->fit.someone_missing |= party->fit.someone_missing;
+    }
   }
   for (Party& party : parties) {
     if (party.leader != nullptr) party.fit.line.drift = party.leader->fit.line.drift;
   }
 }
 
-}  // namespace
-
 void Fitter::hear(const std::vector<PhaseSample>& samples, ClusterTime now) {
   for (const PhaseSample& sample : samples) {
     if (!plausible(sample.phase, now)) continue;
     const uint64_t family = tempo_of(sample.phase.rate).family;
     if (families_.size() >= kMaxFamilies && !families_.contains(family)) continue;
-    families_.try_emplace(family, family, now).first->second.hear(sample);
+    families_.try_emplace(family, family, now).first->second.hear(sample, now);
   }
 }
 
@@ -84,6 +96,10 @@ void Fitter::revise(std::vector<Beat>& beats, ClusterTime now) {
 
   for (auto& [id, family] : families_) family.forget_the_silent(now);
   std::erase_if(families_, [](const auto& entry) { return entry.second.empty(); });
+  // Families that start together settle together, so that those on one house signal start with one rate.
+  if (std::ranges::all_of(families_, [&](const auto& entry) { return entry.second.is_ripe(now); })) {
+    for (auto& [id, family] : families_) family.settle();
+  }
   std::map<uint64_t, Fit> fits;
   for (auto& [id, family] : families_) {
     const auto published = std::ranges::find(beats, id, &Beat::family);
@@ -98,7 +114,7 @@ void Fitter::revise(std::vector<Beat>& beats, ClusterTime now) {
   for (Beat& beat : beats) {
     if (const auto fit = fits.find(beat.family); fit != fits.end()) parties.push_back({&beat, fit->second});
   }
-  join_houses(parties);
+  join_houses(parties, now);
   for (const Party& party : parties) {
     const auto leader = party.leader ? std::optional(Leader{*party.leader->beat, party.leader->fit}) : std::nullopt;
     revise_beat(*party.beat, party.fit, leader ? &*leader : nullptr, now);

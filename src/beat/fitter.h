@@ -15,9 +15,13 @@ class Fitter {
   void revise(std::vector<Beat>& beats, ClusterTime now);
 
  private:
+  struct Party;
+
+  void join_houses(std::vector<Party>& parties, ClusterTime now);
   bool make_room(std::vector<Beat>& beats, ClusterTime now) const;
 
   std::map<uint64_t, Family> families_;
+  std::map<std::pair<uint64_t, uint64_t>, ClusterTime> housemates_until_;
   ClusterTime started_{};
   ClusterTime next_fit_{};
 };

@@ -60,7 +60,7 @@ class Candidates {
       // A very fast camera that was once pushed a tick late would otherwise stay late for good.
       const Duration reach = finest ? kHalfWindow : spacing * 3 / 4;
       const auto point = nearest(range, level);
-      if (point && std::chrono::abs(point->instant - range.middle) <= reach) return with_tick(*point);
+      if (point && point->distance <= reach) return with_tick(*point);
       if (finest) return std::nullopt;
     }
   }
@@ -91,6 +91,7 @@ class Candidates {
   };
   struct Point {
     ClusterTime instant;
+    Duration distance;  // from the middle, before sharing moved it
     Stretch stretch;
     Step step = 0;
   };
@@ -105,16 +106,16 @@ class Candidates {
   // Of this level's points in the range, the one nearest the middle.
   std::optional<Point> nearest(const Range& range, int level) const {
     std::optional<Point> best;
-    auto distance = [&](ClusterTime time) { return std::chrono::abs(time - range.middle); };
     const ClusterTime target = std::clamp(range.middle, range.first, range.last);
     for (ClusterTime from = range.first; from <= range.last;) {
       const Stretch stretch = stretch_at(from);
       const Step below = beat::round_down(beat::step_at(stretch.segment, target), level);
       for (const Step step : {below, below + beat::steps_at(level)}) {
-        if (!stretch.governs(time_at(stretch.segment, step))) continue;
+        const ClusterTime own = time_at(stretch.segment, step);
+        const Duration distance = std::chrono::abs(own - range.middle);
+        if (!stretch.governs(own) || (best && distance >= best->distance)) continue;
         const ClusterTime instant = instant_at(stretch, step);
-        if (instant < range.first || instant > range.last) continue;
-        if (!best || distance(instant) < distance(best->instant)) best = Point{instant, stretch, step};
+        if (instant >= range.first && instant <= range.last) best = Point{instant, distance, stretch, step};
       }
       from = stretch.until;
     }
@@ -137,6 +138,8 @@ class Candidates {
   std::span<const Beat> older_;
 };
 
+double gain_of(const DaySegment& segment) { return std::clamp(segment.gain_ppb * 1e-9, -0.5, 0.5); }
+
 }  // namespace
 
 std::optional<ChosenInstant> choose_instant(const View& view, FrameRate rate, ClusterTime earliest, ClusterTime latest,
@@ -151,13 +154,22 @@ ClusterTime next_tick(const View& view, FrameRate rate, ClusterTime after) {
 bool beat_settled(const View& view, FrameRate rate, ClusterTime time) { return Candidates(view, rate).settled(time); }
 
 std::optional<WallTime> time_of_day(const View& view, ClusterTime time) {
-  if (view.era == 0) return std::nullopt;
-  return WallTime(time.time_since_epoch() + view.time_of_day_lead);
+  if (view.day.empty()) return std::nullopt;
+  const auto segment =
+      std::prev(std::ranges::upper_bound(view.day.begin() + 1, view.day.end(), time, {}, &DaySegment::start));
+  const Duration elapsed = time - segment->start;
+  return segment->wall + elapsed + from_seconds(to_seconds(elapsed) * gain_of(*segment));
 }
 
 std::optional<ClusterTime> cluster_time_of(const View& view, WallTime time_of_day) {
-  if (view.era == 0) return std::nullopt;
-  return ClusterTime(time_of_day.time_since_epoch() - view.time_of_day_lead);
+  if (view.day.empty()) return std::nullopt;
+  // Where a clock was set back, the later of the two moments. Where it was set forward, the moment of the step.
+  ClusterTime until = ClusterTime::max();
+  auto segment = std::prev(view.day.end());
+  for (; segment != view.day.begin() && segment->wall > time_of_day; --segment) until = segment->start;
+  const Duration elapsed = time_of_day - segment->wall;
+  const double gain = gain_of(*segment);
+  return std::min(until, segment->start + elapsed - from_seconds(to_seconds(elapsed) * gain / (1 + gain)));
 }
 
 }  // namespace framealign

@@ -22,7 +22,7 @@ ClusterTime next_tick(const View& view, FrameRate rate, ClusterTime after);
 // Whether a fitted beat for this rate is in force at `time`, so that genlocked exposures will stay together.
 bool beat_settled(const View& view, FrameRate rate, ClusterTime time);
 
-// Empty while there is no timebase.
+// Empty while there is no timebase. A past time's answer is the same under every later view.
 std::optional<WallTime> time_of_day(const View& view, ClusterTime time);
 std::optional<ClusterTime> cluster_time_of(const View& view, WallTime time_of_day);
 

@@ -10,13 +10,18 @@ namespace {
 constexpr Duration kFirstNotice = 300ms;
 constexpr Duration kShortNotice = 2s;  // outlasts an election, in case the view dies with its conductor
 constexpr Duration kScanStep = 2s;
+constexpr Duration kGlideTime = 1s;
+constexpr Duration kLongestGlide = 3ms;
+constexpr Duration kSameMoment = 100ms;
 constexpr Duration kRoutineError = 150us;
 constexpr Duration kRoutineInterval = 20s;
-constexpr Duration kLeastTolerance = 400us;
-constexpr Duration kMostTolerance = 1500us;
-constexpr Duration kLeaderTolerance = 200us;
+constexpr Duration kLeastTolerance = 600us;
+constexpr Duration kMostTolerance = 2ms;
+constexpr Duration kFitLag = 300us;
+constexpr Duration kLeaderTolerance = 300us;
+constexpr double kSureDeviations = 3;
 constexpr Duration kKeptBehind = 10min;
-constexpr size_t kMaxSegments = 48;
+constexpr size_t kMaxSegments = 64;
 
 // How much later than the fitted exposures a segment's ticks are, around `time`.
 Duration error_of(const BeatSegment& segment, const Fit& fit, ClusterTime time) {
@@ -30,17 +35,31 @@ Duration error_of(const Beat& beat, const Fit& fit, ClusterTime time) {
   return error_of(stretch_at(&beat, beat.family, time).segment, fit, time);
 }
 
-// The error that the fit can vouch for, after its own doubt.
-Duration certain_error(const Beat& beat, const Fit& fit, ClusterTime time, double deviations) {
-  const Duration doubt = from_seconds(deviations * fit.line.drift_error * to_seconds(time - fit.line.origin));
-  return std::chrono::abs(error_of(beat, fit, time)) - doubt;
+Duration doubt_at(const Fit& fit, ClusterTime time) {
+  return from_seconds(kSureDeviations * fit.line.drift_error * to_seconds(time - fit.line.origin));
 }
 
-// How far off a tick may be, and still be chosen by every camera of the party.
+// How far off a tick may be, and still be chosen by every camera of the party. A third of that is kept in reserve, to
+// hold a correction back while some camera's agent cannot be told.
 Duration tolerance_of(const Fit& fit) {
-  const Duration by_window = kHalfWindow - kSharingReach - 2 * fit.widest_bound;
-  const Duration by_neighbours = spacing_at(fit.family, std::max(fit.fastest, 0)) * 3 / 10;
-  return std::clamp(std::min(by_window, by_neighbours), kLeastTolerance, kMostTolerance);
+  const Duration furthest_reach = 2 * fit.widest_bound - kSharingReach;
+  const Duration by_window = kHalfWindow - kSharingReach - kFitLag - furthest_reach;
+  const Duration by_neighbours = spacing_at(fit.family, std::max(fit.fastest, 0)) * 2 / 5 - kFitLag;
+  const Duration most = std::clamp(std::min(by_window, by_neighbours), kLeastTolerance, kMostTolerance);
+  return fit.someone_missing ? most : most * 2 / 3;
+}
+
+// The last moment before `is_wrong` first holds, between the shortest notice and the full one.
+template <class Predicate>
+std::optional<ClusterTime> last_good_moment(ClusterTime now, Predicate is_wrong) {
+  for (ClusterTime time = now + kShortNotice; time < now + kFullNotice; time += kScanStep) {
+    if (is_wrong(time + kScanStep)) return time;
+  }
+  return std::nullopt;
+}
+
+bool is_due_for_routine(const Beat& beat, ClusterTime now) {
+  return now + kFullNotice - beat.segments.back().start >= kRoutineInterval;
 }
 
 // Replaces whatever was planned from about `from` on with `line`.
@@ -55,10 +74,24 @@ void write(Beat& beat, const Fit& fit, const Line& line, ClusterTime from) {
   const ClusterTime old_tick = time_at(old, nearest_step(old, from, kKeptLevel));
   next.origin = time_at(next, nearest_step(next, old_tick, fit.slowest));
 
-  std::erase_if(beat.segments,
-                [&](const BeatSegment& planned) { return planned.start > next.start - kShortNotice / 8; });
+  std::erase_if(beat.segments, [&](const BeatSegment& planned) { return planned.start > next.start - kSameMoment; });
   if (beat.segments.empty()) beat.since = std::min(next.start, beat.since);
   beat.segments.push_back(next);
+}
+
+// Followers change segment a few milliseconds apart, so a step would part the ticks in between. A glide does not.
+void glide(Beat& beat, const Fit& fit, ClusterTime from) {
+  const BeatSegment old = stretch_at(&beat, beat.family, from).segment;
+  const Duration error = error_of(old, fit, from);
+  if (old.settled && std::chrono::abs(error) > kRoutineError && std::chrono::abs(error) < kLongestGlide) {
+    const BeatSegment truth = fit.line.segment(fit.family);
+    write(beat, fit,
+          {.origin = time_at(truth, nearest_step(truth, from, fit.slowest)) + error,
+           .drift = fit.line.drift - to_seconds(error) / to_seconds(kGlideTime)},
+          from);
+    from += kGlideTime;
+  }
+  write(beat, fit, fit.line, from);
 }
 
 // Copies the leader's plan from `from` on.
@@ -75,27 +108,41 @@ void follow(Beat& beat, const Fit& fit, const Leader& leader, ClusterTime from) 
   }
 }
 
-// The first time from which a beat must change, if it must.
-std::optional<ClusterTime> when_intolerable(const Beat& beat, const Fit& fit, ClusterTime now) {
+// When a beat must change, if it must.
+std::optional<ClusterTime> when_off(const Beat& beat, const Fit& fit, ClusterTime now) {
+  const auto error_at = [&](ClusterTime time) { return std::chrono::abs(error_of(beat, fit, time)); };
   const Duration tolerance = tolerance_of(fit);
-  for (ClusterTime time = now + kShortNotice; time < now + kFullNotice; time += kScanStep) {
-    if (certain_error(beat, fit, time + kScanStep, 2) > tolerance) return time;
+  if (last_good_moment(now, [&](ClusterTime time) { return error_at(time) - doubt_at(fit, time) > tolerance; })) {
+    // A little early, or each better fit would bring the correction forward again.
+    return last_good_moment(now, [&](ClusterTime time) { return error_at(time) > tolerance * 4 / 5; });
   }
-  const ClusterTime horizon = now + kFullNotice;
-  const bool rested = horizon - beat.segments.back().start >= kRoutineInterval;
-  if (rested && certain_error(beat, fit, horizon + kRoutineInterval, 1) > kRoutineError) return horizon;
+  const ClusterTime beyond = now + kFullNotice + kRoutineInterval;
+  if (is_due_for_routine(beat, now) && error_at(beyond) - doubt_at(fit, beyond) > kRoutineError) {
+    return now + kFullNotice;
+  }
   return std::nullopt;
 }
 
 std::optional<ClusterTime> when_apart(const Beat& beat, const Fit& fit, const Leader& leader, ClusterTime now) {
-  const auto apart_at = [&](ClusterTime time) {
-    return std::chrono::abs(error_of(beat, fit, time) - error_of(leader.beat, leader.fit, time)) > kLeaderTolerance;
+  const auto gap_at = [&](ClusterTime time) {
+    return std::chrono::abs(error_of(beat, fit, time) - error_of(leader.beat, leader.fit, time));
   };
-  if (apart_at(now + kShortNotice + kScanStep / 4)) return now + kShortNotice;
+  std::optional<ClusterTime> from;
   for (const BeatSegment& planned : leader.beat.segments) {
-    const auto matches = [&](const BeatSegment& own) { return std::chrono::abs(own.start - planned.start) < 50ms; };
-    if (planned.start > now + kShortNotice / 2 && std::ranges::none_of(beat.segments, matches)) return planned.start;
+    const auto matches = [&](const BeatSegment& own) {
+      return std::chrono::abs(own.start - planned.start) < kSameMoment;
+    };
+    if (planned.start < now + kShortNotice / 2 || std::ranges::any_of(beat.segments, matches)) continue;
+    from = planned.start;
+    break;
   }
+  const auto apart = last_good_moment(now, [&](ClusterTime time) {
+    return (!from || time < *from) && gap_at(time) > kLeaderTolerance + fit.phase_doubt + leader.fit.phase_doubt &&
+           gap_at(time - kScanStep / 4) > kLeaderTolerance;
+  });
+  if (apart || from) return apart ? apart : from;
+  const ClusterTime horizon = now + kFullNotice;
+  if (is_due_for_routine(beat, now) && gap_at(horizon) > kRoutineError + fit.phase_doubt) return horizon;
   return std::nullopt;
 }
 
@@ -114,11 +161,11 @@ void revise_beat(Beat& beat, const Fit& fit, const Leader* leader, ClusterTime n
   if (beat.segments.empty() || (fit.settled && !beat.segments.back().settled)) {
     from = now + kFirstNotice;
   } else if (fit.settled) {
-    from = leader != nullptr ? when_apart(beat, fit, *leader, now) : when_intolerable(beat, fit, now);
+    from = leader != nullptr ? when_apart(beat, fit, *leader, now) : when_off(beat, fit, now);
   }
   if (!from) return;
   if (beat.segments.empty()) beat.since = ClusterTime::max();
-  leader != nullptr ? follow(beat, fit, *leader, *from) : write(beat, fit, fit.line, *from);
+  leader != nullptr ? follow(beat, fit, *leader, *from) : glide(beat, fit, *from);
   trim(beat, now);
 }
 

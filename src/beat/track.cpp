@@ -7,9 +7,13 @@ namespace framealign::beat {
 namespace {
 
 constexpr double kMemorySeconds = 12;
+constexpr double kShortMemorySeconds = 1.5;
+constexpr double kBiasSeconds = 3;
+constexpr double kTellingBias = 120e-6;
+constexpr double kLeastWeightToJudge = 2;
 // Exposures closer than this rest on the same anchors, and would count one error several times.
 constexpr Duration kLeastGap = 450ms;
-constexpr double kSampleError = 80e-6;
+constexpr double kSampleError = 70e-6;
 constexpr double kDriftPrior = 300e-6;
 constexpr double kMaxDrift = 2000e-6;
 
@@ -20,30 +24,34 @@ BeatSegment Line::segment(uint64_t family) const {
           .period = family + static_cast<uint64_t>(std::llround(static_cast<double>(family) * drift))};
 }
 
-Track::Track(const CameraPhase& first)
+Track::Track(const CameraPhase& first, ClusterTime now)
     : level_(tempo_of(first.rate).level),
       period_(static_cast<double>(first.rate.seconds) / first.rate.frames),
       bound_(first.bound),
       first_(first.exposure),
-      latest_(first.exposure) {}
+      latest_(first.exposure),
+      heard_(now) {}
 
-void Track::add(const CameraPhase& phase) {
+void Track::add(const CameraPhase& phase, ClusterTime now) {
+  heard_ = now;
   if (phase.exposure - latest_ < kLeastGap) return;
   const Line expected = line();
   const double gap = to_seconds(phase.exposure - latest_);
   const double from_origin = to_seconds(phase.exposure - expected.origin);
   const double period = period_ * (1 + expected.drift);
   const double periods = std::round(from_origin / period);
-  const double surprise = std::abs(from_origin - periods * period);
-  if (surprise > to_seconds(phase.bound) + 3 * expected.drift_error * gap) {
-    *this = Track(phase);
+  const double surprise = from_origin - periods * period;
+  if (std::abs(surprise) > to_seconds(phase.bound) + 3 * expected.drift_error * gap) {
+    *this = Track(phase, now);
     return;
   }
 
   const double x = periods * period_;
   mean_x_ -= x;
   mean_y_ -= gap - x;
-  const double kept = std::exp(-gap / kMemorySeconds);
+  // Surprises that keep to one side mean that the rate has changed, and that old samples now mislead.
+  if (weight_ > kLeastWeightToJudge) bias_ += (surprise - bias_) * std::min(gap / kBiasSeconds, 0.5);
+  const double kept = std::exp(-gap / (std::abs(bias_) > kTellingBias ? kShortMemorySeconds : kMemorySeconds));
   const double old_weight = weight_ * kept;
   weight_ = old_weight + 1;
   const double old_share = old_weight / weight_;

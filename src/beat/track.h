@@ -16,14 +16,15 @@ struct Line {
 // Follows one camera's exposures, by a regression that forgets old samples.
 class Track {
  public:
-  explicit Track(const CameraPhase& first);
+  Track(const CameraPhase& first, ClusterTime now);
 
-  void add(const CameraPhase& phase);
+  void add(const CameraPhase& phase, ClusterTime now);
 
   Line line() const;
   int level() const { return level_; }
   Duration bound() const { return bound_; }
   ClusterTime latest() const { return latest_; }
+  ClusterTime heard() const { return heard_; }
   Duration span() const { return latest_ - first_; }
 
  private:
@@ -32,12 +33,14 @@ class Track {
   Duration bound_;
   ClusterTime first_;
   ClusterTime latest_;
+  ClusterTime heard_;
   // Weighted sums. x is nominal time and y is how late an exposure was, both in seconds from the latest sample.
   double weight_ = 1;
   double mean_x_ = 0;
   double mean_y_ = 0;
   double spread_xx_ = 0;
   double spread_xy_ = 0;
+  double bias_ = 0;  // the recent mean of samples minus predictions
 };
 
 }  // namespace framealign::beat

@@ -5,6 +5,7 @@
 
 #include "beat/fitter.h"
 #include "clock/probe_server.h"
+#include "conductor/day_keeper.h"
 #include "conductor/election.h"
 #include "conductor/members.h"
 #include "conductor/timekeeper.h"
@@ -17,7 +18,6 @@ constexpr Duration kTick = 100ms;
 constexpr uint64_t kTicksPerSlowCall = 2;
 // After its own pause, or its promotion, a conductor gives the others this long to be heard.
 constexpr Duration kSilenceGrace = 500ms;
-constexpr Duration kTimeOfDayTolerance = 2ms;
 // Of each family, all nodes together relay about this many cameras.
 constexpr size_t kRelayedCameras = 512;
 constexpr size_t kLeastRelayedCameras = 8;
@@ -113,10 +113,10 @@ class NodeConductor final : public Conductor {
                .intent = intent_,
                .disk_read = disk_read_,
                .may_vote = election_.is_seat() && disk_read_ && election_.waited_out_a_lease()};
-    const Fitness fitness = time_.fitness();
-    own.has_time = fitness > Fitness::timeless;
+    own.time_grade = time_.grade();
     if (own.may_vote && election_.hears_majority(own) && better_informed_peer() == nullptr) {
-      own.fitness = intent_ == Intent::stay ? fitness : std::min(fitness, Fitness::departing);
+      own.fitness = intent_ == Intent::stay ? Fitness::fit : Fitness::departing;
+      if (!own.has_time()) own.fitness = Fitness::timeless;
     }
     return own;
   }
@@ -159,7 +159,7 @@ class NodeConductor final : public Conductor {
     ++ticks_;
 
     resign_if_lapsed();
-    time_.note_present();
+    time_.note_present(election_.live_leader() != nullptr);
     peers_.forget_the_long_silent();
     if (!election_.won() || in_office()) election_.campaign(status());
     if (election_.won()) conduct();
@@ -171,7 +171,8 @@ class NodeConductor final : public Conductor {
   void call_peers() {
     const Status own = status();
     const bool slow_turn = ticks_ % kTicksPerSlowCall == 0;
-    if (own.office == Office::none && own.intent == Intent::stay && !slow_turn) return;
+    const bool electing = own.may_vote && election_.live_leader() == nullptr;
+    if (!slow_turn && !electing && own.office == Office::none && own.intent == Intent::stay) return;
     const auto is_seat = [&](const Member& member) {
       return std::ranges::find(options_.seats, member.name, &Member::name) != options_.seats.end();
     };
@@ -207,13 +208,12 @@ class NodeConductor final : public Conductor {
     View next = view_;
     if (!in_office() || !time_.timebase()) open_epoch(next);
     const ClusterTime cluster_now = time_.now(true)->estimate;
-    const Duration lead = host_.wall_now().time_since_epoch() - cluster_now.time_since_epoch();
-    if (std::chrono::abs(lead - next.time_of_day_lead) > kTimeOfDayTolerance) next.time_of_day_lead = lead;
+    day_.revise(next, cluster_now, host_.wall_now());
     next.members = revise_members(next.members, status(), peers_, host_.now(), host_.now() >= judge_silence_from_);
     fitter_.revise(next.beats, cluster_now);
 
     if (next.epoch == view_.epoch && next.members == view_.members && next.beats == view_.beats &&
-        next.time_of_day_lead == view_.time_of_day_lead) {
+        next.day == view_.day) {
       return;
     }
     ++next.version;
@@ -222,16 +222,19 @@ class NodeConductor final : public Conductor {
 
   void open_epoch(View& next) {
     election_.take_office();
-    const Lineage lineage = time_.lead(view_.epoch).lineage;
-    if (lineage.era != next.era) next.beats.clear();
-    host_.log(Severity::info,
-              fmt::format("conducting {} era {}", lineage.era == next.era ? "on in" : "the new", lineage.era));
+    const Timebase& line = time_.lead(view_.epoch);
+    const Lineage& lineage = line.lineage;
+    if (lineage.era != next.era) {
+      next.beats.clear();
+      DayKeeper::restart(next, line.cluster, host_.wall_now());
+    }
     next.era = lineage.era;
     next.epoch = lineage.epoch;
     next.version = 0;
     next.conductor = options_.name;
     next.allowance = lineage.allowance;
     fitter_ = {};
+    day_ = {};
   }
 
   void resign_if_lapsed() {
@@ -275,6 +278,7 @@ class NodeConductor final : public Conductor {
   Election election_;
   Timekeeper time_;
   ViewLinks links_;
+  DayKeeper day_;
   beat::Fitter fitter_;
   beat::SampleBox to_relay_;
   Intent intent_ = Intent::stay;

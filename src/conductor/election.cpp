@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kLongestCandidacy = kLease + kLease / 2;
 constexpr Duration kLongestRest = 300ms;
-// A new era interrupts the show, so a seat without the time first waits this long for peers that might supply it.
+// No frame needs a conductor, so a seat waits this long for peers that know the time better than it does.
 constexpr Duration kPatience = 5s;
 
 // A candidate must hold the newest view, or it would drop members and published beats.
@@ -59,7 +59,7 @@ bool Election::is_best_seat(const Status& own) const {
   return std::ranges::none_of(peers_.live(), [&](const Peer& peer) {
     const Status& rival = peer.status;
     return voting_seat_of(rival) &&
-           (rival.fitness == own.fitness ? rival.name < own.name : rival.fitness > own.fitness);
+           std::tie(rival.fitness, rival.time_grade, own.name) > std::tie(own.fitness, own.time_grade, rival.name);
   });
 }
 
@@ -68,18 +68,22 @@ bool Election::should_stand(const Status& own) {
     waiting_for_time_since_.reset();
     return false;
   }
-  const auto may_know_more = [](const Peer& peer) { return peer.status.has_time || !peer.status.disk_read; };
-  if (own.has_time || std::ranges::none_of(peers_.live(), may_know_more)) return true;
+  const auto may_know_more = [&](const Peer& peer) {
+    return peer.status.time_grade > own.time_grade + 1 || (!own.has_time() && !peer.status.disk_read);
+  };
+  if (own.time_grade >= kGoodTimeGrade || std::ranges::none_of(peers_.live(), may_know_more)) return true;
   if (!waiting_for_time_since_) waiting_for_time_since_ = host_.now();
   return host_.now() - *waiting_for_time_since_ >= kPatience;
 }
 
 void Election::campaign(const Status& own) {
   const MachineTime now = host_.now();
-  if (office_ == Office::standing && (!should_stand(own) || now - claim_->started() > kLongestCandidacy)) {
-    host_.count("conductor_withdrew");
+  if (office_ == Office::standing && now - claim_->started() > kLongestCandidacy) {
+    host_.count("conductor_candidacy_failed");
     give_up();
     rest_until_ = now + Duration(host_.random() % kLongestRest.count());
+  } else if (office_ == Office::standing && !should_stand(own)) {
+    give_up();
   } else if (office_ == Office::none && should_stand(own) && now >= rest_until_) {
     office_ = Office::standing;
     claim_.emplace(seats_.size(), peers_.stamp().time);

@@ -35,9 +35,12 @@ struct HighWater {
 };
 
 // How good a conductor a seat would make, from worst to best.
-enum class Fitness : uint8_t { unfit = 0, timeless = 1, departing = 2, rough = 3, exact = 4 };
+enum class Fitness : uint8_t { unfit = 0, timeless = 1, departing = 2, fit = 3 };
 enum class Office : uint8_t { none = 0, standing = 1, leading = 2 };
 enum class Intent : uint8_t { stay = 0, drain = 1, leave = 2 };
+
+inline constexpr int kBestTimeGrade = 64;
+inline constexpr int kGoodTimeGrade = kBestTimeGrade - 2;
 
 struct Status {
   std::string name;
@@ -50,9 +53,11 @@ struct Status {
   Intent intent = Intent::stay;
   bool disk_read = false;
   bool may_vote = false;
-  bool has_time = false;
+  uint8_t time_grade = 0;  // 0: it could not continue the time. Each grade above that halves the doubt.
   FRAMEALIGN_FIELDS(name, address, seats_hash, edition, high_water, office, fitness, intent, disk_read, may_vote,
-                    has_time)
+                    time_grade)
+
+  bool has_time() const { return time_grade > 0; }
 };
 
 enum class BeaconType : uint8_t { call = 16, answer = 17 };

@@ -1,6 +1,7 @@
 #include "conductor/timekeeper.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 namespace framealign::conductor {
@@ -11,13 +12,22 @@ constexpr Duration kEraGap = 10s;
 constexpr Duration kForeignLead = 5s;
 constexpr uint32_t kLastEra = uint32_t{1} << 31;
 constexpr ClusterTime kLatestStart = kLatestClusterTime - std::chrono::years(10);
-constexpr double kExactRateBound = 20e-6;
+// About two seconds of probes. An agent that is cut off coasts on the old rate, so a guess at it must not be continued.
+constexpr double kWidestRateBound = 160e-6;
+// A bound that is wide because the path is long or queued is shared by the agents, and a new era would not narrow it.
+// One that has grown for want of a conductor is this node's alone, and past this it could vouch for no frame.
+constexpr Duration kWidestDrift = 2ms;
+constexpr double kDoubtSeconds = 10;
 // Each handover adds its estimator's rate error. Leaning toward the new conductor's crystal keeps their sum in bounds.
 constexpr double kRateLean = 0.5e-6;
 
 // Epochs count milliseconds of cluster time, so they rise even if every node that knew the last one has restarted.
 uint64_t epoch_at(ClusterTime time, uint64_t last_epoch) {
   return std::max(last_epoch + 1, static_cast<uint64_t>(time.time_since_epoch() / 1ms));
+}
+
+ClusterTime time_of_epoch(uint64_t epoch) {
+  return ClusterTime(std::chrono::milliseconds(std::min(epoch, epoch_at(kLatestStart, 0))));
 }
 
 Timebase rebased(Timebase timebase, MachineTime time) {
@@ -33,10 +43,10 @@ void Timekeeper::note_used(HighWater used) {
   high_water_ = {std::max(high_water_.era, used.era), std::max(high_water_.time, used.time)};
 }
 
-void Timekeeper::note_present() {
+void Timekeeper::note_present(bool conductor_is_heard) {
   const MachineTime now = host_.now();
+  if (own_ || conductor_is_heard) conductor_heard_ = now;
   if (own_) {
-    last_led_ = now;
     note_used({own_->lineage.era, own_->at(now)});
   } else if (const auto estimate = clock_->timebase(now)) {
     note_used({estimate->lineage.era, estimate->at(now)});
@@ -44,7 +54,7 @@ void Timekeeper::note_present() {
 }
 
 void Timekeeper::follow(const View& view) {
-  note_used({.era = view.era});
+  note_used({view.era, time_of_epoch(view.epoch)});
   clock_->follow(view);
 }
 
@@ -58,10 +68,19 @@ std::optional<Timebase> Timekeeper::timebase() const {
   return timebase;
 }
 
-Fitness Timekeeper::fitness() const {
-  const auto line = timebase();
-  if (!line) return Fitness::timeless;
-  return line->bound <= kHandoverAllowance && line->rate_bound <= kExactRateBound ? Fitness::exact : Fitness::rough;
+std::optional<Timebase> Timekeeper::continuable() const {
+  auto line = timebase();
+  if (!line || line->rate_bound > kWidestRateBound) return std::nullopt;
+  const Duration unled = host_.now() - conductor_heard_;
+  const Duration drifted = from_seconds(line->rate_bound * to_seconds(unled));
+  return own_ || std::min(line->bound, drifted) <= kWidestDrift ? line : std::nullopt;
+}
+
+uint8_t Timekeeper::grade() const {
+  const auto line = continuable();
+  if (!line) return 0;
+  const Duration doubt = line->bound + from_seconds(line->rate_bound * kDoubtSeconds);
+  return static_cast<uint8_t>(kBestTimeGrade - std::bit_width(static_cast<uint64_t>(doubt / kHandoverAllowance)));
 }
 
 std::optional<ClockReading> Timekeeper::now(bool lease_holds) const {
@@ -76,24 +95,27 @@ ClockReport Timekeeper::report(bool lease_holds) const {
 
 const Timebase& Timekeeper::lead(uint64_t last_epoch) {
   const MachineTime now = host_.now();
-  last_led_ = now;
-  if (const auto estimate = timebase()) {
+  conductor_heard_ = now;
+  if (const auto estimate = continuable()) {
     Timebase line = rebased(*estimate, now);
     const double lean = std::clamp(line.rate, -kRateLean, kRateLean);
     line.rate -= lean;
     line.rate_bound += std::abs(lean);
+    host_.log(Severity::info, fmt::format("conducting era {}, continued within {:.3f} ms and {:.1f} ppm",
+                                          line.lineage.era, to_ms(line.bound), line.rate_bound * 1e6));
     host_.count(line.bound <= kHandoverAllowance ? "conductor_handover" : "conductor_rough_handover");
     return own_.emplace(line.taken_over(epoch_at(line.cluster, last_epoch)));
   }
   const ClusterTime wall(host_.wall_now().time_since_epoch());
   const ClusterTime start = std::max(std::min(wall, kLatestStart), high_water_.time + kEraGap);
   host_.count("conductor_new_era");
+  host_.log(Severity::info, fmt::format("conducting the new era {}", high_water_.era + 1));
   return own_.emplace(Timebase::begin_era(high_water_.era + 1, epoch_at(start, last_epoch), now, start));
 }
 
 void Timekeeper::stop_leading() {
   // Doubt grows from the last moment when the line was known to be the definition, which a pause may leave far back.
-  if (own_) clock_->resume_from(rebased(*own_, last_led_));
+  if (own_) clock_->resume_from(rebased(*own_, conductor_heard_));
   own_.reset();
 }
 

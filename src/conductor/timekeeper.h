@@ -16,12 +16,12 @@ class Timekeeper {
   const HighWater& high_water() const { return high_water_; }
   void note_used(HighWater used);
   // Call often, while the lease still holds if there is one.
-  void note_present();
+  void note_present(bool conductor_is_heard);
   void follow(const View& view);
 
   // Empty unless this node can vouch for the time in the newest era that it has heard of.
   std::optional<Timebase> timebase() const;
-  Fitness fitness() const;
+  uint8_t grade() const;  // see Status::time_grade
   std::optional<ClockReading> now(bool lease_holds) const;
   ClockReport report(bool lease_holds) const;
 
@@ -30,12 +30,13 @@ class Timekeeper {
   void stop_leading();
 
  private:
+  std::optional<Timebase> continuable() const;
   bool is_overtaken(const Timebase& timebase) const;
 
   Host& host_;
   std::unique_ptr<ClusterClock> clock_;
   std::optional<Timebase> own_;
-  MachineTime last_led_{};
+  MachineTime conductor_heard_ = host_.now();
   HighWater high_water_;
 };
 

@@ -40,6 +40,15 @@ struct Beat {
   bool operator==(const Beat&) const = default;
 };
 
+// From `start` until the next segment's, the time of day runs on from `wall`.
+struct DaySegment {
+  ClusterTime start{};
+  WallTime wall{};
+  int32_t gain_ppb = 0;  // on cluster time
+  FRAMEALIGN_FIELDS(start, wall, gain_ppb)
+  bool operator==(const DaySegment&) const = default;
+};
+
 // What the conductor publishes. Any node passes it on, and the newest wins.
 struct View {
   static constexpr auto kType = MessageType::view;
@@ -50,8 +59,8 @@ struct View {
   std::vector<Member> members;  // before any election, a node lists the seats that it was configured with
   std::vector<Beat> beats;      // oldest first; where ticks nearly coincide, the older beat's wins
   Duration allowance{};         // the most that a handover is meant to move cluster time
-  Duration time_of_day_lead{};  // the conductor's wall clock minus cluster time
-  FRAMEALIGN_FIELDS(era, epoch, version, conductor, members, beats, allowance, time_of_day_lead)
+  std::vector<DaySegment> day;  // by start; the first also reaches back
+  FRAMEALIGN_FIELDS(era, epoch, version, conductor, members, beats, allowance, day)
 
   bool newer_than(const View& other) const {
     return std::tie(era, epoch, version) > std::tie(other.era, other.epoch, other.version);

@@ -1,0 +1,1 @@
+framealign_tests(conductor fa_conductor fa_world)

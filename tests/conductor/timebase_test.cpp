@@ -1,0 +1,142 @@
+#include "beat/instants.h"
+#include "conductor/cluster.h"
+
+namespace framealign::test {
+namespace {
+
+class Eras : public Cluster {
+ protected:
+  void SetUp() override {
+    start(3);
+    run_for(8s);
+  }
+  ClusterTime cut_all_power() {
+    const ClusterTime last = (*leader())->now()->estimate;
+    for (TestNode& node : nodes) {
+      node.lose_power();
+      node.computer.clock.step_wall(-24h);
+    }
+    return last;
+  }
+  void start_all() {
+    for (TestNode& node : nodes) node.start(seats);
+  }
+};
+
+TEST_P(Eras, AWallClockStepMovesOnlyTheTimeOfDay) {
+  TestNode& first = *leader();
+  const ClusterTime before = first->now()->estimate;
+  first.computer.clock.step_wall(-2h);
+  run_for(3s);
+  EXPECT_LT(std::chrono::abs(first->now()->estimate - before - 3s), 1ms);
+  const auto told = time_of_day(follower()->view(), follower()->now()->estimate);
+  EXPECT_LT(std::chrono::abs(*told - first.process->wall_now()), 3ms);
+}
+
+TEST_P(Eras, ATimecodeNeverChangesAndNoHandoverStepsIt) {
+  std::vector<std::pair<ClusterTime, WallTime>> told;
+  const sim::Computer& first = leader()->computer;
+  for (int handover = 0; handover < 3; ++handover) {
+    TestNode& old = *leader();
+    old.kill();
+    old.start(seats);
+    for (int second = 0; second < 200; ++second) {
+      run_for(second == 0 ? 3s : 1s);
+      const ClusterTime now = witness_reading().estimate;
+      told.emplace_back(now, *time_of_day(follower(1)->view(), now));
+    }
+  }
+  for (const auto& [time, wall] : told) ASSERT_EQ(time_of_day((*leader())->view(), time), wall);
+  EXPECT_LT(std::chrono::abs(told.back().second - first.clock.wall_now()), 300ms);
+  EXPECT_LT((*leader())->view().day.size(), 12U);
+}
+
+TEST_P(Eras, AHundredHandoversKeepOneEraAndItsRate) {
+  witness_uncertified = {};
+  for (int handover = 0; handover < 100 && !HasFailure(); ++handover) {
+    TestNode& old = *leader();
+    old.lose_power();
+    ASSERT_TRUE(await_leader(2s));
+    old.start(seats);
+    run_for(3s + random() % 5000 * 1ms);
+  }
+  EXPECT_EQ((*leader())->view().era, 1U);
+  EXPECT_EQ(witness_uncertified, 0s);
+  const ClusterTime before = (*leader())->now()->estimate;
+  run_for(10s);
+  EXPECT_LT(std::chrono::abs((*leader())->now()->estimate - before - 10s), 2500us);
+}
+
+TEST_P(Eras, ANewOneStartsAboveTheDisks) {
+  witness_process->kill();
+  const ClusterTime last = cut_all_power();
+  nodes[2].stored_era = 7;
+  nodes[2].stored_time = last;
+  start_all();
+  ASSERT_TRUE(await_leader(2s));
+  EXPECT_EQ((*leader())->view().era, 8U);
+  EXPECT_GE((*leader())->now()->estimate, last + 10s);
+}
+
+TEST_P(Eras, ANewOneStartsAboveTheAgentsWhenTheDisksAreEmpty) {
+  const ClusterTime last = cut_all_power();
+  run_for(5min);
+  start_all();
+  ASSERT_TRUE(await_leader(2s));
+  EXPECT_EQ((*leader())->view().era, 2U);
+  EXPECT_GE((*leader())->now()->estimate, last + 5min + 9s);
+  run_for(2s);
+  EXPECT_EQ(witness_reading().era, 2U);
+}
+
+TEST_P(Eras, AWitnessThatWasMissedMovesTheClusterAboveIt) {
+  const ClusterTime last = cut_all_power();
+  witness_process->computer().cut_off();
+  start_all();
+  world.run_for(10s);
+  witness_process->computer().heal();
+  world.run_for(3s);
+  EXPECT_GT((*leader())->now()->estimate, last + 20s);
+  EXPECT_EQ(witness_reading().era, (*leader())->view().era);
+  EXPECT_TRUE(witness_reading().certified);
+}
+
+TEST_P(Eras, AJoinedNodeCarriesTheTimeAcrossARestartOfEverySeat) {
+  TestNode& joined = join();
+  run_for(10s);
+  for (size_t seat = 0; seat < seats.size(); ++seat) {
+    nodes[seat].kill();
+    nodes[seat].start(seats);
+  }
+  ASSERT_TRUE(await_leader(4s));
+  EXPECT_EQ((*leader())->view().era, 1U);
+  EXPECT_EQ(state_of(joined), MemberState::up);
+}
+
+TEST_P(Eras, BeatsReportedToAFollowerOutliveTheConductor) {
+  constexpr FrameRate kRate{50, 1};
+  TestNode& first = *leader();
+  TestNode& reported_to = follower();
+  const ClusterTime origin = first->now()->estimate;
+  const auto last_exposure = [&] { return origin + (reported_to->now()->estimate - origin) / 20ms * 20'003us; };
+  const auto report_for = [&](Duration span) {
+    for (; span > 0s; span -= 250ms) {
+      reported_to->on_phase_report(1, {1, {{kRate, last_exposure(), 1ms}}});
+      run_for(250ms);
+    }
+  };
+  report_for(3s);
+  ASSERT_TRUE(beat_settled(reported_to->view(), kRate, last_exposure()));
+  const View before = reported_to->view();
+  first.lose_power();
+  report_for(20s);
+  const ClusterTime exposure = last_exposure();
+  const ClusterTime instant = next_tick(reported_to->view(), kRate, exposure - 5ms);
+  EXPECT_LT(std::chrono::abs(instant - exposure), 100us);
+  EXPECT_EQ(instant, next_tick(before, kRate, exposure - 5ms));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Eras, testing::Range<uint64_t>(1, 21));
+
+}  // namespace
+}  // namespace framealign::test
