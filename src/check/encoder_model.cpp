@@ -29,9 +29,11 @@ void EncoderModel::encode(TrueTime start, TrueTime end) {
 }
 
 Anchor EncoderModel::anchor(TrueTime now) {
-  const TrueTime latest = exposure(first_exposure_from(now) - 1);
+  const TrueTime latest = exposure(first_exposure_from(now - camera_.stamp_delay) - 1);
   const Duration error = from_seconds(random_.between(-1, 1) * to_seconds(kAnchorError - kHalfTick));
-  return {.ticks = ticks_at(latest), .time = clock_.machine_time(latest) + error, .error = kAnchorError};
+  return {.ticks = ticks_at(latest),
+          .time = clock_.machine_time(latest + camera_.stamp_delay) + error,
+          .error = kAnchorError};
 }
 
 std::optional<TrueTime> EncoderModel::next_bundle_due() const {

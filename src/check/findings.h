@@ -49,10 +49,14 @@ struct Findings {
   template <class... Args>
   void report(Breach breach, TrueTime when, fmt::format_string<Args...> format, Args&&... args) {
     count(breach);
+    explain(breach, when, format, std::forward<Args>(args)...);
+  }
+  template <class... Args>
+  void explain(Breach breach, TrueTime when, fmt::format_string<Args...> format, Args&&... args) {
     if (details.at(static_cast<size_t>(breach))++ >= kDetailsPerBreach) return;
     verdict.violations.push_back({breach, when - run.start, fmt::format(format, std::forward<Args>(args)...)});
   }
-  // One more of something that has just been reported.
+
   void count(Breach breach) { ++verdict.counts.at(static_cast<size_t>(breach)); }
   Figures& figures() { return verdict.figures; }
   double seconds(TrueTime time) const { return to_seconds(time - run.start); }

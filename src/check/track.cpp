@@ -119,6 +119,7 @@ const Span* Track::subscription_of(const Fact& fact) const {
 void Track::pass(const Fact& fact, bool released) {
   if (!fact.taken()) return;
   const bool after_hole = follow_gop(fact, released);
+  const bool was_frozen = frozen_since_.has_value();
   const Span* subscription = subscription_of(fact);
   const bool releasable =
       subscription != nullptr && fact.gop_start >= subscription->from && fact.needs_until <= subscription->until;
@@ -130,7 +131,8 @@ void Track::pass(const Fact& fact, bool released) {
     tally(findings_.figures().recorded, true);
   }
   if (subscription != nullptr && !released) {
-    debts_.push_back({next_, findings_.now, !output_.live() && releasable && !after_hole});
+    debts_.push_back(
+        {next_, findings_.now, !output_.live() && releasable && !after_hole, frozen_since_ && !was_frozen});
   }
   while (!subscriptions_.empty() && subscriptions_.front().until < fact.captured - kLookBack) {
     subscriptions_.erase(subscriptions_.begin());
@@ -166,12 +168,7 @@ void Track::judge_live(const Fact& fact, bool releasable, bool released) {
 
   if (releasable && is_timely(fact)) {
     tally(findings_.figures().timely, released);
-    if (!released && frozen_since_) {
-      findings_.count(Breach::withheld);
-    } else if (!released) {
-      findings_.report(Breach::withheld, due, "{} left its encoder {:.0f} ms before it was due, but got {}",
-                       describe(fact), to_ms(due - fact.handed), describe_gap(fact));
-    }
+    if (!released) findings_.count(Breach::withheld);
     if (!frozen_since_) frozen_since_ = due;
   }
   if (!frozen_since_) return;
@@ -221,6 +218,11 @@ bool Track::close_debt(const Debt& debt, bool overdue) {
   if (!overdue && (gap == nullptr ? fact.saved || undecided : debt.owed_to_recorder && undecided)) return false;
 
   if (gap != nullptr) ++findings_.figures().gap_frames[std::string(name_of(gap->reason))];
+  if (debt.began_freeze) {
+    const TrueTime due = fact.captured + output_.delay;
+    findings_.explain(Breach::withheld, due, "{} left its encoder {:.0f} ms before it was due, but got {}",
+                      describe(fact), to_ms(due - fact.handed), describe_gap(fact));
+  }
   if (!fact.saved || released_.find(fact.name) != nullptr) return true;
   if (gap == nullptr && !beyond_reach(fact, findings_.now)) {
     if (std::exchange(last_missing_, debt.place) + 1 == debt.place) {
@@ -276,7 +278,7 @@ std::string Track::describe(const Fact& fact) const {
 
 std::string Track::describe_gap(const Fact& fact) const {
   const FrameRanges::Range* gap = gaps_.find(fact.name);
-  return gap != nullptr ? fmt::format("a gap ({})", name_of(gap->reason)) : "no gap so far";
+  return gap != nullptr ? fmt::format("a gap ({})", name_of(gap->reason)) : "no gap";
 }
 
 }  // namespace framealign::checking

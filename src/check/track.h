@@ -52,6 +52,7 @@ class Track {
     uint64_t place = 0;
     TrueTime passed{};
     bool owed_to_recorder = false;
+    bool began_freeze = false;
   };
 
   const Span* subscription_of(const Fact& fact) const;

@@ -9,6 +9,7 @@ file(GLOB subcommands CONFIGURE_DEPENDS *_command.cpp)
 add_executable(framealign main.cpp ${subcommands})
 set_target_properties(framealign PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 target_link_libraries(framealign PRIVATE
+  fa_check
   fa_cli
   fa_client
   fa_drill

@@ -55,6 +55,7 @@ void list(Keys& keys, MachineBlock& block) {
   keys.read("asymmetry_ms", block.asymmetry_ms, -kMaxDelayMs, kMaxDelayMs);
   keys.read("declared_asymmetry_ms", block.declared_asymmetry_ms, 0, kMaxDelayMs);
   keys.read("link_mbps", block.link_mbps, kLeastMbps, kMaxMbps);
+  keys.read("stamp_on_arrival", block.stamp_on_arrival);
 }
 
 template <class Keys>

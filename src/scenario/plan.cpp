@@ -54,6 +54,7 @@ CameraPlan draw_camera(const Plan& plan, const MachineBlock& block, const House&
                     .encoder_drift_ppm = random.within(block.encoder_drift_ppm),
                     .buffer = from_ms(random.within(block.buffer_ms)),
                     .buffer_jitter = from_ms(random.within(block.buffer_jitter_ms))};
+  if (block.stamp_on_arrival) camera.stamp_delay = camera.buffer;
   if (block.keyframes_together) camera.first_gop_frames = block.gop_frames;
   // The first timeline opens a few seconds before capture starts.
   if (index % kCamerasPerWrap == 0) camera.wrap_after = draw_between(random, 5s, 12s);

@@ -40,6 +40,7 @@ struct CameraPlan {
   std::optional<Duration> wrap_after;  // from the start of each timeline; empty: it starts anywhere
   Duration buffer{};
   Duration buffer_jitter{};
+  Duration stamp_delay{};  // a planted mistake: anchors give this much later than capture
 };
 
 struct MachinePlan {

@@ -94,7 +94,7 @@ void read_event(TableReader& table, Scenario& scenario) {
   table.require("at_s");
   table.read("at_s", event.at_s, 0, scenario_keys::kMaxSeconds);
   table.require("do");
-  table.read_choice("do", event.kind, kEventKindNames);
+  if (!table.read_choice("do", event.kind, kEventKindNames)) table.ignore_other_keys();
   read_target(table, event);
   scenario_keys::list(table, event);
   if (event.kind == EventKind::throttle || event.kind == EventKind::slow_disk) table.require("mbps");

@@ -47,6 +47,7 @@ struct MachineBlock {
   NumberRange asymmetry_ms;
   std::optional<double> declared_asymmetry_ms;
   std::optional<double> link_mbps;
+  bool stamp_on_arrival = false;
   bool operator==(const MachineBlock&) const = default;
 };
 

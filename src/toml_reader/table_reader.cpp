@@ -78,6 +78,10 @@ bool TableReader::has_text(std::string_view key) const {
   return node != nullptr && node->is_string();
 }
 
+void TableReader::ignore_other_keys() {
+  for (const auto& [key, value] : state_.table) state_.known.emplace(key.str());
+}
+
 void TableReader::require(std::string_view key) {
   if (!has(key)) reject(key, "is missing");
 }

@@ -43,10 +43,12 @@ class TableReader {
   void read(std::string_view key, std::optional<T>& value, Limits... limits) {
     if (has(key)) read(key, value.emplace(), limits...);
   }
-  // For an enum whose values are the places of their names in `names`.
+  // For an enum whose values are the places of their names in `names`. Says whether it read one.
   template <class Enum>
-  void read_choice(std::string_view key, Enum& value, std::span<const std::string_view> names) {
-    if (const auto place = choice(key, names)) value = static_cast<Enum>(*place);
+  bool read_choice(std::string_view key, Enum& value, std::span<const std::string_view> names) {
+    const auto place = choice(key, names);
+    if (place) value = static_cast<Enum>(*place);
+    return place.has_value();
   }
   // For a string that `parse` turns into a Result<T>.
   template <class T, class Parse>
@@ -65,6 +67,7 @@ class TableReader {
 
   bool has(std::string_view key) const;
   bool has_text(std::string_view key) const;
+  void ignore_other_keys();  // after a mistake that leaves it unclear which keys there should be
   void require(std::string_view key);
   void reject(std::string_view key, std::string_view why);  // at the key's line, or the table's if it is absent
 

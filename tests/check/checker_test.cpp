@@ -1,0 +1,304 @@
+#include <gmock/gmock.h>
+
+#include "check/ideal_show.h"
+
+namespace framealign {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::UnorderedElementsAre;
+
+constexpr uint32_t kLive = 0;
+constexpr uint32_t kRecorder = 1;
+
+// Two machines with two cameras each, which key on every 60th frame.
+IdealShow show_with(const std::string& events = "", const std::string& machine_keys = "") {
+  return IdealShow(fmt::format(R"(duration_s = 20
+    machines = [{{count = 2, cameras = 2, keyframes_together = true {}}}]
+    outputs = [{{}}, {{mode = "complete"}}]
+    events = [{}])",
+                               machine_keys, events));
+}
+
+std::vector<std::string_view> breaches_of(IdealShow& show) {
+  const Verdict verdict = show.judge();
+  std::vector<std::string_view> names;
+  for (size_t breach = 0; breach < kBreachNames.size(); ++breach) {
+    if (verdict.counts.at(breach) > 0) names.push_back(kBreachNames.at(breach));
+  }
+  EXPECT_EQ(verdict.exit_code(), names.empty() ? kExitHeld : kExitBroken);
+  return names;
+}
+
+// Whether these events excuse the loss of camera 0's eleventh second at the live output.
+bool excuses_withholding(const std::string& events) {
+  IdealShow show = show_with(events);
+  show.replace_with_gap(kLive, 0, 600, 659, GapReason::late);
+  return show.judge().count(Breach::withheld) == 0;
+}
+
+std::string event(std::string_view what, std::string_view target, double at_s, std::string_view more = "for_s = 1") {
+  return fmt::format(R"({{do = "{}", target = "{}", at_s = {}, {}}},)", what, target, at_s, more);
+}
+
+TEST(Checker, PassesAFlawlessShowAndCountsIt) {
+  for (const char* keys : {"", ", b_frames = 2"}) {
+    IdealShow show = show_with("", keys);
+    const Verdict verdict = show.judge();
+    EXPECT_TRUE(verdict.held()) << verdict.text();
+    EXPECT_EQ(verdict.figures.saved.part, show.frames.size());
+    EXPECT_EQ(verdict.figures.frames_released, 2 * show.frames.size());
+    EXPECT_GT(verdict.figures.timely.part, show.frames.size() * 9 / 10);
+    EXPECT_LT(verdict.figures.picture_freeze, 100us);
+    EXPECT_NEAR(to_ms(verdict.figures.worst_age), 1400, 0.1);
+    EXPECT_NEAR(to_ms(verdict.figures.ack_p99), 10, 0.4);
+    EXPECT_LT(show.drained_after.value_or(1h), 4s);
+  }
+}
+
+TEST(Checker, CatchesAMisalignedFrame) {
+  IdealShow show = show_with();
+  show.captured(1, 100).row.captured += 8250us;
+  EXPECT_THAT(breaches_of(show), IsEmpty());
+  show.captured(2, 100).row.captured -= 150us;
+  EXPECT_THAT(breaches_of(show), ElementsAre("misaligned"));
+}
+
+TEST(Checker, CatchesAlteredAndInventedFrames) {
+  IdealShow altered = show_with();
+  altered.frame(kRecorder, 2, 100).hash ^= 1;
+  EXPECT_THAT(breaches_of(altered), ElementsAre("altered"));
+
+  IdealShow invented = show_with();
+  invented.group(kLive, 100).rows.push_back({.camera = 0, .run = 99});
+  EXPECT_THAT(breaches_of(invented), ElementsAre("altered"));
+}
+
+TEST(Checker, CatchesARepeatedFrame) {
+  IdealShow show = show_with();
+  show.group(kLive, 100).rows.push_back(show.frame(kLive, 1, 100));
+  EXPECT_THAT(breaches_of(show), ElementsAre("repeated"));
+}
+
+TEST(Checker, CatchesAFrameThatIsAlsoInAGapInEitherOrder) {
+  for (const uint64_t named_in : {50, 1100}) {
+    IdealShow show = show_with();
+    show.group(kLive, named_in).rows.push_back({RowKind::gap, GapReason::late, 1, IdealShow::kRun, 100, 100});
+    EXPECT_THAT(breaches_of(show), ElementsAre("repeated"));
+  }
+}
+
+TEST(Checker, CatchesAMissingFrameEvenDuringFaults) {
+  IdealShow show = show_with(event("pause", "output:0", 10) + event("pause", "node:all", 10));
+  show.remove_frames(kLive, 0, 659, 659);
+  EXPECT_THAT(breaches_of(show), ElementsAre("missing"));
+  EXPECT_THAT(show.judge().text(), testing::HasSubstr("output 0 camera 0 (machine 0): run 7 seq 659"));
+}
+
+TEST(Checker, CatchesInstantsThatGoBack) {
+  IdealShow show = show_with();
+  show.groups[kLive].back().instant = show.group(kLive, 1199).instant;
+  EXPECT_THAT(breaches_of(show), ElementsAre("disordered"));
+}
+
+TEST(Checker, CatchesAnOverdueGroupAndMeasuresTheFreeze) {
+  IdealShow show = show_with();
+  show.group(kLive, 100).received += 99ms;
+  EXPECT_THAT(breaches_of(show), IsEmpty());
+  EXPECT_NEAR(to_ms(show.judge().figures.picture_freeze), 99, 0.1);
+  show.group(kLive, 100).received += 2ms;
+  EXPECT_THAT(breaches_of(show), ElementsAre("overdue"));
+}
+
+TEST(Checker, CatchesAShiftedDelayOrTimebase) {
+  IdealShow early = show_with();
+  early.group(kLive, 100).received -= 14ms;
+  EXPECT_THAT(breaches_of(early), ElementsAre("shifted"));
+
+  IdealShow jumped = show_with(event("kill", "node:0", 10));
+  for (auto& groups : jumped.groups) {
+    for (OutputBatch& group : std::span(groups).subspan(600)) group.instant += 20ms, group.due += 20ms;
+  }
+  EXPECT_THAT(breaches_of(jumped), ElementsAre("shifted"));
+}
+
+TEST(Checker, CatchesASplitExposureUnlessAClockWasInDoubt) {
+  const auto split = [](const std::string& events) {
+    IdealShow show = show_with(events);
+    for (auto& groups : show.groups) {
+      for (OutputBatch& group : groups) group.group *= 2;
+      OutputBatch second = groups[600];
+      second.rows = {groups[600].rows.back()};
+      groups[600].rows.pop_back();
+      second.group += 1, second.instant += 2ms, second.due += 2ms;
+      groups.insert(groups.begin() + 601, second);
+    }
+    EXPECT_EQ(show.judge().figures.together.whole - show.judge().figures.together.part, 2U);
+    return breaches_of(show);
+  };
+  EXPECT_THAT(split(""), ElementsAre("split"));
+  EXPECT_THAT(split(event("congest", "machine:all", 9)), IsEmpty());
+}
+
+TEST(Checker, CatchesMoreThanFourGroupsInAPeriod) {
+  IdealShow show("duration_s = 2\nmachines = [{cameras = 5}]\noutputs = [{}]");
+  const OutputBatch whole = show.group(kLive, 60);
+  auto& groups = show.groups[kLive];
+  auto place = groups.erase(groups.begin() + 60);
+  for (size_t part = 0; part < whole.rows.size(); ++part, ++place) {
+    place = groups.insert(place, whole);
+    place->rows = {whole.rows[part]};
+    place->instant += 1ms * part, place->due += 1ms * part;
+  }
+  for (size_t number = 0; number < groups.size(); ++number) groups[number].group = number;
+  EXPECT_THAT(breaches_of(show), UnorderedElementsAre("scattered", "split"));
+}
+
+TEST(Checker, CatchesAWithheldFrameWhateverItsGapSays) {
+  for (const GapReason reason : {GapReason::late, GapReason::unsynced, GapReason::slow_output, GapReason::lost}) {
+    IdealShow show = show_with();
+    show.replace_with_gap(kLive, 0, 630, 659, reason);
+    EXPECT_THAT(breaches_of(show), ElementsAre("withheld"));
+    const Figures figures = show.judge().figures;
+    EXPECT_NEAR(to_ms(figures.picture_freeze), 500, 1);
+    EXPECT_EQ(figures.gap_frames.at(std::string(name_of(reason))), 30U);
+  }
+}
+
+TEST(Checker, AFreezeOfMoreThanTwoSecondsBreaksFailover) {
+  IdealShow show = show_with(event("power_loss", "node:1", 10));
+  show.replace_with_gap(kLive, 0, 590, 719, GapReason::late);
+  EXPECT_THAT(breaches_of(show), UnorderedElementsAre("frozen", "withheld"));
+}
+
+TEST(Checker, ExcusesWithholdingOnlyForOwnFaultsOrTwoNodes) {
+  EXPECT_TRUE(excuses_withholding(event("partition", "machine:0", 10)));
+  EXPECT_TRUE(excuses_withholding(event("pause", "output:0", 11)));
+  EXPECT_TRUE(excuses_withholding(event("kill", "node:0-1", 10)));
+
+  EXPECT_FALSE(excuses_withholding(event("partition", "machine:1", 10)));
+  EXPECT_FALSE(excuses_withholding(event("partition", "machine:0", 2)));
+  EXPECT_FALSE(excuses_withholding(event("partition", "machine:0", 13)));
+  EXPECT_FALSE(excuses_withholding(event("step_clock", "machine:0", 10, "ms = 500")));
+  EXPECT_FALSE(excuses_withholding(event("stall", "machine:0", 10)));
+  EXPECT_FALSE(excuses_withholding(event("pause", "output:1", 11)));
+  EXPECT_FALSE(excuses_withholding(event("kill", "node:0", 10) + event("pause", "node:0", 10)));
+  EXPECT_FALSE(excuses_withholding(event("kill", "node:0", 5) + event("kill", "node:1", 10)));
+  EXPECT_FALSE(excuses_withholding(event("kill", "node:0", 10) + event("full_disk", "node:1", 10)));
+}
+
+TEST(Checker, AFrameIsTimelyUpTo120MsBeforeItIsDue) {
+  const auto withheld_with = [](const char* buffer) {
+    IdealShow show = show_with("", fmt::format(", buffer_jitter_ms = 0, buffer_ms = {}", buffer));
+    show.replace_with_gap(kLive, 0, 600, 659, GapReason::late);
+    return show.judge().count(Breach::withheld);
+  };
+  EXPECT_EQ(withheld_with("1279"), 60U);
+  EXPECT_EQ(withheld_with("1281"), 0U);
+}
+
+TEST(Checker, ALateCameraMustBeMarked) {
+  IdealShow show = show_with("", ", buffer_ms = 2000");
+  for (uint32_t camera = 0; camera < 4; ++camera) show.replace_with_gap(kLive, camera, 0, 1199, GapReason::late);
+  EXPECT_THAT(breaches_of(show), ElementsAre("mismarked"));
+  for (OutputBatch& group : std::span(show.groups[kLive]).first(1200)) {
+    for (uint32_t camera = 0; camera < 4; ++camera) group.rows.push_back({.kind = RowKind::late, .camera = camera});
+  }
+  EXPECT_THAT(breaches_of(show), IsEmpty());
+}
+
+TEST(Checker, CatchesAFrameReleasedWithoutItsReference) {
+  const auto without = [](uint64_t first, uint64_t last) {
+    IdealShow show = show_with(event("congest", "machine:0", 9), ", b_frames = 2");
+    show.replace_with_gap(kLive, 0, first, last, GapReason::late);
+    return breaches_of(show);
+  };
+  EXPECT_THAT(without(604, 659), IsEmpty());  // frame 600 is a keyframe, and 603 and 606 are P-frames
+  EXPECT_THAT(without(606, 659), ElementsAre("undecodable"));
+  EXPECT_THAT(without(604, 658), ElementsAre("undecodable"));
+}
+
+TEST(Checker, EveryFrameOfAWorkingMachineMustBeSaved) {
+  const auto unsaved_during = [](const std::string& events) {
+    IdealShow show = show_with(events);
+    show.captured(0, 600).saved = false;
+    return show.judge().count(Breach::unsaved);
+  };
+  EXPECT_EQ(unsaved_during(""), 1U);
+  EXPECT_EQ(unsaved_during(event("partition", "machine:0", 9, "for_s = 60")), 1U);
+  EXPECT_EQ(unsaved_during(event("kill", "machine:0", 18)), 1U);
+  EXPECT_EQ(unsaved_during(event("partition", "machine:0", 9, "for_s = 70")), 0U);
+  EXPECT_EQ(unsaved_during(event("kill", "machine:0", 10.5)), 0U);
+}
+
+TEST(Checker, AnAgentCannotExcuseItselfByTakingNothing) {
+  const auto stops_early = [](const std::string& events) {
+    IdealShow show = show_with(events);
+    std::erase_if(show.frames, [](const auto& frame) { return frame.row.camera == 0 && frame.row.seq >= 600; });
+    for (const uint32_t output : {kLive, kRecorder}) show.remove_frames(output, 0, 600, 1199);
+    return breaches_of(show);
+  };
+  EXPECT_THAT(stops_early(""), ElementsAre("unsaved"));
+  EXPECT_THAT(stops_early(event("kill", "machine:0", 10)), ElementsAre("unsaved"));
+  EXPECT_THAT(stops_early(event("kill", "machine:0", 10, "for_s = 10")), IsEmpty());
+}
+
+TEST(Checker, ARecorderMustGetEverySavedFrame) {
+  const auto incomplete = [](GapReason reason, const std::string& events) {
+    IdealShow show = show_with(events);
+    show.replace_with_gap(kRecorder, 0, 600, 659, reason);
+    return show.judge().count(Breach::incomplete) > 0;
+  };
+  const std::string wiped = R"(for_s = 1, disk = "empty")";
+  EXPECT_TRUE(incomplete(GapReason::unsynced, ""));
+  EXPECT_TRUE(incomplete(GapReason::late, event("partition", "machine:0", 9)));
+  EXPECT_TRUE(incomplete(GapReason::expired, event("kill", "output:1", 10)));
+  EXPECT_TRUE(incomplete(GapReason::lost, event("power_loss", "node:all", 11)));
+  EXPECT_TRUE(incomplete(GapReason::lost, event("kill", "node:0", 11, wiped)));
+  EXPECT_FALSE(incomplete(GapReason::unsynced, event("partition", "machine:0", 9)));
+  EXPECT_FALSE(incomplete(GapReason::lost, event("kill", "node:0-1", 11, wiped)));
+}
+
+TEST(Checker, ARecorderMustResumeWithinTwoSeconds) {
+  IdealShow show = show_with(event("power_loss", "node:0", 12));
+  for (OutputBatch& group : std::span(show.groups[kRecorder]).subspan(600)) group.received += 2100ms;
+  EXPECT_THAT(breaches_of(show), ElementsAre("frozen"));
+}
+
+TEST(Checker, AnOutputCannotExcuseItselfByClosingWhereItGotStuck) {
+  IdealShow show = show_with();
+  auto& groups = show.groups[kRecorder];
+  groups.erase(groups.begin() + 600, groups.end() - 1);
+  groups.back().instant = groups[599].instant + 1ns;
+  EXPECT_THAT(breaches_of(show), UnorderedElementsAre("incomplete", "missing"));
+}
+
+TEST(Checker, AnOutputCannotExcuseItselfByStartingLateOrNever) {
+  IdealShow never = show_with();
+  never.groups[kLive].clear();
+  EXPECT_THAT(breaches_of(never), ElementsAre("unheeded"));
+
+  IdealShow late = show_with();
+  auto& groups = late.groups[kLive];
+  groups.erase(groups.begin(), groups.begin() + 120);
+  groups.insert(groups.begin(), {.output = kLive, .is_group = false, .received = IdealShow::kStart});
+  for (uint32_t camera = 0; camera < 4; ++camera) {
+    groups[0].rows.push_back({.kind = RowKind::asked_to_add, .camera = camera});
+    groups[1].rows.insert(groups[1].rows.begin(), {.kind = RowKind::add, .camera = camera});
+  }
+  groups.pop_back();
+  EXPECT_THAT(breaches_of(late), ElementsAre("unheeded"));
+}
+
+TEST(Checker, AnOutputThatIsKilledForGoodOwesNothingMore) {
+  IdealShow show = show_with(R"({do = "kill", target = "output:all", at_s = 12})");
+  for (auto& groups : show.groups) {
+    std::erase_if(groups, [](const OutputBatch& group) { return group.received > IdealShow::kStart + 12s; });
+  }
+  EXPECT_THAT(breaches_of(show), IsEmpty());
+  EXPECT_LT(show.drained_after.value_or(1h), 4s);
+}
+
+}  // namespace
+}  // namespace framealign

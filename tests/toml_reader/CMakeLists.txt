@@ -1,0 +1,1 @@
+framealign_tests(toml_reader fa_toml_reader)
