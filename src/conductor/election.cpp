@@ -69,7 +69,7 @@ bool Election::should_stand(const Status& own) {
     return false;
   }
   const auto may_know_more = [&](const Peer& peer) {
-    return peer.status.time_grade > own.time_grade + 1 || (!own.has_time() && !peer.status.disk_read);
+    return peer.status.time_grade > own.time_grade + 2 || (!own.has_time() && !peer.status.disk_read);
   };
   if (own.time_grade >= kGoodTimeGrade || std::ranges::none_of(peers_.live(), may_know_more)) return true;
   if (!waiting_for_time_since_) waiting_for_time_since_ = host_.now();
