@@ -25,8 +25,8 @@ Duration duration_of(const timeval& time) {
 [[noreturn]] void become(const char* program, char* const* arguments, const char* directory, pid_t parent) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != parent) _exit(kCannotRun);
-  setpgid(0, 0);
-  signal(SIGTTOU, SIG_IGN);  // it may log to the terminal from its background group
+  // Linux shares the cores between sessions first, so a build in the same terminal cannot starve the show.
+  setsid();
   sigset_t none;
   sigemptyset(&none);
   pthread_sigmask(SIG_SETMASK, &none, nullptr);
