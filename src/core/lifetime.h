@@ -15,6 +15,8 @@ class Lifetime {
     };
   }
 
+  std::weak_ptr<const void> token() const { return token_; }  // expires with the owner
+
  private:
   std::shared_ptr<char> token_ = std::make_shared<char>();
 };

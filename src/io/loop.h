@@ -9,28 +9,10 @@
 #include <optional>
 #include <vector>
 
+#include "core/lifetime.h"
 #include "io/real_host.h"
 
 namespace framealign::io {
-
-// Lets a callback that Asio or a thread still holds find out that its object is gone.
-class Lifetime {
- public:
-  Lifetime() = default;
-  Lifetime(const Lifetime&) = delete;
-  Lifetime& operator=(const Lifetime&) = delete;
-
-  std::weak_ptr<const void> token() const { return alive_; }
-  template <class Work>
-  auto guard(Work work) const {
-    return [alive = token(), work = std::move(work)](auto&&... args) mutable {
-      if (!alive.expired()) work(std::forward<decltype(args)>(args)...);
-    };
-  }
-
- private:
-  std::shared_ptr<const void> alive_ = std::make_shared<char>();
-};
 
 // Time, timers and waiting. Asio's handlers only queue work here, and each turn does what was queued before it began,
 // so no source of events can keep the loop to itself.

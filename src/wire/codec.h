@@ -122,8 +122,8 @@ template <class T>
 // Bytes left over are ignored, so that a later release can add fields at a message's end.
 template <class T>
 std::optional<T> decode(ByteView in) {
-  std::optional<T> value(std::in_place);
-  if (!take(in, *value)) value.reset();
+  T value{};
+  if (!take(in, value)) return std::nullopt;
   return value;
 }
 
