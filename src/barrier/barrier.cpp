@@ -1,6 +1,7 @@
+#include "barrier/barrier.h"
+
 #include <algorithm>
 
-#include "barrier/output.h"
 #include "barrier/schedule.h"
 #include "cluster/view_follower.h"
 
@@ -294,32 +295,14 @@ class Barrier final : public Output, private Feeds::Observer {
   Alarm tick_;
 };
 
-Result<> check_options(const OutputOptions& options) {
-  if (options.nodes.empty()) return failure("an output needs the address of at least one node");
-  if (auto valid = check_name(options.name); !valid) return failure("the output's name: {}", valid.error());
-  if (options.delay < kMinDelay || options.delay > kMaxDelay) {
-    return failure("the delay must be from {:.0f} to {:.0f} ms", to_ms(kMinDelay), to_ms(kMaxDelay));
-  }
-  if (options.rewind < Duration{} || options.rewind > 24h * 365 ||
-      !plausible_time(options.start.value_or(ClusterTime{}))) {
-    return failure("the starting point is out of range");
-  }
-  if (options.mode == OutputMode::live && (options.rewind > Duration{} || options.start || options.keep_unaligned)) {
-    return failure("only a complete output can start in the past or keep unaligned frames");
-  }
-  return {};
-}
-
 }  // namespace
 
-Result<std::unique_ptr<Output>> Output::start(Host& host, const OutputOptions& options,
+Result<std::unique_ptr<Output>> start_barrier(Host& host, const OutputOptions& options,
                                               std::function<void()> on_ready) {
-  return check_options(options)
-      .and_then([&] { return ClusterClock::start(host, options.clock); })
-      .and_then([&](std::unique_ptr<ClusterClock> clock) {
-        auto barrier = std::make_unique<Barrier>(host, options, std::move(clock), std::move(on_ready));
-        return barrier->open().map([&]() -> std::unique_ptr<Output> { return std::move(barrier); });
-      });
+  return ClusterClock::start(host, options.clock).and_then([&](std::unique_ptr<ClusterClock> clock) {
+    auto barrier = std::make_unique<Barrier>(host, options, std::move(clock), std::move(on_ready));
+    return barrier->open().map([&]() -> std::unique_ptr<Output> { return std::move(barrier); });
+  });
 }
 
 }  // namespace framealign

@@ -122,7 +122,7 @@ void Feeds::find_frame(const std::string& camera, RunId run, uint64_t seq, Frame
 
 void Feeds::pursue_searches() {
   if (!finder_.busy()) return;
-  std::vector<ReaderLink*> stores;
+  std::vector<NodeLink*> stores;
   stores.reserve(members_.size());
   for (const Member& member : members_) stores.push_back(&link_to(member));
   finder_.maintain(stores, host_.now());

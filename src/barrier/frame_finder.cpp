@@ -14,7 +14,7 @@ void FrameFinder::find(const Camera* camera, RunId run, uint64_t seq, Done done)
   searches_.push_back({camera, {++last_ticket_, camera != nullptr ? camera->name : "", run, seq}, std::move(done)});
 }
 
-void FrameFinder::maintain(const std::vector<ReaderLink*>& stores, MachineTime now) {
+void FrameFinder::maintain(const std::vector<NodeLink*>& stores, MachineTime now) {
   for (size_t place = 0; place < std::min(searches_.size(), kSearchesAtOnce);) {
     Search& search = searches_[place];
     const MachineTime started = search.started.value_or(now);
@@ -26,7 +26,7 @@ void FrameFinder::maintain(const std::vector<ReaderLink*>& stores, MachineTime n
     } else if (now - started > kSearchLimit) {
       finish(place, failure("no node that answered holds that frame, but some did not answer"));
     } else {
-      for (ReaderLink* store : stores) {
+      for (NodeLink* store : stores) {
         if (!store->up() || std::ranges::find(search.asked, store->address()) != search.asked.end()) continue;
         search.asked.push_back(store->address());
         store->send(search.request);

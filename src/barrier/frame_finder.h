@@ -5,7 +5,8 @@
 #include <vector>
 
 #include "barrier/group.h"
-#include "barrier/reader_link.h"
+#include "cluster/node_link.h"
+#include "wire/store_messages.h"
 
 namespace framealign {
 
@@ -18,7 +19,7 @@ class FrameFinder {
   void find(const Camera* camera, RunId run, uint64_t seq, Done done);
   bool busy() const { return !searches_.empty(); }
   // Sends the open questions to stores that have not had them, and ends searches that cannot succeed.
-  void maintain(const std::vector<ReaderLink*>& stores, MachineTime now);
+  void maintain(const std::vector<NodeLink*>& stores, MachineTime now);
   Result<> on_found(const Found& found, Bytes& payload);
 
  private:

@@ -8,7 +8,6 @@ namespace framealign {
 namespace {
 
 constexpr Duration kJoinTime = 150ms;        // for a new camera's first frames to get here
-constexpr Duration kHandOverMargin = 2ms;    // from our last look at the clock to the application
 constexpr Duration kAutoListenTime = 400ms;  // before the first group, to learn how old the cameras' frames are
 constexpr size_t kFetchLimit = 4096;
 
@@ -62,7 +61,7 @@ class LiveSchedule final : public Schedule {
     const ClusterTime instant = next_instant(latest_due);
     if (instant > latest_due) return {.retry = now.when(instant + parts_.delay)};
 
-    const ClusterTime too_old = now.cluster.estimate + now.cluster.bound + kHalfWindow + kHandOverMargin - kMaxLiveAge;
+    const ClusterTime too_old = too_old_at(now.cluster);
     if (instant > too_old) return {Seal{instant, instant + parts_.delay}};
     const ClusterTime swept = std::min(too_old, latest_due);
     parts_.rules.own_fault = std::max(parts_.rules.own_fault, swept);

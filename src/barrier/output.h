@@ -33,12 +33,15 @@ struct OutputOptions {
   bool instant_picture = false;  // implies decode_order
   bool keep_unaligned = false;   // complete only
   bool both_holders = false;     // have both holders send every frame, at twice the traffic
+  // Have a node assemble the groups, for a machine that can keep only one TCP connection. It costs the cluster a second
+  // pass over the bytes, and a node's failure holds the picture for a moment.
+  bool through_node = false;
   // From Output::cursor(). It replaces `cameras`, `delay` and the starting point.
   std::vector<std::byte> cursor;
   ClockOptions clock{.coarse = true};
 };
 
-// A subscription to some cameras: the barrier and its cursor. It reads from the stores directly.
+// A subscription to some cameras: the barrier and its cursor. It reads from the stores directly, unless `through_node`.
 class Output {
  public:
   // `on_ready` is called whenever next() may have become able to give a group, at each due time too.

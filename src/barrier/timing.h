@@ -1,6 +1,7 @@
 #pragma once
 
-#include "core/time.h"
+#include "clock/cluster_clock.h"
+#include "core/limits.h"
 
 namespace framealign {
 
@@ -14,5 +15,11 @@ static_assert(kFetchBeforeDue + kAdvanceInterval < kLead);
 // A camera with no open run may still produce frames this old: 2 s in an encoder, and 2 s until a cut is noticed.
 inline constexpr Duration kEncoderAllowance = 4500ms;
 inline constexpr Duration kDefaultPatience = 75s;
+
+// Frames at or before this instant might be past the age limit by the time that an application has them.
+constexpr ClusterTime too_old_at(const ClockReading& now) {
+  constexpr Duration kHandOverMargin = 2ms;
+  return now.estimate + now.bound + kHalfWindow + kHandOverMargin - kMaxLiveAge;
+}
 
 }  // namespace framealign

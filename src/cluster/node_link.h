@@ -25,6 +25,7 @@ class NodeLink : private Link::Handler {
   // Differs for each connection. Nothing that was said on an earlier one still holds.
   uint32_t connection() const { return connection_; }
   MachineTime changed_at() const { return changed_at_; }  // when it last came up or went down
+  MachineTime last_heard() const { return last_heard_; }  // as of the last call to maintain()
   const Address& address() const { return address_; }
   const std::string& problem() const { return problem_; }  // why it is down
 

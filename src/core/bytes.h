@@ -35,6 +35,8 @@ class Bytes {
 
 inline ByteView bytes_of(std::string_view text) { return std::as_bytes(std::span(text)); }
 
+inline std::string_view text_of(ByteView bytes) { return {reinterpret_cast<const char*>(bytes.data()), bytes.size()}; }
+
 // XXH3, 64 bits: the checksum of payloads and disk records, and the hash behind placement.
 uint64_t hash_of(ByteView bytes, uint64_t seed = 0);
 

@@ -7,6 +7,7 @@
 #include "node/conduct_session.h"
 #include "node/connection.h"
 #include "node/control_session.h"
+#include "node/watch_session.h"
 #include "store/reader_session.h"
 #include "store/repair.h"
 #include "store/scrub.h"
@@ -117,6 +118,7 @@ class ClusterNode final : public Node, private Connection::Owner {
         if (!peer.may(Action::publish)) return failure("this key may not publish");
         break;
       case Purpose::read:
+      case Purpose::watch:
         if (!peer.may(Action::watch)) return failure("this key may not watch");
         break;
       default:
@@ -132,6 +134,7 @@ class ClusterNode final : public Node, private Connection::Owner {
       if (hello.purpose == Purpose::conduct) return std::make_unique<ConductSession>(*conductor_, link, hello);
       wire::send(link, Welcome{options_.name});
       if (hello.purpose == Purpose::read) return std::make_unique<ReaderSession>(host_, store_, link);
+      if (hello.purpose == Purpose::watch) return std::make_unique<WatchSession>(host_, link, hello.name, addresses());
       if (hello.purpose == Purpose::control) {
         auto session = std::make_unique<ControlSession>(*this, *conductor_, link, hello.instance);
         control_sessions_[connection.id()] = session.get();
@@ -140,6 +143,13 @@ class ClusterNode final : public Node, private Connection::Owner {
       return std::make_unique<WriterSession>(host_, store_, link, hello,
                                              [this](const EntryHeader& header) { return plausible(header); });
     });
+  }
+
+  std::vector<Address> addresses() const {
+    std::vector<Address> addresses;
+    addresses.reserve(view_.members.size());
+    for (const Member& member : view_.members) addresses.push_back(member.address);
+    return addresses;
   }
 
   void remove(Connection& connection) override {

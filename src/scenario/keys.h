@@ -68,6 +68,7 @@ void list(Keys& keys, OutputBlock& block) {
   keys.read("rewind_s", block.rewind_s, 0, kMaxSeconds);
   keys.read("repick_every_s", block.repick_every_s, kLeastInterval, kMaxSeconds);
   keys.read("both_holders", block.both_holders);
+  keys.read("through_node", block.through_node);
 }
 
 // `event.kind` must be set: it decides which keys there are.

@@ -113,7 +113,8 @@ OutputPlan draw_output(const Plan& plan, const OutputBlock& block, uint32_t plac
                     .auto_delay = block.auto_delay,
                     .start = from_seconds(random.within(block.start_s)),
                     .rewind = from_seconds(block.rewind_s),
-                    .both_holders = block.both_holders};
+                    .both_holders = block.both_holders,
+                    .through_node = block.through_node};
   if (block.repick_every_s) output.repick_every = from_seconds(random.within(*block.repick_every_s));
   return output;
 }

@@ -70,6 +70,7 @@ struct OutputPlan {
   Duration rewind{};
   std::optional<Duration> repick_every;
   bool both_holders = false;
+  bool through_node = false;
   bool restarts = false;  // an event kills it and starts it again, so it must report its cursor
 };
 

@@ -63,6 +63,7 @@ struct OutputBlock {
   double rewind_s = 0;
   std::optional<NumberRange> repick_every_s;
   bool both_holders = false;
+  bool through_node = false;
   bool operator==(const OutputBlock&) const = default;
 };
 

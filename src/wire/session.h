@@ -42,6 +42,7 @@ enum class MessageType : uint8_t {
   change_cameras = 49,
   group_frame = 50,
   group_seal = 51,
+  ready = 52,
   // An encoder and its agent (encoder_messages.h).
   open_camera = 64,
   anchor = 65,

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "barrier/output.h"
+
+namespace framealign {
+
+// An output that reads from the stores and assembles its own groups.
+Result<std::unique_ptr<Output>> start_barrier(Host& host, const OutputOptions& options, std::function<void()> on_ready);
+
+}  // namespace framealign

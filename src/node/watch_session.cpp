@@ -1,0 +1,148 @@
+#include "node/watch_session.h"
+
+#include "barrier/cursor.h"
+
+namespace framealign {
+namespace {
+
+constexpr size_t kMaxQueuedBytes = size_t{32} << 20;
+
+std::vector<std::string> names_of(const std::vector<const Camera*>& cameras) {
+  std::vector<std::string> names;
+  names.reserve(cameras.size());
+  for (const Camera* camera : cameras) names.push_back(camera->name);
+  return names;
+}
+
+Result<std::vector<std::string>> cameras_of(const Watch& request) {
+  if (request.cursor.empty()) return request.cameras;
+  return decode_cursor(bytes_of(request.cursor)).map([](const Cursor& cursor) {
+    std::vector<std::string> names;
+    names.reserve(cursor.tracks.size());
+    for (const TrackState& track : cursor.tracks) names.push_back(track.camera);
+    return names;
+  });
+}
+
+}  // namespace
+
+WatchSession::WatchSession(Host& host, Link& link, std::string client_name, std::vector<Address> nodes)
+    : host_(host), link_(link), options_{.name = std::move(client_name), .nodes = std::move(nodes)} {}
+
+Result<> WatchSession::on_message(Message& message) {
+  return wire::dispatch<Ready, Heartbeat, Watch, ChangeCameras, Lookup>(message, [this]<class T>(const T& request) {
+    constexpr bool kNeedsOutput = !std::is_same_v<T, Watch> && !std::is_same_v<T, Heartbeat>;
+    return kNeedsOutput && !output_ ? failure("send a Watch first") : handle(request);
+  });
+}
+
+Result<> WatchSession::check() {
+  if (output_) send_groups();
+  return {};
+}
+
+// The barrier reads with this node's key, so the client's own limits are checked here.
+Result<> WatchSession::check_access(const std::vector<std::string>& cameras) const {
+  for (const std::string& camera : cameras) {
+    if (!link_.peer().may(Action::watch, camera)) return failure("this key may not watch the camera \"{}\"", camera);
+  }
+  return {};
+}
+
+Result<> WatchSession::handle(const Watch& request) {
+  const ByteView cursor = bytes_of(request.cursor);
+  options_.cameras = request.cameras;
+  options_.mode = request.complete ? OutputMode::complete : OutputMode::live;
+  options_.delay = request.delay;
+  options_.auto_delay = request.auto_delay;
+  options_.rewind = request.rewind;
+  options_.start = request.start == ClusterTime{} ? std::nullopt : std::optional(request.start);
+  options_.patience = request.patience;
+  options_.decode_order = request.decode_order;
+  options_.instant_picture = request.instant_picture;
+  options_.keep_unaligned = request.keep_unaligned;
+  options_.cursor.assign(cursor.begin(), cursor.end());
+  attempt_ = request.attempt;
+  ready_times_.clear();
+  open_lookups_ = 0;
+  return cameras_of(request)
+      .and_then([this](const std::vector<std::string>& cameras) { return check_access(cameras); })
+      .and_then([this] { return Output::start(host_, options_, [this] { send_groups(); }); })
+      .map([this](std::unique_ptr<Output> output) { output_ = std::move(output); });
+}
+
+Result<> WatchSession::handle(const ChangeCameras& request) {
+  Result<> result = check_access(request.add);
+  for (const std::string& camera : request.drop) output_->drop_camera(camera);
+  for (const std::string& camera : request.add) {
+    if (result) result = output_->add_camera(camera);
+  }
+  return result;
+}
+
+Result<> WatchSession::handle(const Ready& /*ready*/) {
+  if (ready_times_.size() >= kMaxReady) return failure("a client may ask for at most {} groups ahead", kMaxReady);
+  ready_times_.push_back(host_.now());
+  send_groups();
+  return {};
+}
+
+Result<> WatchSession::handle(const Lookup& request) {
+  if (open_lookups_ >= kMaxOpenLookups) return failure("a link has at most {} open lookups", kMaxOpenLookups);
+  ++open_lookups_;
+  output_->fetch(request.camera, request.run, request.seq, [this, ticket = request.ticket](Result<Frame> frame) {
+    --open_lookups_;
+    wire::send(link_, Found{ticket, frame.has_value(), frame ? frame->header : EntryHeader{}},
+               frame ? frame->payload : Bytes());
+  });
+  return {};
+}
+
+Result<> WatchSession::handle(const Heartbeat& heartbeat) {
+  wire::send(link_, heartbeat);
+  return {};
+}
+
+void WatchSession::pass_on_view() {
+  if (!output_->view().newer_than(passed_on_)) return;
+  passed_on_ = output_->view();
+  wire::send(link_, passed_on_);
+}
+
+void WatchSession::send_groups() {
+  while (!ready_times_.empty() && link_.queued_bytes() < kMaxQueuedBytes) {
+    const auto now = output_->now();
+    const Group* group = now ? output_->next() : nullptr;
+    if (!now || group == nullptr) return;
+    pass_on_view();
+    send(*group, *now);
+  }
+}
+
+void WatchSession::send(const Group& group, const ClockReading& now) {
+  for (const auto& [frames, use] :
+       {std::pair(&group.to_decode, FrameUse::to_decode), std::pair(&group.unaligned, FrameUse::unaligned),
+        std::pair(&group.frames, FrameUse::member)}) {
+    for (const Frame& frame : *frames)
+      wire::send(link_, GroupFrame{frame.camera->name, use, frame.header}, frame.payload);
+  }
+  GroupSeal seal{.attempt = attempt_,
+                 .number = group.number,
+                 .instant = group.instant,
+                 .due = group.due,
+                 .era = group.era,
+                 .waited = host_.now() - ready_times_.front(),
+                 .shelf_life = group.instant - too_old_at(output_->now().value_or(now)),
+                 .sent = now.estimate,
+                 .late = names_of(group.late),
+                 .blind = names_of(group.blind),
+                 .added = names_of(group.added),
+                 .dropped = names_of(group.dropped),
+                 .cursor = std::string(text_of(output_->cursor()))};
+  for (const Gap& gap : group.gaps)
+    seal.gaps.push_back({gap.camera->name, gap.run, gap.first_seq, gap.last_seq, gap.reason});
+  ready_times_.pop_front();
+  wire::send(link_, seal);
+}
+
+}  // namespace framealign
