@@ -50,8 +50,9 @@ class CaptureAgent final : public Agent {
     follower_.maintain(host_.now());
     ++ticks_;
     if (intake_ && ticks_ % kTicksPerPhaseReport == 0) follower_.report(intake_->phases());
-    if (ticks_ % kTicksPerReport == 0) report();
-    if (on_finished_ && uplink_.idle()) std::exchange(on_finished_, nullptr)();
+    const bool finished = on_finished_ && uplink_.idle();
+    if (finished || ticks_ % kTicksPerReport == 0) report();  // the last one tells status that nothing is left
+    if (finished) std::exchange(on_finished_, nullptr)();
   }
 
   void report() {

@@ -84,6 +84,8 @@ class Barrier final : public Output, private Feeds::Observer {
     begin_group(rules_.sealed + 1ns, rules_.sealed + 1ns + delay_, era_);
     for (Feed* feed : feeds_.active()) feed->track.close(group_, feed->supply.newest_run());
     finish_group();
+    ++ticks_;  // so that this report, with the last gaps, is the newest
+    follower_.report(report());
     return &group_;
   }
 

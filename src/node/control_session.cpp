@@ -10,8 +10,8 @@ constexpr size_t kMaxQueuedViewBytes = size_t{1} << 20;
 
 }  // namespace
 
-ControlSession::ControlSession(Node& node, Conductor& conductor, Link& link, uint64_t instance)
-    : node_(node), conductor_(conductor), link_(link), instance_(instance) {}
+ControlSession::ControlSession(Node& node, Conductor& conductor, ReportBoard& board, Link& link, uint64_t instance)
+    : node_(node), conductor_(conductor), board_(board), link_(link), instance_(instance) {}
 
 Result<> ControlSession::on_message(Message& message) {
   if (message.body.size() > kMaxRequestBytes) return failure("a report has at most {} bytes", kMaxRequestBytes);
@@ -23,11 +23,6 @@ void ControlSession::offer_view(ByteView encoded_view) {
   if (following_ && link_.queued_bytes() < kMaxQueuedViewBytes) {
     link_.send(static_cast<uint8_t>(View::kType), encoded_view, {});
   }
-}
-
-void ControlSession::add_reports_to(NodeReport& report) const {
-  if (agent_) report.agents.push_back(*agent_);
-  if (output_) report.outputs.push_back(*output_);
 }
 
 Result<> ControlSession::require(Action action, std::string_view what) const {
@@ -53,14 +48,16 @@ Result<> ControlSession::handle(const PhaseReport& report) {
 
 Result<> ControlSession::handle(AgentReport& report) {
   return require(Action::publish, "publish").and_then([&] {
-    agent_ = std::move(report);
+    report.instance = instance_;
+    board_.post(std::move(report));
     return handle(Heartbeat{});
   });
 }
 
 Result<> ControlSession::handle(OutputReport& report) {
   return require(Action::watch, "watch").and_then([&] {
-    output_ = std::move(report);
+    report.instance = instance_;
+    board_.post(std::move(report));
     return handle(Heartbeat{});
   });
 }

@@ -1,21 +1,19 @@
 #pragma once
 
-#include <optional>
-
 #include "cluster/session.h"
 #include "conductor/conductor.h"
 #include "node/node.h"
+#include "node/report_board.h"
 
 namespace framealign {
 
 // A node's side of a link for views, reports, status and commands.
 class ControlSession : public Session {
  public:
-  ControlSession(Node& node, Conductor& conductor, Link& link, uint64_t instance);
+  ControlSession(Node& node, Conductor& conductor, ReportBoard& board, Link& link, uint64_t instance);
 
   Result<> on_message(Message& message) override;
   void offer_view(ByteView encoded_view);
-  void add_reports_to(NodeReport& report) const;
 
  private:
   Result<> handle(const Heartbeat& heartbeat);
@@ -29,11 +27,10 @@ class ControlSession : public Session {
 
   Node& node_;
   Conductor& conductor_;
+  ReportBoard& board_;
   Link& link_;
   uint64_t instance_;
   bool following_ = false;
-  std::optional<AgentReport> agent_;
-  std::optional<OutputReport> output_;
 };
 
 }  // namespace framealign

@@ -74,7 +74,9 @@ class ClusterNode final : public Node, private Connection::Owner {
     report.clock = conductor_->clock_report();
     report.store = store_.report();
     report.store.single_copy_frames = repair_ ? repair_->entries_short_of_copies().value_or(0) : 0;
-    for (const auto& [id, session] : control_sessions_) session->add_reports_to(report);
+    report.seats = options_.seats;
+    report.capacity = options_.capacity;
+    board_.add_to(report);
     return report;
   }
 
@@ -136,7 +138,7 @@ class ClusterNode final : public Node, private Connection::Owner {
       if (hello.purpose == Purpose::read) return std::make_unique<ReaderSession>(host_, store_, link);
       if (hello.purpose == Purpose::watch) return std::make_unique<WatchSession>(host_, link, hello.name, addresses());
       if (hello.purpose == Purpose::control) {
-        auto session = std::make_unique<ControlSession>(*this, *conductor_, link, hello.instance);
+        auto session = std::make_unique<ControlSession>(*this, *conductor_, board_, link, hello.instance);
         control_sessions_[connection.id()] = session.get();
         return session;
       }
@@ -171,6 +173,7 @@ class ClusterNode final : public Node, private Connection::Owner {
       if (const Result<> health = connection.check(); !health) connection.refuse(health.error());
     }
     if (repair_) conductor_->note_stored(store_.ring().era(), store_.ring().newest());
+    board_.forget_old();
     if (departure_) continue_draining(host_.now());
   }
 
@@ -199,6 +202,7 @@ class ClusterNode final : public Node, private Connection::Owner {
   Store store_;
   std::optional<Scrub> scrub_;
   std::optional<Repair> repair_;  // once the store has recovered
+  ReportBoard board_{host_};
   std::map<uint64_t, ControlSession*> control_sessions_;
   std::unique_ptr<Conductor> conductor_;
   uint64_t last_connection_ = 0;

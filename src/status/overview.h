@@ -13,7 +13,7 @@ namespace framealign {
 
 // With the default delay: the oldest that a frame may be at a node and still be released, whichever node fails.
 inline constexpr Duration kGuaranteedAge = kDefaultDelay - 100ms;
-inline constexpr Duration kCutoffAge = kDefaultDelay - 40ms;  // and if nothing fails
+inline constexpr Duration kCutoffAge = kDefaultDelay;  // and if nothing fails
 inline constexpr Duration kMarginStep = 5s;
 inline constexpr size_t kMarginSteps = 60;
 

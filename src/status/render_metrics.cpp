@@ -106,8 +106,7 @@ void add_output(Metrics& metrics, const OutputStatus& output) {
   metrics.add("output_frames_total", "Frames handed to the application.", output.report.frames);
   // Every reason starts at zero, or increase() would miss an output's first gap.
   std::map<std::string_view, uint64_t> by_reason;
-  for (uint8_t reason = 0; reason <= static_cast<uint8_t>(GapReason::lost); ++reason)
-    by_reason[name_of(GapReason{reason})] = 0;
+  for (uint8_t reason = 0; reason < kGapReasons; ++reason) by_reason[name_of(GapReason{reason})] = 0;
   for (const GapTotal& gap : output.report.gaps) by_reason[name_of(gap.reason)] += gap.frames;
   for (const auto& [reason, frames] : by_reason) {
     metrics.label({{"output", output.label}, {"reason", std::string(reason)}});

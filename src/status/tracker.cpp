@@ -8,7 +8,6 @@ namespace framealign {
 namespace {
 
 constexpr Duration kOfflineAfter = 3s;  // reports come once a second
-constexpr Duration kRememberOffline = 10min;
 constexpr Duration kRecentAges = 3s;
 constexpr Duration kRecentGaps = 10s;
 constexpr Duration kLeastRateSpan = 500ms;
@@ -143,6 +142,10 @@ void Tracker::hear(const AgentReport& report, MachineTime at) {
   if (!is_new && report.number <= place->second.report.number) return;
   place->second = {report, at};
   for (const CameraReport& camera : report.cameras) hear(camera, report, at);
+  for (const ClosedCamera& camera : report.closed) {
+    cameras_.try_emplace(camera.name,
+                         CameraMemory{.machine = report.name, .listed = at - camera.since, .closed = true});
+  }
 }
 
 void Tracker::hear(const CameraReport& report, const AgentReport& agent, MachineTime at) {
@@ -158,6 +161,7 @@ void Tracker::hear(const CameraReport& report, const AgentReport& agent, Machine
   camera.report = report;
   camera.machine = agent.name;
   camera.listed = at;
+  camera.closed = false;
   if (report.frames == 0) return;
   const Duration age = report.worst_age + agent.uplink.lag;
   camera.last_frame = at;
@@ -197,7 +201,7 @@ void Tracker::add_cameras(MachineTime now, Overview& overview) const {
       camera.bytes_per_second = memory.bytes_per_second;
       for (const auto& [at, age] : memory.recent_ages) camera.age = std::max(camera.age.value_or(age), age);
     }
-    if (now - memory.listed < kOfflineAfter) {
+    if (!memory.closed && now - memory.listed < kOfflineAfter) {
       camera.state = state_of(memory.report.condition, sending, camera.age.value_or(0ns));
       camera.reason = memory.report.reason;
     }

@@ -30,6 +30,7 @@ class Tracker {
     CameraReport report;
     std::string machine;
     MachineTime listed{};
+    bool closed = false;  // known only from a node's list of closed cameras
     std::optional<MachineTime> last_frame;
     std::deque<std::pair<MachineTime, Duration>> recent_ages;
     std::map<int64_t, Duration> margins;  // by step

@@ -9,6 +9,8 @@
 // Agents and outputs report once a second to two nodes. A status client asks every node and merges the answers.
 namespace framealign {
 
+inline constexpr Duration kRememberOffline = 10min;  // how long status still lists what has gone
+
 struct ClockReport {
   bool certified = false;
   Duration bound{};
@@ -38,6 +40,12 @@ struct UplinkReport {
   FRAMEALIGN_FIELDS(unsaved_bytes, unsaved_frames, dropped_frames, lag, problem)
 };
 
+struct ClosedCamera {
+  std::string name;
+  Duration since{};
+  FRAMEALIGN_FIELDS(name, since)
+};
+
 struct AgentReport {
   static constexpr auto kType = MessageType::agent_report;
   std::string name;
@@ -46,8 +54,9 @@ struct AgentReport {
   ClockReport clock;
   UplinkReport uplink;
   std::vector<CameraReport> cameras;
-  Duration silence{};  // in a NodeReport: since that node heard this
-  FRAMEALIGN_FIELDS(name, instance, number, clock, uplink, cameras, silence)
+  Duration silence{};                // in a NodeReport: since that node heard this
+  std::vector<ClosedCamera> closed;  // in a NodeReport: those that earlier reports had
+  FRAMEALIGN_FIELDS(name, instance, number, clock, uplink, cameras, silence, closed)
 };
 
 enum class GapReason : uint8_t {
