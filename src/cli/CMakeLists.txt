@@ -11,12 +11,12 @@ set_target_properties(framealign PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_B
 target_link_libraries(framealign PRIVATE
   fa_check
   fa_cli
+  fa_agent
   fa_client
+  fa_node
   fa_drill
   fa_explore
   fa_status
 )
 
-# What scripts/build builds.
-add_custom_target(programs)
 add_dependencies(programs framealign)

@@ -41,10 +41,17 @@ Result<> check_can_leave(const Overview& overview, const std::string& name) {
 
 int await_departure(Monitor& monitor, const std::string& name) {
   fmt::print(stderr, "{} is handing over its work and its history\n", name);
-  Overview overview = monitor.look();
-  while (find_running(overview, name) != nullptr) overview = monitor.look();
-  fmt::print("{} has stopped{}\n", name, overview.single_copy_frames() > 0 ? "; repair goes on without it" : "");
-  return kSuccess;
+  Duration last_seen = raw_now();
+  while (raw_now() - last_seen < kElectionWithin) {
+    const Overview overview = monitor.look();
+    if (std::ranges::count(overview.nodes, name, &NodeStatus::name) == 0) {
+      fmt::print("{} has left\n", name);
+      return kSuccess;
+    }
+    if (find_running(overview, name) != nullptr) last_seen = raw_now();
+  }
+  fmt::print("{} went silent before it had left; keep its disk, and see `framealign status`\n", name);
+  return kFailure;
 }
 
 int await_promotion(Monitor& monitor, const std::string& name) {

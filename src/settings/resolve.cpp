@@ -51,8 +51,8 @@ Result<Address> advertised_address(const Settings& settings, const std::string& 
   if (seat != settings.seats.end()) return seat->address;
   const std::optional<Address>& listen = settings.node.listen;
   if (!listen) {
-    std::vector<std::string_view> seats;
-    for (const Seat& other : settings.seats) seats.emplace_back(other.name);
+    std::vector<std::string_view> seats(settings.seats.size());
+    std::ranges::transform(settings.seats, seats.begin(), &Seat::name);
     return failure("{} has no seat. Choose one of {} with --name, or give --listen HOST:PORT to join without one", name,
                    fmt::join(seats, ", "));
   }
