@@ -21,7 +21,10 @@ include(cmake/parts.cmake)
 find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)
 
+add_custom_target(programs)  # what scripts/build builds, and what is installed
 add_each_subdirectory(src)
+add_subdirectory(examples)
+add_subdirectory(packaging)
 if(BUILD_TESTING)
   find_package(GTest REQUIRED)
   include(GoogleTest)

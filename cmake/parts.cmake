@@ -31,6 +31,6 @@ function(framealign_python_tests name)
     get_filename_component(stem ${script} NAME_WE)
     add_test(NAME ${name}.${stem} COMMAND /usr/bin/python3 -B ${script} -v)
     set_tests_properties(${name}.${stem} PROPERTIES LABELS ${name} ENVIRONMENT
-      "FRAMEALIGN_BUILD=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/support")
+      "FRAMEALIGN_BUILD=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/support:${PROJECT_BINARY_DIR}/python")
   endforeach()
 endfunction()

@@ -80,6 +80,7 @@ Result<bool> Publisher::send(Slot slot, FrameTiming timing, Bytes payload) {
   return find(slot).map([&](Source* source) {
     const uint64_t tag = ++counts_.offered;
     if (!link_) poll();
+    frames_lost_ |= !link_;
     const bool usable = link_ && (timing.key || !source->awaits_keyframe);
     if (usable) {
       source->awaits_keyframe = false;
@@ -97,7 +98,7 @@ bool Publisher::finish(Duration timeout) {
   for (const auto& [slot, source] : sources_) {
     if (!source.closed) invariant(close_camera(slot).has_value());
   }
-  return host_->run_until([this] { return all_answered(); }, deadline) && !unconfirmed_;
+  return host_->run_until([this] { return all_answered(); }, deadline) && !frames_lost_;
 }
 
 Result<CameraState> Publisher::state(Slot slot) const {
@@ -151,7 +152,7 @@ void Publisher::on_message(Message& message) {
 }
 
 void Publisher::on_closed(const std::string& reason) {
-  unconfirmed_ |= problem_.empty() && !all_answered();
+  frames_lost_ |= !all_answered();
   problem_ = fmt::format("no agent at {}: {}", options_.agent.text(), reason);
   in_flight_ = 0;
   for (auto& [slot, source] : sources_) source.unanswered_tag = 0;

@@ -49,7 +49,7 @@ class Publisher final : private Link::Handler {
   // In decode order. False if it was left out: there is no agent, or the camera awaits a keyframe. It waits only a
   // moment for a busy agent.
   Result<bool> send(Slot slot, FrameTiming timing, Bytes payload);
-  // Closes every camera, and waits. True if every frame that the agent took is saved, and it has taken the last ones.
+  // Closes every camera, and waits. True if all is saved, and no frame was lost for want of an agent.
   bool finish(Duration timeout);
   void poll() { host_->run_until(MachineTime::min()); }  // for an idle encoder: hears the agent, and reconnects
 
@@ -94,7 +94,7 @@ class Publisher final : private Link::Handler {
   Slot next_slot_ = 0;
   PublisherCounts counts_;
   uint64_t in_flight_ = 0;    // taken on this link, and not yet saved
-  bool unconfirmed_ = false;  // an agent went away with frames that it had not confirmed
+  bool frames_lost_ = false;  // there was no agent, or one went away with frames that it had not confirmed
   std::string problem_;
 };
 

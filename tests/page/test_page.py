@@ -23,7 +23,7 @@ class SiteTest(unittest.TestCase):
         self.site = self.enterContext(subprocess.Popen(
             [HERE / "made_up_site", str(cameras)], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
         assert self.site.stdout
-        return self.site.stdout.readline().strip()
+        return str(self.site.stdout.readline()).strip()
 
 
 class PageTest(SiteTest):

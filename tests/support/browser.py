@@ -11,8 +11,7 @@ QUIET = ["--disable-gpu", "--disable-quic", "--no-first-run", "--disable-backgro
 
 def open_browser(width: int = 1920, height: int = 1200) -> webdriver.Chrome:
     options = webdriver.ChromeOptions()
-    for flag in ["--headless", f"--window-size={width},{height}", *QUIET]:
-        options.add_argument(flag)
+    options.arguments.extend(["--headless", f"--window-size={width},{height}", *QUIET])
     if os.geteuid() == 0:
-        options.add_argument("--no-sandbox")
+        options.arguments.append("--no-sandbox")
     return webdriver.Chrome(service=Service(shutil.which("chromedriver") or "chromedriver"), options=options)

@@ -1,0 +1,58 @@
+from ctypes import byref, c_uint32
+from fractions import Fraction
+from typing import Any
+
+from . import _c
+from ._c import decode, encode, library, to_ns
+
+MOST_SECONDS_IN_A_RATE = 1001
+
+
+class Publisher(_c.Owner):
+    """A link to this machine's agent. It reconnects by itself. Spans of time are in seconds."""
+
+    def __init__(self, *, settings: _c.Text | None = None, socket: _c.Text | None = None) -> None:
+        options = _c.PublisherOptions(encode(settings), encode(socket))
+        super().__init__(library.fa_publish(options), library.fa_publisher_free)
+
+    def open_camera(self, name: str, fps: int | Fraction = 60, *, ticks_per_second: int = 90000, wrap_bits: int = 64,
+                    format: int = 0, offset: float = 0, declared_delay: float = 0) -> "Camera":
+        rate = Fraction(fps).limit_denominator(MOST_SECONDS_IN_A_RATE)
+        if not (0 < rate.numerator < 2**32 and 0 < ticks_per_second < 2**32):
+            raise _c.Error("fps and ticks_per_second must be above zero, and fit 32 bits")
+        options = _c.CameraOptions(encode(name), rate.numerator, rate.denominator, ticks_per_second, wrap_bits, format,
+                                   to_ns(offset), to_ns(declared_delay))
+        number = c_uint32()
+        self._call(library.fa_open_camera, options, byref(number))
+        return Camera(self, number.value)
+
+    def finish(self, timeout: float = 10) -> bool:
+        """Closes every camera, and waits. True once all is saved, unless frames were lost for want of an agent."""
+        return bool(self._call(library.fa_finish, to_ns(timeout)))
+
+
+class Camera:
+    def __init__(self, publisher: Publisher, number: int) -> None:
+        self._publisher, self._number = publisher, number
+
+    def anchor(self, ticks: int, time_ns: int) -> None:
+        """`time_ns` is now_ns() at the exposure whose PTS is `ticks`. One a second is enough."""
+        self._call(library.fa_anchor, ticks, time_ns)
+
+    def send(self, data: bytes | bytearray | memoryview, pts: int, dts: int | None = None, *, key: bool) -> bool:
+        """In decode order. False if it was left out, for want of an agent or a first keyframe."""
+        payload = bytes(data)
+        return bool(self._call(library.fa_send, payload, len(payload), pts, pts if dts is None else dts, key))
+
+    def restart_timeline(self) -> None:
+        self._call(library.fa_restart_timeline)
+
+    def close(self) -> None:
+        self._call(library.fa_close_camera)
+
+    def problem(self) -> str:
+        """Why it is not aligned, or nothing."""
+        return decode(self._call(library.fa_camera_problem))
+
+    def _call(self, function: Any, *arguments: Any) -> Any:
+        return self._publisher._call(function, self._number, *arguments)

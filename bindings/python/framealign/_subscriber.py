@@ -1,0 +1,119 @@
+import math
+import time
+from collections.abc import Iterable, Iterator
+from ctypes import POINTER, byref, c_char_p, c_size_t, string_at
+from typing import Any, Literal, NamedTuple
+
+from . import _c
+from ._c import decode, encode, library, to_ns
+
+LONGEST_WAIT = 0.1  # seconds in the library at a time, so that Ctrl-C is noticed
+
+
+class Frame(NamedTuple):
+    camera: str
+    data: bytes
+    run: int
+    seq: int
+    instant_ns: int
+    tick_ns: int
+    capture_ns: int
+    format: int
+    key: bool
+
+
+class Gap(NamedTuple):
+    """These frames will not come. `last_seq` is None for "to the end of the run"."""
+    camera: str
+    run: int
+    first_seq: int
+    last_seq: int | None
+    reason: str
+
+
+class Group(NamedTuple):
+    """All that is known of one instant, as in framealign.h. It may be kept. One with no frames is a heartbeat."""
+    number: int
+    instant_ns: int
+    time_of_day_ns: int
+    frames: list[Frame]
+    gaps: list[Gap]
+    late: list[str]
+    blind: list[str]
+    added: list[str]
+    dropped: list[str]
+    to_decode: list[Frame]
+    unaligned: list[Frame]
+
+
+def frames_of(frames: _c.Frames) -> list[Frame]:
+    return [Frame(decode(f.camera), string_at(f.data, f.size), f.run, f.seq, f.instant_ns, f.tick_ns, f.capture_ns,
+                  f.format, f.key) for f in frames.items[:frames.count]]
+
+
+def gaps_of(gaps: _c.Gaps) -> list[Gap]:
+    return [Gap(decode(g.camera), g.run, g.first_seq, None if g.last_seq == _c.FA_TO_END_OF_RUN else g.last_seq,
+                decode(g.reason)) for g in gaps.items[:gaps.count]]
+
+
+def names_of(names: _c.Names) -> list[str]:
+    return [decode(name) for name in names.items[:names.count]]
+
+
+def group_of(group: _c.Group) -> Group:
+    return Group(group.number, group.instant_ns, group.time_of_day_ns, frames_of(group.frames), gaps_of(group.gaps),
+                 names_of(group.late), names_of(group.blind), names_of(group.added), names_of(group.dropped),
+                 frames_of(group.to_decode), frames_of(group.unaligned))
+
+
+class Subscriber(_c.Owner):
+    """A subscription to some cameras. Iterate over it for their groups. Spans of time are in seconds."""
+
+    def __init__(self, cameras: Iterable[str] = (), *, name: str | None = None, settings: _c.Text | None = None,
+                 nodes: str | None = None, key_file: _c.Text | None = None,
+                 delay: float | Literal["auto"] | None = None, rewind: float = 0, cursor: bytes = b"",
+                 complete: bool = False, decode_order: bool = False, instant_picture: bool = False,
+                 keep_unaligned: bool = False) -> None:
+        names = [encode(camera) for camera in ([cameras] if isinstance(cameras, str) else cameras)]
+        delay_ns = 0 if delay is None else _c.FA_AUTO_DELAY if delay == "auto" else max(to_ns(delay), 1)
+        options = _c.SubscriberOptions(
+            (c_char_p * len(names))(*names), len(names), encode(name), encode(settings), encode(nodes),
+            encode(key_file), delay_ns, to_ns(rewind), cursor, len(cursor), complete, decode_order, instant_picture,
+            keep_unaligned)
+        super().__init__(library.fa_subscribe(options), library.fa_subscriber_free)
+
+    def next(self, timeout: float = math.inf) -> Group | None:
+        """Sleeps until a group is due. Come back soon: live groups that wait too long become gaps."""
+        deadline = time.monotonic() + timeout
+        while True:
+            group = self._take(library.fa_next, to_ns(min(deadline - time.monotonic(), LONGEST_WAIT)))
+            if group or time.monotonic() >= deadline:
+                return group
+
+    def __iter__(self) -> Iterator[Group]:
+        return iter(self.next, None)
+
+    def last(self) -> Group | None:
+        """Ends the subscription, with a group that names every frame that is still unaccounted for."""
+        return self._take(library.fa_last)
+
+    def add_camera(self, name: str) -> None:
+        self._call(library.fa_add_camera, encode(name))
+
+    def drop_camera(self, name: str) -> None:
+        self._call(library.fa_drop_camera, encode(name))
+
+    def cursor(self) -> bytes:
+        """The place just after the last group. A new Subscriber can go on from it."""
+        size = c_size_t()
+        with self._lock:
+            return string_at(self._call(library.fa_cursor, byref(size)), size.value)
+
+    def problem(self) -> str:
+        """Why no node can be used, or nothing."""
+        return decode(self._call(library.fa_subscriber_problem))
+
+    def _take(self, function: Any, *arguments: Any) -> Group | None:
+        group = POINTER(_c.Group)()
+        with self._lock:
+            return group_of(group.contents) if self._call(function, *arguments, byref(group)) else None

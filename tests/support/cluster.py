@@ -1,0 +1,115 @@
+"""Real nodes and agents on loopback, started as a user would start them."""
+import json
+import os
+import random
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.error
+import urllib.request
+from collections.abc import Callable
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any, Self
+
+BUILD = Path(os.environ.get("FRAMEALIGN_BUILD", Path(__file__).parents[2] / "build"))
+PATIENCE = 90  # seconds; only a failing test waits this long
+STATUS_PORT_OFFSET = 1000
+
+
+def wait_until(holds: Callable[[], object], what: str) -> None:
+    deadline = time.monotonic() + PATIENCE
+    while not holds():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"gave up waiting until {what}")
+        time.sleep(0.1)
+
+
+def is_free(port: int) -> bool:
+    with socket.socket() as stream, socket.socket(type=socket.SOCK_DGRAM) as datagrams:
+        try:
+            stream.bind(("127.0.0.1", port))
+            datagrams.bind(("127.0.0.1", port))
+        except OSError:
+            return False
+    return True
+
+
+def free_node_port() -> int:
+    """Below the range that the kernel hands out, so that it stays free while a node restarts."""
+    while True:
+        port = random.randrange(10000, 30000)
+        if is_free(port) and is_free(port + STATUS_PORT_OFFSET):
+            return port
+
+
+class Cluster:
+    """Three seats, with keys. Whatever is started through it is ended with it."""
+
+    def __init__(self, program: Path = BUILD / "framealign", ring_gb: float = 0.3) -> None:
+        self.program = program
+        self.ring_gb = ring_gb
+        self.cleanup = ExitStack()
+        self.folder = Path(self.cleanup.enter_context(tempfile.TemporaryDirectory()))
+        self.settings = self.folder / "framealign.toml"
+        self.environment = {**os.environ, "FRAMEALIGN_SETTINGS": str(self.settings)}
+        self.ports = {f"node{number}": free_node_port() for number in (1, 2, 3)}
+        self.nodes: dict[str, subprocess.Popen[str]] = {}
+
+    def __enter__(self) -> Self:
+        with self.cleanup:
+            seats = ",".join(f"127.0.0.1:{port}" for port in self.ports.values())
+            self.run("init", str(self.folder), "--nodes", seats).check_returncode()
+            with self.settings.open("a") as file:
+                file.write(f'[node]\ndata = "data"\nring_gb = {self.ring_gb}\ndisk_mb_per_s = 1000\n')
+                file.write('[agent]\nsocket = "agent.sock"\n')
+            for name in self.ports:
+                self.start_node(name)
+            self.agent = self.start(self.program, "agent", "--name", "stage")
+            for name in self.ports:
+                self.wait_until_ready(name)
+            wait_until(lambda: any(m["clock"]["certified"] for m in self.status()["machines"]), "the agent is locked")
+            self.cleanup = self.cleanup.pop_all()
+        return self
+
+    def __exit__(self, *_exception: object) -> None:
+        self.cleanup.close()
+
+    def start(self, *command: str | Path, stdout: Any = None) -> subprocess.Popen[str]:
+        process = subprocess.Popen(command, env=self.environment, stdout=stdout, text=True)
+        self.cleanup.enter_context(process)
+        self.cleanup.callback(process.kill)
+        return process
+
+    def start_node(self, name: str, *options: str) -> None:
+        self.nodes[name] = self.start(self.program, "node", "--name", name, *options)
+
+    def start_cameras(self, count: int, frame_bytes: int = 1000) -> subprocess.Popen[str]:
+        """Each payload holds its frame's number. It returns once they are all on air."""
+        cameras = self.start(sys.executable, Path(__file__).with_name("made_up_cameras.py"), str(count),
+                             str(frame_bytes))
+        wait_until(lambda: [c["state"] for c in self.status()["cameras"]] == ["on_air"] * count, "cameras are on air")
+        return cameras
+
+    def run(self, *arguments: str) -> subprocess.CompletedProcess[str]:
+        return subprocess.run([self.program, *arguments], env=self.environment, capture_output=True, text=True,
+                              timeout=2 * PATIENCE)
+
+    def status(self) -> Any:
+        return json.loads(self.run("status", "--json").stdout)
+
+    def page(self, node: str) -> str:
+        return f"http://127.0.0.1:{self.ports[node] + STATUS_PORT_OFFSET}/"
+
+    def fetch(self, node: str, path: str) -> str:
+        """Empty unless the node answers 200."""
+        try:
+            with urllib.request.urlopen(self.page(node) + path, timeout=PATIENCE) as response:
+                return str(response.read().decode())
+        except (urllib.error.URLError, ConnectionError):
+            return ""
+
+    def wait_until_ready(self, node: str) -> None:
+        wait_until(lambda: self.fetch(node, "readyz"), f"{node} is ready")
