@@ -205,8 +205,10 @@ void OutputJudge::check_recorder_pause(const OutputBatch& group) {
   const bool waited_for_a_camera = std::ranges::any_of(tracks_, [&](const auto& entry) {
     const Ledger& ledger = ledgers_[entry.first];
     const CameraFaults& encoder = findings_.faults.camera(entry.first);
-    return ledger.clock_in_doubt(waited) || encoder.stalls.overlaps(waited) || encoder.silences.overlaps(waited) ||
-           ledger.period() * (ledger.info().b_frames + 1) > kMaxFreeze / 2;
+    // A camera that has closed is a silent one, and may have closed a period before the others.
+    const bool had_closed = waited.from + 2 * ledger.period() >= findings_.run.end;
+    return had_closed || ledger.clock_in_doubt(waited) || encoder.stalls.overlaps(waited) ||
+           encoder.silences.overlaps(waited) || ledger.period() * (ledger.info().b_frames + 1) > kMaxFreeze / 2;
   });
   if (waited_for_a_camera) return;
   raise_to(findings_.figures().recorder_pause, pause.until - pause.from);
@@ -229,7 +231,7 @@ void OutputJudge::judge_row(const OutputRow& row, Span instant) {
   } else if (row.kind == RowKind::add && !track.subscribed()) {
     check_add_was_prompt(row.camera, instant.from);
     track.asked_to_add.reset();
-    track.subscribe(instant.until);
+    track.subscribe(instant);
   } else if (row.kind == RowKind::drop && track.subscribed()) {
     if (hears_requests_ && !std::exchange(track.may_drop, false) &&
         !state_.faults.trouble.overlaps({{}, state_.received})) {

@@ -13,13 +13,14 @@ constexpr uint64_t kNoHole = UINT64_MAX;
 
 }  // namespace
 
-void Track::subscribe(TrueTime from) {
+void Track::subscribe(Span start) {
   if (subscriptions_.empty()) {
-    next_ = std::max(next_, ledger_.first_place_from(std::min(from, output_.received - output_.delay) - kLookBack));
+    next_ =
+        std::max(next_, ledger_.first_place_from(std::min(start.from, output_.received - output_.delay) - kLookBack));
     first_hole_ = 0;
     last_released_.reset();
   }
-  subscriptions_.push_back({from, kNever});
+  subscriptions_.push_back({start.until, kNever});
 }
 
 void Track::unsubscribe(TrueTime until) { subscriptions_.back().until = until; }

@@ -28,7 +28,7 @@ class Track {
       : findings_(findings), output_(output), ledger_(ledger), faults_(findings.faults) {}
 
   // Frames captured from `from` until `until` are certainly inside the subscription.
-  void subscribe(TrueTime from);
+  void subscribe(Span start);  // it began at some time in `start`
   void unsubscribe(TrueTime until);
   void resubscribe();  // takes back the last unsubscribe()
   bool subscribed() const { return !subscriptions_.empty() && subscriptions_.back().until == kNever; }
