@@ -71,7 +71,7 @@ Event draw_event(Dice& dice, const Scenario& scenario, bool many) {
   if (event.kind == drain_node && scenario.cluster.nodes < drains + 3) event.kind = kill;
   event.target = draw_target(dice, scenario, event.kind, many && event.kind != drain_node);
   if (event.kind != step_clock && event.kind != drain_node) {
-    event.for_s = dice.chance(0.02) ? dice.decimal(20, 70) : dice.magnitude(0.02, 10);
+    event.for_s = dice.chance(0.02) ? dice.decimal(20, 100) : dice.magnitude(0.02, 10);
   }
   draw_details(dice, event);
   return event;
