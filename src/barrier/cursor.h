@@ -20,6 +20,7 @@ struct Progress {
   FrameRate rate;
   FRAMEALIGN_FIELDS(run, bundle, seq, broken_from, decoded, ended, last_time, rate)
 
+  bool inside_bundle() const { return seq != bundle; }
   Position next() const { return ended ? Position{run + 1, 0} : Position{run, bundle}; }
 };
 

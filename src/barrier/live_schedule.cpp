@@ -42,7 +42,7 @@ class LiveSchedule final : public Schedule {
     if (std::max(away, parts_.feeds.least_lag(now.machine)) > kLead - kAdvanceInterval) {
       parts_.rules.own_fault = now.cluster.estimate - parts_.delay + kAdvanceInterval;
     }
-    if (parts_.options.auto_delay) follow_cameras(now, std::min(away, 2 * kAdvanceInterval));
+    if (parts_.options.auto_delay) follow_cameras(now, std::min(away, kAdvanceInterval));
   }
 
   bool on_notices(const Now& /*now*/) override { return false; }
@@ -52,11 +52,12 @@ class LiveSchedule final : public Schedule {
     return now.when(header.bundle_time + parts_.delay);
   }
 
-  Next next(const Now& now) override {
+  Next next(const Now& present) override {
     if (listening_until_) return {.retry = *listening_until_ + kAdvanceInterval};
-    if (std::exchange(parts_.rules.era, now.cluster.era) != now.cluster.era) {
+    if (std::exchange(parts_.rules.era, present.cluster.era) != present.cluster.era) {
       for (Feed* feed : parts_.feeds.active()) feed->track.forget_outlook();
     }
+    const Now& now = time_to_seal_by(present);
     const ClusterTime latest_due = now.cluster.estimate - parts_.delay;
     const ClusterTime instant = next_instant(latest_due);
     if (instant > latest_due) return {.retry = now.when(instant + parts_.delay)};
@@ -69,6 +70,20 @@ class LiveSchedule final : public Schedule {
   }
 
  private:
+  // A new era's time jumps ahead. B-frames that have left still need their references, so those leave on the old time.
+  const Now& time_to_seal_by(const Now& present) {
+    const auto owes_references = [](Feed* feed) {
+      return feed->track.state().progress.inside_bundle() && feed->track.outlook().release;
+    };
+    if (sealing_time_ && sealing_time_->cluster.era != present.cluster.era &&
+        std::ranges::any_of(parts_.feeds.active(), owes_references)) {
+      sealing_time_->cluster.estimate += present.machine - std::exchange(sealing_time_->machine, present.machine);
+    } else {
+      sealing_time_ = present;
+    }
+    return *sealing_time_;
+  }
+
   FrameRate pace() const {
     const std::vector<Feed*>& feeds = parts_.feeds.active();
     return feeds.empty() ? FrameRate{} : feeds.front()->track.state().progress.rate;
@@ -123,6 +138,7 @@ class LiveSchedule final : public Schedule {
 
   Parts parts_;
   Duration target_delay_;
+  std::optional<Now> sealing_time_;
   std::optional<MachineTime> listening_until_;
   std::optional<MachineTime> last_tick_;
   MachineTime next_second_;

@@ -145,7 +145,8 @@ Track::Verdict Track::judge(const Walk& walk, const InHand& item) const {
   if (header.kind == EntryKind::unsynced) return {Fate::gap, GapReason::unsynced};
   if (header.instant <= std::max(rules_.sealed, walk.progress.last_time) || !item.has_payload)
     return {Fate::gap, lateness_at(header.instant)};
-  if (rules_.era != 0 && header.era != rules_.era) return {Fate::gap, GapReason::unsynced};
+  if (rules_.era != 0 && header.era != rules_.era && !walk.progress.inside_bundle())
+    return {Fate::gap, GapReason::unsynced};
   if (!references_are_given(walk, header)) return {Fate::gap, GapReason::awaiting_keyframe};
   return {Fate::release};
 }

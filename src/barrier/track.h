@@ -108,6 +108,7 @@ class Track {
   Position given_up_before_;
   GapReason given_up_reason_ = GapReason::late;
   ClusterTime given_up_through_{};
+  ClusterTime marked_late_at_{};
   std::optional<Outlook> outlook_;
 };
 

@@ -32,19 +32,25 @@ bool Track::seal(Group& group, RunId newest_run) {
   if (state_.drop_wanted) {
     account_through(instant - 1ns, group);
     // Inside a bundle, frames already released still need their references.
-    if (state_.progress.seq == state_.progress.bundle || hand_.empty()) {
+    if (!state_.progress.inside_bundle() || hand_.empty()) {
       state_.windows.back().to = instant;
       state_.drop_wanted = false;
       group.dropped.push_back(&camera_);
       outlook_.reset();
     }
   }
+  const size_t frames_before = group.frames.size();
   account_through(instant, group);
   retire_windows(group, newest_run);
 
+  if (!subscribed() || !state_.announced || group.frames.size() > frames_before) return false;
   const Progress& progress = state_.progress;
-  return subscribed() && state_.announced && progress.last_time + progress.rate.period() * 3 / 4 <= instant &&
-         !knows_next_frame(newest_run);
+  const bool behind = progress.last_time + progress.rate.period() * 3 / 4 <= instant && !knows_next_frame(newest_run);
+  // A frame can miss its instant and still arrive before the next group. That group must then bear the mark.
+  const bool unmarked = !group.gaps.empty() && group.gaps.back().camera == &camera_ &&
+                        group.gaps.back().reason == GapReason::late && marked_late_at_ < progress.last_time;
+  if (behind || unmarked) marked_late_at_ = instant;
+  return behind || unmarked;
 }
 
 void Track::close(Group& group, RunId newest_run) {
