@@ -38,10 +38,12 @@ ViewFollower::ViewFollower(Host& host, std::vector<Address> seeds, Hello hello, 
 }
 
 void ViewFollower::maintain(MachineTime now) {
+  bool dropped_a_stale_one = false;  // one at a time, so that the other stays up meanwhile
   std::erase_if(sources_, [&](const auto& source) {
     source->maintain(now);
     if (!source->problem().empty()) last_problem_ = source->problem();
-    return source->up() ? now - source->last_current > kStaleLimit : now - source->changed_at() > kDownLimit;
+    if (!source->up()) return now - source->changed_at() > kDownLimit;
+    return now - source->last_current > kStaleLimit && !std::exchange(dropped_a_stale_one, true);
   });
   while (sources_.size() < kSources) {
     auto source = try_another();
