@@ -1,0 +1,1 @@
+framealign_tests(explore fa_explore)

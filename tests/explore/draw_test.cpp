@@ -1,0 +1,47 @@
+#include "explore/draw.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+namespace framealign::sim {
+namespace {
+
+constexpr uint64_t kSeeds = 2000;
+
+TEST(Draw, EveryScenarioIsValidAndSurvivesBeingPrinted) {
+  for (uint64_t seed = 1; seed <= kSeeds; ++seed) {
+    const Scenario drawn = draw_scenario(seed);
+    const Result<Scenario> parsed = parse_scenario(to_toml(drawn), "drawn");
+    ASSERT_TRUE(parsed) << parsed.error() << "\n" << to_toml(drawn);
+    ASSERT_TRUE(*parsed == drawn) << to_toml(drawn);
+  }
+}
+
+TEST(Draw, EveryEventMeetsEveryKindOfTargetThatItCan) {
+  std::set<std::pair<EventKind, TargetKind>> drawn;
+  for (uint64_t seed = 1; seed <= kSeeds; ++seed) {
+    for (const Event& event : draw_scenario(seed).events) drawn.emplace(event.kind, event.target.kind);
+  }
+  for (size_t event = 0; event < kEventKindNames.size(); ++event) {
+    for (size_t target = 0; target < kTargetKindNames.size(); ++target) {
+      const std::pair pair(static_cast<EventKind>(event), static_cast<TargetKind>(target));
+      EXPECT_TRUE(!can_target(pair.first, pair.second) || drawn.contains(pair))
+          << name_of(pair.first) << " " << name_of(pair.second);
+    }
+  }
+}
+
+TEST(Draw, EveryKeyIsUsed) {
+  std::string all;
+  for (uint64_t seed = 1; seed <= kSeeds; ++seed) all += to_toml(draw_scenario(seed));
+  std::istringstream keys(
+      "nodes drift_ppm link_mbps history_s count cameras fps mbps gop_frames keyframe_ratio keyframes_together "
+      "b_frames phase wander_ppm encoder_drift_ppm buffer_ms buffer_jitter_ms rtt_ms asymmetry_ms "
+      "declared_asymmetry_ms pick mode delay_ms start_s rewind_s repick_every_s for_s every_s disk from one_way "
+      "direction floor_ms queue_ms clean_share loss ms ppm");
+  for (std::string key; keys >> key;) EXPECT_NE(all.find("\n" + key + " = "), std::string::npos) << key;
+}
+
+}  // namespace
+}  // namespace framealign::sim

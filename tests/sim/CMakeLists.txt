@@ -1,0 +1,1 @@
+framealign_tests(sim fa_sim)

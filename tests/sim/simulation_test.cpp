@@ -1,0 +1,55 @@
+#include "sim/simulation.h"
+
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <sstream>
+
+namespace framealign::sim {
+namespace {
+
+constexpr std::string_view kEventfulShow = R"(
+duration_s = 12
+machines = [{count = 2, cameras = 2, b_frames = 2}, {cameras = 1, phase = "free", link_mbps = 100}]
+outputs = [{cameras = 3, repick_every_s = 2}, {mode = "complete"}]
+events = [{at_s = 1, do = "congest", target = "machine:any", for_s = 3, queue_ms = 5, loss = 0.01},
+          {at_s = 2, do = "power_loss", target = "node:timebase", for_s = 2, disk = "corrupt"},
+          {at_s = 6, do = "kill", target = "output:1", for_s = 1},
+          {at_s = 8, do = "pause", target = "node:busiest", for_s = 1}]
+)";
+
+std::map<std::string, std::string> record_of(uint64_t seed) {
+  const auto folder = std::filesystem::path(testing::TempDir()) / fmt::format("sim-record-{}", getpid());
+  Scenario scenario = parse_scenario(kEventfulShow, "eventful").value();
+  scenario.seed = seed;
+  EXPECT_TRUE(simulate(scenario, {.record = folder}));
+  std::map<std::string, std::string> files;
+  for (const auto& file : std::filesystem::directory_iterator(folder)) {
+    files[file.path().filename()] = (std::ostringstream() << std::ifstream(file.path()).rdbuf()).str();
+  }
+  std::filesystem::remove_all(folder);
+  return files;
+}
+
+TEST(Simulation, OneSeedGivesOneRecord) {
+  const auto first = record_of(1);
+  const auto other = record_of(2);  // also leaves the heap in another shape
+  EXPECT_GT(first.at("output-0.csv").size(), 100'000U);
+  EXPECT_TRUE(record_of(1) == first);
+  EXPECT_NE(other.at("output-0.csv"), first.at("output-0.csv"));
+}
+
+TEST(Simulation, MeasuresClocksAndTraffic) {
+  const Outcome outcome = simulate(parse_scenario("duration_s = 5\n[[machines]]\n[[outputs]]", "calm").value()).value();
+  EXPECT_TRUE(outcome.verdict.held()) << outcome.text();
+  EXPECT_EQ(outcome.clocks.certified.fraction(), 1);
+  EXPECT_GT(outcome.clocks.worst_error, 0ns);
+  EXPECT_EQ(outcome.clocks.outside_bound, 0U);
+  double mbps_in = 0;
+  for (const NodeLoad& load : outcome.loads) mbps_in += load.mbps_in;
+  EXPECT_NEAR(mbps_in, 2 * 4 * 8, 8);  // two copies of four cameras
+}
+
+}  // namespace
+}  // namespace framealign::sim
