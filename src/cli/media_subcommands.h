@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string_view>
+
+// The subcommands that live in framealign-media. Both programs list them.
+namespace framealign::cli {
+
+struct MediaSubcommand {
+  std::string_view name;
+  std::string_view summary;
+};
+
+inline constexpr MediaSubcommand kIngestCommand{"ingest", "Carry a stock encoder's MPEG-TS or RTP to the agent"};
+inline constexpr MediaSubcommand kServeCommand{"serve", "Send cameras as one multi-program MPEG-TS"};
+inline constexpr MediaSubcommand kRecordCommand{"record", "Record a file for each camera, on a common timeline"};
+inline constexpr MediaSubcommand kClipCommand{"clip", "Cut aligned files out of history"};
+
+}  // namespace framealign::cli

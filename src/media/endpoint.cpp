@@ -1,0 +1,86 @@
+#include "media/endpoint.h"
+
+#include <array>
+#include <asio/io_context.hpp>
+#include <asio/ip/udp.hpp>
+#include <utility>
+
+namespace framealign::media {
+namespace {
+
+using Kind = Endpoint::Kind;
+constexpr std::array<std::pair<std::string_view, Kind>, 3> kSchemes{
+    {{"udp://", Kind::udp}, {"srt://", Kind::srt}, {"rtp://", Kind::rtp}}};
+constexpr size_t kMinPassphrase = 10;  // SRT's own limits
+constexpr size_t kMaxPassphrase = 79;
+constexpr int kDatagramBytes = 7 * 188;
+constexpr int kSendBufferBytes = 8 << 20;
+
+Result<> locate(Endpoint& endpoint, std::string_view host_and_port) {
+  const Result<Address> address = Address::parse(host_and_port);
+  if (!address || address->is_local_socket()) return failure("'{}' is not HOST:PORT", host_and_port);
+  asio::io_context context;
+  std::error_code error;
+  const auto found = asio::ip::udp::resolver(context).resolve(address->host, "", error);
+  if (error || found.empty()) return failure("cannot find {}: {}", address->host, error.message());
+  const asio::ip::address first = found.begin()->endpoint().address();
+  endpoint.address = {first.to_string(), address->port};
+  endpoint.on_this_machine = first.is_loopback();
+  return {};
+}
+
+Result<> check_passphrase(const Endpoint& endpoint) {
+  const size_t size = endpoint.srt.passphrase.size();
+  if (endpoint.kind != Kind::srt) return size == 0 ? Result<>() : failure("only SRT can use a passphrase");
+  if (size == 0 && !endpoint.on_this_machine) return failure("SRT beyond loopback needs --passphrase-file");
+  if (size > 0 && (size < kMinPassphrase || size > kMaxPassphrase)) {
+    return failure("an SRT passphrase has {} to {} characters", kMinPassphrase, kMaxPassphrase);
+  }
+  return {};
+}
+
+Dictionary::Entries options_for(const Endpoint& endpoint) {
+  if (endpoint.kind == Kind::pipe) return {};
+  Dictionary::Entries options{{"pkt_size", std::to_string(kDatagramBytes)}};
+  if (endpoint.kind == Kind::udp) {
+    options["buffer_size"] = std::to_string(kSendBufferBytes);
+    return options;
+  }
+  options["mode"] = endpoint.srt.call ? "caller" : "listener";
+  options["latency"] = std::to_string(endpoint.srt.latency / 1us);
+  if (!endpoint.srt.passphrase.empty()) options["passphrase"] = endpoint.srt.passphrase;
+  return options;
+}
+
+}  // namespace
+
+Result<Endpoint> Endpoint::parse(std::string_view text, Srt srt) {
+  Endpoint endpoint{.srt = std::move(srt)};
+  for (const auto& [scheme, kind] : kSchemes) {
+    if (!text.starts_with(scheme)) continue;
+    endpoint.kind = kind;
+    if (auto located = locate(endpoint, text.substr(scheme.size())); !located) return tl::unexpected(located.error());
+  }
+  if (endpoint.kind == Kind::pipe && text != "-") {
+    if (text.find("://") != std::string_view::npos) return failure("'{}' is not a udp, srt or rtp address", text);
+    endpoint.path = text;
+  }
+  return check_passphrase(endpoint).map([&] { return endpoint; });
+}
+
+std::string Endpoint::url() const {
+  for (const auto& [scheme, its_kind] : kSchemes) {
+    if (its_kind == kind) return std::string(scheme) + address.text();
+  }
+  return path.empty() ? "pipe:" : "file:" + path;
+}
+
+Result<Owned<AVIOContext>> Endpoint::open(int direction, const KeepWaiting& keep_waiting) const {
+  const AVIOInterruptCB interrupt{[](void* opaque) { return (*static_cast<KeepWaiting*>(opaque))() ? 0 : 1; },
+                                  const_cast<KeepWaiting*>(&keep_waiting)};
+  AVIOContext* io = nullptr;
+  const int code = avio_open2(&io, url().c_str(), direction, &interrupt, Dictionary(options_for(*this)).get());
+  return check(code, "open " + url()).map([&] { return Owned<AVIOContext>(io); });
+}
+
+}  // namespace framealign::media

@@ -1,0 +1,62 @@
+#include "media/lane.h"
+
+#include <algorithm>
+
+namespace framealign::media {
+namespace {
+
+constexpr Duration kAnchorSpacing = 250ms;
+constexpr Duration kStampError = 300us;
+constexpr Duration kMaxLag = 8s;
+constexpr Duration kMaxDecodeLead = 5s;
+constexpr std::string_view kOutOfOrder = "the timestamps ran backwards";
+
+uint64_t ticks_of(auto time) { return static_cast<uint64_t>(to_ns(time)); }
+
+}  // namespace
+
+Result<std::unique_ptr<Lane>> Lane::open(Publisher& publisher, OpenCamera camera, int reorder_depth) {
+  camera.ticks_per_second = 1s / 1ns;
+  return Timeline::check(camera).and_then([&] { return publisher.add_camera(camera); }).map([&](Publisher::Slot slot) {
+    return std::make_unique<Lane>(publisher, slot, camera, reorder_depth);
+  });
+}
+
+Lane::Lane(Publisher& publisher, Publisher::Slot slot, const OpenCamera& camera, int reorder_depth)
+    : publisher_(publisher), slot_(slot), camera_(camera), decode_clock_(reorder_depth, camera.rate.period()) {}
+
+Lane::~Lane() { invariant(publisher_.close_camera(slot_).has_value()); }
+
+// A doubted frame still needs a PTS, for its order. Those fall a little behind, so the true times can take over again.
+void Lane::place(Captured& captured, MachineTime arrival) {
+  if (captured.doubt.empty() && last_ && captured.time <= *last_) captured.doubt = kOutOfOrder;
+  if (!captured.doubt.empty()) {
+    const MachineTime last = last_.value_or(arrival - kMaxLag);
+    const MachineTime next = std::clamp(last + camera_.rate.period() * 9 / 10, arrival - kMaxLag, arrival);
+    captured.time = std::max(next, last + 1ns);
+  }
+  last_ = captured.time;
+}
+
+Result<> Lane::send(TimedBundle bundle) {
+  for (Captured& captured : bundle.times) place(captured, bundle.pictures.front().arrival);
+  delay_ = bundle.pictures.front().arrival - bundle.times.back().time;
+  for (size_t i = 0; i < bundle.pictures.size(); ++i) {
+    const Captured& captured = bundle.times[bundle.ranks[i]];
+    doubt_ = captured.doubt;
+    Result<> told = publisher_.doubt(slot_, doubt_);
+    if (told && doubt_.empty() && captured.time >= next_anchor_) {
+      next_anchor_ = captured.time + kAnchorSpacing;
+      told = publisher_.anchor(slot_, ticks_of(captured.time), captured.time, kStampError);
+    }
+    const TimelineTime pts(captured.time.time_since_epoch());
+    const TimelineTime dts = std::max(decode_clock_.next(pts), pts - kMaxDecodeLead);
+    Packet& packet = bundle.pictures[i];
+    const Result<bool> sent = told.and_then(
+        [&] { return publisher_.send(slot_, {ticks_of(pts), ticks_of(dts), packet.key}, std::move(packet.payload)); });
+    if (!sent) return tl::unexpected(sent.error());
+  }
+  return {};
+}
+
+}  // namespace framealign::media

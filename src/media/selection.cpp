@@ -1,0 +1,49 @@
+#include "media/selection.h"
+
+#include <csignal>
+#include <utility>
+
+#include "media/codec.h"
+
+namespace framealign::media {
+namespace {
+constexpr Duration kShortWait = 250ms;
+}  // namespace
+
+Result<std::map<std::string, Selection::Place>> Selection::places() const {
+  std::map<std::string, Place> places;
+  for (size_t index = 0; index < cameras.size(); ++index) {
+    if (auto named = check_name(cameras[index]); !named) return failure("camera {}: {}", index + 1, named.error());
+    if (!places.emplace(cameras[index], Place{index}).second) return failure("{} is named twice", cameras[index]);
+  }
+  for (size_t index = 0; with_sound && index < cameras.size(); ++index) {
+    const std::string name = audio_name(cameras[index]);
+    if (check_name(name)) places.emplace(name, Place{index, true});
+  }
+  return places;
+}
+
+Result<std::unique_ptr<Feed>> Feed::open(const Selection& selection, OutputOptions options) {
+  auto places = selection.places();
+  if (!places) return tl::unexpected(places.error());
+  for (const auto& [name, place] : *places) options.cameras.push_back(name);
+  return Subscriber::open(options, selection.host).map([&](std::unique_ptr<Subscriber>&& subscriber) {
+    auto feed = std::make_unique<Feed>();
+    feed->places_ = std::move(*places);
+    feed->subscriber_ = std::move(subscriber);
+    feed->signals_ = feed->subscriber_->host().watch_signals({SIGINT, SIGTERM}, [self = feed.get()](int /*signal*/) {
+      self->stopping_ = true;
+      self->subscriber_->interrupt();
+    });
+    return feed;
+  });
+}
+
+const Group* Feed::next() {
+  const Group* group = subscriber_->next(kShortWait);
+  const std::string problem = group == nullptr ? output().problem() : "";
+  if (problem != std::exchange(problem_, problem) && !problem.empty()) host().log(Severity::warning, problem);
+  return group;
+}
+
+}  // namespace framealign::media

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "client/subscriber.h"
+
+namespace framealign::media {
+
+// Which cameras serve, record or clip takes, and from which cluster.
+struct Selection {
+  std::vector<std::string> cameras;
+  bool with_sound = true;
+  OutputOptions output;  // with its name, nodes and clock
+  HostOptions host;
+
+  struct Place {
+    size_t camera = 0;
+    bool sound = false;
+  };
+  // Of every name to subscribe to. Fails for a bad or repeated name.
+  Result<std::map<std::string, Place>> places() const;
+};
+
+// A subscriber to a selection, until SIGINT or SIGTERM.
+class Feed {
+ public:
+  // `options` starts as the selection's own.
+  static Result<std::unique_ptr<Feed>> open(const Selection& selection, OutputOptions options);
+
+  // Null after a short wait, so that the caller can look about. It logs what keeps groups from coming.
+  const Group* next();
+  bool stopping() const { return stopping_; }
+  Selection::Place place_of(const Camera& camera) const { return places_.at(camera.name); }
+  Output& output() { return subscriber_->output(); }
+  Host& host() { return subscriber_->host(); }
+
+ private:
+  std::map<std::string, Selection::Place> places_;
+  std::unique_ptr<Subscriber> subscriber_;
+  std::unique_ptr<Watch> signals_;
+  std::string problem_;
+  bool stopping_ = false;
+};
+
+}  // namespace framealign::media
