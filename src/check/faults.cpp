@@ -23,6 +23,11 @@ bool stops_traffic(const Event& event) {
          event.kind == EventKind::throttle;
 }
 
+// Machines and outputs talk only to nodes.
+bool cuts_nothing(const Event& event) {
+  return event.kind == EventKind::partition && event.target.kind != TargetKind::node && event.from > Peers::nodes;
+}
+
 Span span_of(const EventInfo& info, Duration recovery) { return {info.from, later_by(info.until, recovery)}; }
 
 // While a node's copies are gone, or out of reach for longer than a recorder need wait.
@@ -75,9 +80,10 @@ Faults::Faults(const RunInfo& run)
 void Faults::update(size_t event) {
   const EventInfo& info = run_.events[event];
   const Target& target = info.event.target;
+  if (cuts_nothing(info.event)) return;
   std::vector<size_t>& events = events_by_target_[{target.kind, target.first}];
   if (events.empty() || events.back() < event) events.push_back(event);
-  anywhere_.add(span_of(info, kMachineRecovery));
+  if (target.kind != TargetKind::node) at_any_client_.add(span_of(info, kMachineRecovery));
   if (target.kind == TargetKind::node) rebuild_cluster();
   if (target.kind == TargetKind::machine) rebuild_machine(target.first);
   if (target.kind == TargetKind::camera) rebuild_camera(target.first);
@@ -119,6 +125,7 @@ void Faults::rebuild_output(uint32_t index) {
   for_events_on(TargetKind::output, index, [&](const EventInfo& info) {
     faults.trouble.add(span_of(info, kOutputRecovery));
     if (info.event.kind == EventKind::pause) faults.pause_starts.add({info.from, info.from});
+    if (is_death(info.event.kind) && info.until == kNever) faults.dead_from = std::min(faults.dead_from, info.from);
   });
 }
 

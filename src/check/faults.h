@@ -28,6 +28,7 @@ struct CameraFaults {
 struct OutputFaults {
   Spans trouble;
   Spans pause_starts;
+  TrueTime dead_from = kNever;  // killed, with no restart
 };
 
 struct ClusterFaults {
@@ -46,7 +47,7 @@ class Faults {
   const CameraFaults& camera(uint32_t index) const { return cameras_[index]; }
   const OutputFaults& output(uint32_t index) const { return outputs_[index]; }
   const ClusterFaults& cluster() const { return cluster_; }
-  const Spans& anywhere() const { return anywhere_; }
+  const Spans& at_any_client() const { return at_any_client_; }
 
   // Whether, at some point of `span`, this machine's frames had been unable to be saved for longer than `limit`.
   bool cut_off_too_long(uint32_t machine, Span span, Duration limit) const;
@@ -65,7 +66,7 @@ class Faults {
   std::vector<CameraFaults> cameras_;
   std::vector<OutputFaults> outputs_;
   ClusterFaults cluster_;
-  Spans anywhere_;
+  Spans at_any_client_;
 };
 
 }  // namespace framealign::checking

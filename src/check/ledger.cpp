@@ -66,6 +66,7 @@ void Ledger::add(const SavedRow& row) {
     Fact& fact = at(place);
     if (!fact.taken() || fact.saved || fact.index < row.first || fact.index >= row.end) continue;
     fact.saved = true;
+    fact.saved_at = row.heard;
     ++findings_.figures().saved.part;
     findings_.ack_latency.add(row.heard - fact.handed);
   }

@@ -26,6 +26,7 @@ struct Fact {
   uint64_t hash = 0;
   TrueTime captured{};
   TrueTime handed{};
+  TrueTime saved_at{};
   TrueTime gop_start{};
   TrueTime needs_until{};  // the latest capture time of it and its references
   Duration worst_lag{};    // the longest that it or a reference spent in the encoder

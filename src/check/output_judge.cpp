@@ -274,10 +274,10 @@ bool OutputJudge::troubled(Span span) const {
   return state_.faults.trouble.overlaps(span) || findings_.faults.cluster().trouble.overlaps(span);
 }
 
-bool OutputJudge::gone_for_good() const { return state_.faults.trouble.overlaps({kNever, kNever}); }
+bool OutputJudge::long_dead() const { return state_.faults.dead_from < findings_.now - kSurvivableCut; }
 
 void OutputJudge::settle(TrueTime overdue, std::vector<uint64_t>& first_needed) {
-  if (gone_for_good()) overdue = std::max(overdue, findings_.now - kSurvivableCut);
+  if (long_dead()) overdue = std::max(overdue, findings_.now - kSurvivableCut);
   for (auto& [camera, track] : tracks_) {
     track.settle(passed_, overdue);
     first_needed[camera] = std::min(first_needed[camera], track.first_needed());
@@ -302,14 +302,15 @@ void OutputJudge::finish() {
 }
 
 TrueTime OutputJudge::may_subscribe_from() const {
-  if (gone_for_good()) return kNever;
+  if (long_dead()) return kNever;
   return std::max(passed_, findings_.run.start + state_.info.start - state_.info.rewind - kMaxLiveAge);
 }
 
 bool OutputJudge::drained() {
   const TrueTime now = findings_.now;
-  if (gone_for_good()) return true;
-  if (state_.faults.trouble.overlaps({now, now})) return false;
+  if (state_.faults.dead_from <= now) return true;
+  const std::optional<Span> trouble = state_.faults.trouble.first_overlap({now, now});
+  if (trouble && trouble->until != kNever) return false;
   if (now < findings_.run.start + state_.info.start + kTimeToSubscribe) return false;
   // A live output has had its chance once everything is past due, and close() names the rest.
   return state_.live() || std::ranges::all_of(tracks_, [](auto& entry) { return entry.second.all_accounted_for(); });

@@ -44,7 +44,7 @@ class OutputJudge {
   void check_add_was_prompt(uint32_t camera, TrueTime from);
   Span true_time_of(const OutputBatch& group) const;
   bool troubled(Span span) const;
-  bool gone_for_good() const;
+  bool long_dead() const;
 
   Findings& findings_;
   std::deque<Ledger>& ledgers_;

@@ -90,6 +90,8 @@ Json json_of(const EventInfo& info, size_t /*index*/) {
             {"from_ns", to_ns(info.from)},
             {"until_ns", info.until == TrueTime::max() ? kUnused : to_ns(info.until)}};
   if (event.disk != DiskFate::kept) json["disk"] = word_for(event.disk, kDiskFateNames);
+  if (event.kind == EventKind::partition)
+    json.update({{"from", word_for(event.from, kPeersNames)}, {"one_way", event.one_way}});
   if (event.kind == EventKind::congest) {
     json.update({{"floor_ms", event.floor_ms}, {"queue_ms", event.queue_ms}, {"loss", event.loss}});
   }
@@ -100,6 +102,7 @@ EventInfo event_in(const Json& json) {
   return {.event = {.kind = named<EventKind>(json.at("do"), kEventKindNames),
                     .target = or_throw(Target::parse(json.at("target").get<std::string>())),
                     .disk = named<DiskFate>(json.value("disk", "kept"), kDiskFateNames),
+                    .from = named<Peers>(json.value("from", "all"), kPeersNames),
                     .floor_ms = json.value("floor_ms", 0.0),
                     .queue_ms = json.value("queue_ms", 0.0),
                     .loss = json.value("loss", 0.0)},

@@ -9,6 +9,7 @@ constexpr Duration kTimelyMargin = 120ms;
 constexpr Duration kHandOverSlack = 100ms;  // a fault this soon after a due time may still catch the hand-over
 constexpr Duration kGuessError = 1s;        // of an unsynced frame's instant
 constexpr Duration kLookBack = 2s;          // from where a subscription certainly began to where it may have
+constexpr Duration kTimeToName = 90s;       // a fault that begins later than this does not excuse a missing gap
 constexpr uint64_t kNoHole = UINT64_MAX;
 
 }  // namespace
@@ -225,7 +226,8 @@ bool Track::close_debt(const Debt& debt, bool overdue) {
                       describe(fact), to_ms(due - fact.handed), describe_gap(fact));
   }
   if (!fact.saved || released_.find(fact.name) != nullptr) return true;
-  if (gap == nullptr && !beyond_reach(fact, findings_.now)) {
+  const TrueTime name_by = std::min(findings_.now, std::max(debt.passed, fact.saved_at) + kTimeToName);
+  if (gap == nullptr && !beyond_reach(fact, name_by)) {
     if (std::exchange(last_missing_, debt.place) + 1 == debt.place) {
       findings_.count(Breach::missing);
     } else {
@@ -264,7 +266,9 @@ bool Track::recorder_excused(const Fact& fact, const Debt& debt, const FrameRang
   if (camera.b_frames > 0 && ledger_.agent_died_soon_after(fact)) return true;  // its bundle may not be whole
   if (gap == nullptr) return false;
   if (gap->reason == GapReason::expired) {
-    const bool fell_behind = output_.info.rewind > 0s || faults_.anywhere().overlaps({fact.captured, debt.passed});
+    const Span waiting{fact.captured, debt.passed};
+    const bool fell_behind = output_.info.rewind > 0s || faults_.at_any_client().overlaps(waiting) ||
+                             faults_.cluster().cannot_save.overlaps(waiting);
     return fell_behind && debt.passed - fact.captured > findings_.run.history;
   }
   const bool unsynced = gap->reason == GapReason::unsynced || gap->reason == GapReason::awaiting_keyframe;

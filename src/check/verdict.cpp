@@ -120,6 +120,7 @@ std::string Verdict::text() const {
                            : fmt::format("  BROKEN  {:9} {} ({})\n", line.name, line.figures, broken);
   }
   std::vector<std::string> gaps;
+  gaps.reserve(figures.gap_frames.size());
   for (const auto& [reason, frames] : figures.gap_frames) gaps.push_back(fmt::format("{} {}", frames, reason));
   if (gaps.empty()) gaps.emplace_back("none");
   text += fmt::format("  delivered: {}; on air: {}; frames in gaps: {}\n", percent(figures.delivered),

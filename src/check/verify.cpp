@@ -161,6 +161,7 @@ Result<Verdict> verify_record(const std::filesystem::path& folder, Duration refe
   const Result<RunInfo> run = load_run(folder);
   if (!run) return failure("{}", run.error());
   std::vector<std::unique_ptr<RecordedClient>> clients;
+  clients.reserve(run->machines() + run->outputs.size());
   for (uint32_t machine = 0; machine < run->machines(); ++machine) {
     clients.push_back(std::make_unique<RecordedGenerator>(folder, *run, machine));
   }

@@ -181,6 +181,7 @@ TEST(Checker, ExcusesWithholdingOnlyForOwnFaultsOrTwoNodes) {
   EXPECT_FALSE(excuses_withholding(event("partition", "machine:0", 2)));
   EXPECT_FALSE(excuses_withholding(event("partition", "machine:0", 13)));
   EXPECT_FALSE(excuses_withholding(event("step_clock", "machine:0", 10, "ms = 500")));
+  EXPECT_FALSE(excuses_withholding(event("partition", "machine:0", 10, "from = 'outputs'")));
   EXPECT_FALSE(excuses_withholding(event("stall", "machine:0", 10)));
   EXPECT_FALSE(excuses_withholding(event("pause", "output:1", 11)));
   EXPECT_FALSE(excuses_withholding(event("kill", "node:0", 10) + event("pause", "node:0", 10)));

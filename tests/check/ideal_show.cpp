@@ -15,6 +15,12 @@ constexpr Duration kLongestDrain = 200s;
 
 bool is_frame_of(const OutputRow& row, uint32_t camera) { return row.kind == RowKind::frame && row.camera == camera; }
 
+void give_until(TrueTime now, std::span<const OutputBatch>& batches, RowSink& sink) {
+  for (; !batches.empty() && batches.front().received <= now; batches = batches.subspan(1)) {
+    if (!batches.front().rows.empty()) sink.take(batches.front());
+  }
+}
+
 }  // namespace
 
 IdealShow::IdealShow(const std::string& scenario) : plan(make_plan(parse_scenario(scenario, "ideal.toml").value())) {
@@ -87,7 +93,7 @@ Verdict IdealShow::judge(const std::optional<std::filesystem::path>& record) {
   const TrueTime end = kStart + plan.duration;
   auto frame = frames.begin();
   auto event = plan.events.begin();
-  std::vector<size_t> given(groups.size());
+  std::vector<std::span<const OutputBatch>> to_come(groups.begin(), groups.end());
   TrueTime now = kStart;
   for (; now < end + kLongestDrain; now += kStep) {
     for (; event != plan.events.end() && kStart + event->at <= now; ++event) {
@@ -102,11 +108,7 @@ Verdict IdealShow::judge(const std::optional<std::filesystem::path>& record) {
     for (uint32_t machine = 0; frame == frames.end() && machine < plan.machines.size(); ++machine) {
       audit->take(CaptureBatch{.machine = machine, .finished = true});
     }
-    for (size_t output = 0; output < groups.size(); ++output) {
-      for (size_t& next = given[output]; next < groups[output].size() && groups[output][next].received <= now; ++next) {
-        if (!groups[output][next].rows.empty()) audit->take(groups[output][next]);
-      }
-    }
+    for (std::span<const OutputBatch>& batches : to_come) give_until(now, batches, *audit);
     audit->advance(now);
     if (audit->drained() && !drained_after) drained_after = now - end;
   }
