@@ -9,6 +9,7 @@ namespace framealign::cli {
 namespace {
 
 constexpr Duration kAnswerWithin = 5s;
+constexpr Duration kRetryInterval = 250ms;
 constexpr Duration kElectionWithin = 15s;
 
 struct OrderArguments {
@@ -29,6 +30,17 @@ Result<> give_order(RealHost& host, const Address& node, CommandKind kind) {
   link.send(Command{kind});
   if (!host.run_until([&] { return error.has_value(); }, host.now() + kAnswerWithin)) error = "it does not answer";
   return error->empty() ? Result<>() : failure("{}", *error);
+}
+
+// For a moment after the others die, a node still counts on them, and refuses.
+Result<> insist_on_promotion(RealHost& host, const Address& node) {
+  const MachineTime deadline = host.now() + kAnswerWithin;
+  Result<> accepted = give_order(host, node, CommandKind::promote);
+  while (!accepted && host.now() < deadline) {
+    host.run_until(host.now() + kRetryInterval);
+    accepted = give_order(host, node, CommandKind::promote);
+  }
+  return accepted;
 }
 
 // Draining could never end, for want of a place for the second copies.
@@ -74,9 +86,9 @@ Result<int> run_order(const OrderArguments& arguments, CommandKind kind) {
   if (node == nullptr) return failure("no running node is named {}; `framealign status` lists them", arguments.node);
 
   const bool drains = kind == CommandKind::drain;
-  const Result<> accepted = (drains ? check_can_leave(overview, node->name) : Result<>()).and_then([&] {
-    return give_order(**host, node->address, kind);
-  });
+  const auto order_drain = [&] { return give_order(**host, node->address, CommandKind::drain); };
+  const Result<> accepted =
+      drains ? check_can_leave(overview, node->name).and_then(order_drain) : insist_on_promotion(**host, node->address);
   if (!accepted) return failure("{}: {}", node->name, accepted.error());
   return drains ? await_departure(monitor, node->name) : await_promotion(monitor, node->name);
 }
