@@ -1,0 +1,1 @@
+framealign_python_tests(operations)

@@ -1,0 +1,98 @@
+"""The installed libraries, through the examples, and the Python package's own behaviour."""
+import itertools
+import os
+import re
+import subprocess
+import sys
+import time
+import unittest
+from collections.abc import Iterator
+from pathlib import Path
+
+import framealign
+from cluster import BUILD, PATIENCE, Cluster
+
+
+def frames_from(subscriber: framealign.Subscriber) -> Iterator[list[framealign.Frame]]:
+    deadline = time.monotonic() + PATIENCE
+    while time.monotonic() < deadline:
+        group = subscriber.next(1)
+        if group and group.frames:
+            yield group.frames
+    raise TimeoutError(subscriber.problem())
+
+
+class InstalledTest(unittest.TestCase):
+    def test_examples_built_against_an_installation_publish_and_get_groups(self) -> None:
+        cluster = self.enterContext(Cluster())
+        prefix, built = cluster.folder / "prefix", cluster.folder / "built"
+        examples = prefix / "share/framealign/examples"
+        steps: list[list[str | Path]] = [["--install", BUILD, "--prefix", prefix],
+                                         ["-S", examples, "-B", built, "-GNinja", f"-DCMAKE_PREFIX_PATH={prefix}"],
+                                         ["--build", built]]
+        for step in steps:
+            subprocess.run(["cmake", *step], check=True, stdout=subprocess.DEVNULL)
+        cluster.environment["PYTHONPATH"] = str(prefix / "lib/python3/dist-packages")
+
+        def example(name: str, language: str) -> list[str | Path]:
+            return [sys.executable, examples / f"{name}.py"] if language == "py" else [built / f"{name}_{language}"]
+
+        languages = ["c", "cpp", "py"]
+        for language in languages:
+            with (cluster.folder / language).open("w") as log:
+                cluster.start(*example("subscribe", language), *languages, stdout=log)
+        publishers = [cluster.start(*example("publish", language), language) for language in languages]
+        self.assertEqual([publisher.wait(PATIENCE) for publisher in publishers], [0, 0, 0])
+        for language in languages:
+            heard = re.findall(r"group \d+: (\w+) has 8 bytes", (cluster.folder / language).read_text())
+            self.assertEqual(sorted(set(heard)), languages)
+
+
+class PythonTest(unittest.TestCase):
+    def test_groups_hold_one_exposure_and_a_cursor_goes_on_where_it_stopped(self) -> None:
+        cluster = self.enterContext(Cluster())
+        cluster.start_cameras(3)
+        with framealign.Subscriber(["cam-0", "cam-1"], settings=cluster.settings, complete=True) as subscriber:
+            groups = list(itertools.islice(frames_from(subscriber), 70))
+            cursor = subscriber.cursor()
+        with framealign.Subscriber(settings=cluster.settings, complete=True, cursor=cursor) as subscriber:
+            groups += itertools.islice(frames_from(subscriber), 70)
+            subscriber.drop_camera("cam-0")
+            subscriber.add_camera("cam-2")
+            next(frames for frames in frames_from(subscriber) if {f.camera for f in frames} == {"cam-1", "cam-2"})
+
+        first = int.from_bytes(groups[0][0].data, "little")
+        for number, frames in enumerate(groups, first):
+            self.assertEqual([frame.data for frame in frames], [number.to_bytes(1000, "little")] * 2)
+
+    def test_a_publisher_comes_back_after_its_agent_restarts(self) -> None:
+        cluster = self.enterContext(Cluster())
+        cluster.start_cameras(1)
+        with framealign.Subscriber(["cam-0"], settings=cluster.settings) as subscriber:
+            first_run = next(frames_from(subscriber))[0].run
+            cluster.agent.kill()
+            cluster.agent.wait()
+            cluster.start(cluster.program, "agent")
+            resumed = next(frames[0] for frames in frames_from(subscriber) if frames[0].run != first_run)
+        self.assertTrue(resumed.key)
+
+    def test_without_an_agent_frames_are_left_out_and_nothing_is_called_saved(self) -> None:
+        with framealign.Publisher(settings=os.devnull, socket="/nonexistent/agent.sock") as publisher:
+            camera = publisher.open_camera("cam")
+            self.assertFalse(camera.send(b"frame", 0, key=True))
+            self.assertIn("no agent at unix:/nonexistent/agent.sock", camera.problem())
+            self.assertFalse(publisher.finish(0))
+
+    def test_bad_input_raises(self) -> None:
+        with framealign.Publisher(settings=os.devnull, socket="/nonexistent/agent.sock") as publisher:
+            self.assertRaisesRegex(framealign.Error, "control characters", publisher.open_camera, "a\nb")
+            camera = publisher.open_camera("cam")
+            self.assertRaisesRegex(framealign.Error, "a frame needs", camera.send, bytes(31 << 20), 0, key=True)
+        self.assertRaisesRegex(framealign.Error, "closed", camera.problem)
+        self.assertRaisesRegex(framealign.Error, "HOST:PORT", framealign.Subscriber, ["cam"], nodes="nowhere")
+        self.assertRaises(framealign.Error, framealign.Subscriber, ["cam"], settings=os.devnull, delay=5)
+        self.assertRaises(framealign.Error, framealign.Subscriber, settings=os.devnull, cursor=b"not a cursor")
+
+
+if __name__ == "__main__":
+    unittest.main()
