@@ -69,7 +69,7 @@ class Barrier final : public Output, private Feeds::Observer {
     if (!next.seal) return nullptr;
 
     begin_group(next.seal->instant, next.seal->due, now->cluster.era);
-    rules_.sealed = next.seal->too_old ? group_.instant : group_.instant - 1ns;
+    if (next.seal->too_old) rules_.sealed = group_.instant;
     for (Feed* feed : feeds_.active()) {
       if (!feed->track.seal(group_, feed->supply.newest_run())) continue;
       (feed->supply.blind(now->machine) ? group_.blind : group_.late).push_back(&feed->track.camera());

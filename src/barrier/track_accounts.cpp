@@ -86,7 +86,7 @@ void Track::retire_windows(Group& group, RunId newest_run) {
 void Track::name_the_rest(Group& group, RunId newest_run) {
   Progress& progress = state_.progress;
   if (!owes_nothing() && !knows_next_frame(newest_run)) {
-    const GapReason reason = lateness_at(progress.last_time);
+    const GapReason reason = lateness_at(std::max(progress.last_time, state_.windows.front().from));
     if (progress.run != 0 && !progress.ended) add_gap(group, progress.run, progress.seq, Gap::kToEndOfRun, reason);
     const RunId first =
         progress.run == 0 ? newest_run : std::max(progress.run + 1, first_run_of(tenure_of(newest_run)));
@@ -121,6 +121,7 @@ void Track::account_through(ClusterTime time, Group& group) {
 void Track::carry_out(Walk& walk, const InHand& item, Verdict verdict, Group& group) {
   const EntryHeader& header = item.entry.header;
   const size_t bundle_at = walk.at;
+  if (verdict.fate == Fate::release && header.instant != group.instant) verdict = {Fate::gap, GapReason::late};
   // Two eras could meet at one instant only by chance, but a group never mixes them.
   if (verdict.fate == Fate::release && !group.frames.empty() && header.era != group.era) {
     verdict = {Fate::gap, GapReason::unsynced};
@@ -149,7 +150,8 @@ void Track::name_hole(const Progress& progress, const Hole& hole, Group& group) 
   const Window* window = first_window_in(progress.last_time, hole.reach);
   if (window == nullptr) return;
   const auto overflowed = dropped_.first_from(progress.next());
-  GapReason reason = hole.resume <= given_up_before_ ? given_up_reason_ : lateness_at(progress.last_time);
+  GapReason reason =
+      hole.resume <= given_up_before_ ? given_up_reason_ : lateness_at(std::max(progress.last_time, window->from));
   if (overflowed && overflowed->start() < hole.resume) reason = GapReason::agent_overflow;
 
   const bool same_run = hole.resume.run == progress.run;

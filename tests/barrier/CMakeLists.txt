@@ -1,0 +1,1 @@
+framealign_tests(barrier fa_barrier)

@@ -1,0 +1,224 @@
+#include "barrier/track.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <map>
+#include <random>
+
+namespace framealign {
+namespace {
+
+constexpr RunId kRun = first_run_of(9);
+constexpr FrameRate kRate{100, 1};
+constexpr uint64_t kGop = 10;
+
+ClusterTime instant_of(uint64_t frame) { return ClusterTime(1s) + kRate.period() * frame; }
+
+// GOPs of ten, in decode order: I, then three times P B B.
+EntryHeader header_at(uint64_t index, RunId run = kRun, uint64_t first_frame = 0) {
+  const uint64_t place = index % kGop;
+  const uint64_t offset = place == 0 ? 0 : (place - 1) % 3;
+  const uint64_t first = index - offset;
+  const uint64_t seq = place == 0 ? index : first + (offset + 2) % 3;
+  EntryHeader header{run, index, seq, instant_of(first_frame + first), instant_of(first_frame + seq)};
+  header.rate = kRate;
+  header.key = place == 0;
+  header.bundle_offset = static_cast<uint8_t>(offset);
+  header.bundle_size = place == 0 ? 1 : 3;
+  return header;
+}
+
+// A live output of one camera, which seals one instant for each frame period.
+class LiveTrack {
+ public:
+  explicit LiveTrack(uint64_t first_frame = 0) : next_frame_(first_frame) {
+    rules_.sealed = instant_of(first_frame) - 1ns;
+    start({.camera = "camera"});
+    track_->subscribe(instant_of(first_frame));
+  }
+
+  void give(uint64_t first, uint64_t end, RunId run = kRun, uint64_t first_frame = 0) {
+    for (uint64_t index = first; index < end; ++index) give(header_at(index, run, first_frame));
+  }
+  void give(const EntryHeader& header) { track_->accept({header}, true); }
+
+  void seal_before(uint64_t frame) {
+    for (; next_frame_ < frame; ++next_frame_) {
+      Group group{.instant = instant_of(next_frame_)};
+      const bool promised = track_->outlook().release == group.instant;
+      if (track_->seal(group, kRun)) late.push_back(next_frame_);
+      rules_.sealed = group.instant;
+      EXPECT_EQ(group.frames.size(), promised && group.dropped.empty() ? 1 : 0);
+      note(group);
+    }
+  }
+
+  void close() {
+    Group group{.instant = rules_.sealed + 1ns};
+    track_->close(group, kRun);
+    note(group);
+  }
+
+  void restart_from_cursor() {
+    start(decode_cursor(encode_cursor({.delay = 1s, .tracks = {track_->state()}})).value().tracks.front());
+  }
+
+  Track& track() { return *track_; }
+
+  std::string story;  // released frames by seq, and gaps as [first-last reason]
+  std::vector<uint64_t> released;
+  std::vector<Gap> gaps;
+  std::vector<uint64_t> decoded;
+  std::vector<uint64_t> late;
+
+ private:
+  void start(TrackState state) {
+    track_ = std::make_unique<Track>(std::move(state), 0, rules_);
+    track_->give_up_through(ClusterTime::max());
+  }
+
+  void note(const Group& group) {
+    for (const Gap& gap : group.gaps) {
+      gaps.push_back(gap);
+      story +=
+          fmt::format("[{}-{} {}] ", gap.first_seq,
+                      gap.last_seq == Gap::kToEndOfRun ? "end" : std::to_string(gap.last_seq), name_of(gap.reason));
+    }
+    for (const Frame& frame : group.frames) {
+      released.push_back(frame.header.seq);
+      story += fmt::format("{} ", frame.header.seq);
+    }
+    for (const Frame& frame : group.to_decode) decoded.push_back(frame.header.index);
+  }
+
+  ReleaseRules rules_{.decode_order = true};
+  std::unique_ptr<Track> track_;
+  uint64_t next_frame_;
+};
+
+TEST(Track, ReleasesInCaptureOrderAndOffersReferencesFirst) {
+  LiveTrack live;
+  live.give(0, 7);
+  live.seal_before(2);
+  EXPECT_EQ(live.story, "0 1 ");
+  EXPECT_EQ(live.decoded, (std::vector<uint64_t>{0, 1, 2}));
+  EXPECT_TRUE(live.late.empty());
+}
+
+TEST(Track, ALateBFrameCostsTheRestOfItsGopButNotItsReference) {
+  LiveTrack live;
+  live.give(0, 1);
+  live.seal_before(2);
+  live.give(1, 11);
+  live.seal_before(5);
+  EXPECT_EQ(live.story, "0 [1-1 late] [2-2 awaiting_keyframe] 3 [4-4 awaiting_keyframe] ");
+  EXPECT_EQ(live.late, std::vector<uint64_t>{1});
+  live.seal_before(11);
+  EXPECT_EQ(live.released, (std::vector<uint64_t>{0, 3, 10}));
+}
+
+TEST(Track, AnUnsyncedReferenceHoldsBackTheFramesShownBeforeIt) {
+  LiveTrack live;
+  EntryHeader reference = header_at(1);
+  reference.kind = EntryKind::unsynced;
+  live.give(reference);
+  live.give(0, 4);
+  live.seal_before(4);
+  EXPECT_EQ(live.story, "0 [1-1 awaiting_keyframe] [2-2 awaiting_keyframe] [3-3 unsynced] ");
+}
+
+TEST(Track, NamesAHoleOnceWhatFollowsItIsDue) {
+  LiveTrack live;
+  live.give(0, 4);
+  live.give(10, 11);
+  live.seal_before(11);
+  live.give(4, 10);
+  live.seal_before(12);
+  EXPECT_EQ(live.story, "0 1 2 3 [4-9 late] 10 ");
+}
+
+TEST(Track, ANewerRunEndsTheOlderOne) {
+  LiveTrack live;
+  live.give(0, 1);
+  live.give(0, 1, first_run_of(10), 5);
+  live.seal_before(6);
+  EXPECT_EQ(live.story, "0 [1-end source_ended] 0 ");
+}
+
+TEST(Track, NamesARunThatTurnsUpAfterItsSuccessor) {
+  LiveTrack live;
+  live.give(0, 1);
+  live.give(0, 1, first_run_of(10), 5);
+  live.seal_before(6);
+  live.give(0, 4, kRun + 1, 2);
+  live.seal_before(8);
+  ASSERT_EQ(live.gaps.size(), 2);
+  EXPECT_EQ(std::tuple(live.gaps[1].run, live.gaps[1].first_seq, live.gaps[1].last_seq),
+            std::tuple(kRun + 1, 0, Gap::kToEndOfRun));
+}
+
+TEST(Track, JoiningMidGopNamesOnlyTheSubscribedFrames) {
+  LiveTrack live(8);
+  live.give(10, 11);
+  live.seal_before(11);
+  EXPECT_EQ(live.story, "[8-9 late] 10 ");
+}
+
+TEST(Track, ADropWaitsForTheBundleAndStillNamesLateFrames) {
+  LiveTrack whole;
+  whole.give(0, 10);
+  whole.seal_before(2);
+  whole.track().unsubscribe();
+  whole.seal_before(10);
+  EXPECT_EQ(whole.story, "0 1 2 3 ");
+  EXPECT_TRUE(whole.track().owes_nothing());
+
+  LiveTrack behind;
+  behind.give(0, 1);
+  behind.seal_before(3);
+  behind.track().unsubscribe();
+  behind.seal_before(6);
+  EXPECT_FALSE(behind.track().owes_nothing());
+  behind.give(1, 7);
+  behind.seal_before(8);
+  EXPECT_EQ(behind.story, "0 [1-2 late] ");
+  EXPECT_TRUE(behind.track().owes_nothing());
+}
+
+TEST(Track, EveryFrameIsNamedOnceAndIsDecodableThroughLossesAndRestarts) {
+  constexpr uint64_t kFrames = 200;
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    std::vector<uint64_t> arrival(kFrames);
+    for (uint64_t index = 0; index < kFrames; ++index)
+      arrival[index] = index + (random() % 12 == 0 ? random() % 30 : 0);
+    LiveTrack live;
+    for (uint64_t now = 0; now < kFrames + 6; ++now) {
+      if (random() % 10 == 0) live.restart_from_cursor();
+      for (uint64_t index = 0; index < kFrames; ++index) {
+        if (arrival[index] <= now) live.give(index, index + 1);
+      }
+      if (now >= 6) live.seal_before(now - 5);
+    }
+    live.close();
+
+    std::map<uint64_t, int> named;
+    for (const uint64_t seq : live.released) ++named[seq];
+    for (const Gap& gap : live.gaps) {
+      for (uint64_t seq = gap.first_seq; seq <= std::min(gap.last_seq, kFrames - 1); ++seq) ++named[seq];
+    }
+    for (uint64_t seq = 0; seq < kFrames; ++seq) ASSERT_EQ(named[seq], 1) << "frame " << seq;
+
+    ASSERT_EQ(live.decoded.size(), live.released.size());
+    for (size_t at = 0; at < live.decoded.size(); ++at) {
+      const uint64_t index = live.decoded[at];
+      ASSERT_TRUE(std::ranges::binary_search(live.released, header_at(index).seq));
+      ASSERT_TRUE(index % kGop == 0 || (at > 0 && live.decoded[at - 1] == index - 1)) << "index " << index;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace framealign

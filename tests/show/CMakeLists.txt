@@ -1,0 +1,1 @@
+framealign_tests(show fa_node fa_agent fa_world)

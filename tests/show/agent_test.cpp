@@ -1,0 +1,133 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "show/rig.h"
+#include "wire/store_messages.h"
+
+namespace framealign::rig {
+namespace {
+
+using testing::HasSubstr;
+
+TEST(Agent, ASecondAgentIsToldThatTheNameIsTaken) {
+  Rig rig;
+  const Machine& first = rig.on_air(rig.add_machine());
+  const Machine& second = rig.add_machine();
+  rig.world.run_for(20s);
+  EXPECT_EQ(first.state.condition, CameraCondition::aligned);
+  EXPECT_EQ(second.state.condition, CameraCondition::refused);
+  EXPECT_THAT(second.state.reason, HasSubstr("\"machine0\" already has"));
+  EXPECT_TRUE(second.taken.empty());
+}
+
+TEST(Agent, OfTwoThatStartTogetherExactlyOneGetsTheName) {
+  Rig rig;
+  const Machine& first = rig.add_machine();
+  const Machine& second = rig.add_machine();
+  rig.world.run_for(15s);
+  EXPECT_NE(first.taken.empty(), second.taken.empty());
+}
+
+TEST(Agent, AWaitingSpareDoesNotTakeTheNameWhenEveryNodeRestarts) {
+  Rig rig;
+  const Machine& first = rig.on_air(rig.add_machine());
+  const Machine& spare = rig.add_machine();
+  rig.world.run_for(3s);
+  for (const Rig::Seat& seat : rig.seats) seat.computer->lose_power();
+  rig.world.run_for(4s);
+  for (size_t node = 0; node < rig.seats.size(); ++node) rig.start_node(node);
+  rig.world.run_for(15s);
+  EXPECT_EQ(first.state.condition, CameraCondition::aligned);
+  EXPECT_TRUE(spare.taken.empty());
+}
+
+TEST(Agent, ASpareTakesOverWithinFiveSecondsAndTheOldOneDisplacesNothing) {
+  Rig rig;
+  Machine& old = rig.on_air(rig.add_machine());
+  const Viewer& live = rig.add_viewer({});
+  const Viewer& recorder = rig.add_viewer({.mode = OutputMode::complete});
+  rig.world.run_for(3s);
+  old.computer.cut_off();
+  const Machine& spare = rig.add_machine();
+  ASSERT_TRUE(rig.world.run_until([&] { return !spare.saved.empty(); }, 5s));
+  rig.world.run_for(10s);
+  old.computer.heal();
+  rig.world.run_for(15s);
+
+  EXPECT_EQ(old.state.condition, CameraCondition::refused);
+  EXPECT_EQ(old.saved.size(), old.taken.size());
+  EXPECT_EQ(spare.state.condition, CameraCondition::aligned);
+  for (const Viewer* viewer : {&live, &recorder}) {
+    EXPECT_EQ(viewer->mentions(old.taken.rbegin()->first), 1);
+    for (size_t at = 50; at + 100 < spare.saved.size(); ++at) {
+      ASSERT_TRUE(viewer->got(spare.saved[at], spare.taken.at(spare.saved[at]))) << at;
+    }
+  }
+}
+
+TEST(Agent, WithTooFewNodesItSaysSoStaysWithinItsCapAndNamesWhatItDropped) {
+  constexpr size_t kCap = size_t{5} << 20;
+  Rig rig;
+  Machine& machine = rig.on_air(rig.add_machine("camera", kCap));
+  const Viewer& recorder = rig.add_viewer({.mode = OutputMode::complete});
+  rig.world.run_for(2s);
+  const size_t first_watched = machine.saved.size();
+  machine.computer.cut_off();
+  rig.world.run_for(15s);
+  const UplinkReport report = machine.agent->uplink_report();
+  EXPECT_THAT(report.problem, HasSubstr("not being saved"));
+  EXPECT_LE(report.unsaved_bytes, kCap + (size_t{100} << 10));
+  EXPECT_GT(report.dropped_frames, 400);
+
+  machine.computer.heal();
+  rig.world.run_for(10s);
+  // Some that it dropped were already on their way, and arrived after all.
+  EXPECT_GT(recorder.gapped(GapReason::agent_overflow), 300);
+  EXPECT_EQ(recorder.gapped(GapReason::late) + recorder.gapped(GapReason::lost), 0);
+  for (Position frame = machine.saved[first_watched]; frame.index + 100 < machine.taken.size(); ++frame.index) {
+    ASSERT_EQ(recorder.mentions(frame), 1) << frame.index;
+  }
+  for (size_t at = first_watched; at + 100 < machine.saved.size(); ++at) {
+    ASSERT_TRUE(recorder.got(machine.saved[at], machine.taken.at(machine.saved[at]))) << at;
+  }
+}
+
+TEST(Agent, OneNodeAloneAcknowledgesNothing) {
+  Rig rig;
+  const Machine& machine = rig.on_air(rig.add_machine());
+  rig.seats[1].drive->full = rig.seats[2].drive->full = true;
+  rig.world.run_for(100ms);
+  const size_t saved = machine.saved.size();
+  rig.world.run_for(5s);
+  EXPECT_EQ(machine.saved.size(), saved);
+  EXPECT_THAT(machine.agent->uplink_report().problem, HasSubstr("refuses writes"));
+
+  rig.seats[2].drive->full = false;
+  rig.world.run_for(10s);
+  EXPECT_LT(machine.taken.size() - machine.saved.size(), 5);
+}
+
+TEST(BadInput, ClosesThatLinkWithAReasonAndHarmsNothingElse) {
+  Rig rig;
+  rig.on_air(rig.add_machine());
+  const Viewer& live = rig.add_viewer({});
+  rig.world.run_for(2s);
+  const size_t frames_before = live.frames();
+
+  const Caller& from_the_future = rig.call_node({.version = 2, .name = "caller"});
+  const Caller& malformed = rig.call_node({.purpose = Purpose::read, .name = "caller"});
+  malformed.link->send(static_cast<uint8_t>(Subscribe::kType), bytes_of("x"), {});
+  const Caller& corrupt = rig.call_node({.purpose = Purpose::publish, .name = "caller"});
+  wire::send(*corrupt.link, Claim{0, "other", first_run_of(1)});
+  wire::send(*corrupt.link, Put{.header{.run = first_run_of(1), .hash = 1}}, Bytes::copy_of(bytes_of("frame")));
+  rig.world.run_for(2s);
+
+  EXPECT_THAT(from_the_future.goodbye, HasSubstr("version 2 is not supported"));
+  EXPECT_THAT(malformed.goodbye, HasSubstr("malformed"));
+  EXPECT_THAT(corrupt.goodbye, HasSubstr("checksum"));
+  EXPECT_TRUE(from_the_future.closed && malformed.closed && corrupt.closed);
+  EXPECT_NEAR(static_cast<double>(live.frames() - frames_before), 100, 1);
+}
+
+}  // namespace
+}  // namespace framealign::rig

@@ -1,0 +1,141 @@
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "show/rig.h"
+
+namespace framealign::rig {
+namespace {
+
+// Each test runs with the barrier in the library, and with it in a node.
+class OutputTest : public testing::TestWithParam<bool> {
+ protected:
+  Viewer& watch(OutputOptions options) {
+    options.through_node = GetParam();
+    return rig_.add_viewer(std::move(options));
+  }
+  void expect_all_of_history(const std::vector<Position>& frames) {
+    const Viewer& replay = watch({.mode = OutputMode::complete, .start = ClusterTime(1ns), .keep_unaligned = true});
+    rig_.world.run_for(10s);
+    std::map<Position, uint64_t> got;
+    for (const Group& group : replay.groups) {
+      for (const auto* list : {&group.frames, &group.unaligned}) {
+        for (const Frame& frame : *list) got[frame.header.position()] = hash_of(frame.payload.view());
+      }
+    }
+    for (const Position& frame : frames) ASSERT_EQ(got[frame], machine_.taken.at(frame)) << frame.index;
+    EXPECT_EQ(std::ranges::adjacent_find(replay.groups, std::greater_equal(), &Group::instant), replay.groups.end());
+  }
+
+  Rig rig_;
+  Machine& machine_ = rig_.on_air(rig_.add_machine());
+};
+
+INSTANTIATE_TEST_SUITE_P(ThroughNode, OutputTest, testing::Bool());
+
+TEST_P(OutputTest, AnInstantPictureStartsFromTheLastKeyframe) {
+  rig_.world.run_for(2200ms);
+  const Viewer& viewer = watch({.instant_picture = true});
+  rig_.world.run_for(1s);
+  std::vector<EntryHeader> decoded;
+  for (const Group& group : viewer.groups) {
+    for (const Frame& frame : group.to_decode) decoded.push_back(frame.header);
+  }
+  ASSERT_GT(decoded.size(), viewer.frames());
+  EXPECT_TRUE(decoded.front().key);
+  EXPECT_EQ(decoded.back().index - decoded.front().index + 1, decoded.size());
+  EXPECT_EQ(viewer.groups.front().added.size(), 1);
+  EXPECT_GT(viewer.groups[0].frames.size() + viewer.groups[1].frames.size(), 0);
+  EXPECT_EQ(viewer.gapped(GapReason::awaiting_keyframe), 0);
+}
+
+TEST_P(OutputTest, UnsyncedFramesJoinNoGroupButCanBeFetched) {
+  const Viewer& viewer = watch({});
+  rig_.world.run_for(1s);
+  machine_.doubt("a test says so");
+  rig_.world.run_for(200ms);
+  const auto [frame, hash] = *machine_.taken.rbegin();
+  machine_.doubt("");
+  rig_.world.run_for(5s);
+  EXPECT_EQ(viewer.gapped(GapReason::unsynced), 10);
+  EXPECT_FALSE(viewer.got(frame, hash));
+
+  std::vector<Result<Frame>> answers;
+  for (const uint64_t seq : {frame.index, frame.index + 100'000}) {
+    viewer.output->fetch("camera", frame.run, seq, [&](Result<Frame> answer) { answers.push_back(std::move(answer)); });
+    rig_.world.run_for(1s);
+  }
+  ASSERT_EQ(answers.size(), 2);
+  EXPECT_EQ(hash_of(answers[0].value().payload.view()), hash);
+  EXPECT_FALSE(answers[1].has_value());
+  expect_all_of_history({frame});
+}
+
+TEST_P(OutputTest, AutoDelayStartsJustAboveTheSlowestCamera) {
+  const Viewer& viewer = watch({.auto_delay = true});
+  rig_.world.run_for(10s);
+  ASSERT_GT(viewer.frames(), 400);
+  for (const Group& group : viewer.groups) ASSERT_NEAR(to_ms(group.due - group.instant), 240, 5);
+  EXPECT_EQ(viewer.gapped(GapReason::late), 0);
+}
+
+TEST_P(OutputTest, AnUnknownCameraDoesNotHoldARecorderUp) {
+  const Viewer& recorder = watch({.cameras = {"camera", "misspelt"}, .mode = OutputMode::complete});
+  rig_.world.run_for(10s);
+  EXPECT_GT(recorder.frames(), 240);
+}
+
+TEST_P(OutputTest, ARecorderStopsWaitingForADeadCameraAfterItsPatience) {
+  Machine& doomed = rig_.on_air(rig_.add_machine("doomed"));
+  const Viewer& recorder = watch({.cameras = {"camera", "doomed"}, .mode = OutputMode::complete, .patience = 10s});
+  rig_.world.run_for(2s);
+  doomed.computer.lose_power();
+  rig_.world.run_for(8s);
+  const size_t while_waiting = recorder.frames();
+  EXPECT_LT(while_waiting, 210);
+  rig_.world.run_for(8s);
+  EXPECT_GT(recorder.frames(), while_waiting + 500);
+  EXPECT_EQ(recorder.groups.back().late.size(), 1);
+}
+
+TEST_P(OutputTest, ALiveOutputGoesOnThroughEachNodesDeath) {
+  const Viewer& viewer = watch({});
+  rig_.world.run_for(3s);
+  const size_t first = machine_.saved.size();
+  for (size_t node = 0; node < rig_.seats.size(); ++node) {
+    rig_.seats[node].computer->lose_power();
+    rig_.world.run_for(4s);
+    rig_.start_node(node);
+    rig_.world.run_for(6s);
+  }
+  size_t missed = 0;
+  for (size_t at = first; at + 100 < machine_.saved.size(); ++at) {
+    ASSERT_EQ(viewer.mentions(machine_.saved[at]), 1);
+    missed += viewer.got(machine_.saved[at], machine_.taken.at(machine_.saved[at])) ? 0 : 1;
+  }
+  EXPECT_LE(missed, GetParam() ? 3 * 100 : 0);  // 2 s for each death
+}
+
+TEST_P(OutputTest, EverySavedFrameOutlivesAPowerLossOfTheWholeCluster) {
+  rig_.world.run_for(3s);
+  for (const Rig::Seat& seat : rig_.seats) seat.computer->lose_power();
+  machine_.computer.lose_power();
+  rig_.world.run_for(5s);
+  for (size_t node = 0; node < rig_.seats.size(); ++node) rig_.start_node(node);
+  rig_.world.run_for(10s);
+  expect_all_of_history(machine_.saved);
+}
+
+TEST_P(OutputTest, WipingEachNodeInTurnLosesNothing) {
+  for (size_t node = 0; node < rig_.seats.size(); ++node) {
+    rig_.seats[node].computer->lose_power();
+    rig_.seats[node].drive->contents() = {};
+    rig_.world.run_for(1s);
+    rig_.start_node(node);
+    rig_.world.run_for(10s);
+  }
+  expect_all_of_history(std::vector(machine_.saved));
+}
+
+}  // namespace
+}  // namespace framealign::rig

@@ -1,0 +1,156 @@
+#include "show/rig.h"
+
+#include <algorithm>
+
+namespace framealign::rig {
+namespace {
+
+constexpr FrameRate kRate{50, 1};
+constexpr uint64_t kTicksPerFrame = 1800;
+constexpr uint64_t kGop = 25;
+constexpr Duration kBuffering = 100ms;
+constexpr size_t kFrameBytes = 20'000;
+
+std::vector<Member> members() {
+  std::vector<Member> seats;
+  for (const char* name : {"a", "b", "c"}) seats.push_back({name, {name, sim::Computer::kDefaultPort}});
+  return seats;
+}
+
+std::vector<Address> addresses() {
+  std::vector<Address> all;
+  for (const Member& member : members()) all.push_back(member.address);
+  return all;
+}
+
+}  // namespace
+
+Caller::Caller(Host& host, const Address& to, const Hello& hello) : link(host.connect(to, *this)) {
+  wire::send(*link, hello);
+}
+
+void Caller::on_message(Message& message) {
+  if (message.type == static_cast<uint8_t>(Goodbye::kType))
+    goodbye = wire::decode<Goodbye>(message.body).value_or(Goodbye{}).reason;
+}
+
+Machine::Machine(sim::World& world, const std::string& name, const std::string& camera, size_t backlog_bytes)
+    : computer(world.add_computer(name, {.drift_ppm = 120})),
+      agent(Agent::start(computer.start_process(), {name, addresses(), {"agent.sock"}, backlog_bytes}).value()),
+      host_(computer.start_process()),
+      link_(host_.connect({"agent.sock"}, *this)),
+      start_(host_.now()),
+      timer_(host_.make_timer([this] { hand_over(); })) {
+  wire::send(*link_, Hello{.purpose = Purpose::encode, .name = "encoder"});
+  wire::send(*link_, OpenCamera{.name = camera, .rate = kRate});
+  timer_->set(start_ + kBuffering);
+}
+
+Bytes Machine::payload_of(uint64_t frame) const {
+  return Bytes::stand_in(bytes_of(fmt::format("{} {}", computer.name(), frame)), kFrameBytes);
+}
+
+void Machine::hand_over() {
+  const uint64_t frame = frames_++;
+  const uint64_t ticks = frame * kTicksPerFrame;
+  const MachineTime exposure = start_ + kRate.period() * frame;
+  const Bytes payload = payload_of(frame);
+  if (frame % kGop == 0) wire::send(*link_, Anchor{.ticks = ticks, .time = exposure});
+  wire::send(*link_, EncodedFrame{0, frame, ticks, ticks, frame % kGop == 0, hash_of(payload.view())}, payload);
+  timer_->set(exposure + kRate.period() + kBuffering);
+}
+
+void Machine::on_message(Message& message) {
+  const auto understood =
+      wire::dispatch<Welcome, CameraState, FrameTaken, FramesSaved>(message, [this]<class T>(const T& body) {
+        if constexpr (std::is_same_v<T, CameraState>) state = body;
+        if constexpr (std::is_same_v<T, FrameTaken>) taken[{body.run, body.seq}] = hash_of(payload_of(body.tag).view());
+        if constexpr (std::is_same_v<T, FramesSaved>) {
+          for (uint64_t index = body.first; index < body.end; ++index) saved.push_back({body.run, index});
+        }
+        return Result<>();
+      });
+  invariant(understood.has_value());
+}
+
+Viewer::Viewer(sim::World& world, const std::string& name, OutputOptions options) : computer(world.add_computer(name)) {
+  options.nodes = addresses();
+  output = Output::start(computer.start_process(), options, [this] {
+             while (const Group* group = output->next()) groups.push_back(*group);
+           }).value();
+}
+
+size_t Viewer::frames() const {
+  size_t total = 0;
+  for (const Group& group : groups) total += group.frames.size();
+  return total;
+}
+
+uint64_t Viewer::gapped(GapReason reason) const {
+  uint64_t total = 0;
+  for (const Group& group : groups) {
+    for (const Gap& gap : group.gaps) {
+      if (gap.reason == reason) total += gap.last_seq == Gap::kToEndOfRun ? 1 : gap.last_seq - gap.first_seq + 1;
+    }
+  }
+  return total;
+}
+
+int Viewer::mentions(Position frame) const {
+  int total = 0;
+  for (const Group& group : groups) {
+    for (const Frame& given : group.frames) total += given.header.position() == frame ? 1 : 0;
+    for (const Gap& gap : group.gaps) {
+      total += gap.run == frame.run && gap.first_seq <= frame.index && frame.index <= gap.last_seq ? 1 : 0;
+    }
+  }
+  return total;
+}
+
+bool Viewer::got(Position frame, uint64_t hash) const {
+  return std::ranges::any_of(groups, [&](const Group& group) {
+    return std::ranges::any_of(group.frames, [&](const Frame& given) {
+      return given.header.position() == frame && hash_of(given.payload.view()) == hash;
+    });
+  });
+}
+
+Rig::Rig() {
+  for (const Member& member : members()) {
+    sim::Computer& computer = world.add_computer(member.name);
+    seats.push_back({&computer, &computer.add_drive(kMinRingBytes)});
+    start_node(seats.size() - 1);
+  }
+  invariant(world.run_until([this] { return seats.back().node->report().ready; }, 20s));
+}
+
+void Rig::start_node(size_t index) {
+  Seat& seat = seats[index];
+  seat.node.reset();
+  seat.computer->restore_power();
+  sim::Process& process = seat.computer->start_process();
+  const NodeOptions options{seat.computer->name(), seat.computer->address(), seat.computer->address(), members()};
+  seat.node = Node::start(process, process.open(*seat.drive), options, [](const Result<>& /*why*/) {}).value();
+}
+
+Machine& Rig::add_machine(const std::string& camera, size_t backlog_bytes) {
+  return machines_.emplace_back(world, fmt::format("machine{}", machines_.size()), camera, backlog_bytes);
+}
+
+Machine& Rig::on_air(Machine& machine) {
+  invariant(world.run_until([&] { return machine.state.condition == CameraCondition::aligned; }, 20s));
+  world.run_for(2s);
+  return machine;
+}
+
+Viewer& Rig::add_viewer(OutputOptions options) {
+  if (options.cameras.empty()) options.cameras = {"camera"};
+  return viewers_.emplace_back(world, fmt::format("viewer{}", viewers_.size()), std::move(options));
+}
+
+Caller& Rig::call_node(const Hello& hello) {
+  sim::Computer& computer = world.add_computer(fmt::format("caller{}", callers_.size()));
+  return callers_.emplace_back(computer.start_process(), addresses().front(), hello);
+}
+
+}  // namespace framealign::rig

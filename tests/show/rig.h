@@ -1,0 +1,92 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "agent/agent.h"
+#include "barrier/output.h"
+#include "node/node.h"
+#include "world/world.h"
+
+// Three nodes in virtual time, for what scenario files cannot ask: rival agents, options and calls of the library.
+namespace framealign::rig {
+
+// A link that says Hello and remembers why it was closed.
+class Caller : public Link::Handler {
+ public:
+  Caller(Host& host, const Address& to, const Hello& hello);
+  void on_message(Message& message) override;
+  void on_closed(const std::string& /*reason*/) override { closed = true; }
+
+  std::unique_ptr<Link> link;
+  std::string goodbye;
+  bool closed = false;
+};
+
+// An agent with one camera: 50 fps, a keyframe every 25 frames, and 100 ms in the encoder.
+class Machine : private Link::Handler {
+ public:
+  Machine(sim::World& world, const std::string& name, const std::string& camera, size_t backlog_bytes);
+  void doubt(const std::string& reason) { wire::send(*link_, Doubt{0, reason}); }
+
+  sim::Computer& computer;
+  std::unique_ptr<Agent> agent;
+  CameraState state;
+  std::map<Position, uint64_t> taken;  // the hash of each
+  std::vector<Position> saved;
+
+ private:
+  void on_message(Message& message) override;
+  void on_closed(const std::string& /*reason*/) override {}
+  void hand_over();
+  Bytes payload_of(uint64_t frame) const;
+
+  Host& host_;
+  std::unique_ptr<Link> link_;
+  MachineTime start_;
+  uint64_t frames_ = 0;
+  std::unique_ptr<Timer> timer_;
+};
+
+class Viewer {
+ public:
+  Viewer(sim::World& world, const std::string& name, OutputOptions options);
+
+  size_t frames() const;
+  uint64_t gapped(GapReason reason) const;
+  // How often it was given the frame or a gap for it.
+  int mentions(Position frame) const;
+  bool got(Position frame, uint64_t hash) const;
+
+  sim::Computer& computer;
+  std::unique_ptr<Output> output;
+  std::vector<Group> groups;
+};
+
+class Rig {
+ public:
+  Rig();
+  void start_node(size_t index);
+  Machine& add_machine(const std::string& camera = "camera", size_t backlog_bytes = size_t{1} << 30);
+  Viewer& add_viewer(OutputOptions options);
+  Caller& call_node(const Hello& hello);
+  Machine& on_air(Machine& machine);  // waits until it is
+
+  sim::World world;
+  struct Seat {
+    sim::Computer* computer = nullptr;
+    sim::Drive* drive = nullptr;
+    std::unique_ptr<Node> node;
+  };
+  std::vector<Seat> seats;
+
+ private:
+  std::deque<Machine> machines_;
+  std::deque<Viewer> viewers_;
+  std::deque<Caller> callers_;
+};
+
+}  // namespace framealign::rig

@@ -1,0 +1,1 @@
+framealign_tests(store fa_store fa_world)

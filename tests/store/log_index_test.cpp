@@ -1,0 +1,46 @@
+#include "store/log_index.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+
+namespace framealign {
+namespace {
+
+TEST(LogIndex, AgreesWithAPlainMapThroughRandomChanges) {
+  std::mt19937_64 random(3);
+  LogIndex index;
+  std::map<Position, uint64_t> plain;
+  for (uint64_t step = 0; step < 20000; ++step) {
+    const Position position{1 + random() % 2, random() % 60};
+    const auto expected = plain.lower_bound(position);
+    const auto found = index.first_from(position);
+    ASSERT_EQ(found.has_value(), expected != plain.end());
+    if (found) {
+      ASSERT_EQ(std::pair(found->position, found->held->offset), std::pair(expected->first, expected->second));
+    }
+    if (!plain.contains(position)) {
+      ASSERT_EQ(index.find(position), nullptr);
+      index.insert(position, {.offset = step});
+      plain[position] = step;
+    } else if (random() % 4 == 0) {
+      index.erase(position);
+      plain.erase(position);
+    }
+  }
+}
+
+TEST(LogIndex, FindsTheBundleAndTheKeyframeBeforeATime) {
+  LogIndex index;
+  // Bundles: {0}, {1, 2, 3}, {4, 5, 6}.
+  for (uint64_t at = 0; at < 7; ++at)
+    index.insert({1, at}, {.time = ClusterTime(10ms + 10ms * ((at + 2) / 3)), .key = at == 0});
+  EXPECT_EQ(index.last_before(ClusterTime(10ms), false), Position{});
+  EXPECT_EQ(index.last_before(ClusterTime(30ms), false), (Position{1, 1}));
+  EXPECT_EQ(index.last_before(ClusterTime(31ms), false), (Position{1, 4}));
+  EXPECT_EQ(index.last_before(ClusterTime(31ms), true), (Position{1, 0}));
+}
+
+}  // namespace
+}  // namespace framealign

@@ -1,0 +1,172 @@
+#include "store/store.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "store/scrub.h"
+#include "world/world.h"
+
+namespace framealign {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr RunId kRun = first_run_of(1);
+constexpr uint64_t kRingBytes = 8 * kSegmentBytes;
+
+Entry make_entry(uint64_t index, size_t size) {
+  Entry entry{.payload = Bytes::stand_in(wire::encode(index), size)};
+  const ClusterTime time(1s + 10ms * index);
+  entry.header = {.run = kRun, .index = index, .seq = index, .bundle_time = time, .instant = time};
+  entry.header.hash = hash_of(entry.payload.view());
+  entry.header.era = 1;
+  return entry;
+}
+
+class StoreTest : public testing::Test, private Store::Writer {
+ protected:
+  StoreTest() { restart(); }
+
+  void restart() {
+    computer_.lose_power();
+    store_.reset();
+    computer_.restore_power();
+    process_ = &computer_.start_process();
+    recovery_.reset();
+    store_ = std::make_unique<Store>(*process_, process_->open(drive_), size_t{64} << 20,
+                                     [this](Result<> result) { recovery_ = std::move(result); });
+    ASSERT_TRUE(world_.run_until([this] { return recovery_.has_value(); }, 5s));
+    camera_ = store_->open_camera("camera", Store::Use::writing).value();
+    writer_ = store_->add_writer(*this);
+  }
+
+  void put(size_t count, size_t size = 8) {
+    for (size_t i = 0; i < count; ++i) {
+      store_->put(*camera_, make_entry(next_index_++, size), true, writer_, 0);
+      world_.run_for(10ms);
+    }
+  }
+
+  // Reads back all that the store says it has saved, and returns what came out intact.
+  RangeSet readable() {
+    std::vector<Store::Wanted> wanted;
+    for (const Range& range : camera_->saved.ranges()) {
+      for (uint64_t index = range.first; index < range.end; ++index) wanted.push_back({camera_, {kRun, index}});
+    }
+    RangeSet intact;
+    store_->read(wanted, [&](const std::vector<std::optional<Entry>>& entries) {
+      for (const auto& entry : entries) {
+        if (entry && entry->header.hash == make_entry(entry->header.index, 8).header.hash) {
+          intact.add(Range::of(entry->header.position()));
+        }
+      }
+    });
+    world_.run_for(1s);
+    return intact;
+  }
+
+  void overwrite_start_of_disk(std::vector<std::byte> bytes) {
+    process_->open(drive_).write(0, {Bytes::adopt(std::move(bytes))}, [](const Result<>& /*result*/) {});
+    world_.run_for(1s);
+  }
+
+  sim::World world_;
+  sim::Computer& computer_ = world_.add_computer("node");
+  sim::Drive& drive_ = computer_.add_drive(kRingBytes);
+  sim::Process* process_ = nullptr;
+  std::unique_ptr<Store> store_;
+  std::optional<Result<>> recovery_;
+  StoredCamera* camera_ = nullptr;
+  uint64_t writer_ = 0;
+  uint64_t next_index_ = 0;
+  RangeSet confirmed_;
+  RangeSet refused_;
+
+ private:
+  void on_outcome(uint32_t /*slot*/, Position position, bool saved) override {
+    (saved ? confirmed_ : refused_).add(Range::of(position));
+  }
+  void on_commit() override {}
+  void on_tick(MachineTime /*now*/) override {}
+};
+
+TEST_F(StoreTest, KeepsEveryConfirmedFrameThroughPowerLossesMidWrite) {
+  drive_.write_latency = 20ms;
+  for (size_t round = 0; round < 30; ++round) {
+    put(5 + round % 7, 20'000);
+    restart();
+    ASSERT_TRUE(confirmed_.without(readable()).empty()) << "after power loss " << round;
+  }
+  EXPECT_GT(confirmed_.size(), 100);
+  EXPECT_LT(confirmed_.size(), next_index_);
+}
+
+TEST_F(StoreTest, OverwritesTheOldestAndRemembersItsHorizon) {
+  put(600, size_t{1} << 20);
+  world_.run_for(2s);
+  const RangeSet before = camera_->saved;
+  const ClusterTime horizon = store_->ring().horizon();
+  ASSERT_EQ(before.ranges().size(), 1);
+  EXPECT_EQ(before.ranges().front().end, 600);
+  EXPECT_GT(before.size(), 200);
+  EXPECT_EQ(horizon, make_entry(before.ranges().front().first - 1, 8).header.instant);
+
+  restart();
+  EXPECT_EQ(readable().ranges(), before.ranges());
+  EXPECT_EQ(store_->ring().horizon(), horizon);
+  EXPECT_EQ(store_->ring().newest(), make_entry(599, 8).header.instant);
+}
+
+TEST_F(StoreTest, ForgetsCorruptRecordsAfterARestart) {
+  put(200, 20'000);
+  world_.run_for(1s);
+  drive_.corrupt();
+  restart();
+  const Scrub scrub(*process_, *store_);
+  world_.run_for(5s);
+  const RangeSet claimed = camera_->saved;
+  EXPECT_LT(claimed.size(), 200);
+  EXPECT_EQ(readable().ranges(), claimed.ranges());
+}
+
+TEST_F(StoreTest, AFullDiskConfirmsNothingButStillOffersTheFrames) {
+  drive_.full = true;
+  put(10);
+  world_.run_for(100ms);
+  EXPECT_TRUE(confirmed_.empty());
+  EXPECT_EQ(refused_.size(), 10);
+  EXPECT_FALSE(store_->saving());
+  EXPECT_NE(camera_->index.find({kRun, 9}), nullptr);
+
+  drive_.full = false;
+  put(1);
+  world_.run_for(2s);
+  EXPECT_EQ(readable().ranges(), (std::vector<Range>{{kRun, 10, 11}}));
+  EXPECT_TRUE(store_->saving());
+}
+
+TEST_F(StoreTest, RefusesARingFromALaterRelease) {
+  BatchIndex index{.header{.version = kRingVersion + 1}};
+  overwrite_start_of_disk(encode_batch_index(index, 0));
+  restart();
+  EXPECT_THAT(recovery_.value_or(Result<>()).error(), HasSubstr("format version 2"));
+}
+
+// Written by release 0.1.0. Every later release must read it.
+TEST_F(StoreTest, ReadsFormatVersion1) {
+  constexpr std::string_view kHex =
+      "7361e03a683dcae846415247010000006700000000100000010000000000000007000000000000000100000080ba953e000000000000"
+      "000000000000010000000600000063616d6572610110000000000000050000000000000080ba953e0000000008000000000110000000"
+      "0000000500000000000000050000000000000080ba953e0000000080ba953e00000000000000000000000000000000000000008ca7aa"
+      "39aae9038e010000000000000000000000000000003c000000010000000000000000000001a67b5f6bfcd94ea80500000000000000";
+  std::vector<std::byte> bytes;
+  for (size_t at = 0; at < kHex.size(); at += 2) {
+    bytes.push_back(static_cast<std::byte>(std::stoi(std::string(kHex.substr(at, 2)), nullptr, 16)));
+  }
+  overwrite_start_of_disk(bytes);
+  restart();
+  EXPECT_EQ(readable().ranges(), (std::vector<Range>{{kRun, 5, 6}}));
+}
+
+}  // namespace
+}  // namespace framealign
