@@ -12,6 +12,7 @@
 #include <numeric>
 
 #include "access/files.h"
+#include "io/payload_pool.h"
 
 namespace framealign::io {
 namespace {
@@ -92,7 +93,7 @@ class ExtentReader {
   Bytes read_one(size_t rank) {
     const Disk::Extent extent = extents_[order_[rank]];
     const uint64_t end = end_of(order_[rank]);
-    auto buffer = std::make_shared_for_overwrite<std::byte[]>(extent.size);
+    auto buffer = allocate_payload(extent.size);
     for (uint64_t at = extent.offset; at < end;) {
       // One bad block should not cost the neighbours, so a failed request is tried again for this extent alone.
       if ((at < staged_from_ || at >= staged_end_) && !stage(at, end_of_neighbours(rank, at)) && !stage(at, end)) {

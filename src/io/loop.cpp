@@ -22,9 +22,9 @@ namespace {
 
 constexpr Duration kRation = 500us;
 // The kernel sleeps by a clock that a time daemon may slew. A long sleep stops short, and the rest is measured afresh.
-constexpr Duration kLongSleep = 20ms;
+constexpr Duration kLongSleep = 100ms;
 constexpr Duration kLongestSleep = 1h;
-constexpr Duration kLongestSleepOnInjectedClock = 10ms;
+constexpr Duration kLongestSleepOnInjectedClock = 250ms;
 
 void log_problems_to_stderr(Severity severity, std::string_view text) {
   if (severity >= Severity::warning) std::fputs(fmt::format("framealign: {}\n", text).c_str(), stderr);

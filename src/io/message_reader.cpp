@@ -6,6 +6,7 @@
 
 #include "core/limits.h"
 #include "io/envelope.h"
+#include "io/payload_pool.h"
 
 namespace framealign::io {
 namespace {
@@ -62,7 +63,7 @@ std::span<std::byte> MessageReader::payload_space() {
   if (body_filled_ < body_size_ || payload_size_ == 0) return {};
   if (payload_filled_ == payload_capacity_) {
     payload_capacity_ = std::min(payload_size_, std::max(kFirstPayloadBytes, payload_filled_ * kPayloadGrowth));
-    auto larger = std::make_shared_for_overwrite<std::byte[]>(payload_capacity_);
+    auto larger = allocate_payload(payload_capacity_);
     std::copy_n(payload_.get(), payload_filled_, larger.get());
     payload_ = std::move(larger);
   }

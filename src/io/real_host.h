@@ -15,7 +15,7 @@ namespace framealign {
 
 Duration raw_now();  // CLOCK_MONOTONIC_RAW, which every process of one machine shares
 
-// Stands in for a machine's clocks. Timers and datagram stamps follow it, and notice a step within 10 ms.
+// Stands in for a machine's clocks. Timers and datagram stamps follow it, and notice a step within 250 ms.
 struct Clocks {
   virtual ~Clocks() = default;
   virtual MachineTime machine_time(Duration raw) const = 0;  // at a rate within 1% of `raw`

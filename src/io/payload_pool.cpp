@@ -1,0 +1,106 @@
+#include "io/payload_pool.h"
+
+#include <array>
+#include <bit>
+#include <mutex>
+#include <new>
+#include <vector>
+
+namespace framealign::io {
+namespace {
+
+constexpr size_t kSmallestPooled = size_t{1} << 10;
+constexpr size_t kLargestPooled = size_t{1} << 20;
+constexpr unsigned kStepBits = 3;  // eight sizes to each doubling, which wastes 6% on average
+constexpr size_t kMaxSpareBytes = size_t{24} << 20;
+
+struct SizeClass {
+  size_t number;
+  size_t bytes;
+};
+
+constexpr SizeClass class_of(size_t size) {
+  const auto shift = static_cast<size_t>(std::bit_width(size - 1)) - 1 - kStepBits;
+  const size_t steps = ((size - 1) >> shift) + 1;
+  return {(shift << kStepBits) + steps, steps << shift};
+}
+static_assert(class_of(16384).bytes == 16384 && class_of(16385).bytes == 18432);
+static_assert(class_of(16385).number == class_of(16384).number + 1);
+
+class Pool {
+ public:
+  void* take(SizeClass size) {
+    if (const std::scoped_lock lock(mutex_); !spare_[size.number].chunks.empty()) return pop(size.number);
+    return operator new(size.bytes);
+  }
+
+  void give_back(void* chunk, SizeClass size) {
+    const std::scoped_lock lock(mutex_);
+    spare_[size.number].bytes = size.bytes;
+    spare_[size.number].chunks.push_back(chunk);
+    spare_bytes_ += size.bytes;
+    // Every size gives up its share in turn, so sizes that are no longer asked for cannot crowd out the rest.
+    while (spare_bytes_ > kMaxSpareBytes) {
+      next_to_trim_ = (next_to_trim_ + 1) % spare_.size();
+      if (!spare_[next_to_trim_].chunks.empty()) operator delete(pop(next_to_trim_));
+    }
+  }
+
+ private:
+  struct Spare {
+    size_t bytes = 0;
+    std::vector<void*> chunks;
+  };
+
+  void* pop(size_t number) {
+    void* chunk = spare_[number].chunks.back();
+    spare_[number].chunks.pop_back();
+    spare_bytes_ -= spare_[number].bytes;
+    return chunk;
+  }
+
+  std::mutex mutex_;
+  std::array<Spare, class_of(kLargestPooled).number + 1> spare_;
+  size_t spare_bytes_ = 0;
+  size_t next_to_trim_ = 0;
+};
+
+// Never destroyed, since an application may hold a payload until it exits.
+Pool& pool() {
+  static Pool* const shared = new Pool;
+  return *shared;
+}
+
+bool is_pooled(size_t bytes) { return bytes >= kSmallestPooled && bytes <= kLargestPooled; }
+
+// Puts the reference count in the same chunk as the bytes.
+template <class T>
+struct PoolAllocator {
+  using value_type = T;
+  PoolAllocator() = default;
+  template <class Other>
+  PoolAllocator(const PoolAllocator<Other>& /*other*/) {}
+  bool operator==(const PoolAllocator&) const = default;
+
+  T* allocate(size_t count) {
+    const size_t bytes = count * sizeof(T);
+    return static_cast<T*>(is_pooled(bytes) ? pool().take(class_of(bytes)) : operator new(bytes));
+  }
+
+  void deallocate(T* chunk, size_t count) {
+    const size_t bytes = count * sizeof(T);
+    if (is_pooled(bytes)) {
+      pool().give_back(chunk, class_of(bytes));
+    } else {
+      operator delete(chunk);
+    }
+  }
+};
+
+}  // namespace
+
+std::shared_ptr<std::byte[]> allocate_payload(size_t size) {
+  return std::allocate_shared_for_overwrite<std::byte[]>(PoolAllocator<std::byte>(), size);
+}
+
+}  // namespace framealign::io
