@@ -16,12 +16,14 @@ using timing::RoundTrip;
 
 constexpr Duration kLongestRoundTrip = 5s;
 constexpr Duration kLongestNodeBound = 1s;
+constexpr Duration kStampError = 1ms;
 constexpr Duration kOverdue = 3s;
 
 struct SentProbe {
   uint64_t nonce = 0;
   MachineTime time{};
   Address node;
+  bool answered = false;
 };
 
 bool within(Duration span, Duration most) { return span >= Duration::zero() && span <= most; }
@@ -75,8 +77,9 @@ class ProbingClock final : public ClusterClock {
 
   void resume_from(const Timebase& own) override {
     lineage_ = own.lineage;
-    estimator_ = Estimator::following(assumptions(), own, own.machine);
-    last_answer_ = own.machine;
+    estimator_ = Estimator::following(assumptions(), own);
+    counted_ = {};
+last_answer_ = own.machine;
   }
 
   ClockReport report() const override {
@@ -132,13 +135,11 @@ class ProbingClock final : public ClusterClock {
     const auto reply = wire::decode<TimeReply>(datagram.bytes);
     if (!reply || sent_.empty()) return;
     const uint64_t index = reply->nonce - sent_.front().nonce;
-    if (index >= sent_.size() || sent_[index].node.host.empty()) return;
-    const Address node = std::exchange(sent_[index].node, {});  // so that a replay matches nothing
-    if (!is_plausible(*reply)) return;
+    if (index >= sent_.size() || std::exchange(sent_[index].answered, true) || !is_plausible(*reply)) return;
 
     RoundTrip trip{sent_[index].time, reply->received, reply->sent, datagram.received, reply->bound};
-    if (trip.returned < trip.sent || !adopt(reply->lineage)) return;
-    trip.on_usual_path = picker_.on_answer(node, trip.delay() + 2 * trip.node_bound);
+    if (trip.returned < trip.sent || trip.delay() < -kStampError || !adopt(reply->lineage)) return;
+    trip.on_usual_path = picker_.on_answer(sent_[index].node, trip.delay() + 2 * trip.node_bound);
     last_answer_ = host_.now();
     least_round_trip_ = std::min(least_round_trip_, trip.delay());
     if (estimator_) return estimator_->add(trip);

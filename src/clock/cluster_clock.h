@@ -39,7 +39,7 @@ class ClusterClock {
   virtual void note_used(uint32_t era, ClusterTime time) = 0;
   // For a node: the line to answer probes with, or to continue as conductor. Empty unless certified. Cheap.
   virtual std::optional<Timebase> timebase(MachineTime now) const = 0;
-  // For a node that was conductor until now: carries on from its own line, as if it had been following it.
+  // For a node that was conductor until `own.machine`: carries on from its own line, as if it had been following it.
   virtual void resume_from(const Timebase& own) = 0;
   virtual ClockReport report() const = 0;
 };

@@ -7,7 +7,7 @@ namespace {
 
 using Outcome = OffsetRange::Outcome;
 
-constexpr double kCleanRoundTrip = 1.5 * kMs;
+constexpr double kCleanRoundTrip = 2 * kMs;
 
 constexpr int kLeastIdleSeconds = 3;
 constexpr double kIdleJitter = 500 * kUs;
@@ -15,7 +15,7 @@ constexpr double kIdleSlack = 100 * kUs;
 
 // A machine may be cut off for a minute and lose nothing.
 constexpr double kLongestSilence = 75;
-constexpr double kSilenceOnset = 3;
+constexpr double kStaleAnchor = 3;
 
 constexpr double kLongestBridge = 15;
 constexpr double kUnprovenDisagreement = 2 * kMs;
@@ -31,14 +31,16 @@ Estimator::Estimator(const Assumptions& assumptions, const RoundTrip& first)
   add(first);
 }
 
-Estimator Estimator::following(const Assumptions& assumptions, const Timebase& line, MachineTime now) {
+Estimator Estimator::following(const Assumptions& assumptions, const Timebase& line) {
   constexpr Duration kReplayed = 30s;
   constexpr Duration kRounding = 20us;
   const auto exact_at = [&](MachineTime time) {
     return RoundTrip{time, line.at(time), line.at(time), time, line.bound + kRounding, false};
   };
-  Estimator estimator(assumptions, exact_at(now - kReplayed));
-  for (MachineTime time = now - kReplayed + 1s; time <= now; time += 1s) estimator.add(exact_at(time));
+  Estimator estimator(assumptions, exact_at(line.machine - kReplayed));
+  for (MachineTime time = line.machine - kReplayed + 1s; time <= line.machine; time += 1s) {
+    estimator.add(exact_at(time));
+  }
   return estimator;
 }
 
@@ -52,7 +54,7 @@ void Estimator::add(const RoundTrip& trip) {
   advance(returned);
   if (idle_round_trip_) idle_round_trip_ = std::min(*idle_round_trip_, sample.round_trip());
   if (!measure(sample)) {
-    restart_after_step(std::min(last_heard_, sent) - kSilenceOnset);
+    restart_after_step(std::min(last_heard_, sent) - kStaleAnchor);
     measure(sample);
   }
   if (trip.on_usual_path) path_.add(sample);
@@ -95,6 +97,8 @@ void Estimator::restart_after_step(double since) {
   ++counts_.clock_steps;
   history_.withdraw_since(since, measured_.now());
   measured_ = OffsetRange(measured_.now());
+  idle_round_trip_.reset();
+  steady_round_trip_seconds_ = 0;
   drop_witnesses();
 }
 
@@ -150,9 +154,10 @@ Estimator::Support Estimator::hear_witnesses(const Second& second) {
   const bool quiet_spoke = assumptions_.trust_quiet_paths && hear_quiet_directions(second, floors);
   if (!floors) return quiet_spoke ? Support::quiet_direction : Support::none;
 
-  if (floors_.is_refuted_by(*floors)) {
+  if (const auto change = floors_.change_in(*floors); change != FloorWitness::Change::none) {
     floors_ = FloorWitness(floors->time);
-    if (std::exchange(leaning_on_unproven_floors_, false)) {
+    // Floors that turn out to wander may have been cancelling each other all along.
+    if (std::exchange(leaning_on_unproven_floors_, false) && change == FloorWitness::Change::wandered) {
       witnessed_ = measured_;
       path_ = {};
       return Support::none;
@@ -160,6 +165,7 @@ Estimator::Support Estimator::hear_witnesses(const Second& second) {
   }
   const std::optional<Testimony> testimony = floors_.observe(*floors, second.known.time);
   if (quiet_spoke) {
+    leaning_on_unproven_floors_ = false;
     if (testimony && floors_.proven()) believe(*testimony);
     return Support::quiet_direction;
   }
@@ -167,7 +173,10 @@ Estimator::Support Estimator::hear_witnesses(const Second& second) {
 
   believe(*testimony);
   leaning_on_unproven_floors_ = !floors_.proven();
-  if (leaning_on_unproven_floors_) narrowed_since_anchor_ = {};
+  if (leaning_on_unproven_floors_) {
+    narrowed_since_anchor_ = {};
+    if (witnessed_.rate().clamp(holdover_.rate()) != holdover_.rate()) holdover_.distrust();
+  }
   return Support::steady_floors;
 }
 
@@ -202,44 +211,45 @@ bool Estimator::narrow_witnessed(Direction direction, Point limit) {
 }
 
 void Estimator::allow_for_handover(Duration jump, double rate_jump) {
-  measured_.loosen(to_seconds(jump), rate_jump);
-  witnessed_.loosen(to_seconds(jump), rate_jump);
+  const double since_then = to_seconds(jump) + rate_jump * (measured_.now() - last_heard_);
+  measured_.loosen(since_then, rate_jump);
+  witnessed_.loosen(since_then, rate_jump);
   holdover_.allow_for_jump(to_seconds(jump));
   path_.allow_for_jump(to_seconds(jump));
 }
 
 void Estimator::publish() {
-  const double now = witnessed_.now();
   if (narrowed_since_anchor_[up] && narrowed_since_anchor_[down] && witnessed_.offset().half_width() < kWidestBound) {
     holdover_.anchor(witnessed_);
     narrowed_since_anchor_ = {};
   }
-
-  Fix fix{.time = now, .offset = witnessed_.offset().middle(), .rate = witnessed_.rate().middle()};
-  bool disputed = false;
+  Fix fix = best_line();
+  fix.measured = fix.witnessed = cone_around(measured_, fix.offset, fix.rate);
   if (holdover_.started()) {
-    const double held = holdover_.offset_at(now);
-    if (support_ == Support::steady_floors && holdover_.anchored_at() < now - kSilenceOnset) {
-      disputed = !floors_.proven() && std::abs(fix.offset - held) > kUnprovenDisagreement;
-    } else {
-      fix.offset = measured_.offset().clamp(held);
-      fix.rate = measured_.rate().clamp(holdover_.rate());
-    }
-    fix.coasting = holdover_.error_at(now);
-    fix.coasting.error += std::abs(fix.offset - held);
-    if (last_queued_ < holdover_.anchored_at() + kSilenceOnset) {
+    // Until floors have proved themselves they may confirm the coasting line, but not overrule it.
+    const double departure = std::abs(fix.offset - holdover_.offset_at(fix.time));
+    if (leaning_on_unproven_floors_ && departure > kUnprovenDisagreement) return history_.update(fix);
+    fix.coasting = holdover_.error_at(fix.time);
+    fix.coasting.error += departure + doubt_;
+    if (last_queued_ < holdover_.anchored_at() + kStaleAnchor)
       fix.silent_until = holdover_.anchored_at() + kLongestSilence;
-    }
   }
-  fix.measured = cone_around(measured_, fix.offset, fix.rate);
   fix.witnessed = cone_around(witnessed_, fix.offset, fix.rate);
+  // Doubt of a witness cannot undo what round trips have shown.
   fix.witnessed.error = std::min(fix.witnessed.error + doubt_, std::max(fix.measured.error, fix.witnessed.error));
-  fix.coasting.error += doubt_;
-  if (disputed) {
-    fix.witnessed = fix.measured;
-    fix.coasting = {};
-  }
   history_.update(fix);
+}
+
+// The middle of a range drifts aside while only one direction narrows it, so the holdover is the better guess.
+Fix Estimator::best_line() const {
+  const double now = witnessed_.now();
+  const bool floors_are_newer = support_ == Support::steady_floors && holdover_.anchored_at() < now - kStaleAnchor;
+  if (!holdover_.started() || floors_are_newer) {
+    return {.time = now, .offset = witnessed_.offset().middle(), .rate = witnessed_.rate().middle()};
+  }
+  return {.time = now,
+          .offset = measured_.offset().clamp(holdover_.offset_at(now)),
+          .rate = measured_.rate().clamp(holdover_.rate())};
 }
 
 ClusterTime Estimator::cluster_time(MachineTime time, double offset) const {

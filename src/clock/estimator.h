@@ -46,8 +46,8 @@ class Estimator {
   };
 
   Estimator(const Assumptions& assumptions, const RoundTrip& first);
-  // As if it had been following a line that is known exactly.
-  static Estimator following(const Assumptions& assumptions, const Timebase& line, MachineTime now);
+  // As if it had been following a line that is known exactly, until `line.machine`.
+  static Estimator following(const Assumptions& assumptions, const Timebase& line);
 
   void add(const RoundTrip& trip);
   void end_second(MachineTime now);  // call about once a second
@@ -77,6 +77,7 @@ class Estimator {
   void reset_witnesses();
   void drop_witnesses();
   void publish();
+  Fix best_line() const;
 
   Assumptions assumptions_;
   MachineTime origin_;

@@ -47,7 +47,7 @@ std::optional<Address> NodePicker::next() {
   const bool silent = usual_is_silent();
   const uint64_t period = silent ? kScoutEveryInSilence : kScoutEvery;
   if (++probes_ % period != 0 && usual_) return usual_;
-  if (!silent && std::min(best_width_, best_width_before_) < kGoodWidth) return favourite_ ? favourite_ : usual_;
+  if (!silent && usual_width() < kGoodWidth) return favourite_ ? favourite_ : usual_;
   return nodes_[next_scouted_++ % nodes_.size()];
 }
 
@@ -57,11 +57,16 @@ bool NodePicker::on_answer(const Address& node, Duration width) {
     best_width_ = std::min(best_width_, width);
     return true;
   }
-  const Duration to_beat = std::min(best_width_, best_width_before_);
-  const bool better = node == favourite_ ? width - kAboutAsGood < to_beat : to_beat > kGoodWidth && width < to_beat / 2;
-  if (!better && !usual_is_silent()) return false;
+  if (!usual_is_silent() && !is_better(node, width)) return false;
   move_to(node, width);
   return true;
+}
+
+bool NodePicker::is_better(const Address& node, Duration width) const {
+  // Nodes that left a congested conductor for each other would learn nothing more.
+  if (!own_node_.empty()) return node == favourite_;
+  if (node == favourite_) return width - kAboutAsGood < usual_width();
+  return usual_width() > kGoodWidth && width < usual_width() / 2;
 }
 
 void NodePicker::move_to(const Address& node, Duration width) {

@@ -21,9 +21,11 @@ class NodePicker {
   // `width` is how much room the answer left for the offset. Returns whether the node is the usual one.
   bool on_answer(const Address& node, Duration width);
   void end_second();
-  bool usual_is_silent() const;
 
  private:
+  bool usual_is_silent() const;
+  Duration usual_width() const { return std::min(best_width_, best_width_before_); }
+  bool is_better(const Address& node, Duration width) const;
   void move_to(const Address& node, Duration width);
 
   Host& host_;

@@ -7,7 +7,8 @@ namespace {
 
 constexpr double kInfinity = std::numeric_limits<double>::infinity();
 constexpr double kQuietSpread = 200 * kUs;
-constexpr size_t kLeastQuietLegs = 3;
+constexpr size_t kLeastLegs = 3;
+constexpr size_t kFewLegs = 10;
 
 constexpr double kWindowSeconds = 18.5;
 constexpr size_t kLeastSecondsEachSide = 4;
@@ -20,9 +21,10 @@ double without_drift(Direction direction, Point leg, double rate, double now) {
   return leg.value + sign_of(direction) * rate * (now - leg.time);
 }
 
+// Among a few values a third can be close together by chance, so it takes half of those.
 double lowest_third(std::vector<double>& values) {
-  const size_t rank = std::max(kLeastQuietLegs, values.size() / 3);
-  if (rank > values.size()) return kInfinity;
+  if (values.size() < kLeastLegs) return kInfinity;
+  const size_t rank = std::max({kLeastLegs, std::min(values.size(), kFewLegs) / 2, values.size() / 3});
   const auto ranked = values.begin() + static_cast<ptrdiff_t>(rank - 1);
   std::nth_element(values.begin(), ranked, values.end());
   return *ranked;

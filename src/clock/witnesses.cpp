@@ -13,6 +13,7 @@ constexpr double kRestlessFloor = 1 * kMs;
 constexpr double kHiddenCreep = 10 * kPpm;  // by an error in the old course
 
 constexpr double kSteadySum = 1.3 * kMs;
+constexpr double kSumStep = 500 * kUs;  // from one second to the next
 constexpr double kLeastSteadySeconds = 9;
 constexpr double kProvenSeconds = 120;
 constexpr double kFloorSlack = 150 * kUs;
@@ -81,8 +82,10 @@ void QuietWitness::cross_check(const Floors& floors, double rate) {
   while (checks_.front().floors.time < floors.time - kCrossCheckSeconds) checks_.pop_front();
 }
 
-bool FloorWitness::is_refuted_by(const Floors& floors) const {
-  return base_ && std::max(most_sum_, floors.sum()) - std::min(least_sum_, floors.sum()) > kSteadySum;
+FloorWitness::Change FloorWitness::change_in(const Floors& floors) const {
+  if (!base_ || std::max(most_sum_, floors.sum()) - std::min(least_sum_, floors.sum()) <= kSteadySum)
+    return Change::none;
+  return std::abs(floors.sum() - last_sum_) > kSumStep ? Change::stepped : Change::wandered;
 }
 
 std::optional<Testimony> FloorWitness::observe(const Floors& floors, double now) {
@@ -92,6 +95,7 @@ std::optional<Testimony> FloorWitness::observe(const Floors& floors, double now)
     midway_ = OffsetRange(floors.time);
     least_sum_ = most_sum_ = floors.sum();
   }
+  last_sum_ = floors.sum();
   least_sum_ = std::min(least_sum_, floors.sum());
   most_sum_ = std::max(most_sum_, floors.sum());
 

@@ -1,4 +1,4 @@
-add_library(clock_trials STATIC study/conditions.cpp study/trial.cpp)
+add_library(clock_trials STATIC study/conditions.cpp study/network.cpp study/trial.cpp)
 target_link_libraries(clock_trials PUBLIC fa_clock fa_scenario)
 target_include_directories(clock_trials PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 

@@ -160,6 +160,13 @@ TEST_F(Clocks, LeavesANodeWhoseLinkIsCongested) {
   }
 }
 
+TEST_F(Clocks, StaysLockedWhileTheConductorsOwnLinkIsStarved) {
+  start();
+  world.run_for(20s);
+  nodes[0].computer.up.congestion = nodes[0].computer.down.congestion = {.floor = 10ms, .queue = 20ms};
+  expect_locked_for(600s);
+}
+
 TEST_F(Clocks, CoastsThroughAMinuteOfSilenceButNotForever) {
   start();
   world.run_for(10s);
@@ -170,6 +177,15 @@ TEST_F(Clocks, CoastsThroughAMinuteOfSilenceButNotForever) {
   EXPECT_THAT(clock->report().problem, HasSubstr("no node answers"));
   machine.heal();
   EXPECT_TRUE(world.run_until([&] { return certified(); }, 1s));
+}
+
+TEST_F(Clocks, StartedUnderAStandingQueueItWaitsForCleanProbes) {
+  congest_both_ways();
+  start();
+  EXPECT_FALSE(world.run_until([&] { return certified(); }, 200s));
+  machine.up.congestion.clean_share = machine.down.congestion.clean_share = 0.05;
+  EXPECT_TRUE(world.run_until([&] { return certified(); }, 3s));
+  expect_locked_for(60s);
 }
 
 TEST_F(Clocks, NodesWithoutAConductorCannotKeepEachOtherLocked) {

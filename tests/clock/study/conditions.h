@@ -33,6 +33,7 @@ struct Condition {
   double noise_ms = 0.02;
 
   Congested congested = Congested::neither;
+  NumberRange down_during_s{0, std::numeric_limits<double>::infinity()};  // limits the downlink's congestion
   NumberRange floor_ms{8, 30};
   NumberRange queue_ms{20, 80};
   QueueShape shape = QueueShape::uniform;
@@ -53,5 +54,6 @@ struct Condition {
 };
 
 std::vector<Condition> all_conditions();
+Condition condition_named(std::string_view name);
 
 }  // namespace framealign::study

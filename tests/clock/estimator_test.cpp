@@ -1,0 +1,64 @@
+#include <gtest/gtest.h>
+
+#include "clock/study/network.h"
+#include "clock/study/trial.h"
+
+namespace framealign::study {
+namespace {
+
+std::vector<std::string> names_with_targets() {
+  std::vector<std::string> names;
+  for (const Condition& condition : all_conditions()) {
+    if (condition.target) names.push_back(condition.name);
+  }
+  return names;
+}
+
+std::string test_name(const testing::TestParamInfo<std::string>& info) {
+  std::string name = info.param;
+  std::ranges::replace_if(name, [](char letter) { return std::isalnum(letter) == 0; }, '_');
+  return name;
+}
+
+using Estimator = testing::TestWithParam<std::string>;
+
+// `clock_study` runs the same on 200 seeds.
+TEST_P(Estimator, MeetsItsTarget) {
+  const Condition condition = condition_named(GetParam());
+  Score score = run_trial(condition, 1000);
+  score.add(run_trial(condition, 1001));
+  EXPECT_TRUE(score.meets(*condition.target))
+      << "error " << score.error_ms << " ms, on " << score.on_share() << ", outside " << score.out_of_bound_seeds;
+}
+
+INSTANTIATE_TEST_SUITE_P(, Estimator, testing::ValuesIn(names_with_targets()), test_name);
+
+// Where the estimator certifies a wrong time, a condition in which it must stay on air gives the very same stamps.
+void expect_twins(const Condition& broken, Condition healthy, double change_ppm) {
+  constexpr uint64_t kSeedWithFallingRate = 1;
+  healthy.change_ppm = change_ppm;
+  healthy.change_at_s = 0;
+  healthy.change_for_s = 0.001;
+  const auto one = Network::draw(broken, kSeedWithFallingRate);
+  const auto other = Network::draw(healthy, kSeedWithFallingRate);
+  for (int second = 0; second < 3600; ++second) {
+    const auto first = one->probe(second);
+    const auto twin = other->probe(second);
+    ASSERT_LT(abs(first->received - twin->received), 10us);
+    ASSERT_LT(abs(first->returned - twin->returned), 10us);
+  }
+  EXPECT_GT(abs(one->true_time(3600) - other->true_time(3600)), 7ms);
+}
+
+TEST(Twins, OppositeCreepLooksLikeASmallChangeOfRate) {
+  expect_twins(condition_named("both creep oppositely"), condition_named("both"), 2);
+}
+
+TEST(Twins, CreepBesideASteppingFloorLooksLikeASmallChangeOfRate) {
+  Condition healthy = condition_named("up steps");
+  healthy.up_creep_ppm = 5;
+  expect_twins(condition_named("up steps, down creeps 5"), healthy, 5);
+}
+
+}  // namespace
+}  // namespace framealign::study
