@@ -79,7 +79,7 @@ class ProbingClock final : public ClusterClock {
     lineage_ = own.lineage;
     estimator_ = Estimator::following(assumptions(), own);
     counted_ = {};
-last_answer_ = own.machine;
+    last_answer_ = own.machine;
   }
 
   ClockReport report() const override {
@@ -192,7 +192,7 @@ last_answer_ = own.machine;
     if (is_certified(now)) {
       if (uncertified_seconds_ >= kSecondsBeforeWarning) host_.log(Severity::info, "the clock is locked again");
       uncertified_seconds_ = 0;
-    } else if (uncertified_seconds_ < kSecondsBeforeWarning && ++uncertified_seconds_ == kSecondsBeforeWarning) {
+    } else if (++uncertified_seconds_ == kSecondsBeforeWarning) {
       host_.count("clock_unsynced");
       host_.log(options_.coarse ? Severity::info : Severity::warning, "the clock is not locked: " + problem(now));
     }
@@ -238,7 +238,7 @@ last_answer_ = own.machine;
   Duration least_round_trip_ = Duration::max();  // in this second
   Estimator::Counts counted_;
   Estimator::Support support_ = Estimator::Support::round_trips;
-  int uncertified_seconds_ = 0;
+  int64_t uncertified_seconds_ = 0;
 };
 
 }  // namespace

@@ -214,7 +214,7 @@ void Estimator::allow_for_handover(Duration jump, double rate_jump) {
   const double since_then = to_seconds(jump) + rate_jump * (measured_.now() - last_heard_);
   measured_.loosen(since_then, rate_jump);
   witnessed_.loosen(since_then, rate_jump);
-  holdover_.allow_for_jump(to_seconds(jump));
+  holdover_.allow_for_handover(to_seconds(jump), rate_jump);
   path_.allow_for_jump(to_seconds(jump));
 }
 

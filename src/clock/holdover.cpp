@@ -15,29 +15,45 @@ constexpr double kMiddleNoise = 300 * kUs;
 
 void Holdover::anchor(const OffsetRange& range) {
   const Point anchor{range.now(), range.offset().middle()};
-  const double half_width = range.offset().half_width();
   const double coasted = error_at(anchor.time).error + std::abs(anchor.value - offset_at(anchor.time));
-  error_ = {.error = std::min(half_width, coasted), .growth = range.rate().half_width()};
   started_ = true;
   anchor_ = anchor;
-  rate_ = range.rate().middle();
 
+  const Rate measured = measure_rate(range);
+  if (inherited_ && measured.error < inherited_->error) inherited_.reset();
+  const Rate best = inherited_.value_or(measured);
+  rate_ = range.rate().clamp(best.value);
+  error_ = {.error = std::min(range.offset().half_width(), coasted), .growth = best.error + kRateWander};
+}
+
+// The slope from an earlier anchor of like quality to the newest.
+Holdover::Rate Holdover::measure_rate(const OffsetRange& range) {
+  const double half_width = range.offset().half_width();
   while (!earlier_.empty() && earlier_.front().half_width > kMuchWider * half_width) earlier_.pop_front();
-  if (earlier_.empty() || anchor.time >= earlier_.back().anchor.time + kAnchorSpacing) {
-    earlier_.push_back({anchor, half_width});
+  if (earlier_.empty() || anchor_.time >= earlier_.back().anchor.time + kAnchorSpacing) {
+    earlier_.push_back({anchor_, half_width});
   }
-  while (earlier_.size() > 1 && earlier_[1].anchor.time < anchor.time - kRateBaseline) earlier_.pop_front();
+  while (earlier_.size() > 1 && earlier_[1].anchor.time < anchor_.time - kRateBaseline) earlier_.pop_front();
+
   const Point start = earlier_.front().anchor;
-  if (const double baseline = anchor.time - start.time; baseline >= kAnchorSpacing) {
-    rate_ = range.rate().clamp((anchor.value - start.value) / baseline);
-    error_.growth = std::min(error_.growth, std::min(half_width, kMiddleNoise) / baseline);
-  }
-  error_.growth += kRateWander;
+  const double baseline = anchor_.time - start.time;
+  if (baseline < kAnchorSpacing) return {range.rate().middle(), range.rate().half_width()};
+  if (baseline >= kRateBaseline) inherited_.reset();
+  return {(anchor_.value - start.value) / baseline,
+          std::min(range.rate().half_width(), std::min(half_width, kMiddleNoise) / baseline)};
+}
+
+// A slope across the jump would mistake it for a rate.
+void Holdover::allow_for_handover(double jump, double rate_jump) {
+  error_.error += jump;
+  earlier_.clear();
+  if (std::isfinite(error_.error)) inherited_ = {rate_, std::max(error_.growth - kRateWander, rate_jump)};
 }
 
 void Holdover::distrust() {
   error_ = {};
   earlier_.clear();
+  inherited_.reset();
 }
 
 }  // namespace framealign::timing

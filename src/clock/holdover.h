@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 
 #include "clock/fix.h"
 
@@ -11,7 +12,7 @@ class Holdover {
  public:
   // Moves the line to the middle of a range that fresh evidence has just narrowed from both sides.
   void anchor(const OffsetRange& range);
-  void allow_for_jump(double jump) { error_.error += jump; }
+  void allow_for_handover(double jump, double rate_jump);
   // The line stays as the best guess, but vouches for nothing until it is anchored again.
   void distrust();
 
@@ -27,11 +28,19 @@ class Holdover {
     double half_width = 0;
   };
 
+  struct Rate {
+    double value = 0;
+    double error = 0;
+  };
+
+  Rate measure_rate(const OffsetRange& range);
+
   bool started_ = false;
   Point anchor_;
   double rate_ = 0;
   Cone error_;
   std::deque<Earlier> earlier_;
+  std::optional<Rate> inherited_;  // from before a handover, until a better one has been measured
 };
 
 }  // namespace framealign::timing

@@ -45,7 +45,7 @@ std::optional<Testimony> QuietWitness::observe(const Second& second, const std::
   }
   last_ = reading;
   if (floors && floors->earliest >= began_) cross_check(*floors, second.known.best_rate);
-  if (seconds_ < kLeastQuietSeconds && ++seconds_ < kLeastQuietSeconds) return {};
+  if (++seconds_ < kLeastQuietSeconds) return {};
   return Testimony{reading.time, lead_.shifted(reading.value).widened(kQuietSlack + second.node_bound)};
 }
 

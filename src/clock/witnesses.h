@@ -34,7 +34,7 @@ class QuietWitness {
   void cross_check(const Floors& floors, double rate);
 
   Direction direction_;
-  int seconds_ = 0;
+  int64_t seconds_ = 0;
   double began_ = 0;
   Point last_;
   Span lead_;

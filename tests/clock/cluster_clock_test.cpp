@@ -137,6 +137,18 @@ TEST_F(Clocks, RidesThroughManyHandoversWhileStarvedBothWays) {
   }
 }
 
+TEST_F(Clocks, DoesNotMistakeAHandoversJumpForARate) {
+  start();
+  world.run_for(3s);
+  const double drift_ppm = clock->report().drift_ppm;
+  Timebase next = *nodes[1].clock->timebase(nodes[1].process.now());
+  next.bound = 250us;
+  next.cluster += next.bound;
+  lead(1, next.taken_over(2));
+  world.run_for(1500ms);
+  EXPECT_NEAR(clock->report().drift_ppm, drift_ppm, 5);
+}
+
 TEST_F(Clocks, FollowsAnotherNodeWhenCutOffFromTheConductor) {
   start();
   world.run_for(1s);
