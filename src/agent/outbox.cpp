@@ -49,8 +49,9 @@ Outbox::Copy* Outbox::copy_at(Waiting& waiting, const StoreLink& store) {
 
 bool Outbox::send_missing_copies(Waiting& waiting, MachineTime now) {
   const bool live = waiting.live_until > now;
-  if (waiting.acknowledged && !live) return false;
   auto serves = [&](const Copy& copy) { return copy.valid() && copy.store->answers(); };
+  // The stores repair a saved frame's lost copy. Resending would flood the survivors just as outputs turn to them.
+  if (waiting.acknowledged && (!live || std::ranges::any_of(waiting.copies, serves))) return false;
   auto counts = [&](const Copy& copy) {
     if (!copy.valid()) return false;
     return copy.saved ? !live || copy.store->answers() : copy.store->health() == StoreHealth::good;
