@@ -16,7 +16,7 @@
 namespace framealign::sim {
 namespace {
 
-constexpr double kLeastCpuSeconds = 60;
+constexpr double kLeastCpuSeconds = 30;
 constexpr double kCpuSecondsPerCameraSecond = 0.05;
 constexpr size_t kMostDetailBytes = 2000;
 

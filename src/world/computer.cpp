@@ -21,7 +21,8 @@ class ClockTimer final : public Timer, Event {
 
   void set(MachineTime when) override {
     when_ = when;
-    schedule(clock_.when(when));
+    // A timer that keeps setting itself for the present must not stop time.
+    schedule(std::max(clock_.when(when), last_fired_ + 1ns));
   }
   void cancel() override { Event::cancel(); }
 
@@ -30,6 +31,7 @@ class ClockTimer final : public Timer, Event {
     if (clock_.now() < when_) {
       set(when_);  // the clock has slowed since
     } else {
+      last_fired_ = world_.now();
       (*fire_)();
     }
   }
@@ -37,6 +39,7 @@ class ClockTimer final : public Timer, Event {
   World& world_;
   const Crystal& clock_;
   MachineTime when_{};
+  TrueTime last_fired_ = TrueTime::min();
   std::unique_ptr<std::function<void()>> fire_;
 };
 
