@@ -152,8 +152,9 @@ void Faults::rebuild_cluster() {
   if (run_.nodes < kCopies) cluster_.cannot_save.add(fragile.all().front());
 }
 
-bool Faults::cut_off_too_long(uint32_t machine, Span span, Duration limit) const {
-  Spans outages = machines_[machine].outages;
+bool Faults::cut_off_too_long(uint32_t camera, Span span, Duration limit) const {
+  Spans outages = machines_[run_.cameras[camera].machine].outages;
+  for (const Span& stall : cameras_[camera].stalls.all()) outages.add(stall);
   for (const Span& outage : cluster_.cannot_save.all()) outages.add(outage);
   return std::ranges::any_of(outages.all(), [&](const Span& outage) {
     return outage.from <= span.until && outage.until >= span.from &&

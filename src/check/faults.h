@@ -49,8 +49,8 @@ class Faults {
   const ClusterFaults& cluster() const { return cluster_; }
   const Spans& at_any_client() const { return at_any_client_; }
 
-  // Whether, at some point of `span`, this machine's frames had been unable to be saved for longer than `limit`.
-  bool cut_off_too_long(uint32_t machine, Span span, Duration limit) const;
+  // Whether, at some point of `span`, this camera's frames had been unable to be saved for longer than `limit`.
+  bool cut_off_too_long(uint32_t camera, Span span, Duration limit) const;
 
  private:
   template <class Visit>

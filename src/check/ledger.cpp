@@ -136,7 +136,7 @@ void Ledger::check_saved(const Fact& fact) {
                        faults.camera(camera_).stalls.overlaps(saving) ||
                        faults.camera(camera_).silences.overlaps(saving);
   if (held_up && machine_.deaths.overlaps({fact.handed, findings_.now})) return;
-  if (faults.cut_off_too_long(info_.machine, saving, kSurvivableCut)) return;
+  if (faults.cut_off_too_long(camera_, saving, kSurvivableCut)) return;
   last_was_unsaved_ = true;
   if (repeats) {
     findings_.count(Breach::unsaved);
@@ -152,14 +152,18 @@ void Ledger::check_nothing_skipped(TrueTime next_captured, TrueTime next_handed)
   if (next_captured - last < period_ * 3 / 2) return;
   const Faults& faults = findings_.faults;
   const Span skipped{last, next_handed};
-  if (faults.cut_off_too_long(info_.machine, skipped, kSurvivableCut)) return;
+  if (faults.cut_off_too_long(camera_, skipped, kSurvivableCut)) return;
 
   TrueTime excused_until = last;
   if (const auto silence = faults.camera(camera_).silences.last_overlap(skipped)) {
     excused_until = later_by(silence->until, period_ + 100ms);
   }
   if (const auto death = machine_.deaths.last_overlap(skipped)) {
-    excused_until = std::max(excused_until, later_by(death->until, kMachineRecovery + (period_ * info_.gop_frames)));
+    // A new agent takes no frame until the stores agree that the old one is gone.
+    TrueTime back = death->until;
+    const auto trouble = faults.cluster().trouble.last_overlap({back, later_by(back, kMachineRecovery)});
+    if (trouble) back = std::max(back, trouble->until);
+    excused_until = std::max(excused_until, later_by(back, kMachineRecovery + (period_ * info_.gop_frames)));
   }
   if (next_captured <= excused_until) return;
   findings_.report(Breach::unsaved, last, "camera {} (machine {}): the agent took no frame from {:.3f} s to {:.3f} s",

@@ -85,7 +85,10 @@ void OutputJudge::judge_group(const OutputBatch& group) {
       check_hand_over(group, *captured);
     } else {
       check_recorder_pause(group);
-      passed_ = std::max(passed_, captured->from - kHandOverSlack);
+      // A frame that was still in its encoder when a new era began comes after later ones from the old era.
+      if (!findings_.faults.cluster().trouble.overlaps({captured->from, group.received})) {
+        passed_ = std::max(passed_, captured->from - kHandOverSlack);
+      }
     }
     check_timebase(group, captured->from);
     last_frames_received_ = group.received;

@@ -260,7 +260,7 @@ bool Track::recorder_excused(const Fact& fact, const Debt& debt, const FrameRang
   const Duration patience = std::min(kSurvivableCut, findings_.run.history);
   const Span at_source{fact.captured, fact.handed + kTimeToSave};
   if (beyond_reach(fact, debt.passed) || camera.slow_link || fact.worst_lag > patience ||
-      faults_.cut_off_too_long(camera.machine, at_source, patience)) {
+      faults_.cut_off_too_long(ledger_.camera(), at_source, patience)) {
     return true;
   }
   if (camera.b_frames > 0 && ledger_.agent_died_soon_after(fact)) return true;  // its bundle may not be whole
