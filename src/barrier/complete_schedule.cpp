@@ -9,6 +9,8 @@ namespace {
 // Staying this far behind the present lets stores send in batches, not frame by frame.
 constexpr Duration kTrail = 450ms;
 constexpr Duration kHeartbeatInterval = 100ms;
+// A camera that was given up on may come back with more old frames than fit in hand. Groups this close name them.
+constexpr Duration kSweepStep = 1us;
 // How far ahead it reads: little at first, for a quick first frame, and less when there are many cameras.
 constexpr Duration kFirstReadAhead = 100ms;
 constexpr Duration kLeastReadAhead = 250ms;
@@ -51,16 +53,19 @@ class CompleteSchedule final : public Schedule {
     const ClusterTime sealed = parts_.rules.sealed;
     ClusterTime watermark = ClusterTime::max();
     ClusterTime event = ClusterTime::max();
+    Duration least_step = kHeartbeatInterval;
     for (Feed* feed : parts_.feeds.active()) {
       if (!feed->track.subscribed()) continue;
       const Track::Outlook& outlook = feed->track.outlook();
-      watermark = std::min(watermark, outlook.watermark);
+      const bool sweep = feed->track.holds_overtaken_entries();
+      if (sweep) least_step = kSweepStep;
+      watermark = std::min(watermark, sweep ? std::max(outlook.watermark, sealed + kSweepStep) : outlook.watermark);
       event = std::min({event, outlook.release.value_or(event), feed->track.unannounced_start().value_or(event)});
     }
     if (watermark == ClusterTime::max()) watermark = now.cluster.estimate - kEncoderAllowance;
     event = std::max(event, sealed + 1ns);
     if (event <= watermark) return {Seal{event, now.cluster.estimate}};
-    if (watermark >= sealed + kHeartbeatInterval) return {Seal{watermark, now.cluster.estimate}};
+    if (watermark >= sealed + least_step) return {Seal{watermark, now.cluster.estimate}};
     return {};
   }
 

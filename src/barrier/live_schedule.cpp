@@ -84,9 +84,14 @@ class LiveSchedule final : public Schedule {
     return *sealing_time_;
   }
 
+  // The fastest camera's rate, so that each frame that is missing has a group near it to be marked late in.
   FrameRate pace() const {
-    const std::vector<Feed*>& feeds = parts_.feeds.active();
-    return feeds.empty() ? FrameRate{} : feeds.front()->track.state().progress.rate;
+    std::optional<FrameRate> fastest;
+    for (const Feed* feed : parts_.feeds.active()) {
+      const FrameRate rate = feed->track.state().progress.rate;
+      if (!fastest || (rate != *fastest && rate.period() < fastest->period())) fastest = rate;
+    }
+    return fastest.value_or(FrameRate{});
   }
 
   // The next frame's instant, or an empty tick if no frame comes near it.
@@ -99,9 +104,10 @@ class LiveSchedule final : public Schedule {
     }
     const ClusterTime sealed = parts_.rules.sealed;
     start = std::max(start, sealed + 1ns);
-    const Duration period = std::min(pace().period(), kAdvanceInterval);
+    const FrameRate fastest = pace();
+    const Duration period = std::min(fastest.period(), kAdvanceInterval);
     if (release <= sealed + period * 3 / 2) return std::min(release, start);
-    const FrameRate rate = period == pace().period() ? pace() : FrameRate{};
+    const FrameRate rate = period == fastest.period() ? fastest : FrameRate{};
     const ClusterTime tick = next_tick(parts_.view, rate, std::max(sealed + period / 2, latest_due - period));
     return std::min(release <= tick + period / 2 ? release : tick, start);
   }

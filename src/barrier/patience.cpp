@@ -11,6 +11,13 @@ constexpr Duration kAbsenceWait = 10s;  // for one store, which holds an only co
 constexpr Duration kQuietWait = 5s;     // agents reconnect sooner than this
 constexpr Duration kWidenAfter = 1s;
 
+// A hole that ends inside the present agent's tenure may be that agent's backlog.
+bool nobody_can_fill(const Track::Hole& hole, const Supply& supply) {
+  const uint64_t tenure = tenure_of(hole.resume.run);
+  return supply.agent() == AgentState::released || tenure_of(supply.newest_run()) > tenure ||
+         hole.resume == Position{first_run_of(tenure), 0};
+}
+
 }  // namespace
 
 Patience::Answers Patience::collect_answers(const Supply& supply, MachineTime now) {
@@ -79,15 +86,13 @@ Patience::Outcome Patience::judge_loss(Track& track, const Supply& supply, const
   const std::optional<Track::Hole>& hole = outlook.hole;
   const ClusterTime last_time = std::max(outlook.stop.last_time, track.state().windows.front().from);
   const Duration age = moment.cluster_now - last_time;
-  const RunId run = outlook.stop.run == 0 && hole ? hole->resume.run : outlook.stop.run;
   const bool absent_waited_for = answers.missing == 0 || answers.missing_for > kAbsenceWait;
   const RangeSet& dropped = track.dropped();
 
   const bool overflowed = hole && !dropped.empty() && dropped.ranges().back().limit() > outlook.stop.next() &&
                           dropped.ranges().back().limit() >= Position{hole->resume.run, hole->first_in_hand};
   const bool expired = hole && last_time < answers.horizon;
-  const bool agent_is_gone = tenure_of(supply.newest_run()) > tenure_of(run) || supply.agent() == AgentState::released;
-  const bool never_coming = hole && agent_is_gone && age > kQuietWait && absent_waited_for;
+  const bool never_coming = hole && nobody_can_fill(*hole, supply) && age > kQuietWait && absent_waited_for;
   const bool out_of_patience = age > moment.limit && answers.quiet_for > kQuietWait && absent_waited_for;
   // Waiting any longer would cost the other cameras their frames.
   const bool history_runs_out = outlook.watermark < answers.at_risk && answers.quiet_for > kWidenAfter;

@@ -36,13 +36,14 @@ std::optional<ClusterTime> Track::unannounced_start() const {
 
 void Track::accept(Entry entry, bool has_payload) {
   const Position position = entry.header.position();
+  const bool came_late = !has_payload || entry.header.instant <= rules_.sealed;
   if (position < state_.progress.next()) {
     note_run(position.run);
   } else if (hand_.empty() || hand_.back().entry.header.position() < position) {
-    if (hand_.size() < kMaxEntriesInHand) hand_.push_back({std::move(entry), has_payload});
+    if (hand_.size() < kMaxEntriesInHand) hand_.push_back({std::move(entry), has_payload, came_late});
     if (outlook_ && !outlook_->release) outlook_.reset();
   } else if (const size_t place = in_hand_before(position); hand_[place].entry.header.position() != position) {
-    hand_.insert(hand_.begin() + static_cast<ptrdiff_t>(place), {std::move(entry), has_payload});
+    hand_.insert(hand_.begin() + static_cast<ptrdiff_t>(place), {std::move(entry), has_payload, came_late});
     outlook_.reset();
   }
 }
@@ -143,11 +144,13 @@ Track::Verdict Track::judge(const Walk& walk, const InHand& item) const {
     return {leads_in && item.has_payload && references_are_given(walk, header) ? Fate::decode_only : Fate::ignore};
   }
   if (header.kind == EntryKind::unsynced) return {Fate::gap, GapReason::unsynced};
-  if (header.instant <= std::max(rules_.sealed, walk.progress.last_time) || !item.has_payload)
-    return {Fate::gap, lateness_at(header.instant)};
+  if (item.came_late) return {Fate::gap, lateness_at(header.instant)};
   if (rules_.era != 0 && header.era != rules_.era && !walk.progress.inside_bundle())
     return {Fate::gap, GapReason::unsynced};
   if (!references_are_given(walk, header)) return {Fate::gap, GapReason::awaiting_keyframe};
+  if (header.instant <= std::max(rules_.sealed, walk.progress.last_time)) {
+    return {Fate::gap, lateness_at(header.instant)};
+  }
   return {Fate::release};
 }
 
@@ -166,6 +169,11 @@ void Track::step_over(Walk& walk, const EntryHeader& header, Fate fate) {
     progress.bundle = progress.seq;
     walk.at += header.bundle_size;
   }
+}
+
+bool Track::holds_overtaken_entries() {
+  const Outlook& ahead = outlook();
+  return !ahead.release && ahead.stop.next() > state_.progress.next() && ahead.stop.last_time < rules_.sealed;
 }
 
 const Track::Outlook& Track::outlook() {

@@ -55,6 +55,8 @@ class Track {
   void forget_outlook() { outlook_.reset(); }
 
   const Outlook& outlook();
+  // The output has gone past all that it can judge here, so the next group would name those frames and make room.
+  bool holds_overtaken_entries();
   // Adds this camera's part to the group. Returns whether the group leaves without it because it is behind.
   bool seal(Group& group, RunId newest_run);
   // Ends the subscription with this group, and names whatever may still be unaccounted for.
@@ -70,6 +72,7 @@ class Track {
   struct InHand {
     Entry entry;
     bool has_payload = true;
+    bool came_late = false;
   };
   struct Walk {
     Progress progress;
