@@ -51,12 +51,6 @@ void Estimator::add(const RoundTrip& trip) {
       .leg = {Point{sent, to_seconds((trip.received - cluster_origin_) - (trip.sent - origin_))},
               Point{returned, to_seconds((trip.returned - origin_) - (trip.answered - cluster_origin_))}},
       .node_bound = to_seconds(trip.node_bound)};
-  while (!least_delayed_.empty() && least_delayed_.back().round_trip() + 2 * least_delayed_.back().node_bound +
-                                            2 * 400 * kPpm * (returned - least_delayed_.back().leg[down].time) >=
-                                        sample.round_trip() + 2 * sample.node_bound)
-    least_delayed_.pop_back();
-  least_delayed_.push_back(sample);
-  while (least_delayed_.front().leg[down].time < returned - 10) least_delayed_.pop_front();
   advance(returned);
   if (idle_round_trip_) idle_round_trip_ = std::min(*idle_round_trip_, sample.round_trip());
   if (!measure(sample)) {
@@ -264,12 +258,7 @@ ClusterTime Estimator::cluster_time(MachineTime time, double offset) const {
 
 Estimate Estimator::at(MachineTime time) const {
   constexpr double kLargestBound = 1e6;
-  const Sample& best = least_delayed_.front();
-  const double bound =
-      best.round_trip() / 2 + best.node_bound + 400 * kPpm * std::abs(seconds_at(time) - best.leg[down].time);
-  constexpr bool kTrustAnyRoundTrip = false;
-  const Fix::Value value{(best.leg[up].value - best.leg[down].value) / 2, kTrustAnyRoundTrip ? kMs : bound,
-                         kTrustAnyRoundTrip || bound < kWidestBound};
+  const Fix::Value value = history_.at(seconds_at(time));
   return {.time = cluster_time(time, value.offset),
           .bound = from_seconds(std::min(value.bound, kLargestBound)),
           .certified = value.certified};

@@ -99,7 +99,6 @@ class Estimator {
   std::optional<double> idle_round_trip_;
   int steady_round_trip_seconds_ = 0;
 
-  std::deque<Sample> least_delayed_;  // rising in round trip, so the front is the best of the last 10 s
   bool calm_ = false;
   Support support_ = Support::round_trips;
   Counts counts_;
