@@ -1,1 +1,1 @@
-framealign_tests(check fa_check fa_world)
+framealign_tests(check fa_check fa_sim)

@@ -1,0 +1,42 @@
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include "check/audit.h"
+#include "sim/simulation.h"
+
+// The checker against the real nodes, agents and outputs, in virtual time.
+namespace framealign {
+namespace {
+
+Verdict verdict_of(const std::string& text, const sim::SimOptions& options = {}) {
+  return sim::simulate(parse_scenario(text, "whole.toml").value(), options).value().verdict;
+}
+
+TEST(WholeRun, FailsWhenFramesAreStampedOnArrival) {
+  const std::string show = "duration_s = 3\noutputs = [{}]\n[[machines]]\ncount = 2\n";
+  EXPECT_TRUE(verdict_of(show).held());
+  const Verdict verdict = verdict_of(show + "stamp_on_arrival = true");
+  EXPECT_GT(verdict.count(Breach::misaligned), 100U);
+  EXPECT_GT(verdict.figures.worst_spread, 100ms);
+  EXPECT_EQ(verdict.exit_code(), kExitBroken);
+}
+
+TEST(WholeRun, ViewersResumeRepickAndRewindAndTheRecordAgrees) {
+  const std::filesystem::path folder = fmt::format("{}whole-run-{}", testing::TempDir(), getpid());
+  const Verdict verdict = verdict_of(R"(duration_s = 16
+    machines = [{count = 2, mbps = 1}, {mbps = 1, b_frames = 2}, {cameras = 1, mbps = 1, buffer_ms = 1900}]
+    outputs = [{cameras = 4, repick_every_s = 2, start_s = 1}, {delay_ms = "auto"},
+               {mode = "complete"}, {mode = "complete", start_s = 8, rewind_s = 5}]
+    events = [{at_s = 4, do = "kill", target = "output:0-2", for_s = 3},
+              {at_s = 9, do = "kill", target = "machine:1", for_s = 1}])",
+                                     {.record = folder});
+  EXPECT_TRUE(verdict.held()) << verdict.text();
+  EXPECT_GT(verdict.figures.timely.whole, 2000U);
+  EXPECT_GT(verdict.figures.recorded.whole, 15'000U);
+  EXPECT_GT(verdict.figures.late_marks, 0U);
+  EXPECT_EQ(verify_record(folder).value().text(), verdict.text());
+  std::filesystem::remove_all(folder);
+}
+
+}  // namespace
+}  // namespace framealign
