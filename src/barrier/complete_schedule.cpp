@@ -78,7 +78,7 @@ class CompleteSchedule final : public Schedule {
   ClusterTime wanted_until(const Now& now) {
     const ClusterTime sealed = parts_.rules.sealed;
     if (!began_at_) began_at_ = sealed;
-    const Duration ahead = std::min(read_ahead(), kFirstReadAhead + 4 * (sealed - *began_at_));
+    const Duration ahead = std::min(read_ahead(), kFirstReadAhead + 4 * std::min(sealed - *began_at_, kMostReadAhead));
     return std::max(std::min(sealed + ahead, now.cluster.estimate - kTrail), ClusterTime(1ns));
   }
 
