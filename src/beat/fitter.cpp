@@ -10,6 +10,9 @@ namespace framealign::beat {
 namespace {
 
 constexpr Duration kFitInterval = 1s;
+constexpr Duration kFirstFitInterval = 150ms;
+constexpr Duration kReportInterval = 900ms;
+constexpr size_t kStrangersPerFamily = 16;
 constexpr Duration kOldestSample = 8s;
 constexpr Duration kFurthestAhead = 2s;
 constexpr Duration kLeastRollCall = 10s;
@@ -65,8 +68,9 @@ void Fitter::join_houses(std::vector<Party>& parties, ClusterTime now) {
   }
 }
 
-void Fitter::hear(const std::vector<PhaseSample>& samples, ClusterTime now) {
-  for (const PhaseSample& sample : samples) {
+void Fitter::hear(const PhaseBatch& batch, ClusterTime now) {
+  if (batch.more_are_coming) expecting_more_until_ = now + kReportInterval;
+  for (const PhaseSample& sample : batch.samples) {
     if (!plausible(sample.phase, now)) continue;
     const uint64_t family = tempo_of(sample.phase.rate).family;
     if (families_.size() >= kMaxFamilies && !families_.contains(family)) continue;
@@ -85,31 +89,47 @@ bool Fitter::make_room(std::vector<Beat>& beats, ClusterTime now) const {
   return true;
 }
 
-void Fitter::revise(std::vector<Beat>& beats, ClusterTime now) {
-  if (started_ == ClusterTime{}) started_ = now;
-  const auto awaits_beat = [&](const auto& entry) {
-    const auto beat = std::ranges::find(beats, entry.first, &Beat::family);
-    return beat == beats.end() || beat->segments.empty() || !beat->segments.back().settled;
-  };
-  if (now < next_fit_ && std::ranges::none_of(families_, awaits_beat)) return;
-  next_fit_ = now + kFitInterval;
-
-  for (auto& [id, family] : families_) family.forget_the_silent(now);
-  std::erase_if(families_, [](const auto& entry) { return entry.second.empty(); });
+std::map<uint64_t, Fit> Fitter::fit_families(std::vector<Beat>& beats, ClusterTime now) {
   // Families that start together settle together, so that those on one house signal start with one rate.
-  if (std::ranges::all_of(families_, [&](const auto& entry) { return entry.second.is_ripe(now); })) {
-    for (auto& [id, family] : families_) family.settle();
-  }
+  const bool knows_rate = std::ranges::any_of(families_, [](const auto& entry) { return entry.second.knows_rate(); });
+  const bool all_ripe = now >= expecting_more_until_ && std::ranges::all_of(families_, [&](const auto& entry) {
+                          return entry.second.is_ripe(knows_rate);
+                        });
+  std::map<uint64_t, std::vector<Camera>> cameras;
+  for (const auto& [id, family] : families_) cameras.emplace(id, family.cameras());
+
   std::map<uint64_t, Fit> fits;
   for (auto& [id, family] : families_) {
+    std::vector<Camera> strangers;
+    for (const auto& [other, theirs] : cameras) {
+      if (other != id)
+        std::copy_n(theirs.begin(), std::min(theirs.size(), kStrangersPerFamily), std::back_inserter(strangers));
+    }
+    if (all_ripe || family.is_overdue(now)) family.settle();
     const auto published = std::ranges::find(beats, id, &Beat::family);
     const bool is_new = published == beats.end();
-    const auto fit = family.fit(now, is_new ? nullptr : &*published);
+    const auto fit = family.fit(Crowd(cameras[id], strangers), is_new ? nullptr : &*published, now);
     if (!fit || (is_new && !make_room(beats, now))) continue;
     if (is_new) beats.push_back({.family = id});
     fits.emplace(id, *fit);
   }
+  return fits;
+}
 
+void Fitter::revise(std::vector<Beat>& beats, ClusterTime now) {
+  if (started_ == ClusterTime{}) started_ = now;
+  const auto awaits_beat = [&](const auto& entry) {
+    const auto beat = std::ranges::find(beats, entry.first, &Beat::family);
+    return beat == beats.end() || !is_settled(*beat);
+  };
+  const bool starting = std::ranges::any_of(families_, awaits_beat);
+  if (!starting) expecting_more_until_ = {};
+  if (now - last_fit_ < (starting ? kFirstFitInterval : kFitInterval)) return;
+  last_fit_ = now;
+
+  for (auto& [id, family] : families_) family.forget_the_silent(now);
+  std::erase_if(families_, [](const auto& entry) { return entry.second.empty(); });
+  const std::map<uint64_t, Fit> fits = fit_families(beats, now);
   std::vector<Party> parties;
   for (Beat& beat : beats) {
     if (const auto fit = fits.find(beat.family); fit != fits.end()) parties.push_back({&beat, fit->second});

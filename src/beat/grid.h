@@ -38,6 +38,8 @@ BeatSegment nominal_segment(uint64_t family);
 // Null if the view has none for the family.
 const Beat* find_beat(const View& view, uint64_t family);
 
+inline bool is_settled(const Beat& beat) { return !beat.segments.empty() && beat.segments.back().settled; }
+
 // A segment, and the times [from, until) that it governs.
 struct Stretch {
   BeatSegment segment;

@@ -1,37 +1,40 @@
 #include "beat/phase_sample.h"
 
+#include <utility>
+
 #include "beat/grid.h"
 
 namespace framealign::beat {
 
-std::vector<PhaseSample> samples_of(uint64_t agent_instance, const PhaseReport& report) {
+PhaseBatch samples_of(uint64_t agent_instance, const PhaseReport& report) {
   std::vector<PhaseSample> samples;
   samples.reserve(report.cameras.size());
   for (const CameraPhase& phase : report.cameras) {
     // When an agent's list changes, a place passes to another camera. The track sees the jump and starts again.
     const uint64_t place[] = {samples.size(), phase.rate.frames, phase.rate.seconds};
-    samples.push_back({hash_of(std::as_bytes(std::span(place)), agent_instance), phase});
+    samples.push_back({hash_of(std::as_bytes(std::span(place)), agent_instance), agent_instance | 1, phase});
   }
-  return samples;
+  return {std::move(samples), report.untimed > 0};
 }
 
-void SampleBox::add(const std::vector<PhaseSample>& samples, size_t cameras_per_family) {
-  for (const PhaseSample& sample : samples) {
+void SampleBox::add(const PhaseBatch& batch, size_t cameras_per_family) {
+  more_are_coming_ |= batch.more_are_coming;
+  for (const PhaseSample& sample : batch.samples) {
     const uint64_t family = tempo_of(sample.phase.rate).family;
     if (families_.size() >= kMaxFamilies && !families_.contains(family)) continue;
     auto& cameras = families_[family];
-    cameras[sample.camera] = sample.phase;
+    cameras[sample.camera] = sample;
     if (cameras.size() > cameras_per_family) cameras.erase(std::prev(cameras.end()));
   }
 }
 
-std::vector<PhaseSample> SampleBox::take() {
+PhaseBatch SampleBox::take() {
   std::vector<PhaseSample> samples;
   for (const auto& [family, cameras] : families_) {
-    for (const auto& [camera, phase] : cameras) samples.push_back({camera, phase});
+    for (const auto& [camera, sample] : cameras) samples.push_back(sample);
   }
   families_.clear();
-  return samples;
+  return {std::move(samples), std::exchange(more_are_coming_, false)};
 }
 
 }  // namespace framealign::beat

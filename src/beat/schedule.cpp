@@ -146,6 +146,12 @@ std::optional<ClusterTime> when_apart(const Beat& beat, const Fit& fit, const Le
   return std::nullopt;
 }
 
+// A first segment rests on too few samples to know the rate, and may have to last while slow agents lock.
+bool has_strayed(const Beat& beat, const Fit& fit, ClusterTime now) {
+  return now - beat.segments.back().start > kShortNotice &&
+         std::chrono::abs(error_of(beat, fit, now)) > kLeastTolerance;
+}
+
 // Drops segments that no waiting frame can need.
 void trim(Beat& beat, ClusterTime now) {
   auto& segments = beat.segments;
@@ -158,12 +164,19 @@ void trim(Beat& beat, ClusterTime now) {
 
 void revise_beat(Beat& beat, const Fit& fit, const Leader* leader, ClusterTime now) {
   std::optional<ClusterTime> from;
-  if (beat.segments.empty() || (fit.settled && !beat.segments.back().settled)) {
-    from = now + kFirstNotice;
+  if (!is_settled(beat)) {
+    if (beat.segments.empty() || fit.settled || has_strayed(beat, fit, now)) from = now + kFirstNotice;
   } else if (fit.settled) {
     from = leader != nullptr ? when_apart(beat, fit, *leader, now) : when_off(beat, fit, now);
   }
   if (!from) return;
+  if (getenv("BD"))
+    printf("t=%.1f fam=%.2f leader=%.2f notice=%.1f err=%.0f lerr=%.0f errH=%.0f drift=%.1f+-%.1f pub=%.1f slow=%d\n",
+           to_seconds(now.time_since_epoch() - 1'800'000'000s), 1e9 / (beat.family >> 32),
+           leader ? 1e9 / (leader->beat.family >> 32) : 0., to_seconds(*from - now),
+           1e3 * to_ms(error_of(beat, fit, now + 2s)),
+           leader ? 1e3 * to_ms(error_of(leader->beat, leader->fit, now + 2s)) : 0.,
+           1e3 * to_ms(error_of(beat, fit, now + 80s)), fit.line.drift * 1e6, fit.line.drift_error * 1e6,
   if (beat.segments.empty()) beat.since = ClusterTime::max();
   leader != nullptr ? follow(beat, fit, *leader, *from) : glide(beat, fit, *from);
   trim(beat, now);

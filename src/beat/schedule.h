@@ -1,6 +1,6 @@
 #pragma once
 
-#include "beat/family.h"
+#include "beat/crowd.h"
 
 // Turns fits into published segments.
 //

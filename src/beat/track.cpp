@@ -24,29 +24,25 @@ BeatSegment Line::segment(uint64_t family) const {
           .period = family + static_cast<uint64_t>(std::llround(static_cast<double>(family) * drift))};
 }
 
-Track::Track(const CameraPhase& first, ClusterTime now)
-    : level_(tempo_of(first.rate).level),
-      period_(static_cast<double>(first.rate.seconds) / first.rate.frames),
-      bound_(first.bound),
-      first_(first.exposure),
-      latest_(first.exposure),
-      heard_(now) {}
+Track::Track(const PhaseSample& first, ClusterTime now) : first_(first.phase.exposure), latest_(first), heard_(now) {}
 
-void Track::add(const CameraPhase& phase, ClusterTime now) {
+void Track::add(const PhaseSample& sample, ClusterTime now) {
   heard_ = now;
-  if (phase.exposure - latest_ < kLeastGap) return;
+  const CameraPhase& phase = sample.phase;
+  if (phase.exposure - latest_.phase.exposure < kLeastGap) return;
   const Line expected = line();
-  const double gap = to_seconds(phase.exposure - latest_);
+  const double gap = to_seconds(phase.exposure - latest_.phase.exposure);
   const double from_origin = to_seconds(phase.exposure - expected.origin);
-  const double period = period_ * (1 + expected.drift);
+  const double nominal_period = static_cast<double>(phase.rate.seconds) / phase.rate.frames;
+  const double period = nominal_period * (1 + expected.drift);
   const double periods = std::round(from_origin / period);
   const double surprise = from_origin - periods * period;
   if (std::abs(surprise) > to_seconds(phase.bound) + 3 * expected.drift_error * gap) {
-    *this = Track(phase, now);
+    *this = Track(sample, now);
     return;
   }
 
-  const double x = periods * period_;
+  const double x = periods * nominal_period;
   mean_x_ -= x;
   mean_y_ -= gap - x;
   // Surprises that keep to one side mean that the rate has changed, and that old samples now mislead.
@@ -59,15 +55,14 @@ void Track::add(const CameraPhase& phase, ClusterTime now) {
   spread_xy_ = spread_xy_ * kept + old_share * mean_x_ * mean_y_;
   mean_x_ *= old_share;
   mean_y_ *= old_share;
-  latest_ = phase.exposure;
-  bound_ = phase.bound;
+  latest_ = sample;
 }
 
 Line Track::line() const {
   // The prior only fills in for missing samples: pulling the drift toward zero would bias every camera alike.
   const bool measured = spread_xx_ > 0;
   const double drift = measured ? std::clamp(spread_xy_ / spread_xx_, -kMaxDrift, kMaxDrift) : 0;
-  return {.origin = latest_ + from_seconds(mean_y_ - drift * mean_x_),
+  return {.origin = latest_.phase.exposure + from_seconds(mean_y_ - drift * mean_x_),
           .drift = drift,
           .drift_error = measured ? kSampleError / std::sqrt(spread_xx_) : kDriftPrior};
 }

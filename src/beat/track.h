@@ -1,6 +1,7 @@
 #pragma once
 
 #include "beat/grid.h"
+#include "beat/phase_sample.h"
 
 namespace framealign::beat {
 
@@ -16,23 +17,18 @@ struct Line {
 // Follows one camera's exposures, by a regression that forgets old samples.
 class Track {
  public:
-  Track(const CameraPhase& first, ClusterTime now);
+  Track(const PhaseSample& first, ClusterTime now);
 
-  void add(const CameraPhase& phase, ClusterTime now);
+  void add(const PhaseSample& sample, ClusterTime now);
 
   Line line() const;
-  int level() const { return level_; }
-  Duration bound() const { return bound_; }
-  ClusterTime latest() const { return latest_; }
+  const PhaseSample& latest() const { return latest_; }
   ClusterTime heard() const { return heard_; }
-  Duration span() const { return latest_ - first_; }
+  Duration span() const { return latest_.phase.exposure - first_; }
 
  private:
-  int level_;
-  double period_;  // nominal, in seconds
-  Duration bound_;
   ClusterTime first_;
-  ClusterTime latest_;
+  PhaseSample latest_;
   ClusterTime heard_;
   // Weighted sums. x is nominal time and y is how late an exposure was, both in seconds from the latest sample.
   double weight_ = 1;

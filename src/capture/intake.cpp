@@ -36,7 +36,11 @@ class IntakeImpl final : public Intake {
     const MachineTime now = context_.host.now();
     PhaseReport report{.era = context_.clock.at(now).value_or(ClockReading{}).era};
     for (const auto& [name, feed] : feeds_) {
-      if (const auto phase = feed.phase(now)) report.cameras.push_back(*phase);
+      if (const auto phase = feed.phase(now)) {
+        report.cameras.push_back(*phase);
+      } else if (feed.open_take() != nullptr) {
+        ++report.untimed;
+      }
     }
     return report;
   }

@@ -46,7 +46,7 @@ class NodeConductor final : public Conductor {
         time_(host, std::move(clock)),
         links_(host, {.purpose = Purpose::conduct, .name = options.name, .instance = peers_.instance()}, view_,
                {.on_view = [this](View view) { adopt_view(std::move(view)); },
-                .on_phases = [this](const PhaseRelay& relay) { take_phases(relay.era, relay.samples); }}),
+                .on_phases = [this](const PhaseRelay& relay) { take_phases(relay.era, relay.batch); }}),
         timer_(host.make_timer([this] { tick(); })) {
     if (options_.advertise.host.empty()) options_.advertise = options_.listen;
     tell_clock();
@@ -194,14 +194,15 @@ class NodeConductor final : public Conductor {
     links_.keep_following(leader != nullptr ? leader : better_informed_peer());
     if (ticks_ % kTicksPerSlowCall != 0) return;
     const PhaseRelay relay{view_.era, to_relay_.take()};
-    if (leader != nullptr && !relay.samples.empty()) links_.pass_phases_up(relay);
+    if (leader != nullptr && (relay.batch.more_are_coming || !relay.batch.samples.empty()))
+      links_.pass_phases_up(relay);
   }
 
-  void take_phases(uint32_t era, const std::vector<beat::PhaseSample>& samples) {
-    if (era == 0 || era != view_.era) return;
-    if (const auto reading = now(); leading()) return fitter_.hear(samples, reading->estimate);
+  void take_phases(uint32_t era, beat::PhaseBatch batch) {
+    if (era != view_.era) batch.samples.clear();
+    if (const auto reading = now(); leading()) return fitter_.hear(batch, reading->estimate);
     const size_t share = kRelayedCameras / std::max<size_t>(view_.members.size(), 1);
-    to_relay_.add(samples, std::max(share, kLeastRelayedCameras));
+    to_relay_.add(batch, std::max(share, kLeastRelayedCameras));
   }
 
   void conduct() {

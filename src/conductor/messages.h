@@ -78,8 +78,8 @@ struct Beacon {
 struct PhaseRelay {
   static constexpr auto kType = static_cast<MessageType>(96);
   uint32_t era = 0;
-  std::vector<beat::PhaseSample> samples;
-  FRAMEALIGN_FIELDS(era, samples)
+  beat::PhaseBatch batch;
+  FRAMEALIGN_FIELDS(era, batch)
 };
 
 }  // namespace framealign::conductor

@@ -79,7 +79,8 @@ struct PhaseReport {
   static constexpr auto kType = MessageType::phase_report;
   uint32_t era = 0;
   std::vector<CameraPhase> cameras;
-  FRAMEALIGN_FIELDS(era, cameras)
+  uint32_t untimed = 0;  // cameras that are left out, for want of an anchor or a clock lock
+  FRAMEALIGN_FIELDS(era, cameras, untimed)
 };
 
 }  // namespace framealign

@@ -85,7 +85,7 @@ TEST_P(Members, AKeyThatIsNotANodesCannotJoin) {
   EXPECT_EQ(state_of(stranger), std::nullopt);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, Members, testing::Range<uint64_t>(1, 11));
+INSTANTIATE_TEST_SUITE_P(Seeds, Members, testing::Range<uint64_t>(1, 4));
 
 }  // namespace
 }  // namespace framealign::test

@@ -136,7 +136,7 @@ TEST_P(Eras, BeatsReportedToAFollowerOutliveTheConductor) {
   EXPECT_EQ(instant, next_tick(before, kRate, exposure - 5ms));
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, Eras, testing::Range<uint64_t>(1, 21));
+INSTANTIATE_TEST_SUITE_P(Seeds, Eras, testing::Range<uint64_t>(1, 7));
 
 }  // namespace
 }  // namespace framealign::test

@@ -1,0 +1,122 @@
+#include "beat/crowd.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+#include <numeric>
+
+namespace framealign::beat {
+namespace {
+
+// How genlocked cameras scatter, against how free-running ones do.
+constexpr double kPhaseScatter = 120e-6;
+constexpr Duration kBestBound = 1ms;  // an agent with a wider bound may stray by the excess as well
+constexpr double kDriftScatter = 1.5e-6;
+constexpr double kFreeDriftRange = 200e-6;
+// With these odds a camera counts as half a member, when a party's line is averaged.
+constexpr double kHalfMemberOdds = 5;
+// As a supporter it needs odds of this much for each camera present, since chance pairs grow with the crowd.
+constexpr double kHalfSupporterOdds = 4;
+constexpr double kYoungFitSeconds = 4;  // turns a young fit's doubt about the rate into one about the phase
+
+// How far a camera is from a line, and how much likelier that is for a genlocked camera than for a free one.
+struct Kinship {
+  double lateness = 0;
+  double odds = 0;
+};
+
+// Genlocked exposures of these two are a whole number of this many nominal seconds apart.
+double common_period(const Camera& a, const Camera& b) {
+  if (a.tempo.family == b.tempo.family) {
+    const int level = std::max({0, a.tempo.level, b.tempo.level});
+    return std::ldexp(static_cast<double>(a.tempo.family), -kPeriodFractionBits - level) * 1e-9;
+  }
+  const uint64_t common = std::gcd(uint64_t{a.rate.seconds} * b.rate.frames, uint64_t{b.rate.seconds} * a.rate.frames);
+  return static_cast<double>(common) / a.rate.frames / b.rate.frames;
+}
+
+// A Cauchy density wrapped around the period, over the uniform one.
+double phase_odds(double lateness, double scatter, double period) {
+  const double turn = 2 * std::numbers::pi / period;
+  const double focus = std::exp(-scatter * turn);
+  return (1 - focus * focus) / (1 + focus * focus - 2 * focus * std::cos(lateness * turn));
+}
+
+// Student's t with three degrees of freedom, over the uniform density. Its tails are heavy, since clocks misbehave.
+double drift_odds(const Line& a, const Line& b) {
+  constexpr double kWidthInDeviations = 2.72;
+  const double variance = kDriftScatter * kDriftScatter + a.drift_error * a.drift_error + b.drift_error * b.drift_error;
+  const double falloff = 1 + (a.drift - b.drift) * (a.drift - b.drift) / (3 * variance);
+  return std::max(1.0, kFreeDriftRange / (kWidthInDeviations * std::sqrt(variance))) / (falloff * falloff);
+}
+
+Kinship kinship(const Camera& head, const Camera& other) {
+  const double period = common_period(head, other) * (1 + head.line.drift);
+  const double apart = to_seconds(other.line.origin - head.line.origin);
+  const double lateness = apart - period * std::round(apart / period);
+  const Duration stray = head.agent == other.agent ? 0ns : std::max({head.bound, other.bound, kBestBound}) - kBestBound;
+  const double scatter = kPhaseScatter + to_seconds(stray) + head.line.drift_error * std::abs(apart);
+  return {lateness, phase_odds(lateness, scatter, period) * drift_odds(head.line, other.line)};
+}
+
+}  // namespace
+
+double Crowd::support(const Camera& head) const {
+  double total = 0;
+  for (const auto group : {cameras_, strangers_}) {
+    for (const Camera& other : group) {
+      if (&other == &head) continue;
+      const double odds = kinship(head, other).odds;
+      total += odds / (odds + kHalfSupporterOdds * size());
+    }
+  }
+  return total;
+}
+
+bool Crowd::clearly_beats(double challenger, double incumbent) const {
+  return challenger > 1.5 * incumbent + 0.5 + size() / 100;
+}
+
+const Camera& Crowd::closest_to(const Camera& head) const {
+  const Camera* closest = &cameras_.front();
+  double best = 0;
+  for (const Camera& other : cameras_) {
+    const double odds = kinship(head, other).odds;
+    if (odds > best) closest = &other;
+    best = std::max(best, odds);
+  }
+  return *closest;
+}
+
+Fit Crowd::party_of(const Camera& head) const {
+  Fit fit{.family = head.tempo.family, .line = head.line, .slowest = head.tempo.level, .fastest = head.tempo.level};
+  size_t members = 0;
+  double phase_weight = 0;
+  double lateness = 0;
+  double drift_weight = 0;
+  double drift = 0;
+  for (const Camera& other : cameras_) {
+    const Kinship kin = kinship(head, other);
+    const double share = kin.odds * kin.odds / (kin.odds * kin.odds + kHalfMemberOdds * kHalfMemberOdds);
+    const double precision = share / (other.line.drift_error * other.line.drift_error);
+    phase_weight += share;
+    lateness += share * kin.lateness;
+    drift_weight += precision;
+    drift += precision * other.line.drift;
+    if (kin.odds < kHalfMemberOdds) continue;
+    ++members;
+    fit.fastest = std::max(fit.fastest, other.tempo.level);
+    fit.widest_bound = std::max(fit.widest_bound, other.bound);
+    if (other.tempo.level >= fit.slowest) continue;
+    fit.slowest = other.tempo.level;
+    fit.line.origin = other.line.origin - from_seconds(kin.lateness);
+  }
+  fit.line.origin += from_seconds(lateness / phase_weight);
+  fit.line.drift = drift / drift_weight;
+  fit.line.drift_error = std::min(head.line.drift_error, 1 / std::sqrt(drift_weight));
+  fit.phase_doubt = from_seconds(fit.line.drift_error * kYoungFitSeconds);
+  fit.majority = 2 * members > cameras_.size();
+  return fit;
+}
+
+}  // namespace framealign::beat
