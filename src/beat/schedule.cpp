@@ -170,13 +170,6 @@ void revise_beat(Beat& beat, const Fit& fit, const Leader* leader, ClusterTime n
     from = leader != nullptr ? when_apart(beat, fit, *leader, now) : when_off(beat, fit, now);
   }
   if (!from) return;
-  if (getenv("BD"))
-    printf("t=%.1f fam=%.2f leader=%.2f notice=%.1f err=%.0f lerr=%.0f errH=%.0f drift=%.1f+-%.1f pub=%.1f slow=%d\n",
-           to_seconds(now.time_since_epoch() - 1'800'000'000s), 1e9 / (beat.family >> 32),
-           leader ? 1e9 / (leader->beat.family >> 32) : 0., to_seconds(*from - now),
-           1e3 * to_ms(error_of(beat, fit, now + 2s)),
-           leader ? 1e3 * to_ms(error_of(leader->beat, leader->fit, now + 2s)) : 0.,
-           1e3 * to_ms(error_of(beat, fit, now + 80s)), fit.line.drift * 1e6, fit.line.drift_error * 1e6,
   if (beat.segments.empty()) beat.since = ClusterTime::max();
   leader != nullptr ? follow(beat, fit, *leader, *from) : glide(beat, fit, *from);
   trim(beat, now);
