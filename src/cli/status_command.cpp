@@ -33,7 +33,7 @@ struct StatusArguments {
 Result<int> print_password(const ClusterOptions::Resolved& setup) {
   if (setup.host.key_file.empty()) return failure("there is no key, so the page is on loopback and needs no password");
   return Key::load(setup.host.key_file).and_then([](const Key& key) -> Result<int> {
-    if (!key.grant.identity.may(Action::view_status)) return failure("that takes a viewer's key for all cameras");
+    if (!key.grant.identity.may(Action::view_status)) return failure("that takes a viewer's or an admin's key");
     fmt::print("{}\n", page_password(key));
     return kSuccess;
   });

@@ -41,7 +41,7 @@ void Ring::adopt(const RingScan::Batch& batch) {
   uint64_t offset = batch.offset + header.index_bytes;
   for (const RecordSummary& record : batch.index.records) {
     segment.entries[observer_.on_found(record, offset)].add(Range::of(record.position));
-    segment.newest = std::max(segment.newest, record.bundle_time);
+    segment.cover(record.bundle_time);
     offset += kRecordHeaderBytes + record.payload_bytes;
   }
 }
@@ -131,7 +131,7 @@ void Ring::finish_commit(const BatchHeader& header, const Result<>& result) {
     queued_bytes_ -= cost_of(write.entry);
     if (!result) continue;
     segment.entries[write.camera_id].add(Range::of(write.entry.header.position()));
-    segment.newest = std::max(segment.newest, write.entry.header.bundle_time);
+    segment.cover(write.entry.header.bundle_time);
   }
   if (result) {
     segment.used += header.total_bytes;
@@ -169,6 +169,10 @@ Duration Ring::oldest_wait(MachineTime now) const {
   return queue_.empty() ? Duration{} : now - queue_.front().queued_at;
 }
 
-ClusterTime Ring::oldest() const { return order_.empty() ? ClusterTime{} : segments_[order_.front()].newest; }
+ClusterTime Ring::oldest() const {
+  if (order_.empty()) return {};
+  const Segment& first = segments_[order_.front()];
+  return std::min(first.oldest, first.newest);  // zero until its first write is done
+}
 
 }  // namespace framealign

@@ -58,8 +58,14 @@ class Ring {
     uint64_t sequence = 0;  // 0: unused
     uint64_t used = 0;
     uint64_t last_checksum = 0;
+    ClusterTime oldest = ClusterTime::max();
     ClusterTime newest{};
     std::map<uint32_t, RangeSet> entries;
+
+    void cover(ClusterTime time) {
+      oldest = std::min(oldest, time);
+      newest = std::max(newest, time);
+    }
   };
 
   void adopt(const RingScan::Batch& batch);
