@@ -12,6 +12,7 @@ constexpr Duration kLongestRowLag = 30s;  // after this, a released frame that n
 constexpr Duration kSettleInterval = 500ms;
 constexpr Duration kKeptBehindOutputs = 4s;
 constexpr Duration kLongestWait = 10min;  // past the history, for a frame's fate
+constexpr Duration kHopelessLimit = 10s;  // with no news from behind a fault that never ends
 constexpr Duration kDrainLimit = 90s;     // more than a recorder waits for a silent camera
 
 }  // namespace
@@ -66,8 +67,14 @@ bool Checker::all_fates_known() {
   // An output can name the frames that it missed only once it hears the cluster again.
   const auto trouble = findings_.faults.cluster().trouble.first_overlap({findings_.now, findings_.now});
   if (trouble && trouble->until != kNever) return false;
-  return std::ranges::all_of(machines_finished_, std::identity()) &&
-         std::ranges::all_of(ledgers_, &checking::Ledger::all_saving_decided) &&
+  const auto saving_is_over = [&](const checking::Ledger& ledger) {
+    const uint32_t machine = ledger.info().machine;
+    if (machines_finished_[machine] && ledger.all_saving_decided()) return true;
+    const checking::Span for_good{kNever, kNever};
+    return findings_.now > calm + kHopelessLimit && (findings_.faults.machine(machine).outages.overlaps(for_good) ||
+                                                     findings_.faults.cluster().cannot_save.overlaps(for_good));
+  };
+  return std::ranges::all_of(ledgers_, saving_is_over) &&
          std::ranges::all_of(outputs_, &checking::OutputJudge::drained);
 }
 

@@ -292,6 +292,17 @@ TEST(Checker, AnOutputCannotExcuseItselfByStartingLateOrNever) {
   EXPECT_THAT(breaches_of(late), ElementsAre("unheeded"));
 }
 
+TEST(Checker, WaitsForAnUnsavedFrameUnlessItsMachineIsCutOffForGood) {
+  const auto drained_after = [](const std::string& events) {
+    IdealShow show = show_with(events);
+    show.captured(0, 1199).saved = false;
+    show.judge();
+    return show.drained_after.value_or(1h);
+  };
+  EXPECT_GT(drained_after(""), 90s);
+  EXPECT_LT(drained_after(R"({do = "partition", target = "machine:0", at_s = 19})"), 12s);
+}
+
 TEST(Checker, AnOutputThatIsKilledForGoodOwesNothingMore) {
   IdealShow show = show_with(R"({do = "kill", target = "output:all", at_s = 12})");
   for (auto& groups : show.groups) {
