@@ -26,9 +26,8 @@ bool plausible(const CameraPhase& phase, ClusterTime now) {
 }
 
 bool agree_in_rate(const Fit& a, const Fit& b) {
-  return a.settled && b.settled &&
-         std::abs(a.line.drift - b.line.drift) <=
-             kSameHouseDrift + 4 * std::hypot(a.line.drift_error, b.line.drift_error);
+  return std::abs(a.line.drift - b.line.drift) <=
+         kSameHouseDrift + 4 * std::hypot(a.line.drift_error, b.line.drift_error);
 }
 
 void pool_rates(Line& pooled, const Line& other) {
@@ -52,11 +51,10 @@ void Fitter::join_houses(std::vector<Party>& parties, ClusterTime now) {
     for (auto older = parties.begin(); older != party && party->leader == nullptr; ++older) {
       if (older->leader != nullptr) continue;
       const std::pair pair(older->fit.family, party->fit.family);
-      if (agree_in_rate(older->fit, party->fit)) {
-        housemates_until_[pair] = now + kHouseMemory;
-        pool_rates(older->fit.line, party->fit.line);
-      }
-      if (!housemates_until_.contains(pair)) continue;
+      const bool agree = agree_in_rate(older->fit, party->fit);
+      if (agree) pool_rates(older->fit.line, party->fit.line);
+      if (agree && older->fit.settled && party->fit.settled) housemates_until_[pair] = now + kHouseMemory;
+      if (!agree && !housemates_until_.contains(pair)) continue;
       party->leader = &*older;
       older->fit.fastest = std::max(older->fit.fastest, party->fit.fastest);
       older->fit.widest_bound = std::max(older->fit.widest_bound, party->fit.widest_bound);

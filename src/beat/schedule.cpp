@@ -147,9 +147,11 @@ std::optional<ClusterTime> when_apart(const Beat& beat, const Fit& fit, const Le
 }
 
 // A first segment rests on too few samples to know the rate, and may have to last while slow agents lock.
-bool has_strayed(const Beat& beat, const Fit& fit, ClusterTime now) {
-  return now - beat.segments.back().start > kShortNotice &&
-         std::chrono::abs(error_of(beat, fit, now)) > kLeastTolerance;
+bool has_strayed(const Beat& beat, const Fit& fit, const Leader* leader, ClusterTime now) {
+  const Duration age = now - beat.segments.back().start;
+  if (leader == nullptr) return age > kShortNotice && std::chrono::abs(error_of(beat, fit, now)) > kLeastTolerance;
+  const ClusterTime soon = now + 2 * kFirstNotice;
+  return std::chrono::abs(error_of(beat, fit, soon) - error_of(leader->beat, leader->fit, soon)) > kLeaderTolerance;
 }
 
 // Drops segments that no waiting frame can need.
@@ -165,7 +167,7 @@ void trim(Beat& beat, ClusterTime now) {
 void revise_beat(Beat& beat, const Fit& fit, const Leader* leader, ClusterTime now) {
   std::optional<ClusterTime> from;
   if (!is_settled(beat)) {
-    if (beat.segments.empty() || fit.settled || has_strayed(beat, fit, now)) from = now + kFirstNotice;
+    if (beat.segments.empty() || fit.settled || has_strayed(beat, fit, leader, now)) from = now + kFirstNotice;
   } else if (fit.settled) {
     from = leader != nullptr ? when_apart(beat, fit, *leader, now) : when_off(beat, fit, now);
   }

@@ -221,6 +221,15 @@ TEST_P(Fitting, AnotherFamilyShowsWhichLoneCameraIsGenlocked) {
   EXPECT_EQ(studio.splits_within(1min), 0);
 }
 
+TEST_P(Fitting, AFamilyThatJoinsLaterFallsIntoStep) {
+  studio.add(8, {30, 1}, true);
+  studio.settle();
+  studio.splits_within(40s);
+  studio.add(2, {25, 1}, true);
+  studio.settle();
+  EXPECT_EQ(studio.splits_within(3min), 0);
+}
+
 TEST_P(Fitting, AFreeRunningShowKeepsASteadyBeat) {
   studio.add(40, {60, 1}, false);
   studio.settle();

@@ -1,4 +1,4 @@
-# Each file here once broke a promise. Its first line says how.
+# Most files here once broke a promise. The first line says how, or what the file guards.
 file(GLOB scenarios CONFIGURE_DEPENDS *.toml)
 foreach(scenario IN LISTS scenarios)
   get_filename_component(name ${scenario} NAME_WE)
