@@ -3,6 +3,7 @@
 #include <array>
 #include <atomic>
 
+#include "director/clock_truth.h"
 #include "drill/faulty_disk.h"
 #include "drill/network.h"
 #include "io/real_host.h"
@@ -27,6 +28,12 @@ struct ClockChange {
   Duration over{};
 };
 
+struct ConductorsTime {
+  TrueTime at{};
+  ClusterTime time{};
+  uint32_t era = 0;
+};
+
 // All that the drill steers through shared memory. A change takes hold in every process at once, paused ones too.
 struct Board {
   static constexpr size_t kMaxStations = 16384;
@@ -35,6 +42,8 @@ struct Board {
   Published<TrueLine> true_line;
   std::array<Station, kMaxStations> stations;
   std::array<DiskState, kMaxStations> disks;  // nodes' alone
+  Published<ConductorsTime> conductors_time;
+  std::array<Published<ClockTruth>, kMaxStations> clock_truths;  // machines' alone
   std::atomic<size_t> clock_change_count{0};
   std::array<ClockChange, kMaxClockChanges> clock_changes;
 

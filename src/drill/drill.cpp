@@ -1,5 +1,6 @@
 #include "drill/drill.h"
 
+#include "drill/clock_gauge.h"
 #include "drill/needs.h"
 #include "drill/ports.h"
 #include "drill/strangers.h"
@@ -44,6 +45,7 @@ Result<std::optional<Verdict>> run_drill(const Plan& plan, const DrillOptions& o
   if (options.strangers > 0) strangers.emplace(std::span(stage.nodes).first(plan.first_nodes), options.strangers);
   Director director(plan, venue.stage(), options.record);
   if (!venue.perform(director)) return std::nullopt;
+  venue.console().say(clock_truth_of(venue.board(), plan).text());
   if (strangers) {
     venue.console().say(
         fmt::format("{} strangers connected {} times", options.strangers, strangers->connections_made()));

@@ -8,6 +8,7 @@
 #include "check/generator.h"
 #include "check/viewer.h"
 #include "drill/board.h"
+#include "drill/clock_gauge.h"
 #include "drill/impaired_host.h"
 #include "drill/keys.h"
 #include "drill/messages.h"
@@ -17,6 +18,7 @@ namespace framealign::drill {
 namespace {
 
 constexpr Duration kStateInterval = 50ms;
+constexpr Duration kClockInterval = 250ms;
 constexpr Duration kProblemInterval = 1s;
 
 Address encoder_socket(uint32_t machine) { return {fmt::format("machine-{}.socket", machine), 0}; }
@@ -97,7 +99,11 @@ class Part : public Link::Handler, public RowSink {
         return start_node();
       case PartKind::agent:
         return Agent::start(host(), agent_options(plan_, index_, briefing_.nodes, encoder_socket(index_)))
-            .map([&](auto agent) { agent_ = std::move(agent); });
+            .map([&](auto agent) {
+              agent_ = std::move(agent);
+              reporter_.emplace(*real_host_, kClockInterval,
+                                [this] { score_agents_clock(board_, station_, clocks_->model(), *agent_); });
+            });
       case PartKind::generator:
         start_generator();
         break;
@@ -126,8 +132,10 @@ class Part : public Link::Handler, public RowSink {
         });
     if (!node) return tl::unexpected(node.error());
     node_ = std::move(*node);
-    reporter_.emplace(*real_host_, kStateInterval,
-                      [this] { wire::send(*control_, NodeState{{node_->leading(), node_->streams_served(), left_}}); });
+    reporter_.emplace(*real_host_, kStateInterval, [this] {
+      publish_conductors_time(board_, *node_);
+      wire::send(*control_, NodeState{{node_->leading(), node_->streams_served(), left_}});
+    });
     if (briefing_.status_pages.empty()) return {};
     return StatusServer::start(*real_host_, host_options_, options, briefing_.status_pages.at(index_))
         .map([&](auto page) { status_page_ = std::move(page); });

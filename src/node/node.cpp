@@ -54,6 +54,7 @@ class ClusterNode final : public Node, private Connection::Owner {
   }
 
   bool leading() const override { return conductor_->leading(); }
+  std::optional<ClockReading> cluster_now() const override { return conductor_->now(); }
 
   size_t streams_served() const override {
     size_t streams = 0;

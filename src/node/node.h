@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "clock/cluster_clock.h"
 #include "core/host.h"
 #include "wire/reports.h"
 
@@ -37,6 +38,7 @@ class Node {
 
   virtual void drain(Departure departure) = 0;
   virtual bool leading() const = 0;
+  virtual std::optional<ClockReading> cluster_now() const = 0;
   virtual size_t streams_served() const = 0;  // pairs of output and camera that this node sends frames for
   virtual NodeReport report() const = 0;
 };

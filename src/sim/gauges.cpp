@@ -18,20 +18,14 @@ std::optional<NodeReport> conductors_report(const Plan& plan, const SimStage& st
 
 }  // namespace
 
-void ClockTruth::sample(const Plan& plan, const SimStage& stage) {
+void sample_clocks(ClockTruth& truth, const Plan& plan, const SimStage& stage) {
   const std::optional<NodeReport> conductor = conductors_report(plan, stage);
   if (!conductor) return;
   for (const MachinePlan& machine : plan.machines) {
     const Agent* agent = stage.awake_agent(machine.index);
     if (agent == nullptr) continue;
     const auto reading = agent->clock_at(stage.computer_of({TargetKind::machine, machine.index}).clock.now());
-    ++certified.whole;
-    if (!reading || !reading->certified || reading->era != conductor->view.era) continue;
-    ++certified.part;
-    const Duration error = std::chrono::abs(reading->estimate - conductor->now);
-    worst_error = std::max(worst_error, error);
-    worst_bound = std::max(worst_bound, reading->bound);
-    if (error > reading->bound) ++outside_bound;
+    truth.score(reading, conductor->view.era, conductor->now);
   }
 }
 

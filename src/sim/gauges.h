@@ -2,21 +2,13 @@
 
 #include <vector>
 
-#include "check/verdict.h"
+#include "director/clock_truth.h"
 #include "sim/sim_stage.h"
 
 // What only a simulator can see.
 namespace framealign::sim {
 
-// Agents' readings of cluster time against the conductor's own, at the same true moment.
-struct ClockTruth {
-  Share certified;
-  Duration worst_error{};  // this and the rest: of the certified readings
-  Duration worst_bound{};
-  uint64_t outside_bound = 0;
-
-  void sample(const Plan& plan, const SimStage& stage);
-};
+void sample_clocks(ClockTruth& truth, const Plan& plan, const SimStage& stage);
 
 // One node's network load during the capture, sent and received together unless named.
 struct NodeLoad {

@@ -19,10 +19,7 @@ std::string mean_and_most(const std::vector<NodeLoad>& loads, double NodeLoad::*
 
 std::string Outcome::text() const {
   std::string text = verdict.text();
-  text += fmt::format(
-      "\nagents' clocks: certified {:.2f}% of the time; worst error {:.3f} ms, worst bound {:.3f} ms; "
-      "{} readings outside their bound\n",
-      100 * clocks.certified.fraction(), to_ms(clocks.worst_error), to_ms(clocks.worst_bound), clocks.outside_bound);
+  text += fmt::format("\n{}\n", clocks.text());
   if (!loads.empty()) {
     text +=
         fmt::format("a node, each second: {} messages, {} datagrams, {} Mbit in, {} Mbit out\n",

@@ -61,7 +61,7 @@ class Simulation final : RowSink {
   }
 
   void sample_clocks() {
-    outcome_.clocks.sample(plan_, stage_);
+    sim::sample_clocks(outcome_.clocks, plan_, stage_);
     const TrueTime next = world_.now() + kClockSampleEvery;
     if (next < director_.capture_start() + plan_.duration) world_.at(next, [this] { sample_clocks(); });
   }
