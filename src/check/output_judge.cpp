@@ -188,7 +188,9 @@ void OutputJudge::check_hand_over(const OutputBatch& group, Span captured) {
 // Instants must keep pace with true time, whichever node keeps the timebase. Only a new era may jump.
 void OutputJudge::check_timebase(const OutputBatch& group, TrueTime captured) {
   const std::optional<Landmark> last = std::exchange(landmark_, Landmark{group.instant, captured});
-  if (!last || findings_.faults.cluster().trouble.overlaps({last->captured, captured + kMaxLiveAge})) return;
+  if (!last ||
+      findings_.faults.cluster().trouble.overlaps({last->captured, std::max(group.received, captured + kMaxLiveAge)}))
+    return;
   const Duration elapsed = captured - last->captured;
   const Duration jump = (group.instant - last->instant) - elapsed;
   if (std::chrono::abs(jump) <= kInstantError + scaled(elapsed, kMaxTimebaseError) + findings_.reference_error) return;
@@ -226,6 +228,8 @@ void OutputJudge::judge_row(const OutputRow& row, Span instant) {
   Track& track = track_of(row.camera);
   if (row.kind == RowKind::gap) {
     track.on_gap(row);
+    // A recorder that is working through the frames before a new camera's keyframe is not standing still.
+    if (row.reason == GapReason::awaiting_keyframe) last_frames_received_ = state_.received;
   } else if (row.kind == RowKind::late) {
     if (state_.received > findings_.run.start + state_.delay && instant.until < findings_.run.end) {
       ++findings_.figures().late_marks;
@@ -252,7 +256,9 @@ void OutputJudge::check_add_was_prompt(uint32_t camera, TrueTime from) {
   if (!asked) return;
   const TrueTime wanted = std::max({*asked, findings_.run.start, *asked + state_.info.rewind - findings_.run.history});
   const Span missed{wanted, std::min(from, findings_.run.end)};
-  if (!missed.longer_than(kTimeToSubscribe) || troubled({*asked, std::max(from, state_.received)})) return;
+  // A new output has no time until a conductor is elected, so it has as long as one that resumes after a failure.
+  const Duration limit = findings_.faults.cluster().one_node.overlaps({*asked, *asked}) ? kMaxFreeze : kTimeToSubscribe;
+  if (!missed.longer_than(limit) || troubled({*asked, std::max(from, state_.received)})) return;
   findings_.report(Breach::unheeded, wanted, "output {}: camera {} was still not added {:.2f} s after it was asked for",
                    state_.index, camera, to_seconds(missed.until - missed.from));
 }
