@@ -9,11 +9,15 @@ namespace framealign {
 namespace {
 
 constexpr Duration kFullPipe = kMaxLiveAge;  // more frames would only be late, and could not be taken back
+constexpr Duration kInputBurst = 1s;
 
 }  // namespace
 
 void Outbox::route_to(std::vector<StoreLink*> stores, MachineTime now) {
-  std::erase_if(stores, [](const StoreLink* store) { return !store->answers(); });
+  watched_.assign(stores.begin(), stores.begin() + static_cast<ptrdiff_t>(std::min(stores.size(), kCandidates)));
+  const auto silent = [](const StoreLink* store) { return !store->answers(); };
+  std::erase_if(watched_, silent);
+  std::erase_if(stores, silent);
   std::ranges::stable_sort(stores, {}, &StoreLink::health);
   stores_ = std::move(stores);
   scanned_ = 0;
@@ -30,7 +34,11 @@ void Outbox::route_to(std::vector<StoreLink*> stores, MachineTime now) {
 void Outbox::append(Entry entry, MachineTime now) {
   const bool had_backlog = has_backlog();
   const MachineTime live_until = now + kMaxLiveAge - std::chrono::microseconds(entry.header.age_us);
-  pacer_.note_input(entry.payload.size());
+  // The burst after a stall is not the show's rate.
+  if (counted_until_ < now + kInputBurst && entry.header.rate.valid()) {
+    counted_until_ = std::max(counted_until_, now) + entry.header.rate.period();
+    pacer_.note_input(entry.payload.size());
+  }
   Waiting& waiting = waiting_.emplace_back(Waiting{std::move(entry), live_until});
   bytes_ += weight_of(waiting);
   unsaved_bytes_ += weight_of(waiting);
@@ -57,20 +65,25 @@ bool Outbox::send_missing_copies(Waiting& waiting, MachineTime now) {
     return copy.saved ? !live || copy.store->answers() : copy.store->health() == StoreHealth::good;
   };
   bool sent = false;
+  auto send_to = [&](StoreLink& store) {
+    // Take the place of the copy that is worth least.
+    *std::ranges::min_element(waiting.copies, {}, [&](const Copy& copy) {
+      return std::tuple(counts(copy), serves(copy), copy.valid());
+    }) = {&store, store.connection()};
+    store.put(slot_, waiting.entry, live, now);
+    pacer_.spend(waiting.entry.payload.size());
+    sent = true;
+  };
   for (StoreLink* store : stores_) {
     const auto enough = static_cast<ptrdiff_t>(kCopies);
     if (std::ranges::count_if(waiting.copies, counts) >= enough) break;
     if (store->health() != StoreHealth::good && (!live || std::ranges::count_if(waiting.copies, serves) >= enough))
       break;
-    if (copy_at(waiting, *store) != nullptr) continue;
-    // Take the place of the copy that is worth least.
-    *std::ranges::min_element(waiting.copies, {}, [&](const Copy& copy) {
-      return std::tuple(counts(copy), serves(copy), copy.valid());
-    }) = {store, store->connection()};
-    store->put(slot_, waiting.entry, live, now);
-    pacer_.spend(waiting.entry.payload.size());
-    sent = true;
+    if (copy_at(waiting, *store) == nullptr) send_to(*store);
   }
+  // Bad disks can push both copies so far down the ranking that no output is looking there.
+  auto has_it = [&](const StoreLink* store) { return copy_at(waiting, *store) != nullptr; };
+  if (live && !watched_.empty() && std::ranges::none_of(watched_, has_it)) send_to(*watched_.front());
   return sent;
 }
 

@@ -55,7 +55,9 @@ class Outbox {
 
   uint32_t slot_;
   Pacer& pacer_;
-  std::vector<StoreLink*> stores_;  // best first
+  std::vector<StoreLink*> stores_;   // best first
+  std::vector<StoreLink*> watched_;  // those that outputs subscribe at
+  MachineTime counted_until_;
   std::deque<Waiting> waiting_;
   size_t scanned_ = 0;  // entries before this have every copy that they can get for now
   size_t bytes_ = 0;
