@@ -8,7 +8,7 @@ namespace {
 
 constexpr size_t kSecondsKept = 12;
 constexpr Duration kMargin = 140ms;  // enough to ride through a node's failure
-constexpr int kSlewDivisor = 50;     // 2%: a third of a millisecond for each frame at 60 fps
+constexpr int kSlewDivisor = 60;     // under 2%: less than 0.3 ms for each frame at 60 fps
 
 }  // namespace
 

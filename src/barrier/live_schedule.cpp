@@ -57,6 +57,7 @@ class LiveSchedule final : public Schedule {
     if (std::exchange(parts_.rules.era, present.cluster.era) != present.cluster.era) {
       for (Feed* feed : parts_.feeds.active()) feed->track.forget_outlook();
     }
+    parts_.rules.oldest_in_time = parts_.delay;
     const Now& now = time_to_seal_by(present);
     const ClusterTime latest_due = now.cluster.estimate - parts_.delay;
     const ClusterTime instant = next_instant(latest_due);

@@ -147,7 +147,10 @@ Track::Verdict Track::judge(const Walk& walk, const InHand& item) const {
   if (item.came_late) return {Fate::gap, lateness_at(header.instant)};
   if (rules_.era != 0 && header.era != rules_.era && !walk.progress.inside_bundle())
     return {Fate::gap, GapReason::unsynced};
-  if (!references_are_given(walk, header)) return {Fate::gap, GapReason::awaiting_keyframe};
+  if (!references_are_given(walk, header)) {
+    const bool sent_late = std::chrono::microseconds(header.age_us) > rules_.oldest_in_time;
+    return {Fate::gap, sent_late ? GapReason::late : GapReason::awaiting_keyframe};
+  }
   if (header.instant <= std::max(rules_.sealed, walk.progress.last_time)) {
     return {Fate::gap, lateness_at(header.instant)};
   }

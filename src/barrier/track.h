@@ -11,9 +11,10 @@ namespace framealign {
 
 // What is the same for all of an output's cameras.
 struct ReleaseRules {
-  ClusterTime sealed{};     // nothing at or before this instant can be released any more
-  ClusterTime own_fault{};  // frames missed up to here were missed because the output itself was slow
-  uint32_t era = 0;         // the only era that may be released, or 0 for any
+  ClusterTime sealed{};                       // nothing at or before this instant can be released any more
+  ClusterTime own_fault{};                    // frames missed up to here were missed because the output itself was slow
+  Duration oldest_in_time = Duration::max();  // a frame that its agent sent at a greater age was late
+  uint32_t era = 0;                           // the only era that may be released, or 0 for any
   bool decode_order = false;
   bool instant_picture = false;
   bool keep_unaligned = false;
@@ -95,6 +96,7 @@ class Track {
   void account_through(ClusterTime time, Group& group);
   void carry_out(Walk& walk, const InHand& item, Verdict verdict, Group& group);
   void name_hole(const Progress& progress, const Hole& hole, Group& group);
+  void name_runs_before(RunId end, RunId after, GapReason reason, Group& group);
   void name_the_rest(Group& group, RunId newest_run);
   void add_gap(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const;
   void remember_run(RunId run);
@@ -106,7 +108,8 @@ class Track {
   TrackState state_;
   Camera camera_;
   const ReleaseRules& rules_;
-  std::deque<InHand> hand_;  // by position, from the current bundle on
+  std::deque<InHand> hand_;        // by position, from the current bundle on
+  std::vector<RunId> runs_ahead_;  // that some store holds entries of, in order
   RangeSet dropped_;
   Position given_up_before_;
   GapReason given_up_reason_ = GapReason::late;

@@ -9,6 +9,7 @@ namespace framealign {
 namespace {
 
 constexpr size_t kRememberedRuns = 16;
+constexpr size_t kMaxRunsAhead = 1024;
 
 // At least as many as a camera at this rate captures in `span`.
 uint64_t most_frames_in(Duration span, FrameRate rate) {
@@ -80,7 +81,10 @@ void Track::retire_windows(Group& group, RunId newest_run) {
     }
     state_.windows.erase(state_.windows.begin());
   }
-  if (owes_nothing()) hand_.clear();
+  if (owes_nothing()) {
+    hand_.clear();
+    runs_ahead_.clear();
+  }
 }
 
 void Track::name_the_rest(Group& group, RunId newest_run) {
@@ -88,11 +92,11 @@ void Track::name_the_rest(Group& group, RunId newest_run) {
   if (!owes_nothing() && !knows_next_frame(newest_run)) {
     const GapReason reason = lateness_at(std::max(progress.last_time, state_.windows.front().from));
     if (progress.run != 0 && !progress.ended) add_gap(group, progress.run, progress.seq, Gap::kToEndOfRun, reason);
-    const RunId first =
-        progress.run == 0 ? newest_run : std::max(progress.run + 1, first_run_of(tenure_of(newest_run)));
-    for (RunId run = first; run != 0 && run <= newest_run; ++run) add_gap(group, run, 0, Gap::kToEndOfRun, reason);
+    if (newest_run > progress.run) note_run(newest_run);
+    if (!runs_ahead_.empty()) name_runs_before(runs_ahead_.back() + 1, progress.run, reason, group);
   }
   state_.windows.clear();
+  runs_ahead_.clear();
   state_.drop_wanted = false;
   outlook_.reset();
 }
@@ -112,6 +116,9 @@ void Track::account_through(ClusterTime time, Group& group) {
     }
     outlook_.reset();
     if (walk.progress.run != state_.progress.run) remember_run(walk.progress.run);
+  }
+  if (walk.progress.run != state_.progress.run) {
+    std::erase_if(runs_ahead_, [&](RunId run) { return run <= walk.progress.run; });
   }
   state_.progress = walk.progress;
   for (; walk.at > 0; --walk.at) hand_.pop_front();
@@ -155,17 +162,11 @@ void Track::name_hole(const Progress& progress, const Hole& hole, Group& group) 
   if (overflowed && overflowed->start() < hole.resume) reason = GapReason::agent_overflow;
 
   const bool same_run = hole.resume.run == progress.run;
-  if (!same_run && progress.run != 0) {
-    const RunId first_of_tenure = first_run_of(tenure_of(hole.resume.run));
-    if (!progress.ended) {
-      add_gap(group, progress.run, progress.seq, Gap::kToEndOfRun,
-              progress.run < first_of_tenure ? GapReason::source_ended : reason);
-    }
-    for (RunId run = std::max(progress.run + 1, first_of_tenure); run < hole.resume.run; ++run) {
-      add_gap(group, run, 0, Gap::kToEndOfRun, reason);
-      remember_run(run);
-    }
+  if (!same_run && progress.run != 0 && !progress.ended) {
+    add_gap(group, progress.run, progress.seq, Gap::kToEndOfRun,
+            tenure_of(progress.run) < tenure_of(hole.resume.run) ? GapReason::source_ended : reason);
   }
+  if (!same_run) name_runs_before(hole.resume.run, progress.run, reason, group);
 
   // We have not seen these frames' instants, so the camera's rate tells which of them the subscription covers.
   uint64_t first = same_run ? progress.seq : 0;
@@ -176,6 +177,21 @@ void Track::name_hole(const Progress& progress, const Hole& hole, Group& group) 
     end = std::min(end, progress.seq + most_frames_in(to - progress.last_time, hole.rate));
   }
   if (first < end) add_gap(group, hole.resume.run, first, end - 1, reason);
+}
+
+// A tenure numbers its runs without holes, so each run that we have heard of vouches for those before it.
+void Track::name_runs_before(RunId end, RunId after, GapReason reason, Group& group) {
+  const auto name = [&](RunId known, RunId known_end) {
+    for (RunId run = after == 0 ? known : std::max(after + 1, first_run_of(tenure_of(known))); run < known_end; ++run) {
+      add_gap(group, run, 0, Gap::kToEndOfRun, reason);
+      remember_run(run);
+      after = run;
+    }
+  };
+  for (const RunId run : runs_ahead_) {
+    if (run < end) name(run, run + 1);
+  }
+  name(end, end);
 }
 
 void Track::add_gap(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const {
@@ -197,8 +213,14 @@ void Track::remember_run(RunId run) {
   if (runs.size() > kRememberedRuns) runs.erase(runs.begin());
 }
 
-// A displaced agent can come back with runs that began while it was cut off.
 void Track::note_run(RunId run) {
+  if (run > state_.progress.run) {
+    const auto place = std::ranges::lower_bound(runs_ahead_, run);
+    if ((place == runs_ahead_.end() || *place != run) && runs_ahead_.size() < kMaxRunsAhead)
+      runs_ahead_.insert(place, run);
+    return;
+  }
+  // A displaced agent can come back with runs that began while it was cut off.
   const std::vector<RunId>& runs = state_.runs;
   if (run >= state_.progress.run || runs.empty() || run < runs.front() || std::ranges::binary_search(runs, run)) return;
   remember_run(run);

@@ -22,6 +22,11 @@ ClaimAnswer NameClaim::decide(const Claim& claim, const Claimant& claimant, bool
   return answer;
 }
 
+void NameClaim::note_run(RunId run) {
+  newest_ = std::max(newest_, run);
+  if (run >= first_run_of(tenure_of(run))) newest_begun_ = std::max(newest_begun_, run);
+}
+
 void NameClaim::set_state(uint64_t writer, AgentState state) {
   if (owner_.writer != writer) return;
   state_ = state;

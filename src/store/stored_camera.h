@@ -19,17 +19,17 @@ class NameClaim {
 
   // `listened_long_enough`: an agent that has the name would have told this store by now.
   ClaimAnswer decide(const Claim& claim, const Claimant& claimant, bool listened_long_enough);
-  void note_run(RunId run) { newest_ = std::max(newest_, run); }
+  void note_run(RunId run);
   void set_state(uint64_t writer, AgentState state);  // ignored unless that session has the name
 
   AgentState state() const { return state_; }
-  // The newest run that has begun, or 0 if its tenure has had none.
-  RunId newest_run() const { return newest_ < first_run_of(tenure_of(newest_)) ? 0 : newest_; }
+  RunId newest_run() const { return newest_begun_; }
 
  private:
   Claimant owner_;
   AgentState state_ = AgentState::unknown;
-  RunId newest_ = 0;
+  RunId newest_ = 0;  // it may be a claim whose tenure has had no run yet
+  RunId newest_begun_ = 0;
 };
 
 struct StoredCamera {
