@@ -128,6 +128,9 @@ void Director::begin_capture() {
   for (const PlannedEvent& planned : plan_.events) {
     if (capture_start_ + planned.at < act_began_ && planned.event.kind != EventKind::add_node) continue;
     cues_.emplace(capture_start_ + planned.at, [this, &planned] { fire(planned); });
+    if (const Duration notice = from_seconds(planned.event.notice_s); notice > 0ns) {
+      cues_.emplace(capture_start_ + planned.at - notice, [this, &planned] { give_notice(planned.event.target); });
+    }
   }
 }
 
@@ -245,8 +248,16 @@ void Director::begin_condition(Party party, const PlannedEvent& planned) {
 // The order stands until the node has left: one that is restarted in between is told again.
 void Director::begin_drain(Party party, size_t id) {
   PartyState& state = parties_[party];
-  if (state.running && state.drains.empty()) stage_.drain(party.index);
+  if (state.running && state.drains.empty()) stage_.drain(party.index, Departure::for_good);
   state.drains.push_back(id);
+}
+
+void Director::give_notice(const Target& target) {
+  const std::optional<uint32_t> node = resolve(target);
+  const auto known = node ? parties_.find({TargetKind::node, *node}) : parties_.end();
+  if (known == parties_.end() || !known->second.running || !known->second.drains.empty()) return;
+  tell(fmt::format("node:{} hands over its work", *node));
+  stage_.drain(*node, Departure::restart);
 }
 
 void Director::watch_drains() {
@@ -266,7 +277,7 @@ void Director::start(Party party) {
   state.running = true;
   stage_.start(party);
   update_conditions(party);
-  if (!state.drains.empty()) stage_.drain(party.index);
+  if (!state.drains.empty()) stage_.drain(party.index, Departure::for_good);
 }
 
 void Director::update_conditions(Party party) {

@@ -56,6 +56,7 @@ class Director {
   void begin_outage(Party party, const PlannedEvent& planned);
   void begin_condition(Party party, const PlannedEvent& planned);
   void begin_drain(Party party, size_t id);
+  void give_notice(const Target& target);
   void watch_drains();
   void start(Party party);
   void update_conditions(Party party);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "check/audit.h"
+#include "node/node.h"
 #include "scenario/plan.h"
 
 namespace framealign {
@@ -61,8 +62,8 @@ class Stage {
 
   virtual void copy_disk(uint32_t node) = 0;                   // once at most, for a later DiskFate::old
   virtual void change_disk(uint32_t node, DiskFate fate) = 0;  // while stopped; `old` without a copy is empty
-  virtual void drain(uint32_t node) = 0;                       // Departure::for_good
-  virtual NodeStanding standing(uint32_t node) const = 0;      // asked only of running nodes
+  virtual void drain(uint32_t node, Departure departure) = 0;
+  virtual NodeStanding standing(uint32_t node) const = 0;  // asked only of running nodes
 
   virtual void step_wall(Party party, Duration by) = 0;
   virtual void change_drift(Party party, Duration over, double ppm) = 0;

@@ -95,7 +95,6 @@ struct Signal {
   FRAMEALIGN_FIELDS()
 };
 using Aligned = Signal<Control::aligned>;
-using Drain = Signal<Control::drain>;
 using Close = Signal<Control::close>;
 
 template <Control Type, class T>
@@ -105,6 +104,7 @@ struct Carrying {
   FRAMEALIGN_FIELDS(value)
 };
 using Problem = Carrying<Control::problem, std::string>;  // why a generator's cameras are not aligned
+using Drain = Carrying<Control::drain, Departure>;
 using CaptureRows = Carrying<Control::capture_rows, CaptureBatch>;
 using OutputRows = Carrying<Control::output_rows, OutputBatch>;
 using LogLine = Carrying<Control::log_line, std::string>;

@@ -157,7 +157,7 @@ class Part : public Link::Handler, public RowSink {
     generator_->capture(order.start, order.end);
   }
   void obey(const EncoderEvent& order) { generator_->apply(plan_.events.at(order.value)); }
-  void obey(const Drain& /*order*/) { node_->drain(Departure::for_good); }
+  void obey(const Drain& order) { node_->drain(order.value); }
   void obey(const Close& /*order*/) { viewer_->close(); }
 
   Briefing briefing_;

@@ -40,7 +40,7 @@ class RealStage : public Stage, private Crew::Observer {
   void set_conditions(Party party, const Conditions& conditions) override;
   void copy_disk(uint32_t node) override;
   void change_disk(uint32_t node, DiskFate fate) override;
-  void drain(uint32_t node) override { crew_->send({PartKind::node, node}, Drain{}); }
+  void drain(uint32_t node, Departure departure) override { crew_->send({PartKind::node, node}, Drain{departure}); }
   NodeStanding standing(uint32_t node) const override { return standings_.at(node); }
   void step_wall(Party party, Duration by) override;
   void change_drift(Party party, Duration over, double ppm) override;

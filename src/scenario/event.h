@@ -64,6 +64,7 @@ struct Event {
   std::optional<double> for_s;  // empty: it never ends
   std::optional<double> every_s;
   DiskFate disk = DiskFate::kept;  // kill, power_loss
+  double notice_s = 0;             // kill: the node starts to drain this long before, as on SIGTERM
   Peers from = Peers::all;         // partition
   bool one_way = false;
   Direction direction = Direction::up;  // congest

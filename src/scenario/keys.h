@@ -81,6 +81,7 @@ void list(Keys& keys, Event& event) {
     case EventKind::kill:
     case EventKind::power_loss:
       keys.read_choice("disk", event.disk, kDiskFateNames);
+      if (event.kind == EventKind::kill) keys.read("notice_s", event.notice_s, 0, 60);
       break;
     case EventKind::partition:
       keys.read_choice("from", event.from, kPeersNames);

@@ -102,6 +102,9 @@ void read_event(TableReader& table, Scenario& scenario) {
   if (event.kind == EventKind::change_drift) table.require("ppm");
   if (event.disk != DiskFate::kept && event.target.kind != TargetKind::node)
     table.reject("disk", "only nodes have one");
+  if (event.notice_s > 0 && (event.target.kind != TargetKind::node || event.target.selection > Selection::all)) {
+    table.reject("notice_s", "needs nodes that are chosen by number, `any` or `all`");
+  }
 }
 
 // Whether an event's targets exist depends on the other events, since add_node makes more nodes.

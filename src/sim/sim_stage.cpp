@@ -186,10 +186,10 @@ void SimStage::change_disk(uint32_t node, DiskFate fate) {
 }
 
 // Through a timer, so that a paused node hears of it only when it wakes.
-void SimStage::drain(uint32_t node) {
+void SimStage::drain(uint32_t node, Departure departure) {
   NodeSite& site = nodes_[node];
   if (!site.node) return;
-  site.drain_order = site.process->make_timer([&site] { site.node->drain(Departure::for_good); });
+  site.drain_order = site.process->make_timer([&site, departure] { site.node->drain(departure); });
   site.drain_order->set(site.process->now());
 }
 

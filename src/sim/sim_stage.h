@@ -37,7 +37,7 @@ class SimStage final : public Stage {
   void set_conditions(Party party, const Conditions& conditions) override;
   void copy_disk(uint32_t node) override { nodes_[node].old_contents = nodes_[node].drive->contents(); }
   void change_disk(uint32_t node, DiskFate fate) override;
-  void drain(uint32_t node) override;
+  void drain(uint32_t node, Departure departure) override;
   NodeStanding standing(uint32_t node) const override;
   void step_wall(Party party, Duration by) override { site(party).computer->clock.step_wall(by); }
   void change_drift(Party party, Duration over, double ppm) override;

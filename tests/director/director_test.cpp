@@ -26,7 +26,9 @@ class NotingStage final : public Stage {
   void change_disk(uint32_t node, DiskFate fate) override {
     note(kDiskFateNames.at(static_cast<size_t>(fate)), {TargetKind::node, node});
   }
-  void drain(uint32_t node) override { note("drain", {TargetKind::node, node}); }
+  void drain(uint32_t node, Departure departure) override {
+    note(departure == Departure::restart ? "sigterm" : "drain", {TargetKind::node, node});
+  }
   NodeStanding standing(uint32_t node) const override {
     return standings.contains(node) ? standings.at(node) : NodeStanding();
   }
@@ -87,6 +89,12 @@ TEST_F(Directing, OverlappingOutagesEndWithTheLast) {
   run_to(20s);
   EXPECT_THAT(stage.notes, ElementsAre("1 copy disk node:1", "2 kill node:1", "4.5 cut power node:1", "6.5 old node:1",
                                        "6.5 start node:1"));
+}
+
+TEST_F(Directing, ANodeDrainsBeforeAKillWithNotice) {
+  load(R"({at_s = 5, do = "kill", target = "node:1", for_s = 1, notice_s = 3})");
+  run_to(20s);
+  EXPECT_THAT(stage.notes, ElementsAre("2 sigterm node:1", "5 kill node:1", "6 start node:1"));
 }
 
 TEST_F(Directing, ConditionsAddUpAndLiftOneByOne) {
