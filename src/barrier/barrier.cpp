@@ -32,11 +32,13 @@ class Alarm {
 
 class Barrier final : public Output, private Feeds::Observer {
  public:
-  Barrier(Host& host, OutputOptions options, std::unique_ptr<ClusterClock> clock, std::function<void()> on_ready)
+  Barrier(Host& host, OutputOptions options, std::unique_ptr<ClusterClock> clock, NodeTime node_time,
+          std::function<void()> on_ready)
       : host_(host),
         options_(std::move(options)),
         hello_{.name = options_.name, .instance = host.random()},
         clock_(std::move(clock)),
+        node_time_(std::move(node_time)),
         follower_(host, options_.nodes, hello_, [this] { on_view(); }),
         rules_{.decode_order = options_.decode_order || options_.instant_picture,
                .instant_picture = options_.instant_picture,
@@ -122,7 +124,7 @@ class Barrier final : public Output, private Feeds::Observer {
     feeds_.find_frame(camera, run, seq, std::move(done));
   }
 
-  std::optional<ClockReading> now() const override { return clock_->at(host_.now()); }
+  std::optional<ClockReading> now() const override { return clock_ ? clock_->at(host_.now()) : node_time_(); }
   const View& view() const override { return follower_.view(); }
 
   std::string problem() const override {
@@ -137,7 +139,7 @@ class Barrier final : public Output, private Feeds::Observer {
     rules_.sealed = cursor.last_instant;
     era_ = cursor.era;
     delay_ = options_.auto_delay ? std::min(cursor.delay, options_.delay) : cursor.delay;
-    clock_->note_used(era_, rules_.sealed);
+    if (clock_) clock_->note_used(era_, rules_.sealed);
     for (TrackState& state : cursor.tracks) {
       if (feeds_.find(state.camera) != nullptr) return failure("the cursor is damaged");
       Feed& feed = feeds_.add(std::move(state));
@@ -150,7 +152,7 @@ class Barrier final : public Output, private Feeds::Observer {
 
   std::optional<Now> read_time() const {
     const MachineTime machine = host_.now();
-    const auto cluster = clock_->at(machine);
+    const auto cluster = clock_ ? clock_->at(machine) : node_time_();
     return cluster ? std::optional(Now{machine, *cluster}) : std::nullopt;
   }
 
@@ -160,7 +162,7 @@ class Barrier final : public Output, private Feeds::Observer {
   }
 
   void on_view() {
-    clock_->follow(follower_.view());
+    if (clock_) clock_->follow(follower_.view());
     feeds_.on_view();
   }
 
@@ -182,7 +184,7 @@ class Barrier final : public Output, private Feeds::Observer {
     if (started_ && ticks_ % kTicksPerSecond == 0) {
       feeds_.review_placement(machine);
       follower_.report(report());
-      clock_->note_used(era_, rules_.sealed);
+      if (clock_) clock_->note_used(era_, rules_.sealed);
     }
   }
 
@@ -276,7 +278,8 @@ class Barrier final : public Output, private Feeds::Observer {
   Host& host_;
   OutputOptions options_;
   Hello hello_;
-  std::unique_ptr<ClusterClock> clock_;
+  std::unique_ptr<ClusterClock> clock_;  // or else:
+  NodeTime node_time_;
   ViewFollower follower_;
   ReleaseRules rules_;
   Duration delay_;
@@ -297,14 +300,23 @@ class Barrier final : public Output, private Feeds::Observer {
   Alarm tick_;
 };
 
+Result<std::unique_ptr<Output>> opened(std::unique_ptr<Barrier> barrier) {
+  return barrier->open().map([&]() -> std::unique_ptr<Output> { return std::move(barrier); });
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Output>> start_barrier(Host& host, const OutputOptions& options,
                                               std::function<void()> on_ready) {
   return ClusterClock::start(host, options.clock).and_then([&](std::unique_ptr<ClusterClock> clock) {
-    auto barrier = std::make_unique<Barrier>(host, options, std::move(clock), std::move(on_ready));
-    return barrier->open().map([&]() -> std::unique_ptr<Output> { return std::move(barrier); });
+    return opened(std::make_unique<Barrier>(host, options, std::move(clock), nullptr, std::move(on_ready)));
   });
+}
+
+Result<std::unique_ptr<Output>> start_barrier_in_node(Host& host, const OutputOptions& options, NodeTime time,
+                                                      std::function<void()> on_ready) {
+  return check_options(options).and_then(
+      [&] { return opened(std::make_unique<Barrier>(host, options, nullptr, std::move(time), std::move(on_ready))); });
 }
 
 }  // namespace framealign

@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kJoinTime = 150ms;        // for a new camera's first frames to get here
 constexpr Duration kAutoListenTime = 400ms;  // before the first group, to learn how old the cameras' frames are
+constexpr Duration kConnectingTime = 60ms;
+constexpr Duration kConnectingPoll = 1ms;
 constexpr size_t kFetchLimit = 4096;
 
 // Seals each instant at its due time, whatever has arrived.
@@ -54,6 +56,7 @@ class LiveSchedule final : public Schedule {
 
   Next next(const Now& present) override {
     if (listening_until_) return {.retry = *listening_until_ + kAdvanceInterval};
+    if (still_connecting(present.machine)) return {.retry = present.machine + kConnectingPoll};
     if (std::exchange(parts_.rules.era, present.cluster.era) != present.cluster.era) {
       for (Feed* feed : parts_.feeds.active()) feed->track.forget_outlook();
     }
@@ -71,6 +74,17 @@ class LiveSchedule final : public Schedule {
   }
 
  private:
+  // An output that resumes from a cursor has overdue groups at once. Sealing them before their frames could get here
+  // would cost every camera its GOP.
+  bool still_connecting(MachineTime now) {
+    if (!connecting_until_) connecting_until_ = now + kConnectingTime;
+    if (now < *connecting_until_ &&
+        std::ranges::all_of(parts_.feeds.active(), [](Feed* feed) { return feed->supply.caught_up(); })) {
+      connecting_until_ = now;
+    }
+    return now < *connecting_until_;
+  }
+
   // A new era's time jumps ahead. B-frames that have left still need their references, so those leave on the old time.
   const Now& time_to_seal_by(const Now& present) {
     const auto owes_references = [](Feed* feed) {
@@ -147,6 +161,7 @@ class LiveSchedule final : public Schedule {
   Duration target_delay_;
   std::optional<Now> sealing_time_;
   std::optional<MachineTime> listening_until_;
+  std::optional<MachineTime> connecting_until_;
   std::optional<MachineTime> last_tick_;
   MachineTime next_second_;
 };

@@ -4,7 +4,6 @@
 #include "barrier/plain_client.h"
 
 namespace framealign {
-namespace {
 
 Result<> check_options(const OutputOptions& options) {
   if (options.nodes.empty()) return failure("an output needs the address of at least one node");
@@ -21,8 +20,6 @@ Result<> check_options(const OutputOptions& options) {
   }
   return {};
 }
-
-}  // namespace
 
 Result<std::unique_ptr<Output>> Output::start(Host& host, const OutputOptions& options,
                                               std::function<void()> on_ready) {

@@ -12,10 +12,11 @@
 namespace framealign {
 namespace {
 
-constexpr Duration kTickInterval = 25ms;
+constexpr Duration kTickInterval = 8ms;
 constexpr size_t kGroupsAhead = 4;
-// A live output's groups come at least every 75 ms, and a node answers our heartbeats in any case.
-constexpr Duration kLiveSilence = 200ms;
+// Short enough that another node takes over before the waiting groups pass the age limit. A false alarm is harmless.
+constexpr Duration kLiveSilence = 2 * kWatchHeartbeatInterval + 6ms;
+constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kSilence = 1s;
 
 class PlainClient final : public Output {
@@ -95,7 +96,10 @@ class PlainClient final : public Output {
           client_(client) {}
 
    private:
-    void on_up() override { client_.watch(); }
+    void on_up() override {
+      client_.connect_time_ = host().now() - client_.moved_at_;
+      client_.watch();
+    }
     Result<> handle(Message& message) override {
       return wire::dispatch<GroupFrame, GroupSeal, View, Found>(
           message, [&](auto& body) { return client_.take(body, message.payload); });
@@ -121,15 +125,16 @@ class PlainClient final : public Output {
     const bool streaming = options_.mode == OutputMode::live && answered_ && !ready_times_.empty();
     last_heard_ = own_silence ? now : std::max(last_heard_, link_->last_heard());
     const bool refused = !link_->up() && !link_->problem().empty();
-    if (now - last_heard_ > (streaming || refused ? kLiveSilence : kSilence)) move_on();
+    const Duration limit = streaming ? kLiveSilence + connect_time_ : refused ? kRetryDelay : kSilence;
+    if (now - last_heard_ > limit || (blind_ && now - moved_at_ > kSilence)) move_on();
     finder_.maintain({link_.get()}, now);
   }
 
   void move_on() {
     host_.count("plain_client_moved");
     link_ = std::make_unique<ToNode>(*this, options_.nodes[turn_++ % options_.nodes.size()]);
-    last_heard_ = host_.now();
-    answered_ = false;
+    moved_at_ = last_heard_ = host_.now();
+    answered_ = blind_ = false;
   }
 
   void watch() {
@@ -187,6 +192,7 @@ class PlainClient final : public Output {
                        {cursor.begin(), cursor.end()},
                        live ? earliest_sent + std::min(seal.shelf_life, kMaxLiveAge) : MachineTime::max()});
     answered_ = true;
+    blind_ = !seal.blind.empty();
     ready_timer_->set(last_reading_at_);
     return {};
   }
@@ -214,7 +220,10 @@ class PlainClient final : public Output {
   MachineTime last_reading_at_;
   MachineTime last_heard_;
   MachineTime last_tick_;
+  MachineTime moved_at_;
+  Duration connect_time_{};
   bool answered_ = false;
+  bool blind_ = false;  // another node may hear the stores that this one cannot
   bool closed_ = false;
   std::string problem_ = "no node has answered yet";
   ReleaseRules no_rules_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/placement.h"
+
 namespace framealign {
 namespace {
 
@@ -197,9 +199,17 @@ void Supply::return_to_preferred_source(MachineTime now) {
   }
 }
 
+// Any two stores may be the camera's holders.
 bool Supply::blind(MachineTime now) const {
-  return std::ranges::none_of(
-      holders_, [&](const Holder& holder) { return holder.presence && holder.store->lag(now) < kBlindLag; });
+  const auto heard = static_cast<size_t>(std::ranges::count_if(
+      holders_, [&](const Holder& holder) { return holder.presence && holder.store->lag(now) < kBlindLag; }));
+  return heard == 0 || (heard < kCopies && holders_.size() - heard >= kCopies);
+}
+
+bool Supply::caught_up() {
+  const auto answered = static_cast<size_t>(std::ranges::count_if(
+      holders_, [](const Holder& holder) { return holder.presence && holder.store->answered() > 0; }));
+  return answered > 0 && holders_.size() - answered < kCopies && !first_on_offer();
 }
 
 }  // namespace framealign

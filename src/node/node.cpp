@@ -137,7 +137,10 @@ class ClusterNode final : public Node, private Connection::Owner {
       if (hello.purpose == Purpose::conduct) return std::make_unique<ConductSession>(*conductor_, link, hello);
       wire::send(link, Welcome{options_.name});
       if (hello.purpose == Purpose::read) return std::make_unique<ReaderSession>(host_, store_, link);
-      if (hello.purpose == Purpose::watch) return std::make_unique<WatchSession>(host_, link, hello.name, addresses());
+      if (hello.purpose == Purpose::watch) {
+        return std::make_unique<WatchSession>(host_, link, hello.name, addresses(),
+                                              [this] { return conductor_->now(); });
+      }
       if (hello.purpose == Purpose::control) {
         auto session = std::make_unique<ControlSession>(*this, *conductor_, board_, link, hello.instance);
         control_sessions_[connection.id()] = session.get();

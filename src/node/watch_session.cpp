@@ -26,8 +26,12 @@ Result<std::vector<std::string>> cameras_of(const Watch& request) {
 
 }  // namespace
 
-WatchSession::WatchSession(Host& host, Link& link, std::string client_name, std::vector<Address> nodes)
-    : host_(host), link_(link), options_{.name = std::move(client_name), .nodes = std::move(nodes)} {}
+WatchSession::WatchSession(Host& host, Link& link, std::string client_name, std::vector<Address> nodes, NodeTime time)
+    : host_(host),
+      link_(link),
+      options_{.name = std::move(client_name), .nodes = std::move(nodes)},
+      time_(std::move(time)),
+      heartbeat_(host.make_timer([this] { send_heartbeat(); })) {}
 
 Result<> WatchSession::on_message(Message& message) {
   return wire::dispatch<Ready, Heartbeat, Watch, ChangeCameras, Lookup>(message, [this]<class T>(const T& request) {
@@ -67,7 +71,7 @@ Result<> WatchSession::handle(const Watch& request) {
   open_lookups_ = 0;
   return cameras_of(request)
       .and_then([this](const std::vector<std::string>& cameras) { return check_access(cameras); })
-      .and_then([this] { return Output::start(host_, options_, [this] { send_groups(); }); })
+      .and_then([this] { return start_barrier_in_node(host_, options_, time_, [this] { send_groups(); }); })
       .map([this](std::unique_ptr<Output> output) { output_ = std::move(output); });
 }
 
@@ -109,6 +113,12 @@ void WatchSession::pass_on_view() {
   wire::send(link_, passed_on_);
 }
 
+void WatchSession::send_heartbeat() {
+  if (options_.mode != OutputMode::live) return;
+  if (time_() && link_.queued_bytes() == 0) wire::send(link_, Heartbeat{});
+  heartbeat_->set(host_.now() + kWatchHeartbeatInterval);
+}
+
 void WatchSession::send_groups() {
   while (!ready_times_.empty() && link_.queued_bytes() < kMaxQueuedBytes) {
     const auto now = output_->now();
@@ -143,6 +153,7 @@ void WatchSession::send(const Group& group, const ClockReading& now) {
     seal.gaps.push_back({gap.camera->name, gap.run, gap.first_seq, gap.last_seq, gap.reason});
   ready_times_.pop_front();
   wire::send(link_, seal);
+  heartbeat_->set(host_.now() + kWatchHeartbeatInterval);
 }
 
 }  // namespace framealign

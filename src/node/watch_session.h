@@ -3,7 +3,7 @@
 #include <deque>
 #include <memory>
 
-#include "barrier/output.h"
+#include "barrier/barrier.h"
 #include "cluster/session.h"
 #include "wire/group_messages.h"
 #include "wire/store_messages.h"
@@ -13,7 +13,7 @@ namespace framealign {
 // Runs a barrier for a plain client, and sends it the groups.
 class WatchSession : public Session {
  public:
-  WatchSession(Host& host, Link& link, std::string client_name, std::vector<Address> nodes);
+  WatchSession(Host& host, Link& link, std::string client_name, std::vector<Address> nodes, NodeTime time);
 
   Result<> on_message(Message& message) override;
   Result<> check() override;
@@ -29,6 +29,7 @@ class WatchSession : public Session {
   void send_groups();
   void send(const Group& group, const ClockReading& now);
   void pass_on_view();
+  void send_heartbeat();
 
   Host& host_;
   Link& link_;
@@ -37,7 +38,9 @@ class WatchSession : public Session {
   std::deque<MachineTime> ready_times_;
   size_t open_lookups_ = 0;
   View passed_on_;
+  NodeTime time_;
   std::unique_ptr<Output> output_;
+  std::unique_ptr<Timer> heartbeat_;
 };
 
 }  // namespace framealign

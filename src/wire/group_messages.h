@@ -42,6 +42,8 @@ struct Ready {
   FRAMEALIGN_FIELDS()
 };
 inline constexpr size_t kMaxReady = 64;
+// A live client is sent a group or a Heartbeat at least this often, so it can soon tell that its node has died.
+inline constexpr Duration kWatchHeartbeatInterval = 15ms;
 
 enum class FrameUse : uint8_t { member = 0, to_decode = 1, unaligned = 2 };
 
