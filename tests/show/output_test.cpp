@@ -113,7 +113,7 @@ TEST_P(OutputTest, ALiveOutputGoesOnThroughEachNodesDeath) {
     ASSERT_EQ(viewer.mentions(machine_.saved[at]), 1);
     missed += viewer.got(machine_.saved[at], machine_.taken.at(machine_.saved[at])) ? 0 : 1;
   }
-  EXPECT_LE(missed, GetParam() ? 3 * 100 : 0);  // 2 s for each death
+  EXPECT_EQ(missed, 0);
 }
 
 TEST_P(OutputTest, EverySavedFrameOutlivesAPowerLossOfTheWholeCluster) {
