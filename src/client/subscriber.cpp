@@ -19,11 +19,17 @@ const Group* Subscriber::next(Duration timeout) {
   // An application that is always behind must still let the loop serve its sockets and signals.
   if (may_have_group_) host_->run_until(MachineTime::min());
   do {
-    if (!host_->run_until([this] { return may_have_group_; }, deadline)) return nullptr;
+    const bool woken = host_->run_until([this] { return may_have_group_ || interrupted_; }, deadline);
+    if (interrupted_.exchange(false) || !woken) return nullptr;
     if (const Group* group = output_->next()) return group;
     may_have_group_ = false;
   } while (host_->now() < deadline);
   return nullptr;
+}
+
+void Subscriber::interrupt() {
+  interrupted_ = true;
+  host_->post([] {});
 }
 
 }  // namespace framealign

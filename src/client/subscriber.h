@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 
 #include "barrier/output.h"
@@ -16,7 +17,7 @@ class Subscriber {
 
   // Sleeps until a group is due. Null after `timeout` or interrupt(). Output::next() says how long the group lasts.
   const Group* next(Duration timeout);
-  void interrupt() { host_->stop(); }  // from any thread
+  void interrupt();  // from any thread
 
   Output& output() { return *output_; }  // for the cursor, changes of camera, problem() and close()
   RealHost& host() { return *host_; }    // for timers and signals, which are served inside next()
@@ -27,6 +28,7 @@ class Subscriber {
   std::unique_ptr<RealHost> host_;
   std::unique_ptr<Output> output_;
   bool may_have_group_ = false;
+  std::atomic<bool> interrupted_ = false;
 };
 
 }  // namespace framealign

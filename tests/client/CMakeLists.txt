@@ -1,0 +1,1 @@
+framealign_tests(client fa_client)
