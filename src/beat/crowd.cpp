@@ -28,8 +28,7 @@ struct Kinship {
 // Genlocked exposures of these two are a whole number of this many nominal seconds apart.
 double common_period(const Camera& a, const Camera& b) {
   if (a.tempo.family == b.tempo.family) {
-    const int level = std::max({0, a.tempo.level, b.tempo.level});
-    return std::ldexp(static_cast<double>(a.tempo.family), -kPeriodFractionBits - level) * 1e-9;
+    return period_in_seconds(a.tempo.family, std::max({0, a.tempo.level, b.tempo.level}));
   }
   const uint64_t common = std::gcd(uint64_t{a.rate.seconds} * b.rate.frames, uint64_t{b.rate.seconds} * a.rate.frames);
   return static_cast<double>(common) / a.rate.frames / b.rate.frames;

@@ -1,7 +1,6 @@
 #include "beat/fitter.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "beat/schedule.h"
 #include "core/limits.h"
@@ -16,55 +15,13 @@ constexpr size_t kStrangersPerFamily = 16;
 constexpr Duration kOldestSample = 8s;
 constexpr Duration kFurthestAhead = 2s;
 constexpr Duration kLeastRollCall = 10s;
-// While the timebase changes rate, families notice at different speeds. They stay together through that.
-constexpr Duration kHouseMemory = 20s;
-constexpr double kSameHouseDrift = 3e-6;
 
 bool plausible(const CameraPhase& phase, ClusterTime now) {
   return phase.rate.valid() && phase.exposure > now - kOldestSample && phase.exposure < now + kFurthestAhead &&
          phase.bound >= 0ns && phase.bound <= kHalfWindow;
 }
 
-bool agree_in_rate(const Fit& a, const Fit& b) {
-  return std::abs(a.line.drift - b.line.drift) <=
-         kSameHouseDrift + 4 * std::hypot(a.line.drift_error, b.line.drift_error);
-}
-
-void pool_rates(Line& pooled, const Line& other) {
-  const double both = std::hypot(pooled.drift_error, other.drift_error);
-  pooled.drift += (other.drift - pooled.drift) * std::pow(pooled.drift_error / both, 2);
-  pooled.drift_error *= other.drift_error / both;
-}
-
 }  // namespace
-
-struct Fitter::Party {
-  Beat* beat = nullptr;
-  Fit fit;
-  const Party* leader = nullptr;
-};
-
-// Families on one house signal follow the oldest of them, and all take the average of their rates.
-void Fitter::join_houses(std::vector<Party>& parties, ClusterTime now) {
-  std::erase_if(housemates_until_, [&](const auto& entry) { return entry.second < now; });
-  for (auto party = parties.begin(); party != parties.end(); ++party) {
-    for (auto older = parties.begin(); older != party && party->leader == nullptr; ++older) {
-      if (older->leader != nullptr) continue;
-      const std::pair pair(older->fit.family, party->fit.family);
-      const bool agree = agree_in_rate(older->fit, party->fit);
-      if (agree) pool_rates(older->fit.line, party->fit.line);
-      if (agree && older->fit.settled && party->fit.settled) housemates_until_[pair] = now + kHouseMemory;
-      if (!agree && !housemates_until_.contains(pair)) continue;
-      party->leader = &*older;
-      older->fit.fastest = std::max(older->fit.fastest, party->fit.fastest);
-      older->fit.widest_bound = std::max(older->fit.widest_bound, party->fit.widest_bound);
-      older->fit.someone_missing |= party->fit.someone_missing;
-    }
-  }
-  for (Party& party : parties) {
-    if (party.leader != nullptr) party.fit.line.drift = party.leader->fit.line.drift;
-  }
-}
 
 void Fitter::hear(const PhaseBatch& batch, ClusterTime now) {
   if (batch.more_are_coming) expecting_more_until_ = now + kReportInterval;
@@ -132,7 +89,7 @@ void Fitter::revise(std::vector<Beat>& beats, ClusterTime now) {
   for (Beat& beat : beats) {
     if (const auto fit = fits.find(beat.family); fit != fits.end()) parties.push_back({&beat, fit->second});
   }
-  join_houses(parties, now);
+  houses_.join(parties, now);
   for (const Party& party : parties) {
     const auto leader = party.leader ? std::optional(Leader{*party.leader->beat, party.leader->fit}) : std::nullopt;
     revise_beat(*party.beat, party.fit, leader ? &*leader : nullptr, now);

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "beat/family.h"
+#include "beat/house.h"
 
 namespace framealign::beat {
 
@@ -15,14 +16,11 @@ class Fitter {
   void revise(std::vector<Beat>& beats, ClusterTime now);
 
  private:
-  struct Party;
-
   std::map<uint64_t, Fit> fit_families(std::vector<Beat>& beats, ClusterTime now);
-  void join_houses(std::vector<Party>& parties, ClusterTime now);
   bool make_room(std::vector<Beat>& beats, ClusterTime now) const;
 
   std::map<uint64_t, Family> families_;
-  std::map<std::pair<uint64_t, uint64_t>, ClusterTime> housemates_until_;
+  Houses houses_;
   ClusterTime started_{};
   ClusterTime last_fit_{};
   ClusterTime expecting_more_until_{};

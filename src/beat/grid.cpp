@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 
 namespace framealign::beat {
 namespace {
@@ -47,6 +48,10 @@ Step nearest_step(const BeatSegment& segment, ClusterTime time, int level) {
 
 Duration spacing_at(uint64_t period, int level) {
   return Duration(static_cast<int64_t>(period >> (kPeriodFractionBits + level)));
+}
+
+double period_in_seconds(uint64_t family, int level) {
+  return std::ldexp(static_cast<double>(family), -kPeriodFractionBits - level) * 1e-9;
 }
 
 double drift_of(const BeatSegment& segment, uint64_t family) {

@@ -30,6 +30,7 @@ ClusterTime time_at(const BeatSegment& segment, Step step);
 Step step_at(const BeatSegment& segment, ClusterTime time);  // the last step at or before `time`
 Step nearest_step(const BeatSegment& segment, ClusterTime time, int level);
 Duration spacing_at(uint64_t period, int level);
+double period_in_seconds(uint64_t family, int level);
 double drift_of(const BeatSegment& segment, uint64_t family);
 
 // The grid that a family has without a beat.

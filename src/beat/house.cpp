@@ -1,0 +1,85 @@
+#include "beat/house.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace framealign::beat {
+namespace {
+
+constexpr double kSameHouseDrift = 3e-6;
+constexpr double kSameHouseDeviations = 4;
+// While the timebase changes rate, families notice at different speeds. They stay together through that.
+constexpr Duration kMemory = 20s;
+constexpr Duration kLongestSnap = 1300us;
+constexpr int kLongestCycle = 32;
+
+bool agree_in_rate(const Line& a, const Line& b) {
+  return std::abs(a.drift - b.drift) <=
+         kSameHouseDrift + kSameHouseDeviations * std::hypot(a.drift_error, b.drift_error);
+}
+
+void pool_rates(Line& pooled, const Line& other) {
+  const double both = std::hypot(pooled.drift_error, other.drift_error);
+  pooled.drift += (other.drift - pooled.drift) * std::pow(pooled.drift_error / both, 2);
+  pooled.drift_error *= other.drift_error / both;
+}
+
+// The nominal time, in seconds, of which both periods are whole multiples. Zero for rates such as 60 and 59.94.
+double common_period(const Fit& a, const Fit& b) {
+  const double period = period_in_seconds(a.family, std::max(a.slowest, 0));
+  const double ratio = period_in_seconds(b.family, std::max(b.slowest, 0)) / period;
+  for (int cycle = 1; cycle <= kLongestCycle; ++cycle) {
+    if (std::abs(std::remainder(ratio * cycle, 1)) < 1e-9) return period / cycle;
+  }
+  return 0;
+}
+
+// Exposures that would coincide but for their agents' clock errors are taken to coincide.
+void snap(Party& party, std::span<const Party> older) {
+  const Fit* anchor = nullptr;
+  double period = 0;
+  for (const Party& other : older) {
+    const double common = common_period(other.fit, party.fit);
+    if (common <= period || (&other != party.leader && other.leader != party.leader)) continue;
+    anchor = &other.fit;
+    period = common;
+  }
+  if (anchor == nullptr) return;
+  Line& line = party.fit.line;
+  const Duration apart =
+      from_seconds(std::remainder(to_seconds(line.origin - anchor->line.origin), period * (1 + line.drift)));
+  if (std::chrono::abs(apart) <= std::min(party.fit.widest_bound + anchor->widest_bound, kLongestSnap))
+    line.origin -= apart;
+}
+
+}  // namespace
+
+bool Houses::admit(Party& leader, const Party& party, ClusterTime now) {
+  const std::pair pair(leader.fit.family, party.fit.family);
+  if (agree_in_rate(leader.fit.line, party.fit.line)) {
+    pool_rates(leader.fit.line, party.fit.line);
+    if (leader.fit.settled && party.fit.settled) together_until_[pair] = now + kMemory;
+  } else if (!together_until_.contains(pair)) {
+    return false;
+  }
+  leader.fit.fastest = std::max(leader.fit.fastest, party.fit.fastest);
+  leader.fit.widest_bound = std::max(leader.fit.widest_bound, party.fit.widest_bound);
+  leader.fit.someone_missing |= party.fit.someone_missing;
+  return true;
+}
+
+void Houses::join(std::vector<Party>& parties, ClusterTime now) {
+  std::erase_if(together_until_, [&](const auto& entry) { return entry.second < now; });
+  for (auto party = parties.begin(); party != parties.end(); ++party) {
+    for (auto older = parties.begin(); older != party && party->leader == nullptr; ++older) {
+      if (older->leader == nullptr && admit(*older, *party, now)) party->leader = &*older;
+    }
+  }
+  for (auto party = parties.begin(); party != parties.end(); ++party) {
+    if (party->leader == nullptr) continue;
+    party->fit.line.drift = party->leader->fit.line.drift;
+    snap(*party, {parties.begin(), party});
+  }
+}
+
+}  // namespace framealign::beat

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "beat/crowd.h"
+
+namespace framealign::beat {
+
+struct Party {
+  Beat* beat = nullptr;
+  Fit fit;
+  const Party* leader = nullptr;  // the oldest family on the same house signal, unless that is this one
+};
+
+// Finds the families that run on one house signal, and gives them one rate and, where they coincide, one phase.
+class Houses {
+ public:
+  // `parties` is oldest first.
+  void join(std::vector<Party>& parties, ClusterTime now);
+
+ private:
+  bool admit(Party& leader, const Party& party, ClusterTime now);
+
+  std::map<std::pair<uint64_t, uint64_t>, ClusterTime> together_until_;
+};
+
+}  // namespace framealign::beat
