@@ -59,7 +59,10 @@ void Estimator::add(const RoundTrip& trip) {
   }
   if (trip.on_usual_path) path_.add(sample);
   last_heard_ = returned;
-  if (sample.round_trip() / 2 - least_delay() > kWidestBound) last_queued_ = returned;
+  if (sample.round_trip() / 2 - least_delay() > kWidestBound) {
+    // Answers that come only through queues are not silence.
+    silent_until_ = returned + (witnessed_.offset().half_width() < kWidestBound ? kLongestSilence : 0);
+  }
   publish();
 }
 
@@ -221,6 +224,7 @@ void Estimator::allow_for_handover(Duration jump, double rate_jump) {
 void Estimator::publish() {
   if (narrowed_since_anchor_[up] && narrowed_since_anchor_[down] && witnessed_.offset().half_width() < kWidestBound) {
     holdover_.anchor(witnessed_);
+    silent_until_ = witnessed_.now() + kLongestSilence;
     narrowed_since_anchor_ = {};
   }
   Fix fix = best_line();
@@ -231,8 +235,7 @@ void Estimator::publish() {
     if (leaning_on_unproven_floors_ && departure > kUnprovenDisagreement) return history_.update(fix);
     fix.coasting = holdover_.error_at(fix.time);
     fix.coasting.error += departure + doubt_;
-    if (last_queued_ < holdover_.anchored_at() + kStaleAnchor)
-      fix.silent_until = holdover_.anchored_at() + kLongestSilence;
+    fix.silent_until = silent_until_;
   }
   fix.witnessed = cone_around(witnessed_, fix.offset, fix.rate);
   // Doubt of a witness cannot undo what round trips have shown.

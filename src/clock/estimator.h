@@ -88,7 +88,7 @@ class Estimator {
   std::array<bool, 2> narrowed_since_anchor_{};
   Holdover holdover_;
   double last_heard_ = 0;
-  double last_queued_ = 0;
+  double silent_until_ = 0;
   FixHistory history_{{}};
 
   Path path_;

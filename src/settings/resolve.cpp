@@ -118,7 +118,7 @@ AgentOptions agent_options(const Settings& settings) {
                        .backlog_bytes = settings.agent.backlog_mb << kMegabyteBits};
   if (const auto declared = settings.clock.declared_asymmetry_ms) options.clock.declared_asymmetry = from_ms(*declared);
   options.clock.trust_quiet_paths = settings.clock.trust_quiet_paths;
-  options.clock.probes.dscp = settings.clock.probe_dscp;
+  options.clock.probes = {.bind = {settings.clock.probe_from, 0}, .dscp = settings.clock.probe_dscp};
   return options;
 }
 

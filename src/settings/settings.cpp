@@ -96,6 +96,7 @@ class SettingsReader {
     table.read("declared_asymmetry_ms", clock.declared_asymmetry_ms, 0.0, 1000.0);
     table.read("trust_quiet_paths", clock.trust_quiet_paths);
     table.read("probe_dscp", clock.probe_dscp, 0, 63);
+    table.read("probe_from", clock.probe_from);
   }
 
   void read_path(TableReader& table, std::string_view key, fs::path& path) const {

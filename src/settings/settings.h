@@ -52,6 +52,7 @@ struct ClockSettings {
   std::optional<double> declared_asymmetry_ms;
   bool trust_quiet_paths = true;
   uint8_t probe_dscp = 0;
+  std::string probe_from;
   bool operator==(const ClockSettings&) const = default;
 };
 

@@ -191,6 +191,15 @@ TEST_F(Clocks, CoastsThroughAMinuteOfSilenceButNotForever) {
   EXPECT_TRUE(world.run_until([&] { return certified(); }, 1s));
 }
 
+TEST_F(Clocks, CoastsThroughAMinuteOfSilenceThatBeginsInStarvation) {
+  start();
+  world.run_for(30s);
+  congest_both_ways();
+  expect_locked_for(50s);
+  machine.cut_off();
+  expect_locked_for(60s);
+}
+
 TEST_F(Clocks, StartedUnderAStandingQueueItWaitsForCleanProbes) {
   congest_both_ways();
   start();

@@ -82,6 +82,12 @@ TEST(Settings, RelativePathsStartAtTheFile) {
   EXPECT_EQ(settings.keys.agent, "/keys/agent.key");
 }
 
+TEST(AgentSetup, ProbesTakeTheirClassAndSourceFromTheSettings) {
+  const DatagramOptions probes = agent_options({.clock = {.probe_dscp = 46, .probe_from = "10.1.0.7"}}).clock.probes;
+  EXPECT_EQ(probes.dscp, 46);
+  EXPECT_EQ(probes.bind, (Address{"10.1.0.7", 0}));
+}
+
 TEST(NodeSetup, ASeatGivesTheAddresses) {
   Settings settings = read_text(kThreeSeats).value();
   settings.node.name = "b";
