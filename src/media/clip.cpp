@@ -66,6 +66,7 @@ class Clipper {
       instant_ = group->instant;
       if (instant_ < next_cut) continue;
       next_cut = instant_ + kCutInterval;
+      if (instant_ > bounds_.start + kSoundShowsWithin) feed_.drop_absent_sound();
       if (auto written = write(false); !written) return written;
     }
     return finish();

@@ -22,7 +22,7 @@ std::string ffmpeg_destination(const Endpoint& from) {
   if (from.kind == Kind::udp) return muxer + shell_word(from.url() + "?pkt_size=1316");
   return muxer + (from.srt.passphrase.empty() ? "" : "-passphrase \"$PASSPHRASE\" ") +
          shell_word(fmt::format("{}?mode={}&latency={}", from.url(), from.srt.call ? "listener" : "caller",
-                            from.srt.latency / 1us));
+                                from.srt.latency / 1us));
 }
 
 }  // namespace

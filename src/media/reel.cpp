@@ -4,12 +4,12 @@
 #include <utility>
 
 #include "beat/instants.h"
+#include "media/selection.h"
 #include "media/timecode.h"
 
 namespace framealign::media {
 namespace {
 
-constexpr Duration kSoundShowsWithin = 500ms;
 constexpr Duration kStepBack = 500ms;
 constexpr Duration kLongestHole = 1h;  // a sample's duration has 32 bits
 

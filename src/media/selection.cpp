@@ -30,6 +30,9 @@ Result<std::unique_ptr<Feed>> Feed::open(const Selection& selection, OutputOptio
   return Subscriber::open(options, selection.host).map([&](std::unique_ptr<Subscriber>&& subscriber) {
     auto feed = std::make_unique<Feed>();
     feed->places_ = std::move(*places);
+    for (const auto& [name, place] : feed->places_) {
+      if (place.sound) feed->unheard_.insert(name);
+    }
     feed->subscriber_ = std::move(subscriber);
     feed->signals_ = feed->subscriber_->host().watch_signals({SIGINT, SIGTERM}, [self = feed.get()](int /*signal*/) {
       self->stopping_ = true;
@@ -43,7 +46,15 @@ const Group* Feed::next() {
   const Group* group = subscriber_->next(kShortWait);
   const std::string problem = group == nullptr ? output().problem() : "";
   if (problem != std::exchange(problem_, problem) && !problem.empty()) host().log(Severity::warning, problem);
+  if (group != nullptr && !unheard_.empty()) {
+    for (const Frame& frame : group->frames) unheard_.erase(frame.camera->name);
+    for (const Gap& gap : group->gaps) unheard_.erase(gap.camera->name);
+  }
   return group;
+}
+
+void Feed::drop_absent_sound() {
+  for (const std::string& name : std::exchange(unheard_, {})) output().drop_camera(name);
 }
 
 }  // namespace framealign::media

@@ -1,12 +1,15 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "client/subscriber.h"
 
 namespace framealign::media {
+
+inline constexpr Duration kSoundShowsWithin = 300ms;  // of its camera's pictures, if it has any
 
 // Which cameras serve, record or clip takes, and from which cluster.
 struct Selection {
@@ -31,6 +34,9 @@ class Feed {
 
   // Null after a short wait, so that the caller can look about. It logs what keeps groups from coming.
   const Group* next();
+  // Stops asking for the sound that has not come so far. A complete output waits some seconds
+  // for a camera that does not exist, in case its first frames are still in an encoder.
+  void drop_absent_sound();
   bool stopping() const { return stopping_; }
   Selection::Place place_of(const Camera& camera) const { return places_.at(camera.name); }
   Output& output() { return subscriber_->output(); }
@@ -40,6 +46,7 @@ class Feed {
   std::map<std::string, Selection::Place> places_;
   std::unique_ptr<Subscriber> subscriber_;
   std::unique_ptr<Watch> signals_;
+  std::set<std::string, std::less<>> unheard_;
   std::string problem_;
   bool stopping_ = false;
 };

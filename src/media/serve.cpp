@@ -11,7 +11,6 @@ namespace {
 
 // Readers learn a stream's programs once, at its start. So it starts when every camera has shown its codec and has had
 // time to show its sound, or when the rest seem to be absent.
-constexpr Duration kSoundShowsWithin = 200ms;
 constexpr Duration kCamerasShowWithin = 3s;
 
 class Server {

@@ -39,10 +39,11 @@ std::string timecode_of(int64_t number, FrameRate rate) {
   const bool drop_frame = rate.frames % rate.seconds != 0 && whole_rate % 30 == 0;
   const WallTime time = time_of_frame(number, rate);
   const int64_t today = number - frame_number_at(time - since_local_midnight(time), rate);
-  const AVTimecode timecode{.start = 0,
-                            .flags = AV_TIMECODE_FLAG_24HOURSMAX | (drop_frame ? uint32_t{AV_TIMECODE_FLAG_DROPFRAME} : 0U),
-                            .rate = {static_cast<int>(rate.frames), static_cast<int>(rate.seconds)},
-                            .fps = whole_rate};
+  const AVTimecode timecode{
+      .start = 0,
+      .flags = AV_TIMECODE_FLAG_24HOURSMAX | (drop_frame ? uint32_t{AV_TIMECODE_FLAG_DROPFRAME} : 0U),
+      .rate = {static_cast<int>(rate.frames), static_cast<int>(rate.seconds)},
+      .fps = whole_rate};
   std::array<char, AV_TIMECODE_STR_SIZE> text{};
   return av_timecode_make_string(&timecode, text.data(), static_cast<int>(today));
 }

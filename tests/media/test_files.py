@@ -1,0 +1,157 @@
+"""`framealign record` and `framealign clip`, read back by stock ffmpeg."""
+import csv
+import json
+import shlex
+import signal
+import subprocess
+import time
+import unittest
+from datetime import datetime
+from pathlib import Path
+
+import numpy
+
+from cluster import PATIENCE, Cluster, wait_until
+from studio import FPS, Camera, Studio, number_reader, read_numbers
+
+FRAMES_A_DAY = 24 * 3600 * FPS
+
+
+def frame_of_day(timecode: str) -> int:
+    hours, minutes, seconds, frames = map(int, timecode.split(":"))
+    return ((hours * 60 + minutes) * 60 + seconds) * FPS + frames
+
+
+class FilesTest(unittest.TestCase):
+    def decode(self, file: Path, *options: str) -> bytes:
+        result = subprocess.run(["ffmpeg", "-v", "error", "-copyts", "-i", file, *options, "-"], capture_output=True)
+        self.assertEqual((result.returncode, result.stderr), (0, b""), file)
+        return result.stdout
+
+    def start_of(self, file: Path) -> int:
+        probe = subprocess.run(["ffprobe", "-v", "error", "-show_streams", "-of", "json", file], stdout=subprocess.PIPE)
+        return frame_of_day(json.loads(probe.stdout)["streams"][0]["tags"]["timecode"])
+
+    def pictures_in(self, file: Path) -> list[tuple[int, int]]:
+        """Each picture's timecode, as a frame of the day, and the number that it shows."""
+        options = ["-an", "-vf", number_reader(), "-fps_mode", "passthrough", "-enc_time_base", "1:90000", "-f"]
+        listing = self.decode(file, *options, "framecrc").decode().splitlines()
+        places = [round(int(line.split(",")[2]) * FPS / 90000) for line in listing if not line.startswith("#")]
+        start = self.start_of(file)
+        numbers = read_numbers(self.decode(file, *options, "rawvideo"))[:, 0].tolist()
+        return [((start + place) % FRAMES_A_DAY, number) for place, number in zip(places, numbers, strict=True)]
+
+    def assert_beeps_start_each_second(self, file: Path) -> None:
+        sound = self.decode(file, "-vn", "-af", "aresample=async=1:min_hard_comp=0.002:first_pts=0", "-f", "s16le")
+        loud = numpy.flatnonzero(numpy.abs(numpy.frombuffer(sound, numpy.int16)) > 2000)
+        onsets = loud[1:][numpy.diff(loud) > 24000] / 48000 + self.start_of(file) / FPS
+        self.assertGreater(len(onsets), 3)
+        self.assertLess(numpy.abs(onsets - onsets.round()).max(), 1 / FPS)
+
+    def test_one_timecode_is_one_picture_through_a_killed_recorder_a_stall_and_a_restart(self) -> None:
+        cluster = self.enterContext(Cluster())
+        studio = Studio(cluster)
+        cameras = [Camera("../wide", gop=47, audio=True), Camera("late", "udp", lookahead=110, gop=110),
+                   Camera("stalled", gop=31, b_frames=2), Camera("restarted", "rtp", gop=20, b_frames=1),
+                   Camera("open-gop", "udp", "hevc", gop=38)]
+        stems = ["%2E%2E%2Fwide", "late", "stalled", "restarted", "open-gop"]
+        names = [camera.name for camera in cameras]
+        studio.roll(cameras)
+        studio.wait_until_aligned(names)
+        recording, cut = studio.folder / "recording", studio.folder / "clip"
+        record = f"exec framealign record --to {recording} {shlex.join(names)}"
+
+        def size() -> int:
+            return sum(file.stat().st_size for file in recording.glob("*.mp4"))
+
+        time.sleep(2)
+        recorder = studio.shell(record)
+        start, first = time.time() + 0.5, studio.number_now()
+        studio.signal(studio.ingests["stalled"], signal.SIGSTOP)
+        time.sleep(2)
+        studio.signal(studio.ingests["stalled"], signal.SIGCONT)
+        studio.signal(studio.encoders["restarted"], signal.SIGKILL)
+        time.sleep(1.2)
+        studio.start_encoder(cameras[3])
+        wait_until(lambda: len(list(recording.glob("*.mp4"))) == len(cameras), "every file has begun")
+        self.assertIn("another recorder", cluster.run("record", "--to", str(recording), *names).stderr)
+        for _ in range(2):
+            before = size()
+            wait_until(lambda: size() > before, "the files grow")
+            recorder.kill()
+            recorder.wait()
+            self.assertGreater(len(self.pictures_in(recording / "stalled.mp4")), 0)
+            recorder = studio.shell(record)
+        end, last = start + 7, first + 7 * FPS + FPS // 2
+        time.sleep(max(end + 4 - time.time(), 0))
+        wait_until(lambda: studio.number_now() > last and self.reaches(recording / "late.mp4", last + FPS), "it is done")
+        recorder.terminate()
+        self.assertEqual(recorder.wait(PATIENCE), 0)
+
+        start_text, end_text = (datetime.fromtimestamp(when).strftime("%H:%M:%S.%f") for when in (start, end))
+        clipped = cluster.run("clip", "--to", str(cut), "--format", "mov", "--start", start_text, "--end", end_text, *names)
+        self.assertEqual(clipped.returncode, 0, clipped.stderr)
+        self.assertEqual(len({self.start_of(cut / f"{stem}.mov") for stem in stems}), 1)
+
+        expected = set(self.pictures_in(recording / "stalled.mp4"))
+        span = set(range(first + FPS // 2 + 2, last - 2))
+        for file in [recording / f"{stem}.mp4" for stem in stems] + [cut / f"{stem}.mov" for stem in stems]:
+            with self.subTest(str(file.relative_to(studio.folder))):
+                pictures = self.pictures_in(file)
+                numbers = [number for _, number in pictures]
+                self.assertEqual(numbers, sorted(set(numbers)))
+                missing = span - set(numbers)
+                if file.parent == cut:
+                    self.assertEqual(pictures[0][0], self.start_of(file))
+                if file.stem == "restarted":
+                    self.assertGreater(len(missing), FPS)
+                    self.assertGreater(max(numbers), last - 2)
+                    self.assert_hole_is_listed(file.parent / "gaps.csv")
+                    pictures = self.without_guesses(pictures, file.parent / "gaps.csv")
+                else:
+                    self.assertEqual(missing, set())
+                self.assertLessEqual({picture for picture in pictures if picture[1] in span}, expected)
+        self.assert_beeps_start_each_second(recording / f"{stems[0]}.mp4")
+        self.assert_beeps_start_each_second(cut / f"{stems[0]}.mov")
+        self.assertIn("not empty", cluster.run("clip", "--to", str(cut), "--last-s", "1", "late").stderr)
+        self.assertIn("other cameras", cluster.run("record", "--to", str(recording), "late").stderr)
+
+    def reaches(self, file: Path, number: int) -> bool:
+        luma = subprocess.run(["ffmpeg", "-v", "fatal", "-i", file, "-vf", number_reader(), "-f", "rawvideo", "-"],
+                              stdout=subprocess.PIPE).stdout
+        return bool(luma) and read_numbers(luma).max() >= number
+
+    def rows_of(self, index: Path, reason: str) -> list[dict[str, str]]:
+        return [row for row in csv.DictReader(index.read_text().splitlines()) if row["reason"] == reason]
+
+    def assert_hole_is_listed(self, index: Path) -> None:
+        self.assertGreater(sum(int(row["frames"]) for row in self.rows_of(index, "hole") if row["camera"] == "restarted"), FPS)
+
+    def without_guesses(self, pictures: list[tuple[int, int]], index: Path) -> list[tuple[int, int]]:
+        """An encoder may stamp its first frames late. The index then lists them as unsynced, straight after the hole."""
+        guesses = sum(int(row["frames"]) for row in self.rows_of(index, "unsynced") if row["camera"] == "restarted")
+        resumed = int(numpy.argmax(numpy.diff([number for _, number in pictures]))) + 1
+        return pictures[:resumed] + pictures[resumed + guesses:]
+
+    def test_an_unanchored_camera_is_recorded_and_clipped_whole(self) -> None:
+        cluster = self.enterContext(Cluster())
+        studio = Studio(cluster)
+        studio.roll([Camera("adrift", mistakes={"-mpegts_copyts 1 -muxdelay 0": ""})])
+        wait_until(lambda: "not aligned" in studio.log_of("adrift"), "it is refused")
+        recorder = studio.shell("exec framealign record --to recording --rewind-s 30 adrift")
+        file = studio.folder / "recording/adrift.mp4"
+        goal = studio.number_now() + 5 * FPS
+        wait_until(lambda: file.exists() and self.reaches(file, goal), "the file grows")
+        recorder.terminate()
+        self.assertEqual(recorder.wait(PATIENCE), 0)
+        clipped = cluster.run("clip", "--to", str(studio.folder / "clip"), "--last-s", "3", "adrift", "absent")
+        self.assertIn("no pictures then from absent", clipped.stderr)
+        for folder, least in (("recording", 5 * FPS), ("clip", 2 * FPS)):
+            numbers = [number for _, number in self.pictures_in(studio.folder / folder / "adrift.mp4")]
+            self.assertGreater(len(numbers), least)
+            self.assertEqual(numbers[:least], list(range(numbers[0], numbers[0] + least)))
+            self.assertEqual({row["in_file"] for row in self.rows_of(studio.folder / folder / "gaps.csv", "unsynced")}, {"yes"})
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,126 @@
+#include <gtest/gtest.h>
+
+#include <random>
+#include <set>
+
+#include "media/clock_history.h"
+#include "media/decode_clock.h"
+#include "media/pacer.h"
+#include "media/timecode.h"
+#include "media/track_clock.h"
+
+namespace framealign::media {
+namespace {
+
+constexpr Duration kPeriod = FrameRate().period();
+MachineTime exposure(int64_t frame) { return MachineTime(1h + frame * (kPeriod + 3us)); }
+
+std::deque<Captured> paced(const std::vector<MachineTime>& stamps) {
+  Pacer pacer(kPeriod);
+  std::deque<Captured> out;
+  for (const MachineTime stamp : stamps) pacer.add({stamp}, out);
+  return out;
+}
+
+TEST(Pacer, TakesOutJitterAndALongStall) {
+  std::mt19937_64 random(1);
+  std::exponential_distribution<double> delay_ms(4);
+  std::vector<MachineTime> stamps;
+  for (int frame = 0; frame < 1000; ++frame) {
+    const MachineTime free_at = frame >= 500 ? exposure(530) : MachineTime{};
+    const MachineTime stamp =
+        std::max(exposure(frame) + from_ms(delay_ms(random)) + (frame % 97 == 50 ? 11ms : 0ms), free_at);
+    stamps.push_back(stamps.empty() ? stamp : std::max(stamp, stamps.back() + 20us));
+  }
+  const std::deque<Captured> out = paced(stamps);
+  ASSERT_EQ(out.size(), stamps.size());
+  for (size_t frame = 0; frame < out.size(); ++frame) {
+    ASSERT_EQ(out[frame].doubt, "") << frame;
+    ASSERT_LT(std::chrono::abs(out[frame].time - exposure(static_cast<int64_t>(frame))), 1ms) << frame;
+  }
+}
+
+TEST(Pacer, FollowsDroppedFramesAndDoubtsOnlyWhatItCannotPlace) {
+  std::vector<int> frames;
+  std::vector<MachineTime> stamps;
+  for (int frame = 0; frame < 200; ++frame) {
+    if (frame == 40 || (frame >= 103 && frame < 110)) continue;
+    frames.push_back(frame);
+    stamps.push_back(
+        exposure(frame >= 100 && frame < 103 ? 110 : frame));  // a stall that overflowed the camera's queue
+  }
+  const std::deque<Captured> out = paced(stamps);
+  ASSERT_EQ(out.size(), stamps.size());
+  for (size_t i = 0; i < out.size(); ++i) {
+    ASSERT_EQ(out[i].doubt.empty(), frames[i] < 100 || frames[i] >= 110) << frames[i];
+    ASSERT_TRUE(!out[i].doubt.empty() || std::chrono::abs(out[i].time - exposure(frames[i])) < 100us) << frames[i];
+  }
+}
+
+TEST(ClockHistory, ReadsStampsFromBothSidesOfAStep) {
+  for (const Duration step : {Duration(-500ms), Duration(1h)}) {
+    const auto reading = [&](int frame) { return 9h + frame * kPeriod + (frame >= 300 ? step : 0ns); };
+    ClockHistory history;
+    for (int frame = 0; frame < 400; ++frame) history.add(exposure(frame), reading(frame));
+    for (const int frame : {200, 280, 302, 320, 390}) {
+      const auto when = history.when(reading(frame), exposure(frame) + 50ms);
+      ASSERT_TRUE(when) << frame;
+      EXPECT_LT(std::chrono::abs(*when - exposure(frame)), 50us) << frame;
+    }
+    EXPECT_FALSE(history.when(reading(299), exposure(305))) << "ffmpeg repeats this stamp after a step back";
+  }
+}
+
+TEST(DecodeClock, LearnsADepthThatTheStreamUnderstated) {
+  DecodeClock clock(0, kPeriod);
+  TimelineTime last{};
+  for (int bundle = 0; bundle < 10; ++bundle) {
+    for (const int shown : {4, 2, 1, 3}) {
+      const TimelineTime pts((4 * bundle + shown) * kPeriod);
+      const TimelineTime dts = clock.next(pts);
+      EXPECT_LE(dts, pts);
+      EXPECT_TRUE(bundle < 2 || dts == last + kPeriod);
+      last = dts;
+    }
+  }
+}
+
+TEST(SlotPicker, AFreeRunningCameraSlipsOnceAndNeverFlaps) {
+  for (const double rate_error : {-100e-6, 100e-6}) {
+    std::mt19937_64 random(1);
+    std::uniform_real_distribution<double> noise_ms(-0.2, 0.2);
+    SlotPicker picker;
+    TrackClock clock;
+    int slips = 0;
+    Sample last;
+    for (int frame = 0; frame < 10000; ++frame) {
+      const Duration since = from_ms(to_ms(kPeriod) * (1 + rate_error) * (frame + 1) + noise_ms(random));
+      const EntryHeader header{.tick = ClusterTime(since / kPeriod * kPeriod), .capture = ClusterTime(since)};
+      const ClusterTime slot = picker.pick(header);
+      ASSERT_LT(std::chrono::abs(header.capture - slot), kPeriod * 6 / 10 + 600us);
+      const Sample sample = clock.next(header, {}, slot.time_since_epoch() / kPeriod * 1500, 1500);
+      ASSERT_TRUE(sample.dts > last.dts && sample.dts <= sample.pts);
+      if (frame > 0 && std::abs(sample.pts - last.pts - 1500) > 1) ++slips;
+      last = sample;
+    }
+    EXPECT_EQ(slips, 1);
+  }
+}
+
+TEST(Timecode, NamesEachFrameOnceAndReadsTimesOfDay) {
+  const WallTime noon = parse_time_of_day("12:00:00", WallTime(500'000h)).value();
+  EXPECT_EQ(timecode_of(frame_number_at(noon + 1500ms, {60, 1}), {60, 1}), "12:00:01:30");
+  constexpr FrameRate kNtsc{60000, 1001};
+  const int64_t first = frame_number_at(noon, kNtsc);
+  EXPECT_TRUE(timecode_of(first, kNtsc).starts_with("12:00:00;0"));
+  std::set<std::string> names;
+  for (int frame = 0; frame < 5000; ++frame) names.insert(timecode_of(first + frame, kNtsc));
+  EXPECT_EQ(names.size(), 5000);
+
+  const WallTime after_midnight = noon + 12h + 5s;
+  EXPECT_EQ(parse_time_of_day("23:59:58.5", after_midnight).value(), after_midnight - 6500ms);
+  EXPECT_FALSE(parse_time_of_day("24:00:00", noon));
+}
+
+}  // namespace
+}  // namespace framealign::media
