@@ -17,6 +17,7 @@ class ClockHistory {
   // When the clock read this. After a step back there can be two answers, and it gives the one nearer `expected`. Empty
   // for a reading from right around a step. Needs one add() first.
   std::optional<MachineTime> when(Duration reading, MachineTime expected) const;
+  bool has_stepped() const { return stretches_.size() > 1; }
 
  private:
   struct Sample {

@@ -1,10 +1,16 @@
 #include "media/decode_order.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace framealign::media {
 
 void DecodeOrder::add_early(const Frame& frame, uint64_t group) {
+  // The first keyframe is the last one that history leads up to without a hole.
+  if (frame.header.key && progress_.next == Position{} && !held_.empty()) {
+    const Position last = held_.rbegin()->first;
+    if (Position{last.run, last.index + 1} < frame.header.position()) held_.clear();
+  }
   if (frame.header.position() >= progress_.next) held_.try_emplace(frame.header.position(), Held{frame, group});
 }
 
@@ -19,10 +25,19 @@ void DecodeOrder::add_in_capture_order(const Frame& frame, uint64_t group, Relea
 
 void DecodeOrder::release(Frame frame, Released& out) {
   const EntryHeader& header = frame.header;
-  if (header.position() != progress_.next) progress_.intact = false;
-  if (header.key && !progress_.intact) progress_ = {.intact = true, .least_seq = header.seq};
+  const bool same_run = header.run == progress_.next.run;
+  if (header.position() != progress_.next) {
+    progress_.leading_intact = false;
+    if (!same_run || header.index > progress_.leading_end) progress_.intact = false;
+  }
+  if (header.key) {
+    const bool shown_last = header.seq + 1 == header.bundle_end();
+    progress_.leading_intact = std::exchange(progress_.intact, true);
+    progress_.leading_end = shown_last ? header.bundle_end() : header.index + 1;
+  }
   progress_.next = {header.run, header.index + 1};
-  if (progress_.intact && header.seq >= progress_.least_seq) {
+  const bool leading = !header.key && header.index < progress_.leading_end;
+  if (progress_.intact && (!leading || progress_.leading_intact)) {
     out.decodable.push_back(std::move(frame));
   } else {
     out.undecodable.push_back(header);

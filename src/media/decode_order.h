@@ -13,9 +13,12 @@ class DecodeOrder {
  public:
   struct Progress {
     Position next;
-    bool intact = false;     // every frame since the last keyframe has come out
-    uint64_t least_seq = 0;  // frames shown before the keyframe that ended a break need a GOP that is missing
-    FRAMEALIGN_FIELDS(next, intact, least_seq)
+    bool intact = false;  // every frame since the last keyframe that later ones need has come out
+    // In an open GOP, the frames of a keyframe's bundle are shown before it. They need the GOP before, and no later
+    // frame needs them.
+    uint64_t leading_end = 0;
+    bool leading_intact = false;
+    FRAMEALIGN_FIELDS(next, intact, leading_end, leading_intact)
   };
   struct Released {
     std::vector<Frame> decodable;

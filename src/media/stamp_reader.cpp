@@ -81,6 +81,7 @@ Captured StampReader::read_stamp(const Packet& packet, Duration into_packet) {
   const std::optional<MachineTime> time = clock.when(packet.stamp.reading + into_packet, packet.arrival - last_age_);
   if (!time) return {.doubt = kClockStepped};
   const Duration age = packet.arrival - *time;
+  if (age < 0ns && clock.has_stepped()) return {.doubt = kClockStepped};
   if (std::chrono::abs(age) > kMaxAge) return {.doubt = kNotTimeOfDay};
   if (age < 0ns && packet.codec != Codec::aac) distrust_until_ = packet.arrival + kDistrustFor;
   if (packet.arrival < distrust_until_) return {.doubt = kInTheFuture};

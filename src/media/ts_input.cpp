@@ -8,6 +8,7 @@
 #include "core/limits.h"
 #include "media/descriptor.h"
 #include "media/input.h"
+#include "media/srt_source.h"
 #include "media/ts_watcher.h"
 
 namespace framealign::media {
@@ -54,9 +55,10 @@ class TsInput final : public Input {
  private:
   Result<> open() {
     if (from_.kind == Endpoint::Kind::srt) {
-      auto srt = from_.open(AVIO_FLAG_READ, keep_waiting_);
-      if (!srt) return from_.srt.call || !keep_waiting_() ? pause() : tl::unexpected(srt.error());
-      srt_ = std::move(*srt);
+      if (!srt_) srt_.emplace(from_, keep_waiting_);
+      const Result<bool> connected = srt_->connect();
+      if (!connected) return tl::unexpected(connected.error());
+      if (!*connected) return {};
     }
     const auto read = [](void* self, uint8_t* buffer, int size) {
       return static_cast<TsInput*>(self)->read({buffer, static_cast<size_t>(size)});
@@ -75,23 +77,17 @@ class TsInput final : public Input {
     return {};
   }
 
-  static Result<> pause() {
-    ::usleep(kInputPollInterval / 1us);
-    return {};
-  }
-
   void close(int code) {
     ended_ = from_.kind == Endpoint::Kind::pipe && (code == AVERROR_EOF || io_->eof_reached != 0);
     demuxer_.reset();
     io_.reset();
-    srt_.reset();
     watcher_ = {};
     video_pid_ = audio_pid_ = 0;
     damaged_ = true;
   }
 
   int read(std::span<uint8_t> into) {
-    const int size = srt_ ? avio_read_partial(srt_.get(), into.data(), static_cast<int>(into.size())) : receive(into);
+    const int size = srt_ ? srt_->read(into) : receive(into);
     if (size > 0) watcher_.feed(std::as_bytes(into.first(static_cast<size_t>(size))));
     return size == 0 ? AVERROR_EOF : size;
   }
@@ -158,7 +154,7 @@ class TsInput final : public Input {
   Descriptor descriptor_;
   Host& host_;
   KeepWaiting keep_waiting_;
-  Owned<AVIOContext> srt_;
+  std::optional<SrtSource> srt_;
   std::unique_ptr<AVIOContext, CloseDemuxer> io_;
   std::unique_ptr<AVFormatContext, CloseDemuxer> demuxer_;
   TsWatcher watcher_;

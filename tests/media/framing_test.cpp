@@ -106,6 +106,18 @@ TEST(DecodeOrder, AMissingReferenceCostsTheRestOfItsGop) {
   EXPECT_THAT(decodable(order, {0, 1, 2, 4, 5, 6, 7}), ElementsAre(0, 4, 7, 5, 6));
 }
 
+TEST(DecodeOrder, AnOpenGopLosesOnlyItsLeadingFrames) {
+  DecodeOrder order({});
+  DecodeOrder::Released released;
+  for (const uint64_t seq : {2, 3, 4}) {
+    Frame frame = frame_with(seq);
+    frame.header.key = seq == 3;
+    order.add_in_capture_order(frame, seq, released);
+  }
+  ASSERT_EQ(released.decodable.size(), 2);
+  EXPECT_EQ(released.undecodable.at(0).seq, 2);
+}
+
 TEST(Names, StayTextInPathsAndCsv) {
   EXPECT_EQ(file_name_of("cam-1", 1, "mp4"), "cam-1.mp4");
   EXPECT_EQ(file_name_of("-../a b", 2, "mov"), "%2D%2E%2E%2Fa%20b.2.mov");

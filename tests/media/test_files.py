@@ -12,7 +12,7 @@ from pathlib import Path
 import numpy
 
 from cluster import PATIENCE, Cluster, wait_until
-from studio import FPS, Camera, Studio, number_reader, read_numbers
+from studio import FFMPEG, FPS, Camera, Studio, number_reader, read_numbers
 
 FRAMES_A_DAY = 24 * 3600 * FPS
 
@@ -24,7 +24,7 @@ def frame_of_day(timecode: str) -> int:
 
 class FilesTest(unittest.TestCase):
     def decode(self, file: Path, *options: str) -> bytes:
-        result = subprocess.run(["ffmpeg", "-v", "error", "-copyts", "-i", file, *options, "-"], capture_output=True)
+        result = subprocess.run([*FFMPEG, "-v", "error", "-copyts", "-i", file, *options, "-"], capture_output=True)
         self.assertEqual((result.returncode, result.stderr), (0, b""), file)
         return result.stdout
 
@@ -117,7 +117,7 @@ class FilesTest(unittest.TestCase):
         self.assertIn("other cameras", cluster.run("record", "--to", str(recording), "late").stderr)
 
     def reaches(self, file: Path, number: int) -> bool:
-        luma = subprocess.run(["ffmpeg", "-v", "fatal", "-i", file, "-vf", number_reader(), "-f", "rawvideo", "-"],
+        luma = subprocess.run([*FFMPEG, "-v", "fatal", "-i", file, "-vf", number_reader(), "-f", "rawvideo", "-"],
                               stdout=subprocess.PIPE).stdout
         return bool(luma) and read_numbers(luma).max() >= number
 

@@ -13,7 +13,7 @@ import numpy
 
 import framealign
 from cluster import PATIENCE, Cluster, wait_until
-from studio import (FPS, KEEP_STAMPS, RTPBIN, WALL_CLOCK_INPUT, Camera, Machine, Studio, free_port, number_reader,
+from studio import (FFMPEG, FPS, KEEP_STAMPS, RTPBIN, WALL_CLOCK_INPUT, Camera, Machine, Studio, free_port, number_reader,
                     read_numbers, shifted_clocks)
 
 Frames = dict[int, framealign.Frame]  # by the number in the picture
@@ -23,7 +23,7 @@ TS_WRAP_S = 2**33 / 90000
 def numbered(frames: list[framealign.Frame]) -> Frames:
     """Takes decodable frames in decode order."""
     codec = "hevc" if frames[0].format.to_bytes(4, "little") == b"HEVC" else "h264"
-    luma = subprocess.run(["ffmpeg", "-v", "fatal", "-f", codec, "-i", "-", "-vf", number_reader(), "-fps_mode",
+    luma = subprocess.run([*FFMPEG, "-v", "fatal", "-f", codec, "-i", "-", "-vf", number_reader(), "-fps_mode",
                            "passthrough", "-f", "rawvideo", "-"], input=b"".join(frame.data for frame in frames),
                           stdout=subprocess.PIPE, check=True).stdout
     shown = sorted(frames, key=lambda frame: (frame.run, frame.seq))

@@ -28,7 +28,7 @@ class ServeTest(unittest.TestCase):
         inputs = "".join(f"[0:p:{program + 1}:v]" for program in range(tiles))
         output = f"-fps_mode passthrough -enc_time_base 1:90000 -frames:v {pictures} -flush_packets 1"
         decoder = self.studio.shell(
-            f"{before} ffmpeg -y -v error -threads 1 -analyzeduration 1500000 {source} -filter_complex "
+            f"{before} ffmpeg -y -v error -filter_complex_threads 1 -threads 1 -analyzeduration 1500000 {source} -filter_complex "
             f"'{inputs}hstack={tiles},{number_reader(tiles)},split[a][b]' -map '[a]' {output} -f rawvideo {luma} "
             f"-map '[b]' {output} -f framecrc {times} 2>{log}")
         wait_until(lambda: luma.stat().st_size > 2 * FPS * tiles * NUMBER_BITS, "pictures come")

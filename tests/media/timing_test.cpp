@@ -94,7 +94,7 @@ TEST(SlotPicker, AFreeRunningCameraSlipsOnceAndNeverFlaps) {
     int slips = 0;
     Sample last;
     for (int frame = 0; frame < 10000; ++frame) {
-      const Duration since = from_ms(to_ms(kPeriod) * (1 + rate_error) * (frame + 1) + noise_ms(random));
+      const Duration since = from_ms(to_ms(kPeriod) * (1 + rate_error) * (frame + 60) + noise_ms(random));
       const EntryHeader header{.tick = ClusterTime(since / kPeriod * kPeriod), .capture = ClusterTime(since)};
       const ClusterTime slot = picker.pick(header);
       ASSERT_LT(std::chrono::abs(header.capture - slot), kPeriod * 6 / 10 + 600us);

@@ -17,6 +17,7 @@ import numpy
 from cluster import BUILD, Cluster, free_node_port, is_free, wait_until
 
 FPS = 60
+FFMPEG = ["ffmpeg", "-filter_threads", "1", "-threads", "1"]  # on pictures this small, threads cost more than they save
 NUMBER_BITS = 16
 WALL_CLOCK_INPUT = "-framerate 90000 -use_wallclock_as_timestamps 1"
 KEEP_STAMPS = "-copyts -fps_mode passthrough -enc_time_base 1:90000"
@@ -176,7 +177,7 @@ class Studio:
                        "udp": f"{TS_MUXER} {address}?pkt_size=1316",
                        "srt": f"{TS_MUXER} {address}?latency=40000",
                        "rtp": f"{RTP_MUXER} {address} >/dev/null"}[camera.via]
-        return (f"ffmpeg -v fatal -nostdin -f rawvideo -pix_fmt yuv420p -s {self.width}x{self.height} -probesize 32 "
+        return (f"{shlex.join(FFMPEG)} -v fatal -nostdin -f rawvideo -pix_fmt yuv420p -s {self.width}x{self.height} -probesize 32 "
                 f"{WALL_CLOCK_INPUT} -thread_queue_size 512 "
                 f"-i 'udp://127.0.0.1:{camera.picture_port}?localaddr=127.0.0.1&fifo_size=0&buffer_size=4000000' "
                 f"{BEEPS if camera.audio else ''} {KEEP_STAMPS} -c:v {encoder} -b:v 500k {destination}")
