@@ -106,6 +106,9 @@ int finish(Monitor& monitor, Duration timeout) {
     overview = monitor.look();
     awaited = wind_down.awaited(overview);
   }
+  for (const std::string& name : unfinished_recorders(overview)) {
+    fmt::print("Recorder {} stopped early. Run it again before the next show overwrites the rings.\n", name);
+  }
   fmt::print("{}\n{}\n", render_gaps(overview), awaited.empty() ? "It is safe to pull the power." : "NOT safe yet:");
   for (const std::string& reason : awaited) fmt::print("  {}\n", reason);
   return awaited.empty() ? kSuccess : kFailure;

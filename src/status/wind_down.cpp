@@ -3,29 +3,12 @@
 #include <algorithm>
 
 namespace framealign {
-namespace {
-
-void await_machines(const Overview& overview, std::vector<std::string>& awaited) {
-  for (const MachineStatus& machine : overview.machines) {
-    if (!machine.online && (machine.cameras > 0 || machine.uplink.unsaved_frames > 0)) {
-      awaited.push_back(
-          fmt::format("{} went silent during the show, and may hold unsaved frames; reconnect it", machine.name));
-    } else if (machine.bytes_per_second > 0) {
-      awaited.push_back(fmt::format("{} is still capturing; stop its encoders", machine.name));
-    } else if (machine.uplink.unsaved_frames > 0) {
-      awaited.push_back(fmt::format("{} is saving its backlog", machine.name));
-    }
-  }
-}
-
-}  // namespace
 
 std::vector<std::string> WindDown::awaited(const Overview& overview) {
   if (overview.now == ClusterTime{}) return {"no node with the cluster's time answers"};
-  std::vector<std::string> awaited;
-  await_machines(overview, awaited);
-  if (awaited.empty() &&
-      std::ranges::any_of(overview.cameras, [](const auto& camera) { return camera.age.has_value(); })) {
+  std::vector<std::string> awaited = awaited_machines(overview);
+  const auto was_sending = [](const CameraStatus& camera) { return camera.age.has_value(); };
+  if (awaited.empty() && std::ranges::any_of(overview.cameras, was_sending)) {
     awaited.emplace_back("cameras were sending a moment ago");
   }
   if (!awaited.empty() || !show_end_) show_end_ = overview.now;
@@ -39,6 +22,40 @@ std::vector<std::string> WindDown::awaited(const Overview& overview) {
     awaited.emplace_back("the nodes are making second copies");
   }
   return awaited;
+}
+
+std::vector<std::string> WindDown::awaited_machines(const Overview& overview) {
+  std::vector<std::string> awaited;
+  for (const MachineStatus& machine : overview.machines) {
+    if (!machine.online) {
+      if (machine.cameras > 0 || machine.uplink.unsaved_frames > 0) missing_.insert(machine.name);
+      continue;
+    }
+    missing_.erase(machine.name);
+    if (machine.bytes_per_second > 0) {
+      awaited.push_back(fmt::format("{} is still capturing; stop its encoders", machine.name));
+    } else if (machine.uplink.unsaved_frames > 0) {
+      awaited.push_back(fmt::format("{} is saving its backlog", machine.name));
+    }
+  }
+  for (const std::string& name : missing_) {
+    awaited.push_back(fmt::format("{} went silent during the show, and may hold unsaved frames; reconnect it", name));
+  }
+  return awaited;
+}
+
+std::vector<std::string> unfinished_recorders(const Overview& overview) {
+  std::vector<std::string> names;
+  for (const OutputStatus& output : overview.outputs) {
+    const auto took_over = [&](const OutputStatus& other) {
+      return other.report.name == output.report.name && other.report.last_instant > output.report.last_instant;
+    };
+    if (!output.online && output.report.complete && output.report.cameras > 0 &&
+        std::ranges::none_of(overview.outputs, took_over)) {
+      names.push_back(output.label);
+    }
+  }
+  return names;
 }
 
 }  // namespace framealign

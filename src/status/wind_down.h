@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -15,7 +16,13 @@ class WindDown {
   std::vector<std::string> awaited(const Overview& overview);
 
  private:
+  std::vector<std::string> awaited_machines(const Overview& overview);
+
+  std::set<std::string> missing_;        // machines, which stay here after the nodes have forgotten them
   std::optional<ClusterTime> show_end_;  // no frame is later than this
 };
+
+// Those that went without closing. They hold nothing up, since the rings keep their frames through a power cut.
+std::vector<std::string> unfinished_recorders(const Overview& overview);
 
 }  // namespace framealign

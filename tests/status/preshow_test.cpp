@@ -80,10 +80,21 @@ TEST(WindDown, WaitsForEncodersThenBacklogsThenRecordersThenCopies) {
   EXPECT_THAT(wind_down.awaited(show.step()), IsEmpty());
 }
 
+TEST(WindDown, NamesARecorderThatDiedUnlessAnotherRunWentOn) {
+  MadeUpShow show(1);
+  show.outputs.push_back({.name = "iso", .instance = 1, .complete = true, .cameras = 4, .silence = 20s});
+  EXPECT_THAT(unfinished_recorders(show.step()), ElementsAre("iso"));
+  show.outputs.push_back({.name = "iso", .instance = 2, .complete = true, .last_instant = show.cluster_now()});
+  EXPECT_THAT(unfinished_recorders(show.step()), IsEmpty());
+}
+
 TEST(WindDown, IsNeverSafeWhileAMachineIsCutOffOrNoNodeAnswers) {
   MadeUpShow show(1);
   show.agents[0].silence = 20s;
-  EXPECT_THAT(WindDown().awaited(show.step()), ElementsAre(HasSubstr("pc-0 went silent")));
+  WindDown wind_down;
+  EXPECT_THAT(wind_down.awaited(show.step()), ElementsAre(HasSubstr("pc-0 went silent")));
+  show.agents.clear();
+  EXPECT_THAT(wind_down.awaited(show.step(1000)), ElementsAre(HasSubstr("pc-0 went silent")));
   show.dead_node = "all";
   EXPECT_THAT(WindDown().awaited(show.step()), ElementsAre(HasSubstr("no node")));
 }

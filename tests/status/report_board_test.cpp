@@ -1,0 +1,63 @@
+#include "node/report_board.h"
+
+#include <gmock/gmock.h>
+
+#include "status/made_up_show.h"
+#include "world/world.h"
+
+namespace framealign {
+namespace {
+
+class ReportBoardTest : public testing::Test {
+ protected:
+  NodeReport report() {
+    board.forget_old();
+    NodeReport node = MadeUpShow().nodes.front();
+    board.add_to(node);
+    return node;
+  }
+
+  // As a client that has only just started would see it.
+  Overview first_look() { return Tracker().update({{{}, report(), host.now()}}, host.now()); }
+
+  sim::World world;
+  sim::Process& host = world.add_computer("node").start_process();
+  ReportBoard board{host};
+  AgentReport agent = MadeUpShow::made_up_agent(0);
+};
+
+TEST_F(ReportBoardTest, ADeadMachineIsListedUntilItIsForgotten) {
+  board.post(agent);
+  world.run_for(1min);
+  EXPECT_FALSE(first_look().machines.at(0).online);
+  EXPECT_EQ(first_look().count(CameraAirState::offline), 4U);
+  world.run_for(kRememberOffline);
+  EXPECT_TRUE(first_look().machines.empty());
+}
+
+TEST_F(ReportBoardTest, AClosedCameraIsOfflineUntilItOpensAgain) {
+  board.post(agent);
+  AgentReport fewer = agent;
+  fewer.cameras.pop_back();
+  for (int second = 0; second < 2; ++second) {
+    world.run_for(1s);
+    board.post(fewer);
+    EXPECT_EQ(first_look().cameras.at(3).state, CameraAirState::offline);
+  }
+  board.post(agent);
+  EXPECT_EQ(first_look().count(CameraAirState::on_air), 4U);
+}
+
+TEST_F(ReportBoardTest, AFloodOfReportsPushesOutTheOldestAndStillFitsAMessage) {
+  OutputReport output{.gaps = std::vector<GapTotal>(5000, {std::string(kMaxNameBytes, 'x')})};
+  for (output.instance = 0; output.instance < 40; ++output.instance) {
+    world.run_for(1ms);
+    board.post(output);
+  }
+  const NodeReport node = report();
+  EXPECT_LT(wire::encoded_size(node), kMaxBodyBytes);
+  EXPECT_EQ(node.outputs.back().instance, 39U);
+}
+
+}  // namespace
+}  // namespace framealign
