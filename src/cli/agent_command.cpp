@@ -45,17 +45,18 @@ Result<int> run_agent(const AgentArguments& arguments) {
   return run_until_signalled(**host, **agent, from_seconds(settings.finish_s));
 }
 
-const Subcommand kAgent(
-    "agent", "Run on a capture machine: it times its encoders' frames and gets them saved", [](CLI::App& app) -> Run {
-      auto arguments = std::make_shared<AgentArguments>();
-      app.add_option("--name", arguments->name, "What status calls this machine. Default: its host name")
-          ->type_name("NAME");
-      app.add_option("--socket", arguments->socket, "Where encoders connect")->type_name("PATH");
-      arguments->cluster.add_to(app, Role::agent);
-      app.footer(
-          "SIGTERM or Ctrl-C stops taking frames, and waits until the rest are saved. It exits 1 if some were not.");
-      return [arguments] { return run_agent(*arguments); };
-    });
+Run configure_agent(CLI::App& app) {
+  auto arguments = std::make_shared<AgentArguments>();
+  app.add_option("--name", arguments->name, "What status calls this machine. Default: its host name")
+      ->type_name("NAME");
+  app.add_option("--socket", arguments->socket, "Where encoders connect")->type_name("PATH");
+  arguments->cluster.add_to(app, Role::agent);
+  app.footer("SIGTERM or Ctrl-C stops taking frames, and waits until the rest are saved. It exits 1 if some were not.");
+  return [arguments] { return run_agent(*arguments); };
+}
+
+const Subcommand kAgent("agent", "Run on a capture machine: it times its encoders' frames and gets them saved",
+                        configure_agent);
 
 }  // namespace
 }  // namespace framealign::cli

@@ -101,15 +101,17 @@ Run configure_order(CLI::App& app, CommandKind kind, const std::string& footer) 
   return [arguments, kind] { return run_order(*arguments, kind); };
 }
 
-const Subcommand kDrain("drain", "Retire a node for good, once its history has two copies elsewhere",
-                        [](CLI::App& app) {
-                          return configure_order(app, CommandKind::drain,
-                                                 "To restart a node instead, send it SIGTERM, as systemctl does.");
-                        });
+Run configure_drain(CLI::App& app) {
+  return configure_order(app, CommandKind::drain, "To restart a node instead, send it SIGTERM, as systemctl does.");
+}
 
-const Subcommand kPromote("promote", "Make a survivor the conductor, when most seats are gone", [](CLI::App& app) {
+const Subcommand kDrain("drain", "Retire a node for good, once its history has two copies elsewhere", configure_drain);
+
+Run configure_promote(CLI::App& app) {
   return configure_order(app, CommandKind::promote, "First make sure that the other seats are off, not just cut off.");
-});
+}
+
+const Subcommand kPromote("promote", "Make a survivor the conductor, when most seats are gone", configure_promote);
 
 }  // namespace
 }  // namespace framealign::cli

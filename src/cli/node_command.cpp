@@ -76,27 +76,25 @@ Result<int> run_node(const NodeArguments& arguments) {
   return serve(**host, setup->host, **ring, *plan);
 }
 
-const Subcommand kNode(
-    "node", "Run one node of the cluster: it stores frames and serves them", [](CLI::App& app) -> Run {
-      auto arguments = std::make_shared<NodeArguments>();
-      app.add_option("--name", arguments->name, "This node's seat, or a new name to join without one")
-          ->type_name("NAME");
-      app.add_option("--listen", arguments->listen, "Default: its seat's address")->type_name("HOST:PORT");
-      app.add_option("--advertise", arguments->advertise, "Where others reach it, if that differs")
-          ->type_name("HOST:PORT");
-      app.add_option("--data", arguments->data, "Where to keep its files, in a subfolder with its name")
-          ->type_name("FOLDER");
-      app.add_option("--ring-gb", arguments->ring_gb, "The size of its history on disk")
-          ->check(CLI::Range(kMinRingGb, kMaxRingGb).description(""));
-      app.add_option("--status", arguments->status,
-                     "Where to serve the status page. Default: 1000 ports above --listen")
-          ->type_name("HOST:PORT|off");
-      arguments->cluster.add_to(app, Role::node);
-      app.footer(
-          "With no settings it is a cluster of one, on 127.0.0.1:7400. SIGTERM or Ctrl-C hands its work over first; a "
-          "second stops it at once.");
-      return [arguments] { return run_node(*arguments); };
-    });
+Run configure_node(CLI::App& app) {
+  auto arguments = std::make_shared<NodeArguments>();
+  app.add_option("--name", arguments->name, "This node's seat, or a new name to join without one")->type_name("NAME");
+  app.add_option("--listen", arguments->listen, "Default: its seat's address")->type_name("HOST:PORT");
+  app.add_option("--advertise", arguments->advertise, "Where others reach it, if that differs")->type_name("HOST:PORT");
+  app.add_option("--data", arguments->data, "Where to keep its files, in a subfolder with its name")
+      ->type_name("FOLDER");
+  app.add_option("--ring-gb", arguments->ring_gb, "The size of its history on disk")
+      ->check(CLI::Range(kMinRingGb, kMaxRingGb).description(""));
+  app.add_option("--status", arguments->status, "Where to serve the status page. Default: 1000 ports above --listen")
+      ->type_name("HOST:PORT|off");
+  arguments->cluster.add_to(app, Role::node);
+  app.footer(
+      "With no settings it is a cluster of one, on 127.0.0.1:7400. SIGTERM or Ctrl-C hands its work over first; a "
+      "second stops it at once.");
+  return [arguments] { return run_node(*arguments); };
+}
+
+const Subcommand kNode("node", "Run one node of the cluster: it stores frames and serves them", configure_node);
 
 }  // namespace
 }  // namespace framealign::cli

@@ -48,17 +48,17 @@ Result<int> run_status(const StatusArguments& arguments) {
   });
 }
 
-const Subcommand kStatus("status", "Show cameras, clocks, nodes and outputs, and what is wrong",
-                         [](CLI::App& app) -> Run {
-                           auto arguments = std::make_shared<StatusArguments>();
-                           app.add_flag("--json", arguments->json, "Print everything, as JSON");
-                           app.add_flag("--all", arguments->all, "List every row, not only the worst of each table");
-                           app.add_flag("--password", arguments->password,
-                                        "Print this key's password for the status page and metrics");
-                           arguments->cluster.add_to(app, Role::viewer);
-                           app.footer("It exits 1 if no node answers.");
-                           return [arguments] { return run_status(*arguments); };
-                         });
+Run configure_status(CLI::App& app) {
+  auto arguments = std::make_shared<StatusArguments>();
+  app.add_flag("--json", arguments->json, "Print everything, as JSON");
+  app.add_flag("--all", arguments->all, "List every row, not only the worst of each table");
+  app.add_flag("--password", arguments->password, "Print this key's password for the status page and metrics");
+  arguments->cluster.add_to(app, Role::viewer);
+  app.footer("It exits 1 if no node answers.");
+  return [arguments] { return run_status(*arguments); };
+}
+
+const Subcommand kStatus("status", "Show cameras, clocks, nodes and outputs, and what is wrong", configure_status);
 
 struct CheckArguments {
   ClusterOptions cluster;
@@ -78,20 +78,22 @@ int check(Monitor& monitor, const CheckArguments& arguments) {
   return fit ? kSuccess : kFailure;
 }
 
-const Subcommand kCheck(
-    "check", "Test before a show: clocks, anchors, headroom, history, and one node down", [](CLI::App& app) -> Run {
-      auto arguments = std::make_shared<CheckArguments>();
-      app.add_option("--cameras", arguments->cameras, "How many cameras should be on air")->type_name("N");
-      app.add_option("--history", arguments->minutes, "How much history the show needs with one node down")
-          ->type_name("MINUTES")
-          ->capture_default_str()
-          ->check(CLI::Range(0.0, kLongestSeconds / 60).description(""));
-      arguments->cluster.add_to(app, Role::viewer);
-      app.footer("Run it with every encoder and output connected. It exits 1, with the reasons, if anything is unfit.");
-      return [arguments] {
-        return with_monitor(arguments->cluster, [&](Monitor& monitor) { return check(monitor, *arguments); });
-      };
-    });
+Run configure_check(CLI::App& app) {
+  auto arguments = std::make_shared<CheckArguments>();
+  app.add_option("--cameras", arguments->cameras, "How many cameras should be on air")->type_name("N");
+  app.add_option("--history", arguments->minutes, "How much history the show needs with one node down")
+      ->type_name("MINUTES")
+      ->capture_default_str()
+      ->check(CLI::Range(0.0, kLongestSeconds / 60).description(""));
+  arguments->cluster.add_to(app, Role::viewer);
+  app.footer("Run it with every encoder and output connected. It exits 1, with the reasons, if anything is unfit.");
+  return [arguments] {
+    return with_monitor(arguments->cluster, [&](Monitor& monitor) { return check(monitor, *arguments); });
+  };
+}
+
+const Subcommand kCheck("check", "Test before a show: clocks, anchors, headroom, history, and one node down",
+                        configure_check);
 
 int finish(Monitor& monitor, Duration timeout) {
   const Duration deadline = raw_now() + timeout;
@@ -114,21 +116,22 @@ int finish(Monitor& monitor, Duration timeout) {
   return awaited.empty() ? kSuccess : kFailure;
 }
 
+Run configure_finish(CLI::App& app) {
+  auto cluster = std::make_shared<ClusterOptions>();
+  auto seconds = std::make_shared<double>(600);
+  app.add_option("--timeout", *seconds, "Give up after this long, and exit 1")
+      ->type_name("SECONDS")
+      ->capture_default_str()
+      ->check(CLI::Range(0.0, kLongestSeconds).description(""));
+  cluster->add_to(app, Role::viewer);
+  app.footer("Stop the encoders first, and leave agents and recorders running.");
+  return [cluster, seconds] {
+    return with_monitor(*cluster, [&](Monitor& monitor) { return finish(monitor, from_seconds(*seconds)); });
+  };
+}
+
 const Subcommand kFinish("finish", "After a show, wait until it is safe to pull the power, and list every gap",
-                         [](CLI::App& app) -> Run {
-                           auto cluster = std::make_shared<ClusterOptions>();
-                           auto seconds = std::make_shared<double>(600);
-                           app.add_option("--timeout", *seconds, "Give up after this long, and exit 1")
-                               ->type_name("SECONDS")
-                               ->capture_default_str()
-                               ->check(CLI::Range(0.0, kLongestSeconds).description(""));
-                           cluster->add_to(app, Role::viewer);
-                           app.footer("Stop the encoders first, and leave agents and recorders running.");
-                           return [cluster, seconds] {
-                             return with_monitor(
-                                 *cluster, [&](Monitor& monitor) { return finish(monitor, from_seconds(*seconds)); });
-                           };
-                         });
+                         configure_finish);
 
 }  // namespace
 }  // namespace framealign::cli

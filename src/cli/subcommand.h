@@ -21,7 +21,7 @@ using Run = std::function<Result<int>()>;
 
 // Define one at namespace scope, in a file of its own, and the program that links the file has that subcommand:
 //
-//   const Subcommand kGreet("greet", "Say hello", [](CLI::App& app) -> Run { ... });
+//   const Subcommand kGreet("greet", "Say hello", configure_greet);
 //
 // `configure` declares the options, and returns what to run once they are parsed.
 class Subcommand {

@@ -108,29 +108,30 @@ Result<int> run_watch(const WatchArguments& arguments) {
   return Watcher(arguments, **subscriber).run();
 }
 
-const Subcommand kWatch(
-    "watch", "Subscribe to cameras, and print their groups, late marks and gaps", [](CLI::App& app) -> Run {
-      auto arguments = std::make_shared<WatchArguments>();
-      const auto seconds = CLI::Range(0.0, kLongestSeconds).description("");
-      app.add_option("cameras", arguments->output.cameras, "The cameras' names")->type_name("NAME");
-      app.add_flag("--json", arguments->json, "Print a line of JSON for each group");
-      app.add_flag("--heartbeats", arguments->heartbeats, "Print empty groups too");
-      app.add_option("--delay", arguments->delay, "From capture to hand-over, 20 to 1480. Default: 1400")
-          ->type_name("MS|auto")
-          ->check((CLI::Range(to_ms(kMinDelay), to_ms(kMaxDelay)) | CLI::IsMember({"auto"})).description(""));
-      app.add_flag("--complete", arguments->complete, "Wait for every saved frame, late ones too, as a recorder does");
-      app.add_option("--rewind", arguments->rewind_s, "Start this far in the past; implies --complete")
-          ->type_name("SECONDS")
-          ->check(seconds);
-      app.add_option("--cursor", arguments->cursor_file,
-                     "Keep the place in this file. If it exists, go on from there, with its cameras")
-          ->type_name("FILE");
-      app.add_option("--count", arguments->count, "Stop after this many groups with frames")->type_name("N");
-      app.add_option("--for", arguments->seconds, "Stop after this long")->type_name("SECONDS")->check(seconds);
-      app.add_option("--name", arguments->output.name, "What status calls this output")->type_name("NAME");
-      arguments->cluster.add_to(app, Role::output);
-      return [arguments] { return run_watch(*arguments); };
-    });
+Run configure_watch(CLI::App& app) {
+  auto arguments = std::make_shared<WatchArguments>();
+  const auto seconds = CLI::Range(0.0, kLongestSeconds).description("");
+  app.add_option("cameras", arguments->output.cameras, "The cameras' names")->type_name("NAME");
+  app.add_flag("--json", arguments->json, "Print a line of JSON for each group");
+  app.add_flag("--heartbeats", arguments->heartbeats, "Print empty groups too");
+  app.add_option("--delay", arguments->delay, "From capture to hand-over, 20 to 1480. Default: 1400")
+      ->type_name("MS|auto")
+      ->check((CLI::Range(to_ms(kMinDelay), to_ms(kMaxDelay)) | CLI::IsMember({"auto"})).description(""));
+  app.add_flag("--complete", arguments->complete, "Wait for every saved frame, late ones too, as a recorder does");
+  app.add_option("--rewind", arguments->rewind_s, "Start this far in the past; implies --complete")
+      ->type_name("SECONDS")
+      ->check(seconds);
+  app.add_option("--cursor", arguments->cursor_file,
+                 "Keep the place in this file. If it exists, go on from there, with its cameras")
+      ->type_name("FILE");
+  app.add_option("--count", arguments->count, "Stop after this many groups with frames")->type_name("N");
+  app.add_option("--for", arguments->seconds, "Stop after this long")->type_name("SECONDS")->check(seconds);
+  app.add_option("--name", arguments->output.name, "What status calls this output")->type_name("NAME");
+  arguments->cluster.add_to(app, Role::output);
+  return [arguments] { return run_watch(*arguments); };
+}
+
+const Subcommand kWatch("watch", "Subscribe to cameras, and print their groups, late marks and gaps", configure_watch);
 
 }  // namespace
 }  // namespace framealign::cli
