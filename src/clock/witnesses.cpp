@@ -18,6 +18,15 @@ constexpr double kLeastSteadySeconds = 9;
 constexpr double kProvenSeconds = 120;
 constexpr double kFloorSlack = 150 * kUs;
 
+// Takes in a reading that is good to within `slack`. False if it contradicts the earlier ones.
+bool follow(OffsetRange& course, Point reading, double slack) {
+  course.advance(reading.time);
+  return std::ranges::none_of(kDirections, [&](Direction direction) {
+    const Point limit{reading.time, sign_of(direction) * reading.value + slack};
+    return course.narrow(direction, limit) == OffsetRange::Outcome::contradiction;
+  });
+}
+
 double midway(const Floors& floors) { return (floors.level[up] - floors.level[down]) / 2; }
 
 }  // namespace
@@ -40,13 +49,16 @@ std::optional<Testimony> QuietWitness::observe(const Second& second, const std::
     *this = QuietWitness(direction_);
     inherited_doubt_ = inherited;
     began_ = second.known.time;
+    course_ = OffsetRange(reading.time);
     lead_ = lead_given(second.known.offset);
     reference_rate_ = second.known.best_rate;
   }
   last_ = reading;
+  if (!follow(course_, reading, kQuietStep / 2 + second.node_bound)) course_ = OffsetRange(reading.time);
   if (floors && floors->earliest >= began_) cross_check(*floors, second.known.best_rate);
   if (++seconds_ < kLeastQuietSeconds) return {};
-  return Testimony{reading.time, lead_.shifted(reading.value).widened(kQuietSlack + second.node_bound)};
+  return Testimony{reading.time, lead_.shifted(reading.value).widened(kQuietSlack + second.node_bound),
+                   course_.rate().widened(kHiddenCreep)};
 }
 
 bool QuietWitness::continues(Point reading, const Span& rate) const {
@@ -101,11 +113,7 @@ std::optional<Testimony> FloorWitness::observe(const Floors& floors, double now)
 
   // Whatever the sum is above its least may belong to either floor. The lead cancels out of the reading's own rate.
   const auto noise_of = [&](const Floors& some) { return (some.sum() - least_sum_) / 2 + some.node_bound; };
-  midway_.advance(floors.time);
-  for (const Direction direction : kDirections) {
-    const Point limit{floors.time, sign_of(direction) * midway(floors) + noise_of(floors) + kFloorSlack};
-    if (midway_.narrow(direction, limit) == OffsetRange::Outcome::contradiction) base_.reset();
-  }
+  if (!follow(midway_, {floors.time, midway(floors)}, noise_of(floors) + kFloorSlack)) base_.reset();
   if (!base_ || floors.time - base_->time < kLeastSteadySeconds) return {};
 
   OffsetRange reading = midway_;

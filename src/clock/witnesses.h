@@ -12,7 +12,7 @@ namespace framealign::timing {
 struct Testimony {
   double time = 0;
   Span offset;
-  Span rate{{kMaxRate, kMaxRate}};
+  Span rate;
 };
 
 // One direction whose delay has no jitter, and is taken not to creep while the other floor gives no sign that it does.
@@ -38,6 +38,7 @@ class QuietWitness {
   double began_ = 0;
   Point last_;
   Span lead_;
+  OffsetRange course_{0};  // of the reading, for its rate
 
   std::deque<Check> checks_;
   double reference_sum_ = 0;
