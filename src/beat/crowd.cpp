@@ -2,8 +2,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <numbers>
 #include <numeric>
+
+#include "core/limits.h"
 
 namespace framealign::beat {
 namespace {
@@ -23,6 +26,22 @@ constexpr double kYoungFitSeconds = 4;  // turns a young fit's doubt about the r
 struct Kinship {
   double lateness = 0;
   double odds = 0;
+};
+
+// The ticks whose window holds every member's interval. Distant cameras err both ways, and can leave out the average.
+struct Room {
+  static constexpr Duration kBoundsGrowth = 500us;
+  double earliest = -std::numeric_limits<double>::infinity();
+  double latest = std::numeric_limits<double>::infinity();
+
+  void leave_for(double lateness, Duration bound) {
+    const double slack = to_seconds(kHalfWindow - bound - kBoundsGrowth);
+    earliest = std::max(earliest, lateness - slack);
+    latest = std::min(latest, lateness + slack);
+  }
+  double nearest_to(double lateness) const {
+    return earliest <= latest ? std::clamp(lateness, earliest, latest) : (earliest + latest) / 2;
+  }
 };
 
 // Genlocked exposures of these two are a whole number of this many nominal seconds apart.
@@ -94,6 +113,7 @@ Fit Crowd::party_of(const Camera& head) const {
   double lateness = 0;
   double drift_weight = 0;
   double drift = 0;
+  Room room;
   for (const Camera& other : cameras_) {
     const Kinship kin = kinship(head, other);
     const double share = kin.odds * kin.odds / (kin.odds * kin.odds + kHalfMemberOdds * kHalfMemberOdds);
@@ -104,13 +124,14 @@ Fit Crowd::party_of(const Camera& head) const {
     drift += precision * other.line.drift;
     if (kin.odds < kHalfMemberOdds) continue;
     ++members;
+    room.leave_for(kin.lateness, other.bound);
     fit.fastest = std::max(fit.fastest, other.tempo.level);
     fit.widest_bound = std::max(fit.widest_bound, other.bound);
     if (other.tempo.level >= fit.slowest) continue;
     fit.slowest = other.tempo.level;
     fit.line.origin = other.line.origin - from_seconds(kin.lateness);
   }
-  fit.line.origin += from_seconds(lateness / phase_weight);
+  fit.line.origin += from_seconds(room.nearest_to(lateness / phase_weight));
   fit.line.drift = drift / drift_weight;
   fit.line.drift_error = std::min(head.line.drift_error, 1 / std::sqrt(drift_weight));
   fit.phase_doubt = from_seconds(fit.line.drift_error * kYoungFitSeconds);
