@@ -9,7 +9,7 @@ also has to keep up with 75,000 rows a simulated second, and last for hours.
 ## What we built
 
 It sees only rows from generators and viewers, and the times of faults. Going through the ways in which a broken
-product could look perfect gave these checks, each with a planted fault in `tests/check`:
+product could look perfect gave these checks. All but the `auto` one have a planted fault in `tests/check`.
 
 | A broken product could | So the checker |
 | --- | --- |
