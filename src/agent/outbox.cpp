@@ -96,6 +96,12 @@ bool Outbox::send_backlog(MachineTime now) {
 }
 
 std::deque<Outbox::Waiting>::iterator Outbox::first_at(Position position) {
+  // Receipts are nearly always about the last few entries, where counting back saves a search through cold memory.
+  if (!waiting_.empty()) {
+    const uint64_t back = waiting_.back().entry.header.index - position.index;
+    const auto guess = waiting_.end() - 1 - static_cast<ptrdiff_t>(back < waiting_.size() ? back : 0);
+    if (guess->entry.header.position() == position) return guess;
+  }
   return std::ranges::lower_bound(waiting_, position, {},
                                   [](const Waiting& waiting) { return waiting.entry.header.position(); });
 }

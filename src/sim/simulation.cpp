@@ -3,12 +3,14 @@
 #include <ctime>
 
 #include "director/director.h"
+#include "sim/huge_pages.h"
 #include "sim/recovery_check.h"
 
 namespace framealign::sim {
 namespace {
 
 constexpr Duration kClockSampleEvery = 250ms;
+constexpr size_t kCamerasForHugePages = 32;
 
 class Simulation final : RowSink {
  public:
@@ -29,6 +31,7 @@ class Simulation final : RowSink {
   Result<Outcome> run() {
     while (const auto next = director_.advance()) {
       if (!recovery_ && director_.audit() != nullptr) watch_capture();
+      if (plan_.cameras.size() >= kCamerasForHugePages) prefer_huge_pages();
       world_.run_until(*next);
     }
     if (!director_.verdict()) return tl::unexpected(director_.verdict().error());
