@@ -148,6 +148,11 @@ void Faults::rebuild_cluster() {
   const Spans fragile = fragile_times(run_);
   cluster_.trouble = too_many(down, fragile, kClusterRecovery);
   cluster_.cannot_save = too_many(not_saving, fragile, kClusterRecovery);
+  // A cluster that began with fewer than three nodes has one seat, however many join.
+  for (const Span& span : run_.nodes < kNodesForFailover ? down[0].all() : std::vector<Span>()) {
+    cluster_.trouble.add({span.from, later_by(span.until, kClusterRecovery)});
+    cluster_.cannot_save.add({span.from, later_by(span.until, kClusterRecovery)});
+  }
   cluster_.copies_lost = too_many(emptied, {}, 0s);
   if (run_.nodes < kCopies) cluster_.cannot_save.add(fragile.all().front());
 }

@@ -105,6 +105,14 @@ bool Ledger::agent_died_soon_after(const Fact& fact) const {
   return machine_.deaths.overlaps({fact.handed, fact.handed + settling + kTimeToSave + info_.transit});
 }
 
+bool Ledger::bundle_may_be_broken(uint64_t place) const {
+  const uint64_t first = std::max(begin_ + info_.b_frames, place) - info_.b_frames;
+  for (uint64_t other = first; other <= place + info_.b_frames && other < begin_ + facts_.size(); ++other) {
+    if (!facts_[other - begin_].saved) return true;
+  }
+  return info_.b_frames > 0 && agent_died_soon_after(facts_[place - begin_]);
+}
+
 bool Ledger::clock_in_doubt(Span span) const {
   return !info_.can_lock || info_.slow_link || machine_.trouble.overlaps(span) ||
          findings_.faults.cluster().trouble.overlaps(span);
@@ -161,8 +169,11 @@ void Ledger::check_nothing_skipped(TrueTime next_captured, TrueTime next_handed)
   if (const auto death = machine_.deaths.last_overlap(skipped)) {
     // A new agent takes no frame until the stores agree that the old one is gone.
     TrueTime back = death->until;
-    const auto trouble = faults.cluster().trouble.last_overlap({back, later_by(back, kMachineRecovery)});
-    if (trouble) back = std::max(back, trouble->until);
+    const Span asking{back, later_by(back, kMachineRecovery)};
+    if (faults.cluster().one_node.overlaps(asking)) back = later_by(back, kClusterRecovery);
+    if (const auto trouble = faults.cluster().trouble.last_overlap(asking)) back = std::max(back, trouble->until);
+    if (const auto outage = machine_.outages.last_overlap(asking))
+      back = std::max(back, outage->until - kMachineRecovery);
     excused_until = std::max(excused_until, later_by(back, kMachineRecovery + (period_ * info_.gop_frames)));
   }
   if (next_captured <= excused_until) return;

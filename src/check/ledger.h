@@ -61,6 +61,7 @@ class Ledger {
   bool may_yet_be_saved(const Fact& fact) const;
   bool all_saving_decided() const;
   bool agent_died_soon_after(const Fact& fact) const;
+  bool bundle_may_be_broken(uint64_t place) const;  // a frame that is reordered with this one was not saved
   bool clock_in_doubt(Span span) const;
 
  private:

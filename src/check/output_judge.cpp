@@ -296,7 +296,12 @@ void OutputJudge::settle(TrueTime overdue, std::vector<uint64_t>& first_needed) 
 void OutputJudge::finish() {
   judge_queued(kNever, kNever);
   // Closing ends every subscription wherever the output had got to, which must not excuse what it never reached.
-  if (state_.received >= findings_.run.end) {
+  // A recorder may rightly still be waiting for a machine whose fault never ends.
+  const bool held_up = !state_.live() && std::ranges::any_of(last_dropped_, [&](uint32_t camera) {
+    return findings_.faults.machine(ledgers_[camera].info().machine).outages.overlaps({kNever, kNever}) &&
+           !ledgers_[camera].all_saving_decided();
+  });
+  if (state_.received >= findings_.run.end && !held_up) {
     for (const uint32_t camera : last_dropped_) track_of(camera).resubscribe();
   }
   for (auto& [camera, track] : tracks_) {

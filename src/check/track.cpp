@@ -263,7 +263,7 @@ bool Track::recorder_excused(const Fact& fact, const Debt& debt, const FrameRang
       faults_.cut_off_too_long(ledger_.camera(), at_source, patience)) {
     return true;
   }
-  if (camera.b_frames > 0 && ledger_.agent_died_soon_after(fact)) return true;  // its bundle may not be whole
+  if (ledger_.bundle_may_be_broken(debt.place)) return true;
   if (gap == nullptr) return false;
   if (gap->reason == GapReason::expired) {
     const Span waiting{fact.captured, debt.passed};
