@@ -32,7 +32,8 @@ MachineTime Stamper::guess_capture(Duration period, MachineTime arrival) {
 
 void Stamper::stamp(EntryHeader& header, const CaptureTime& capture, MachineTime arrival, MachineTime now) {
   if (capture.known()) guesses_in_a_row_ = 0;
-  const MachineTime captured = capture.known() ? capture.moment.time : guess_capture(header.rate.period(), arrival);
+  MachineTime captured = capture.known() ? capture.moment.time : guess_capture(header.rate.period(), arrival);
+  captured = std::min(captured, capture.roughly.value_or(captured));
   const ClockReading reading = clock_.at(captured).value_or(ClockReading{last_instant_, kMaxCaution, last_era_});
   const Duration bound = reading.bound + (capture.known() ? capture.moment.error : kLongestBuffering);
   header.era = reading.era;

@@ -14,9 +14,10 @@ constexpr uint32_t kMaxTicksPerSecond = 1'000'000'000;
 constexpr Duration kShortestWrap = 1h;
 constexpr Duration kMaxOffset = 10s;
 constexpr Duration kMaxDeclaredDelay = 60s;
-constexpr Duration kMaxFrameAge = 20min;    // no stall is this long; the stamp is from some other clock
-constexpr Duration kMaxAnchorLead = 1s;     // an encoder may announce an exposure a little ahead
-constexpr Duration kStampSlack = 1ms;       // a frame may seem to arrive this much before its capture
+constexpr Duration kMaxFrameAge = 20min;  // no stall is this long; the stamp is from some other clock
+constexpr Duration kMaxAnchorLead = 1s;   // an encoder may announce an exposure a little ahead
+constexpr Duration kStampSlack = 1ms;     // a frame may seem to arrive this much before its capture
+constexpr Duration kRoughError = 1s;
 constexpr Duration kAnchorsFreshFor = 15s;  // a few times the spacing of RTP sender reports
 
 // A declared delay is tied to the quickest hand-over, which takes a while to see, and must follow the timeline's drift.
@@ -87,7 +88,10 @@ CaptureTime Timeline::capture_of(TimelineTime pts, MachineTime arrival) const {
   if (!tied()) return {.problem = foreign_anchors_ ? kForeignAnchors : kNoAnchors};
   Moment moment = fit_.empty() ? by_declared_delay(pts) : *fit_.at(pts);
   moment.time -= offset_;
-  if (moment.error > kHalfWindow) return {.problem = foreign_anchors_ ? kForeignAnchors : kLooseAnchors};
+  if (moment.error > kHalfWindow) {
+    return {.problem = foreign_anchors_ ? kForeignAnchors : kLooseAnchors,
+            .roughly = moment.error < kRoughError ? std::optional(moment.time - moment.error) : std::nullopt};
+  }
   if (moment.time - moment.error > arrival + kStampSlack) return {.problem = kInTheFuture};
   if (moment.time < arrival - kMaxFrameAge) return {.problem = kTooOld};
   return {.moment = moment};

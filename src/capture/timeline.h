@@ -14,7 +14,8 @@ namespace framealign {
 // When a frame was captured, or why that is not known.
 struct CaptureTime {
   Moment moment;
-  std::string_view problem;  // a literal; empty if `moment` holds
+  std::string_view problem;            // a literal; empty if `moment` holds
+  std::optional<MachineTime> roughly;  // too loose to align, but better than a guess from the arrival
 
   bool known() const { return problem.empty(); }
 };
