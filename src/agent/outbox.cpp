@@ -81,9 +81,12 @@ bool Outbox::send_missing_copies(Waiting& waiting, MachineTime now) {
       break;
     if (copy_at(waiting, *store) == nullptr) send_to(*store);
   }
-  // Bad disks can push both copies so far down the ranking that no output is looking there.
+  // Bad disks can push copies so far down the ranking that no output is looking there.
   auto has_it = [&](const StoreLink* store) { return copy_at(waiting, *store) != nullptr; };
-  if (live && !watched_.empty() && std::ranges::none_of(watched_, has_it)) send_to(*watched_.front());
+  for (StoreLink* store : watched_) {
+    if (!live || std::ranges::count_if(watched_, has_it) >= static_cast<ptrdiff_t>(kCopies)) break;
+    if (!has_it(store)) send_to(*store);
+  }
   return sent;
 }
 
