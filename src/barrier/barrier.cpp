@@ -73,7 +73,8 @@ class Barrier final : public Output, private Feeds::Observer {
     begin_group(next.seal->instant, next.seal->due, now->cluster.era);
     if (next.seal->too_old) rules_.sealed = group_.instant;
     for (Feed* feed : feeds_.active()) {
-      if (!feed->track.seal(group_, feed->supply.newest_run())) continue;
+      const bool blind_to_its_debts = feed->track.has_closed_window() && feed->supply.blind(now->machine);
+      if (!feed->track.seal(group_, feed->supply.newest_run(), blind_to_its_debts)) continue;
       (feed->supply.blind(now->machine) ? group_.blind : group_.late).push_back(&feed->track.camera());
     }
     finish_group();

@@ -99,7 +99,9 @@ Patience::Outcome Patience::judge_loss(Track& track, const Supply& supply, const
 
   if (!moment.everyone_is_asked) {
     const bool hopeless = overflowed || expired || never_coming || out_of_patience;
-    return hopeless || answers.quiet_for > kWidenAfter ? Outcome::ask_everyone : Outcome::waiting;
+    // An agent that our stores can hear, and that has left no hole, most likely just has a slow encoder.
+    const Duration wait = !hole && supply.agent() == AgentState::alive ? kQuietWait : kWidenAfter;
+    return hopeless || answers.quiet_for > wait ? Outcome::ask_everyone : Outcome::waiting;
   }
   if (overflowed || expired || never_coming || (hole && out_of_patience)) {
     track.give_up_before(hole->resume, expired ? GapReason::expired : GapReason::lost);

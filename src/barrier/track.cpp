@@ -9,6 +9,8 @@ namespace framealign {
 namespace {
 
 constexpr size_t kMaxEntriesInHand = 65536;
+constexpr size_t kPileOfEntries = 64;
+constexpr size_t kMaxWindows = 256;
 
 }  // namespace
 
@@ -18,6 +20,10 @@ Track::Track(TrackState state, uint32_t number, const ReleaseRules& rules)
 void Track::subscribe(ClusterTime from) {
   state_.drop_wanted = false;
   if (subscribed()) return;
+  if (state_.windows.size() == kMaxWindows) {
+    state_.windows[1].from = state_.windows[0].from;  // so it names a few frames that it need not
+    state_.windows.erase(state_.windows.begin());
+  }
   state_.windows.push_back({from});
   state_.announced = false;
   outlook_.reset();
@@ -176,7 +182,9 @@ void Track::step_over(Walk& walk, const EntryHeader& header, Fate fate) {
 
 bool Track::holds_overtaken_entries() {
   const Outlook& ahead = outlook();
-  return !ahead.release && ahead.stop.next() > state_.progress.next() && ahead.stop.last_time < rules_.sealed;
+  if (ahead.release || ahead.stop.next() == state_.progress.next()) return false;
+  // Guessed instants can pile up on one moment.
+  return ahead.stop.last_time < rules_.sealed || in_hand_before(ahead.stop.next()) >= kPileOfEntries;
 }
 
 const Track::Outlook& Track::outlook() {

@@ -44,6 +44,7 @@ class Track {
   void subscribe(ClusterTime from);
   void unsubscribe();
   bool subscribed() const { return !state_.windows.empty() && state_.windows.back().open(); }
+  bool has_closed_window() const { return !state_.windows.empty() && !state_.windows.front().open(); }
   bool owes_nothing() const { return state_.windows.empty(); }
   std::optional<ClusterTime> unannounced_start() const;
 
@@ -59,7 +60,8 @@ class Track {
   // The output has gone past all that it can judge here, so the next group would name those frames and make room.
   bool holds_overtaken_entries();
   // Adds this camera's part to the group. Returns whether the group leaves without it because it is behind.
-  bool seal(Group& group, RunId newest_run);
+  // While `blind`, no store is heard, so `newest_run` may be out of date.
+  bool seal(Group& group, RunId newest_run, bool blind = false);
   // Ends the subscription with this group, and names whatever may still be unaccounted for.
   void close(Group& group, RunId newest_run);
 
@@ -103,7 +105,7 @@ class Track {
   const Window* first_window_in(ClusterTime after, ClusterTime before) const;
   GapReason lateness_at(ClusterTime time) const;
   bool knows_next_frame(RunId newest_run) const;
-  void retire_windows(Group& group, RunId newest_run);
+  void retire_windows(ClusterTime instant, RunId newest_run, bool blind);
 
   TrackState state_;
   Camera camera_;

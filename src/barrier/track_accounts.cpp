@@ -18,7 +18,7 @@ uint64_t most_frames_in(Duration span, FrameRate rate) {
 
 }  // namespace
 
-bool Track::seal(Group& group, RunId newest_run) {
+bool Track::seal(Group& group, RunId newest_run, bool blind) {
   const ClusterTime instant = group.instant;
   if (const auto start = unannounced_start()) {
     if (instant < *start && state_.windows.size() == 1) return false;
@@ -41,15 +41,17 @@ bool Track::seal(Group& group, RunId newest_run) {
     }
   }
   const size_t frames_before = group.frames.size();
+  const size_t gaps_before = group.gaps.size();
   account_through(instant, group);
-  retire_windows(group, newest_run);
+  retire_windows(instant, newest_run, blind);
 
   if (!subscribed() || !state_.announced || group.frames.size() > frames_before) return false;
   const Progress& progress = state_.progress;
   const bool behind = progress.last_time + progress.rate.period() * 3 / 4 <= instant && !knows_next_frame(newest_run);
   // A frame can miss its instant and still arrive before the next group. That group must then bear the mark.
-  const bool unmarked = !group.gaps.empty() && group.gaps.back().camera == &camera_ &&
-                        group.gaps.back().reason == GapReason::late && marked_late_at_ < progress.last_time;
+  const auto gaps = std::span(group.gaps).subspan(gaps_before);
+  const bool unmarked =
+      marked_late_at_ < progress.last_time && std::ranges::find(gaps, GapReason::late, &Gap::reason) != gaps.end();
   if (behind || unmarked) marked_late_at_ = instant;
   return behind || unmarked;
 }
@@ -69,16 +71,14 @@ bool Track::knows_next_frame(RunId newest_run) const {
   return between_runs && (hole ? hole->resume.index == 0 : newest_run <= progress.run);
 }
 
-void Track::retire_windows(Group& group, RunId newest_run) {
-  while (!state_.windows.empty() && !state_.windows.front().open()) {
+// A window that cannot be accounted for stays until the output closes. A gap to the end of the run would settle it, but
+// would also name frames that a later subscription releases.
+void Track::retire_windows(ClusterTime instant, RunId newest_run, bool blind) {
+  while (has_closed_window()) {
     const ClusterTime to = state_.windows.front().to;
     const bool accounted_for = state_.progress.last_time >= to - 1ns ||
-                               (group.instant > to + kEncoderAllowance && knows_next_frame(newest_run));
-    if (!accounted_for) {
-      if (state_.windows.size() > 1 || group.instant < to + kDefaultPatience) return;
-      name_the_rest(group, newest_run);
-      break;
-    }
+                               (instant > to + kEncoderAllowance && !blind && knows_next_frame(newest_run));
+    if (!accounted_for) return;
     state_.windows.erase(state_.windows.begin());
   }
   if (owes_nothing()) {
