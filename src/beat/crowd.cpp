@@ -28,6 +28,12 @@ struct Kinship {
   double odds = 0;
 };
 
+// At about the party's rate, and no further from it than the errors of two distant clocks can explain.
+bool is_stray_member(const Kinship& kin, const Camera& camera) {
+  constexpr double kLeastOdds = 0.3;
+  return kin.odds > kLeastOdds && std::abs(kin.lateness) < 1.5 * to_seconds(camera.bound);
+}
+
 // The ticks whose window holds every member's interval. Distant cameras err both ways, and can leave out the average.
 struct Room {
   static constexpr Duration kBoundsGrowth = 500us;
@@ -122,9 +128,9 @@ Fit Crowd::party_of(const Camera& head) const {
     lateness += share * kin.lateness;
     drift_weight += precision;
     drift += precision * other.line.drift;
+    if (kin.odds >= kHalfMemberOdds || is_stray_member(kin, other)) room.leave_for(kin.lateness, other.bound);
     if (kin.odds < kHalfMemberOdds) continue;
     ++members;
-    room.leave_for(kin.lateness, other.bound);
     fit.fastest = std::max(fit.fastest, other.tempo.level);
     fit.widest_bound = std::max(fit.widest_bound, other.bound);
     if (other.tempo.level >= fit.slowest) continue;
