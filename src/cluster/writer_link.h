@@ -32,6 +32,7 @@ class WriterLink : public NodeLink {
   }
   void note_receipt(const Receipt& receipt) {
     lag_.answered(receipt.received, host().now());
+    noted_ = std::max(noted_, receipt.received);  // or a claim that is answered before it is noted stays open
     saving_ = receipt.saving;
     draining_ = receipt.draining;
   }
