@@ -51,8 +51,6 @@ std::vector<Camera> Family::cameras() const {
 
 bool Family::is_overdue(ClusterTime now) const { return now - first_heard_ >= kLongestRipening; }
 
-bool Family::knows_rate() const { return followed_ && followed_->line.drift_error <= kKnownDriftError; }
-
 bool Family::is_ripe(bool rate_is_known) const {
   const Duration span = has_majority_ && rate_is_known ? kRipeSpan : kSlowRipeSpan;
   const auto ripe = std::ranges::count_if(tracks_, [&](const auto& entry) { return entry.second.span() >= span; });
@@ -83,11 +81,12 @@ std::optional<Fit> Family::fit(const Crowd& crowd, const Beat* published, Cluste
     missing_until_ = std::max(missing_until_, first_heard_ + kLongestAbsence);  // only the earlier conductor knew
   }
   // The first average leans toward the head's own errors, so it is taken again around itself.
-  Fit fit = crowd.party_of(choose_head(crowd));
+  followed_ = choose_head(crowd);
+  Fit fit = crowd.party_of(*followed_);
   for (int pass = 0; pass < (settled_ ? 1 : 3); ++pass) fit = crowd.party_of(stand_in(fit));
   settled_ = settling_;
   has_majority_ = fit.majority;
-  followed_ = stand_in(fit);
+  knows_rate_ = fit.line.drift_error <= kKnownDriftError;
   fit.settled = settled_;
   fit.someone_missing = now < missing_until_;
   return fit;

@@ -13,14 +13,14 @@ namespace framealign::beat {
 // show with no genlock keeps a steady beat too.
 class Family {
  public:
-  Family(uint64_t family, ClusterTime now) : family_(family), first_heard_(now) {}
+  explicit Family(ClusterTime now) : first_heard_(now) {}
 
   void hear(const PhaseSample& sample, ClusterTime now);
   void forget_the_silent(ClusterTime now);
   bool empty() const { return tracks_.empty(); }
   std::vector<Camera> cameras() const;
 
-  bool knows_rate() const;  // well enough to last through an agent's minute of absence
+  bool knows_rate() const { return knows_rate_; }  // well enough to last through an agent's minute of absence
   // Whether enough has been heard to choose a party. It takes longer unless some family knows the rate.
   bool is_ripe(bool rate_is_known) const;
   bool is_overdue(ClusterTime now) const;  // it has waited long enough, ripe or not
@@ -31,12 +31,12 @@ class Family {
  private:
   const Camera& choose_head(const Crowd& crowd);
 
-  uint64_t family_;
   ClusterTime first_heard_;
   std::map<uint64_t, Track> tracks_;
   std::optional<Camera> followed_;
   size_t next_challenger_ = 0;
   bool has_majority_ = false;
+  bool knows_rate_ = false;
   bool settling_ = false;
   bool settled_ = false;
   ClusterTime missing_until_{};

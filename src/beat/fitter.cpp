@@ -1,6 +1,7 @@
 #include "beat/fitter.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "beat/schedule.h"
 #include "core/limits.h"
@@ -29,7 +30,7 @@ void Fitter::hear(const PhaseBatch& batch, ClusterTime now) {
     if (!plausible(sample.phase, now)) continue;
     const uint64_t family = tempo_of(sample.phase.rate).family;
     if (families_.size() >= kMaxFamilies && !families_.contains(family)) continue;
-    families_.try_emplace(family, family, now).first->second.hear(sample, now);
+    families_.try_emplace(family, now).first->second.hear(sample, now);
   }
 }
 
@@ -37,9 +38,10 @@ void Fitter::hear(const PhaseBatch& batch, ClusterTime now) {
 bool Fitter::make_room(std::vector<Beat>& beats, ClusterTime now) const {
   if (beats.size() < kMaxFamilies) return true;
   if (now - started_ < kLeastRollCall) return false;
+  const auto youngest_first = std::views::reverse(beats);
   const auto idle =
-      std::find_if(beats.rbegin(), beats.rend(), [&](const Beat& beat) { return !families_.contains(beat.family); });
-  if (idle == beats.rend()) return false;
+      std::ranges::find_if(youngest_first, [&](const Beat& beat) { return !families_.contains(beat.family); });
+  if (idle == youngest_first.end()) return false;
   beats.erase(std::next(idle).base());
   return true;
 }

@@ -9,6 +9,7 @@
 namespace framealign {
 namespace {
 
+using beat::kLongestShift;
 using beat::kSharingReach;
 using beat::Step;
 using beat::Stretch;
@@ -20,23 +21,20 @@ constexpr int kSharedLevel = 2;
 
 // The time of a point, once it has given way to an older beat's point nearby, and that one to an older one still.
 ClusterTime shared_time(std::span<const Beat> older, ClusterTime time) {
-  while (!older.empty()) {
-    Duration closest = kSharingReach;
-    ClusterTime winner = time;
-    size_t winner_index = 0;
-    for (size_t index = 0; index < older.size(); ++index) {
-      const Stretch stretch = beat::stretch_at(&older[index], older[index].family, time);
-      if (!stretch.fitted) continue;
-      const ClusterTime point = time_at(stretch.segment, beat::nearest_step(stretch.segment, time, kSharedLevel));
-      if (point <= time - closest || point >= time + closest) continue;
-      closest = std::chrono::abs(point - time);
-      winner = point;
-      winner_index = index;
-    }
-    time = winner;
-    older = older.first(winner_index);
+  Duration closest = kSharingReach;
+  ClusterTime winner = time;
+  size_t winner_index = 0;
+  for (size_t index = 0; index < older.size(); ++index) {
+    const Stretch stretch = beat::stretch_at(&older[index], older[index].family, time);
+    if (!stretch.fitted) continue;
+    const ClusterTime point = time_at(stretch.segment, beat::nearest_step(stretch.segment, time, kSharedLevel));
+    if (point <= time - closest || point >= time + closest) continue;
+    closest = std::chrono::abs(point - time);
+    winner = point;
+    winner_index = index;
   }
-  return time;
+  if (winner_index > 0) winner = shared_time(older.first(winner_index), winner);
+  return std::chrono::abs(winner - time) < kLongestShift ? winner : time;
 }
 
 // The candidate instants of one frame rate, under one view.
@@ -67,7 +65,7 @@ class Candidates {
 
   ClusterTime next_tick(ClusterTime after) const {
     // Sharing can move a tick from before `after` to behind it.
-    ClusterTime from = after - kSharingReach * std::ssize(older_);
+    ClusterTime from = after - kLongestShift;
     while (true) {
       const Stretch stretch = stretch_at(from);
       for (Step step = beat::round_down(beat::step_at(stretch.segment, from), tempo_.level);;

@@ -11,14 +11,14 @@ constexpr Duration kFirstNotice = 300ms;
 constexpr Duration kShortNotice = 2s;  // outlasts an election, in case the view dies with its conductor
 constexpr Duration kScanStep = 2s;
 constexpr Duration kGlideTime = 1s;
-constexpr Duration kLongestGlide = 3ms;
 constexpr Duration kSameMoment = 100ms;
 constexpr Duration kRoutineError = 150us;
 constexpr Duration kRoutineInterval = 20s;
 constexpr Duration kLeastTolerance = 600us;
 constexpr Duration kMostTolerance = 2ms;
+constexpr Duration kPaddingInBounds = 500us;  // no clock errs by its whole bound, which includes an allowance
 constexpr Duration kFitLag = 300us;
-constexpr Duration kLeaderTolerance = 300us;
+constexpr Duration kLeaderTolerance = 250us;
 constexpr double kSureDeviations = 3;
 constexpr Duration kKeptBehind = 10min;
 constexpr size_t kMaxSegments = 64;
@@ -42,8 +42,8 @@ Duration doubt_at(const Fit& fit, ClusterTime time) {
 // How far off a tick may be, and still be chosen by every camera of the party. A third of that is kept in reserve, to
 // hold a correction back while some camera's agent cannot be told.
 Duration tolerance_of(const Fit& fit) {
-  const Duration furthest_reach = 2 * fit.widest_bound - kSharingReach;
-  const Duration by_window = kHalfWindow - kSharingReach - kFitLag - furthest_reach;
+  const Duration furthest_reach = 2 * fit.widest_bound - kPaddingInBounds;
+  const Duration by_window = kHalfWindow - kLongestShift - kFitLag - furthest_reach;
   const Duration by_neighbours = spacing_at(fit.family, std::max(fit.fastest, 0)) * 2 / 5 - kFitLag;
   const Duration most = std::clamp(std::min(by_window, by_neighbours), kLeastTolerance, kMostTolerance);
   return fit.someone_missing ? most : most * 2 / 3;
@@ -79,31 +79,35 @@ void write(Beat& beat, const Fit& fit, const Line& line, ClusterTime from) {
   beat.segments.push_back(next);
 }
 
-// Followers change segment a few milliseconds apart, so a step would part the ticks in between. A glide does not.
-void glide(Beat& beat, const Fit& fit, ClusterTime from) {
+// A line that is `error` later than the fitted exposures at `time`.
+Line line_at(const Fit& fit, ClusterTime time, Duration error, double drift) {
+  const BeatSegment truth = fit.line.segment(fit.family);
+  return {.origin = time_at(truth, nearest_step(truth, time, fit.slowest)) + error, .drift = drift};
+}
+
+// Takes a beat from where it is to `error` later than the fit, and returns when it arrives. A step would crowd five
+// groups into one period, and part two families whose segments change a few milliseconds apart.
+ClusterTime glide(Beat& beat, const Fit& fit, ClusterTime from, Duration error, double drift) {
   const BeatSegment old = stretch_at(&beat, beat.family, from).segment;
-  const Duration error = error_of(old, fit, from);
-  if (old.settled && std::chrono::abs(error) > kRoutineError && std::chrono::abs(error) < kLongestGlide) {
-    const BeatSegment truth = fit.line.segment(fit.family);
-    write(beat, fit,
-          {.origin = time_at(truth, nearest_step(truth, from, fit.slowest)) + error,
-           .drift = fit.line.drift - to_seconds(error) / to_seconds(kGlideTime)},
-          from);
-    from += kGlideTime;
-  }
-  write(beat, fit, fit.line, from);
+  const Duration present = error_of(old, fit, from);
+  if (!old.settled || std::chrono::abs(error - present) <= kRoutineError) return from;
+  write(beat, fit, line_at(fit, from, present, drift + to_seconds(error - present) / to_seconds(kGlideTime)), from);
+  return from + kGlideTime;
+}
+
+void lead(Beat& beat, const Fit& fit, ClusterTime from) {
+  write(beat, fit, fit.line, glide(beat, fit, from, 0ns, fit.line.drift));
 }
 
 // Copies the leader's plan from `from` on.
 void follow(Beat& beat, const Fit& fit, const Leader& leader, ClusterTime from) {
+  const auto leaders_error = [&](ClusterTime time) { return error_of(leader.beat, leader.fit, time); };
+  if (std::chrono::abs(error_of(beat, fit, from) - leaders_error(from)) > kLeaderTolerance) {
+    from = glide(beat, fit, from, leaders_error(from + kGlideTime), fit.line.drift);
+  }
   while (from != ClusterTime::max()) {
     const Stretch stretch = stretch_at(&leader.beat, leader.beat.family, from);
-    const BeatSegment truth = fit.line.segment(fit.family);
-    const ClusterTime exposure = time_at(truth, nearest_step(truth, from, fit.slowest));
-    write(beat, fit,
-          {.origin = exposure + error_of(stretch.segment, leader.fit, exposure),
-           .drift = drift_of(stretch.segment, leader.beat.family)},
-          from);
+    write(beat, fit, line_at(fit, from, leaders_error(from), drift_of(stretch.segment, leader.beat.family)), from);
     from = stretch.until;
   }
 }
@@ -173,7 +177,7 @@ void revise_beat(Beat& beat, const Fit& fit, const Leader* leader, ClusterTime n
   }
   if (!from) return;
   if (beat.segments.empty()) beat.since = ClusterTime::max();
-  leader != nullptr ? follow(beat, fit, *leader, *from) : glide(beat, fit, *from);
+  leader != nullptr ? follow(beat, fit, *leader, *from) : lead(beat, fit, *from);
   trim(beat, now);
 }
 

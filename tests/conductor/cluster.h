@@ -41,7 +41,7 @@ class TestNode {
 // checks that no two nodes lead, and that all certified readings of one era agree.
 class Cluster : public testing::TestWithParam<uint64_t> {
  protected:
-  void start(size_t seats);
+  void start(size_t seat_count);
   TestNode& add_node(const std::string& name);  // not started
   TestNode& join();
 

@@ -1,0 +1,55 @@
+# Beats: one exposure, one integer, on machines that cannot confer
+
+**Problem.** A group is all frames with the same instant, and each agent picks instants alone. Alignment needs only that the
+window holds the interval. Keeping a genlocked exposure in *one* group needs more: every agent must compute the same
+nanosecond, across frame rates, while holding views of different ages. One of them may have been cut off for a minute.
+
+**What was chosen.** Ticks are integer functions of published segments. The conductor changes segments rarely and far ahead.
+Rounding instants to a fixed grid, so that nearly equal beats would give equal results, was passed over on paper: two beats
+that differ by d still split a share of d over the grid's spacing, and the ruling allows none.
+
+## Each part, measured by leaving it out
+
+`tests/beat/fitter_test.cpp` with 100 seeds for each case, before snapping and the limit on sharing, which are described below. A cell counts the seeds with any split
+(or, for the free-running show, with more than two jumps of the beat in ten minutes). Each variant changes one constant or line.
+
+| Variant | Agent cut off for 65 s at the start | Cut off through 30 conductor changes | Mixed rates | Timebase steps 100 ppm | Lone genlocked camera | Free-running show |
+| --- | --- | --- | --- | --- | --- | --- |
+| As built | 0 | 0 | 0 | 0 | 1 | 0 |
+| Corrections 4 s ahead, not 80 s | 78 | 97 | 0 | 0 | 1 | 0 |
+| Each family corrected on its own | 0 | 100 | 93 | 100 | 11 | 0 |
+| Corrections step, and do not glide | 0 | 0 | 0 | 4 | 1 | 0 |
+| Other families have no say in who is genlocked | 0 | 0 | 0 | 0 | 69 | 0 |
+| Always follow the best party | 0 | 0 | 0 | 0 | 1 | 97 |
+
+The one seed that fails as built has a free-running camera that keeps step with the other family by chance.
+
+## What went wrong on the way
+
+- **A new conductor trusted its young fit.** With three samples a camera, it published a rate that was 12 ppm off and then had
+  to take it back at short notice. The conductor-change case failed in 96 of 100 seeds. Now a correction needs an error three
+  deviations beyond the fit's own doubt, and a new conductor assumes that some agent is cut off.
+- **Single splits at corrections.** Two families switched segments 10 ms apart, and a shared exposure in between saw one old
+  tick and one new. A correction now glides for a second, which also keeps it from crowding five free-running groups into a period.
+- **Small shows.** With 8 cameras, two seconds of anchors leave the rate uncertain by about 15 ppm, so a correction soon follows.
+  One that was published just as an agent was cut off split 9 of 100 seeds. Noticing the absence sooner and holding corrections
+  back left 5 to 9. What worked was to settle later when cameras are few (4 to 7 s, not 2.5): 0 of 100.
+- **The exploring simulator found two more**, in 5 of 600 drawn scenarios. A lone genlocked 60 fps camera lost the beat to a
+  free-running one, and so parted from a genlocked 50 fps camera. And a distant agent locked its clock after the beat had settled
+  without it. Cameras of other families now count as supporters, and agents report cameras that they cannot time yet.
+- **Sharing by distance is not enough.** A path asymmetry of 1.8 ms under all the 25 fps cameras moved their beat 0.9 ms from the
+  30 fps one, out of reach, and split every shared exposure (50 of 500). Families of one house whose periods have a common
+  divisor are now snapped together. 60 and 59.94 have none, so they still depend on the reach.
+- **Sharing chained.** A tick gave way to an older family's, which had given way to a third, and moved 1.3 ms in all. Free-running
+  cameras then filled five groups in 15.5 ms. One step now reaches 0.4 ms and the whole move stays under 0.5, which leaves room for a
+  tick to follow its twin.
+- **"The largest family wins" does not hold still.** Sizes change, and a change would move instants under a cut-off agent. The
+  oldest family wins.
+
+## Still open
+
+A new era starts with no beat. For the second that it takes to publish one, 25 and 30 fps cameras use separate nominal grids,
+and their shared exposures split. Carrying the beat across would need an agent to relate the two eras' times.
+
+`choose_instant` took 47 ns for a genlocked frame of the oldest family and 219 ns for a free-running frame of the third, in a
+loop of a million calls on the development machine.
