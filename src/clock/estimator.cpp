@@ -16,6 +16,7 @@ constexpr double kIdleSlack = 100 * kUs;
 // A machine may be cut off for a minute and lose nothing.
 constexpr double kLongestSilence = 75;
 constexpr double kStaleAnchor = 3;
+constexpr double kLargestBound = 1e6;
 
 constexpr double kLongestBridge = 15;
 constexpr double kUnprovenDisagreement = 2 * kMs;
@@ -260,7 +261,6 @@ ClusterTime Estimator::cluster_time(MachineTime time, double offset) const {
 }
 
 Estimate Estimator::at(MachineTime time) const {
-  constexpr double kLargestBound = 1e6;
   const Fix::Value value = history_.at(seconds_at(time));
   return {.time = cluster_time(time, value.offset),
           .bound = from_seconds(std::min(value.bound, kLargestBound)),
@@ -275,7 +275,7 @@ Timebase Estimator::line_at(MachineTime now) const {
   return {.machine = now,
           .cluster = cluster_time(now, fix.at(moment).offset),
           .rate = fix.rate,
-          .bound = from_seconds(fix.witnessed_bound_at(moment)),
+          .bound = from_seconds(std::min(fix.witnessed_bound_at(moment), kLargestBound)),
           .rate_bound = rate_bound + kMaxRateChange * std::abs(moment - fix.time)};
 }
 
