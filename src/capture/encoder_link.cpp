@@ -67,6 +67,7 @@ Result<> EncoderLink::handle(const OpenCamera& camera, Bytes& /*payload*/) {
   if (!slots_.contains(camera.slot) && slots_.size() >= kMaxCamerasPerAgent) {
     return failure("an encoder can have at most {} cameras open", kMaxCamerasPerAgent);
   }
+  if (camera.declared_delay >= 0ns) link_->read_promptly();
   Slot& slot = slots_[camera.slot];
   detach(slot);
   slot = {.camera = camera};

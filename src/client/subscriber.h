@@ -13,7 +13,8 @@ namespace framealign {
 // gaps.
 class Subscriber {
  public:
-  static Result<std::unique_ptr<Subscriber>> open(const OutputOptions& options, HostOptions host_options = {});
+  static Result<std::unique_ptr<Subscriber>> open(const OutputOptions& options,
+                                                  HostOptions host_options = HostOptions::tuned_for(Role::output));
 
   // Sleeps until a group is due. Null after `timeout` or interrupt(). Output::next() says how long the group lasts.
   const Group* next(Duration timeout);

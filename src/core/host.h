@@ -43,6 +43,8 @@ class Link {
   virtual size_t queued_bytes() const = 0;   // sent, but not yet taken by the network
   virtual const Identity& peer() const = 0;  // on an accepted link
   virtual std::string peer_address() const = 0;
+  // Arrival times on this link matter, so while it is open the driver must not let input gather.
+  virtual void read_promptly() {}
 };
 
 class Listener {

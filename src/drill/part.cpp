@@ -65,7 +65,8 @@ class Part : public Link::Handler, public RowSink {
 
  private:
   Result<> open_host() {
-    if (briefing_.part.kind == PartKind::node) host_options_ = HostOptions::for_node();
+    if (briefing_.part.kind != PartKind::generator)
+      host_options_ = HostOptions::tuned_for(role_of(briefing_.part.kind));
     host_options_.clocks = clocks_;
     host_options_.logger = [this](Severity severity, std::string_view text) {
       if (briefing_.logs && control_ && severity > Severity::debug) wire::send(*control_, LogLine{std::string(text)});

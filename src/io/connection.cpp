@@ -11,7 +11,7 @@ namespace framealign::io {
 namespace {
 
 // What one link may do in one turn, so that a flood delays the others very little.
-constexpr size_t kReadBytesPerTurn = size_t{2} << 20;
+constexpr size_t kReadBytesPerTurn = size_t{512} << 10;
 constexpr size_t kMessagesPerTurn = 1024;
 constexpr size_t kWriteBytesPerTurn = size_t{4} << 20;
 

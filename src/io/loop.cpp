@@ -21,6 +21,7 @@ namespace io {
 namespace {
 
 constexpr Duration kRation = 500us;
+constexpr Duration kHeldUp = 5ms;
 // The kernel sleeps by a clock that a time daemon may slew. A long sleep stops short, and the rest is measured afresh.
 constexpr Duration kLongSleep = 100ms;
 constexpr Duration kLongestSleep = 1h;
@@ -76,19 +77,22 @@ void Loop::post(Work work) {
   asio::post(context_, [this, work = std::move(work)]() mutable { defer(std::move(work)); });
 }
 
-void Loop::wait(MachineTime deadline) {
-  if (!timers_.empty()) deadline = std::min(deadline, timers_.begin()->first.first);
+bool Loop::wait(MachineTime deadline) {
+  const MachineTime next_timer = timers_.empty() ? MachineTime::max() : timers_.begin()->first.first;
+  deadline = std::min(deadline, next_timer);
   const bool may_sleep = deferred_.empty() && rationed_.empty() && deadline > now();
-  if (may_sleep && coalesce_ > Duration::zero()) {
+  if (!may_sleep) {
+    context_.poll();
+  } else if (std::exchange(busy_, false) && coalesce_ > Duration::zero() && prompt_readers_.use_count() == 1) {
     const MachineTime next_poll = machine_time(last_poll_ + coalesce_);
     std::this_thread::sleep_for(std::min(std::min(deadline, next_poll) - now(), coalesce_));
     if (context_.poll() == 0) sleep_until_event(deadline);
-  } else if (may_sleep) {
-    sleep_until_event(deadline);
   } else {
-    context_.poll();
+    sleep_until_event(deadline);
   }
   last_poll_ = raw_now();
+  const MachineTime woke = machine_time(last_poll_);
+  return may_sleep && woke >= next_timer && woke - next_timer < kHeldUp;
 }
 
 void Loop::sleep_until_event(MachineTime deadline) {

@@ -42,10 +42,15 @@ class Loop {
   }
 
   // The steps of a turn.
-  void wait(MachineTime deadline);  // until there is work, a timer is due, or `deadline`
+  // Sleeps until there is work, a timer is due, or `deadline`. True if it slept and woke just in time for a timer.
+  bool wait(MachineTime deadline);
   void run_deferred();
   void drop_deferred();
   void fire_timers();
+
+  // More traffic is likely soon, so the next wait begins with a pause that lets it gather.
+  void note_traffic() { busy_ = true; }
+  std::shared_ptr<const void> forbid_gathering() const { return prompt_readers_; }  // for as long as it is held
 
   void log(Severity severity, std::string_view text) const { logger_(severity, text); }
   void count(std::string_view event);
@@ -66,6 +71,8 @@ class Loop {
   RealHost::Counters counters_;
 
   Duration coalesce_;
+  bool busy_ = false;
+  std::shared_ptr<const void> prompt_readers_ = std::make_shared<char>();
   Duration last_poll_{};  // on the raw clock
   asio::steady_timer alarm_{context_};
   std::optional<MachineTime> alarm_set_for_;

@@ -28,7 +28,8 @@ class Driver final : public RealHost {
   Driver(const HostOptions& options, RevokedKeys revoked)
       : loop_(options),
         gate_(options.key ? std::make_unique<Gate>(loop_, *options.key, options, std::move(revoked)) : nullptr),
-        board_(loop_, gate_.get(), options.worker_threads) {}
+        board_(loop_, gate_.get(), options.worker_threads),
+        timers_first_(options.timers_first) {}
   Driver(const Driver&) = delete;
   Driver& operator=(const Driver&) = delete;
 
@@ -101,9 +102,11 @@ class Driver final : public RealHost {
  private:
   // Input comes before timers, so that a process that was held up does not take its own delay for a peer's silence.
   void turn(MachineTime deadline) {
-    loop_.wait(board_.has_work() ? MachineTime::min() : deadline);
-    loop_.run_deferred();
-    board_.read_all();
+    const bool timer_woke_it = loop_.wait(board_.has_work() ? MachineTime::min() : deadline);
+    if (!timers_first_ || !timer_woke_it) {
+      loop_.run_deferred();
+      board_.read_all();
+    }
     loop_.fire_timers();
     board_.write_all();
   }
@@ -111,6 +114,7 @@ class Driver final : public RealHost {
   Loop loop_;
   std::unique_ptr<Gate> gate_;
   Switchboard board_;
+  bool timers_first_;
   std::mt19937_64 random_ = seeded_by_the_system();
   std::atomic<bool> stopping_ = false;
 };
@@ -118,10 +122,23 @@ class Driver final : public RealHost {
 }  // namespace
 }  // namespace io
 
-HostOptions HostOptions::for_node() {
-  constexpr unsigned kMaxWorkers = 15;
-  return {.coalesce = 2ms,
-          .worker_threads = std::min(kMaxWorkers, std::max(std::thread::hardware_concurrency(), 1U) - 1)};
+HostOptions HostOptions::tuned_for(Role role) {
+  // Each adds up to this much to a frame's trip. A wake-up costs more than handling a frame does.
+  constexpr Duration kNodeCoalesce = 4ms;
+  constexpr Duration kAgentCoalesce = 6ms;
+  constexpr Duration kOutputCoalesce = 5ms;
+  constexpr unsigned kMaxThreads = 16;
+  switch (role) {
+    case Role::node:
+      return {.coalesce = kNodeCoalesce,
+              .worker_threads = std::clamp(std::thread::hardware_concurrency(), 1U, kMaxThreads) - 1};
+    case Role::agent:
+      return {.coalesce = kAgentCoalesce};
+    case Role::output:
+      return {.coalesce = kOutputCoalesce, .timers_first = true};
+    default:
+      return {};
+  }
 }
 
 Result<std::unique_ptr<RealHost>> RealHost::create(HostOptions options) {

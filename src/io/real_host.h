@@ -33,13 +33,14 @@ struct HostOptions {
   bool encrypt = true;                 // decided by the listening side; if false, links go plain after the handshake
   // A busy loop looks at its sockets only this often, or when a timer is due. Timers stay precise.
   Duration coalesce{};
+  // A timer that ends a sleep fires before any input is read, and not after it.
+  bool timers_first = false;
   // Share the sends and TLS of large turns once the loop is busy. Links then leave in no fixed order.
   unsigned worker_threads = 0;
   Logger logger;                         // empty: warnings and errors go to stderr
   std::shared_ptr<const Clocks> clocks;  // empty: the real ones
 
-  // The tuning that a node runs with.
-  static HostOptions for_node();
+  static HostOptions tuned_for(Role role);
 };
 
 // Destroying it ends the callbacks.

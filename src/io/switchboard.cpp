@@ -15,7 +15,8 @@ constexpr size_t kMaxConnectionsWithRefused = kMaxConnectionsPerNode + 1024;
 
 class ConnectionLink final : public Link {
  public:
-  explicit ConnectionLink(std::shared_ptr<Connection> connection) : connection_(std::move(connection)) {}
+  ConnectionLink(Loop& loop, std::shared_ptr<Connection> connection)
+      : loop_(loop), connection_(std::move(connection)) {}
   ConnectionLink(const ConnectionLink&) = delete;
   ConnectionLink& operator=(const ConnectionLink&) = delete;
   ~ConnectionLink() override { connection_->release(); }
@@ -24,9 +25,12 @@ class ConnectionLink final : public Link {
   size_t queued_bytes() const override { return connection_->queued_bytes(); }
   const Identity& peer() const override { return connection_->peer(); }
   std::string peer_address() const override { return connection_->peer_address(); }
+  void read_promptly() override { no_gathering_ = loop_.forbid_gathering(); }
 
  private:
+  Loop& loop_;
   std::shared_ptr<Connection> connection_;
+  std::shared_ptr<const void> no_gathering_;
 };
 
 }  // namespace
@@ -49,7 +53,7 @@ std::unique_ptr<Link> Switchboard::connect(const Address& to, Link::Handler& han
   const Shared connection = add();
   connection->set_handler(&handler);
   connection->dial(to);
-  return std::make_unique<ConnectionLink>(connection);
+  return std::make_unique<ConnectionLink>(loop_, connection);
 }
 
 std::optional<std::string> Switchboard::reason_to_refuse(const Channel& channel) const {
@@ -66,7 +70,7 @@ void Switchboard::admit(Channel channel, const Listener::Accept& accept) {
   }
   const Shared connection = add();
   connection->open(std::move(channel));
-  auto link = std::make_unique<ConnectionLink>(connection);
+  auto link = std::make_unique<ConnectionLink>(loop_, connection);
   const Listener::Accept hand_over = accept;  // it may destroy its own listener
   connection->set_handler(hand_over(std::move(link)));
 }
@@ -92,6 +96,7 @@ void Switchboard::write_all() {
 
 void Switchboard::take_step(std::vector<Shared>& waiting, const Step& step) {
   if (waiting.empty()) return;
+  loop_.note_traffic();
   in_step_.swap(waiting);
   size_t weight = 0;
   for (const Shared& connection : in_step_) weight += std::invoke(step.weight, connection);

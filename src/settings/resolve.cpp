@@ -135,7 +135,7 @@ std::vector<Address> node_addresses(const Settings& settings) {
 }
 
 HostOptions host_options(const Settings& settings, Role role) {
-  HostOptions options = role == Role::node ? HostOptions::for_node() : HostOptions{};
+  HostOptions options = HostOptions::tuned_for(role);
   options.key_file = key_file(settings.keys, role);
   options.encrypt = settings.keys.encrypt;
   return options;
