@@ -41,7 +41,7 @@ class LiveSchedule final : public Schedule {
 
   void tick(const Now& now) override {
     const Duration away = now.machine - std::exchange(last_tick_, now.machine).value_or(now.machine);
-    if (std::max(away, parts_.feeds.least_lag(now.machine)) > kLead - kAdvanceInterval) {
+    if (std::max(away, parts_.feeds.least_lag(now.machine)) > kOwnFaultLag) {
       parts_.rules.own_fault = now.cluster.estimate - parts_.delay + kAdvanceInterval;
     }
     if (parts_.options.auto_delay) follow_cameras(now, std::min(away, kAdvanceInterval));

@@ -16,6 +16,11 @@ constexpr int kFirstReceiveWindowBytes = 1 << 20;
 constexpr int kKeepAliveIdleSeconds = 10;
 constexpr int kKeepAliveGapSeconds = 5;
 constexpr int kKeepAliveProbes = 12;
+// Linux 6.15's TCP_RTO_MIN_US and TCP_DELACK_MAX_US, which older headers lack and older kernels refuse.
+constexpr int kLeastRetransmitOption = 45;
+constexpr int kLongestAckDelayOption = 46;
+constexpr int kLeastRetransmitMicroseconds = 24'000;
+constexpr int kLongestAckDelayMicroseconds = 8'000;
 
 Result<IpAddresses> addresses_in(const Resolver::results_type& results, const std::string& host,
                                  asio::error_code error) {
@@ -49,6 +54,9 @@ void tune_stream(Socket& socket, bool local) {
   set_option(handle, IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdleSeconds);
   set_option(handle, IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveGapSeconds);
   set_option(handle, IPPROTO_TCP, TCP_KEEPCNT, kKeepAliveProbes);
+  // A burst's last packet, if lost, would otherwise be sent again only after 200 ms.
+  set_option(handle, IPPROTO_TCP, kLeastRetransmitOption, kLeastRetransmitMicroseconds);
+  set_option(handle, IPPROTO_TCP, kLongestAckDelayOption, kLongestAckDelayMicroseconds);
 }
 
 Result<Endpoint> local_endpoint(const std::string& path) {
