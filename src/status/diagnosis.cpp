@@ -13,6 +13,16 @@ constexpr Duration kSlowUplink = 100ms;
 constexpr Duration kLongBacklog = 3s;
 constexpr Duration kLeastHistory = 75s;  // a machine may be cut off for 60 s, and then has to catch up
 
+// Its margin fell at a stroke, so its encoder's settings are not the cause.
+bool has_stalled(const CameraStatus& camera) {
+  constexpr size_t kStepsBack = 3;
+  constexpr Duration kSuddenFall = 500ms;
+  const auto lately = std::span(camera.margins).last(std::min(kStepsBack, camera.margins.size()));
+  return std::ranges::any_of(lately, [&](const std::optional<Duration>& margin) {
+    return margin > 0ns && *margin - (kGuaranteedAge - *camera.age) > kSuddenFall;
+  });
+}
+
 class Diagnosis {
  public:
   explicit Diagnosis(const Overview& overview) : overview_(overview) {
@@ -124,6 +134,10 @@ class Diagnosis {
       case CameraAirState::on_air:
       case CameraAirState::late:
         if (camera.age <= kGuaranteedAge) return;
+        if (has_stalled(camera)) {
+          return add(Severity::error, "{} stalled, and fell {} behind; check the load on {} and its link", camera.name,
+                     describe(*camera.age), camera.machine);
+        }
         return add(camera.state == CameraAirState::late ? Severity::error : Severity::warning,
                    "{} buffers {}; it needs under {}, so cut its encoder's look-ahead or B-frames", camera.name,
                    describe(*camera.age), describe(kGuaranteedAge));

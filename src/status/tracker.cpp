@@ -79,7 +79,7 @@ Overview Tracker::update(const std::vector<NodeAnswer>& answers, MachineTime now
     for (const OutputReport& output : report.outputs) hear(output, answer.received - output.silence);
   }
   forget_old(now);
-  add_nodes(answers, overview);
+  add_nodes(answers, now, overview);
   add_cameras(now, overview);
   add_machines(now, overview);
   add_outputs(now, overview);
@@ -88,7 +88,7 @@ Overview Tracker::update(const std::vector<NodeAnswer>& answers, MachineTime now
   return overview;
 }
 
-void Tracker::add_nodes(const std::vector<NodeAnswer>& answers, Overview& overview) {
+void Tracker::add_nodes(const std::vector<NodeAnswer>& answers, MachineTime now, Overview& overview) {
   std::map<std::string, NodeStatus> nodes;
   for (const Member& member : view_.members) {
     const auto answer = std::ranges::find(answers, member.address, &NodeAnswer::address);
@@ -109,7 +109,9 @@ void Tracker::add_nodes(const std::vector<NodeAnswer>& answers, Overview& overvi
     node.store = report.store;
     node.capacity = report.capacity;
     measure_rates(answer, node);
-    if (report.view.era == view_.era) overview.now = std::max(overview.now, report.now);
+    if (report.view.era == view_.era && report.now != ClusterTime{}) {
+      overview.now = std::max(overview.now, report.now + (now - answer.received));
+    }
     if (report.name == view_.conductor && report.view.conductor == report.name) overview.conductor = report.name;
   }
   overview.era = view_.era;

@@ -40,7 +40,7 @@ class Tracker {
     std::map<GapReason, std::deque<std::pair<MachineTime, uint64_t>>> increases;
   };
 
-  void add_nodes(const std::vector<NodeAnswer>& answers, Overview& overview);
+  void add_nodes(const std::vector<NodeAnswer>& answers, MachineTime now, Overview& overview);
   void measure_rates(const NodeAnswer& answer, NodeStatus& node);
   void hear(const AgentReport& report, MachineTime at);
   void hear(const CameraReport& report, const AgentReport& agent, MachineTime at);

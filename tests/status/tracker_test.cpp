@@ -33,7 +33,7 @@ TEST(Tracker, AStallStaysInTheMarginsAfterTheCameraRecovers) {
   MadeUpShow show;
   show.step(10);
   show.agents[0].cameras[0].worst_age = 2s;
-  show.step();
+  EXPECT_THAT(show.step().problems, ElementsAre(says("stage-0 stalled, and fell 2 s behind")));
   show.agents[0].cameras[0].worst_age = 300ms;
   const CameraStatus camera = show.step(20).cameras[0];
   EXPECT_EQ(camera.state, CameraAirState::on_air);
@@ -108,6 +108,14 @@ TEST(Tracker, ASlowOutputIsAProblemOnlyWhileItsGapsGrow) {
   const Overview later = show.step(15);
   EXPECT_THAT(later.problems, IsEmpty());
   EXPECT_EQ(later.outputs[0].gap_frames, 530U);
+}
+
+TEST(Tracker, WaitingForADeadNodeDoesNotChangeHowFarBehindAnOutputIs) {
+  MadeUpShow show;
+  NodeReport& node = show.nodes[0];
+  node.now = show.cluster_now();
+  node.outputs.push_back({.name = "switcher", .last_instant = node.now - 1400ms});
+  EXPECT_EQ(Tracker().update({{{}, node, show.now}}, show.now + 900ms).outputs.at(0).behind, 1400ms);
 }
 
 TEST(Tracker, TrafficComesFromTheTotalsAndSurvivesARestart) {
