@@ -32,7 +32,7 @@ class Venue {
   std::unique_ptr<Workspace> workspace_;
   std::unique_ptr<SharedMemory> board_;
   std::unique_ptr<RealHost> host_;
-  std::unique_ptr<Watch> signals_;
+  std::unique_ptr<Lookout> signals_;
   bool interrupted_ = false;
   const Director* director_ = nullptr;
   std::unique_ptr<RealStage> stage_;

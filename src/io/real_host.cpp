@@ -73,11 +73,11 @@ class Driver final : public RealHost {
     return open_file_disk(loop_, file, size);
   }
 
-  std::unique_ptr<Watch> watch_signals(const std::vector<int>& signals, std::function<void(int)> caught) override {
+  std::unique_ptr<Lookout> watch_signals(const std::vector<int>& signals, std::function<void(int)> caught) override {
     return make_signal_watch(loop_, signals, std::move(caught));
   }
 
-  Result<std::unique_ptr<Watch>> watch_readable(int descriptor, std::function<void()> ready) override {
+  Result<std::unique_ptr<Lookout>> watch_readable(int descriptor, std::function<void()> ready) override {
     return make_readable_watch(loop_, descriptor, std::move(ready));
   }
 

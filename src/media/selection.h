@@ -45,7 +45,7 @@ class Feed {
  private:
   std::map<std::string, Selection::Place> places_;
   std::unique_ptr<Subscriber> subscriber_;
-  std::unique_ptr<Watch> signals_;
+  std::unique_ptr<Lookout> signals_;
   std::set<std::string, std::less<>> unheard_;
   std::string problem_;
   bool stopping_ = false;

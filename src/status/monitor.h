@@ -17,7 +17,7 @@ class Monitor {
 
  private:
   RealHost& host_;
-  Survey survey_;
+  StatusSurvey survey_;
   Tracker tracker_;
   MachineTime next_look_ = MachineTime::min();
 };

@@ -10,9 +10,9 @@ constexpr Duration kAnswerLifetime = 2s;
 constexpr Duration kRedialAfter = 4s;  // a node that lost power closes no connection
 }  // namespace
 
-class Survey::Respondent {
+class StatusSurvey::Respondent {
  public:
-  Respondent(Survey& survey, const Address& address)
+  Respondent(StatusSurvey& survey, const Address& address)
       : host_(survey.host_),
         answer_{.address = address},
         link_(host_, address,
@@ -49,13 +49,13 @@ class Survey::Respondent {
   ControlLink link_;
 };
 
-Survey::Survey(Host& host, std::vector<Address> seeds) : host_(host), seeds_(std::move(seeds)) {
+StatusSurvey::StatusSurvey(Host& host, std::vector<Address> seeds) : host_(host), seeds_(std::move(seeds)) {
   for (const Address& seed : seeds_) respondents_[seed] = std::make_unique<Respondent>(*this, seed);
 }
 
-Survey::~Survey() = default;
+StatusSurvey::~StatusSurvey() = default;
 
-void Survey::ask() {
+void StatusSurvey::ask() {
   std::erase_if(respondents_, [this](const auto& entry) {
     return std::ranges::count(seeds_, entry.first) + std::ranges::count(view_.members, entry.first, &Member::address) ==
            0;
@@ -63,18 +63,18 @@ void Survey::ask() {
   for (const auto& [address, respondent] : respondents_) respondent->ask();
 }
 
-bool Survey::settled() const {
+bool StatusSurvey::settled() const {
   return std::ranges::all_of(respondents_, [](const auto& entry) { return entry.second->settled(); });
 }
 
-std::vector<NodeAnswer> Survey::answers() const {
+std::vector<NodeAnswer> StatusSurvey::answers() const {
   std::vector<NodeAnswer> answers;
   answers.reserve(respondents_.size());
   for (const auto& [address, respondent] : respondents_) answers.push_back(respondent->answer());
   return answers;
 }
 
-void Survey::follow(const View& view) {
+void StatusSurvey::follow(const View& view) {
   if (view_.newer_than(view)) return;
   view_ = view;
   for (const Member& member : view_.members) {

@@ -19,10 +19,10 @@ struct NodeAnswer {
 };
 
 // Asks every node for its report, over links that it keeps. It learns the other nodes from the first that answers.
-class Survey {
+class StatusSurvey {
  public:
-  Survey(Host& host, std::vector<Address> seeds);
-  ~Survey();
+  StatusSurvey(Host& host, std::vector<Address> seeds);
+  ~StatusSurvey();
 
   void ask();
   bool settled() const;  // every node has answered or failed since ask()
