@@ -148,7 +148,7 @@ class NodeConductor final : public Conductor {
     const auto timebase = time_.timebase();
     const auto used = answer_probe(host_, datagram, timebase);
     // A later era would interrupt a running show, so only those who write frames can call for one.
-    if (used && (!timebase || datagram.sender.may(Action::publish))) time_.note_used({used->era, used->time});
+    if (used && (!timebase || datagram.sender.may(Action::publish))) time_.note_hearsay({used->era, used->time});
   }
 
   void tick() {

@@ -10,6 +10,10 @@ namespace {
 constexpr Duration kEraGap = 10s;
 // A time this far ahead of ours is no clock error: it comes from an era that nobody mentioned when ours began.
 constexpr Duration kForeignLead = 5s;
+constexpr Duration kConfirmationGap = 100ms;
+constexpr size_t kMaxUnconfirmed = 64;
+constexpr uint32_t kMostErasMissed = 65'536;
+constexpr Duration kFurthestWitness = std::chrono::years(1);
 constexpr uint32_t kLastEra = uint32_t{1} << 31;
 constexpr ClusterTime kLatestStart = kLatestClusterTime - std::chrono::years(10);
 // About two seconds of probes. An agent that is cut off coasts on the old rate, so a guess at it must not be continued.
@@ -41,6 +45,24 @@ Timebase rebased(Timebase timebase, MachineTime time) {
 void Timekeeper::note_used(HighWater used) {
   if (used.era == 0 || used.era >= kLastEra || used.time > kLatestStart) return;
   high_water_ = {std::max(high_water_.era, used.era), std::max(high_water_.time, used.time)};
+}
+
+void Timekeeper::note_hearsay(HighWater used) {
+  if (used.era <= high_water_.era && used.time <= high_water_.time) return;
+  const ClusterTime latest = std::max(high_water_.time, ClusterTime(host_.wall_now().time_since_epoch()));
+  if (used.era > high_water_.era + kMostErasMissed || used.time - kFurthestWitness > latest) return;
+
+  const MachineTime now = host_.now();
+  std::erase_if(unconfirmed_, [&](const auto& entry) { return now - entry.first > kForeignLead; });
+  const auto earlier = std::ranges::find_if(unconfirmed_, [&](const auto& entry) {
+    return entry.second.era == used.era && std::chrono::abs(entry.second.time - used.time) < kForeignLead;
+  });
+  if (earlier != unconfirmed_.end()) {
+    if (now - earlier->first >= kConfirmationGap) note_used(used);
+    return;
+  }
+  if (unconfirmed_.size() == kMaxUnconfirmed) unconfirmed_.pop_front();
+  unconfirmed_.emplace_back(now, used);
 }
 
 void Timekeeper::note_present(bool conductor_is_heard) {

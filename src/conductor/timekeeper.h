@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <optional>
 
@@ -15,6 +16,8 @@ class Timekeeper {
 
   const HighWater& high_water() const { return high_water_; }
   void note_used(HighWater used);
+  // For what a probe says. One stray datagram must not move the cluster, so it counts once a later probe agrees.
+  void note_hearsay(HighWater used);
   // Call often, while the lease still holds if there is one.
   void note_present(bool conductor_is_heard);
   void follow(const View& view);
@@ -38,6 +41,7 @@ class Timekeeper {
   std::optional<Timebase> own_;
   MachineTime conductor_heard_ = host_.now();
   HighWater high_water_;
+  std::deque<std::pair<MachineTime, HighWater>> unconfirmed_;
 };
 
 }  // namespace framealign::conductor

@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "beat/instants.h"
 #include "conductor/cluster.h"
 
@@ -101,6 +103,27 @@ TEST_P(Eras, AWitnessThatWasMissedMovesTheClusterAboveIt) {
   EXPECT_TRUE(witness_reading().certified);
 }
 
+TEST_P(Eras, StrayDatagramsChangeNothing) {
+  const TestNode& first = *leader();
+  const View before = first->view();
+  const auto socket = witness_process->open_datagrams({}, [](const Datagram&) {}).value();
+  for (int number = 0; number < 2000; ++number) {
+    std::vector<std::byte> bytes(random() % 200 + 1, std::byte{1});
+    if (number % 4 != 0) std::ranges::generate(bytes, [&] { return static_cast<std::byte>(random()); });
+    bytes[0] = static_cast<std::byte>(number % 2 == 0 ? 1 : 16 + random() % 2);
+    if (number == 1001) {
+      bytes = wire::encode(TimeProbe{.era = 2, .used = first->now()->estimate + 1h});
+      bytes.resize(wire::encoded_size(TimeReply{}));
+    }
+    for (const Member& seat : seats) socket->send(seat.address, bytes);
+    world.run_for(1ms);
+  }
+  run_for(1s);
+  EXPECT_TRUE(first->leading());
+  EXPECT_EQ(first->view().epoch, before.epoch);
+  EXPECT_EQ(first->view().members, before.members);
+}
+
 TEST_P(Eras, AJoinedNodeCarriesTheTimeAcrossARestartOfEverySeat) {
   TestNode& joined = join();
   run_for(10s);
@@ -121,7 +144,7 @@ TEST_P(Eras, BeatsReportedToAFollowerOutliveTheConductor) {
   const auto last_exposure = [&] { return origin + (reported_to->now()->estimate - origin) / 20ms * 20'003us; };
   const auto report_for = [&](Duration span) {
     for (; span > 0s; span -= 250ms) {
-      reported_to->on_phase_report(1, {1, {{kRate, last_exposure(), 1ms}}});
+      reported_to->on_phase_report(1, {1, std::vector<CameraPhase>(60, {kRate, last_exposure(), 1ms})});
       run_for(250ms);
     }
   };
