@@ -23,7 +23,7 @@ class SiteTest(unittest.TestCase):
         self.site = self.enterContext(subprocess.Popen(
             [HERE / "made_up_site", str(cameras)], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
         assert self.site.stdout
-        return str(self.site.stdout.readline()).strip()
+        return self.site.stdout.readline().strip()
 
 
 class PageTest(SiteTest):
@@ -39,7 +39,7 @@ class PageTest(SiteTest):
         return len(self.browser.find_elements(By.CSS_SELECTOR, selector))
 
     def text(self, selector: str) -> str:
-        return self.browser.find_element(By.CSS_SELECTOR, selector).text
+        return str(self.browser.find_element(By.CSS_SELECTOR, selector).text)
 
     def click(self, selector: str) -> None:
         self.browser.find_element(By.CSS_SELECTOR, selector).click()

@@ -65,13 +65,14 @@ function drawHeader(status) {
   const share = (list, test) => `${count(list.filter(test).length)} of ${count(list.length)}`;
   const up = status.nodes.filter((node) => node.state !== 'down').length;
   const capacity = status.history_capacity_ms === null ? '' : ` of ${span(status.history_capacity_ms)}`;
-  const repairing = status.single_copy_frames ? `repairing ${count(status.single_copy_frames)}` : 'two';
+  let copies = up < status.nodes.length ? 'none in repair' : 'two';
+  if (status.single_copy_frames > 0) copies = `repairing ${count(status.single_copy_frames)}`;
   const figures = {
     'On air': share(status.cameras, (camera) => camera.state === 'on_air'),
     'Coming in': rate(status.mbps),
     'Nodes': share(status.nodes, (node) => node.state === 'up'),
     'Conductor': status.conductor || 'none',
-    'Copies': up < 2 ? 'one' : repairing,
+    'Copies': up < 2 ? 'one' : copies,
     'History': span(status.history_ms) + capacity,
   };
   replace(byId('figures'), Object.entries(figures).map(
