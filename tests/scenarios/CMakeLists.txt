@@ -5,3 +5,16 @@ foreach(scenario IN LISTS scenarios)
   add_test(NAME scenario.${name} COMMAND framealign sim ${scenario})
   set_tests_properties(scenario.${name} PROPERTIES LABELS scenarios)
 endforeach()
+
+foreach(first 1 101 201)
+  add_test(NAME explore.from_seed_${first} COMMAND framealign sim --explore 100 --seed ${first} --jobs 2 --no-shrink)
+  set_tests_properties(explore.from_seed_${first} PROPERTIES LABELS explore PROCESSORS 2)
+endforeach()
+
+# scripts/planted-bugs needs a build of its own. This only checks that its patches still fit the sources.
+file(GLOB patches CONFIGURE_DEPENDS ../planted/*.patch)
+foreach(patch IN LISTS patches)
+  get_filename_component(name ${patch} NAME_WE)
+  add_test(NAME planted.${name}_fits COMMAND patch --dry-run --forward --batch -p1 -d ${PROJECT_SOURCE_DIR} -i ${patch})
+  set_tests_properties(planted.${name}_fits PROPERTIES LABELS explore)
+endforeach()
