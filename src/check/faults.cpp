@@ -3,6 +3,7 @@
 #include <map>
 
 #include "cluster/placement.h"
+#include "scenario/plan_parts.h"
 
 namespace framealign::checking {
 namespace {
@@ -67,6 +68,22 @@ Spans fragile_times(const RunInfo& run) {
     if (members < kNodesForFailover && change->first != kNever) fragile.add({change->first, next});
   }
   return fragile;
+}
+
+// Nodes that join get no seat. So with one seat, or once others have drained, a single fault can leave no conductor.
+Spans without_a_majority(const RunInfo& run, const SpansByNode& down) {
+  const uint32_t seats = seats_for(run.nodes);
+  Spans result;
+  for (const auto& [node, spans] : down) {
+    for (const Span& span : spans.all()) {
+      const auto drained = std::ranges::count_if(run.events, [&](const EventInfo& info) {
+        const uint32_t other = info.event.target.first;
+        return info.event.kind == EventKind::drain_node && other < seats && other != node && info.from <= span.until;
+      });
+      if (node < seats && drained >= seats / 2) result.add({span.from, later_by(span.until, kClusterRecovery)});
+    }
+  }
+  return result;
 }
 
 }  // namespace
@@ -148,10 +165,10 @@ void Faults::rebuild_cluster() {
   const Spans fragile = fragile_times(run_);
   cluster_.trouble = too_many(down, fragile, kClusterRecovery);
   cluster_.cannot_save = too_many(not_saving, fragile, kClusterRecovery);
-  // A cluster that began with fewer than three nodes has one seat, however many join.
-  for (const Span& span : run_.nodes < kNodesForFailover ? down[0].all() : std::vector<Span>()) {
-    cluster_.trouble.add({span.from, later_by(span.until, kClusterRecovery)});
-    cluster_.cannot_save.add({span.from, later_by(span.until, kClusterRecovery)});
+  const Spans leaderless = without_a_majority(run_, down);
+  for (const Span& span : leaderless.all()) {
+    cluster_.trouble.add(span);
+    cluster_.cannot_save.add(span);
   }
   cluster_.copies_lost = too_many(emptied, {}, 0s);
   if (run_.nodes < kCopies) cluster_.cannot_save.add(fragile.all().front());

@@ -10,6 +10,8 @@ constexpr Duration kMaxEarly = 12ms;  // a frame's place in its window, and the 
 constexpr Duration kHandOverSlack = 100ms;
 constexpr Duration kTimeToSubscribe = 1s;
 constexpr Duration kInstantError = 2 * kHalfWindow + 1ms;
+// A machine that has not heard of a new era goes on in the old one, so a recorder gets the two out of true order.
+constexpr Duration kEraOverlap = 2min;
 constexpr double kMaxTimebaseError = 600e-6;
 // An automatic delay that moves no faster than this cannot be seen.
 constexpr double kMaxDelaySlew = 0.02;
@@ -67,6 +69,7 @@ void OutputJudge::judge_requests(const OutputBatch& batch) {
     Track& track = track_of(row.camera);
     if (row.kind == RowKind::asked_to_add) {
       if (!track.subscribed() && !track.asked_to_add) track.asked_to_add = batch.received - rewind;
+      last_frames_received_ = std::max(last_frames_received_, batch.received + kMaxLiveAge);  // its encoder may be slow
     } else {
       track.may_drop = track.subscribed() || track.asked_to_add;
       if (state_.live() || batch.received >= findings_.run.end)
@@ -85,10 +88,9 @@ void OutputJudge::judge_group(const OutputBatch& group) {
       check_hand_over(group, *captured);
     } else {
       check_recorder_pause(group);
-      // A frame that was still in its encoder when a new era began comes after later ones from the old era.
-      if (!findings_.faults.cluster().trouble.overlaps({captured->from, group.received})) {
-        passed_ = std::max(passed_, captured->from - kHandOverSlack);
-      }
+      const bool eras_may_overlap =
+          findings_.faults.cluster().one_node.overlaps({captured->from - kEraOverlap, group.received});
+      passed_ = std::max(passed_, captured->from - (eras_may_overlap ? kEraOverlap : kHandOverSlack));
     }
     check_timebase(group, captured->from);
     last_frames_received_ = group.received;
@@ -191,6 +193,8 @@ void OutputJudge::check_timebase(const OutputBatch& group, TrueTime captured) {
   if (!last ||
       findings_.faults.cluster().trouble.overlaps({last->captured, std::max(group.received, captured + kMaxLiveAge)}))
     return;
+  const Span lately{std::min(captured, last->captured) - kEraOverlap, group.received};
+  if (!state_.live() && findings_.faults.cluster().trouble.overlaps(lately)) return;
   const Duration elapsed = captured - last->captured;
   const Duration jump = (group.instant - last->instant) - elapsed;
   if (std::chrono::abs(jump) <= kInstantError + scaled(elapsed, kMaxTimebaseError) + findings_.reference_error) return;
