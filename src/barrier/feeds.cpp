@@ -8,6 +8,8 @@ namespace framealign {
 namespace {
 
 constexpr Duration kWideTime = 10s;
+// A store that new members push down a camera's ranking still holds frames that are not yet due.
+constexpr Duration kOldHolderTime = 3s;
 
 }  // namespace
 
@@ -54,6 +56,12 @@ ReaderLink& Feeds::link_to(const Member& member) {
   return stores_.try_emplace(member.name, host_, member.address, hello_, observer).first->second;
 }
 
+bool Feeds::still_needed(const Feed& feed, const ReaderLink& store) const {
+  const std::vector<Supply::Holder>& holders = feed.supply.holders();
+  return &store == feed.supply.source() ||
+         (keep_holders_until_ && std::ranges::find(holders, &store, &Supply::Holder::store) != holders.end());
+}
+
 void Feeds::place(Feed& feed) {
   const std::string& camera = feed.track.camera().name;
   const std::vector<const Member*> ranked = rank_members(view_, camera);
@@ -63,7 +71,7 @@ void Feeds::place(Feed& feed) {
   for (size_t rank = 0; rank < ranked.size(); ++rank) {
     const Member& member = *ranked[rank];
     const auto known = stores_.find(member.name);
-    if (rank >= wanted && (known == stores_.end() || &known->second != feed.supply.source())) continue;
+    if (rank >= wanted && (known == stores_.end() || !still_needed(feed, known->second))) continue;
     if (member.state == MemberState::up && usual_holders.size() < kCopies) usual_holders.push_back(stores.size());
     stores.push_back(&link_to(member));
   }
@@ -77,6 +85,7 @@ void Feeds::place(Feed& feed) {
 void Feeds::on_view() {
   if (members_ == view_.members) return;
   members_ = view_.members;
+  keep_holders_until_ = host_.now() + kOldHolderTime;
   for (Feed* feed : active_) place(*feed);
   for (auto next = stores_.begin(); next != stores_.end();) {
     const auto member = std::ranges::find(members_, next->first, &Member::name);
@@ -92,6 +101,10 @@ void Feeds::widen(Feed& feed, MachineTime now) {
 }
 
 void Feeds::review_placement(MachineTime now) {
+  if (keep_holders_until_ && now > *keep_holders_until_) {
+    keep_holders_until_.reset();
+    for (Feed* feed : active_) place(*feed);
+  }
   for (Feed* feed : active_) {
     Supply& supply = feed->supply;
     const bool starved = std::exchange(feed->deliveries_a_second_ago, supply.deliveries()) == supply.deliveries();

@@ -66,6 +66,7 @@ class Feeds : private ReaderLink::Observer {
   Result<> on_received(ReaderLink& store, const Found& found, Bytes& payload) override;
 
   ReaderLink& link_to(const Member& member);
+  bool still_needed(const Feed& feed, const ReaderLink& store) const;
   void place(Feed& feed);
   void pursue_searches();
 
@@ -76,6 +77,7 @@ class Feeds : private ReaderLink::Observer {
   bool both_holders_;
   Observer& observer_;
   std::vector<Member> members_;
+  std::optional<MachineTime> keep_holders_until_;
   std::map<std::string, ReaderLink> stores_;
   std::deque<Feed> feeds_;  // by Camera::number, which is also the slot
   std::map<std::string, Feed*> by_name_;

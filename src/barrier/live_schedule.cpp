@@ -123,8 +123,8 @@ class LiveSchedule final : public Schedule {
     const Duration period = std::min(fastest.period(), kAdvanceInterval);
     if (release <= sealed + period * 3 / 2) return std::min(release, start);
     const FrameRate rate = period == fastest.period() ? fastest : FrameRate{};
-    const ClusterTime tick = next_tick(parts_.view, rate, std::max(sealed + period / 2, latest_due - period));
-    return std::min(release <= tick + period / 2 ? release : tick, start);
+    const ClusterTime tick = next_tick(parts_.view, rate, std::max(sealed + period / 4, latest_due - period));
+    return std::min(release <= tick + period / 4 ? release : tick, start);
   }
 
   void follow_cameras(const Now& now, Duration elapsed) {

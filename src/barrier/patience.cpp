@@ -21,7 +21,7 @@ bool nobody_can_fill(const Track::Hole& hole, const Supply& supply) {
 }  // namespace
 
 Patience::Answers Patience::collect_answers(const Supply& supply, MachineTime now) {
-  Answers answers{.missing_for = Duration::max(), .quiet_for = now - stuck_since_};
+  Answers answers{.missing_for = Duration::max(), .quiet_for = now - last_news_};
   questions_.resize(supply.holders().size());
   auto question = questions_.begin();
   for (const Supply::Holder& holder : supply.holders()) {
@@ -46,6 +46,11 @@ Patience::Answers Patience::collect_answers(const Supply& supply, MachineTime no
 Patience::Outcome Patience::review(Track& track, Supply& supply, const Moment& moment) {
   const Track::Outlook outlook = track.outlook();
   const auto on_offer = supply.first_on_offer();
+  // Quiet counts from a camera's last entry, not from its turn to be waited for, or dead cameras' waits would add up.
+  if (std::exchange(deliveries_, supply.deliveries()) != supply.deliveries() ||
+      outlook.watermark >= moment.asked_until) {
+    last_news_ = moment.now;
+  }
   if (outlook.release || outlook.watermark >= moment.asked_until ||
       (on_offer && (!outlook.hole || *on_offer < outlook.hole->resume))) {
     if (outlook.release || on_offer) stuck_at_.reset();
@@ -53,7 +58,6 @@ Patience::Outcome Patience::review(Track& track, Supply& supply, const Moment& m
   }
   if (stuck_at_ != outlook.stop.next()) {
     stuck_at_ = outlook.stop.next();
-    stuck_since_ = moment.now;
     questions_.clear();
     abandoned_ = false;
   }

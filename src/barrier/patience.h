@@ -39,7 +39,8 @@ class Patience {
   Outcome judge_loss(Track& track, const Supply& supply, const Answers& answers, const Moment& moment);
 
   std::optional<Position> stuck_at_;
-  MachineTime stuck_since_;
+  std::optional<uint64_t> deliveries_;
+  MachineTime last_news_;
   std::vector<Question> questions_;
   bool abandoned_ = false;
 };
