@@ -47,7 +47,9 @@ bool Track::seal(Group& group, RunId newest_run, bool blind) {
 
   if (!subscribed() || !state_.announced || group.frames.size() > frames_before) return false;
   const Progress& progress = state_.progress;
-  const bool behind = progress.last_time + progress.rate.period() * 3 / 4 <= instant && !knows_next_frame(newest_run);
+  // Behind a hole that will never be filled, as after an agent's restart, the camera has nothing to be late with.
+  const bool behind = progress.last_time + progress.rate.period() * 3 / 4 <= instant &&
+                      progress.next() >= given_up_before_ && !knows_next_frame(newest_run);
   // A frame can miss its instant and still arrive before the next group. That group must then bear the mark.
   const auto gaps = std::span(group.gaps).subspan(gaps_before);
   const bool unmarked =
