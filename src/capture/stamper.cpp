@@ -21,8 +21,9 @@ uint32_t to_us(Duration span) {
 
 }  // namespace
 
-MachineTime Stamper::guess_capture(Duration period, MachineTime arrival) {
+MachineTime Stamper::guess_capture(std::optional<MachineTime> hint, Duration period, MachineTime arrival) {
   const MachineTime earliest = arrival - kLongestBuffering;
+  if (hint && *hint > last_capture_.value_or(earliest) && *hint > earliest) return std::min(*hint, arrival);
   if (!last_capture_) return earliest;
   const MachineTime next = std::min(*last_capture_ + period, arrival);
   if (guesses_in_a_row_ == kBriefDoubt) return std::max(next, earliest);
@@ -32,12 +33,13 @@ MachineTime Stamper::guess_capture(Duration period, MachineTime arrival) {
 
 void Stamper::stamp(EntryHeader& header, const CaptureTime& capture, MachineTime arrival, MachineTime now) {
   if (capture.known()) guesses_in_a_row_ = 0;
-  MachineTime captured = capture.known() ? capture.moment.time : guess_capture(header.rate.period(), arrival);
+  MachineTime captured =
+      capture.known() ? capture.moment.time : guess_capture(capture.hint, header.rate.period(), arrival);
   captured = std::min(captured, capture.roughly.value_or(captured));
   const ClockReading reading = clock_.at(captured).value_or(ClockReading{last_instant_, kMaxCaution, last_era_});
   const Duration bound = reading.bound + (capture.known() ? capture.moment.error : kLongestBuffering);
   header.era = reading.era;
-  header.capture = std::max(reading.estimate, ClusterTime(1ns));
+  header.capture = std::max({reading.estimate, capture.known() ? ClusterTime{} : last_instant_, ClusterTime(1ns)});
   header.bound_us = to_us(bound);
   header.age_us = to_us(now - captured);
 

@@ -19,7 +19,7 @@ class Stamper {
   void stamp_end(EntryHeader& header, MachineTime now) const;
 
  private:
-  MachineTime guess_capture(Duration period, MachineTime arrival);
+  MachineTime guess_capture(std::optional<MachineTime> hint, Duration period, MachineTime arrival);
 
   const ClusterClock& clock_;
   const View& view_;

@@ -115,6 +115,12 @@ bool Take::worth_waiting(const RawFrame& frame, MachineTime now) const {
   return now < (came_in_time ? capture.moment.time : frame.arrival) + kLongestWait;
 }
 
+CaptureTime Take::capture_of(const RawFrame& frame) const {
+  const CaptureTime stated = timeline_.capture_of(frame.pts, frame.arrival);
+  if (!frame.doubted || !stated.known()) return stated;
+  return {.problem = kDoubted, .hint = stated.moment.time};
+}
+
 void Take::write_bundle(CameraLog& log, Stamper& stamper, MachineTime now) {
   const uint8_t size = ready_.front().bundle_size;
   std::array<uint8_t, kMaxBundleFrames> by_rank{};
@@ -135,12 +141,11 @@ void Take::write_bundle(CameraLog& log, Stamper& stamper, MachineTime now) {
               .key = frame.key,
               .bundle_offset = offset,
               .bundle_size = size};
-    const CaptureTime capture =
-        frame.doubted ? CaptureTime{.problem = kDoubted} : timeline_.capture_of(frame.pts, frame.arrival);
+    const CaptureTime capture = capture_of(frame);
     stamper.stamp(header, capture, frame.arrival, now);
     header.bundle_time = headers_[by_rank[0]].instant;
     frame_problem_ = capture.problem;
-    if (capture.known() && frame.key) timeline_.forget_before(frame.pts);
+    if ((capture.known() || capture.hint) && frame.key) timeline_.forget_before(frame.pts);
   }
 
   for (const EntryHeader& header : headers_) {

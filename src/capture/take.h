@@ -52,6 +52,7 @@ class Take {
   bool accepts(const RawFrame& frame);
   void tame(RawFrame& frame);
   bool worth_waiting(const RawFrame& frame, MachineTime now) const;
+  CaptureTime capture_of(const RawFrame& frame) const;
   void write_bundle(CameraLog& log, Stamper& stamper, MachineTime now);
   void count_waiting(size_t from);
   void pop_ready();

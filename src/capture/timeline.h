@@ -16,6 +16,7 @@ struct CaptureTime {
   Moment moment;
   std::string_view problem;            // a literal; empty if `moment` holds
   std::optional<MachineTime> roughly;  // too loose to align, but better than a guess from the arrival
+  std::optional<MachineTime> hint;     // with a problem: the encoder's own guess
 
   bool known() const { return problem.empty(); }
 };

@@ -1,5 +1,6 @@
 #include "media/ingest.h"
 
+#include <cmath>
 #include <utility>
 
 #include "core/limits.h"
@@ -14,6 +15,8 @@ constexpr Duration kEncoderGoneAfter = 10s;
 constexpr Duration kReportInterval = 1s;
 constexpr Duration kKeyframeWithin = 15s;
 constexpr int64_t kMaxReorderDepth = 16;
+constexpr int64_t kPicturesToMeasure = 300;
+constexpr double kRateTolerance = 0.1;
 
 class Ingest {
  public:
@@ -67,6 +70,7 @@ class Ingest {
       if (!picture.key) return {};
       if (auto started = start_timeline(picture); !started) return started;
     }
+    check_rate(picture.pts);
     retimer_->add(std::move(picture));
     return send_pictures();
   }
@@ -98,8 +102,19 @@ class Ingest {
     if (!lane) return tl::unexpected(lane.error());
     pictures_ = std::move(*lane);
     stamps_.start_timeline();
+    first_pts_ = keyframe.pts;
+    pictures_seen_ = 0;
     retimer_.emplace(stamps_, period, depth);
     return {};
+  }
+
+  void check_rate(TimelineTime pts) {
+    if (pictures_seen_++ != kPicturesToMeasure) return;
+    const double share = to_seconds(options_.rate.period()) * kPicturesToMeasure / to_seconds(pts - first_pts_);
+    if (std::abs(share - 1) < kRateTolerance) return;
+    const double declared = 1 / to_seconds(options_.rate.period());
+    host_.log(Severity::warning, fmt::format("{}: about {:.0f} frames come a second, but --fps is {:.4g}",
+                                             options_.camera, declared * share, declared));
   }
 
   OpenCamera camera_for(const std::string& name, FrameRate rate, Codec codec) const {
@@ -163,7 +178,9 @@ class Ingest {
   Host& host_;
   StampReader stamps_;
   std::vector<std::byte> parameter_sets_;
+  TimelineTime first_pts_{};
   TimelineTime last_pts_{};
+  int64_t pictures_seen_ = 0;
   std::optional<Retimer> retimer_;
   std::unique_ptr<Lane> pictures_;
   std::unique_ptr<Lane> sound_;

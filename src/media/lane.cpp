@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kAnchorSpacing = 250ms;
 constexpr Duration kStampError = 300us;
 constexpr Duration kMaxLag = 8s;
+constexpr int kFallBehind = 500;  // by one part in this many
 constexpr Duration kMaxDecodeLead = 5s;
 constexpr std::string_view kOutOfOrder = "the timestamps ran backwards";
 
@@ -27,13 +28,14 @@ Lane::Lane(Publisher& publisher, Publisher::Slot slot, const OpenCamera& camera,
 
 Lane::~Lane() { invariant(publisher_.close_camera(slot_).has_value()); }
 
-// A doubted frame still needs a PTS, for its order. Those fall a little behind, so the true times can take over again.
+// A frame with no time still needs a PTS, for its order. Those fall a little behind, so the true times can take over
+// again.
 void Lane::place(Captured& captured, MachineTime arrival) {
-  if (captured.doubt.empty() && last_ && captured.time <= *last_) captured.doubt = kOutOfOrder;
-  if (!captured.doubt.empty()) {
-    const MachineTime last = last_.value_or(arrival - kMaxLag);
-    const MachineTime next = std::clamp(last + camera_.rate.period() * 9 / 10, arrival - kMaxLag, arrival);
-    captured.time = std::max(next, last + 1ns);
+  const MachineTime last = last_.value_or(MachineTime{});
+  if (captured.time <= last) {
+    if (captured.doubt.empty()) captured.doubt = kOutOfOrder;
+    const Duration step = camera_.rate.period() - camera_.rate.period() / kFallBehind;
+    captured.time = std::max(std::clamp(last + step, arrival - kMaxLag, arrival), last + 1ns);
   }
   last_ = captured.time;
 }
@@ -45,7 +47,7 @@ Result<> Lane::send(TimedBundle bundle) {
     const Captured& captured = bundle.times[bundle.ranks[i]];
     doubt_ = captured.doubt;
     Result<> told = publisher_.doubt(slot_, doubt_);
-    if (told && doubt_.empty() && captured.time >= next_anchor_) {
+    if (told && captured.time >= next_anchor_) {
       next_anchor_ = captured.time + kAnchorSpacing;
       told = publisher_.anchor(slot_, ticks_of(captured.time), captured.time, kStampError);
     }

@@ -8,7 +8,7 @@
 
 namespace framealign::media {
 
-// A frame's capture time on this machine's clock, or why it has none.
+// A frame's capture time on this machine's clock. If there is a doubt, it is a guess, or zero for none.
 struct Captured {
   MachineTime time{};
   std::string_view doubt;  // a literal
@@ -21,7 +21,7 @@ struct Captured {
 // that nothing was dropped, or until they have kept their new distance for a while.
 class Pacer {
  public:
-  explicit Pacer(Duration period) : period_(period) {}
+  explicit Pacer(Duration period);
 
   // In capture order. Each frame comes out once, in the same order.
   void add(Captured frame, std::deque<Captured>& out);
@@ -29,10 +29,15 @@ class Pacer {
 
  private:
   bool release_caught_up(std::deque<Captured>& out);
-  bool release_steady(size_t steady_frames, std::deque<Captured>& out);
+  bool release_steady(std::deque<Captured>& out);
+  size_t proof_needed(MachineTime start) const;
+  void measure_period();
 
   Duration period_;
+  Duration longest_period_;  // a little more than the camera's own, so that the times keep up with it
   std::optional<MachineTime> last_;
+  MachineTime measured_from_{};
+  int64_t measured_frames_ = 0;
   std::deque<MachineTime> held_;
 };
 

@@ -45,7 +45,8 @@ struct EncodedFrame {
 };
 
 // The encoder knows that the stamps of the frames after this are wrong. They are saved as unsynced, and the camera is
-// `unanchored` for this reason, until a Doubt with no reason.
+// `unanchored` for this reason, until a Doubt with no reason. Their stamps still serve as guesses, so they should err
+// early.
 struct Doubt {
   static constexpr auto kType = MessageType::doubt;
   uint32_t slot = 0;

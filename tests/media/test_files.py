@@ -107,10 +107,9 @@ class FilesTest(unittest.TestCase):
                     self.assertGreater(len(missing), FPS)
                     self.assertGreater(max(numbers), last - 2)
                     self.assert_hole_is_listed(file.parent / "gaps.csv")
-                    pictures = self.without_guesses(pictures, file.parent / "gaps.csv")
                 else:
                     self.assertEqual(missing, set())
-                self.assertLessEqual({picture for picture in pictures if picture[1] in span}, expected)
+                self.assertEqual({picture for picture in pictures if picture[1] in span} - expected, set())
         self.assert_beeps_start_each_second(recording / f"{stems[0]}.mp4")
         self.assert_beeps_start_each_second(cut / f"{stems[0]}.mov")
         self.assertIn("not empty", cluster.run("clip", "--to", str(cut), "--last-s", "1", "late").stderr)
@@ -126,12 +125,6 @@ class FilesTest(unittest.TestCase):
 
     def assert_hole_is_listed(self, index: Path) -> None:
         self.assertGreater(sum(int(row["frames"]) for row in self.rows_of(index, "hole") if row["camera"] == "restarted"), FPS)
-
-    def without_guesses(self, pictures: list[tuple[int, int]], index: Path) -> list[tuple[int, int]]:
-        """An encoder may stamp its first frames late. The index then lists them as unsynced, straight after the hole."""
-        guesses = sum(int(row["frames"]) for row in self.rows_of(index, "unsynced") if row["camera"] == "restarted")
-        resumed = int(numpy.argmax(numpy.diff([number for _, number in pictures]))) + 1
-        return pictures[:resumed] + pictures[resumed + guesses:]
 
     def test_an_unanchored_camera_is_recorded_and_clipped_whole(self) -> None:
         cluster = self.enterContext(Cluster())

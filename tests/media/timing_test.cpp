@@ -57,6 +57,19 @@ TEST(Pacer, FollowsDroppedFramesAndDoubtsOnlyWhatItCannotPlace) {
   }
 }
 
+TEST(Pacer, ABusySpellIsNoNewPhaseAndASlowerRateIsFollowed) {
+  const auto slow = [](int64_t frame) { return MachineTime(1h + frame * FrameRate{60000, 1001}.period()); };
+  std::vector<MachineTime> stamps;
+  stamps.reserve(2000);
+  for (int frame = 0; frame < 2000; ++frame) stamps.push_back(slow(frame) + (frame / 30 == 40 ? 9ms : 0ms));
+  const std::deque<Captured> out = paced(stamps);
+  ASSERT_EQ(out.size(), stamps.size());
+  for (size_t frame = 0; frame < out.size(); ++frame) {
+    ASSERT_EQ(out[frame].doubt, "") << frame;
+    ASSERT_LT(std::chrono::abs(out[frame].time - slow(static_cast<int64_t>(frame))), 200us) << frame;
+  }
+}
+
 TEST(ClockHistory, ReadsStampsFromBothSidesOfAStep) {
   for (const Duration step : {Duration(-500ms), Duration(1h)}) {
     const auto reading = [&](int frame) { return 9h + frame * kPeriod + (frame >= 300 ? step : 0ns); };
