@@ -12,6 +12,7 @@ constexpr double kCrossCheckSeconds = 120;
 constexpr double kRestlessFloor = 1 * kMs;
 constexpr double kHiddenCreep = 10 * kPpm;  // by an error in the old course
 
+constexpr double kLeastSum = 2 * kMs;  // lower floors are only the odd clean probe, which needs no witness
 constexpr double kSteadySum = 1.3 * kMs;
 constexpr double kSumStep = 500 * kUs;  // from one second to the next
 constexpr double kLeastSteadySeconds = 9;
@@ -101,7 +102,7 @@ FloorWitness::Change FloorWitness::change_in(const Floors& floors) const {
 }
 
 std::optional<Testimony> FloorWitness::observe(const Floors& floors, double now) {
-  if (floors.earliest < not_before_) return {};
+  if (floors.earliest < not_before_ || (!base_ && floors.sum() < kLeastSum)) return {};
   if (!base_) {
     base_ = floors;
     midway_ = OffsetRange(floors.time);
