@@ -4,6 +4,7 @@ namespace framealign {
 namespace {
 
 constexpr uint64_t kMaxUnanswered = 8;
+constexpr Duration kLongestPause = 40ms;
 
 }  // namespace
 
@@ -13,6 +14,8 @@ void ReaderLink::advance(ClusterTime since, ClusterTime until, MachineTime now) 
   lag_.asked(asked_, now);
 }
 
+Duration ReaderLink::queue_time(MachineTime now) const { return now - last_message_ < kLongestPause ? lag(now) : 0ns; }
+
 void ReaderLink::on_up() {
   lag_.reset();
   answered_ = asked_;
@@ -21,6 +24,7 @@ void ReaderLink::on_up() {
 }
 
 Result<> ReaderLink::handle(Message& message) {
+  last_message_ = host().now();
   return wire::dispatch<Delivery, Notices, Presence, Found>(message, [&]<class T>(const T& body) -> Result<> {
     if constexpr (std::is_same_v<T, Notices>) {
       if (body.answered > asked_ || !plausible_time(body.horizon) || !plausible_time(body.at_risk)) {

@@ -24,6 +24,8 @@ class ReaderLink : public NodeLink {
   void advance(ClusterTime since, ClusterTime until, MachineTime now);
 
   Duration lag(MachineTime now) const { return lag_.current(now); }
+  // The lag of a link that is still delivering, which is a queue and not a fault. Zero for a silent one.
+  Duration queue_time(MachineTime now) const;
   uint64_t asked() const { return asked_; }
   uint64_t answered() const { return answered_; }
   ClusterTime horizon() const { return horizon_; }
@@ -39,6 +41,7 @@ class ReaderLink : public NodeLink {
 
   Observer& observer_;
   Lag lag_;
+  MachineTime last_message_;
   uint64_t asked_ = 0;
   uint64_t answered_ = 0;
   ClusterTime horizon_{};

@@ -142,8 +142,16 @@ std::optional<MachineTime> Supply::fetch_missing(MachineTime now, MachineTime ne
   const Holder& source = *holder_at(source_);
   // The source will not bring what it only noticed, or what lies behind its own place in the log.
   if (source.subscribed && source.reached <= *first) {
-    const MachineTime chance_ends = std::clamp(needed_by, missing_since_ + kLeastGrace, missing_since_ + kMostGrace);
-    if (now < chance_ends) return chance_ends;
+    // What only waits in the source's queue is not fetched early, or over a link as full: on a busy network the second
+    // copies would keep the queues full for good.
+    const Duration queued = source.store->queue_time(now);
+    const MachineTime chance_ends =
+        std::clamp(needed_by, missing_since_ + kLeastGrace, missing_since_ + kMostGrace + queued);
+    if (now < chance_ends) return std::min(chance_ends, now + kMostGrace);
+    const auto is_much_quicker = [&](const Holder& other) {
+      return !other.offered.empty() && other.store->lag(now) < queued / 4;
+    };
+    if (queued > kMostGrace && std::ranges::none_of(holders_, is_much_quicker)) return now + kFetchTimeout;
   }
 
   RangeSet wanted = overdue_entries(now, *first, limit);
@@ -167,7 +175,7 @@ RangeSet Supply::overdue_entries(MachineTime now, Position first, size_t limit) 
     wanted.add(range);
   }
   for (const Holder& holder : holders_) {
-    if (now - holder.waiting_since < kFetchTimeout) wanted.remove(holder.asked);
+    if (now - holder.waiting_since < kFetchTimeout + holder.store->queue_time(now)) wanted.remove(holder.asked);
   }
   return wanted;
 }
