@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "barrier/schedule.h"
+#include "beat/instants.h"
 #include "cluster/view_follower.h"
 
 namespace framealign {
@@ -167,10 +168,22 @@ class Barrier final : public Output, private Feeds::Observer {
     feeds_.on_view();
   }
 
+  // Outputs ask in step, so a store sends a frame to all of them while it is in its cache. They ask just after a
+  // hand-over, so the answer does not arrive during the next one.
+  MachineTime next_tick_time(MachineTime machine) const {
+    constexpr Duration kAfterHandOver = 1ms;
+    const auto now = read_time();
+    if (!now) return machine + kAdvanceInterval;
+    const ClusterTime step((now->cluster.estimate - delay_).time_since_epoch() / kAdvanceInterval * kAdvanceInterval);
+    const ClusterTime instant = next_tick(follower_.view(), FrameRate{}, step + kAdvanceInterval);
+    return std::clamp(now->when(instant + delay_ + kAfterHandOver), machine + kAdvanceInterval / 2,
+                      machine + kAdvanceInterval * 3 / 2);
+  }
+
   void tick() {
     const MachineTime machine = host_.now();
     // Until the clock answers, each millisecond of waiting would delay the first frame.
-    tick_.set_no_later_than(machine + (started_ ? kAdvanceInterval : kAdvanceInterval / 10));
+    tick_.set_no_later_than(started_ ? next_tick_time(machine) : machine + kAdvanceInterval / 10);
     if (++ticks_ % kTicksPerUpkeep == 0) {
       follower_.maintain(machine);
       feeds_.maintain_links(machine);

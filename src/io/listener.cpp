@@ -1,6 +1,5 @@
 #include "io/listener.h"
 
-#include <sys/resource.h>
 #include <sys/stat.h>
 
 #include <asio/basic_socket_acceptor.hpp>
@@ -8,6 +7,7 @@
 #include <map>
 
 #include "io/handshake.h"
+#include "io/process_tuning.h"
 
 namespace framealign::io {
 namespace {
@@ -19,13 +19,6 @@ constexpr Duration kPauseWithoutDescriptors = 20ms;
 // One more pushes out the oldest. A real handshake takes milliseconds, so strangers cannot wait it out of its place.
 constexpr size_t kMaxHandshakes = 2048;
 constexpr mode_t kOwnerAndGroup = 0660;
-
-void raise_open_file_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
 
 std::string text_of(const Endpoint& endpoint) {
   asio::ip::tcp::endpoint ip;

@@ -8,6 +8,7 @@
 #include "io/file_disk.h"
 #include "io/gate.h"
 #include "io/listener.h"
+#include "io/process_tuning.h"
 #include "io/udp_socket.h"
 #include "io/watches.h"
 
@@ -29,7 +30,7 @@ class Driver final : public RealHost {
       : loop_(options),
         gate_(options.key ? std::make_unique<Gate>(loop_, *options.key, options, std::move(revoked)) : nullptr),
         board_(loop_, gate_.get(), options.worker_threads),
-        timers_first_(options.timers_first) {}
+        punctual_(options.punctual) {}
   Driver(const Driver&) = delete;
   Driver& operator=(const Driver&) = delete;
 
@@ -82,6 +83,8 @@ class Driver final : public RealHost {
   }
 
   bool run_until(const std::function<bool()>& done, MachineTime deadline) override {
+    if (punctual_ && std::exchange(last_thread_, std::this_thread::get_id()) != std::this_thread::get_id())
+      ask_for_short_time_slices();
     board_.write_all();
     if (done()) return true;
     while (!stopping_.exchange(false)) {
@@ -103,7 +106,7 @@ class Driver final : public RealHost {
   // Input comes before timers, so that a process that was held up does not take its own delay for a peer's silence.
   void turn(MachineTime deadline) {
     const bool timer_woke_it = loop_.wait(board_.has_work() ? MachineTime::min() : deadline);
-    if (!timers_first_ || !timer_woke_it) {
+    if (!punctual_ || !timer_woke_it) {
       loop_.run_deferred();
       board_.read_all();
     }
@@ -114,7 +117,8 @@ class Driver final : public RealHost {
   Loop loop_;
   std::unique_ptr<Gate> gate_;
   Switchboard board_;
-  bool timers_first_;
+  bool punctual_;
+  std::thread::id last_thread_;
   std::mt19937_64 random_ = seeded_by_the_system();
   std::atomic<bool> stopping_ = false;
 };
@@ -128,14 +132,16 @@ HostOptions HostOptions::tuned_for(Role role) {
   constexpr Duration kAgentCoalesce = 6ms;
   constexpr Duration kOutputCoalesce = 5ms;
   constexpr unsigned kMaxThreads = 16;
+  constexpr size_t kNodeHeapBytes = size_t{640} << 20;
   switch (role) {
     case Role::node:
       return {.coalesce = kNodeCoalesce,
-              .worker_threads = std::clamp(std::thread::hardware_concurrency(), 1U, kMaxThreads) - 1};
+              .worker_threads = std::clamp(std::thread::hardware_concurrency(), 1U, kMaxThreads) - 1,
+              .huge_heap_bytes = kNodeHeapBytes};
     case Role::agent:
       return {.coalesce = kAgentCoalesce};
     case Role::output:
-      return {.coalesce = kOutputCoalesce, .timers_first = true};
+      return {.coalesce = kOutputCoalesce, .punctual = true};
     default:
       return {};
   }
@@ -149,6 +155,7 @@ Result<std::unique_ptr<RealHost>> RealHost::create(HostOptions options) {
   }
   auto revoked = options.revoked_file.empty() ? RevokedKeys() : load_revoked_keys(options.revoked_file);
   if (!revoked) return tl::unexpected(revoked.error());
+  if (options.huge_heap_bytes > 0) io::grow_heap_on_huge_pages(options.huge_heap_bytes);
   return std::make_unique<io::Driver>(options, std::move(*revoked));
 }
 

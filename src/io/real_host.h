@@ -33,10 +33,11 @@ struct HostOptions {
   bool encrypt = true;                 // decided by the listening side; if false, links go plain after the handshake
   // A busy loop looks at its sockets only this often, or when a timer is due. Timers stay precise.
   Duration coalesce{};
-  // A timer that ends a sleep fires before any input is read, and not after it.
-  bool timers_first = false;
+  // A timer that ends a sleep fires before any input is read, and the thread asks the scheduler to wake it promptly.
+  bool punctual = false;
   // Share the sends and TLS of large turns once the loop is busy. Links then leave in no fixed order.
   unsigned worker_threads = 0;
+  size_t huge_heap_bytes = 0;            // changes the whole process's malloc, so it is not for libraries
   Logger logger;                         // empty: warnings and errors go to stderr
   std::shared_ptr<const Clocks> clocks;  // empty: the real ones
 

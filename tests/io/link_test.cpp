@@ -142,6 +142,25 @@ TEST(Flood, OneLinkGetsABoundedShareOfATurn) {
   EXPECT_LT(server.peers.front().received.size(), many.size() / 2);
 }
 
+TEST(Gathering, HoldsInputBackUnlessALinkMustBeReadPromptly) {
+  constexpr Duration kCoalesce = 2s;
+  const auto host = must(RealHost::create({.coalesce = kCoalesce}));
+  Server server(*host);
+  const Descriptor client = raw_connection(server.address);
+  const auto time_to_hear = [&] {
+    const MachineTime start = host->now();
+    const size_t before = server.message_count();
+    const std::array envelope{io::Envelope(1, 0, 0)};
+    raw_send(client, std::as_bytes(std::span(envelope)));
+    host->run_until([&] { return server.message_count() > before; }, start + kPatience);
+    return host->now() - start;
+  };
+  time_to_hear();
+  EXPECT_GT(time_to_hear(), kCoalesce / 2);
+  server.peers.front().link->read_promptly();
+  EXPECT_LT(time_to_hear(), kCoalesce / 2);
+}
+
 TEST(LocalSocket, IsPrivateAndReplacesOnlyAStaleFile) {
   const TempFolder folder;
   const auto host = must(RealHost::create());
