@@ -3,7 +3,6 @@
 #include <map>
 
 #include "cluster/placement.h"
-#include "scenario/plan_parts.h"
 
 namespace framealign::checking {
 namespace {

@@ -273,7 +273,9 @@ Span OutputJudge::true_time_of(const OutputBatch& group) const {
   if (!landmark_) {
     const TrueTime latest = group.received - (group.due - group.instant);
     if (troubled({findings_.run.start, group.received})) return {findings_.run.start - 1s, group.received};
-    return {latest - kHandOverSlack - error, latest + error};
+    // The output's own clock, which gave `due`, is only roughly set while its probes queue.
+    const bool rough = findings_.faults.cluster().one_node.overlaps({findings_.run.start, group.received});
+    return {latest - kHandOverSlack - error, latest + error + (rough ? kHandOverSlack : 0s)};
   }
   const Duration since = group.instant - landmark_->instant;
   if (since != 0s && findings_.faults.cluster().trouble.overlaps({landmark_->captured, group.received})) {

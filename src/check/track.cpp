@@ -194,7 +194,8 @@ bool Track::is_timely(const Fact& fact) const {
 }
 
 void Track::check_late_mark(const Fact& fact) {
-  const TrueTime due = fact.captured + output_.delay;
+  // An automatic delay may have shrunk since this frame was due.
+  const TrueTime due = fact.captured + output_.delay + (output_.info.delay ? 0s : kHandOverSlack);
   const Span waiting{fact.captured - ledger_.period(), fact.handed};
   if (fact.handed < due + kHalfWindow + findings_.reference_error ||
       late_marks_.overlaps({fact.captured, fact.captured}))
