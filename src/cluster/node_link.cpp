@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration kHeartbeatInterval = 250ms;
 constexpr Duration kSilenceLimit = 3s;
+constexpr Duration kConnectLimit = 2s;   // the kernel tries again after 1 s, and then not until 3 s
 constexpr Duration kRetryDelay = 150ms;  // and up to as much again, so that clients do not return in step
 
 }  // namespace
@@ -26,7 +27,7 @@ void NodeLink::maintain(MachineTime now) {
     link_ = host_.connect(address_, *this);
     wire::send(*link_, hello_);
     last_heard_ = now;
-  } else if (now - last_heard_ > kSilenceLimit) {
+  } else if (now - last_heard_ > (up_ ? kSilenceLimit : kConnectLimit)) {
     host_.count("link_timed_out");
     on_closed("it does not answer");
     retry_at_ = now;
