@@ -16,8 +16,8 @@ constexpr uint64_t kTicksPerSecond = 1s / kAdvanceInterval;
 // A timer that only ever moves earlier until it fires.
 class Alarm {
  public:
-  Alarm(Host& host, const std::function<void()>& ring)
-      : timer_(host.make_timer([this, ring] {
+  Alarm(Host& host, std::function<void()> ring)
+      : timer_(host.make_timer([this, ring = std::move(ring)] {
           when_ = MachineTime::max();
           ring();
         })) {}
@@ -48,7 +48,7 @@ class Barrier final : public Output, private Feeds::Observer {
         feeds_(host, hello_, follower_.view(), rules_, options_.both_holders, *this),
         schedule_((options_.mode == OutputMode::live ? Schedule::live : Schedule::complete)(
             {options_, follower_.view(), feeds_, rules_, delay_})),
-        ready_(host, on_ready),
+        ready_(host, std::move(on_ready)),
         fetch_(host, [this] { with_time([this](const Now& now) { fetch_missing(now); }); }),
         tick_(host, [this] { tick(); }) {
     tick_.set_no_later_than(host.now());

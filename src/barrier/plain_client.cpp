@@ -125,7 +125,8 @@ class PlainClient final : public Output {
     const bool streaming = options_.mode == OutputMode::live && answered_ && !ready_times_.empty();
     last_heard_ = own_silence ? now : std::max(last_heard_, link_->last_heard());
     const bool refused = !link_->up() && !link_->problem().empty();
-    const Duration limit = streaming ? kLiveSilence + connect_time_ : refused ? kRetryDelay : kSilence;
+    const Duration idle_limit = refused ? kRetryDelay : kSilence;
+    const Duration limit = streaming ? kLiveSilence + connect_time_ : idle_limit;
     if (now - last_heard_ > limit || (blind_ && now - moved_at_ > kSilence)) move_on();
     finder_.maintain({link_.get()}, now);
   }
@@ -161,9 +162,8 @@ class PlainClient final : public Output {
 
   Result<> take(const GroupFrame& frame, Bytes& payload) {
     if (!Entry{frame.header, payload}.intact()) return failure("it sent a damaged frame");
-    std::vector<Frame>& list = frame.use == FrameUse::member      ? building_.frames
-                               : frame.use == FrameUse::to_decode ? building_.to_decode
-                                                                  : building_.unaligned;
+    std::vector<Frame>& aside = frame.use == FrameUse::to_decode ? building_.to_decode : building_.unaligned;
+    std::vector<Frame>& list = frame.use == FrameUse::member ? building_.frames : aside;
     list.push_back({camera(frame.camera), frame.header, std::move(payload)});
     return {};
   }

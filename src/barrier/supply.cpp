@@ -156,6 +156,7 @@ std::optional<MachineTime> Supply::fetch_missing(MachineTime now, MachineTime ne
 
   RangeSet wanted = overdue_entries(now, *first, limit);
   std::vector<Holder*> by_lag;
+  by_lag.reserve(holders_.size());
   for (Holder& holder : holders_) by_lag.push_back(&holder);
   std::ranges::stable_sort(by_lag, {}, [&](const Holder* holder) {
     return std::pair(std::max(holder->store->lag(now), kPromptLag), holder->store != source_);

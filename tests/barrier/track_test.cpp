@@ -186,6 +186,15 @@ TEST(Track, ADropWaitsForTheBundleAndStillNamesLateFrames) {
   EXPECT_TRUE(behind.track().owes_nothing());
 }
 
+void assert_decodable(const LiveTrack& live) {
+  ASSERT_EQ(live.decoded.size(), live.released.size());
+  for (size_t at = 0; at < live.decoded.size(); ++at) {
+    const uint64_t index = live.decoded[at];
+    ASSERT_TRUE(std::ranges::binary_search(live.released, header_at(index).seq));
+    ASSERT_TRUE(index % kGop == 0 || (at > 0 && live.decoded[at - 1] == index - 1)) << "index " << index;
+  }
+}
+
 TEST(Track, EveryFrameIsNamedOnceAndIsDecodableThroughLossesAndRestarts) {
   constexpr uint64_t kFrames = 200;
   for (uint64_t seed = 0; seed < 300; ++seed) {
@@ -211,12 +220,7 @@ TEST(Track, EveryFrameIsNamedOnceAndIsDecodableThroughLossesAndRestarts) {
     }
     for (uint64_t seq = 0; seq < kFrames; ++seq) ASSERT_EQ(named[seq], 1) << "frame " << seq;
 
-    ASSERT_EQ(live.decoded.size(), live.released.size());
-    for (size_t at = 0; at < live.decoded.size(); ++at) {
-      const uint64_t index = live.decoded[at];
-      ASSERT_TRUE(std::ranges::binary_search(live.released, header_at(index).seq));
-      ASSERT_TRUE(index % kGop == 0 || (at > 0 && live.decoded[at - 1] == index - 1)) << "index " << index;
-    }
+    ASSERT_NO_FATAL_FAILURE(assert_decodable(live));
   }
 }
 
