@@ -144,7 +144,7 @@ void Take::write_bundle(CameraLog& log, Stamper& stamper, MachineTime now) {
     const CaptureTime capture = capture_of(frame);
     stamper.stamp(header, capture, frame.arrival, now);
     header.bundle_time = headers_[by_rank[0]].instant;
-    frame_problem_ = capture.problem;
+    frame_problem_ = frame.doubted ? "" : capture.problem;
     if ((capture.known() || capture.hint) && frame.key) timeline_.forget_before(frame.pts);
   }
 

@@ -44,6 +44,11 @@ void DecodeOrder::release(Frame frame, Released& out) {
   }
 }
 
+void DecodeOrder::forget_lead_in_before(ClusterTime time) {
+  if (progress_.next == Position{} && !held_.empty() && held_.rbegin()->second.frame.header.instant < time)
+    held_.clear();
+}
+
 std::optional<uint64_t> DecodeOrder::oldest_group() const {
   std::optional<uint64_t> oldest;
   for (const auto& [position, held] : held_) oldest = std::min(oldest.value_or(held.group), held.group);

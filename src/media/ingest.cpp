@@ -129,7 +129,7 @@ class Ingest {
   }
 
   Result<> add_sound(const Packet& packet) {
-    if (!pictures_) return {};
+    if (!pictures_ || !check_name(audio_name(options_.camera))) return {};
     Duration into_packet{};
     for (ByteView rest = packet.payload.view(); const auto frame = first_adts_frame(rest);) {
       rest = rest.subspan(frame->whole.size());
@@ -158,6 +158,7 @@ class Ingest {
     host_.log(severity, fmt::format("{}: {}{}", options_.camera, text, delay));
     if (severity == Severity::warning && pictures_ && !pictures_->doubt().empty() && !std::exchange(advised_, true)) {
       host_.log(severity, "this encoder command has the right timestamps:\n" + ffmpeg_command(options_));
+      if (const auto command = gstreamer_command(options_)) host_.log(severity, "and so has this:\n" + *command);
     }
   }
 

@@ -12,8 +12,10 @@ namespace framealign::media {
 namespace {
 
 constexpr std::string_view kStateFile = "record.state";
+constexpr std::string_view kDraftFile = "record.state.new";
 constexpr uint32_t kStateVersion = 1;
 constexpr Duration kCheckpointInterval = 1s;
+constexpr Duration kCatchUpWithin = 15s;
 
 struct FileState {
   Reel::State reel;
@@ -49,6 +51,8 @@ Result<Checkpoint> load_or_begin(const Selection& selection, const Destination& 
   const auto saved = load_cursor(to.folder / kStateFile);
   if (!saved) return tl::unexpected(saved.error());
   if (saved->empty()) {
+    std::error_code usually_absent;
+    std::filesystem::remove(to.folder / kDraftFile, usually_absent);
     Checkpoint fresh{.container = to.container, .with_sound = selection.with_sound};
     for (const std::string& camera : selection.cameras) fresh.files.push_back({.reel = {.camera = camera}});
     return to.create_empty().map([&] { return fresh; });
@@ -73,7 +77,7 @@ class Recorder {
 
   Result<> run() {
     MachineTime due = feed_.host().now() + kCheckpointInterval;
-    while (!feed_.stopping()) {
+    while (!done()) {
       const Group* group = feed_.next();
       if (group != nullptr) {
         if (auto taken = take(*group); !taken) return taken;
@@ -87,6 +91,18 @@ class Recorder {
   }
 
  private:
+  // A recording runs some seconds behind the show, and must still reach the moment at which it was stopped.
+  bool done() {
+    if (!feed_.stopping()) return false;
+    const std::optional<ClockReading> now = feed_.output().now();
+    if (!now || feed_.stopping_at_once()) return true;
+    if (!stopped_at_) {
+      stopped_at_ = now->estimate;
+      feed_.host().log(Severity::info, "recording up to this moment; a second signal stops it at once");
+    }
+    return instant_ >= *stopped_at_ || now->estimate > *stopped_at_ + kCatchUpWithin;
+  }
+
   std::vector<Reel::State> states() const {
     std::vector<Reel::State> states;
     states.reserve(state_.files.size());
@@ -142,7 +158,15 @@ class Recorder {
     return {};
   }
 
-  Result<> save() const { return save_cursor(to_.folder / kStateFile, wire::encode(state_)); }
+  // Synced before it is renamed, so that a power loss leaves the old checkpoint or the new one.
+  Result<> save() const {
+    uint64_t length = 0;
+    return write_at(to_.folder / kDraftFile, length, wire::encode(state_)).and_then([&]() -> Result<> {
+      std::error_code error;
+      std::filesystem::rename(to_.folder / kDraftFile, to_.folder / kStateFile, error);
+      return error ? failure("cannot replace {}: {}", kStateFile, error.message()) : Result<>();
+    });
+  }
 
   Feed& feed_;
   const Destination& to_;
@@ -152,6 +176,7 @@ class Recorder {
   std::optional<uint64_t> last_group_;
   ClusterTime instant_{};
   ClusterTime checkpoint_instant_{};
+  std::optional<ClusterTime> stopped_at_;
 };
 
 }  // namespace

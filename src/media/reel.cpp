@@ -10,6 +10,7 @@
 namespace framealign::media {
 namespace {
 
+constexpr Duration kLongestPause = 2s;  // between two frames of a camera that is running
 constexpr Duration kStepBack = 500ms;
 constexpr Duration kLongestHole = 1h;  // a sample's duration has 32 bits
 
@@ -54,6 +55,7 @@ std::optional<uint64_t> Reel::oldest_group() const {
 }
 
 std::vector<Reel::Passage> Reel::cut(ClusterTime now, bool last) {
+  pictures_.forget_lead_in_before(now - kLongestPause);
   if (state_.part == 0 && !last) {
     const auto first = std::ranges::find(pending_, false, &Pending::sound);
     const ClusterTime start = bounds_ ? bounds_->start : ClusterTime{};

@@ -35,7 +35,7 @@ Result<std::unique_ptr<Feed>> Feed::open(const Selection& selection, OutputOptio
     }
     feed->subscriber_ = std::move(subscriber);
     feed->signals_ = feed->subscriber_->host().watch_signals({SIGINT, SIGTERM}, [self = feed.get()](int /*signal*/) {
-      self->stopping_ = true;
+      ++self->signals_caught_;
       self->subscriber_->interrupt();
     });
     return feed;

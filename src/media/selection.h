@@ -37,7 +37,8 @@ class Feed {
   // Stops asking for the sound that has not come so far. A complete output waits some seconds
   // for a camera that does not exist, in case its first frames are still in an encoder.
   void drop_absent_sound();
-  bool stopping() const { return stopping_; }
+  bool stopping() const { return signals_caught_ > 0; }
+  bool stopping_at_once() const { return signals_caught_ > 1; }
   Selection::Place place_of(const Camera& camera) const { return places_.at(camera.name); }
   Output& output() { return subscriber_->output(); }
   Host& host() { return subscriber_->host(); }
@@ -48,7 +49,7 @@ class Feed {
   std::unique_ptr<Lookout> signals_;
   std::set<std::string, std::less<>> unheard_;
   std::string problem_;
-  bool stopping_ = false;
+  int signals_caught_ = 0;
 };
 
 }  // namespace framealign::media

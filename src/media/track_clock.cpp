@@ -26,11 +26,26 @@ ClusterTime SlotPicker::pick(const EntryHeader& header) {
   return slot;
 }
 
+int64_t TrackClock::fit_among_neighbours(int64_t pts, int64_t rank) const {
+  pts = std::max(pts, earlier_bundles_pts + 1 + rank);
+  for (int64_t other = 0; other < std::ssize(bundle_pts); ++other) {
+    const int64_t placed = bundle_pts[static_cast<size_t>(other)];
+    if (placed == kNever) continue;
+    pts = other < rank ? std::max(pts, placed + rank - other) : std::min(pts, placed + rank - other);
+  }
+  return pts;
+}
+
 Sample TrackClock::next(const EntryHeader& header, Bytes payload, int64_t pts, int64_t duration) {
-  if (header.bundle_offset == 0) earlier_bundles_pts = greatest_pts;
-  const int64_t lead = duration * nearest_multiple(header.decode_lead_us * 1us, header.rate.period());
-  last_dts = std::max(pts - lead, last_dts + 1);
-  pts = std::max({pts, last_dts, earlier_bundles_pts + 1 + static_cast<int64_t>(header.seq - header.bundle_first())});
+  if (header.bundle_offset == 0 || bundle_pts.size() != header.bundle_size) {
+    earlier_bundles_pts = greatest_pts;
+    bundle_pts.assign(header.bundle_size, kNever);
+  }
+  const uint64_t rank = header.seq - header.bundle_first();
+  const int64_t dts = pts - duration * nearest_multiple(header.decode_lead_us * 1us, header.rate.period());
+  pts = fit_among_neighbours(pts, static_cast<int64_t>(rank));
+  last_dts = std::max(std::min(dts, pts), last_dts + 1);
+  bundle_pts[rank] = pts = std::max(pts, last_dts);
   greatest_pts = std::max(greatest_pts, pts);
   return {.payload = std::move(payload), .pts = pts, .dts = last_dts, .duration = duration, .key = header.key};
 }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <limits>
+#include <vector>
 
 #include "wire/entry.h"
 
@@ -37,7 +38,11 @@ struct TrackClock {
   int64_t last_dts = kNever;
   int64_t greatest_pts = kNever;
   int64_t earlier_bundles_pts = kNever;
-  FRAMEALIGN_FIELDS(last_dts, greatest_pts, earlier_bundles_pts)
+  std::vector<int64_t> bundle_pts;  // in capture order; kNever for those yet to come
+  FRAMEALIGN_FIELDS(last_dts, greatest_pts, earlier_bundles_pts, bundle_pts)
+
+ private:
+  int64_t fit_among_neighbours(int64_t pts, int64_t rank) const;
 };
 
 }  // namespace framealign::media

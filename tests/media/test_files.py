@@ -83,8 +83,8 @@ class FilesTest(unittest.TestCase):
             self.assertGreater(len(self.pictures_in(recording / "stalled.mp4")), 0)
             recorder = studio.shell(record)
         end, last = start + 7, first + 7 * FPS + FPS // 2
-        time.sleep(max(end + 4 - time.time(), 0))
-        wait_until(lambda: studio.number_now() > last and self.reaches(recording / "late.mp4", last + FPS), "it is done")
+        before = size()
+        wait_until(lambda: size() > before and time.time() > end, "the recorder has gone on")
         recorder.terminate()
         self.assertEqual(recorder.wait(PATIENCE), 0)
 
@@ -115,11 +115,6 @@ class FilesTest(unittest.TestCase):
         self.assertIn("not empty", cluster.run("clip", "--to", str(cut), "--last-s", "1", "late").stderr)
         self.assertIn("other cameras", cluster.run("record", "--to", str(recording), "late").stderr)
 
-    def reaches(self, file: Path, number: int) -> bool:
-        luma = subprocess.run([*FFMPEG, "-v", "fatal", "-i", file, "-vf", number_reader(), "-f", "rawvideo", "-"],
-                              stdout=subprocess.PIPE).stdout
-        return bool(luma) and read_numbers(luma).max() >= number
-
     def rows_of(self, index: Path, reason: str) -> list[dict[str, str]]:
         return [row for row in csv.DictReader(index.read_text().splitlines()) if row["reason"] == reason]
 
@@ -133,8 +128,8 @@ class FilesTest(unittest.TestCase):
         wait_until(lambda: "not aligned" in studio.log_of("adrift"), "it is refused")
         recorder = studio.shell("exec framealign record --to recording --rewind-s 30 adrift")
         file = studio.folder / "recording/adrift.mp4"
-        goal = studio.number_now() + 5 * FPS
-        wait_until(lambda: file.exists() and self.reaches(file, goal), "the file grows")
+        goal = studio.number_now() + 6 * FPS
+        wait_until(lambda: file.exists() and studio.number_now() > goal, "the recording has begun")
         recorder.terminate()
         self.assertEqual(recorder.wait(PATIENCE), 0)
         clipped = cluster.run("clip", "--to", str(studio.folder / "clip"), "--last-s", "3", "adrift", "absent")

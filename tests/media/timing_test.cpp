@@ -1,7 +1,9 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <random>
 #include <set>
+#include <utility>
 
 #include "media/clock_history.h"
 #include "media/decode_clock.h"
@@ -117,6 +119,30 @@ TEST(SlotPicker, AFreeRunningCameraSlipsOnceAndNeverFlaps) {
       last = sample;
     }
     EXPECT_EQ(slips, 1);
+  }
+}
+
+TEST(TrackClock, TwoFramesInOneSlotKeepTheirOrderWhereverInABundleTheyMeet) {
+  constexpr std::array kRanks{3U, 1U, 0U, 2U};
+  for (uint64_t slip = 4; slip < 12; ++slip) {
+    TrackClock clock;
+    std::vector<int64_t> shown(16);
+    int64_t last_dts = TrackClock::kNever;
+    for (uint64_t index = 0; index < shown.size(); ++index) {
+      const uint64_t seq = index / 4 * 4 + kRanks[index % 4];
+      const EntryHeader header{.index = index,
+                               .seq = seq,
+                               .decode_lead_us = static_cast<uint32_t>((seq + 2 - index) * (kPeriod / 1us)),
+                               .bundle_offset = static_cast<uint8_t>(index % 4),
+                               .bundle_size = 4};
+      const auto wanted = static_cast<int64_t>(seq - (seq >= slip ? 1 : 0)) * 1500;
+      const Sample sample = clock.next(header, {}, wanted, 1500);
+      ASSERT_LT(std::exchange(last_dts, sample.dts), sample.dts);
+      ASSERT_LE(sample.dts, sample.pts);
+      ASSERT_LE(std::abs(sample.pts - wanted), 2) << slip << " " << seq;
+      shown[seq] = sample.pts;
+    }
+    EXPECT_EQ(std::ranges::adjacent_find(shown, std::greater_equal()), shown.end()) << slip;
   }
 }
 
