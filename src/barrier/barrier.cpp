@@ -172,8 +172,9 @@ class Barrier final : public Output, private Feeds::Observer {
   // hand-over, so the answer does not arrive during the next one.
   MachineTime next_tick_time(MachineTime machine) const {
     constexpr Duration kAfterHandOver = 1ms;
+    constexpr size_t kMostCamerasInStep = 64;  // larger answers, all at once, would swamp a store
     const auto now = read_time();
-    if (!now) return machine + kAdvanceInterval;
+    if (!now || feeds_.active().size() > kMostCamerasInStep) return machine + kAdvanceInterval;
     const ClusterTime step((now->cluster.estimate - delay_).time_since_epoch() / kAdvanceInterval * kAdvanceInterval);
     const ClusterTime instant = next_tick(follower_.view(), FrameRate{}, step + kAdvanceInterval);
     return std::clamp(now->when(instant + delay_ + kAfterHandOver), machine + kAdvanceInterval / 2,
