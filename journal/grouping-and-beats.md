@@ -43,10 +43,21 @@ The one seed that fails as built has a free-running camera that keeps step with 
 - **Sharing chained.** A tick gave way to an older family's, which had given way to a third, and moved 1.3 ms in all. Free-running
   cameras then filled five groups in 15.5 ms. One step now reaches 0.4 ms and the whole move stays under 0.5, which leaves room for a
   tick to follow its twin.
+- **Free-running cameras got in the way of both fixes.** One that passed for a housemate drew a genlocked family toward itself, and
+  a slow one that passed a 120 fps party re-phased its beat. Snapping now prefers parties of several cameras, and a glide skips whole ticks.
 - **"The largest family wins" does not hold still.** Sizes change, and a change would move instants under a cut-off agent. The
   oldest family wins.
 
+## Twelve hours
+
+`framealign sim scenarios/twelve-hours.toml` at commit 8dd52b5: seven rates, 86 handovers in one era, and all 29,251,924 genlocked
+exposures in one group. The worst age was 1403.8 ms, as in its first 25 minutes.
+
 ## Still open
+
+`framealign sim --explore 1500 --seed 20000` splits an exposure in 7 scenarios. Those traced in earlier batches were of two kinds. A lone
+genlocked camera cannot be told from a free-running one of nearly its rate. Or 59.94 fps meets another rate by chance, while one
+side's clock errs by more than the sharing reach: with no common period there is nothing to snap to.
 
 A new era starts with no beat. For the second that it takes to publish one, 25 and 30 fps cameras use separate nominal grids,
 and their shared exposures split. Carrying the beat across would need an agent to relate the two eras' times.

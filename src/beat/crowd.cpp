@@ -115,6 +115,7 @@ const Camera& Crowd::closest_to(const Camera& head) const {
 Fit Crowd::party_of(const Camera& head) const {
   Fit fit{.family = head.tempo.family, .line = head.line, .slowest = head.tempo.level, .fastest = head.tempo.level};
   size_t members = 0;
+  double slowest_odds = 0;
   double phase_weight = 0;
   double lateness = 0;
   double drift_weight = 0;
@@ -133,7 +134,8 @@ Fit Crowd::party_of(const Camera& head) const {
     ++members;
     fit.fastest = std::max(fit.fastest, other.tempo.level);
     fit.widest_bound = std::max(fit.widest_bound, other.bound);
-    if (other.tempo.level >= fit.slowest) continue;
+    if (std::pair(-other.tempo.level, kin.odds) <= std::pair(-fit.slowest, slowest_odds)) continue;
+    slowest_odds = kin.odds;
     fit.slowest = other.tempo.level;
     fit.line.origin = other.line.origin - from_seconds(kin.lateness);
   }
@@ -142,6 +144,8 @@ Fit Crowd::party_of(const Camera& head) const {
   fit.line.drift_error = std::min(head.line.drift_error, 1 / std::sqrt(drift_weight));
   fit.phase_doubt = from_seconds(fit.line.drift_error * kYoungFitSeconds);
   fit.majority = 2 * members > cameras_.size();
+  fit.genlocked = fit.majority && members > 1;
+  fit.fastest_in_house = fit.fastest;
   return fit;
 }
 

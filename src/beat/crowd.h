@@ -20,9 +20,11 @@ struct Fit {
   Line line;        // through an exposure of its slowest camera
   int slowest = 0;  // levels
   int fastest = 0;
+  int fastest_in_house = 0;
   Duration widest_bound{};
   Duration phase_doubt{};
   bool majority = false;         // the party is most of its family
+  bool genlocked = false;        // and more than one camera, so it is no accident
   bool settled = false;          // its rate has been measured
   bool someone_missing = false;  // a camera fell silent lately, so its agent may be cut off
 };

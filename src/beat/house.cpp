@@ -36,11 +36,18 @@ double common_period(const Fit& a, const Fit& b) {
 
 // Exposures that would coincide but for their agents' clock errors are taken to coincide.
 void snap(Party& party, std::span<const Party> older) {
+  const auto is_housemate = [&](const Party& other) { return &other == party.leader || other.leader == party.leader; };
+  // A free-running camera may pass for a housemate for a while, and must not pull two real ones apart.
+  const bool has_sure_mate =
+      std::ranges::any_of(older, [&](const Party& other) { return is_housemate(other) && other.fit.genlocked; });
+  const auto is_trusted = [&](const Party& other) {
+    return other.fit.genlocked || (!has_sure_mate && (&other == party.leader || !party.fit.genlocked));
+  };
   const Fit* anchor = nullptr;
   double period = 0;
   for (const Party& other : older) {
     const double common = common_period(other.fit, party.fit);
-    if (common <= period || (&other != party.leader && other.leader != party.leader)) continue;
+    if (common <= period || !is_housemate(other) || !is_trusted(other)) continue;
     anchor = &other.fit;
     period = common;
   }
@@ -62,7 +69,7 @@ bool Houses::admit(Party& leader, const Party& party, ClusterTime now) {
   } else if (!together_until_.contains(pair)) {
     return false;
   }
-  leader.fit.fastest = std::max(leader.fit.fastest, party.fit.fastest);
+  leader.fit.fastest_in_house = std::max(leader.fit.fastest_in_house, party.fit.fastest);
   leader.fit.widest_bound = std::max(leader.fit.widest_bound, party.fit.widest_bound);
   leader.fit.someone_missing |= party.fit.someone_missing;
   return true;

@@ -1,6 +1,7 @@
 #include "beat/schedule.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "core/limits.h"
 
@@ -44,7 +45,7 @@ Duration doubt_at(const Fit& fit, ClusterTime time) {
 Duration tolerance_of(const Fit& fit) {
   const Duration furthest_reach = 2 * fit.widest_bound - kPaddingInBounds;
   const Duration by_window = kHalfWindow - kLongestShift - kFitLag - furthest_reach;
-  const Duration by_neighbours = spacing_at(fit.family, std::max(fit.fastest, 0)) * 2 / 5 - kFitLag;
+  const Duration by_neighbours = spacing_at(fit.family, std::max(fit.fastest_in_house, 0)) * 2 / 5 - kFitLag;
   const Duration most = std::clamp(std::min(by_window, by_neighbours), kLeastTolerance, kMostTolerance);
   return fit.someone_missing ? most : most * 2 / 3;
 }
@@ -89,7 +90,9 @@ Line line_at(const Fit& fit, ClusterTime time, Duration error, double drift) {
 // groups into one period, and part two families whose segments change a few milliseconds apart.
 ClusterTime glide(Beat& beat, const Fit& fit, ClusterTime from, Duration error, double drift) {
   const BeatSegment old = stretch_at(&beat, beat.family, from).segment;
-  const Duration present = error_of(old, fit, from);
+  // Whole ticks of the fastest camera are jumped, which moves none of its instants.
+  const Duration tick = spacing_at(fit.family, std::max(fit.fastest, 0));
+  const Duration present = from_seconds(std::remainder(to_seconds(error_of(old, fit, from)), to_seconds(tick)));
   if (!old.settled || std::chrono::abs(error - present) <= kRoutineError) return from;
   write(beat, fit, line_at(fit, from, present, drift + to_seconds(error - present) / to_seconds(kGlideTime)), from);
   return from + kGlideTime;
