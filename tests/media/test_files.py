@@ -89,7 +89,8 @@ class FilesTest(unittest.TestCase):
         self.assertEqual(recorder.wait(PATIENCE), 0)
 
         start_text, end_text = (datetime.fromtimestamp(when).strftime("%H:%M:%S.%f") for when in (start, end))
-        clipped = cluster.run("clip", "--to", str(cut), "--format", "mov", "--start", start_text, "--end", end_text, *names)
+        clipped = cluster.run("clip", *names, "--to", str(cut), "--format", "mov", "--start", start_text,
+                              "--end", end_text)
         self.assertEqual(clipped.returncode, 0, clipped.stderr)
         self.assertEqual(len({self.start_of(cut / f"{stem}.mov") for stem in stems}), 1)
 
@@ -119,7 +120,8 @@ class FilesTest(unittest.TestCase):
         return [row for row in csv.DictReader(index.read_text().splitlines()) if row["reason"] == reason]
 
     def assert_hole_is_listed(self, index: Path) -> None:
-        self.assertGreater(sum(int(row["frames"]) for row in self.rows_of(index, "hole") if row["camera"] == "restarted"), FPS)
+        holes = [int(row["frames"]) for row in self.rows_of(index, "hole") if row["camera"] == "restarted"]
+        self.assertGreater(sum(holes), FPS)
 
     def test_an_unanchored_camera_is_recorded_and_clipped_whole(self) -> None:
         cluster = self.enterContext(Cluster())
@@ -138,7 +140,8 @@ class FilesTest(unittest.TestCase):
             numbers = [number for _, number in self.pictures_in(studio.folder / folder / "adrift.mp4")]
             self.assertGreater(len(numbers), least)
             self.assertEqual(numbers[:least], list(range(numbers[0], numbers[0] + least)))
-            self.assertEqual({row["in_file"] for row in self.rows_of(studio.folder / folder / "gaps.csv", "unsynced")}, {"yes"})
+            unsynced = self.rows_of(studio.folder / folder / "gaps.csv", "unsynced")
+            self.assertEqual({row["in_file"] for row in unsynced}, {"yes"})
 
 
 if __name__ == "__main__":

@@ -13,8 +13,8 @@ import numpy
 
 import framealign
 from cluster import PATIENCE, Cluster, wait_until
-from studio import (FFMPEG, FPS, KEEP_STAMPS, RTPBIN, WALL_CLOCK_INPUT, Camera, Machine, Studio, free_port, number_reader,
-                    read_numbers, shifted_clocks)
+from studio import (FFMPEG, FPS, KEEP_STAMPS, RTPBIN, WALL_CLOCK_INPUT, Camera, Machine, Studio, free_port,
+                    number_reader, read_numbers, shifted_clocks)
 
 Frames = dict[int, framealign.Frame]  # by the number in the picture
 TS_WRAP_S = 2**33 / 90000
@@ -78,7 +78,7 @@ class InputTest(unittest.TestCase):
         frames = self.watch(names, 5)
 
         by_number = [numbered(frames[name]) for name in names]
-        for number in range(max(map(min, by_number)), min(map(max, by_number)) - 4):
+        for number in range(max(min(shown) for shown in by_number), min(max(shown) for shown in by_number) - 4):
             self.assertEqual(len({camera[number].instant_ns for camera in by_number}), 1, number)
         for camera, shown in zip(cameras, by_number):
             self.assertGreater(len(shown), 3 * FPS)
@@ -117,7 +117,8 @@ class InputTest(unittest.TestCase):
             ("rtp", 20, {**plain, "-start_time_realtime 1": ""}, "whole number of frames"),
             ("rtp", 6, {"-start_time_realtime 1": ""}, "not this machine's time of day"),
             ("rtp", 6, {"-f rtp": "-rtpflags skip_rtcp -f rtp"}, "no RTCP sender reports"),
-            ("gstreamer", 20, {RTPBIN: "", " sync=false async=false r.send_rtcp": " r.send_rtcp"}, "rtcp-sync-send-time"),
+            ("gstreamer", 20, {RTPBIN: "", " sync=false async=false r.send_rtcp": " r.send_rtcp"},
+             "rtcp-sync-send-time"),
         ]
         cameras = [Camera(f"cam-{index}", via, lookahead=lookahead, gop=max(lookahead, 30), mistakes=mistakes)
                    for index, (via, lookahead, mistakes, _) in enumerate(cases)]
@@ -134,8 +135,8 @@ class InputTest(unittest.TestCase):
     def test_a_stream_from_beyond_loopback_is_unanchored(self) -> None:
         port = free_port()
         self.studio.shell(f"exec framealign ingest far --from udp://0.0.0.0:{port} 2>{self.studio.log_file('far')}")
-        self.studio.shell(self.cluster.run("ingest", "far", "--from", f"udp://127.0.0.1:{port}", "--print-command",
-                                           "ffmpeg").stdout.replace("ffmpeg", "ffmpeg -v fatal").replace("640x360", "128x72"))
+        printed = self.cluster.run("ingest", "far", "--from", f"udp://127.0.0.1:{port}", "--print-command", "ffmpeg")
+        self.studio.shell(printed.stdout.replace("ffmpeg", "ffmpeg -v fatal").replace("640x360", "128x72"))
         wait_until(lambda: "another host" in self.studio.log_of("far"), "it is refused")
         self.assertNotIn(": aligned", self.studio.log_of("far"))
 

@@ -21,16 +21,17 @@ class ServeTest(unittest.TestCase):
         self.studio.wait_until_aligned([camera.name for camera in cameras])
         return "framealign serve " + " ".join(camera.name for camera in cameras)
 
-    def mosaic(self, before: str, source: str, tiles: int, pictures: int, midway: Callable[[], None] = lambda: None) -> Any:
+    def mosaic(self, before: str, source: str, tiles: int, pictures: int,
+               midway: Callable[[], None] = lambda: None) -> Any:
         """Checks that the decoder saw no error, and that the pictures came evenly."""
         luma, times, log = (self.studio.folder / name for name in ("luma", "times", "log"))
         luma.write_bytes(b"")
         inputs = "".join(f"[0:p:{program + 1}:v]" for program in range(tiles))
         output = f"-fps_mode passthrough -enc_time_base 1:90000 -frames:v {pictures} -flush_packets 1"
         decoder = self.studio.shell(
-            f"{before} ffmpeg -y -v error -filter_complex_threads 1 -threads 1 -analyzeduration 1500000 {source} -filter_complex "
-            f"'{inputs}hstack={tiles},{number_reader(tiles)},split[a][b]' -map '[a]' {output} -f rawvideo {luma} "
-            f"-map '[b]' {output} -f framecrc {times} 2>{log}")
+            f"{before} ffmpeg -y -v error -filter_complex_threads 1 -threads 1 -analyzeduration 1500000 {source} "
+            f"-filter_complex '{inputs}hstack={tiles},{number_reader(tiles)},split[a][b]' "
+            f"-map '[a]' {output} -f rawvideo {luma} -map '[b]' {output} -f framecrc {times} 2>{log}")
         wait_until(lambda: luma.stat().st_size > 2 * FPS * tiles * NUMBER_BITS, "pictures come")
         midway()
         self.assertEqual(decoder.wait(PATIENCE), 0)
@@ -55,9 +56,9 @@ class ServeTest(unittest.TestCase):
         conductor = self.cluster.nodes[self.cluster.status()["conductor"]]
         self.assert_equal_and_unbroken(self.mosaic(f"{serve} | tee served.ts |", "-i -", 8, 8 * FPS, conductor.kill))
 
-        streams = subprocess.run(["ffprobe", "-v", "fatal", "-show_entries", "program=program_id:stream=codec_name", "-of",
-                                  "csv=p=0", self.studio.folder / "served.ts"], capture_output=True, text=True).stdout
-        self.assertRegex(streams, r"^1,h264\s+aac\s+2,h264")
+        streams = subprocess.run(["ffprobe", "-v", "fatal", "-show_entries", "program=program_id:stream=codec_name",
+                                  "-of", "csv=p=0", self.studio.folder / "served.ts"], capture_output=True, text=True)
+        self.assertRegex(streams.stdout, r"^1,h264\s+aac\s+2,h264")
 
     def test_free_running_cameras_give_one_steady_mosaic_over_srt_and_udp(self) -> None:
         cameras = [Camera(f"cam-{index}", phase=phase) for index, phase in enumerate((0, 0, 0, 0.2, 0.45, 0.8))]

@@ -107,7 +107,7 @@ class Studio:
         return round((raw_now() - self.start_ns) / (self.exposure_ns(FPS) - self.start_ns) * FPS)
 
     def shell(self, command: str, environment: dict[str, str] | None = None) -> subprocess.Popen[bytes]:
-        """Runs in the cluster's folder, with `framealign` on its path, as a process group that ends with the cluster."""
+        """Runs in the cluster's folder, with `framealign` on its path, as a group that ends with the cluster."""
         path = f"{self.cluster.program.parent}:{os.environ['PATH']}"
         process = subprocess.Popen(["bash", "-c", command], cwd=self.folder, stdin=subprocess.DEVNULL, process_group=0,
                                    env={**self.cluster.environment, "PATH": path, **(environment or {})})
@@ -157,8 +157,9 @@ class Studio:
         if camera.via == "pipe":
             os.mkfifo(self.folder / self.address_of(camera))
         self.ingests[camera.name] = self.shell(
-            f"exec framealign ingest {shlex.quote(camera.name)} --from {self.address_of(camera)} --codec {camera.codec} "
-            f"--socket {machine.socket} {camera.ingest_options} 2>{self.log_file(camera.name)}", machine.clocks)
+            f"exec framealign ingest {shlex.quote(camera.name)} --from {self.address_of(camera)} "
+            f"--codec {camera.codec} --socket {machine.socket} {camera.ingest_options} 2>{self.log_file(camera.name)}",
+            machine.clocks)
 
     def start_encoder(self, camera: Camera) -> None:
         command = self.gstreamer(camera) if camera.via == "gstreamer" else self.ffmpeg(camera)
@@ -177,8 +178,8 @@ class Studio:
                        "udp": f"{TS_MUXER} {address}?pkt_size=1316",
                        "srt": f"{TS_MUXER} {address}?latency=40000",
                        "rtp": f"{RTP_MUXER} {address} >/dev/null"}[camera.via]
-        return (f"{shlex.join(FFMPEG)} -v fatal -nostdin -f rawvideo -pix_fmt yuv420p -s {self.width}x{self.height} -probesize 32 "
-                f"{WALL_CLOCK_INPUT} -thread_queue_size 512 "
+        return (f"{shlex.join(FFMPEG)} -v fatal -nostdin -f rawvideo -pix_fmt yuv420p -s {self.width}x{self.height} "
+                f"-probesize 32 {WALL_CLOCK_INPUT} -thread_queue_size 512 "
                 f"-i 'udp://127.0.0.1:{camera.picture_port}?localaddr=127.0.0.1&fifo_size=0&buffer_size=4000000' "
                 f"{BEEPS if camera.audio else ''} {KEEP_STAMPS} -c:v {encoder} -b:v 500k {destination}")
 
