@@ -9,7 +9,7 @@ constexpr Duration kAnchorInterval = 1s;
 constexpr size_t kAnchorsKept = 4;
 constexpr uint32_t kGeneratedFormat = 0x304e4547;  // "GEN0"
 // Past these, as when the agent is paused for many minutes, the encoder drops frames up to a keyframe.
-constexpr size_t kMaxQueuedBytes = size_t{1} << 30;
+constexpr size_t kMaxQueuedBytes = size_t{8} << 30;
 constexpr size_t kMaxUnansweredFrames = size_t{1} << 16;
 
 }  // namespace
@@ -60,7 +60,10 @@ void CameraPlayer::on_connected() {
   if (!closed_ && !restarts_at_) open(context_.true_now());
 }
 
-void CameraPlayer::on_disconnected() { unanswered_.clear(); }
+void CameraPlayer::on_disconnected() {
+  unanswered_.clear();
+  opened_ = false;
+}
 
 Result<> CameraPlayer::on_taken(const FrameTaken& taken) {
   while (!unanswered_.empty() && unanswered_.front().tag < taken.tag) unanswered_.pop_front();
@@ -88,7 +91,7 @@ void CameraPlayer::wake() {
   if (!restarts_at_ && now >= next_anchor_) send_anchor(now);
   while (next_output() <= now) {
     if (!model_.next_bundle_due()) {
-      send(CloseCamera{});
+      if (opened_) send(CloseCamera{});
       closed_ = true;
       return;
     }
@@ -106,6 +109,7 @@ TrueTime CameraPlayer::next_output() const {
 }
 
 void CameraPlayer::open(TrueTime now) {
+  opened_ = context_.link != nullptr;
   send(OpenCamera{.name = camera_.name,
                   .rate = camera_.rate,
                   .format = kGeneratedFormat,

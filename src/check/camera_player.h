@@ -61,6 +61,7 @@ class CameraPlayer {
   TrueTime held_until_{};
   std::optional<TrueTime> restarts_at_;
   TrueTime next_anchor_{};
+  bool opened_ = false;  // on the present link
   bool closed_ = false;
   bool awaits_keyframe_ = true;
 

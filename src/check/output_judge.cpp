@@ -10,8 +10,6 @@ constexpr Duration kMaxEarly = 12ms;  // a frame's place in its window, and the 
 constexpr Duration kHandOverSlack = 100ms;
 constexpr Duration kTimeToSubscribe = 1s;
 constexpr Duration kInstantError = 2 * kHalfWindow + 1ms;
-// A machine that has not heard of a new era goes on in the old one, so a recorder gets the two out of true order.
-constexpr Duration kEraOverlap = 2min;
 constexpr double kMaxTimebaseError = 600e-6;
 // An automatic delay that moves no faster than this cannot be seen.
 constexpr double kMaxDelaySlew = 0.02;

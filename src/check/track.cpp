@@ -112,6 +112,12 @@ bool Track::all_accounted_for() {
 const Span* Track::subscription_of(const Fact& fact) const {
   for (const Span& span : subscriptions_) {
     if (fact.captured < span.from || fact.captured > span.until) continue;
+    // A machine that has not heard of a new era stamps frames that are before any subscription begun in it.
+    if (faults_.cluster().trouble.overlaps({span.from - kEraOverlap, span.from}) &&
+        faults_.machine(ledger_.info().machine).outages.overlaps({span.from, span.from}) &&
+        ledger_.clock_in_doubt({fact.captured, fact.handed})) {
+      return nullptr;
+    }
     const bool at_an_edge = fact.captured - kGuessError < span.from || fact.captured + kGuessError > span.until;
     return at_an_edge && ledger_.clock_in_doubt({fact.captured, fact.handed}) ? nullptr : &span;
   }
@@ -154,7 +160,9 @@ bool Track::follow_gop(const Fact& fact, bool released) {
     first_hole_ = std::min(first_hole_, fact.index);
   }
   // A B-frame leaves before its reference does, and the output's own fault can come between them.
-  const bool interrupted = !released && output_.faults.trouble.overlaps({fact.captured, findings_.now});
+  // So can the close of a recorder whose cluster never comes back.
+  const bool stranded = !output_.live() && faults_.cluster().trouble.overlaps({kNever, kNever});
+  const bool interrupted = !released && (stranded || output_.faults.trouble.overlaps({fact.captured, findings_.now}));
   if (was_whole && last_released_ && *last_released_ >= first_hole_ && !interrupted) {
     findings_.report(Breach::undecodable, output_.received, "{}: decode index {} was released, but not one before it",
                      describe(fact), *last_released_);
@@ -194,10 +202,11 @@ bool Track::is_timely(const Fact& fact) const {
 }
 
 void Track::check_late_mark(const Fact& fact) {
-  // An automatic delay may have shrunk since this frame was due.
+  // A frame that is late by less than a period may be there by the next group, which then has nothing to mark. An
+  // automatic delay may have shrunk since this frame was due.
   const TrueTime due = fact.captured + output_.delay + (output_.info.delay ? 0s : kHandOverSlack);
   const Span waiting{fact.captured - ledger_.period(), fact.handed};
-  if (fact.handed < due + kHalfWindow + findings_.reference_error ||
+  if (fact.handed < due + kHalfWindow + ledger_.period() + findings_.reference_error ||
       late_marks_.overlaps({fact.captured, fact.captured}))
     return;
   if (ledger_.clock_in_doubt(waiting) || output_.faults.trouble.overlaps({due, due + kHandOverSlack})) return;
