@@ -12,7 +12,7 @@ ClusterBlock draw_cluster(Dice& dice) {
   cluster.nodes = dice.one_of<uint32_t>({2, 3, 3, 3, 3, 3, 3, 4, 4, 5, 5, 7});
   if (dice.chance(0.1)) cluster.drift_ppm = exactly(dice.one_of({-200.0, 0.0, 200.0}));
   if (dice.chance(0.2)) cluster.link_mbps = 25000;
-  if (dice.chance(0.15)) cluster.history_s = dice.whole(8, 20);
+  if (dice.chance(0.25)) cluster.history_s = dice.whole(8, 20);
   return cluster;
 }
 

@@ -49,6 +49,7 @@ void draw_details(Dice& dice, Event& event) {
   const bool on_node = event.target.kind == TargetKind::node;
   if ((event.kind == kill || event.kind == power_loss) && on_node) {
     event.disk = dice.one_of({DiskFate::kept, DiskFate::kept, DiskFate::empty, DiskFate::old, DiskFate::corrupt});
+    if (event.kind == kill && event.target.selection <= Selection::all && dice.chance(0.2)) event.notice_s = 3;
   } else if (event.kind == partition) {
     if (on_node) event.from = dice.one_of({Peers::all, Peers::all, Peers::nodes, Peers::machines, Peers::outputs});
     event.one_way = dice.chance(0.35);

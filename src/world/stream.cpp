@@ -13,6 +13,7 @@ constexpr size_t kSegmentBytes = size_t{64} << 10;
 constexpr double kSegmentBytesPerMbps = 1250;  // 10 ms of a slow lane
 constexpr size_t kSendBufferBytes = size_t{256} << 10;
 constexpr size_t kWindowBytes = size_t{4} << 20;
+constexpr double kFastestFarMbps = 2000;
 constexpr size_t kUnacknowledgedBytes = size_t{64} << 10;  // what still gets through once the way back is cut
 constexpr Duration kLocalDelay = 20us;
 constexpr Duration kLossProbe = 10ms;
@@ -96,8 +97,14 @@ void Stream::transmit() {
   }
 }
 
+// As tuned kernels do, it grows with the distance, so that a long path is not also a slow one.
+uint64_t Stream::window() const {
+  const double mbps = from_.up.capped() ? std::min(from_.up.mbps, kFastestFarMbps) : kFastestFarMbps;
+  return kWindowBytes + static_cast<uint64_t>(to_seconds(from_.up.delay + to_.down.delay) * mbps * 1e6 / 8);
+}
+
 size_t Stream::sendable_bytes() {
-  uint64_t limit = std::min(flushed_, consumed_ + kWindowBytes);
+  uint64_t limit = std::min(flushed_, consumed_ + window());
   if (to_.reaches(from_)) {
     acknowledged_ = transmitted_;
   } else if (acknowledged_ + kUnacknowledgedBytes < limit) {

@@ -72,6 +72,7 @@ class Stream {
   };
 
   void transmit();
+  uint64_t window() const;
   size_t sendable_bytes();
   void launch(size_t bytes, bool closes);
   Duration retransmission_delay(size_t bytes);
