@@ -44,7 +44,7 @@ class LiveSchedule final : public Schedule {
     if (std::max(away, parts_.feeds.least_lag(now.machine)) > kOwnFaultLag) {
       parts_.rules.own_fault = now.cluster.estimate - parts_.delay + kAdvanceInterval;
     }
-    if (parts_.options.auto_delay) follow_cameras(now, std::min(away, kAdvanceInterval));
+    if (parts_.options.auto_delay) follow_cameras(now);
   }
 
   bool on_notices(const Now& /*now*/) override { return false; }
@@ -67,7 +67,7 @@ class LiveSchedule final : public Schedule {
     if (instant > latest_due) return {.retry = now.when(instant + parts_.delay)};
 
     const ClusterTime too_old = too_old_at(now.cluster);
-    if (instant > too_old) return {Seal{instant, instant + parts_.delay}};
+    if (instant > too_old) return {seal_on_time(instant)};
     const ClusterTime swept = std::min(too_old, latest_due);
     parts_.rules.own_fault = std::max(parts_.rules.own_fault, swept);
     return {Seal{swept, swept + parts_.delay, true}};
@@ -127,7 +127,16 @@ class LiveSchedule final : public Schedule {
     return std::min(release <= tick + period / 4 ? release : tick, start);
   }
 
-  void follow_cameras(const Now& now, Duration elapsed) {
+  // An automatic delay moves a little with each group, so it takes no step after a pause.
+  Seal seal_on_time(ClusterTime instant) {
+    const Seal seal{instant, instant + parts_.delay};
+    if (parts_.options.auto_delay) {
+      parts_.delay = slew_delay(parts_.delay, target_delay_, std::min(instant - parts_.rules.sealed, kAdvanceInterval));
+    }
+    return seal;
+  }
+
+  void follow_cameras(const Now& now) {
     const bool choosing_first_delay = listening_until_ && now.machine >= *listening_until_;
     if (choosing_first_delay || now.machine >= next_second_) {
       next_second_ = now.machine + 1s;
@@ -143,7 +152,6 @@ class LiveSchedule final : public Schedule {
       if (choosing_first_delay && all_heard) jump_to_target(now);
       if (choosing_first_delay) listening_until_.reset();
     }
-    if (!listening_until_) parts_.delay = slew_delay(parts_.delay, target_delay_, elapsed);
   }
 
   // Nothing has been shown yet, so the delay may jump.
