@@ -10,6 +10,7 @@ namespace {
 using enum EventKind;
 
 constexpr double kShortestShowSeconds = 7;
+constexpr double kFlappingSeconds = 20;
 constexpr double kLargestDriftChangePpm = 20;
 
 EventKind draw_kind(Dice& dice) {
@@ -91,6 +92,19 @@ void draw_sequence(Dice& dice, Scenario& scenario) {
   }
 }
 
+// One node fails again and again. That is still one node, so every ruling applies to each failure and each return.
+void draw_flapping(Dice& dice, Scenario& scenario) {
+  Event event{
+      .at_s = dice.decimal(0, 2),
+      .kind = dice.one_of({kill, power_loss, pause, partition, congest, throttle, throttle, slow_disk, full_disk}),
+      .for_s = dice.magnitude(0.03, 3)};
+  event.target.first = event.target.last = dice.whole(0, scenario.cluster.nodes - 1);
+  event.every_s = Dice::to_thousandths(*event.for_s + dice.magnitude(0.05, 3));
+  draw_details(dice, event);
+  scenario.events.push_back(event);
+  scenario.duration_s = kFlappingSeconds;
+}
+
 // Each fault tends to land just as another begins or ends.
 void draw_storm(Dice& dice, Scenario& scenario) {
   for (uint32_t left = dice.whole(2, 12); left > 0; --left) {
@@ -121,7 +135,11 @@ void leave_unfinished(Dice& dice, Scenario& scenario) {
 }  // namespace
 
 void draw_faults(Dice& dice, Scenario& scenario) {
-  if (dice.chance(0.4)) {
+  if (dice.chance(0.15)) {
+    draw_flapping(dice, scenario);
+    return;
+  }
+  if (dice.chance(0.35)) {
     draw_sequence(dice, scenario);
   } else if (dice.chance(0.95)) {
     draw_storm(dice, scenario);
