@@ -221,9 +221,10 @@ class Barrier final : public Output, private Feeds::Observer {
 
   void fetch_missing(const Now& now) {
     for (Feed* feed : feeds_.active()) {
-      if (!feed->supply.first_on_offer()) continue;
-      const auto again =
-          feed->supply.fetch_missing(now.machine, schedule_->needed_by(feed->track, now), schedule_->fetch_limit());
+      const auto missing = feed->supply.first_on_offer();
+      if (!missing) continue;
+      const MachineTime needed_by = schedule_->needed_by(feed->track.time_before(*missing), now);
+      const auto again = feed->supply.fetch_missing(now.machine, needed_by, schedule_->fetch_limit());
       // The next tick looks anyway.
       if (again && *again < now.machine + kAdvanceInterval) fetch_.set_no_later_than(*again);
     }

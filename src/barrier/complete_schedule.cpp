@@ -39,7 +39,7 @@ class CompleteSchedule final : public Schedule {
     return wanted_until(now) > asked_until_ + std::max(read_ahead() / 4, 2 * kAdvanceInterval);
   }
 
-  MachineTime needed_by(const Track& /*track*/, const Now& /*now*/) const override { return MachineTime::max(); }
+  MachineTime needed_by(ClusterTime /*instant*/, const Now& /*now*/) const override { return MachineTime::max(); }
   size_t fetch_limit() const override { return kFetchLimit; }
 
   void tick(const Now& now) override { review(now, false); }

@@ -34,8 +34,8 @@ class LiveSchedule final : public Schedule {
   }
   bool wants_more_credit(const Now& /*now*/) override { return false; }
 
-  MachineTime needed_by(const Track& track, const Now& now) const override {
-    return now.when(track.newest_time() + parts_.delay - kFetchBeforeDue);
+  MachineTime needed_by(ClusterTime instant, const Now& now) const override {
+    return now.when(instant + parts_.delay - kFetchBeforeDue);
   }
   size_t fetch_limit() const override { return kFetchLimit; }
 

@@ -50,7 +50,7 @@ class Schedule {
   virtual void prepare(Track& track) = 0;
   virtual Credit credit(const Now& now) = 0;
   virtual bool wants_more_credit(const Now& now) = 0;  // before the next regular Advance
-  virtual MachineTime needed_by(const Track& track, const Now& now) const = 0;
+  virtual MachineTime needed_by(ClusterTime instant, const Now& now) const = 0;
   virtual size_t fetch_limit() const = 0;
 
   virtual void tick(const Now& now) = 0;

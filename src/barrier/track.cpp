@@ -60,8 +60,10 @@ size_t Track::in_hand_before(Position position) const {
   return static_cast<size_t>(found - hand_.begin());
 }
 
-ClusterTime Track::newest_time() const {
-  return hand_.empty() ? state_.progress.last_time : hand_.back().entry.header.bundle_time;
+ClusterTime Track::time_before(Position position) const {
+  const bool is_newest = hand_.empty() || hand_.back().entry.header.position() < position;
+  const size_t before = is_newest ? hand_.size() : in_hand_before(position);
+  return before == 0 ? state_.progress.last_time : hand_[before - 1].entry.header.bundle_time;
 }
 
 void Track::give_up_before(Position position, GapReason reason) {

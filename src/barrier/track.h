@@ -69,7 +69,7 @@ class Track {
   const TrackState& state() const { return state_; }
   const RangeSet& dropped() const { return dropped_; }
   size_t in_hand_before(Position position) const;
-  ClusterTime newest_time() const;
+  ClusterTime time_before(Position position) const;  // of the last entry in hand before it
 
  private:
   struct InHand {
