@@ -117,6 +117,7 @@ class Track {
   GapReason given_up_reason_ = GapReason::late;
   ClusterTime given_up_through_{};
   ClusterTime marked_late_at_{};
+  ClusterTime latest_missed_{};  // of the frames that the present group names as late
   std::optional<Outlook> outlook_;
 };
 

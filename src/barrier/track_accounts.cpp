@@ -41,7 +41,7 @@ bool Track::seal(Group& group, RunId newest_run, bool blind) {
     }
   }
   const size_t frames_before = group.frames.size();
-  const size_t gaps_before = group.gaps.size();
+  latest_missed_ = {};
   account_through(instant, group);
   retire_windows(instant, newest_run, blind);
 
@@ -51,9 +51,7 @@ bool Track::seal(Group& group, RunId newest_run, bool blind) {
   const bool behind = progress.last_time + progress.rate.period() * 3 / 4 <= instant &&
                       progress.next() >= given_up_before_ && !knows_next_frame(newest_run);
   // A frame can miss its instant and still arrive before the next group. That group must then bear the mark.
-  const auto gaps = std::span(group.gaps).subspan(gaps_before);
-  const bool unmarked =
-      marked_late_at_ < progress.last_time && std::ranges::find(gaps, GapReason::late, &Gap::reason) != gaps.end();
+  const bool unmarked = marked_late_at_ < latest_missed_;
   if (behind || unmarked) marked_late_at_ = instant;
   return behind || unmarked;
 }
@@ -139,6 +137,7 @@ void Track::carry_out(Walk& walk, const InHand& item, Verdict verdict, Group& gr
   if (verdict.fate == Fate::ignore) return;
   if (verdict.fate == Fate::gap) {
     add_gap(group, header.run, header.seq, header.seq, verdict.reason);
+    if (verdict.reason == GapReason::late) latest_missed_ = header.instant;
     if (rules_.keep_unaligned && item.has_payload) group.unaligned.push_back({&camera_, header, item.entry.payload});
     return;
   }
@@ -178,7 +177,9 @@ void Track::name_hole(const Progress& progress, const Hole& hole, Group& group) 
   if (const ClusterTime to = state_.windows.back().to; same_run && to < hole.reach) {
     end = std::min(end, progress.seq + most_frames_in(to - progress.last_time, hole.rate));
   }
-  if (first < end) add_gap(group, hole.resume.run, first, end - 1, reason);
+  if (first >= end) return;
+  add_gap(group, hole.resume.run, first, end - 1, reason);
+  if (reason == GapReason::late) latest_missed_ = hole.due - hole.rate.period();
 }
 
 // A tenure numbers its runs without holes, so each run that we have heard of vouches for those before it.
