@@ -1,0 +1,135 @@
+"""Promises that are judged from the frames that encoders sent: what became of each."""
+import bisect
+from collections import defaultdict
+
+from .cue import NEVER
+from .excuses import Excuses
+from .ledger import EDGE, Frame, Ledger, View
+from .record import Audit
+from .verdict import Verdict
+from .wire import MS, SECOND
+
+# A frame must reach a node 100 ms before it is due. The rest is for the way from the encoder to the node.
+TIMELY_BY = 120 * MS
+LONGEST_FREEZE = 2 * SECOND
+COPIES = 2
+
+
+def check_acknowledged(ledger: Ledger, excuses: Excuses, verdict: Verdict) -> None:
+    for gops in ledger.gops.values():
+        for gop in gops:
+            for frame in gop:
+                if frame.camera.spare and frame.sent.at < excuses.spare_may_start() - SECOND:
+                    verdict.expect("one owner", frame.taken is None, frame, "was taken from a second agent")
+                elif frame.saved_at != NEVER:
+                    verdict.expect("acknowledged", True)
+                    if not excuses.source(frame, frame.saved_at):
+                        verdict.measure("acknowledged", frame.saved_at - frame.sent.at)
+                elif not excuses.died_with_agent(frame) and not excuses.name_not_granted(frame, gop[0]):
+                    # A restart takes with it the rest of a bundle, without which its first frames have no numbers.
+                    verdict.expect("acknowledged", frame.ready_at == NEVER, frame, "was never acknowledged")
+
+
+def check_two_disks(ledger: Ledger, verdict: Verdict) -> None:
+    crashes: dict[int, list[Audit]] = defaultdict(list)
+    for audit in ledger.everywhere(Audit):
+        crashes[audit.at].append(audit)
+    for crashed_at, audits in crashes.items():
+        for digest, frame in ledger.frames.items():
+            if frame.taken is None or frame.saved_at > crashed_at:
+                continue
+            run, position = frame.taken.run, frame.taken.position
+            holders = [audit.node for audit in audits if any(
+                run == span[0] and span[1] <= position < span[2] for span in audit.held.get(frame.camera.name, []))]
+            verdict.expect("two disks", len(holders) >= COPIES, frame, "is held by", holders)
+            if read := [audit.read[digest] for audit in audits if digest in audit.read]:
+                verdict.expect("two disks", read.count(digest) >= COPIES and set(read) <= {0, digest},
+                               frame, "was read back as", read)
+
+
+def check_exactly_once(view: View, verdict: Verdict) -> None:
+    name = view.output.name
+    for frame in view.repeats:
+        verdict.expect("exactly once", False, name, "got twice", frame)
+    for _gop, inside in view.subscribed_gops():
+        for frame in inside:
+            released, gaps = frame in view.released, view.gaps_naming(frame)
+            if frame.saved_at != NEVER or released:
+                verdict.expect("exactly once", released + len(gaps) == 1, name, frame, "released:", released, gaps)
+            if frame.sent.doubted:
+                verdict.expect("no guess", not released, name, "got", frame)
+
+
+def check_decodable(ledger: Ledger, view: View, excuses: Excuses, verdict: Verdict) -> None:
+    """B-frames go out before their reference, so only an output's own fault or a drop can come between them."""
+    ends = {(camera, end) for camera, _start, end in view.subscriptions()}
+    for camera in {camera for camera, _end in ends}:
+        for gop in ledger.gops.get(camera, []):
+            hole = None
+            for frame in gop:
+                if frame not in view.released:
+                    hole = hole or frame
+                elif hole and hole.sent.capture > frame.sent.capture and (
+                        excuses.output(view, view.released[frame].at, hole.sent.capture + view.output.delay)
+                        or any(name == camera and frame.sent.capture - 2 * EDGE <= end <= hole.sent.capture
+                               for name, end in ends)):
+                    continue
+                else:
+                    verdict.expect("decodable", hole is None, view.output.name, "got", frame, "without", hole)
+
+
+def owed(view: View) -> list[Frame]:
+    """The subscribed frames with no earlier hole in their GOP. A hole is judged once, where it begins."""
+    frames = []
+    for gop, inside in view.subscribed_gops():
+        for frame in gop:
+            if frame in inside and not frame.sent.doubted:
+                frames.append(frame)
+            if frame not in view.released:
+                break
+    return frames
+
+
+def check_timely(view: View, excuses: Excuses, verdict: Verdict) -> None:
+    name, delay = view.output.name, view.output.delay
+    shown: dict[str, list[tuple[int, int]]] = defaultdict(list)
+    for frame, group in view.released.items():
+        shown[frame.camera.name].append((frame.sent.capture, group.at))
+    for frame in owed(view):
+        due = frame.sent.capture + delay
+        earliest_due = due - frame.camera.b_frames * (frame.camera.exposure(1) - frame.camera.exposure(0))
+        if frame.taken is None or frame.ready_at + frame.machine.round_trip > earliest_due - TIMELY_BY:
+            continue
+        group_at = view.released[frame].at if frame in view.released else due
+        if excuses.source(frame, due) or excuses.output(view, earliest_due, max(due, group_at)):
+            continue
+        verdict.expect("timely", frame in view.released, name, "did not get", frame, *view.gaps_naming(frame))
+        pictures = shown[frame.camera.name]
+        for _capture, moved_at in pictures[(place := bisect.bisect(pictures, (frame.sent.capture, 0))):place + 1]:
+            verdict.measure("failover", moved_at - due)
+            verdict.expect("failover", moved_at - due <= LONGEST_FREEZE, name, "froze at", frame)
+
+
+def check_marked_late(ledger: Ledger, view: View, excuses: Excuses, verdict: Verdict) -> None:
+    marks: dict[str, list[int]] = defaultdict(list)
+    for group in view.groups:
+        if group.late and (time := ledger.true_time(group)):
+            for camera in group.late:
+                marks[camera].append(time)
+    for _gop, inside in view.subscribed_gops():
+        for frame in inside:
+            capture, times = frame.sent.capture, marks[frame.camera.name]
+            due = capture + view.output.delay
+            if frame.taken and frame.sent.at > due + EDGE and not (
+                    excuses.source(frame, due) or excuses.output(view, due, due + EDGE)):
+                period = frame.camera.exposure(1) - frame.camera.exposure(0)
+                marked = bisect.bisect(times, capture + period + EDGE) > bisect.bisect(times, capture - EDGE)
+                verdict.expect("marked late", marked, view.output.name, "has no mark for", frame)
+
+
+def check_recorded(view: View, excuses: Excuses, verdict: Verdict) -> None:
+    for frame in owed(view):
+        gaps = view.gaps_naming(frame)
+        own_clock = [gap.reason for gap in gaps] == ["unsynced"] and excuses.source(frame, frame.sent.at)
+        if frame.saved_at != NEVER and not own_clock:
+            verdict.expect("recorded", frame in view.released, view.output.name, "did not get", frame, *gaps)

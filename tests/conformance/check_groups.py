@@ -1,0 +1,115 @@
+"""Promises that can be judged from the groups that outputs got."""
+from collections import defaultdict
+
+from .excuses import Excuses
+from .ledger import WINDOW, Frame, Ledger, View, of_kind
+from .plan import nanoseconds
+from .record import Asked, Group
+from .verdict import Verdict
+from .wire import MS, SECOND
+
+MOST_AGE = 1500 * MS
+# Half a window, the agent's and the output's clock bounds, and what a plain client's node allows for the wire.
+MOST_EARLY = 12 * MS
+MOST_GROUPS_A_PERIOD = 4
+LONGEST_FOUR_WINDOW_PERIOD = 21 * MS
+HEED_WITHIN = 2 * SECOND
+
+
+def check_contents(ledger: Ledger, view: View, verdict: Verdict) -> None:
+    name = view.output.name
+    for group in view.groups:
+        captures = []
+        for released in group.frames:
+            frame = ledger.frames.get(released.hash)
+            sent_as = frame and frame.taken and (frame.camera.name, frame.taken.run, frame.taken.seq)
+            verdict.expect("exact", sent_as == released[:3], name, released, "was sent as", sent_as)
+            captures += [frame.sent.capture] if frame else []
+            if released.camera in group.late:
+                verdict.expect("marked late", False, name, "has", released, "and marks its camera late")
+        if captures:
+            spread = max(captures) - min(captures)
+            verdict.measure("aligned", spread)
+            verdict.expect("aligned", spread <= WINDOW, name, "group", group.number, "spans", spread)
+
+
+def check_order(view: View, verdict: Verdict) -> None:
+    name = view.output.name
+    for before, after in zip(view.groups, view.groups[1:]):
+        verdict.expect("ordered", after.instant > before.instant and after.number == before.number + 1
+                       and after.era >= before.era, name, before[:4], "then", after[:4])
+    latest: dict[str, Frame] = {}
+    for frame in view.released:
+        previous = latest.get(frame.camera.name)
+        if previous and previous.sent.capture >= frame.sent.capture:
+            verdict.expect("ordered", False, name, "got", frame, "after", previous)
+        latest[frame.camera.name] = frame
+
+
+def check_age(view: View, excuses: Excuses, verdict: Verdict) -> None:
+    name = view.output.name
+    for frame, group in view.released.items():
+        age = group.at - frame.sent.capture
+        if age > MOST_AGE and excuses.held_up(view, frame.sent.capture + view.output.delay, group.at):
+            continue
+        verdict.measure("on time", age)
+        verdict.expect("on time", age <= MOST_AGE, name, "got", frame, "at age", age)
+        early = view.output.delay - age
+        verdict.measure("no shift", early)
+        if early > MOST_EARLY:
+            verdict.expect("no shift", False, name, "got", frame, "early by", early)
+
+
+def check_subscriptions(ledger: Ledger, view: View, excuses: Excuses, verdict: Verdict) -> None:
+    """Without this, an output could meet the other promises by leaving cameras out."""
+    name, changes = view.output.name, [group for group in view.groups if group.added or group.dropped]
+    requests = of_kind(Asked, view.rows)
+    first_capture = min(frame.sent.capture for frame in ledger.frames.values())
+    verdict.expect("subscriptions", bool(requests), name, "never started")
+    for request in requests:
+        for camera in request.add + request.drop:
+            answer = next((group for group in changes if group.at >= request.at
+                           and camera in (group.added if camera in request.add else group.dropped)), None)
+            heeded_at = (answer.at if answer else view.groups[-1].at if view.groups else 2 * request.at)
+            if answer and view.output.complete:
+                heeded_at = (ledger.true_time(answer) or first_capture) + nanoseconds(view.output.rewind_s)
+            wait = heeded_at - max(request.at, first_capture)
+            if not excuses.outage(request.at, heeded_at) and not excuses.output(view, request.at, heeded_at):
+                verdict.measure("subscriptions", wait)
+                verdict.expect("subscriptions", wait <= HEED_WITHIN, name, "waited", wait, "for", camera)
+    for group in changes:
+        for camera in group.dropped:
+            verdict.expect("subscriptions", any(camera in request.drop for request in requests), name, "lost", camera)
+
+
+def one_group_for_each_frame(ledger: Ledger, verdict: Verdict) -> dict[Frame, Group]:
+    groups: dict[Frame, Group] = {}
+    for view in ledger.views:
+        for frame, group in view.released.items():
+            verdict.expect("no shift", groups.setdefault(frame, group).instant == group.instant,
+                           frame, "has two instants")
+    in_order = sorted(groups, key=lambda frame: frame.sent.capture)
+    for before, after in zip(in_order, in_order[1:]):
+        jump = groups[after].instant - groups[before].instant - (after.sent.capture - before.sent.capture)
+        if abs(jump) > WINDOW and groups[before].era == groups[after].era:
+            verdict.expect("no shift", False, "instants jump by", jump, "from", before, "to", after)
+    return groups
+
+
+def check_grouping(groups: dict[Frame, Group], excuses: Excuses, verdict: Verdict) -> None:
+    exposures: dict[int, dict[int, Frame]] = defaultdict(dict)
+    instants: dict[tuple[int, int], set[int]] = defaultdict(set)
+    for frame, group in groups.items():
+        if not excuses.source(frame, frame.sent.at):
+            if frame.camera.genlocked:
+                exposures[frame.sent.capture][group.instant] = frame
+            if not frame.machine.round_trip:
+                instants[frame.camera.rate].add(group.instant)
+    for by_instant in exposures.values():
+        verdict.expect("genlock", len(by_instant) == 1, *(f"{frame} at {at};" for at, frame in by_instant.items()))
+    for (frames, seconds), taken in instants.items():
+        period = seconds * SECOND // frames
+        most = MOST_GROUPS_A_PERIOD * -(-period // LONGEST_FOUR_WINDOW_PERIOD)
+        in_order = sorted(taken)
+        for first, one_too_many in zip(in_order, in_order[most:]):
+            verdict.expect("four groups", one_too_many - first > period - MS, f"{frames}/{seconds} fps from", first)

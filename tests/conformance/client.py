@@ -1,0 +1,31 @@
+"""Runs one client of a run as a process of its own: ROLE FOLDER NAME [ARGUMENT...]."""
+import gc
+import sys
+from pathlib import Path
+
+from . import library_client, refusals, store_reader
+from .encoder import Encoders
+from .plain_client import PlainClient
+from .record import load_plan
+
+
+def main(role: str, path: str, name: str, *arguments: str) -> None:
+    gc.disable()  # A collection would show up as the product's lateness.
+    folder = Path(path)
+    plan = load_plan(folder)
+    machines = {machine.name: machine for machine in plan.machines}
+    outputs = {output.name: output for output in plan.outputs}
+    if role == "encoders":
+        Encoders(folder, plan, machines[name]).run(arguments[0])
+    elif role == "plain":
+        PlainClient(folder, outputs[name]).run(list(arguments))
+    elif role == "library":
+        library_client.record_standard_input(folder, outputs[name])
+    elif role == "audit":
+        store_reader.audit(folder, plan, name, arguments[0], int(arguments[1]))
+    else:
+        refusals.send_bad_input(folder, arguments[0])
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])

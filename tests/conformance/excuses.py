@@ -1,0 +1,109 @@
+"""The only things that excuse a missed promise, as docs/promises.md lists them. One node's fault is not among them."""
+import bisect
+import itertools
+from collections import defaultdict
+
+from .cue import NEVER
+from .ledger import Frame, Ledger, View, of_kind
+from .record import Fault, Moved
+from .starvation import EVERYTHING
+from .wire import MS, SECOND
+
+MACHINE_RECOVERS = 5 * SECOND
+OUTPUT_RECOVERS = 2 * SECOND
+NODE_RECOVERS = 3 * SECOND
+CLUSTER_RECOVERS = 10 * SECOND
+UNSAVED_AT_A_CRASH = 3 * SECOND
+SLOWEST_FAILOVER = 90 * MS
+# Frames travel to an output this long before they are due.
+LEAD = 250 * MS
+FORGETFUL = ("kill", "restart", "power_loss", "destroy")
+HARMLESS = ("bad_input", "copy_disk", "join", "crashed")
+Span = tuple[int, int]
+
+
+class Spans:
+    def __init__(self, spans: list[Span]) -> None:
+        spans = sorted(spans)
+        self._starts = [start for start, _end in spans]
+        self._ends: list[int] = list(itertools.accumulate((end for _start, end in spans), max))
+
+    def touch(self, start: int, end: int) -> bool:
+        count = bisect.bisect(self._starts, end)
+        return count > 0 and self._ends[count - 1] >= start
+
+
+class Excuses:
+    """With `starvation` off, only planned faults count."""
+
+    def __init__(self, ledger: Ledger, starvation: bool) -> None:
+        self._faults: dict[str, list[Fault]] = defaultdict(list)
+        for fault in ledger.faults:
+            if fault.kind not in HARMLESS and (starvation or fault.kind != "starved"):
+                self._faults[fault.target].append(fault._replace(end=NEVER) if fault.kind == "destroy" else fault)
+        plan = ledger.plan
+        clients = {machine.name for machine in plan.machines} | {output.name for output in plan.outputs}
+        nodes = [name for name in self._faults if name not in clients and name != EVERYTHING]
+        self._outages = Spans(self._find_outages(nodes))
+        self._machines = {machine.name: Spans(self._spans(machine.name, MACHINE_RECOVERS)) for machine in plan.machines}
+        self._outputs = {view.output.name: Spans(self._output_spans(view)) for view in ledger.views}
+        self._stopped = {output.name: Spans(self._spans(output.name, 0)) for output in plan.outputs}
+        self._ledger = ledger
+
+    def _spans(self, target: str, recovery: int) -> list[Span]:
+        """A starved process has nothing to recover: it only waited."""
+        return [(fault.start, fault.end + (0 if fault.kind == "starved" else recovery))
+                for fault in self._faults[target] + self._faults[EVERYTHING]]
+
+    def _find_outages(self, nodes: list[str]) -> list[Span]:
+        outages = [(fault.start, fault.end + NODE_RECOVERS + CLUSTER_RECOVERS)
+                   for node in nodes for fault in self._faults[node] if fault.kind == "blackout"]
+        down = [(fault, fault.end + (0 if fault.kind == "starved" else NODE_RECOVERS))
+                for node in nodes for fault in self._faults[node]]
+        for (one, one_end), (other, other_end) in itertools.combinations(down, 2):
+            start, end = max(one.start, other.start), min(one_end, other_end)
+            if one.target != other.target and start <= end:
+                outages.append((start, end + (0 if "starved" in (one.kind, other.kind) else CLUSTER_RECOVERS)))
+        return outages
+
+    def _output_spans(self, view: View) -> list[Span]:
+        slow_moves = [(move.since, move.at) for move in of_kind(Moved, view.rows)
+                      if move.at - move.since > SLOWEST_FAILOVER]
+        return self._spans(view.output.name, OUTPUT_RECOVERS) + slow_moves
+
+    def outage(self, start: int, end: int) -> bool:
+        return self._outages.touch(start, end)
+
+    def source(self, frame: Frame, until: int) -> bool:
+        """Its own machine, or more than one node, was in trouble between its capture and then."""
+        start = frame.sent.capture
+        return self._machines[frame.machine.name].touch(start, until) or self.outage(start, until)
+
+    def output(self, view: View, start: int, end: int) -> bool:
+        return self._outputs[view.output.name].touch(start - LEAD, end)
+
+    def held_up(self, view: View, start: int, end: int) -> bool:
+        """The output's own process stood still, so the time at which it got a group cannot be told."""
+        return self._stopped[view.output.name].touch(start, end)
+
+    def died_with_agent(self, frame: Frame) -> bool:
+        """An agent keeps its backlog in memory."""
+        return any(fault.kind in FORGETFUL and frame.sent.at <= fault.end and self._still_held(frame, fault)
+                   for fault in self._faults[frame.machine.name])
+
+    def _still_held(self, frame: Frame, crash: Fault) -> bool:
+        if crash.kind == "restart":
+            return frame.taken is None and frame.sent.at >= crash.start - SECOND
+        return frame.sent.at >= crash.start - UNSAVED_AT_A_CRASH
+
+    def name_not_granted(self, frame: Frame, keyframe: Frame) -> bool:
+        """An agent that has just started, or a spare, takes frames from its first keyframe after it has the name."""
+        if frame.taken is not None:
+            return False
+        if frame.camera.spare:
+            return keyframe.sent.at < self.spare_may_start() + MACHINE_RECOVERS
+        return any(fault.kind in FORGETFUL and fault.start <= keyframe.sent.at <= fault.end + MACHINE_RECOVERS
+                   for fault in self._faults[frame.machine.name])
+
+    def spare_may_start(self) -> int:
+        return min((fault.start for fault in self._ledger.faults if fault.kind == "destroy"), default=NEVER)

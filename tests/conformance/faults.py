@@ -1,0 +1,145 @@
+"""Applies a plan's events. Each is a generator that yields whenever it waits, so that faults can overlap."""
+import json
+import shutil
+import signal
+import subprocess
+from collections.abc import Callable, Iterator
+
+from .plan import SEATS, Event, nanoseconds
+from .record import Fault
+from .stage import STUDIO, Process, Stage
+from .wire import now
+
+Steps = Iterator[None]
+CONDUCTOR = "conductor"
+DAMAGED_PLACES = 200
+DAMAGED_SPAN = 64 << 20
+
+
+def until(time: int) -> Steps:
+    while now() < time:
+        yield
+
+
+def finished(process: Process) -> Steps:
+    while process.poll() is None:
+        yield
+
+
+class Faults:
+    def __init__(self, stage: Stage) -> None:
+        self._stage = stage
+        self._network = stage.network
+
+    def apply(self, event: Event, at: int) -> Steps:
+        yield from until(at)
+        target = event.target
+        if target == CONDUCTOR:
+            status = self._stage.command("status", "--json", stdout=subprocess.PIPE)
+            yield from finished(status)
+            target = json.loads(status.communicate()[0])["conductor"]
+        act: Callable[[str, Event], Steps] = getattr(self, event.kind)
+        start = now()
+        yield from act(target, event)
+        self._stage.rows.write(Fault(event.kind, target, start, now()))
+
+    def kill(self, target: str, event: Event) -> Steps:
+        yield from finished(self._stage.stop(target))
+        yield from self._come_back(target, event)
+
+    def restart(self, target: str, event: Event) -> Steps:
+        yield from finished(self._stage.stop(target, signal.SIGTERM))
+        yield from self._come_back(target, event)
+
+    def power_loss(self, target: str, event: Event) -> Steps:
+        yield from self._switch_off([target])
+        yield from self._come_back(target, event)
+        self._network.heal(target)
+
+    def destroy(self, target: str, _event: Event) -> Steps:
+        yield from self._switch_off([target])
+
+    def pause(self, target: str, event: Event) -> Steps:
+        self._stage.processes[target].send_signal(signal.SIGSTOP)
+        yield from self._last(event)
+        self._stage.processes[target].send_signal(signal.SIGCONT)
+
+    def cut(self, target: str, event: Event, inward: bool = True, outward: bool = True) -> Steps:
+        self._network.cut(target, inward, outward)
+        yield from self._last(event)
+        self._network.heal(target)
+
+    def deafen(self, target: str, event: Event) -> Steps:
+        return self.cut(target, event, outward=False)
+
+    def mute(self, target: str, event: Event) -> Steps:
+        return self.cut(target, event, inward=False)
+
+    def drain(self, target: str, _event: Event) -> Steps:
+        command = self._stage.command("drain", target)
+        node = self._stage.processes.pop(target)
+        yield from finished(command)
+        node.kill()
+        shutil.rmtree(self._stage.ring(target).parent)
+        del self._stage.addresses[target]
+        if command.returncode != 0:
+            self._stage.rows.write(Fault("crashed", "drain", now(), now()))
+
+    def blackout(self, _target: str, event: Event) -> Steps:
+        yield from self.crash_and_audit()
+        yield from self._last(event)
+        for node in self._stage.addresses:
+            self._stage.start(node)
+            self._network.heal(node)
+
+    def join(self, target: str, _event: Event) -> Steps:
+        self._stage.add_node(target)
+        self._stage.start(target)
+        yield
+
+    def copy_disk(self, target: str, _event: Event) -> Steps:
+        ring = self._stage.ring(target)
+        yield from finished(subprocess.Popen(["cp", "--sparse=always", ring, ring.with_suffix(".old")]))
+
+    def bad_input(self, target: str, _event: Event) -> Steps:
+        yield from finished(self._stage.client(STUDIO, "refusals", target, self._stage.addresses[target]))
+
+    def crash_and_audit(self) -> Steps:
+        """Each node is then read alone, so that nothing can be repaired or served from memory."""
+        stage, nodes = self._stage, list(self._stage.addresses)
+        crashed_at = now()
+        yield from self._switch_off(nodes)
+        for together in [nodes] if stage.plan.namespaces else [[node] for node in nodes]:
+            for node in together:
+                stage.start(node)
+            for auditor in [stage.client(node, "audit", node, stage.addresses[node], str(crashed_at))
+                            for node in together]:
+                yield from finished(auditor)
+            yield from self._switch_off(together)
+
+    def _switch_off(self, hosts: list[str]) -> Steps:
+        """Peers hear nothing: no reset and no end of stream."""
+        for host in hosts:
+            self._stage.processes[host].send_signal(signal.SIGSTOP)
+        for host in hosts:
+            self._network.cut(host)
+            yield from finished(self._stage.stop(host))
+            if host in SEATS:
+                self._network.forget_connections(host)
+
+    def _last(self, event: Event) -> Steps:
+        return until(now() + nanoseconds(event.for_s))
+
+    def _come_back(self, target: str, event: Event) -> Steps:
+        ring = self._stage.ring(target)
+        if event.disk == "wiped":
+            shutil.rmtree(ring.parent)
+        elif event.disk == "old":
+            ring.with_suffix(".old").replace(ring)
+        elif event.disk == "corrupt":
+            with ring.open("r+b") as file:
+                for _ in range(DAMAGED_PLACES):
+                    file.seek(self._stage.random.randrange(DAMAGED_SPAN))
+                    file.write(self._stage.random.randbytes(8))
+        yield from self._last(event)
+        self._stage.start(target)

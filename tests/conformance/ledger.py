@@ -1,0 +1,143 @@
+"""Joins a record's rows: each frame with its name and acknowledgement, and each output with what it was given."""
+import bisect
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import TypeVar
+
+from .cue import NEVER
+from .plan import Camera, Machine, Output
+from .record import Fault, Gap, Group, Record, Row, Saved, Sent, Taken
+from .wire import MS
+
+R = TypeVar("R")
+
+WINDOW = 8_300_000
+# Which side of a subscription's first or last group a frame falls on is open within one window.
+EDGE = WINDOW + MS
+LONG_GAP = 10_000
+
+
+@dataclass(eq=False, slots=True)
+class Frame:
+    sent: Sent
+    camera: Camera
+    machine: Machine
+    taken: Taken | None = None
+    saved_at: int = NEVER
+    ready_at: int = NEVER  # When the last frame of its bundle left the encoder.
+
+    def __str__(self) -> str:
+        name = f"{self.taken.run:x}#{self.taken.seq}" if self.taken else "untaken"
+        return f"{self.camera.name} {name} captured at {self.sent.capture}, sent at {self.sent.at}"
+
+
+def of_kind(kind: type[R], rows: list[Row]) -> list[R]:
+    return [row for row in rows if isinstance(row, kind)]
+
+
+class Ledger:
+    def __init__(self, record: Record) -> None:
+        self.plan = record.plan
+        self.rows = record.rows
+        self.faults = self.everywhere(Fault)
+        self.frames: dict[int, Frame] = {}
+        self.gops: dict[str, list[list[Frame]]] = defaultdict(list)  # Each in decode order.
+        for machine in self.plan.machines:
+            self._add_machine(machine)
+        self.views = [View(self, output) for output in self.plan.outputs]
+        self._instants = sorted({(group.era, group.instant): frame.sent.capture
+                                 for view in self.views for frame, group in view.released.items()}.items())
+
+    def everywhere(self, kind: type[R]) -> list[R]:
+        return [row for rows in self.rows.values() for row in of_kind(kind, rows)]
+
+    def true_time(self, group: Group) -> int | None:
+        """Of a group's instant, going by the nearest frame of its era that any output got."""
+        place = bisect.bisect(self._instants, ((group.era, group.instant), 0))
+        near = [(abs(group.instant - instant), capture + group.instant - instant)
+                for (era, instant), capture in self._instants[max(0, place - 1):place + 1] if era == group.era]
+        return min(near)[1] if near else None
+
+    def _add_machine(self, machine: Machine) -> None:
+        rows = self.rows.get(machine.name, [])
+        cameras = {camera.name: camera for camera in machine.cameras}
+        bundles: dict[str, list[Frame]] = defaultdict(list)
+        for sent in of_kind(Sent, rows):
+            frame = self.frames[sent.hash] = Frame(sent, cameras[sent.camera], machine)
+            if sent.key:
+                self.gops[sent.camera].append([])
+                bundles[sent.camera] = []
+            self.gops[sent.camera][-1].append(frame)
+            bundles[sent.camera].append(frame)
+            for member in bundles.pop(sent.camera) if sent.ends_bundle else []:
+                member.ready_at = sent.at
+        by_position = {}
+        for taken in of_kind(Taken, rows):
+            frame = self.frames[taken.hash]
+            frame.taken = taken
+            by_position[frame.camera.name, taken.run, taken.position] = frame
+        for saved in of_kind(Saved, rows):
+            for position in range(saved.first, saved.end):
+                if acknowledged := by_position.get((saved.camera, saved.run, position)):
+                    acknowledged.saved_at = min(acknowledged.saved_at, saved.at)
+
+
+class View:
+    """What one output got."""
+
+    def __init__(self, ledger: Ledger, output: Output) -> None:
+        self.output = output
+        self.rows = ledger.rows.get(output.name, [])
+        self.groups = self._without_reprints(of_kind(Group, self.rows), ledger.faults)
+        self.released: dict[Frame, Group] = {}
+        self.repeats: list[Frame] = []
+        self._gaps_by_frame: dict[tuple[str, int, int], list[Gap]] = defaultdict(list)
+        self._long_gaps: dict[tuple[str, int], list[Gap]] = defaultdict(list)
+        self._ledger = ledger
+        for group in self.groups:
+            for gap in group.gaps:
+                self._add_gap(gap)
+            for released in group.frames:
+                if (frame := ledger.frames.get(released.hash)) in self.released:
+                    self.repeats.append(ledger.frames[released.hash])
+                elif frame:
+                    self.released[frame] = group
+
+    def _without_reprints(self, groups: list[Group], faults: list[Fault]) -> list[Group]:
+        """A `watch` that is killed outright may print its last group again. The first printing is the one it kept."""
+        kills = [fault for fault in faults if fault.kind == "kill" and fault.target == self.output.name]
+        return [before for before, after in zip(groups, groups[1:]) if before.number != after.number
+                or not any(before.at <= kill.end <= after.at for kill in kills)] + groups[-1:]
+
+    def _add_gap(self, gap: Gap) -> None:
+        if gap.last_seq - gap.first_seq > LONG_GAP:
+            self._long_gaps[gap.camera, gap.run].append(gap)
+        else:
+            for seq in range(gap.first_seq, gap.last_seq + 1):
+                self._gaps_by_frame[gap.camera, gap.run, seq].append(gap)
+
+    def gaps_naming(self, frame: Frame) -> list[Gap]:
+        taken = frame.taken
+        if taken is None:
+            return []
+        camera = frame.camera.name
+        return self._gaps_by_frame.get((camera, taken.run, taken.seq), []) + [
+            gap for gap in self._long_gaps.get((camera, taken.run), []) if gap.first_seq <= taken.seq <= gap.last_seq]
+
+    def subscriptions(self) -> Iterator[tuple[str, int, int]]:
+        """Each camera, with the capture times that are certainly inside."""
+        since: dict[str, int] = {}
+        for group in self.groups:
+            if group.added or group.dropped:
+                time = self._ledger.true_time(group) or group.at - self.output.delay
+                yield from ((camera, since.pop(camera), time - EDGE) for camera in group.dropped if camera in since)
+                since = {camera: time + EDGE for camera in group.added} | since
+        yield from ((camera, start, NEVER) for camera, start in since.items())
+
+    def subscribed_gops(self) -> Iterator[tuple[list[Frame], list[Frame]]]:
+        """Each GOP that a subscription touches, with its frames that are inside."""
+        for camera, start, end in self.subscriptions():
+            for gop in self._ledger.gops.get(camera, []):
+                if inside := [frame for frame in gop if start <= frame.sent.capture < end]:
+                    yield gop, inside

@@ -1,0 +1,97 @@
+"""Where a run's processes live: on loopback, or each host in a network namespace behind a router that can cut it."""
+import socket
+import subprocess
+import sys
+
+# A child must not outlive a runner that is killed outright.
+DIES_WITH_PARENT = ["setpriv", "--pdeathsig", "KILL"]
+OWN_NAMESPACES = ["unshare", "--user", "--map-root-user", "--net"]
+NODE_PORT = 7400
+ALLOW_ROUTED_LOOPBACK = "echo 1 > /proc/sys/net/ipv4/conf/all/route_localnet"
+DEVICE_SETTINGS = "arp off mtu 60000 txqueuelen 10000 up"
+SHARED_MAC = "address 02:00:00:00:00:01"
+
+
+def python_module(name: str) -> list[str]:
+    return [sys.executable, "-B", "-m", f"{__package__}.{name}"]
+
+
+def shell(script: str, prefix: list[str] | None = None) -> None:
+    subprocess.run([*(prefix or []), "sh", "-ec", script], check=True)
+
+
+class Network:
+    """Loopback, which needs no privilege and cannot be cut."""
+
+    def add_host(self, host: str, round_trip: int = 0) -> None:
+        pass
+
+    def node_address(self, host: str) -> str:
+        with socket.socket() as probe:
+            probe.bind(("127.0.0.1", 0))
+            return f"127.0.0.1:{probe.getsockname()[1]}"
+
+    def enter(self, host: str) -> list[str]:
+        """What to put before a command so that it runs on that host."""
+        return []
+
+    def cut(self, host: str, inward: bool = True, outward: bool = True) -> None:
+        pass
+
+    def heal(self, host: str) -> None:
+        pass
+
+    def forget_connections(self, host: str) -> None:
+        pass
+
+
+class Namespaces(Network):
+    """This process's own namespace is the router. Hosts keep loopback addresses, so the cluster needs no keys."""
+
+    def __init__(self) -> None:
+        self._addresses: dict[str, str] = {}
+        self._holders: dict[str, subprocess.Popen[bytes]] = {}
+        self._rules: dict[str, list[str]] = {}
+        shell(f"{ALLOW_ROUTED_LOOPBACK}; echo 1 > /proc/sys/net/ipv4/ip_forward")
+
+    def add_host(self, host: str, round_trip: int = 0) -> None:
+        address = self._addresses.setdefault(host, f"127.1.0.{len(self._addresses) + 1}")
+        holder = self._holders[host] = self._start(["unshare", "--net", "sh", "-c", "echo; exec sleep infinity"])
+        if round_trip:
+            self._start([*python_module("delay_line"), str(round_trip // 2), f"to-{host}", "cable"])
+        else:
+            shell(f"ip link add name to-{host} {SHARED_MAC} type veth peer name cable {SHARED_MAC}")
+        shell(f"ip link set dev cable netns {holder.pid}; ip link set dev to-{host} {DEVICE_SETTINGS};"
+              f"ip route add {address} dev to-{host}")
+        shell(f"{ALLOW_ROUTED_LOOPBACK}; ip link set dev lo up; ip address flush dev lo;"
+              f"ip address add {address}/32 dev cable scope global; ip link set dev cable {DEVICE_SETTINGS};"
+              f"ip route add default dev cable src {address}", self.enter(host))
+
+    def node_address(self, host: str) -> str:
+        return f"{self._addresses[host]}:{NODE_PORT}"
+
+    def enter(self, host: str) -> list[str]:
+        return ["nsenter", "--net", "--target", str(self._holders[host].pid)]
+
+    def cut(self, host: str, inward: bool = True, outward: bool = True) -> None:
+        self.heal(host)
+        self._rules[host] = [f"to {self._addresses[host]}"] * inward + [f"from {self._addresses[host]}"] * outward
+        shell(";".join(f"ip rule add {rule} blackhole" for rule in self._rules[host]))
+
+    def heal(self, host: str) -> None:
+        if rules := self._rules.pop(host, []):
+            shell(";".join(f"ip rule delete {rule} blackhole" for rule in rules))
+
+    def forget_connections(self, host: str) -> None:
+        """Gives the host a new network stack, as a reboot does. No peer is told."""
+        shell(f"ip link delete dev to-{host}")
+        self._holders[host].kill()
+        self._holders[host].wait()
+        self.add_host(host)
+
+    @staticmethod
+    def _start(command: list[str]) -> "subprocess.Popen[bytes]":
+        process = subprocess.Popen(DIES_WITH_PARENT + command, stdout=subprocess.PIPE, start_new_session=True)
+        assert process.stdout is not None
+        process.stdout.readline()
+        return process

@@ -1,0 +1,82 @@
+"""What a run consists of. Times ending in _s count from the start of capture."""
+from dataclasses import dataclass, field
+
+from .wire import MS, SECOND
+
+DEFAULT_DELAY = 1400 * MS
+SEATS = ("a", "b", "c")
+
+
+def nanoseconds(seconds: float) -> int:
+    return round(seconds * SECOND)
+
+
+@dataclass
+class Camera:
+    name: str
+    rate: tuple[int, int]
+    mbps: float
+    buffer: int
+    gop: int
+    b_frames: int
+    genlocked: bool
+    phase: int
+    drift_ppb: int
+    wrap_bits: int
+    spare: bool = False
+    restarts_s: list[float] = field(default_factory=list)
+    stalls_s: list[tuple[float, float]] = field(default_factory=list)
+    doubts_s: list[tuple[float, float]] = field(default_factory=list)
+
+    def exposure(self, number: int) -> int:
+        """Whole numbers only, so that genlocked cameras of different rates agree to the nanosecond."""
+        frames, seconds = self.rate
+        return self.phase + number * seconds * (SECOND + self.drift_ppb) // frames
+
+    def exposure_after(self, time: int) -> int:
+        frames, seconds = self.rate
+        return (time - self.phase) * frames // (seconds * (SECOND + self.drift_ppb)) + 1
+
+
+@dataclass
+class Machine:
+    name: str
+    cameras: list[Camera]
+    round_trip: int = 0
+    clock_offset_s: int = 0
+
+
+@dataclass
+class Output:
+    name: str
+    cameras: list[str]
+    plain: bool
+    complete: bool = False
+    delay: int = DEFAULT_DELAY
+    start_s: float | None = None  # None: before capture
+    rewind_s: float = 0
+    keeps_cursor: bool = False
+    changes: list[tuple[float, list[str], list[str]]] = field(default_factory=list)  # when, add, drop
+
+
+@dataclass
+class Event:
+    kind: str
+    target: str
+    at_s: float
+    for_s: float = 0
+    disk: str = "kept"
+
+
+@dataclass
+class Plan:
+    name: str
+    seed: int
+    duration_s: float
+    machines: list[Machine]
+    outputs: list[Output]
+    events: list[Event]
+    namespaces: bool = True
+
+    def cameras(self) -> list[Camera]:
+        return [camera for machine in self.machines for camera in machine.cameras]

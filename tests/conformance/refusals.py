@@ -1,0 +1,53 @@
+"""Bad input, sent to the run's own nodes while the show goes on. Each must get a Goodbye, and harm nobody."""
+from pathlib import Path
+
+from .record import Refusal, Writer
+from .wire import ENVELOPE, MS, SECOND, Link, Purpose, Type, connect, hello, message, now, pack, pack_names, pack_str
+
+TIME_LIMIT = 5 * SECOND
+MOST_PAYLOAD = 30 << 20
+MOST_CAMERAS = 16_384
+
+
+def watch(cameras: list[str], delay: int = 1400 * MS, cursor: bytes = b"") -> bytes:
+    options = pack("?q?qqq???", False, delay, False, 0, 0, 75 * SECOND, False, False, False)
+    return hello(Purpose.WATCH, "bad") + message(
+        Type.WATCH, pack("I", 1) + pack_names(cameras) + options + pack_str(cursor))
+
+
+BAD_INPUT = {
+    "a later version": hello(Purpose.WATCH, "bad", version=2),
+    "an unknown purpose": hello(99, "bad"),
+    "no Hello": message(Type.READY),
+    "an unknown type": hello(Purpose.READ, "bad") + message(200),
+    "a write on a reader's link": hello(Purpose.READ, "bad") + message(Type.PUT, bytes(101)),
+    "a body cut short": hello(Purpose.READ, "bad") + message(Type.LOOKUP, b"\1"),
+    "a payload over 30 MiB": hello(Purpose.READ, "bad") + ENVELOPE.pack(Type.PUT, MOST_PAYLOAD + 1),
+    "a name of 129 bytes": watch(["x" * 129]),
+    "a name with a control character": watch(["a\nb"]),
+    "an empty name": watch([""]),
+    "too many cameras": watch([f"c{number}" for number in range(MOST_CAMERAS + 1)]),
+    "a delay over 1,480 ms": watch(["x"], delay=1481 * MS),
+    "a delay under 20 ms": watch(["x"], delay=19 * MS),
+    "a damaged cursor": watch(["x"], cursor=pack("IIQ", 0x55434146, 1, 0) + bytes(40)),
+}
+
+
+def is_refused(address: str, data: bytes) -> bool:
+    link = Link(connect(address, TIME_LIMIT / SECOND))
+    deadline = now() + TIME_LIMIT
+    with link.stream:
+        try:
+            link.stream.sendall(data)
+            while now() < deadline:
+                if any(answer.kind == Type.GOODBYE for answer in link.receive(deadline - now())):
+                    return True
+        except OSError:
+            pass
+    return False
+
+
+def send_bad_input(folder: Path, address: str) -> None:
+    rows = Writer(folder, "refusals")
+    for what, data in BAD_INPUT.items():
+        rows.write(Refusal(what, is_refused(address, data)))

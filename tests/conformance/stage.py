@@ -1,0 +1,125 @@
+"""Starts and stops a run's processes: real nodes and agents, and this suite's clients."""
+import random
+import signal
+import subprocess
+from pathlib import Path
+from typing import IO
+
+from .library_client import watch_arguments
+from .network import DIES_WITH_PARENT, Namespaces, Network, python_module
+from .plan import SEATS, Machine, Output, Plan
+from .record import RUNNER, Asked, Writer
+from .wire import now
+
+STUDIO = "studio"
+DECLARED_ASYMMETRY_MS = 3
+RING_SLACK = 1.3
+SMALLEST_RING_GB = 0.3
+PIPE_BYTES = 1 << 20
+Process = subprocess.Popen[bytes]
+
+
+class Stage:
+    def __init__(self, program: Path, folder: Path, plan: Plan, remote_nodes: list[str], keys: Path | None) -> None:
+        self.program = program
+        self.folder = folder
+        self.plan = plan
+        self.rows = Writer(folder, RUNNER)
+        self.random = random.Random(plan.seed)
+        self.network = Namespaces() if plan.namespaces else Network()
+        self.addresses = dict(zip(SEATS, remote_nodes))
+        self.processes: dict[str, Process] = {}
+        self.helpers: dict[str, Process] = {}  # A machine's encoders, or the reader of an output's printout.
+        self._keys = keys
+        self.network.add_host(STUDIO)
+        for machine in plan.machines:
+            self.network.add_host(machine.name, machine.round_trip)
+        for seat in SEATS[len(remote_nodes):]:
+            self.add_node(seat)
+
+    def add_node(self, node: str) -> None:
+        self.network.add_host(node)
+        self.addresses[node] = self.network.node_address(node)
+
+    def ring(self, node: str) -> Path:
+        return self.folder / "disks" / node / "ring"
+
+    def start(self, name: str) -> None:
+        for machine in self.plan.machines:
+            if machine.name == name:
+                return self._start_machine(machine)
+        for output in self.plan.outputs:
+            if output.name == name:
+                return self._start_output(output)
+        self._start_node(name)
+
+    def stop(self, name: str, how: signal.Signals = signal.SIGKILL) -> Process:
+        process = self.processes.pop(name)
+        process.send_signal(how)
+        return process
+
+    def stop_all(self) -> None:
+        for process in [*self.processes.values(), *self.helpers.values()]:
+            process.kill()
+            process.wait()
+        self.processes.clear()
+        self.helpers.clear()
+
+    def command(self, *arguments: str, stdout: int | None = None) -> Process:
+        """Runs the product in the studio."""
+        return self._spawn(STUDIO, "commands", self._product(STUDIO, *arguments), stdout=stdout)
+
+    def client(self, host: str, role: str, name: str, *arguments: str, stdin: IO[bytes] | None = None) -> Process:
+        command = [*python_module("client"), role, str(self.folder), name, *arguments]
+        return self._spawn(host, f"{name}-{role}", command, stdin=stdin)
+
+    def _spawn(self, host: str, log: str, command: list[str], stdin: IO[bytes] | None = None,
+               stdout: int | None = None) -> Process:
+        """With a session each, processes are scheduled as separate daemons are, not as one job."""
+        with (self.folder / f"{log}.log").open("ab") as file:
+            return subprocess.Popen(self.network.enter(host) + DIES_WITH_PARENT + command, pipesize=PIPE_BYTES,
+                                    stdin=stdin or subprocess.DEVNULL, stdout=stdout or file, stderr=file,
+                                    start_new_session=True)
+
+    def _product(self, name: str, subcommand: str, *arguments: str, settings: str = "") -> list[str]:
+        """Every setting that is not written here keeps its default."""
+        for seat in SEATS:
+            settings += f'[[seats]]\nname = "{seat}"\naddress = "{self.addresses[seat]}"\n'
+        if self._keys:
+            settings += "[keys]\n" + "".join(f'{role} = "{self._keys / role}.key"\n' for role in ("agent", "output"))
+        path = self.folder / f"{name}.toml"
+        if not path.exists():
+            path.write_text(settings)
+        return [str(self.program), subcommand, "--settings", str(path), *arguments]
+
+    def _own_clock(self, offset_s: int) -> list[str]:
+        return ["unshare", "--time", f"--monotonic={offset_s}"] if self.plan.namespaces else []
+
+    def _start_node(self, node: str) -> None:
+        show_gb = sum(camera.mbps for camera in self.plan.cameras()) / 8000 * self.plan.duration_s
+        command = self._product(node, "node", "--name", node, "--listen", self.addresses[node], "--status", "off",
+                                "--data", str(self.ring(node).parent.parent),
+                                "--ring-gb", f"{SMALLEST_RING_GB + show_gb * RING_SLACK:.1f}")
+        self.processes[node] = self._spawn(node, node, self._own_clock(self.random.randrange(10**6)) + command)
+
+    def _start_machine(self, machine: Machine) -> None:
+        name, socket = machine.name, str(self.folder / f"{machine.name}.sock")
+        settings = f"[clock]\ndeclared_asymmetry_ms = {DECLARED_ASYMMETRY_MS}\n" if machine.round_trip else ""
+        command = self._product(name, "agent", "--name", name, "--socket", socket, settings=settings)
+        self.processes[name] = self._spawn(name, name, self._own_clock(machine.clock_offset_s) + command)
+        if name not in self.helpers:
+            self.helpers[name] = self.client(name, "encoders", name, socket)
+
+    def _start_output(self, output: Output) -> None:
+        name = output.name
+        if output.plain:
+            nodes = self.random.sample([self.addresses[seat] for seat in SEATS], len(SEATS))
+            self.processes[name] = self.client(STUDIO, "plain", name, *nodes)
+            return
+        if name in self.helpers:
+            self.helpers[name].wait()
+        else:
+            Writer(self.folder, name).write(Asked(now(), output.cameras, []))
+        command = self._product(STUDIO, *watch_arguments(self.folder, output))
+        watch = self.processes[name] = self._spawn(STUDIO, name, command, stdout=subprocess.PIPE)
+        self.helpers[name] = self.client(STUDIO, "library", name, stdin=watch.stdout)

@@ -1,0 +1,76 @@
+"""Asks one store directly what it holds, and reads frames back by number."""
+import random
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import xxhash
+
+from .plan import Plan
+from .record import Audit, Sent, Taken, Writer, read_rows
+from .wire import SECOND, Link, Message, Purpose, Type, now, pack, pack_names, pack_str
+
+OPEN_LOOKUPS = 16
+NEWEST_FRAMES = 300
+RANDOM_FRAMES = 300
+TIME_LIMIT = 60 * SECOND
+RETRY_S = 0.05
+
+
+def answers(link: Link, kind: Type) -> Iterator[Message]:
+    while now() - link.heard_at < TIME_LIMIT:
+        for message in link.receive(SECOND):
+            if message.kind == Type.GOODBYE:
+                raise ConnectionError(message.fields.text())
+            if message.kind == kind:
+                yield message
+    raise TimeoutError("the store is silent")
+
+
+def survey(address: str, cameras: list[str]) -> dict[str, list[tuple[int, ...]]]:
+    """Waits for a node that is still starting."""
+    deadline = now() + TIME_LIMIT
+    while True:
+        try:
+            link = Link.open(address, Purpose.REPAIR, "auditor")
+            link.send(Type.SURVEY, pack_names(cameras))
+            fields = next(answers(link, Type.HOLDINGS)).fields
+            fields.numbers("q")
+            return dict(fields.many(lambda: (fields.text(), fields.many(lambda: fields.numbers("QQQ")))))
+        except OSError:
+            if now() > deadline:
+                raise
+            time.sleep(RETRY_S)
+
+
+def read_back(address: str, wanted: list[tuple[str, Taken]]) -> dict[int, int]:
+    """For each frame's hash, the hash of what the store gave, or 0."""
+    link = Link.open(address, Purpose.READ, "auditor")
+    found = answers(link, Type.FOUND)
+    read = {}
+    for first in range(0, len(wanted), OPEN_LOOKUPS):
+        batch = wanted[first:first + OPEN_LOOKUPS]
+        for camera, frame in batch:
+            link.send(Type.LOOKUP, pack("Q", frame.hash) + pack_str(camera) + pack("QQ", frame.run, frame.seq))
+        for _ in batch:
+            answer = next(found)
+            ticket, held = answer.fields.numbers("Q?")
+            read[ticket] = xxhash.xxh3_64_intdigest(answer.payload) if held else 0
+    return read
+
+
+def sample(folder: Path, plan: Plan, crashed_at: int) -> list[tuple[str, Taken]]:
+    """The same frames for every node: each machine's last before the crash, and others at random."""
+    wanted = []
+    for machine in plan.machines:
+        rows = read_rows(folder, machine.name)
+        cameras = {row.hash: row.camera for row in rows if isinstance(row, Sent) and row.at < crashed_at}
+        taken = [(cameras[row.hash], row) for row in rows if isinstance(row, Taken) and row.hash in cameras]
+        wanted += taken[-NEWEST_FRAMES:] + random.Random(plan.seed).sample(taken, min(len(taken), RANDOM_FRAMES))
+    return wanted
+
+
+def audit(folder: Path, plan: Plan, node: str, address: str, crashed_at: int) -> None:
+    held = survey(address, sorted({camera.name for camera in plan.cameras()}))
+    read = read_back(address, sample(folder, plan, crashed_at))
+    Writer(folder, f"audit-{node}").write(Audit(crashed_at, node, held, read))

@@ -1,0 +1,96 @@
+"""Runs parts of the suite, checks their records, and prints one line for each promise. It exits with 1 on a breach."""
+import argparse
+import gc
+import os
+import random
+import shutil
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+from .checker import check
+from .cue import Cue
+from .network import DIES_WITH_PARENT, OWN_NAMESPACES, python_module
+from .parts import LONG, PARTS
+from .record import Fault, Record, Writer, save_plan
+from .verdict import Verdict
+
+CORES_FOR_A_PART = 4
+MOST_PARTS_AT_ONCE = 3
+
+
+def play(name: str, folder: Path, options: argparse.Namespace) -> None:
+    plan = PARTS[name](options.seed)
+    folder.mkdir(parents=True)
+    save_plan(folder, plan)
+    remote = [str(options.keys.resolve()), *options.nodes.split(",")] if options.nodes else []
+    runner = [*python_module("runner"), str(options.program.resolve()), str(folder.resolve()), *remote]
+    subprocess.run((OWN_NAMESPACES if plan.namespaces else []) + DIES_WITH_PARENT + runner, check=True,
+                   start_new_session=True)
+
+
+def check_folder(folder: Path) -> Verdict:
+    gc.disable()
+    verdict = check(Record.load(folder))
+    (folder / "verdict.txt").write_text("".join(f"{line}\n" for line in verdict.lines()))
+    print(f"{folder.name}: {'BROKEN: ' + ', '.join(verdict.breaches) if verdict.breaches else 'holds'}",
+          file=sys.stderr, flush=True)
+    return verdict
+
+
+def play_and_check(name: str, folder: Path, options: argparse.Namespace) -> Verdict:
+    play(name, folder, options)
+    return check_folder(folder)
+
+
+def run(options: argparse.Namespace) -> Verdict:
+    top = options.keep or Path(tempfile.mkdtemp(prefix="conformance-", dir="/var/tmp"))
+    names = options.parts or [*(part.__name__ for part in LONG), "load"]
+    print(f"seed {options.seed}; records in {top}", file=sys.stderr, flush=True)
+    verdict = Verdict()
+    for batch in [name for name in names if name != "load"], [name for name in names if name == "load"]:
+        with ProcessPoolExecutor(options.jobs) as pool:
+            for name, result in [(name, pool.submit(play_and_check, name, top / name, options)) for name in batch]:
+                verdict.add(name, result.result())
+    if not options.keep and not verdict.breaches:
+        shutil.rmtree(top)
+    return verdict
+
+
+def check_again(options: argparse.Namespace) -> Verdict:
+    cue = Cue(options.check)
+    (options.check / "outside.rows").unlink(missing_ok=True)
+    rows = Writer(options.check, "outside")
+    for fault in options.fault:
+        kind, target, start_s, end_s = fault.split(",")
+        rows.write(Fault(kind, target, cue.time_of(float(start_s)), cue.time_of(float(end_s))))
+    return check_folder(options.check)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="scripts/conformance", description=__doc__)
+    parser.add_argument("parts", nargs="*", metavar="PART", help=f"of {', '.join(PARTS)}; default: the first six")
+    parser.add_argument("--program", type=Path, default=Path("build/framealign"))
+    parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="default: a new one")
+    parser.add_argument("--jobs", type=int, help="parts at once",
+                        default=min(MOST_PARTS_AT_ONCE, len(os.sched_getaffinity(0)) // CORES_FOR_A_PART) or 1)
+    parser.add_argument("--keep", type=Path, metavar="FOLDER", help="keep the records; otherwise only after a breach")
+    parser.add_argument("--nodes", metavar="A,B,C", help="for `across`: HOST:PORT of running nodes named a, b and c")
+    parser.add_argument("--keys", type=Path, metavar="FOLDER", help="for `across`: has agent.key and output.key")
+    parser.add_argument("--check", type=Path, metavar="FOLDER", help="only check one part's record again")
+    parser.add_argument("--fault", action="append", default=[], metavar="KIND,NODE,START_S,END_S",
+                        help="with --check: a fault applied from outside; the kind `blackout` is all nodes at once")
+    options = parser.parse_args()
+    if unknown := set(options.parts) - set(PARTS):
+        parser.error(f"no such part: {', '.join(unknown)}")
+    if len({options.parts == ["across"], bool(options.nodes), bool(options.keys)}) > 1:
+        parser.error("`across`, --nodes and --keys go together, with no other part")
+    verdict = check_again(options) if options.check else run(options)
+    print(*verdict.lines(), sep="\n")
+    return 1 if verdict.breaches else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,214 @@
+"""Plants one fault at a time in a flawless record, and expects the checker to name the promise that it breaks."""
+import unittest
+from collections.abc import Callable
+from dataclasses import replace
+
+from .checker import check
+from .ledger import of_kind
+from .plan import DEFAULT_DELAY, SEATS, Camera, Machine, Output, Plan
+from .record import Asked, Audit, Fault, Gap, Group, Record, Refusal, Released, Row, Saved, Sent, Taken
+from .wire import MS, SECOND
+
+FRAMES = 300
+GOP = 10
+RUN = 7
+START = 100 * SECOND
+CLUSTER_AHEAD = 5000 * SECOND
+LIVE = ["left", "right"]
+CAMERAS = [*LIVE, "slow"]
+LEFT = Camera("left", (50, 1), 1, 100 * MS, GOP, 0, True, START, 0, 64)
+LAST_OF_GOP = 109
+
+
+def digest(camera: str, seq: int) -> int:
+    return CAMERAS.index(camera) * FRAMES + seq + 1
+
+
+def released(camera: str, seq: int) -> Released:
+    return Released(camera, RUN, seq, digest(camera, seq))
+
+
+def encoder_rows(camera: Camera) -> list[Row]:
+    rows: list[Row] = []
+    for seq in range(FRAMES):
+        capture = camera.exposure(seq)
+        rows += [Sent(camera.name, digest(camera.name, seq), 1, seq % GOP == 0, capture, capture + camera.buffer,
+                      True, False), Taken(digest(camera.name, seq), RUN, seq, seq),
+                 Saved(camera.name, RUN, seq, seq + 1, capture + camera.buffer + 30 * MS)]
+    return rows
+
+
+def output_rows(complete: bool) -> list[Row]:
+    def group(seq: int, frames: list[Released], gaps: list[Gap], late: list[str], added: list[str]) -> Group:
+        capture = LEFT.exposure(seq)
+        return Group(capture + DEFAULT_DELAY, seq, 1, capture + CLUSTER_AHEAD, frames, gaps, late, added, [])
+
+    return [group(-1, [], [], [], CAMERAS), *(
+        group(seq, [released(camera, seq) for camera in (CAMERAS if complete else LIVE)],
+              [] if complete else [Gap("slow", RUN, seq, seq, "late")], [] if complete else ["slow"], [])
+        for seq in range(FRAMES)), Asked(START, CAMERAS, [])]
+
+
+class PlantedFaults(unittest.TestCase):
+    def setUp(self) -> None:
+        cameras = [replace(LEFT), replace(LEFT, name="right"), replace(LEFT, name="slow", buffer=2 * SECOND)]
+        outputs = [Output("live", CAMERAS, plain=False), Output("recorder", CAMERAS, plain=False, complete=True)]
+        self.plan = Plan("flawless", 0, 6, [Machine("m", cameras)], outputs, [])
+        held: dict[str, list[tuple[int, ...]]] = {camera: [(RUN, 0, FRAMES)] for camera in CAMERAS}
+        self.rows: dict[str, list[Row]] = {
+            "m": [row for camera in cameras for row in encoder_rows(camera)], "runner": [],
+            "live": output_rows(complete=False), "recorder": output_rows(complete=True),
+            "audit": [Audit(2 * START, node, dict(held), {1: 1}) for node in SEATS[:2]]}
+
+    def expect(self, *promises: str) -> None:
+        self.assertEqual(set(check(Record(self.plan, self.rows)).breaches), set(promises))
+
+    def group(self, output: str, seq: int) -> Group:
+        return of_kind(Group, self.rows[output])[seq + 1]
+
+    def put(self, output: str, group: Group) -> None:
+        self.rows[output][group.number + 1] = group
+
+    def edit_sent(self, camera: str, seq: int, edit: Callable[[Sent], Sent]) -> None:
+        self.rows["m"] = [edit(row) if isinstance(row, Sent) and row.hash == digest(camera, seq) else row
+                          for row in self.rows["m"]]
+
+    def withhold(self, output: str, seq: int, reason: str = "late") -> None:
+        self.group(output, seq).frames.remove(released("left", seq))
+        self.group(output, seq).gaps.append(Gap("left", RUN, seq, seq, reason))
+
+    def fault(self, kind: str, target: str, start_s: float, end_s: float) -> None:
+        self.rows["runner"].append(Fault(kind, target, START + int(start_s * SECOND), START + int(end_s * SECOND)))
+
+    def test_the_flawless_record_passes(self) -> None:
+        self.expect()
+
+    def test_a_group_that_is_too_wide(self) -> None:
+        self.edit_sent("left", 50, lambda sent: sent._replace(capture=sent.capture - 8_300_001))
+        self.expect("aligned", "no shift")
+
+    def test_altered_bytes(self) -> None:
+        self.group("recorder", LAST_OF_GOP).frames[0] = released("left", LAST_OF_GOP)._replace(hash=0)
+        self.expect("exact", "exactly once", "recorded")
+
+    def test_a_frame_under_another_number(self) -> None:
+        self.group("live", 50).frames[0] = released("left", 50)._replace(seq=51)
+        self.expect("exact")
+
+    def test_a_frame_that_is_never_acknowledged(self) -> None:
+        self.rows["m"] = [row for row in self.rows["m"] if not (isinstance(row, Saved) and row.first == 50)]
+        self.expect("acknowledged")
+
+    def test_an_acknowledged_frame_on_one_disk(self) -> None:
+        of_kind(Audit, self.rows["audit"])[0].held["left"] = [(RUN, 0, FRAMES - 1)]
+        self.expect("two disks")
+
+    def test_a_store_that_lists_a_frame_and_cannot_read_it(self) -> None:
+        of_kind(Audit, self.rows["audit"])[0].read[1] = 0
+        self.expect("two disks")
+
+    def test_a_frame_both_released_and_named(self) -> None:
+        self.group("live", 60).gaps.append(Gap("left", RUN, 50, 50, "late"))
+        self.expect("exactly once")
+
+    def test_a_frame_neither_released_nor_named(self) -> None:
+        self.group("live", 50).gaps.clear()
+        self.expect("exactly once")
+
+    def test_a_frame_released_twice(self) -> None:
+        self.group("live", 50).frames.append(released("left", 50))
+        self.expect("exactly once")
+
+    def test_an_instant_that_does_not_rise(self) -> None:
+        last = self.group("live", FRAMES - 1)
+        self.rows["live"].append(last._replace(number=FRAMES, frames=[], gaps=[]))
+        self.expect("ordered")
+
+    def test_a_frame_that_is_too_old(self) -> None:
+        self.put("live", self.group("live", 50)._replace(at=LEFT.exposure(50) + 1500 * MS + 1))
+        self.expect("on time")
+
+    def test_a_late_source_with_no_mark(self) -> None:
+        for seq in range(50, 53):
+            self.group("live", seq).late.clear()
+        self.expect("marked late")
+
+    def test_a_timely_frame_that_is_withheld_whatever_the_reason(self) -> None:
+        self.withhold("live", LAST_OF_GOP, "slow_output")
+        self.expect("timely")
+
+    def test_one_nodes_fault_excuses_nothing(self) -> None:
+        self.withhold("live", LAST_OF_GOP)
+        self.fault("power_loss", "a", 0, 6)
+        self.expect("timely")
+
+    def test_two_nodes_at_once_excuse_a_gap_but_not_silence(self) -> None:
+        self.withhold("live", LAST_OF_GOP)
+        self.fault("power_loss", "a", 0, 6)
+        self.fault("cut", "b", 1, 2)
+        self.expect()
+        self.group("live", LAST_OF_GOP).gaps.clear()
+        self.expect("exactly once")
+
+    def test_starvation_excuses_only_its_own_process_and_moment(self) -> None:
+        self.withhold("live", LAST_OF_GOP)
+        self.fault("starved", "recorder", 0, 6)
+        self.fault("starved", "live", 1, 3)
+        self.expect("timely")
+        self.fault("starved", "live", 3.5, 3.6)
+        self.expect()
+
+    def test_a_long_freeze(self) -> None:
+        for seq in range(100, 210):
+            self.withhold("live", seq)
+        self.expect("timely", "failover")
+
+    def test_resuming_without_a_keyframe(self) -> None:
+        self.withhold("live", 100)
+        self.expect("timely", "decodable")
+
+    def test_an_output_that_shifts(self) -> None:
+        self.put("live", self.group("live", 50)._replace(at=LEFT.exposure(50) + DEFAULT_DELAY - 16 * MS))
+        self.expect("no shift")
+
+    def test_a_split_exposure(self) -> None:
+        for output in "live", "recorder":
+            last = self.group(output, FRAMES - 1)
+            moved = last.frames.pop(1)
+            self.rows[output].append(last._replace(number=FRAMES, instant=last.instant + MS, frames=[moved], gaps=[]))
+        self.expect("genlock")
+
+    def test_five_groups_in_a_period(self) -> None:
+        for seq in range(50, 55):
+            for output in "live", "recorder":
+                self.put(output, self.group(output, seq)._replace(
+                    instant=LEFT.exposure(50) + CLUSTER_AHEAD + (seq - 50) * 4 * MS))
+        self.expect("four groups", "no shift")
+
+    def test_a_recorder_with_a_gap(self) -> None:
+        self.withhold("recorder", LAST_OF_GOP, "lost")
+        self.expect("recorded")
+
+    def test_a_doubted_frame_in_a_group(self) -> None:
+        self.edit_sent("left", 50, lambda sent: sent._replace(doubted=True))
+        self.expect("no guess")
+
+    def test_a_camera_that_is_never_added(self) -> None:
+        self.rows["live"].append(Asked(START, ["other"], []))
+        self.expect("subscriptions")
+
+    def test_a_second_agent_that_gets_a_name_in_use(self) -> None:
+        self.plan.machines[0].cameras[1].spare = True
+        self.expect("one owner")
+
+    def test_bad_input_that_is_accepted(self) -> None:
+        self.rows["runner"].append(Refusal("noise", False))
+        self.expect("bad input")
+
+    def test_a_crash(self) -> None:
+        self.fault("crashed", "a", 1, 1)
+        self.expect("no crash")
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,65 @@
+"""For each promise: how much was checked, the worst figure, and every breach."""
+from collections import Counter
+from dataclasses import dataclass, field
+
+from .wire import MS
+
+EXAMPLES = 4
+PROMISES = {
+    "aligned": "{checked:,} groups; widest {worst} (limit 8.3 ms)",
+    "exact": "{checked:,} frames released with the bytes and the name that they were sent with",
+    "acknowledged": "{checked:,} frames sent by working machines; slowest acknowledgement with no fault {worst}",
+    "two disks": "{checked:,} checks of acknowledged frames on nodes restarted alone after a crash",
+    "exactly once": "{checked:,} saved frames, each released or named in one gap",
+    "ordered": "{checked:,} groups",
+    "on time": "{checked:,} live frames; oldest {worst} (limit 1,500 ms)",
+    "marked late": "{checked:,} frames that left their encoder after they were due",
+    "timely": "{checked:,} frames that had to be released",
+    "failover": "longest picture freeze {worst} (limit 2,000 ms, goal 16.7 ms)",
+    "decodable": "{checked:,} frames released with all that they depend on",
+    "no shift": "{checked:,} frames with one instant at all outputs; earliest hand-over {worst} before due",
+    "genlock": "{checked:,} exposures, each in one group",
+    "four groups": "{checked:,} periods",
+    "recorded": "{checked:,} saved frames at recorders, late and cut-off ones too",
+    "no guess": "{checked:,} doubted frames kept out of groups",
+    "subscriptions": "{checked:,} requests; slowest {worst}",
+    "one owner": "{checked:,} frames from a spare, refused while the first agent lived",
+    "bad input": "{checked:,} bad messages refused",
+    "no crash": "{checked:,} faults applied",
+}
+
+
+@dataclass
+class Verdict:
+    checked: Counter[str] = field(default_factory=Counter)
+    worst: dict[str, int] = field(default_factory=dict)
+    breaches: dict[str, list[str]] = field(default_factory=dict)
+    starved: Counter[str] = field(default_factory=Counter)  # Excused only because the machine withheld a core.
+
+    def expect(self, promise: str, held: bool, *about: object) -> None:
+        self.checked[promise] += 1
+        if not held:
+            self.breaches.setdefault(promise, []).append(" ".join(map(str, about)))
+
+    def measure(self, promise: str, span: int) -> None:
+        self.worst[promise] = max(span, self.worst.get(promise, span))
+
+    def add(self, part: str, other: "Verdict") -> None:
+        self.checked += other.checked
+        self.starved += other.starved
+        for promise, span in other.worst.items():
+            self.measure(promise, span)
+        for promise, breaches in other.breaches.items():
+            self.breaches.setdefault(promise, []).extend(f"{part}: {breach}" for breach in breaches)
+
+    def lines(self) -> list[str]:
+        return [line for promise in PROMISES if self.checked[promise] for line in self._lines_of(promise)]
+
+    def _lines_of(self, promise: str) -> list[str]:
+        breaches = self.breaches.get(promise, [])
+        figure = PROMISES[promise].format(
+            checked=self.checked[promise], worst=f"{self.worst.get(promise, 0) / MS:,.1f} ms")
+        if self.starved[promise]:
+            figure += f"; {self.starved[promise]:,} more missed while a process waited for a core"
+        state = f"BROKEN x{len(breaches)}" if breaches else "holds"
+        return [f"{promise:<14}{state:<14}{figure}", *(f"    {breach}" for breach in breaches[:EXAMPLES])]

@@ -1,0 +1,171 @@
+"""The encoding and the link of docs/protocol.md, written from that page alone."""
+import os
+import select
+import socket
+import struct
+import time
+from collections.abc import Callable, Sequence
+from enum import IntEnum
+from typing import NamedTuple, TypeVar
+
+T = TypeVar("T")
+
+MS = 1_000_000
+SECOND = 1_000_000_000
+REST_OF_RUN = 2**64 - 1
+MAGIC = 0x4E4C4146
+VERSION = 1
+ENVELOPE = struct.Struct("<II")
+HEADER = struct.Struct("<QQQqqqQIIIIIIIB?BB")
+READ_BYTES = 1 << 20
+INSTANCE = int.from_bytes(os.urandom(8), "little")
+GAP_REASONS = ("late", "awaiting_keyframe", "unsynced", "slow_output", "agent_overflow", "expired", "source_ended",
+               "lost")
+
+
+class Purpose(IntEnum):
+    READ = 2
+    REPAIR = 3
+    WATCH = 4
+    CONTROL = 5
+    ENCODE = 6
+
+
+class Type(IntEnum):
+    HELLO = 1
+    WELCOME = 2
+    GOODBYE = 3
+    HEARTBEAT = 4
+    PUT = 19
+    SURVEY = 22
+    HOLDINGS = 23
+    LOOKUP = 40
+    FOUND = 41
+    WATCH = 48
+    CHANGE_CAMERAS = 49
+    GROUP_FRAME = 50
+    GROUP_SEAL = 51
+    READY = 52
+    OPEN_CAMERA = 64
+    ANCHOR = 65
+    ENCODED_FRAME = 66
+    CLOSE_CAMERA = 67
+    CAMERA_STATE = 68
+    FRAME_TAKEN = 69
+    FRAMES_SAVED = 70
+    DOUBT = 71
+
+
+def now() -> int:
+    """True time. Every client of a run is on one machine, so there is no reference error."""
+    return time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
+
+
+def pack(layout: str, *values: int) -> bytes:
+    return struct.pack("<" + layout, *values)
+
+
+def pack_str(value: str | bytes) -> bytes:
+    raw = value.encode() if isinstance(value, str) else value
+    return pack("I", len(raw)) + raw
+
+
+def pack_names(names: Sequence[str]) -> bytes:
+    return pack("I", len(names)) + b"".join(map(pack_str, names))
+
+
+def message(kind: int, body: bytes = b"", payload: bytes = b"") -> bytes:
+    return ENVELOPE.pack(kind | len(body) << 8, len(payload)) + body + payload
+
+
+def hello(purpose: int, name: str, version: int = VERSION) -> bytes:
+    return message(Type.HELLO, pack("IHB", MAGIC, version, purpose) + pack_str(name) + pack("Q", INSTANCE))
+
+
+class Fields:
+    """Reads a body from left to right."""
+
+    def __init__(self, body: bytes) -> None:
+        self._body = body
+        self._at = 0
+
+    def _take(self, size: int) -> bytes:
+        self._at += size
+        return self._body[self._at - size:self._at]
+
+    def numbers(self, layout: str) -> tuple[int, ...]:
+        return struct.unpack("<" + layout, self._take(struct.calcsize("<" + layout)))
+
+    def raw(self) -> bytes:
+        return self._take(self.numbers("I")[0])
+
+    def text(self) -> str:
+        return self.raw().decode()
+
+    def many(self, read: Callable[[], T]) -> list[T]:
+        return [read() for _ in range(self.numbers("I")[0])]
+
+    def frame_name(self) -> tuple[int, int]:
+        """The run and seq in a frame's header."""
+        run, _index, seq, *_rest = HEADER.unpack(self._take(HEADER.size))
+        return run, seq
+
+
+class Message(NamedTuple):
+    kind: int
+    fields: Fields
+    payload: bytes
+
+
+def connect(address: str, timeout_s: float) -> socket.socket:
+    """`address` is HOST:PORT, or the path of an agent's socket."""
+    if address.startswith("/"):
+        stream = socket.socket(socket.AF_UNIX)
+        stream.connect(address)
+        return stream
+    host, port = address.rsplit(":", 1)
+    stream = socket.create_connection((host, int(port)), timeout_s)
+    stream.settimeout(None)
+    stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    return stream
+
+
+class Link:
+    """Raises OSError once the peer has gone."""
+
+    def __init__(self, stream: socket.socket) -> None:
+        self.stream = stream
+        self.heard_at = now()
+        self._unread = bytearray()
+
+    @classmethod
+    def open(cls, address: str, purpose: Purpose, name: str, timeout_s: float = 5) -> "Link":
+        link = cls(connect(address, timeout_s))
+        link.stream.sendall(hello(purpose, name))
+        return link
+
+    def send(self, kind: Type, body: bytes = b"", payload: bytes = b"") -> None:
+        self.stream.sendall(message(kind, body, payload))
+
+    def receive(self, wait_ns: int) -> list[Message]:
+        if not select.select([self.stream], [], [], max(0, wait_ns) / SECOND)[0]:
+            return []
+        chunk = self.stream.recv(READ_BYTES)
+        if not chunk:
+            raise ConnectionError("closed")
+        self.heard_at = now()
+        self._unread += chunk
+        return self._whole_messages()
+
+    def _whole_messages(self) -> list[Message]:
+        messages = []
+        while len(self._unread) >= ENVELOPE.size:
+            first, payload_bytes = ENVELOPE.unpack_from(self._unread)
+            body_end = ENVELOPE.size + (first >> 8)
+            end = body_end + payload_bytes
+            if len(self._unread) < end:
+                break
+            fields = Fields(bytes(self._unread[ENVELOPE.size:body_end]))
+            messages.append(Message(first & 0xFF, fields, bytes(self._unread[body_end:end])))
+            del self._unread[:end]
+        return messages
