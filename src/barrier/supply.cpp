@@ -148,10 +148,7 @@ std::optional<MachineTime> Supply::fetch_missing(MachineTime now, MachineTime ne
     const MachineTime chance_ends =
         std::clamp(needed_by, missing_since_ + kLeastGrace, missing_since_ + kMostGrace + queued);
     if (now < chance_ends) return std::min(chance_ends, now + kMostGrace);
-    const auto is_much_quicker = [&](const Holder& other) {
-      return !other.offered.empty() && other.store->lag(now) < queued / 4;
-    };
-    if (queued > kMostGrace && std::ranges::none_of(holders_, is_much_quicker)) return now + kFetchTimeout;
+    if (queued > kMostGrace && !offered_much_sooner_than(queued, now)) return now + kFetchTimeout;
   }
 
   RangeSet wanted = overdue_entries(now, *first, limit);
@@ -165,6 +162,11 @@ std::optional<MachineTime> Supply::fetch_missing(MachineTime now, MachineTime ne
   return now + kFetchTimeout;
 }
 
+bool Supply::offered_much_sooner_than(Duration queued, MachineTime now) const {
+  return std::ranges::any_of(
+      holders_, [&](const Holder& holder) { return !holder.offered.empty() && holder.store->lag(now) < queued / 4; });
+}
+
 RangeSet Supply::overdue_entries(MachineTime now, Position first, size_t limit) const {
   RangeSet offered;
   for (const Holder& holder : holders_) offered.add(holder.offered);
@@ -176,7 +178,9 @@ RangeSet Supply::overdue_entries(MachineTime now, Position first, size_t limit) 
     wanted.add(range);
   }
   for (const Holder& holder : holders_) {
-    if (now - holder.waiting_since < kFetchTimeout + holder.store->queue_time(now)) wanted.remove(holder.asked);
+    const Duration queued = holder.store->queue_time(now);
+    const bool overtaken = queued > kPromptLag && offered_much_sooner_than(queued, now);
+    if (!overtaken && now - holder.waiting_since < kFetchTimeout + queued) wanted.remove(holder.asked);
   }
   return wanted;
 }
@@ -193,6 +197,7 @@ void Supply::ask(Holder& holder, RangeSet& wanted, MachineTime now) {
 
   host_.count("fetched_from_other_holder");
   if (holder_at(source_)->reached > share.ranges().front().start()) return;
+  if (source_->up() && holder.store->lag(now) > std::max(source_->lag(now), kPromptLag)) return;
   stay_time_ = now > stay_until_ + kMostStay ? kLeastStay : std::clamp(2 * stay_time_, kLeastStay, kMostStay);
   stay_until_ = now + stay_time_;
   host_.count("source_changed");

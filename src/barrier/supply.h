@@ -53,6 +53,7 @@ class Supply {
   void subscribe(Holder& holder);
   void choose_source(ReaderLink* store);
   void merge_presence();
+  bool offered_much_sooner_than(Duration queued, MachineTime now) const;
   RangeSet overdue_entries(MachineTime now, Position first, size_t limit) const;
   void ask(Holder& holder, RangeSet& wanted, MachineTime now);
   uint32_t slot() const { return track_.camera().number; }
