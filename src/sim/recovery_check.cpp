@@ -1,12 +1,14 @@
 #include "sim/recovery_check.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace framealign::sim {
 namespace {
 
 constexpr Duration kLastStretch = 3s;
 constexpr Duration kDeliverySlack = 250ms;
+constexpr double kLargestDriftChangePpm = 100;  // past this a clock may rightly never lock again
 constexpr double kAmpleNodeMbps = 25000;
 constexpr size_t kMostReported = 5;
 
@@ -15,6 +17,7 @@ bool calm_at_the_end(const Plan& plan) {
   size_t nodes_lost = 0;
   for (const auto& [at, length, event] : plan.events) {
     if (at + length.value_or(0ns) + RecoveryCheck::kRecoveryTime > plan.duration) return false;
+    if (std::abs(event.ppm) > kLargestDriftChangePpm) return false;
     const bool passes = length || event.kind == EventKind::add_node || event.kind == EventKind::step_clock ||
                         event.kind == EventKind::change_drift;
     if (passes && event.kind != EventKind::drain_node) continue;
