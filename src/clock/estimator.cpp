@@ -62,7 +62,7 @@ void Estimator::add(const RoundTrip& trip) {
   last_heard_ = returned;
   if (sample.round_trip() / 2 - least_delay() > kWidestBound) {
     // Answers that come only through queues are not silence.
-    silent_until_ = returned + (witnessed_.offset().half_width() < kWidestBound ? kLongestSilence : 0);
+    silent_until_ = returned + (history_.current().witnessed.error < kWidestBound ? kLongestSilence : 0);
   }
   publish();
 }
@@ -116,7 +116,7 @@ void Estimator::drop_witnesses() {
 void Estimator::reset_witnesses() {
   quiet_ = {QuietWitness(up), QuietWitness(down)};
   floors_ = FloorWitness(measured_.now() + 1.5);  // the second to come may still have a clean part
-  leaning_on_unproven_floors_ = false;
+  leaning_on_floors_ = false;
   doubt_ = 0;
 }
 
@@ -161,7 +161,7 @@ Estimator::Support Estimator::hear_witnesses(const Second& second) {
   if (const auto change = floors_.change_in(*floors); change != FloorWitness::Change::none) {
     floors_ = FloorWitness(floors->time);
     // Floors that turn out to wander may have been cancelling each other all along.
-    if (std::exchange(leaning_on_unproven_floors_, false) && change == FloorWitness::Change::wandered) {
+    if (std::exchange(leaning_on_floors_, false) && change == FloorWitness::Change::wandered) {
       witnessed_ = measured_;
       path_ = {};
       return Support::none;
@@ -169,15 +169,15 @@ Estimator::Support Estimator::hear_witnesses(const Second& second) {
   }
   const std::optional<Testimony> testimony = floors_.observe(*floors, second.known.time);
   if (quiet_spoke) {
-    leaning_on_unproven_floors_ = false;
+    leaning_on_floors_ = false;
     if (testimony && floors_.proven()) believe(*testimony);
     return Support::quiet_direction;
   }
   if (!testimony) return Support::none;
 
   believe(*testimony);
-  leaning_on_unproven_floors_ = !floors_.proven();
-  if (leaning_on_unproven_floors_) {
+  leaning_on_floors_ = true;
+  if (!floors_.proven()) {
     narrowed_since_anchor_ = {};
     if (witnessed_.rate().clamp(holdover_.rate()) != holdover_.rate()) holdover_.distrust();
   }
@@ -233,7 +233,7 @@ void Estimator::publish() {
   if (holdover_.started()) {
     // Until floors have proved themselves they may confirm the coasting line, but not overrule it.
     const double departure = std::abs(fix.offset - holdover_.offset_at(fix.time));
-    if (leaning_on_unproven_floors_ && departure > kUnprovenDisagreement) return history_.update(fix);
+    if (leaning_on_floors_ && !floors_.proven() && departure > kUnprovenDisagreement) return history_.update(fix);
     fix.coasting = holdover_.error_at(fix.time);
     fix.coasting.error += departure + doubt_;
     fix.silent_until = silent_until_;

@@ -94,7 +94,7 @@ class Estimator {
   Path path_;
   std::array<QuietWitness, 2> quiet_{QuietWitness(up), QuietWitness(down)};
   FloorWitness floors_;
-  bool leaning_on_unproven_floors_ = false;
+  bool leaning_on_floors_ = false;
   double doubt_ = 0;
   std::optional<double> idle_round_trip_;
   int steady_round_trip_seconds_ = 0;

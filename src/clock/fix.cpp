@@ -3,8 +3,9 @@
 namespace framealign::timing {
 namespace {
 
-// Coasting may not vouch for a time that a changing rate could have put this far out.
-constexpr double kWorstCoastingError = 4 * kMs;
+// Coasting may not vouch for a time that a changing rate could have put this far out. It stops short of 4 ms,
+// since a witness may itself have started from a short coast.
+constexpr double kWorstCoastingError = 3.4 * kMs;
 constexpr double kLeastBound = 150 * kUs;
 constexpr double kHistorySeconds = 300;
 constexpr double kHindsightSeconds = 60;
