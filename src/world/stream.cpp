@@ -104,7 +104,7 @@ uint64_t Stream::window() const {
 }
 
 size_t Stream::sendable_bytes() {
-  uint64_t limit = std::min(flushed_, consumed_ + window());
+  uint64_t limit = std::clamp(consumed_ + window(), transmitted_, flushed_);  // the window may have shrunk
   if (to_.reaches(from_)) {
     acknowledged_ = transmitted_;
   } else if (acknowledged_ + kUnacknowledgedBytes < limit) {

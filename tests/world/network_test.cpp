@@ -159,6 +159,18 @@ TEST_F(Network, APausedPeerPushesBackAndKeepsItsReceiveStamps) {
   EXPECT_EQ(stamps, std::vector{b.clock.at(start + 100us)});
 }
 
+TEST_F(Network, SurvivesAWindowThatShrinksWhileItIsFull) {
+  a.up.delay = 50ms;
+  serving.pause();
+  client.send(1, 30 * kMegabyte);
+  world.run_for(1s);
+  a.up.mbps = 100;
+  client.send(2);
+  serving.resume();
+  world.run_for(3s);
+  EXPECT_EQ(server.types, (std::vector<uint8_t>{1, 2}));
+}
+
 TEST_F(Network, ClosingSendsWhatWasQueuedEvenBeforeTheHandshake) {
   client.link = calling.connect(b.address(), client);
   world.run_for(1s);
