@@ -10,10 +10,10 @@
 namespace framealign::io {
 namespace {
 
-// What one link may do in one turn, so that a flood delays the others very little.
+// What one link may do in one turn, so that a flood delays the others very little, and sending cannot starve saving.
 constexpr size_t kReadBytesPerTurn = size_t{512} << 10;
 constexpr size_t kMessagesPerTurn = 1024;
-constexpr size_t kWriteBytesPerTurn = size_t{4} << 20;
+constexpr size_t kWriteBytesPerTurn = size_t{768} << 10;
 
 constexpr size_t kScratchBytes = size_t{128} << 10;
 constexpr size_t kEncryptedWeight = 3;

@@ -8,8 +8,8 @@
 namespace framealign::io {
 namespace {
 
-// About a millisecond of work. Waking a thread for less costs more than it saves.
-constexpr size_t kWeightPerHelper = size_t{8} << 20;
+// About two milliseconds of work. Waking a thread for less costs more than it saves.
+constexpr size_t kWeightPerHelper = size_t{5} << 20;
 // Past this, even a refusal is not worth its descriptor.
 constexpr size_t kMaxConnectionsWithRefused = kMaxConnectionsPerNode + 1024;
 
