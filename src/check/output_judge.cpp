@@ -80,6 +80,7 @@ void OutputJudge::judge_requests(const OutputBatch& batch) {
 void OutputJudge::judge_group(const OutputBatch& group) {
   ++findings_.figures().groups;
   check_order(group);
+  if (state_.live() && !state_.info.delay) state_.delay = group.due - group.instant;
   if (const std::optional<Span> captured = check_frames(group)) {
     if (state_.live()) {
       check_delay(group);
@@ -157,13 +158,14 @@ std::optional<Span> OutputJudge::check_frames(const OutputBatch& group) {
 void OutputJudge::check_delay(const OutputBatch& group) {
   const Duration delay = group.due - group.instant;
   const bool automatic = !state_.info.delay;
+  const Duration before = state_.info.delay.value_or(checked_delay_);
   const Duration allowed =
       automatic && landmark_ ? kMaxDelayStep + scaled(group.instant - landmark_->instant, kMaxDelaySlew) : 0s;
-  if ((!automatic || landmark_) && std::chrono::abs(delay - state_.delay) > allowed) {
+  if ((!automatic || landmark_) && std::chrono::abs(delay - before) > allowed) {
     findings_.report(Breach::shifted, group.received, "output {} group {}: the delay went from {:.3f} to {:.3f} ms",
-                     state_.index, group.group, to_ms(state_.delay), to_ms(delay));
+                     state_.index, group.group, to_ms(before), to_ms(delay));
   }
-  if (automatic) state_.delay = delay;
+  if (automatic) checked_delay_ = delay;
 }
 
 void OutputJudge::check_hand_over(const OutputBatch& group, Span captured) {

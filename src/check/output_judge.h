@@ -57,6 +57,7 @@ class OutputJudge {
 
   std::optional<ClusterTime> last_instant_;
   std::optional<Landmark> landmark_;
+  Duration checked_delay_{};  // an automatic one, at the landmark
   TrueTime last_frames_received_{};
   TrueTime passed_ = TrueTime::min();  // no frame captured before this can still be released
   std::vector<uint32_t> last_dropped_;
