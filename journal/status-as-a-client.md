@@ -35,6 +35,21 @@ so `web_server.cpp` replaces both.
 - History read 36 ms after eight seconds of a small show. The store gave its first segment's newest frame as its oldest.
 - `status` advised `promote` as soon as two seats stopped answering, and the survivor then refused it, because it still counted on
   its peers. The first end-to-end test caught that. The command now keeps asking for five seconds.
+- The first picture of a real show, with a node down, put live outputs 0.5 s behind where 1.4 s was right: the cluster's time was read
+  before the wait for the dead node, and the rest after it. It also told a stalled machine to change its encoder's settings.
+  Made-up reports had shown neither.
+
+**Does watching cost anything?** `scripts/measure-status` drills the Kestrel show unwatched, and then with Chromium on a page and
+every node scraped each second. One pair of runs, with other work holding the machine's load average near 70, which sets the
+lateness in both:
+
+| | Node cores | Node MB | Hand-over p99.9 | Worst | Ack p99 |
+| --- | --- | --- | --- | --- | --- |
+| Unwatched | 1.349 | 312 | 5.77 ms | 20.0 ms | 78 ms |
+| Watched | 1.372 | 315 | 5.51 ms | 24.0 ms | 80 ms |
+
+Two pairs on `kestrel-failover.toml` gave 1.470 against 1.368 cores and 1.558 against 1.529, so the cost in CPU is within the noise.
+The worst hand-over was higher when watched in all three pairs, by 0.8 to 6.5 ms; the browser ran on the same full machine.
 
 **A password, not the key.** A browser cannot use a pre-shared key, and the page is plain HTTP. Sending the viewer's secret would
 hand it to anyone on the path. The password is the key's grant and an HMAC under its secret, so a node checks it with no list of
