@@ -18,6 +18,11 @@ bool nobody_can_fill(const Track::Hole& hole, const Supply& supply) {
          hole.resume == Position{first_run_of(tenure), 0};
 }
 
+bool off_air(const Supply& supply, RunId last_run) {
+  const AgentState agent = supply.agent();
+  return agent != AgentState::silent && (agent != AgentState::alive || supply.newest_run() <= last_run);
+}
+
 }  // namespace
 
 Patience::Answers Patience::collect_answers(const Supply& supply, MachineTime now) {
@@ -47,12 +52,9 @@ Patience::Outcome Patience::review(Track& track, Supply& supply, const Moment& m
   const Track::Outlook outlook = track.outlook();
   const auto on_offer = supply.first_on_offer();
   // Quiet counts from a camera's last entry, not from its turn to be waited for, or dead cameras' waits would add up.
-  if (std::exchange(deliveries_, supply.deliveries()) != supply.deliveries() ||
-      outlook.watermark >= moment.asked_until) {
-    last_news_ = moment.now;
-  }
-  if (outlook.release || outlook.watermark >= moment.asked_until ||
-      (on_offer && (!outlook.hole || *on_offer < outlook.hole->resume))) {
+  const bool keeps_up = outlook.watermark >= moment.asked_until;
+  if (std::exchange(deliveries_, supply.deliveries()) != supply.deliveries() || keeps_up) last_news_ = moment.now;
+  if (outlook.release || keeps_up || (on_offer && (!outlook.hole || *on_offer < outlook.hole->resume))) {
     if (outlook.release || on_offer) stuck_at_.reset();
     return Outcome::waiting;
   }
@@ -73,10 +75,7 @@ Patience::Outcome Patience::review(Track& track, Supply& supply, const Moment& m
       return Outcome::gave_up;
     }
   }
-  const AgentState agent = supply.agent();
-  const bool off_air =
-      agent != AgentState::silent && (agent != AgentState::alive || supply.newest_run() <= outlook.stop.run);
-  if (!outlook.hole && (abandoned_ || (between_runs && heard_enough && off_air))) {
+  if (!outlook.hole && (abandoned_ || (between_runs && heard_enough && off_air(supply, outlook.stop.run)))) {
     track.give_up_through(moment.cluster_now - kEncoderAllowance);
     return Outcome::gave_up;
   }
