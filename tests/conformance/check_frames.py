@@ -4,7 +4,7 @@ from collections import defaultdict
 
 from .cue import NEVER
 from .excuses import Excuses
-from .ledger import EDGE, Frame, Ledger, View
+from .ledger import WINDOW, Frame, Ledger, View
 from .record import Audit
 from .verdict import Verdict
 from .wire import MS, SECOND
@@ -51,7 +51,7 @@ def check_exactly_once(view: View, verdict: Verdict) -> None:
     name = view.output.name
     for frame in view.repeats:
         verdict.expect("exactly once", False, name, "got twice", frame)
-    for _gop, inside in view.subscribed_gops():
+    for _gop, inside in view.subscribed_gops:
         for frame in inside:
             released, gaps = frame in view.released, view.gaps_naming(frame)
             if frame.saved_at != NEVER or released:
@@ -71,7 +71,7 @@ def check_decodable(ledger: Ledger, view: View, excuses: Excuses, verdict: Verdi
                     hole = hole or frame
                 elif hole and hole.sent.capture > frame.sent.capture and (
                         excuses.output(view, view.released[frame].at, hole.sent.capture + view.output.delay)
-                        or any(name == camera and frame.sent.capture - 2 * EDGE <= end <= hole.sent.capture
+                        or any(name == camera and frame.instant < end <= hole.instant + hole.doubt
                                for name, end in ends)):
                     continue
                 else:
@@ -81,7 +81,7 @@ def check_decodable(ledger: Ledger, view: View, excuses: Excuses, verdict: Verdi
 def owed(view: View) -> list[Frame]:
     """The subscribed frames with no earlier hole in their GOP. A hole is judged once, where it begins."""
     frames = []
-    for gop, inside in view.subscribed_gops():
+    for gop, inside in view.subscribed_gops:
         for frame in gop:
             if frame in inside and not frame.sent.doubted:
                 frames.append(frame)
@@ -97,11 +97,12 @@ def check_timely(view: View, excuses: Excuses, verdict: Verdict) -> None:
         shown[frame.camera.name].append((frame.sent.capture, group.at))
     for frame in owed(view):
         due = frame.sent.capture + delay
-        earliest_due = due - frame.camera.b_frames * (frame.camera.exposure(1) - frame.camera.exposure(0))
+        earliest_due = due - frame.camera.b_frames * frame.camera.period
         if frame.taken is None or frame.ready_at + frame.machine.round_trip > earliest_due - TIMELY_BY:
             continue
         group_at = view.released[frame].at if frame in view.released else due
-        if excuses.source(frame, due) or excuses.output(view, earliest_due, max(due, group_at)):
+        latest_due = due + WINDOW // 2
+        if excuses.source(frame, latest_due) or excuses.output(view, earliest_due, max(latest_due, group_at)):
             continue
         verdict.expect("timely", frame in view.released, name, "did not get", frame, *view.gaps_naming(frame))
         pictures = shown[frame.camera.name]
@@ -110,20 +111,18 @@ def check_timely(view: View, excuses: Excuses, verdict: Verdict) -> None:
             verdict.expect("failover", moved_at - due <= LONGEST_FREEZE, name, "froze at", frame)
 
 
-def check_marked_late(ledger: Ledger, view: View, excuses: Excuses, verdict: Verdict) -> None:
+def check_marked_late(view: View, excuses: Excuses, verdict: Verdict) -> None:
     marks: dict[str, list[int]] = defaultdict(list)
     for group in view.groups:
-        if group.late and (time := ledger.true_time(group)):
-            for camera in group.late:
-                marks[camera].append(time)
-    for _gop, inside in view.subscribed_gops():
+        for camera in group.late:
+            marks[camera].append(group.instant)
+    for _gop, inside in view.subscribed_gops:
         for frame in inside:
-            capture, times = frame.sent.capture, marks[frame.camera.name]
-            due = capture + view.output.delay
-            if frame.taken and frame.sent.at > due + EDGE and not (
-                    excuses.source(frame, due) or excuses.output(view, due, due + EDGE)):
-                period = frame.camera.exposure(1) - frame.camera.exposure(0)
-                marked = bisect.bisect(times, capture + period + EDGE) > bisect.bisect(times, capture - EDGE)
+            due, instants = frame.sent.capture + view.output.delay + WINDOW, marks[frame.camera.name]
+            if frame.taken and frame.sent.at > due and not (
+                    excuses.source(frame, due) or excuses.output(view, due, due)):
+                last = frame.instant + frame.camera.period + WINDOW
+                marked = bisect.bisect(instants, last) > bisect.bisect(instants, frame.instant - WINDOW)
                 verdict.expect("marked late", marked, view.output.name, "has no mark for", frame)
 
 

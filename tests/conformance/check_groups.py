@@ -72,7 +72,9 @@ def check_subscriptions(ledger: Ledger, view: View, excuses: Excuses, verdict: V
                            and camera in (group.added if camera in request.add else group.dropped)), None)
             heeded_at = (answer.at if answer else view.groups[-1].at if view.groups else 2 * request.at)
             if answer and view.output.complete:
-                heeded_at = (ledger.true_time(answer) or first_capture) + nanoseconds(view.output.rewind_s)
+                first = next((frame for gop in ledger.gops[camera] for frame in gop
+                              if frame.instant >= answer.instant), None)
+                heeded_at = first.sent.capture + nanoseconds(view.output.rewind_s) if first else heeded_at
             wait = heeded_at - max(request.at, first_capture)
             if not excuses.outage(request.at, heeded_at) and not excuses.output(view, request.at, heeded_at):
                 verdict.measure("subscriptions", wait)

@@ -25,7 +25,7 @@ def judge(ledger: Ledger, excuses: Excuses) -> Verdict:
         else:
             check_age(view, excuses, verdict)
             check_timely(view, excuses, verdict)
-            check_marked_late(ledger, view, excuses, verdict)
+            check_marked_late(view, excuses, verdict)
     for refusal in ledger.everywhere(Refusal):
         verdict.expect("bad input", refusal.refused, refusal.what, "got no Goodbye")
     for fault in ledger.faults:

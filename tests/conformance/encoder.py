@@ -150,7 +150,7 @@ class Encoders:
     def run(self, socket_path: str) -> None:
         while True:
             try:
-                self.link = Link.open(socket_path, Purpose.ENCODE, self.machine.name)
+                self.link = Link(socket_path).greet(Purpose.ENCODE, self.machine.name)
                 self._feed()
             except OSError:
                 time.sleep(LONGEST_WAIT / SECOND)

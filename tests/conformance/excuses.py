@@ -93,7 +93,9 @@ class Excuses:
 
     def _still_held(self, frame: Frame, crash: Fault) -> bool:
         if crash.kind == "restart":
-            return frame.taken is None and frame.sent.at >= crash.start - SECOND
+            # It stops talking to encoders at once, and goes on saving what it took.
+            return frame.sent.at >= crash.start - SECOND and (frame.taken is None or any(
+                frame in view.released for view in self._ledger.views if view.output.complete))
         return frame.sent.at >= crash.start - UNSAVED_AT_A_CRASH
 
     def name_not_granted(self, frame: Frame, keyframe: Frame) -> bool:

@@ -1,8 +1,9 @@
 """Joins a record's rows: each frame with its name and acknowledgement, and each output with what it was given."""
-import bisect
+import itertools
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
+from functools import cached_property
 from typing import TypeVar
 
 from .cue import NEVER
@@ -13,8 +14,8 @@ from .wire import MS
 R = TypeVar("R")
 
 WINDOW = 8_300_000
-# Which side of a subscription's first or last group a frame falls on is open within one window.
-EDGE = WINDOW + MS
+# The instant of an unsynced frame is only a guess.
+WORST_GUESS = 50 * MS
 LONG_GAP = 10_000
 
 
@@ -26,6 +27,8 @@ class Frame:
     taken: Taken | None = None
     saved_at: int = NEVER
     ready_at: int = NEVER  # When the last frame of its bundle left the encoder.
+    instant: int = 0
+    doubt: int = WORST_GUESS
 
     def __str__(self) -> str:
         name = f"{self.taken.run:x}#{self.taken.seq}" if self.taken else "untaken"
@@ -46,18 +49,21 @@ class Ledger:
         for machine in self.plan.machines:
             self._add_machine(machine)
         self.views = [View(self, output) for output in self.plan.outputs]
-        self._instants = sorted({(group.era, group.instant): frame.sent.capture
-                                 for view in self.views for frame, group in view.released.items()}.items())
+        self._find_instants()
 
     def everywhere(self, kind: type[R]) -> list[R]:
         return [row for rows in self.rows.values() for row in of_kind(kind, rows)]
 
-    def true_time(self, group: Group) -> int | None:
-        """Of a group's instant, going by the nearest frame of its era that any output got."""
-        place = bisect.bisect(self._instants, ((group.era, group.instant), 0))
-        near = [(abs(group.instant - instant), capture + group.instant - instant)
-                for (era, instant), capture in self._instants[max(0, place - 1):place + 1] if era == group.era]
-        return min(near)[1] if near else None
+    def _find_instants(self) -> None:
+        """A frame that joined no group anywhere is placed by its camera's last one that did."""
+        instants = {frame: group.instant for view in self.views for frame, group in view.released.items()}
+        first_offset = next((instant - frame.sent.capture for frame, instant in instants.items()), 0)
+        for gops in self.gops.values():
+            offset = first_offset
+            for frame in itertools.chain.from_iterable(gops):
+                if frame in instants:
+                    offset, frame.doubt = instants[frame] - frame.sent.capture, 0
+                frame.instant = frame.sent.capture + offset
 
     def _add_machine(self, machine: Machine) -> None:
         rows = self.rows.get(machine.name, [])
@@ -94,7 +100,7 @@ class View:
         self.repeats: list[Frame] = []
         self._gaps_by_frame: dict[tuple[str, int, int], list[Gap]] = defaultdict(list)
         self._long_gaps: dict[tuple[str, int], list[Gap]] = defaultdict(list)
-        self._ledger = ledger
+        self._gops = ledger.gops
         for group in self.groups:
             for gap in group.gaps:
                 self._add_gap(gap)
@@ -126,18 +132,16 @@ class View:
             gap for gap in self._long_gaps.get((camera, taken.run), []) if gap.first_seq <= taken.seq <= gap.last_seq]
 
     def subscriptions(self) -> Iterator[tuple[str, int, int]]:
-        """Each camera, with the capture times that are certainly inside."""
+        """Each camera, with the instants at which it was added and dropped."""
         since: dict[str, int] = {}
         for group in self.groups:
-            if group.added or group.dropped:
-                time = self._ledger.true_time(group) or group.at - self.output.delay
-                yield from ((camera, since.pop(camera), time - EDGE) for camera in group.dropped if camera in since)
-                since = {camera: time + EDGE for camera in group.added} | since
+            yield from ((camera, since.pop(camera), group.instant) for camera in group.dropped if camera in since)
+            for camera in group.added:
+                since.setdefault(camera, group.instant)
         yield from ((camera, start, NEVER) for camera, start in since.items())
 
-    def subscribed_gops(self) -> Iterator[tuple[list[Frame], list[Frame]]]:
-        """Each GOP that a subscription touches, with its frames that are inside."""
-        for camera, start, end in self.subscriptions():
-            for gop in self._ledger.gops.get(camera, []):
-                if inside := [frame for frame in gop if start <= frame.sent.capture < end]:
-                    yield gop, inside
+    @cached_property
+    def subscribed_gops(self) -> list[tuple[list[Frame], list[Frame]]]:
+        """Each GOP that a subscription touches, with its frames that are certainly inside."""
+        return [(gop, inside) for camera, start, end in self.subscriptions() for gop in self._gops.get(camera, [])
+                if (inside := [frame for frame in gop if start + frame.doubt <= frame.instant < end - frame.doubt])]

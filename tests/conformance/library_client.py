@@ -8,6 +8,8 @@ from .plan import DEFAULT_DELAY, Output
 from .record import Gap, Group, Released, Writer
 from .wire import MS, REST_OF_RUN, now
 
+LINE_START = b'{"group":'
+
 
 def watch_arguments(folder: Path, output: Output) -> list[str]:
     arguments = ["watch", "--json", "--heartbeats", "--name", output.name]
@@ -35,7 +37,6 @@ def parse_group(at: int, line: bytes) -> Group:
 def record_standard_input(folder: Path, output: Output) -> None:
     rows, progress = Writer(folder, output.name), Progress(folder, output.name)
     for line in sys.stdin.buffer:
-        if line.endswith(b"\n"):
-            group = parse_group(now(), line)
-            rows.write(group)
-            progress.set(group.instant)
+        group = parse_group(now(), line[line.rindex(LINE_START):])  # A kill can leave half a line before it.
+        rows.write(group)
+        progress.set(group.instant)

@@ -7,7 +7,6 @@ import sys
 DIES_WITH_PARENT = ["setpriv", "--pdeathsig", "KILL"]
 OWN_NAMESPACES = ["unshare", "--user", "--map-root-user", "--net"]
 NODE_PORT = 7400
-ALLOW_ROUTED_LOOPBACK = "echo 1 > /proc/sys/net/ipv4/conf/all/route_localnet"
 DEVICE_SETTINGS = "arp off mtu 60000 txqueuelen 10000 up"
 SHARED_MAC = "address 02:00:00:00:00:01"
 
@@ -46,16 +45,16 @@ class Network:
 
 
 class Namespaces(Network):
-    """This process's own namespace is the router. Hosts keep loopback addresses, so the cluster needs no keys."""
+    """This process's own namespace is the router. It has no way out."""
 
     def __init__(self) -> None:
         self._addresses: dict[str, str] = {}
         self._holders: dict[str, subprocess.Popen[bytes]] = {}
         self._rules: dict[str, list[str]] = {}
-        shell(f"{ALLOW_ROUTED_LOOPBACK}; echo 1 > /proc/sys/net/ipv4/ip_forward")
+        shell("echo 1 > /proc/sys/net/ipv4/ip_forward")
 
     def add_host(self, host: str, round_trip: int = 0) -> None:
-        address = self._addresses.setdefault(host, f"127.1.0.{len(self._addresses) + 1}")
+        address = self._addresses.setdefault(host, f"192.0.2.{len(self._addresses) + 1}")
         holder = self._holders[host] = self._start(["unshare", "--net", "sh", "-c", "echo; exec sleep infinity"])
         if round_trip:
             self._start([*python_module("delay_line"), str(round_trip // 2), f"to-{host}", "cable"])
@@ -63,9 +62,8 @@ class Namespaces(Network):
             shell(f"ip link add name to-{host} {SHARED_MAC} type veth peer name cable {SHARED_MAC}")
         shell(f"ip link set dev cable netns {holder.pid}; ip link set dev to-{host} {DEVICE_SETTINGS};"
               f"ip route add {address} dev to-{host}")
-        shell(f"{ALLOW_ROUTED_LOOPBACK}; ip link set dev lo up; ip address flush dev lo;"
-              f"ip address add {address}/32 dev cable scope global; ip link set dev cable {DEVICE_SETTINGS};"
-              f"ip route add default dev cable src {address}", self.enter(host))
+        shell(f"ip link set dev lo up; ip address add {address}/24 dev cable;"
+              f"ip link set dev cable {DEVICE_SETTINGS}", self.enter(host))
 
     def node_address(self, host: str) -> str:
         return f"{self._addresses[host]}:{NODE_PORT}"

@@ -8,10 +8,10 @@ from .workload import Workload
 
 
 def show(name: str, seed: int, duration_s: float, events: list[Event], machines: int = 6, cameras_each: int = 8,
-         mbps: float = 100, switchers: int = 2, namespaces: bool = True, plain: bool = True) -> Plan:
+         mbps: float = 100, switchers: int = 2, namespaces: bool = True) -> Plan:
     workload = Workload(seed, duration_s)
     sources = workload.machines(machines, cameras_each, mbps, namespaces)
-    return Plan(name, seed, duration_s, sources, workload.outputs(sources, switchers, plain), events, namespaces)
+    return Plan(name, seed, duration_s, sources, workload.outputs(sources, switchers), events, namespaces)
 
 
 def short(seed: int) -> Plan:
@@ -81,7 +81,7 @@ def load(seed: int) -> Plan:
 
 def across(seed: int) -> Plan:
     """Nodes on other machines, whose faults come from outside."""
-    return show("across", seed, 150, [], namespaces=False, plain=False)
+    return show("across", seed, 150, [], namespaces=False)
 
 
 LONG: list[Callable[[int], Plan]] = [clients, disks, nodes, outage, overlap]

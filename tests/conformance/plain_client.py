@@ -9,6 +9,7 @@ import xxhash
 from .cue import Cue, Progress
 from .plan import Output, nanoseconds
 from .record import Asked, Gap, Group, Moved, Released, Writer
+from .tls import Key
 from .wire import GAP_REASONS, MS, SECOND, Fields, Link, Message, Purpose, Type, now, pack, pack_names, pack_str
 
 LIVE_SILENCE = 40 * MS
@@ -27,6 +28,7 @@ class PlainClient:
     def __init__(self, folder: Path, output: Output) -> None:
         self._progress = Progress(folder, output.name)
         self._output = output
+        self._key = Key.of_run(folder, "output")
         self._cue = Cue(folder)
         self._rows = Writer(folder, output.name)
         self._changes = deque(output.changes)
@@ -43,7 +45,7 @@ class PlainClient:
         self._rows.write(Asked(now(), self._output.cameras, []))
         for node in itertools.cycle(nodes):
             try:
-                self._link = Link.open(node, Purpose.WATCH, self._output.name, LIVE_SILENCE / SECOND)
+                self._link = Link(node, self._key, LIVE_SILENCE / SECOND).greet(Purpose.WATCH, self._output.name)
                 with self._link.stream:
                     self._follow(node)
             except OSError as error:

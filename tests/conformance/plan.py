@@ -33,6 +33,10 @@ class Camera:
         frames, seconds = self.rate
         return self.phase + number * seconds * (SECOND + self.drift_ppb) // frames
 
+    @property
+    def period(self) -> int:
+        return self.rate[1] * SECOND // self.rate[0]
+
     def exposure_after(self, time: int) -> int:
         frames, seconds = self.rate
         return (time - self.phase) * frames // (seconds * (SECOND + self.drift_ppb)) + 1

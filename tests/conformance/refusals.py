@@ -2,7 +2,8 @@
 from pathlib import Path
 
 from .record import Refusal, Writer
-from .wire import ENVELOPE, MS, SECOND, Link, Purpose, Type, connect, hello, message, now, pack, pack_names, pack_str
+from .tls import ROLES, Key
+from .wire import ENVELOPE, MS, SECOND, Link, Purpose, Type, hello, message, now, pack, pack_names, pack_str
 
 TIME_LIMIT = 5 * SECOND
 MOST_PAYLOAD = 30 << 20
@@ -33,21 +34,30 @@ BAD_INPUT = {
 }
 
 
-def is_refused(address: str, data: bytes) -> bool:
-    link = Link(connect(address, TIME_LIMIT / SECOND))
+def is_refused(address: str, key: Key | None, data: bytes, proven: bool = True) -> bool:
+    """A peer that has proved nothing is owed no Goodbye. It must only be dropped without a Welcome."""
     deadline = now() + TIME_LIMIT
-    with link.stream:
-        try:
-            link.stream.sendall(data)
-            while now() < deadline:
-                if any(answer.kind == Type.GOODBYE for answer in link.receive(deadline - now())):
-                    return True
-        except OSError:
-            pass
+    try:
+        link = Link(address, key)
+        link.write(data)
+        while now() < deadline:
+            for answer in link.receive(deadline - now()):
+                if answer.kind == Type.GOODBYE or (answer.kind == Type.WELCOME and not proven):
+                    return answer.kind == Type.GOODBYE
+    except ConnectionError:
+        return not proven
     return False
 
 
 def send_bad_input(folder: Path, address: str) -> None:
-    rows = Writer(folder, "refusals")
+    rows, key = Writer(folder, "refusals"), Key.of_run(folder, "output")
     for what, data in BAD_INPUT.items():
-        rows.write(Refusal(what, is_refused(address, data)))
+        rows.write(Refusal(what, is_refused(address, key, data)))
+    if key is None:
+        return
+    for role in "agent", "viewer", "admin":
+        rows.write(Refusal(f"watching as {role}", is_refused(address, Key.of_run(folder, role), watch(["x"]))))
+    rows.write(Refusal("repairing as output", is_refused(address, key, hello(Purpose.REPAIR, "bad"))))
+    for what, bad_key in {"no key": None, "a wrong secret": key._replace(secret=bytes(len(key.secret))),
+                          "an edited role": key._replace(role=ROLES.index("node") + 1)}.items():
+        rows.write(Refusal(what, is_refused(address, bad_key, watch(["x"]), proven=False)))

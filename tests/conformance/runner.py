@@ -1,4 +1,4 @@
-"""Plays one plan in real time and leaves its record: PROGRAM FOLDER [KEYS NODE NODE NODE]."""
+"""Plays one plan in real time and leaves its record: PROGRAM FOLDER [NODE NODE NODE]."""
 import shutil
 import sys
 import time
@@ -88,9 +88,9 @@ class Runner:
                 self._meter.sample(output.name, reader.pid)
 
 
-def main(program: str, path: str, keys: str = "", *remote_nodes: str) -> None:
+def main(program: str, path: str, *remote_nodes: str) -> None:
     folder = Path(path)
-    stage = Stage(Path(program), folder, load_plan(folder), list(remote_nodes), Path(keys) if keys else None)
+    stage = Stage(Path(program), folder, load_plan(folder), list(remote_nodes))
     try:
         Runner(stage, own_nodes=not remote_nodes).run()
     finally:

@@ -9,6 +9,7 @@ from .library_client import watch_arguments
 from .network import DIES_WITH_PARENT, Namespaces, Network, python_module
 from .plan import SEATS, Machine, Output, Plan
 from .record import RUNNER, Asked, Writer
+from .tls import ROLES
 from .wire import now
 
 STUDIO = "studio"
@@ -20,7 +21,7 @@ Process = subprocess.Popen[bytes]
 
 
 class Stage:
-    def __init__(self, program: Path, folder: Path, plan: Plan, remote_nodes: list[str], keys: Path | None) -> None:
+    def __init__(self, program: Path, folder: Path, plan: Plan, remote_nodes: list[str]) -> None:
         self.program = program
         self.folder = folder
         self.plan = plan
@@ -30,12 +31,13 @@ class Stage:
         self.addresses = dict(zip(SEATS, remote_nodes))
         self.processes: dict[str, Process] = {}
         self.helpers: dict[str, Process] = {}  # A machine's encoders, or the reader of an output's printout.
-        self._keys = keys
         self.network.add_host(STUDIO)
         for machine in plan.machines:
             self.network.add_host(machine.name, machine.round_trip)
         for seat in SEATS[len(remote_nodes):]:
             self.add_node(seat)
+        if plan.namespaces:
+            subprocess.run([program, "init", folder], stdout=subprocess.DEVNULL, check=True)
 
     def add_node(self, node: str) -> None:
         self.network.add_host(node)
@@ -69,12 +71,12 @@ class Stage:
         """Runs the product in the studio."""
         return self._spawn(STUDIO, "commands", self._product(STUDIO, *arguments), stdout=stdout)
 
-    def client(self, host: str, role: str, name: str, *arguments: str, stdin: IO[bytes] | None = None) -> Process:
+    def client(self, host: str, role: str, name: str, *arguments: str, stdin: int | None = None) -> Process:
         command = [*python_module("client"), role, str(self.folder), name, *arguments]
         return self._spawn(host, f"{name}-{role}", command, stdin=stdin)
 
-    def _spawn(self, host: str, log: str, command: list[str], stdin: IO[bytes] | None = None,
-               stdout: int | None = None) -> Process:
+    def _spawn(self, host: str, log: str, command: list[str], stdin: int | None = None,
+               stdout: IO[bytes] | int | None = None) -> Process:
         """With a session each, processes are scheduled as separate daemons are, not as one job."""
         with (self.folder / f"{log}.log").open("ab") as file:
             return subprocess.Popen(self.network.enter(host) + DIES_WITH_PARENT + command, pipesize=PIPE_BYTES,
@@ -85,8 +87,8 @@ class Stage:
         """Every setting that is not written here keeps its default."""
         for seat in SEATS:
             settings += f'[[seats]]\nname = "{seat}"\naddress = "{self.addresses[seat]}"\n'
-        if self._keys:
-            settings += "[keys]\n" + "".join(f'{role} = "{self._keys / role}.key"\n' for role in ("agent", "output"))
+        settings += "[keys]\n" + "".join(f'{key.stem} = "{key}"\n' for key in (self.folder / "keys").glob("*.key")
+                                         if key.stem in ROLES)
         path = self.folder / f"{name}.toml"
         if not path.exists():
             path.write_text(settings)
@@ -116,10 +118,8 @@ class Stage:
             nodes = self.random.sample([self.addresses[seat] for seat in SEATS], len(SEATS))
             self.processes[name] = self.client(STUDIO, "plain", name, *nodes)
             return
-        if name in self.helpers:
-            self.helpers[name].wait()
-        else:
+        if name not in self.helpers:  # The reader outlives a restart, so that its own start is not timed.
             Writer(self.folder, name).write(Asked(now(), output.cameras, []))
+            self.helpers[name] = self.client(STUDIO, "library", name, stdin=subprocess.PIPE)
         command = self._product(STUDIO, *watch_arguments(self.folder, output))
-        watch = self.processes[name] = self._spawn(STUDIO, name, command, stdout=subprocess.PIPE)
-        self.helpers[name] = self.client(STUDIO, "library", name, stdin=watch.stdout)
+        self.processes[name] = self._spawn(STUDIO, name, command, stdout=self.helpers[name].stdin)

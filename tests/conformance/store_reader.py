@@ -8,6 +8,7 @@ import xxhash
 
 from .plan import Plan
 from .record import Audit, Sent, Taken, Writer, read_rows
+from .tls import Key
 from .wire import SECOND, Link, Message, Purpose, Type, now, pack, pack_names, pack_str
 
 OPEN_LOOKUPS = 16
@@ -27,12 +28,12 @@ def answers(link: Link, kind: Type) -> Iterator[Message]:
     raise TimeoutError("the store is silent")
 
 
-def survey(address: str, cameras: list[str]) -> dict[str, list[tuple[int, ...]]]:
+def survey(address: str, key: Key | None, cameras: list[str]) -> dict[str, list[tuple[int, ...]]]:
     """Waits for a node that is still starting."""
     deadline = now() + TIME_LIMIT
     while True:
         try:
-            link = Link.open(address, Purpose.REPAIR, "auditor")
+            link = Link(address, key).greet(Purpose.REPAIR, "auditor")
             link.send(Type.SURVEY, pack_names(cameras))
             fields = next(answers(link, Type.HOLDINGS)).fields
             fields.numbers("q")
@@ -43,9 +44,9 @@ def survey(address: str, cameras: list[str]) -> dict[str, list[tuple[int, ...]]]
             time.sleep(RETRY_S)
 
 
-def read_back(address: str, wanted: list[tuple[str, Taken]]) -> dict[int, int]:
+def read_back(address: str, key: Key | None, wanted: list[tuple[str, Taken]]) -> dict[int, int]:
     """For each frame's hash, the hash of what the store gave, or 0."""
-    link = Link.open(address, Purpose.READ, "auditor")
+    link = Link(address, key).greet(Purpose.READ, "auditor")
     found = answers(link, Type.FOUND)
     read = {}
     for first in range(0, len(wanted), OPEN_LOOKUPS):
@@ -71,6 +72,7 @@ def sample(folder: Path, plan: Plan, crashed_at: int) -> list[tuple[str, Taken]]
 
 
 def audit(folder: Path, plan: Plan, node: str, address: str, crashed_at: int) -> None:
-    held = survey(address, sorted({camera.name for camera in plan.cameras()}))
-    read = read_back(address, sample(folder, plan, crashed_at))
+    key = Key.of_run(folder, "node")
+    held = survey(address, key, sorted({camera.name for camera in plan.cameras()}))
+    read = read_back(address, key, sample(folder, plan, crashed_at))
     Writer(folder, f"audit-{node}").write(Audit(crashed_at, node, held, read))

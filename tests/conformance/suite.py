@@ -25,7 +25,9 @@ def play(name: str, folder: Path, options: argparse.Namespace) -> None:
     plan = PARTS[name](options.seed)
     folder.mkdir(parents=True)
     save_plan(folder, plan)
-    remote = [str(options.keys.resolve()), *options.nodes.split(",")] if options.nodes else []
+    if options.keys:
+        (folder / "keys").symlink_to(options.keys.resolve())
+    remote = options.nodes.split(",") if options.nodes else []
     runner = [*python_module("runner"), str(options.program.resolve()), str(folder.resolve()), *remote]
     subprocess.run((OWN_NAMESPACES if plan.namespaces else []) + DIES_WITH_PARENT + runner, check=True,
                    start_new_session=True)
@@ -78,7 +80,7 @@ def main() -> int:
                         default=min(MOST_PARTS_AT_ONCE, len(os.sched_getaffinity(0)) // CORES_FOR_A_PART) or 1)
     parser.add_argument("--keep", type=Path, metavar="FOLDER", help="keep the records; otherwise only after a breach")
     parser.add_argument("--nodes", metavar="A,B,C", help="for `across`: HOST:PORT of running nodes named a, b and c")
-    parser.add_argument("--keys", type=Path, metavar="FOLDER", help="for `across`: has agent.key and output.key")
+    parser.add_argument("--keys", type=Path, metavar="FOLDER", help="for `across`: the cluster's keys, from `init`")
     parser.add_argument("--check", type=Path, metavar="FOLDER", help="only check one part's record again")
     parser.add_argument("--fault", action="append", default=[], metavar="KIND,NODE,START_S,END_S",
                         help="with --check: a fault applied from outside; the kind `blackout` is all nodes at once")

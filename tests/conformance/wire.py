@@ -8,6 +8,8 @@ from collections.abc import Callable, Sequence
 from enum import IntEnum
 from typing import NamedTuple, TypeVar
 
+from .tls import Key, Tls
+
 T = TypeVar("T")
 
 MS = 1_000_000
@@ -117,35 +119,35 @@ class Message(NamedTuple):
     payload: bytes
 
 
-def connect(address: str, timeout_s: float) -> socket.socket:
-    """`address` is HOST:PORT, or the path of an agent's socket."""
-    if address.startswith("/"):
-        stream = socket.socket(socket.AF_UNIX)
-        stream.connect(address)
-        return stream
-    host, port = address.rsplit(":", 1)
-    stream = socket.create_connection((host, int(port)), timeout_s)
-    stream.settimeout(None)
-    stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    return stream
-
-
 class Link:
-    """Raises OSError once the peer has gone."""
+    """To HOST:PORT, or to the path of an agent's socket. Raises OSError once the peer has gone."""
 
-    def __init__(self, stream: socket.socket) -> None:
-        self.stream = stream
-        self.heard_at = now()
+    def __init__(self, address: str, key: Key | None = None, timeout_s: float = 5) -> None:
         self._unread = bytearray()
+        self._tls: Tls | None = None
+        if address.startswith("/"):
+            self.stream = socket.socket(socket.AF_UNIX)
+            self.stream.connect(address)
+        else:
+            host, port = address.rsplit(":", 1)
+            self.stream = socket.create_connection((host, int(port)), timeout_s)
+            self.stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if key:
+            grant = pack("BB", 1, key.role) + key.serial + pack_str(key.name) + pack_names(key.cameras)
+            self._tls = Tls(grant, key.secret)
+            self._tls.shake_hands(self.stream)
+        self.stream.settimeout(None)
+        self.heard_at = now()
 
-    @classmethod
-    def open(cls, address: str, purpose: Purpose, name: str, timeout_s: float = 5) -> "Link":
-        link = cls(connect(address, timeout_s))
-        link.stream.sendall(hello(purpose, name))
-        return link
+    def greet(self, purpose: Purpose, name: str) -> "Link":
+        self.write(hello(purpose, name))
+        return self
 
     def send(self, kind: Type, body: bytes = b"", payload: bytes = b"") -> None:
-        self.stream.sendall(message(kind, body, payload))
+        self.write(message(kind, body, payload))
+
+    def write(self, data: bytes) -> None:
+        self.stream.sendall(self._tls.seal(data) if self._tls else data)
 
     def receive(self, wait_ns: int) -> list[Message]:
         if not select.select([self.stream], [], [], max(0, wait_ns) / SECOND)[0]:
@@ -154,7 +156,7 @@ class Link:
         if not chunk:
             raise ConnectionError("closed")
         self.heard_at = now()
-        self._unread += chunk
+        self._unread += self._tls.unseal(chunk) if self._tls else chunk
         return self._whole_messages()
 
     def _whole_messages(self) -> list[Message]:

@@ -59,7 +59,7 @@ class Workload:
     def _moment(self) -> float:
         return self.random.uniform(2, self._duration_s - 5)
 
-    def outputs(self, machines: list[Machine], switchers: int, plain: bool = True) -> list[Output]:
+    def outputs(self, machines: list[Machine], switchers: int) -> list[Output]:
         names = [camera.name for machine in machines for camera in machine.cameras]
         middle_s = self._duration_s / 2
         outputs = [
@@ -70,9 +70,8 @@ class Workload:
             Output("resumer", self._some(names), plain=False, keeps_cursor=True),
         ]
         outputs += [Output(f"switcher{number}", self._some(names), plain=False) for number in range(switchers)]
-        if plain:
-            outputs += [Output("plain-recorder", self._some(names), plain=True, complete=True)]
-            outputs += [self._plain_switcher(f"plain{number}", names) for number in range(max(1, switchers))]
+        outputs += [Output("plain-recorder", self._some(names), plain=True, complete=True)]
+        outputs += [self._plain_switcher(f"plain{number}", names) for number in range(max(1, switchers))]
         return outputs
 
     def _some(self, names: list[str]) -> list[str]:
