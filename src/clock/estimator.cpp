@@ -163,7 +163,8 @@ Estimator::Support Estimator::hear_witnesses(const Second& second) {
     // Floors that turn out to wander may have been cancelling each other all along.
     if (std::exchange(leaning_on_floors_, false) && change == FloorWitness::Change::wandered) {
       witnessed_ = measured_;
-      path_ = {};
+      holdover_.distrust();
+      floors_ = FloorWitness(second.known.time + 0.5);  // what was known until now rested on them
       return Support::none;
     }
   }
