@@ -16,7 +16,8 @@ LIVE_SILENCE = 40 * MS
 COMPLETE_SILENCE = 2 * SECOND
 FIRST_GROUP_SILENCE = 500 * MS
 HEARTBEAT_EVERY = 200 * MS
-RETRY_S = 0.005
+BLIND_MOVES_APART = SECOND
+RETRY_S = 0.002
 PATIENCE = 75 * SECOND
 READIES_AHEAD = 32
 MEMBER = 0
@@ -40,6 +41,7 @@ class PlainClient:
         self._frames: list[Released] = []
         self._heard_at = now()
         self._why = "start"
+        self._moved_for_blindness_at = 0
 
     def run(self, nodes: list[str]) -> None:
         self._rows.write(Asked(now(), self._output.cameras, []))
@@ -123,6 +125,9 @@ class PlainClient:
         at, frames, self._frames = now(), self._frames, []
         if attempt != self._attempt:
             return
+        if blind and at - self._moved_for_blindness_at > BLIND_MOVES_APART:
+            self._moved_for_blindness_at = at
+            raise ConnectionError("blind")
         if at > self._readies.popleft() + waited + shelf_life and not self._output.complete:
             print(at, "group", number, "is past its shelf life of", shelf_life, flush=True)
             self._watch()
@@ -132,6 +137,4 @@ class PlainClient:
         self._cursor = fields.raw()
         self._to_add -= set(added)
         self._to_drop -= set(dropped)
-        if blind:
-            raise ConnectionError("blind")
         self._ready()

@@ -20,6 +20,10 @@ def pointer(function: str, *arguments: object) -> c_void_p:
     return c_void_p(getattr(OPENSSL, function)(*arguments))
 
 
+CONTEXT = pointer("SSL_CTX_new", pointer("TLS_client_method"))
+OPENSSL.SSL_CTX_set_ciphersuites(CONTEXT, b"TLS_AES_128_GCM_SHA256")
+
+
 class Key(NamedTuple):
     role: int
     serial: bytes
@@ -47,10 +51,8 @@ class Tls:
         self._secret = secret
         self._buffer = ctypes.create_string_buffer(BUFFER_BYTES)
         self._callback = UseSession(self._use_session)
-        context = pointer("SSL_CTX_new", pointer("TLS_client_method"))
-        OPENSSL.SSL_CTX_set_ciphersuites(context, b"TLS_AES_128_GCM_SHA256")
-        OPENSSL.SSL_CTX_set_psk_use_session_callback(context, self._callback)
-        self._ssl = pointer("SSL_new", context)
+        self._ssl = pointer("SSL_new", CONTEXT)
+        OPENSSL.SSL_set_psk_use_session_callback(self._ssl, self._callback)
         self._from_peer, self._to_peer = (pointer("BIO_new", pointer("BIO_s_mem")) for _ in range(2))
         OPENSSL.SSL_set_bio(self._ssl, self._from_peer, self._to_peer)
 
