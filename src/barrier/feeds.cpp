@@ -153,6 +153,10 @@ Result<> Feeds::on_received(ReaderLink& store, const Delivery& delivery, Bytes& 
     return failure("it sent a damaged frame");
   }
   Feed& feed = feeds_[delivery.slot];
+  if (!delivery.with_payload && entry.header.instant > rules_.sealed) {
+    feed.supply.on_withheld(store, entry.header.position());
+    return {};
+  }
   if (!feed.supply.on_delivered(store, entry.header.position())) return {};
   feed.age.observe(entry.header);
   feed.track.accept(std::move(entry), delivery.with_payload);

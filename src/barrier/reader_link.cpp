@@ -5,11 +5,15 @@ namespace {
 
 constexpr uint64_t kMaxUnanswered = 8;
 constexpr Duration kLongestPause = 40ms;
+constexpr Duration kStandingQueue = 250ms;
 
 }  // namespace
 
 void ReaderLink::advance(ClusterTime since, ClusterTime until, MachineTime now) {
   if (!up() || subscriptions == 0 || asked_ - answered_ >= kMaxUnanswered) return;
+  // A live frame that would fall due while it waits in a standing queue only lengthens the queue.
+  const Duration queued = queue_time(now);
+  if (since != ClusterTime{} && std::min(queued, lag_.waiting(now)) > kStandingQueue) since += queued;
   send(Advance{++asked_, since, until});
   lag_.asked(asked_, now);
 }

@@ -12,6 +12,7 @@ constexpr Duration kMostGrace = 100ms;
 constexpr Duration kFetchTimeout = 30ms;
 constexpr Duration kPromptLag = 40ms;
 constexpr Duration kBlindLag = 500ms;
+constexpr Duration kHopelessQueue = 1s;
 constexpr Duration kLeastStay = 2s;
 constexpr Duration kMostStay = 30s;
 
@@ -97,6 +98,12 @@ void Supply::on_held(const ReaderLink& store, Range range, MachineTime now) {
   holder->offered.add(range);
   has_offers_ = true;
   last_notice_ = now;
+}
+
+void Supply::on_withheld(const ReaderLink& store, Position position) {
+  const Range range = Range::of(position);
+  if (Holder* holder = holder_at(&store)) holder->reached = std::max(holder->reached, range.limit());
+  on_gone(store, range);
 }
 
 void Supply::on_gone(const ReaderLink& store, Range range) {
@@ -198,6 +205,8 @@ void Supply::ask(Holder& holder, RangeSet& wanted, MachineTime now) {
   host_.count("fetched_from_other_holder");
   if (holder_at(source_)->reached > share.ranges().front().start()) return;
   if (source_->up() && holder.store->lag(now) > std::max(source_->lag(now), kPromptLag)) return;
+  // A source that is only queued keeps the camera. Otherwise outputs move together, and fill the next node's link.
+  if (const Duration queued = source_->queue_time(now); queued > kPromptLag && queued < kHopelessQueue) return;
   stay_time_ = now > stay_until_ + kMostStay ? kLeastStay : std::clamp(2 * stay_time_, kLeastStay, kMostStay);
   stay_until_ = now + stay_time_;
   host_.count("source_changed");

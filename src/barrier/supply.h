@@ -31,6 +31,8 @@ class Supply {
 
   bool on_delivered(const ReaderLink& store, Position position);  // whether it is news
   void on_held(const ReaderLink& store, Range range, MachineTime now);
+  // The store's queue was too long for this frame to make it. Another store's may not be.
+  void on_withheld(const ReaderLink& store, Position position);
   void on_gone(const ReaderLink& store, Range range);
   void on_presence(const ReaderLink& store, const Presence& presence);
 

@@ -1,0 +1,24 @@
+# Outputs on links that are nearly full
+
+## Problem
+
+Fetching a late frame from its other holder hides a dead or slow node. When every node's link is busy, it does harm. We ran
+the 240-camera show under `sim` with node links capped, and throttled them all for 2 s. The show never recovered: each late
+frame was sent twice, so the queues that made it late stayed full. A five-minute drill fell into the same state unprompted.
+
+## What we tried
+
+The share of timely frames released, with links of 2,900 Mbps, which the show alone fills to about 97%:
+
+| Step | Released | Changes of source | Also |
+| --- | --- | --- | --- |
+| Do not fetch early what only waits in a source's queue | 67.7% | 8,319 | Enough to recover at 3,200 Mbps |
+| Ask only for headers of frames that would fall due in the queue | 100% | 1,788 | Wrong: with one node trickling, its header stood for the frame, and 26 timely frames were withheld |
+| Treat such a header as "not from here", and fetch the frame elsewhere | 99.94% | 2,970 | Unsafe: one slow round trip, even the output's own fault, would shed frames on every link |
+| Shed only for a queue that has stood for 250 ms | 91.6% | 6,607 | Outputs moved together, and filled the next node's link |
+| Fetch, but keep a source that is only queued, up to 1 s | 99.2% | 165 | Kept |
+
+## Choice
+
+The last row. It still loses frames for some seconds after an overload at 97%, but it recovers, and it cannot cost a frame on a
+network with room. A show needs that room anyway, to carry a failed node's share.
