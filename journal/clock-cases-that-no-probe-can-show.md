@@ -1,0 +1,38 @@
+# Wrong times that no probe can show
+
+A certified error over 4 ms is a wrong answer. Each such row of `clock_study` was closed, or is shown here to look exactly like a
+healthy case, except for one seed. [The manual](../docs/clocks.md) has the current figures.
+
+**Closed.**
+
+- *A quiet direction creeps while the other floor is steady.* The floors' sum is beyond any clock's reach, so its change counts
+  against the quiet direction. The first version forgave that change whenever the other floor seemed to move, judged by a rate that
+  the creep had already bent, and certified 180 ms at 50 us a second. It is now judged by the rate from before, and a larger doubt
+  needs a larger move to be forgiven.
+- *Both floors walk.* Fresh seeds found 4.44 ms: the floors mirrored each other for three minutes, and their false rate was then
+  coasted on. Floors that wander now lose what they showed, however long they had held: 3.08 ms. The first form of that fix also
+  cleared the path's past, which hid a clock step from its check, and certified 5 ms for 50 minutes. The study caught it.
+
+**Nearly closed.** *Both floors step, and the rate changes by 100 ppm.* Coasting ends when such a change could have reached 3.4 ms, not
+after a fixed time. That took the row from 9 wrong seeds of 200 to one, at 4.49 ms for 5 s. There the floors' last seconds bent the rate before
+the step in their sum was seen. Widening the range at every such step should close it, at a price to every congestion that ends in
+one direction; it was not tried.
+
+**Not closable.** All that a machine learns is the offset plus the delay going up, and the delay minus the offset coming down.
+Add any function of time to the offset and to the downward delay, take it from the upward delay, and no stamp changes.
+
+| Wrong | Its healthy twin |
+| --- | --- |
+| Two floors creep oppositely at 2 us a second | Steady floors, and a crystal that warms by 2 ppm |
+| One floor steps, and the quiet direction creeps at 5 us a second | One floor steps and creeps, and a crystal warms by 5 ppm |
+| Both floors walk, and happen to glide oppositely just as the rate changes by 100 ppm | Floors that stay within 0.65 ms, and a smaller change of rate |
+
+The `Twins` tests in `tests/clock/estimator_test.cpp` build the first two pairs, and check that an hour of stamps agrees within
+10 us while the true times part by over 7 ms. The third is the first by chance, on 1 seed of 200. The floors' sum
+stays within 1.3 ms there, or the witness would be dropped. A tighter limit would catch some of those seeds, but the noise of an 80 ms
+queue leaves little room for one, and it was not tried. Refusing young floors altogether would close that row, and put a gap
+in every congested minute.
+
+*A step of the machine's clock* is certified until a probe has shown it. On a clear path that is the next probe, since each is
+checked as it arrives. Under standing queues a step looks like one floor falling, until the other has been seen to rise, which
+takes three seconds of probes. Those moments are then withdrawn, for any frame that has not yet been timed.
