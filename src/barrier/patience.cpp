@@ -23,6 +23,10 @@ bool off_air(const Supply& supply, RunId last_run) {
   return agent != AgentState::silent && (agent != AgentState::alive || supply.newest_run() <= last_run);
 }
 
+bool no_run_between(RunId stopped, Position resume) {
+  return resume.index == 0 && (stopped == 0 || resume.run == first_run_of(tenure_of(resume.run)));
+}
+
 }  // namespace
 
 Patience::Answers Patience::collect_answers(const Supply& supply, MachineTime now) {
@@ -68,12 +72,9 @@ Patience::Outcome Patience::review(Track& track, Supply& supply, const Moment& m
   // A saved frame has two copies, so one silent store hides nothing.
   const bool between_runs = outlook.stop.run == 0 || outlook.stop.ended;
   const bool heard_enough = answers.given > 0 && answers.missing <= 1 && answers.missing_for > kAdvanceInterval;
-  if (between_runs && heard_enough && outlook.hole) {
-    const Position resume = outlook.hole->resume;
-    if (resume.index == 0 && (outlook.stop.run == 0 || resume.run == first_run_of(tenure_of(resume.run)))) {
-      track.give_up_before(resume, GapReason::lost);
-      return Outcome::gave_up;
-    }
+  if (between_runs && heard_enough && outlook.hole && no_run_between(outlook.stop.run, outlook.hole->resume)) {
+    track.give_up_before(outlook.hole->resume, GapReason::lost);
+    return Outcome::gave_up;
   }
   if (!outlook.hole && (abandoned_ || (between_runs && heard_enough && off_air(supply, outlook.stop.run)))) {
     track.give_up_through(moment.cluster_now - kEncoderAllowance);

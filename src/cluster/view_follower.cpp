@@ -54,6 +54,7 @@ void ViewFollower::maintain(MachineTime now) {
 
 std::unique_ptr<ViewFollower::Source> ViewFollower::try_another() {
   std::vector<Address> known;
+  known.reserve(view_.members.size() + seeds_.size());
   for (const Member& member : view_.members) known.push_back(member.address);
   for (const Address& seed : seeds_) {
     if (std::ranges::find(known, seed) == known.end()) known.push_back(seed);

@@ -1,6 +1,7 @@
 #include "store/log_index.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace framealign {
 namespace {
@@ -89,9 +90,10 @@ Position LogIndex::end_of_cold_stretch(Position from, ClusterTime time) const {
 }
 
 Position LogIndex::last_before(ClusterTime time, bool keyframe) const {
-  const auto span = std::find_if(spans_.rbegin(), spans_.rend(),
-                                 [&](const Span& candidate) { return candidate.entries.front().time < time; });
-  if (span == spans_.rend()) return {};
+  const auto newest_first = std::views::reverse(spans_);
+  const auto span =
+      std::ranges::find_if(newest_first, [&](const Span& candidate) { return candidate.entries.front().time < time; });
+  if (span == newest_first.end()) return {};
   const auto& entries = span->entries;
   const ClusterTime last_time = std::prev(std::ranges::lower_bound(entries, time, {}, &Held::time))->time;
   auto index = static_cast<size_t>(std::ranges::lower_bound(entries, last_time, {}, &Held::time) - entries.begin());

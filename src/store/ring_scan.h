@@ -31,7 +31,7 @@ class RingScan {
 
   void start_next_segments();
   void read_next();
-  Result<> advance(Walk& walk, ByteView bytes);
+  static Result<> advance(Walk& walk, ByteView bytes);
 
   Disk& disk_;
   std::function<void(const Batch&)> on_batch_;

@@ -186,6 +186,15 @@ TEST(Track, ADropWaitsForTheBundleAndStillNamesLateFrames) {
   EXPECT_TRUE(behind.track().owes_nothing());
 }
 
+void assert_each_named_once(const LiveTrack& live, uint64_t frames) {
+  std::map<uint64_t, int> named;
+  for (const uint64_t seq : live.released) ++named[seq];
+  for (const Gap& gap : live.gaps) {
+    for (uint64_t seq = gap.first_seq; seq <= std::min(gap.last_seq, frames - 1); ++seq) ++named[seq];
+  }
+  for (uint64_t seq = 0; seq < frames; ++seq) ASSERT_EQ(named[seq], 1) << "frame " << seq;
+}
+
 void assert_decodable(const LiveTrack& live) {
   ASSERT_EQ(live.decoded.size(), live.released.size());
   for (size_t at = 0; at < live.decoded.size(); ++at) {
@@ -213,13 +222,7 @@ TEST(Track, EveryFrameIsNamedOnceAndIsDecodableThroughLossesAndRestarts) {
     }
     live.close();
 
-    std::map<uint64_t, int> named;
-    for (const uint64_t seq : live.released) ++named[seq];
-    for (const Gap& gap : live.gaps) {
-      for (uint64_t seq = gap.first_seq; seq <= std::min(gap.last_seq, kFrames - 1); ++seq) ++named[seq];
-    }
-    for (uint64_t seq = 0; seq < kFrames; ++seq) ASSERT_EQ(named[seq], 1) << "frame " << seq;
-
+    ASSERT_NO_FATAL_FAILURE(assert_each_named_once(live, kFrames));
     ASSERT_NO_FATAL_FAILURE(assert_decodable(live));
   }
 }

@@ -58,7 +58,7 @@ class Input {
       case 0:
         return number + static_cast<uint64_t>(next<int8_t>());
       case 1: {
-        const auto step = static_cast<uint64_t>(next<int8_t>());
+        const auto step = static_cast<uint64_t>(next<int8_t>());  // NOLINT(bugprone-signed-char-misuse): a signed step
         return number + (step << below(64));
       }
       case 2: {

@@ -28,7 +28,7 @@ class SmallShow {
 
   void open_link_to_node(Purpose purpose);
   Result<> add_output(OutputOptions options);
-  Output& output(size_t index) { return *std::next(outputs_.begin(), static_cast<ptrdiff_t>(index))->get(); }
+  Output& output(size_t index) { return **std::next(outputs_.begin(), static_cast<ptrdiff_t>(index)); }
 
   sim::World world;
   std::list<Tap> nodes;  // the first conducts

@@ -2,7 +2,7 @@
 //   RAW_PPM                       CLOCK_MONOTONIC_RAW runs this much fast
 //   WALL_SHIFT_S                  the time of day is this far ahead
 //   WALL_STEP_AT_S, WALL_STEP_S   and steps by this much more at that true time of day
-#define _GNU_SOURCE  // NOLINT(bugprone-reserved-identifier)
+#define _GNU_SOURCE  // NOLINT(bugprone-reserved-identifier,readability-identifier-naming)
 #include <dlfcn.h>
 #include <stdint.h>
 #include <stdlib.h>
