@@ -10,10 +10,10 @@
 namespace framealign::io {
 namespace {
 
-// What one link may do in one turn, so that a flood delays the others very little, and sending cannot starve saving.
+// What one link may do in one turn, so that a flood delays the others very little.
 constexpr size_t kReadBytesPerTurn = size_t{512} << 10;
 constexpr size_t kMessagesPerTurn = 1024;
-constexpr size_t kWriteBytesPerTurn = size_t{768} << 10;
+constexpr size_t kWriteBytesPerTurn = size_t{4} << 20;
 
 constexpr size_t kScratchBytes = size_t{128} << 10;
 constexpr size_t kEncryptedWeight = 3;
@@ -53,7 +53,7 @@ void Connection::open(Channel channel) {
 }
 
 void Connection::send(uint8_t type, ByteView body, Bytes payload) {
-  if (closed_ || linger_ || write_flow_ == Flow::ended) return;
+  if (closed_ || linger_ || cannot_write_) return;
   queue_.push(type, body, std::move(payload));
   want_write();
 }
@@ -84,7 +84,8 @@ void Connection::release() {
 }
 
 void Connection::close(const std::string& reason) {
-  if (closed_) return;
+  if (writing_) close_put_off_ = reason;
+  if (closed_ || writing_) return;
   const auto self = shared_from_this();
   closed_ = true;
   asio::error_code ignored;
@@ -92,14 +93,19 @@ void Connection::close(const std::string& reason) {
   if (queued_bytes() > 0) ignored = socket_.set_option(Socket::linger(true, 0), ignored);
   transport_.reset();
   ignored = socket_.close(ignored);
-  queue_ = {};
+  queue_.clear();
+  held_bytes_ = 0;
   linger_.reset();
   dialer_.reset();
   board_.on_closed(self);
   if (auto* handler = std::exchange(handler_, nullptr)) handler->on_closed(reason);
 }
 
-size_t Connection::queued_bytes() const { return queue_.size() + (transport_ ? transport_->held_bytes() : 0); }
+void Connection::abandon() {
+  handler_ = nullptr;
+  writing_ = false;
+  close({});
+}
 
 size_t Connection::weigh(size_t bytes) const {
   return transport_ && transport_->encrypted() ? bytes * kEncryptedWeight : bytes;
@@ -107,8 +113,13 @@ size_t Connection::weigh(size_t bytes) const {
 
 size_t Connection::write_weight() const { return weigh(std::min(queue_.size(), kWriteBytesPerTurn)); }
 
+bool Connection::begin_reading() {
+  read_put_off_ = writing_;
+  return transport_ && !writing_;
+}
+
 void Connection::read() {
-  if (!transport_) return;
+  if (!transport_) return;  // an earlier link's callback closed it
   const std::span<std::byte> spill = scratch();
   last_read_bytes_ = 0;
   do {
@@ -150,11 +161,17 @@ void Connection::deliver(Message& message) {
   if (handler_ != nullptr && !board_.intercept(*this, message)) handler_->on_message(message);
 }
 
+bool Connection::begin_writing() {
+  writing_ = transport_ && !cannot_write_;
+  if (writing_) queue_.promote();
+  return writing_;
+}
+
 void Connection::write() {
-  if (!transport_ || write_flow_ == Flow::ended) return;
   std::array<iovec, IOV_MAX> slots;  // NOLINT(*-member-init): front() fills what is used
+  const auto has_more = [this] { return queue_.leaving_size() + transport_->held_bytes() > 0; };
   write_flow_ = Flow::open;
-  for (size_t sent = 0; write_flow_ == Flow::open && queued_bytes() > 0 && sent < kWriteBytesPerTurn;) {
+  for (size_t sent = 0; write_flow_ == Flow::open && has_more() && sent < kWriteBytesPerTurn;) {
     const Transfer transfer = transport_->write(queue_.front(slots, kWriteBytesPerTurn - sent));
     queue_.consume(transfer.bytes);
     sent += transfer.bytes;
@@ -164,6 +181,13 @@ void Connection::write() {
 
 void Connection::finish_writing() {
   if (closed_) return;
+  writing_ = false;
+  held_bytes_ = transport_->held_bytes();
+  if (close_put_off_) {
+    close(*close_put_off_);
+    return;
+  }
+  if (std::exchange(read_put_off_, false)) board_.read_next(shared_from_this());
   if (write_flow_ == Flow::blocked) {
     socket_.async_wait(Socket::wait_write, [self = shared_from_this()](asio::error_code /*closed*/) mutable {
       if (!self->closed_) self->board_.write_next(self);
@@ -173,7 +197,8 @@ void Connection::finish_writing() {
   write_wanted_ = false;
   if (write_flow_ == Flow::ended) {
     // The peer may have said why before it left, so the reading side reports the end.
-    queue_ = {};
+    cannot_write_ = true;
+    queue_.clear();
     shutdown(socket_.native_handle(), SHUT_RDWR);
   } else if (queued_bytes() > 0) {
     want_write();

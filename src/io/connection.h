@@ -32,16 +32,20 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void release();
   void close(const std::string& reason);
 
-  size_t queued_bytes() const;
+  size_t queued_bytes() const { return queue_.size() + held_bytes_; }
   const Identity& peer() const { return peer_; }
   const std::optional<KeyId>& peer_key() const { return peer_key_; }
   const std::string& peer_address() const { return peer_address_; }
 
-  // A turn reads and writes in two steps each. The first touches only this connection, so any thread may take it.
+  // Any thread may take the middle steps, read() and write(). During a write the loop may go on: the connection
+  // takes messages to send, and puts off reading and closing until finish_writing().
+  bool begin_reading();
   void read();
   void finish_reading();
+  bool begin_writing();
   void write();
   void finish_writing();
+  void abandon();  // closes it silently, once no thread is writing
   // About how long read() and write() will take, in plain bytes.
   size_t read_weight() const { return weigh(last_read_bytes_); }
   size_t write_weight() const;
@@ -66,7 +70,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::optional<std::string> violation_;  // after one, the stream is read and thrown away
 
   SendQueue queue_;
+  size_t held_bytes_ = 0;  // by the transport, after the last write
   Flow write_flow_ = Flow::open;
+  bool cannot_write_ = false;
+  bool writing_ = false;
+  bool read_put_off_ = false;
+  std::optional<std::string> close_put_off_;
   bool write_wanted_ = false;  // it is in the switchboard's list, or waits for room in the socket
 
   std::unique_ptr<Timer> linger_;  // set once released

@@ -30,10 +30,20 @@ class Step {
 
 }  // namespace
 
-void Crew::share(size_t count, size_t helpers, const std::function<void(size_t)>& job) {
+asio::thread_pool& Crew::pool() {
   if (!pool_) pool_ = std::make_unique<asio::thread_pool>(threads_);
+  return *pool_;
+}
+
+void Crew::hand_off(std::function<void()> job) { asio::post(pool(), std::move(job)); }
+
+void Crew::finish() {
+  if (pool_) pool_->join();
+}
+
+void Crew::share(size_t count, size_t helpers, const std::function<void(size_t)>& job) {
   const auto step = std::make_shared<Step>(count, job);
-  for (size_t helper = 0; helper < helpers; ++helper) asio::post(*pool_, [step] { step->work(); });
+  for (size_t helper = 0; helper < helpers; ++helper) asio::post(pool(), [step] { step->work(); });
   step->work();
   step->wait();
 }

@@ -6,8 +6,7 @@
 
 namespace framealign::io {
 
-// Threads that help the loop with one step of a turn while it works on that step too. Since the loop goes on only when
-// the step is over, nothing that they touch needs a lock.
+// Threads that take sending and reading off a busy loop.
 class Crew {
  public:
   explicit Crew(unsigned threads) : threads_(threads) {}
@@ -15,8 +14,13 @@ class Crew {
   unsigned size() const { return threads_; }
   // Calls `job` once for each index below `count`, on this thread and up to `helpers` others.
   void share(size_t count, size_t helpers, const std::function<void(size_t)>& job);
+  // Runs `job` on another thread, and does not wait for it.
+  void hand_off(std::function<void()> job);
+  void finish();
 
  private:
+  asio::thread_pool& pool();
+
   unsigned threads_;
   std::unique_ptr<asio::thread_pool> pool_;  // started when first needed
 };

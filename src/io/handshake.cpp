@@ -63,6 +63,7 @@ bool Handshake::turn_away_keyless_peer() {
   recv(socket, opening.data(), opening.size(), MSG_DONTWAIT);
   SendQueue goodbye;
   goodbye.push(static_cast<uint8_t>(Goodbye::kType), wire::encode(Goodbye{std::string(kKeyNeeded)}), {});
+  goodbye.promote();
   std::array<iovec, 2> slots{};
   channel_.transport->write(goodbye.front(slots, goodbye.size()));
   return true;

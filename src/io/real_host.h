@@ -35,7 +35,7 @@ struct HostOptions {
   Duration coalesce{};
   // A timer that ends a sleep fires before any input is read, and the thread asks the scheduler to wake it promptly.
   bool punctual = false;
-  // Share the sends and TLS of large turns once the loop is busy. Links then leave in no fixed order.
+  // Take over large writes, and share large reads, with their TLS. Links then leave in no fixed order.
   unsigned worker_threads = 0;
   size_t huge_heap_bytes = 0;            // changes the whole process's malloc, so it is not for libraries
   Logger logger;                         // empty: warnings and errors go to stderr

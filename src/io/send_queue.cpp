@@ -1,6 +1,7 @@
 #include "io/send_queue.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "core/limits.h"
 #include "io/envelope.h"
@@ -19,13 +20,23 @@ void SendQueue::push(uint8_t type, ByteView body, Bytes payload) {
   auto& [packed, pieces] = filling_;
   packed.insert(packed.end(), head.begin(), head.end());
   packed.insert(packed.end(), body.begin(), body.end());
-  size_ += head.size() + body.size() + envelope.payload_size();
+  filling_size_ += head.size() + body.size() + envelope.payload_size();
   if (!pieces.empty() && pieces.back().payload.empty()) pieces.pop_back();
   pieces.push_back({packed.size(), std::move(payload)});
 }
 
+void SendQueue::promote() {
+  if (!leaving_.pieces.empty()) return;
+  std::swap(leaving_, filling_);
+  leaving_size_.store(std::exchange(filling_size_, 0), std::memory_order_relaxed);
+}
+
+void SendQueue::clear() {
+  filling_ = leaving_ = {};
+  next_piece_ = packed_sent_ = payload_sent_ = filling_size_ = leaving_size_ = 0;
+}
+
 std::span<iovec> SendQueue::front(std::span<iovec> slots, size_t wanted) {
-  if (leaving_.pieces.empty()) std::swap(leaving_, filling_);
   size_t used = 0;
   size_t total = 0;
   auto add = [&](ByteView bytes) {
@@ -45,7 +56,7 @@ std::span<iovec> SendQueue::front(std::span<iovec> slots, size_t wanted) {
 }
 
 void SendQueue::consume(size_t bytes) {
-  size_ -= bytes;
+  leaving_size_.store(leaving_size() - bytes, std::memory_order_relaxed);
   for (; next_piece_ < leaving_.pieces.size(); ++next_piece_) {
     Piece& piece = leaving_.pieces[next_piece_];
     const size_t of_packed = std::min(bytes, piece.packed_end - packed_sent_);

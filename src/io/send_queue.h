@@ -2,6 +2,7 @@
 
 #include <sys/uio.h>
 
+#include <atomic>
 #include <span>
 #include <vector>
 
@@ -13,11 +14,18 @@ namespace framealign::io {
 class SendQueue {
  public:
   void push(uint8_t type, ByteView body, Bytes payload);
-  size_t size() const { return size_; }
+  size_t size() const { return filling_size_ + leaving_size(); }
 
-  // Points `slots` at the queue's front, for at least `wanted` bytes if it can, and returns those that it used.
+  // Makes what was pushed the leaving batch, once the last one has left.
+  void promote();
+
+  // These touch only the leaving batch, so another thread may call them while this one pushes.
+  size_t leaving_size() const { return leaving_size_.load(std::memory_order_relaxed); }
+  // Points `slots` at the batch's front, for at least `wanted` bytes if it can, and returns those that it used.
   std::span<iovec> front(std::span<iovec> slots, size_t wanted);
   void consume(size_t bytes);  // no more than front() gave
+
+  void clear();
 
  private:
   // A stretch of `packed`, then one payload.
@@ -38,7 +46,8 @@ class SendQueue {
   size_t next_piece_ = 0;
   size_t packed_sent_ = 0;
   size_t payload_sent_ = 0;
-  size_t size_ = 0;
+  size_t filling_size_ = 0;
+  std::atomic<size_t> leaving_size_ = 0;
 };
 
 }  // namespace framealign::io

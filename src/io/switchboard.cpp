@@ -8,8 +8,12 @@
 namespace framealign::io {
 namespace {
 
-// About two milliseconds of work. Waking a thread for less costs more than it saves.
-constexpr size_t kWeightPerHelper = size_t{5} << 20;
+// Weights are in plain bytes, and a megabyte takes about half a millisecond. Waking a thread for little costs more than
+// it saves.
+constexpr size_t kReadWeightPerHelper = size_t{4} << 20;
+constexpr size_t kHeavyWrite = size_t{2} << 20;
+constexpr size_t kLightWrite = size_t{64} << 10;
+constexpr size_t kWriteWeightPerTurn = size_t{24} << 20;  // past it, the loop keeps only light writes
 // Past this, even a refusal is not worth its descriptor.
 constexpr size_t kMaxConnectionsWithRefused = kMaxConnectionsPerNode + 1024;
 
@@ -39,10 +43,8 @@ Switchboard::Switchboard(Loop& loop, Gate* gate, unsigned worker_threads)
     : loop_(loop), gate_(gate), crew_(worker_threads) {}
 
 Switchboard::~Switchboard() {
-  for (const Shared& connection : std::exchange(connections_, {})) {
-    connection->set_handler(nullptr);
-    connection->close({});
-  }
+  crew_.finish();
+  for (const Shared& connection : std::exchange(connections_, {})) connection->abandon();
 }
 
 const TlsContext* Switchboard::tls() const { return gate_ != nullptr ? &gate_->tls() : nullptr; }
@@ -87,28 +89,44 @@ void Switchboard::refuse(Channel channel, const std::string& reason) {
 }
 
 void Switchboard::read_all() {
-  take_step(to_read_, {&Connection::read_weight, &Connection::read, &Connection::finish_reading});
+  in_step_.swap(to_read_);
+  std::erase_if(in_step_, [](const Shared& connection) { return !connection->begin_reading(); });
+  if (in_step_.empty()) return;
+  loop_.note_traffic();
+  size_t weight = 0;
+  for (const Shared& connection : in_step_) weight += connection->read_weight();
+  const size_t helpers = std::min({weight / kReadWeightPerHelper, size_t{crew_.size()}, in_step_.size() - 1});
+  if (helpers > 0) crew_.share(in_step_.size(), helpers, [this](size_t index) { in_step_[index]->read(); });
+  for (const Shared& connection : in_step_) {
+    if (helpers == 0) connection->read();
+    connection->finish_reading();
+  }
+  in_step_.clear();
 }
 
 void Switchboard::write_all() {
-  take_step(to_write_, {&Connection::write_weight, &Connection::write, &Connection::finish_writing});
-}
-
-void Switchboard::take_step(std::vector<Shared>& waiting, const Step& step) {
-  if (waiting.empty()) return;
-  loop_.note_traffic();
-  in_step_.swap(waiting);
-  size_t weight = 0;
-  for (const Shared& connection : in_step_) weight += std::invoke(step.weight, connection);
-  const size_t helpers = std::min({weight / kWeightPerHelper, size_t{crew_.size()}, in_step_.size() - 1});
-  if (helpers > 0) {
-    crew_.share(in_step_.size(), helpers, [&](size_t index) { std::invoke(step.anywhere, in_step_[index]); });
-  }
+  in_step_.swap(to_write_);
+  size_t weight_here = 0;
   for (const Shared& connection : in_step_) {
-    if (helpers == 0) std::invoke(step.anywhere, connection);
-    std::invoke(step.on_loop, connection);
+    if (!connection->begin_writing()) continue;
+    loop_.note_traffic();
+    const size_t weight = connection->write_weight();
+    if (crew_.size() > 0 && weight >= (weight_here < kWriteWeightPerTurn ? kHeavyWrite : kLightWrite)) {
+      write_elsewhere(connection);
+      continue;
+    }
+    weight_here += weight;
+    connection->write();
+    connection->finish_writing();
   }
   in_step_.clear();
+}
+
+void Switchboard::write_elsewhere(Shared connection) {
+  crew_.hand_off([&loop = loop_, connection = std::move(connection)]() mutable {
+    connection->write();
+    loop.post([connection = std::move(connection)] { connection->finish_writing(); });
+  });
 }
 
 bool Switchboard::has_unsent() const {

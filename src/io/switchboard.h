@@ -45,15 +45,9 @@ class Switchboard {
   bool intercept(Connection& connection, const Message& message);  // true if it was for the driver
 
  private:
-  struct Step {
-    size_t (Connection::*weight)() const;
-    void (Connection::*anywhere)();
-    void (Connection::*on_loop)();
-  };
-
   Shared add();
   std::optional<std::string> reason_to_refuse(const Channel& channel) const;
-  void take_step(std::vector<Shared>& waiting, const Step& step);
+  void write_elsewhere(Shared connection);
 
   Loop& loop_;
   Gate* gate_;

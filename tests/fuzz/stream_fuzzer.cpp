@@ -24,6 +24,7 @@ void round_trip(Input input) {
     reader.deliver([&](Message& message) { queue.push(message.type, message.body, message.payload); });
   }
 
+  queue.promote();
   std::array<iovec, 4> slots{};
   for (ByteView expected = stream.first(queue.size()); !expected.empty();) {
     const iovec first = queue.front(slots, step).front();
