@@ -37,8 +37,10 @@ buffer 20 to 50 ms, and a node loses power) delivered every frame at each delay 
 - **Sealing at `instant - 1 ns` seemed harmless.** It made every frame that was waiting for a keyframe `late` when its
   group was a heartbeat, since by then it lay behind the seal. A test of a recorder's gap reasons showed it.
 - **A barrier rebuilt from a cursor could start sealing at once.** It then gave up on its overdue groups a few milliseconds
-  before their frames arrived: 47,944 timely frames were withheld in one failover run. It now waits up to 60 ms for the
-  stores' first answers.
+  before their frames arrived: 47,944 timely frames were withheld in one failover run. It now waits for the stores' first
+  answers. A limit of 60 ms on that wait was too short once TLS handshakes came first; it is 400 ms.
+- **Only frames past the age limit need to be dropped.** The next group then had no time left to reach a plain client, which
+  discarded it and asked again, for 12 s. A sweep now takes up to 50 ms more.
 - **A camera whose run has ended cannot hold a recorder up.** It can: the machine may be cut off just then, with a new run
   in its backlog. Stores therefore say whether the agent is alive, silent or gone, and a recorder goes on only 4.5 s behind
   the present, and not at all behind a silent agent.

@@ -54,6 +54,8 @@ class Barrier final : public Output, private Feeds::Observer {
     tick_.set_no_later_than(host.now());
   }
 
+  void start_from(const View& view) { follower_.take(view); }
+
   Result<> open() {
     if (options_.cursor.empty()) {
       for (const std::string& camera : options_.cameras) {
@@ -71,7 +73,7 @@ class Barrier final : public Output, private Feeds::Observer {
     if (next.retry) ready_.set_no_later_than(*next.retry);
     if (!next.seal) return nullptr;
 
-    begin_group(next.seal->instant, next.seal->due, now->cluster.era);
+    begin_group(next.seal->instant, next.seal->due, std::max(era_, next.seal->era));
     if (next.seal->too_old) rules_.sealed = group_.instant;
     for (Feed* feed : feeds_.active()) {
       const bool blind_to_its_debts = feed->track.has_closed_window() && feed->supply.blind(now->machine);
@@ -329,10 +331,13 @@ Result<std::unique_ptr<Output>> start_barrier(Host& host, const OutputOptions& o
   });
 }
 
-Result<std::unique_ptr<Output>> start_barrier_in_node(Host& host, const OutputOptions& options, NodeTime time,
-                                                      std::function<void()> on_ready) {
-  return check_options(options).and_then(
-      [&] { return opened(std::make_unique<Barrier>(host, options, nullptr, std::move(time), std::move(on_ready))); });
+Result<std::unique_ptr<Output>> start_barrier_in_node(Host& host, const OutputOptions& options, const View& view,
+                                                      NodeTime time, std::function<void()> on_ready) {
+  return check_options(options).and_then([&] {
+    auto barrier = std::make_unique<Barrier>(host, options, nullptr, std::move(time), std::move(on_ready));
+    barrier->start_from(view);
+    return opened(std::move(barrier));
+  });
 }
 
 }  // namespace framealign

@@ -7,10 +7,10 @@ namespace framealign {
 // An output that reads from the stores and assembles its own groups.
 Result<std::unique_ptr<Output>> start_barrier(Host& host, const OutputOptions& options, std::function<void()> on_ready);
 
-// The same inside a node, which already knows the time.
+// The same inside a node, which already has a view and knows the time.
 using NodeTime = std::function<std::optional<ClockReading>()>;
-Result<std::unique_ptr<Output>> start_barrier_in_node(Host& host, const OutputOptions& options, NodeTime time,
-                                                      std::function<void()> on_ready);
+Result<std::unique_ptr<Output>> start_barrier_in_node(Host& host, const OutputOptions& options, const View& view,
+                                                      NodeTime time, std::function<void()> on_ready);
 
 Result<> check_options(const OutputOptions& options);
 

@@ -9,7 +9,9 @@ namespace {
 
 constexpr Duration kJoinTime = 150ms;        // for a new camera's first frames to get here
 constexpr Duration kAutoListenTime = 400ms;  // before the first group, to learn how old the cameras' frames are
-constexpr Duration kConnectingTime = 60ms;
+constexpr Duration kSweepSlack = 50ms;
+constexpr Duration kConnectingTime = 400ms;
+constexpr Duration kFirstFetchTime = 25ms;
 constexpr Duration kConnectingPoll = 1ms;
 constexpr size_t kFetchLimit = 4096;
 
@@ -41,7 +43,7 @@ class LiveSchedule final : public Schedule {
 
   void tick(const Now& now) override {
     const Duration away = now.machine - std::exchange(last_tick_, now.machine).value_or(now.machine);
-    if (std::max(away, parts_.feeds.least_lag(now.machine)) > kOwnFaultLag) {
+    if (!still_connecting(now.machine) && std::max(away, parts_.feeds.least_lag(now.machine)) > kOwnFaultLag) {
       parts_.rules.own_fault = now.cluster.estimate - parts_.delay + kAdvanceInterval;
     }
     if (parts_.options.auto_delay) follow_cameras(now);
@@ -67,10 +69,16 @@ class LiveSchedule final : public Schedule {
     if (instant > latest_due) return {.retry = now.when(instant + parts_.delay)};
 
     const ClusterTime too_old = too_old_at(now.cluster);
-    if (instant > too_old) return {seal_on_time(instant)};
-    const ClusterTime swept = std::min(too_old, latest_due);
+    if (instant > too_old) {
+      Seal seal = seal_on_time(instant);
+      seal.era = now.cluster.era;
+      return {seal};
+    }
+    // Sweeping only to the limit would leave the next group no time to get to an application that is already slow.
+    const ClusterTime swept =
+        std::min(too_old + std::clamp<Duration>((latest_due - too_old) / 2, 0ms, kSweepSlack), latest_due);
     parts_.rules.own_fault = std::max(parts_.rules.own_fault, swept);
-    return {Seal{swept, swept + parts_.delay, true}};
+    return {Seal{swept, swept + parts_.delay, true, now.cluster.era}};
   }
 
  private:
@@ -78,9 +86,12 @@ class LiveSchedule final : public Schedule {
   // would cost every camera its GOP.
   bool still_connecting(MachineTime now) {
     if (!connecting_until_) connecting_until_ = now + kConnectingTime;
+    const std::vector<Feed*>& feeds = parts_.feeds.active();
     if (now < *connecting_until_ &&
-        std::ranges::all_of(parts_.feeds.active(), [](Feed* feed) { return feed->supply.caught_up(); })) {
-      connecting_until_ = now;
+        std::ranges::all_of(feeds, [](Feed* feed) { return feed->supply.heard_enough(); })) {
+      const bool fetching =
+          std::ranges::any_of(feeds, [](Feed* feed) { return feed->supply.first_on_offer().has_value(); });
+      connecting_until_ = std::min(*connecting_until_, now + (fetching ? kFirstFetchTime : 0ms));
     }
     return now < *connecting_until_;
   }

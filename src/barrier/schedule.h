@@ -34,6 +34,7 @@ class Schedule {
     ClusterTime instant{};
     ClusterTime due{};
     bool too_old = false;  // even its own frames become gaps
+    uint32_t era = 0;      // of the instant, if the schedule knows
   };
   // A group to hand over now, or else when to try again, if that is known.
   struct Next {

@@ -229,10 +229,10 @@ bool Supply::blind(MachineTime now) const {
   return heard == 0 || (heard < kCopies && holders_.size() - heard >= kCopies);
 }
 
-bool Supply::caught_up() {
+bool Supply::heard_enough() const {
   const auto answered = static_cast<size_t>(std::ranges::count_if(
       holders_, [](const Holder& holder) { return holder.presence && holder.store->answered() > 0; }));
-  return answered > 0 && holders_.size() - answered < kCopies && !first_on_offer();
+  return answered > 0 && holders_.size() - answered < kCopies;
 }
 
 }  // namespace framealign

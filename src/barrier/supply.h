@@ -48,7 +48,7 @@ class Supply {
   RunId newest_run() const { return newest_run_; }
   uint64_t deliveries() const { return deliveries_; }
   bool blind(MachineTime now) const;
-  bool caught_up();  // enough stores have answered that one of them must hold the camera, and nothing is on its way
+  bool heard_enough() const;  // so many stores have answered that one of them must hold the camera
 
  private:
   Holder* holder_at(const ReaderLink* store);

@@ -19,10 +19,7 @@ void ViewFollower::Source::on_up() { send(FollowView{}); }
 Result<> ViewFollower::Source::handle(Message& message) {
   return wire::dispatch<View>(message, [this](View& view) -> Result<> {
     if (!owner_.view_.newer_than(view)) last_current = host().now();
-    if (view.newer_than(owner_.view_) || owner_.view_.members.empty()) {
-      owner_.view_ = std::move(view);
-      owner_.on_view_();
-    }
+    owner_.take(std::move(view));
     return {};
   });
 }
@@ -35,6 +32,12 @@ ViewFollower::ViewFollower(Host& host, std::vector<Address> seeds, Hello hello, 
       turn_(host.random() >> 1) {
   hello_.purpose = Purpose::control;
   maintain(host.now());
+}
+
+void ViewFollower::take(View view) {
+  if (!view.newer_than(view_) && !view_.members.empty()) return;
+  view_ = std::move(view);
+  on_view_();
 }
 
 void ViewFollower::maintain(MachineTime now) {

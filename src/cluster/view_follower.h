@@ -15,6 +15,7 @@ class ViewFollower {
   ViewFollower(Host& host, std::vector<Address> seeds, Hello hello, std::function<void()> on_view);
 
   void maintain(MachineTime now);
+  void take(View view);  // if it is newer
   const View& view() const { return view_; }
   std::string problem() const;  // empty while some node answers
 

@@ -138,8 +138,7 @@ class ClusterNode final : public Node, private Connection::Owner {
       wire::send(link, Welcome{options_.name});
       if (hello.purpose == Purpose::read) return std::make_unique<ReaderSession>(host_, store_, link);
       if (hello.purpose == Purpose::watch) {
-        return std::make_unique<WatchSession>(host_, link, hello.name, addresses(),
-                                              [this] { return conductor_->now(); });
+        return std::make_unique<WatchSession>(host_, link, hello.name, view_, [this] { return conductor_->now(); });
       }
       if (hello.purpose == Purpose::control) {
         auto session = std::make_unique<ControlSession>(*this, *conductor_, board_, link, hello.instance);
@@ -149,13 +148,6 @@ class ClusterNode final : public Node, private Connection::Owner {
       return std::make_unique<WriterSession>(host_, store_, link, hello,
                                              [this](const EntryHeader& header) { return plausible(header); });
     });
-  }
-
-  std::vector<Address> addresses() const {
-    std::vector<Address> addresses;
-    addresses.reserve(view_.members.size());
-    for (const Member& member : view_.members) addresses.push_back(member.address);
-    return addresses;
   }
 
   void remove(Connection& connection) override {

@@ -5,6 +5,7 @@
 namespace framealign {
 namespace {
 
+constexpr Duration kForever = 24h;
 constexpr size_t kMaxQueuedBytes = size_t{32} << 20;
 
 std::vector<std::string> names_of(const std::vector<const Camera*>& cameras) {
@@ -26,10 +27,11 @@ Result<std::vector<std::string>> cameras_of(const Watch& request) {
 
 }  // namespace
 
-WatchSession::WatchSession(Host& host, Link& link, std::string client_name, std::vector<Address> nodes, NodeTime time)
+WatchSession::WatchSession(Host& host, Link& link, std::string client_name, const View& view, NodeTime time)
     : host_(host),
       link_(link),
-      options_{.name = std::move(client_name), .nodes = std::move(nodes)},
+      options_{.name = std::move(client_name)},
+      view_(view),
       time_(std::move(time)),
       heartbeat_(host.make_timer([this] { send_heartbeat(); })) {}
 
@@ -55,6 +57,8 @@ Result<> WatchSession::check_access(const std::vector<std::string>& cameras) con
 
 Result<> WatchSession::handle(const Watch& request) {
   const ByteView cursor = bytes_of(request.cursor);
+  options_.nodes.clear();
+  for (const Member& member : view_.members) options_.nodes.push_back(member.address);
   options_.cameras = request.cameras;
   options_.mode = request.complete ? OutputMode::complete : OutputMode::live;
   options_.delay = request.delay;
@@ -71,7 +75,7 @@ Result<> WatchSession::handle(const Watch& request) {
   open_lookups_ = 0;
   return cameras_of(request)
       .and_then([this](const std::vector<std::string>& cameras) { return check_access(cameras); })
-      .and_then([this] { return start_barrier_in_node(host_, options_, time_, [this] { send_groups(); }); })
+      .and_then([this] { return start_barrier_in_node(host_, options_, view_, time_, [this] { send_groups(); }); })
       .map([this](std::unique_ptr<Output> output) { output_ = std::move(output); });
 }
 
@@ -136,19 +140,20 @@ void WatchSession::send(const Group& group, const ClockReading& now) {
     for (const Frame& frame : *frames)
       wire::send(link_, GroupFrame{frame.camera->name, use, frame.header}, frame.payload);
   }
-  GroupSeal seal{.attempt = attempt_,
-                 .number = group.number,
-                 .instant = group.instant,
-                 .due = group.due,
-                 .era = group.era,
-                 .waited = host_.now() - ready_times_.front(),
-                 .shelf_life = group.instant - too_old_at(output_->now().value_or(now)),
-                 .sent = now.estimate,
-                 .late = names_of(group.late),
-                 .blind = names_of(group.blind),
-                 .added = names_of(group.added),
-                 .dropped = names_of(group.dropped),
-                 .cursor = std::string(text_of(output_->cursor()))};
+  GroupSeal seal{
+      .attempt = attempt_,
+      .number = group.number,
+      .instant = group.instant,
+      .due = group.due,
+      .era = group.era,
+      .waited = host_.now() - ready_times_.front(),
+      .shelf_life = group.frames.empty() ? kForever : group.instant - too_old_at(output_->now().value_or(now)),
+      .sent = now.estimate,
+      .late = names_of(group.late),
+      .blind = names_of(group.blind),
+      .added = names_of(group.added),
+      .dropped = names_of(group.dropped),
+      .cursor = std::string(text_of(output_->cursor()))};
   for (const Gap& gap : group.gaps)
     seal.gaps.push_back({gap.camera->name, gap.run, gap.first_seq, gap.last_seq, gap.reason});
   ready_times_.pop_front();

@@ -13,7 +13,7 @@ namespace framealign {
 // Runs a barrier for a plain client, and sends it the groups.
 class WatchSession : public Session {
  public:
-  WatchSession(Host& host, Link& link, std::string client_name, std::vector<Address> nodes, NodeTime time);
+  WatchSession(Host& host, Link& link, std::string client_name, const View& view, NodeTime time);
 
   Result<> on_message(Message& message) override;
   Result<> check() override;
@@ -38,6 +38,7 @@ class WatchSession : public Session {
   std::deque<MachineTime> ready_times_;
   size_t open_lookups_ = 0;
   View passed_on_;
+  const View& view_;
   NodeTime time_;
   std::unique_ptr<Output> output_;
   std::unique_ptr<Timer> heartbeat_;

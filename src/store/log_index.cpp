@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/limits.h"
+
 namespace framealign {
 namespace {
 
@@ -87,6 +89,25 @@ Position LogIndex::end_of_cold_stretch(Position from, ClusterTime time) const {
     }
   }
   return {from.run, span.start.index + low};
+}
+
+std::vector<Position> LogIndex::bundles_around(Position position) const {
+  std::vector<Item> near;
+  for (auto item = first_from({position.run, position.index - std::min<uint64_t>(position.index, kMaxBundleFrames)});
+       item && item->position.run == position.run && near.size() <= 2 * kMaxBundleFrames;
+       item = first_from({position.run, item->position.index + 1})) {
+    near.push_back(*item);
+  }
+  const auto after = std::ranges::lower_bound(near, position, {}, &Item::position);
+  const bool exact = after != near.end() && after->position == position;
+  std::vector<Position> places;
+  for (const Item& item : near) {
+    if ((after != near.end() && item.held->time == after->held->time) ||
+        (!exact && after != near.begin() && item.held->time == std::prev(after)->held->time)) {
+      places.push_back(item.position);
+    }
+  }
+  return places;
 }
 
 Position LogIndex::last_before(ClusterTime time, bool keyframe) const {

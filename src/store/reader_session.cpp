@@ -222,35 +222,37 @@ Result<> ReaderSession::handle(const Lookup& request) {
   if (!link_.peer().may(Action::watch, request.camera)) return failure("this key may not watch that camera");
   if (open_lookups_ >= kMaxOpenLookups) return failure("a link has at most {} open lookups", kMaxOpenLookups);
   ++open_lookups_;
-  look_at(request, request.seq, 0);
+  const StoredCamera* camera = store_.find_camera(request.camera);
+  look_through(request,
+               camera != nullptr ? camera->index.bundles_around({request.run, request.seq}) : std::vector<Position>());
   return {};
 }
 
-// A bundle's `seq`s are a permutation of its indexes, so following index -> seq leads back to the frame that we want.
-void ReaderSession::look_at(const Lookup& request, uint64_t index, size_t steps) {
-  auto examine = [this, request, steps](const Entry* entry) {
-    if (entry != nullptr && entry->header.seq != request.seq && steps < kMaxBundleFrames) {
-      look_at(request, entry->header.seq, steps + 1);
+void ReaderSession::look_through(const Lookup& request, std::vector<Position> places) {
+  StoredCamera* camera = store_.find_camera(request.camera);
+  const auto answer_with = [this, request](const Entry& entry) {
+    if (entry.header.seq != request.seq || entry.header.kind == EntryKind::end) return false;
+    --open_lookups_;
+    wire::send(link_, Found{request.ticket, true, entry.header}, entry.payload);
+    return true;
+  };
+  while (camera != nullptr && !places.empty()) {
+    const Position position = places.back();
+    places.pop_back();
+    const Held* held = camera->index.find(position);
+    if (held == nullptr) continue;
+    if (held->in_memory == nullptr) {
+      auto examine = [this, request, places, answer_with](const std::vector<std::optional<Entry>>& entries) {
+        const std::optional<Entry>& entry = entries.front();
+        if (!entry || !answer_with(*entry)) look_through(request, places);
+      };
+      store_.read({{camera, position}}, lifetime_.guard(std::move(examine)));
       return;
     }
-    --open_lookups_;
-    if (entry != nullptr && entry->header.seq == request.seq && entry->header.kind != EntryKind::end) {
-      wire::send(link_, Found{request.ticket, true, entry->header}, entry->payload);
-    } else {
-      wire::send(link_, Found{request.ticket});
-    }
-  };
-  StoredCamera* camera = store_.find_camera(request.camera);
-  const Position position{request.run, index};
-  const Held* held = camera != nullptr ? camera->index.find(position) : nullptr;
-  if (held == nullptr || held->in_memory != nullptr) {
-    examine(held != nullptr ? held->in_memory : nullptr);
-  } else {
-    store_.read({{camera, position}}, lifetime_.guard([examine](const std::vector<std::optional<Entry>>& entries) {
-      const std::optional<Entry>& entry = entries.front();
-      examine(entry ? &*entry : nullptr);
-    }));
+    if (answer_with(*held->in_memory)) return;
   }
+  --open_lookups_;
+  wire::send(link_, Found{request.ticket});
 }
 
 void ReaderSession::send_notices_soon() {

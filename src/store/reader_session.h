@@ -63,7 +63,7 @@ class ReaderSession : public Session {
   uint64_t serve_start_of(Range range, uint32_t slot, Subscription& subscription,
                           std::vector<Store::Wanted>& from_disk);
   void read_for(uint32_t slot, std::vector<Store::Wanted> wanted);
-  void look_at(const Lookup& request, uint64_t index, size_t steps);
+  void look_through(const Lookup& request, std::vector<Position> places);
   void send_notices();
   void send_notices_soon();
 

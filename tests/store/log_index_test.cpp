@@ -42,5 +42,13 @@ TEST(LogIndex, FindsTheBundleAndTheKeyframeBeforeATime) {
   EXPECT_EQ(index.last_before(ClusterTime(31ms), true), (Position{1, 0}));
 }
 
+TEST(LogIndex, LooksForAFrameInAllThatItHoldsOfItsBundle) {
+  LogIndex index;
+  for (const uint64_t at : {0, 2, 3, 4}) index.insert({1, at}, {.time = ClusterTime(10ms * ((at + 2) / 3))});
+  EXPECT_EQ(index.bundles_around({1, 3}), (std::vector<Position>{{1, 2}, {1, 3}}));
+  EXPECT_EQ(index.bundles_around({1, 1}), (std::vector<Position>{{1, 0}, {1, 2}, {1, 3}}));
+  EXPECT_TRUE(index.bundles_around({2, 1}).empty());
+}
+
 }  // namespace
 }  // namespace framealign
