@@ -90,6 +90,18 @@ class NodeConductor final : public Conductor {
   }
 
   const View& view() const override { return view_; }
+  std::vector<Member> seats() const override {
+    std::vector<Member> holders;
+    for (const std::string& name : election_.seats().holders()) {
+      for (const auto* known : {&options_.seats, &view_.members}) {
+        const auto found = std::ranges::find(*known, name, &Member::name);
+        if (found == known->end()) continue;
+        holders.push_back(*found);
+        break;
+      }
+    }
+    return holders;
+  }
   bool leading() const override { return in_office() && election_.won(); }
   std::optional<ClockReading> now() const override { return time_.now(leading()); }
   ClockReport clock_report() const override { return time_.report(leading()); }
@@ -104,16 +116,19 @@ class NodeConductor final : public Conductor {
   }
 
   Status status() const {
-    Status own{.name = options_.name,
-               .address = options_.advertise,
-               .seats_hash = election_.seats_hash(),
-               .edition = Edition::of(view_),
-               .high_water = time_.high_water(),
-               .office = election_.office(),
-               .intent = intent_,
-               .disk_read = disk_read_,
-               .may_vote = election_.is_seat() && disk_read_ && election_.waited_out_a_lease()};
+    Status own{
+        .name = options_.name,
+        .address = options_.advertise,
+        .seats_hash = election_.seats().hash(),
+        .edition = Edition::of(view_),
+        .high_water = time_.high_water(),
+        .office = election_.office(),
+        .intent = intent_,
+        .disk_read = disk_read_,
+        .may_vote = election_.is_seat() && disk_read_ && election_.waited_out_a_lease() && intent_ != Intent::leave,
+        .heirs = election_.seats().heirs()};
     own.time_grade = time_.grade();
+    if (!own.has_time() && time_.awaits_confirmation()) own.may_vote = false;
     if (own.may_vote && election_.hears_majority(own) && better_informed_peer() == nullptr) {
       own.fitness = intent_ == Intent::stay ? Fitness::fit : Fitness::departing;
       if (!own.has_time()) own.fitness = Fitness::timeless;
@@ -173,10 +188,7 @@ class NodeConductor final : public Conductor {
     const bool slow_turn = ticks_ % kTicksPerSlowCall == 0;
     const bool electing = own.may_vote && election_.live_leader() == nullptr;
     if (!slow_turn && !electing && own.office == Office::none && own.intent == Intent::stay) return;
-    const auto is_seat = [&](const Member& member) {
-      return std::ranges::find(options_.seats, member.name, &Member::name) != options_.seats.end();
-    };
-    for (const Member& seat : options_.seats) {
+    for (const Member& seat : seats()) {
       if (seat.name != own.name) peers_.call(*socket_, seat, own);
     }
     if (!slow_turn) return;
@@ -184,7 +196,8 @@ class NodeConductor final : public Conductor {
       if (member.name == own.name) continue;
       const bool live = peers_.find_live(member.name) != nullptr;
       // A seat may have moved, and a promoted node is unknown to those who call only the seats.
-      const bool wanted = is_seat(member) ? !live : member.name == view_.conductor || (in_office() && !live);
+      const bool wanted =
+          election_.seats().seat_of(member.name) ? !live : member.name == view_.conductor || (in_office() && !live);
       if (wanted) peers_.call(*socket_, member, own);
     }
   }
@@ -218,6 +231,7 @@ class NodeConductor final : public Conductor {
       return;
     }
     ++next.version;
+    election_.fill_vacant_seats(next);
     publish(std::move(next));
   }
 

@@ -38,6 +38,7 @@ class Conductor {
   virtual Result<> promote() = 0;     // an engineer's order to lead without a majority
 
   virtual const View& view() const = 0;
+  virtual std::vector<Member> seats() const = 0;  // those who hold them now
   virtual bool leading() const = 0;
   virtual std::optional<ClockReading> now() const = 0;
   virtual ClockReport clock_report() const = 0;

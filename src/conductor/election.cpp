@@ -17,29 +17,38 @@ bool is_current(const Status& caller, const Status& own) {
 
 }  // namespace
 
-Election::Election(Host& host, Peers& peers, const std::string& own_name, const std::vector<Member>& seats)
-    : host_(host), peers_(peers), vote_(host.now()) {
-  for (const Member& seat : seats) seats_.push_back(seat.name);
-  std::ranges::sort(seats_);
-  seats_hash_ = hash_of(wire::encode(seats_));
-  own_seat_ = seat_of(own_name);
+Election::Election(Host& host, Peers& peers, std::string own_name, const std::vector<Member>& seats)
+    : host_(host),
+      peers_(peers),
+      own_name_(std::move(own_name)),
+      seats_(seats),
+      own_seat_(seats_.seat_of(own_name_)),
+      vote_(host.now()) {}
+
+void Election::fill_vacant_seats(const View& view) {
+  seats_.fill_vacancies(view);
+  find_own_seat();
 }
 
-std::optional<size_t> Election::seat_of(std::string_view name) const {
-  const auto found = std::ranges::find(seats_, name);
-  return found == seats_.end() ? std::nullopt : std::optional<size_t>(found - seats_.begin());
+// An heir waits out a lease, like a restarted node, since the seat's last holder may have voted as it left.
+void Election::find_own_seat() {
+  const auto seat = seats_.seat_of(own_name_);
+  if (std::exchange(own_seat_, seat) == seat || !seat) return;
+  vote_ = Vote(host_.now());
+  host_.count("conductor_seat_inherited");
+  host_.log(Severity::info, "this node now holds the seat of one that left");
 }
 
 std::optional<size_t> Election::voting_seat_of(const Status& status) const {
-  return status.may_vote && status.seats_hash == seats_hash_ ? seat_of(status.name) : std::nullopt;
+  return status.may_vote && status.seats_hash == seats_.hash() ? seats_.seat_of(status.name) : std::nullopt;
 }
 
 bool Election::hears_majority(const Status& own) const {
   size_t voters = voting_seat_of(own) ? 1 : 0;
-  for (const std::string& seat : seats_) {
+  for (const std::string& seat : seats_.holders()) {
     if (const Peer* peer = peers_.find_live(seat); peer != nullptr && voting_seat_of(peer->status)) ++voters;
   }
-  return voters > seats_.size() / 2;
+  return voters > seats_.count() / 2;
 }
 
 const Peer* Election::live_leader() const {
@@ -86,7 +95,7 @@ void Election::campaign(const Status& own) {
     give_up();
   } else if (office_ == Office::none && should_stand(own) && now >= rest_until_) {
     office_ = Office::standing;
-    claim_.emplace(seats_.size(), peers_.stamp().time);
+    claim_.emplace(seats_.count(), peers_.stamp().time);
   }
   if (claim_ && voting_seat_of(own)) {
     const MachineTime asked = peers_.stamp().time;
@@ -97,13 +106,15 @@ void Election::campaign(const Status& own) {
 bool Election::hear(const Peers::Heard& heard, const Status& own) {
   const Beacon& beacon = heard.beacon;
   if (!heard.believed) return false;
+  if (beacon.status.seats_hash == seats_.hash()) seats_.learn(beacon.status.heirs);
+  find_own_seat();
   if (heard.newest && beacon.status.office == Office::none) vote_.release(beacon.stamp.instance);
   if (beacon.type == BeaconType::answer) {
     if (const auto seat = voting_seat_of(beacon.status); seat && beacon.granted && claim_)
       count(*seat, beacon.echo.time);
     return false;
   }
-  return beacon.status.office != Office::none && beacon.status.seats_hash == seats_hash_ && voting_seat_of(own) &&
+  return beacon.status.office != Office::none && beacon.status.seats_hash == seats_.hash() && voting_seat_of(own) &&
          is_current(beacon.status, own) && vote_.grant(beacon.stamp.instance, host_.now());
 }
 
@@ -114,7 +125,7 @@ void Election::count(size_t seat, MachineTime asked) {
 
 void Election::promote() {
   office_ = Office::standing;
-  claim_.emplace(seats_.size(), peers_.stamp().time);
+  claim_.emplace(seats_.count(), peers_.stamp().time);
   promoted_ = true;
 }
 

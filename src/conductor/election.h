@@ -6,6 +6,7 @@
 
 #include "conductor/lease.h"
 #include "conductor/peers.h"
+#include "conductor/seats.h"
 
 namespace framealign::conductor {
 
@@ -15,9 +16,9 @@ namespace framealign::conductor {
 // that can best continue the time.
 class Election {
  public:
-  Election(Host& host, Peers& peers, const std::string& own_name, const std::vector<Member>& seats);
+  Election(Host& host, Peers& peers, std::string own_name, const std::vector<Member>& seats);
 
-  uint64_t seats_hash() const { return seats_hash_; }
+  const Seats& seats() const { return seats_; }
   bool is_seat() const { return own_seat_.has_value(); }
   bool waited_out_a_lease() const { return vote_.usable(host_.now()); }
   bool hears_majority(const Status& own) const;
@@ -32,12 +33,13 @@ class Election {
   void campaign(const Status& own);
   // Returns whether the caller gets this seat's vote.
   bool hear(const Peers::Heard& heard, const Status& own);
+  void fill_vacant_seats(const View& view);
   void take_office() { office_ = Office::leading; }
   void promote();
   void give_up();
 
  private:
-  std::optional<size_t> seat_of(std::string_view name) const;
+  void find_own_seat();
   std::optional<size_t> voting_seat_of(const Status& status) const;
   bool should_stand(const Status& own);
   bool is_best_seat(const Status& own) const;
@@ -45,8 +47,8 @@ class Election {
 
   Host& host_;
   Peers& peers_;
-  std::vector<std::string> seats_;  // sorted
-  uint64_t seats_hash_ = 0;
+  std::string own_name_;
+  Seats seats_;
   std::optional<size_t> own_seat_;
   Vote vote_;
   std::optional<Claim> claim_;

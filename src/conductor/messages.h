@@ -42,6 +42,14 @@ enum class Intent : uint8_t { stay = 0, drain = 1, leave = 2 };
 inline constexpr int kBestTimeGrade = 64;
 inline constexpr int kGoodTimeGrade = kBestTimeGrade - 2;
 
+// A node that has taken over the seat of one that left.
+struct Heir {
+  uint8_t seat = 0;  // among the settings' seats, sorted by name
+  std::string name;
+  Edition named_in;  // the later naming wins
+  FRAMEALIGN_FIELDS(seat, name, named_in)
+};
+
 struct Status {
   std::string name;
   Address address;
@@ -54,8 +62,9 @@ struct Status {
   bool disk_read = false;
   bool may_vote = false;
   uint8_t time_grade = 0;  // 0: it could not continue the time. Each grade above that halves the doubt.
+  std::vector<Heir> heirs;
   FRAMEALIGN_FIELDS(name, address, seats_hash, edition, high_water, office, fitness, intent, disk_read, may_vote,
-                    time_grade)
+                    time_grade, heirs)
 
   bool has_time() const { return time_grade > 0; }
 };

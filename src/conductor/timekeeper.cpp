@@ -11,6 +11,7 @@ constexpr Duration kEraGap = 10s;
 // A time this far ahead of ours is no clock error: it comes from an era that nobody mentioned when ours began.
 constexpr Duration kForeignLead = 5s;
 constexpr Duration kConfirmationGap = 100ms;
+constexpr Duration kConfirmationPatience = 2s;  // a client that gets no answers probes each node about once a second
 constexpr size_t kMaxUnconfirmed = 64;
 constexpr uint32_t kMostErasMissed = 65'536;
 constexpr Duration kFurthestWitness = std::chrono::years(1);
@@ -62,7 +63,17 @@ void Timekeeper::note_hearsay(HighWater used) {
     return;
   }
   if (unconfirmed_.size() == kMaxUnconfirmed) unconfirmed_.pop_front();
+  if (unconfirmed_.empty()) confirm_by_ = now + kConfirmationPatience;
   unconfirmed_.emplace_back(now, used);
+}
+
+bool Timekeeper::awaits_confirmation() const {
+  return host_.now() < confirm_by_ && std::ranges::any_of(
+                                          unconfirmed_,
+                                          [&](const auto& entry) {
+                                            return entry.second.era > high_water_.era ||
+                                                   entry.second.time > high_water_.time + kForeignLead;
+                                          });
 }
 
 void Timekeeper::note_present(bool conductor_is_heard) {

@@ -18,6 +18,7 @@ class Timekeeper {
   void note_used(HighWater used);
   // For what a probe says. One stray datagram must not move the cluster, so it counts once a later probe agrees.
   void note_hearsay(HighWater used);
+  bool awaits_confirmation() const;  // of a probe that would put a new era higher
   // Call often, while the lease still holds if there is one.
   void note_present(bool conductor_is_heard);
   void follow(const View& view);
@@ -42,6 +43,7 @@ class Timekeeper {
   MachineTime conductor_heard_ = host_.now();
   HighWater high_water_;
   std::deque<std::pair<MachineTime, HighWater>> unconfirmed_;
+  MachineTime confirm_by_ = MachineTime::min();
 };
 
 }  // namespace framealign::conductor

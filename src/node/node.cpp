@@ -75,7 +75,7 @@ class ClusterNode final : public Node, private Connection::Owner {
     report.clock = conductor_->clock_report();
     report.store = store_.report();
     report.store.single_copy_frames = repair_ ? repair_->entries_short_of_copies().value_or(0) : 0;
-    report.seats = options_.seats;
+    report.seats = conductor_->seats();
     report.capacity = options_.capacity;
     board_.add_to(report);
     return report;

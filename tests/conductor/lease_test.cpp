@@ -227,7 +227,7 @@ TEST_P(Lease, SurvivesAnyMixOfFaults) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, Lease, testing::Range<uint64_t>(1, 13));
+INSTANTIATE_TEST_SUITE_P(Seeds, Lease, testing::Range<uint64_t>(1, 41));
 
 }  // namespace
 }  // namespace framealign::test

@@ -70,6 +70,40 @@ TEST_P(Members, AReplacementTakesOverASeatAtANewAddress) {
   EXPECT_EQ((*leader())->view().era, 1U);
 }
 
+TEST_P(Members, TheSeatOfOneThatLeavesPassesToASpare) {
+  const auto retire = [&](TestNode& node) {
+    node->leave();
+    run_for(500ms);
+    node.kill();
+  };
+  join();
+  run_for(3s);
+  retire(nodes[0]);
+  run_for(3s);
+  retire(nodes[1]);  // with no spare, until one joins
+  run_for(3s);
+  join();
+  run_for(5s);
+  nodes[0].start(seats);  // it finds its seat taken
+  run_for(3s);
+  EXPECT_EQ(std::ranges::count(nodes[0]->seats(), nodes[0].name, &Member::name), 0);
+  for (int change = 0; change < 4; ++change) {
+    TestNode& old = *leader();
+    old.lose_power();
+    ASSERT_TRUE(await_leader(1500ms, &old));
+    old.start(seats);
+    run_for(6s);
+  }
+  EXPECT_EQ((*leader())->view().era, 1U);
+}
+
+TEST_P(Members, ASilentSeatIsNotGivenAway) {
+  join();
+  follower().lose_power();
+  run_for(30s);
+  EXPECT_EQ((*leader())->seats(), seats);
+}
+
 TEST_P(Members, ASecondNodeOfOneNameDisplacesNothing) {
   TestNode& original = follower();
   add_node(original.name).start(seats);
@@ -85,7 +119,7 @@ TEST_P(Members, AKeyThatIsNotANodesCannotJoin) {
   EXPECT_EQ(state_of(stranger), std::nullopt);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, Members, testing::Range<uint64_t>(1, 4));
+INSTANTIATE_TEST_SUITE_P(Seeds, Members, testing::Range<uint64_t>(1, 11));
 
 }  // namespace
 }  // namespace framealign::test

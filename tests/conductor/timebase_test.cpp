@@ -138,17 +138,19 @@ TEST_P(Eras, AJoinedNodeCarriesTheTimeAcrossARestartOfEverySeat) {
 
 TEST_P(Eras, BeatsReportedToAFollowerOutliveTheConductor) {
   constexpr FrameRate kRate{50, 1};
+  // A lone camera's rate takes longer to measure than a full show's.
+  const size_t cameras = GetParam() % 2 == 0 ? 60 : 1;
   TestNode& first = *leader();
   TestNode& reported_to = follower();
   const ClusterTime origin = first->now()->estimate;
   const auto last_exposure = [&] { return origin + (reported_to->now()->estimate - origin) / 20ms * 20'003us; };
   const auto report_for = [&](Duration span) {
     for (; span > 0s; span -= 250ms) {
-      reported_to->on_phase_report(1, {1, std::vector<CameraPhase>(60, {kRate, last_exposure(), 1ms})});
+      reported_to->on_phase_report(1, {1, std::vector<CameraPhase>(cameras, {kRate, last_exposure(), 1ms})});
       run_for(250ms);
     }
   };
-  report_for(3s);
+  report_for(cameras == 1 ? 7s : 3s);
   ASSERT_TRUE(beat_settled(reported_to->view(), kRate, last_exposure()));
   const View before = reported_to->view();
   first.lose_power();
@@ -159,7 +161,7 @@ TEST_P(Eras, BeatsReportedToAFollowerOutliveTheConductor) {
   EXPECT_EQ(instant, next_tick(before, kRate, exposure - 5ms));
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, Eras, testing::Range<uint64_t>(1, 7));
+INSTANTIATE_TEST_SUITE_P(Seeds, Eras, testing::Range<uint64_t>(1, 21));
 
 }  // namespace
 }  // namespace framealign::test
