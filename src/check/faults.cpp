@@ -52,34 +52,34 @@ Spans too_many(const SpansByNode& nodes, const Spans& fragile, Duration recovery
   return result;
 }
 
-// When the cluster had too few members to do without one.
-Spans fragile_times(const RunInfo& run) {
+Spans with_fewer_members(const RunInfo& run, uint32_t enough) {
   std::multimap<TrueTime, int> changes{{TrueTime{}, 0}};
   for (const EventInfo& info : run.events) {
     if (info.event.kind == EventKind::add_node) changes.emplace(info.from + kNodeRecovery, 1);
     if (info.event.kind == EventKind::drain_node) changes.emplace(later_by(info.until, 1ns), -1);
   }
-  Spans fragile;
+  Spans result;
   int64_t members = run.nodes;
   for (auto change = changes.begin(); change != changes.end(); ++change) {
     members += change->second;
     const TrueTime next = std::next(change) == changes.end() ? kNever : std::next(change)->first;
-    if (members < kNodesForFailover && change->first != kNever) fragile.add({change->first, next});
+    if (members < enough && change->first != kNever) result.add({change->first, next});
   }
-  return fragile;
+  return result;
 }
 
-// Nodes that join get no seat. So with one seat, or once others have drained, a single fault can leave no conductor.
+// One node's fault can leave no conductor if there is a single seat, or if it began with too few members to fill them.
 Spans without_a_majority(const RunInfo& run, const SpansByNode& down) {
   const uint32_t seats = seats_for(run.nodes);
+  const Spans short_of_voters = with_fewer_members(run, (seats / 2) + 2);
+  const bool first_seat_left = std::ranges::any_of(run.events, [](const EventInfo& info) {
+    return info.event.kind == EventKind::drain_node && info.event.target.first == 0;
+  });
   Spans result;
   for (const auto& [node, spans] : down) {
     for (const Span& span : spans.all()) {
-      const auto drained = std::ranges::count_if(run.events, [&](const EventInfo& info) {
-        const uint32_t other = info.event.target.first;
-        return info.event.kind == EventKind::drain_node && other < seats && other != node && info.from <= span.until;
-      });
-      if (node < seats && drained >= seats / 2) result.add({span.from, later_by(span.until, kClusterRecovery)});
+      if (seats == 1 ? node == 0 || first_seat_left : short_of_voters.overlaps({span.from, span.from}))
+        result.add({span.from, later_by(span.until, kClusterRecovery)});
     }
   }
   return result;
@@ -161,7 +161,7 @@ void Faults::rebuild_cluster() {
     if (disturbs || is_bad_disk(event.kind)) cluster_.one_node.add(span);
     if (const auto gone = without_copies(info)) emptied[event.target.first].add(*gone);
   }
-  const Spans fragile = fragile_times(run_);
+  const Spans fragile = with_fewer_members(run_, kNodesForFailover);
   cluster_.trouble = too_many(down, fragile, kClusterRecovery);
   cluster_.cannot_save = too_many(not_saving, fragile, kClusterRecovery);
   const Spans leaderless = without_a_majority(run_, down);

@@ -170,7 +170,6 @@ void Ledger::check_nothing_skipped(TrueTime next_captured, TrueTime next_handed)
     // A new agent takes no frame until the stores agree that the old one is gone.
     TrueTime back = death->until;
     const Span asking{back, later_by(back, kMachineRecovery)};
-    if (faults.cluster().one_node.overlaps(asking)) back = later_by(back, kClusterRecovery);
     if (const auto trouble = faults.cluster().trouble.last_overlap(asking)) back = std::max(back, trouble->until);
     if (const auto outage = machine_.outages.last_overlap(asking))
       back = std::max(back, outage->until - kMachineRecovery);

@@ -88,7 +88,7 @@ void OutputJudge::judge_group(const OutputBatch& group) {
     } else {
       check_recorder_pause(group);
       const bool eras_may_overlap =
-          findings_.faults.cluster().one_node.overlaps({captured->from - kEraOverlap, group.received});
+          findings_.faults.cluster().trouble.overlaps({captured->from - kEraOverlap, group.received});
       passed_ = std::max(passed_, captured->from - (eras_may_overlap ? kEraOverlap : kHandOverSlack));
     }
     check_timebase(group, captured->from);

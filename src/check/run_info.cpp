@@ -27,8 +27,7 @@ void describe_machine(const Plan& plan, const MachinePlan& machine, std::vector<
                        .phase = camera.phase,
                        .gop_frames = camera.gop_frames,
                        .b_frames = camera.b_frames,
-                       // Above zero on any capped link, which also takes time to clear a stall's burst.
-                       .transit = std::max(transit - kUsualTransit, machine.link_mbps ? Duration(1us) : 0ns),
+                       .transit = std::max(transit - kUsualTransit, 0ns),
                        .slow_link = mbps > usable_mbps,
                        .can_lock = machine.can_lock,
                        .well_locked = machine.uplink_delay + machine.downlink_delay <= kTightRoundTrip});

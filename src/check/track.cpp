@@ -10,6 +10,7 @@ constexpr Duration kHandOverSlack = 100ms;  // a fault this soon after a due tim
 constexpr Duration kGuessError = 1s;        // of an unsynced frame's instant
 constexpr Duration kLookBack = 2s;          // from where a subscription certainly began to where it may have
 constexpr Duration kTimeToName = 90s;       // a fault that begins later than this does not excuse a missing gap
+constexpr Duration kMostShrinkage = 45ms;   // of an automatic delay, between a capture and its judging
 constexpr uint64_t kNoHole = UINT64_MAX;
 
 }  // namespace
@@ -134,7 +135,9 @@ void Track::pass(const Fact& fact, bool released) {
   if (released || subscription != nullptr) tally(findings_.figures().delivered, released);
   if (output_.live()) {
     judge_live(fact, releasable, released);
-    if (subscription != nullptr && !released) check_late_mark(fact);
+    // The mark may be in the next group, and there is none after a subscription's last frame.
+    if (subscription != nullptr && !released && fact.captured + ledger_.period() <= subscription->until)
+      check_late_mark(fact);
   } else if (released) {
     tally(findings_.figures().recorded, true);
   }
@@ -161,7 +164,8 @@ bool Track::follow_gop(const Fact& fact, bool released) {
   }
   // A B-frame leaves before its reference does, and the output's own fault can come between them.
   // So can the close of a recorder whose cluster never comes back.
-  const bool stranded = !output_.live() && faults_.cluster().trouble.overlaps({kNever, kNever});
+  const bool stranded =
+      !output_.live() && findings_.now >= findings_.run.end && faults_.cluster().trouble.overlaps({kNever, kNever});
   const bool interrupted = !released && (stranded || output_.faults.trouble.overlaps({fact.captured, findings_.now}));
   if (was_whole && last_released_ && *last_released_ >= first_hole_ && !interrupted) {
     findings_.report(Breach::undecodable, output_.received, "{}: decode index {} was released, but not one before it",
@@ -202,11 +206,10 @@ bool Track::is_timely(const Fact& fact) const {
 }
 
 void Track::check_late_mark(const Fact& fact) {
-  // A frame that is late by less than a period may be there by the next group, which then has nothing to mark. An
-  // automatic delay may have shrunk since this frame was due.
-  const TrueTime due = fact.captured + output_.delay + (output_.info.delay ? 0s : kHandOverSlack);
+  // An automatic delay may have shrunk since this frame was due.
+  const TrueTime due = fact.captured + output_.delay + (output_.info.delay ? 0s : kMostShrinkage);
   const Span waiting{fact.captured - ledger_.period(), fact.handed};
-  if (fact.handed < due + kHalfWindow + ledger_.period() + findings_.reference_error ||
+  if (fact.handed < due + kHalfWindow + findings_.reference_error ||
       late_marks_.overlaps({fact.captured, fact.captured}))
     return;
   if (ledger_.clock_in_doubt(waiting) || output_.faults.trouble.overlaps({due, due + kHandOverSlack})) return;
