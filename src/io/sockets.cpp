@@ -16,6 +16,7 @@ constexpr int kFirstReceiveWindowBytes = 1 << 20;
 constexpr int kKeepAliveIdleSeconds = 10;
 constexpr int kKeepAliveGapSeconds = 5;
 constexpr int kKeepAliveProbes = 12;
+constexpr std::string_view kCongestionControl = "cubic";
 // Linux 6.15's TCP_RTO_MIN_US and TCP_DELACK_MAX_US, which older headers lack and older kernels refuse.
 constexpr int kLeastRetransmitOption = 45;
 constexpr int kLongestAckDelayOption = 46;
@@ -54,6 +55,9 @@ void tune_stream(Socket& socket, bool local) {
   set_option(handle, IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdleSeconds);
   set_option(handle, IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveGapSeconds);
   set_option(handle, IPPROTO_TCP, TCP_KEEPCNT, kKeepAliveProbes);
+  // Where BBR is the default, it paces a link by the rate that it last carried, and is slow to take on a dead node's
+  // share. Only root may ask for this if the system does not list it as allowed.
+  setsockopt(handle, IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(), kCongestionControl.size());
   // A burst's last packet, if lost, would otherwise be sent again only after 200 ms.
   set_option(handle, IPPROTO_TCP, kLeastRetransmitOption, kLeastRetransmitMicroseconds);
   set_option(handle, IPPROTO_TCP, kLongestAckDelayOption, kLongestAckDelayMicroseconds);
