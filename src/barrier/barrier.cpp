@@ -10,6 +10,9 @@ namespace framealign {
 namespace {
 
 constexpr uint64_t kTicksPerUpkeep = 4;
+constexpr size_t kSmallCluster = 5;
+constexpr uint64_t kTicksPerSparseCredit = 3;
+static_assert(2 * kTicksPerSparseCredit * kAdvanceInterval + kFetchBeforeDue < kLead);
 constexpr size_t kMaxReportedGaps = 4096;
 constexpr uint64_t kTicksPerSecond = 1s / kAdvanceInterval;
 
@@ -193,9 +196,14 @@ class Barrier final : public Output, private Feeds::Observer {
     }
     with_time([this](const Now& now) {
       if (closed_) return;
+      const bool renew_credit = !to_add_.empty() || ticks_ % ticks_per_credit() == 0;
       add_waiting_cameras(now);
       schedule_->tick(now);
-      advance(now);
+      if (renew_credit) {
+        advance(now);
+      } else {
+        fetch_missing(now);
+      }
       if (options_.mode == OutputMode::complete || !std::exchange(woken_, true)) ready_.set_no_later_than(now.machine);
     });
     if (started_ && ticks_ % kTicksPerSecond == 0) {
@@ -204,6 +212,9 @@ class Barrier final : public Output, private Feeds::Observer {
       if (clock_) clock_->note_used(era_, rules_.sealed);
     }
   }
+
+  // Each credit costs every store a turn, and in a large cluster each of them has only a few frames to send for it.
+  uint64_t ticks_per_credit() const { return view().members.size() > kSmallCluster ? kTicksPerSparseCredit : 1; }
 
   void add_waiting_cameras(const Now& now) {
     if (started_ && to_add_.empty()) return;
