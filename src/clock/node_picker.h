@@ -31,6 +31,7 @@ class NodePicker {
   Host& host_;
   std::string own_node_;
   std::vector<Address> nodes_;
+  std::optional<Address> conductor_;
   std::optional<Address> favourite_;
   std::optional<Address> usual_;
   MachineTime usual_heard_{};
