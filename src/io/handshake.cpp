@@ -1,5 +1,7 @@
 #include "io/handshake.h"
 
+#include <poll.h>
+
 #include <array>
 
 #include "io/send_queue.h"
@@ -11,6 +13,11 @@ namespace {
 constexpr Duration kHandshakeTimeout = 5s;
 constexpr std::string_view kKeyNeeded =
     "this cluster needs a key; make one with `framealign key issue`, and name its file in the settings";
+
+bool has_hung_up(int socket) {
+  pollfd watched{.fd = socket, .events = POLLRDHUP};
+  return poll(&watched, 1, 0) > 0;
+}
 
 }  // namespace
 
@@ -36,6 +43,11 @@ void Handshake::step() {
   if (!tls_) {
     if (side_ == Side::accepting && turn_away_keyless_peer()) {
       finish(failure("it has no key"));
+      return;
+    }
+    // A peer that tired of waiting is trying again, and must not queue behind work that is done for nobody.
+    if (has_hung_up(channel_.socket.native_handle())) {
+      finish(failure("it closed the connection"));
       return;
     }
     tls_ = std::make_unique<TlsTransport>(context_, side_, channel_.socket.native_handle());

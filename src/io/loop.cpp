@@ -21,6 +21,7 @@ namespace io {
 namespace {
 
 constexpr Duration kRation = 500us;
+constexpr Duration kLargestRation = 8ms;
 constexpr Duration kHeldUp = 5ms;
 // The kernel sleeps by a clock that a time daemon may slew. A long sleep stops short, and the rest is measured afresh.
 constexpr Duration kLongSleep = 100ms;
@@ -126,12 +127,15 @@ void Loop::run_deferred() {
   running_.clear();
 
   if (rationed_.empty()) return;
-  const Duration end = raw_now() + kRation;
+  // While some is left over it gets a quarter of the time, or a busy loop's long turns would starve it.
+  const Duration start = raw_now();
+  const Duration end = start + std::clamp((start - left_over_since_.value_or(start)) / 3, kRation, kLargestRation);
   do {
     const Work work = std::move(rationed_.front());
     rationed_.pop_front();
     work();
   } while (!rationed_.empty() && raw_now() < end);
+  left_over_since_ = rationed_.empty() ? std::nullopt : std::optional(raw_now());
 }
 
 void Loop::drop_deferred() {

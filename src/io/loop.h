@@ -84,6 +84,7 @@ class Loop {
   std::vector<Work> deferred_;
   std::vector<Work> running_;
   std::deque<Work> rationed_;
+  std::optional<Duration> left_over_since_;
 };
 
 Duration time_of_day();  // the real one, whatever clocks the host was given
