@@ -106,9 +106,10 @@ def check_timely(view: View, excuses: Excuses, verdict: Verdict) -> None:
             continue
         verdict.expect("timely", frame in view.released, name, "did not get", frame, *view.gaps_naming(frame))
         pictures = shown[frame.camera.name]
-        for _capture, moved_at in pictures[(place := bisect.bisect(pictures, (frame.sent.capture, 0))):place + 1]:
-            verdict.measure("failover", moved_at - due)
-            verdict.expect("failover", moved_at - due <= LONGEST_FREEZE, name, "froze at", frame)
+        place = bisect.bisect(pictures, (frame.sent.capture, 0))
+        freeze = (pictures[place][1] if place < len(pictures) else view.groups[-1].at) - due
+        verdict.measure("failover", freeze)
+        verdict.expect("failover", freeze <= LONGEST_FREEZE, name, "froze at", frame)
 
 
 def check_marked_late(view: View, excuses: Excuses, verdict: Verdict) -> None:

@@ -55,14 +55,21 @@ class Ledger:
         return [row for rows in self.rows.values() for row in of_kind(kind, rows)]
 
     def _find_instants(self) -> None:
-        """A frame that joined no group anywhere is placed by its camera's last one that did."""
+        """A frame that joined no group anywhere is placed by its camera's last one that did.
+
+        If a new era begins before the next one that did, it may belong to either.
+        """
         instants = {frame: group.instant for view in self.views for frame, group in view.released.items()}
         first_offset = next((instant - frame.sent.capture for frame, instant in instants.items()), 0)
         for gops in self.gops.values():
-            offset = first_offset
+            offset, guessed = first_offset, []
             for frame in itertools.chain.from_iterable(gops):
-                if frame in instants:
-                    offset, frame.doubt = instants[frame] - frame.sent.capture, 0
+                if frame not in instants:
+                    guessed.append(frame)
+                else:
+                    last_offset, offset, frame.doubt = offset, instants[frame] - frame.sent.capture, 0
+                    while guessed:
+                        guessed.pop().doubt += abs(offset - last_offset)
                 frame.instant = frame.sent.capture + offset
 
     def _add_machine(self, machine: Machine) -> None:
