@@ -14,9 +14,9 @@ constexpr int64_t kFramesToMeasure = 180;
 // them late by whole periods.
 constexpr size_t kProofOfDrop = 12;
 constexpr size_t kProofOfNewPhase = 36;
-constexpr size_t kMaxHeldFrames = 1000;
+constexpr size_t kMaxHeldFrames = 300;
 constexpr std::string_view kStampedLate =
-    "frames were stamped late, in a burst; the encoder is starting or stopping, or cannot keep up with its camera";
+    "frames were stamped late, in a burst; the encoder is starting, stopping or overloaded, or --fps is too low";
 
 }  // namespace
 

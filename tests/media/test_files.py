@@ -1,8 +1,10 @@
 """`framealign record` and `framealign clip`, read back by stock ffmpeg."""
 import csv
 import json
+import re
 import shlex
 import signal
+import socket
 import subprocess
 import time
 import unittest
@@ -28,9 +30,12 @@ class FilesTest(unittest.TestCase):
         self.assertEqual((result.returncode, result.stderr), (0, b""), file)
         return result.stdout
 
-    def start_of(self, file: Path) -> int:
+    def timecode_of(self, file: Path) -> str:
         probe = subprocess.run(["ffprobe", "-v", "error", "-show_streams", "-of", "json", file], stdout=subprocess.PIPE)
-        return frame_of_day(json.loads(probe.stdout)["streams"][0]["tags"]["timecode"])
+        return str(json.loads(probe.stdout)["streams"][0]["tags"]["timecode"])
+
+    def start_of(self, file: Path) -> int:
+        return frame_of_day(self.timecode_of(file))
 
     def pictures_in(self, file: Path) -> list[tuple[int, int]]:
         """Each picture's timecode, as a frame of the day, and the number that it shows."""
@@ -122,6 +127,37 @@ class FilesTest(unittest.TestCase):
     def assert_hole_is_listed(self, index: Path) -> None:
         holes = [int(row["frames"]) for row in self.rows_of(index, "hole") if row["camera"] == "restarted"]
         self.assertGreater(sum(holes), FPS)
+
+    def test_lost_packets_and_a_killed_node_leave_files_that_decode_at_59_94(self) -> None:
+        cluster = self.enterContext(Cluster())
+        studio = Studio(cluster)
+        relay = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
+        relay.bind(("127.0.0.1", 0))
+        relay.settimeout(PATIENCE)
+        camera = Camera("lossy", "udp", ingest_options="--fps 60000/1001")
+        camera.mistakes = {f"{camera.stream_port}?pkt": f"{relay.getsockname()[1]}?pkt"}
+        studio.roll([camera])
+        recorder = studio.shell("exec framealign record --to recording --rewind-s 30 --no-audio lossy")
+        for count in range(10 * FPS):
+            datagram = relay.recv(2048)
+            if count == 5 * FPS:
+                cluster.nodes["node1"].kill()
+            if count % 150 != 100:
+                relay.sendto(datagram, ("127.0.0.1", camera.stream_port))
+        studio.ingests["lossy"].terminate()
+        self.assertEqual(studio.ingests["lossy"].wait(PATIENCE), 0)
+        recorder.terminate()
+        self.assertEqual(recorder.wait(PATIENCE), 0)
+
+        self.assertIn("packets were lost", studio.log_of("lossy"))
+        saved = re.findall(r"(\d+) of \1 frames are saved", studio.log_of("lossy"))
+        file = studio.folder / "recording/lossy.mp4"
+        luma = self.decode(file, "-vf", number_reader(), "-fps_mode", "passthrough", "-enc_time_base", "1:90000", "-f",
+                           "rawvideo")
+        numbers = read_numbers(luma)[:, 0].tolist()
+        self.assertEqual([str(len(numbers))], saved)
+        self.assertEqual(numbers, sorted(set(numbers)))
+        self.assertRegex(self.timecode_of(file), r"^\d\d:\d\d:\d\d;\d\d$")
 
     def test_an_unanchored_camera_is_recorded_and_clipped_whole(self) -> None:
         cluster = self.enterContext(Cluster())
