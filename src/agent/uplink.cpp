@@ -148,6 +148,16 @@ Duration Uplink::lag_of_best_stores(MachineTime now) const {
   return worst;
 }
 
+// The least round trip ever seen. That much of the lag is no queue, and must not slow a distant site's backlog.
+Duration Uplink::distance(MachineTime now) {
+  if (now >= next_distance_check_) {
+    next_distance_check_ = now + 1s;
+    const Duration round_trip = clock_.report().round_trip;
+    if (round_trip > 0ns) distance_ = std::min(distance_.value_or(round_trip), round_trip);
+  }
+  return distance_.value_or(0ns);
+}
+
 void Uplink::tick() {
   const MachineTime now = host_.now();
   if (assess_stores(now)) route_all();
@@ -164,7 +174,7 @@ void Uplink::tick() {
     next = finished ? cameras_.erase(next) : std::next(next);
   }
   enforce_backlog_limit();
-  pacer_.refill(now, lag_of_best_stores(now));
+  pacer_.refill(now, std::max(lag_of_best_stores(now) - distance(now), 0ns));
   timer_->set(now + (send_backlog(now) ? kBacklogTick : kIdleTick));
 }
 

@@ -37,6 +37,7 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   void on_receipt(StoreLink& store, const Receipt& receipt) override;
 
   void append(CameraUplink& camera, Entry entry);
+  Duration distance(MachineTime now);
   void tick();
   bool assess_stores(MachineTime now);
   Duration lag_of_best_stores(MachineTime now) const;
@@ -57,6 +58,8 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   uint32_t last_slot_ = 0;
   uint64_t dropped_frames_ = 0;
   MachineTime last_saved_;
+  std::optional<Duration> distance_;
+  MachineTime next_distance_check_;
   std::unique_ptr<Timer> timer_;
 };
 
