@@ -272,7 +272,7 @@ Span OutputJudge::true_time_of(const OutputBatch& group) const {
   const Duration error = kInstantError + findings_.reference_error;
   if (!landmark_) {
     const TrueTime latest = group.received - (group.due - group.instant);
-    if (troubled({findings_.run.start, group.received})) return {findings_.run.start - 1s, group.received};
+    if (troubled({findings_.run.start, group.received})) return {findings_.run.start - 1s, group.received + error};
     // The output's own clock, which gave `due`, is only roughly set while its probes queue.
     const bool rough = findings_.faults.cluster().one_node.overlaps({findings_.run.start, group.received});
     return {latest - kHandOverSlack - error, latest + error + (rough ? kHandOverSlack : 0s)};

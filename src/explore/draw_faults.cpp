@@ -50,7 +50,6 @@ void draw_details(Dice& dice, Event& event) {
   const bool on_node = event.target.kind == TargetKind::node;
   if ((event.kind == kill || event.kind == power_loss) && on_node) {
     event.disk = dice.one_of({DiskFate::kept, DiskFate::kept, DiskFate::empty, DiskFate::old, DiskFate::corrupt});
-    if (event.kind == kill && event.target.selection <= Selection::all && dice.chance(0.2)) event.notice_s = 3;
   } else if (event.kind == partition) {
     if (on_node) event.from = dice.one_of({Peers::all, Peers::all, Peers::nodes, Peers::machines, Peers::outputs});
     event.one_way = dice.chance(0.35);
@@ -87,6 +86,9 @@ void draw_sequence(Dice& dice, Scenario& scenario) {
   for (uint32_t left = dice.whole(1, 3); left > 0; --left) {
     Event event = draw_event(dice, scenario, false);
     event.at_s = Dice::to_thousandths(next);
+    // Only here: a node that has had notice stops by itself a little early, which the checker is not told.
+    const bool can_have_notice = event.target.kind == TargetKind::node && event.target.selection <= Selection::all;
+    if (event.kind == kill && can_have_notice && dice.chance(0.4)) event.notice_s = 3;
     next = end_of(event) + dice.decimal(4, 9);
     scenario.events.push_back(event);
   }
