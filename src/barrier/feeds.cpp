@@ -65,7 +65,7 @@ bool Feeds::still_needed(const Feed& feed, const ReaderLink& store) const {
 void Feeds::place(Feed& feed) {
   const std::string& camera = feed.track.camera().name;
   const std::vector<const Member*> ranked = rank_members(view_, camera);
-  const size_t wanted = feed.wide_until ? ranked.size() : candidates_for(view_, camera).size();
+  const size_t wanted = feed.wide_until ? ranked.size() : candidates_for(view_, camera).size() + newcomers_;
   std::vector<ReaderLink*> stores;
   std::vector<size_t> usual_holders;
   for (size_t rank = 0; rank < ranked.size(); ++rank) {
@@ -84,6 +84,9 @@ void Feeds::place(Feed& feed) {
 
 void Feeds::on_view() {
   if (members_ == view_.members) return;
+  if (!members_.empty() && view_.members.size() > members_.size()) {
+    newcomers_ = std::min(newcomers_ + view_.members.size() - members_.size(), kCandidates);
+  }
   members_ = view_.members;
   keep_holders_until_ = host_.now() + kOldHolderTime;
   for (Feed* feed : active_) place(*feed);
@@ -103,6 +106,7 @@ void Feeds::widen(Feed& feed, MachineTime now) {
 void Feeds::review_placement(MachineTime now) {
   if (keep_holders_until_ && now > *keep_holders_until_) {
     keep_holders_until_.reset();
+    newcomers_ = 0;
     for (Feed* feed : active_) place(*feed);
   }
   for (Feed* feed : active_) {

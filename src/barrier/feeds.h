@@ -78,6 +78,7 @@ class Feeds : private ReaderLink::Observer {
   Observer& observer_;
   std::vector<Member> members_;
   std::optional<MachineTime> keep_holders_until_;
+  size_t newcomers_ = 0;  // until then, a camera that is added looks this much further down its ranking
   std::map<std::string, ReaderLink> stores_;
   std::deque<Feed> feeds_;  // by Camera::number, which is also the slot
   std::map<std::string, Feed*> by_name_;

@@ -8,12 +8,13 @@
 namespace framealign {
 namespace {
 
+constexpr int kRateTolerance = 1000;  // a camera may run fast against cluster time, by less than one part in this
 constexpr size_t kRememberedRuns = 16;
 constexpr size_t kMaxRunsAhead = 1024;
 
 // At least as many as a camera at this rate captures in `span`.
 uint64_t most_frames_in(Duration span, FrameRate rate) {
-  return static_cast<uint64_t>(std::max(span + kHalfWindow, Duration{}) / rate.period());
+  return static_cast<uint64_t>(std::max(span + span / kRateTolerance + 2 * kHalfWindow, Duration{}) / rate.period());
 }
 
 }  // namespace
@@ -225,7 +226,9 @@ void Track::note_run(RunId run) {
   }
   // A displaced agent can come back with runs that began while it was cut off.
   const std::vector<RunId>& runs = state_.runs;
-  if (run >= state_.progress.run || runs.empty() || run < runs.front() || std::ranges::binary_search(runs, run)) return;
+  if (run == state_.progress.run || runs.empty() || std::ranges::binary_search(runs, run)) return;
+  // So can the backlog of a run before the first that we saw. Any other run that old is forgotten, or not ours.
+  if (run < runs.front() && (runs.size() == kRememberedRuns || tenure_of(run) != tenure_of(runs.front()))) return;
   remember_run(run);
   state_.strays.push_back(run);
 }
