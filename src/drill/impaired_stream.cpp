@@ -18,8 +18,9 @@ constexpr size_t kWindowBytes = 64 << 10;  // what still gets through once ackno
 constexpr Duration kBurstTime = 1ms;
 constexpr size_t kLeastBurstBytes = 1500;
 constexpr size_t kMostBurstBytes = 64 << 10;
-// Below this backlog a stream sends freely, so that a late timer does not leave the link idle.
-constexpr Duration kShortBacklog = 2ms;
+// Below this backlog a stream sends freely. A kernel keeps a link full while the sender sleeps, so this must outlast a
+// turn of its loop, or the link would idle and carry less than its rate.
+constexpr Duration kShortBacklog = 16ms;
 
 const Identity kNobody;
 
