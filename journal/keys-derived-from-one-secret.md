@@ -31,3 +31,9 @@ own key, with a byte that says which side wrote it, so a probe cannot be reflect
 - "Unencrypted, but authenticated" would best be TLS's integrity-only suites, which OpenSSL 3.0 lacks. The link drops TLS after
   the handshake instead. Read-ahead must stay off until then, or OpenSSL swallows the first plain bytes. The node announces
   the mode inside the handshake, so it is one setting and cannot be downgraded from outside.
+
+**Fuzzing.** Random bytes never pass a frame's checksum or match a probe's nonce, so the message fuzzers run a small show in the
+simulator and hand its parts edited copies of real traffic. That makes only about 20 runs a second, each with many forgeries. Every
+target ran for over 10 minutes in all, in stretches of about five. They found three overflows:
+a recorder's read-ahead after a jump in time, a clock reply that claimed more time than its round trip took, and the bound of a
+clock with no witness.
