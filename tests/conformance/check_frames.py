@@ -61,7 +61,7 @@ def check_exactly_once(view: View, verdict: Verdict) -> None:
 
 
 def check_decodable(ledger: Ledger, view: View, excuses: Excuses, verdict: Verdict) -> None:
-    """B-frames go out before their reference, so only an output's own fault or a drop can come between them."""
+    """B-frames go out before their reference, so a fault of the output or of its link, or a drop, can part them."""
     ends = {(camera, end) for camera, _start, end in view.subscriptions()}
     for camera in {camera for camera, _end in ends}:
         for gop in ledger.gops.get(camera, []):
@@ -70,7 +70,7 @@ def check_decodable(ledger: Ledger, view: View, excuses: Excuses, verdict: Verdi
                 if frame not in view.released:
                     hole = hole or frame
                 elif hole and hole.sent.capture > frame.sent.capture and (
-                        excuses.output(view, view.released[frame].at, hole.sent.capture + view.output.delay)
+                        excuses.output_or_its_link(view, view.released[frame].at, hole.sent.capture + view.output.delay)
                         or any(name == camera and frame.instant < end <= hole.instant + hole.doubt
                                for name, end in ends)):
                     continue

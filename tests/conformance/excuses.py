@@ -82,6 +82,10 @@ class Excuses:
     def output(self, view: View, start: int, end: int) -> bool:
         return self._outputs[view.output.name].touch(start - LEAD, end)
 
+    def output_or_its_link(self, view: View, start: int, end: int) -> bool:
+        """A plain client holds nothing in reserve, so with two nodes down it may have nowhere to turn."""
+        return self.output(view, start, end) or (view.output.plain and self.outage(start, end))
+
     def held_up(self, view: View, start: int, end: int) -> bool:
         """The output's own process stood still, so the time at which it got a group cannot be told."""
         return self._stopped[view.output.name].touch(start, end)
