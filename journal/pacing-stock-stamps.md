@@ -45,6 +45,7 @@ It reads and writes MPEG-TS and MP4, and carries SRT. Three things are ours:
 ## A frame grid means a frame counter
 
 Several wrong defaults give plausible, steady stamps that count frames. No camera exposes exactly by the time of day, so stamps
-are refused until one has left the grid by more than a tick. A test over the last 30 frames was our first idea, but a driver's
+are refused until four in a row have left the grid by more than a tick. One was not enough: under load, rounding put several
+frames on one point, ffmpeg moved them apart by a tick each, and the camera passed for anchored. A test over the last 30 frames was our first idea, but a driver's
 precise stamps at 20 ppm would stay on the grid for that long. GStreamer's pipeline clock is exempt, because its live test source
 does expose by it.

@@ -1,7 +1,5 @@
 #include "media/stamp_reader.h"
 
-#include <cmath>
-
 namespace framealign::media {
 namespace {
 
@@ -9,7 +7,6 @@ constexpr Duration kMaxAge = 10s;
 static_assert(kMaxAge < ClockHistory::kLength);
 constexpr Duration kDistrustFor = 3s;  // a stamp in the future shows a fault that its neighbours share
 constexpr Duration kLongestClockReading = 100us;
-constexpr double kTickSeconds = 1.0 / kVideoTicksPerSecond;
 
 constexpr std::string_view kOtherHost =
     "the stream may come from another host, whose clock is not ours; use a pipe or loopback, or declare the delay";
@@ -32,7 +29,7 @@ Duration read_clock(SenderClock clock) {
                                     : std::chrono::steady_clock::now().time_since_epoch();
 }
 
-StampReader::StampReader(Host& host, const Options& options) : host_(host), options_(options) {
+StampReader::StampReader(Host& host, const Options& options) : host_(host), options_(options), grid_(options.rate) {
   watch_clocks();
   start_timeline();
 }
@@ -51,21 +48,20 @@ void StampReader::watch_clocks() {
 
 void StampReader::start_timeline() {
   if (options_.declared_delay) declared_.emplace(OpenCamera{.declared_delay = *options_.declared_delay});
-  first_pts_.reset();
-  left_frame_grid_ = false;
+  grid_ = FrameGrid(options_.rate);
   distrust_until_ = {};
 }
 
 void StampReader::note_picture(const Packet& picture) {
   if (declared_) declared_->note_arrival(picture.pts, picture.arrival);
-  if (!first_pts_) first_pts_ = picture.pts;
-  // A live GStreamer source may expose exactly by its pipeline's clock. No camera does so by the time of day.
-  const double period = static_cast<double>(options_.rate.seconds) / options_.rate.frames;
-  left_frame_grid_ = left_frame_grid_ || picture.stamp.clock == SenderClock::monotonic ||
-                     std::abs(std::remainder(to_seconds(picture.pts - *first_pts_), period)) > 1.5 * kTickSeconds;
+  grid_.add(picture.pts, picture.pts - picture.decode_lead);
+  by_time_of_day_ = picture.stamp.clock == SenderClock::wall;
 }
 
-std::string_view StampReader::timeline_fault() const { return declared_ || left_frame_grid_ ? "" : kOnFrameGrid; }
+// A live GStreamer source may expose exactly by its pipeline's clock. No camera does so by the time of day.
+std::string_view StampReader::timeline_fault() const {
+  return !declared_ && by_time_of_day_ && !grid_.left() ? kOnFrameGrid : "";
+}
 
 Captured StampReader::read(const Packet& packet, Duration into_packet) {
   if (!declared_) return read_stamp(packet, into_packet);

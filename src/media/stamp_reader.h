@@ -5,6 +5,7 @@
 
 #include "capture/timeline.h"
 #include "media/clock_history.h"
+#include "media/frame_grid.h"
 #include "media/input.h"
 #include "media/pacer.h"
 
@@ -37,8 +38,8 @@ class StampReader {
   std::array<ClockHistory, 2> clocks_;  // by SenderClock
 
   std::optional<Timeline> declared_;
-  std::optional<TimelineTime> first_pts_;
-  bool left_frame_grid_ = false;
+  FrameGrid grid_;
+  bool by_time_of_day_ = true;
   Duration last_age_{};
   MachineTime distrust_until_{};
 };

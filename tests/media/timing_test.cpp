@@ -7,6 +7,7 @@
 
 #include "media/clock_history.h"
 #include "media/decode_clock.h"
+#include "media/frame_grid.h"
 #include "media/pacer.h"
 #include "media/timecode.h"
 #include "media/track_clock.h"
@@ -98,6 +99,20 @@ TEST(DecodeClock, LearnsADepthThatTheStreamUnderstated) {
       last = dts;
     }
   }
+}
+
+TEST(FrameGrid, RoundedStampsThatWereMovedApartAreStillRoundedAndASlowDriftIsNot) {
+  FrameGrid rounded({60, 1});
+  FrameGrid precise({60, 1});
+  for (int frame = 0; frame < 600; ++frame) {
+    const int into_burst = frame % 100 < 20 ? frame % 100 : 0;
+    const TimelineTime bunched(from_seconds((frame - into_burst) / 60.0 + into_burst / 90000.0));
+    rounded.add(bunched, bunched);
+    const TimelineTime drifting(from_seconds(std::round(frame * 1500 * (1 + 20e-6)) / 90000));
+    precise.add(drifting, drifting);
+  }
+  EXPECT_FALSE(rounded.left());
+  EXPECT_TRUE(precise.left());
 }
 
 TEST(SlotPicker, AFreeRunningCameraSlipsOnceAndNeverFlaps) {
