@@ -129,13 +129,14 @@ void Track::pass(Walk& walk, const Hole& hole) const {
   while (walk.at < hand_.size() && hand_[walk.at].entry.header.position() < hole.resume) ++walk.at;
 }
 
-bool Track::references_are_given(const Walk& walk, const EntryHeader& header) const {
+bool Track::references_are_given(const Walk& walk, const EntryHeader& header, bool unaligned_too) const {
   if (header.key) return true;
   if (walk.progress.ended || header.index >= walk.progress.broken_from) return false;
   // References that are shown later have not been judged yet.
   for (size_t at = walk.at; at < walk.at + header.bundle_offset; ++at) {
     const EntryHeader& reference = hand_[at].entry.header;
-    if (reference.seq > header.seq && (reference.kind != EntryKind::aligned || !hand_[at].has_payload)) return false;
+    const bool given = (unaligned_too || reference.kind == EntryKind::aligned) && hand_[at].has_payload;
+    if (reference.seq > header.seq && !given) return false;
   }
   return true;
 }
@@ -149,7 +150,9 @@ Track::Verdict Track::judge(const Walk& walk, const InHand& item) const {
   if (header.kind == EntryKind::end) return {Fate::ignore};
   if (first_window_in(header.instant - 1ns, header.instant + 1ns) == nullptr) {
     const bool leads_in = rules_.instant_picture && subscribed() && header.instant < state_.windows.back().from;
-    return {leads_in && item.has_payload && references_are_given(walk, header) ? Fate::decode_only : Fate::ignore};
+    return {leads_in && item.has_payload && references_are_given(walk, header, rules_.keep_unaligned)
+                ? Fate::decode_only
+                : Fate::ignore};
   }
   if (header.kind == EntryKind::unsynced) return {Fate::gap, GapReason::unsynced};
   if (item.came_late) return {Fate::gap, lateness_at(header.instant)};

@@ -172,7 +172,7 @@ class FilesTest(unittest.TestCase):
         self.assertEqual(recorder.wait(PATIENCE), 0)
         clipped = cluster.run("clip", "--to", str(studio.folder / "clip"), "--last-s", "3", "adrift", "absent")
         self.assertIn("no pictures then from absent", clipped.stderr)
-        for folder, least in (("recording", 5 * FPS), ("clip", 2 * FPS)):
+        for folder, least in (("recording", 5 * FPS), ("clip", 3 * FPS - 5)):
             numbers = [number for _, number in self.pictures_in(studio.folder / folder / "adrift.mp4")]
             self.assertGreater(len(numbers), least)
             self.assertEqual(numbers[:least], list(range(numbers[0], numbers[0] + least)))
