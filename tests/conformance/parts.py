@@ -73,6 +73,14 @@ def overlap(seed: int) -> Plan:
     return plan
 
 
+def ending(seed: int) -> Plan:
+    """Outputs are away while every camera closes, so no later frame shows what they missed."""
+    return show("ending", seed, 12, [
+        Event("pause", "live", 9.5, 6), Event("pause", "plain0", 9.5, 6), Event("kill", "resumer", 9.5, 6),
+        Event("kill", "recorder", 9.5, 6), Event("bad_input", "a", 25),
+    ], machines=3, cameras_each=4, mbps=12, switchers=0)
+
+
 def load(seed: int) -> Plan:
     """240 cameras, as many as Python can drive and check."""
     return show("load", seed, 20, [Event("power_loss", CONDUCTOR, 8, 4)],
@@ -84,5 +92,5 @@ def across(seed: int) -> Plan:
     return show("across", seed, 150, [], namespaces=False)
 
 
-LONG: list[Callable[[int], Plan]] = [clients, disks, nodes, outage, overlap]
+LONG: list[Callable[[int], Plan]] = [clients, disks, nodes, outage, overlap, ending]
 PARTS = {part.__name__: part for part in (*LONG, load, short, across)}
