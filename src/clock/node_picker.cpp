@@ -12,8 +12,6 @@ constexpr Duration kSilence = 600ms;
 constexpr uint64_t kScoutEvery = 8;
 constexpr uint64_t kScoutEveryInSilence = 2;
 constexpr Duration kGoodWidth = 1500us;
-// Two hops this wide come close to what can be vouched for, so it is worth troubling the conductor to save one.
-constexpr Duration kRiskyWidth = 2500us;
 constexpr Duration kAboutAsGood = 300us;
 
 }  // namespace
@@ -22,12 +20,10 @@ void NodePicker::follow(const View& view) {
   const bool wants_conductor = !own_node_.empty() || view.members.size() <= kSmallCluster;
   std::vector<Address> candidates;
   nodes_.clear();
-  conductor_.reset();
   if (!own_node_.empty() && view.conductor == own_node_) return;
   for (const Member& member : view.members) {
     if (!own_node_.empty() && member.name == own_node_) continue;
     nodes_.push_back(member.address);
-    if (member.name == view.conductor) conductor_ = member.address;
     if (wants_conductor ? member.name == view.conductor : member.state == MemberState::up) {
       candidates.push_back(member.address);
     }
@@ -52,7 +48,6 @@ std::optional<Address> NodePicker::next() {
   const uint64_t period = silent ? kScoutEveryInSilence : kScoutEvery;
   if (++probes_ % period != 0 && usual_) return usual_;
   if (!silent && usual_width() < kGoodWidth) return favourite_ ? favourite_ : usual_;
-  if (!silent && usual_width() > kRiskyWidth && conductor_ && probes_ / period % 2 == 0) return conductor_;
   return nodes_[next_scouted_++ % nodes_.size()];
 }
 
@@ -71,7 +66,6 @@ bool NodePicker::is_better(const Address& node, Duration width) const {
   // Nodes that left a congested conductor for each other would learn nothing more.
   if (!own_node_.empty()) return node == favourite_;
   if (node == favourite_) return width - kAboutAsGood < usual_width();
-  if (node == conductor_ && usual_width() > kRiskyWidth) return width + kAboutAsGood < usual_width();
   return usual_width() > kGoodWidth && width < usual_width() / 2;
 }
 

@@ -31,7 +31,6 @@ class NodePicker {
   Host& host_;
   std::string own_node_;
   std::vector<Address> nodes_;
-  std::optional<Address> conductor_;
   std::optional<Address> favourite_;
   std::optional<Address> usual_;
   MachineTime usual_heard_{};
