@@ -22,6 +22,7 @@ namespace {
 
 constexpr Duration kRation = 500us;
 constexpr Duration kLargestRation = 8ms;
+constexpr size_t kMaxRationed = 8192;  // more than there can be handshakes, so the oldest are cancelled and cost nothing
 constexpr Duration kHeldUp = 5ms;
 // The kernel sleeps by a clock that a time daemon may slew. A long sleep stops short, and the rest is measured afresh.
 constexpr Duration kLongSleep = 100ms;
@@ -131,11 +132,21 @@ void Loop::run_deferred() {
   const Duration start = raw_now();
   const Duration end = start + std::clamp((start - left_over_since_.value_or(start)) / 3, kRation, kLargestRation);
   do {
-    const Work work = std::move(rationed_.front());
-    rationed_.pop_front();
-    work();
+    take_rationed()();
   } while (!rationed_.empty() && raw_now() < end);
   left_over_since_ = rationed_.empty() ? std::nullopt : std::optional(raw_now());
+}
+
+// Newest first. In a long queue the oldest peers are about to give up, and serving them first would serve nobody.
+Loop::Work Loop::take_rationed() {
+  const bool overflowing = rationed_.size() > kMaxRationed;
+  Work work = std::move(overflowing ? rationed_.front() : rationed_.back());
+  if (overflowing) {
+    rationed_.pop_front();
+  } else {
+    rationed_.pop_back();
+  }
+  return work;
 }
 
 void Loop::drop_deferred() {

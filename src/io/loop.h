@@ -62,6 +62,7 @@ class Loop {
   using Timers = std::map<TimerKey, LoopTimer*>;
 
   void sleep_until_event(MachineTime deadline);
+  Work take_rationed();
   void set_alarm(MachineTime deadline);
 
   asio::io_context context_{1};
