@@ -27,7 +27,7 @@ is corrected by that much.
 
 **What it gets wrong.** It has no slow start and no delay on the TLS handshake. A lost unsynced write becomes zeros, not
 the older data, which is the same only until the ring wraps. Runs on [separate machines](ten-times-on-real-machines.md)
-found four faults that this layer could not.
+found faults that this layer could not.
 
 ## A wrong guess: the disk
 
