@@ -212,6 +212,10 @@ void Track::check_late_mark(const Fact& fact) {
   if (fact.handed < due + kHalfWindow + findings_.reference_error ||
       late_marks_.overlaps({fact.captured, fact.captured}))
     return;
+  // The next group cannot bear the mark if it has the camera's next frame.
+  if (fact.handed < due + kHalfWindow + ledger_.period() &&
+      released_.find({fact.name.run, fact.name.seq + 1}) != nullptr)
+    return;
   if (ledger_.clock_in_doubt(waiting) || output_.faults.trouble.overlaps({due, due + kHandOverSlack})) return;
   findings_.report(Breach::mismarked, due, "{} left its encoder after it was due, but no group marked the camera late",
                    describe(fact));
