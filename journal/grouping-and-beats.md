@@ -22,7 +22,8 @@ that differ by d still split a share of d over the grid's spacing, and the rulin
 | Other families have no say in who is genlocked | 0 | 0 | 0 | 0 | 69 | 0 |
 | Always follow the best party | 0 | 0 | 0 | 0 | 1 | 97 |
 
-The one seed that fails as built has a free-running camera that keeps step with the other family by chance.
+The one seed that failed as built had a free-running camera that kept step with the other family by chance. With the longer
+settling described below, all 100 pass.
 
 ## What went wrong on the way
 
@@ -53,14 +54,30 @@ The one seed that fails as built has a free-running camera that keeps step with 
 `framealign sim scenarios/twelve-hours.toml` at commit 8dd52b5: seven rates, 86 handovers in one era, and all 29,251,924 genlocked
 exposures in one group. The worst age was 1403.8 ms, as in its first 25 minutes.
 
-## Still open
+## Larger shows, and what they added
 
-`framealign sim --explore 1500 --seed 20000` splits an exposure in 7 scenarios. Those traced in earlier batches were of two kinds. A lone
-genlocked camera cannot be told from a free-running one of nearly its rate. Or 59.94 fps meets another rate by chance, while one
-side's clock errs by more than the sharing reach: with no common period there is nothing to snap to.
+The explorer draws a handful of cameras, and split an exposure in 6 of 1,500 scenarios (`--explore 1500 --seed 20000`). Shows of
+25 to 120 cameras, written to be awkward and run on 40 seeds each, split far more often. Each has one fault. The explorer's figure is now 0.
 
-A new era starts with no beat. For the second that it takes to publish one, 25 and 30 fps cameras use separate nominal grids,
-and their shared exposures split. Carrying the beat across would need an agent to relate the two eras' times.
+| Show | Seeds that split, before | After | Change |
+| --- | --- | --- | --- |
+| Distant 59.94, local 60 (`distant-drop-frame-meets-sixty`) | 21 | 0 | Extra reach |
+| Distant 25, 59.94 and 60, local 60 | 16 | 10 | Extra reach |
+| Three genlocked among 120 free (`three-genlocked-among-many-free`) | 4 | 1 | Settle after 11 s, not 6 |
+| One genlocked camera at each of 24, 50 and 59.94, the last two among free ones | 18 | 9 | The same |
+| The only genlocked 60 fps machines are down for 10 s (`genlocked-party-leaves-and-returns`) | 13 | 1 | The beat waits for them |
+
+- **Extra reach.** 60 and 59.94 have no common period, so nothing in their phases reveals a path's asymmetry. The conductor
+  publishes, in each segment, how much further a tick may go to join an older one. The first version spent the 0.5 ms that is
+  kept for bounds to grow. It left 7 of 40, and those split cameras of one family, in seeds that had passed before.
+- **A test had hidden the minority's splits**, by ignoring the first 40 s after the beat called itself settled. It now counts from that moment.
+- **Waiting for a party.** The first rule, "nobody has half the old support", left 5 of 40. The likely cause is a free-running camera near the house's
+  rate, which other families support. The beat now moves only to a camera on the old line, or to a party nearly as large.
+- **Snapping went too far.** It moved a beat by the sum of two bounds, most of which is allowance and not error. On a LAN, a free-running
+  camera drew 24 and 50 fps 0.83 ms apart.
+- **A new era** began with no beat, and split 3 to 37 of about 1,690 exposures in a 25 s blackout run (six seeds). Carrying the beat
+  across would need an agent to relate two eras' times. Instead frames wait for the first beat, which reaches back: 0 in each,
+  with the same share on air. With encoders that buffer up to 1.1 s, one exposure split in six runs.
 
 `choose_instant` took 47 ns for a genlocked frame of the oldest family and 219 ns for a free-running frame of the third, in a
 loop of a million calls on the development machine.

@@ -13,11 +13,13 @@ namespace {
 
 // How genlocked cameras scatter, against how free-running ones do.
 constexpr double kPhaseScatter = 120e-6;
-constexpr Duration kBestBound = 1ms;  // an agent with a wider bound may stray by the excess as well
+constexpr Duration kBestBound = 1ms;         // an agent with a wider bound may stray by the excess as well
+constexpr Duration kShortPathBound = 650us;  // this much of a bound is allowances, and no doubt about the path
 constexpr double kDriftScatter = 1.5e-6;
 constexpr double kFreeDriftRange = 200e-6;
 // With these odds a camera counts as half a member, when a party's line is averaged.
 constexpr double kHalfMemberOdds = 5;
+constexpr double kSureOdds = 40;
 // As a supporter it needs odds of this much for each camera present, since chance pairs grow with the crowd.
 constexpr double kHalfSupporterOdds = 4;
 constexpr double kYoungFitSeconds = 4;  // turns a young fit's doubt about the rate into one about the phase
@@ -48,6 +50,7 @@ struct Room {
   double nearest_to(double lateness) const {
     return earliest <= latest ? std::clamp(lateness, earliest, latest) : (earliest + latest) / 2;
   }
+  double freedom_at(double lateness) const { return std::min(lateness - earliest, latest - lateness); }
 };
 
 // Genlocked exposures of these two are a whole number of this many nominal seconds apart.
@@ -85,6 +88,8 @@ Kinship kinship(const Camera& head, const Camera& other) {
 
 }  // namespace
 
+bool surely_keep_step(const Camera& head, const Camera& other) { return kinship(head, other).odds >= kSureOdds; }
+
 double Crowd::support(const Camera& head) const {
   double total = 0;
   for (const auto group : {cameras_, strangers_}) {
@@ -115,6 +120,7 @@ const Camera& Crowd::closest_to(const Camera& head) const {
 Fit Crowd::party_of(const Camera& head) const {
   Fit fit{.family = head.tempo.family, .line = head.line, .slowest = head.tempo.level, .fastest = head.tempo.level};
   size_t members = 0;
+  size_t fitted = 0;
   double slowest_odds = 0;
   double phase_weight = 0;
   double lateness = 0;
@@ -129,7 +135,10 @@ Fit Crowd::party_of(const Camera& head) const {
     lateness += share * kin.lateness;
     drift_weight += precision;
     drift += precision * other.line.drift;
-    if (kin.odds >= kHalfMemberOdds || is_stray_member(kin, other)) room.leave_for(kin.lateness, other.bound);
+    if (kin.odds >= kHalfMemberOdds || is_stray_member(kin, other)) {
+      room.leave_for(kin.lateness, other.bound);
+      ++fitted;
+    }
     if (kin.odds < kHalfMemberOdds) continue;
     ++members;
     fit.fastest = std::max(fit.fastest, other.tempo.level);
@@ -139,7 +148,10 @@ Fit Crowd::party_of(const Camera& head) const {
     fit.slowest = other.tempo.level;
     fit.line.origin = other.line.origin - from_seconds(kin.lateness);
   }
-  fit.line.origin += from_seconds(room.nearest_to(lateness / phase_weight));
+  const double phase = room.nearest_to(lateness / phase_weight);
+  fit.line.origin += from_seconds(phase);
+  fit.path_doubt = std::max(fit.widest_bound - kShortPathBound, 0ns);
+  if (fitted == cameras_.size()) fit.freedom = from_seconds(room.freedom_at(phase));
   fit.line.drift = drift / drift_weight;
   fit.line.drift_error = std::min(head.line.drift_error, 1 / std::sqrt(drift_weight));
   fit.phase_doubt = from_seconds(fit.line.drift_error * kYoungFitSeconds);

@@ -14,6 +14,8 @@ struct Camera {
   uint64_t agent = 0;  // 0: none
 };
 
+bool surely_keep_step(const Camera& head, const Camera& other);
+
 // The line that a party of cameras shares.
 struct Fit {
   uint64_t family = 0;
@@ -23,6 +25,9 @@ struct Fit {
   int fastest_in_house = 0;
   Duration widest_bound{};
   Duration phase_doubt{};
+  Duration path_doubt{};  // how far lopsided paths may have moved the whole party
+  Duration freedom{};  // how far its ticks can move and still fit; none if free-running cameras need them evenly spaced
+  Duration extra_reach{};        // see BeatSegment
   bool majority = false;         // the party is most of its family
   bool genlocked = false;        // and more than one camera, so it is no accident
   bool settled = false;          // its rate has been measured

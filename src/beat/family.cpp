@@ -11,7 +11,10 @@ constexpr Duration kSilence = 8s;
 constexpr Duration kLongestAbsence = 70s;
 constexpr Duration kFirstWait = 200ms;
 constexpr Duration kRipeSpan = 1800ms;
-constexpr Duration kSlowRipeSpan = 5800ms;  // few cameras, or a party that shows only by its rate
+constexpr Duration kSlowRipeSpan = 5800ms;      // few cameras
+constexpr Duration kSlowestRipeSpan = 10500ms;  // a party that shows only by its rate
+constexpr size_t kLeastCrowd = 3;
+constexpr double kLeastPartySupport = 1;
 constexpr double kKnownDriftError = 9e-6;
 constexpr Duration kLongestRipening = 12s;
 constexpr size_t kChallengersPerFit = 12;
@@ -52,7 +55,8 @@ std::vector<Camera> Family::cameras() const {
 bool Family::is_overdue(ClusterTime now) const { return now - first_heard_ >= kLongestRipening; }
 
 bool Family::is_ripe(bool rate_is_known) const {
-  const Duration span = has_majority_ && rate_is_known ? kRipeSpan : kSlowRipeSpan;
+  Duration span = has_majority_ && rate_is_known ? kRipeSpan : kSlowRipeSpan;
+  if (!has_majority_ && tracks_.size() >= kLeastCrowd) span = kSlowestRipeSpan;
   const auto ripe = std::ranges::count_if(tracks_, [&](const auto& entry) { return entry.second.span() >= span; });
   return settling_ || 8 * ripe >= 7 * std::ssize(tracks_);
 }
@@ -73,6 +77,13 @@ const Camera& Family::choose_head(const Crowd& crowd) {
   return *head;
 }
 
+// While all of a genlocked party is away, its beat runs on. One that went to a free-running camera would split the
+// party's exposures for seconds after its return.
+bool Family::awaits_party(const Camera& best, double best_support, ClusterTime now) const {
+  return followed_ && now < missing_until_ && now - followed_at_ < kLongestAbsence && support_ >= kLeastPartySupport &&
+         best_support < support_ * 3 / 4 && !surely_keep_step(*followed_, best);
+}
+
 std::optional<Fit> Family::fit(const Crowd& crowd, const Beat* published, ClusterTime now) {
   if (now - first_heard_ < kFirstWait) return std::nullopt;
   if (!settled_) followed_.reset();
@@ -80,8 +91,13 @@ std::optional<Fit> Family::fit(const Crowd& crowd, const Beat* published, Cluste
     followed_ = stand_in(*published, now);
     missing_until_ = std::max(missing_until_, first_heard_ + kLongestAbsence);  // only the earlier conductor knew
   }
+  const Camera& head = choose_head(crowd);
+  const double support = crowd.support(head);
+  if (settled_ && awaits_party(head, support, now)) return std::nullopt;
+  followed_ = head;
+  support_ = support;
+  followed_at_ = now;
   // The first average leans toward the head's own errors, so it is taken again around itself.
-  followed_ = choose_head(crowd);
   Fit fit = crowd.party_of(*followed_);
   for (int pass = 0; pass < (settled_ ? 1 : 3); ++pass) fit = crowd.party_of(stand_in(fit));
   settled_ = settling_;

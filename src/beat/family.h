@@ -25,15 +25,19 @@ class Family {
   bool is_ripe(bool rate_is_known) const;
   bool is_overdue(ClusterTime now) const;  // it has waited long enough, ripe or not
   void settle() { settling_ = true; }
-  // `published` says which party an earlier conductor followed. Empty while too little has been heard.
+  // `published` says which party an earlier conductor followed. Empty while too little has been heard, or the party is
+  // away.
   std::optional<Fit> fit(const Crowd& crowd, const Beat* published, ClusterTime now);
 
  private:
   const Camera& choose_head(const Crowd& crowd);
+  bool awaits_party(const Camera& best, double best_support, ClusterTime now) const;
 
   ClusterTime first_heard_;
   std::map<uint64_t, Track> tracks_;
   std::optional<Camera> followed_;
+  double support_ = 0;  // of that camera, when it was last followed
+  ClusterTime followed_at_{};
   size_t next_challenger_ = 0;
   bool has_majority_ = false;
   bool knows_rate_ = false;

@@ -95,6 +95,7 @@ void Fitter::revise(std::vector<Beat>& beats, ClusterTime now) {
   for (const Party& party : parties) {
     const auto leader = party.leader ? std::optional(Leader{*party.leader->beat, party.leader->fit}) : std::nullopt;
     revise_beat(*party.beat, party.fit, leader ? &*leader : nullptr, now);
+    if (now < reach_back_until_) party.beat->since = {};
   }
 }
 

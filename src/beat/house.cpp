@@ -11,6 +11,7 @@ constexpr double kSameHouseDeviations = 4;
 // While the timebase changes rate, families notice at different speeds. They stay together through that.
 constexpr Duration kMemory = 20s;
 constexpr Duration kLongestSnap = 1300us;
+constexpr Duration kLeastUsefulReach = 100us;
 constexpr int kLongestCycle = 32;
 
 bool agree_in_rate(const Line& a, const Line& b) {
@@ -55,8 +56,30 @@ void snap(Party& party, std::span<const Party> older) {
   Line& line = party.fit.line;
   const Duration apart =
       from_seconds(std::remainder(to_seconds(line.origin - anchor->line.origin), period * (1 + line.drift)));
-  if (std::chrono::abs(apart) <= std::min(party.fit.widest_bound + anchor->widest_bound, kLongestSnap))
-    line.origin -= apart;
+  if (std::chrono::abs(apart) > std::min(kSharingReach + party.fit.path_doubt + anchor->path_doubt, kLongestSnap))
+    return;
+  line.origin -= apart;
+  party.fit.freedom -= std::chrono::abs(apart);
+}
+
+// Rates with no common period cannot be snapped, so their chance meetings need a reach that covers their clocks'
+// errors. All of a house's followers get the same, since each must be able to go where its twin does.
+void extend_reach(const Party& leader, std::span<Party> parties) {
+  const auto in_house = [&](const Party& party) { return &party == &leader || party.leader == &leader; };
+  Duration wanted{};
+  Duration allowed = kMostExtraReach;
+  for (const Party& party : parties) {
+    if (party.leader != &leader) continue;
+    allowed = std::min(allowed, party.fit.freedom - kLongestShift);
+    for (const Party& other : parties) {
+      if (in_house(other) && common_period(other.fit, party.fit) == 0)
+        wanted = std::max(wanted, party.fit.path_doubt + other.fit.path_doubt);
+    }
+  }
+  const Duration extra = std::min(wanted, allowed);
+  for (Party& party : parties) {
+    if (party.leader == &leader && extra >= kLeastUsefulReach) party.fit.extra_reach = extra;
+  }
 }
 
 }  // namespace
@@ -87,6 +110,7 @@ void Houses::join(std::vector<Party>& parties, ClusterTime now) {
     party->fit.line.drift = party->leader->fit.line.drift;
     snap(*party, {parties.begin(), party});
   }
+  for (Party& party : parties) extend_reach(party, parties);
 }
 
 }  // namespace framealign::beat

@@ -19,11 +19,16 @@ constexpr Duration kFinestSpacing = 2100us;
 // Genlocked cameras of up to 256 fps expose on this level's points, so these are the ones that families share.
 constexpr int kSharedLevel = 2;
 
+Duration extra_reach_of(const Stretch& stretch) {
+  return std::clamp(stretch.segment.extra_reach, 0ns, beat::kMostExtraReach);
+}
+
 // The time of a point, once it has given way to an older beat's point nearby, and that one to an older one still.
-ClusterTime shared_time(std::span<const Beat> older, ClusterTime time) {
-  Duration closest = kSharingReach;
+ClusterTime shared_time(std::span<const Beat> older, ClusterTime time, Duration extra_reach) {
+  Duration closest = kSharingReach + extra_reach;
   ClusterTime winner = time;
   size_t winner_index = 0;
+  Duration winners_extra{};
   for (size_t index = 0; index < older.size(); ++index) {
     const Stretch stretch = beat::stretch_at(&older[index], older[index].family, time);
     if (!stretch.fitted) continue;
@@ -32,9 +37,12 @@ ClusterTime shared_time(std::span<const Beat> older, ClusterTime time) {
     closest = std::chrono::abs(point - time);
     winner = point;
     winner_index = index;
+    winners_extra = extra_reach_of(stretch);
   }
-  if (winner_index > 0) winner = shared_time(older.first(winner_index), winner);
-  return std::chrono::abs(winner - time) < kLongestShift ? winner : time;
+  if (winner_index > 0) winner = shared_time(older.first(winner_index), winner, winners_extra);
+  // A beat with extra reach follows its twin however far that one went.
+  const Duration longest = kLongestShift + (extra_reach > 0ns ? std::max(extra_reach, winners_extra) : 0ns);
+  return std::chrono::abs(winner - time) < longest ? winner : time;
 }
 
 // The candidate instants of one frame rate, under one view.
@@ -65,7 +73,7 @@ class Candidates {
 
   ClusterTime next_tick(ClusterTime after) const {
     // Sharing can move a tick from before `after` to behind it.
-    ClusterTime from = after - kLongestShift;
+    ClusterTime from = after - kLongestShift - beat::kMostExtraReach;
     while (true) {
       const Stretch stretch = stretch_at(from);
       for (Step step = beat::round_down(beat::step_at(stretch.segment, from), tempo_.level);;
@@ -98,7 +106,8 @@ class Candidates {
 
   ClusterTime instant_at(const Stretch& stretch, Step step) const {
     const ClusterTime own = time_at(stretch.segment, step);
-    return stretch.fitted && step == beat::round_down(step, kSharedLevel) ? shared_time(older_, own) : own;
+    const bool shares = stretch.fitted && step == beat::round_down(step, kSharedLevel);
+    return shares ? shared_time(older_, own, extra_reach_of(stretch)) : own;
   }
 
   // Of this level's points in the range, the one nearest the middle.
@@ -147,6 +156,10 @@ std::optional<ChosenInstant> choose_instant(const View& view, FrameRate rate, Cl
 
 ClusterTime next_tick(const View& view, FrameRate rate, ClusterTime after) {
   return Candidates(view, rate).next_tick(after);
+}
+
+bool has_beat(const View& view, FrameRate rate) {
+  return beat::find_beat(view, beat::tempo_of(rate).family) != nullptr;
 }
 
 bool beat_settled(const View& view, FrameRate rate, ClusterTime time) { return Candidates(view, rate).settled(time); }

@@ -6,6 +6,9 @@
 
 namespace framealign {
 
+// For this long into any era but the first, frames wait for their family's beat while they can still be on time.
+inline constexpr Duration kFirstBeatWithin = 3s;
+
 struct ChosenInstant {
   ClusterTime instant{};
   ClusterTime tick{};
@@ -18,6 +21,8 @@ std::optional<ChosenInstant> choose_instant(const View& view, FrameRate rate, Cl
 
 // The first tick of a camera at this rate that is later than `after`.
 ClusterTime next_tick(const View& view, FrameRate rate, ClusterTime after);
+
+bool has_beat(const View& view, FrameRate rate);
 
 // Whether a fitted beat for this rate is in force at `time`, so that genlocked exposures will stay together.
 bool beat_settled(const View& view, FrameRate rate, ClusterTime time);

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "beat/instants.h"
 #include "capture/camera_feed.h"
 #include "capture/encoder_link.h"
 #include "core/limits.h"
@@ -76,9 +77,17 @@ class IntakeImpl final : public Intake {
   void tick() {
     const MachineTime now = context_.host.now();
     if (context_.expect_lock) watch_for_lock(now);
+    watch_for_era(now);
     for (const auto& encoder : encoders_) encoder->tick(now);
     for (auto& [name, feed] : feeds_) feed.tick(now);
     std::erase_if(feeds_, [&](const auto& entry) { return entry.second.idle_for(now) > kRememberIdleFeeds; });
+  }
+
+  void watch_for_era(MachineTime now) {
+    const std::optional<ClockReading> reading = context_.clock.at(now);
+    if (!reading || reading->era <= context_.era) return;
+    context_.era = reading->era;
+    context_.expect_beats_until = now + kFirstBeatWithin;
   }
 
   void watch_for_lock(MachineTime now) {

@@ -4,6 +4,7 @@
 #include <array>
 #include <utility>
 
+#include "beat/instants.h"
 #include "core/limits.h"
 
 namespace framealign {
@@ -104,12 +105,20 @@ void Take::write(CameraLog& log, Stamper& stamper, MachineTime now) {
   if (!open_ && ready_.empty()) end_run(log, stamper, now);
 }
 
-// Sent now, the frame would be unsynced for good. It waits until it would be late, or as long again if it came late.
+// A new era has no beats at first, and the nominal grid would split genlocked exposures.
+bool Take::expects_beat(const ClockReading& reading, MachineTime now) const {
+  if (reading.era <= context_.era && now >= context_.expect_beats_until) return false;
+  return context_.view.era != reading.era || !has_beat(context_.view, camera_.rate);
+}
+
+// Sent now, the frame would be unsynced or misplaced for good. It waits until it would be late, or as long again if it
+// came late.
 bool Take::worth_waiting(const RawFrame& frame, MachineTime now) const {
   const bool expect_anchor = open_ && !timeline_.tied() && now - opened_ < kFirstAnchorWithin;
-  if (!expect_anchor && !context_.expect_lock) return false;
+  const ClockReading reading = context_.clock.at(now).value_or(ClockReading{});
+  const bool expect_lock = context_.expect_lock && !reading.certified;
+  if (!expect_anchor && !expect_lock && !expects_beat(reading, now)) return false;
   if (frame.doubted || context_.waiting_bytes > context_.max_waiting_bytes) return false;
-  if (!expect_anchor && context_.clock.at(now).value_or(ClockReading{}).certified) return false;
   const CaptureTime capture = timeline_.capture_of(frame.pts, frame.arrival);
   const bool came_in_time = capture.known() && frame.arrival - capture.moment.time < kLongestWait;
   return now < (came_in_time ? capture.moment.time : frame.arrival) + kLongestWait;

@@ -51,6 +51,7 @@ class Take {
  private:
   bool accepts(const RawFrame& frame);
   void tame(RawFrame& frame);
+  bool expects_beat(const ClockReading& reading, MachineTime now) const;
   bool worth_waiting(const RawFrame& frame, MachineTime now) const;
   CaptureTime capture_of(const RawFrame& frame) const;
   void write_bundle(CameraLog& log, Stamper& stamper, MachineTime now);

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "beat/fitter.h"
+#include "beat/instants.h"
 #include "clock/probe_server.h"
 #include "conductor/day_keeper.h"
 #include "conductor/election.h"
@@ -239,7 +240,9 @@ class NodeConductor final : public Conductor {
     election_.take_office();
     const Timebase& line = time_.lead(view_.epoch);
     const Lineage& lineage = line.lineage;
+    fitter_ = {};
     if (lineage.era != next.era) {
+      if (lineage.era > 1) fitter_.reach_back_until(line.cluster + kFirstBeatWithin);
       next.beats.clear();
       DayKeeper::restart(next, line.cluster, host_.wall_now());
     }
@@ -248,7 +251,6 @@ class NodeConductor final : public Conductor {
     next.version = 0;
     next.conductor = options_.name;
     next.allowance = lineage.allowance;
-    fitter_ = {};
     day_ = {};
   }
 

@@ -25,9 +25,10 @@ struct Member {
 struct BeatSegment {
   ClusterTime start{};  // in force from here until the next segment's start
   ClusterTime origin{};
-  uint64_t period = 0;  // in units of 2^-32 ns
-  bool settled = true;  // false while only the phase has been measured, and not yet the rate
-  FRAMEALIGN_FIELDS(start, origin, period, settled)
+  uint64_t period = 0;     // in units of 2^-32 ns
+  bool settled = true;     // false while only the phase has been measured, and not yet the rate
+  Duration extra_reach{};  // added to the distance at which its points give way to an older beat's
+  FRAMEALIGN_FIELDS(start, origin, period, settled, extra_reach)
   bool operator==(const BeatSegment&) const = default;
 };
 

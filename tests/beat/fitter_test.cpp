@@ -209,8 +209,7 @@ TEST_P(Fitting, FindsAFewGenlockedCamerasAmongManyFreeOnes) {
   studio.add(44, {60, 1}, false);
   studio.add(4, {60, 1}, true);
   studio.settle();
-  studio.splits_within(40s);
-  EXPECT_EQ(studio.splits_within(3min), 0);
+  EXPECT_EQ(studio.splits_within(4min), 0);
 }
 
 TEST_P(Fitting, AnotherFamilyShowsWhichLoneCameraIsGenlocked) {

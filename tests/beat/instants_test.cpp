@@ -122,6 +122,19 @@ TEST(NextTick, StepsThroughTheInstantsOfGenlockedFrames) {
   }
 }
 
+TEST(ChooseInstant, ExtraReachJoinsTicksThatClockErrorsPartAndIsBounded) {
+  constexpr FrameRate kDropFrame{60000, 1001};
+  const auto joins = [&](Duration apart, Duration extra_reach) {
+    View view{.beats = {beat_for({60, 1}, kStart), beat_for(kDropFrame, kStart + apart)}};
+    view.beats[1].segments[0].extra_reach = extra_reach;
+    return choose(view, kDropFrame, kStart + apart).instant == kStart;
+  };
+  EXPECT_FALSE(joins(900us, 0us));
+  EXPECT_TRUE(joins(900us, 600us));
+  EXPECT_FALSE(joins(1100us, 600us));
+  EXPECT_FALSE(joins(1500us, 1h));
+}
+
 TEST(BeatSettled, HoldsOnlyFromAFittedSegmentOn) {
   View view;
   EXPECT_FALSE(beat_settled(view, {60, 1}, kStart));

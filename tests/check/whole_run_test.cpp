@@ -21,6 +21,17 @@ TEST(WholeRun, FailsWhenFramesAreStampedOnArrival) {
   EXPECT_EQ(verdict.exit_code(), kExitBroken);
 }
 
+// The checker excuses splits after a blackout, so only the figure shows them.
+TEST(WholeRun, ExposuresStayTogetherAsANewEraBegins) {
+  const Verdict verdict = verdict_of(R"(duration_s = 15
+    machines = [{count = 3, fps = "30"}, {count = 3, fps = "25"}, {count = 3}]
+    outputs = [{}]
+    events = [{at_s = 6, do = "power_loss", target = "node:all", for_s = 3}])");
+  EXPECT_TRUE(verdict.held());
+  EXPECT_GT(verdict.figures.together.whole, 800U);
+  EXPECT_EQ(verdict.figures.together.part, verdict.figures.together.whole);
+}
+
 TEST(WholeRun, ViewersResumeRepickAndRewindAndTheRecordAgrees) {
   const std::filesystem::path folder = fmt::format("{}whole-run-{}", testing::TempDir(), getpid());
   const Verdict verdict = verdict_of(R"(duration_s = 16
