@@ -22,7 +22,8 @@ namespace {
 
 constexpr Duration kRation = 500us;
 constexpr Duration kLargestRation = 8ms;
-constexpr size_t kMaxRationed = 8192;  // more than there can be handshakes, so the oldest are cancelled and cost nothing
+constexpr size_t kMaxRationed =
+    8192;  // more than there can be handshakes, so the oldest are cancelled and cost nothing
 constexpr Duration kHeldUp = 5ms;
 // The kernel sleeps by a clock that a time daemon may slew. A long sleep stops short, and the rest is measured afresh.
 constexpr Duration kLongSleep = 100ms;
