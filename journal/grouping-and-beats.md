@@ -75,6 +75,9 @@ The explorer draws a handful of cameras, and split an exposure in 6 of 1,500 sce
   rate, which other families support. The beat now moves only to a camera on the old line, or to a party nearly as large.
 - **Snapping went too far.** It moved a beat by the sum of two bounds, most of which is allowance and not error. On a LAN, a free-running
   camera drew 24 and 50 fps 0.83 ms apart.
+- **Room for distant cameras was room for impostors.** In real runs of `scripts/conformance`, a beat jumped 1.7 ms for 10 to 16 s and
+  parted from its housemate. The tick is moved to fit distant members, and a distant free-running camera can pass for one. A
+  simulation of that split 2 of 30 seeds. The tick now stays within the doubt of the best-timed member: 0 of 30.
 - **A new era** began with no beat, and split 3 to 37 of about 1,690 exposures in a 25 s blackout run (six seeds). Carrying the beat
   across would need an agent to relate two eras' times. Instead frames wait for the first beat, which reaches back: 0 in each,
   with the same share on air. With encoders that buffer up to 1.1 s, one exposure split in six runs.

@@ -5,6 +5,7 @@
 #include <limits>
 #include <numbers>
 #include <numeric>
+#include <tuple>
 
 #include "core/limits.h"
 
@@ -30,6 +31,8 @@ struct Kinship {
   double odds = 0;
 };
 
+Duration path_doubt_of(Duration bound) { return std::max(bound - kShortPathBound, 0ns); }
+
 // At about the party's rate, and no further from it than the errors of two distant clocks can explain.
 bool is_stray_member(const Kinship& kin, const Camera& camera) {
   constexpr double kLeastOdds = 0.3;
@@ -41,14 +44,24 @@ struct Room {
   static constexpr Duration kBoundsGrowth = 500us;
   double earliest = -std::numeric_limits<double>::infinity();
   double latest = std::numeric_limits<double>::infinity();
+  double surest_lateness = 0;
+  Duration surest_bound = kHalfWindow;
 
   void leave_for(double lateness, Duration bound) {
     const double slack = to_seconds(kHalfWindow - bound - kBoundsGrowth);
     earliest = std::max(earliest, lateness - slack);
     latest = std::min(latest, lateness + slack);
   }
+  void note_member(double lateness, Duration bound) {
+    if (bound < surest_bound) std::tie(surest_lateness, surest_bound) = std::pair(lateness, bound);
+  }
+  // A distant free-running camera can pass for a stray member, so none may draw the tick away from where the
+  // best-timed member knows the exposure to be.
   double nearest_to(double lateness) const {
-    return earliest <= latest ? std::clamp(lateness, earliest, latest) : (earliest + latest) / 2;
+    const double fitting = earliest <= latest ? std::clamp(lateness, earliest, latest) : (earliest + latest) / 2;
+    const double doubt = to_seconds(path_doubt_of(surest_bound));
+    return std::clamp(fitting, std::min(lateness, surest_lateness - doubt),
+                      std::max(lateness, surest_lateness + doubt));
   }
   double freedom_at(double lateness) const { return std::min(lateness - earliest, latest - lateness); }
 };
@@ -141,6 +154,7 @@ Fit Crowd::party_of(const Camera& head) const {
     }
     if (kin.odds < kHalfMemberOdds) continue;
     ++members;
+    room.note_member(kin.lateness, other.bound);
     fit.fastest = std::max(fit.fastest, other.tempo.level);
     fit.widest_bound = std::max(fit.widest_bound, other.bound);
     if (std::pair(-other.tempo.level, kin.odds) <= std::pair(-fit.slowest, slowest_odds)) continue;
@@ -150,7 +164,7 @@ Fit Crowd::party_of(const Camera& head) const {
   }
   const double phase = room.nearest_to(lateness / phase_weight);
   fit.line.origin += from_seconds(phase);
-  fit.path_doubt = std::max(fit.widest_bound - kShortPathBound, 0ns);
+  fit.path_doubt = path_doubt_of(fit.widest_bound);
   if (fitted == cameras_.size()) fit.freedom = from_seconds(room.freedom_at(phase));
   fit.line.drift = drift / drift_weight;
   fit.line.drift_error = std::min(head.line.drift_error, 1 / std::sqrt(drift_weight));
