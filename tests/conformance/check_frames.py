@@ -93,8 +93,9 @@ def owed(view: View) -> list[Frame]:
 def check_timely(view: View, excuses: Excuses, verdict: Verdict) -> None:
     name, delay = view.output.name, view.output.delay
     shown: dict[str, list[tuple[int, int]]] = defaultdict(list)
-    for frame, group in view.released.items():
-        shown[frame.camera.name].append((frame.sent.capture, group.at))
+    for group in view.groups:
+        for camera in [released.camera for released in group.frames] + group.dropped:
+            shown[camera].append((group.instant, group.at))
     for frame in owed(view):
         due = frame.sent.capture + delay
         earliest_due = due - frame.camera.b_frames * frame.camera.period
@@ -106,7 +107,7 @@ def check_timely(view: View, excuses: Excuses, verdict: Verdict) -> None:
             continue
         verdict.expect("timely", frame in view.released, name, "did not get", frame, *view.gaps_naming(frame))
         pictures = shown[frame.camera.name]
-        place = bisect.bisect(pictures, (frame.sent.capture, 0))
+        place = bisect.bisect(pictures, (frame.instant, 0))
         freeze = (pictures[place][1] if place < len(pictures) else view.groups[-1].at) - due
         verdict.measure("failover", freeze)
         verdict.expect("failover", freeze <= LONGEST_FREEZE, name, "froze at", frame)
