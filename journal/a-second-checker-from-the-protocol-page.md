@@ -8,7 +8,7 @@ reading `src/`.
 
 ## What it found
 
-The library's outputs held the five promises from the first run. Nearly everything else was on the plain client's path.
+Most findings were on the plain client's path, which the library does not take.
 
 | Found | How it showed |
 | --- | --- |
@@ -18,6 +18,8 @@ The library's outputs held the five promises from the first run. Nearly everythi
 | After a power loss, groups went from era 2 back to era 1 | Twice within 50 ms. |
 | `watch --cursor` waited for the disk at every group | It alone had `slow_output` gaps with no fault. As a recorder it fell 35 s behind. |
 | A beat left its 28 genlocked cameras | It ran 2,800 ppm fast for 1.8 s, and one exposure left in four groups. |
+| A live output that was away as a camera closed never named its last frames | 6,499 frames of a 12 s show were neither released nor in a gap. An overloaded run hit it by chance, and the part `ending` now aims at it. |
+| With keys, a plain client's failover does not fit in 100 ms | In 12 of 12, with no node short of a core, the client took 59 to 66 ms and the new node 41 to 76 ms more. |
 | The page did not describe keys | No outside client could have reached a cluster beyond loopback. |
 
 ## Telling a busy machine from a fault
