@@ -57,7 +57,8 @@ exposures in one group. The worst age was 1403.8 ms, as in its first 25 minutes.
 ## Larger shows, and what they added
 
 The explorer draws a handful of cameras, and split an exposure in 6 of 1,500 scenarios (`--explore 1500 --seed 20000`). Shows of
-25 to 120 cameras, written to be awkward and run on 40 seeds each, split far more often. Each has one fault. The explorer's figure is now 0.
+25 to 120 cameras, written to be awkward and run on 40 seeds each, split far more often. Each has one fault. The table gives each change's effect
+as it was made. After these changes the same 1,500 scenarios had no split.
 
 | Show | Seeds that split, before | After | Change |
 | --- | --- | --- | --- |
@@ -71,6 +72,9 @@ The explorer draws a handful of cameras, and split an exposure in 6 of 1,500 sce
   publishes, in each segment, how much further a tick may go to join an older one. The first version spent the 0.5 ms that is
   kept for bounds to grow. It left 7 of 40, and those split cameras of one family, in seeds that had passed before.
 - **A test had hidden the minority's splits**, by ignoring the first 40 s after the beat called itself settled. It now counts from that moment.
+- **Settling later broke a seed that had passed.** A chance pair, 0.1 ms and 1 ppm apart, tied with the true pair at that moment. Cameras
+  on one machine share a clock error, so they are now expected to agree more closely. Two genlocked cameras on separate machines,
+  among eight free ones, still split 3 of 200 seeds (4 before).
 - **Waiting for a party.** The first rule, "nobody has half the old support", left 5 of 40. The likely cause is a free-running camera near the house's
   rate, which other families support. The beat now moves only to a camera on the old line, or to a party nearly as large.
 - **Snapping went too far.** It moved a beat by the sum of two bounds, most of which is allowance and not error. On a LAN, a free-running

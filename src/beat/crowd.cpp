@@ -14,6 +14,7 @@ namespace {
 
 // How genlocked cameras scatter, against how free-running ones do.
 constexpr double kPhaseScatter = 120e-6;
+constexpr double kOneClockScatter = 70e-6;   // cameras on one machine share their clock's error
 constexpr Duration kBestBound = 1ms;         // an agent with a wider bound may stray by the excess as well
 constexpr Duration kShortPathBound = 650us;  // this much of a bound is allowances, and no doubt about the path
 constexpr double kDriftScatter = 1.5e-6;
@@ -94,8 +95,9 @@ Kinship kinship(const Camera& head, const Camera& other) {
   const double period = common_period(head, other) * (1 + head.line.drift);
   const double apart = to_seconds(other.line.origin - head.line.origin);
   const double lateness = apart - period * std::round(apart / period);
-  const Duration stray = head.agent == other.agent ? 0ns : std::max({head.bound, other.bound, kBestBound}) - kBestBound;
-  const double scatter = kPhaseScatter + to_seconds(stray) + head.line.drift_error * std::abs(apart);
+  const Duration stray = std::max({head.bound, other.bound, kBestBound}) - kBestBound;
+  const double usual = head.agent == other.agent ? kOneClockScatter : kPhaseScatter + to_seconds(stray);
+  const double scatter = usual + head.line.drift_error * std::abs(apart);
   return {lateness, phase_odds(lateness, scatter, period) * drift_odds(head.line, other.line)};
 }
 
