@@ -157,7 +157,7 @@ Result<> Feeds::on_received(ReaderLink& store, const Delivery& delivery, Bytes& 
     return failure("it sent a damaged frame");
   }
   Feed& feed = feeds_[delivery.slot];
-  if (!delivery.with_payload && entry.header.instant > rules_.sealed) {
+  if (!delivery.with_payload && entry.header.instant > std::max(rules_.sealed, store.useful_from())) {
     feed.supply.on_withheld(store, entry.header.position());
     return {};
   }

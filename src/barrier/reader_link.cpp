@@ -11,6 +11,7 @@ constexpr Duration kStandingQueue = 250ms;
 
 void ReaderLink::advance(ClusterTime since, ClusterTime until, MachineTime now) {
   if (!up() || subscriptions == 0 || asked_ - answered_ >= kMaxUnanswered) return;
+  useful_from_ = since;
   // A live frame that would fall due while it waits in a standing queue only lengthens the queue.
   const Duration queued = queue_time(now);
   if (since != ClusterTime{} && std::min(queued, lag_.waiting(now)) > kStandingQueue) since += queued;

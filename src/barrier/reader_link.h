@@ -28,6 +28,7 @@ class ReaderLink : public NodeLink {
   Duration queue_time(MachineTime now) const;
   uint64_t asked() const { return asked_; }
   uint64_t answered() const { return answered_; }
+  ClusterTime useful_from() const { return useful_from_; }  // `since`, had the link no queue
   ClusterTime horizon() const { return horizon_; }
   ClusterTime at_risk() const { return at_risk_; }
   bool draining() const { return draining_; }
@@ -44,6 +45,7 @@ class ReaderLink : public NodeLink {
   MachineTime last_message_;
   uint64_t asked_ = 0;
   uint64_t answered_ = 0;
+  ClusterTime useful_from_{};
   ClusterTime horizon_{};
   ClusterTime at_risk_{};
   bool draining_ = false;

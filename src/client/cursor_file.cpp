@@ -1,5 +1,9 @@
 #include "client/cursor_file.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cstdio>
 #include <cstring>
 #include <fstream>
 
@@ -21,12 +25,17 @@ Result<std::vector<std::byte>> load_cursor(const std::filesystem::path& file) {
   return cursor;
 }
 
+// This runs for every group. Truncating a file, or renaming over one, makes ext4 wait for the disk; swapping does not.
 Result<> save_cursor(const std::filesystem::path& file, ByteView cursor) {
   const std::string draft = file.string() + ".new";
-  std::ofstream out(draft, std::ios::binary);
-  out.write(reinterpret_cast<const char*>(cursor.data()), std::ssize(cursor));
-  out.close();
-  if (!out || std::rename(draft.c_str(), file.c_str()) != 0) {
+  const int out = open(draft.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR);
+  const auto size = std::ssize(cursor);
+  const bool written = out >= 0 && write(out, cursor.data(), cursor.size()) == size &&
+                       (lseek(out, 0, SEEK_END) == size || ftruncate(out, size) == 0);
+  const bool closed = out >= 0 && close(out) == 0;
+  if (!written || !closed ||
+      (renameat2(AT_FDCWD, draft.c_str(), AT_FDCWD, file.c_str(), RENAME_EXCHANGE) != 0 &&
+       std::rename(draft.c_str(), file.c_str()) != 0)) {
     return failure("cannot write {}: {}", file.string(), std::strerror(errno));
   }
   return {};

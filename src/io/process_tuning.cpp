@@ -10,6 +10,7 @@
 
 #include <climits>
 #include <cstdint>
+#include <vector>
 
 namespace framealign::io {
 
@@ -33,6 +34,12 @@ void grow_heap_on_huge_pages(size_t bytes) {
   madvise(old_end, static_cast<size_t>(static_cast<char*>(sbrk(0)) - old_end), MADV_HUGEPAGE);
   free(forces_growth);
   mallopt(M_TOP_PAD, kUsualStep);
+}
+
+void warm_heap(size_t bytes) {
+  constexpr size_t kChunkBytes = size_t{1} << 20;
+  std::vector<std::vector<char>> chunks(bytes / kChunkBytes);
+  for (std::vector<char>& chunk : chunks) chunk.assign(kChunkBytes, 1);
 }
 
 void ask_for_short_time_slices() {

@@ -182,18 +182,24 @@ uint64_t ReaderSession::serve_start_of(Range range, uint32_t slot, Subscription&
                                        std::vector<Store::Wanted>& from_disk) {
   const LogIndex& index = subscription.camera.index;
   const auto item = index.first_from(range.start());
+  // A reader can name frames that are too old for it only once it has seen a later header, so the last is always read.
+  const auto is_last = [&](Position position) {
+    const auto after = index.first_from({position.run, position.index + 1});
+    return !after || after->position.run != position.run;
+  };
   Position next = range.limit();
   if (item && item->position != range.start()) {
     next = std::min(next, item->position);
   } else if (item && item->held->in_memory != nullptr) {
     subscription.deliver(*item->held->in_memory);
     return range.first + 1;
-  } else if (item && subscription.wants_payload_at(item->held->time)) {
+  } else if (item && (subscription.wants_payload_at(item->held->time) || is_last(range.start()))) {
     from_disk.push_back({&subscription.camera, item->position});
     reading_bytes_ += kRecordHeaderBytes + item->held->payload_bytes;
     return range.first + 1;
   } else if (item) {
     next = std::min(next, index.end_of_cold_stretch(item->position, credit_.since));
+    if (is_last({next.run, next.index - 1})) --next.index;
   }
   append_range(notices_.gone, slot, {range.run, range.first, next.index});
   send_notices_soon();

@@ -67,7 +67,8 @@ void RepairLink::take(const Receipt& receipt) {
   for (; !unconfirmed_.empty() && unconfirmed_.front().message <= receipt.received; unconfirmed_.pop_front()) {
     open_bytes_ -= unconfirmed_.front().bytes;
   }
-  window_ = std::clamp(lag(host().now()) > kQueueingLag ? window_ / 2 : window_ + kChunkBytes, kChunkBytes, kMaxWindow);
+  window_ = std::clamp(lag(host().now()) > kQueueingLag || !saving() ? window_ / 2 : window_ + kChunkBytes, kChunkBytes,
+                       kMaxWindow);
   send_more();
 }
 

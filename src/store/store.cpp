@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kCommitInterval = 25ms;
 constexpr Duration kPassingHold = 100ms;
+constexpr Duration kBusyDisk = 150ms;
 constexpr Duration kSlowDisk = 500ms;
 constexpr Duration kDiskRest = 1s;        // before it asks for frames again
 constexpr Duration kDiskWellAgain = 10s;  // before the problem is no longer reported
@@ -149,6 +150,8 @@ void Store::note_disk_problem(std::string problem) {
   disk_problem_ = std::move(problem);
   last_disk_problem_ = host_.now();
 }
+
+bool Store::disk_has_room_for_repair() const { return saving_ && ring_.oldest_wait(host_.now()) < kBusyDisk; }
 
 Duration Store::listening_for() const {
   const MachineTime now = host_.now();

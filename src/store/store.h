@@ -47,6 +47,7 @@ class Store : private Ring::Observer {
   void begin_draining() { draining_ = true; }
   bool draining() const { return draining_; }
   bool saving() const { return saving_; }
+  bool disk_has_room_for_repair() const;  // so that repair never pushes live frames' commits into a backlog
   const std::string& disk_problem() const { return disk_problem_; }
   Duration listening_for() const;
   const Ring& ring() const { return ring_; }

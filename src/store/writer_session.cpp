@@ -124,12 +124,14 @@ void WriterSession::on_tick(MachineTime now) {
   if (std::exchange(received_at_last_tick_, receipt_.received) != receipt_.received) last_heard_ = now;
   if (!silent_ && std::min(now - last_heard_, store_.listening_for()) > kAgentSilence) set_silent(true);
   const bool has_news = receipt_.received > confirmed_ || !receipt_.unsaved.empty() ||
-                        receipt_.saving != store_.saving() || receipt_.draining != store_.draining();
+                        receipt_.saving != wants_more() || receipt_.draining != store_.draining();
   if (has_news && now - last_receipt_ > kReceiptInterval) send_receipt();
 }
 
+bool WriterSession::wants_more() const { return from_agent_ ? store_.saving() : store_.disk_has_room_for_repair(); }
+
 void WriterSession::send_receipt() {
-  receipt_.saving = store_.saving();
+  receipt_.saving = wants_more();
   receipt_.draining = store_.draining();
   if (receipt_.problem.empty()) receipt_.problem = store_.disk_problem();
   wire::send(link_, receipt_);

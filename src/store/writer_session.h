@@ -36,6 +36,7 @@ class WriterSession : public Session, private Store::Writer {
   Result<StoredCamera*> camera_in(uint32_t slot) const;
   void set_state(StoredCamera& camera, AgentState state) const;
   void set_silent(bool silent);
+  bool wants_more() const;
   void send_receipt();
 
   Host& host_;

@@ -116,6 +116,18 @@ TEST_P(OutputTest, ALiveOutputGoesOnThroughEachNodesDeath) {
   EXPECT_EQ(missed, 0);
 }
 
+TEST_P(OutputTest, ALiveOutputThatWasAwayNamesTheLastFramesOfACameraThatClosed) {
+  Viewer& viewer = watch({});
+  rig_.world.run_for(3s);
+  viewer.computer.cut_off();
+  rig_.world.run_for(2s);
+  machine_.agent->finish([] {});
+  rig_.world.run_for(5s);
+  viewer.computer.heal();
+  rig_.world.run_for(8s);
+  EXPECT_EQ(viewer.mentions(machine_.saved.back()), 1);
+}
+
 TEST_P(OutputTest, EverySavedFrameOutlivesAPowerLossOfTheWholeCluster) {
   rig_.world.run_for(3s);
   for (const Rig::Seat& seat : rig_.seats) seat.computer->lose_power();
