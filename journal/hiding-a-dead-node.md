@@ -1,0 +1,37 @@
+# Hiding a dead node from an output
+
+## Problem
+
+A node that loses power says nothing. Its outputs must not freeze for even one frame, 16.7 ms, and must skip nothing.
+
+## Options
+
+| Way | Freeze | A node's Mbit/s out | Node cores | Output cores |
+| --- | --- | --- | --- | --- |
+| One holder sends ahead, the other sends notices, and the output fetches what does not come | 3.8 ms | 2,617 | 1.39 | 1.33 |
+| Both holders send everything, and the output keeps the first copy (`both_holders`) | 3.8 ms | 4,453 | 1.71 | 1.70 |
+| A node assembles the groups, and the client resumes at another from its cursor (`through_node`) | 43 to 82 ms | 4,088 | 2.88 | 1.14 |
+
+Freeze and traffic are from `sim scenarios/kestrel-failover.toml`, where 3.8 ms is the freeze with no fault too: free-running
+cameras' instants lie up to that far after their capture. CPU is from one 10 s drill of `kestrel.toml` each.
+
+## Choice
+
+Notices. Sending twice bought nothing that the simulator could measure, for 70% more traffic. It stays as an option, since it
+needs no round trip to recover.
+
+We expected to need a failure detector, with a timeout to tune. There is none: an output asks only whether a frame that one store
+has noticed has come from the other. The same rule covers nodes that are paused, trickling or cut off one way, and a false alarm
+costs one frame sent twice. Its weakness showed on [full links](full-links.md).
+
+The third way first lost 47,944 timely frames, with a 1.55 s freeze: it waited 200 ms to be sure, and then sealed before its
+stores had answered. With TLS its handshakes can still use up the 100 ms between the delay and the age limit.
+
+## What the simulator could not show
+
+- **Memory.** At a delay of 150 ms, real drills lost 5 to 7% of their frames, nearly all in the first 1.7 s and a few just after the
+  power loss. Those are the moments when a node's memory grows, and in a virtual machine a page's first use is slow. Nodes now
+  touch their heap before they listen. The next drill, also on a quieter machine, lost none.
+- **Repair on a slow disk.** Two drills sharing a disk had acknowledgements 27 s behind, and 8 of 20 seeds failed. Repair was paced
+  by how fast its frames were received, not saved. A store now stops taking repairs while its commits wait over 150 ms. That
+  repair was the cause is inferred: we did not repeat the shared-disk series.
