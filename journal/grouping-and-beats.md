@@ -58,7 +58,8 @@ exposures in one group. The worst age was 1403.8 ms, as in its first 25 minutes.
 
 The explorer draws a handful of cameras, and split an exposure in 6 of 1,500 scenarios (`--explore 1500 --seed 20000`). Shows of
 25 to 120 cameras, written to be awkward and run on 40 seeds each, split far more often. Each has one fault. The table gives each change's effect
-as it was made. After these changes the same 1,500 scenarios had no split.
+as it was made. After these changes the same 1,500 scenarios had no split. After the later ones below, and a change in how
+faults are drawn, two split (seeds 20183 and 21450). Those have not been traced.
 
 | Show | Seeds that split, before | After | Change |
 | --- | --- | --- | --- |
