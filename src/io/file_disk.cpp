@@ -19,7 +19,7 @@ namespace {
 
 constexpr size_t kHugePageBytes = size_t{2} << 20;
 constexpr size_t kStagingBytes = 2 * kHugePageBytes;
-constexpr size_t kReaderThreads = 2;
+constexpr size_t kReaderThreads = 12;  // one camera's frames are scattered, so repair and replay wait on latency
 // Reading through a gap this small is cheaper than a second request.
 constexpr uint64_t kMaxGapBytes = uint64_t{64} << 10;
 
