@@ -73,7 +73,8 @@ def check_again(options: argparse.Namespace) -> Verdict:
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="scripts/conformance", description=__doc__)
-    parser.add_argument("parts", nargs="*", metavar="PART", help=f"of {', '.join(PARTS)}; default: all but the last two")
+    parser.add_argument("parts", nargs="*", metavar="PART",
+                        help=f"of {', '.join(PARTS)}; default: all but the last two")
     parser.add_argument("--program", type=Path, default=Path("build/framealign"))
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="default: a new one")
     parser.add_argument("--jobs", type=int, help="parts at once",
