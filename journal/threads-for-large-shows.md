@@ -21,3 +21,6 @@ That stayed. Reads are still shared and joined.
 each failure that was looked at, the first frames lost were captured within about 1.5 s of the start, and belonged to cameras late
 in an output's list. That is when the outputs first touch about 6 GB of new memory. A reader that falls 32 MB behind is sent
 notices and must fetch, which costs the node more, so it may not catch up. Neither cause has been confirmed.
+
+Warming the nodes' heaps did not settle it: the next run on that guest delivered 26%. On a second guest the same design held in 2 of
+2 runs. Raising the 32 MB limit to 96 MB there held in 2 of 3 and delivered 50% in the third, so the limit is not the cause, and stayed.
