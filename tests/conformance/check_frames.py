@@ -10,6 +10,7 @@ from .verdict import Verdict
 from .wire import MS, SECOND
 
 # A frame must reach a node 100 ms before it is due. The rest is for the way from the encoder to the node.
+AT_A_NODE_BY = 100 * MS
 TIMELY_BY = 120 * MS
 LONGEST_FREEZE = 2 * SECOND
 COPIES = 2
@@ -99,11 +100,16 @@ def check_timely(view: View, excuses: Excuses, verdict: Verdict) -> None:
     for frame in owed(view):
         due = frame.sent.capture + delay
         earliest_due = due - frame.camera.b_frames * frame.camera.period
-        if frame.taken is None or frame.ready_at + frame.machine.round_trip > earliest_due - TIMELY_BY:
-            continue
         group_at = view.released[frame].at if frame in view.released else due
         latest_due = due + WINDOW // 2
-        if excuses.source(frame, latest_due) or excuses.output(view, earliest_due, max(latest_due, group_at)):
+        if frame.taken is None or excuses.output(view, earliest_due, max(latest_due, group_at)):
+            continue
+        if excuses.source(frame, latest_due):
+            # Whatever befell its machine, an early acknowledgement proves that it reached a node in time.
+            if (frame.saved_at > earliest_due - AT_A_NODE_BY or excuses.outage(frame.sent.capture, latest_due)
+                    or view.unsynced(frame)):
+                continue
+        elif frame.ready_at + frame.machine.round_trip > earliest_due - TIMELY_BY:
             continue
         verdict.expect("timely", frame in view.released, name, "did not get", frame, *view.gaps_naming(frame))
         pictures = shown[frame.camera.name]
@@ -130,7 +136,6 @@ def check_marked_late(view: View, excuses: Excuses, verdict: Verdict) -> None:
 
 def check_recorded(view: View, excuses: Excuses, verdict: Verdict) -> None:
     for frame in owed(view):
-        gaps = view.gaps_naming(frame)
-        own_clock = [gap.reason for gap in gaps] == ["unsynced"] and excuses.source(frame, frame.sent.at)
-        if frame.saved_at != NEVER and not own_clock:
-            verdict.expect("recorded", frame in view.released, view.output.name, "did not get", frame, *gaps)
+        if frame.saved_at != NEVER and not (view.unsynced(frame) and excuses.source(frame, frame.sent.at)):
+            verdict.expect("recorded", frame in view.released, view.output.name, "did not get", frame,
+                           *view.gaps_naming(frame))

@@ -4,7 +4,7 @@ import itertools
 from collections import defaultdict
 
 from .cue import NEVER
-from .ledger import Frame, Ledger, View, of_kind
+from .ledger import WINDOW, Frame, Ledger, View, of_kind
 from .record import Fault, Moved
 from .starvation import EVERYTHING
 from .wire import MS, SECOND
@@ -14,7 +14,6 @@ OUTPUT_RECOVERS = 2 * SECOND
 NODE_RECOVERS = 3 * SECOND
 CLUSTER_RECOVERS = 10 * SECOND
 UNSAVED_AT_A_CRASH = 3 * SECOND
-SLOWEST_FAILOVER = 90 * MS
 # Frames travel to an output this long before they are due.
 LEAD = 250 * MS
 FORGETFUL = ("kill", "restart", "power_loss", "destroy")
@@ -46,7 +45,9 @@ class Excuses:
         nodes = [name for name in self._faults if name not in clients and name != EVERYTHING]
         self._outages = Spans(self._find_outages(nodes))
         self._machines = {machine.name: Spans(self._spans(machine.name, MACHINE_RECOVERS)) for machine in plan.machines}
-        self._outputs = {view.output.name: Spans(self._output_spans(view)) for view in ledger.views}
+        self._outputs = {output.name: Spans(self._spans(output.name, OUTPUT_RECOVERS)) for output in plan.outputs}
+        self._moves = {view.output.name: Spans([(move.since, move.at) for move in of_kind(Moved, view.rows)])
+                       for view in ledger.views}
         self._stopped = {output.name: Spans(self._spans(output.name, 0)) for output in plan.outputs}
         self._ledger = ledger
 
@@ -66,11 +67,6 @@ class Excuses:
                 outages.append((start, end + (0 if "starved" in (one.kind, other.kind) else CLUSTER_RECOVERS)))
         return outages
 
-    def _output_spans(self, view: View) -> list[Span]:
-        slow_moves = [(move.since, move.at) for move in of_kind(Moved, view.rows)
-                      if move.at - move.since > SLOWEST_FAILOVER]
-        return self._spans(view.output.name, OUTPUT_RECOVERS) + slow_moves
-
     def outage(self, start: int, end: int) -> bool:
         return self._outages.touch(start, end)
 
@@ -83,8 +79,9 @@ class Excuses:
         return self._outputs[view.output.name].touch(start - LEAD, end)
 
     def output_or_its_link(self, view: View, start: int, end: int) -> bool:
-        """A plain client holds nothing in reserve, so with two nodes down it may have nowhere to turn."""
-        return self.output(view, start, end) or (view.output.plain and self.outage(start, end))
+        """A plain client holds nothing in reserve, and with two nodes down may have nowhere to move to."""
+        return self.output(view, start, end) or (
+            self.outage(start, end) and self._moves[view.output.name].touch(start - LEAD, end + WINDOW))
 
     def held_up(self, view: View, start: int, end: int) -> bool:
         """The output's own process stood still, so the time at which it got a group cannot be told."""
@@ -97,9 +94,7 @@ class Excuses:
 
     def _still_held(self, frame: Frame, crash: Fault) -> bool:
         if crash.kind == "restart":
-            # It stops talking to encoders at once, and goes on saving what it took.
-            return frame.sent.at >= crash.start - SECOND and (frame.taken is None or any(
-                frame in view.released for view in self._ledger.views if view.output.complete))
+            return frame.taken is None and frame.sent.at >= crash.start - SECOND
         return frame.sent.at >= crash.start - UNSAVED_AT_A_CRASH
 
     def name_not_granted(self, frame: Frame, keyframe: Frame) -> bool:

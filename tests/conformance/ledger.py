@@ -9,7 +9,7 @@ from typing import TypeVar
 from .cue import NEVER
 from .plan import Camera, Machine, Output
 from .record import Fault, Gap, Group, Record, Row, Saved, Sent, Taken
-from .wire import MS
+from .wire import MS, SECOND
 
 R = TypeVar("R")
 
@@ -94,6 +94,11 @@ class Ledger:
             for position in range(saved.first, saved.end):
                 if acknowledged := by_position.get((saved.camera, saved.run, position)):
                     acknowledged.saved_at = min(acknowledged.saved_at, saved.at)
+        # After SIGTERM an agent says no more to encoders, but goes on saving. Its exit stands for the acknowledgement.
+        for stop in [fault for fault in self.faults if fault.kind == "restart" and fault.target == machine.name]:
+            for frame in by_position.values():
+                if frame.saved_at == NEVER and stop.start - SECOND <= frame.sent.at <= stop.end:
+                    frame.saved_at = stop.end
 
 
 class View:
@@ -137,6 +142,9 @@ class View:
         camera = frame.camera.name
         return self._gaps_by_frame.get((camera, taken.run, taken.seq), []) + [
             gap for gap in self._long_gaps.get((camera, taken.run), []) if gap.first_seq <= taken.seq <= gap.last_seq]
+
+    def unsynced(self, frame: Frame) -> bool:
+        return [gap.reason for gap in self.gaps_naming(frame)] == ["unsynced"]
 
     def subscriptions(self) -> Iterator[tuple[str, int, int]]:
         """Each camera, with the instants at which it was added and dropped."""

@@ -6,7 +6,7 @@ from dataclasses import replace
 from .checker import check
 from .ledger import of_kind
 from .plan import DEFAULT_DELAY, SEATS, Camera, Machine, Output, Plan
-from .record import Asked, Audit, Fault, Gap, Group, Record, Refusal, Released, Row, Saved, Sent, Taken
+from .record import Asked, Audit, Fault, Gap, Group, Moved, Record, Refusal, Released, Row, Saved, Sent, Taken
 from .wire import MS, SECOND
 
 FRAMES = 300
@@ -141,6 +141,27 @@ class PlantedFaults(unittest.TestCase):
         self.withhold("live", LAST_OF_GOP)
         self.fault("power_loss", "a", 0, 6)
         self.expect("timely")
+
+    def test_a_slow_move_to_another_node_excuses_nothing(self) -> None:
+        self.withhold("live", LAST_OF_GOP, "slow_output")
+        self.fault("power_loss", "a", 3.4, 6)
+        self.rows["live"].append(Moved(START + 3400 * MS, START + 3700 * MS, "b", "silent"))
+        self.expect("timely")
+
+    def test_a_machines_fault_does_not_excuse_a_frame_that_was_acknowledged_in_time(self) -> None:
+        self.fault("cut", "m", 1, 2)
+        self.withhold("live", LAST_OF_GOP, "unsynced")
+        self.expect()
+        self.withhold("live", LAST_OF_GOP + GOP)
+        self.expect("timely")
+
+    def test_a_stopping_agent_must_save_what_it_took(self) -> None:
+        last = FRAMES - 1
+        self.rows["m"] = [row for row in self.rows["m"] if row[:3] != ("left", RUN, last)]
+        self.fault("restart", "m", 6.5, 7)
+        self.expect()
+        of_kind(Audit, self.rows["audit"])[0].held["left"] = [(RUN, 0, last)]
+        self.expect("two disks")
 
     def test_two_nodes_at_once_excuse_a_gap_but_not_silence(self) -> None:
         self.withhold("live", LAST_OF_GOP)
