@@ -19,11 +19,11 @@ class CaptureAgent final : public Agent {
         hello_{.name = options.name, .instance = host.random()},
         clock_(std::move(clock)),
         follower_(host, options.nodes, hello_, [this] { on_view(); }),
-        uplink_(host, hello_, follower_.view(), *clock_, options.backlog_bytes),
+        uplink_(host, hello_, follower_.view(), *clock_, options.backlog),
         upkeep_(host, kUpkeepInterval, [this] { maintain(); }) {}
 
   Result<> open(const AgentOptions& options) {
-    return Intake::start(host_, {options.encoders, options.backlog_bytes}, *clock_, follower_.view(), uplink_)
+    return Intake::start(host_, {options.encoders, options.backlog}, *clock_, follower_.view(), uplink_)
         .map([this](std::unique_ptr<Intake> intake) { intake_ = std::move(intake); });
   }
 
@@ -58,10 +58,14 @@ class CaptureAgent final : public Agent {
   void report() {
     AgentReport report{hello_.name, hello_.instance, ticks_, clock_->report(), uplink_report()};
     if (intake_) report.cameras = intake_->take_reports();
+    const std::string shortfall = uplink_.backlog_shortfall();
+    if (ticks_ >= kTicksBeforeComplaining) {
+      log_change(uplink_troubled_, report.uplink.problem, "frames are being saved again");
+      log_change(clock_troubled_, report.clock.problem, "the clock is locked again");
+      log_change(backlog_troubled_, shortfall, "the backlog is large enough again");
+    }
+    if (report.uplink.problem.empty()) report.uplink.problem = shortfall;
     follower_.report(report);
-    if (ticks_ < kTicksBeforeComplaining) return;
-    log_change(uplink_troubled_, report.uplink.problem, "frames are being saved again");
-    log_change(clock_troubled_, report.clock.problem, "the clock is locked again");
   }
 
   void log_change(bool& troubled, const std::string& problem, std::string_view recovery) {
@@ -79,6 +83,7 @@ class CaptureAgent final : public Agent {
   uint64_t ticks_ = 0;
   bool uplink_troubled_ = false;
   bool clock_troubled_ = false;
+  bool backlog_troubled_ = false;
   Ticker upkeep_;
 };
 

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "capture/backlog_limit.h"
 #include "clock/cluster_clock.h"
 #include "core/host.h"
 
@@ -15,7 +16,7 @@ struct AgentOptions {
   std::string name;
   std::vector<Address> nodes;  // any of them leads to the rest
   Address encoders;            // the local socket that encoders connect to
-  size_t backlog_bytes = size_t{1} << 30;
+  BacklogLimit backlog;
   ClockOptions clock;
 };
 

@@ -15,6 +15,7 @@ class Pacer {
   void spend(size_t bytes);
   // `lag`: how long the stores take to confirm what we send.
   void refill(MachineTime now, Duration lag);
+  double input_rate() const { return input_rate_; }
   bool allows_backlog() const { return budget_ > 0; }
 
  private:

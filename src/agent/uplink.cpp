@@ -30,12 +30,12 @@ class Uplink::Log : public CameraLog {
   CameraUplink& camera_;
 };
 
-Uplink::Uplink(Host& host, Hello hello, const View& view, const ClusterClock& clock, size_t backlog_bytes)
+Uplink::Uplink(Host& host, Hello hello, const View& view, const ClusterClock& clock, BacklogLimit backlog)
     : host_(host),
       hello_(std::move(hello)),
       view_(view),
       clock_(clock),
-      backlog_limit_(backlog_bytes),
+      backlog_limit_(backlog),
       pacer_(host.now()),
       last_saved_(host.now()),
       timer_(host.make_timer([this] { tick(); })) {
@@ -173,7 +173,7 @@ void Uplink::tick() {
     if (finished) camera.tenure.release();
     next = finished ? cameras_.erase(next) : std::next(next);
   }
-  enforce_backlog_limit();
+  enforce_backlog_limit(now);
   pacer_.refill(now, std::max(lag_of_best_stores(now) - distance(now), 0ns));
   timer_->set(now + (send_backlog(now) ? kBacklogTick : kIdleTick));
 }
@@ -190,13 +190,14 @@ bool Uplink::send_backlog(MachineTime now) {
   return false;
 }
 
-void Uplink::enforce_backlog_limit() {
+void Uplink::enforce_backlog_limit(MachineTime now) {
   for (;;) {
     size_t total = 0;
     for (const auto& [slot, camera] : cameras_) total += camera.outbox.bytes();
-    if (total <= backlog_limit_) return;
+    if (!backlog_limit_.exceeded_by(total, Duration::max())) return;
     auto& [slot, camera] = *std::ranges::min_element(
         cameras_, {}, [](const auto& item) { return item.second.outbox.oldest_frame().value_or(MachineTime::max()); });
+    if (!backlog_limit_.exceeded_by(total, now - camera.outbox.oldest_frame().value_or(now))) return;
     const auto dropped = camera.outbox.drop_oldest();
     if (!dropped) return;
     host_.count("agent_overflow");
@@ -207,6 +208,15 @@ void Uplink::enforce_backlog_limit() {
       for (const Range& range : dropped->ranges()) store.send(Dropped{{slot, range}});
     }
   }
+}
+
+std::string Uplink::backlog_shortfall() const {
+  const double needed = pacer_.input_rate() * to_seconds(kLeastHistory);
+  if (cameras_.empty() || needed <= static_cast<double>(backlog_limit_.most)) return {};
+  return fmt::format(
+      "it would lose frames if it were cut off for a minute: its backlog holds {} MB of the {:.0f} that its cameras "
+      "need; give it more memory, or raise backlog_mb",
+      backlog_limit_.most >> 20, needed / (1 << 20));
 }
 
 UplinkReport Uplink::report() const {

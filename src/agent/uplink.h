@@ -5,6 +5,7 @@
 
 #include "agent/outbox.h"
 #include "agent/tenure.h"
+#include "capture/backlog_limit.h"
 #include "capture/camera_log.h"
 #include "clock/cluster_clock.h"
 
@@ -14,12 +15,13 @@ namespace framealign {
 class Uplink : public CameraLogs, private StoreLink::Observer {
  public:
   // `view` is kept current by the caller, who then calls on_view().
-  Uplink(Host& host, Hello hello, const View& view, const ClusterClock& clock, size_t backlog_bytes);
+  Uplink(Host& host, Hello hello, const View& view, const ClusterClock& clock, BacklogLimit backlog);
 
   Result<std::unique_ptr<CameraLog>> open(const std::string& name, CameraLog::Observer& observer) override;
   void on_view();
   bool idle() const { return cameras_.empty(); }
   UplinkReport report() const;
+  std::string backlog_shortfall() const;  // empty if it would last through a cut of a minute
 
  private:
   struct CameraUplink {
@@ -44,13 +46,13 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   void route(uint32_t slot, CameraUplink& camera, MachineTime now);
   void route_all();
   bool send_backlog(MachineTime now);
-  void enforce_backlog_limit();
+  void enforce_backlog_limit(MachineTime now);
 
   Host& host_;
   Hello hello_;
   const View& view_;
   const ClusterClock& clock_;
-  size_t backlog_limit_;
+  BacklogLimit backlog_limit_;
   Pacer pacer_;
   std::vector<Member> members_;
   std::map<std::string, StoreLink> stores_;

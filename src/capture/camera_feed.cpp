@@ -66,7 +66,7 @@ void CameraFeed::pump(MachineTime now) {
     last_busy_ = now;
   }
   if (takes_.empty() || !takes_.front()->has_waiting_frames()) return;
-  for (const auto& take : takes_) take->shed_overflow();
+  for (const auto& take : takes_) take->shed_overflow(now);
   retry_->set(now + kRetryInterval);
 }
 

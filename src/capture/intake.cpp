@@ -109,7 +109,7 @@ class IntakeImpl final : public Intake {
 
 Result<std::unique_ptr<Intake>> Intake::start(Host& host, const IntakeOptions& options, const ClusterClock& clock,
                                               const View& view, CameraLogs& logs) {
-  auto intake = std::make_unique<IntakeImpl>(IntakeContext{host, clock, view, logs, options.max_waiting_bytes});
+  auto intake = std::make_unique<IntakeImpl>(IntakeContext{host, clock, view, logs, options.waiting_limit});
   return intake->listen(options.listen).map([&]() -> std::unique_ptr<Intake> { return std::move(intake); });
 }
 

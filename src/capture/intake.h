@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "capture/backlog_limit.h"
 #include "capture/camera_log.h"
 #include "clock/cluster_clock.h"
 #include "core/host.h"
@@ -13,7 +14,7 @@ namespace framealign {
 struct IntakeOptions {
   Address listen;
   // For frames that cannot be named yet, because the cluster has never answered.
-  size_t max_waiting_bytes = size_t{1} << 30;
+  BacklogLimit waiting_limit;
 };
 
 // The encoders' side of an agent: turns their frames and anchors into log entries with numbers and instants.

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 
+#include "capture/backlog_limit.h"
 #include "capture/camera_log.h"
 #include "clock/cluster_clock.h"
 #include "core/host.h"
@@ -14,7 +15,7 @@ struct IntakeContext {
   const ClusterClock& clock;
   const View& view;
   CameraLogs& logs;
-  size_t max_waiting_bytes = 0;
+  BacklogLimit waiting_limit;
   size_t waiting_bytes = 0;
   bool clock_answered = false;
   bool expect_lock = true;  // the clock has never been certified, and is young enough that it soon may be

@@ -118,7 +118,7 @@ bool Take::worth_waiting(const RawFrame& frame, MachineTime now) const {
   const ClockReading reading = context_.clock.at(now).value_or(ClockReading{});
   const bool expect_lock = context_.expect_lock && !reading.certified;
   if (!expect_anchor && !expect_lock && !expects_beat(reading, now)) return false;
-  if (frame.doubted || context_.waiting_bytes > context_.max_waiting_bytes) return false;
+  if (frame.doubted || context_.waiting_limit.exceeded_by(context_.waiting_bytes, now - frame.arrival)) return false;
   const CaptureTime capture = timeline_.capture_of(frame.pts, frame.arrival);
   const bool came_in_time = capture.known() && frame.arrival - capture.moment.time < kLongestWait;
   return now < (came_in_time ? capture.moment.time : frame.arrival) + kLongestWait;
@@ -182,8 +182,8 @@ void Take::end_run(CameraLog& log, const Stamper& stamper, MachineTime now) {
 }
 
 // Drops the oldest whole GOPs. They have no numbers yet, so the encoder never hears of them.
-void Take::shed_overflow() {
-  while (context_.waiting_bytes > context_.max_waiting_bytes && !ready_.empty()) {
+void Take::shed_overflow(MachineTime now) {
+  while (!ready_.empty() && context_.waiting_limit.exceeded_by(context_.waiting_bytes, now - ready_.front().arrival)) {
     do {
       for (size_t left = ready_.front().bundle_size; left > 0; --left) pop_ready();
     } while (!ready_.empty() && !ready_.front().key);

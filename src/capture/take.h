@@ -31,7 +31,7 @@ class Take {
   // Toward the log, while the camera's name is granted.
   void write(CameraLog& log, Stamper& stamper, MachineTime now);
   void end_run(CameraLog& log, const Stamper& stamper, MachineTime now);
-  void shed_overflow();
+  void shed_overflow(MachineTime now);
   void discard();  // everything held; the next run starts at a keyframe
   void note_saved(uint64_t first, uint64_t end);
 

@@ -70,7 +70,7 @@ Result<int> run_node(const NodeArguments& arguments) {
   setup->host.revoked_file = plan->folder / "revoked";
   const auto host = RealHost::create(setup->host);
   if (!host) return tl::unexpected(host.error());
-  const auto ring = (*host)->open_disk(plan->folder / "ring", plan->ring_bytes);
+  const auto ring = (*host)->open_disk(plan->folder / "ring", plan->ring);
   if (!ring) return tl::unexpected(ring.error());
   plan->options.capacity = capacity_of(setup->settings.node, *plan);
   return serve(**host, setup->host, **ring, *plan);
@@ -83,7 +83,8 @@ Run configure_node(CLI::App& app) {
   app.add_option("--advertise", arguments->advertise, "Where others reach it, if that differs")->type_name("HOST:PORT");
   app.add_option("--data", arguments->data, "Where to keep its files, in a subfolder with its name")
       ->type_name("FOLDER");
-  app.add_option("--ring-gb", arguments->ring_gb, "The size of its history on disk")
+  app.add_option("--ring-gb", arguments->ring_gb,
+                 "The size of its history on disk. Default: it grows to hold 2 minutes")
       ->check(CLI::Range(kMinRingGb, kMaxRingGb).description(""));
   app.add_option("--status", arguments->status, "Where to serve the status page. Default: 1000 ports above --listen")
       ->type_name("HOST:PORT|off");

@@ -81,7 +81,7 @@ class Timer {
   virtual void cancel() = 0;
 };
 
-// A file of fixed size. What was never written reads as zeros.
+// A file whose space is reserved. What was never written reads as zeros.
 class Disk {
  public:
   static constexpr size_t kBlockBytes = 4096;
@@ -92,6 +92,9 @@ class Disk {
 
   virtual ~Disk() = default;
   virtual uint64_t size() const = 0;
+  virtual uint64_t size_limit() const = 0;  // what it could grow to just now
+  // Reserves more in the background, as far as the limit allows. size() shows it once that is done.
+  virtual void grow_by(uint64_t bytes) = 0;
   // Writes the pieces end to end from a block boundary, pads the last block, and reports once they are durable.
   virtual void write(uint64_t offset, std::vector<Bytes> pieces, std::function<void(Result<>)> done) = 0;
   // Any alignment. Gives one Bytes for each extent, empty where the read failed. Reads do not wait for writes.

@@ -13,6 +13,9 @@ inline constexpr Duration kDefaultDelay = 1400ms;
 inline constexpr Duration kMinDelay = 20ms;
 inline constexpr Duration kMaxDelay = 1480ms;
 static_assert(kMaxDelay + 2 * kHalfWindow < kMaxLiveAge);
+// A machine that is cut off for 60 s loses nothing. It then needs a little longer to reconnect.
+inline constexpr Duration kLeastHistory = 75s;
+inline constexpr Duration kDefaultHistory = 2min;  // what rings and backlogs grow to hold, unless given a size
 
 // Past these, input is refused.
 inline constexpr size_t kMaxFrameBytes = size_t{30} << 20;

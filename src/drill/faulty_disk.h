@@ -29,6 +29,8 @@ class FaultyDisk : public Disk {
   FaultyDisk(Host& host, Disk& disk, DiskState& state);
 
   uint64_t size() const override { return disk_.size(); }
+  uint64_t size_limit() const override { return disk_.size_limit(); }
+  void grow_by(uint64_t bytes) override { disk_.grow_by(bytes); }
   void write(uint64_t offset, std::vector<Bytes> pieces, std::function<void(Result<>)> done) override;
   void read(std::vector<Extent> extents, std::function<void(std::vector<Bytes>)> done) override {
     disk_.read(std::move(extents), std::move(done));

@@ -119,7 +119,8 @@ class Part : public Link::Handler, public RowSink {
   }
 
   Result<> start_node() {
-    auto disk = real_host_->open_disk(ring_file(index_), plan_.nodes.at(index_).ring_bytes);
+    const NodePlan& planned = plan_.nodes.at(index_);
+    auto disk = real_host_->open_disk(ring_file(index_), {planned.first_ring_bytes, planned.ring_bytes});
     if (!disk) return tl::unexpected(disk.error());
     real_disk_ = std::move(*disk);
     if (briefing_.faulty_disk) faulty_disk_.emplace(*real_host_, *real_disk_, board_.disks.at(index_));

@@ -4,6 +4,7 @@
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 
 #include <algorithm>
 #include <asio/post.hpp>
@@ -22,6 +23,7 @@ constexpr size_t kStagingBytes = 2 * kHugePageBytes;
 constexpr size_t kReaderThreads = 12;  // one camera's frames are scattered, so repair and replay wait on latency
 // Reading through a gap this small is cheaper than a second request.
 constexpr uint64_t kMaxGapBytes = uint64_t{64} << 10;
+constexpr uint64_t kLeftFreeBytes = 4'000'000'000;  // a file that grows leaves this for the machine's other work
 
 constexpr uint64_t block_floor(uint64_t offset) { return offset / Disk::kBlockBytes * Disk::kBlockBytes; }
 constexpr uint64_t block_ceiling(uint64_t offset) { return block_floor(offset + Disk::kBlockBytes - 1); }
@@ -131,10 +133,23 @@ class ExtentReader {
   uint64_t staged_end_ = 0;
 };
 
+Result<uint64_t> reserve(int file, const std::filesystem::path& path, uint64_t wanted) {
+  const off_t old_size = lseek(file, 0, SEEK_END);
+  if (old_size < 0) return failure("cannot measure {}: {}", path.string(), errno_text());
+  const uint64_t size = block_floor(std::max(wanted, static_cast<uint64_t>(old_size)));
+  if (const int error = posix_fallocate(file, 0, static_cast<off_t>(size)); error != 0) {
+    std::ignore = ftruncate(file, old_size);  // gives back only what the attempt took
+    return failure("cannot reserve {} MiB for {}: {}", size >> 20, path.string(),
+                   std::generic_category().message(error));
+  }
+  if (fsync(file) != 0) return failure("cannot sync {}: {}", path.string(), errno_text());
+  return sync_folder_of(path).map([&] { return size; });
+}
+
 class FileDisk final : public Disk {
  public:
-  FileDisk(Loop& loop, std::string path, Descriptor file, uint64_t size)
-      : loop_(loop), path_(std::move(path)), file_(std::move(file)), size_(size) {}
+  FileDisk(Loop& loop, std::string path, Descriptor file, uint64_t size, DiskSize allowed)
+      : loop_(loop), path_(std::move(path)), file_(std::move(file)), size_(size), allowed_(allowed) {}
   FileDisk(const FileDisk&) = delete;
   FileDisk& operator=(const FileDisk&) = delete;
 
@@ -145,6 +160,27 @@ class FileDisk final : public Disk {
   }
 
   uint64_t size() const override { return size_; }
+
+  uint64_t size_limit() const override {
+    struct statvfs system{};
+    if (size_ >= allowed_.at_most || fstatvfs(file_.get(), &system) != 0) return size_;
+    const uint64_t room = std::max(system.f_bavail * system.f_frsize, kLeftFreeBytes) - kLeftFreeBytes;
+    return block_floor(std::min(size_ + (room / allowed_.sharers), allowed_.at_most));
+  }
+
+  void grow_by(uint64_t bytes) override {
+    const uint64_t wanted = std::min(size_ + bytes, size_limit());
+    if (wanted <= size_ || std::exchange(growing_, true)) return;
+    const auto done = [this](const Result<uint64_t>& reserved) {
+      size_ = reserved.value_or(size_);
+      growing_ = false;
+    };
+    run<Result<uint64_t>>(readers_, done, [this, wanted] {
+      // Where a file system cannot reserve space, the C library writes single bytes, which direct I/O would refuse.
+      const Descriptor buffered(open(fmt::format("/proc/self/fd/{}", file_.get()).c_str(), O_RDWR | O_CLOEXEC));
+      return reserve(buffered.get(), path_, wanted);
+    });
+  }
 
   void write(uint64_t offset, std::vector<Bytes> pieces, std::function<void(Result<>)> done) override {
     const uint64_t end = std::accumulate(pieces.begin(), pieces.end(), offset,
@@ -158,8 +194,9 @@ class FileDisk final : public Disk {
   }
 
   void read(std::vector<Extent> extents, std::function<void(std::vector<Bytes>)> done) override {
-    run(readers_, std::move(done),
-        [this, extents = std::move(extents)] { return ExtentReader(file_.get(), size_, extents).read_all(); });
+    run(readers_, std::move(done), [this, size = size_, extents = std::move(extents)] {
+      return ExtentReader(file_.get(), size, extents).read_all();
+    });
   }
 
  private:
@@ -180,6 +217,8 @@ class FileDisk final : public Disk {
   std::string path_;
   Descriptor file_;
   uint64_t size_;
+  DiskSize allowed_;
+  bool growing_ = false;
   std::map<uint64_t, Loop::Work> callbacks_;
   uint64_t jobs_started_ = 0;
   asio::thread_pool writer_{1};
@@ -187,31 +226,18 @@ class FileDisk final : public Disk {
   Lifetime lifetime_;
 };
 
-Result<uint64_t> reserve(int file, const std::filesystem::path& path, uint64_t wanted) {
-  const off_t old_size = lseek(file, 0, SEEK_END);
-  if (old_size < 0) return failure("cannot measure {}: {}", path.string(), errno_text());
-  const uint64_t size = block_floor(std::max(wanted, static_cast<uint64_t>(old_size)));
-  if (const int error = posix_fallocate(file, 0, static_cast<off_t>(size)); error != 0) {
-    std::ignore = ftruncate(file, old_size);  // gives back only what the attempt took
-    return failure("cannot reserve {} MiB for {}: {}", size >> 20, path.string(),
-                   std::generic_category().message(error));
-  }
-  if (fsync(file) != 0) return failure("cannot sync {}: {}", path.string(), errno_text());
-  return sync_folder_of(path).map([&] { return size; });
-}
-
 }  // namespace
 
-Result<std::unique_ptr<Disk>> open_file_disk(Loop& loop, const std::filesystem::path& path, uint64_t size) {
+Result<std::unique_ptr<Disk>> open_file_disk(Loop& loop, const std::filesystem::path& path, DiskSize size) {
   Descriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!file) return failure("cannot open {}: {}", path.string(), errno_text());
   if (flock(file.get(), LOCK_EX | LOCK_NB) != 0) return failure("{} is in use by another process", path.string());
-  const Result<uint64_t> reserved = reserve(file.get(), path, size);
+  const Result<uint64_t> reserved = reserve(file.get(), path, size.at_first);
   if (!reserved) return tl::unexpected(reserved.error());
   if (fcntl(file.get(), F_SETFL, O_DIRECT) != 0) {
     loop.log(Severity::info, fmt::format("{} cannot bypass the page cache, which costs some CPU", path.string()));
   }
-  return std::make_unique<FileDisk>(loop, path.string(), std::move(file), *reserved);
+  return std::make_unique<FileDisk>(loop, path.string(), std::move(file), *reserved, size);
 }
 
 }  // namespace framealign::io

@@ -3,10 +3,11 @@
 #include <filesystem>
 #include <memory>
 
+#include "io/disk_size.h"
 #include "io/loop.h"
 
 namespace framealign::io {
 
-Result<std::unique_ptr<Disk>> open_file_disk(Loop& loop, const std::filesystem::path& path, uint64_t size);
+Result<std::unique_ptr<Disk>> open_file_disk(Loop& loop, const std::filesystem::path& path, DiskSize size);
 
 }  // namespace framealign::io

@@ -71,11 +71,11 @@ class Driver final : public RealHost {
     return open_udp_socket(loop_, gate_.get(), options, std::move(receive));
   }
 
-  Result<std::unique_ptr<Disk>> open_disk(const std::filesystem::path& file, uint64_t size) override {
+  Result<std::unique_ptr<Disk>> open_disk(const std::filesystem::path& file, DiskSize size) override {
     // The ring's size is the best hint of how much memory the show will take.
     constexpr uint64_t kRingBytesPerHeapByte = 10;
     constexpr uint64_t kMostWarmBytes = uint64_t{420} << 20;
-    io::warm_heap(std::min({size / kRingBytesPerHeapByte, kMostWarmBytes, uint64_t{huge_heap_bytes_}}));
+    io::warm_heap(std::min({size.at_first / kRingBytesPerHeapByte, kMostWarmBytes, uint64_t{huge_heap_bytes_}}));
     return open_file_disk(loop_, file, size);
   }
 

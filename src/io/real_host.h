@@ -10,6 +10,7 @@
 
 #include "access/keys.h"
 #include "core/host.h"
+#include "io/disk_size.h"
 
 namespace framealign {
 
@@ -73,7 +74,7 @@ class RealHost : public Host {
 
   // Creates the file, or grows it, with all its space reserved. A larger file is never cut: its own size is used.
   // Fails if another process has it open.
-  virtual Result<std::unique_ptr<Disk>> open_disk(const std::filesystem::path& file, uint64_t size) = 0;
+  virtual Result<std::unique_ptr<Disk>> open_disk(const std::filesystem::path& file, DiskSize size) = 0;
 
   virtual bool is_revoked(const KeyId& key) const = 0;  // as far as this node has heard
 

@@ -77,6 +77,7 @@ class ClusterNode final : public Node, private Connection::Owner {
     report.store.single_copy_frames = repair_ ? repair_->entries_short_of_copies().value_or(0) : 0;
     report.seats = conductor_->seats();
     report.capacity = options_.capacity;
+    report.ring_limit.value = store_.ring_limit();
     board_.add_to(report);
     return report;
   }

@@ -12,6 +12,7 @@
 namespace framealign {
 
 inline constexpr uint64_t kMinRingBytes = uint64_t{256} << 20;
+inline constexpr uint64_t kFirstRingBytes = uint64_t{3840} << 20;  // of one that grows with the show
 
 struct NodeOptions {
   std::string name;

@@ -5,8 +5,6 @@
 namespace framealign {
 namespace {
 
-constexpr double kBacklogBytesPerMbps = 75 * 1e6 / 8;  // a cut of 60 s, and the time to reconnect and catch up
-
 constexpr size_t kMaxKnownNodes = 8;
 
 // A client is told of a few nodes, as an engineer would list them, and learns the rest. Nodes that join later are
@@ -32,10 +30,6 @@ NodeOptions node_options(const Plan& plan, uint32_t node, std::span<const Addres
 AgentOptions agent_options(const Plan& plan, uint32_t machine, std::span<const Address> nodes,
                            const Address& encoders) {
   AgentOptions options{.name = plan.machines[machine].name, .nodes = known_nodes(plan, nodes), .encoders = encoders};
-  // Like a ring, a backlog is sized for the show.
-  double mbps = 0;
-  for (const CameraPlan& camera : plan.cameras_of(plan.machines[machine])) mbps += camera.mbps;
-  options.backlog_bytes = std::max(options.backlog_bytes, static_cast<size_t>(mbps * kBacklogBytesPerMbps));
   options.clock.declared_asymmetry = plan.machines[machine].declared_asymmetry;
   return options;
 }

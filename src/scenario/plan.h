@@ -17,7 +17,8 @@ struct NodePlan {
   uint32_t index = 0;
   std::string name;
   ClockPlan clock;
-  uint64_t ring_bytes = 0;
+  uint64_t first_ring_bytes = 0;
+  uint64_t ring_bytes = 0;  // what it may grow to
   std::optional<double> link_mbps;
 };
 

@@ -2,6 +2,7 @@
 #include <cmath>
 
 #include "cluster/placement.h"
+#include "core/limits.h"
 #include "scenario/plan_parts.h"
 
 namespace framealign {
@@ -57,7 +58,12 @@ void planning::size_rings(Plan& plan) {
   const double seconds = std::min(plan.scenario.cluster.history_s, plan.scenario.duration_s) * kRingOverHistory;
   const double bytes = seconds * ((heaviest_load(plan) * growth_from_drains(plan)) + kPaddingBytesPerSecond);
   const uint64_t segments = static_cast<uint64_t>(std::ceil(bytes / kSegmentBytes)) + kSpareSegments;
-  for (NodePlan& node : plan.nodes) node.ring_bytes = std::max(kMinRingBytes, segments * kSegmentBytes);
+  const uint64_t size = std::max(kMinRingBytes, segments * kSegmentBytes);
+  for (NodePlan& node : plan.nodes) {
+    node.ring_bytes = size;
+    // Like a node with no setting, unless the scenario asks for more history than that one would keep.
+    node.first_ring_bytes = seconds <= to_seconds(kDefaultHistory) ? std::min(size, kFirstRingBytes) : size;
+  }
 }
 
 }  // namespace framealign

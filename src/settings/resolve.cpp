@@ -8,6 +8,8 @@
 #include <climits>
 #include <cstdlib>
 
+#include "settings/memory.h"
+
 namespace framealign {
 namespace {
 
@@ -72,6 +74,21 @@ Result<std::optional<Address>> status_address(const NodeSettings& node, const Ad
   return Address{listen.host, static_cast<uint16_t>(listen.port + kStatusPortOffset)};
 }
 
+DiskSize ring_size(const Settings& settings, const NodeOptions& node) {
+  if (settings.node.ring_gb)
+    return {static_cast<uint64_t>(*settings.node.ring_gb * 1e9) >> kMegabyteBits << kMegabyteBits};
+  // Seats on this machine most likely use its disk too.
+  const auto neighbours = std::ranges::count_if(settings.seats, [&](const Seat& seat) {
+    return seat.name != node.name && seat.address.host == node.advertise.host;
+  });
+  return {kFirstRingBytes, UINT64_MAX, static_cast<uint64_t>(neighbours) + 1};
+}
+
+BacklogLimit backlog_limit(const AgentSettings& agent) {
+  if (agent.backlog_mb) return {*agent.backlog_mb << kMegabyteBits, *agent.backlog_mb << kMegabyteBits};
+  return {.most = usable_memory_bytes() / 2};
+}
+
 const fs::path& key_file(const KeySettings& keys, Role role) {
   std::error_code ignored;
   switch (role) {
@@ -104,7 +121,7 @@ Result<NodeSetup> plan_node(const Settings& settings) {
   options.probe_dscp = settings.clock.probe_dscp;
 
   plan.folder = (node.data.empty() ? state_folder() : node.data) / folder_name_for(options.name);
-  plan.ring_bytes = static_cast<uint64_t>(node.ring_gb * 1e9) >> kMegabyteBits << kMegabyteBits;
+  plan.ring = ring_size(settings, options);
   return status_address(node, options.listen).map([&](const std::optional<Address>& status) {
     plan.status = status;
     return plan;
@@ -115,7 +132,7 @@ AgentOptions agent_options(const Settings& settings) {
   AgentOptions options{.name = settings.agent.name.empty() ? machine_name() : settings.agent.name,
                        .nodes = node_addresses(settings),
                        .encoders = agent_socket(settings),
-                       .backlog_bytes = settings.agent.backlog_mb << kMegabyteBits};
+                       .backlog = backlog_limit(settings.agent)};
   if (const auto declared = settings.clock.declared_asymmetry_ms) options.clock.declared_asymmetry = from_ms(*declared);
   options.clock.trust_quiet_paths = settings.clock.trust_quiet_paths;
   options.clock.probes = {.bind = {settings.clock.probe_from, 0}, .dscp = settings.clock.probe_dscp};

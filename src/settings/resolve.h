@@ -11,7 +11,7 @@ namespace framealign {
 struct NodeSetup {
   NodeOptions options;
   std::filesystem::path folder;  // this node's own
-  uint64_t ring_bytes = 0;
+  DiskSize ring;
   std::optional<Address> status;
 };
 

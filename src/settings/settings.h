@@ -31,7 +31,7 @@ struct NodeSettings {
   std::optional<Address> listen;
   std::optional<Address> advertise;
   std::filesystem::path data;
-  double ring_gb = 4;
+  std::optional<double> ring_gb;
   size_t memory_mb = 448;
   bool serves_status = true;
   std::optional<Address> status;
@@ -43,7 +43,7 @@ struct NodeSettings {
 struct AgentSettings {
   std::string name;
   std::filesystem::path socket;
-  size_t backlog_mb = 1024;
+  std::optional<size_t> backlog_mb;
   double finish_s = 60;
   bool operator==(const AgentSettings&) const = default;
 };

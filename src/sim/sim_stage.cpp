@@ -33,7 +33,8 @@ SimStage::SimStage(World& world, const Plan& plan, RowSink& rows, Hooks hooks)
     NodeSite& site = nodes_[node.index];
     build(site, Peers::nodes, node.name, node.clock);
     site.computer->up.delay = site.computer->down.delay = kNodeDelay;
-    site.drive = &site.computer->add_drive(node.ring_bytes);
+    site.drive = &site.computer->add_drive(node.first_ring_bytes);
+    site.drive->size_limit = node.ring_bytes;
     addresses_.push_back(site.computer->address());
   }
   for (const MachinePlan& machine : plan.machines) {

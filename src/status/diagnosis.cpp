@@ -1,6 +1,7 @@
 #include "status/diagnosis.h"
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 
 #include "cluster/placement.h"
@@ -11,7 +12,6 @@ namespace {
 constexpr Duration kSlowCommit = 500ms;
 constexpr Duration kSlowUplink = 100ms;
 constexpr Duration kLongBacklog = 3s;
-constexpr Duration kLeastHistory = 75s;  // a machine may be cut off for 60 s, and then has to catch up
 
 // Its margin fell at a stroke, so its encoder's settings are not the cause.
 bool has_stalled(const CameraStatus& camera) {
@@ -59,10 +59,11 @@ class Diagnosis {
       add(Severity::warning, "{} frames have one copy and are being repaired; keep the remaining nodes running",
           frames);
     }
-    if (const auto history = overview_.history_capacity(0); history && *history < kLeastHistory) {
-      add(Severity::warning,
-          "the rings hold only {} of this show, and recorders need {} to ride out a cut; raise ring_gb",
-          describe(*history), describe(kLeastHistory));
+    if (const auto history = overview_.history_capacity(1); history && *history < kLeastHistory) {
+      add(Severity::error,
+          "recorders would lose frames if a machine were cut off for a minute: with one node down, the rings hold only "
+          "{} of this show; give each node {:.0f} GB of disk, and remove or raise ring_gb",
+          describe(*history), std::ceil(overview_.share_per_node(1) * to_seconds(kDefaultHistory) / 1e9));
     }
   }
 

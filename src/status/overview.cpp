@@ -34,12 +34,16 @@ double Overview::share_per_node(size_t nodes_down) const {
 }
 
 std::optional<Duration> Overview::history_capacity(size_t nodes_down) const {
-  uint64_t smallest = UINT64_MAX;
+  if (bytes_per_second == 0) return std::nullopt;
+  const auto held_by = [&](uint64_t bytes) {
+    return from_seconds(std::min(static_cast<double>(bytes) / share_per_node(nodes_down), kLongestHistorySeconds));
+  };
+  std::optional<Duration> least;
   for (const NodeStatus& node : nodes) {
-    if (is_serving(node)) smallest = std::min(smallest, node.store.ring_bytes);
+    const Duration held = std::max(held_by(node.store.ring_bytes), std::min(held_by(node.ring_limit), kDefaultHistory));
+    if (is_serving(node)) least = std::min(least.value_or(held), held);
   }
-  if (smallest == UINT64_MAX || bytes_per_second == 0) return std::nullopt;
-  return from_seconds(std::min(static_cast<double>(smallest) / share_per_node(nodes_down), kLongestHistorySeconds));
+  return least;
 }
 
 std::string_view name_of(NodeState state) {

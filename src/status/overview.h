@@ -36,6 +36,7 @@ struct NodeStatus {
   ClockReport clock;
   StoreReport store;
   Capacity capacity;
+  uint64_t ring_limit = 0;  // the bytes that its ring could grow to
   Traffic traffic;
 };
 
@@ -99,7 +100,7 @@ struct Overview {
   uint64_t single_copy_frames() const;
   // Bytes a second that each serving node stores of this show, with so many of them down.
   double share_per_node(size_t nodes_down) const;
-  // How much of this show the smallest ring then holds. Empty without a show or a node.
+  // How much of this show the smallest ring then holds, once it has grown. Empty without a show or a node.
   std::optional<Duration> history_capacity(size_t nodes_down) const;
 };
 

@@ -10,6 +10,8 @@ namespace {
 constexpr uint64_t kMaxQueuedBytes = uint64_t{96} << 20;
 constexpr uint64_t kMaxBatchBytes = uint64_t{16} << 20;  // unless one frame is larger
 constexpr size_t kRiskyShare = 8;                        // the oldest eighth of a full ring
+constexpr int kWatchedShare = 4;  // it grows by what is in the oldest quarter, so before any of that is at risk
+constexpr uint64_t kGrowthBytes = 16 * kSegmentBytes;
 static_assert(kMaxFrameBytes + Disk::kBlockBytes <= kSegmentBytes);
 
 // With its share of the batch's index.
@@ -145,6 +147,7 @@ void Ring::finish_commit(const BatchHeader& header, const Result<>& result) {
 }
 
 void Ring::open_segment() {
+  for (; segments_.size() < disk_.size() / kSegmentBytes; segments_.emplace_back()) unused_.push_back(segments_.size());
   const uint64_t sequence = order_.empty() ? 1 : segments_[order_.back()].sequence + 1;
   std::deque<uint64_t>& pool = unused_.empty() ? order_ : unused_;
   const uint64_t number = pool.front();
@@ -157,11 +160,19 @@ void Ring::open_segment() {
   assess_risk();
 }
 
+// The newest time that writing so many more segments would overwrite, or zero.
+ClusterTime Ring::newest_within(size_t segments) const {
+  ClusterTime newest{};
+  for (size_t age = 0; age + unused_.size() < segments; ++age) newest = std::max(newest, segments_[order_[age]].newest);
+  return newest;
+}
+
 void Ring::assess_risk() {
-  at_risk_ = horizon_;
-  const size_t risky = segments_.size() / kRiskyShare;
-  for (size_t age = 0; age + unused_.size() < risky; ++age)
-    at_risk_ = std::max(at_risk_, segments_[order_[age]].newest);
+  at_risk_ = std::max(horizon_, newest_within(segments_.size() / kRiskyShare));
+  const ClusterTime soon_at_risk = newest_within(segments_.size() / kWatchedShare);
+  if (soon_at_risk != ClusterTime{} && newest_ - soon_at_risk < kDefaultHistory - kDefaultHistory / kWatchedShare) {
+    disk_.grow_by(kGrowthBytes);
+  }
 }
 
 Duration Ring::oldest_wait(MachineTime now) const {

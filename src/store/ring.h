@@ -13,7 +13,8 @@
 
 namespace framealign {
 
-// Writes entries to disk in group commits, and reuses the oldest segment when it needs room.
+// Writes entries to disk in group commits, and reuses the oldest segment when it needs room. If the disk may grow,
+// it makes it large enough for kDefaultHistory.
 class Ring {
  public:
   struct Write {
@@ -71,6 +72,7 @@ class Ring {
   void adopt(const RingScan::Batch& batch);
   void finish_recovery(Result<> result);
   void open_segment();
+  ClusterTime newest_within(size_t segments) const;
   void assess_risk();
   size_t count_that_fit(uint64_t room) const;
   std::vector<Bytes> lay_out(BatchIndex& index, uint64_t offset, uint64_t previous_checksum);

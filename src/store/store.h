@@ -50,6 +50,7 @@ class Store : private Ring::Observer {
   bool disk_has_room_for_repair() const;  // so that repair never pushes live frames' commits into a backlog
   const std::string& disk_problem() const { return disk_problem_; }
   Duration listening_for() const;
+  uint64_t ring_limit() const { return disk_.size_limit(); }
   const Ring& ring() const { return ring_; }
   void note_sent(size_t bytes) { sent_bytes_ += bytes; }
   StoreReport report() const;

@@ -28,6 +28,12 @@ concept Scalar = std::is_arithmetic_v<T> || std::is_enum_v<T> || std::is_same_v<
 template <class T>
 concept List = requires(T list) { list.emplace_back(); };
 
+// A number at a message's end that earlier releases do not send. It is zero in their messages.
+struct Appended {
+  uint64_t value = 0;
+  FRAMEALIGN_FIELDS(value)
+};
+
 template <class T>
 auto fields_of(T& value) {
   if constexpr (std::is_same_v<std::remove_const_t<T>, FrameRate>) {
@@ -94,6 +100,8 @@ template <class T>
     if (!take(in, byte) || byte > 1) return false;
     value = byte == 1;
     return true;
+  } else if constexpr (std::is_same_v<T, Appended>) {
+    return in.empty() || take(in, value.value);
   } else if constexpr (Scalar<T>) {
     if (in.size() < sizeof value) return false;
     std::memcpy(static_cast<void*>(&value), in.data(), sizeof value);

@@ -138,7 +138,8 @@ struct NodeReport {
   std::vector<OutputReport> outputs;
   std::vector<Member> seats;
   Capacity capacity;
-  FRAMEALIGN_FIELDS(name, ready, draining, now, view, clock, store, agents, outputs, seats, capacity)
+  wire::Appended ring_limit;  // the bytes that its ring could grow to
+  FRAMEALIGN_FIELDS(name, ready, draining, now, view, clock, store, agents, outputs, seats, capacity, ring_limit)
 };
 
 enum class CommandKind : uint8_t { drain = 0, promote = 1 };

@@ -97,6 +97,8 @@ class Drive::Handle final : public Disk {
         read_(drive.scheduler_, *this, &owner) {}
 
   uint64_t size() const override { return drive_.size_; }
+  uint64_t size_limit() const override { return drive_.full ? size() : std::max(size(), drive_.size_limit); }
+  void grow_by(uint64_t bytes) override { drive_.size_ = std::min(size() + bytes, size_limit()); }
 
   void write(uint64_t offset, std::vector<Bytes> pieces, std::function<void(Result<>)> done) override {
     if (owner_ == RunState::dead) return;

@@ -44,7 +44,8 @@ class Drive {
 
   Duration write_latency = 1ms;  // with its sync
   Duration read_latency = 200us;
-  bool full = false;  // writes fail
+  bool full = false;        // writes fail
+  uint64_t size_limit = 0;  // it may grow to this
 
   static constexpr double kDefaultMbps = 16000;
   void set_write_mbps(double mbps);

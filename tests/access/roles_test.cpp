@@ -96,7 +96,7 @@ class RolesTest : public ::testing::TestWithParam<Role> {
   Address address = free_address();
   Issuer issuer = Issuer::for_new_cluster();
   std::unique_ptr<RealHost> node_host = must(RealHost::create({.key = key_for(Role::node)}));
-  std::unique_ptr<Disk> disk = must(node_host->open_disk(folder / "ring", kMinRingBytes));
+  std::unique_ptr<Disk> disk = must(node_host->open_disk(folder / "ring", {kMinRingBytes}));
   std::unique_ptr<Node> node =
       must(Node::start(*node_host, *disk, {"node1", address, address, {{"node1", address}}}, {}));
 };

@@ -17,7 +17,7 @@ constexpr std::array<int, kGop> kDecodeOrder{0, 4, 2, 1, 3, 8, 6, 5, 7, 11, 9, 1
 class IntakeTest : public ::testing::Test {
  protected:
   void start(size_t max_waiting_bytes = size_t{1} << 20) {
-    intake = Intake::start(host, {.max_waiting_bytes = max_waiting_bytes}, clock, view, logs).value();
+    intake = Intake::start(host, {.waiting_limit{.most = max_waiting_bytes}}, clock, view, logs).value();
     encoder = &connect();
     encoder->send(camera);
   }

@@ -40,7 +40,7 @@ class DiskFaults : public testing::Test {
   std::unique_ptr<Workspace> workspace = Workspace::create({}, kDiskBytes).value();
   fs::path ring = workspace->path() / "ring";
   std::unique_ptr<RealHost> host = RealHost::create().value();
-  std::unique_ptr<Disk> real = host->open_disk(ring, kDiskBytes).value();
+  std::unique_ptr<Disk> real = host->open_disk(ring, {kDiskBytes}).value();
   DiskState state;
   FaultyDisk disk{*host, *real, state};
   std::optional<Result<>> outcome;

@@ -29,7 +29,7 @@ class DiskTest : public ::testing::Test {
 
   TempFolder folder;
   std::unique_ptr<RealHost> host = must(RealHost::create());
-  std::unique_ptr<Disk> disk = must(host->open_disk(folder / "ring", kSize));
+  std::unique_ptr<Disk> disk = must(host->open_disk(folder / "ring", {kSize}));
 };
 
 TEST_F(DiskTest, ReadsAnyExtentsOfWhatWasWritten) {
@@ -54,11 +54,25 @@ TEST_F(DiskTest, AnExtentPastTheEndFailsAlone) {
 
 TEST_F(DiskTest, IsLockedWhileOpenAndNeverCut) {
   write(kSize - Disk::kBlockBytes, {Bytes::copy_of(bytes_of("saved"))});
-  EXPECT_THAT(host->open_disk(folder / "ring", kSize).error(), HasSubstr("in use"));
+  EXPECT_THAT(host->open_disk(folder / "ring", {kSize}).error(), HasSubstr("in use"));
   disk.reset();
-  disk = must(host->open_disk(folder / "ring", kSize / 2));
+  disk = must(host->open_disk(folder / "ring", {kSize / 2}));
   EXPECT_EQ(disk->size(), kSize);
   EXPECT_EQ(read({{kSize - Disk::kBlockBytes, 5}})[0], "saved");
+}
+
+TEST_F(DiskTest, GrowsOnlyAsFarAsItMayAndKeepsWhatItHolds) {
+  write(0, {Bytes::copy_of(bytes_of("early"))});
+  EXPECT_EQ(disk->size_limit(), kSize);
+  disk.reset();
+  disk = must(host->open_disk(folder / "ring", {kSize, 2 * kSize}));
+  disk->grow_by(5 * kSize);
+  ASSERT_TRUE(run_until({host.get()}, [&] { return disk->size() == 2 * kSize; }));
+  write(kSize, {Bytes::copy_of(bytes_of("later"))});
+  disk.reset();
+  disk = must(host->open_disk(folder / "ring", {kSize, UINT64_MAX, 3}));
+  EXPECT_THAT(read({{0, 5}, {kSize, 5}}), ::testing::ElementsAre("early", "later"));
+  EXPECT_LT(disk->size_limit(), 2 * kSize + std::filesystem::space(folder / "ring").capacity / 3);
 }
 
 TEST_F(DiskTest, DestroyingItCancelsCallbacks) {

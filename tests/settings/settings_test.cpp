@@ -116,7 +116,24 @@ TEST(NodeSetup, ANameCannotLeaveTheDataFolder) {
 TEST(NodeSetup, TheSmallestRingThatSettingsAllowIsLargeEnough) {
   Settings settings;
   settings.node.ring_gb = kMinRingGb;
-  EXPECT_GE(plan_node(settings).value().ring_bytes, kMinRingBytes);
+  EXPECT_GE(plan_node(settings).value().ring.at_first, kMinRingBytes);
+}
+
+TEST(NodeSetup, OnlyARingWithNoSizeGrowsAndSeatsOnOneMachineShareItsRoom) {
+  Settings settings{.seats = {{"a", {"10.0.0.1", 1}}, {"b", {"10.0.0.1", 2}}, {"c", {"10.0.0.2", 1}}}};
+  settings.node.name = "a";
+  EXPECT_EQ(plan_node(settings).value().ring.at_most, UINT64_MAX);
+  EXPECT_EQ(plan_node(settings).value().ring.sharers, 2);
+  settings.node.ring_gb = 8;
+  EXPECT_EQ(plan_node(settings).value().ring.at_most, 0);
+}
+
+TEST(AgentSetup, ABacklogWithNoSizeIsBoundedByMemory) {
+  const auto memory = static_cast<size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
+  EXPECT_LE(agent_options({}).backlog.most, memory / 2);
+  const BacklogLimit given = agent_options({.agent = {.backlog_mb = 4096}}).backlog;
+  EXPECT_FALSE(given.exceeded_by(size_t{4096} << 20, 1h));
+  EXPECT_TRUE(given.exceeded_by(size_t{4097} << 20, 1s));
 }
 
 }  // namespace

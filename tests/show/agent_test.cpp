@@ -68,7 +68,7 @@ TEST(Agent, ASpareTakesOverWithinFiveSecondsAndTheOldOneDisplacesNothing) {
 TEST(Agent, WithTooFewNodesItSaysSoStaysWithinItsCapAndNamesWhatItDropped) {
   constexpr size_t kCap = size_t{5} << 20;
   Rig rig;
-  Machine& machine = rig.on_air(rig.add_machine("camera", kCap));
+  Machine& machine = rig.on_air(rig.add_machine("camera", {.most = kCap}));
   const Viewer& recorder = rig.add_viewer({.mode = OutputMode::complete});
   rig.world.run_for(2s);
   const size_t first_watched = machine.saved.size();
@@ -90,6 +90,29 @@ TEST(Agent, WithTooFewNodesItSaysSoStaysWithinItsCapAndNamesWhatItDropped) {
   for (size_t at = first_watched; at + 100 < machine.saved.size(); ++at) {
     ASSERT_TRUE(recorder.got(machine.saved[at], machine.taken.at(machine.saved[at]))) << at;
   }
+}
+
+TEST(Agent, ItsBacklogPassesItsUsualSizeForTwoMinutesOfFramesAndNoMore) {
+  Rig rig;
+  Machine& machine = rig.on_air(rig.add_machine("camera", {.usual = size_t{5} << 20}));
+  machine.computer.cut_off();
+  rig.world.run_for(115s);
+  EXPECT_EQ(machine.agent->uplink_report().dropped_frames, 0);
+  rig.world.run_for(30s);
+  EXPECT_NEAR(static_cast<double>(machine.agent->uplink_report().unsaved_frames), 50 * 120, 50 * 3);
+}
+
+TEST(Agent, SaysBeforeAnyCutThatItsBacklogIsTooSmall) {
+  Rig rig;
+  const Machine& small = rig.on_air(rig.add_machine("small", {.most = size_t{5} << 20}));
+  const Machine& large = rig.on_air(rig.add_machine("large", {.most = size_t{500} << 20}));
+  rig.world.run_for(3s);
+  std::map<std::string, std::string> problems;
+  for (const Rig::Seat& seat : rig.seats) {
+    for (const AgentReport& agent : seat.node->report().agents) problems[agent.name] = agent.uplink.problem;
+  }
+  EXPECT_THAT(problems.at(small.computer.name()), HasSubstr("would lose frames if it were cut off"));
+  EXPECT_EQ(problems.at(large.computer.name()), "");
 }
 
 TEST(Agent, OneNodeAloneAcknowledgesNothing) {

@@ -34,9 +34,9 @@ void Caller::on_message(Message& message) {
     goodbye = wire::decode<Goodbye>(message.body).value_or(Goodbye{}).reason;
 }
 
-Machine::Machine(sim::World& world, const std::string& name, const std::string& camera, size_t backlog_bytes)
+Machine::Machine(sim::World& world, const std::string& name, const std::string& camera, BacklogLimit backlog)
     : computer(world.add_computer(name, {.drift_ppm = 120})),
-      agent(Agent::start(computer.start_process(), {name, addresses(), {"agent.sock"}, backlog_bytes}).value()),
+      agent(Agent::start(computer.start_process(), {name, addresses(), {"agent.sock"}, backlog}).value()),
       host_(computer.start_process()),
       link_(host_.connect({"agent.sock"}, *this)),
       start_(host_.now()),
@@ -133,8 +133,8 @@ void Rig::start_node(size_t index) {
   seat.node = Node::start(process, process.open(*seat.drive), options, [](const Result<>& /*why*/) {}).value();
 }
 
-Machine& Rig::add_machine(const std::string& camera, size_t backlog_bytes) {
-  return machines_.emplace_back(world, fmt::format("machine{}", machines_.size()), camera, backlog_bytes);
+Machine& Rig::add_machine(const std::string& camera, BacklogLimit backlog) {
+  return machines_.emplace_back(world, fmt::format("machine{}", machines_.size()), camera, backlog);
 }
 
 Machine& Rig::on_air(Machine& machine) {

@@ -29,7 +29,7 @@ class Caller : public Link::Handler {
 // An agent with one camera: 50 fps, a keyframe every 25 frames, and 100 ms in the encoder.
 class Machine : private Link::Handler {
  public:
-  Machine(sim::World& world, const std::string& name, const std::string& camera, size_t backlog_bytes);
+  Machine(sim::World& world, const std::string& name, const std::string& camera, BacklogLimit backlog);
   void doubt(const std::string& reason) { wire::send(*link_, Doubt{0, reason}); }
 
   sim::Computer& computer;
@@ -70,7 +70,7 @@ class Rig {
  public:
   Rig();
   void start_node(size_t index);
-  Machine& add_machine(const std::string& camera = "camera", size_t backlog_bytes = size_t{1} << 30);
+  Machine& add_machine(const std::string& camera = "camera", BacklogLimit backlog = {});
   Viewer& add_viewer(OutputOptions options);
   Caller& call_node(const Hello& hello);
   Machine& on_air(Machine& machine);  // waits until it is

@@ -37,6 +37,16 @@ TEST(Preshow, HeadroomAndHistoryAreJudgedWithOneNodeDown) {
                           HasSubstr("node1 needs 240 MB/s of its disk's 250"), HasSubstr("set ring_gb to 29 or more")));
 }
 
+TEST(Preshow, ARingThatGrowsCountsForTwoMinutesIfItsDiskHasTheRoom) {
+  MadeUpShow show(60);
+  show.nodes[2].store.ring_bytes = 4'000'000'000;
+  show.nodes[2].ring_limit.value = 900'000'000'000;
+  EXPECT_THAT(reasons_against(show), IsEmpty());
+  EXPECT_THAT(reasons_against(show, {.history = 10min}), ElementsAre(HasSubstr("set ring_gb to 144 or more")));
+  show.nodes[2].ring_limit.value = 15'000'000'000;
+  EXPECT_THAT(reasons_against(show), Contains(HasSubstr("give each node 29 GB of disk")));
+}
+
 TEST(Preshow, AnUnknownSpeedIsNotTakenOnTrust) {
   MadeUpShow show;
   show.nodes[0].capacity.link = 0;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "core/limits.h"
 #include "store/scrub.h"
 #include "world/world.h"
 
@@ -115,6 +116,21 @@ TEST_F(StoreTest, OverwritesTheOldestAndRemembersItsHorizon) {
   EXPECT_EQ(readable().ranges(), before.ranges());
   EXPECT_EQ(store_->ring().horizon(), horizon);
   EXPECT_EQ(store_->ring().newest(), make_entry(599, 8).header.instant);
+}
+
+TEST_F(StoreTest, ARingThatMayGrowHoldsTheDefaultHistoryAndLittleMore) {
+  constexpr size_t kFrames = kDefaultHistory / 10ms;
+  constexpr size_t kFrameBytes = 500'000;
+  drive_.size_limit = uint64_t{1} << 40;
+  put(kFrames, kFrameBytes);
+  EXPECT_EQ(store_->ring().horizon(), ClusterTime{});
+  put(2 * kFrames, kFrameBytes);
+  world_.run_for(1s);
+  const RangeSet held = camera_->saved;
+  EXPECT_GE(held.size(), kFrames);
+  EXPECT_LT(held.size(), kFrames * 5 / 4);
+  restart();
+  EXPECT_EQ(readable().ranges(), held.ranges());
 }
 
 TEST_F(StoreTest, ForgetsCorruptRecordsAfterARestart) {
