@@ -1,2 +1,2 @@
 find_package(OpenSSL 3 REQUIRED)
-framealign_part(access fa_wire OpenSSL::Crypto)
+framealign_part(access fa_wire fa_files OpenSSL::Crypto)

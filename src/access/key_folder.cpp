@@ -33,8 +33,7 @@ Result<Grant> read_record(const fs::path& file) {
 Result<KeyFolder> KeyFolder::create(const fs::path& folder) {
   std::error_code error;
   if (fs::exists(folder / kSecretFile, error)) return failure("{} already holds a cluster's keys", folder.string());
-  fs::create_directories(folder / kRecordFolder, error);
-  if (error) return failure("cannot create {}: {}", folder.string(), error.message());
+  if (auto made = make_folder(folder / kRecordFolder); !made) return tl::unexpected(made.error());
   const Issuer issuer = Issuer::for_new_cluster();
   return write_private_file(folder / kSecretFile, to_hex(issuer.cluster_secret()), IfExists::fail).map([&] {
     return KeyFolder(folder, issuer);
@@ -45,7 +44,9 @@ Result<KeyFolder> KeyFolder::open(const fs::path& folder) {
   const auto text = read_private_file(folder / kSecretFile);
   if (!text) return failure("{}; keys are managed where `framealign init` ran", text.error());
   Secret secret{};
-  if (!from_hex(*text, secret)) return failure("{} is damaged", (folder / kSecretFile).string());
+  // An editor, or a store of secrets, may have ended the line.
+  if (!from_hex(text->substr(0, text->find_last_not_of(" \t\r\n") + 1), secret))
+    return failure("{} is damaged", (folder / kSecretFile).string());
   return KeyFolder(folder, Issuer(secret));
 }
 

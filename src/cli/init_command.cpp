@@ -1,12 +1,10 @@
-#include <toml++/toml.h>
-
 #include <algorithm>
-#include <sstream>
 
 #include "access/files.h"
 #include "access/key_folder.h"
 #include "cli/subcommand.h"
 #include "settings/settings.h"
+#include "toml_reader/table_reader.h"
 
 namespace framealign::cli {
 namespace {
@@ -37,12 +35,6 @@ Result<std::vector<Seat>> parse_seats(const std::vector<std::string>& texts) {
     seats.push_back({name, *address});
   }
   return seats;
-}
-
-std::string toml_string(const std::string& text) {
-  std::ostringstream out;
-  out << toml::toml_formatter(toml::value(text), toml::format_flags::allow_unicode_strings);
-  return out.str();
 }
 
 std::string settings_text(const std::vector<Seat>& seats, bool encrypt) {

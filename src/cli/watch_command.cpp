@@ -30,7 +30,7 @@ Result<OutputOptions> output_options(const WatchArguments& arguments) {
   options.auto_delay = arguments.delay == "auto";
   if (!arguments.delay.empty() && !options.auto_delay) options.delay = from_ms(std::stod(arguments.delay));
   if (!arguments.cursor_file.empty()) {
-    auto cursor = load_cursor(arguments.cursor_file);
+    auto cursor = CursorFile(arguments.cursor_file).load();
     if (!cursor) return tl::unexpected(cursor.error());
     options.cursor = std::move(*cursor);
   }
@@ -62,7 +62,8 @@ class Watcher {
     }
     if (!heard_) return failure("no group came: {}", trouble());
     // With a cursor the subscription is only put down, to be taken up again.
-    return show(arguments_.cursor_file.empty() ? subscriber_.output().close() : nullptr).map([] { return kSuccess; });
+    const Result<> ended = arguments_.cursor_file.empty() ? show(subscriber_.output().close()) : cursor_file_.close();
+    return ended.map([] { return kSuccess; });
   }
 
  private:
@@ -76,7 +77,7 @@ class Watcher {
     const std::string text = arguments_.json ? as_json_line(*group, view) : as_text(*group, view);
     if (std::fputs(text.c_str(), stdout) < 0 || std::fflush(stdout) != 0) return failure("cannot write the output");
     if (arguments_.cursor_file.empty()) return {};
-    return save_cursor(arguments_.cursor_file, subscriber_.output().cursor());
+    return cursor_file_.save(subscriber_.output().cursor());
   }
 
   std::string trouble() const {
@@ -92,6 +93,7 @@ class Watcher {
 
   const WatchArguments& arguments_;
   Subscriber& subscriber_;
+  CursorFile cursor_file_{arguments_.cursor_file};
   uint64_t groups_with_frames_ = 0;
   bool heard_ = false;
   std::string complaint_;

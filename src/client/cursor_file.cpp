@@ -4,41 +4,69 @@
 #include <unistd.h>
 
 #include <cstdio>
-#include <cstring>
-#include <fstream>
+
+#include "access/files.h"
+#include "barrier/cursor.h"
+#include "io/real_host.h"
 
 namespace framealign {
+namespace {
 
-Result<std::vector<std::byte>> load_cursor(const std::filesystem::path& file) {
-  constexpr uintmax_t kMaxCursorBytes = uintmax_t{64} << 20;
-  std::error_code error;
-  const uintmax_t size = std::filesystem::file_size(file, error);
-  if (error == std::errc::no_such_file_or_directory) return {};
-  if (error) return failure("cannot read {}: {}", file.string(), error.message());
-  if (size == 0 || size > kMaxCursorBytes) return failure("{} is not a cursor file", file.string());
+constexpr auto kDraft = ".new";
+constexpr auto kSynced = ".synced";
+constexpr Duration kSyncInterval = 1s;
 
-  std::vector<std::byte> cursor(size);
-  std::ifstream in(file, std::ios::binary);
-  if (!in.read(reinterpret_cast<char*>(cursor.data()), std::ssize(cursor))) {
-    return failure("cannot read {}: {}", file.string(), std::strerror(errno));
-  }
-  return cursor;
+Result<std::vector<std::byte>> read_cursor(const std::filesystem::path& file) {
+  return read_file(file).and_then([&](const std::string& text) -> Result<std::vector<std::byte>> {
+    const ByteView bytes = bytes_of(text);
+    if (const auto cursor = decode_cursor(bytes); !cursor) return failure("{}: {}", file.string(), cursor.error());
+    return std::vector(bytes.begin(), bytes.end());
+  });
 }
 
-// This runs for every group. Truncating a file, or renaming over one, makes ext4 wait for the disk; swapping does not.
-Result<> save_cursor(const std::filesystem::path& file, ByteView cursor) {
-  const std::string draft = file.string() + ".new";
-  const int out = open(draft.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR);
-  const auto size = std::ssize(cursor);
-  const bool written = out >= 0 && write(out, cursor.data(), cursor.size()) == size &&
-                       (lseek(out, 0, SEEK_END) == size || ftruncate(out, size) == 0);
-  const bool closed = out >= 0 && close(out) == 0;
-  if (!written || !closed ||
-      (renameat2(AT_FDCWD, draft.c_str(), AT_FDCWD, file.c_str(), RENAME_EXCHANGE) != 0 &&
-       std::rename(draft.c_str(), file.c_str()) != 0)) {
-    return failure("cannot write {}: {}", file.string(), std::strerror(errno));
+}  // namespace
+
+Result<std::vector<std::byte>> CursorFile::load() const {
+  std::error_code error;
+  if (!std::filesystem::exists(file_, error) && !error) {
+    unlink(beside(kSynced).c_str());  // it is from the subscription that was thrown away
+    return {};
   }
+  auto cursor = read_cursor(file_);
+  if (cursor) return cursor;
+  auto earlier = read_cursor(beside(kSynced));
+  return earlier ? earlier : cursor;
+}
+
+Result<> CursorFile::save(ByteView cursor) {
+  if (auto swapped = swap_in(cursor); !swapped) return swapped;
+  if (syncing_.valid()) return syncing_.wait_for(0s) == std::future_status::ready ? syncing_.get() : Result<>();
+  if (raw_now() < next_sync_) return {};
+  next_sync_ = raw_now() + kSyncInterval;
+  syncing_ = std::async(std::launch::async, write_private_file, beside(kSynced), std::string(text_of(cursor)),
+                        IfExists::replace);
   return {};
+}
+
+// Truncating a file, or renaming over one, makes ext4 wait for the disk; swapping does not.
+Result<> CursorFile::swap_in(ByteView cursor) const {
+  const std::filesystem::path draft = beside(kDraft);
+  const Descriptor out(open(draft.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (out && out.write(cursor) && out.cut_to(cursor.size()) &&
+      (renameat2(AT_FDCWD, draft.c_str(), AT_FDCWD, file_.c_str(), RENAME_EXCHANGE) == 0 ||
+       std::rename(draft.c_str(), file_.c_str()) == 0)) {
+    return {};
+  }
+  return failure("cannot write {}: {}", file_.string(), errno_text());
+}
+
+Result<> CursorFile::close() {
+  if (next_sync_ == Duration()) return {};  // nothing was saved
+  if (syncing_.valid()) syncing_.wait();
+  return sync_file(file_).map([&] {
+    unlink(beside(kDraft).c_str());
+    unlink(beside(kSynced).c_str());
+  });
 }
 
 }  // namespace framealign

@@ -1,17 +1,32 @@
 #pragma once
 
 #include <filesystem>
+#include <future>
 #include <vector>
 
 #include "core/bytes.h"
 #include "core/result.h"
+#include "core/time.h"
 
 namespace framealign {
 
-// Empty if there is no such file yet.
-Result<std::vector<std::byte>> load_cursor(const std::filesystem::path& file);
+// Keeps a cursor in a file, fast enough for every group. A killed process leaves the last cursor or the one before. A
+// power loss can tear that file, so a second one, FILE.synced, follows it from another thread.
+class CursorFile {
+ public:
+  explicit CursorFile(std::filesystem::path file) : file_(std::move(file)) {}
 
-// Replaces the file in one step, so that a process killed here leaves the old cursor or the new one.
-Result<> save_cursor(const std::filesystem::path& file, ByteView cursor);
+  Result<std::vector<std::byte>> load() const;  // empty if there is no such file yet
+  Result<> save(ByteView cursor);
+  Result<> close();  // syncs the last cursor, and leaves only the one file
+
+ private:
+  std::filesystem::path beside(const char* suffix) const { return file_.string() + suffix; }
+  Result<> swap_in(ByteView cursor) const;
+
+  std::filesystem::path file_;
+  std::future<Result<>> syncing_;
+  Duration next_sync_{};
+};
 
 }  // namespace framealign

@@ -32,8 +32,11 @@ Result<Publisher::Slot> Publisher::add_camera(OpenCamera camera) {
   if (auto named = check_name(camera.name); !named) return tl::unexpected(named.error());
   if (!camera.rate.valid()) return failure("camera {} needs a frame rate above zero", camera.name);
   if (camera.ticks_per_second == 0) return failure("camera {} needs ticks_per_second above zero", camera.name);
-  std::erase_if(sources_, [&](const auto& entry) { return entry.second.closed; });
-  if (sources_.size() == kMaxCamerasPerAgent) return failure("an agent takes {} cameras at most", kMaxCamerasPerAgent);
+  // finish() still waits for a closed camera's last frames.
+  std::erase_if(sources_, [](const auto& entry) { return entry.second.closed && entry.second.unanswered_tag == 0; });
+  if (std::ranges::count_if(sources_, [](const auto& entry) { return !entry.second.closed; }) == kMaxCamerasPerAgent) {
+    return failure("an agent takes {} cameras at most", kMaxCamerasPerAgent);
+  }
 
   const Slot slot = camera.slot = next_slot_++;
   announce(sources_[slot] = Source{.setup = std::move(camera)});
@@ -80,10 +83,10 @@ Result<bool> Publisher::send(Slot slot, FrameTiming timing, Bytes payload) {
   return find(slot).map([&](Source* source) {
     const uint64_t tag = ++counts_.offered;
     if (!link_) poll();
-    frames_lost_ |= !link_;
     const bool usable = link_ && (timing.key || !source->awaits_keyframe);
+    frames_lost_ |= !usable && (!link_ || source->cut_off);
     if (usable) {
-      source->awaits_keyframe = false;
+      source->awaits_keyframe = source->cut_off = false;
       source->unanswered_tag = tag;
       const EncodedFrame frame{slot, tag, timing.pts, timing.dts, timing.key, hash_of(payload.view())};
       wire::send(*link_, frame, std::move(payload));
@@ -155,7 +158,10 @@ void Publisher::on_closed(const std::string& reason) {
   frames_lost_ |= !all_answered();
   problem_ = fmt::format("no agent at {}: {}", options_.agent.text(), reason);
   in_flight_ = 0;
-  for (auto& [slot, source] : sources_) source.unanswered_tag = 0;
+  for (auto& [slot, source] : sources_) {
+    source.unanswered_tag = 0;
+    source.cut_off |= !source.awaits_keyframe;
+  }
   link_.reset();
   retry_->set(now() + kRetryInterval);
 }

@@ -66,6 +66,7 @@ class Publisher final : private Link::Handler {
     std::optional<Anchor> last_anchor;
     std::string doubt;
     bool awaits_keyframe = true;
+    bool cut_off = false;         // it lost its agent in the middle of a GOP
     uint64_t unanswered_tag = 0;  // the last frame sent, until the agent takes it
     bool closed = false;
   };

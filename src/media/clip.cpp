@@ -5,7 +5,8 @@
 #include <algorithm>
 
 #include "beat/instants.h"
-#include "media/descriptor.h"
+#include "files/descriptor.h"
+#include "files/durable.h"
 
 namespace framealign::media {
 namespace {
@@ -116,8 +117,10 @@ class Clipper {
       }
     }
     const std::string rows = std::string(GapIndex::kHeader) + reels_.gaps().take();
-    return Descriptor::open(to_.folder / GapIndex::kFileName, O_WRONLY | O_CREAT | O_EXCL)
+    const std::filesystem::path index_file = to_.folder / GapIndex::kFileName;
+    return Descriptor::open(index_file, O_WRONLY | O_CREAT | O_EXCL)
         .and_then([&](const Descriptor& index) { return index.write(bytes_of(rows)); })
+        .and_then([&] { return sync_file(index_file); })
         .and_then(
             [&] { return absent.empty() ? Result<>() : failure("history has no pictures then from {}", absent); });
   }

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <asio/io_context.hpp>
+#include <asio/ip/multicast.hpp>
 #include <asio/ip/udp.hpp>
 #include <utility>
 
@@ -14,7 +15,7 @@ constexpr std::array<std::pair<std::string_view, Kind>, 3> kSchemes{
 constexpr size_t kMinPassphrase = 10;  // SRT's own limits
 constexpr size_t kMaxPassphrase = 79;
 constexpr int kDatagramBytes = 7 * 188;
-constexpr int kSendBufferBytes = 8 << 20;
+constexpr int kSocketBufferBytes = 8 << 20;  // a keyframe comes as one burst; the system caps this
 
 Result<> locate(Endpoint& endpoint, std::string_view host_and_port) {
   const Result<Address> address = Address::parse(host_and_port);
@@ -33,6 +34,10 @@ Result<> check_passphrase(const Endpoint& endpoint) {
   const size_t size = endpoint.srt.passphrase.size();
   if (endpoint.kind != Kind::srt) return size == 0 ? Result<>() : failure("only SRT can use a passphrase");
   if (size == 0 && !endpoint.on_this_machine) return failure("SRT beyond loopback needs --passphrase-file");
+  // libav would cut it at a zero, and the other end would never guess a byte order mark.
+  if (endpoint.srt.passphrase.find('\0') != std::string::npos || endpoint.srt.passphrase.starts_with("\uFEFF")) {
+    return failure("save the passphrase as UTF-8 with no byte order mark");
+  }
   if (size > 0 && (size < kMinPassphrase || size > kMaxPassphrase)) {
     return failure("an SRT passphrase has {} to {} characters", kMinPassphrase, kMaxPassphrase);
   }
@@ -43,7 +48,7 @@ Dictionary::Entries options_for(const Endpoint& endpoint) {
   if (endpoint.kind == Kind::pipe) return {};
   Dictionary::Entries options{{"pkt_size", std::to_string(kDatagramBytes)}};
   if (endpoint.kind == Kind::udp) {
-    options["buffer_size"] = std::to_string(kSendBufferBytes);
+    options["buffer_size"] = std::to_string(kSocketBufferBytes);
     return options;
   }
   options["mode"] = endpoint.srt.call ? "caller" : "listener";
@@ -81,6 +86,17 @@ Result<Owned<AVIOContext>> Endpoint::open(int direction, const KeepWaiting& keep
   AVIOContext* io = nullptr;
   const int code = avio_open2(&io, url().c_str(), direction, &interrupt, Dictionary(options_for(*this)).get());
   return check(code, "open " + url()).map([&] { return Owned<AVIOContext>(io); });
+}
+
+Result<Descriptor> listen_udp(const Address& numeric) try {
+  const asio::ip::udp::endpoint at(asio::ip::make_address(numeric.host), numeric.port);
+  asio::io_context context;
+  asio::ip::udp::socket socket(context, at);
+  socket.set_option(asio::socket_base::receive_buffer_size(kSocketBufferBytes));
+  if (at.address().is_multicast()) socket.set_option(asio::ip::multicast::join_group(at.address()));
+  return Descriptor(socket.release());
+} catch (const std::system_error& error) {
+  return failure("cannot listen at {}: {}", numeric.text(), error.code().message());
 }
 
 }  // namespace framealign::media

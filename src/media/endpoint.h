@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "core/address.h"
+#include "files/descriptor.h"
 #include "media/libav.h"
 
 namespace framealign::media {
@@ -34,5 +35,7 @@ struct Endpoint {
   // For SRT, this waits for the peer. `keep_waiting` must outlive what it returns.
   Result<Owned<AVIOContext>> open(int direction, const KeepWaiting& keep_waiting) const;
 };
+
+Result<Descriptor> listen_udp(const Address& numeric);  // joins the group, if it is a multicast address
 
 }  // namespace framealign::media

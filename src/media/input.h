@@ -12,6 +12,7 @@
 namespace framealign::media {
 
 inline constexpr uint32_t kVideoTicksPerSecond = 90000;
+inline constexpr int kLargestDatagram = 1 << 16;
 inline constexpr Duration kInputPollInterval = 50ms;
 
 enum class SenderClock : uint8_t { wall, monotonic };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "files/durable.h"
 #include "media/timecode.h"
 
 namespace framealign::media {
@@ -65,7 +66,7 @@ Result<std::unique_ptr<Movie>> Movie::create(const std::filesystem::path& file, 
   const Result<> opened =
       check(avio_open(&io, ("file:" + file.string()).c_str(), AVIO_FLAG_WRITE), "create " + file.string());
   if (!opened) return tl::unexpected(opened.error());
-  auto movie = std::make_unique<Movie>(Owned<AVIOContext>(io), container);
+  auto movie = std::make_unique<Movie>(file, Owned<AVIOContext>(io), container);
   return start(movie->muxer_, layout, true, {{"use_editlist", "1"}}).map([&] { return std::move(movie); });
 }
 
@@ -76,7 +77,14 @@ Result<> Movie::write(std::span<const Sample> samples) {
   return {};
 }
 
-Result<> Movie::finish() { return muxer_.finish(); }
+Result<> Movie::finish() {
+  return muxer_.finish()
+      .and_then([this] {
+        avio_flush(file_.get());
+        return check(file_->error, "write " + path_.string());
+      })
+      .and_then([this] { return sync_file(path_); });
+}
 
 // Each fragment has a muxer of its own, so going on after a crash is no special case.
 Result<Bytes> Fragments::next(Container container, const MovieLayout& layout, std::span<const Sample> samples) {

@@ -31,12 +31,14 @@ class Movie {
  public:
   static Result<std::unique_ptr<Movie>> create(const std::filesystem::path& file, Container container,
                                                const MovieLayout& layout);
-  Movie(Owned<AVIOContext> file, Container container) : file_(std::move(file)), muxer_(name_of(container), *file_) {}
+  Movie(std::filesystem::path path, Owned<AVIOContext> file, Container container)
+      : path_(std::move(path)), file_(std::move(file)), muxer_(name_of(container), *file_) {}
 
   Result<> write(std::span<const Sample> samples);
-  Result<> finish();
+  Result<> finish();  // once it is on the disk
 
  private:
+  std::filesystem::path path_;
   Owned<AVIOContext> file_;
   Muxer muxer_;
 };

@@ -24,7 +24,17 @@ AVStream& Muxer::add_track(const TrackFormat& format, AVRational tick) {
 }
 
 Result<> Muxer::start(const Dictionary::Entries& options) {
-  return check(avformat_write_header(context_.get(), Dictionary(options).get()), "write a header");
+  const auto ticks = [this] {
+    std::vector<double> all;
+    for (const AVStream* stream : std::span(context_->streams, context_->nb_streams))
+      all.push_back(av_q2d(stream->time_base));
+    return all;
+  };
+  // A muxer may replace the time base that it was asked for, and samples are not rescaled.
+  const std::vector<double> asked = ticks();
+  return check(avformat_write_header(context_.get(), Dictionary(options).get()), "write a header").and_then([&] {
+    return ticks() == asked ? Result<>() : failure("{} cannot keep this frame rate's times", context_->oformat->name);
+  });
 }
 
 Result<> Muxer::write(int track, const Sample& sample, ByteView bytes) {

@@ -4,9 +4,10 @@
 #include <sys/file.h>
 
 #include <algorithm>
+#include <cmath>
 
-#include "client/cursor_file.h"
-#include "media/descriptor.h"
+#include "files/descriptor.h"
+#include "files/durable.h"
 
 namespace framealign::media {
 namespace {
@@ -16,6 +17,7 @@ constexpr std::string_view kDraftFile = "record.state.new";
 constexpr uint32_t kStateVersion = 1;
 constexpr Duration kCheckpointInterval = 1s;
 constexpr Duration kCatchUpWithin = 15s;
+constexpr Duration kPicturesWithin = 15s;
 
 struct FileState {
   Reel::State reel;
@@ -39,25 +41,26 @@ struct Checkpoint {
 };
 
 Result<> write_at(const std::filesystem::path& file, uint64_t& length, ByteView bytes) {
-  const Result<> written = Descriptor::open(file, O_WRONLY | O_CREAT).and_then([&](const Descriptor& open) {
-    return open.cut_to(length).and_then([&] { return open.write(bytes); }).and_then([&] { return open.sync(); });
-  });
+  const Result<> written =
+      Descriptor::open(file, O_WRONLY | (length == 0 ? O_CREAT : 0)).and_then([&](const Descriptor& open) {
+        return open.cut_to(length).and_then([&] { return open.write(bytes); }).and_then([&] { return open.sync(); });
+      });
   if (!written) return failure("{}: {}", file.string(), written.error());
-  length += bytes.size();
-  return {};
+  // A new file's name must be on the disk before a checkpoint that counts on it.
+  return std::exchange(length, length + bytes.size()) == 0 ? sync_folder_of(file) : Result<>();
 }
 
 Result<Checkpoint> load_or_begin(const Selection& selection, const Destination& to) {
-  const auto saved = load_cursor(to.folder / kStateFile);
-  if (!saved) return tl::unexpected(saved.error());
-  if (saved->empty()) {
+  if (std::error_code error; !std::filesystem::exists(to.folder / kStateFile, error) && !error) {
     std::error_code usually_absent;
     std::filesystem::remove(to.folder / kDraftFile, usually_absent);
     Checkpoint fresh{.container = to.container, .with_sound = selection.with_sound};
     for (const std::string& camera : selection.cameras) fresh.files.push_back({.reel = {.camera = camera}});
     return to.create_empty().map([&] { return fresh; });
   }
-  const std::optional<Checkpoint> checkpoint = wire::decode<Checkpoint>(*saved);
+  const Result<std::string> saved = read_file(to.folder / kStateFile);
+  if (!saved) return tl::unexpected(saved.error());
+  const std::optional<Checkpoint> checkpoint = wire::decode<Checkpoint>(bytes_of(*saved));
   if (!checkpoint || checkpoint->version != kStateVersion) {
     return failure("{} is damaged, or from another version", (to.folder / kStateFile).string());
   }
@@ -77,6 +80,8 @@ class Recorder {
 
   Result<> run() {
     MachineTime due = feed_.host().now() + kCheckpointInterval;
+    const MachineTime patient_until = feed_.host().now() + kPicturesWithin;
+    bool warned = false;
     while (!done()) {
       const Group* group = feed_.next();
       if (group != nullptr) {
@@ -86,8 +91,12 @@ class Recorder {
       if (feed_.host().now() < due && instant_ < checkpoint_instant_ + kCheckpointInterval) continue;
       if (auto saved = checkpoint(false); !saved) return saved;
       due = feed_.host().now() + kCheckpointInterval;
+      if (due > patient_until && !std::exchange(warned, true)) warn_of_absent_cameras();
     }
-    return checkpoint(true);
+    return checkpoint(true).and_then([this] { return sync_folder_of(to_.folder / kStateFile); }).and_then([this] {
+      warn_of_absent_cameras();
+      return check_reached_the_end();
+    });
   }
 
  private:
@@ -101,6 +110,21 @@ class Recorder {
       feed_.host().log(Severity::info, "recording up to this moment; a second signal stops it at once");
     }
     return instant_ >= *stopped_at_ || now->estimate > *stopped_at_ + kCatchUpWithin;
+  }
+
+  Result<> check_reached_the_end() const {
+    if (stopped_at_ && instant_ >= *stopped_at_) return {};
+    const std::string end = stopped_at_ && last_group_
+                                ? fmt::format("end {:.0f} s early", std::ceil(to_seconds(*stopped_at_ - instant_)))
+                                : "may end early";
+    return failure("the files {}; repeat the command while the cluster's history still has the rest", end);
+  }
+
+  void warn_of_absent_cameras() const {
+    for (const FileState& file : state_.files) {
+      if (file.reel.part > 0) continue;
+      feed_.host().log(Severity::warning, fmt::format("no picture has come from {}; check its name", file.reel.camera));
+    }
   }
 
   std::vector<Reel::State> states() const {
@@ -183,12 +207,10 @@ class Recorder {
 
 Result<> record(const Selection& selection, const Destination& to, Duration rewind) {
   if (auto named = selection.places(); !named) return tl::unexpected(named.error());
-  std::error_code reported_by_open;
-  std::filesystem::create_directories(to.folder, reported_by_open);
+  if (auto made = make_folder(to.folder); !made) return made;
   const Result<Descriptor> lock = Descriptor::open(to.folder, O_RDONLY | O_DIRECTORY);
   if (!lock) return tl::unexpected(lock.error());
-  if (::flock(lock->number(), LOCK_EX | LOCK_NB) != 0)
-    return failure("another recorder is using {}", to.folder.string());
+  if (::flock(lock->get(), LOCK_EX | LOCK_NB) != 0) return failure("another recorder is using {}", to.folder.string());
   Result<Checkpoint> checkpoint = load_or_begin(selection, to);
   if (!checkpoint) return tl::unexpected(checkpoint.error());
 

@@ -1,5 +1,7 @@
 #include "media/reels.h"
 
+#include "files/durable.h"
+
 namespace framealign::media {
 
 std::filesystem::path Destination::file_of(const std::string& camera, uint32_t part) const {
@@ -7,9 +9,9 @@ std::filesystem::path Destination::file_of(const std::string& camera, uint32_t p
 }
 
 Result<> Destination::create_empty() const {
+  if (auto made = make_folder(folder); !made) return made;
   std::error_code error;
-  std::filesystem::create_directories(folder, error);
-  const bool empty = !error && std::filesystem::is_empty(folder, error);
+  const bool empty = std::filesystem::is_empty(folder, error);
   if (error) return failure("cannot use {}: {}", folder.string(), error.message());
   if (!empty) return failure("{} is not empty; choose a new folder", folder.string());
   return {};

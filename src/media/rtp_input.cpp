@@ -2,7 +2,7 @@
 #include <utility>
 
 #include "capture/tick_counter.h"
-#include "media/descriptor.h"
+#include "files/descriptor.h"
 #include "media/input.h"
 #include "media/rtp.h"
 
@@ -10,7 +10,6 @@ namespace framealign::media {
 namespace {
 
 constexpr int kTimestampBits = 32;
-constexpr size_t kMaxDatagram = 65536;
 constexpr int64_t kSecondsFrom1900To1970 = 2'208'988'800;
 constexpr Duration kFirstReportWithin = 7s;  // GStreamer's can take 3 s, and then they come about every 5 s
 constexpr size_t kMaxWaitingBytes = size_t{256} << 20;
@@ -99,7 +98,7 @@ class RtpInput final : public Input {
   KeepWaiting keep_waiting_;
   RtpAssembler assembler_;
   TickCounter counter_{kVideoTicksPerSecond, kTimestampBits};
-  std::vector<std::byte> buffer_{kMaxDatagram};
+  std::vector<std::byte> buffer_{kLargestDatagram};
   unsigned datagrams_ = 0;
   std::deque<std::pair<RtpFrame, MachineTime>> frames_;
   size_t waiting_bytes_ = 0;
@@ -113,10 +112,10 @@ class RtpInput final : public Input {
 Result<std::unique_ptr<Input>> open_rtp(const Endpoint& from, Codec codec, bool expect_reports, Host& host,
                                         KeepWaiting keep_waiting) {
   if (from.address.port == UINT16_MAX) return failure("RTP needs the next port up for its sender reports");
-  Result<Descriptor> media = Descriptor::listen_udp(from.address);
+  Result<Descriptor> media = listen_udp(from.address);
   if (!media) return tl::unexpected(media.error());
   const Address reports{from.address.host, static_cast<uint16_t>(from.address.port + 1)};
-  return Descriptor::listen_udp(reports).map([&](Descriptor&& control) -> std::unique_ptr<Input> {
+  return listen_udp(reports).map([&](Descriptor&& control) -> std::unique_ptr<Input> {
     return std::make_unique<RtpInput>(std::move(*media), std::move(control), codec, expect_reports, host,
                                       std::move(keep_waiting));
   });

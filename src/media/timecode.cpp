@@ -16,12 +16,14 @@ constexpr int64_t kNsPerSecond = 1'000'000'000;
 constexpr uint32_t kMinTimecodeRate = 1;
 constexpr uint32_t kMaxTimecodeRate = 255;
 
-Duration since_local_midnight(WallTime time) {
+Duration zone_offset_at(WallTime time) {
   const std::time_t seconds = time.time_since_epoch() / 1s;
   std::tm local{};
   localtime_r(&seconds, &local);
-  return (time.time_since_epoch() + local.tm_gmtoff * 1s) % 24h;
+  return local.tm_gmtoff * 1s;
 }
+
+Duration since_local_midnight(WallTime time) { return (time.time_since_epoch() + zone_offset_at(time)) % 24h; }
 
 }  // namespace
 
@@ -56,7 +58,7 @@ Result<WallTime> parse_time_of_day(std::string_view text, WallTime now) {
   }
   const Duration wanted = std::stoi(parts[1]) * 1h + std::stoi(parts[2]) * 1min + from_seconds(std::stod(parts[3]));
   const Duration ahead = (wanted - since_local_midnight(now) + 36h) % 24h - 12h;
-  return now + ahead;
+  return now + ahead + (zone_offset_at(now) - zone_offset_at(now + ahead));  // the clocks may change in between
 }
 
 }  // namespace framealign::media

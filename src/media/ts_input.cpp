@@ -6,7 +6,7 @@
 
 #include "capture/tick_counter.h"
 #include "core/limits.h"
-#include "media/descriptor.h"
+#include "files/descriptor.h"
 #include "media/input.h"
 #include "media/srt_source.h"
 #include "media/ts_watcher.h"
@@ -15,7 +15,7 @@ namespace framealign::media {
 namespace {
 
 constexpr int kPtsBits = 33;
-constexpr int kReadBytes = 1 << 17;  // leaves room for the largest datagram
+constexpr int kReadBytes = 2 * kLargestDatagram;
 constexpr Duration kDefaultMuxDelay = 700ms;
 constexpr std::string_view kMuxDelay =
     "the muxer has its default delay, which moves every PTS by up to 1.4 s; give ffmpeg -mpegts_copyts 1 -muxdelay 0";
@@ -49,7 +49,7 @@ class TsInput final : public Input {
         return packet;
       }
     }
-    return std::nullopt;
+    return read_outcome_.map([] { return std::optional<Packet>(); });
   }
 
  private:
@@ -66,6 +66,7 @@ class TsInput final : public Input {
     io_.reset(avio_alloc_context(static_cast<uint8_t*>(av_malloc(kReadBytes)), kReadBytes, 0, this, read, {}, {}));
     AVFormatContext* demuxer = avformat_alloc_context();
     invariant(io_ && demuxer != nullptr);
+    io_->max_packet_size = kLargestDatagram;  // or a read may be given only 32 KB, and the rest is thrown away
     demuxer->pb = io_.get();
     // The parser would hold each frame until the next has begun, and we undo wraps ourselves.
     demuxer->flags |= AVFMT_FLAG_NOPARSE | AVFMT_FLAG_NOFILLIN;
@@ -95,8 +96,10 @@ class TsInput final : public Input {
   int receive(std::span<uint8_t> into) {
     while (true) {
       if (descriptor_.readable_within(kInputPollInterval)) {
-        const size_t size = descriptor_.read(std::as_writable_bytes(into)).value_or(0);
-        if (size > 0 || from_.kind == Endpoint::Kind::pipe) return static_cast<int>(size);
+        const Result<size_t> size = descriptor_.read(std::as_writable_bytes(into));
+        const bool piped = from_.kind == Endpoint::Kind::pipe;
+        if (piped && !size) read_outcome_ = failure("{}: {}", from_.url(), size.error());
+        if (piped || size.value_or(0) > 0) return static_cast<int>(size.value_or(0));
       }
       if (!keep_waiting_()) return AVERROR_EXIT;
     }
@@ -165,10 +168,11 @@ class TsInput final : public Input {
   bool has_mux_delay_ = false;
   bool warned_ = false;
   bool ended_ = false;
+  Result<> read_outcome_;
 };
 
 Result<Descriptor> open_descriptor(const Endpoint& from) {
-  if (from.kind == Endpoint::Kind::udp) return Descriptor::listen_udp(from.address);
+  if (from.kind == Endpoint::Kind::udp) return listen_udp(from.address);
   if (from.kind == Endpoint::Kind::srt) return Descriptor();
   if (from.path.empty()) return Descriptor(::dup(STDIN_FILENO));
   // A named pipe that we also hold open for writing never ends, so its encoder can restart.

@@ -22,9 +22,9 @@ Result<media::Endpoint> EndpointOptions::resolve() const {
   media::Endpoint::Srt srt{.call = call_, .latency = from_ms(latency_ms_)};
   if (!passphrase_file_.empty()) {
     std::ifstream file(passphrase_file_);
-    if (!std::getline(file, srt.passphrase) || srt.passphrase.empty()) {
-      return failure("cannot read a passphrase from {}", passphrase_file_);
-    }
+    std::getline(file, srt.passphrase);
+    if (srt.passphrase.ends_with('\r')) srt.passphrase.pop_back();
+    if (srt.passphrase.empty()) return failure("cannot read a passphrase from {}", passphrase_file_);
   }
   return media::Endpoint::parse(text_, std::move(srt));
 }

@@ -5,17 +5,20 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "barrier/cursor.h"
 #include "client/cursor_file.h"
 #include "client/group_text.h"
 #include "client/publisher.h"
 #include "client/subscriber.h"
+#include "io/harness.h"
 
 namespace framealign {
 namespace {
 
-using testing::HasSubstr;
+using namespace framealign::testing;
+using ::testing::HasSubstr;
 
-std::string scratch_path(std::string_view name) { return testing::TempDir() + fmt::format("{}-{}", name, getpid()); }
+std::string scratch_path(std::string_view name) { return ::testing::TempDir() + fmt::format("{}-{}", name, getpid()); }
 
 // Listens, and reads nothing unless the test runs its loop.
 struct Deaf {
@@ -52,17 +55,64 @@ TEST(Publisher, GivesUpAnAgentThatDoesNotReadAndDoesNotCallThatSaved) {
   EXPECT_FALSE(publisher->finish(0s));
 }
 
-TEST(CursorFile, IsEmptyAtFirstAndThenHoldsTheLastCursor) {
-  const std::string file = scratch_path("cursor");
-  EXPECT_TRUE(load_cursor(file).value().empty());
-  ASSERT_TRUE(save_cursor(file, bytes_of("a longer one")));
-  ASSERT_TRUE(save_cursor(file, bytes_of("last")));
-  EXPECT_TRUE(std::ranges::equal(load_cursor(file).value(), bytes_of("last")));
+TEST(Publisher, AClosedCamerasUnansweredFramesAreNotCalledSaved) {
+  const Address agent{scratch_path("agent")};
+  const Deaf deaf(agent);
+  const auto publisher = Publisher::open({.agent = agent}).value();
+  const Publisher::Slot first = publisher->add_camera({.name = "first"}).value();
+  ASSERT_TRUE(publisher->send(first, {.key = true}, Bytes::copy_of(bytes_of("frame"))).value());
+  ASSERT_TRUE(publisher->close_camera(first));
+  ASSERT_TRUE(publisher->add_camera({.name = "second"}));
+  EXPECT_FALSE(publisher->finish(0s));
+}
 
-  std::ofstream(file).close();  // must not pass for a fresh start
-  EXPECT_THAT(load_cursor(file).error(), HasSubstr("not a cursor file"));
-  std::filesystem::remove(file);
-  EXPECT_THAT(save_cursor(file + "/none", bytes_of("x")).error(), HasSubstr("cannot write"));
+TEST(Publisher, FramesLeftOutAfterTheAgentCameBackCountAsLost) {
+  const auto host = RealHost::create().value();
+  Server agent(*host, {scratch_path("agent")});
+  const auto publisher = Publisher::open({.agent = agent.address}).value();
+  const std::vector hosts{host.get(), &publisher->host()};
+  const Publisher::Slot camera = publisher->add_camera({.name = "cam"}).value();
+  const Bytes frame = Bytes::copy_of(bytes_of("frame"));
+  ASSERT_TRUE(publisher->send(camera, {.key = true}, frame).value());
+  ASSERT_TRUE(run_until(hosts, [&] { return agent.peers.size() == 1; }));
+  wire::send(*agent.peers.front().link, FrameTaken{.slot = camera, .tag = 1});
+  wire::send(*agent.peers.front().link, FramesSaved{.first = 0, .end = 1});
+  agent.peers.front().link.reset();
+
+  ASSERT_TRUE(run_until(hosts, [&] { return agent.peers.size() == 2; }));
+  EXPECT_EQ(publisher->counts().saved, 1U);
+  EXPECT_FALSE(publisher->send(camera, {1, 1, false}, frame).value());
+  EXPECT_FALSE(publisher->finish(0s));
+}
+
+std::vector<std::byte> cursor_at(uint64_t group, size_t cameras = 0) {
+  Cursor cursor{.next_group = group, .delay = kDefaultDelay};
+  cursor.tracks.resize(cameras, {.camera = "cam"});
+  return encode_cursor(cursor);
+}
+
+TEST(CursorFile, IsEmptyAtFirstAndThenHoldsTheLastCursor) {
+  const TempFolder folder;
+  CursorFile file(folder / "cursor");
+  EXPECT_TRUE(file.load().value().empty());
+  for (const auto& cursor : {cursor_at(1, 2), cursor_at(2, 1), cursor_at(3)}) ASSERT_TRUE(file.save(cursor));
+  EXPECT_EQ(file.load().value(), cursor_at(3));
+  ASSERT_TRUE(file.close());
+  EXPECT_EQ(file.load().value(), cursor_at(3));
+
+  std::ofstream(folder / "cursor").close();  // must not pass for a fresh start
+  EXPECT_THAT(file.load().error(), HasSubstr("not a framealign cursor"));
+  EXPECT_THAT(CursorFile(folder / "none/cursor").save(cursor_at(1)).error(), HasSubstr("cannot write"));
+}
+
+TEST(CursorFile, OneThatAPowerLossToreGivesWayToTheSyncedOne) {
+  const TempFolder folder;
+  ASSERT_TRUE(CursorFile(folder / "cursor").save(cursor_at(1)));
+  std::filesystem::resize_file(folder / "cursor", 0);
+  EXPECT_EQ(CursorFile(folder / "cursor").load().value(), cursor_at(1));
+
+  std::filesystem::remove(folder / "cursor");
+  EXPECT_TRUE(CursorFile(folder / "cursor").load().value().empty());
 }
 
 TEST(GroupText, TellsOfFramesMarksAndGaps) {

@@ -1,9 +1,11 @@
 framealign_tests(media fa_media)
 
-# Never instrumented, because stock encoders load it too.
-add_library(shifted_clocks MODULE shifted_clocks.c)
-target_compile_options(shifted_clocks PRIVATE -fno-sanitize=all)
-target_link_options(shifted_clocks PRIVATE -fno-sanitize=all)
+# Never instrumented, because stock programs load them too.
+foreach(preload shifted_clocks sync_log)
+  add_library(${preload} MODULE ${preload}.c)
+  target_compile_options(${preload} PRIVATE -fno-sanitize=all)
+  target_link_options(${preload} PRIVATE -fno-sanitize=all)
+endforeach()
 framealign_python_tests(media)
 
 # Real encoders stamp frames as they are scheduled, so these runs get the machine to themselves.

@@ -14,7 +14,7 @@ from pathlib import Path
 import numpy
 
 from cluster import PATIENCE, Cluster, wait_until
-from studio import FFMPEG, FPS, Camera, Studio, number_reader, read_numbers
+from studio import FFMPEG, FPS, Camera, Studio, number_reader, preloading, read_numbers
 
 FRAMES_A_DAY = 24 * 3600 * FPS
 
@@ -178,6 +178,32 @@ class FilesTest(unittest.TestCase):
             self.assertEqual(numbers[:least], list(range(numbers[0], numbers[0] + least)))
             unsynced = self.rows_of(studio.folder / folder / "gaps.csv", "unsynced")
             self.assertEqual({row["in_file"] for row in unsynced}, {"yes"})
+
+    def test_files_and_their_names_are_synced_and_a_recording_that_ends_early_says_so(self) -> None:
+        cluster = self.enterContext(Cluster())
+        studio = Studio(cluster)
+        studio.roll([Camera("cam")])
+        studio.wait_until_aligned(["cam"])
+        log = studio.folder / "syncs"
+        spy = preloading("sync_log", sync_log=log)
+
+        def synced() -> list[str]:
+            return [str(Path(line).relative_to(studio.folder)) for line in log.read_text().splitlines()]
+
+        recorder = studio.shell("exec framealign record --to takes/one cam misspelt 2>complaints", spy)
+        wait_until((studio.folder / "takes/one/cam.mp4").exists, "the recording has begun")
+        recorder.send_signal(signal.SIGTERM)
+        recorder.send_signal(signal.SIGINT)
+        self.assertEqual(recorder.wait(PATIENCE), 2)
+        complaints = (studio.folder / "complaints").read_text()
+        self.assertIn("early; repeat the command", complaints)
+        self.assertEqual(re.findall(r"no picture has come from (\w+)", complaints), ["misspelt"])
+        self.assertEqual(synced()[:2], [".", "takes"])
+        self.assertEqual(synced()[synced().index("takes/one/cam.mp4") + 1], "takes/one")
+
+        log.unlink()
+        self.assertEqual(studio.shell("exec framealign clip --to clip --last-s 1 cam", spy).wait(PATIENCE), 0)
+        self.assertEqual(synced(), [".", "clip/cam.mp4", "clip", "clip/gaps.csv", "clip"])
 
 
 if __name__ == "__main__":

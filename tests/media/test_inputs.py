@@ -141,7 +141,7 @@ class InputTest(unittest.TestCase):
         self.assertNotIn(": aligned", self.studio.log_of("far"))
 
     def test_printed_commands_give_aligned_cameras(self) -> None:
-        (self.studio.folder / "passphrase").write_text("a long passphrase\n")
+        (self.studio.folder / "passphrase").write_bytes(b"a long passphrase\r\n")
         secret = ["--passphrase-file", str(self.studio.folder / "passphrase")]
         cases = {"ffmpeg": ["--from", f"srt://127.0.0.1:{free_port()}", *secret],
                  "gstreamer": ["--from", f"rtp://127.0.0.1:{free_port()}", "--fps", "60000/1001"]}

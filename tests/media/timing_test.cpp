@@ -176,5 +176,14 @@ TEST(Timecode, NamesEachFrameOnceAndReadsTimesOfDay) {
   EXPECT_FALSE(parse_time_of_day("24:00:00", noon));
 }
 
+TEST(Timecode, ATimeOfDayFromBeforeTheClocksChangedIsFound) {
+  setenv("TZ", "CET-1CEST,M3.5.0,M10.5.0/3", 1);
+  tzset();
+  const WallTime change(1'774'746'000s);  // 02:00 becomes 03:00
+  EXPECT_EQ(parse_time_of_day("01:59:00", change + 1min).value(), change - 1min);
+  unsetenv("TZ");
+  tzset();
+}
+
 }  // namespace
 }  // namespace framealign::media

@@ -7,10 +7,12 @@ import sys
 import time
 import unittest
 from collections.abc import Iterator
+from fractions import Fraction
 from pathlib import Path
 
 import framealign
 from cluster import BUILD, PATIENCE, Cluster
+from framealign._publisher import exact_rate
 
 
 def frames_from(subscriber: framealign.Subscriber) -> Iterator[list[framealign.Frame]]:
@@ -83,11 +85,16 @@ class PythonTest(unittest.TestCase):
             self.assertIn("no agent at unix:/nonexistent/agent.sock", camera.problem())
             self.assertFalse(publisher.finish(0))
 
+    def test_a_rounded_broadcast_rate_is_the_exact_one(self) -> None:
+        self.assertEqual([exact_rate(fps) for fps in (59.94, 29.97, 23.98, 60.0, 12.5)],
+                         [Fraction(60000, 1001), Fraction(30000, 1001), Fraction(24000, 1001), 60, Fraction(25, 2)])
+
     def test_bad_input_raises(self) -> None:
         with framealign.Publisher(settings=os.devnull, socket="/nonexistent/agent.sock") as publisher:
             self.assertRaisesRegex(framealign.Error, "control characters", publisher.open_camera, "a\nb")
             camera = publisher.open_camera("cam")
             self.assertRaisesRegex(framealign.Error, "a frame needs", camera.send, bytes(31 << 20), 0, key=True)
+            self.assertRaises(TypeError, camera.send, 1000, 0, key=True)
         self.assertRaisesRegex(framealign.Error, "closed", camera.problem)
         self.assertRaisesRegex(framealign.Error, "HOST:PORT", framealign.Subscriber, ["cam"], nodes="nowhere")
         self.assertRaises(framealign.Error, framealign.Subscriber, ["cam"], settings=os.devnull, delay=5)

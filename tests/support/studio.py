@@ -59,11 +59,15 @@ def number_reader(tiles: int = 1) -> str:
     return f"format=gray,crop=iw:ih/4:0:0,scale={NUMBER_BITS * tiles}:1:flags=area"
 
 
-def shifted_clocks(**settings: float) -> dict[str, str]:
-    """The environment of a process whose clocks are off: see tests/media/shifted_clocks.c."""
-    return {"LD_PRELOAD": str(BUILD / "tests/media/libshifted_clocks.so"),
+def preloading(module: str, **settings: object) -> dict[str, str]:
+    """The environment of a process that loads tests/media/MODULE.c."""
+    return {"LD_PRELOAD": str(BUILD / f"tests/media/lib{module}.so"),
             "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0",
             **{name.upper(): str(value) for name, value in settings.items()}}
+
+
+def shifted_clocks(**settings: float) -> dict[str, str]:
+    return preloading("shifted_clocks", **settings)
 
 
 @dataclass

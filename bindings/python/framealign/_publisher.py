@@ -8,6 +8,15 @@ from ._c import decode, encode, library, to_ns
 MOST_SECONDS_IN_A_RATE = 1001
 
 
+def exact_rate(fps: float | Fraction) -> Fraction:
+    """59.94 stands for 60000/1001. Taken at its word, it would get a beat of its own."""
+    if isinstance(fps, float) and not fps.is_integer():
+        broadcast = Fraction(round(fps) * 1000, 1001)
+        if abs(broadcast - fps) < 0.005:
+            return broadcast
+    return Fraction(fps).limit_denominator(MOST_SECONDS_IN_A_RATE)
+
+
 class Publisher(_c.Owner):
     """A link to this machine's agent. It reconnects by itself. Spans of time are in seconds."""
 
@@ -15,9 +24,9 @@ class Publisher(_c.Owner):
         options = _c.PublisherOptions(encode(settings), encode(socket))
         super().__init__(library.fa_publish(options), library.fa_publisher_free)
 
-    def open_camera(self, name: str, fps: int | Fraction = 60, *, ticks_per_second: int = 90000, wrap_bits: int = 64,
+    def open_camera(self, name: str, fps: float | Fraction = 60, *, ticks_per_second: int = 90000, wrap_bits: int = 64,
                     format: int = 0, offset: float = 0, declared_delay: float = 0) -> "Camera":
-        rate = Fraction(fps).limit_denominator(MOST_SECONDS_IN_A_RATE)
+        rate = exact_rate(fps)
         if not (0 < rate.numerator < 2**32 and 0 < ticks_per_second < 2**32):
             raise _c.Error("fps and ticks_per_second must be above zero, and fit 32 bits")
         options = _c.CameraOptions(encode(name), rate.numerator, rate.denominator, ticks_per_second, wrap_bits, format,
@@ -41,7 +50,7 @@ class Camera:
 
     def send(self, data: bytes | bytearray | memoryview, pts: int, dts: int | None = None, *, key: bool) -> bool:
         """In decode order. False if it was left out, for want of an agent or a first keyframe."""
-        payload = bytes(data)
+        payload = bytes(memoryview(data))
         return bool(self._call(library.fa_send, payload, len(payload), pts, pts if dts is None else dts, key))
 
     def restart_timeline(self) -> None:

@@ -1,0 +1,1 @@
+framealign_part(files fa_core)
