@@ -43,7 +43,15 @@ void Dialer::try_next(const std::string& last_error) {
       on_connected();
     }
   };
-  socket_ = Socket(loop_.context());
+  // Asio would open one that the application's children inherit, and so keep connected.
+  const auto protocol = untried_.front().protocol();
+  Result<Socket> opened = adopt_socket(loop_, protocol, socket(protocol.family(), SOCK_STREAM | SOCK_CLOEXEC, 0));
+  if (!opened) {
+    untried_.pop_front();
+    loop_.defer(lifetime_.guard([this, error = opened.error()] { try_next(error); }));
+    return;
+  }
+  socket_ = std::move(*opened);
   socket_.async_connect(untried_.front(), lifetime_.guard([this, on_result](asio::error_code error) {
     loop_.defer(lifetime_.guard([on_result, error] { on_result(error); }));
   }));

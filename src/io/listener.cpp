@@ -7,6 +7,7 @@
 #include <map>
 
 #include "io/handshake.h"
+#include "io/local_user.h"
 #include "io/process_tuning.h"
 
 namespace framealign::io {
@@ -76,22 +77,26 @@ class SocketListener final : public Listener {
   void accept_some() {
     const auto alive = lifetime_.token();
     for (int count = 0; count < kAcceptsPerTurn; ++count) {
-      Socket socket(loop_.context());
+      // Asio's accept() would block the loop after a connection that was aborted.
       Endpoint peer;
-      asio::error_code error;
-      if (acceptor_.accept(socket, peer, error) == asio::error::would_block) break;
-      if (error) {
+      auto size = static_cast<socklen_t>(peer.capacity());
+      const int handle = accept4(acceptor_.native_handle(), peer.data(), &size, SOCK_CLOEXEC);
+      if (handle < 0 && errno == EAGAIN) break;
+      if (handle < 0 && !is_out_of_resources(errno)) continue;
+      Result<Socket> socket = adopt_socket(loop_, peer.protocol(), handle);
+      if (!socket) {
         back_off();
         return;
       }
-      tune_stream(socket, at_.is_local_socket());
-      greet(Channel::plain(std::move(socket), at_.is_local_socket() ? at_.text() : text_of(peer)));
+      peer.resize(size);
+      tune_stream(*socket, at_.is_local_socket());
+      greet(Channel::plain(std::move(*socket), at_.is_local_socket() ? at_.text() : text_of(peer)));
       if (alive.expired()) return;
     }
     wait();
   }
 
-  // Out of descriptors, most likely. Unproven peers give theirs up first.
+  // Unproven peers give up their descriptors first.
   void back_off() {
     loop_.count("accept_failed");
     for (int count = 0; count < kAcceptsPerTurn && !handshakes_.empty(); ++count) push_out_oldest_handshake();
@@ -104,10 +109,17 @@ class SocketListener final : public Listener {
   }
 
   void greet(Channel channel) {
-    if (board_.tls() == nullptr || at_.is_local_socket()) {
+    if (at_.is_local_socket() || (board_.tls() == nullptr && is_from_own_user(channel.socket.native_handle()))) {
       board_.admit(std::move(channel), accept_);
-      return;
+    } else if (board_.tls() == nullptr) {
+      board_.refuse(std::move(channel),
+                    "without keys, a node serves only its own user; make keys with `framealign init`");
+    } else {
+      shake_hands(std::move(channel));
     }
+  }
+
+  void shake_hands(Channel channel) {
     if (handshakes_.size() >= kMaxHandshakes) push_out_oldest_handshake();
     const uint64_t number = ++handshakes_started_;
     auto done = [this, number, peer = channel.peer_address](Result<Channel> proven) {
@@ -146,6 +158,11 @@ Result<Endpoint> endpoint_for(Switchboard& board, const Address& at) {
 
 Result<std::unique_ptr<Listener>> open_listener(Switchboard& board, const Address& at, Listener::Accept accept) {
   raise_open_file_limit();
+  if (board.tls() == nullptr && !at.is_local_socket() && !can_tell_local_users()) {
+    board.loop().log(Severity::warning, fmt::format("any user of this machine can connect to {}, since the kernel does "
+                                                    "not say who they are; make keys with `framealign init`",
+                                                    at.text()));
+  }
   auto listener = std::make_unique<SocketListener>(board, at, std::move(accept));
   return endpoint_for(board, at)
       .and_then([&](const Endpoint& endpoint) { return listener->open(endpoint); })

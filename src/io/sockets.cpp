@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <asio/local/stream_protocol.hpp>
 
+#include "files/descriptor.h"
+
 namespace framealign::io {
 namespace {
 
@@ -39,9 +41,18 @@ Channel Channel::plain(Socket socket, std::string peer_address) {
   return {std::move(socket), std::move(peer_address), std::move(transport)};
 }
 
+Result<Socket> adopt_socket(Loop& loop, const Socket::protocol_type& protocol, int handle) {
+  if (handle < 0) return tl::unexpected(errno_text());
+  Socket socket(loop.context());
+  if (asio::error_code error; socket.assign(protocol, handle, error)) {
+    close(handle);
+    return tl::unexpected(error.message());
+  }
+  return socket;
+}
+
 void tune_stream(Socket& socket, bool local) {
   const int handle = socket.native_handle();
-  fcntl(handle, F_SETFD, FD_CLOEXEC);
   if (local) {
     set_option(handle, SOL_SOCKET, SO_SNDBUF, kLocalSendBufferBytes);
     return;

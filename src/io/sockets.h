@@ -33,6 +33,13 @@ struct Channel {
 inline void set_option(int socket, int level, int name, int value) {
   setsockopt(socket, level, name, &value, sizeof value);
 }
+// What an error from accept() says. Any other is about one connection, which failed while it waited.
+inline bool is_out_of_resources(int error) {
+  return error == EMFILE || error == ENFILE || error == ENOBUFS || error == ENOMEM;
+}
+
+// Takes what socket() or accept4() has just returned.
+Result<Socket> adopt_socket(Loop& loop, const Socket::protocol_type& protocol, int handle);
 void tune_stream(Socket& socket, bool local);
 
 Result<Endpoint> local_endpoint(const std::string& path);

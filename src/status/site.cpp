@@ -16,6 +16,14 @@ WebResponse verdict(bool good, const char* otherwise) {
   return good ? WebResponse{200, "ok\n"} : WebResponse{503, otherwise};
 }
 
+// Otherwise any web site could point a name of its own at 127.0.0.1, and read this through the engineer's browser.
+bool is_addressed_to_loopback(const WebRequest& request) {
+  const auto addressed = Address::parse(request.host).or_else([&](const auto& /*no_port*/) {
+    return Address::parse(request.host + ":80");
+  });
+  return addressed && is_loopback_name(addressed->host);
+}
+
 }  // namespace
 
 void Site::show(Overview overview) {
@@ -46,16 +54,16 @@ WebResponse Site::answer(const WebRequest& request) const {
 }
 
 std::optional<WebResponse> Site::refusal_of(const WebRequest& request) const {
-  if (lock_) {
-    if (opens_page(request.password, lock_->issuer, lock_->revoked_file)) return std::nullopt;
-    return WebResponse{401, "Give any user name, and the password that `framealign status --password` prints.\n"};
+  // First, so that a browser is never asked for the password in the clear.
+  if (request.could_be_overheard) {
+    return WebResponse{.status = 308, .body = "Use https.\n", .location = "https://" + request.host + request.path};
   }
-  // Otherwise any web site could point a name of its own at 127.0.0.1, and read this through the engineer's browser.
-  const auto addressed = Address::parse(request.host).or_else([&](const auto& /*no_port*/) {
-    return Address::parse(request.host + ":80");
-  });
-  if (addressed && is_loopback_name(addressed->host)) return std::nullopt;
-  return WebResponse{403, "Open this page as localhost or 127.0.0.1.\n"};
+  if ((!lock_ || lock_->open_to_own_user) && request.from_own_user && is_addressed_to_loopback(request))
+    return std::nullopt;
+  if (!lock_)
+    return WebResponse{403, "Open this page as localhost or 127.0.0.1, and as the user that runs the node.\n"};
+  if (opens_page(request.password, lock_->issuer, lock_->revoked_file)) return std::nullopt;
+  return WebResponse{401, "Give any user name, and the password that `framealign status --password` prints.\n"};
 }
 
 std::shared_ptr<const Overview> Site::overview() const {

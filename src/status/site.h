@@ -15,12 +15,13 @@ namespace framealign {
 struct SiteLock {
   Issuer issuer;
   std::filesystem::path revoked_file;
+  bool open_to_own_user = false;  // on loopback
 };
 
 // What a node serves over HTTP. Any thread may call it.
 class Site {
  public:
-  // With no lock, it answers only requests that were addressed to loopback.
+  // With no lock, it answers only its own user's requests that were addressed to loopback.
   Site(std::string node_name, std::optional<SiteLock> lock)
       : node_name_(std::move(node_name)), lock_(std::move(lock)) {}
 

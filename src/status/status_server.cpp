@@ -3,6 +3,7 @@
 #include <atomic>
 #include <thread>
 
+#include "status/certificate.h"
 #include "status/monitor.h"
 #include "status/site.h"
 
@@ -24,15 +25,20 @@ class RunningServer final : public StatusServer {
     watcher_.join();
   }
 
-  Result<> listen(const Address& at) {
-    return WebServer::start(at, [this](const WebRequest& request) { return site_.answer(request); })
+  Result<> listen(const Address& at, const Certificate& certificate) {
+    return WebServer::start(
+               at, [this](const WebRequest& request) { return site_.answer(request); }, certificate.context)
         .map([&](std::unique_ptr<WebServer>&& server) {
-          url_ = fmt::format("http://{}/", Address{at.host, server->port()}.text());
+          const std::string address = Address{at.host, server->port()}.text();
+          description_ = certificate.context
+                             ? fmt::format("https://{}/, whose certificate has the SHA-256 fingerprint {}", address,
+                                           certificate.fingerprint)
+                             : fmt::format("http://{}/", address);
           server_ = std::move(server);
         });
   }
 
-  std::string url() const override { return url_; }
+  std::string description() const override { return description_; }
 
  private:
   void watch(const Address& first_node) {
@@ -44,7 +50,7 @@ class RunningServer final : public StatusServer {
   Site site_;
   Ticker pulse_;
   std::unique_ptr<WebServer> server_;
-  std::string url_;
+  std::string description_;
   std::unique_ptr<RealHost> host_;
   std::atomic<bool> stopping_ = false;
   std::thread watcher_;
@@ -58,20 +64,23 @@ Result<std::optional<Key>> key_in(const HostOptions& options) {
 }  // namespace
 
 Result<std::unique_ptr<StatusServer>> StatusServer::start(RealHost& node_host, const HostOptions& host_options,
-                                                          const NodeOptions& node, const Address& listen) {
+                                                          const NodeOptions& node, const Address& listen,
+                                                          const std::filesystem::path& folder) {
   const Result<std::optional<Key>> key = key_in(host_options);
   if (!key) return tl::unexpected(key.error());
   std::optional<SiteLock> lock;
-  if (!is_loopback_name(listen.host)) {
-    if (!*key || !(*key)->cluster_secret) {
-      return failure("a status page on {} needs keys; make them with `framealign init`", listen.host);
-    }
-    lock = SiteLock{Issuer(*(*key)->cluster_secret), host_options.revoked_file};
-  }
+  const bool on_loopback = is_loopback_name(listen.host);
+  if (*key && (*key)->cluster_secret)
+    lock = SiteLock{Issuer(*(*key)->cluster_secret), host_options.revoked_file, on_loopback};
+  if (!on_loopback && !lock)
+    return failure("a status page on {} needs keys; make them with `framealign init`", listen.host);
+  const Result<Certificate> certificate =
+      on_loopback ? Certificate() : Certificate::load_or_make(folder, {node.advertise.host, listen.host});
+  if (!certificate) return tl::unexpected(certificate.error());
   auto own_host = RealHost::create({.key = *key, .logger = [](Severity, std::string_view) {}});
   if (!own_host) return tl::unexpected(own_host.error());
   auto server = std::make_unique<RunningServer>(node_host, std::move(*own_host), node, std::move(lock));
-  return server->listen(listen).map([&]() -> std::unique_ptr<StatusServer> { return std::move(server); });
+  return server->listen(listen, *certificate).map([&]() -> std::unique_ptr<StatusServer> { return std::move(server); });
 }
 
 }  // namespace framealign

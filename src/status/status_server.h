@@ -13,11 +13,12 @@ namespace framealign {
 class StatusServer {
  public:
   // Call it on the node's thread, with the options that its host and the node were made with. Port 0 picks a free
-  // one. Beyond loopback it needs the node's key, and asks for a password.
+  // one. Beyond loopback it needs the node's key, asks for a password, and keeps a certificate in `folder`.
   static Result<std::unique_ptr<StatusServer>> start(RealHost& node_host, const HostOptions& host_options,
-                                                     const NodeOptions& node, const Address& listen);
+                                                     const NodeOptions& node, const Address& listen,
+                                                     const std::filesystem::path& folder = {});
   virtual ~StatusServer() = default;
-  virtual std::string url() const = 0;
+  virtual std::string description() const = 0;  // where it is, for the log
 };
 
 }  // namespace framealign

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <openssl/types.h>
+
 #include <functional>
 #include <memory>
 #include <string>
@@ -13,12 +15,15 @@ struct WebRequest {
   std::string path;
   std::string host;      // the Host header
   std::string password;  // from Basic or Bearer authorization
+  bool from_own_user = false;
+  bool could_be_overheard = false;  // it came from another machine without TLS, which this server offers
 };
 
 struct WebResponse {
   int status = 200;
   std::string body;
   std::string type = "text/plain; charset=utf-8";
+  std::string location;  // of a redirection
 };
 
 // Answers GET requests on a few threads of its own. Each request's size and time are capped, and so is the number
@@ -27,7 +32,8 @@ class WebServer {
  public:
   using Answer = std::function<WebResponse(const WebRequest&)>;  // called from several threads at once
 
-  static Result<std::unique_ptr<WebServer>> start(const Address& at, Answer answer);  // port 0 picks a free one
+  // Port 0 picks a free one. Given `tls`, the one port takes both HTTP and HTTPS.
+  static Result<std::unique_ptr<WebServer>> start(const Address& at, Answer answer, std::shared_ptr<SSL_CTX> tls = {});
   virtual ~WebServer() = default;
   virtual uint16_t port() const = 0;
 };

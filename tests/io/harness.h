@@ -2,7 +2,9 @@
 
 #include <gtest/gtest.h>
 #include <netinet/in.h>
+#include <sys/fsuid.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <filesystem>
 #include <list>
@@ -45,6 +47,14 @@ inline Descriptor raw_connection(const Address& to) {
   const sockaddr_in address = loopback_at(to.port);
   invariant(connect(connection.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0);
   return connection;
+}
+
+// Sockets that `work` opens belong to "nobody". It takes root.
+inline void as_another_user(const std::function<void()>& work) {
+  constexpr uid_t kNobody = 65534;
+  setfsuid(kNobody);
+  work();
+  setfsuid(0);
 }
 
 inline void raw_send(const Descriptor& connection, ByteView bytes) {

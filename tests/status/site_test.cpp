@@ -6,21 +6,27 @@
 #include <nlohmann/json.hpp>
 
 #include "access/revocations.h"
+#include "io/failing_accept.h"
+#include "io/harness.h"
+#include "status/certificate.h"
 #include "status/made_up_show.h"
 #include "status/password.h"
 
 namespace framealign {
 namespace {
 
-using testing::HasSubstr;
+using namespace framealign::testing;
+using ::testing::HasSubstr;
 
-class SiteTest : public testing::Test {
+class SiteTest : public ::testing::Test {
  protected:
-  void serve(std::optional<SiteLock> lock = {}) {
+  void serve(std::optional<SiteLock> lock = {}, const Certificate& certificate = {}) {
     site.emplace("node1", std::move(lock));
     site->show(show.step());
     server =
-        WebServer::start({"127.0.0.1", 0}, [this](const WebRequest& request) { return site->answer(request); }).value();
+        WebServer::start(
+            {"127.0.0.1", 0}, [this](const WebRequest& request) { return site->answer(request); }, certificate.context)
+            .value();
   }
 
   httplib::Response get(const std::string& path, const httplib::Headers& headers = {}) const {
@@ -66,7 +72,7 @@ TEST_F(SiteTest, WithoutAKeyOnlyLoopbackNamesAreAnswered) {
 
 TEST_F(SiteTest, ALockedSiteOpensOnlyToAViewersUnrevokedKey) {
   const Issuer issuer = Issuer::for_new_cluster();
-  const std::string revoked_file = testing::TempDir() + fmt::format("revoked-{}", getpid());
+  const std::string revoked_file = ::testing::TempDir() + fmt::format("revoked-{}", getpid());
   serve(SiteLock{issuer, revoked_file});
   const Key viewer = issuer.issue({"desk", Role::viewer}).value();
 
@@ -81,6 +87,54 @@ TEST_F(SiteTest, ALockedSiteOpensOnlyToAViewersUnrevokedKey) {
   ASSERT_TRUE(save_revoked_keys(revoked_file, {viewer.grant.id()}));
   EXPECT_EQ(status_with(viewer), 401);
   std::filesystem::remove(revoked_file);
+}
+
+TEST_F(SiteTest, AnotherMachineIsAskedForThePasswordOnlyOverTls) {
+  const TempFolder folder;
+  const Issuer issuer = Issuer::for_new_cluster();
+  const Certificate certificate = must(Certificate::load_or_make(folder / "", {"127.0.0.1", "node1.example"}));
+  EXPECT_EQ(must(Certificate::load_or_make(folder / "", {})).fingerprint, certificate.fingerprint);
+  serve(SiteLock{issuer}, certificate);
+  const std::string password = page_password(issuer.issue({"desk", Role::viewer}).value());
+  const std::string address = fmt::format("127.0.0.1:{}", server->port());
+  const auto from_afar = [&](const std::string& scheme, const std::string& path, const std::string& token) {
+    httplib::Client client(scheme + address);
+    client.set_interface("127.0.0.2");
+    client.set_ca_cert_path(folder / "status.pem");
+    client.set_bearer_token_auth(token);
+    return client.Get(path).value();
+  };
+
+  EXPECT_EQ(from_afar("http://", "/metrics", "").get_header_value("Location"), "https://" + address + "/metrics");
+  EXPECT_EQ(from_afar("http://", "/metrics", password).status, 308);
+  EXPECT_EQ(from_afar("http://", "/readyz", "").status, 200);
+  EXPECT_EQ(from_afar("https://", "/metrics", "").status, 401);
+  EXPECT_THAT(from_afar("https://", "/metrics", password).body, HasSubstr("framealign_node_up"));
+  EXPECT_EQ(get("/", {{"Authorization", "Bearer " + password}}).status, 200);  // as through a tunnel
+
+  must(write_private_file(folder / "status.pem", "nonsense", IfExists::replace));
+  EXPECT_THAT(Certificate::load_or_make(folder / "", {}).error(), HasSubstr("needs a certificate"));
+}
+
+TEST_F(SiteTest, OnLoopbackOnlyTheNodesOwnUserNeedsNoPassword) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can act as another user";
+  serve();
+  as_another_user([&] { EXPECT_EQ(get("/").status, 403); });
+  server.reset();
+  const Issuer issuer = Issuer::for_new_cluster();
+  serve(SiteLock{.issuer = issuer, .open_to_own_user = true});
+  EXPECT_EQ(get("/").status, 200);
+  as_another_user([&] {
+    EXPECT_EQ(get("/").status, 401);
+    EXPECT_EQ(status_with(issuer.issue({"desk", Role::viewer}).value()), 200);
+  });
+}
+
+TEST_F(SiteTest, AConnectionThatFailedWhileItWaitedStopsNothing) {
+  serve();
+  next_accept_error = ECONNABORTED;
+  EXPECT_NE(get("/healthz").status, 200);
+  EXPECT_EQ(get("/healthz").status, 200);
 }
 
 TEST_F(SiteTest, OversizedAndOddRequestsHarmNothing) {

@@ -214,7 +214,7 @@ function otherPages() {
   return (view.status ? view.status.nodes : [])
     .map((node) => [node.name, node.address.replace(/\d+$/, (port) => Number(port) + STATUS_PORT_OFFSET)])
     .filter(([, address]) => address !== location.host)
-    .flatMap(([name, address]) => [' ', element('a', {href: `http://${address}/`}, name)]);
+    .flatMap(([name, address]) => [' ', element('a', {href: `${location.protocol}//${address}/`}, name)]);
 }
 
 function showStale(stale) {

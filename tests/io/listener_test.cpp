@@ -1,0 +1,38 @@
+#include <gmock/gmock.h>
+
+#include "io/failing_accept.h"
+#include "io/harness.h"
+
+namespace framealign::testing {
+namespace {
+
+TEST(Listener, AConnectionThatFailedWhileItWaitedStopsNothing) {
+  const auto host = must(RealHost::create());
+  Server server(*host);
+  for (const int error : {ECONNABORTED, EPROTO, ENETUNREACH}) {
+    next_accept_error = error;
+    const Descriptor failed = raw_connection(server.address);
+    ASSERT_TRUE(run_until({host.get()}, [] { return next_accept_error == 0; }));
+  }
+  const Descriptor sound = raw_connection(server.address);
+  EXPECT_TRUE(run_until({host.get()}, [&] { return server.peers.size() == 1; }));
+  EXPECT_FALSE(host->counters().contains("accept_failed"));
+}
+
+TEST(Listener, WithoutKeysItTakesOnlyItsOwnUser) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can act as another user";
+  const auto host = must(RealHost::create());
+  Server server(*host);
+  as_another_user([&] { raw_connection(server.address); });  // gone before it is accepted
+  std::optional<Descriptor> other;
+  as_another_user([&] { other = raw_connection(server.address); });
+  const Descriptor own = raw_connection(server.address);
+  ASSERT_TRUE(run_until({host.get()}, [&] { return !server.peers.empty() && other->readable_within(0s); }));
+
+  EXPECT_EQ(server.peers.size(), 1U);
+  std::array<std::byte, 1000> answer{};
+  EXPECT_THAT(text_of(ByteView(answer).first(must(other->read(answer)))), ::testing::HasSubstr("framealign init"));
+}
+
+}  // namespace
+}  // namespace framealign::testing
