@@ -95,9 +95,9 @@ Run configure_check(CLI::App& app) {
 const Subcommand kCheck("check", "Test before a show: clocks, anchors, headroom, history, and one node down",
                         configure_check);
 
-int finish(Monitor& monitor, Duration timeout) {
+int finish(Monitor& monitor, Duration timeout, const std::set<std::string>& given_up) {
   const Duration deadline = raw_now() + timeout;
-  WindDown wind_down;
+  WindDown wind_down(given_up);
   std::set<std::string> told;
   Overview overview = monitor.look_for(kGlance);
   std::vector<std::string> awaited = wind_down.awaited(overview);
@@ -123,10 +123,12 @@ Run configure_finish(CLI::App& app) {
       ->type_name("SECONDS")
       ->capture_default_str()
       ->check(CLI::Range(0.0, kLongestSeconds).description(""));
+  auto given_up = std::make_shared<std::set<std::string>>();
+  app.add_option("--without", *given_up, "Do not wait for these silent machines")->type_name("NAME");
   cluster->add_to(app, Role::viewer);
   app.footer("Stop the encoders first, and leave agents and recorders running.");
-  return [cluster, seconds] {
-    return with_monitor(*cluster, [&](Monitor& monitor) { return finish(monitor, from_seconds(*seconds)); });
+  return [cluster, seconds, given_up] {
+    return with_monitor(*cluster, [&](Monitor& monitor) { return finish(monitor, from_seconds(*seconds), *given_up); });
   };
 }
 

@@ -48,7 +48,7 @@ std::optional<inet_diag_msg> look_up(const End& near, const End& far) {
     inet_diag_msg body;
   } answer{};
   const Descriptor kernel(socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC | SOCK_NONBLOCK, NETLINK_SOCK_DIAG));
-  const bool found = send(kernel.get(), &request, sizeof request, 0) == sizeof request &&
+  const bool found = kernel && send(kernel.get(), &request, sizeof request, 0) == sizeof request &&
                      recv(kernel.get(), &answer, sizeof answer, 0) == sizeof answer &&
                      answer.header.nlmsg_type == SOCK_DIAG_BY_FAMILY;
   return found ? std::optional(answer.body) : std::nullopt;
@@ -60,7 +60,7 @@ bool can_tell_local_users() {
   static const bool can = [] {
     const Descriptor trial(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
     const sockaddr_in loopback{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-    return bind(trial.get(), reinterpret_cast<const sockaddr*>(&loopback), sizeof loopback) == 0 &&
+    return trial && bind(trial.get(), reinterpret_cast<const sockaddr*>(&loopback), sizeof loopback) == 0 &&
            listen(trial.get(), 0) == 0 && look_up(end_of(trial.get(), getsockname), {});
   }();
   return can;

@@ -27,8 +27,8 @@ std::vector<ClosedCamera> closed_between(const AgentReport& earlier, const Agent
 
 // Past the limit, the longest silent go first.
 template <class Posts>
-void trim(Posts& posts, MachineTime now) {
-  std::erase_if(posts, [&](const auto& post) { return now - post.second.at > kRememberOffline; });
+void trim(Posts& posts, Duration kept_for, MachineTime now) {
+  std::erase_if(posts, [&](const auto& post) { return now - post.second.at > kept_for; });
   size_t bytes = 0;
   for (const auto& [instance, post] : posts) bytes += post.bytes;
   if (bytes <= kMaxBytesOfAKind) return;
@@ -65,8 +65,8 @@ void ReportBoard::post(AgentReport report) {
 void ReportBoard::post(OutputReport report) { put(outputs_, std::move(report), host_.now()); }
 
 void ReportBoard::forget_old() {
-  trim(agents_, host_.now());
-  trim(outputs_, host_.now());
+  trim(agents_, kRememberAgents, host_.now());
+  trim(outputs_, kRememberOffline, host_.now());
 }
 
 void ReportBoard::add_to(NodeReport& report) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -91,6 +92,7 @@ struct Overview {
   Duration history{};           // how far back the cluster reaches now
   std::vector<NodeStatus> nodes;
   std::vector<MachineStatus> machines;
+  std::set<std::string> went_silent;  // machines, in mid-show; also those that are no longer listed
   std::vector<CameraStatus> cameras;
   std::vector<OutputStatus> outputs;
   std::vector<Problem> problems;  // errors first

@@ -2,8 +2,8 @@
 #include <prometheus/text_serializer.h>
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
 
+#include "status/printable.h"
 #include "status/render.h"
 
 namespace framealign {
@@ -12,16 +12,10 @@ namespace {
 using prometheus::MetricType;
 using Labels = std::vector<prometheus::ClientMetric::Label>;
 
-// Prometheus refuses a whole scrape over one label that is not UTF-8.
-std::string as_utf8(const std::string& text) {
-  if (std::ranges::all_of(text, [](unsigned char byte) { return byte < 0x80; })) return text;
-  return nlohmann::json::parse(nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
-}
-
 class Metrics {
  public:
   void label(Labels labels) {
-    for (auto& label : labels) label.value = as_utf8(label.value);
+    for (auto& label : labels) make_printable(label.value);  // or Prometheus would refuse the whole scrape
     labels_ = std::move(labels);
   }
 

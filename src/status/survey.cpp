@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "status/control_link.h"
+#include "status/printable.h"
 
 namespace framealign {
 namespace {
@@ -39,6 +40,7 @@ class StatusSurvey::Respondent {
 
  private:
   void settle(std::optional<NodeReport> report, const std::string& error) {
+    if (report) make_printable(*report);
     answer_ = {answer_.address, std::move(report), host_.now(), error};
     asked_.reset();
   }

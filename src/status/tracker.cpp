@@ -188,7 +188,7 @@ void Tracker::hear(const OutputReport& report, MachineTime at) {
 }
 
 void Tracker::forget_old(MachineTime now) {
-  std::erase_if(agents_, [&](const auto& entry) { return now - entry.second.at > kRememberOffline; });
+  std::erase_if(agents_, [&](const auto& entry) { return now - entry.second.at > kRememberAgents; });
   std::erase_if(cameras_, [&](const auto& entry) { return now - entry.second.listed > kRememberOffline; });
   std::erase_if(outputs_, [&](const auto& entry) { return now - entry.second.at > kRememberOffline; });
   for (auto& [instance, output] : outputs_) {
@@ -225,6 +225,10 @@ void Tracker::add_machines(MachineTime now, Overview& overview) const {
   for (const auto& [instance, agent] : agents_) {
     if (is_replaced(agents_, agent, now)) continue;
     const AgentReport& report = agent.report;
+    if (now - agent.at >= kOfflineAfter && (!report.cameras.empty() || report.uplink.unsaved_frames > 0)) {
+      overview.went_silent.insert(report.name);
+    }
+    if (now - agent.at > kRememberOffline) continue;
     MachineStatus machine{.name = numbered(uses, report.name),
                           .online = now - agent.at < kOfflineAfter,
                           .silence = now - agent.at,

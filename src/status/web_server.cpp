@@ -54,9 +54,7 @@ void fill(httplib::Response& response, WebResponse answer) {
 // IPv4 first, as for the node's own port.
 asio::ip::tcp::endpoint endpoint_of(asio::io_context& context, const Address& at) {
   const auto found = asio::ip::tcp::resolver(context).resolve(at.host, std::to_string(at.port));
-  return std::min_element(found.begin(), found.end(),
-                          [](const auto& left, const auto& right) { return left.endpoint() < right.endpoint(); })
-      ->endpoint();
+  return std::ranges::min(std::vector<asio::ip::tcp::endpoint>(found.begin(), found.end()));
 }
 
 // The library parses and answers one request, on a stream that we give it.

@@ -24,22 +24,21 @@ std::vector<std::string> WindDown::awaited(const Overview& overview) {
   return awaited;
 }
 
-std::vector<std::string> WindDown::awaited_machines(const Overview& overview) {
+std::vector<std::string> WindDown::awaited_machines(const Overview& overview) const {
   std::vector<std::string> awaited;
   for (const MachineStatus& machine : overview.machines) {
-    if (!machine.online) {
-      if (machine.cameras > 0 || machine.uplink.unsaved_frames > 0) missing_.insert(machine.name);
-      continue;
-    }
-    missing_.erase(machine.name);
+    if (!machine.online) continue;
     if (machine.bytes_per_second > 0) {
       awaited.push_back(fmt::format("{} is still capturing; stop its encoders", machine.name));
     } else if (machine.uplink.unsaved_frames > 0) {
       awaited.push_back(fmt::format("{} is saving its backlog", machine.name));
     }
   }
-  for (const std::string& name : missing_) {
-    awaited.push_back(fmt::format("{} went silent during the show, and may hold unsaved frames; reconnect it", name));
+  for (const std::string& name : overview.went_silent) {
+    if (given_up_.contains(name)) continue;
+    awaited.push_back(fmt::format(
+        "{} went silent during the show, and may hold unsaved frames; reconnect it, or give it up with --without",
+        name));
   }
   return awaited;
 }

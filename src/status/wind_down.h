@@ -12,13 +12,16 @@ namespace framealign {
 // Decides when the power may go: nothing is being captured, all of it is saved, and recorders have read to the end.
 class WindDown {
  public:
+  // It does not wait for the machines in `given_up` if they are silent.
+  explicit WindDown(std::set<std::string> given_up = {}) : given_up_(std::move(given_up)) {}
+
   // What is still awaited after this look. Empty once it is safe.
   std::vector<std::string> awaited(const Overview& overview);
 
  private:
-  std::vector<std::string> awaited_machines(const Overview& overview);
+  std::vector<std::string> awaited_machines(const Overview& overview) const;
 
-  std::set<std::string> missing_;        // machines, which stay here after the nodes have forgotten them
+  std::set<std::string> given_up_;
   std::optional<ClusterTime> show_end_;  // no frame is later than this
 };
 

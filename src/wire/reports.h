@@ -10,6 +10,7 @@
 namespace framealign {
 
 inline constexpr Duration kRememberOffline = 10min;  // how long status still lists what has gone
+inline constexpr Duration kRememberAgents = 24h;     // one that went silent may hold frames for as long as it runs
 
 struct ClockReport {
   bool certified = false;

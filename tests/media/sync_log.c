@@ -7,12 +7,13 @@
 #include <unistd.h>
 
 int fsync(int fd) {
-  char link[64];
-  char path[PATH_MAX] = {0};
-  snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
-  FILE* log = fopen(getenv("SYNC_LOG"), "ae");
-  if (log == NULL || readlink(link, path, sizeof path - 1) < 0) abort();
-  fprintf(log, "%s\n", path);
+  char entry[64];
+  char target[PATH_MAX] = {0};
+  snprintf(entry, sizeof entry, "/proc/self/fd/%d", fd);
+  const char* name = getenv("SYNC_LOG");
+  FILE* log = name != NULL ? fopen(name, "ae") : NULL;
+  if (log == NULL || readlink(entry, target, sizeof target - 1) < 0) abort();
+  fprintf(log, "%s\n", target);
   fclose(log);
   return (int)syscall(SYS_fsync, fd);
 }

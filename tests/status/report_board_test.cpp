@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "status/made_up_show.h"
+#include "status/wind_down.h"
 #include "world/world.h"
 
 namespace framealign {
@@ -33,6 +34,19 @@ TEST_F(ReportBoardTest, ADeadMachineIsListedUntilItIsForgotten) {
   EXPECT_EQ(first_look().count(CameraAirState::offline), 4U);
   world.run_for(kRememberOffline);
   EXPECT_TRUE(first_look().machines.empty());
+}
+
+TEST_F(ReportBoardTest, AMachineThatWentSilentHoursAgoIsStillAwaited) {
+  board.post(agent);
+  world.run_for(5h);
+  Overview overview = first_look();
+  overview.now = ClusterTime(5h);
+  EXPECT_THAT(WindDown().awaited(overview), testing::ElementsAre(testing::HasSubstr("pc-0 went silent")));
+  EXPECT_THAT(WindDown({"pc-0"}).awaited(overview), testing::IsEmpty());
+
+  board.post(AgentReport{.name = agent.name, .instance = agent.instance + 1});  // restarted, and then stopped
+  world.run_for(1h);
+  EXPECT_TRUE(first_look().went_silent.empty());
 }
 
 TEST_F(ReportBoardTest, AClosedCameraIsOfflineUntilItOpensAgain) {

@@ -11,6 +11,7 @@
 #include "status/certificate.h"
 #include "status/made_up_show.h"
 #include "status/password.h"
+#include "status/printable.h"
 
 namespace framealign {
 namespace {
@@ -52,6 +53,14 @@ TEST_F(SiteTest, NamesStayTextInJsonAndMetrics) {
   const std::string metrics = get("/metrics").body;
   EXPECT_THAT(metrics, HasSubstr(R"(framealign_camera_on_air{camera="a\"} 1\\ <b>é",machine="pc-0"} 1)"));
   EXPECT_THAT(metrics, HasSubstr("camera=\"broken\uFFFD\""));
+}
+
+TEST(Printable, WhatPeersSayCannotSteerATerminal) {
+  NodeReport report{.agents = {MadeUpShow::made_up_agent(0)}, .outputs = {{.name = "é\u009b2J\xff"}}};
+  report.agents[0].cameras[0].reason = "a\033[2J\nNo problems.";
+  make_printable(report);
+  EXPECT_EQ(report.agents[0].cameras[0].reason, "a\uFFFD[2J\uFFFDNo problems.");
+  EXPECT_EQ(report.outputs[0].name, "é\uFFFD2J\uFFFD");
 }
 
 TEST_F(SiteTest, ADrainingNodeIsHealthyButNotReady) {
