@@ -10,7 +10,7 @@ namespace framealign {
 namespace {
 
 constexpr uint64_t kTicksPerUpkeep = 4;
-constexpr size_t kSmallCluster = 5;
+constexpr size_t kStreamsWorthACredit = 32;  // from one store, in one tick
 constexpr uint64_t kTicksPerSparseCredit = 3;
 static_assert(2 * kTicksPerSparseCredit * kAdvanceInterval + kFetchBeforeDue < kLead);
 constexpr size_t kMaxReportedGaps = 4096;
@@ -213,8 +213,11 @@ class Barrier final : public Output, private Feeds::Observer {
     }
   }
 
-  // Each credit costs every store a turn, and in a large cluster each of them has only a few frames to send for it.
-  uint64_t ticks_per_credit() const { return view().members.size() > kSmallCluster ? kTicksPerSparseCredit : 1; }
+  // Each credit costs every store a turn, so an output that gets little from each of them asks less often.
+  uint64_t ticks_per_credit() const {
+    const size_t cameras = std::max<size_t>(feeds_.active().size(), 1);
+    return std::clamp<uint64_t>(kStreamsWorthACredit * view().members.size() / cameras, 1, kTicksPerSparseCredit);
+  }
 
   void add_waiting_cameras(const Now& now) {
     if (started_ && to_add_.empty()) return;

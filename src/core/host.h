@@ -45,6 +45,9 @@ class Link {
   virtual std::string peer_address() const = 0;
   // Arrival times on this link matter, so while it is open the driver must not let input gather.
   virtual void read_promptly() {}
+  // The driver may leave input unread until the next multiple of `period`, and then reads it before the timers of that
+  // moment fire. Zero ends this.
+  virtual void read_every(Duration /*period*/) {}
 };
 
 class Listener {

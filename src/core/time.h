@@ -30,6 +30,13 @@ constexpr double to_ms(Duration span) { return static_cast<double>(span.count())
 constexpr Duration from_seconds(double seconds) { return Duration(static_cast<int64_t>(seconds * 1e9)); }
 constexpr Duration from_ms(double ms) { return Duration(static_cast<int64_t>(ms * 1e6)); }
 
+// The first multiple of `period` after `time`.
+template <class Clock>
+constexpr auto next_multiple(std::chrono::time_point<Clock, Duration> time, Duration period) {
+  const Duration past = time.time_since_epoch() % period;
+  return time - past + (past < Duration::zero() ? Duration::zero() : period);
+}
+
 struct FrameRate {
   uint32_t frames = 60;
   uint32_t seconds = 1;

@@ -21,6 +21,9 @@ class ImpairedStream : public Link::Handler {
   void report_to(Link::Handler* handler) { handler_ = handler; }
   void send(uint8_t type, ByteView body, Bytes payload);
   size_t queued_bytes() const;
+  void read_every(Duration period) {
+    if (socket_) socket_->read_every(period);
+  }
   const Identity& peer() const;
   std::string peer_address() const;
   // The owner has let go. `finished` is called once the rest has been delivered, or never will be.

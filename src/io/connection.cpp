@@ -15,6 +15,7 @@ constexpr size_t kReadBytesPerTurn = size_t{512} << 10;
 constexpr size_t kMessagesPerTurn = 1024;
 constexpr size_t kWriteBytesPerTurn = size_t{4} << 20;
 
+constexpr size_t kMostBytesLeftWaiting = size_t{384} << 10;  // well within the first receive window
 constexpr size_t kScratchBytes = size_t{128} << 10;
 constexpr size_t kEncryptedWeight = 3;
 constexpr Duration kLinger = 1s;
@@ -90,9 +91,9 @@ void Connection::close(const std::string& reason) {
   closed_ = true;
   asio::error_code ignored;
   // The stream ends in the middle anyway, so what the kernel holds should not take up the network.
-  if (queued_bytes() > 0) ignored = socket_.set_option(Socket::linger(true, 0), ignored);
+  if (queued_bytes() > 0) ignored = watched_socket().set_option(Socket::linger(true, 0), ignored);
   transport_.reset();
-  ignored = socket_.close(ignored);
+  ignored = watched_socket().close(ignored);
   queue_.clear();
   held_bytes_ = 0;
   linger_.reset();
@@ -147,14 +148,30 @@ void Connection::finish_reading() {
       board_.read_next(shared_from_this());
       break;
     case Flow::blocked:
-      socket_.async_wait(Socket::wait_read, [self = shared_from_this()](asio::error_code /*closed*/) mutable {
-        if (!self->closed_) self->board_.read_next(self);
-      });
+      await_input();
       break;
     case Flow::ended:
       close(last_read_.why_ended);
       break;
   }
+}
+
+void Connection::await_input() {
+  if (read_period_ > Duration::zero() && last_read_bytes_ < kMostBytesLeftWaiting && handler_ != nullptr) {
+    if (!write_wanted_ && socket_.is_open()) unwatched_ = socket_.release();
+    board_.read_at(next_multiple(board_.loop().turn_began(), read_period_), shared_from_this());
+    return;
+  }
+  watched_socket().async_wait(Socket::wait_read, [self = shared_from_this()](asio::error_code /*closed*/) mutable {
+    if (!self->closed_) self->board_.read_next(self);
+  });
+}
+
+Socket& Connection::watched_socket() {
+  asio::error_code error;
+  if (const auto handle = std::exchange(unwatched_, {}))
+    invariant(!socket_.assign(asio::ip::tcp::v6(), *handle, error));
+  return socket_;
 }
 
 void Connection::deliver(Message& message) {
@@ -189,7 +206,7 @@ void Connection::finish_writing() {
   }
   if (std::exchange(read_put_off_, false)) board_.read_next(shared_from_this());
   if (write_flow_ == Flow::blocked) {
-    socket_.async_wait(Socket::wait_write, [self = shared_from_this()](asio::error_code /*closed*/) mutable {
+    watched_socket().async_wait(Socket::wait_write, [self = shared_from_this()](asio::error_code /*closed*/) mutable {
       if (!self->closed_) self->board_.write_next(self);
     });
     return;
@@ -199,12 +216,12 @@ void Connection::finish_writing() {
     // The peer may have said why before it left, so the reading side reports the end.
     cannot_write_ = true;
     queue_.clear();
-    shutdown(socket_.native_handle(), SHUT_RDWR);
+    shutdown(watched_socket().native_handle(), SHUT_RDWR);
   } else if (queued_bytes() > 0) {
     want_write();
   } else if (linger_) {
     // Closing with unread input would reset the connection and could lose the last message.
-    shutdown(socket_.native_handle(), SHUT_WR);
+    shutdown(watched_socket().native_handle(), SHUT_WR);
   }
 }
 

@@ -25,6 +25,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void open(Channel channel);
   void set_handler(Link::Handler* handler) { handler_ = handler; }
 
+  void read_every(Duration period) { read_period_ = period; }
+
   void send(uint8_t type, ByteView body, Bytes payload);
   // Tells the peer and the handler why, and closes.
   void refuse(const std::string& reason);
@@ -53,12 +55,16 @@ class Connection : public std::enable_shared_from_this<Connection> {
  private:
   size_t weigh(size_t bytes) const;
   void want_write();
+  void await_input();
+  Socket& watched_socket();
   void deliver(Message& message);
 
   Switchboard& board_;
   Link::Handler* handler_ = nullptr;
   std::unique_ptr<Dialer> dialer_;
   Socket socket_;
+  // The socket, while it is read by the clock. In Asio's hands, each packet would wake the loop.
+  std::optional<int> unwatched_;
   std::unique_ptr<Transport> transport_;  // only while open
   std::string peer_address_;
   Identity peer_;
@@ -67,6 +73,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   MessageReader reader_;
   Transfer last_read_;
   size_t last_read_bytes_ = 0;
+  Duration read_period_{};
   std::optional<std::string> violation_;  // after one, the stream is read and thrown away
 
   SendQueue queue_;

@@ -94,8 +94,8 @@ bool Loop::wait(MachineTime deadline) {
     sleep_until_event(deadline);
   }
   last_poll_ = raw_now();
-  const MachineTime woke = machine_time(last_poll_);
-  return may_sleep && woke >= next_timer && woke - next_timer < kHeldUp;
+  turn_began_ = machine_time(last_poll_);
+  return may_sleep && turn_began_ >= next_timer && turn_began_ - next_timer < kHeldUp;
 }
 
 void Loop::sleep_until_event(MachineTime deadline) {
@@ -156,9 +156,8 @@ void Loop::drop_deferred() {
 }
 
 void Loop::fire_timers() {
-  const MachineTime time = now();
   due_.clear();
-  for (auto entry = timers_.begin(); entry != timers_.end() && entry->first.first <= time; ++entry) {
+  for (auto entry = timers_.begin(); entry != timers_.end() && entry->first.first <= turn_began_; ++entry) {
     due_.push_back(entry->first);
   }
   for (const TimerKey& key : due_) {

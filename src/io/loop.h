@@ -44,9 +44,10 @@ class Loop {
   // The steps of a turn.
   // Sleeps until there is work, a timer is due, or `deadline`. True if it slept and woke just in time for a timer.
   bool wait(MachineTime deadline);
+  MachineTime turn_began() const { return turn_began_; }
   void run_deferred();
   void drop_deferred();
-  void fire_timers();
+  void fire_timers();  // those that were due when the turn began
 
   // More traffic is likely soon, so the next wait begins with a pause that lets it gather.
   void note_traffic() { busy_ = true; }
@@ -75,6 +76,7 @@ class Loop {
   bool busy_ = false;
   std::shared_ptr<const void> prompt_readers_ = std::make_shared<char>();
   Duration last_poll_{};  // on the raw clock
+  MachineTime turn_began_;
   asio::steady_timer alarm_{context_};
   std::optional<MachineTime> alarm_set_for_;
   bool alarm_was_replaced_ = false;

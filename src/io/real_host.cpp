@@ -40,7 +40,7 @@ class Driver final : public RealHost {
     const MachineTime deadline = loop_.now() + kLastSends;
     for (board_.write_all(); board_.has_unsent() && loop_.now() < deadline; board_.write_all()) {
       loop_.drop_deferred();
-      loop_.wait(board_.has_work() ? MachineTime::min() : deadline);
+      loop_.wait(std::min(board_.next_work(), deadline));
       board_.read_all();
     }
   }
@@ -110,7 +110,7 @@ class Driver final : public RealHost {
  private:
   // Input comes before timers, so that a process that was held up does not take its own delay for a peer's silence.
   void turn(MachineTime deadline) {
-    const bool timer_woke_it = loop_.wait(board_.has_work() ? MachineTime::min() : deadline);
+    const bool timer_woke_it = loop_.wait(std::min(board_.next_work(), deadline));
     if (!punctual_ || !timer_woke_it) {
       loop_.run_deferred();
       board_.read_all();

@@ -30,6 +30,7 @@ class ConnectionLink final : public Link {
   const Identity& peer() const override { return connection_->peer(); }
   std::string peer_address() const override { return connection_->peer_address(); }
   void read_promptly() override { no_gathering_ = loop_.forbid_gathering(); }
+  void read_every(Duration period) override { connection_->read_every(period); }
 
  private:
   Loop& loop_;
@@ -88,8 +89,16 @@ void Switchboard::refuse(Channel channel, const std::string& reason) {
   connection->refuse(reason);
 }
 
+MachineTime Switchboard::next_work() const {
+  if (!to_read_.empty() || !to_write_.empty()) return MachineTime::min();
+  return to_read_later_.empty() ? MachineTime::max() : to_read_later_.begin()->first;
+}
+
 void Switchboard::read_all() {
   in_step_.swap(to_read_);
+  while (!to_read_later_.empty() && to_read_later_.begin()->first <= loop_.turn_began()) {
+    std::ranges::move(to_read_later_.extract(to_read_later_.begin()).mapped(), std::back_inserter(in_step_));
+  }
   std::erase_if(in_step_, [](const Shared& connection) { return !connection->begin_reading(); });
   if (in_step_.empty()) return;
   loop_.note_traffic();

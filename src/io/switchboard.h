@@ -34,11 +34,12 @@ class Switchboard {
 
   void read_all();
   void write_all();
-  bool has_work() const { return !to_read_.empty() || !to_write_.empty(); }
+  MachineTime next_work() const;  // unless a socket becomes ready first
   bool has_unsent() const;
 
   // For connections.
   void read_next(Shared connection) { to_read_.push_back(std::move(connection)); }
+  void read_at(MachineTime time, Shared connection) { to_read_later_[time].push_back(std::move(connection)); }
   void write_next(Shared connection) { to_write_.push_back(std::move(connection)); }
   void on_opened(Connection& connection);
   void on_closed(const Shared& connection);
@@ -54,6 +55,7 @@ class Switchboard {
   Crew crew_;
   std::unordered_set<Shared> connections_;
   std::vector<Shared> to_read_;
+  std::map<MachineTime, std::vector<Shared>> to_read_later_;
   std::vector<Shared> to_write_;
   std::vector<Shared> in_step_;
 };

@@ -33,6 +33,8 @@ class LogIndex {
   void erase(Position position);
 
   std::optional<Item> first_from(Position position) const;
+  // Starts loading the next entries into the cache, so that their misses overlap.
+  void prefetch(Position from, ClusterTime until) const;
   // The first place after `from` that is not held, is in memory, or is at `time` or later.
   Position end_of_cold_stretch(Position from, ClusterTime time) const;
   // Where the last bundle before `time` starts, or else where the last keyframe before it is. Zero if there is none.

@@ -28,11 +28,13 @@ ReaderSession::Subscription::Subscription(ReaderSession& session, StoredCamera& 
       from_keyframe_(request.from_keyframe),
       next_(request.from) {
   camera.watchers.push_back(this);
+  set_at_end(true);
   for (const Range& range : camera.dropped.ranges()) Subscription::on_dropped(range);
   Subscription::on_presence();
 }
 
 ReaderSession::Subscription::~Subscription() {
+  set_at_end(false);
   std::erase(camera.watchers, static_cast<Watcher*>(this));
   session_.store_.forget_if_unused(camera);
 }
@@ -41,9 +43,10 @@ void ReaderSession::Subscription::catch_up() {
   const ClusterTime until = session_.credit_.until;
   if (until == ClusterTime{}) return;
   if (last_time_ < from_time_) next_ = std::max(next_, camera.index.last_before(from_time_, from_keyframe_));
+  if (source) camera.index.prefetch(next_, until);
   while (const auto item = camera.index.first_from(next_)) {
     const Held& held = *item->held;
-    if (last_time_ > until && held.time != last_time_) break;
+    if (last_time_ > until && held.time != last_time_) return set_at_end(false);
     last_time_ = held.time;
     next_ = {item->position.run, item->position.index + 1};
     if (source && held.in_memory != nullptr && !session_.congested()) {
@@ -56,7 +59,15 @@ void ReaderSession::Subscription::catch_up() {
     }
     append_range(session_.notices_.held, slot_, {next_.run, item->position.index, next_.index});
   }
+  set_at_end(true);
 }
+
+void ReaderSession::Subscription::set_at_end(bool at_end) {
+  if (std::exchange(at_end_, at_end) != at_end) camera.watchers_at_end += at_end ? 1 : -1;
+}
+
+// Only a live reader has frames that are too old for it.
+bool ReaderSession::Subscription::in_a_hurry() const { return at_end_ && session_.credit_.since != ClusterTime{}; }
 
 bool ReaderSession::Subscription::wants_payload_at(ClusterTime time) const {
   return time >= session_.credit_.since || (from_keyframe_ && time < from_time_);

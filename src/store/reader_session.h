@@ -38,12 +38,15 @@ class ReaderSession : public Session {
     void on_entry(Position position, ClusterTime time) override;
     void on_dropped(Range range) override;
     void on_presence() override;
+    bool in_a_hurry() const override;
+    void set_at_end(bool at_end);
 
     ReaderSession& session_;
     uint32_t slot_;
     Position from_;
     ClusterTime from_time_;
     bool from_keyframe_;
+    bool at_end_ = false;
     Position next_;
     ClusterTime last_time_{};  // of the entry before `next_`
     std::optional<Presence> told_;

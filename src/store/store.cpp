@@ -7,7 +7,6 @@
 namespace framealign {
 namespace {
 
-constexpr Duration kCommitInterval = 25ms;
 constexpr Duration kPassingHold = 100ms;
 constexpr Duration kBusyDisk = 150ms;
 constexpr Duration kSlowDisk = 500ms;
@@ -22,14 +21,11 @@ Held describe(const Entry& entry) {
           .key = entry.header.key};
 }
 
-void announce(StoredCamera& camera, Position position, ClusterTime time) {
-  const RunId newest = camera.claim.newest_run();
-  camera.claim.note_run(position.run);
-  if (camera.claim.newest_run() != newest) camera.tell_presence();
-  for (StoredCamera::Watcher* watcher : camera.watchers) watcher->on_entry(position, time);
-}
-
-void forget_saved(StoredCamera& camera, Position position, Held& held) {
+void forget_copy(StoredCamera& camera, Position position, Held& held) {
+  if (const auto spare = camera.spare_copies.extract(position)) {
+    held.offset = spare.mapped();
+    return;
+  }
   camera.saved.remove(Range::of(position));
   held.offset = Held::kUnsaved;
   if (held.in_memory == nullptr) camera.index.erase(position);
@@ -45,7 +41,9 @@ Store::Store(Host& host, Disk& disk, size_t memory_bytes, std::function<void(Res
       last_tick_(host.now()),
       listening_since_(last_tick_),
       ring_(host, disk, *this),
-      ticker_(host, kCommitInterval, [this] { tick(); }) {}
+      tick_timer_(host.make_timer([this] { tick(); })) {
+  tick_timer_->set(next_multiple(last_tick_, kCommitInterval));
+}
 
 StoredCamera* Store::find_camera(const std::string& name) {
   const auto found = by_name_.find(name);
@@ -113,7 +111,7 @@ void Store::put(StoredCamera& camera, Entry entry, bool live, uint64_t writer, u
 
   memory_bytes_ += sizeof(InMemory) + entry.payload.size();
   held->in_memory = &(live ? live_ : passing_).emplace_back(InMemory{std::move(entry), &camera, now}).entry;
-  if (is_new) announce(camera, position, held->time);
+  if (is_new) camera.announce(position, held->time);
   while (memory_bytes_ > memory_limit_) evict_oldest(passing_.empty() ? live_ : passing_);
 }
 
@@ -130,6 +128,7 @@ void Store::evict_oldest(std::deque<InMemory>& queue) {
 
 void Store::tick() {
   const MachineTime now = host_.now();
+  tick_timer_->set(next_multiple(now, kCommitInterval));
   if (now - std::exchange(last_tick_, now) > kOwnPause) listening_since_ = now;
   ring_.commit();
   while (!live_.empty() && now - live_.front().arrived > kMaxLiveAge) evict_oldest(live_);
@@ -165,7 +164,9 @@ uint32_t Store::on_found(const RecordSummary& record, uint64_t offset) {
   if (camera.index.find(record.position) == nullptr) {
     camera.index.insert(record.position, {record.bundle_time, offset, nullptr, record.payload_bytes, record.key});
     camera.saved.add(Range::of(record.position));
-    camera.claim.note_run(record.position.run);
+    camera.announce(record.position, record.bundle_time);
+  } else {
+    camera.spare_copies.emplace(record.position, offset);
   }
   return camera.id;
 }
@@ -188,7 +189,7 @@ void Store::on_committed(std::span<const Ring::Write> writes, const Result<>& re
     if (was_evicted) held = &camera.index.insert(position, describe(write.entry));
     held->offset = write.offset;
     held->payload_bytes = static_cast<uint32_t>(write.entry.payload.size());
-    if (was_evicted) announce(camera, position, held->time);
+    if (was_evicted) camera.announce(position, held->time);
   }
   for (const auto& [id, writer] : writers_) writer->on_commit();
 }
@@ -196,9 +197,13 @@ void Store::on_committed(std::span<const Ring::Write> writes, const Result<>& re
 void Store::on_overwriting(uint32_t camera_id, const RangeSet& entries, uint64_t segment) {
   StoredCamera& camera = cameras_[camera_id];
   for (const Range& range : entries.ranges()) {
+    auto& spares = camera.spare_copies;
+    for (auto spare = spares.lower_bound(range.start()); spare != spares.end() && spare->first < range.limit();) {
+      spare = spare->second / kSegmentBytes == segment ? spares.erase(spare) : std::next(spare);
+    }
     for (Position position = range.start(); position < range.limit(); ++position.index) {
       Held* held = camera.index.find(position);
-      if (held != nullptr && held->offset / kSegmentBytes == segment) forget_saved(camera, position, *held);
+      if (held != nullptr && held->offset / kSegmentBytes == segment) forget_copy(camera, position, *held);
     }
   }
   if (!camera.saved.empty()) camera.dropped.remove_before({camera.saved.ranges().front().run, 0});
@@ -216,18 +221,32 @@ void Store::read(std::vector<Wanted> wanted, ReadDone done) {
   auto finish = [this, wanted = std::move(wanted), extents, done = std::move(done)](std::vector<Bytes> pieces) {
     std::vector<std::optional<Entry>> entries;
     entries.reserve(wanted.size());
+    std::vector<size_t> elsewhere;
     for (size_t i = 0; i < wanted.size(); ++i) {
       const auto [camera, position] = wanted[i];
       entries.push_back(decode_record(pieces[2 * i].view(), std::move(pieces[2 * i + 1]), camera->name, position));
       Held* held = entries.back() ? nullptr : camera->index.find(position);
       if (held != nullptr && held->offset == extents[2 * i].offset) {
         host_.count("store_record_damaged");
-        forget_saved(*camera, position, *held);
+        forget_copy(*camera, position, *held);
       }
+      if (!entries.back() && camera->saved.contains(Range::of(position))) elsewhere.push_back(i);
     }
-    done(std::move(entries));
+    read_again(wanted, elsewhere, std::move(entries), done);
   };
   disk_.read(std::move(extents), lifetime_.guard(std::move(finish)));
+}
+
+void Store::read_again(const std::vector<Wanted>& wanted, const std::vector<size_t>& places,
+                       std::vector<std::optional<Entry>> entries, const ReadDone& done) {
+  if (places.empty()) return done(std::move(entries));
+  std::vector<Wanted> again;
+  again.reserve(places.size());
+  for (const size_t place : places) again.push_back(wanted[place]);
+  read(std::move(again), [places, entries = std::move(entries), done](std::vector<std::optional<Entry>> found) mutable {
+    for (size_t i = 0; i < places.size(); ++i) entries[places[i]] = std::move(found[i]);
+    done(std::move(entries));
+  });
 }
 
 StoreReport Store::report() const {

@@ -16,6 +16,8 @@ namespace framealign {
 // Holds entries in memory for live outputs and in the ring for history. It says only what it has.
 class Store : private Ring::Observer {
  public:
+  static constexpr Duration kCommitInterval = 25ms;  // it commits at multiples of this
+
   // Whoever sends entries to be saved.
   struct Writer {
     virtual ~Writer() = default;
@@ -41,7 +43,7 @@ class Store : private Ring::Observer {
   uint64_t add_writer(Writer& writer);
   void remove_writer(uint64_t id) { writers_.erase(id); }
   void put(StoredCamera& camera, Entry entry, bool live, uint64_t writer, uint32_t slot);
-  // Reads saved entries from disk. One that turns out damaged is forgotten, so that repair replaces it.
+  // Reads saved entries from disk. One with no intact copy is forgotten, so that repair replaces it.
   void read(std::vector<Wanted> wanted, ReadDone done);
 
   void begin_draining() { draining_ = true; }
@@ -68,6 +70,8 @@ class Store : private Ring::Observer {
   void on_overwriting(uint32_t camera_id, const RangeSet& entries, uint64_t segment) override;
 
   StoredCamera& add_camera(const std::string& name);
+  void read_again(const std::vector<Wanted>& wanted, const std::vector<size_t>& places,
+                  std::vector<std::optional<Entry>> entries, const ReadDone& done);
   void tick();
   void evict_oldest(std::deque<InMemory>& queue);
   void note_disk_problem(std::string problem);
@@ -94,7 +98,7 @@ class Store : private Ring::Observer {
   MachineTime last_tick_;
   MachineTime listening_since_;
   Ring ring_;
-  Ticker ticker_;
+  std::unique_ptr<Timer> tick_timer_;
   Lifetime lifetime_;
 };
 

@@ -1,5 +1,7 @@
 #include "store/stored_camera.h"
 
+#include <algorithm>
+
 namespace framealign {
 
 ClaimAnswer NameClaim::decide(const Claim& claim, const Claimant& claimant, bool listened_long_enough) {
@@ -31,6 +33,20 @@ void NameClaim::set_state(uint64_t writer, AgentState state) {
   if (owner_.writer != writer) return;
   state_ = state;
   if (state == AgentState::released) owner_ = {};
+}
+
+void StoredCamera::announce(Position position, ClusterTime time) {
+  const RunId newest_run = claim.newest_run();
+  claim.note_run(position.run);
+  if (claim.newest_run() != newest_run) tell_presence();
+  const bool is_newest = position > newest;
+  if (is_newest) newest = position;
+  if (is_newest && watchers_at_end == 0) return;
+  for (Watcher* watcher : watchers) watcher->on_entry(position, time);
+}
+
+bool StoredCamera::awaited() const {
+  return watchers_at_end > 0 && std::ranges::any_of(watchers, &Watcher::in_a_hurry);
 }
 
 }  // namespace framealign

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -38,17 +39,24 @@ struct StoredCamera {
     virtual void on_entry(Position position, ClusterTime time) = 0;
     virtual void on_dropped(Range range) = 0;
     virtual void on_presence() = 0;
+    virtual bool in_a_hurry() const = 0;  // for the next entry
   };
 
   std::string name;
   uint32_t id = 0;
   LogIndex index;
   RangeSet saved;
+  // The offsets of entries that a start found more than once. Either may be the damaged one.
+  std::multimap<Position, uint64_t> spare_copies;
   RangeSet dropped;
   NameClaim claim;
   std::vector<Watcher*> watchers;
-  bool written = false;  // otherwise only readers have named it
+  uint32_t watchers_at_end = 0;  // the others have stopped before an entry, so a newer one is no news to them
+  Position newest;               // of all that it ever held
+  bool written = false;          // otherwise only readers have named it
 
+  void announce(Position position, ClusterTime time);  // of an entry that is new in the index
+  bool awaited() const;
   void tell_presence() const {
     for (Watcher* watcher : watchers) watcher->on_presence();
   }

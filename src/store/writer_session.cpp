@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kAgentSilence = 2s;
 constexpr Duration kReceiptInterval = 40ms;  // when no commit sends one sooner
+constexpr Duration kLongestStall = 2 * kMaxLiveAge;
 constexpr size_t kMaxDroppedRanges = 1024;
 
 }  // namespace
@@ -32,10 +33,10 @@ Result<> WriterSession::on_message(Message& message) {
       message, [&](const auto& body) { return handle(body, message.payload); });
 }
 
-Result<StoredCamera*> WriterSession::camera_in(uint32_t slot) const {
-  const auto found = slots_.find(slot);
-  if (found == slots_.end()) return failure("slot {} has no camera", slot);
-  return found->second;
+Result<WriterSession::Slot*> WriterSession::find_slot(uint32_t number) {
+  const auto found = slots_.find(number);
+  if (found == slots_.end()) return failure("slot {} has no camera", number);
+  return &found->second;
 }
 
 Result<> WriterSession::handle(const Claim& claim, Bytes& /*payload*/) {
@@ -50,7 +51,7 @@ Result<> WriterSession::handle(const Claim& claim, Bytes& /*payload*/) {
   const auto opened = store_.open_camera(claim.camera, Store::Use::writing);
   if (!opened) return failure("{}", opened.error());
   StoredCamera& camera = **opened;
-  if (slots_.try_emplace(claim.slot, &camera).first->second != &camera) {
+  if (slots_.try_emplace(claim.slot, Slot{&camera}).first->second.camera != &camera) {
     return failure("slot {} already has another camera", claim.slot);
   }
   if (from_agent_) {
@@ -61,18 +62,19 @@ Result<> WriterSession::handle(const Claim& claim, Bytes& /*payload*/) {
 }
 
 Result<> WriterSession::handle(const Release& release, Bytes& /*payload*/) {
-  if (auto bound = slots_.extract(release.slot)) set_state(*bound.mapped(), AgentState::released);
+  if (auto bound = slots_.extract(release.slot)) set_state(*bound.mapped().camera, AgentState::released);
   return {};
 }
 
 Result<> WriterSession::handle(const Put& put, Bytes& payload) {
-  const auto camera = camera_in(put.slot);
-  if (!camera) return failure("{}", camera.error());
+  const auto slot = find_slot(put.slot);
+  if (!slot) return failure("{}", slot.error());
+  (*slot)->flowing_until = last_heard_ + kLongestStall;
   Entry entry{put.header, std::move(payload)};
   if (!entry.header.well_formed()) return failure("a frame's header is malformed");
   if (!entry.intact()) return failure("a frame's payload does not match its checksum");
   if (plausible_(entry.header)) {
-    store_.put(**camera, std::move(entry), put.live, claimant_.writer, put.slot);
+    store_.put(*(*slot)->camera, std::move(entry), put.live, claimant_.writer, put.slot);
   } else {
     host_.count("frame_from_the_future");
     receipt_.problem = "a frame is stamped in the future";
@@ -82,7 +84,8 @@ Result<> WriterSession::handle(const Put& put, Bytes& payload) {
 }
 
 Result<> WriterSession::handle(const Dropped& dropped, Bytes& /*payload*/) {
-  return camera_in(dropped.frames.slot).map([&](StoredCamera* camera) {
+  return find_slot(dropped.frames.slot).map([&](const Slot* slot) {
+    StoredCamera* camera = slot->camera;
     camera->dropped.add(dropped.frames.range);
     if (camera->dropped.ranges().size() > kMaxDroppedRanges) camera->dropped.remove(camera->dropped.ranges().front());
     for (StoredCamera::Watcher* watcher : camera->watchers) watcher->on_dropped(dropped.frames.range);
@@ -109,7 +112,7 @@ void WriterSession::set_state(StoredCamera& camera, AgentState state) const {
 void WriterSession::set_silent(bool silent) {
   silent_ = silent;
   if (!from_agent_) return;
-  for (const auto& [slot, camera] : slots_) set_state(*camera, silent ? AgentState::silent : AgentState::alive);
+  for (const auto& [number, slot] : slots_) set_state(*slot.camera, silent ? AgentState::silent : AgentState::alive);
 }
 
 void WriterSession::on_outcome(uint32_t slot, Position position, bool saved) {
@@ -126,6 +129,20 @@ void WriterSession::on_tick(MachineTime now) {
   const bool has_news = receipt_.received > confirmed_ || !receipt_.unsaved.empty() ||
                         receipt_.saving != wants_more() || receipt_.draining != store_.draining();
   if (has_news && now - last_receipt_ > kReceiptInterval) send_receipt();
+  link_.read_every(can_wait_for_commit(now) ? Store::kCommitInterval : 0ns);
+}
+
+// Frames usually arrive long before a live output asks for them. Reading them all at once, just before the commit,
+// costs much less than reading each as it comes.
+bool WriterSession::can_wait_for_commit(MachineTime now) const {
+  if (!from_agent_) return false;
+  bool flowing = false;
+  for (const auto& [number, slot] : slots_) {
+    if (slot.flowing_until < now) continue;
+    if (slot.camera->awaited()) return false;
+    flowing = true;
+  }
+  return flowing;
 }
 
 bool WriterSession::wants_more() const { return from_agent_ ? store_.saving() : store_.disk_has_room_for_repair(); }

@@ -22,6 +22,11 @@ class WriterSession : public Session, private Store::Writer {
   Result<> on_message(Message& message) override;
 
  private:
+  struct Slot {
+    StoredCamera* camera = nullptr;
+    MachineTime flowing_until;
+  };
+
   void on_outcome(uint32_t slot, Position position, bool saved) override;
   void on_commit() override;
   void on_tick(MachineTime now) override;
@@ -33,7 +38,8 @@ class WriterSession : public Session, private Store::Writer {
   Result<> handle(const Survey& survey, Bytes& payload);
   static Result<> handle(const Heartbeat& /*heartbeat*/, Bytes& /*payload*/) { return {}; }
 
-  Result<StoredCamera*> camera_in(uint32_t slot) const;
+  Result<Slot*> find_slot(uint32_t number);
+  bool can_wait_for_commit(MachineTime now) const;
   void set_state(StoredCamera& camera, AgentState state) const;
   void set_silent(bool silent);
   bool wants_more() const;
@@ -45,7 +51,7 @@ class WriterSession : public Session, private Store::Writer {
   bool from_agent_;
   Plausible plausible_;
   NameClaim::Claimant claimant_;
-  std::map<uint32_t, StoredCamera*> slots_;
+  std::map<uint32_t, Slot> slots_;
   Receipt receipt_;
   uint64_t confirmed_ = 0;
   uint64_t received_at_last_tick_ = 0;

@@ -19,6 +19,7 @@ class Connection::Handle final : public Link {
     if (!end_.gone) end_.peer->incoming.write(type, body, std::move(payload));
   }
   size_t queued_bytes() const override { return end_.peer->incoming.queued_bytes(); }
+  void read_every(Duration period) override { end_.read_period = period; }
   const Identity& peer() const override {
     static const Identity unknown;
     return end_.peer->process != nullptr ? end_.peer->process->identity() : unknown;
@@ -41,6 +42,9 @@ void Connection::End::on_readable() {
     peer->incoming.close();  // the reset
   } else if (process->state() == RunState::paused) {
     if (!wake.scheduled()) wake.schedule(connection.world_.now());
+  } else if (read_period > Duration::zero()) {
+    const TrueTime before_timers = process->computer().clock.when(next_multiple(process->now(), read_period)) - 1us;
+    if (!wake.scheduled()) wake.schedule(std::max(before_timers, connection.world_.now()));
   } else {
     deliver();
   }

@@ -31,6 +31,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     Process* process = nullptr;
     Link::Handler* handler = nullptr;
     bool gone = false;
+    Duration read_period{};
     Stream incoming;
     MethodEvent<End, &End::deliver> wake;
   };

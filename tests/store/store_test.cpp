@@ -145,6 +145,20 @@ TEST_F(StoreTest, ForgetsCorruptRecordsAfterARestart) {
   EXPECT_EQ(readable().ranges(), claimed.ranges());
 }
 
+TEST_F(StoreTest, ADamagedRecordDoesNotHideItsRepairedCopyAfterARestart) {
+  put(200, 20'000);
+  world_.run_for(1s);
+  drive_.corrupt();
+  restart();
+  ASSERT_LT(readable().size(), 200);
+  next_index_ = 0;
+  put(200, 20'000);
+  world_.run_for(1s);
+  restart();
+  EXPECT_EQ(readable().size(), 200);
+  EXPECT_EQ(camera_->saved.size(), 200);
+}
+
 TEST_F(StoreTest, AFullDiskConfirmsNothingButStillOffersTheFrames) {
   drive_.full = true;
   put(10);
