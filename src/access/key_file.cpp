@@ -45,7 +45,7 @@ std::optional<Key> Key::parse(const std::string& text) {
 Result<Key> Key::load(const std::filesystem::path& file) {
   return read_private_file(file).and_then([&](const std::string& text) -> Result<Key> {
     if (auto key = parse(text)) return *key;
-    return failure("{} is not a key file; make one with `framealign key issue`", file.string());
+    return failure("{} is not a key file, or was edited; make one with `framealign key issue`", file.string());
   });
 }
 

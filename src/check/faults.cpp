@@ -72,13 +72,15 @@ Spans with_fewer_members(const RunInfo& run, uint32_t enough) {
 Spans without_a_majority(const RunInfo& run, const SpansByNode& down) {
   const uint32_t seats = seats_for(run.nodes);
   const Spans short_of_voters = with_fewer_members(run, (seats / 2) + 2);
-  const bool first_seat_left = std::ranges::any_of(run.events, [](const EventInfo& info) {
-    return info.event.kind == EventKind::drain_node && info.event.target.first == 0;
-  });
+  const auto first_seat_left_by = [&](TrueTime time) {
+    return std::ranges::any_of(run.events, [&](const EventInfo& info) {
+      return info.event.kind == EventKind::drain_node && info.event.target.first == 0 && info.from <= time;
+    });
+  };
   Spans result;
   for (const auto& [node, spans] : down) {
     for (const Span& span : spans.all()) {
-      if (seats == 1 ? node == 0 || first_seat_left : short_of_voters.overlaps({span.from, span.from}))
+      if (seats == 1 ? node == 0 || first_seat_left_by(span.until) : short_of_voters.overlaps({span.from, span.from}))
         result.add({span.from, later_by(span.until, kClusterRecovery)});
     }
   }

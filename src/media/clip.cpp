@@ -143,7 +143,9 @@ Result<> clip(const Selection& selection, const Destination& to, const ClipTimes
   options.start = bounds->start;
   options.patience = times.patience;
   return Feed::open(selection, options).and_then([&](const std::unique_ptr<Feed>& feed) {
-    return Clipper(selection, *feed, to, *bounds).run(times.patience);
+    Result<> clipped = Clipper(selection, *feed, to, *bounds).run(times.patience);
+    feed->output().close();  // or `framealign finish` would take it for a recorder that stopped early
+    return clipped;
   });
 }
 

@@ -16,6 +16,7 @@ constexpr size_t kMinPassphrase = 10;  // SRT's own limits
 constexpr size_t kMaxPassphrase = 79;
 constexpr int kDatagramBytes = 7 * 188;
 constexpr int kSocketBufferBytes = 8 << 20;  // a keyframe comes as one burst; the system caps this
+constexpr int kLeastReceiveBufferBytes = 2 << 20;
 
 Result<> locate(Endpoint& endpoint, std::string_view host_and_port) {
   const Result<Address> address = Address::parse(host_and_port);
@@ -88,11 +89,18 @@ Result<Owned<AVIOContext>> Endpoint::open(int direction, const KeepWaiting& keep
   return check(code, "open " + url()).map([&] { return Owned<AVIOContext>(io); });
 }
 
-Result<Descriptor> listen_udp(const Address& numeric) try {
+Result<Descriptor> listen_udp(const Address& numeric, Host& host) try {
   const asio::ip::udp::endpoint at(asio::ip::make_address(numeric.host), numeric.port);
   asio::io_context context;
   asio::ip::udp::socket socket(context, at);
   socket.set_option(asio::socket_base::receive_buffer_size(kSocketBufferBytes));
+  asio::socket_base::receive_buffer_size granted;
+  socket.get_option(granted);
+  if (granted.value() < kLeastReceiveBufferBytes) {
+    host.log(Severity::warning,
+             fmt::format("{} can hold only {} KB, so keyframes may be lost; run `sysctl net.core.rmem_max={}`",
+                         numeric.text(), granted.value() >> 10, kSocketBufferBytes));
+  }
   if (at.address().is_multicast()) socket.set_option(asio::ip::multicast::join_group(at.address()));
   return Descriptor(socket.release());
 } catch (const std::system_error& error) {

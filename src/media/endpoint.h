@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "core/address.h"
+#include "core/host.h"
 #include "files/descriptor.h"
 #include "media/libav.h"
 
@@ -36,6 +37,7 @@ struct Endpoint {
   Result<Owned<AVIOContext>> open(int direction, const KeepWaiting& keep_waiting) const;
 };
 
-Result<Descriptor> listen_udp(const Address& numeric);  // joins the group, if it is a multicast address
+// Joins the group, if it is a multicast address. It warns through `host` if a keyframe may not fit the socket.
+Result<Descriptor> listen_udp(const Address& numeric, Host& host);
 
 }  // namespace framealign::media

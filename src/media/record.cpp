@@ -95,7 +95,8 @@ class Recorder {
     }
     return checkpoint(true).and_then([this] { return sync_folder_of(to_.folder / kStateFile); }).and_then([this] {
       warn_of_absent_cameras();
-      return check_reached_the_end();
+      // One that is not closed shows in `framealign finish` as having stopped early.
+      return check_reached_the_end().map([this] { feed_.output().close(); });
     });
   }
 

@@ -112,10 +112,10 @@ class RtpInput final : public Input {
 Result<std::unique_ptr<Input>> open_rtp(const Endpoint& from, Codec codec, bool expect_reports, Host& host,
                                         KeepWaiting keep_waiting) {
   if (from.address.port == UINT16_MAX) return failure("RTP needs the next port up for its sender reports");
-  Result<Descriptor> media = listen_udp(from.address);
+  Result<Descriptor> media = listen_udp(from.address, host);
   if (!media) return tl::unexpected(media.error());
   const Address reports{from.address.host, static_cast<uint16_t>(from.address.port + 1)};
-  return listen_udp(reports).map([&](Descriptor&& control) -> std::unique_ptr<Input> {
+  return listen_udp(reports, host).map([&](Descriptor&& control) -> std::unique_ptr<Input> {
     return std::make_unique<RtpInput>(std::move(*media), std::move(control), codec, expect_reports, host,
                                       std::move(keep_waiting));
   });

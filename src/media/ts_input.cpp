@@ -171,8 +171,8 @@ class TsInput final : public Input {
   Result<> read_outcome_;
 };
 
-Result<Descriptor> open_descriptor(const Endpoint& from) {
-  if (from.kind == Endpoint::Kind::udp) return listen_udp(from.address);
+Result<Descriptor> open_descriptor(const Endpoint& from, Host& host) {
+  if (from.kind == Endpoint::Kind::udp) return listen_udp(from.address, host);
   if (from.kind == Endpoint::Kind::srt) return Descriptor();
   if (from.path.empty()) return Descriptor(::dup(STDIN_FILENO));
   // A named pipe that we also hold open for writing never ends, so its encoder can restart.
@@ -183,7 +183,7 @@ Result<Descriptor> open_descriptor(const Endpoint& from) {
 }  // namespace
 
 Result<std::unique_ptr<Input>> open_transport_stream(const Endpoint& from, Host& host, KeepWaiting keep_waiting) {
-  return open_descriptor(from).map([&](Descriptor&& descriptor) -> std::unique_ptr<Input> {
+  return open_descriptor(from, host).map([&](Descriptor&& descriptor) -> std::unique_ptr<Input> {
     return std::make_unique<TsInput>(from, std::move(descriptor), host, std::move(keep_waiting));
   });
 }

@@ -205,6 +205,10 @@ class FilesTest(unittest.TestCase):
         self.assertEqual(studio.shell("exec framealign clip --to clip --last-s 1 cam", spy).wait(PATIENCE), 0)
         self.assertEqual(synced(), [".", "clip/cam.mp4", "clip", "clip/gaps.csv", "clip"])
 
+        studio.ingests["cam"].terminate()
+        self.assertEqual(re.findall(r"Recorder (\w+) stopped early", cluster.run("finish").stdout), ["record"])
+        self.assertEqual([output["gaps"] for output in cluster.status()["outputs"] if output["name"] == "clip"], [[]])
+
 
 if __name__ == "__main__":
     unittest.main()
