@@ -34,10 +34,15 @@ class Alarm {
   MachineTime when_ = MachineTime::max();
 };
 
+std::unique_ptr<Schedule> make_schedule(const Schedule::Parts& parts, const Neighbours* neighbours) {
+  if (parts.options.mode == OutputMode::complete) return Schedule::complete(parts);
+  return neighbours != nullptr ? Schedule::live_in_node(parts, *neighbours) : Schedule::live(parts);
+}
+
 class Barrier final : public Output, private Feeds::Observer {
  public:
   Barrier(Host& host, OutputOptions options, std::unique_ptr<ClusterClock> clock, NodeTime node_time,
-          std::function<void()> on_ready)
+          const Neighbours* neighbours, std::function<void()> on_ready)
       : host_(host),
         options_(std::move(options)),
         hello_{.name = options_.name, .instance = host.random()},
@@ -49,8 +54,7 @@ class Barrier final : public Output, private Feeds::Observer {
                .keep_unaligned = options_.keep_unaligned},
         delay_(options_.delay),
         feeds_(host, hello_, follower_.view(), rules_, options_.both_holders, *this),
-        schedule_((options_.mode == OutputMode::live ? Schedule::live : Schedule::complete)(
-            {options_, follower_.view(), feeds_, rules_, delay_})),
+        schedule_(make_schedule({options_, follower_.view(), feeds_, rules_, delay_}, neighbours)),
         ready_(host, std::move(on_ready)),
         fetch_(host, [this] { with_time([this](const Now& now) { fetch_missing(now); }); }),
         tick_(host, [this] { tick(); }) {
@@ -81,7 +85,7 @@ class Barrier final : public Output, private Feeds::Observer {
     for (Feed* feed : feeds_.active()) {
       const bool blind_to_its_debts = feed->track.has_closed_window() && feed->supply.blind(now->machine);
       if (!feed->track.seal(group_, feed->supply.newest_run(), blind_to_its_debts)) continue;
-      (feed->supply.blind(now->machine) ? group_.blind : group_.late).push_back(&feed->track.camera());
+      (schedule_->blind(*feed, now->machine) ? group_.blind : group_.late).push_back(&feed->track.camera());
     }
     finish_group();
     if (schedule_->wants_more_credit(*now)) advance(*now);
@@ -138,6 +142,11 @@ class Barrier final : public Output, private Feeds::Observer {
     std::string problem = follower_.problem();
     if (problem.empty()) problem = feeds_.problem();
     return problem.empty() && !now() ? "the cluster has no timebase yet; a majority of its seats must be up" : problem;
+  }
+
+  bool blind() const override {
+    const MachineTime now = host_.now();
+    return std::ranges::any_of(feeds_.active(), [&](const Feed* feed) { return schedule_->blind(*feed, now); });
   }
 
  private:
@@ -341,14 +350,15 @@ Result<std::unique_ptr<Output>> opened(std::unique_ptr<Barrier> barrier) {
 Result<std::unique_ptr<Output>> start_barrier(Host& host, const OutputOptions& options,
                                               std::function<void()> on_ready) {
   return ClusterClock::start(host, options.clock).and_then([&](std::unique_ptr<ClusterClock> clock) {
-    return opened(std::make_unique<Barrier>(host, options, std::move(clock), nullptr, std::move(on_ready)));
+    return opened(std::make_unique<Barrier>(host, options, std::move(clock), nullptr, nullptr, std::move(on_ready)));
   });
 }
 
 Result<std::unique_ptr<Output>> start_barrier_in_node(Host& host, const OutputOptions& options, const View& view,
-                                                      NodeTime time, std::function<void()> on_ready) {
+                                                      NodeTime time, const Neighbours& neighbours,
+                                                      std::function<void()> on_ready) {
   return check_options(options).and_then([&] {
-    auto barrier = std::make_unique<Barrier>(host, options, nullptr, std::move(time), std::move(on_ready));
+    auto barrier = std::make_unique<Barrier>(host, options, nullptr, std::move(time), &neighbours, std::move(on_ready));
     barrier->start_from(view);
     return opened(std::move(barrier));
   });

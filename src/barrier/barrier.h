@@ -1,5 +1,6 @@
 #pragma once
 
+#include "barrier/neighbours.h"
 #include "barrier/output.h"
 
 namespace framealign {
@@ -10,7 +11,8 @@ Result<std::unique_ptr<Output>> start_barrier(Host& host, const OutputOptions& o
 // The same inside a node, which already has a view and knows the time.
 using NodeTime = std::function<std::optional<ClockReading>()>;
 Result<std::unique_ptr<Output>> start_barrier_in_node(Host& host, const OutputOptions& options, const View& view,
-                                                      NodeTime time, std::function<void()> on_ready);
+                                                      NodeTime time, const Neighbours& neighbours,
+                                                      std::function<void()> on_ready);
 
 Result<> check_options(const OutputOptions& options);
 

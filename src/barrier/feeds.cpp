@@ -67,18 +67,19 @@ void Feeds::place(Feed& feed) {
   const std::vector<const Member*> ranked = rank_members(view_, camera);
   const size_t wanted = feed.wide_until ? ranked.size() : candidates_for(view_, camera).size() + newcomers_;
   std::vector<ReaderLink*> stores;
-  std::vector<size_t> usual_holders;
+  std::vector<std::pair<uint64_t, size_t>> usual_holders;  // the distance to each, and its place in `stores`
   for (size_t rank = 0; rank < ranked.size(); ++rank) {
     const Member& member = *ranked[rank];
     const auto known = stores_.find(member.name);
     if (rank >= wanted && (known == stores_.end() || !still_needed(feed, known->second))) continue;
-    if (member.state == MemberState::up && usual_holders.size() < kCopies) usual_holders.push_back(stores.size());
+    if (member.state == MemberState::up && usual_holders.size() < kCopies) {
+      // Outputs take turns between a camera's two holders, so a popular camera does not fill one node's link.
+      const uint64_t turn = (hash_of(bytes_of(camera), hello_.instance) + usual_holders.size()) % kCopies;
+      usual_holders.emplace_back(distance_to_ ? distance_to_(member) : turn, stores.size());
+    }
     stores.push_back(&link_to(member));
   }
-  // Outputs take turns between a camera's two holders, so a popular camera does not fill one node's link.
-  if (!usual_holders.empty()) {
-    std::swap(stores.front(), stores[usual_holders[hash_of(bytes_of(camera), hello_.instance) % usual_holders.size()]]);
-  }
+  if (!usual_holders.empty()) std::swap(stores.front(), stores[std::ranges::min(usual_holders).second]);
   feed.supply.place(stores);
 }
 

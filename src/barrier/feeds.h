@@ -39,6 +39,7 @@ class Feeds : private ReaderLink::Observer {
 
   Feeds(Host& host, Hello hello, const View& view, const ReleaseRules& rules, bool both_holders, Observer& observer);
 
+  void prefer_nearest(std::function<uint64_t(const Member&)> distance_to) { distance_to_ = std::move(distance_to); }
   Feed* find(const std::string& camera);
   Feed& add(TrackState state);
   void activate(Feed& feed);  // after its track is subscribed
@@ -76,6 +77,7 @@ class Feeds : private ReaderLink::Observer {
   const ReleaseRules& rules_;
   bool both_holders_;
   Observer& observer_;
+  std::function<uint64_t(const Member&)> distance_to_;
   std::vector<Member> members_;
   std::optional<MachineTime> keep_holders_until_;
   size_t newcomers_ = 0;  // until then, a camera that is added looks this much further down its ranking

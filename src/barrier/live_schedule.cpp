@@ -64,9 +64,9 @@ class LiveSchedule final : public Schedule {
     }
     parts_.rules.oldest_in_time = parts_.delay;
     const Now& now = time_to_seal_by(present);
-    const ClusterTime latest_due = now.cluster.estimate - parts_.delay;
+    const ClusterTime latest_due = now.cluster.estimate - parts_.delay + present.lead;
     const ClusterTime instant = next_instant(latest_due);
-    if (instant > latest_due) return {.retry = now.when(instant + parts_.delay)};
+    if (instant > latest_due) return {.retry = now.when(instant + parts_.delay - present.lead)};
 
     const ClusterTime too_old = too_old_at(now.cluster);
     if (instant > too_old) {

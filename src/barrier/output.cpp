@@ -11,6 +11,9 @@ Result<> check_options(const OutputOptions& options) {
   if (options.delay < kMinDelay || options.delay > kMaxDelay) {
     return failure("the delay must be from {:.0f} to {:.0f} ms", to_ms(kMinDelay), to_ms(kMaxDelay));
   }
+  if (options.lead < Duration{} || options.lead > kMaxGroupLead) {
+    return failure("the lead must be from 0 to {:.0f} ms", to_ms(kMaxGroupLead));
+  }
   if (options.rewind < Duration{} || options.rewind > 24h * 365 ||
       !plausible_time(options.start.value_or(ClusterTime{}))) {
     return failure("the starting point is out of range");

@@ -14,6 +14,10 @@
 
 namespace framealign {
 
+// A node may seal a group this early, and still has time to fetch a frame that the source does not bring.
+inline constexpr Duration kMaxGroupLead = 50ms;
+static_assert(kMaxGroupLead < kFetchBeforeDue);
+
 enum class OutputMode : uint8_t {
   live = 0,      // the deadline wins
   complete = 1,  // waits for every saved frame
@@ -33,9 +37,10 @@ struct OutputOptions {
   bool instant_picture = false;  // implies decode_order
   bool keep_unaligned = false;   // complete only
   bool both_holders = false;     // have both holders send every frame, at twice the traffic
-  // Have a node assemble the groups, for a machine that can keep only one TCP connection. It costs the cluster a second
-  // pass over the bytes, and a node's failure holds the picture for a moment.
+  // Have a node assemble the groups, for a machine that cannot keep a link to every node.
   bool through_node = false;
+  bool standby = true;            // through_node: keep an idle link to a second node
+  Duration lead = kMaxGroupLead;  // through_node: get groups this long before they are due, and hold them
   // From Output::cursor(). It replaces `cameras`, `delay` and the starting point.
   std::vector<std::byte> cursor;
   ClockOptions clock{.coarse = true};
@@ -64,6 +69,7 @@ class Output {
   virtual std::optional<ClockReading> now() const = 0;
   virtual const View& view() const = 0;
   virtual std::string problem() const = 0;  // empty, or why no node can be used, such as a refused key
+  virtual bool blind() const = 0;           // to some camera: its stores cannot be heard
 };
 
 }  // namespace framealign

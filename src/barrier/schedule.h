@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "barrier/feeds.h"
+#include "barrier/neighbours.h"
 #include "barrier/output.h"
 
 namespace framealign {
@@ -12,6 +13,7 @@ namespace framealign {
 struct Now {
   MachineTime machine;
   ClockReading cluster;
+  Duration lead{};  // a live group may be sealed this long before it is due
 
   MachineTime when(ClusterTime time) const { return machine + (time - cluster.estimate); }
 };
@@ -43,6 +45,7 @@ class Schedule {
   };
 
   static std::unique_ptr<Schedule> live(const Parts& parts);
+  static std::unique_ptr<Schedule> live_in_node(const Parts& parts, const Neighbours& neighbours);
   static std::unique_ptr<Schedule> complete(const Parts& parts);
   virtual ~Schedule() = default;
 
@@ -59,6 +62,7 @@ class Schedule {
   // When next() could first give a group because of this entry.
   virtual std::optional<MachineTime> ready_time(const EntryHeader& header, const Now& now) const = 0;
   virtual Next next(const Now& now) = 0;
+  virtual bool blind(const Feed& feed, MachineTime now) const { return feed.supply.blind(now); }
 };
 
 }  // namespace framealign

@@ -7,6 +7,7 @@
 #include "node/conduct_session.h"
 #include "node/connection.h"
 #include "node/control_session.h"
+#include "node/trunk_session.h"
 #include "node/watch_session.h"
 #include "store/reader_session.h"
 #include "store/repair.h"
@@ -36,8 +37,8 @@ class ClusterNode final : public Node, private Connection::Owner {
     return Conductor::start(host_, conducting, [this](const View& view) { on_view(view); })
         .and_then([this](std::unique_ptr<Conductor> conductor) {
           conductor_ = std::move(conductor);
-          view_ = conductor_->view();
-          return host_.listen(options_.listen, [this](std::unique_ptr<Link> link) { return accept(std::move(link)); });
+          on_view(conductor_->view());
+          return host_.listen(options_.listen, accept_);
         })
         .map([this](std::unique_ptr<Listener> listener) { listener_ = std::move(listener); });
   }
@@ -96,6 +97,7 @@ class ClusterNode final : public Node, private Connection::Owner {
 
   void on_view(const View& view) {
     view_ = view;
+    routes_.follow(view);
     const std::vector<std::byte> encoded = wire::encode(view);
     for (const auto& [id, session] : control_sessions_) session->offer_view(encoded);
   }
@@ -116,6 +118,7 @@ class ClusterNode final : public Node, private Connection::Owner {
         return {};
       case Purpose::conduct:
       case Purpose::repair:
+      case Purpose::trunk:
         if (!peer.may(Action::act_as_node)) return failure("this key may not act as a node");
         break;
       case Purpose::publish:
@@ -138,9 +141,8 @@ class ClusterNode final : public Node, private Connection::Owner {
       if (hello.purpose == Purpose::conduct) return std::make_unique<ConductSession>(*conductor_, link, hello);
       wire::send(link, Welcome{options_.name});
       if (hello.purpose == Purpose::read) return std::make_unique<ReaderSession>(host_, store_, link);
-      if (hello.purpose == Purpose::watch) {
-        return std::make_unique<WatchSession>(host_, link, hello.name, view_, [this] { return conductor_->now(); });
-      }
+      if (hello.purpose == Purpose::watch) return std::make_unique<WatchSession>(host_, link, hello, watching_);
+      if (hello.purpose == Purpose::trunk) return std::make_unique<TrunkSession>(host_, link, accept_);
       if (hello.purpose == Purpose::control) {
         auto session = std::make_unique<ControlSession>(*this, *conductor_, board_, link, hello.instance);
         control_sessions_[connection.id()] = session.get();
@@ -201,6 +203,9 @@ class ClusterNode final : public Node, private Connection::Owner {
   std::optional<Repair> repair_;  // once the store has recovered
   ReportBoard board_{host_};
   std::map<uint64_t, ControlSession*> control_sessions_;
+  Listener::Accept accept_ = [this](std::unique_ptr<Link> link) { return accept(std::move(link)); };
+  Routes routes_{host_, options_.name, accept_};
+  WatchSession::Shared watching_{view_, [this] { return conductor_->now(); }, routes_};
   std::unique_ptr<Conductor> conductor_;
   uint64_t last_connection_ = 0;
   std::map<uint64_t, Connection> connections_;

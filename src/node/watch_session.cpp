@@ -6,6 +6,7 @@ namespace framealign {
 namespace {
 
 constexpr Duration kForever = 24h;
+constexpr int kBlindChecks = 2;  // a barrier that has only just started is blind too
 constexpr size_t kMaxQueuedBytes = size_t{32} << 20;
 
 std::vector<std::string> names_of(const std::vector<const Camera*>& cameras) {
@@ -27,23 +28,32 @@ Result<std::vector<std::string>> cameras_of(const Watch& request) {
 
 }  // namespace
 
-WatchSession::WatchSession(Host& host, Link& link, std::string client_name, const View& view, NodeTime time)
+WatchSession::WatchSession(Host& host, Link& link, const Hello& hello, Shared& node)
     : host_(host),
       link_(link),
-      options_{.name = std::move(client_name)},
-      view_(view),
-      time_(std::move(time)),
+      node_(node),
+      instance_(hello.instance),
+      options_{.name = hello.name},
+      attention_(node.routes.attention()),
       heartbeat_(host.make_timer([this] { send_heartbeat(); })) {}
 
 Result<> WatchSession::on_message(Message& message) {
-  return wire::dispatch<Ready, Heartbeat, Watch, ChangeCameras, Lookup>(message, [this]<class T>(const T& request) {
-    constexpr bool kNeedsOutput = !std::is_same_v<T, Watch> && !std::is_same_v<T, Heartbeat>;
-    return kNeedsOutput && !output_ ? failure("send a Watch first") : handle(request);
-  });
+  return wire::dispatch<Ready, Heartbeat, Watch, Rest, ChangeCameras, Lookup>(
+      message, [this]<class T>(const T& request) {
+        constexpr bool kNeedsOutput = !std::is_same_v<T, Watch> && !std::is_same_v<T, Heartbeat>;
+        return kNeedsOutput && !output_ ? failure("send a Watch first") : handle(request);
+      });
 }
 
 Result<> WatchSession::check() {
-  if (output_) send_groups();
+  if (!output_) return {};
+  send_groups();
+  // A live client reads this in its seals. A complete one gets none, and in the end would be told that frames are lost.
+  blind_checks_ = options_.mode == OutputMode::complete && output_->blind() ? blind_checks_ + 1 : 0;
+  if (blind_checks_ >= kBlindChecks && node_.referrals.may_refer(instance_, host_.now())) {
+    host_.count("plain_client_referred");
+    return failure("this node cannot hear some camera's stores; try another");
+  }
   return {};
 }
 
@@ -58,7 +68,7 @@ Result<> WatchSession::check_access(const std::vector<std::string>& cameras) con
 Result<> WatchSession::handle(const Watch& request) {
   const ByteView cursor = bytes_of(request.cursor);
   options_.nodes.clear();
-  for (const Member& member : view_.members) options_.nodes.push_back(member.address);
+  for (const Member& member : node_.view.members) options_.nodes.push_back(member.address);
   options_.cameras = request.cameras;
   options_.mode = request.complete ? OutputMode::complete : OutputMode::live;
   options_.delay = request.delay;
@@ -70,13 +80,29 @@ Result<> WatchSession::handle(const Watch& request) {
   options_.instant_picture = request.instant_picture;
   options_.keep_unaligned = request.keep_unaligned;
   options_.cursor.assign(cursor.begin(), cursor.end());
+  options_.lead = Duration(static_cast<int64_t>(request.lead_ns.value));
   attempt_ = request.attempt;
+  blind_checks_ = 0;
   ready_times_.clear();
-  open_lookups_ = 0;
   return cameras_of(request)
       .and_then([this](const std::vector<std::string>& cameras) { return check_access(cameras); })
-      .and_then([this] { return start_barrier_in_node(host_, options_, view_, time_, [this] { send_groups(); }); })
-      .map([this](std::unique_ptr<Output> output) { output_ = std::move(output); });
+      .and_then([this] {
+        return start_barrier_in_node(node_.routes.host_for(options_.mode), options_, node_.view, node_.time,
+                                     node_.routes, [this] { send_groups(); });
+      })
+      .map([this](std::unique_ptr<Output> output) {
+        output_ = std::move(output);
+        for (auto open = open_lookups_.begin(); open != open_lookups_.end(); ++open) look_up(open);
+        heartbeat_->set(host_.now() + kWatchHeartbeatInterval);
+      });
+}
+
+Result<> WatchSession::handle(const Rest& /*request*/) {
+  output_.reset();
+  ready_times_.clear();
+  open_lookups_.clear();
+  heartbeat_->cancel();
+  return {};
 }
 
 Result<> WatchSession::handle(const ChangeCameras& request) {
@@ -96,14 +122,17 @@ Result<> WatchSession::handle(const Ready& /*ready*/) {
 }
 
 Result<> WatchSession::handle(const Lookup& request) {
-  if (open_lookups_ >= kMaxOpenLookups) return failure("a link has at most {} open lookups", kMaxOpenLookups);
-  ++open_lookups_;
-  output_->fetch(request.camera, request.run, request.seq, [this, ticket = request.ticket](Result<Frame> frame) {
-    --open_lookups_;
-    wire::send(link_, Found{ticket, frame.has_value(), frame ? frame->header : EntryHeader{}},
-               frame ? frame->payload : Bytes());
-  });
+  if (open_lookups_.size() >= kMaxOpenLookups) return failure("a link has at most {} open lookups", kMaxOpenLookups);
+  look_up(open_lookups_.insert(open_lookups_.end(), request));
   return {};
+}
+
+void WatchSession::look_up(std::list<Lookup>::iterator request) {
+  output_->fetch(request->camera, request->run, request->seq, [this, request](Result<Frame> frame) {
+    wire::send(link_, Found{request->ticket, frame.has_value(), frame ? frame->header : EntryHeader{}},
+               frame ? frame->payload : Bytes());
+    open_lookups_.erase(request);
+  });
 }
 
 Result<> WatchSession::handle(const Heartbeat& heartbeat) {
@@ -119,7 +148,8 @@ void WatchSession::pass_on_view() {
 
 void WatchSession::send_heartbeat() {
   if (options_.mode != OutputMode::live) return;
-  if (time_() && link_.queued_bytes() == 0) wire::send(link_, Heartbeat{});
+  // With no Ready in hand, the client may be unable to get through. Silence tells it so.
+  if (node_.time() && !ready_times_.empty() && link_.queued_bytes() == 0) wire::send(link_, Heartbeat{});
   heartbeat_->set(host_.now() + kWatchHeartbeatInterval);
 }
 

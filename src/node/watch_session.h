@@ -1,10 +1,13 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <memory>
 
 #include "barrier/barrier.h"
 #include "cluster/session.h"
+#include "node/referrals.h"
+#include "node/routes.h"
 #include "wire/group_messages.h"
 #include "wire/store_messages.h"
 
@@ -13,19 +16,29 @@ namespace framealign {
 // Runs a barrier for a plain client, and sends it the groups.
 class WatchSession : public Session {
  public:
-  WatchSession(Host& host, Link& link, std::string client_name, const View& view, NodeTime time);
+  // What a node's plain clients share.
+  struct Shared {
+    const View& view;
+    NodeTime time;
+    Routes& routes;
+    Referrals referrals;
+  };
+
+  WatchSession(Host& host, Link& link, const Hello& hello, Shared& node);
 
   Result<> on_message(Message& message) override;
   Result<> check() override;
 
  private:
   Result<> handle(const Watch& request);
+  Result<> handle(const Rest& request);
   Result<> handle(const ChangeCameras& request);
   Result<> handle(const Ready& ready);
   Result<> handle(const Lookup& request);
   Result<> handle(const Heartbeat& heartbeat);
 
   Result<> check_access(const std::vector<std::string>& cameras) const;
+  void look_up(std::list<Lookup>::iterator request);
   void send_groups();
   void send(const Group& group, const ClockReading& now);
   void pass_on_view();
@@ -33,13 +46,15 @@ class WatchSession : public Session {
 
   Host& host_;
   Link& link_;
+  Shared& node_;
+  uint64_t instance_;
   OutputOptions options_;
   uint32_t attempt_ = 0;
   std::deque<MachineTime> ready_times_;
-  size_t open_lookups_ = 0;
+  std::list<Lookup> open_lookups_;
   View passed_on_;
-  const View& view_;
-  NodeTime time_;
+  int blind_checks_ = 0;
+  std::shared_ptr<const void> attention_;
   std::unique_ptr<Output> output_;
   std::unique_ptr<Timer> heartbeat_;
 };

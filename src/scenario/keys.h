@@ -69,6 +69,7 @@ void list(Keys& keys, OutputBlock& block) {
   keys.read("repick_every_s", block.repick_every_s, kLeastInterval, kMaxSeconds);
   keys.read("both_holders", block.both_holders);
   keys.read("through_node", block.through_node);
+  keys.read("one_link", block.one_link);
 }
 
 // `event.kind` must be set: it decides which keys there are.

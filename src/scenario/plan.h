@@ -72,6 +72,7 @@ struct OutputPlan {
   std::optional<Duration> repick_every;
   bool both_holders = false;
   bool through_node = false;
+  bool one_link = false;
   bool restarts = false;  // an event kills it and starts it again, so it must report its cursor
 };
 

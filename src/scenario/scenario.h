@@ -64,6 +64,7 @@ struct OutputBlock {
   std::optional<NumberRange> repick_every_s;
   bool both_holders = false;
   bool through_node = false;
+  bool one_link = false;
   bool operator==(const OutputBlock&) const = default;
 };
 

@@ -25,8 +25,15 @@ struct Watch {
   bool instant_picture = false;
   bool keep_unaligned = false;
   std::string cursor;
+  wire::Appended lead_ns;
   FRAMEALIGN_FIELDS(attempt, cameras, complete, delay, auto_delay, rewind, start, patience, decode_order,
-                    instant_picture, keep_unaligned, cursor)
+                    instant_picture, keep_unaligned, cursor, lead_ns)
+};
+
+// Ends the subscription, and keeps the link.
+struct Rest {
+  static constexpr auto kType = MessageType::rest;
+  FRAMEALIGN_FIELDS()
 };
 
 struct ChangeCameras {
@@ -42,8 +49,8 @@ struct Ready {
   FRAMEALIGN_FIELDS()
 };
 inline constexpr size_t kMaxReady = 64;
-// A live client is sent a group or a Heartbeat at least this often, so it can soon tell that its node has died.
-inline constexpr Duration kWatchHeartbeatInterval = 15ms;
+// A live client that is owed a group hears something this often, so it can soon tell that its node has died.
+inline constexpr Duration kWatchHeartbeatInterval = 10ms;
 
 enum class FrameUse : uint8_t { member = 0, to_decode = 1, unaligned = 2 };
 

@@ -43,6 +43,7 @@ enum class MessageType : uint8_t {
   group_frame = 50,
   group_seal = 51,
   ready = 52,
+  rest = 53,
   // An encoder and its agent (encoder_messages.h).
   open_camera = 64,
   anchor = 65,
@@ -61,9 +62,22 @@ enum class MessageType : uint8_t {
   command = 85,
   command_done = 86,
   // 96 to 111 are for links between conductors.
+  // Many links over one (trunk_messages.h).
+  carried = 112,
+  channel_closed = 113,
+  pulse = 114,
 };
 
-enum class Purpose : uint8_t { publish = 1, read = 2, repair = 3, watch = 4, control = 5, encode = 6, conduct = 7 };
+enum class Purpose : uint8_t {
+  publish = 1,
+  read = 2,
+  repair = 3,
+  watch = 4,
+  control = 5,
+  encode = 6,
+  conduct = 7,
+  trunk = 8
+};
 
 // The first message on every link.
 struct Hello {

@@ -80,6 +80,7 @@ class RolesTest : public ::testing::TestWithParam<Role> {
         {"look up", ask<Found>(client, Purpose::read, Lookup{.camera = camera}).has_value()},
         {"report as an output", ask<Heartbeat>(client, Purpose::control, OutputReport{.name = "o"}).has_value()},
         {"repair", ask<Holdings>(client, Purpose::repair, Survey{{camera}}).has_value()},
+        {"trunk", ask<Heartbeat>(client, Purpose::trunk, Heartbeat{}).has_value()},
         {"conduct", ask<View>(client, Purpose::conduct, Heartbeat{}).has_value()},
         {"status", ask<NodeReport>(client, Purpose::control, StatusRequest{}).has_value()},
         {"command", ask<CommandDone>(client, Purpose::control, Command{kHarmlessCommand}).has_value()},
@@ -103,7 +104,8 @@ class RolesTest : public ::testing::TestWithParam<Role> {
 
 TEST_P(RolesTest, AValidKeyDoesWhatItsRoleAllowsAndNoMore) {
   const std::map<Role, Deeds> expected{
-      {Role::node, {"time", "watch", "look up", "report as an output", "repair", "conduct", "status", "revoke"}},
+      {Role::node,
+       {"time", "watch", "look up", "report as an output", "repair", "trunk", "conduct", "status", "revoke"}},
       {Role::agent, {"time", "publish", "report as an agent"}},
       {Role::output, {"time", "watch", "look up", "report as an output"}},
       {Role::viewer, {"time", "status"}},

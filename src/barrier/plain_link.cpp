@@ -1,0 +1,86 @@
+#include "barrier/plain_link.h"
+
+#include <algorithm>
+
+namespace framealign {
+
+void PlainLink::watch(Watch request) {
+  request.attempt = ++attempt_;
+  send(request);
+  watching_ = up();
+  answered_ = false;
+  watched_at_ = host().now();
+  ready_times_.clear();
+}
+
+void PlainLink::rest() {
+  if (std::exchange(watching_, false)) send(Rest{});
+}
+
+void PlainLink::ask_for_groups(size_t outstanding) {
+  while (watching_ && ready_times_.size() < outstanding) {
+    const MachineTime now = host().now();
+    if (ready_times_.empty()) owed_since_ = now;
+    ready_times_.push_back(now);
+    send(Ready{});
+  }
+}
+
+std::optional<MachineTime> PlainLink::silent_since() const {
+  return watching_ && !ready_times_.empty() ? std::optional(std::max(owed_since_, last_heard())) : std::nullopt;
+}
+
+void PlainLink::on_down() {
+  watching_ = false;
+  building_ = {};
+  group_began_.reset();
+  observer_.on_connection_change();
+}
+
+Result<> PlainLink::handle(Message& message) {
+  return wire::dispatch<GroupFrame, GroupSeal, View, Found>(message,
+                                                            [&](auto& body) { return take(body, message.payload); });
+}
+
+Result<> PlainLink::take(const GroupFrame& frame, Bytes& payload) {
+  if (!Entry{frame.header, payload}.intact()) return failure("it sent a damaged frame");
+  if (!group_began_) group_began_ = host().now();
+  std::vector<Frame>& aside = frame.use == FrameUse::to_decode ? building_.to_decode : building_.unaligned;
+  std::vector<Frame>& list = frame.use == FrameUse::member ? building_.frames : aside;
+  list.push_back({observer_.camera(frame.camera), frame.header, std::move(payload)});
+  return {};
+}
+
+Result<> PlainLink::take(const GroupSeal& seal, Bytes& /*payload*/) {
+  Group group = std::exchange(building_, {});
+  group_began_.reset();
+  if (!watching_ || seal.attempt != attempt_) return {};
+  if (ready_times_.empty()) return failure("it sent a group that was not asked for");
+  if (!plausible_time(seal.sent) || !plausible_time(seal.due)) return failure("its seal is malformed");
+  std::tie(group.number, group.instant, group.due, group.era) = std::tie(seal.number, seal.instant, seal.due, seal.era);
+  for (const NamedGap& gap : seal.gaps) {
+    group.gaps.push_back({observer_.camera(gap.camera), gap.run, gap.first_seq, gap.last_seq, gap.reason});
+  }
+  for (const auto& [names, cameras] :
+       {std::pair(&seal.late, &group.late), std::pair(&seal.blind, &group.blind), std::pair(&seal.added, &group.added),
+        std::pair(&seal.dropped, &group.dropped)}) {
+    for (const std::string& name : *names) cameras->push_back(observer_.camera(name));
+  }
+  const ByteView cursor = bytes_of(seal.cursor);
+  Arrival arrival{std::move(group),
+                  {cursor.begin(), cursor.end()},
+                  seal.sent,
+                  ready_times_.front() + std::clamp<Duration>(seal.waited, {}, 24h),
+                  std::clamp<Duration>(seal.shelf_life, -24h, 24h)};
+  answered_ = true;
+  ready_times_.pop_front();
+  observer_.on_group(*this, std::move(arrival));
+  return {};
+}
+
+Result<> PlainLink::take(View& view, Bytes& /*payload*/) {
+  observer_.on_view(std::move(view));
+  return {};
+}
+
+}  // namespace framealign

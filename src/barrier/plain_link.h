@@ -1,0 +1,68 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "barrier/group.h"
+#include "cluster/node_link.h"
+#include "wire/group_messages.h"
+#include "wire/store_messages.h"
+#include "wire/view.h"
+
+namespace framealign {
+
+// A plain client's link to one node. It puts the messages of its latest Watch together into groups.
+class PlainLink : public NodeLink {
+ public:
+  struct Arrival {
+    Group group;
+    std::vector<std::byte> cursor;
+    ClusterTime sent{};
+    MachineTime earliest_sent;  // the same moment here, or before it
+    Duration shelf_life{};
+  };
+  // None of these may destroy the link.
+  struct Observer {
+    virtual ~Observer() = default;
+    virtual const Camera* camera(const std::string& name) = 0;
+    virtual void on_connection_change() = 0;
+    virtual void on_group(PlainLink& link, Arrival arrival) = 0;
+    virtual void on_view(View view) = 0;
+    virtual Result<> on_found(const Found& found, Bytes& payload) = 0;
+  };
+
+  PlainLink(Host& host, const Address& address, const Hello& hello, Observer& observer)
+      : NodeLink(host, address, hello), observer_(observer) {}
+
+  void watch(Watch request);
+  void rest();
+  void ask_for_groups(size_t outstanding);
+
+  bool watching() const { return watching_; }
+  bool has_answered() const { return answered_; }
+  // Since when the node has owed a group and said nothing, if it does.
+  std::optional<MachineTime> silent_since() const;
+  std::optional<MachineTime> group_began() const { return group_began_; }  // the one that is arriving
+  MachineTime watched_at() const { return watched_at_; }
+
+ private:
+  void on_up() override { observer_.on_connection_change(); }
+  void on_down() override;
+  Result<> handle(Message& message) override;
+  Result<> take(const GroupFrame& frame, Bytes& payload);
+  Result<> take(const GroupSeal& seal, Bytes& payload);
+  Result<> take(View& view, Bytes& payload);
+  Result<> take(const Found& found, Bytes& payload) { return observer_.on_found(found, payload); }
+
+  Observer& observer_;
+  bool watching_ = false;
+  bool answered_ = false;
+  uint32_t attempt_ = 0;
+  MachineTime watched_at_;
+  MachineTime owed_since_;
+  std::deque<MachineTime> ready_times_;
+  Group building_;
+  std::optional<MachineTime> group_began_;
+};
+
+}  // namespace framealign

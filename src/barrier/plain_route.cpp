@@ -1,0 +1,174 @@
+#include "barrier/plain_route.h"
+
+#include <algorithm>
+
+namespace framealign {
+namespace {
+
+constexpr Duration kLiveReview = 4ms;
+constexpr Duration kCompleteReview = 50ms;
+constexpr Duration kOwnPause = 12ms;
+// A false alarm costs nothing with a standby, and a handshake without.
+constexpr Duration kSilenceWithStandby = 22ms;
+constexpr Duration kSilenceAlone = 36ms;
+constexpr Duration kIdleSilence = 700ms;        // two Heartbeats have gone unanswered
+constexpr Duration kFirstConnectLimit = 200ms;  // it doubles with each round of the nodes, for a distant client
+constexpr size_t kMostDoublings = 3;
+constexpr Duration kFirstGroupLimit = 1s;
+constexpr Duration kRetryDelay = 50ms;
+// A node's link can slow to a trickle. So can the client's own, and then moving helps nothing, so it is tried ever
+// less.
+constexpr Duration kSlowLiveGroup = 30ms;
+constexpr Duration kSlowCompleteGroup = 700ms;
+constexpr Duration kLeastBearing = 25ms;
+constexpr Duration kMostBearing = 16s;
+constexpr Duration kCalmTime = 2s;
+constexpr Duration kBlindStay = 1s;
+
+}  // namespace
+
+PlainRoute::PlainRoute(Host& host, const OutputOptions& options, const View& view, PlainLink::Observer& observer,
+                       std::function<void(PlainLink&)> watch)
+    : host_(host),
+      options_(options),
+      view_(view),
+      observer_(observer),
+      watch_(std::move(watch)),
+      hello_{.purpose = Purpose::watch, .name = options.name, .instance = host.random()},
+      turn_(hello_.instance >> 1),
+      timer_(host.make_timer([this] { review(); })) {
+  chosen_ = dial();
+  if (options.standby && options.nodes.size() > 1) standby_ = dial();
+  review_soon();
+}
+
+// The next node in turn. The first choices pass over those that were last known to be away.
+std::unique_ptr<PlainLink> PlainRoute::dial() {
+  const std::vector<Address>& nodes = options_.nodes;
+  const bool choosy = fruitless_dials_++ < nodes.size();
+  const auto suits = [&](const Address& address) {
+    const auto member = std::ranges::find(view_.members, address, &Member::address);
+    const bool away = member == view_.members.end() ? !view_.members.empty() : member->state != MemberState::up;
+    return !(choosy && away);
+  };
+  const auto is_new = [&](const Address& address) { return !chosen_ || address != chosen_->address(); };
+  const auto first_that = [&](const auto& test) {
+    for (size_t step = 0; step < nodes.size(); ++step) {
+      if (!test(nodes[(turn_ + step) % nodes.size()])) continue;
+      turn_ += step;
+      return true;
+    }
+    return false;
+  };
+  if (!first_that([&](const Address& address) { return is_new(address) && suits(address); })) first_that(is_new);
+  dialled_at_ = host_.now();
+  return std::make_unique<PlainLink>(host_, nodes[turn_++ % nodes.size()], hello_, observer_);
+}
+
+bool PlainRoute::accepts(PlainLink& link, const PlainLink::Arrival& arrival, Duration slowness) {
+  const MachineTime now = host_.now();
+  const bool fled = std::exchange(fled_blindness_, false);
+  if (!arrival.group.blind.empty()) {
+    const bool has_another = standby_ ? standby_->up() : options_.nodes.size() > 1;
+    if (has_another && !fled && now >= bear_blindness_until_) {
+      link.rest();
+      fled_blindness_ = true;
+      left_blind_at_ = now;
+      review_soon();
+      return false;
+    }
+    // With no standby to tell which nodes are alive, looking again could cost the cameras that this one does hear.
+    if (fled || !standby_) bear_blindness_until_ = now + kBlindStay;
+  }
+  if (&link != chosen_.get()) {
+    host_.count("plain_client_moved");
+    std::swap(chosen_, standby_);
+  }
+  if (standby_) standby_->rest();
+  left_blind_at_.reset();
+  if (!standby_ || standby_->up()) fruitless_dials_ = 0;
+  slow_ = slowness > slow_group() && now - slowness > awake_since_ && !was_paused(now);
+  return true;
+}
+
+void PlainRoute::start_over() {
+  if (standby_) standby_->rest();
+  if (chosen_->up()) watch_(*chosen_);
+}
+
+void PlainRoute::send(const ChangeCameras& change) {
+  for (PlainLink* link : {chosen_.get(), standby_.get()}) {
+    if (link != nullptr && link->watching()) link->send(change);
+  }
+}
+
+std::string PlainRoute::problem() const { return chosen_->up() || (standby_ && standby_->up()) ? "" : problem_; }
+
+bool PlainRoute::was_paused(MachineTime now) const { return now > next_review_ + kOwnPause; }
+Duration PlainRoute::slow_group() const { return live() ? kSlowLiveGroup : kSlowCompleteGroup; }
+
+void PlainRoute::review() {
+  const MachineTime now = host_.now();
+  if (was_paused(now)) awake_since_ = now;
+  next_review_ = now + (live() ? kLiveReview : kCompleteReview);
+  timer_->set(next_review_);
+  for (PlainLink* link : {chosen_.get(), standby_.get()}) {
+    if (link == nullptr) continue;
+    link->maintain(now);
+    if (!link->problem().empty()) problem_ = link->problem();
+  }
+  // A blind node is better than none.
+  const bool shunned = left_blind_at_ && (!standby_ || now - *left_blind_at_ < kRetryDelay);
+  if (chosen_->up() && !chosen_->watching() && !shunned) {
+    connect_time_ = chosen_->changed_at() - dialled_at_;
+    watch_(*chosen_);
+  }
+  if (standby_) {
+    review_standby(now);
+  } else if (in_doubt(now)) {
+    host_.count("plain_client_moved");
+    left_blind_at_.reset();
+    chosen_ = dial();
+  }
+}
+
+void PlainRoute::review_standby(MachineTime now) {
+  if (has_failed(*standby_, now, kIdleSilence)) {
+    standby_ = dial();
+  } else if (standby_->up() && !standby_->watching() && in_doubt(now)) {
+    host_.count("plain_client_asked_standby");
+    watch_(*standby_);
+  }
+}
+
+bool PlainRoute::has_failed(const PlainLink& link, MachineTime now, Duration silence) const {
+  const auto since = [&](MachineTime time) { return now - std::max(time, awake_since_); };
+  if (!link.up()) {
+    const size_t rounds = std::min(fruitless_dials_ / options_.nodes.size(), kMostDoublings);
+    return link.problem().empty() ? since(dialled_at_) > kFirstConnectLimit * (1 << rounds)
+                                  : now - dialled_at_ > kRetryDelay;
+  }
+  const bool owes_first_group = live() && link.watching() && !link.has_answered();
+  return since(link.last_heard()) > silence || (owes_first_group && since(link.watched_at()) > kFirstGroupLimit);
+}
+
+bool PlainRoute::in_doubt(MachineTime now) {
+  const PlainLink& link = *chosen_;
+  if (left_blind_at_ || has_failed(link, now, kIdleSilence)) return true;
+  // It has a head start while it connects, or all clients would end up at the node that answers soonest.
+  if (!link.up()) return standby_ && (!link.problem().empty() || now - link.changed_at() > kFirstConnectLimit);
+
+  const auto longer_than = [&](std::optional<MachineTime> since, Duration limit) {
+    return since && now - std::max(*since, awake_since_) > limit;
+  };
+  const Duration silence = standby_ ? kSilenceWithStandby : kSilenceAlone + connect_time_;
+  if (live() && longer_than(link.silent_since(), silence)) return true;
+  if (now < bear_slowness_until_ || !(slow_ || longer_than(link.group_began(), slow_group()))) return false;
+  const bool again = now < bear_slowness_until_ + kCalmTime;
+  bearing_time_ = again ? std::clamp(2 * bearing_time_, kLeastBearing, kMostBearing) : kLeastBearing;
+  bear_slowness_until_ = now + bearing_time_;
+  slow_ = false;
+  return true;
+}
+
+}  // namespace framealign

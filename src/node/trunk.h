@@ -1,0 +1,39 @@
+#pragma once
+
+#include <deque>
+
+#include "cluster/node_link.h"
+#include "node/channels.h"
+
+namespace framealign {
+
+// The dialling side of a trunk: a link to another node that is always open, so that a link over it needs no handshake.
+class Trunk : public NodeLink, private Channels::Carrier {
+ public:
+  Trunk(Host& host, const Address& address, const Hello& hello) : NodeLink(host, address, hello) {}
+
+  std::unique_ptr<Link> open_channel(Link::Handler& handler);
+  void pulse(MachineTime now);
+  // How long an answer to a pulse is overdue. The longest of times while the trunk is down.
+  Duration silence(MachineTime now) const;
+
+ private:
+  void on_up() override;
+  void on_down() override;
+  Result<> handle(Message& message) override;
+  Result<> take(const Carried& message, Bytes& payload);
+  Result<> take(const ChannelClosed& message, Bytes& payload);
+  Result<> take(const Pulse& answer, Bytes& payload);
+  void carry(Carried message, Bytes payload) override { send(message, std::move(payload)); }
+  void carry(const ChannelClosed& message) override { send(message); }
+
+  uint64_t last_channel_ = 0;
+  uint64_t last_pulse_ = 0;
+  Lag lag_;
+  std::optional<Duration> least_round_trip_;
+  std::deque<Bytes> payloads_;
+  uint64_t oldest_payload_ = 1;  // its number
+  Channels channels_{*this};
+};
+
+}  // namespace framealign

@@ -1,0 +1,104 @@
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "show/rig.h"
+#include "wire/group_messages.h"
+
+namespace framealign::rig {
+namespace {
+
+constexpr Duration kOneFrame = 16700us;
+
+class PlainClientTest : public testing::Test {
+ protected:
+  // Runs the world, and widens the range of how late each viewer's frames were handed over.
+  void watch_for(Duration time) {
+    for (Duration passed{}; passed < time; passed += 1ms) {
+      rig_.world.run_for(1ms);
+      const auto now = rig_.seats[witness_].node->cluster_now();
+      ASSERT_TRUE(now.has_value());
+      for (; seen_ < viewer_->groups.size(); ++seen_) {
+        const Duration late = now.value_or(ClockReading{}).estimate - viewer_->groups[seen_].due;
+        earliest_ = std::min(earliest_, late);
+        latest_ = std::max(latest_, late);
+      }
+    }
+  }
+
+  // Each node in turn is cut off, so the viewer's own is among them.
+  void cut_each_node(const std::function<void(sim::Computer& node)>& cut) {
+    watch_for(2s);
+    for (size_t node = 0; node < rig_.seats.size(); ++node) {
+      witness_ = (node + 1) % rig_.seats.size();
+      cut(*rig_.seats[node].computer);
+      watch_for(2s);
+      rig_.seats[node].computer->heal();
+      viewer_->computer.heal();
+      watch_for(5s);
+    }
+    EXPECT_GT(viewer_->frames(), 22 * 50 - 25);
+    EXPECT_EQ(viewer_->gapped(GapReason::late) + viewer_->gapped(GapReason::slow_output), 0);
+    EXPECT_GT(earliest_, -1ms);
+  }
+
+  Rig rig_;
+  Machine& machine_ = rig_.on_air(rig_.add_machine());
+  Viewer* viewer_ = nullptr;
+  size_t witness_ = 0;
+  size_t seen_ = 0;
+  Duration earliest_ = Duration::max();
+  Duration latest_ = Duration::min();
+};
+
+TEST_F(PlainClientTest, ALeadAndAStandbyHideASilentNode) {
+  viewer_ = &rig_.add_viewer({.through_node = true});
+  cut_each_node([](sim::Computer& node) { node.cut_off(); });
+  EXPECT_LT(latest_, kOneFrame / 4);
+}
+
+TEST_F(PlainClientTest, OneLinkWithNoLeadSkipsNothing) {
+  viewer_ = &rig_.add_viewer({.through_node = true, .standby = false, .lead = 0ms});
+  cut_each_node([](sim::Computer& node) { node.cut_off(); });
+  EXPECT_GT(latest_, kOneFrame);
+  EXPECT_LT(latest_, 3 * kOneFrame);
+}
+
+TEST_F(PlainClientTest, LeavesANodeThatCannotHearIt) {
+  viewer_ = &rig_.add_viewer({.through_node = true});
+  cut_each_node([this](sim::Computer& node) { viewer_->computer.cut_off_from(node, true); });
+  EXPECT_LT(latest_, kOneFrame);
+}
+
+TEST_F(PlainClientTest, ANodePullsACameraOnceForAllItsClients) {
+  const auto received_by_nodes = [this] {
+    uint64_t bytes = 0;
+    for (const Rig::Seat& seat : rig_.seats) bytes += seat.computer->received.bytes;
+    return bytes;
+  };
+  for (int viewer = 0; viewer < 24; ++viewer) viewer_ = &rig_.add_viewer({.through_node = true});
+  rig_.world.run_for(2s);
+  const uint64_t before = received_by_nodes();
+  rig_.world.run_for(10s);
+  // The camera makes 10 MB. Its two holders get that from the agent, and the third node from one of them.
+  EXPECT_NEAR(static_cast<double>(received_by_nodes() - before), 32e6, 3e6);
+  EXPECT_GT(viewer_->frames(), 550);
+}
+
+TEST_F(PlainClientTest, AWatchMayEndBeforeItsLeadButNotAskForTooMuch) {
+  const auto goodbye_to = [this](Duration lead, size_t bytes_left_off) {
+    Caller& caller = rig_.call_node({.purpose = Purpose::watch, .name = "caller"});
+    const auto body = wire::encode(
+        Watch{.cameras = {"camera"}, .delay = kDefaultDelay, .lead_ns = {static_cast<uint64_t>(lead.count())}});
+    caller.link->send(static_cast<uint8_t>(Watch::kType), ByteView(body).first(body.size() - bytes_left_off), {});
+    rig_.world.run_for(1s);
+    return caller.goodbye;
+  };
+  EXPECT_EQ(goodbye_to(kMaxGroupLead, 0), "");
+  EXPECT_EQ(goodbye_to(1h, sizeof(Duration)), "");
+  EXPECT_EQ(goodbye_to(kMaxGroupLead + 1ns, 0), "the lead must be from 0 to 50 ms");
+  EXPECT_EQ(goodbye_to(-1ns, 0), "the lead must be from 0 to 50 ms");
+}
+
+}  // namespace
+}  // namespace framealign::rig
