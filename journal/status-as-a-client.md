@@ -51,6 +51,6 @@ lateness in both:
 Two pairs on `kestrel-failover.toml` gave 1.470 against 1.368 cores and 1.558 against 1.529, so the cost in CPU is within the noise.
 The worst hand-over was higher when watched in all three pairs, by 0.8 to 6.5 ms; the browser ran on the same full machine.
 
-**A password, not the key.** A browser cannot use a pre-shared key, and the page is plain HTTP. Sending the viewer's secret would
+**A password, not the key.** A browser cannot use a pre-shared key, and the page was at first plain HTTP. Sending the viewer's secret would
 hand it to anyone on the path. The password is the key's grant and an HMAC under its secret, so a node checks it with no list of
 users, revoking the key revokes it, and a stolen one opens only the page.

@@ -13,7 +13,6 @@ namespace framealign {
 
 inline constexpr int kExitHeld = 0;
 inline constexpr int kExitBroken = 1;
-inline constexpr int kExitBadScenario = 2;
 
 // The ways in which a run can break a promise or a ruling.
 enum class Breach : uint8_t {

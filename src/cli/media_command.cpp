@@ -7,6 +7,7 @@
 
 #include "cli/media_subcommands.h"
 #include "cli/subcommand.h"
+#include "files/descriptor.h"
 
 namespace framealign::cli {
 namespace {
@@ -22,7 +23,7 @@ Result<int> exec_media_program(const CLI::App& app) {
   for (std::string& word : words) arguments.push_back(word.data());
   arguments.push_back(nullptr);
   ::execv(program.c_str(), arguments.data());
-  return failure("cannot run {}: {}", program, std::generic_category().message(errno));
+  return failure("cannot run {}: {}", program, errno_text());
 }
 
 // Every argument goes to the other program, --help too.

@@ -1,11 +1,14 @@
 #pragma once
 
+#include <asio/ip/udp.hpp>
+
+// Whether a peer on this machine is this process's own user, or root. True where there is no telling.
+
 namespace framealign::io {
 
-// Whether the kernel says who owns a TCP socket. Some sandboxes do not.
-bool can_tell_local_users();
+bool can_tell_local_users();  // some sandboxes' kernels do not say who owns a socket
 
-// Whether this process's own user, or root, holds the other end of this TCP connection. True if there is no telling.
-bool is_from_own_user(int socket);
+bool is_from_own_user(int tcp_socket);
+bool is_from_own_user(const asio::ip::udp::endpoint& sender, const asio::ip::udp::endpoint& receiver);
 
 }  // namespace framealign::io

@@ -7,8 +7,10 @@
 #include <asio/ip/udp.hpp>
 #include <cstring>
 #include <map>
+#include <set>
 
 #include "core/limits.h"
+#include "io/local_user.h"
 
 namespace framealign::io {
 namespace {
@@ -68,6 +70,7 @@ class UdpSocket final : public DatagramSocket {
     }
     if (error)
       return failure("cannot open a UDP socket on {}:{}: {}", options.bind.host, local.port(), error.message());
+    if (gate_ == nullptr && options.bind.port != 0) keyless_service_ = local;
     wait();
     return {};
   }
@@ -151,12 +154,22 @@ class UdpSocket final : public DatagramSocket {
       stamps_.note_socket_empty(offset_before);
       return false;
     }
-    if ((message.msg_flags & MSG_TRUNC) != 0) {
+    if ((message.msg_flags & MSG_TRUNC) != 0 || (keyless_service_ && !is_own_users(from))) {
       loop_.count("datagram_refused");
     } else {
       deliver({buffer.data(), static_cast<size_t>(size)}, from, loop_.machine_time(stamps_.raw_time_of(message)));
     }
     return true;
+  }
+
+  // Asking the kernel costs more than the rest of a probe, so its yes is remembered for a while.
+  bool is_own_users(const Udp::endpoint& sender) {
+    if (loop_.now() >= own_senders_expiry_) {
+      own_senders_.clear();
+      own_senders_expiry_ = loop_.now() + kNameLifetime;
+    }
+    return own_senders_.contains(sender) ||
+           (is_from_own_user(sender, *keyless_service_) && own_senders_.insert(sender).second);
   }
 
   void deliver(ByteView bytes, const Udp::endpoint& from, MachineTime received) {
@@ -183,6 +196,9 @@ class UdpSocket final : public DatagramSocket {
   StampReader stamps_;
   Udp::socket socket_;
   std::map<Address, Name> names_;
+  std::optional<Udp::endpoint> keyless_service_;  // its own address, if it serves with no key to check senders by
+  std::set<Udp::endpoint> own_senders_;
+  MachineTime own_senders_expiry_ = MachineTime::min();
   Lifetime lifetime_;
 };
 

@@ -25,7 +25,6 @@ class SimStage final : public Stage {
   const Node* awake_node(uint32_t node) const;
   const Agent* awake_agent(uint32_t machine) const;
   const Computer& computer_of(Party party) const { return *site(party).computer; }
-  std::string generator_problem(uint32_t machine) const { return machines_[machine].generator->problem(); }
 
   SimStage(World& world, const Plan& plan, RowSink& rows, Hooks hooks);
   ~SimStage() override;

@@ -25,12 +25,6 @@ TrueTime Crystal::when(MachineTime reading) const {
   return scheduler_.now() + Duration(static_cast<int64_t>(static_cast<double>(wait.count()) / (1 + error_)) + 2);
 }
 
-void Crystal::set_drift_ppm(double drift_ppm) {
-  restart_line();
-  error_ = drift_ppm * kPpm;
-  line_ends_ = TrueTime::max();
-}
-
 void Crystal::jump(Duration by) {
   reading_ += by;
   jumped_ += by;

@@ -25,7 +25,6 @@ class Crystal {
   }
   TrueTime when(MachineTime reading) const;
 
-  void set_drift_ppm(double drift_ppm);
   void jump(Duration by);  // of the machine clock alone, as at a reboot
   void step_wall(Duration by) { wall_offset_ += by; }
   // From now on the clock tracks a smooth curve, in short straight lines.

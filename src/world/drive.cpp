@@ -187,7 +187,6 @@ void Drive::finish_write() {
     return;
   }
   contents_.apply(write.writing, write.writing->offset, write.writing->end);
-  bytes_written_ += write.writing->end - write.writing->offset;
   write.finished({});
 }
 

@@ -51,7 +51,6 @@ class Drive {
   void set_write_mbps(double mbps);
 
   uint64_t size() const { return size_; }
-  uint64_t bytes_written() const { return bytes_written_; }
   // Copy it, and assign the copy back later, for an old disk. Assign {} for an empty one.
   Platter& contents() { return contents_; }
   void corrupt(size_t places = 16) { contents_.corrupt(scheduler_, places); }
@@ -75,7 +74,6 @@ class Drive {
   Scheduler& scheduler_;
   uint64_t size_;
   double write_mbps_ = kDefaultMbps;
-  uint64_t bytes_written_ = 0;
   Platter contents_;
   std::deque<PendingWrite> pending_;
   TrueTime first_write_ends_{};

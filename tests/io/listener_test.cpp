@@ -34,5 +34,21 @@ TEST(Listener, WithoutKeysItTakesOnlyItsOwnUser) {
   EXPECT_THAT(text_of(ByteView(answer).first(must(other->read(answer)))), ::testing::HasSubstr("framealign init"));
 }
 
+TEST(Datagrams, WithoutKeysOnlyItsOwnUsersAreHeard) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can act as another user";
+  const auto host = must(RealHost::create());
+  const Address address = free_address();
+  std::vector<std::string> heard;
+  const auto server = must(
+      host->open_datagrams({address}, [&](const Datagram& datagram) { heard.push_back(text_of(datagram.bytes)); }));
+  std::unique_ptr<DatagramSocket> other;
+  as_another_user([&] { other = must(host->open_datagrams({}, {})); });
+  const auto own = must(host->open_datagrams({}, {}));
+  other->send(address, bytes_of("other"));
+  own->send(address, bytes_of("own"));
+  ASSERT_TRUE(run_until({host.get()}, [&] { return !heard.empty(); }));
+  EXPECT_THAT(heard, ::testing::ElementsAre("own"));
+}
+
 }  // namespace
 }  // namespace framealign::testing
