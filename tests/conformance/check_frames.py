@@ -6,14 +6,16 @@ from .cue import NEVER
 from .excuses import Excuses
 from .ledger import WINDOW, Frame, Ledger, View
 from .record import Audit
+from .store_reader import COPIES, lists
 from .verdict import Verdict
 from .wire import MS, SECOND
 
 # A frame must reach a node 100 ms before it is due. The rest is for the way from the encoder to the node.
 AT_A_NODE_BY = 100 * MS
 TIMELY_BY = 120 * MS
+IF_NOTHING_FAILS = 60 * MS
+STEADY_WITHIN = 5 * MS
 LONGEST_FREEZE = 2 * SECOND
-COPIES = 2
 
 
 def check_acknowledged(ledger: Ledger, excuses: Excuses, verdict: Verdict) -> None:
@@ -24,31 +26,35 @@ def check_acknowledged(ledger: Ledger, excuses: Excuses, verdict: Verdict) -> No
                     verdict.expect("one owner", frame.taken is None, frame, "was taken from a second agent")
                 elif frame.saved_at != NEVER:
                     verdict.expect("acknowledged", True)
+                    if excuses.lone_node(frame.sent.at, frame.sent.at):
+                        verdict.expect("two disks", not excuses.lone_node(frame.sent.at, frame.saved_at),
+                                       frame, "was acknowledged by a lone node")
                     if not excuses.source(frame, frame.saved_at):
                         verdict.measure("acknowledged", frame.saved_at - frame.sent.at)
+                elif frame.taken and excuses.overflowed(frame):
+                    continue
                 elif not excuses.died_with_agent(frame) and not excuses.name_not_granted(frame, gop[0]):
                     # A restart takes with it the rest of a bundle, without which its first frames have no numbers.
                     verdict.expect("acknowledged", frame.ready_at == NEVER, frame, "was never acknowledged")
 
 
-def check_two_disks(ledger: Ledger, verdict: Verdict) -> None:
+def check_two_disks(ledger: Ledger, excuses: Excuses, verdict: Verdict) -> None:
     crashes: dict[int, list[Audit]] = defaultdict(list)
     for audit in ledger.everywhere(Audit):
         crashes[audit.at].append(audit)
     for crashed_at, audits in crashes.items():
         for digest, frame in ledger.frames.items():
-            if frame.taken is None or frame.saved_at > crashed_at:
+            if frame.taken is None or frame.saved_at > crashed_at or excuses.past_history(frame, crashed_at):
                 continue
-            run, position = frame.taken.run, frame.taken.position
-            holders = [audit.node for audit in audits if any(
-                run == span[0] and span[1] <= position < span[2] for span in audit.held.get(frame.camera.name, []))]
+            holders = [audit.node for audit in audits
+                       if lists(audit.held, frame.camera.name, frame.taken.run, frame.taken.position)]
             verdict.expect("two disks", len(holders) >= COPIES, frame, "is held by", holders)
             if read := [audit.read[digest] for audit in audits if digest in audit.read]:
                 verdict.expect("two disks", read.count(digest) >= COPIES and set(read) <= {0, digest},
                                frame, "was read back as", read)
 
 
-def check_exactly_once(view: View, verdict: Verdict) -> None:
+def check_exactly_once(view: View, excuses: Excuses, verdict: Verdict) -> None:
     name = view.output.name
     for frame in view.repeats:
         verdict.expect("exactly once", False, name, "got twice", frame)
@@ -57,6 +63,8 @@ def check_exactly_once(view: View, verdict: Verdict) -> None:
             released, gaps = frame in view.released, view.gaps_naming(frame)
             if frame.saved_at != NEVER or released:
                 verdict.expect("exactly once", released + len(gaps) == 1, name, frame, "released:", released, gaps)
+            elif frame.taken and excuses.overflowed(frame):
+                verdict.expect("overflow", len(gaps) == 1, name, frame, "was dropped, and is in", gaps)
             if frame.sent.doubted:
                 verdict.expect("no guess", not released, name, "got", frame)
 
@@ -71,7 +79,8 @@ def check_decodable(ledger: Ledger, view: View, excuses: Excuses, verdict: Verdi
                 if frame not in view.released:
                     hole = hole or frame
                 elif hole and hole.sent.capture > frame.sent.capture and (
-                        excuses.output_or_its_link(view, view.released[frame].at, hole.sent.capture + view.output.delay)
+                        excuses.output_or_its_link(view, view.released[frame].at,
+                                                   view.reached_at(hole) if view.output.complete else view.due(hole))
                         or any(name == camera and frame.instant < end <= hole.instant + hole.doubt
                                for name, end in ends)):
                     continue
@@ -91,32 +100,46 @@ def owed(view: View) -> list[Frame]:
     return frames
 
 
+def owed_live(frame: Frame, view: View, excuses: Excuses) -> str | None:
+    """The promise by which a live output must get this frame, if any does."""
+    capture, camera, due = frame.sent.capture, frame.camera, view.due(frame)
+    earliest_due, latest_due = due - camera.b_frames * camera.period, due + WINDOW // 2
+    group_at = view.released[frame].at if frame in view.released else due
+    if frame.taken is None or excuses.output(view, earliest_due, max(latest_due, group_at)):
+        return None
+    # An automatic delay must leave time for every steady camera that the greatest delay would.
+    if view.output.auto_delay and frame.ready_at - capture <= camera.latency + STEADY_WITHIN:
+        earliest_due += capture + view.output.delay - due
+    margin = earliest_due - frame.ready_at - frame.machine.round_trip
+    if excuses.machine(frame.machine.name, capture, latest_due):
+        # Whatever befell its machine, an early acknowledgement proves that it reached a node in time.
+        proven = frame.saved_at <= due - camera.b_frames * camera.period - AT_A_NODE_BY and not view.unsynced(frame)
+        return "timely" if proven and not excuses.outage(capture, latest_due) else None
+    if excuses.outage(capture, latest_due):
+        return "no majority" if margin >= TIMELY_BY and excuses.lone_node(capture, latest_due) else None
+    if margin >= TIMELY_BY:
+        return "timely"
+    fixed_and_calm = not view.output.auto_delay and not excuses.any_node(capture, latest_due)
+    return "nothing fails" if margin >= IF_NOTHING_FAILS + view.output.lead and fixed_and_calm else None
+
+
 def check_timely(view: View, excuses: Excuses, verdict: Verdict) -> None:
-    name, delay = view.output.name, view.output.delay
+    name = view.output.name
     shown: dict[str, list[tuple[int, int]]] = defaultdict(list)
     for group in view.groups:
         for camera in [released.camera for released in group.frames] + group.dropped:
             shown[camera].append((group.instant, group.at))
     for frame in owed(view):
-        due = frame.sent.capture + delay
-        earliest_due = due - frame.camera.b_frames * frame.camera.period
-        group_at = view.released[frame].at if frame in view.released else due
-        latest_due = due + WINDOW // 2
-        if frame.taken is None or excuses.output(view, earliest_due, max(latest_due, group_at)):
+        if not (promise := owed_live(frame, view, excuses)):
             continue
-        if excuses.source(frame, latest_due):
-            # Whatever befell its machine, an early acknowledgement proves that it reached a node in time.
-            if (frame.saved_at > earliest_due - AT_A_NODE_BY or excuses.outage(frame.sent.capture, latest_due)
-                    or view.unsynced(frame)):
-                continue
-        elif frame.ready_at + frame.machine.round_trip > earliest_due - TIMELY_BY:
-            continue
-        verdict.expect("timely", frame in view.released, name, "did not get", frame, *view.gaps_naming(frame))
+        due = view.due(frame)
+        verdict.expect(promise, frame in view.released, name, "did not get", frame, *view.gaps_naming(frame))
         pictures = shown[frame.camera.name]
         place = bisect.bisect(pictures, (frame.instant, 0))
         freeze = (pictures[place][1] if place < len(pictures) else view.groups[-1].at) - due
-        verdict.measure("failover", freeze)
-        verdict.expect("failover", freeze <= LONGEST_FREEZE, name, "froze at", frame)
+        promise = "one link" if view.output.plain and not view.output.lead else "failover"
+        verdict.measure(promise, freeze)
+        verdict.expect(promise, freeze <= LONGEST_FREEZE, name, "froze at", frame)
 
 
 def check_marked_late(view: View, excuses: Excuses, verdict: Verdict) -> None:
@@ -124,11 +147,13 @@ def check_marked_late(view: View, excuses: Excuses, verdict: Verdict) -> None:
     for group in view.groups:
         for camera in group.late:
             marks[camera].append(group.instant)
+            if camera in group.blind:
+                verdict.expect("marked late", False, view.output.name, "calls", camera, "both blind and late")
     for _gop, inside in view.subscribed_gops:
         for frame in inside:
             due, instants = frame.sent.capture + view.output.delay + WINDOW, marks[frame.camera.name]
             if frame.taken and frame.sent.at > due and not (
-                    excuses.source(frame, due) or excuses.output(view, due, due)):
+                    excuses.source(frame, due) or excuses.output(view, view.due(frame), due)):
                 last = frame.instant + frame.camera.period + WINDOW
                 marked = bisect.bisect(instants, last) > bisect.bisect(instants, frame.instant - WINDOW)
                 verdict.expect("marked late", marked, view.output.name, "has no mark for", frame)
@@ -136,6 +161,8 @@ def check_marked_late(view: View, excuses: Excuses, verdict: Verdict) -> None:
 
 def check_recorded(view: View, excuses: Excuses, verdict: Verdict) -> None:
     for frame in owed(view):
-        if frame.saved_at != NEVER and not (view.unsynced(frame) and excuses.source(frame, frame.sent.at)):
-            verdict.expect("recorded", frame in view.released, view.output.name, "did not get", frame,
-                           *view.gaps_naming(frame))
+        gaps = view.gaps_naming(frame)
+        if [gap.reason for gap in gaps] == ["expired"]:
+            verdict.expect("expired", excuses.past_history(frame, view.reached_at(frame)), view.output.name, frame)
+        elif frame.saved_at != NEVER and not (view.unsynced(frame) and excuses.source(frame, frame.sent.at)):
+            verdict.expect("recorded", frame in view.released, view.output.name, "did not get", frame, *gaps)

@@ -4,7 +4,7 @@ from collections import defaultdict
 from .excuses import Excuses
 from .ledger import WINDOW, Frame, Ledger, View, of_kind
 from .plan import nanoseconds
-from .record import Asked, Group
+from .record import Asked, Group, Moved
 from .verdict import Verdict
 from .wire import MS, SECOND
 
@@ -14,20 +14,20 @@ MOST_EARLY = 12 * MS
 MOST_GROUPS_A_PERIOD = 4
 LONGEST_FOUR_WINDOW_PERIOD = 21 * MS
 HEED_WITHIN = 2 * SECOND
+RESUME_WITHIN = 2 * SECOND
 
 
 def check_contents(ledger: Ledger, view: View, verdict: Verdict) -> None:
     name = view.output.name
     for group in view.groups:
-        captures = []
-        for released in group.frames:
+        for released in (*group.frames, *group.fed, *group.unaligned):
             frame = ledger.frames.get(released.hash)
             sent_as = frame and frame.taken and (frame.camera.name, frame.taken.run, frame.taken.seq)
             verdict.expect("exact", sent_as == released[:3], name, released, "was sent as", sent_as)
-            captures += [frame.sent.capture] if frame else []
+        for released in group.frames:
             if released.camera in group.late:
                 verdict.expect("marked late", False, name, "has", released, "and marks its camera late")
-        if captures:
+        if captures := [frame.sent.capture for frame in ledger.frames_of(group.frames)]:
             spread = max(captures) - min(captures)
             verdict.measure("aligned", spread)
             verdict.expect("aligned", spread <= WINDOW, name, "group", group.number, "spans", spread)
@@ -50,14 +50,32 @@ def check_age(view: View, excuses: Excuses, verdict: Verdict) -> None:
     name = view.output.name
     for frame, group in view.released.items():
         age = group.at - frame.sent.capture
-        if age > MOST_AGE and excuses.held_up(view, frame.sent.capture + view.output.delay, group.at):
+        if age > MOST_AGE and excuses.held_up(view, view.due(frame), group.at):
             continue
         verdict.measure("on time", age)
         verdict.expect("on time", age <= MOST_AGE, name, "got", frame, "at age", age)
-        early = view.output.delay - age
+        early = view.due(frame) - group.at
         verdict.measure("no shift", early)
         if early > MOST_EARLY:
             verdict.expect("no shift", False, name, "got", frame, "early by", early)
+
+
+def check_moves(view: View, excuses: Excuses, verdict: Verdict) -> None:
+    for move in of_kind(Moved, view.rows)[1:]:
+        if not excuses.output(view, move.since, move.at) and not excuses.outage(move.since, move.at):
+            verdict.measure("moves", move.at - move.since)
+            verdict.expect("moves", move.at - move.since <= RESUME_WITHIN, view.output.name, move)
+
+
+def check_recorder_pace(view: View, excuses: Excuses, verdict: Verdict) -> None:
+    """A recorder may wait for a camera, but not for a node."""
+    for before, after in zip(view.groups, view.groups[1:]):
+        pause = after.at - before.at
+        if not excuses.any_node(before.at, after.at) or excuses.outage(before.at, after.at):
+            continue
+        if not excuses.output(view, before.at, after.at) and not excuses.any_camera(before.at, after.at):
+            verdict.measure("recorders go on", pause)
+            verdict.expect("recorders go on", pause <= RESUME_WITHIN, view.output.name, "paused from", before.at)
 
 
 def check_subscriptions(ledger: Ledger, view: View, excuses: Excuses, verdict: Verdict) -> None:

@@ -3,7 +3,7 @@ import gc
 import sys
 from pathlib import Path
 
-from . import library_client, refusals, store_reader
+from . import library_client, refusals, revocation, store_reader
 from .encoder import Encoders
 from .plain_client import PlainClient
 from .record import load_plan
@@ -18,11 +18,15 @@ def main(role: str, path: str, name: str, *arguments: str) -> None:
     if role == "encoders":
         Encoders(folder, plan, machines[name]).run(arguments[0])
     elif role == "plain":
-        PlainClient(folder, outputs[name]).run(list(arguments))
+        PlainClient(folder, outputs[name], list(arguments)).run()
     elif role == "library":
         library_client.record_standard_input(folder, outputs[name])
     elif role == "audit":
         store_reader.audit(folder, plan, name, arguments[0], int(arguments[1]))
+    elif role == "repair":
+        store_reader.await_repair(folder, plan, name, list(arguments))
+    elif role == "revocation":
+        revocation.use_and_revoke(folder, plan, arguments[0].split(","), list(arguments[1:]))
     else:
         refusals.send_bad_input(folder, arguments[0])
 

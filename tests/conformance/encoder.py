@@ -124,7 +124,8 @@ class Source:
         dts = self._ticks(first + self._count - min(camera.b_frames, 1))
         self._send(Type.ENCODED_FRAME, pack("QQQ?Q", digest, self._ticks(exposure), dts, key, digest), payload)
         self._encoders.rows.write(
-            Sent(camera.name, digest, self._life, key, capture, now(), ends_bundle, self._doubted))
+            Sent(camera.name, digest, self._life, key, capture, now(), ends_bundle,
+                 self._doubted or self._encoders.machine.undeclared))
         self._count += 1
         if ends_bundle and capture >= self._cue.time_of(self._encoders.plan.duration_s):
             self._send(Type.CLOSE_CAMERA)

@@ -14,10 +14,11 @@ OUTPUT_RECOVERS = 2 * SECOND
 NODE_RECOVERS = 3 * SECOND
 CLUSTER_RECOVERS = 10 * SECOND
 UNSAVED_AT_A_CRASH = 3 * SECOND
+STALL = 500 * MS
 # Frames travel to an output this long before they are due.
 LEAD = 250 * MS
 FORGETFUL = ("kill", "restart", "power_loss", "destroy")
-HARMLESS = ("bad_input", "copy_disk", "join", "crashed")
+HARMLESS = ("bad_input", "copy_disk", "join", "crashed", "wipe", "promote", "revoke")
 Span = tuple[int, int]
 
 
@@ -44,12 +45,29 @@ class Excuses:
         clients = {machine.name for machine in plan.machines} | {output.name for output in plan.outputs}
         nodes = [name for name in self._faults if name not in clients and name != EVERYTHING]
         self._outages = Spans(self._find_outages(nodes))
+        self._node_faults = Spans([span for node in nodes for span in self._spans(node, NODE_RECOVERS)])
+        self._lone_spans = self._find_lone_spans(nodes)
         self._machines = {machine.name: Spans(self._spans(machine.name, MACHINE_RECOVERS)) for machine in plan.machines}
-        self._outputs = {output.name: Spans(self._spans(output.name, OUTPUT_RECOVERS)) for output in plan.outputs}
+        self._outputs = {output.name: Spans([(0, NEVER)] if output.nap else self._spans(output.name, OUTPUT_RECOVERS))
+                         for output in plan.outputs}
         self._moves = {view.output.name: Spans([(move.since, move.at) for move in of_kind(Moved, view.rows)])
                        for view in ledger.views}
         self._stopped = {output.name: Spans(self._spans(output.name, 0)) for output in plan.outputs}
+        self._cameras = Spans(self._find_silences(ledger) + [
+            span for machine in plan.machines for span in self._spans(machine.name, MACHINE_RECOVERS)])
         self._ledger = ledger
+
+    @staticmethod
+    def _find_silences(ledger: Ledger) -> list[Span]:
+        """When an encoder stalled, started over, or had not yet begun."""
+        spans = []
+        for gops in ledger.gops.values():
+            sent = [frame.sent for gop in gops for frame in gop]
+            spans += [(0, sent[0].at), (sent[-1].at, NEVER)]
+            spans += [(before.at, after.at + MACHINE_RECOVERS * (after.life != before.life))
+                      for before, after in zip(sent, sent[1:])
+                      if after.at - before.at > STALL or after.life != before.life]
+        return spans
 
     def _spans(self, target: str, recovery: int) -> list[Span]:
         """A starved process has nothing to recover: it only waited."""
@@ -67,13 +85,49 @@ class Excuses:
                 outages.append((start, end + (0 if "starved" in (one.kind, other.kind) else CLUSTER_RECOVERS)))
         return outages
 
+    def _find_lone_spans(self, nodes: list[str]) -> list[Span]:
+        """Two of three nodes are down, and the third is well."""
+        faults = [fault for node in nodes for fault in self._faults[node]]
+        spans = []
+        for one, other in itertools.combinations([fault for fault in faults if fault.kind != "starved"], 2):
+            start, end = max(one.start, other.start) + NODE_RECOVERS, min(one.end, other.end) - SECOND
+            if one.target != other.target and start < end:
+                troubles = sorted((fault.start, fault.end) for fault in faults + self._faults[EVERYTHING]
+                                  if fault.target not in (one.target, other.target))
+                for trouble_start, trouble_end in [*troubles, (end, end)]:
+                    spans.append((start, min(end, trouble_start)))
+                    start = max(start, trouble_end)
+        return [(start, end) for start, end in spans if start < end]
+
+    def lone_node(self, start: int, end: int) -> bool:
+        """This takes an outage's excuse away: the show must go on, and nothing may be acknowledged."""
+        return any(first <= start and end <= last for first, last in self._lone_spans)
+
+    def any_node(self, start: int, end: int) -> bool:
+        return self._node_faults.touch(start, end)
+
+    def any_camera(self, start: int, end: int) -> bool:
+        return self._cameras.touch(start, end)
+
+    def machine(self, name: str, start: int, end: int) -> bool:
+        return self._machines[name].touch(start, end)
+
+    def overflowed(self, frame: Frame) -> bool:
+        """Its machine has a backlog too small for a fault that it suffered."""
+        machine, at = frame.machine, frame.sent.at
+        return bool(machine.backlog_mb) and self.machine(machine.name, at, at + SECOND)
+
+    def past_history(self, frame: Frame, at: int) -> bool:
+        history_s = self._ledger.plan.history_s
+        return history_s is not None and at - frame.sent.capture > history_s * SECOND
+
     def outage(self, start: int, end: int) -> bool:
         return self._outages.touch(start, end)
 
     def source(self, frame: Frame, until: int) -> bool:
         """Its own machine, or more than one node, was in trouble between its capture and then."""
         start = frame.sent.capture
-        return self._machines[frame.machine.name].touch(start, until) or self.outage(start, until)
+        return self.machine(frame.machine.name, start, until) or self.outage(start, until)
 
     def output(self, view: View, start: int, end: int) -> bool:
         return self._outputs[view.output.name].touch(start - LEAD, end)

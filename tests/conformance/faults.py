@@ -3,15 +3,17 @@ import json
 import shutil
 import signal
 import subprocess
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
+from dataclasses import replace
 
 from .plan import SEATS, Event, nanoseconds
-from .record import Fault
+from .record import Fault, Trial
 from .stage import STUDIO, Process, Stage
-from .wire import now
+from .wire import SECOND, now
 
 Steps = Iterator[None]
 CONDUCTOR = "conductor"
+SETTLES_IN = 4 * SECOND
 DAMAGED_PLACES = 200
 DAMAGED_SPAN = 64 << 20
 
@@ -30,14 +32,13 @@ class Faults:
     def __init__(self, stage: Stage) -> None:
         self._stage = stage
         self._network = stage.network
+        self._repairing = False
 
     def apply(self, event: Event, at: int) -> Steps:
         yield from until(at)
         target = event.target
         if target == CONDUCTOR:
-            status = self._stage.command("status", "--json", stdout=subprocess.PIPE)
-            yield from finished(status)
-            target = json.loads(status.communicate()[0])["conductor"]
+            target = yield from self._conductor()
         act: Callable[[str, Event], Steps] = getattr(self, event.kind)
         start = now()
         yield from act(target, event)
@@ -55,6 +56,27 @@ class Faults:
         yield from self._switch_off([target])
         yield from self._come_back(target, event)
         self._network.heal(target)
+
+    def wipe(self, target: str, event: Event) -> Steps:
+        """A power loss that costs the disk. It waits for the last one's repair, and for that node to settle."""
+        while self._repairing:
+            yield
+        self._repairing = True
+        yield from self.apply(replace(event, kind="power_loss", disk="wiped"), now())
+        settled_at = now() + SETTLES_IN
+        surveyor = self._stage.client(STUDIO, "repair", target, *self._stage.addresses.values())
+        yield from self._succeed(surveyor, "repair")
+        yield from until(settled_at)
+        self._repairing = False
+
+    def promote(self, target: str, _event: Event) -> Steps:
+        yield from self._succeed(self._stage.command("promote", target), "promote")
+        yield from until(now() + SETTLES_IN)
+        conductor = yield from self._conductor()
+        self._stage.rows.write(Trial("promote", conductor == target, "promote"))
+
+    def revoke(self, _target: str, _event: Event) -> Steps:
+        return self._succeed(self._stage.revocation_client(), "revoke")
 
     def destroy(self, target: str, _event: Event) -> Steps:
         yield from self._switch_off([target])
@@ -78,12 +100,10 @@ class Faults:
     def drain(self, target: str, _event: Event) -> Steps:
         command = self._stage.command("drain", target)
         node = self._stage.processes.pop(target)
-        yield from finished(command)
+        yield from self._succeed(command, "drain")
         node.kill()
         shutil.rmtree(self._stage.ring(target).parent)
         del self._stage.addresses[target]
-        if command.returncode != 0:
-            self._stage.rows.write(Fault("crashed", "drain", now(), now()))
 
     def blackout(self, _target: str, event: Event) -> Steps:
         yield from self.crash_and_audit()
@@ -102,7 +122,7 @@ class Faults:
         yield from finished(subprocess.Popen(["cp", "--sparse=always", ring, ring.with_suffix(".old")]))
 
     def bad_input(self, target: str, _event: Event) -> Steps:
-        yield from finished(self._stage.client(STUDIO, "refusals", target, self._stage.addresses[target]))
+        return self._succeed(self._stage.client(STUDIO, "refusals", target, self._stage.addresses[target]), "refusals")
 
     def crash_and_audit(self) -> Steps:
         """Each node is then read alone, so that nothing can be repaired or served from memory."""
@@ -114,7 +134,7 @@ class Faults:
                 stage.start(node)
             for auditor in [stage.client(node, "audit", node, stage.addresses[node], str(crashed_at))
                             for node in together]:
-                yield from finished(auditor)
+                yield from self._succeed(auditor, "audit")
             yield from self._switch_off(together)
 
     def _switch_off(self, hosts: list[str]) -> Steps:
@@ -126,6 +146,16 @@ class Faults:
             yield from finished(self._stage.stop(host))
             if host in SEATS:
                 self._network.forget_connections(host)
+
+    def _conductor(self) -> Generator[None, None, str]:
+        status = self._stage.command("status", "--json", stdout=subprocess.PIPE)
+        yield from finished(status)
+        return str(json.loads(status.communicate()[0])["conductor"])
+
+    def _succeed(self, process: Process, what: str) -> Steps:
+        yield from finished(process)
+        if process.returncode != 0:
+            self._stage.rows.write(Fault("crashed", what, now(), now()))
 
     def _last(self, event: Event) -> Steps:
         return until(now() + nanoseconds(event.for_s))

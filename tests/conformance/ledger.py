@@ -1,14 +1,15 @@
 """Joins a record's rows: each frame with its name and acknowledgement, and each output with what it was given."""
+import bisect
 import itertools
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from typing import TypeVar
 
 from .cue import NEVER
 from .plan import Camera, Machine, Output
-from .record import Fault, Gap, Group, Record, Row, Saved, Sent, Taken
+from .record import Fault, Gap, Group, Record, Released, Row, Saved, Sent, Taken
 from .wire import MS, SECOND
 
 R = TypeVar("R")
@@ -17,6 +18,7 @@ WINDOW = 8_300_000
 # The instant of an unsynced frame is only a guess.
 WORST_GUESS = 50 * MS
 LONG_GAP = 10_000
+DELAY_SAMPLE = 250 * MS
 
 
 @dataclass(eq=False, slots=True)
@@ -54,12 +56,17 @@ class Ledger:
     def everywhere(self, kind: type[R]) -> list[R]:
         return [row for rows in self.rows.values() for row in of_kind(kind, rows)]
 
-    def _find_instants(self) -> None:
-        """A frame that joined no group anywhere is placed by its camera's last one that did.
+    def frames_of(self, given: Sequence[Released]) -> list[Frame]:
+        return [self.frames[released.hash] for released in given if released.hash in self.frames]
 
-        If a new era begins before the next one that did, it may belong to either.
+    def _find_instants(self) -> None:
+        """A frame whose instant no output saw is placed by its camera's last one whose instant was seen.
+
+        If a new era begins before the next such frame, it may belong to either.
         """
         instants = {frame: group.instant for view in self.views for frame, group in view.released.items()}
+        instants |= {self.frames[kept.hash]: kept.stamps[1] for view in self.views for group in view.groups
+                     for kept in group.unaligned if kept.stamps and kept.hash in self.frames}
         first_offset = next((instant - frame.sent.capture for frame, instant in instants.items()), 0)
         for gops in self.gops.values():
             offset, guessed = first_offset, []
@@ -142,6 +149,26 @@ class View:
         camera = frame.camera.name
         return self._gaps_by_frame.get((camera, taken.run, taken.seq), []) + [
             gap for gap in self._long_gaps.get((camera, taken.run), []) if gap.first_seq <= taken.seq <= gap.last_seq]
+
+    @cached_property
+    def delays(self) -> list[tuple[int, int]]:
+        """The delay as the application saw it: the capture time and age of each short stretch's youngest frame."""
+        youngest: dict[int, tuple[int, int]] = {}
+        for frame, group in self.released.items():
+            stretch, sample = frame.sent.capture // DELAY_SAMPLE, (group.at - frame.sent.capture, frame.sent.capture)
+            youngest[stretch] = min(sample, youngest.get(stretch, sample))
+        return sorted((capture, age) for age, capture in youngest.values())
+
+    def due(self, frame: Frame) -> int:
+        if not self.output.auto_delay or not self.delays:
+            return frame.sent.capture + self.output.delay
+        place = bisect.bisect(self.delays, (frame.sent.capture, 0))
+        return frame.sent.capture + min(delay for _time, delay in self.delays[max(0, place - 1):place + 1])
+
+    def reached_at(self, frame: Frame) -> int:
+        """When the output got, or passed, the frame's instant."""
+        place = bisect.bisect_left(self.groups, frame.instant, key=lambda group: group.instant)
+        return self.groups[min(place, len(self.groups) - 1)].at
 
     def unsynced(self, frame: Frame) -> bool:
         return [gap.reason for gap in self.gaps_naming(frame)] == ["unsynced"]

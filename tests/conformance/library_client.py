@@ -13,7 +13,9 @@ LINE_START = b'{"group":'
 
 def watch_arguments(folder: Path, output: Output) -> list[str]:
     arguments = ["watch", "--json", "--heartbeats", "--name", output.name]
-    if output.delay != DEFAULT_DELAY:
+    if output.auto_delay:
+        arguments += ["--delay", "auto"]
+    elif output.delay != DEFAULT_DELAY:
         arguments += ["--delay", str(output.delay // MS)]
     if output.complete:
         arguments += ["--complete"]
@@ -31,7 +33,7 @@ def parse_group(at: int, line: bytes) -> Group:
     gaps = [Gap(gap["camera"], int(gap["run"]), gap["first_seq"],
                 REST_OF_RUN if gap["last_seq"] is None else gap["last_seq"], gap["reason"]) for gap in group["gaps"]]
     return Group(at, group["group"], group["era"], group["instant_ns"], frames, gaps, group["late"], group["added"],
-                 group["dropped"])
+                 group["dropped"], group["blind"])
 
 
 def record_standard_input(folder: Path, output: Output) -> None:

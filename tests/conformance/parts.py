@@ -3,15 +3,25 @@ from collections.abc import Callable
 from dataclasses import replace
 
 from .faults import CONDUCTOR
-from .plan import SEATS, Event, Machine, Plan
+from .plan import SEATS, Event, Machine, Output, Plan
+from .wire import MS
 from .workload import Workload
+
+# Default rings would reserve 12 GB for each part.
+SMALLEST_RING_GB = 0.3
+RING_SLACK = 1.3
+NEARLY_LATE_BUFFER = 1335 * MS
+NAP = 20 * MS
 
 
 def show(name: str, seed: int, duration_s: float, events: list[Event], machines: int = 6, cameras_each: int = 8,
-         mbps: float = 100, switchers: int = 2, namespaces: bool = True) -> Plan:
+         mbps: float = 100, switchers: int = 2, namespaces: bool = True, options: bool = False) -> Plan:
     workload = Workload(seed, duration_s)
     sources = workload.machines(machines, cameras_each, mbps, namespaces)
-    return Plan(name, seed, duration_s, sources, workload.outputs(sources, switchers), events, namespaces)
+    outputs = workload.outputs(sources, switchers)
+    outputs += workload.outputs_with_options(sources) if options else [workload.hiding_output(sources)]
+    ring_gb = SMALLEST_RING_GB + mbps / 8000 * duration_s * RING_SLACK
+    return Plan(name, seed, duration_s, sources, outputs, events, namespaces, ring_gb)
 
 
 def short(seed: int) -> Plan:
@@ -49,15 +59,60 @@ def clients(seed: int) -> Plan:
         Event("restart", "resumer", 44, 3), Event("destroy", "m4", 50), Event("restart", "m2", 56, 1),
         Event("power_loss", "b", 64, 3),
     ])
+    plan.ring_gb = None  # This promise is made of the defaults.
     plan.machines.append(Machine("spare", [replace(camera, spare=True) for camera in plan.machines[4].cameras]))
     return plan
 
 
 def outage(seed: int) -> Plan:
     """Two nodes at once, and then all three."""
-    return show("outage", seed, 66, [
+    plan = show("outage", seed, 66, [
         Event("power_loss", "a", 5, 6), Event("cut", "b", 7, 6), Event("blackout", "cluster", 34, 1),
     ])
+    plan.outputs.append(Workload.archive(plan.machines))
+    return replace(plan, aims=("eras",))
+
+
+def wipes(seed: int) -> Plan:
+    """Each node loses its disk in turn, under outputs with every option. Then the whole show is replayed."""
+    plan = show("wipes", seed, 48, [
+        Event("revoke", "guest", 1), Event("wipe", "a", 9, 2), Event("wipe", "b", 20, 2),
+        Event("kill", "auto", 28, 0.2), Event("wipe", "c", 32, 2),
+    ], machines=4, cameras_each=6, mbps=60, switchers=0, options=True)
+    nearly_late = plan.machines[1].cameras[-1]
+    nearly_late.buffer, nearly_late.b_frames = NEARLY_LATE_BUFFER, 0
+    for output in plan.outputs:
+        if output.auto_delay:
+            output.cameras = [name for name in output.cameras if name != nearly_late.name]
+    plan.outputs.append(Output("whole-replay", plan.outputs[0].cameras, False, complete=True, start_s=44, rewind_s=44))
+    return replace(plan, aims=("repaired", "keys", "nothing fails", "auto delay", "decode order", "instant picture",
+                               "unaligned", "by number", "recorders go on", "moves"))
+
+
+def majority(seed: int) -> Plan:
+    """One node carries the show alone, and is promoted. Later the nodes, machines and recorder all lose power."""
+    plan = show("majority", seed, 56, [
+        Event("power_loss", "a", 3, 22), Event("power_loss", "b", 7, 18), Event("promote", "c", 16),
+        Event("blackout", "cluster", 33, 1), Event("kill", "recorder", 33, 4), Event("kill", "resumer", 33, 2),
+        *(Event("kill", f"m{number}", 33, 1 + number) for number in range(3)),
+    ], machines=4, cameras_each=4, mbps=30, switchers=0)
+    plan.outputs.append(Workload.archive(plan.machines))
+    return replace(plan, aims=("no majority", "promote", "eras"))
+
+
+def limits(seed: int) -> Plan:
+    """The least ring, a small backlog, a path that is too long, and outputs that are slow or stuck."""
+    plan = show("limits", seed, 40, [
+        Event("pause", "stuck", 2, 34), Event("pause", "stuck-recorder", 2, 34), Event("kill", "recorder", 3, 28),
+        Event("cut", "m0", 6, 7), Event("power_loss", CONDUCTOR, 20, 2),
+    ], machines=4, cameras_each=4, mbps=200, switchers=0)
+    plan.machines[0].backlog_mb = 32
+    plan.machines[3].undeclared = True
+    names = plan.outputs[0].cameras
+    plan.outputs = [output for output in plan.outputs if not output.rewind_s] + [
+        Output("slow", names, plain=True, nap=NAP), Output("stuck", names, plain=True),
+        Output("stuck-recorder", names, plain=True, complete=True)]
+    return replace(plan, ring_gb=SMALLEST_RING_GB, history_s=8, aims=("overflow", "expired", "no guess"))
 
 
 def overlap(seed: int) -> Plan:
@@ -89,8 +144,8 @@ def load(seed: int) -> Plan:
 
 def across(seed: int) -> Plan:
     """Nodes on other machines, whose faults come from outside."""
-    return show("across", seed, 150, [], namespaces=False)
+    return replace(show("across", seed, 150, [], namespaces=False, options=True), aims=("moves",))
 
 
-LONG: list[Callable[[int], Plan]] = [clients, disks, nodes, outage, overlap, ending]
+LONG: list[Callable[[int], Plan]] = [clients, disks, nodes, outage, majority, overlap, wipes, limits, ending]
 PARTS = {part.__name__: part for part in (*LONG, load, short, across)}

@@ -1,96 +1,108 @@
 """An output that speaks the plain protocol, and fails over by its cursor just as the protocol page says."""
-import itertools
+import select
 import time
 from collections import deque
 from pathlib import Path
 
-import xxhash
-
 from .cue import Cue, Progress
-from .plan import Output, nanoseconds
-from .record import Asked, Gap, Group, Moved, Released, Writer
+from .lookups import Lookups
+from .plan import Output
+from .record import Asked, Moved, Writer
+from .standby import Standby
 from .tls import Key
-from .wire import GAP_REASONS, MS, SECOND, Fields, Link, Message, Purpose, Type, now, pack, pack_names, pack_str
+from .watch_link import Found, Sealed, WatchLink
+from .wire import MS, SECOND, now
 
 LIVE_SILENCE = 40 * MS
-COMPLETE_SILENCE = 2 * SECOND
-FIRST_GROUP_SILENCE = 500 * MS
-HEARTBEAT_EVERY = 200 * MS
-BLIND_MOVES_APART = SECOND
-RETRY_S = 0.002
-PATIENCE = 75 * SECOND
-READIES_AHEAD = 32
-MEMBER = 0
+SILENCE_WITH_A_STANDBY = 25 * MS
+COMPLETE_SILENCE = SECOND
+TRICKLE = 40 * MS
+TURN = 2 * MS
 
 
 class PlainClient:
-    _link: Link
+    """With a lead it also keeps a standby. Without, it never has more than one link."""
 
-    def __init__(self, folder: Path, output: Output) -> None:
+    def __init__(self, folder: Path, output: Output, nodes: list[str]) -> None:
         self._progress = Progress(folder, output.name)
         self._output = output
         self._key = Key.of_run(folder, "output")
         self._cue = Cue(folder)
         self._rows = Writer(folder, output.name)
+        self._nodes = deque(nodes)  # The one that was tried longest ago is first.
+        self._standby = Standby(nodes, self._connect) if output.lead else None
+        self._lookups = Lookups(self._rows)
         self._changes = deque(output.changes)
         self._to_add: set[str] = set()
         self._to_drop: set[str] = set()
-        self._cursor = b""
-        self._attempt = 0
-        self._readies: deque[int] = deque()
-        self._frames: list[Released] = []
-        self._heard_at = now()
+        self._links: list[WatchLink] = []  # Two while they race for the next group.
+        self._held: deque[Sealed] = deque()
+        self._handed_cursor = b""
+        self._last_link: WatchLink | None = None
+        self._accepted_at = now()
         self._why = "start"
-        self._moved_for_blindness_at = 0
+        self._moved_for_blindness = False
 
-    def run(self, nodes: list[str]) -> None:
+    def run(self) -> None:
         self._rows.write(Asked(now(), self._output.cameras, []))
-        for node in itertools.cycle(nodes):
+        while True:
             try:
-                self._link = Link(node, self._key, LIVE_SILENCE / SECOND).greet(Purpose.WATCH, self._output.name)
-                with self._link.stream:
-                    self._follow(node)
+                self._turn()
             except OSError as error:
                 self._why = str(error)
-                time.sleep(RETRY_S)
+                self._links.clear()
 
-    def _follow(self, node: str) -> None:
-        self._frames = []
-        self._watch()
-        asked_at = beat_at = self._link.heard_at = now()
-        silence = usual_silence = COMPLETE_SILENCE if self._output.complete else LIVE_SILENCE
-        while True:
-            checked_at = now()
-            for message in self._link.receive(5 * MS):
-                if message.kind == Type.WELCOME:
-                    self._rows.write(Moved(self._heard_at, asked_at, node, self._why))
-                    silence = max(usual_silence, FIRST_GROUP_SILENCE)
-                elif self._hear(message):
-                    silence = usual_silence
-                self._heard_at = self._link.heard_at
-            if checked_at - self._link.heard_at > silence:
-                raise TimeoutError("silent")
-            if checked_at - beat_at > HEARTBEAT_EVERY:
-                self._link.send(Type.HEARTBEAT)
-                beat_at = checked_at
+    def _connect(self, node: str) -> WatchLink:
+        return WatchLink(node, self._key, self._output)
+
+    def _turn(self) -> None:
+        self._hand_over()
+        if not self._links:
+            self._move()
+        checked_at = now()
+        wait = min(TURN, max(0, self._held[0].hand_over_at - checked_at)) if self._held else TURN
+        for link in select.select(self._links, [], [], wait / SECOND)[0]:
+            self._hear(link)
+        if self._links:
+            self._move_if_unheard(checked_at)
             self._change_cameras_when_due()
+            for link in self._links:
+                link.keep_alive()
+            self._lookups.ask(self._links[0])
+        if self._standby:
+            self._standby.tend([link.node for link in self._links])
 
-    def _watch(self) -> None:
-        output = self._output
-        self._attempt += 1
-        options = pack("?q?qqq???", output.complete, output.delay, False, nanoseconds(output.rewind_s), 0, PATIENCE,
-                       False, False, False)
-        self._link.send(
-            Type.WATCH, pack("I", self._attempt) + pack_names(output.cameras) + options + pack_str(self._cursor))
-        if self._to_add or self._to_drop:
-            self._link.send(Type.CHANGE_CAMERAS, pack_names(sorted(self._to_add)) + pack_names(sorted(self._to_drop)))
-        self._readies.clear()
-        for _ in range(READIES_AHEAD):
-            self._ready()
+    def _move(self) -> None:
+        link = self._standby and self._standby.take()
+        if not link:
+            if self._why.endswith("refused"):
+                time.sleep(TURN / SECOND)
+            self._nodes.rotate(-1)
+            link = self._connect(self._nodes[-1])
+        self._start_on(link)
 
-    def _ready(self) -> None:
-        self._readies.append(now())
-        self._link.send(Type.READY)
+    def _start_on(self, link: WatchLink) -> None:
+        self._links.append(link)
+        self._watch(link)
+
+    def _watch(self, link: WatchLink) -> None:
+        held = [sealed.group for sealed in self._held]
+        link.watch(self._held[-1].cursor if held else self._handed_cursor,
+                   self._to_add.difference(*(group.added for group in held)),
+                   self._to_drop.difference(*(group.dropped for group in held)))
+        self._lookups.start_over()
+
+    def _move_if_unheard(self, checked_at: int) -> None:
+        newest = self._links[-1]
+        silence = checked_at - newest.link.heard_at
+        if silence > (COMPLETE_SILENCE if self._output.complete else LIVE_SILENCE):
+            raise TimeoutError("silent")
+        if checked_at - newest.group_began_at > TRICKLE and not self._output.complete and not self._output.nap:
+            raise TimeoutError("a trickle")
+        if silence > SILENCE_WITH_A_STANDBY and len(self._links) == 1 and self._standby:
+            if link := self._standby.take():
+                self._why = "silent"
+                self._start_on(link)
 
     def _change_cameras_when_due(self) -> None:
         if self._changes and now() >= self._cue.time_of(self._changes[0][0]):
@@ -98,43 +110,53 @@ class PlainClient:
             self._to_add = (self._to_add | set(add)) - set(drop)
             self._to_drop = (self._to_drop | set(drop)) - set(add)
             self._rows.write(Asked(now(), add, drop))
-            self._link.send(Type.CHANGE_CAMERAS, pack_names(add) + pack_names(drop))
+            for link in self._links:
+                link.change_cameras(add, drop)
 
-    def _hear(self, message: Message) -> bool:
-        """True at the end of a group."""
-        fields = message.fields
-        if message.kind == Type.GOODBYE:
-            raise ConnectionError(fields.text())
-        if message.kind == Type.GROUP_FRAME:
-            camera = fields.text()
-            if fields.numbers("B") == (MEMBER,):
-                self._frames.append(Released(camera, *fields.frame_name(), xxhash.xxh3_64_intdigest(message.payload)))
-        if message.kind == Type.GROUP_SEAL:
-            self._seal(fields)
-        return message.kind == Type.GROUP_SEAL
+    def _hear(self, link: WatchLink) -> None:
+        try:
+            for answer in link.receive():
+                if isinstance(answer, Found):
+                    self._lookups.hear(answer)
+                else:
+                    self._accept(link, answer)
+        except OSError as error:
+            self._why = str(error)
+            self._links = [other for other in self._links if other is not link]
 
-    def _seal(self, fields: Fields) -> None:
-        def gap() -> Gap:
-            camera = fields.text()
-            run, first, last, reason = fields.numbers("QQQB")
-            return Gap(camera, run, first, last, GAP_REASONS[reason])
-
-        attempt, number, instant, _due, era, waited, shelf_life, _sent = fields.numbers("IQqqIqqq")
-        gaps = fields.many(gap)
-        late, blind, added, dropped = (fields.many(fields.text) for _ in range(4))
-        at, frames, self._frames = now(), self._frames, []
-        if attempt != self._attempt:
-            return
-        if blind and at - self._moved_for_blindness_at > BLIND_MOVES_APART:
-            self._moved_for_blindness_at = at
+    def _accept(self, link: WatchLink, sealed: Sealed) -> None:
+        if sealed.group.blind and not self._moved_for_blindness:
+            self._moved_for_blindness = True
             raise ConnectionError("blind")
-        if at > self._readies.popleft() + waited + shelf_life and not self._output.complete:
-            print(at, "group", number, "is past its shelf life of", shelf_life, flush=True)
-            self._watch()
-            return
-        self._rows.write(Group(at, number, era, instant, frames, gaps, late, added, dropped))
-        self._progress.set(instant)
-        self._cursor = fields.raw()
-        self._to_add -= set(added)
-        self._to_drop -= set(dropped)
-        self._ready()
+        self._moved_for_blindness = bool(sealed.group.blind)
+        for other in self._links:
+            if other is not link and self._standby:
+                self._standby.keep(other)
+        self._links = [link]
+        if link is not self._last_link:
+            self._rows.write(Moved(self._accepted_at, now(), link.node, self._why))
+            self._nodes.remove(link.node)
+            self._nodes.append(link.node)
+        self._last_link, self._accepted_at = link, now()
+        self._held.append(sealed)
+        link.ready()
+        self._hand_over()
+
+    def _hand_over(self) -> None:
+        while self._held and (at := now()) >= self._held[0].hand_over_at:
+            group, cursor, _hand_over_at, expires_at = self._held.popleft()
+            if at > expires_at:
+                print(at, "group", group.number, "expired", at - expires_at, "ns ago", flush=True)
+                self._held.clear()
+                for link in self._links:
+                    self._watch(link)
+                return
+            self._rows.write(group._replace(at=at))
+            self._progress.set(group.instant)
+            self._handed_cursor = cursor
+            self._to_add -= set(group.added)
+            self._to_drop -= set(group.dropped)
+            if self._output.looks_up:
+                self._lookups.choose_from(group)
+            if self._output.nap:
+                time.sleep(self._output.nap / SECOND)

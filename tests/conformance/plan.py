@@ -37,6 +37,11 @@ class Camera:
     def period(self) -> int:
         return self.rate[1] * SECOND // self.rate[0]
 
+    @property
+    def latency(self) -> int:
+        """From capture until a frame's bundle has left the encoder, at most, and stalls aside."""
+        return self.buffer + 2 * self.b_frames * self.period
+
     def exposure_after(self, time: int) -> int:
         frames, seconds = self.rate
         return (time - self.phase) * frames // (seconds * (SECOND + self.drift_ppb)) + 1
@@ -48,6 +53,8 @@ class Machine:
     cameras: list[Camera]
     round_trip: int = 0
     clock_offset_s: int = 0
+    undeclared: bool = False  # Its long path has no declared asymmetry, so its clock can never be vouched for.
+    backlog_mb: int | None = None
 
 
 @dataclass
@@ -60,6 +67,13 @@ class Output:
     start_s: float | None = None  # None: before capture
     rewind_s: float = 0
     keeps_cursor: bool = False
+    auto_delay: bool = False
+    decode_order: bool = False
+    instant_picture: bool = False
+    keep_unaligned: bool = False
+    looks_up: bool = False
+    lead: int = 0
+    nap: int = 0  # After each group.
     changes: list[tuple[float, list[str], list[str]]] = field(default_factory=list)  # when, add, drop
 
 
@@ -81,6 +95,9 @@ class Plan:
     outputs: list[Output]
     events: list[Event]
     namespaces: bool = True
+    ring_gb: float | None = None
+    history_s: float | None = None  # The least that the rings hold, if that is less than the show.
+    aims: tuple[str, ...] = ()  # Checks that must have had something to judge.
 
     def cameras(self) -> list[Camera]:
         return [camera for machine in self.machines for camera in machine.cameras]

@@ -1,9 +1,12 @@
 """The record: what each client sent and got, and when each fault was applied. One file of rows for each client."""
 import pickle
+from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
 from .plan import Plan
+
+Holdings = dict[str, list[tuple[int, ...]]]  # Each camera's ranges: run, first, end.
 
 
 class Sent(NamedTuple):
@@ -38,6 +41,7 @@ class Released(NamedTuple):
     run: int
     seq: int
     hash: int
+    stamps: tuple[int, int, int] | None = None  # Era, instant and tick, where the client sees headers.
 
 
 class Gap(NamedTuple):
@@ -58,6 +62,17 @@ class Group(NamedTuple):
     late: list[str]
     added: list[str]
     dropped: list[str]
+    blind: Sequence[str] = ()
+    fed: Sequence[Released] = ()
+    unaligned: Sequence[Released] = ()
+
+
+class LookedUp(NamedTuple):
+    camera: str
+    run: int
+    seq: int
+    hash: int
+    asked_at: int
 
 
 class Asked(NamedTuple):
@@ -67,7 +82,7 @@ class Asked(NamedTuple):
 
 
 class Moved(NamedTuple):
-    """A plain client sent Watch to a node that answered, having last heard from one at `since`."""
+    """A plain client accepted its first group from a link. The one before that came at `since`."""
     since: int
     at: int
     node: str
@@ -85,16 +100,31 @@ class Audit(NamedTuple):
     """What one node had after the crash at `at`, with no peer to copy from. `read` maps each hash asked to that got."""
     at: int
     node: str
-    held: dict[str, list[tuple[int, ...]]]
+    held: Holdings
     read: dict[int, int]
 
 
-class Refusal(NamedTuple):
+class Trial(NamedTuple):
+    """A single request, and whether it got the answer that is promised."""
     what: str
-    refused: bool
+    passed: bool
+    promise: str = "bad input"
 
 
-Row = Sent | Taken | Saved | Group | Asked | Moved | Fault | Audit | Refusal
+class Repaired(NamedTuple):
+    """From a node's return with an empty disk until every frame acknowledged by then was listed by two."""
+    node: str
+    since: int
+    at: int
+
+
+class Peak(NamedTuple):
+    """The most memory that a node's process held, in bytes."""
+    node: str
+    size: int
+
+
+Row = Sent | Taken | Saved | Group | LookedUp | Asked | Moved | Fault | Audit | Trial | Repaired | Peak
 RUNNER = "runner"
 PLAN_FILE = "plan.pickle"
 

@@ -1,19 +1,20 @@
 """Bad input, sent to the run's own nodes while the show goes on. Each must get a Goodbye, and harm nobody."""
 from pathlib import Path
 
-from .record import Refusal, Writer
+from .plan import Output
+from .record import Trial, Writer
 from .tls import ROLES, Key
-from .wire import ENVELOPE, MS, SECOND, Link, Purpose, Type, hello, message, now, pack, pack_names, pack_str
+from .watch_link import watch_body
+from .wire import ENVELOPE, MS, SECOND, Link, Purpose, Type, hello, message, now, pack
 
 TIME_LIMIT = 5 * SECOND
 MOST_PAYLOAD = 30 << 20
 MOST_CAMERAS = 16_384
 
 
-def watch(cameras: list[str], delay: int = 1400 * MS, cursor: bytes = b"") -> bytes:
-    options = pack("?q?qqq???", False, delay, False, 0, 0, 75 * SECOND, False, False, False)
-    return hello(Purpose.WATCH, "bad") + message(
-        Type.WATCH, pack("I", 1) + pack_names(cameras) + options + pack_str(cursor))
+def watch(cameras: list[str], delay: int = 1400 * MS, cursor: bytes = b"", lead: int = 0) -> bytes:
+    output = Output("bad", cameras, plain=True, delay=delay, lead=lead)
+    return hello(Purpose.WATCH, "bad") + message(Type.WATCH, watch_body(output, 1, cursor))
 
 
 BAD_INPUT = {
@@ -30,6 +31,7 @@ BAD_INPUT = {
     "too many cameras": watch([f"c{number}" for number in range(MOST_CAMERAS + 1)]),
     "a delay over 1,480 ms": watch(["x"], delay=1481 * MS),
     "a delay under 20 ms": watch(["x"], delay=19 * MS),
+    "a lead over 50 ms": watch(["x"], lead=51 * MS),
     "a damaged cursor": watch(["x"], cursor=pack("IIQ", 0x55434146, 1, 0) + bytes(40)),
 }
 
@@ -52,12 +54,12 @@ def is_refused(address: str, key: Key | None, data: bytes, proven: bool = True) 
 def send_bad_input(folder: Path, address: str) -> None:
     rows, key = Writer(folder, "refusals"), Key.of_run(folder, "output")
     for what, data in BAD_INPUT.items():
-        rows.write(Refusal(what, is_refused(address, key, data)))
+        rows.write(Trial(what, is_refused(address, key, data)))
     if key is None:
         return
     for role in "agent", "viewer", "admin":
-        rows.write(Refusal(f"watching as {role}", is_refused(address, Key.of_run(folder, role), watch(["x"]))))
-    rows.write(Refusal("repairing as output", is_refused(address, key, hello(Purpose.REPAIR, "bad"))))
+        rows.write(Trial(f"watching as {role}", is_refused(address, Key.of_run(folder, role), watch(["x"]))))
+    rows.write(Trial("repairing as output", is_refused(address, key, hello(Purpose.REPAIR, "bad"))))
     for what, bad_key in {"no key": None, "a wrong secret": key._replace(secret=bytes(len(key.secret))),
                           "an edited role": key._replace(role=ROLES.index("node") + 1)}.items():
-        rows.write(Refusal(what, is_refused(address, bad_key, watch(["x"]), proven=False)))
+        rows.write(Trial(what, is_refused(address, bad_key, watch(["x"]), proven=False)))

@@ -51,7 +51,9 @@ class Runner:
         for name in [*(SEATS if self._own_nodes else ()), *clients]:
             self._stage.start(name)
         # A recorder waits for cameras that are open, so it has no group until they have frames.
-        clients = [name for name in clients if name not in {out.name for out in self._plan.outputs if out.complete}]
+        never_ready = {output.name for output in self._plan.outputs if output.complete}
+        never_ready |= {machine.name for machine in self._plan.machines if machine.undeclared}
+        clients = [name for name in clients if name not in never_ready]
         deadline = now() + START_LIMIT
         while waiting := [name for name in clients if not Progress(self._stage.folder, name).get()]:
             if now() > deadline:

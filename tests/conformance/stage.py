@@ -1,5 +1,6 @@
 """Starts and stops a run's processes: real nodes and agents, and this suite's clients."""
 import random
+import re
 import signal
 import subprocess
 from pathlib import Path
@@ -8,16 +9,19 @@ from typing import IO
 from .library_client import watch_arguments
 from .network import DIES_WITH_PARENT, Namespaces, Network, python_module
 from .plan import SEATS, Machine, Output, Plan
-from .record import RUNNER, Asked, Writer
+from .record import RUNNER, Asked, Peak, Writer
 from .tls import ROLES
 from .wire import now
 
 STUDIO = "studio"
 DECLARED_ASYMMETRY_MS = 3
-RING_SLACK = 1.3
-SMALLEST_RING_GB = 0.3
 PIPE_BYTES = 1 << 20
 Process = subprocess.Popen[bytes]
+
+
+def peak_memory(process: Process) -> int:
+    found = re.search(r"VmHWM:\s*(\d+) kB", Path(f"/proc/{process.pid}/status").read_text())
+    return int(found[1]) * 1024 if found else 0
 
 
 class Stage:
@@ -57,6 +61,8 @@ class Stage:
 
     def stop(self, name: str, how: signal.Signals = signal.SIGKILL) -> Process:
         process = self.processes.pop(name)
+        if name in self.addresses:
+            self.rows.write(Peak(name, peak_memory(process)))
         process.send_signal(how)
         return process
 
@@ -70,6 +76,10 @@ class Stage:
     def command(self, *arguments: str, stdout: int | None = None) -> Process:
         """Runs the product in the studio."""
         return self._spawn(STUDIO, "commands", self._product(STUDIO, *arguments), stdout=stdout)
+
+    def revocation_client(self) -> Process:
+        return self.client(STUDIO, "revocation", "guest", ",".join(self.addresses.values()),
+                           *self._product(STUDIO, "key"))
 
     def client(self, host: str, role: str, name: str, *arguments: str, stdin: int | None = None) -> Process:
         command = [*python_module("client"), role, str(self.folder), name, *arguments]
@@ -98,15 +108,19 @@ class Stage:
         return ["unshare", "--time", f"--monotonic={offset_s}"] if self.plan.namespaces else []
 
     def _start_node(self, node: str) -> None:
-        show_gb = sum(camera.mbps for camera in self.plan.cameras()) / 8000 * self.plan.duration_s
-        command = self._product(node, "node", "--name", node, "--listen", self.addresses[node], "--status", "off",
-                                "--data", str(self.ring(node).parent.parent),
-                                "--ring-gb", f"{SMALLEST_RING_GB + show_gb * RING_SLACK:.1f}")
+        command = self._product(node, "node", "--name", node, "--listen", self.addresses[node],
+                                "--data", str(self.ring(node).parent.parent))
+        if self.plan.ring_gb:
+            command += ["--ring-gb", f"{self.plan.ring_gb:.1f}"]
+        if not self.plan.namespaces:
+            command += ["--status", "off"]  # Its default port may be taken.
         self.processes[node] = self._spawn(node, node, self._own_clock(self.random.randrange(10**6)) + command)
 
     def _start_machine(self, machine: Machine) -> None:
         name, socket = machine.name, str(self.folder / f"{machine.name}.sock")
-        settings = f"[clock]\ndeclared_asymmetry_ms = {DECLARED_ASYMMETRY_MS}\n" if machine.round_trip else ""
+        settings = f"[agent]\nbacklog_mb = {machine.backlog_mb}\n" if machine.backlog_mb else ""
+        if machine.round_trip and not machine.undeclared:
+            settings += f"[clock]\ndeclared_asymmetry_ms = {DECLARED_ASYMMETRY_MS}\n"
         command = self._product(name, "agent", "--name", name, "--socket", socket, settings=settings)
         self.processes[name] = self._spawn(name, name, self._own_clock(machine.clock_offset_s) + command)
         if name not in self.helpers:

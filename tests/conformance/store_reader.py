@@ -7,15 +7,17 @@ from pathlib import Path
 import xxhash
 
 from .plan import Plan
-from .record import Audit, Sent, Taken, Writer, read_rows
+from .record import Audit, Holdings, Repaired, Saved, Sent, Taken, Writer, read_rows
+from .revocation import try_revoked_key
 from .tls import Key
-from .wire import SECOND, Link, Message, Purpose, Type, now, pack, pack_names, pack_str
+from .wire import MOST_OPEN_LOOKUPS, SECOND, Link, Message, Purpose, Type, now, pack, pack_names, pack_str
 
-OPEN_LOOKUPS = 16
+COPIES = 2
 NEWEST_FRAMES = 300
 RANDOM_FRAMES = 300
 TIME_LIMIT = 60 * SECOND
 RETRY_S = 0.05
+SURVEYS_APART_S = 0.5
 
 
 def answers(link: Link, kind: Type) -> Iterator[Message]:
@@ -28,7 +30,11 @@ def answers(link: Link, kind: Type) -> Iterator[Message]:
     raise TimeoutError("the store is silent")
 
 
-def survey(address: str, key: Key | None, cameras: list[str]) -> dict[str, list[tuple[int, ...]]]:
+def lists(held: Holdings, camera: str, run: int, position: int) -> bool:
+    return any(run == span[0] and span[1] <= position < span[2] for span in held.get(camera, []))
+
+
+def survey(address: str, key: Key | None, cameras: list[str]) -> Holdings:
     """Waits for a node that is still starting."""
     deadline = now() + TIME_LIMIT
     while True:
@@ -49,8 +55,8 @@ def read_back(address: str, key: Key | None, wanted: list[tuple[str, Taken]]) ->
     link = Link(address, key).greet(Purpose.READ, "auditor")
     found = answers(link, Type.FOUND)
     read = {}
-    for first in range(0, len(wanted), OPEN_LOOKUPS):
-        batch = wanted[first:first + OPEN_LOOKUPS]
+    for first in range(0, len(wanted), MOST_OPEN_LOOKUPS):
+        batch = wanted[first:first + MOST_OPEN_LOOKUPS]
         for camera, frame in batch:
             link.send(Type.LOOKUP, pack("Q", frame.hash) + pack_str(camera) + pack("QQ", frame.run, frame.seq))
         for _ in batch:
@@ -75,4 +81,18 @@ def audit(folder: Path, plan: Plan, node: str, address: str, crashed_at: int) ->
     key = Key.of_run(folder, "node")
     held = survey(address, key, sorted({camera.name for camera in plan.cameras()}))
     read = read_back(address, key, sample(folder, plan, crashed_at))
-    Writer(folder, f"audit-{node}").write(Audit(crashed_at, node, held, read))
+    rows = Writer(folder, f"audit-{node}")
+    rows.write(Audit(crashed_at, node, held, read))
+    try_revoked_key(folder, address, rows)
+
+
+def await_repair(folder: Path, plan: Plan, node: str, addresses: list[str]) -> None:
+    since, key = now(), Key.of_run(folder, "node")
+    cameras = sorted({camera.name for camera in plan.cameras()})
+    wanting = [(row.camera, row.run, position) for machine in plan.machines for row in read_rows(folder, machine.name)
+               if isinstance(row, Saved) for position in range(row.first, row.end)]
+    while wanting and now() - since < TIME_LIMIT:
+        time.sleep(SURVEYS_APART_S)
+        surveys = [survey(address, key, cameras) for address in addresses]
+        wanting = [frame for frame in wanting if sum(lists(held, *frame) for held in surveys) < COPIES]
+    Writer(folder, "repairs").write(Repaired(node, since, now()))

@@ -14,8 +14,11 @@ from .checker import check
 from .cue import Cue
 from .network import DIES_WITH_PARENT, OWN_NAMESPACES, python_module
 from .parts import LONG, PARTS
-from .record import Fault, Record, Writer, save_plan
+from .plan import SEATS
+from .record import Fault, Record, Writer, load_plan, save_plan
+from .store_reader import audit
 from .verdict import Verdict
+from .wire import now
 
 CORES_FOR_A_PART = 4
 MOST_PARTS_AT_ONCE = 3
@@ -71,6 +74,13 @@ def check_again(options: argparse.Namespace) -> Verdict:
     return check_folder(options.check)
 
 
+def audit_remote_nodes(options: argparse.Namespace) -> None:
+    """Nothing can be acknowledged while they are apart, so every acknowledgement so far came before their crash."""
+    crashed_at = now()
+    for seat, address in zip(SEATS, options.nodes.split(",")):
+        audit(options.audit, load_plan(options.audit), seat, address, crashed_at)
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(prog="scripts/conformance", description=__doc__)
     parser.add_argument("parts", nargs="*", metavar="PART",
@@ -85,11 +95,16 @@ def main() -> int:
     parser.add_argument("--check", type=Path, metavar="FOLDER", help="only check one part's record again")
     parser.add_argument("--fault", action="append", default=[], metavar="KIND,NODE,START_S,END_S",
                         help="with --check: a fault applied from outside; the kind `blackout` is all nodes at once")
+    parser.add_argument("--audit", type=Path, metavar="FOLDER",
+                        help="with --nodes, after their power loss and out of all others' reach: record what they hold")
     options = parser.parse_args()
+    if options.audit and options.nodes:
+        audit_remote_nodes(options)
+        return 0
     if unknown := set(options.parts) - set(PARTS):
         parser.error(f"no such part: {', '.join(unknown)}")
-    if len({options.parts == ["across"], bool(options.nodes), bool(options.keys)}) > 1:
-        parser.error("`across`, --nodes and --keys go together, with no other part")
+    if len({options.parts == ["across"], bool(options.nodes), bool(options.keys)}) > 1 or options.audit:
+        parser.error("`across`, --nodes and --keys go together, with no other part; --audit needs --nodes")
     verdict = check_again(options) if options.check else run(options)
     print(*verdict.lines(), sep="\n")
     return 1 if verdict.breaches else 0

@@ -6,7 +6,8 @@ from dataclasses import replace
 from .checker import check
 from .ledger import of_kind
 from .plan import DEFAULT_DELAY, SEATS, Camera, Machine, Output, Plan
-from .record import Asked, Audit, Fault, Gap, Group, Moved, Record, Refusal, Released, Row, Saved, Sent, Taken
+from .record import (Asked, Audit, Fault, Gap, Group, LookedUp, Moved, Peak, Record, Released, Repaired, Row, Saved,
+                     Sent, Taken, Trial)
 from .wire import MS, SECOND
 
 FRAMES = 300
@@ -76,6 +77,9 @@ class PlantedFaults(unittest.TestCase):
     def withhold(self, output: str, seq: int, reason: str = "late") -> None:
         self.group(output, seq).frames.remove(released("left", seq))
         self.group(output, seq).gaps.append(Gap("left", RUN, seq, seq, reason))
+
+    def never_acknowledge(self, seq: int) -> None:
+        self.rows["m"] = [row for row in self.rows["m"] if row[:3] != ("left", RUN, seq)]
 
     def fault(self, kind: str, target: str, start_s: float, end_s: float) -> None:
         self.rows["runner"].append(Fault(kind, target, START + int(start_s * SECOND), START + int(end_s * SECOND)))
@@ -157,7 +161,7 @@ class PlantedFaults(unittest.TestCase):
 
     def test_a_stopping_agent_must_save_what_it_took(self) -> None:
         last = FRAMES - 1
-        self.rows["m"] = [row for row in self.rows["m"] if row[:3] != ("left", RUN, last)]
+        self.never_acknowledge(last)
         self.fault("restart", "m", 6.5, 7)
         self.expect()
         of_kind(Audit, self.rows["audit"])[0].held["left"] = [(RUN, 0, last)]
@@ -223,8 +227,111 @@ class PlantedFaults(unittest.TestCase):
         self.expect("one owner")
 
     def test_bad_input_that_is_accepted(self) -> None:
-        self.rows["runner"].append(Refusal("noise", False))
+        self.rows["runner"].append(Trial("noise", False))
         self.expect("bad input")
+
+    def test_a_frame_with_little_to_spare_is_owed_only_while_nothing_fails(self) -> None:
+        self.edit_sent("left", LAST_OF_GOP, lambda sent: sent._replace(at=sent.capture + 1335 * MS))
+        self.withhold("live", LAST_OF_GOP)
+        self.expect("nothing fails")
+        self.fault("kill", "a", 3, 4)
+        self.expect()
+
+    def test_a_lone_node_must_go_on_and_not_acknowledge(self) -> None:
+        self.fault("power_loss", "a", -3, 10)
+        self.fault("power_loss", "b", -3, 10)
+        self.withhold("live", LAST_OF_GOP)
+        self.expect("no majority", "two disks")
+
+    def test_a_recorder_that_waits_for_a_node(self) -> None:
+        for seq in range(100, FRAMES):
+            self.put("recorder", self.group("recorder", seq)._replace(at=LEFT.exposure(seq) + 3500 * MS))
+        self.expect()
+        self.fault("kill", "a", 3, 4)
+        self.expect("recorders go on")
+
+    def test_an_automatic_delay_that_jumps_or_stays_long(self) -> None:
+        self.plan.outputs[0].auto_delay = True
+        self.expect("auto delay")
+        for seq in range(-1, FRAMES):
+            self.put("live", self.group("live", seq)._replace(at=LEFT.exposure(seq) + 300 * MS - seq * MS // 4))
+        self.expect()
+        for seq in range(150, FRAMES):
+            self.put("live", self.group("live", seq)._replace(at=self.group("live", seq).at + 40 * MS))
+        self.expect("auto delay")
+
+    def feed_the_decoder(self) -> None:
+        self.plan.outputs[0].decode_order = True
+        for seq in range(FRAMES):
+            self.put("live", self.group("live", seq)._replace(fed=list(self.group("live", seq).frames)))
+
+    def test_a_decoder_that_is_fed_a_frame_twice(self) -> None:
+        self.feed_the_decoder()
+        self.expect()
+        self.put("live", self.group("live", 55)._replace(fed=[released("left", 54), *self.group("live", 55).fed]))
+        self.expect("decode order")
+
+    def test_a_member_that_the_decoder_never_got(self) -> None:
+        self.feed_the_decoder()
+        self.put("live", self.group("live", LAST_OF_GOP)._replace(fed=[]))
+        self.expect("decode order")
+
+    def test_no_instant_picture(self) -> None:
+        for seq in range(GOP):
+            self.withhold("live", seq, "awaiting_keyframe")
+        self.put("live", self.group("live", -1)._replace(added=CAMERAS[1:]))
+        self.put("live", self.group("live", 5)._replace(added=["left"]))
+        self.expect()
+        self.plan.outputs[0].instant_picture = True
+        self.expect("instant picture")
+
+    def test_an_unaligned_frame_that_is_not_kept_or_found(self) -> None:
+        self.edit_sent("left", 9, lambda sent: sent._replace(doubted=True))
+        for output in "live", "recorder":
+            self.withhold(output, 9, "unsynced")
+        self.plan.outputs[1].keep_unaligned = self.plan.outputs[1].looks_up = True
+        self.expect("unaligned", "by number")
+        self.put("recorder", self.group("recorder", 9)._replace(unaligned=[released("left", 9)]))
+        self.rows["recorder"].append(LookedUp("left", RUN, 9, 0, 2 * START))
+        self.expect("by number")
+        self.rows["recorder"][-1] = LookedUp(*released("left", 9)[:4], 2 * START)
+        self.expect()
+
+    def test_an_overflow_that_is_not_named(self) -> None:
+        self.plan.machines[0].backlog_mb = 32
+        self.fault("cut", "m", 2, 3)
+        self.never_acknowledge(LAST_OF_GOP)
+        for output in "live", "recorder":
+            self.withhold(output, LAST_OF_GOP, "agent_overflow")
+        self.expect()
+        self.group("recorder", LAST_OF_GOP).gaps.clear()
+        self.expect("overflow")
+
+    def test_a_frame_that_expires_too_soon(self) -> None:
+        self.plan.history_s = 8
+        self.withhold("recorder", LAST_OF_GOP, "expired")
+        self.expect("expired")
+
+    def test_a_frame_of_another_era(self) -> None:
+        group = self.group("live", 50)
+        group.frames[0] = group.frames[0]._replace(stamps=(group.era + 1, group.instant, group.instant))
+        self.expect("stamps")
+
+    def test_a_new_era_with_no_outage(self) -> None:
+        self.put("live", self.group("live", FRAMES - 1)._replace(era=2))
+        self.expect("eras")
+
+    def test_a_blackout_with_no_new_era(self) -> None:
+        self.fault("blackout", "cluster", 3, 4)
+        self.expect("eras")
+
+    def test_a_slow_repair_and_a_swollen_node(self) -> None:
+        self.rows["runner"] += [Repaired("a", START, START + 31 * SECOND), Peak("a", 601_000_000)]
+        self.expect("repaired", "memory")
+
+    def test_a_part_that_misses_its_aim(self) -> None:
+        self.plan.aims = ("moves",)
+        self.expect("moves")
 
     def test_a_crash(self) -> None:
         self.fault("crashed", "a", 1, 1)

@@ -15,15 +15,33 @@ PROMISES = {
     "on time": "{checked:,} live frames; oldest {worst} (limit 1,500 ms)",
     "marked late": "{checked:,} frames that left their encoder after they were due",
     "timely": "{checked:,} frames that had to be released",
+    "nothing fails": "{checked:,} frames with 60 to 120 ms to spare, while every node was well",
+    "no majority": "{checked:,} frames that had to be released by a lone node",
     "failover": "longest picture freeze {worst} (limit 2,000 ms, goal 16.7 ms)",
+    "one link": "longest picture freeze of a plain client with no lead or standby {worst} (limit 2,000 ms)",
+    "moves": "{checked:,} moves of live plain clients; longest wait between groups {worst}",
+    "recorders go on": "longest pause during a node's fault {worst} (limit 2,000 ms)",
     "decodable": "{checked:,} frames released with all that they depend on",
     "no shift": "{checked:,} frames with one instant at all outputs; earliest hand-over {worst} before due",
+    "stamps": "{checked:,} frames with their group's era and instant, and a tick within a period",
+    "eras": "{checked:,} checks that a blackout begins an era, and that one node's fault does not",
     "genlock": "{checked:,} exposures, each in one group",
     "four groups": "{checked:,} periods",
     "recorded": "{checked:,} saved frames at recorders, late and cut-off ones too",
     "no guess": "{checked:,} doubted frames kept out of groups",
     "subscriptions": "{checked:,} requests; slowest {worst}",
     "one owner": "{checked:,} frames from a spare, refused while the first agent lived",
+    "auto delay": "{checked:,} steps, none sudden; it came to within {worst} of the slowest steady camera",
+    "decode order": "{checked:,} checks of the decoder's feed",
+    "instant picture": "{checked:,} cameras added in mid-GOP, each with a picture at once",
+    "unaligned": "{checked:,} checks that frames with no group still reach a recorder that asks",
+    "by number": "{checked:,} checks of frames fetched by number",
+    "overflow": "{checked:,} frames dropped from a full backlog, each named in one gap",
+    "expired": "{checked:,} frames named as expired, none too soon",
+    "repaired": "{checked:,} wiped nodes; two copies again after at most {worst} (limit 30,000 ms)",
+    "memory": "{checked:,} node processes; largest {megabytes} (limit 600 MB)",
+    "promote": "{checked:,} survivors made conductor",
+    "keys": "{checked:,} trials of a key for some cameras, before and after its revocation",
     "bad input": "{checked:,} bad messages refused",
     "no crash": "{checked:,} faults applied",
 }
@@ -57,9 +75,10 @@ class Verdict:
 
     def _lines_of(self, promise: str) -> list[str]:
         breaches = self.breaches.get(promise, [])
+        worst = self.worst.get(promise, 0)
         figure = PROMISES[promise].format(
-            checked=self.checked[promise], worst=f"{self.worst.get(promise, 0) / MS:,.1f} ms")
+            checked=self.checked[promise], worst=f"{worst / MS:,.1f} ms", megabytes=f"{worst / 1e6:.0f} MB")
         if self.starved[promise]:
             figure += f"; {self.starved[promise]:,} more missed while a process waited for a core"
         state = f"BROKEN x{len(breaches)}" if breaches else "holds"
-        return [f"{promise:<14}{state:<14}{figure}", *(f"    {breach}" for breach in breaches[:EXAMPLES])]
+        return [f"{promise:<17}{state:<14}{figure}", *(f"    {breach}" for breach in breaches[:EXAMPLES])]

@@ -18,7 +18,8 @@ REST_OF_RUN = 2**64 - 1
 MAGIC = 0x4E4C4146
 VERSION = 1
 ENVELOPE = struct.Struct("<II")
-HEADER = struct.Struct("<QQQqqqQIIIIIIIB?BB")
+HEADER = struct.Struct("<Q8xQ8xqq16xI28x")
+MOST_OPEN_LOOKUPS = 16
 READ_BYTES = 1 << 20
 INSTANCE = int.from_bytes(os.urandom(8), "little")
 GAP_REASONS = ("late", "awaiting_keyframe", "unsynced", "slow_output", "agent_overflow", "expired", "source_ended",
@@ -48,6 +49,7 @@ class Type(IntEnum):
     GROUP_FRAME = 50
     GROUP_SEAL = 51
     READY = 52
+    REST = 53
     OPEN_CAMERA = 64
     ANCHOR = 65
     ENCODED_FRAME = 66
@@ -84,6 +86,15 @@ def hello(purpose: int, name: str, version: int = VERSION) -> bytes:
     return message(Type.HELLO, pack("IHB", MAGIC, version, purpose) + pack_str(name) + pack("Q", INSTANCE))
 
 
+class Header(NamedTuple):
+    """The fields of a frame's header that are checked."""
+    run: int
+    seq: int
+    instant: int
+    tick: int
+    era: int
+
+
 class Fields:
     """Reads a body from left to right."""
 
@@ -107,10 +118,8 @@ class Fields:
     def many(self, read: Callable[[], T]) -> list[T]:
         return [read() for _ in range(self.numbers("I")[0])]
 
-    def frame_name(self) -> tuple[int, int]:
-        """The run and seq in a frame's header."""
-        run, _index, seq, *_rest = HEADER.unpack(self._take(HEADER.size))
-        return run, seq
+    def header(self) -> Header:
+        return Header(*HEADER.unpack(self._take(HEADER.size)))
 
 
 class Message(NamedTuple):

@@ -1,5 +1,6 @@
 """Draws a show from a seed: uneven bit rates, a hot camera, several frame rates, and every kind of output."""
 import random
+from dataclasses import replace
 
 from .plan import Camera, Machine, Output
 from .wire import MS, SECOND
@@ -13,6 +14,8 @@ LOW_DELAY = 500 * MS
 NEVER_LIVE_BUFFER = 2 * SECOND
 # With 1.4 s of delay, this leaves 100 ms for a failure and 30 ms to reach a node.
 EDGE_BUFFER = 1270 * MS
+SLOWEST_FOR_AUTO = 900 * MS
+LEAD = 50 * MS
 
 
 class Workload:
@@ -73,6 +76,28 @@ class Workload:
         outputs += [Output("plain-recorder", self._some(names), plain=True, complete=True)]
         outputs += [self._plain_switcher(f"plain{number}", names) for number in range(max(1, switchers))]
         return outputs
+
+    def outputs_with_options(self, machines: list[Machine]) -> list[Output]:
+        names = [camera.name for machine in machines for camera in machine.cameras]
+        quick = [camera.name for machine in machines for camera in machine.cameras if not machine.round_trip and (
+            camera.latency < SLOWEST_FOR_AUTO or camera.buffer == NEVER_LIVE_BUFFER)]
+        return [
+            Output("auto", quick, plain=False, auto_delay=True, keeps_cursor=True),
+            Output("plain-auto", quick[1:], plain=True, auto_delay=True),
+            replace(self._plain_switcher("decoder", names), decode_order=True, instant_picture=True),
+            self.hiding_output(machines), self.archive(machines),
+        ]
+
+    def hiding_output(self, machines: list[Machine]) -> Output:
+        """A plain client with a lead and a standby."""
+        names = [camera.name for machine in machines for camera in machine.cameras]
+        return replace(self._plain_switcher("hiding", names), lead=LEAD)
+
+    @staticmethod
+    def archive(machines: list[Machine]) -> Output:
+        """It sees the header of every saved frame, so the checker need guess no instant."""
+        return Output("archive", [camera.name for machine in machines for camera in machine.cameras], plain=True,
+                      complete=True, keep_unaligned=True, looks_up=True)
 
     def _some(self, names: list[str]) -> list[str]:
         """Always with the hot camera and the two slowest."""

@@ -1,0 +1,42 @@
+"""Promises about the nodes themselves: eras, repair, memory, and what they refuse."""
+from .excuses import Excuses
+from .ledger import Ledger, View
+from .record import Peak, Repaired, Trial
+from .verdict import Verdict
+from .wire import SECOND
+
+REPAIR_LIMIT = 30 * SECOND
+MOST_NODE_BYTES = 600_000_000
+
+
+def check_eras(ledger: Ledger, view: View, excuses: Excuses, verdict: Verdict) -> None:
+    name = view.output.name
+    for group in view.groups:
+        for released in group.frames:
+            if released.stamps:
+                era, instant, tick = released.stamps
+                frame = ledger.frames.get(released.hash)
+                verdict.expect("stamps", (era, instant) == (group.era, group.instant) and bool(frame and (
+                    0 <= instant - tick <= frame.camera.period)), name, "has", released, "in", group[:4])
+    if view.output.complete:
+        return
+    for before, after in zip(view.groups, view.groups[1:]):
+        if after.era != before.era:
+            verdict.expect("eras", excuses.outage(before.at, after.at), name, "changed era at", after.at)
+    for blackout in [fault for fault in ledger.faults if fault.kind == "blackout"]:
+        eras = [group.era for group in view.groups if group.at < blackout.start]
+        verdict.expect("eras", not eras or view.groups[-1].era > eras[-1], name, "stayed in its era after a blackout")
+
+
+def check_nodes(ledger: Ledger, verdict: Verdict) -> None:
+    for repair in ledger.everywhere(Repaired):
+        verdict.measure("repaired", repair.at - repair.since)
+        verdict.expect("repaired", repair.at - repair.since <= REPAIR_LIMIT, repair)
+    for peak in ledger.everywhere(Peak):
+        verdict.measure("memory", peak.size)
+        verdict.expect("memory", peak.size <= MOST_NODE_BYTES, peak)
+    for trial in ledger.everywhere(Trial):
+        verdict.expect(trial.promise, trial.passed, "wrong answer to", trial.what)
+    for fault in ledger.faults:
+        if fault.kind != "starved":
+            verdict.expect("no crash", fault.kind != "crashed", fault.target, "ended by itself at", fault.start)

@@ -1,0 +1,115 @@
+"""One link of a plain client: it asks a node for groups, and puts together what comes back."""
+from collections import deque
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import xxhash
+
+from .cue import NEVER
+from .plan import Output, nanoseconds
+from .record import Gap, Group, Released
+from .tls import Key
+from .wire import GAP_REASONS, MS, SECOND, Fields, Link, Purpose, Type, message, now, pack, pack_names, pack_str
+
+CONNECT_LIMIT_S = 0.04
+HEARTBEAT_EVERY = 100 * MS
+PATIENCE = 75 * SECOND
+READIES_AHEAD = 32
+USES = 3
+
+
+class Sealed(NamedTuple):
+    group: Group
+    cursor: bytes
+    hand_over_at: int
+    expires_at: int
+
+
+class Found(NamedTuple):
+    ticket: int
+    hash: int  # 0 if the node did not find it.
+
+
+def watch_body(output: Output, attempt: int, cursor: bytes) -> bytes:
+    options = pack("?q?qqq???", output.complete, output.delay, output.auto_delay, nanoseconds(output.rewind_s), 0,
+                   PATIENCE, output.decode_order, output.instant_picture, output.keep_unaligned)
+    lead = pack("q", output.lead) if output.lead else b""
+    return pack("I", attempt) + pack_names(output.cameras) + options + pack_str(cursor) + lead
+
+
+class WatchLink:
+    def __init__(self, node: str, key: Key | None, output: Output, connect_limit_s: float = CONNECT_LIMIT_S) -> None:
+        self.node = node
+        self.link = Link(node, key, connect_limit_s).greet(Purpose.WATCH, output.name)
+        self.group_began_at = NEVER
+        self._output = output
+        self._attempt = 0
+        self._beat_at = 0
+        self._readies: deque[int] = deque()
+        self._by_use: list[list[Released]] = [[] for _ in range(USES)]
+
+    def fileno(self) -> int:
+        return self.link.stream.fileno()
+
+    def watch(self, cursor: bytes, add: set[str], drop: set[str]) -> None:
+        self._attempt += 1
+        self.link.send(Type.WATCH, watch_body(self._output, self._attempt, cursor))
+        if add or drop:
+            self.change_cameras(sorted(add), sorted(drop))
+        self._readies.clear()
+        self.ready(READIES_AHEAD)
+        self.link.heard_at, self.group_began_at = now(), NEVER
+
+    def rest(self) -> None:
+        self._attempt += 1
+        self.link.send(Type.REST)
+
+    def ready(self, count: int = 1) -> None:
+        self._readies += [now()] * count
+        self.link.write(message(Type.READY) * count)
+
+    def change_cameras(self, add: list[str], drop: list[str]) -> None:
+        self.link.send(Type.CHANGE_CAMERAS, pack_names(add) + pack_names(drop))
+
+    def look_up(self, ticket: int, camera: str, run: int, seq: int) -> None:
+        self.link.send(Type.LOOKUP, pack("Q", ticket) + pack_str(camera) + pack("QQ", run, seq))
+
+    def keep_alive(self) -> None:
+        if now() - self._beat_at > HEARTBEAT_EVERY:
+            self._beat_at = now()
+            self.link.send(Type.HEARTBEAT)
+
+    def receive(self, wait_ns: int = 0) -> Iterator[Sealed | Found]:
+        """Each is read only when the one before has been dealt with, since that may begin another attempt."""
+        for kind, fields, payload in self.link.receive(wait_ns):
+            if kind == Type.GOODBYE:
+                raise ConnectionError(fields.text())
+            if kind == Type.FOUND:
+                ticket, held = fields.numbers("Q?")
+                yield Found(ticket, xxhash.xxh3_64_intdigest(payload) if held else 0)
+            elif kind == Type.GROUP_FRAME:
+                camera, (use,), header = fields.text(), fields.numbers("B"), fields.header()
+                self._by_use[use].append(Released(camera, header.run, header.seq, xxhash.xxh3_64_intdigest(payload),
+                                                  (header.era, header.instant, header.tick)))
+                self.group_began_at = min(self.group_began_at, self.link.heard_at)
+            elif kind == Type.GROUP_SEAL and (sealed := self._seal(fields)):
+                yield sealed
+
+    def _seal(self, fields: Fields) -> Sealed | None:
+        def gap() -> Gap:
+            camera = fields.text()
+            run, first, last, reason = fields.numbers("QQQB")
+            return Gap(camera, run, first, last, GAP_REASONS[reason])
+
+        (members, fed, unaligned), self._by_use = self._by_use, [[] for _ in range(USES)]
+        self.group_began_at = NEVER
+        attempt, number, instant, due, era, waited, shelf_life, sent = fields.numbers("IQqqIqqq")
+        if attempt != self._attempt:
+            return None
+        gaps = fields.many(gap)
+        late, blind, added, dropped = (fields.many(fields.text) for _ in range(4))
+        asked_at = self._readies.popleft()
+        perishable = (members or fed) and not self._output.complete
+        return Sealed(Group(0, number, era, instant, members, gaps, late, added, dropped, blind, fed, unaligned),
+                      fields.raw(), self.link.heard_at + (max(0, due - sent) if self._output.lead else 0),
+                      asked_at + waited + shelf_life if perishable else NEVER)
