@@ -149,6 +149,10 @@ def check_marked_late(view: View, excuses: Excuses, verdict: Verdict) -> None:
             marks[camera].append(group.instant)
             if camera in group.blind:
                 verdict.expect("marked late", False, view.output.name, "calls", camera, "both blind and late")
+    # The first group without a camera cannot mark it, so the mark of the group before lasts until then.
+    for before, after in zip(view.groups, view.groups[1:]):
+        for camera in set(after.dropped).intersection(before.late):
+            bisect.insort(marks[camera], after.instant)
     for _gop, inside in view.subscribed_gops:
         for frame in inside:
             due, instants = frame.sent.capture + view.output.delay + WINDOW, marks[frame.camera.name]
