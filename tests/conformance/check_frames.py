@@ -32,7 +32,7 @@ def check_acknowledged(ledger: Ledger, excuses: Excuses, verdict: Verdict) -> No
                     if not excuses.source(frame, frame.saved_at):
                         verdict.measure("acknowledged", frame.saved_at - frame.sent.at)
                 elif frame.taken and excuses.overflowed(frame):
-                    continue
+                    verdict.expect("overflow", excuses.backlog_was_full(gop[0]), frame, "was dropped too soon")
                 elif not excuses.died_with_agent(frame) and not excuses.name_not_granted(frame, gop[0]):
                     # A restart takes with it the rest of a bundle, without which its first frames have no numbers.
                     verdict.expect("acknowledged", frame.ready_at == NEVER, frame, "was never acknowledged")
@@ -64,7 +64,9 @@ def check_exactly_once(view: View, excuses: Excuses, verdict: Verdict) -> None:
             if frame.saved_at != NEVER or released:
                 verdict.expect("exactly once", released + len(gaps) == 1, name, frame, "released:", released, gaps)
             elif frame.taken and excuses.overflowed(frame):
-                verdict.expect("overflow", len(gaps) == 1, name, frame, "was dropped, and is in", gaps)
+                told_why = not view.output.complete or any(gap.reason == "agent_overflow" for gap in gaps) or (
+                    excuses.past_history(frame, view.reached_at(frame)))
+                verdict.expect("overflow", len(gaps) == 1 and told_why, name, frame, "was dropped, and is in", gaps)
             if frame.sent.doubted:
                 verdict.expect("no guess", not released, name, "got", frame)
 

@@ -7,10 +7,10 @@ from .record import LookedUp
 from .verdict import Verdict
 from .wire import MS, SECOND
 
-# No page gives figures for these. A delay that changes by 3% of the time passed is one frame in 33.
-MOST_SLEW_PERCENT = 3
+MOST_SLEW_PERCENT = 2
+SAMPLES_APART = (1, 4, 20)
 HAND_OVER_JITTER = 8 * MS
-MOST_SPARE_DELAY = 250 * MS
+MOST_SPARE_DELAY = 250 * MS  # No page gives this. A failure needs 100 ms of it.
 ANSWER_WITHIN = 3 * SECOND
 
 
@@ -18,7 +18,7 @@ def check_auto_delay(ledger: Ledger, view: View, excuses: Excuses, verdict: Verd
     name = view.output.name
     delays = [(time, delay) for time, delay in view.delays if not excuses.output(view, time + delay, time + delay)
               and not excuses.outage(time, time + delay)]
-    for (before, was), (after, delay) in zip(delays, delays[1:]):
+    for (before, was), (after, delay) in [pair for apart in SAMPLES_APART for pair in zip(delays, delays[apart:])]:
         verdict.expect("auto delay", abs(delay - was) <= (after - before) * MOST_SLEW_PERCENT // 100 + HAND_OVER_JITTER,
                        name, "went from", was, "to", delay, "at", after)
     slowest = max(camera.latency for camera in ledger.plan.cameras()

@@ -97,6 +97,17 @@ class Faults:
     def mute(self, target: str, event: Event) -> Steps:
         return self.cut(target, event, inward=False)
 
+    def isolate(self, target: str, event: Event) -> Steps:
+        """The node loses the other nodes, but not its clients."""
+        self._network.cut_between(target, [node for node in self._stage.addresses if node != target])
+        yield from self._last(event)
+        self._network.heal(target)
+
+    def throttle(self, target: str, event: Event) -> Steps:
+        self._network.throttle(target, True)
+        yield from self._last(event)
+        self._network.throttle(target, False)
+
     def drain(self, target: str, _event: Event) -> Steps:
         command = self._stage.command("drain", target)
         node = self._stage.processes.pop(target)

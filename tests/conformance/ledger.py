@@ -48,6 +48,7 @@ class Ledger:
         self.faults = self.everywhere(Fault)
         self.frames: dict[int, Frame] = {}
         self.gops: dict[str, list[list[Frame]]] = defaultdict(list)  # Each in decode order.
+        self.ack_times: dict[str, list[int]] = {}
         for machine in self.plan.machines:
             self._add_machine(machine)
         self.views = [View(self, output) for output in self.plan.outputs]
@@ -97,6 +98,7 @@ class Ledger:
             frame = self.frames[taken.hash]
             frame.taken = taken
             by_position[frame.camera.name, taken.run, taken.position] = frame
+        self.ack_times[machine.name] = sorted(saved.at for saved in of_kind(Saved, rows))
         for saved in of_kind(Saved, rows):
             for position in range(saved.first, saved.end):
                 if acknowledged := by_position.get((saved.camera, saved.run, position)):

@@ -8,6 +8,7 @@ DIES_WITH_PARENT = ["setpriv", "--pdeathsig", "KILL"]
 OWN_NAMESPACES = ["unshare", "--user", "--map-root-user", "--net"]
 NODE_PORT = 7400
 DEVICE_SETTINGS = "arp off mtu 60000 txqueuelen 10000 up"
+TRICKLE = "tbf rate 4mbit burst 64k limit 256k"
 SHARED_MAC = "address 02:00:00:00:00:01"
 
 
@@ -35,6 +36,12 @@ class Network:
         return []
 
     def cut(self, host: str, inward: bool = True, outward: bool = True) -> None:
+        pass
+
+    def cut_between(self, host: str, others: list[str]) -> None:
+        pass
+
+    def throttle(self, host: str, on: bool) -> None:
         pass
 
     def heal(self, host: str) -> None:
@@ -72,9 +79,20 @@ class Namespaces(Network):
         return ["nsenter", "--net", "--target", str(self._holders[host].pid)]
 
     def cut(self, host: str, inward: bool = True, outward: bool = True) -> None:
+        self._block(host, [f"to {self._addresses[host]}"] * inward + [f"from {self._addresses[host]}"] * outward)
+
+    def cut_between(self, host: str, others: list[str]) -> None:
+        self._block(host, [f"from {self._addresses[one]} to {self._addresses[other]}"
+                           for peer in others for one, other in ((host, peer), (peer, host))])
+
+    def throttle(self, host: str, on: bool) -> None:
+        """Slows what the host sends."""
+        shell(f"tc qdisc add dev cable root {TRICKLE}" if on else "tc qdisc delete dev cable root", self.enter(host))
+
+    def _block(self, host: str, rules: list[str]) -> None:
         self.heal(host)
-        self._rules[host] = [f"to {self._addresses[host]}"] * inward + [f"from {self._addresses[host]}"] * outward
-        shell(";".join(f"ip rule add {rule} blackhole" for rule in self._rules[host]))
+        self._rules[host] = rules
+        shell(";".join(f"ip rule add {rule} blackhole" for rule in rules))
 
     def heal(self, host: str) -> None:
         if rules := self._rules.pop(host, []):

@@ -1,4 +1,5 @@
 """The parts of the suite. Each is a show with its own faults."""
+import itertools
 from collections.abc import Callable
 from dataclasses import replace
 
@@ -89,6 +90,14 @@ def wipes(seed: int) -> Plan:
                                "unaligned", "by number", "recorders go on", "moves"))
 
 
+def links(seed: int) -> Plan:
+    """Each node in turn loses only its peers. Then each one's link slows to a trickle."""
+    faults = itertools.product(["isolate", "throttle"], SEATS)
+    plan = show("links", seed, 42, [Event(kind, seat, 2 + 7 * turn, 3) for turn, (kind, seat) in enumerate(faults)],
+                machines=4, cameras_each=6, mbps=60, switchers=0)
+    return replace(plan, aims=("moves",))
+
+
 def majority(seed: int) -> Plan:
     """One node carries the show alone, and is promoted. Later the nodes, machines and recorder all lose power."""
     plan = show("majority", seed, 56, [
@@ -147,5 +156,5 @@ def across(seed: int) -> Plan:
     return replace(show("across", seed, 150, [], namespaces=False, options=True), aims=("moves",))
 
 
-LONG: list[Callable[[int], Plan]] = [clients, disks, nodes, outage, majority, overlap, wipes, limits, ending]
+LONG: list[Callable[[int], Plan]] = [clients, disks, nodes, outage, majority, overlap, wipes, limits, links, ending]
 PARTS = {part.__name__: part for part in (*LONG, load, short, across)}

@@ -297,14 +297,17 @@ class PlantedFaults(unittest.TestCase):
         self.rows["recorder"][-1] = LookedUp(*released("left", 9)[:4], 2 * START)
         self.expect()
 
-    def test_an_overflow_that_is_not_named(self) -> None:
-        self.plan.machines[0].backlog_mb = 32
-        self.fault("cut", "m", 2, 3)
+    def test_an_overflow_that_is_early_or_misnamed(self) -> None:
+        self.plan.machines[0].backlog_mb = 1
+        self.fault("cut", "m", 2, 4)
         self.never_acknowledge(LAST_OF_GOP)
         for output in "live", "recorder":
             self.withhold(output, LAST_OF_GOP, "agent_overflow")
         self.expect()
-        self.group("recorder", LAST_OF_GOP).gaps.clear()
+        self.plan.machines[0].backlog_mb = 32
+        self.expect("overflow")
+        self.plan.machines[0].backlog_mb = 1
+        self.group("recorder", LAST_OF_GOP).gaps[0] = Gap("left", RUN, LAST_OF_GOP, LAST_OF_GOP, "lost")
         self.expect("overflow")
 
     def test_a_frame_that_expires_too_soon(self) -> None:

@@ -36,7 +36,7 @@ PROMISES = {
     "instant picture": "{checked:,} cameras added in mid-GOP, each with a picture at once",
     "unaligned": "{checked:,} checks that frames with no group still reach a recorder that asks",
     "by number": "{checked:,} checks of frames fetched by number",
-    "overflow": "{checked:,} frames dropped from a full backlog, each named in one gap",
+    "overflow": "{checked:,} checks that only a full backlog drops frames, and that a gap says so",
     "expired": "{checked:,} frames named as expired, none too soon",
     "repaired": "{checked:,} wiped nodes; two copies again after at most {worst} (limit 30,000 ms)",
     "memory": "{checked:,} node processes; largest {megabytes} (limit 600 MB)",
