@@ -33,6 +33,6 @@ class Lookups:
             self._rows.write(LookedUp(*name, found.hash, asked_at))
 
     def start_over(self) -> None:
-        """A Watch makes the open ones void."""
+        """After a move, the open ones are asked again."""
         self._wanted.extendleft(name for name, _asked_at in self._open.values())
         self._open.clear()

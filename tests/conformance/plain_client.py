@@ -4,19 +4,21 @@ import time
 from collections import deque
 from pathlib import Path
 
-from .cue import Cue, Progress
+from .cue import NEVER, Cue, Progress
 from .lookups import Lookups
 from .plan import Output
 from .record import Asked, Moved, Writer
 from .standby import Standby
 from .tls import Key
-from .watch_link import Found, Sealed, WatchLink
+from .watch_link import CONNECT_LIMIT, Found, Sealed, WatchLink
 from .wire import MS, SECOND, now
 
 LIVE_SILENCE = 40 * MS
 SILENCE_WITH_A_STANDBY = 25 * MS
 COMPLETE_SILENCE = SECOND
 TRICKLE = 40 * MS
+TRICKLE_FORGOTTEN_AFTER = 2 * SECOND
+PAUSE_AFTER_REFUSAL = 50 * MS
 TURN = 2 * MS
 
 
@@ -42,6 +44,8 @@ class PlainClient:
         self._accepted_at = now()
         self._why = "start"
         self._moved_for_blindness = False
+        self._first_watch_at = NEVER
+        self._trickle, self._trickled_at = TRICKLE, 0
 
     def run(self) -> None:
         self._rows.write(Asked(now(), self._output.cameras, []))
@@ -51,6 +55,8 @@ class PlainClient:
             except OSError as error:
                 self._why = str(error)
                 self._links.clear()
+                if isinstance(error, ConnectionRefusedError):
+                    time.sleep(PAUSE_AFTER_REFUSAL / SECOND)
 
     def _connect(self, node: str) -> WatchLink:
         return WatchLink(node, self._key, self._output)
@@ -74,30 +80,39 @@ class PlainClient:
 
     def _move(self) -> None:
         link = self._standby and self._standby.take()
-        if not link:
-            if self._why.endswith("refused"):
-                time.sleep(TURN / SECOND)
+        self._start_on(link or self._connect(self._next_node()))
+
+    def _next_node(self) -> str:
+        """A node that was away is passed over only once, since the View grows stale."""
+        away = self._last_link.away if self._last_link else set()
+        while True:
             self._nodes.rotate(-1)
-            link = self._connect(self._nodes[-1])
-        self._start_on(link)
+            if self._nodes[-1] not in away:
+                return self._nodes[-1]
+            away.remove(self._nodes[-1])
 
     def _start_on(self, link: WatchLink) -> None:
         self._links.append(link)
         self._watch(link)
 
     def _watch(self, link: WatchLink) -> None:
+        self._first_watch_at = min(self._first_watch_at, now())
         held = [sealed.group for sealed in self._held]
         link.watch(self._held[-1].cursor if held else self._handed_cursor,
                    self._to_add.difference(*(group.added for group in held)),
-                   self._to_drop.difference(*(group.dropped for group in held)))
+                   self._to_drop.difference(*(group.dropped for group in held)), now() - self._first_watch_at)
         self._lookups.start_over()
 
     def _move_if_unheard(self, checked_at: int) -> None:
         newest = self._links[-1]
         silence = checked_at - newest.link.heard_at
-        if silence > (COMPLETE_SILENCE if self._output.complete else LIVE_SILENCE):
+        limit = COMPLETE_SILENCE if self._output.complete else LIVE_SILENCE
+        if silence > (limit if newest.welcomed else CONNECT_LIMIT):
             raise TimeoutError("silent")
-        if checked_at - newest.group_began_at > TRICKLE and not self._output.complete and not self._output.nap:
+        if checked_at - self._trickled_at > TRICKLE_FORGOTTEN_AFTER:
+            self._trickle = TRICKLE
+        if checked_at - newest.group_began_at > self._trickle and not self._output.complete:
+            self._trickle, self._trickled_at = 2 * self._trickle, checked_at
             raise TimeoutError("a trickle")
         if silence > SILENCE_WITH_A_STANDBY and len(self._links) == 1 and self._standby:
             if link := self._standby.take():

@@ -36,7 +36,7 @@ def cameras_seen(links: list[WatchLink], span: int) -> list[set[str] | None]:
 
 
 def open_watch(node: str, key: Key | None, cameras: list[str]) -> WatchLink:
-    link = WatchLink(node, key, Output(NAME, cameras, plain=True), connect_limit_s=5)
+    link = WatchLink(node, key, Output(NAME, cameras, plain=True), connect_limit=5 * SECOND)
     link.watch(b"", set(), set())
     return link
 

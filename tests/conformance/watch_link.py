@@ -11,11 +11,12 @@ from .record import Gap, Group, Released
 from .tls import Key
 from .wire import GAP_REASONS, MS, SECOND, Fields, Link, Purpose, Type, message, now, pack, pack_names, pack_str
 
-CONNECT_LIMIT_S = 0.04
+CONNECT_LIMIT = 200 * MS
 HEARTBEAT_EVERY = 100 * MS
 PATIENCE = 75 * SECOND
 READIES_AHEAD = 32
 USES = 3
+UP = 0
 
 
 class Sealed(NamedTuple):
@@ -30,17 +31,20 @@ class Found(NamedTuple):
     hash: int  # 0 if the node did not find it.
 
 
-def watch_body(output: Output, attempt: int, cursor: bytes) -> bytes:
-    options = pack("?q?qqq???", output.complete, output.delay, output.auto_delay, nanoseconds(output.rewind_s), 0,
-                   PATIENCE, output.decode_order, output.instant_picture, output.keep_unaligned)
+def watch_body(output: Output, attempt: int, cursor: bytes, waited: int = 0) -> bytes:
+    rewind = nanoseconds(output.rewind_s) + (waited if output.complete and not cursor else 0)
+    options = pack("?q?qqq???", output.complete, output.delay, output.auto_delay, rewind, 0, PATIENCE,
+                   output.decode_order, output.instant_picture, output.keep_unaligned)
     lead = pack("q", output.lead) if output.lead else b""
     return pack("I", attempt) + pack_names(output.cameras) + options + pack_str(cursor) + lead
 
 
 class WatchLink:
-    def __init__(self, node: str, key: Key | None, output: Output, connect_limit_s: float = CONNECT_LIMIT_S) -> None:
+    def __init__(self, node: str, key: Key | None, output: Output, connect_limit: int = CONNECT_LIMIT) -> None:
         self.node = node
-        self.link = Link(node, key, connect_limit_s).greet(Purpose.WATCH, output.name)
+        self.link = Link(node, key, connect_limit / SECOND).greet(Purpose.WATCH, output.name)
+        self.welcomed = False
+        self.away: set[str] = set()  # The nodes that the last View does not list as up.
         self.group_began_at = NEVER
         self._output = output
         self._attempt = 0
@@ -51,9 +55,10 @@ class WatchLink:
     def fileno(self) -> int:
         return self.link.stream.fileno()
 
-    def watch(self, cursor: bytes, add: set[str], drop: set[str]) -> None:
+    def watch(self, cursor: bytes, add: set[str], drop: set[str], waited: int = 0) -> None:
+        """`waited` is the time since the client's first Watch."""
         self._attempt += 1
-        self.link.send(Type.WATCH, watch_body(self._output, self._attempt, cursor))
+        self.link.send(Type.WATCH, watch_body(self._output, self._attempt, cursor, waited))
         if add or drop:
             self.change_cameras(sorted(add), sorted(drop))
         self._readies.clear()
@@ -84,7 +89,11 @@ class WatchLink:
         for kind, fields, payload in self.link.receive(wait_ns):
             if kind == Type.GOODBYE:
                 raise ConnectionError(fields.text())
-            if kind == Type.FOUND:
+            if kind == Type.WELCOME:
+                self.welcomed = True
+            elif kind == Type.VIEW:
+                self._read_view(fields)
+            elif kind == Type.FOUND:
                 ticket, held = fields.numbers("Q?")
                 yield Found(ticket, xxhash.xxh3_64_intdigest(payload) if held else 0)
             elif kind == Type.GROUP_FRAME:
@@ -94,6 +103,12 @@ class WatchLink:
                 self.group_began_at = min(self.group_began_at, self.link.heard_at)
             elif kind == Type.GROUP_SEAL and (sealed := self._seal(fields)):
                 yield sealed
+
+    def _read_view(self, fields: Fields) -> None:
+        fields.numbers("IQQ")  # Era, epoch and version.
+        fields.text()  # The conductor.
+        members = fields.many(lambda: (fields.text(), fields.text(), *fields.numbers("HB")))
+        self.away = {f"{host}:{port}" for _name, host, port, state in members if state != UP}
 
     def _seal(self, fields: Fields) -> Sealed | None:
         def gap() -> Gap:

@@ -39,6 +39,7 @@ class Type(IntEnum):
     WELCOME = 2
     GOODBYE = 3
     HEARTBEAT = 4
+    VIEW = 6
     PUT = 19
     SURVEY = 22
     HOLDINGS = 23
