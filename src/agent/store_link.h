@@ -33,8 +33,6 @@ class StoreLink : public WriterLink {
   bool answers() const { return health_ < StoreHealth::stalled; }
   const std::string& store_problem() const { return store_problem_; }
 
-  bool member = true;
-
  private:
   void on_up() override;
   void on_down() override;

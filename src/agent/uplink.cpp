@@ -37,6 +37,9 @@ Uplink::Uplink(Host& host, Hello hello, const View& view, const ClusterClock& cl
       clock_(clock),
       backlog_limit_(backlog),
       pacer_(host.now()),
+      stores_([this, observer = static_cast<StoreLink::Observer*>(this)](const Address& address) {
+        return std::make_unique<StoreLink>(host_, address, hello_, *observer);
+      }),
       last_saved_(host.now()),
       timer_(host.make_timer([this] { tick(); })) {
   hello_.purpose = Purpose::publish;
@@ -67,14 +70,7 @@ void Uplink::append(CameraUplink& camera, Entry entry) {
 }
 
 void Uplink::on_view() {
-  if (members_ == view_.members) return;
-  members_ = view_.members;
-  for (auto& [name, store] : stores_) {
-    const auto member = std::ranges::find(members_, name, &Member::name);
-    store.member = member != members_.end();
-    if (store.member) store.move_to(member->address);
-  }
-  route_all();
+  if (stores_.follow(view_)) route_all();
 }
 
 void Uplink::route_all() {
@@ -88,8 +84,7 @@ void Uplink::route(uint32_t slot, CameraUplink& camera, MachineTime now) {
   size_t promising = 0;
   for (const Member* member : rank_members(view_, camera.name)) {
     if (promising == kCandidates) break;
-    StoreLink::Observer& observer = *this;
-    StoreLink& store = stores_.try_emplace(member->name, host_, member->address, hello_, observer).first->second;
+    StoreLink& store = stores_.to(*member);
     if (camera.tenure.introduce_to(store)) {
       for (const Range& range : camera.dropped.ranges()) store.send(Dropped{{slot, range}});
     }
@@ -130,20 +125,20 @@ void Uplink::on_receipt(StoreLink& store, const Receipt& receipt) {
 bool Uplink::assess_stores(MachineTime now) {
   Duration quickest = kNoLag;
   bool changed = false;
-  for (auto& [name, store] : stores_) {
-    if (store.member || store.up()) store.maintain(now);
-    if (store.up()) quickest = std::min(quickest, store.lag(now));
+  stores_.maintain(now);
+  for (const auto& [name, store] : stores_) {
+    if (store->up()) quickest = std::min(quickest, store->lag(now));
     // One that never came up makes room for the next in the ranking.
-    changed |= store.connection() == 0 && store.member && now - store.changed_at() < 1s + 2 * kIdleTick;
+    changed |= store->connection() == 0 && now - store->changed_at() < 1s + 2 * kIdleTick;
   }
-  for (auto& [name, store] : stores_) changed |= store.assess(now, quickest);
+  for (const auto& [name, store] : stores_) changed |= store->assess(now, quickest);
   return changed;
 }
 
 Duration Uplink::lag_of_best_stores(MachineTime now) const {
   Duration worst{};
   for (const auto& [name, store] : stores_) {
-    if (store.health() == StoreHealth::good) worst = std::max(worst, store.lag(now));
+    if (store->health() == StoreHealth::good) worst = std::max(worst, store->lag(now));
   }
   return worst;
 }
@@ -203,9 +198,9 @@ void Uplink::enforce_backlog_limit(MachineTime now) {
     host_.count("agent_overflow");
     dropped_frames_ += dropped->size();
     camera.dropped.add(*dropped);
-    for (auto& [name, store] : stores_) {
-      if (!camera.tenure.may_write_to(store)) continue;
-      for (const Range& range : dropped->ranges()) store.send(Dropped{{slot, range}});
+    for (const auto& [name, store] : stores_) {
+      if (!camera.tenure.may_write_to(*store)) continue;
+      for (const Range& range : dropped->ranges()) store->send(Dropped{{slot, range}});
     }
   }
 }
@@ -229,8 +224,8 @@ UplinkReport Uplink::report() const {
   if (report.unsaved_frames == 0 || now - last_saved_ < kUnsavedAlarm) return report;
   report.problem = "frames are not being saved: that takes two nodes with working disks";
   for (const auto& [name, store] : stores_) {
-    const std::string& cause = store.up() ? store.store_problem() : store.problem();
-    if (!cause.empty()) report.problem += fmt::format("; {}: {}", name, cause);
+    const std::string& cause = store->up() ? store->store_problem() : store->problem();
+    if (!cause.empty() && !stores_.departed(name)) report.problem += fmt::format("; {}: {}", name, cause);
   }
   return report;
 }

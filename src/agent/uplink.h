@@ -8,6 +8,7 @@
 #include "capture/backlog_limit.h"
 #include "capture/camera_log.h"
 #include "clock/cluster_clock.h"
+#include "cluster/member_links.h"
 
 namespace framealign {
 
@@ -54,8 +55,7 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   const ClusterClock& clock_;
   BacklogLimit backlog_limit_;
   Pacer pacer_;
-  std::vector<Member> members_;
-  std::map<std::string, StoreLink> stores_;
+  MemberLinks<StoreLink> stores_;
   std::map<uint32_t, CameraUplink> cameras_;  // by slot
   uint32_t last_slot_ = 0;
   uint64_t dropped_frames_ = 0;

@@ -21,6 +21,9 @@ Feeds::Feeds(Host& host, Hello hello, const View& view, const ReleaseRules& rule
       rules_(rules),
       both_holders_(both_holders),
       observer_(observer),
+      stores_([this, listener = static_cast<ReaderLink::Observer*>(this)](const Address& address) {
+        return std::make_unique<ReaderLink>(host_, address, hello_, *listener);
+      }),
       search_timer_(host.make_timer([this] { pursue_searches(); })) {
   hello_.purpose = Purpose::read;
 }
@@ -51,11 +54,6 @@ void Feeds::retire_finished() {
   });
 }
 
-ReaderLink& Feeds::link_to(const Member& member) {
-  ReaderLink::Observer& observer = *this;
-  return stores_.try_emplace(member.name, host_, member.address, hello_, observer).first->second;
-}
-
 bool Feeds::still_needed(const Feed& feed, const ReaderLink& store) const {
   const std::vector<Supply::Holder>& holders = feed.supply.holders();
   return &store == feed.supply.source() ||
@@ -70,32 +68,27 @@ void Feeds::place(Feed& feed) {
   std::vector<std::pair<uint64_t, size_t>> usual_holders;  // the distance to each, and its place in `stores`
   for (size_t rank = 0; rank < ranked.size(); ++rank) {
     const Member& member = *ranked[rank];
-    const auto known = stores_.find(member.name);
-    if (rank >= wanted && (known == stores_.end() || !still_needed(feed, known->second))) continue;
+    const ReaderLink* known = stores_.find(member.name);
+    if (rank >= wanted && (known == nullptr || !still_needed(feed, *known))) continue;
     if (member.state == MemberState::up && usual_holders.size() < kCopies) {
       // Outputs take turns between a camera's two holders, so a popular camera does not fill one node's link.
       const uint64_t turn = (hash_of(bytes_of(camera), hello_.instance) + usual_holders.size()) % kCopies;
       usual_holders.emplace_back(distance_to_ ? distance_to_(member) : turn, stores.size());
     }
-    stores.push_back(&link_to(member));
+    stores.push_back(&stores_.to(member));
   }
   if (!usual_holders.empty()) std::swap(stores.front(), stores[std::ranges::min(usual_holders).second]);
   feed.supply.place(stores);
 }
 
 void Feeds::on_view() {
-  if (members_ == view_.members) return;
-  if (!members_.empty() && view_.members.size() > members_.size()) {
-    newcomers_ = std::min(newcomers_ + view_.members.size() - members_.size(), kCandidates);
+  const size_t before = stores_.members().size();
+  if (!stores_.follow(view_)) return;
+  if (before > 0 && view_.members.size() > before) {
+    newcomers_ = std::min(newcomers_ + view_.members.size() - before, kCandidates);
   }
-  members_ = view_.members;
   keep_holders_until_ = host_.now() + kOldHolderTime;
   for (Feed* feed : active_) place(*feed);
-  for (auto next = stores_.begin(); next != stores_.end();) {
-    const auto member = std::ranges::find(members_, next->first, &Member::name);
-    if (member != members_.end()) next->second.move_to(member->address);
-    next = member != members_.end() ? std::next(next) : stores_.erase(next);
-  }
 }
 
 void Feeds::widen(Feed& feed, MachineTime now) {
@@ -124,11 +117,11 @@ void Feeds::review_placement(MachineTime now) {
 }
 
 void Feeds::advance(ClusterTime since, ClusterTime until, MachineTime now) {
-  for (auto& [name, store] : stores_) store.advance(since, until, now);
+  for (const auto& [name, store] : stores_) store->advance(since, until, now);
 }
 
 void Feeds::maintain_links(MachineTime now) {
-  for (auto& [name, store] : stores_) store.maintain(now);
+  stores_.maintain(now);
   pursue_searches();
 }
 
@@ -141,8 +134,8 @@ void Feeds::find_frame(const std::string& camera, RunId run, uint64_t seq, Frame
 void Feeds::pursue_searches() {
   if (!finder_.busy()) return;
   std::vector<NodeLink*> stores;
-  stores.reserve(members_.size());
-  for (const Member& member : members_) stores.push_back(&link_to(member));
+  stores.reserve(stores_.members().size());
+  for (const Member& member : stores_.members()) stores.push_back(&stores_.to(member));
   finder_.maintain(stores, host_.now());
 }
 
@@ -198,7 +191,7 @@ Result<> Feeds::on_received(ReaderLink& /*store*/, const Found& found, Bytes& pa
 Duration Feeds::least_lag(MachineTime now) const {
   Duration least = Duration::max();
   for (const auto& [name, store] : stores_) {
-    if (store.up() && store.subscriptions > 0) least = std::min(least, store.lag(now));
+    if (store->up() && store->subscriptions > 0) least = std::min(least, store->lag(now));
   }
   return least;
 }
@@ -211,8 +204,8 @@ std::string Feeds::problem() const {
   }
   std::string problem;
   for (const auto& [name, store] : stores_) {
-    if (store.up()) return {};
-    if (problem.empty()) problem = store.problem();
+    if (store->up()) return {};
+    if (problem.empty() && !stores_.departed(name)) problem = store->problem();
   }
   return problem;
 }

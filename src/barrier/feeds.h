@@ -9,7 +9,7 @@
 #include "barrier/frame_finder.h"
 #include "barrier/patience.h"
 #include "barrier/supply.h"
-#include "wire/view.h"
+#include "cluster/member_links.h"
 
 namespace framealign {
 
@@ -50,7 +50,7 @@ class Feeds : private ReaderLink::Observer {
 
   void on_view();
   void widen(Feed& feed, MachineTime now);
-  bool at_every_member(const Feed& feed) const { return feed.supply.holders().size() >= members_.size(); }
+  bool at_every_member(const Feed& feed) const { return feed.supply.holders().size() >= stores_.members().size(); }
   void advance(ClusterTime since, ClusterTime until, MachineTime now);
   void maintain_links(MachineTime now);
   void review_placement(MachineTime now);  // once a second
@@ -66,7 +66,6 @@ class Feeds : private ReaderLink::Observer {
   Result<> on_received(ReaderLink& store, const Presence& presence, Bytes& payload) override;
   Result<> on_received(ReaderLink& store, const Found& found, Bytes& payload) override;
 
-  ReaderLink& link_to(const Member& member);
   bool still_needed(const Feed& feed, const ReaderLink& store) const;
   void place(Feed& feed);
   void pursue_searches();
@@ -78,10 +77,9 @@ class Feeds : private ReaderLink::Observer {
   bool both_holders_;
   Observer& observer_;
   std::function<uint64_t(const Member&)> distance_to_;
-  std::vector<Member> members_;
   std::optional<MachineTime> keep_holders_until_;
   size_t newcomers_ = 0;  // until then, a camera that is added looks this much further down its ranking
-  std::map<std::string, ReaderLink> stores_;
+  MemberLinks<ReaderLink> stores_;
   std::deque<Feed> feeds_;  // by Camera::number, which is also the slot
   std::map<std::string, Feed*> by_name_;
   std::vector<Feed*> active_;
