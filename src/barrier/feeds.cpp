@@ -1,6 +1,7 @@
 #include "barrier/feeds.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "cluster/placement.h"
 
@@ -60,16 +61,26 @@ bool Feeds::still_needed(const Feed& feed, const ReaderLink& store) const {
          (keep_holders_until_ && std::ranges::find(holders, &store, &Supply::Holder::store) != holders.end());
 }
 
+// Each output adds just one of a hot camera's mirrors to its usual stores.
+const Member* Feeds::mirror_for(const Feed& feed) const {
+  const std::string& camera = feed.track.camera().name;
+  const std::vector<const Member*> mirrors = mirrors_for(view_, camera, feed.spread);
+  const auto unusual = mirrors | std::views::drop(kCandidates - kCopies);
+  const auto draw = [&](const Member* member) { return hash_of(bytes_of(member->name), hello_.instance); };
+  return unusual.empty() ? nullptr : std::ranges::max(unusual, {}, draw);
+}
+
 void Feeds::place(Feed& feed) {
   const std::string& camera = feed.track.camera().name;
   const std::vector<const Member*> ranked = rank_members(view_, camera);
   const size_t wanted = feed.wide_until ? ranked.size() : candidates_for(view_, camera).size() + newcomers_;
+  const Member* mirror = mirror_for(feed);
   std::vector<ReaderLink*> stores;
   std::vector<std::pair<uint64_t, size_t>> usual_holders;  // the distance to each, and its place in `stores`
   for (size_t rank = 0; rank < ranked.size(); ++rank) {
     const Member& member = *ranked[rank];
     const ReaderLink* known = stores_.find(member.name);
-    if (rank >= wanted && (known == nullptr || !still_needed(feed, *known))) continue;
+    if (rank >= wanted && &member != mirror && (known == nullptr || !still_needed(feed, *known))) continue;
     if (member.state == MemberState::up && usual_holders.size() < kCopies) {
       // Outputs take turns between a camera's two holders, so a popular camera does not fill one node's link.
       const uint64_t turn = (hash_of(bytes_of(camera), hello_.instance) + usual_holders.size()) % kCopies;
@@ -112,7 +123,6 @@ void Feeds::review_placement(MachineTime now) {
       feed->wide_until.reset();
       place(*feed);
     }
-    supply.return_to_preferred_source(now);
   }
 }
 
@@ -122,6 +132,15 @@ void Feeds::advance(ClusterTime since, ClusterTime until, MachineTime now) {
 
 void Feeds::maintain_links(MachineTime now) {
   stores_.maintain(now);
+  for (Feed* feed : active_) {
+    if (std::exchange(feed->spread, feed->supply.spread()) != feed->supply.spread()) place(*feed);
+    Supply& supply = feed->supply;
+    if (!distance_to_) {
+      feed->balance.review(supply, host_, now);
+    } else if (!supply.holders().empty() && supply.could_take_over(supply.holders().front(), now)) {
+      supply.choose_source(supply.holders().front().store);
+    }
+  }
   pursue_searches();
 }
 
@@ -156,6 +175,7 @@ Result<> Feeds::on_received(ReaderLink& store, const Delivery& delivery, Bytes& 
     return {};
   }
   if (!feed.supply.on_delivered(store, entry.header.position())) return {};
+  feed.balance.note_delivered(entry.payload.size());
   feed.age.observe(entry.header);
   feed.track.accept(std::move(entry), delivery.with_payload);
   observer_.on_entry(delivery.header);

@@ -7,6 +7,7 @@
 
 #include "barrier/auto_delay.h"
 #include "barrier/frame_finder.h"
+#include "barrier/load_balance.h"
 #include "barrier/patience.h"
 #include "barrier/supply.h"
 #include "cluster/member_links.h"
@@ -20,11 +21,13 @@ struct Feed {
 
   Track track;
   Supply supply;
+  LoadBalance balance;
   Patience patience;
   SteadyAge age;
   std::array<uint64_t, kGapReasons> gapped_frames{};
   std::optional<MachineTime> wide_until;  // subscribed at every member, not only the likely ones
   uint64_t deliveries_a_second_ago = 0;
+  uint64_t spread = 0;  // as of its last placing
 };
 
 // An output's cameras, and its links to the stores that hold them.
@@ -67,6 +70,7 @@ class Feeds : private ReaderLink::Observer {
   Result<> on_received(ReaderLink& store, const Found& found, Bytes& payload) override;
 
   bool still_needed(const Feed& feed, const ReaderLink& store) const;
+  const Member* mirror_for(const Feed& feed) const;
   void place(Feed& feed);
   void pursue_searches();
 

@@ -40,6 +40,7 @@ Result<> ReaderLink::handle(Message& message) {
       horizon_ = body.horizon;
       at_risk_ = body.at_risk;
       draining_ = body.draining;
+      load_ = body.load.value;
     }
     return observer_.on_received(*this, body, message.payload);
   });

@@ -32,6 +32,7 @@ class ReaderLink : public NodeLink {
   ClusterTime horizon() const { return horizon_; }
   ClusterTime at_risk() const { return at_risk_; }
   bool draining() const { return draining_; }
+  uint64_t load() const { return load_; }
 
   size_t subscriptions = 0;
 
@@ -49,6 +50,7 @@ class ReaderLink : public NodeLink {
   ClusterTime horizon_{};
   ClusterTime at_risk_{};
   bool draining_ = false;
+  uint64_t load_ = 0;
 };
 
 }  // namespace framealign

@@ -8,13 +8,18 @@ namespace framealign {
 namespace {
 
 constexpr Duration kLeastGrace = 8ms;  // two stores never hear of a frame at quite the same moment
-constexpr Duration kMostGrace = 100ms;
+constexpr Duration kUsualGrace = 100ms;
+// Stores that stall and recover, as overloaded ones do, get longer, until about one entry in twenty comes twice.
+constexpr Duration kWastePerDuplicate = 10ms;
+constexpr Duration kWasteForgivenPerEntry = kWastePerDuplicate / 20;
+constexpr Duration kFreeWaste = 200ms;  // what one pause of a store causes
+constexpr Duration kMostExtraGrace = 300ms;
 constexpr Duration kFetchTimeout = 30ms;
 constexpr Duration kPromptLag = 40ms;
 constexpr Duration kBlindLag = 500ms;
 constexpr Duration kHopelessQueue = 1s;
-constexpr Duration kLeastStay = 2s;
-constexpr Duration kMostStay = 30s;
+constexpr Duration kLeastShun = 2s;
+constexpr Duration kMostShun = 30s;
 
 }  // namespace
 
@@ -79,10 +84,18 @@ bool Supply::on_delivered(const ReaderLink& store, Position position) {
     holder->reached = std::max(holder->reached, range.limit());
     if (!holder->asked.empty() && holder->asked.contains(range)) {
       holder->asked.remove(range);
-      holder->waiting_since = host_.now();
+      // A disk that makes progress gets more time. A queue's length is counted already.
+      if (const MachineTime now = host_.now(); store.lag(now) < kPromptLag) holder->waiting_since = now;
     }
   }
-  if (holders_.empty() || received_.contains(range)) return false;
+  if (holders_.empty()) return false;
+  if (received_.contains(range)) {
+    if (everyone_sends_) return false;
+    host_.count("delivered_twice");
+    waste_ = std::min(waste_ + kWastePerDuplicate, kFreeWaste + kMostExtraGrace);
+    return false;
+  }
+  waste_ = std::max(waste_ - kWasteForgivenPerEntry, 0ns);
   received_.add(range);
   if (received_.ranges().size() > 1) received_.remove_before(track_.state().progress.next());
   ++deliveries_;
@@ -120,10 +133,12 @@ void Supply::on_presence(const ReaderLink& store, const Presence& presence) {
 
 void Supply::merge_presence() {
   agent_ = AgentState::unknown;
+  spread_ = 0;
   for (const Holder& holder : holders_) {
     if (!holder.presence) continue;
     agent_ = std::max(agent_, holder.presence->agent);
     newest_run_ = std::max(newest_run_, holder.presence->newest_run);
+    spread_ = std::max(spread_, holder.presence->spread.value);
   }
 }
 
@@ -142,39 +157,48 @@ std::optional<Position> Supply::first_on_offer() {
   return first;
 }
 
+Duration Supply::sources_grace() const { return kUsualGrace + std::max(waste_ - kFreeWaste, 0ns); }
+
+// The one rule for whatever a store owes: it gets its grace and its link's queue, but not past `needed_by`. After that
+// a link that still delivers is passed over only for a much quicker one, or second copies would keep all queues full.
+MachineTime Supply::chance_ends(const Holder& holder, MachineTime since, Duration grace, MachineTime needed_by,
+                                MachineTime now) const {
+  const Duration queued = holder.store->queue_time(now);
+  const MachineTime end = std::clamp(needed_by, since + kLeastGrace, since + grace + std::min(queued, kHopelessQueue));
+  const auto much_quicker = [&](const Holder& other) {
+    return !other.offered.empty() && other.store->lag(now) < queued / 4;
+  };
+  return queued > kUsualGrace && std::ranges::none_of(holders_, much_quicker) ? std::max(end, now + kFetchTimeout)
+                                                                              : end;
+}
+
 std::optional<MachineTime> Supply::fetch_missing(MachineTime now, MachineTime needed_by, size_t limit) {
   const auto first = first_on_offer();
   if (!first) return std::nullopt;
   if (std::exchange(first_missing_, *first) != *first) missing_since_ = last_notice_;
+  // The source does not owe what it only noticed, or what lies behind its own place in the log.
   const Holder& source = *holder_at(source_);
-  // The source will not bring what it only noticed, or what lies behind its own place in the log.
-  if (source.subscribed && source.reached <= *first) {
-    // What only waits in the source's queue is not fetched early, or over a link as full: on a busy network the second
-    // copies would keep the queues full for good.
-    const Duration queued = source.store->queue_time(now);
-    const MachineTime chance_ends =
-        std::clamp(needed_by, missing_since_ + kLeastGrace, missing_since_ + kMostGrace + queued);
-    if (now < chance_ends) return std::min(chance_ends, now + kMostGrace);
-    if (queued > kMostGrace && !offered_much_sooner_than(queued, now)) return now + kFetchTimeout;
+  bool source_failed = source.reached <= *first;
+  if (source_failed && source.subscribed) {
+    const MachineTime end = chance_ends(source, missing_since_, sources_grace(), needed_by, now);
+    if (now < end) return std::min(end, now + kUsualGrace);
   }
 
-  RangeSet wanted = overdue_entries(now, *first, limit);
-  std::vector<Holder*> by_lag;
-  by_lag.reserve(holders_.size());
-  for (Holder& holder : holders_) by_lag.push_back(&holder);
-  std::ranges::stable_sort(by_lag, {}, [&](const Holder* holder) {
-    return std::pair(std::max(holder->store->lag(now), kPromptLag), holder->store != source_);
-  });
-  for (Holder* holder : by_lag) ask(*holder, wanted, now);
+  RangeSet wanted = on_offer_from(*first, limit);
+  for (const Holder& holder : holders_) {
+    if (!holder.asked.empty() && now < chance_ends(holder, holder.waiting_since, kFetchTimeout, needed_by, now)) {
+      wanted.remove(holder.asked);
+    }
+  }
+  for (Holder* holder : best_first(now)) {
+    if (!ask(*holder, wanted, now) || holder == &source) continue;
+    host_.count("fetched_from_other_holder");
+    if (std::exchange(source_failed, false)) replace_source(*holder, now);
+  }
   return now + kFetchTimeout;
 }
 
-bool Supply::offered_much_sooner_than(Duration queued, MachineTime now) const {
-  return std::ranges::any_of(
-      holders_, [&](const Holder& holder) { return !holder.offered.empty() && holder.store->lag(now) < queued / 4; });
-}
-
-RangeSet Supply::overdue_entries(MachineTime now, Position first, size_t limit) const {
+RangeSet Supply::on_offer_from(Position first, size_t limit) const {
   RangeSet offered;
   for (const Holder& holder : holders_) offered.add(holder.offered);
   RangeSet wanted;
@@ -184,42 +208,50 @@ RangeSet Supply::overdue_entries(MachineTime now, Position first, size_t limit) 
     room -= range.size();
     wanted.add(range);
   }
-  for (const Holder& holder : holders_) {
-    const Duration queued = holder.store->queue_time(now);
-    const bool overtaken = queued > kPromptLag && offered_much_sooner_than(queued, now);
-    if (!overtaken && now - holder.waiting_since < kFetchTimeout + queued) wanted.remove(holder.asked);
-  }
   return wanted;
 }
 
-void Supply::ask(Holder& holder, RangeSet& wanted, MachineTime now) {
-  if (wanted.empty() || holder.offered.empty()) return;
+std::vector<Supply::Holder*> Supply::best_first(MachineTime now) {
+  std::vector<Holder*> holders;
+  holders.reserve(holders_.size());
+  for (Holder& holder : holders_) holders.push_back(&holder);
+  std::ranges::stable_sort(holders, {}, [&](const Holder* holder) {
+    return std::tuple(std::max(holder->store->lag(now), kPromptLag), holder->store != source_, holder->store->load());
+  });
+  return holders;
+}
+
+bool Supply::ask(Holder& holder, RangeSet& wanted, MachineTime now) {
+  if (wanted.empty() || holder.offered.empty()) return false;
   const RangeSet share = wanted.shared_with(holder.offered).without(holder.asked);
-  if (share.empty()) return;
+  if (share.empty()) return false;
   if (holder.asked.empty()) holder.waiting_since = now;
   for (const Range& range : share.ranges()) holder.store->send(Fetch{{slot(), range}});
   holder.asked.add(share);
   wanted.remove(share);
-  if (holder.store == source_) return;
+  return true;
+}
 
-  host_.count("fetched_from_other_holder");
-  if (holder_at(source_)->reached > share.ranges().front().start()) return;
-  if (source_->up() && holder.store->lag(now) > std::max(source_->lag(now), kPromptLag)) return;
+bool Supply::no_slower_than_source(const Holder& holder, MachineTime now) const {
+  return !source_->up() || holder.store->lag(now) <= std::max(source_->lag(now), kPromptLag);
+}
+
+void Supply::replace_source(const Holder& holder, MachineTime now) {
+  if (!no_slower_than_source(holder, now)) return;
   // A source that is only queued keeps the camera. Otherwise outputs move together, and fill the next node's link.
   if (const Duration queued = source_->queue_time(now); queued > kPromptLag && queued < kHopelessQueue) return;
-  stay_time_ = now > stay_until_ + kMostStay ? kLeastStay : std::clamp(2 * stay_time_, kLeastStay, kMostStay);
-  stay_until_ = now + stay_time_;
+  shun_time_ = now > shunned_until_ + kMostShun ? kLeastShun : std::clamp(2 * shun_time_, kLeastShun, kMostShun);
+  shunned_until_ = now + shun_time_;
+  shunned_ = source_;
   host_.count("source_changed");
   choose_source(holder.store);
 }
 
-void Supply::return_to_preferred_source(MachineTime now) {
-  if (holders_.empty() || holders_.front().store == source_ || now < stay_until_) return;
-  const Holder& preferred = holders_.front();
-  if (preferred.subscribed && !preferred.store->draining() && preferred.store->lag(now) < kPromptLag &&
-      preferred.reached >= holder_at(source_)->reached) {
-    choose_source(preferred.store);
-  }
+bool Supply::could_take_over(const Holder& holder, MachineTime now) const {
+  const auto source = std::ranges::find(holders_, source_, &Holder::store);
+  if (everyone_sends_ || holder.store == source_ || (holder.store == shunned_ && now < shunned_until_)) return false;
+  return holder.subscribed && !holder.store->draining() && no_slower_than_source(holder, now) &&
+         holder.reached >= source->reached;
 }
 
 // Any two stores may be the camera's holders.

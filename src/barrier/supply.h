@@ -25,7 +25,7 @@ class Supply {
   Supply(Host& host, Track& track, bool everyone_sends, bool from_keyframe)
       : host_(host), track_(track), everyone_sends_(everyone_sends), from_keyframe_(from_keyframe) {}
 
-  // Subscribes at these stores and leaves the others. The first is the preferred source.
+  // Subscribes at these stores and leaves the others. The first is the source, unless one of them already is.
   void place(const std::vector<ReaderLink*>& stores);
   void on_connection_change(ReaderLink& store);
 
@@ -39,13 +39,16 @@ class Supply {
   // Fetches what is overdue, up to `limit` entries ahead. `needed_by`: when the source's chance is over.
   // Returns when to look again, if anything is missing.
   std::optional<MachineTime> fetch_missing(MachineTime now, MachineTime needed_by, size_t limit);
-  void return_to_preferred_source(MachineTime now);
+  // Whether it could become the source now without a frame coming later for that.
+  bool could_take_over(const Holder& holder, MachineTime now) const;
+  void choose_source(ReaderLink* store);
   std::optional<Position> first_on_offer();
 
   const std::vector<Holder>& holders() const { return holders_; }
   const ReaderLink* source() const { return source_; }
   AgentState agent() const { return agent_; }
   RunId newest_run() const { return newest_run_; }
+  uint64_t spread() const { return spread_; }
   uint64_t deliveries() const { return deliveries_; }
   bool blind(MachineTime now) const;
   bool heard_enough() const;  // so many stores have answered that one of them must hold the camera
@@ -53,11 +56,15 @@ class Supply {
  private:
   Holder* holder_at(const ReaderLink* store);
   void subscribe(Holder& holder);
-  void choose_source(ReaderLink* store);
   void merge_presence();
-  bool offered_much_sooner_than(Duration queued, MachineTime now) const;
-  RangeSet overdue_entries(MachineTime now, Position first, size_t limit) const;
-  void ask(Holder& holder, RangeSet& wanted, MachineTime now);
+  Duration sources_grace() const;
+  MachineTime chance_ends(const Holder& holder, MachineTime since, Duration grace, MachineTime needed_by,
+                          MachineTime now) const;
+  RangeSet on_offer_from(Position first, size_t limit) const;
+  std::vector<Holder*> best_first(MachineTime now);
+  bool ask(Holder& holder, RangeSet& wanted, MachineTime now);  // false if it has none of them
+  bool no_slower_than_source(const Holder& holder, MachineTime now) const;
+  void replace_source(const Holder& holder, MachineTime now);
   uint32_t slot() const { return track_.camera().number; }
 
   Host& host_;
@@ -68,14 +75,17 @@ class Supply {
   ReaderLink* source_ = nullptr;
   RangeSet received_;
   uint64_t deliveries_ = 0;
+  Duration waste_{};  // rises with each entry that comes twice, and falls with each that is new
   bool has_offers_ = false;
   Position first_missing_;
   MachineTime missing_since_;
   MachineTime last_notice_;
-  MachineTime stay_until_;  // with a source that is not the preferred one
-  Duration stay_time_{};
+  const ReaderLink* shunned_ = nullptr;  // the last source that failed
+  MachineTime shunned_until_;
+  Duration shun_time_{};
   AgentState agent_ = AgentState::unknown;
   RunId newest_run_ = 0;
+  uint64_t spread_ = 0;
 };
 
 }  // namespace framealign

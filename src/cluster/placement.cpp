@@ -26,4 +26,13 @@ std::vector<const Member*> candidates_for(const View& view, std::string_view cam
   return ranked;
 }
 
+std::vector<const Member*> mirrors_for(const View& view, std::string_view camera, size_t spread) {
+  if (spread <= kCopies) return {};
+  std::vector<const Member*> ranked = rank_members(view, camera);
+  std::erase_if(ranked, [](const Member* member) { return member->state != MemberState::up; });
+  ranked.resize(std::min(ranked.size(), spread));
+  ranked.erase(ranked.begin(), ranked.begin() + static_cast<ptrdiff_t>(std::min(ranked.size(), kCopies)));
+  return ranked;
+}
+
 }  // namespace framealign

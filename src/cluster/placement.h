@@ -16,4 +16,7 @@ std::vector<const Member*> rank_members(const View& view, std::string_view camer
 // Where a camera's frames normally are: the head of the ranking, up to its kCandidates-th member that is up.
 std::vector<const Member*> candidates_for(const View& view, std::string_view camera);
 
+// The members that get a hot camera's live frames from its holders, so that `spread` stores serve it in all.
+std::vector<const Member*> mirrors_for(const View& view, std::string_view camera, size_t spread);
+
 }  // namespace framealign

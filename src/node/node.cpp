@@ -9,6 +9,7 @@
 #include "node/control_session.h"
 #include "node/trunk_session.h"
 #include "node/watch_session.h"
+#include "store/mirrors.h"
 #include "store/reader_session.h"
 #include "store/repair.h"
 #include "store/scrub.h"
@@ -199,6 +200,7 @@ class ClusterNode final : public Node, private Connection::Owner {
   MachineTime draining_since_;
   std::optional<MachineTime> left_at_;
   Store store_;
+  Mirrors mirrors_{host_, store_, view_, options_.name};
   std::optional<Scrub> scrub_;
   std::optional<Repair> repair_;  // once the store has recovered
   ReportBoard board_{host_};

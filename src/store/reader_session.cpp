@@ -20,7 +20,6 @@ constexpr Duration kFetchRetry = 5ms;
 
 ReaderSession::Subscription::Subscription(ReaderSession& session, StoredCamera& camera, const Subscribe& request)
     : camera(camera),
-      source(request.source),
       session_(session),
       slot_(request.slot),
       from_(request.from),
@@ -29,14 +28,20 @@ ReaderSession::Subscription::Subscription(ReaderSession& session, StoredCamera& 
       next_(request.from) {
   camera.watchers.push_back(this);
   set_at_end(true);
+  set_source(request.source);
   for (const Range& range : camera.dropped.ranges()) Subscription::on_dropped(range);
   Subscription::on_presence();
 }
 
 ReaderSession::Subscription::~Subscription() {
   set_at_end(false);
+  set_source(false);
   std::erase(camera.watchers, static_cast<Watcher*>(this));
   session_.store_.forget_if_unused(camera);
+}
+
+void ReaderSession::Subscription::set_source(bool is_source) {
+  if (std::exchange(source, is_source) != is_source) camera.demand.sources += is_source ? 1 : -1;
 }
 
 void ReaderSession::Subscription::catch_up() {
@@ -98,7 +103,7 @@ void ReaderSession::Subscription::on_dropped(Range range) {
 }
 
 void ReaderSession::Subscription::on_presence() {
-  const Presence presence{slot_, camera.claim.state(), camera.claim.newest_run()};
+  const Presence presence{slot_, camera.claim.state(), camera.claim.newest_run(), {camera.demand.spread()}};
   if (told_ && told_->fields() == presence.fields()) return;
   told_ = presence;
   wire::send(session_.link_, presence);
@@ -143,7 +148,7 @@ Result<> ReaderSession::handle(const Unsubscribe& request) {
 
 Result<> ReaderSession::handle(const ChooseSource& request) {
   if (const auto found = subscriptions_.find(request.slot); found != subscriptions_.end()) {
-    found->second.source = request.source;
+    found->second.set_source(request.source);
   }
   return {};
 }
@@ -281,6 +286,7 @@ void ReaderSession::send_notices() {
   notices_.answered = credit_.number;
   notices_.horizon = store_.ring().horizon();
   notices_.at_risk = store_.ring().at_risk();
+  notices_.load.value = store_.load();
   notices_.draining = store_.draining();
   wire::send(link_, notices_);
   notices_.held.clear();

@@ -27,12 +27,13 @@ class ReaderSession : public Session {
     Subscription& operator=(const Subscription&) = delete;
     ~Subscription() override;
 
+    void set_source(bool is_source);
     void catch_up();
     bool wants_payload_at(ClusterTime time) const;
     void deliver(const Entry& entry);
 
     StoredCamera& camera;
-    bool source;
+    bool source = false;
 
    private:
     void on_entry(Position position, ClusterTime time) override;

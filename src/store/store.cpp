@@ -8,6 +8,7 @@ namespace framealign {
 namespace {
 
 constexpr Duration kPassingHold = 100ms;
+constexpr Duration kDemandInterval = 100ms;
 constexpr Duration kBusyDisk = 150ms;
 constexpr Duration kSlowDisk = 500ms;
 constexpr Duration kDiskRest = 1s;        // before it asks for frames again
@@ -39,6 +40,7 @@ Store::Store(Host& host, Disk& disk, size_t memory_bytes, std::function<void(Res
       memory_limit_(memory_bytes),
       on_recovered_(std::move(on_recovered)),
       last_tick_(host.now()),
+      last_measured_(last_tick_),
       listening_since_(last_tick_),
       ring_(host, disk, *this),
       tick_timer_(host.make_timer([this] { tick(); })) {
@@ -93,8 +95,7 @@ void Store::tell_writer(uint64_t writer, uint32_t slot, Position position, bool 
 void Store::put(StoredCamera& camera, Entry entry, bool live, uint64_t writer, uint32_t slot) {
   const Position position = entry.header.position();
   const MachineTime now = host_.now();
-  received_bytes_ += entry.payload.size();
-  Held* held = camera.index.find(position);
+  const Held* held = camera.index.find(position);
   const bool is_new = held == nullptr;
   // A copy that is only on disk may be torn, so it is written again.
   if (!is_new && held->in_memory != nullptr && held->saved()) {
@@ -106,11 +107,21 @@ void Store::put(StoredCamera& camera, Entry entry, bool live, uint64_t writer, u
     tell_writer(writer, slot, position, false);
   }
   if (!is_new) host_.count("store_duplicate");
+  if (live && camera.mirror) camera.mirror(entry);
+  hold(camera, std::move(entry), live);
+}
+
+void Store::hold(StoredCamera& camera, Entry entry, bool live) {
+  const Position position = entry.header.position();
+  received_bytes_ += entry.payload.size();
+  Held* held = camera.index.find(position);
+  const bool is_new = held == nullptr;
   if (is_new) held = &camera.index.insert(position, describe(entry));
+  if (is_new && live) camera.demand.note_frame(entry.payload.size());
   if (held->in_memory != nullptr) return;
 
   memory_bytes_ += sizeof(InMemory) + entry.payload.size();
-  held->in_memory = &(live ? live_ : passing_).emplace_back(InMemory{std::move(entry), &camera, now}).entry;
+  held->in_memory = &(live ? live_ : passing_).emplace_back(InMemory{std::move(entry), &camera, host_.now()}).entry;
   if (is_new) camera.announce(position, held->time);
   while (memory_bytes_ > memory_limit_) evict_oldest(passing_.empty() ? live_ : passing_);
 }
@@ -140,6 +151,19 @@ void Store::tick() {
   if (now - last_disk_problem_ > kDiskRest) saving_ = true;
   if (now - last_disk_problem_ > kDiskWellAgain) disk_problem_.clear();
   for (const auto& [id, writer] : writers_) writer->on_tick(now);
+  if (now - last_measured_ >= kDemandInterval) measure_demand(now);
+}
+
+void Store::measure_demand(MachineTime now) {
+  const Duration elapsed = now - std::exchange(last_measured_, now);
+  double load = 0;
+  for (StoredCamera& camera : cameras_) {
+    const uint32_t spread = camera.demand.spread();
+    camera.demand.update(elapsed, camera.watchers.size());
+    if (camera.demand.spread() != spread) camera.tell_presence();
+    load += camera.demand.bytes_per_second();
+  }
+  load_ = static_cast<uint64_t>(load);
 }
 
 void Store::note_disk_problem(std::string problem) {

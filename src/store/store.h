@@ -43,6 +43,7 @@ class Store : private Ring::Observer {
   uint64_t add_writer(Writer& writer);
   void remove_writer(uint64_t id) { writers_.erase(id); }
   void put(StoredCamera& camera, Entry entry, bool live, uint64_t writer, uint32_t slot);
+  void hold(StoredCamera& camera, Entry entry, bool live);  // in memory only
   // Reads saved entries from disk. One with no intact copy is forgotten, so that repair replaces it.
   void read(std::vector<Wanted> wanted, ReadDone done);
 
@@ -54,6 +55,7 @@ class Store : private Ring::Observer {
   Duration listening_for() const;
   uint64_t ring_limit() const { return disk_.size_limit(); }
   const Ring& ring() const { return ring_; }
+  uint64_t load() const { return load_; }  // bytes a second that readers have it send
   void note_sent(size_t bytes) { sent_bytes_ += bytes; }
   StoreReport report() const;
 
@@ -73,6 +75,7 @@ class Store : private Ring::Observer {
   void read_again(const std::vector<Wanted>& wanted, const std::vector<size_t>& places,
                   std::vector<std::optional<Entry>> entries, const ReadDone& done);
   void tick();
+  void measure_demand(MachineTime now);
   void evict_oldest(std::deque<InMemory>& queue);
   void note_disk_problem(std::string problem);
   void tell_writer(uint64_t writer, uint32_t slot, Position position, bool saved);
@@ -91,11 +94,13 @@ class Store : private Ring::Observer {
   size_t memory_bytes_ = 0;
   uint64_t received_bytes_ = 0;
   uint64_t sent_bytes_ = 0;
+  uint64_t load_ = 0;
   bool draining_ = false;
   bool saving_ = true;
   std::string disk_problem_;
   MachineTime last_disk_problem_;
   MachineTime last_tick_;
+  MachineTime last_measured_;
   MachineTime listening_since_;
   Ring ring_;
   std::unique_ptr<Timer> tick_timer_;

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 #include <vector>
 
+#include "store/demand.h"
 #include "store/log_index.h"
 #include "wire/store_messages.h"
 
@@ -50,6 +52,8 @@ struct StoredCamera {
   std::multimap<Position, uint64_t> spare_copies;
   RangeSet dropped;
   NameClaim claim;
+  Demand demand;
+  std::function<void(const Entry&)> mirror;  // set while it is hot
   std::vector<Watcher*> watchers;
   uint32_t watchers_at_end = 0;  // the others have stopped before an entry, so a newer one is no news to them
   Position newest;               // of all that it ever held

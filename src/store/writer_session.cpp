@@ -73,12 +73,14 @@ Result<> WriterSession::handle(const Put& put, Bytes& payload) {
   Entry entry{put.header, std::move(payload)};
   if (!entry.header.well_formed()) return failure("a frame's header is malformed");
   if (!entry.intact()) return failure("a frame's payload does not match its checksum");
-  if (plausible_(entry.header)) {
-    store_.put(*(*slot)->camera, std::move(entry), put.live, claimant_.writer, put.slot);
-  } else {
+  if (!plausible_(entry.header)) {
     host_.count("frame_from_the_future");
     receipt_.problem = "a frame is stamped in the future";
     on_outcome(put.slot, entry.header.position(), false);
+  } else if (put.live && !from_agent_) {
+    store_.hold(*(*slot)->camera, std::move(entry), true);
+  } else {
+    store_.put(*(*slot)->camera, std::move(entry), put.live, claimant_.writer, put.slot);
   }
   return {};
 }

@@ -32,6 +32,7 @@ concept List = requires(T list) { list.emplace_back(); };
 struct Appended {
   uint64_t value = 0;
   FRAMEALIGN_FIELDS(value)
+  bool operator==(const Appended&) const = default;
 };
 
 template <class T>

@@ -55,7 +55,7 @@ struct Release {
 struct Put {
   static constexpr auto kType = MessageType::put;
   uint32_t slot = 0;
-  bool live = true;  // young enough for a live output, so worth keeping in memory
+  bool live = true;  // young enough for a live output, so worth keeping in memory; from a node, only there
   EntryHeader header;
   FRAMEALIGN_FIELDS(slot, live, header)
 };
@@ -158,7 +158,8 @@ struct Notices {
   std::vector<SlotRange> held;
   std::vector<SlotRange> gone;     // not here after all; another store may have them
   std::vector<SlotRange> dropped;  // by the agent
-  FRAMEALIGN_FIELDS(answered, horizon, at_risk, draining, held, gone, dropped)
+  wire::Appended load;             // bytes a second that the store's readers have it send
+  FRAMEALIGN_FIELDS(answered, horizon, at_risk, draining, held, gone, dropped, load)
 };
 
 // In the order in which one store's word outweighs another's.
@@ -170,7 +171,8 @@ struct Presence {
   uint32_t slot = 0;
   AgentState agent = AgentState::unknown;  // `forbidden`: the reader's key does not cover this camera
   RunId newest_run = 0;
-  FRAMEALIGN_FIELDS(slot, agent, newest_run)
+  wire::Appended spread;  // how many stores serve it, if it is too hot for two
+  FRAMEALIGN_FIELDS(slot, agent, newest_run, spread)
 };
 
 inline constexpr size_t kMaxOpenLookups = 16;

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <set>
 
 #include "show/rig.h"
 
@@ -77,6 +78,29 @@ TEST_P(OutputTest, AutoDelayStartsJustAboveTheSlowestCamera) {
   ASSERT_GT(viewer.frames(), 400);
   for (const Group& group : viewer.groups) ASSERT_NEAR(to_ms(group.due - group.instant), 240, 5);
   EXPECT_EQ(viewer.gapped(GapReason::late), 0);
+}
+
+TEST_P(OutputTest, PartsOfAWideOutputJoinByInstantIntoWholeGroups) {
+  rig_.on_air(rig_.add_machine("other"));
+  const Viewer& whole = watch({.cameras = {"camera", "other"}});
+  const Viewer& left = watch({.cameras = {"camera"}});
+  const Viewer& right = watch({.cameras = {"other"}});
+  rig_.world.run_for(8s);
+  using Groups = std::map<ClusterTime, std::set<std::pair<std::string, uint64_t>>>;
+  const ClusterTime from = whole.groups.back().instant - 4s;
+  const auto add = [&](Groups& groups, const Viewer& viewer) {
+    for (const Group& group : viewer.groups) {
+      if (group.instant < from || group.instant > from + 3s) continue;
+      for (const Frame& frame : group.frames) groups[group.instant].emplace(frame.camera->name, frame.header.seq);
+    }
+  };
+  Groups expected;
+  Groups joined;
+  add(expected, whole);
+  add(joined, left);
+  add(joined, right);
+  EXPECT_GE(expected.size(), 150);
+  EXPECT_EQ(joined, expected);
 }
 
 TEST_P(OutputTest, AnUnknownCameraDoesNotHoldARecorderUp) {

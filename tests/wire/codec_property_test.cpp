@@ -64,8 +64,8 @@ TYPED_TEST(Codec, RefusesEveryShortenedMessage) {
   check([] {
     const auto encoded = draw_encoded<TypeParam>();
     for (size_t size = 0; size < encoded.size(); ++size) {
-      const bool of_an_earlier_release =
-          std::is_same_v<TypeParam, NodeReport> && size + sizeof(wire::Appended) == encoded.size();
+      const bool has_grown = std::is_same_v<TypeParam, NodeReport> || std::is_same_v<TypeParam, Notices>;
+      const bool of_an_earlier_release = has_grown && size + sizeof(wire::Appended) == encoded.size();
       RC_ASSERT(wire::decode<TypeParam>(ByteView(encoded).first(size)).has_value() == of_an_earlier_release);
     }
   });
