@@ -31,6 +31,7 @@ void list(Keys& keys, ClusterBlock& block) {
   keys.read("link_mbps", block.link_mbps, kLeastMbps, kMaxMbps);
   keys.read("history_s", block.history_s, 1, kMaxSeconds);
   keys.read("tls", block.tls);
+  keys.read("cloud", block.cloud);
 }
 
 template <class Keys>

@@ -25,6 +25,7 @@ struct ClusterBlock {
   std::optional<double> link_mbps;
   double history_s = 60;
   bool tls = false;
+  bool cloud = false;
   bool operator==(const ClusterBlock&) const = default;
 };
 

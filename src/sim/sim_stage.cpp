@@ -48,6 +48,10 @@ SimStage::SimStage(World& world, const Plan& plan, RowSink& rows, Hooks hooks)
     build(site, Peers::outputs, fmt::format("output-{}", output.index), output.clock);
     site.computer->up.delay = site.computer->down.delay = kOutputDelay;
   }
+  if (!plan.scenario.cluster.cloud) return;
+  move_to_cloud(TargetKind::node, nodes_.size());
+  move_to_cloud(TargetKind::machine, machines_.size());
+  move_to_cloud(TargetKind::output, outputs_.size());
 }
 
 // Destructors may log or report, and nobody is listening any more.
@@ -59,6 +63,14 @@ void SimStage::build(Site& site, Peers kind, const std::string& name, const Cloc
   site.clock = std::make_unique<ClockModel>(clock, world_.now());
   site.computer->clock.follow([model = site.clock.get()](TrueTime time) { return model->machine_time(time); });
   kinds_.emplace(site.computer, kind);
+}
+
+void SimStage::move_to_cloud(TargetKind kind, size_t count) {
+  for (uint32_t index = 0; index < count; ++index) {
+    const Party party{kind, index};
+    cloud_.emplace_back(world_, *site(party).computer, Random(plan_.scenario.seed, "cloud", cloud_.size()),
+                        [this, party](double ppm) { change_drift(party, 0ns, ppm); });
+  }
 }
 
 const SimStage::Site& SimStage::site(Party party) const {
@@ -208,6 +220,7 @@ void SimStage::change_drift(Party party, Duration over, double ppm) {
 
 void SimStage::capture(TrueTime start, TrueTime end) {
   capture_start_ = start;
+  for (CloudHost& host : cloud_) host.load(start, end);
   for (const MachineSite& machine : machines_) machine.generator->capture(start, end);
 }
 

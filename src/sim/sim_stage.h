@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -9,6 +10,7 @@
 #include "check/generator.h"
 #include "check/viewer.h"
 #include "director/stage.h"
+#include "sim/cloud_host.h"
 #include "world/world.h"
 
 namespace framealign::sim {
@@ -71,6 +73,7 @@ class SimStage final : public Stage {
   };
 
   void build(Site& site, Peers kind, const std::string& name, const ClockPlan& clock);
+  void move_to_cloud(TargetKind kind, size_t count);
   const Site& site(Party party) const;
   Site& site(Party party) { return const_cast<Site&>(std::as_const(*this).site(party)); }
   void start_node(uint32_t index);
@@ -88,6 +91,7 @@ class SimStage final : public Stage {
   std::vector<NodeSite> nodes_;
   std::vector<MachineSite> machines_;
   std::vector<OutputSite> outputs_;
+  std::deque<CloudHost> cloud_;
 };
 
 }  // namespace framealign::sim
