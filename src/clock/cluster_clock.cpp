@@ -41,7 +41,7 @@ class ProbingClock final : public ClusterClock {
   ProbingClock(Host& host, const ClockOptions& options)
       : host_(host),
         options_(options),
-        picker_(host, options.own_node),
+        picker_(host, options.own_node, options.coarse),
         probe_timer_(host.make_timer([this] { probe(); })),
         second_ticker_(host, 1s, [this] { end_second(); }) {}
 

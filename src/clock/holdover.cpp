@@ -14,8 +14,10 @@ constexpr double kMiddleNoise = 300 * kUs;
 }  // namespace
 
 void Holdover::anchor(const OffsetRange& range) {
-  const Point anchor{range.now(), range.offset().middle()};
-  const double coasted = error_at(anchor.time).error + std::abs(anchor.value - offset_at(anchor.time));
+  // A queue in one direction draws the range's middle aside, but not the middle of the part that coasting allows.
+  const Span allowed = within_reach(range.offset(), range.now());
+  const Point anchor{range.now(), allowed.middle()};
+  const double coasted = std::max(error_at(anchor.time).error, allowed.half_width());
   started_ = true;
   anchor_ = anchor;
 
@@ -23,7 +25,12 @@ void Holdover::anchor(const OffsetRange& range) {
   if (inherited_ && measured.error < inherited_->error) inherited_.reset();
   const Rate best = inherited_.value_or(measured);
   rate_ = range.rate().clamp(best.value);
-  error_ = {.error = std::min(range.offset().half_width(), coasted), .growth = best.error + kRateWander};
+  error_ = {.error = std::min(range.offset().reach_from(anchor.value), coasted), .growth = best.error + kRateWander};
+}
+
+Span Holdover::within_reach(const Span& offset, double time) const {
+  const Span both = offset.overlap(Span{}.shifted(offset_at(time)).widened(error_at(time).error));
+  return both.half_width() > 0 ? both : offset;
 }
 
 // The slope from an earlier anchor of like quality to the newest.
@@ -45,7 +52,7 @@ Holdover::Rate Holdover::measure_rate(const OffsetRange& range) {
 
 // A slope across the jump would mistake it for a rate.
 void Holdover::allow_for_handover(double jump, double rate_jump) {
-  error_.error += jump;
+  widen(jump);
   earlier_.clear();
   if (std::isfinite(error_.error)) inherited_ = {rate_, std::max(error_.growth - kRateWander, rate_jump)};
 }

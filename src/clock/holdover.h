@@ -10,9 +10,10 @@ namespace framealign::timing {
 // The line through the offset's recent fixes, to coast along until the next.
 class Holdover {
  public:
-  // Moves the line to the middle of a range that fresh evidence has just narrowed from both sides.
+  // Moves the line into a range that fresh evidence has just narrowed from both sides.
   void anchor(const OffsetRange& range);
   void allow_for_handover(double jump, double rate_jump);
+  void widen(double doubt) { error_.error += doubt; }
   // The line stays as the best guess, but vouches for nothing until it is anchored again.
   void distrust();
 
@@ -21,6 +22,8 @@ class Holdover {
   double rate() const { return rate_; }
   double offset_at(double time) const { return anchor_.value + rate_ * (time - anchor_.time); }
   Cone error_at(double time) const { return {error_.error + error_.growth * (time - anchor_.time), error_.growth}; }
+  // The part of `offset` that coasting allows, or all of it if they disagree.
+  Span within_reach(const Span& offset, double time) const;
 
  private:
   struct Earlier {

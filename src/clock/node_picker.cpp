@@ -8,6 +8,8 @@ namespace {
 
 // In a cluster this small the conductor can answer everybody, and its answers are the tightest.
 constexpr size_t kSmallCluster = 5;
+// For each node that shares the clients. With 20 agents a node, that is at most 3,000 probes a second in all.
+constexpr Duration kRationInterval = 7ms;
 constexpr Duration kSilence = 600ms;
 constexpr uint64_t kScoutEvery = 8;
 constexpr uint64_t kScoutEveryInSilence = 2;
@@ -20,9 +22,14 @@ void NodePicker::follow(const View& view) {
   const bool wants_conductor = !own_node_.empty() || view.members.size() <= kSmallCluster;
   std::vector<Address> candidates;
   nodes_.clear();
+  rationed_.reset();
   if (!own_node_.empty() && view.conductor == own_node_) return;
   for (const Member& member : view.members) {
     if (!own_node_.empty() && member.name == own_node_) continue;
+    if (!wants_conductor && member.name == view.conductor) {
+      rationed_ = member.address;
+      continue;
+    }
     nodes_.push_back(member.address);
     if (wants_conductor ? member.name == view.conductor : member.state == MemberState::up) {
       candidates.push_back(member.address);
@@ -45,6 +52,12 @@ bool NodePicker::usual_is_silent() const { return !usual_ || host_.now() - usual
 std::optional<Address> NodePicker::next() {
   if (nodes_.empty()) return {};
   const bool silent = usual_is_silent();
+  const bool wants_conductor = silent || (!coarse_ && usual_width() > kGoodWidth);
+  if (rationed_ && wants_conductor && host_.now() >= next_ration_ && probes_ != probes_at_ration_) {
+    next_ration_ = host_.now() + kRationInterval * std::ssize(nodes_);
+    probes_at_ration_ = probes_;  // never twice in a row, or a client that probes slowly would ask nobody else
+    return rationed_;
+  }
   const uint64_t period = silent ? kScoutEveryInSilence : kScoutEvery;
   if (++probes_ % period != 0 && usual_) return usual_;
   if (!silent && usual_width() < kGoodWidth) return favourite_ ? favourite_ : usual_;
@@ -57,6 +70,7 @@ bool NodePicker::on_answer(const Address& node, Duration width) {
     best_width_ = std::min(best_width_, width);
     return true;
   }
+  if (node == rationed_) return false;
   if (!usual_is_silent() && !is_better(node, width)) return false;
   move_to(node, width);
   return true;

@@ -11,9 +11,13 @@ namespace framealign::timing {
 
 // Chooses which node each probe goes to. Most go to one *usual* node, since witnesses need one path. Some scout the
 // others while the usual one is silent or slow, or is not the one that this client should be using.
+//
+// In a large cluster the conductor cannot answer everybody. A client then takes its time from another node, and if two
+// hops are wide it also asks the conductor, at a rate that all clients together may keep up.
 class NodePicker {
  public:
-  NodePicker(Host& host, std::string own_node) : host_(host), own_node_(std::move(own_node)) {}
+  NodePicker(Host& host, std::string own_node, bool coarse)
+      : host_(host), own_node_(std::move(own_node)), coarse_(coarse) {}
 
   void follow(const View& view);
   // Empty if there is nobody to ask.
@@ -30,13 +34,17 @@ class NodePicker {
 
   Host& host_;
   std::string own_node_;
+  bool coarse_;
   std::vector<Address> nodes_;
+  std::optional<Address> rationed_;  // the conductor of a large cluster, which is not among `nodes_`
+  MachineTime next_ration_ = MachineTime::min();
   std::optional<Address> favourite_;
   std::optional<Address> usual_;
   MachineTime usual_heard_{};
   Duration best_width_ = Duration::max();  // of the usual node, in this second and the last
   Duration best_width_before_ = Duration::max();
   uint64_t probes_ = 0;
+  uint64_t probes_at_ration_ = 0;
   uint64_t next_scouted_ = 0;
 };
 

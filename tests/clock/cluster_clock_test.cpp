@@ -289,6 +289,21 @@ TEST_F(Clocks, SpreadsClientsOverALargeCluster) {
   for (const auto& client : clients) EXPECT_LT(client->at(process.now())->bound, 700us);
 }
 
+TEST_F(Clocks, ClientsTwoWideHopsAwayAskTheConductorAtABoundedRate) {
+  while (nodes.size() < 30) add_node(0);
+  for (TimeNode& node : nodes) node.computer.up.delay = node.computer.down.delay = 500us;
+  lead(0, *nodes[0].own);
+  world.run_for(2s);
+  machine.up.congestion.queue = machine.down.congestion.queue = 2ms;
+  std::vector<std::unique_ptr<ClusterClock>> clients;
+  for (int count = 0; count < 100; ++count) clients.emplace_back(*ClusterClock::start(process, {}))->follow(view);
+  world.run_for(10s);
+  const uint64_t before = nodes[0].computer.received.datagrams;
+  world.run_for(10s);
+  EXPECT_LT(nodes[0].computer.received.datagrams - before, 10 * (100 * 5 + 29 * 11));
+  for (const auto& client : clients) EXPECT_LT(client->at(process.now())->bound, 1800us);
+}
+
 TEST_F(Clocks, AWallClockStepChangesNothing) {
   start();
   world.run_for(5s);
