@@ -18,6 +18,8 @@ constexpr double kLongestSilence = 75;
 constexpr double kStaleAnchor = 3;
 constexpr double kLargestBound = 1e6;
 
+constexpr double kNearlyTooWide = 1.8 * kMs;
+constexpr double kWorthwhileGain = 100 * kUs;
 constexpr double kLongestBridge = 15;
 constexpr double kUnprovenDisagreement = 2 * kMs;
 
@@ -116,7 +118,7 @@ void Estimator::drop_witnesses() {
 void Estimator::reset_witnesses() {
   quiet_ = {QuietWitness(up), QuietWitness(down)};
   floors_ = FloorWitness(measured_.now() + 1.5);  // the second to come may still have a clean part
-  leaning_on_floors_ = false;
+  leaning_on_quiet_ = leaning_on_floors_ = false;
   doubt_ = 0;
 }
 
@@ -124,10 +126,7 @@ void Estimator::reset_witnesses() {
 Known Estimator::known() const {
   const double now = witnessed_.now();
   Known known{now, witnessed_.offset(), witnessed_.rate(), history_.current().rate};
-  if (now < holdover_.anchored_at() + kLongestBridge) {
-    const Span coasted = Span{}.shifted(holdover_.offset_at(now)).widened(holdover_.error_at(now).error);
-    if (const Span both = known.offset.overlap(coasted); both.half_width() > 0) known.offset = both;
-  }
+  if (now < holdover_.anchored_at() + kLongestBridge) known.offset = holdover_.within_reach(known.offset, now);
   return known;
 }
 
@@ -185,16 +184,35 @@ Estimator::Support Estimator::hear_witnesses(const Second& second) {
   return Support::steady_floors;
 }
 
+// A quiet direction is watched all along, but believed only while it knows the offset better than round trips do.
 bool Estimator::hear_quiet_directions(const Second& second, const std::optional<Floors>& floors) {
-  bool spoke = false;
-  for (QuietWitness& witness : quiet_) {
-    if (const auto testimony = witness.observe(second, floors, measured_)) {
-      spoke = true;
-      believe(*testimony);
-    }
+  std::array<std::optional<Testimony>, 2> testimonies;
+  for (const Direction direction : kDirections) {
+    testimonies[direction] = quiet_[direction].observe(second, floors, measured_.offset());
   }
-  doubt_ = std::max(quiet_[up].doubt(), quiet_[down].doubt());
-  return spoke;
+  const double doubt = std::max(quiet_[up].doubt(), quiet_[down].doubt());
+  const double by_round_trips = measured_.offset().reach_from(best_line().offset);
+  if (leaning_on_quiet_ && by_round_trips < witnessed_.offset().half_width() + doubt_ - kWorthwhileGain) {
+    witnessed_ = measured_;
+    holdover_.widen(doubt_);
+    floors_ = FloorWitness(second.known.time + 0.5);
+    leaning_on_quiet_ = leaning_on_floors_ = false;
+  }
+  double narrowest = by_round_trips;
+  for (const auto& testimony : testimonies) {
+    if (testimony) narrowest = std::min(narrowest, testimony->offset.half_width());
+  }
+  const bool welcome = by_round_trips > kNearlyTooWide || quiet_[up].seasoned() || quiet_[down].seasoned();
+  leaning_on_quiet_ |= welcome && narrowest + doubt < by_round_trips;
+  const bool spoke = testimonies[up] || testimonies[down];
+  if (!leaning_on_quiet_) doubt_ = 0;
+  if (!leaning_on_quiet_ || !spoke) return spoke;
+  for (const auto& testimony : testimonies) {
+    if (testimony && leaning_on_quiet_) believe(*testimony);
+  }
+  // Two directions that creep apart squeeze the range between them, and that is no evidence.
+  if (leaning_on_quiet_) doubt_ = doubt + std::max(0.0, narrowest - witnessed_.offset().half_width());
+  return true;
 }
 
 void Estimator::believe(const Testimony& testimony) {

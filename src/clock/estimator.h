@@ -94,6 +94,7 @@ class Estimator {
   Path path_;
   std::array<QuietWitness, 2> quiet_{QuietWitness(up), QuietWitness(down)};
   FloorWitness floors_;
+  bool leaning_on_quiet_ = false;
   bool leaning_on_floors_ = false;
   double doubt_ = 0;
   std::optional<double> idle_round_trip_;

@@ -39,6 +39,9 @@ struct Span {
   double clamp(double value) const { return std::max(std::min(value, most[up]), -most[down]); }
   Span widened(double amount) const { return {{most[up] + amount, most[down] + amount}}; }
   Span shifted(double amount) const { return {{most[up] + amount, most[down] - amount}}; }
+  Span hull(const Span& other) const {
+    return {{std::max(most[up], other.most[up]), std::max(most[down], other.most[down])}};
+  }
   Span overlap(const Span& other) const {
     return {{std::min(most[up], other.most[up]), std::min(most[down], other.most[down])}};
   }

@@ -15,14 +15,34 @@ struct Testimony {
   Span rate;
 };
 
-// One direction whose delay has no jitter, and is taken not to creep while the other floor gives no sign that it does.
+// How far a reading has strayed from the course that the clock was on, unless the floors vouch that the clock turned.
+class Straying {
+ public:
+  Straying(Point reading, double rate) : start_(reading), rate_(rate) {}
+
+  void note_reading(Point reading);
+  void note_floors(const Floors& floors);
+  double rate() const { return rate_; }
+  double doubt() const;
+
+ private:
+  Point start_;
+  double rate_ = 0;
+  double beyond_wander_ = 0;
+  double before_floors_ = 0;
+  std::optional<Span> sums_;
+};
+
+// One direction whose delay has no jitter. It is taken not to creep only while the other floor gives no sign that it
+// does, and either holds still or the clock keeps its old course.
 class QuietWitness {
  public:
   explicit QuietWitness(Direction direction) : direction_(direction) {}
-  std::optional<Testimony> observe(const Second& second, const std::optional<Floors>& floors,
-                                   const OffsetRange& measured);
+  std::optional<Testimony> observe(const Second& second, const std::optional<Floors>& floors, const Span& measured);
   // How far its delay may have crept. Its testimony leaves this out, so that the estimate is not pulled aside.
-  double doubt() const { return inherited_doubt_ + doubt_; }
+  double doubt() const;
+  // On a busy network short runs come and go, with small steps in their delay that pass for the clock's.
+  bool seasoned() const;
 
  private:
   struct Check {
@@ -31,7 +51,10 @@ class QuietWitness {
   };
 
   bool continues(Point reading, const Span& rate) const;
-  void cross_check(const Floors& floors, double rate);
+  void begin_run(Point reading, const Second& second);
+  static Span lead_given(const Span& offset, Point reading, const Second& second);
+  void settle_doubt(const Span& measured_lead, double rate);
+  void cross_check(const Floors& floors);
 
   Direction direction_;
   int64_t seconds_ = 0;
@@ -42,7 +65,7 @@ class QuietWitness {
 
   std::deque<Check> checks_;
   double reference_sum_ = 0;
-  double reference_rate_ = 0;
+  std::optional<Straying> straying_;
   double doubt_ = 0;
   double inherited_doubt_ = 0;  // from earlier runs, whose error this run began with
 };

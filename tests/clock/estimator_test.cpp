@@ -56,8 +56,8 @@ TEST(Twins, OppositeCreepLooksLikeASmallChangeOfRate) {
 
 TEST(Twins, CreepBesideASteppingFloorLooksLikeASmallChangeOfRate) {
   Condition healthy = condition_named("up steps");
-  healthy.up_creep_ppm = 5;
-  expect_twins(condition_named("up steps, down creeps 5"), healthy, 5);
+  healthy.up_creep_ppm = 2;
+  expect_twins(condition_named("up steps, down creeps 2"), healthy, 2);
 }
 
 }  // namespace

@@ -86,7 +86,18 @@ void add_one_direction(Conditions& list) {
   changing(moving(add(list, "up steps, 100 ppm", up)), 100);
   changing(moving(add(list, "up walks 3 ms, 100 ppm", up), 3), 100);
   for (const int ppm : {2, 5, 50}) light(add(list, fmt::format("up, down creeps {}", ppm), up)).down_creep_ppm = ppm;
-  moving(add(list, "up steps, down creeps 5", up, std::nullopt)).down_creep_ppm = 5;
+  for (const int ppm : {5, 10, 50}) {
+    moving(add(list, fmt::format("up steps, down creeps {}", ppm), up)).down_creep_ppm = ppm;
+    Condition& orbit = remote(add(list, fmt::format("wan idle, both creep {}", ppm), neither));
+    orbit.up_creep_ppm = orbit.down_creep_ppm = ppm;
+  }
+  moving(add(list, "up walks 3 ms, down creeps 10", up), 3).down_creep_ppm = 10;
+  // On some seeds the floor happens to glide down as fast, which is opposite creep.
+  moving(add(list, "up walks 3 ms, down creeps 50", up, std::nullopt), 3).down_creep_ppm = 50;
+  moving(add(list, "up steps, down creeps 2", up, std::nullopt)).down_creep_ppm = 2;
+  Condition& wary = moving(add(list, "up steps, down creeps 2, untrusted", up));
+  wary.down_creep_ppm = 2;
+  wary.trust_quiet_paths = false;
 }
 
 void add_both_directions(Conditions& list) {

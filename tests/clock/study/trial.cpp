@@ -52,7 +52,7 @@ class Trial {
 
   void receive(const RoundTrip& trip) {
     if (!estimator_) {
-      Assumptions assumptions;
+      Assumptions assumptions{.trust_quiet_paths = condition_.trust_quiet_paths};
       if (condition_.declared_ms) assumptions.declared_asymmetry = from_ms(*condition_.declared_ms);
       estimator_.emplace(assumptions, trip);
       return;
