@@ -3,8 +3,11 @@
 #include <set>
 
 #include "access/revocations.h"
+#include "barrier/cursor.h"
+#include "core/limits.h"
 #include "io/harness.h"
 #include "node/node.h"
+#include "wire/group_messages.h"
 #include "wire/store_messages.h"
 #include "wire/time_messages.h"
 
@@ -32,11 +35,11 @@ class RolesTest : public ::testing::TestWithParam<Role> {
     return must(issuer.issue({std::string(name_of(role)), role, std::move(cameras)}));
   }
 
-  template <class Answer, class Request>
-  std::optional<Answer> ask(RealHost& client, Purpose purpose, const Request& request) {
+  template <class Answer, class... Requests>
+  std::optional<Answer> ask(RealHost& client, Purpose purpose, const Requests&... requests) {
     const Peer peer(client, address);
     wire::send(*peer.link, Hello{.purpose = purpose, .name = "client", .instance = client.random()});
-    wire::send(*peer.link, request);
+    (wire::send(*peer.link, requests), ...);
     EXPECT_TRUE(run_until({node_host.get(), &client}, [&] { return peer.closed || find<Answer>(peer); }));
     return find<Answer>(peer);
   }
@@ -138,6 +141,26 @@ TEST_F(RolesTest, AKeyReachesOnlyTheCamerasThatItsPatternsCover) {
   const Key output = key_for(Role::output, {"red-?"});
   EXPECT_THAT(allowed_to(output, "red-1"), ::testing::IsSupersetOf({"watch", "look up"}));
   EXPECT_EQ(allowed_to(output, "red-10"), (Deeds{"time", "report as an output"}));
+}
+
+// The node reads for such a client with its own key, which covers every camera.
+TEST_F(RolesTest, APlainClientReachesOnlyItsKeysCamerasWhicheverWayItNamesThem) {
+  const auto client = must(RealHost::create({.key = key_for(Role::output, {"red-*"})}));
+  const auto allowed = [&](const auto&... requests) {
+    return ask<Heartbeat>(*client, Purpose::watch, requests..., Heartbeat{}).has_value();
+  };
+  const Watch own{.cameras = {"red-2"}, .delay = kDefaultDelay, .patience = 10s};
+  for (const std::string camera : {"red-1", "blue-1"}) {
+    Watch named = own;
+    named.cameras.push_back(camera);
+    Watch resumed = own;
+    resumed.cursor = text_of(encode_cursor({.delay = kDefaultDelay, .tracks = {{.camera = camera, .windows = {{}}}}}));
+    EXPECT_EQ(allowed(named), camera == "red-1");
+    EXPECT_EQ(allowed(resumed), camera == "red-1");
+    EXPECT_EQ(allowed(own, ChangeCameras{.add = {camera}}), camera == "red-1");
+  }
+  const auto agent = must(RealHost::create({.key = key_for(Role::agent)}));
+  EXPECT_FALSE(ask<Heartbeat>(*agent, Purpose::watch, own, Heartbeat{}));
 }
 
 }  // namespace
