@@ -32,12 +32,32 @@ Held* LogIndex::find(Position position) {
 
 Held& LogIndex::insert(Position position, const Held& held) {
   const size_t next = span_reaching(position);
-  if (next > 0 && spans_[next - 1].limit() == position) return spans_[next - 1].entries.emplace_back(held);
-  if (next < spans_.size() && spans_[next].start == Position{position.run, position.index + 1}) {
+  const bool follows = next > 0 && spans_[next - 1].limit() == position;
+  const bool precedes = next < spans_.size() && spans_[next].start == Position{position.run, position.index + 1};
+  if (follows) {
+    Held& inserted = spans_[next - 1].entries.emplace_back(held);
+    if (!precedes) return inserted;
+    join_with_previous(next);
+    return *find(position);
+  }
+  if (precedes) {
     spans_[next].start = position;
     return spans_[next].entries.emplace_front(held);
   }
   return spans_.insert(at(spans_, next), Span{position, {held}})->entries.front();
+}
+
+// Repair fills holes in any order, and each span costs as much as twenty entries. The shorter one moves.
+void LogIndex::join_with_previous(size_t number) {
+  std::deque<Held>& first = spans_[number - 1].entries;
+  std::deque<Held>& second = spans_[number].entries;
+  if (first.size() < second.size()) {
+    second.insert(second.begin(), first.begin(), first.end());
+    first.swap(second);
+  } else {
+    first.insert(first.end(), second.begin(), second.end());
+  }
+  spans_.erase(at(spans_, number));
 }
 
 void LogIndex::erase(Position position) {

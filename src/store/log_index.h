@@ -51,6 +51,7 @@ class LogIndex {
   };
 
   size_t span_reaching(Position position) const;  // the first that ends after it
+  void join_with_previous(size_t number);
 
   std::deque<Span> spans_;
 };

@@ -13,7 +13,11 @@ constexpr Duration kQueueingLag = 60ms;  // past this we are in the way of live 
 }  // namespace
 
 RepairLink::RepairLink(Host& host, Store& store, const Address& address, const Hello& hello)
-    : WriterLink(host, address, hello), store_(store), last_answer_(host.now()), window_(kChunkBytes) {}
+    : WriterLink(host, address, hello),
+      store_(store),
+      last_answer_(host.now()),
+      jobs_(store.ring()),
+      window_(kChunkBytes) {}
 
 void RepairLink::on_up() {
   start_afresh();
@@ -74,44 +78,41 @@ void RepairLink::take(const Receipt& receipt) {
 
 void RepairLink::copy(StoredCamera& camera, RangeSet entries) {
   if (const auto found = copying_.find(camera.id); found != copying_.end()) entries.remove(found->second);
-  if (entries.empty()) return;
-  const Range& last = entries.ranges().back();
-  const Held* newest = camera.index.find({last.run, last.end - 1});
-  jobs_.emplace(newest != nullptr ? newest->time : ClusterTime{}, Job{&camera, std::move(entries)});
+  jobs_.add(camera, std::move(entries));
 }
 
 void RepairLink::send_more() {
-  while (up() && saving() && open_bytes_ < window_ && !jobs_.empty()) {
-    Job job = std::move(jobs_.extract(std::prev(jobs_.end())).mapped());
-    std::vector<Store::Wanted> wanted = take_newest(*job.camera, job.entries, kChunkBytes);
-    for (const Store::Wanted& item : wanted) copying_[job.camera->id].add(Range::of(item.position));
+  while (up() && saving() && open_bytes_ < window_ && !jobs_.done()) {
+    std::vector<Store::Wanted> wanted = jobs_.take(kChunkBytes);
+    for (const auto& [camera, position] : wanted) copying_[camera->id].add(Range::of(position));
     const size_t bytes = size_on_disk(wanted);
     open_bytes_ += bytes;
-    auto done = [this, camera = job.camera, bytes, connection = connection(), wanted](const auto& entries) {
+    auto done = [this, bytes, connection = connection(), wanted](const auto& entries) {
       if (!up() || connection != this->connection()) {
         open_bytes_ -= bytes;
         return;
       }
-      for (size_t i = 0; i < wanted.size(); ++i) {
-        if (!entries[i]) copying_[camera->id].remove(Range::of(wanted[i].position));
-      }
-      send_read(*camera, bytes, entries);
+      send_read(wanted, entries);
+      unconfirmed_.push_back({sent(), bytes});
     };
     store_.read(std::move(wanted), lifetime_.guard(std::move(done)));
-    copy(*job.camera, std::move(job.entries));
   }
 }
 
-void RepairLink::send_read(const StoredCamera& camera, size_t bytes, const std::vector<std::optional<Entry>>& entries) {
-  if (bound_.insert(camera.id).second) send(Claim{camera.id, camera.name});
+void RepairLink::send_read(const std::vector<Store::Wanted>& wanted, const std::vector<std::optional<Entry>>& entries) {
   const MachineTime now = host().now();
-  for (const auto& entry : entries) {
-    if (!entry) continue;
+  for (size_t i = 0; i < wanted.size(); ++i) {
+    const StoredCamera& camera = *wanted[i].camera;
+    const std::optional<Entry>& entry = entries[i];
+    if (!entry) {
+      copying_[camera.id].remove(Range::of(wanted[i].position));
+      continue;
+    }
+    if (bound_.insert(camera.id).second) send(Claim{camera.id, camera.name});
     put(camera.id, *entry, false, now);
     store_.note_sent(entry->payload.size());
     host().count("frame_repaired");
   }
-  unconfirmed_.push_back({sent(), bytes});
 }
 
 }  // namespace framealign

@@ -6,7 +6,7 @@
 
 #include "cluster/writer_link.h"
 #include "core/lifetime.h"
-#include "store/store.h"
+#include "store/sweep.h"
 
 namespace framealign {
 
@@ -26,10 +26,6 @@ class RepairLink : public WriterLink {
   void send_more();
 
  private:
-  struct Job {
-    StoredCamera* camera = nullptr;
-    RangeSet entries;
-  };
   struct Sent {
     uint64_t message = 0;
     size_t bytes = 0;
@@ -40,7 +36,7 @@ class RepairLink : public WriterLink {
   Result<> handle(Message& message) override;
   void take(const Receipt& receipt);
   void take(const Holdings& holdings);
-  void send_read(const StoredCamera& camera, size_t bytes, const std::vector<std::optional<Entry>>& entries);
+  void send_read(const std::vector<Store::Wanted>& wanted, const std::vector<std::optional<Entry>>& entries);
 
   Store& store_;
   std::map<uint32_t, RangeSet> holdings_;  // by our camera id, which is also the slot
@@ -48,7 +44,7 @@ class RepairLink : public WriterLink {
   std::set<uint32_t> bound_;
   ClusterTime horizon_{};
   MachineTime last_answer_;
-  std::multimap<ClusterTime, Job> jobs_;  // by the time of their newest entry
+  Sweep jobs_;
   std::deque<Sent> unconfirmed_;
   size_t open_bytes_ = 0;  // being read, or not yet confirmed
   size_t window_;

@@ -48,6 +48,10 @@ class Ring {
   uint64_t capacity() const { return segments_.size() * kSegmentBytes; }
   uint64_t used() const { return order_.size() * kSegmentBytes; }
   uint64_t written() const { return written_; }
+  // Orders places on the disk by when they were written.
+  uint64_t written_before(uint64_t offset) const {
+    return (segments_[offset / kSegmentBytes].sequence * kSegmentBytes) + (offset % kSegmentBytes);
+  }
   uint32_t era() const { return era_; }
   ClusterTime newest() const { return newest_; }
   ClusterTime oldest() const;

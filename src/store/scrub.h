@@ -1,9 +1,7 @@
 #pragma once
 
-#include <vector>
-
 #include "core/lifetime.h"
-#include "store/store.h"
+#include "store/sweep.h"
 
 namespace framealign {
 
@@ -18,8 +16,7 @@ class Scrub {
 
   Host& host_;
   Store& store_;
-  std::vector<std::pair<StoredCamera*, RangeSet>> unread_;
-  size_t turn_ = 0;
+  Sweep unread_;
   std::unique_ptr<Timer> timer_;
   Lifetime lifetime_;
 };

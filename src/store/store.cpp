@@ -14,7 +14,6 @@ constexpr Duration kSlowDisk = 500ms;
 constexpr Duration kDiskRest = 1s;        // before it asks for frames again
 constexpr Duration kDiskWellAgain = 10s;  // before the problem is no longer reported
 constexpr Duration kOwnPause = 1s;
-constexpr size_t kMaxEntriesAtOnce = 256;
 
 Held describe(const Entry& entry) {
   return {.time = entry.header.bundle_time,
@@ -288,23 +287,6 @@ StoreReport Store::report() const {
   report.horizon = ring_.horizon();
   for (const StoredCamera& camera : cameras_) report.cameras += camera.index.empty() ? 0 : 1;
   return report;
-}
-
-std::vector<Store::Wanted> take_newest(StoredCamera& camera, RangeSet& ranges, size_t bytes) {
-  std::vector<Store::Wanted> wanted;
-  const Range last = ranges.ranges().back();
-  Position position = last.limit();
-  for (size_t total = 0;
-       position.index > last.first && total < bytes && last.end - position.index < kMaxEntriesAtOnce;) {
-    --position.index;
-    const Held* held = camera.index.find(position);
-    if (held == nullptr || !held->saved()) continue;
-    wanted.push_back({&camera, position});
-    total += held->payload_bytes;
-  }
-  ranges.remove({last.run, position.index, last.end});
-  std::ranges::reverse(wanted);
-  return wanted;
 }
 
 size_t size_on_disk(const std::vector<Store::Wanted>& entries) {

@@ -107,8 +107,6 @@ class Store : private Ring::Observer {
   Lifetime lifetime_;
 };
 
-// Takes entries off the end of `ranges`, up to about `bytes`, and returns those that are still on disk, in order.
-std::vector<Store::Wanted> take_newest(StoredCamera& camera, RangeSet& ranges, size_t bytes);
 size_t size_on_disk(const std::vector<Store::Wanted>& entries);
 
 }  // namespace framealign
