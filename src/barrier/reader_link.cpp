@@ -6,8 +6,16 @@ namespace {
 constexpr uint64_t kMaxUnanswered = 8;
 constexpr Duration kLongestPause = 40ms;
 constexpr Duration kStandingQueue = 250ms;
+constexpr Duration kUnheardLimit = 2s;
 
 }  // namespace
+
+// After a cut, the kernel can wait many seconds to resend our requests, while the store's notices already get through.
+void ReaderLink::maintain(MachineTime now) {
+  NodeLink::maintain(now);
+  const bool heard_lately = now - last_heard() < kUnheardLimit;
+  if (up() && heard_lately && std::min(lag_.waiting(now), now - last_progress_) > kUnheardLimit) time_out();
+}
 
 void ReaderLink::advance(ClusterTime since, ClusterTime until, MachineTime now) {
   if (!up() || subscriptions == 0 || asked_ - answered_ >= kMaxUnanswered) return;
@@ -35,6 +43,7 @@ Result<> ReaderLink::handle(Message& message) {
       if (body.answered > asked_ || !plausible_time(body.horizon) || !plausible_time(body.at_risk)) {
         return failure("its notices are malformed");
       }
+      if (body.answered > answered_) last_progress_ = last_message_;
       answered_ = std::max(answered_, body.answered);
       lag_.answered(body.answered, host().now());
       horizon_ = body.horizon;
@@ -42,6 +51,7 @@ Result<> ReaderLink::handle(Message& message) {
       draining_ = body.draining;
       load_ = body.load.value;
     }
+    if (!message.payload.empty()) last_progress_ = last_message_;
     return observer_.on_received(*this, body, message.payload);
   });
 }

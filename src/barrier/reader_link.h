@@ -20,6 +20,7 @@ class ReaderLink : public NodeLink {
   ReaderLink(Host& host, const Address& address, const Hello& hello, Observer& observer)
       : NodeLink(host, address, hello), observer_(observer) {}
 
+  void maintain(MachineTime now);
   // Does nothing while too many are unanswered, so a slow link bounds its own queue.
   void advance(ClusterTime since, ClusterTime until, MachineTime now);
 
@@ -44,6 +45,7 @@ class ReaderLink : public NodeLink {
   Observer& observer_;
   Lag lag_;
   MachineTime last_message_;
+  MachineTime last_progress_;  // an answer, or a frame that answers may be queued behind
   uint64_t asked_ = 0;
   uint64_t answered_ = 0;
   ClusterTime useful_from_{};

@@ -28,14 +28,18 @@ void NodeLink::maintain(MachineTime now) {
     wire::send(*link_, hello_);
     last_heard_ = now;
   } else if (now - last_heard_ > (up_ ? kSilenceLimit : kConnectLimit)) {
-    host_.count("link_timed_out");
-    on_closed("it does not answer");
-    retry_at_ = now;
+    time_out();
   } else if (now >= next_beat_) {
     if (sent_ == sent_at_last_beat_) send(Heartbeat{});
     sent_at_last_beat_ = sent_;
     next_beat_ = now + kHeartbeatInterval;
   }
+}
+
+void NodeLink::time_out() {
+  host_.count("link_timed_out");
+  on_closed("it does not answer");
+  retry_at_ = host_.now();
 }
 
 void NodeLink::move_to(const Address& address) {

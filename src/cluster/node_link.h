@@ -42,6 +42,7 @@ class NodeLink : private Link::Handler {
   virtual void on_down() {}
   virtual Result<> handle(Message& message) = 0;
 
+  void time_out();  // and connects again at once
   Host& host() const { return host_; }
   uint64_t sent() const { return sent_; }  // messages since the Hello
 
