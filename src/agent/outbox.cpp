@@ -10,6 +10,9 @@ namespace {
 
 constexpr Duration kFullPipe = kMaxLiveAge;  // more frames would only be late, and could not be taken back
 constexpr Duration kInputBurst = 1s;
+constexpr Duration kRecentPastLive = 1s;
+constexpr Duration kLongBacklog = 5s;  // a shorter one goes in order, since recorders are waiting for its start
+constexpr size_t kMaxRecent = 256;
 
 }  // namespace
 
@@ -44,7 +47,12 @@ void Outbox::append(Entry entry, MachineTime now) {
   unsaved_bytes_ += weight_of(waiting);
   ++unsaved_entries_;
   const bool pipe_is_full = !stores_.empty() && stores_.front()->lag(now) > kFullPipe;
-  if (live_until <= now || pipe_is_full) return;
+  if (live_until <= now || pipe_is_full) {
+    const bool long_backlog = had_backlog && waiting_[scanned_].live_until + kLongBacklog < now;
+    if (long_backlog && live_until + kRecentPastLive > now) recent_.push_back(waiting.entry.header.position());
+    if (recent_.size() > kMaxRecent) recent_.pop_front();
+    return;
+  }
   send_missing_copies(waiting, now);
   if (!had_backlog) scanned_ = waiting_.size();
 }
@@ -55,20 +63,25 @@ Outbox::Copy* Outbox::copy_at(Waiting& waiting, const StoreLink& store) {
   return found == waiting.copies.end() ? nullptr : found;
 }
 
+bool Outbox::worth_sending(Waiting& waiting, const StoreLink& store) {
+  const Copy* copy = copy_at(waiting, store);
+  return copy == nullptr || (copy->refused && store.health() == StoreHealth::good);
+}
+
 bool Outbox::send_missing_copies(Waiting& waiting, MachineTime now) {
   const bool live = waiting.live_until > now;
   auto serves = [&](const Copy& copy) { return copy.valid() && copy.store->answers(); };
   // The stores repair a saved frame's lost copy. Resending would flood the survivors just as outputs turn to them.
   if (waiting.acknowledged && (!live || std::ranges::any_of(waiting.copies, serves))) return false;
   auto counts = [&](const Copy& copy) {
-    if (!copy.valid()) return false;
+    if (!copy.valid() || copy.refused) return false;
     return copy.saved ? !live || copy.store->answers() : copy.store->health() == StoreHealth::good;
   };
   bool sent = false;
   auto send_to = [&](StoreLink& store) {
     // Take the place of the copy that is worth least.
     *std::ranges::min_element(waiting.copies, {}, [&](const Copy& copy) {
-      return std::tuple(counts(copy), serves(copy), copy.valid());
+      return std::tuple(copy.store != &store, counts(copy), serves(copy), copy.valid());
     }) = {&store, store.connection()};
     store.put(slot_, waiting.entry, live, now);
     pacer_.spend(waiting.entry.payload.size());
@@ -79,7 +92,7 @@ bool Outbox::send_missing_copies(Waiting& waiting, MachineTime now) {
     if (std::ranges::count_if(waiting.copies, counts) >= enough) break;
     if (store->health() != StoreHealth::good && (!live || std::ranges::count_if(waiting.copies, serves) >= enough))
       break;
-    if (copy_at(waiting, *store) == nullptr) send_to(*store);
+    if (worth_sending(waiting, *store)) send_to(*store);
   }
   // Bad disks can push copies so far down the ranking that no output is looking there.
   auto has_it = [&](const StoreLink* store) { return copy_at(waiting, *store) != nullptr; };
@@ -94,6 +107,15 @@ bool Outbox::send_backlog(MachineTime now) {
   if (stores_.empty()) scanned_ = waiting_.size();
   while (has_backlog()) {
     if (send_missing_copies(waiting_[scanned_++], now)) return true;
+  }
+  return false;
+}
+
+bool Outbox::send_recent(MachineTime now) {
+  while (!recent_.empty()) {
+    const auto waiting = first_at(recent_.front());
+    recent_.pop_front();
+    if (waiting != waiting_.end() && send_missing_copies(*waiting, now)) return true;
   }
   return false;
 }
@@ -120,6 +142,7 @@ RangeSet Outbox::on_saved(const StoreLink& store, Range range) {
     Copy* copy = copy_at(*it, store);
     if (copy == nullptr) continue;
     copy->saved = true;
+    copy->refused = false;
     const auto saved = std::ranges::count_if(it->copies, [](const Copy& each) { return each.saved && each.valid(); });
     if (it->acknowledged || saved < static_cast<ptrdiff_t>(kCopies)) continue;
     it->acknowledged = true;
@@ -133,7 +156,7 @@ void Outbox::on_unsaved(const StoreLink& store, Range range) {
   auto it = first_at(range.start());
   scanned_ = std::min(scanned_, static_cast<size_t>(it - waiting_.begin()));
   for (; it != waiting_.end() && it->entry.header.position() < range.limit(); ++it) {
-    if (Copy* copy = copy_at(*it, store); copy != nullptr && !copy->saved) *copy = {};
+    if (Copy* copy = copy_at(*it, store); copy != nullptr && !copy->saved) copy->refused = true;
   }
 }
 

@@ -19,6 +19,8 @@ class Outbox {
   void append(Entry entry, MachineTime now);
   // Sends one entry that is short of copies. False if there is none.
   bool send_backlog(MachineTime now);
+  // The same, but only of a slow encoder's latest. Behind a long backlog, those would miss the recorders too.
+  bool send_recent(MachineTime now);
   // Returns what now has two copies on disk for the first time.
   RangeSet on_saved(const StoreLink& store, Range range);
   void on_unsaved(const StoreLink& store, Range range);
@@ -37,6 +39,7 @@ class Outbox {
     const StoreLink* store = nullptr;
     uint32_t connection = 0;
     bool saved = false;
+    bool refused = false;  // the store will not save it, but still offers it to live outputs
     // After a reconnection the store may have lost its disk, so an older copy does not count.
     bool valid() const { return store != nullptr && store->up() && store->connection() == connection; }
   };
@@ -48,6 +51,7 @@ class Outbox {
   };
 
   static Copy* copy_at(Waiting& waiting, const StoreLink& store);
+  static bool worth_sending(Waiting& waiting, const StoreLink& store);
   static size_t weight_of(const Waiting& waiting) { return sizeof(Waiting) + waiting.entry.payload.size(); }
   bool send_missing_copies(Waiting& waiting, MachineTime now);
   std::deque<Waiting>::iterator first_at(Position position);
@@ -59,7 +63,8 @@ class Outbox {
   std::vector<StoreLink*> watched_;  // those that outputs subscribe at
   MachineTime counted_until_;
   std::deque<Waiting> waiting_;
-  size_t scanned_ = 0;  // entries before this have every copy that they can get for now
+  size_t scanned_ = 0;           // entries before this have every copy that they can get for now
+  std::deque<Position> recent_;  // not live, but no older than an encoder may buffer
   size_t bytes_ = 0;
   size_t unsaved_bytes_ = 0;
   size_t unsaved_entries_ = 0;

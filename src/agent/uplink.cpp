@@ -180,6 +180,8 @@ bool Uplink::send_backlog(MachineTime now) {
       return std::ranges::any_of(cameras_, [](const auto& item) { return item.second.outbox.has_backlog(); });
     }
     sent = false;
+    for (auto& [slot, camera] : cameras_) sent |= camera.outbox.send_recent(now);
+    if (sent) continue;
     for (auto& [slot, camera] : cameras_) sent |= camera.outbox.send_backlog(now);
   }
   return false;
