@@ -154,6 +154,7 @@ class Barrier final : public Output, private Feeds::Observer {
     next_group_ = cursor.next_group;
     rules_.sealed = cursor.last_instant;
     era_ = cursor.era;
+    if (options_.mode == OutputMode::live) rules_.era = era_;
     delay_ = options_.auto_delay ? std::min(cursor.delay, options_.delay) : cursor.delay;
     if (clock_) clock_->note_used(era_, rules_.sealed);
     for (TrackState& state : cursor.tracks) {
@@ -206,6 +207,7 @@ class Barrier final : public Output, private Feeds::Observer {
     with_time([this](const Now& now) {
       if (closed_) return;
       const bool renew_credit = !to_add_.empty() || ticks_ % ticks_per_credit() == 0;
+      if (!options_.start) rules_.subscribing_era = now.cluster.era;
       add_waiting_cameras(now);
       schedule_->tick(now);
       if (renew_credit) {

@@ -189,7 +189,10 @@ Result<> Feeds::on_received(ReaderLink& store, const Notices& notices, Bytes& /*
     }
   }
   const MachineTime now = host_.now();
-  for (const auto& [slot, range] : notices.gone) feeds_[slot].supply.on_gone(store, range);
+  for (const auto& [slot, range] : notices.gone) {
+    feeds_[slot].supply.on_gone(store, range);
+    feeds_[slot].track.note_run(range.run);
+  }
   for (const auto& [slot, range] : notices.held) feeds_[slot].supply.on_held(store, range, now);
   for (const auto& [slot, range] : notices.dropped) feeds_[slot].track.note_dropped(range);
   observer_.on_notices();

@@ -60,7 +60,7 @@ class LiveSchedule final : public Schedule {
     if (listening_until_) return {.retry = *listening_until_ + kAdvanceInterval};
     if (still_connecting(present.machine)) return {.retry = present.machine + kConnectingPoll};
     if (std::exchange(parts_.rules.era, present.cluster.era) != present.cluster.era) {
-      for (Feed* feed : parts_.feeds.active()) feed->track.forget_outlook();
+      for (Feed* feed : parts_.feeds.active()) feed->track.enter_era(present.cluster.estimate - parts_.delay);
     }
     parts_.rules.oldest_in_time = parts_.delay;
     const Now& now = time_to_seal_by(present);

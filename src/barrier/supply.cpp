@@ -57,8 +57,8 @@ void Supply::subscribe(Holder& holder) {
   // Between windows there is nothing to account for, so the store may skip ahead.
   const ClusterTime from = state.windows.front().from;
   const bool skip_ahead = state.progress.last_time < from;
-  holder.store->send(Subscribe{slot(), state.camera, state.progress.next(), skip_ahead ? from : ClusterTime{},
-                               skip_ahead && from_keyframe_, everyone_sends_ || holder.store == source_});
+  holder.store->send(Subscribe{slot(), state.camera, state.progress.next(), from, skip_ahead && from_keyframe_,
+                               everyone_sends_ || holder.store == source_});
   holder.subscribed = true;
 }
 

@@ -77,13 +77,24 @@ void Track::give_up_through(ClusterTime time) {
   outlook_.reset();
 }
 
+// A machine may have entered the era before we did, so frames from before the last drop can have any instant up to now.
+void Track::enter_era(ClusterTime present) {
+  if (!owes_nothing() && !subscribed()) state_.windows.back().to = std::max(state_.windows.back().to, present);
+  outlook_.reset();
+}
+
+// A machine that has not heard of a new era stamps its frames before every subscription that began in it.
+bool Track::may_be_subscribed_in(uint32_t era) const { return era < rules_.subscribing_era && !owes_nothing(); }
+
 const Track::InHand* Track::next_entry(const Walk& walk, std::optional<Hole>& hole) const {
   hole.reset();
   if (walk.at == hand_.size()) return nullptr;
   const EntryHeader& head = hand_[walk.at].entry.header;
   const Position start{head.run, head.bundle_first()};
   if (start > walk.progress.next()) {
-    hole = {start, head.bundle_time, head.bundle_time, head.rate, start.index};
+    // The end of a run has the instant of its last frame.
+    const ClusterTime reach = head.bundle_time + (head.kind == EntryKind::end ? head.rate.period() : 0ns);
+    hole = {start, head.bundle_time, reach, head.rate, start.index, head.era};
     return nullptr;
   }
   const size_t end = walk.at + head.bundle_size;
@@ -97,12 +108,13 @@ const Track::InHand* Track::next_entry(const Walk& walk, std::optional<Hole>& ho
       }
     }
   }
-  // A bundle that is not whole is of no use.
+  // A bundle that is not whole is of no use, but it may become whole in time for a frame that is shown later.
   hole = {{head.run, head.bundle_end()},
-          head.bundle_time,
+          head.instant,
           head.bundle_time + head.bundle_size * head.rate.period(),
           head.rate,
-          start.index};
+          start.index,
+          head.era};
   return nullptr;
 }
 
@@ -148,14 +160,19 @@ GapReason Track::lateness_at(ClusterTime time) const {
 Track::Verdict Track::judge(const Walk& walk, const InHand& item) const {
   const EntryHeader& header = item.entry.header;
   if (header.kind == EntryKind::end) return {Fate::ignore};
-  if (first_window_in(header.instant - 1ns, header.instant + 1ns) == nullptr) {
+  // A guessed instant errs early.
+  const bool guessed = header.kind == EntryKind::unsynced;
+  const ClusterTime latest = guessed ? header.capture + std::chrono::microseconds(header.bound_us) : header.instant;
+  const Window* window = first_window_in(header.instant - 1ns, std::max(latest, header.instant) + 1ns);
+  if (window == nullptr) {
+    if (may_be_subscribed_in(header.era)) return {Fate::gap, GapReason::unsynced};
     const bool leads_in = rules_.instant_picture && subscribed() && header.instant < state_.windows.back().from;
     return {leads_in && item.has_payload && references_are_given(walk, header, rules_.keep_unaligned)
                 ? Fate::decode_only
                 : Fate::ignore};
   }
   if (header.kind == EntryKind::unsynced) return {Fate::gap, GapReason::unsynced};
-  if (item.came_late) return {Fate::gap, lateness_at(header.instant)};
+  if (item.came_late || !window->open()) return {Fate::gap, lateness_at(header.instant)};
   if (rules_.era != 0 && header.era != rules_.era && !walk.progress.inside_bundle())
     return {Fate::gap, GapReason::unsynced};
   if (!references_are_given(walk, header)) {

@@ -15,6 +15,7 @@ struct ReleaseRules {
   ClusterTime own_fault{};                    // frames missed up to here were missed because the output itself was slow
   Duration oldest_in_time = Duration::max();  // a frame that its agent sent at a greater age was late
   uint32_t era = 0;                           // the only era that may be released, or 0 for any
+  uint32_t subscribing_era = 0;  // whose present the subscriptions start from, or 0 if they start at a given instant
   bool decode_order = false;
   bool instant_picture = false;
   bool keep_unaligned = false;
@@ -30,6 +31,7 @@ class Track {
     ClusterTime reach{};  // its frames are earlier than this
     FrameRate rate;
     uint64_t first_in_hand = 0;  // where the bundle of that entry starts
+    uint32_t era = 0;            // of that entry
   };
   struct Outlook {
     std::optional<ClusterTime> release;  // the instant of the next frame that will be released
@@ -54,7 +56,7 @@ class Track {
   // Stops waiting for missing entries: those before a place, or those up to a time.
   void give_up_before(Position position, GapReason reason);
   void give_up_through(ClusterTime time);
-  void forget_outlook() { outlook_.reset(); }
+  void enter_era(ClusterTime present);
 
   const Outlook& outlook();
   // The output has gone past all that it can judge here, so the next group would name those frames and make room.
@@ -100,9 +102,11 @@ class Track {
   void name_hole(const Progress& progress, const Hole& hole, Group& group);
   void name_runs_before(RunId end, RunId after, GapReason reason, Group& group);
   void name_the_rest(Group& group, RunId newest_run);
+  void name_unseen(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const;
   void add_gap(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const;
   void remember_run(RunId run);
   const Window* first_window_in(ClusterTime after, ClusterTime before) const;
+  bool may_be_subscribed_in(uint32_t era) const;
   GapReason lateness_at(ClusterTime time) const;
   bool knows_next_frame(RunId newest_run) const;
   void retire_windows(ClusterTime instant, RunId newest_run, bool blind);

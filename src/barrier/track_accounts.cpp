@@ -66,6 +66,7 @@ void Track::close(Group& group, RunId newest_run) {
 
 bool Track::knows_next_frame(RunId newest_run) const {
   const Progress& progress = state_.progress;
+  if (rules_.era != 0 && !hand_.empty() && hand_.front().entry.header.era > rules_.era) return false;
   const bool between_runs = progress.run == 0 || progress.ended;
   std::optional<Hole> hole;
   if (next_entry({progress}, hole) != nullptr) return true;
@@ -157,16 +158,19 @@ void Track::carry_out(Walk& walk, const InHand& item, Verdict verdict, Group& gr
 
 void Track::name_hole(const Progress& progress, const Hole& hole, Group& group) {
   const Window* window = first_window_in(progress.last_time, hole.reach);
-  if (window == nullptr) return;
-  const auto overflowed = dropped_.first_from(progress.next());
-  GapReason reason =
-      hole.resume <= given_up_before_ ? given_up_reason_ : lateness_at(std::max(progress.last_time, window->from));
-  if (overflowed && overflowed->start() < hole.resume) reason = GapReason::agent_overflow;
-
   const bool same_run = hole.resume.run == progress.run;
+  if (window == nullptr) {
+    if (same_run && may_be_subscribed_in(hole.era) && progress.seq < hole.resume.index) {
+      add_gap(group, progress.run, progress.seq, hole.resume.index - 1, GapReason::unsynced);
+    }
+    return;
+  }
+  const GapReason reason =
+      hole.resume <= given_up_before_ ? given_up_reason_ : lateness_at(std::max(progress.last_time, window->from));
+
   if (!same_run && progress.run != 0 && !progress.ended) {
-    add_gap(group, progress.run, progress.seq, Gap::kToEndOfRun,
-            tenure_of(progress.run) < tenure_of(hole.resume.run) ? GapReason::source_ended : reason);
+    name_unseen(group, progress.run, progress.seq, Gap::kToEndOfRun,
+                tenure_of(progress.run) < tenure_of(hole.resume.run) ? GapReason::source_ended : reason);
   }
   if (!same_run) name_runs_before(hole.resume.run, progress.run, reason, group);
 
@@ -176,18 +180,22 @@ void Track::name_hole(const Progress& progress, const Hole& hole, Group& group) 
   if (progress.last_time < window->from)
     first = std::max(first, end - std::min(end, most_frames_in(hole.reach - window->from, hole.rate)));
   if (const ClusterTime to = state_.windows.back().to; same_run && to < hole.reach) {
-    end = std::min(end, progress.seq + most_frames_in(to - progress.last_time, hole.rate));
+    // After passing a hole to reach this bundle, `last_time` is its first frame's own.
+    const uint64_t at_last_time = hole.first_in_hand == progress.seq ? 1 : 0;
+    end = std::min(end, progress.seq + at_last_time + most_frames_in(to - progress.last_time, hole.rate));
   }
   if (first >= end) return;
-  add_gap(group, hole.resume.run, first, end - 1, reason);
+  name_unseen(group, hole.resume.run, first, end - 1, reason);
   if (reason == GapReason::late) latest_missed_ = hole.due - hole.rate.period();
 }
 
 // A tenure numbers its runs without holes, so each run that we have heard of vouches for those before it.
 void Track::name_runs_before(RunId end, RunId after, GapReason reason, Group& group) {
   const auto name = [&](RunId known, RunId known_end) {
-    for (RunId run = after == 0 ? known : std::max(after + 1, first_run_of(tenure_of(known))); run < known_end; ++run) {
-      add_gap(group, run, 0, Gap::kToEndOfRun, reason);
+    // Runs before the first that we saw were over before the subscription began, unless its start has expired.
+    const bool first_seen = after == 0 && reason != GapReason::expired;
+    for (RunId run = first_seen ? known : std::max(after + 1, first_run_of(tenure_of(known))); run < known_end; ++run) {
+      name_unseen(group, run, 0, Gap::kToEndOfRun, reason);
       remember_run(run);
       after = run;
     }
@@ -196,6 +204,18 @@ void Track::name_runs_before(RunId end, RunId after, GapReason reason, Group& gr
     if (run < end) name(run, run + 1);
   }
   name(end, end);
+}
+
+// Frames that the agent dropped get their own reason. It drops by GOP, so its indexes serve as seqs.
+void Track::name_unseen(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const {
+  while (const auto dropped = dropped_.first_from({run, first})) {
+    if (dropped->run != run || dropped->first > last) break;
+    if (dropped->first > first) add_gap(group, run, first, dropped->first - 1, reason);
+    add_gap(group, run, dropped->first, std::min(dropped->end - 1, last), GapReason::agent_overflow);
+    if (dropped->end > last) return;
+    first = dropped->end;
+  }
+  add_gap(group, run, first, last, reason);
 }
 
 void Track::add_gap(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const {

@@ -30,6 +30,10 @@ ReaderSession::Subscription::Subscription(ReaderSession& session, StoredCamera& 
   set_at_end(true);
   set_source(request.source);
   for (const Range& range : camera.dropped.ranges()) Subscription::on_dropped(range);
+  // A whole run can pass, or be overwritten, while a reader cannot hear its holders. It is owed a gap all the same.
+  for (const auto& [run, end] : camera.run_ends) {
+    if (run != from_.run && end >= from_time_) session_.notices_.gone.push_back({slot_, {run, 0, 0}});
+  }
   Subscription::on_presence();
 }
 

@@ -36,6 +36,11 @@ void NameClaim::set_state(uint64_t writer, AgentState state) {
 }
 
 void StoredCamera::announce(Position position, ClusterTime time) {
+  constexpr size_t kRememberedRuns = 256;
+  ClusterTime& run_end = run_ends[position.run];
+  run_end = std::max(run_end, time);
+  if (run_ends.size() > kRememberedRuns) run_ends.erase(run_ends.begin());
+
   const RunId newest_run = claim.newest_run();
   claim.note_run(position.run);
   if (claim.newest_run() != newest_run) tell_presence();

@@ -138,6 +138,35 @@ TEST(Track, NamesAHoleOnceWhatFollowsItIsDue) {
   EXPECT_EQ(live.story, "0 1 2 3 [4-9 late] 10 ");
 }
 
+TEST(Track, OnlyThePartOfAHoleThatTheAgentDroppedIsAnOverflow) {
+  LiveTrack live;
+  live.give(0, 4);
+  live.track().note_dropped({kRun, 10, 20});
+  live.give(30, 31);
+  live.seal_before(31);
+  EXPECT_EQ(live.story, "0 1 2 3 [4-9 late] [10-19 agent_overflow] [20-29 late] 30 ");
+}
+
+TEST(Track, ASubscriptionWhoseStartHasExpiredNamesTheRunsBeforeTheFirstThatItSees) {
+  LiveTrack live;
+  live.track().give_up_before({kRun + 2, 10}, GapReason::expired);
+  live.give(10, 11, kRun + 2, 50);
+  live.seal_before(61);
+  EXPECT_EQ(live.story, "[0-end expired] [0-end expired] [0-9 expired] 10 ");
+}
+
+TEST(Track, AGuessedFrameIsNamedIfItMayBeInsideTheSubscription) {
+  LiveTrack live(10);
+  EntryHeader guessed = header_at(10);
+  guessed.kind = EntryKind::unsynced;
+  guessed.capture = guessed.instant;
+  guessed.bound_us = 8000;
+  guessed.bundle_time = guessed.instant -= 8ms;
+  live.give(guessed);
+  live.seal_before(11);
+  EXPECT_EQ(live.story, "[10-10 unsynced] ");
+}
+
 TEST(Track, ANewerRunEndsTheOlderOne) {
   LiveTrack live;
   live.give(0, 1);
