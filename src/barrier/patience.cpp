@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "barrier/timing.h"
+#include "cluster/placement.h"
 
 namespace framealign {
 namespace {
@@ -10,6 +11,7 @@ namespace {
 constexpr Duration kAbsenceWait = 10s;  // for one store, which holds an only copy just after another was wiped
 constexpr Duration kQuietWait = 5s;     // agents reconnect sooner than this
 constexpr Duration kWidenAfter = 1s;
+constexpr Duration kHorizonSlack = 1s;  // from the last frame overwritten to the first one kept
 
 // A hole that ends inside the present agent's tenure may be that agent's backlog.
 bool nobody_can_fill(const Track::Hole& hole, const Supply& supply) {
@@ -23,6 +25,10 @@ bool off_air(const Supply& supply, RunId last_run) {
   return agent != AgentState::silent && (agent != AgentState::alive || supply.newest_run() <= last_run);
 }
 
+ClusterTime last_time_of(Track& track) {
+  return std::max(track.outlook().stop.last_time, track.state().windows.front().from);
+}
+
 bool no_run_between(RunId stopped, Position resume) {
   return resume.index == 0 && (stopped == 0 || resume.run == first_run_of(tenure_of(resume.run)));
 }
@@ -30,25 +36,35 @@ bool no_run_between(RunId stopped, Position resume) {
 }  // namespace
 
 Patience::Answers Patience::collect_answers(const Supply& supply, MachineTime now) {
-  Answers answers{.missing_for = Duration::max(), .quiet_for = now - last_news_};
+  Answers answers{.missing_for = Duration::max(), .absent_for = Duration::max()};
+  std::vector<MachineTime> changes;
   questions_.resize(supply.holders().size());
   auto question = questions_.begin();
   for (const Supply::Holder& holder : supply.holders()) {
     const ReaderLink& store = *holder.store;
     if (question->store != &store || question->connection != store.connection()) {
-      *question = {&store, store.connection(), store.asked() + 1};
+      const MachineTime since = question->store == &store ? question->open_since.value_or(now) : now;
+      *question = {&store, store.connection(), store.asked() + 1, since};
     }
     if (holder.presence && store.answered() >= question->advance) {
       ++answers.given;
       answers.horizon = std::max(answers.horizon, store.horizon());
       answers.at_risk = std::max(answers.at_risk, store.at_risk());
-      answers.quiet_for = std::min(answers.quiet_for, now - store.changed_at());
+      changes.push_back(store.changed_at());
+      question->open_since.reset();
     } else {
       ++answers.missing;
-      answers.missing_for = std::min(answers.missing_for, store.up() ? store.lag(now) : now - store.changed_at());
+      const Duration missing_for = store.up() ? store.lag(now) : now - store.changed_at();
+      answers.missing_for = std::min(answers.missing_for, missing_for);
+      answers.absent_for =
+          std::min(answers.absent_for, std::max(missing_for, now - question->open_since.value_or(now)));
     }
     ++question;
   }
+  // Agents need time to find stores that have just returned, but one that keeps returning must not hold us for good.
+  std::ranges::sort(changes);
+  if (changes.size() > kCopies) changes.pop_back();
+  answers.quiet_for = now - std::max(last_news_, changes.empty() ? last_news_ : changes.back());
   return answers;
 }
 
@@ -64,6 +80,8 @@ Patience::Outcome Patience::review(Track& track, Supply& supply, const Moment& m
   }
   if (stuck_at_ != outlook.stop.next()) {
     stuck_at_ = outlook.stop.next();
+    stuck_since_ = moment.now;
+    age_when_stuck_ = moment.cluster_now - last_time_of(track);
     questions_.clear();
     abandoned_ = false;
   }
@@ -88,21 +106,24 @@ Patience::Outcome Patience::judge_loss(Track& track, const Supply& supply, const
                                        const Moment& moment) {
   const Track::Outlook outlook = track.outlook();
   const std::optional<Track::Hole>& hole = outlook.hole;
-  const ClusterTime last_time = std::max(outlook.stop.last_time, track.state().windows.front().from);
-  const Duration age = moment.cluster_now - last_time;
-  const bool absent_waited_for = answers.missing == 0 || answers.missing_for > kAbsenceWait;
+  const ClusterTime last_time = last_time_of(track);
+  // Cluster time jumps at a new era, and that is no time spent waiting.
+  const Duration age = std::min(moment.cluster_now - last_time, age_when_stuck_ + (moment.now - stuck_since_));
+  const bool absent_waited_for = answers.missing == 0 || answers.absent_for > kAbsenceWait;
   const RangeSet& dropped = track.dropped();
 
   const bool overflowed = hole && !dropped.empty() && dropped.ranges().back().limit() > outlook.stop.next() &&
                           dropped.ranges().back().limit() >= Position{hole->resume.run, hole->first_in_hand};
-  const bool expired = hole && last_time < answers.horizon;
+  // The rest of a hole that only begins behind the horizon may be a backlog that is still coming.
+  const bool expired = hole && last_time < answers.horizon &&
+                       (hole->due < answers.at_risk + kHorizonSlack || answers.quiet_for > kQuietWait);
   const bool never_coming = hole && nobody_can_fill(*hole, supply) && age > kQuietWait && absent_waited_for;
   const bool out_of_patience = age > moment.limit && answers.quiet_for > kQuietWait && absent_waited_for;
-  // Waiting any longer would cost the other cameras their frames.
-  const bool history_runs_out = outlook.watermark < answers.at_risk && answers.quiet_for > kWidenAfter;
+  // Waiting any longer would cost the other cameras their frames, even if this one is slowly getting on.
+  const bool history_runs_out = outlook.watermark < answers.at_risk;
 
   if (!moment.everyone_is_asked) {
-    const bool hopeless = overflowed || expired || never_coming || out_of_patience;
+    const bool hopeless = overflowed || expired || never_coming || out_of_patience || history_runs_out;
     // An agent that our stores can hear, and that has left no hole, most likely just has a slow encoder.
     const Duration wait = !hole && supply.agent() == AgentState::alive ? kQuietWait : kWidenAfter;
     return hopeless || answers.quiet_for > wait ? Outcome::ask_everyone : Outcome::waiting;
@@ -111,6 +132,8 @@ Patience::Outcome Patience::judge_loss(Track& track, const Supply& supply, const
     track.give_up_before(hole->resume, expired ? GapReason::expired : GapReason::lost);
   } else if (out_of_patience) {
     abandoned_ = true;
+  } else if (history_runs_out && hole && hole->due <= answers.at_risk) {
+    track.give_up_before(hole->resume, GapReason::late);  // and no further: the stores have what follows
   } else if (history_runs_out) {
     track.give_up_through(answers.at_risk);
   } else {

@@ -25,11 +25,13 @@ class Patience {
     const ReaderLink* store = nullptr;
     uint32_t connection = 0;
     uint64_t advance = 0;  // once this is answered, the store has told all that it had when we got stuck
+    std::optional<MachineTime> open_since;  // through any number of connections
   };
   struct Answers {
     size_t given = 0;
     size_t missing = 0;
     Duration missing_for{};  // the least time that a store has failed to answer
+    Duration absent_for{};   // the same, but a store that connects and fails again does not start afresh
     Duration quiet_for{};    // since anything changed
     ClusterTime horizon{};
     ClusterTime at_risk{};
@@ -39,6 +41,8 @@ class Patience {
   Outcome judge_loss(Track& track, const Supply& supply, const Answers& answers, const Moment& moment);
 
   std::optional<Position> stuck_at_;
+  MachineTime stuck_since_;
+  Duration age_when_stuck_{};
   std::optional<uint64_t> deliveries_;
   MachineTime last_news_;
   std::vector<Question> questions_;
