@@ -77,11 +77,15 @@ Spans without_a_majority(const RunInfo& run, const SpansByNode& down) {
       return info.event.kind == EventKind::drain_node && info.event.target.first == 0 && info.from <= time;
     });
   };
-  Spans result;
+  Spans result = with_fewer_members(run, (seats / 2) + 1);
   for (const auto& [node, spans] : down) {
     for (const Span& span : spans.all()) {
-      if (seats == 1 ? node == 0 || first_seat_left_by(span.until) : short_of_voters.overlaps({span.from, span.from}))
-        result.add({span.from, later_by(span.until, kClusterRecovery)});
+      const TrueTime recovered = later_by(span.until, kClusterRecovery);
+      if (seats == 1) {
+        if (node == 0 || first_seat_left_by(span.until)) result.add({span.from, recovered});
+      } else if (const auto fragile = short_of_voters.first_overlap(span)) {
+        result.add({std::max(span.from, fragile->from), recovered});
+      }
     }
   }
   return result;
@@ -101,7 +105,6 @@ void Faults::update(size_t event) {
   if (cuts_nothing(info.event)) return;
   std::vector<size_t>& events = events_by_target_[{target.kind, target.first}];
   if (events.empty() || events.back() < event) events.push_back(event);
-  if (target.kind != TargetKind::node) at_any_client_.add(span_of(info, kMachineRecovery));
   if (target.kind == TargetKind::node) rebuild_cluster();
   if (target.kind == TargetKind::machine) rebuild_machine(target.first);
   if (target.kind == TargetKind::camera) rebuild_camera(target.first);

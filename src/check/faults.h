@@ -49,7 +49,6 @@ class Faults {
   const CameraFaults& camera(uint32_t index) const { return cameras_[index]; }
   const OutputFaults& output(uint32_t index) const { return outputs_[index]; }
   const ClusterFaults& cluster() const { return cluster_; }
-  const Spans& at_any_client() const { return at_any_client_; }
 
   // Whether, at some point of `span`, this camera's frames had been unable to be saved for longer than `limit`.
   bool cut_off_too_long(uint32_t camera, Span span, Duration limit) const;
@@ -68,7 +67,6 @@ class Faults {
   std::vector<CameraFaults> cameras_;
   std::vector<OutputFaults> outputs_;
   ClusterFaults cluster_;
-  Spans at_any_client_;
 };
 
 }  // namespace framealign::checking

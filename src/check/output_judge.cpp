@@ -80,7 +80,7 @@ void OutputJudge::judge_requests(const OutputBatch& batch) {
 void OutputJudge::judge_group(const OutputBatch& group) {
   ++findings_.figures().groups;
   check_order(group);
-  if (state_.live() && !state_.info.delay) state_.delay = group.due - group.instant;
+  if (state_.live() && !state_.info.delay) state_.note_delay(group.due - group.instant);
   if (const std::optional<Span> captured = check_frames(group)) {
     if (state_.live()) {
       check_delay(group);
@@ -303,12 +303,14 @@ void OutputJudge::finish() {
   judge_queued(kNever, kNever);
   // Closing ends every subscription wherever the output had got to, which must not excuse what it never reached.
   // A recorder may rightly still be waiting for a machine whose fault never ends.
-  const bool held_up = !state_.live() && std::ranges::any_of(last_dropped_, [&](uint32_t camera) {
+  state_.closed_waiting = !state_.live() && std::ranges::any_of(last_dropped_, [&](uint32_t camera) {
     return findings_.faults.machine(ledgers_[camera].info().machine).outages.overlaps({kNever, kNever}) &&
            !ledgers_[camera].all_saving_decided();
   });
-  if (state_.received >= findings_.run.end && !held_up) {
-    for (const uint32_t camera : last_dropped_) track_of(camera).resubscribe();
+  for (const uint32_t camera : last_dropped_) {
+    if (state_.received >= findings_.run.end && !state_.closed_waiting) track_of(camera).resubscribe();
+    // With no frame released, nothing ties its instants to true time, and it had got nowhere.
+    if (state_.closed_waiting && !landmark_) track_of(camera).unsubscribe(findings_.run.start);
   }
   for (auto& [camera, track] : tracks_) {
     check_add_was_prompt(camera, findings_.now);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/placement.h"
+#include "core/limits.h"
 
 namespace framealign {
 namespace {
@@ -28,6 +29,7 @@ void describe_machine(const Plan& plan, const MachinePlan& machine, std::vector<
                        .gop_frames = camera.gop_frames,
                        .b_frames = camera.b_frames,
                        .transit = std::max(transit - kUsualTransit, 0ns),
+                       .burst_transit = from_seconds(to_seconds(kMaxLiveAge) * mbps / usable_mbps),
                        .slow_link = mbps > usable_mbps,
                        .can_lock = machine.can_lock,
                        .well_locked = machine.uplink_delay + machine.downlink_delay <= kTightRoundTrip});

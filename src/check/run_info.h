@@ -16,10 +16,11 @@ struct CameraInfo {
   Phase phase = Phase::genlock;
   uint32_t gop_frames = 1;
   uint32_t b_frames = 0;
-  Duration transit{};       // what a long or capped link adds to the usual time from encoder to node
-  bool slow_link = false;   // its machine's link cannot carry two copies of the machine's cameras
-  bool can_lock = true;     // round trips can vouch for its clock
-  bool well_locked = true;  // and tightly so
+  Duration transit{};        // what a long or capped link adds to the usual time from encoder to node
+  Duration burst_transit{};  // and what a capped link adds when a stall hands over 1.5 s of frames at once
+  bool slow_link = false;    // its machine's link cannot carry two copies of the machine's cameras
+  bool can_lock = true;      // round trips can vouch for its clock
+  bool well_locked = true;   // and tightly so
 };
 
 struct OutputInfo {

@@ -44,6 +44,7 @@ Json json_of(const CameraInfo& camera, size_t index) {
           {"gop_frames", camera.gop_frames},
           {"b_frames", camera.b_frames},
           {"transit_ns", camera.transit.count()},
+          {"burst_transit_ns", camera.burst_transit.count()},
           {"slow_link", camera.slow_link},
           {"can_lock", camera.can_lock},
           {"well_locked", camera.well_locked}};
@@ -56,6 +57,7 @@ CameraInfo camera_in(const Json& json) {
           .gop_frames = json.at("gop_frames"),
           .b_frames = json.value("b_frames", 0U),
           .transit = Duration(json.value("transit_ns", int64_t{0})),
+          .burst_transit = Duration(json.value("burst_transit_ns", int64_t{0})),
           .slow_link = json.value("slow_link", false),
           .can_lock = json.value("can_lock", true),
           .well_locked = json.value("well_locked", true)};

@@ -10,15 +10,28 @@ constexpr Duration kHandOverSlack = 100ms;  // a fault this soon after a due tim
 constexpr Duration kGuessError = 1s;        // of an unsynced frame's instant
 constexpr Duration kLookBack = 2s;          // from where a subscription certainly began to where it may have
 constexpr Duration kTimeToName = 90s;       // a fault that begins later than this does not excuse a missing gap
-constexpr Duration kMostShrinkage = 45ms;   // of an automatic delay, between a capture and its judging
 constexpr uint64_t kNoHole = UINT64_MAX;
 
 }  // namespace
 
+void OutputState::note_delay(Duration in_force) {
+  constexpr Duration kRemembered = 10min;
+  delay = in_force;
+  delays.emplace_hint(delays.end(), received - delay, delay);
+  delays.erase(delays.begin(), std::prev(delays.upper_bound(std::max(received - kRemembered, delays.begin()->first))));
+}
+
+Duration OutputState::delay_for(TrueTime captured) const {
+  const auto after = delays.upper_bound(captured + kHalfWindow);
+  return delays.empty() ? delay : (after == delays.begin() ? after : std::prev(after))->second;
+}
+
 void Track::subscribe(Span start) {
   if (subscriptions_.empty()) {
-    next_ =
-        std::max(next_, ledger_.first_place_from(std::min(start.from, output_.received - output_.delay) - kLookBack));
+    const bool eras_may_overlap =
+        !output_.live() && faults_.cluster().trouble.overlaps({start.from - kEraOverlap, start.from});
+    const TrueTime from = std::min(start.from, output_.received - output_.delay);
+    next_ = std::max(next_, ledger_.first_place_from(from - (eras_may_overlap ? kEraOverlap : kLookBack)));
     first_hole_ = 0;
     last_released_.reset();
   }
@@ -105,7 +118,11 @@ uint64_t Track::first_needed() const {
 bool Track::all_accounted_for() {
   for (uint64_t place = std::max(next_, ledger_.begin()); place < ledger_.end(); ++place) {
     const Fact& fact = ledger_.at(place);
-    if (fact.saved && subscription_of(fact) != nullptr && gaps_.find(fact.name) == nullptr) return false;
+    // Closing now would part B-frames from their reference, which need not have been acknowledged.
+    const bool awaited =
+        place <= next_ + ledger_.info().b_frames && fact.name.seq > fact.index && last_released_ > fact.index;
+    const bool owed = (awaited && subscribed()) || (fact.saved && subscription_of(fact) != nullptr);
+    if (owed && gaps_.find(fact.name) == nullptr) return false;
   }
   return !asked_to_add;
 }
@@ -113,12 +130,6 @@ bool Track::all_accounted_for() {
 const Span* Track::subscription_of(const Fact& fact) const {
   for (const Span& span : subscriptions_) {
     if (fact.captured < span.from || fact.captured > span.until) continue;
-    // A machine that has not heard of a new era stamps frames that are before any subscription begun in it.
-    if (faults_.cluster().trouble.overlaps({span.from - kEraOverlap, span.from}) &&
-        faults_.machine(ledger_.info().machine).outages.overlaps({span.from, span.from}) &&
-        ledger_.clock_in_doubt({fact.captured, fact.handed})) {
-      return nullptr;
-    }
     const bool at_an_edge = fact.captured - kGuessError < span.from || fact.captured + kGuessError > span.until;
     return at_an_edge && ledger_.clock_in_doubt({fact.captured, fact.handed}) ? nullptr : &span;
   }
@@ -163,9 +174,9 @@ bool Track::follow_gop(const Fact& fact, bool released) {
     first_hole_ = std::min(first_hole_, fact.index);
   }
   // A B-frame leaves before its reference does, and the output's own fault can come between them.
-  // So can the close of a recorder whose cluster never comes back.
-  const bool stranded =
-      !output_.live() && findings_.now >= findings_.run.end && faults_.cluster().trouble.overlaps({kNever, kNever});
+  // So can the close of a recorder that is waiting for a cluster or a machine that never comes back.
+  const bool stranded = !output_.live() && findings_.now >= findings_.run.end &&
+                        (output_.closed_waiting || faults_.cluster().trouble.overlaps({kNever, kNever}));
   const bool interrupted = !released && (stranded || output_.faults.trouble.overlaps({fact.captured, findings_.now}));
   if (was_whole && last_released_ && *last_released_ >= first_hole_ && !interrupted) {
     findings_.report(Breach::undecodable, output_.received, "{}: decode index {} was released, but not one before it",
@@ -175,7 +186,7 @@ bool Track::follow_gop(const Fact& fact, bool released) {
 }
 
 void Track::judge_live(const Fact& fact, bool releasable, bool released) {
-  const TrueTime due = fact.captured + output_.delay;
+  const TrueTime due = due_time(fact);
   // An automatic delay that is too short must not make its own figure look good.
   const Duration allowed = output_.info.delay.value_or(kDefaultDelay);
   if (releasable && fact.worst_lag + kTimelyMargin <= allowed) tally(findings_.figures().on_air, released);
@@ -195,19 +206,20 @@ void Track::judge_live(const Fact& fact, bool releasable, bool released) {
 
 bool Track::is_timely(const Fact& fact) const {
   const CameraInfo& camera = ledger_.info();
-  if (fact.worst_lag + kTimelyMargin + camera.transit + findings_.reference_error > output_.delay) return false;
-  const Span at_source{fact.gop_start, fact.needs_until + output_.delay};
-  const Span at_output{fact.gop_start + output_.delay, at_source.until + kHandOverSlack};
+  const Duration delay = output_.delay_for(fact.captured);
+  const Span at_source{fact.gop_start, fact.needs_until + delay};
+  const Span at_output{fact.gop_start + delay, at_source.until + kHandOverSlack};
   if (ledger_.clock_in_doubt(at_source) || output_.faults.trouble.overlaps(at_output)) return false;
   // B-frames cannot be numbered until the next frame is out, and a capped link is slow to clear a stall's burst.
   const CameraFaults& encoder = faults_.camera(ledger_.camera());
   if (camera.b_frames > 0 && (encoder.stalls.overlaps(at_source) || encoder.silences.overlaps(at_source))) return false;
-  return camera.transit == 0s || !encoder.stalls.overlaps({at_source.from - kMachineRecovery, at_source.until});
+  const bool after_stall = encoder.stalls.overlaps({at_source.from - kMachineRecovery, at_source.until});
+  const Duration transit = camera.transit + (after_stall ? camera.burst_transit : 0s);
+  return fact.worst_lag + kTimelyMargin + transit + findings_.reference_error <= delay;
 }
 
 void Track::check_late_mark(const Fact& fact) {
-  // An automatic delay may have shrunk since this frame was due.
-  const TrueTime due = fact.captured + output_.delay + (output_.info.delay ? 0s : kMostShrinkage);
+  const TrueTime due = due_time(fact);
   const Span waiting{fact.captured - ledger_.period(), fact.handed};
   if (fact.handed < due + kHalfWindow + findings_.reference_error ||
       late_marks_.overlaps({fact.captured, fact.captured}))
@@ -238,7 +250,7 @@ bool Track::close_debt(const Debt& debt, bool overdue) {
 
   if (gap != nullptr) ++findings_.figures().gap_frames[std::string(name_of(gap->reason))];
   if (debt.began_freeze) {
-    const TrueTime due = fact.captured + output_.delay;
+    const TrueTime due = due_time(fact);
     findings_.explain(Breach::withheld, due, "{} left its encoder {:.0f} ms before it was due, but got {}",
                       describe(fact), to_ms(due - fact.handed), describe_gap(fact));
   }
@@ -284,7 +296,7 @@ bool Track::recorder_excused(const Fact& fact, const Debt& debt, const FrameRang
   if (gap == nullptr) return false;
   if (gap->reason == GapReason::expired) {
     const Span waiting{fact.captured, debt.passed};
-    const bool fell_behind = output_.info.rewind > 0s || faults_.at_any_client().overlaps(waiting) ||
+    const bool fell_behind = output_.info.rewind > 0s || output_.faults.trouble.overlaps(waiting) ||
                              faults_.cluster().cannot_save.overlaps(waiting);
     return fell_behind && debt.passed - fact.captured > findings_.run.history;
   }

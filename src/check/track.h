@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "check/frame_ranges.h"
 #include "check/ledger.h"
@@ -17,7 +18,11 @@ struct OutputState {
   Duration delay{};     // live: the one in force
   TrueTime received{};  // the latest group's
   uint64_t group = 0;
+  bool closed_waiting = false;          // for a machine whose fault never ends
+  std::map<TrueTime, Duration> delays;  // an automatic delay, by the capture time from which it applied
 
+  void note_delay(Duration in_force);
+  Duration delay_for(TrueTime captured) const;
   bool live() const { return info.mode == OutputMode::live; }
 };
 
@@ -56,6 +61,7 @@ class Track {
   };
 
   const Span* subscription_of(const Fact& fact) const;
+  TrueTime due_time(const Fact& fact) const { return fact.captured + output_.delay_for(fact.captured); }
   void pass(const Fact& fact, bool released);
   bool follow_gop(const Fact& fact, bool released);
   void judge_live(const Fact& fact, bool releasable, bool released);

@@ -129,7 +129,7 @@ void Director::begin_capture() {
     if (capture_start_ + planned.at < act_began_ && planned.event.kind != EventKind::add_node) continue;
     cues_.emplace(capture_start_ + planned.at, [this, &planned] { fire(planned); });
     if (const Duration notice = from_seconds(planned.event.notice_s); notice > 0ns) {
-      cues_.emplace(capture_start_ + planned.at - notice, [this, &planned] { give_notice(planned.event.target); });
+      cues_.emplace(capture_start_ + planned.at - notice, [this, &planned] { give_notice(planned); });
     }
   }
 }
@@ -248,22 +248,37 @@ void Director::begin_condition(Party party, const PlannedEvent& planned) {
 // The order stands until the node has left: one that is restarted in between is told again.
 void Director::begin_drain(Party party, size_t id) {
   PartyState& state = parties_[party];
-  if (state.running && state.drains.empty()) stage_.drain(party.index, Departure::for_good);
+  if (state.running && state.drains.empty() && !state.notice_ends) stage_.drain(party.index, Departure::for_good);
   state.drains.push_back(id);
 }
 
-void Director::give_notice(const Target& target) {
-  const std::optional<uint32_t> node = resolve(target);
+void Director::give_notice(const PlannedEvent& planned) {
+  const std::optional<uint32_t> node = resolve(planned.event.target);
   const auto known = node ? parties_.find({TargetKind::node, *node}) : parties_.end();
   if (known == parties_.end() || !known->second.running || !known->second.drains.empty()) return;
   tell(fmt::format("node:{} hands over its work", *node));
   stage_.drain(*node, Departure::restart);
+  known->second.notice_ends = capture_start_ + planned.at;
+}
+
+// A node that has had notice stops by itself, and is down from then until its kill.
+void Director::note_early_stop(Party party, TrueTime kill_time) {
+  tell(fmt::format("node:{} has stopped", party.index));
+  PlannedEvent outage{.length = std::max(kill_time - stage_.now(), 0ns) + 1ns,
+                      .event{.kind = EventKind::kill, .target{.kind = TargetKind::node}}};
+  begin_outage(party, outage);
+  *outage.length += kCheckEvery;  // it stopped at some time since we last looked
+  audit_->event_began(outage, party.index, stage_.now() - kCheckEvery);
 }
 
 void Director::watch_drains() {
   for (auto& [party, state] : parties_) {
     if (party.kind != TargetKind::node) break;
-    if (state.drains.empty() || !state.running || !stage_.standing(party.index).left) continue;
+    if ((state.drains.empty() && !state.notice_ends) || !state.running || !stage_.standing(party.index).left) continue;
+    if (state.notice_ends) {
+      note_early_stop(party, *state.notice_ends);
+      continue;
+    }
     tell(fmt::format("node:{} has left", party.index));
     stage_.kill(party);
     state.running = false;
@@ -275,6 +290,7 @@ void Director::watch_drains() {
 void Director::start(Party party) {
   PartyState& state = parties_[party];
   state.running = true;
+  state.notice_ends.reset();
   stage_.start(party);
   update_conditions(party);
   if (!state.drains.empty()) stage_.drain(party.index, Departure::for_good);

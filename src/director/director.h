@@ -43,6 +43,7 @@ class Director {
     std::vector<DiskFate> disk_fates;
     std::vector<const Event*> in_force;
     std::vector<size_t> drains;  // the audit's ids
+    std::optional<TrueTime> notice_ends;
   };
 
   void open();
@@ -56,7 +57,8 @@ class Director {
   void begin_outage(Party party, const PlannedEvent& planned);
   void begin_condition(Party party, const PlannedEvent& planned);
   void begin_drain(Party party, size_t id);
-  void give_notice(const Target& target);
+  void give_notice(const PlannedEvent& planned);
+  void note_early_stop(Party party, TrueTime kill_time);
   void watch_drains();
   void start(Party party);
   void update_conditions(Party party);

@@ -75,6 +75,8 @@ Event draw_event(Dice& dice, const Scenario& scenario, bool many) {
     event.for_s = dice.chance(0.02) ? dice.decimal(20, 100) : dice.magnitude(0.02, 10);
   }
   draw_details(dice, event);
+  const bool can_have_notice = event.target.kind == TargetKind::node && event.target.selection <= Selection::all;
+  if (event.kind == kill && can_have_notice && dice.chance(0.4)) event.notice_s = 3;
   return event;
 }
 
@@ -86,9 +88,6 @@ void draw_sequence(Dice& dice, Scenario& scenario) {
   for (uint32_t left = dice.whole(1, 3); left > 0; --left) {
     Event event = draw_event(dice, scenario, false);
     event.at_s = Dice::to_thousandths(next);
-    // Only here: a node that has had notice stops by itself a little early, which the checker is not told.
-    const bool can_have_notice = event.target.kind == TargetKind::node && event.target.selection <= Selection::all;
-    if (event.kind == kill && can_have_notice && dice.chance(0.4)) event.notice_s = 3;
     next = end_of(event) + dice.decimal(4, 9);
     scenario.events.push_back(event);
   }

@@ -147,6 +147,7 @@ void Connection::fail(std::string reason) {
 }
 
 void Connection::abandon(const Process& dead, bool tell_peer) {
+  tell_peer |= server_computer_ == &client_.process->computer();  // a local socket is never left half open
   for (End* end : {&client_, &server_}) {
     if (end->process != &dead || (end->gone && tell_peer)) continue;
     end->gone = true;
