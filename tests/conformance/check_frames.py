@@ -81,8 +81,7 @@ def check_decodable(ledger: Ledger, view: View, excuses: Excuses, verdict: Verdi
                 if frame not in view.released:
                     hole = hole or frame
                 elif hole and hole.sent.capture > frame.sent.capture and (
-                        excuses.output_or_its_link(view, view.released[frame].at,
-                                                   view.reached_at(hole) if view.output.complete else view.due(hole))
+                        excuses.output_or_its_link(view, view.released[frame].at, view.lost_at(hole))
                         or any(name == camera and frame.instant < end <= hole.instant + hole.doubt
                                for name, end in ends)):
                     continue
@@ -102,6 +101,10 @@ def owed(view: View) -> list[Frame]:
     return frames
 
 
+def acknowledged_in_time(frame: Frame, due: int) -> bool:
+    return frame.saved_at <= due - frame.camera.b_frames * frame.camera.period - AT_A_NODE_BY
+
+
 def owed_live(frame: Frame, view: View, excuses: Excuses) -> str | None:
     """The promise by which a live output must get this frame, if any does."""
     capture, camera, due = frame.sent.capture, frame.camera, view.due(frame)
@@ -115,7 +118,7 @@ def owed_live(frame: Frame, view: View, excuses: Excuses) -> str | None:
     margin = earliest_due - frame.ready_at - frame.machine.round_trip
     if excuses.machine(frame.machine.name, capture, latest_due):
         # Whatever befell its machine, an early acknowledgement proves that it reached a node in time.
-        proven = frame.saved_at <= due - camera.b_frames * camera.period - AT_A_NODE_BY and not view.unsynced(frame)
+        proven = acknowledged_in_time(frame, due) and not view.unsynced(frame)
         return "timely" if proven and not excuses.outage(capture, latest_due) else None
     if excuses.outage(capture, latest_due):
         return "no majority" if margin >= TIMELY_BY and excuses.lone_node(capture, latest_due) else None
@@ -163,6 +166,18 @@ def check_marked_late(view: View, excuses: Excuses, verdict: Verdict) -> None:
                 last = frame.instant + frame.camera.period + WINDOW
                 marked = bisect.bisect(instants, last) > bisect.bisect(instants, frame.instant - WINDOW)
                 verdict.expect("marked late", marked, view.output.name, "has no mark for", frame)
+
+
+def check_reasons(view: View, excuses: Excuses, verdict: Verdict) -> None:
+    """A gap tells an engineer where to look, so it must not blame a source that was not at fault."""
+    for _gop, inside in view.subscribed_gops:
+        for frame in inside:
+            for gap in view.gaps_naming(frame):
+                due = view.due(frame)
+                wrong = {"agent_overflow": frame.saved_at != NEVER,
+                         "unsynced": frame.aligned and not excuses.outage(frame.sent.capture, due),
+                         "late": acknowledged_in_time(frame, due) and not excuses.source(frame, due)}
+                verdict.expect("true reasons", not wrong.get(gap.reason), view.output.name, gap, "names", frame)
 
 
 def check_recorded(view: View, excuses: Excuses, verdict: Verdict) -> None:

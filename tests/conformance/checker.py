@@ -1,7 +1,7 @@
 """Holds a record against every promise."""
 from .check_cluster import check_eras, check_nodes
-from .check_frames import (check_acknowledged, check_decodable, check_exactly_once, check_marked_late, check_recorded,
-                           check_timely, check_two_disks)
+from .check_frames import (check_acknowledged, check_decodable, check_exactly_once, check_marked_late, check_reasons,
+                           check_recorded, check_timely, check_two_disks)
 from .check_groups import (check_age, check_contents, check_grouping, check_moves, check_order, check_recorder_pace,
                            check_subscriptions, one_group_for_each_frame)
 from .check_options import check_auto_delay, check_decode_order, check_instant_picture, check_lookups, check_unaligned
@@ -18,6 +18,7 @@ def judge_output(ledger: Ledger, view: View, excuses: Excuses, verdict: Verdict)
     check_eras(ledger, view, excuses, verdict)
     check_subscriptions(ledger, view, excuses, verdict)
     check_exactly_once(view, excuses, verdict)
+    check_reasons(view, excuses, verdict)
     if output.decode_order:
         check_decode_order(ledger, view, verdict)
     else:

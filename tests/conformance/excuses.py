@@ -4,7 +4,7 @@ import itertools
 from collections import defaultdict
 
 from .cue import NEVER
-from .ledger import WINDOW, Frame, Ledger, View, of_kind
+from .ledger import Frame, Ledger, View, of_kind
 from .record import Fault, Moved
 from .starvation import EVERYTHING
 from .wire import MS, SECOND
@@ -145,7 +145,7 @@ class Excuses:
     def output_or_its_link(self, view: View, start: int, end: int) -> bool:
         """A plain client holds nothing in reserve, and with two nodes down may have nowhere to move to."""
         return self.output(view, start, end) or (
-            self.outage(start, end) and self._moves[view.output.name].touch(start - LEAD, end + WINDOW))
+            self.outage(start, end) and self._moves[view.output.name].touch(start - LEAD, end))
 
     def held_up(self, view: View, start: int, end: int) -> bool:
         """The output's own process stood still, so the time at which it got a group cannot be told."""

@@ -29,6 +29,7 @@ class Frame:
     taken: Taken | None = None
     saved_at: int = NEVER
     ready_at: int = NEVER  # When the last frame of its bundle left the encoder.
+    aligned: bool = False  # Some output got it in a group.
     instant: int = 0
     doubt: int = WORST_GUESS
 
@@ -66,6 +67,8 @@ class Ledger:
         If a new era begins before the next such frame, it may belong to either.
         """
         instants = {frame: group.instant for view in self.views for frame, group in view.released.items()}
+        for frame in instants:
+            frame.aligned = True
         instants |= {self.frames[kept.hash]: kept.stamps[1] for view in self.views for group in view.groups
                      for kept in group.unaligned if kept.stamps and kept.hash in self.frames}
         first_offset = next((instant - frame.sent.capture for frame, instant in instants.items()), 0)
@@ -171,6 +174,10 @@ class View:
         """When the output got, or passed, the frame's instant."""
         place = bisect.bisect_left(self.groups, frame.instant, key=lambda group: group.instant)
         return self.groups[min(place, len(self.groups) - 1)].at
+
+    def lost_at(self, frame: Frame) -> int:
+        """The latest that the output would have got it. A group is due by its instant, and then has to travel."""
+        return self.reached_at(frame) if self.output.complete else self.due(frame) + WINDOW
 
     def unsynced(self, frame: Frame) -> bool:
         return [gap.reason for gap in self.gaps_naming(frame)] == ["unsynced"]

@@ -74,7 +74,7 @@ class PlantedFaults(unittest.TestCase):
         self.rows["m"] = [edit(row) if isinstance(row, Sent) and row.hash == digest(camera, seq) else row
                           for row in self.rows["m"]]
 
-    def withhold(self, output: str, seq: int, reason: str = "late") -> None:
+    def withhold(self, output: str, seq: int, reason: str = "slow_output") -> None:
         self.group(output, seq).frames.remove(released("left", seq))
         self.group(output, seq).gaps.append(Gap("left", RUN, seq, seq, reason))
 
@@ -154,7 +154,8 @@ class PlantedFaults(unittest.TestCase):
 
     def test_a_machines_fault_does_not_excuse_a_frame_that_was_acknowledged_in_time(self) -> None:
         self.fault("cut", "m", 1, 2)
-        self.withhold("live", LAST_OF_GOP, "unsynced")
+        for output in "live", "recorder":
+            self.withhold(output, LAST_OF_GOP, "unsynced")
         self.expect()
         self.withhold("live", LAST_OF_GOP + GOP)
         self.expect("timely")
@@ -182,6 +183,13 @@ class PlantedFaults(unittest.TestCase):
         self.expect("timely")
         self.fault("starved", "live", 3.5, 3.6)
         self.expect()
+
+    def test_a_source_that_is_blamed_for_an_outputs_pause(self) -> None:
+        self.fault("pause", "live", 3, 4)
+        self.withhold("live", LAST_OF_GOP)
+        self.expect()
+        self.withhold("live", LAST_OF_GOP + GOP, "late")
+        self.expect("true reasons")
 
     def test_a_long_freeze(self) -> None:
         for seq in range(100, 210):

@@ -11,6 +11,7 @@ PROMISES = {
     "acknowledged": "{checked:,} frames sent by working machines; slowest acknowledgement with no fault {worst}",
     "two disks": "{checked:,} checks of acknowledged frames on nodes restarted alone after a crash",
     "exactly once": "{checked:,} saved frames, each released or named in one gap",
+    "true reasons": "{checked:,} frames in gaps, none blamed on a source that delivered",
     "ordered": "{checked:,} groups",
     "on time": "{checked:,} live frames; oldest {worst} (limit 1,500 ms)",
     "marked late": "{checked:,} frames that left their encoder after they were due",
