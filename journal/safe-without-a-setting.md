@@ -33,6 +33,7 @@ behaviour, since refusing would leave no way to try the product in such a sandbo
 | A 128 KB AVIO buffer leaves room for any datagram. | libavformat offers as little as 32 KB, unless `max_packet_size` is set. | 23 of 150 frames lost with 48 KB datagrams, in `ts_input_test.cpp` |
 | Asio's non-blocking `accept()` never blocks. | After `ECONNABORTED` or `EPROTO` it polls with no time limit. | A node's loop would stop until the next connection. |
 | cpp-httplib keeps listening. | Its loop has no retry for such errors. | Replaced by ours, which also made its pool unnecessary |
+| Looking a name up is quick. | Asio does it on one thread, and the name server can be down. | No link could be reopened then. Names now keep their last answer. |
 | Syncing a file saves it. | Its name is in its folder, and that folder's in its parent. | A checkpoint could outlive the recording that it described. |
 | Swapping two cursor files is safe. | Against a kill, but a power loss can leave either one empty. | A synced copy now follows once a second, from another thread. |
 | TCP's window grows with distance, as in the simulator. | Linux stops at `tcp_wmem`, 4 MB: about 250 Mbps over 120 ms. | The package raises the limit. |

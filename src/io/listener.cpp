@@ -149,7 +149,7 @@ class SocketListener final : public Listener {
 
 Result<Endpoint> endpoint_for(Switchboard& board, const Address& at) {
   if (at.is_local_socket()) return local_endpoint(at.host);
-  return address_to_bind(board.loop(), at, board.tls() != nullptr).map([&](const asio::ip::address& address) {
+  return address_to_bind(at, board.tls() != nullptr).map([&](const asio::ip::address& address) {
     return Endpoint(asio::ip::tcp::endpoint(address, at.port));
   });
 }

@@ -11,8 +11,6 @@
 namespace framealign::io {
 namespace {
 
-using Resolver = asio::ip::tcp::resolver;
-
 constexpr int kLocalSendBufferBytes = 4 << 20;
 constexpr int kFirstReceiveWindowBytes = 1 << 20;
 constexpr int kKeepAliveIdleSeconds = 10;
@@ -24,15 +22,6 @@ constexpr int kLeastRetransmitOption = 45;
 constexpr int kLongestAckDelayOption = 46;
 constexpr int kLeastRetransmitMicroseconds = 24'000;
 constexpr int kLongestAckDelayMicroseconds = 8'000;
-
-Result<IpAddresses> addresses_in(const Resolver::results_type& results, const std::string& host,
-                                 asio::error_code error) {
-  if (error || results.empty()) return failure("cannot find the host \"{}\": {}", host, error.message());
-  IpAddresses addresses;
-  for (const auto& result : results) addresses.push_back(result.endpoint().address());
-  std::ranges::sort(addresses);  // IPv4 sorts first
-  return addresses;
-}
 
 }  // namespace
 
@@ -82,16 +71,8 @@ Result<Endpoint> local_endpoint(const std::string& path) {
   return Endpoint(asio::local::stream_protocol::endpoint(path));
 }
 
-std::optional<asio::ip::address> numeric_address(const std::string& host) {
-  asio::error_code error;
-  const auto address = asio::ip::make_address(host, error);
-  return error ? std::nullopt : std::optional(address);
-}
-
-Result<asio::ip::address> address_to_bind(Loop& loop, const Address& at, bool has_keys) {
-  asio::error_code error;
-  const auto results = Resolver(loop.context()).resolve(at.host, "0", Resolver::passive, error);
-  const auto addresses = addresses_in(results, at.host, error);
+Result<asio::ip::address> address_to_bind(const Address& at, bool has_keys) {
+  const auto addresses = resolve_now(at.host);
   if (!addresses) return tl::unexpected(addresses.error());
   if (!has_keys && at.port != 0 && !addresses->front().is_loopback()) {
     return failure(
@@ -100,19 +81,6 @@ Result<asio::ip::address> address_to_bind(Loop& loop, const Address& at, bool ha
         at.text());
   }
   return addresses->front();
-}
-
-void resolve(Loop& loop, const std::string& host, std::function<void(Result<IpAddresses>)> done) {
-  if (const auto address = numeric_address(host)) {
-    loop.defer([done = std::move(done), address] { done(IpAddresses{*address}); });
-    return;
-  }
-  const auto resolver = std::make_shared<Resolver>(loop.context());
-  resolver->async_resolve(
-      host, "0", Resolver::numeric_service,
-      [&loop, resolver, host, done = std::move(done)](asio::error_code error, const Resolver::results_type& results) {
-        loop.defer([done, addresses = addresses_in(results, host, error)] { done(addresses); });
-      });
 }
 
 }  // namespace framealign::io

@@ -10,13 +10,13 @@
 
 #include "access/keys.h"
 #include "io/loop.h"
+#include "io/names.h"
 #include "io/transport.h"
 
 namespace framealign::io {
 
 using Socket = asio::generic::stream_protocol::socket;
 using Endpoint = asio::generic::stream_protocol::endpoint;
-using IpAddresses = std::vector<asio::ip::address>;  // IPv4 first, so that TCP and UDP pick the same one
 
 // A connected socket, and who has proved to be at its other end.
 struct Channel {
@@ -43,10 +43,7 @@ Result<Socket> adopt_socket(Loop& loop, const Socket::protocol_type& protocol, i
 void tune_stream(Socket& socket, bool local);
 
 Result<Endpoint> local_endpoint(const std::string& path);
-std::optional<asio::ip::address> numeric_address(const std::string& host);
 // Blocks, so it is for start-up. Without keys it refuses an address that other machines could reach.
-Result<asio::ip::address> address_to_bind(Loop& loop, const Address& at, bool has_keys);
-// Calls `done` in a later turn.
-void resolve(Loop& loop, const std::string& host, std::function<void(Result<IpAddresses>)> done);
+Result<asio::ip::address> address_to_bind(const Address& at, bool has_keys);
 
 }  // namespace framealign::io

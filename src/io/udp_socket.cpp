@@ -19,8 +19,7 @@ using Udp = asio::ip::udp;
 
 constexpr int kDatagramsPerTurn = 256;
 constexpr int kReceiveBufferBytes = 2 << 20;
-constexpr Duration kNameLifetime = 2s;
-constexpr size_t kMaxRememberedNames = 1024;
+constexpr Duration kSenderLifetime = 2s;
 
 // The kernel stamps a datagram with the time of day, which may have been stepped or slewed while it waited. Of the
 // two offsets that could apply, this takes the one that makes it later.
@@ -58,7 +57,7 @@ class UdpSocket final : public DatagramSocket {
     asio::error_code error;
     Udp::endpoint local(Udp::v6(), options.bind.port);
     if (!options.bind.host.empty() || options.bind.port != 0) {
-      const auto address = address_to_bind(loop_, options.bind, gate_ != nullptr);
+      const auto address = address_to_bind(options.bind, gate_ != nullptr);
       if (!address) return tl::unexpected(address.error());
       local.address(*address);
     } else if (Udp::socket(loop_.context()).open(Udp::v6(), error)) {
@@ -76,28 +75,17 @@ class UdpSocket final : public DatagramSocket {
   }
 
   void send(const Address& to, ByteView bytes) override {
-    if (const auto address = numeric_address(to.host)) {
-      transmit({*address, to.port}, bytes, nullptr);
-      return;
+    if (const auto addresses = known_addresses(loop_, to.host)) {
+      transmit({addresses->front(), to.port}, bytes, nullptr);
+    } else if (waiting_.insert_or_assign(to, std::vector(bytes.begin(), bytes.end())).second) {
+      resolve(loop_, to.host, lifetime_.guard([this, to](const Result<IpAddresses>& found) {
+        const auto latest = waiting_.extract(to);
+        if (found) transmit({found->front(), to.port}, latest.mapped(), nullptr);
+      }));
     }
-    if (names_.size() >= kMaxRememberedNames && !names_.contains(to)) names_.clear();
-    Name& name = names_[to];
-    if (name.address) {
-      transmit({*name.address, to.port}, bytes, nullptr);
-    } else {
-      name.waiting.assign(bytes.begin(), bytes.end());
-    }
-    if (!name.looking && loop_.now() >= name.expiry) look_up(to, name);
   }
 
  private:
-  struct Name {
-    std::optional<asio::ip::address> address;
-    MachineTime expiry = MachineTime::min();
-    bool looking = false;
-    std::vector<std::byte> waiting;  // the latest datagram, until the first answer
-  };
-
   void tune(uint8_t dscp) {
     const int handle = socket_.native_handle();
     fcntl(handle, F_SETFD, FD_CLOEXEC);
@@ -106,18 +94,6 @@ class UdpSocket final : public DatagramSocket {
     set_option(handle, SOL_SOCKET, SO_TIMESTAMPING, SOF_TIMESTAMPING_RX_SOFTWARE | SOF_TIMESTAMPING_SOFTWARE);
     set_option(handle, IPPROTO_IP, IP_TOS, dscp << 2);
     set_option(handle, IPPROTO_IPV6, IPV6_TCLASS, dscp << 2);
-  }
-
-  void look_up(const Address& to, Name& name) {
-    name.looking = true;
-    resolve(loop_, to.host, lifetime_.guard([this, to](const Result<IpAddresses>& addresses) {
-      Name& found = names_[to];
-      found.looking = false;
-      found.expiry = loop_.now() + kNameLifetime;
-      if (!addresses) return;
-      found.address = addresses->front();
-      if (!found.waiting.empty()) transmit({*found.address, to.port}, std::exchange(found.waiting, {}), nullptr);
-    }));
   }
 
   void transmit(Udp::endpoint to, ByteView bytes, const DatagramSeal::Opened* answered) {
@@ -166,7 +142,7 @@ class UdpSocket final : public DatagramSocket {
   bool is_own_users(const Udp::endpoint& sender) {
     if (loop_.now() >= own_senders_expiry_) {
       own_senders_.clear();
-      own_senders_expiry_ = loop_.now() + kNameLifetime;
+      own_senders_expiry_ = loop_.now() + kSenderLifetime;
     }
     return own_senders_.contains(sender) ||
            (is_from_own_user(sender, *keyless_service_) && own_senders_.insert(sender).second);
@@ -195,8 +171,8 @@ class UdpSocket final : public DatagramSocket {
   std::shared_ptr<Receive> receive_;
   StampReader stamps_;
   Udp::socket socket_;
-  std::map<Address, Name> names_;
-  std::optional<Udp::endpoint> keyless_service_;  // its own address, if it serves with no key to check senders by
+  std::map<Address, std::vector<std::byte>> waiting_;  // the latest datagram for each name that is being looked up
+  std::optional<Udp::endpoint> keyless_service_;       // its own address, if it serves with no key to check senders by
   std::set<Udp::endpoint> own_senders_;
   MachineTime own_senders_expiry_ = MachineTime::min();
   Lifetime lifetime_;

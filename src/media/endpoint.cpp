@@ -25,7 +25,7 @@ Result<> locate(Endpoint& endpoint, std::string_view host_and_port) {
   std::error_code error;
   const auto found = asio::ip::udp::resolver(context).resolve(address->host, "", error);
   if (error || found.empty()) return failure("cannot find {}: {}", address->host, error.message());
-  const asio::ip::address first = found.begin()->endpoint().address();
+  const asio::ip::address first = found.begin()->endpoint().address();  // the one that ffmpeg would pick
   endpoint.address = {first.to_string(), address->port};
   endpoint.on_this_machine = first.is_loopback();
   return {};

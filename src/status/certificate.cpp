@@ -8,7 +8,7 @@
 
 #include "access/crypto.h"
 #include "access/files.h"
-#include "io/sockets.h"
+#include "io/names.h"
 
 namespace framealign {
 namespace {

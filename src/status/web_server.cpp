@@ -51,12 +51,6 @@ void fill(httplib::Response& response, WebResponse answer) {
                                 });
 }
 
-// IPv4 first, as for the node's own port.
-asio::ip::tcp::endpoint endpoint_of(asio::io_context& context, const Address& at) {
-  const auto found = asio::ip::tcp::resolver(context).resolve(at.host, std::to_string(at.port));
-  return std::ranges::min(std::vector<asio::ip::tcp::endpoint>(found.begin(), found.end()));
-}
-
 // The library parses and answers one request, on a stream that we give it.
 class Exchange final : private httplib::Server {
  public:
@@ -86,8 +80,8 @@ class Exchange final : private httplib::Server {
 // The library's own loop queues connections without limit, and ends for good when one accept() fails.
 class HttpServer final : public WebServer {
  public:
-  HttpServer(const Address& at, Answer answer, std::shared_ptr<SSL_CTX> tls)
-      : answer_(std::move(answer)), tls_(std::move(tls)), acceptor_(context_, endpoint_of(context_, at)) {
+  HttpServer(const asio::ip::tcp::endpoint& at, Answer answer, std::shared_ptr<SSL_CTX> tls)
+      : answer_(std::move(answer)), tls_(std::move(tls)), acceptor_(context_, at) {
     for (size_t count = 0; count < kThreads; ++count) threads_.emplace_back([this] { accept_until_stopped(); });
   }
 
@@ -130,7 +124,10 @@ class HttpServer final : public WebServer {
 
 Result<std::unique_ptr<WebServer>> WebServer::start(const Address& at, Answer answer,
                                                     std::shared_ptr<SSL_CTX> tls) try {
-  return std::make_unique<HttpServer>(at, std::move(answer), std::move(tls));
+  return io::resolve_now(at.host).map([&](const io::IpAddresses& addresses) -> std::unique_ptr<WebServer> {
+    return std::make_unique<HttpServer>(asio::ip::tcp::endpoint(addresses.front(), at.port), std::move(answer),
+                                        std::move(tls));
+  });
 } catch (const std::system_error& error) {
   return failure("cannot serve the status page at {}:{}: {}", at.host, at.port, error.code().message());
 }
