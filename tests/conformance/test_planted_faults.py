@@ -112,7 +112,7 @@ class PlantedFaults(unittest.TestCase):
         self.expect("two disks")
 
     def test_a_frame_both_released_and_named(self) -> None:
-        self.group("live", 60).gaps.append(Gap("left", RUN, 50, 50, "late"))
+        self.group("live", 60).gaps.append(Gap("left", RUN, 50, 50, "slow_output"))
         self.expect("exactly once")
 
     def test_a_frame_neither_released_nor_named(self) -> None:
