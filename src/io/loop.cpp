@@ -20,7 +20,7 @@ Duration raw_now() { return read_clock(CLOCK_MONOTONIC_RAW); }
 namespace io {
 namespace {
 
-constexpr Duration kRation = 500us;
+constexpr Duration kRation = 2ms;  // a failed node's plain clients all shake hands at once, and have 90 ms
 constexpr Duration kLargestRation = 8ms;
 constexpr size_t kMaxRationed =
     8192;  // more than there can be handshakes, so the oldest are cancelled and cost nothing

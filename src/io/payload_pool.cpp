@@ -6,6 +6,8 @@
 #include <new>
 #include <vector>
 
+#include "io/heap_warmer.h"
+
 namespace framealign::io {
 namespace {
 
@@ -31,7 +33,9 @@ class Pool {
  public:
   void* take(SizeClass size) {
     if (const std::scoped_lock lock(mutex_); !spare_[size.number].chunks.empty()) return pop(size.number);
-    return operator new(size.bytes);
+    void* chunk = operator new(size.bytes);
+    note_heap_use(chunk);
+    return chunk;
   }
 
   void give_back(void* chunk, SizeClass size) {

@@ -12,6 +12,8 @@
 #include <cstdint>
 #include <vector>
 
+#include "io/heap_warmer.h"
+
 namespace framealign::io {
 
 void raise_open_file_limit() {
@@ -31,7 +33,9 @@ void grow_heap_on_huge_pages(size_t bytes) {
   mallopt(M_TOP_PAD, static_cast<int>(bytes));
   auto* const old_end = static_cast<char*>(sbrk(0));
   void* volatile forces_growth = malloc(kLargestFromHeap / 2);
-  madvise(old_end, static_cast<size_t>(static_cast<char*>(sbrk(0)) - old_end), MADV_HUGEPAGE);
+  const auto grown = static_cast<size_t>(static_cast<char*>(sbrk(0)) - old_end);
+  madvise(old_end, grown, MADV_HUGEPAGE);
+  keep_heap_warm(old_end, grown);
   free(forces_growth);
   mallopt(M_TOP_PAD, kUsualStep);
 }

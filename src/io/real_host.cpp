@@ -138,7 +138,7 @@ HostOptions HostOptions::tuned_for(Role role) {
   constexpr Duration kAgentCoalesce = 6ms;
   constexpr Duration kOutputCoalesce = 5ms;
   constexpr unsigned kMaxThreads = 16;
-  constexpr size_t kNodeHeapBytes = size_t{640} << 20;
+  constexpr size_t kNodeHeapBytes = size_t{1024} << 20;
   switch (role) {
     case Role::node:
       return {.coalesce = kNodeCoalesce,
