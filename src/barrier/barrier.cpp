@@ -104,10 +104,10 @@ class Barrier final : public Output, private Feeds::Observer {
 
   std::vector<std::byte> cursor() const override {
     if (!started_) return {};
-    Cursor cursor{next_group_, rules_.sealed, era_, delay_};
-    cursor.tracks.reserve(feeds_.all().size());
-    for (const Feed& feed : feeds_.all()) cursor.tracks.push_back(feed.track.state());
-    return encode_cursor(cursor);
+    cursor_ = {next_group_, rules_.sealed, era_, delay_, std::move(cursor_.tracks)};
+    cursor_.tracks.resize(feeds_.all().size());
+    for (const Feed& feed : feeds_.all()) cursor_.tracks[feed.track.camera().number] = feed.track.state();
+    return encode_cursor(cursor_);
   }
 
   Result<> add_camera(const std::string& name) override {
@@ -331,6 +331,7 @@ class Barrier final : public Output, private Feeds::Observer {
   std::vector<Feed*> to_add_;
   std::optional<Now> recent_;
   Group group_;
+  mutable Cursor cursor_;  // kept only for its memory: a node asks for a cursor with every group
   uint64_t next_group_ = 0;
   uint32_t era_ = 0;
   uint64_t frames_released_ = 0;

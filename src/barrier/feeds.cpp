@@ -166,7 +166,8 @@ void Feeds::on_connection_change(ReaderLink& store) {
 
 Result<> Feeds::on_received(ReaderLink& store, const Delivery& delivery, Bytes& payload) {
   Entry entry{delivery.header, std::move(payload)};
-  if (delivery.slot >= feeds_.size() || !entry.header.well_formed() || (delivery.with_payload && !entry.intact())) {
+  const bool unchecked = delivery.with_payload && !distance_to_;  // a node checks a frame once, for all its barriers
+  if (delivery.slot >= feeds_.size() || !entry.header.well_formed() || (unchecked && !entry.intact())) {
     return failure("it sent a damaged frame");
   }
   Feed& feed = feeds_[delivery.slot];

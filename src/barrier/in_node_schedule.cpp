@@ -70,7 +70,7 @@ class InNodeSchedule final : public Schedule {
   }
 
   bool blind(const Feed& feed, MachineTime now) const override {
-    return live_->blind(feed, now) || both_holders_among(feed, neighbours_.silent_for(kBlindSilence));
+    return live_->blind(feed, now) || both_holders_among(feed, neighbours_.fell_silent_together(kBlindSilence));
   }
 
   void prepare(Track& track) override { live_->prepare(track); }
@@ -95,7 +95,7 @@ class InNodeSchedule final : public Schedule {
 
   // Up to this instant, no store is likely to have a frame that is not in hand.
   ClusterTime known_through() const {
-    const std::vector<Address> doubtful = neighbours_.silent_for(kDoubtfulSilence);
+    const std::vector<Address> doubtful = neighbours_.fell_silent_together(kDoubtfulSilence);
     ClusterTime known = resuming_ ? answered_until_ : ClusterTime::max();
     for (Feed* feed : parts_.feeds.active()) {
       if (both_holders_among(*feed, doubtful)) return {};

@@ -10,7 +10,9 @@ namespace framealign {
 class Neighbours {
  public:
   virtual ~Neighbours() = default;
-  virtual std::vector<Address> silent_for(Duration time) const = 0;
+  // The nodes that were last to fall silent, for at least this long. If there are several, this node is the likely
+  // cause.
+  virtual std::vector<Address> fell_silent_together(Duration time) const = 0;
   virtual uint64_t distance_to(const Member& member) const = 0;  // the nearer of a camera's holders is its source
 };
 

@@ -10,7 +10,9 @@ constexpr Duration kCompleteReview = 50ms;
 constexpr Duration kOwnPause = 12ms;
 // A false alarm costs nothing with a standby, and a handshake without.
 constexpr Duration kSilenceWithStandby = 22ms;
-constexpr Duration kSilenceAlone = 36ms;
+constexpr Duration kSilenceAlone = 30ms;
+// Busy nodes pause. If each pause moved their clients they would grow busier still, so one alarm dulls the next.
+constexpr Duration kSilenceAfterAlarm = 50ms;
 constexpr Duration kIdleSilence = 700ms;        // two Heartbeats have gone unanswered
 constexpr Duration kFirstConnectLimit = 200ms;  // it doubles with each round of the nodes, for a distant client
 constexpr size_t kMostDoublings = 3;
@@ -20,7 +22,7 @@ constexpr Duration kRetryDelay = 50ms;
 // less.
 constexpr Duration kSlowLiveGroup = 30ms;
 constexpr Duration kSlowCompleteGroup = 700ms;
-constexpr Duration kLeastBearing = 25ms;
+constexpr Duration kLeastBearing = 50ms;
 constexpr Duration kMostBearing = 16s;
 constexpr Duration kCalmTime = 2s;
 constexpr Duration kBlindStay = 1s;
@@ -35,41 +37,33 @@ PlainRoute::PlainRoute(Host& host, const OutputOptions& options, const View& vie
       observer_(observer),
       watch_(std::move(watch)),
       hello_{.purpose = Purpose::watch, .name = options.name, .instance = host.random()},
-      turn_(hello_.instance >> 1),
+      nodes_(options.nodes),
       timer_(host.make_timer([this] { review(); })) {
+  // Each client has an order of its own, so a failed node's clients spread over the others.
+  std::ranges::sort(nodes_, {}, [&](const Address& node) { return hash_of(bytes_of(node.text()), hello_.instance); });
   chosen_ = dial();
-  if (options.standby && options.nodes.size() > 1) standby_ = dial();
+  if (options.standby && nodes_.size() > 1) standby_ = dial();
   review_soon();
 }
 
-// The next node in turn. The first choices pass over those that were last known to be away.
+// The next node in turn. The first round passes over those that were last known to be away.
 std::unique_ptr<PlainLink> PlainRoute::dial() {
-  const std::vector<Address>& nodes = options_.nodes;
-  const bool choosy = fruitless_dials_++ < nodes.size();
-  const auto suits = [&](const Address& address) {
-    const auto member = std::ranges::find(view_.members, address, &Member::address);
-    const bool away = member == view_.members.end() ? !view_.members.empty() : member->state != MemberState::up;
-    return !(choosy && away);
+  const bool first_round = fruitless_dials_++ < nodes_.size();
+  const auto drawback = [&](const Address& node) {
+    const auto member = std::ranges::find(view_.members, node, &Member::address);
+    const bool away = member == view_.members.end() || member->state != MemberState::up;
+    return std::pair(chosen_ && node == chosen_->address(), first_round && away);
   };
-  const auto is_new = [&](const Address& address) { return !chosen_ || address != chosen_->address(); };
-  const auto first_that = [&](const auto& test) {
-    for (size_t step = 0; step < nodes.size(); ++step) {
-      if (!test(nodes[(turn_ + step) % nodes.size()])) continue;
-      turn_ += step;
-      return true;
-    }
-    return false;
-  };
-  if (!first_that([&](const Address& address) { return is_new(address) && suits(address); })) first_that(is_new);
+  std::ranges::rotate(nodes_, std::next(std::ranges::min_element(nodes_, {}, drawback)));
   dialled_at_ = host_.now();
-  return std::make_unique<PlainLink>(host_, nodes[turn_++ % nodes.size()], hello_, observer_);
+  return std::make_unique<PlainLink>(host_, nodes_.back(), hello_, observer_);
 }
 
 bool PlainRoute::accepts(PlainLink& link, const PlainLink::Arrival& arrival, Duration slowness) {
   const MachineTime now = host_.now();
   const bool fled = std::exchange(fled_blindness_, false);
   if (!arrival.group.blind.empty()) {
-    const bool has_another = standby_ ? standby_->up() : options_.nodes.size() > 1;
+    const bool has_another = standby_ ? standby_->up() : nodes_.size() > 1;
     if (has_another && !fled && now >= bear_blindness_until_) {
       link.rest();
       fled_blindness_ = true;
@@ -144,7 +138,7 @@ void PlainRoute::review_standby(MachineTime now) {
 bool PlainRoute::has_failed(const PlainLink& link, MachineTime now, Duration silence) const {
   const auto since = [&](MachineTime time) { return now - std::max(time, awake_since_); };
   if (!link.up()) {
-    const size_t rounds = std::min(fruitless_dials_ / options_.nodes.size(), kMostDoublings);
+    const size_t rounds = std::min(fruitless_dials_ / nodes_.size(), kMostDoublings);
     return link.problem().empty() ? since(dialled_at_) > kFirstConnectLimit * (1 << rounds)
                                   : now - dialled_at_ > kRetryDelay;
   }
@@ -161,8 +155,12 @@ bool PlainRoute::in_doubt(MachineTime now) {
   const auto longer_than = [&](std::optional<MachineTime> since, Duration limit) {
     return since && now - std::max(*since, awake_since_) > limit;
   };
-  const Duration silence = standby_ ? kSilenceWithStandby : kSilenceAlone + connect_time_;
-  if (live() && longer_than(link.silent_since(), silence)) return true;
+  const Duration with_standby = now < dull_until_ ? kSilenceAfterAlarm : kSilenceWithStandby;
+  const Duration alone = kSilenceAlone + (link.has_answered() ? 0ns : connect_time_);
+  if (live() && longer_than(link.silent_since(), standby_ ? with_standby : alone)) {
+    dull_until_ = now + kCalmTime;
+    return true;
+  }
   if (now < bear_slowness_until_ || !(slow_ || longer_than(link.group_began(), slow_group()))) return false;
   const bool again = now < bear_slowness_until_ + kCalmTime;
   bearing_time_ = again ? std::clamp(2 * bearing_time_, kLeastBearing, kMostBearing) : kLeastBearing;

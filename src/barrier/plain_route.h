@@ -41,7 +41,7 @@ class PlainRoute {
   PlainLink::Observer& observer_;
   std::function<void(PlainLink&)> watch_;
   Hello hello_;
-  uint64_t turn_;
+  std::vector<Address> nodes_;  // the one that was dialled last is last
   std::unique_ptr<PlainLink> chosen_;
   std::unique_ptr<PlainLink> standby_;
   Duration connect_time_{};
@@ -49,6 +49,7 @@ class PlainRoute {
   size_t fruitless_dials_ = 0;
   MachineTime next_review_;
   MachineTime awake_since_;  // this process; what it missed before is no node's fault
+  MachineTime dull_until_;
   bool slow_ = false;
   MachineTime bear_slowness_until_;
   Duration bearing_time_{};

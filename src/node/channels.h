@@ -24,6 +24,7 @@ class Channels {
   }
   void close(uint64_t channel) { open_.erase(channel); }
   void close_all() { open_.clear(); }
+  bool empty() const { return open_.empty(); }
 
   void deliver(const Carried& message, Bytes payload) {
     const auto found = open_.find(message.channel);

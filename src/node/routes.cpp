@@ -5,8 +5,9 @@
 namespace framealign {
 namespace {
 
-constexpr Duration kAttentivePulse = 10ms;
+constexpr Duration kPulseInUse = 10ms;
 constexpr Duration kIdlePulse = 250ms;
+constexpr Duration kAboutTogether = 150ms;
 constexpr Duration kSuspectSilence = 12ms;  // less than a client takes to notice the same death
 
 }  // namespace
@@ -15,6 +16,7 @@ Routes::Routes(Host& host, std::string own_name, Listener::Accept accept)
     : host_(host),
       hello_{.purpose = Purpose::trunk, .name = std::move(own_name)},
       accept_(std::move(accept)),
+      next_idle_pulse_(host.now()),
       pulse_timer_(host.make_timer([this] { pulse(); })) {
   pulse();
 }
@@ -32,22 +34,27 @@ void Routes::follow(const View& view) {
   });
 }
 
-std::shared_ptr<const void> Routes::attention() {
-  if (attention_.use_count() == 1) pulse_timer_->set(host_.now());
-  return attention_;
-}
-
 void Routes::pulse() {
   const MachineTime now = host_.now();
-  pulse_timer_->set(now + (attention_.use_count() > 1 ? kAttentivePulse : kIdlePulse));
-  for (auto& [address, trunk] : trunks_) trunk.pulse(now);
+  const bool idle_ones_too = now >= next_idle_pulse_;
+  if (idle_ones_too) next_idle_pulse_ = now + kIdlePulse;
+  in_use_ = false;
+  for (auto& [address, trunk] : trunks_) {
+    if (idle_ones_too || trunk.in_use()) trunk.pulse(now);
+    in_use_ |= trunk.in_use();
+  }
+  pulse_timer_->set(in_use_ ? now + kPulseInUse : next_idle_pulse_);
 }
 
-std::vector<Address> Routes::silent_for(Duration time) const {
+std::vector<Address> Routes::fell_silent_together(Duration time) const {
   const MachineTime now = host_.now();
+  Duration least = Duration::max();
+  for (const auto& [address, trunk] : trunks_) {
+    if (trunk.silence(now) > time) least = std::min(least, trunk.silence(now));
+  }
   std::vector<Address> silent;
   for (const auto& [address, trunk] : trunks_) {
-    if (trunk.silence(now) > time) silent.push_back(address);
+    if (trunk.silence(now) >= least && trunk.silence(now) - least < kAboutTogether) silent.push_back(address);
   }
   return silent;
 }
@@ -62,15 +69,16 @@ uint64_t Routes::distance_to(const Member& member) const {
 }
 
 std::unique_ptr<Link> Routes::RoutedHost::connect(const Address& to, Link::Handler& handler) {
+  if (to != routes_.own_address_ && !use_trunks_) return host_.connect(to, handler);
+  auto [near, far] = PipeEnd::make_pair(host_, {.role = Role::node}, to.text());
+  near->deliver_to(handler);
   if (to == routes_.own_address_) {
-    auto [near, far] = PipeEnd::make_pair(host_, {.role = Role::node}, to.text());
-    near->deliver_to(handler);
     PipeEnd::offer(std::move(far), routes_.accept_);
-    return std::move(near);
+  } else if (const auto trunk = routes_.trunks_.find(to); trunk != routes_.trunks_.end()) {
+    trunk->second.open_channel(std::move(far));
+    if (!std::exchange(routes_.in_use_, true)) routes_.pulse_timer_->set(now());
   }
-  const auto trunk = routes_.trunks_.find(to);
-  return use_trunks_ && trunk != routes_.trunks_.end() ? trunk->second.open_channel(handler)
-                                                       : host_.connect(to, handler);
+  return std::move(near);
 }
 
 }  // namespace framealign

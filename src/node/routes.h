@@ -17,12 +17,10 @@ class Routes : public Neighbours {
   Routes(Host& host, std::string own_name, Listener::Accept accept);
 
   void follow(const View& view);
-  // Silence is measured finely only while somebody holds one of these.
-  std::shared_ptr<const void> attention();
   // A complete output can ask for history in bulk, which must not queue ahead of live frames. It gets no trunks.
   Host& host_for(OutputMode mode) { return mode == OutputMode::live ? live_host_ : complete_host_; }
 
-  std::vector<Address> silent_for(Duration time) const override;
+  std::vector<Address> fell_silent_together(Duration time) const override;
   uint64_t distance_to(const Member& member) const override;
 
  private:
@@ -59,9 +57,10 @@ class Routes : public Neighbours {
   Listener::Accept accept_;
   Address own_address_;
   std::map<Address, Trunk> trunks_;
-  std::shared_ptr<char> attention_ = std::make_shared<char>();
   RoutedHost live_host_{*this, true};
   RoutedHost complete_host_{*this, false};
+  MachineTime next_idle_pulse_;
+  bool in_use_ = false;  // some trunk
   std::unique_ptr<Timer> pulse_timer_;
 };
 

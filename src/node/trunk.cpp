@@ -1,17 +1,14 @@
 #include "node/trunk.h"
 
+#include "wire/store_messages.h"
+
 namespace framealign {
 
-std::unique_ptr<Link> Trunk::open_channel(Link::Handler& handler) {
-  auto [near, far] = PipeEnd::make_pair(host(), {.role = Role::node}, address().text());
-  near->deliver_to(handler);
+void Trunk::open_channel(std::unique_ptr<PipeEnd> far) {
   if (up()) {
     wire::send(*far, Welcome{});  // the node has welcomed the trunk, so waiting for its word would waste a round trip
     channels_.open(++last_channel_, std::move(far));
-  } else {
-    wire::send(*far, Goodbye{"there is no trunk to it"});
   }
-  return std::move(near);
 }
 
 void Trunk::pulse(MachineTime now) {
@@ -42,13 +39,22 @@ Result<> Trunk::handle(Message& message) {
 }
 
 Result<> Trunk::take(const Carried& message, Bytes& payload) {
-  if (message.payload != 0) {
-    const uint64_t place = message.payload - oldest_payload_;
-    if (!payload.empty() && place == payloads_.size()) payloads_.push_back(std::move(payload));
-    if (place >= payloads_.size()) return failure("it named a payload that it has not sent");
-    payload = payloads_[place];
+  const uint64_t place = message.payload - oldest_payload_;
+  const bool is_repeat = message.payload != 0 && payload.empty();
+  if (is_repeat && place >= payloads_.size()) return failure("it named a payload that it has not sent");
+  if (!is_repeat && !payload.empty()) {
+    if (place != payloads_.size()) return failure("it numbered a payload out of turn");
+    payloads_.push_back({std::move(payload)});
+    payloads_.back().hash = hash_of(payloads_.back().bytes.view());
   }
-  if (message.type != static_cast<uint8_t>(Welcome::kType)) channels_.deliver(message, std::move(payload));
+  static const Payload kNone{{}, hash_of({})};
+  const Payload& carried = message.payload != 0 ? payloads_[place] : kNone;
+  if (message.type == static_cast<uint8_t>(Delivery::kType)) {
+    const auto frame = wire::decode<Delivery>(bytes_of(message.body));
+    if (!frame || (frame->with_payload && frame->header.hash != carried.hash))
+      return failure("it sent a damaged frame");
+  }
+  if (message.type != static_cast<uint8_t>(Welcome::kType)) channels_.deliver(message, carried.bytes);
   return {};
 }
 

@@ -8,16 +8,23 @@
 namespace framealign {
 
 // The dialling side of a trunk: a link to another node that is always open, so that a link over it needs no handshake.
+// It checks each frame against its hash, so the barriers behind it need not.
 class Trunk : public NodeLink, private Channels::Carrier {
  public:
   Trunk(Host& host, const Address& address, const Hello& hello) : NodeLink(host, address, hello) {}
 
-  std::unique_ptr<Link> open_channel(Link::Handler& handler);
+  void open_channel(std::unique_ptr<PipeEnd> far);  // closes it while the trunk is down
+  bool in_use() const { return !channels_.empty(); }
   void pulse(MachineTime now);
   // How long an answer to a pulse is overdue. The longest of times while the trunk is down.
   Duration silence(MachineTime now) const;
 
  private:
+  struct Payload {
+    Bytes bytes;
+    uint64_t hash = 0;
+  };
+
   void on_up() override;
   void on_down() override;
   Result<> handle(Message& message) override;
@@ -31,7 +38,7 @@ class Trunk : public NodeLink, private Channels::Carrier {
   uint64_t last_pulse_ = 0;
   Lag lag_;
   std::optional<Duration> least_round_trip_;
-  std::deque<Bytes> payloads_;
+  std::deque<Payload> payloads_;
   uint64_t oldest_payload_ = 1;  // its number
   Channels channels_{*this};
 };

@@ -34,7 +34,6 @@ WatchSession::WatchSession(Host& host, Link& link, const Hello& hello, Shared& n
       node_(node),
       instance_(hello.instance),
       options_{.name = hello.name},
-      attention_(node.routes.attention()),
       heartbeat_(host.make_timer([this] { send_heartbeat(); })) {}
 
 Result<> WatchSession::on_message(Message& message) {

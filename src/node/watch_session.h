@@ -54,7 +54,6 @@ class WatchSession : public Session {
   std::list<Lookup> open_lookups_;
   View passed_on_;
   int blind_checks_ = 0;
-  std::shared_ptr<const void> attention_;
   std::unique_ptr<Output> output_;
   std::unique_ptr<Timer> heartbeat_;
 };
