@@ -15,10 +15,10 @@ constexpr size_t kReadBytesPerTurn = size_t{512} << 10;
 constexpr size_t kMessagesPerTurn = 1024;
 constexpr size_t kWriteBytesPerTurn = size_t{4} << 20;
 
-constexpr size_t kMostBytesLeftWaiting = size_t{384} << 10;  // well within the first receive window
 constexpr size_t kScratchBytes = size_t{128} << 10;
 constexpr size_t kEncryptedWeight = 3;
 constexpr Duration kLinger = 1s;
+constexpr Duration kPinTime = 400ms;
 
 std::span<std::byte> scratch() {
   thread_local std::vector<std::byte> buffer(kScratchBytes);
@@ -43,7 +43,7 @@ void Connection::dial(const Address& to) {
 }
 
 void Connection::open(Channel channel) {
-  socket_ = std::move(channel.socket);
+  socket_.adopt(std::move(channel.socket));
   transport_ = std::move(channel.transport);
   peer_address_ = std::move(channel.peer_address);
   peer_ = std::move(channel.peer);
@@ -89,14 +89,14 @@ void Connection::close(const std::string& reason) {
   if (closed_ || writing_) return;
   const auto self = shared_from_this();
   closed_ = true;
-  asio::error_code ignored;
   // The stream ends in the middle anyway, so what the kernel holds should not take up the network.
-  if (queued_bytes() > 0) ignored = watched_socket().set_option(Socket::linger(true, 0), ignored);
+  if (queued_bytes() > 0) socket_.discard_unsent();
   transport_.reset();
-  ignored = watched_socket().close(ignored);
+  socket_.close();
   queue_.clear();
   held_bytes_ = 0;
   linger_.reset();
+  unpin_.reset();
   dialer_.reset();
   board_.on_closed(self);
   if (auto* handler = std::exchange(handler_, nullptr)) handler->on_closed(reason);
@@ -119,19 +119,22 @@ bool Connection::begin_reading() {
   return transport_ && !writing_;
 }
 
-void Connection::read() {
+void Connection::read(Inbox* inbox) {
   if (!transport_) return;  // an earlier link's callback closed it
-  const std::span<std::byte> spill = scratch();
   last_read_bytes_ = 0;
   do {
     const std::span<std::byte> direct = violation_ ? std::span<std::byte>() : reader_.payload_space();
+    const std::span<std::byte> spill = inbox != nullptr ? inbox->space() : scratch();
     std::array<iovec, 2> slots{{{direct.data(), direct.size()}, {spill.data(), spill.size()}}};
     last_read_ = transport_->read(slots);
     last_read_bytes_ += last_read_.bytes;
     if (violation_) continue;
     const size_t direct_bytes = std::min(last_read_.bytes, direct.size());
     reader_.payload_written(direct_bytes);
-    if (auto fed = reader_.feed(spill.first(last_read_.bytes - direct_bytes)); !fed) violation_ = fed.error();
+    const ByteView spilt = spill.first(last_read_.bytes - direct_bytes);
+    const Result<> fed = inbox != nullptr ? reader_.feed(spilt, inbox->block()) : reader_.feed(spilt);
+    if (!fed) violation_ = fed.error();
+    if (inbox != nullptr) inbox->keep(spilt.size());
   } while (last_read_.flow == Flow::open && last_read_bytes_ < kReadBytesPerTurn &&
            reader_.complete_count() < kMessagesPerTurn);
 }
@@ -157,21 +160,26 @@ void Connection::finish_reading() {
 }
 
 void Connection::await_input() {
-  if (read_period_ > Duration::zero() && last_read_bytes_ < kMostBytesLeftWaiting && handler_ != nullptr) {
-    if (!write_wanted_ && socket_.is_open()) unwatched_ = socket_.release();
+  // Half a message may be the start of more than the socket can hold.
+  read_by_the_clock_ = read_period_ > Duration::zero() && reader_.between_messages() && handler_ != nullptr;
+  if (read_by_the_clock_) {
+    if (!write_wanted_) socket_.stop_watching();
     board_.read_at(next_multiple(board_.loop().turn_began(), read_period_), shared_from_this());
     return;
   }
-  watched_socket().async_wait(Socket::wait_read, [self = shared_from_this()](asio::error_code /*closed*/) mutable {
+  socket_.when(Socket::wait_read, [self = shared_from_this()] {
     if (!self->closed_) self->board_.read_next(self);
   });
 }
 
-Socket& Connection::watched_socket() {
-  asio::error_code error;
-  if (const auto handle = std::exchange(unwatched_, {}))
-    invariant(!socket_.assign(asio::ip::tcp::v6(), *handle, error));
-  return socket_;
+void Connection::unpin_later() {
+  if (unpin_ || !board_.shares_input()) return;
+  unpin_ = board_.loop().make_timer([this] {
+    unpin_.reset();
+    if (!writing_) queue_.copy_old_payloads();
+    if (queue_.size() > 0) unpin_later();
+  });
+  unpin_->set(board_.loop().now() + kPinTime);
 }
 
 void Connection::deliver(Message& message) {
@@ -206,7 +214,8 @@ void Connection::finish_writing() {
   }
   if (std::exchange(read_put_off_, false)) board_.read_next(shared_from_this());
   if (write_flow_ == Flow::blocked) {
-    watched_socket().async_wait(Socket::wait_write, [self = shared_from_this()](asio::error_code /*closed*/) mutable {
+    unpin_later();
+    socket_.when(Socket::wait_write, [self = shared_from_this()] {
       if (!self->closed_) self->board_.write_next(self);
     });
     return;
@@ -216,12 +225,12 @@ void Connection::finish_writing() {
     // The peer may have said why before it left, so the reading side reports the end.
     cannot_write_ = true;
     queue_.clear();
-    shutdown(watched_socket().native_handle(), SHUT_RDWR);
+    shutdown(socket_.handle(), SHUT_RDWR);
   } else if (queued_bytes() > 0) {
     want_write();
   } else if (linger_) {
     // Closing with unread input would reset the connection and could lose the last message.
-    shutdown(watched_socket().native_handle(), SHUT_WR);
+    shutdown(socket_.handle(), SHUT_WR);
   }
 }
 

@@ -4,9 +4,10 @@
 #include <optional>
 #include <string>
 
+#include "io/inbox.h"
 #include "io/message_reader.h"
 #include "io/send_queue.h"
-#include "io/sockets.h"
+#include "io/watched_socket.h"
 
 namespace framealign::io {
 
@@ -42,7 +43,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Any thread may take the middle steps, read() and write(). During a write the loop may go on: the connection
   // takes messages to send, and puts off reading and closing until finish_writing().
   bool begin_reading();
-  void read();
+  void read(Inbox* inbox);  // with none, each payload is copied to a buffer of its own
   void finish_reading();
   bool begin_writing();
   void write();
@@ -51,20 +52,19 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // About how long read() and write() will take, in plain bytes.
   size_t read_weight() const { return weigh(last_read_bytes_); }
   size_t write_weight() const;
+  bool read_by_the_clock() const { return read_by_the_clock_; }
 
  private:
   size_t weigh(size_t bytes) const;
   void want_write();
   void await_input();
-  Socket& watched_socket();
+  void unpin_later();
   void deliver(Message& message);
 
   Switchboard& board_;
   Link::Handler* handler_ = nullptr;
   std::unique_ptr<Dialer> dialer_;
-  Socket socket_;
-  // The socket, while it is read by the clock. In Asio's hands, each packet would wake the loop.
-  std::optional<int> unwatched_;
+  WatchedSocket socket_;
   std::unique_ptr<Transport> transport_;  // only while open
   std::string peer_address_;
   Identity peer_;
@@ -74,6 +74,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Transfer last_read_;
   size_t last_read_bytes_ = 0;
   Duration read_period_{};
+  bool read_by_the_clock_ = false;
   std::optional<std::string> violation_;  // after one, the stream is read and thrown away
 
   SendQueue queue_;
@@ -85,6 +86,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::optional<std::string> close_put_off_;
   bool write_wanted_ = false;  // it is in the switchboard's list, or waits for room in the socket
 
+  std::unique_ptr<Timer> unpin_;   // so that a peer that does not read cannot pin the inbox
   std::unique_ptr<Timer> linger_;  // set once released
   bool closed_ = false;
 };

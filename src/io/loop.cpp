@@ -70,7 +70,8 @@ class Loop::LoopTimer final : public Timer {
 Loop::Loop(const HostOptions& options)
     : clocks_(options.clocks),
       logger_(options.logger ? options.logger : log_problems_to_stderr),
-      coalesce_(options.coalesce) {}
+      coalesce_(options.coalesce),
+      timers_gather_(options.timers_gather) {}
 
 WallTime Loop::wall_now() const { return clocks_ ? clocks_->wall_time(raw_now()) : WallTime(time_of_day()); }
 
@@ -80,22 +81,24 @@ void Loop::post(Work work) {
   asio::post(context_, [this, work = std::move(work)]() mutable { defer(std::move(work)); });
 }
 
-bool Loop::wait(MachineTime deadline) {
-  const MachineTime next_timer = timers_.empty() ? MachineTime::max() : timers_.begin()->first.first;
-  deadline = std::min(deadline, next_timer);
+MachineTime Loop::next_timer() const { return timers_.empty() ? MachineTime::max() : timers_.begin()->first.first; }
+
+void Loop::wait(MachineTime limit) {
+  const MachineTime deadline = std::min(limit, next_timer());
   const bool may_sleep = deferred_.empty() && rationed_.empty() && deadline > now();
   if (!may_sleep) {
     context_.poll();
   } else if (std::exchange(busy_, false) && coalesce_ > Duration::zero() && prompt_readers_.use_count() == 1) {
     const MachineTime next_poll = machine_time(last_poll_ + coalesce_);
-    std::this_thread::sleep_for(std::min(std::min(deadline, next_poll) - now(), coalesce_));
+    std::this_thread::sleep_for(std::min(std::min(timers_gather_ ? limit : deadline, next_poll) - now(), coalesce_));
     if (context_.poll() == 0) sleep_until_event(deadline);
   } else {
     sleep_until_event(deadline);
   }
   last_poll_ = raw_now();
   turn_began_ = machine_time(last_poll_);
-  return may_sleep && turn_began_ >= next_timer && turn_began_ - next_timer < kHeldUp;
+  // Reads that gave way to a timer get their turn before the next one.
+  just_in_time_ = (may_sleep || !just_in_time_) && turn_began_ >= next_timer() && turn_began_ - next_timer() < kHeldUp;
 }
 
 void Loop::sleep_until_event(MachineTime deadline) {

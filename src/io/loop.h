@@ -42,8 +42,10 @@ class Loop {
   }
 
   // The steps of a turn.
-  // Sleeps until there is work, a timer is due, or `deadline`. True if it slept and woke just in time for a timer.
-  bool wait(MachineTime deadline);
+  // Sleeps until there is work, a timer is due, or `limit`.
+  void wait(MachineTime limit);
+  bool just_in_time() const { return just_in_time_; }  // the turn began as a timer fell due
+  bool timer_is_due() const { return next_timer() <= now(); }
   MachineTime turn_began() const { return turn_began_; }
   void run_deferred();
   void drop_deferred();
@@ -62,6 +64,7 @@ class Loop {
   using TimerKey = std::pair<MachineTime, uint64_t>;  // the count keeps equal times in the order they were set
   using Timers = std::map<TimerKey, LoopTimer*>;
 
+  MachineTime next_timer() const;
   void sleep_until_event(MachineTime deadline);
   Work take_rationed();
   void set_alarm(MachineTime deadline);
@@ -73,7 +76,9 @@ class Loop {
   RealHost::Counters counters_;
 
   Duration coalesce_;
+  bool timers_gather_;
   bool busy_ = false;
+  bool just_in_time_ = false;
   std::shared_ptr<const void> prompt_readers_ = std::make_shared<char>();
   Duration last_poll_{};  // on the raw clock
   MachineTime turn_began_;

@@ -26,7 +26,7 @@ ByteView take_up_to(ByteView& bytes, size_t most) {
 
 }  // namespace
 
-Result<> MessageReader::feed(ByteView bytes) {
+Result<> MessageReader::feed(ByteView bytes, const std::shared_ptr<std::byte[]>& owner) {
   while (!bytes.empty()) {
     if (envelope_filled_ < kEnvelopeBytes) {
       const ByteView part = take_up_to(bytes, kEnvelopeBytes - envelope_filled_);
@@ -38,6 +38,9 @@ Result<> MessageReader::feed(ByteView bytes) {
       const ByteView part = take_up_to(bytes, body_size_ - body_filled_);
       bodies_.insert(bodies_.end(), part.begin(), part.end());
       body_filled_ += part.size();
+    } else if (owner && payload_capacity_ == 0 && bytes.size() >= payload_size_) {
+      finish(Bytes(owner, take_up_to(bytes, payload_size_)));
+      continue;
     } else {
       const std::span<std::byte> space = payload_space();
       const ByteView part = take_up_to(bytes, space.size());
@@ -79,7 +82,11 @@ void MessageReader::payload_written(size_t bytes) {
 void MessageReader::finish_if_complete() {
   if (body_filled_ < body_size_ || payload_filled_ < payload_size_) return;
   const ByteView payload(payload_.get(), payload_size_);
-  complete_.push_back({std::bit_cast<Envelope>(envelope_).type(), body_size_, Bytes(std::move(payload_), payload)});
+  finish(Bytes(std::move(payload_), payload));
+}
+
+void MessageReader::finish(Bytes payload) {
+  complete_.push_back({std::bit_cast<Envelope>(envelope_).type(), body_size_, std::move(payload)});
   envelope_filled_ = body_filled_ = payload_filled_ = payload_capacity_ = payload_size_ = body_size_ = 0;
 }
 

@@ -13,12 +13,14 @@ namespace framealign::io {
 class MessageReader {
  public:
   // Fails on a message past the limits. The messages before it can still be delivered.
-  Result<> feed(ByteView bytes);
+  // If `owner` holds the bytes, a payload that lies whole among them stays there.
+  Result<> feed(ByteView bytes, const std::shared_ptr<std::byte[]>& owner = nullptr);
 
   // Where the stream's next bytes can be put directly, in the middle of a payload. Otherwise empty.
   std::span<std::byte> payload_space();
   void payload_written(size_t bytes);
 
+  bool between_messages() const { return envelope_filled_ == 0; }
   size_t complete_count() const { return complete_.size(); }
 
   // Calls `handle(Message&)` for each complete message, and forgets them.
@@ -43,6 +45,7 @@ class MessageReader {
 
   Result<> open_envelope();
   void finish_if_complete();
+  void finish(Bytes payload);
   void forget_delivered(size_t body_bytes);
 
   std::vector<Complete> complete_;

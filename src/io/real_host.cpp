@@ -29,7 +29,7 @@ class Driver final : public RealHost {
   Driver(const HostOptions& options, RevokedKeys revoked)
       : loop_(options),
         gate_(options.key ? std::make_unique<Gate>(loop_, *options.key, options, std::move(revoked)) : nullptr),
-        board_(loop_, gate_.get(), options.worker_threads),
+        board_(loop_, gate_.get(), options),
         punctual_(options.punctual),
         huge_heap_bytes_(options.huge_heap_bytes) {}
   Driver(const Driver&) = delete;
@@ -110,8 +110,8 @@ class Driver final : public RealHost {
  private:
   // Input comes before timers, so that a process that was held up does not take its own delay for a peer's silence.
   void turn(MachineTime deadline) {
-    const bool timer_woke_it = loop_.wait(std::min(board_.next_work(), deadline));
-    if (!punctual_ || !timer_woke_it) {
+    loop_.wait(std::min(board_.next_work(), deadline));
+    if (!punctual_ || !loop_.just_in_time()) {
       loop_.run_deferred();
       board_.read_all();
     }
@@ -135,7 +135,7 @@ class Driver final : public RealHost {
 HostOptions HostOptions::tuned_for(Role role) {
   // Each adds up to this much to a frame's trip. A wake-up costs more than handling a frame does.
   constexpr Duration kNodeCoalesce = 4ms;
-  constexpr Duration kAgentCoalesce = 6ms;
+  constexpr Duration kAgentCoalesce = 8ms;
   constexpr Duration kOutputCoalesce = 5ms;
   constexpr unsigned kMaxThreads = 16;
   constexpr size_t kNodeHeapBytes = size_t{1024} << 20;
@@ -145,7 +145,7 @@ HostOptions HostOptions::tuned_for(Role role) {
               .worker_threads = std::clamp(std::thread::hardware_concurrency(), 1U, kMaxThreads) - 1,
               .huge_heap_bytes = kNodeHeapBytes};
     case Role::agent:
-      return {.coalesce = kAgentCoalesce};
+      return {.coalesce = kAgentCoalesce, .timers_gather = true};
     case Role::output:
       return {.coalesce = kOutputCoalesce, .punctual = true};
     default:

@@ -34,6 +34,7 @@ struct HostOptions {
   bool encrypt = true;                 // decided by the listening side; if false, links go plain after the handshake
   // A busy loop looks at its sockets only this often, or when a timer is due. Timers stay precise.
   Duration coalesce{};
+  bool timers_gather = false;  // a busy loop's timers wait for that look too
   // A timer that ends a sleep fires before any input is read, and the thread asks the scheduler to wake it promptly.
   bool punctual = false;
   // Take over large writes, and share large reads, with their TLS. Links then leave in no fixed order.

@@ -31,6 +31,14 @@ void SendQueue::promote() {
   leaving_size_.store(std::exchange(filling_size_, 0), std::memory_order_relaxed);
 }
 
+void SendQueue::copy_old_payloads() {
+  for (Batch* batch : {&leaving_, &filling_}) {
+    for (Piece& piece : batch->pieces) {
+      if (++piece.age == 2 && !piece.payload.empty()) piece.payload = Bytes::copy_of(piece.payload.view());
+    }
+  }
+}
+
 void SendQueue::clear() {
   filling_ = leaving_ = {};
   next_piece_ = packed_sent_ = payload_sent_ = filling_size_ = leaving_size_ = 0;

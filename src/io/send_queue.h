@@ -25,6 +25,8 @@ class SendQueue {
   std::span<iovec> front(std::span<iovec> slots, size_t wanted);
   void consume(size_t bytes);  // no more than front() gave
 
+  // Gives a buffer of its own to each payload that was here at the last call too.
+  void copy_old_payloads();
   void clear();
 
  private:
@@ -32,6 +34,7 @@ class SendQueue {
   struct Piece {
     size_t packed_end;
     Bytes payload;
+    uint32_t age = 0;
   };
   struct Batch {
     std::vector<std::byte> packed;

@@ -40,8 +40,8 @@ class ConnectionLink final : public Link {
 
 }  // namespace
 
-Switchboard::Switchboard(Loop& loop, Gate* gate, unsigned worker_threads)
-    : loop_(loop), gate_(gate), crew_(worker_threads) {}
+Switchboard::Switchboard(Loop& loop, Gate* gate, const HostOptions& options)
+    : loop_(loop), gate_(gate), punctual_(options.punctual), crew_(options.worker_threads) {}
 
 Switchboard::~Switchboard() {
   crew_.finish();
@@ -101,13 +101,17 @@ void Switchboard::read_all() {
   }
   std::erase_if(in_step_, [](const Shared& connection) { return !connection->begin_reading(); });
   if (in_step_.empty()) return;
-  loop_.note_traffic();
+  if (!std::ranges::all_of(in_step_, &Connection::read_by_the_clock)) loop_.note_traffic();
   size_t weight = 0;
   for (const Shared& connection : in_step_) weight += connection->read_weight();
   const size_t helpers = std::min({weight / kReadWeightPerHelper, size_t{crew_.size()}, in_step_.size() - 1});
-  if (helpers > 0) crew_.share(in_step_.size(), helpers, [this](size_t index) { in_step_[index]->read(); });
+  if (helpers > 0) crew_.share(in_step_.size(), helpers, [this](size_t index) { in_step_[index]->read(nullptr); });
   for (const Shared& connection : in_step_) {
-    if (helpers == 0) connection->read();
+    if (punctual_ && &connection != &in_step_.front() && loop_.timer_is_due()) {
+      to_read_.push_back(connection);
+      continue;
+    }
+    if (helpers == 0) connection->read(punctual_ || connection->read_by_the_clock() ? &inbox_ : nullptr);
     connection->finish_reading();
   }
   in_step_.clear();
@@ -118,7 +122,7 @@ void Switchboard::write_all() {
   size_t weight_here = 0;
   for (const Shared& connection : in_step_) {
     if (!connection->begin_writing()) continue;
-    loop_.note_traffic();
+    if (punctual_) loop_.note_traffic();
     const size_t weight = connection->write_weight();
     if (crew_.size() > 0 && weight >= (weight_here < kWriteWeightPerTurn ? kHeavyWrite : kLightWrite)) {
       write_elsewhere(connection);

@@ -19,7 +19,7 @@ class Switchboard {
   using Shared = std::shared_ptr<Connection>;
 
   // `gate` is null for a host with no key.
-  Switchboard(Loop& loop, Gate* gate, unsigned worker_threads);
+  Switchboard(Loop& loop, Gate* gate, const HostOptions& options);
   Switchboard(const Switchboard&) = delete;
   Switchboard& operator=(const Switchboard&) = delete;
   ~Switchboard();
@@ -41,6 +41,7 @@ class Switchboard {
   void read_next(Shared connection) { to_read_.push_back(std::move(connection)); }
   void read_at(MachineTime time, Shared connection) { to_read_later_[time].push_back(std::move(connection)); }
   void write_next(Shared connection) { to_write_.push_back(std::move(connection)); }
+  bool shares_input() const { return inbox_.in_use(); }
   void on_opened(Connection& connection);
   void on_closed(const Shared& connection);
   bool intercept(Connection& connection, const Message& message);  // true if it was for the driver
@@ -52,6 +53,8 @@ class Switchboard {
 
   Loop& loop_;
   Gate* gate_;
+  bool punctual_;
+  Inbox inbox_;
   Crew crew_;
   std::unordered_set<Shared> connections_;
   std::vector<Shared> to_read_;

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kAgentSilence = 2s;
 constexpr Duration kReceiptInterval = 40ms;  // when no commit sends one sooner
 constexpr Duration kLongestStall = 2 * kMaxLiveAge;
+constexpr size_t kMostBytesLeftWaiting = size_t{640} << 10;  // within a socket's first receive window
+constexpr Duration kHurryTime = 200ms;
 constexpr size_t kMaxDroppedRanges = 1024;
 
 }  // namespace
@@ -70,6 +72,8 @@ Result<> WriterSession::handle(const Put& put, Bytes& payload) {
   const auto slot = find_slot(put.slot);
   if (!slot) return failure("{}", slot.error());
   (*slot)->flowing_until = last_heard_ + kLongestStall;
+  bytes_since_tick_ += payload.size();
+  if (!put.live || bytes_since_tick_ > kMostBytesLeftWaiting) hurry_until_ = last_heard_ + kHurryTime;
   Entry entry{put.header, std::move(payload)};
   if (!entry.header.well_formed()) return failure("a frame's header is malformed");
   if (!entry.intact()) return failure("a frame's payload does not match its checksum");
@@ -131,13 +135,14 @@ void WriterSession::on_tick(MachineTime now) {
   const bool has_news = receipt_.received > confirmed_ || !receipt_.unsaved.empty() ||
                         receipt_.saving != wants_more() || receipt_.draining != store_.draining();
   if (has_news && now - last_receipt_ > kReceiptInterval) send_receipt();
+  bytes_since_tick_ = 0;
   link_.read_every(can_wait_for_commit(now) ? Store::kCommitInterval : 0ns);
 }
 
 // Frames usually arrive long before a live output asks for them. Reading them all at once, just before the commit,
 // costs much less than reading each as it comes.
 bool WriterSession::can_wait_for_commit(MachineTime now) const {
-  if (!from_agent_) return false;
+  if (!from_agent_ || now < hurry_until_) return false;
   bool flowing = false;
   for (const auto& [number, slot] : slots_) {
     if (slot.flowing_until < now) continue;

@@ -55,6 +55,8 @@ class WriterSession : public Session, private Store::Writer {
   Receipt receipt_;
   uint64_t confirmed_ = 0;
   uint64_t received_at_last_tick_ = 0;
+  size_t bytes_since_tick_ = 0;
+  MachineTime hurry_until_;
   MachineTime last_heard_;
   MachineTime last_receipt_;
   bool silent_ = false;

@@ -20,7 +20,9 @@ void round_trip(Input input) {
     const size_t direct = at % 2 == 0 ? std::min(space.size(), piece.size()) : 0;
     std::ranges::copy(piece.first(direct), space.begin());
     reader.payload_written(direct);
-    sound = reader.feed(piece.subspan(direct)).has_value();
+    const auto block = std::make_shared<std::byte[]>(piece.size());
+    std::ranges::copy(piece, block.get());
+    sound = reader.feed(ByteView(block.get(), piece.size()).subspan(direct), at % 3 == 0 ? nullptr : block).has_value();
     reader.deliver([&](Message& message) { queue.push(message.type, message.body, message.payload); });
   }
 
@@ -31,6 +33,7 @@ void round_trip(Input input) {
     const size_t size = std::min(first.iov_len, step);
     invariant(std::memcmp(first.iov_base, expected.data(), size) == 0);
     queue.consume(size);
+    if (expected.size() % 64 == 0) queue.copy_old_payloads();
     expected = expected.subspan(size);
   }
   invariant(queue.size() == 0);

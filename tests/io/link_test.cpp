@@ -108,6 +108,42 @@ TEST_P(LinkTest, APeerThatDoesNotReadShowsInQueuedBytes) {
   EXPECT_TRUE(run([&] { return server.message_count() == 100; }));
 }
 
+TEST_P(LinkTest, ALinkThatIsReadByTheClockCarriesEverythingAndEnds) {
+  const std::vector<size_t> sizes{100, 0, 16'000, 300'000, 300'000, 4'000'000, 1, 16'000};
+  Peer peer(*client, server.address);
+  ASSERT_TRUE(run([&] { return !server.peers.empty(); }));
+  Peer& accepted = server.peers.front();
+  accepted.link->read_every(5ms);
+  for (size_t index = 0; index < sizes.size(); ++index) {
+    peer.link->send(1, {}, noise(sizes[index], index));
+    ASSERT_TRUE(run([&] { return server.message_count() > index; }));
+  }
+  accepted.link->send(1, {}, noise(20'000'000, 1));
+  ASSERT_TRUE(run([&] { return !peer.received.empty(); }));
+  peer.link.reset();
+  EXPECT_TRUE(run([&] { return accepted.closed.has_value(); }));
+  for (size_t index = 0; index < sizes.size(); ++index) {
+    EXPECT_EQ(hash_of(accepted.received[index].payload.view()), hash_of(noise(sizes[index], index).view()));
+  }
+}
+
+TEST_P(LinkTest, APeerThatDoesNotReadPinsNoSharedBuffer) {
+  Peer peer(*client, server.address);
+  ASSERT_TRUE(run([&] { return !server.peers.empty(); }));
+  Link& link = *server.peers.front().link;
+  link.read_every(5ms);
+  for (size_t count = 1; count <= 2; ++count) {
+    peer.link->send(1, {}, {});
+    ASSERT_TRUE(run([&] { return server.message_count() == count; }));
+  }
+  const auto block = std::make_shared<std::string>("one frame of many");
+  link.send(1, {}, noise(kMaxFrameBytes, 1));
+  link.send(1, {}, Bytes(block, bytes_of(*block).first(9)));
+  EXPECT_TRUE(run_until({node.get()}, [&] { return block.use_count() == 1; }));
+  ASSERT_TRUE(run([&] { return peer.received.size() == 2; }));
+  EXPECT_EQ(text_of(peer.received[1].payload.view()), "one frame");
+}
+
 TEST_P(LinkTest, FindsAHostByName) {
   Peer peer(*client, {"localhost", server.address.port});
   peer.link->send(1, {}, {});
