@@ -6,6 +6,7 @@ namespace framealign {
 namespace {
 
 constexpr size_t kSources = 2;
+constexpr size_t kMostCalls = 8;
 constexpr Duration kDownLimit = 1s;
 constexpr Duration kStaleLimit = 4s;  // the node may be cut off from the conductor
 
@@ -48,7 +49,14 @@ void ViewFollower::maintain(MachineTime now) {
     if (!source->up()) return now - source->changed_at() > kDownLimit;
     return now - source->last_current > kStaleLimit && !std::exchange(dropped_a_stale_one, true);
   });
-  while (sources_.size() < kSources) {
+  // Until some node answers, it calls more of them each time, and then hangs up on those that it does not need.
+  const bool unanswered = std::ranges::none_of(sources_, &Source::up);
+  const size_t wanted = unanswered ? std::min(sources_.size() + kSources, kMostCalls) : kSources;
+  if (sources_.size() > wanted) {
+    std::ranges::stable_partition(sources_, &Source::up);
+    sources_.resize(wanted);
+  }
+  while (sources_.size() < wanted) {
     auto source = try_another();
     if (!source) break;
     sources_.push_back(std::move(source));
