@@ -18,10 +18,9 @@ Repair::Repair(Host& host, Store& store, const View& view, std::string name)
       store_(store),
       view_(view),
       hello_{.purpose = Purpose::repair, .name = std::move(name), .instance = host.random()},
+      links_([this](const Address& address) { return std::make_unique<RepairLink>(host_, store_, address, hello_); }),
       rounds_(host, kRoundInterval, [this] { round(); }),
-      upkeep_(host, kUpkeepInterval, [this] {
-        for (auto& [peer, link] : links_) link.maintain(host_.now());
-      }) {}
+      upkeep_(host, kUpkeepInterval, [this] { links_.maintain(host_.now()); }) {}
 
 void Repair::begin_leaving() {
   leaving_ = true;
@@ -31,22 +30,17 @@ void Repair::begin_leaving() {
 std::vector<Repair::Peer> Repair::peers_for(const StoredCamera& camera) {
   std::vector<Peer> peers;
   for (const Member* member : candidates_for(view_, camera.name)) {
-    if (member->name == hello_.name) continue;
-    RepairLink& link = links_.try_emplace(member->name, host_, store_, member->address, hello_).first->second;
-    link.move_to(member->address);
-    peers.push_back({member, &link});
+    if (member->name != hello_.name) peers.push_back({member, &links_.to(*member)});
   }
   return peers;
 }
 
 void Repair::round() {
-  std::erase_if(links_, [&](const auto& item) {
-    return std::ranges::find(view_.members, item.first, &Member::name) == view_.members.end();
-  });
+  links_.follow(view_);
   ClusterTime horizon = store_.ring().horizon();
-  for (auto& [name, link] : links_) {
-    link.clear_jobs();
-    if (link.answering(host_.now())) horizon = std::max(horizon, link.horizon());
+  for (const auto& [name, link] : links_) {
+    link->clear_jobs();
+    if (link->answering(host_.now())) horizon = std::max(horizon, link->horizon());
   }
 
   std::map<std::string, std::vector<std::string>> surveys;
@@ -58,9 +52,9 @@ void Repair::round() {
     const auto lacking = plan(camera, settled_entries(camera, horizon), peers);
     short_of_copies_ = lacking && short_of_copies_ ? std::optional(*short_of_copies_ + *lacking) : std::nullopt;
   }
-  for (auto& [name, link] : links_) {
-    link.survey(std::move(surveys[name]));
-    link.send_more();
+  for (const auto& [name, link] : links_) {
+    link->survey(std::move(surveys[name]));
+    link->send_more();
   }
 }
 

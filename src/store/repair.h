@@ -4,8 +4,8 @@
 #include <map>
 #include <string>
 
+#include "cluster/member_links.h"
 #include "store/repair_link.h"
-#include "wire/view.h"
 
 namespace framealign {
 
@@ -35,7 +35,7 @@ class Repair {
   Hello hello_;
   bool leaving_ = false;
   std::optional<uint64_t> short_of_copies_;
-  std::map<std::string, RepairLink> links_;
+  MemberLinks<RepairLink> links_;
   std::map<uint32_t, std::deque<RangeSet>> saved_in_past_rounds_;
   Ticker rounds_;
   Ticker upkeep_;
