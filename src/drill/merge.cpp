@@ -82,7 +82,7 @@ class Playback {
       const bool has_clients = !tape.opening().machines.empty() || !tape.opening().outputs.empty();
       if (has_clients && !closed_.contains(&tape)) audit_.fail(fmt::format("{} is cut short", tape.path().string()));
     }
-    return MergedVerdict{audit_.finish(now_, processes_), reference_};
+    return MergedVerdict{audit_.finish(now_, processes_), reference_, bare_timer_late_};
   }
 
  private:
@@ -123,6 +123,7 @@ class Playback {
     reference_ = {std::max(reference_.median, entry.reference.median),
                   std::max(reference_.worst, entry.reference.worst),
                   std::max(reference_.silent_seconds, entry.reference.silent_seconds)};
+    bare_timer_late_ = std::max(bare_timer_late_, Duration(static_cast<int64_t>(entry.bare_timer_late_ns.value)));
     return {};
   }
 
@@ -136,6 +137,7 @@ class Playback {
   std::set<const TapeReader*> closed_;
   std::vector<ProcessUse> processes_;
   ReferenceError reference_;
+  Duration bare_timer_late_{};
 };
 
 }  // namespace
@@ -145,8 +147,9 @@ std::string MergedVerdict::text() const {
       reference.silent_seconds > 0 ? fmt::format(", and unknown for {} s", reference.silent_seconds) : "";
   return fmt::format(
       "{}\nEach machine's true time was within {:.2f} ms of the reference ({:.2f} ms in its median second){}.\n"
-      "Two machines may differ by twice that. No limit was eased for it.",
-      verdict.text(), to_ms(reference.worst), to_ms(reference.median), silence);
+      "Two machines may differ by twice that. No limit was eased for it.\n"
+      "A bare timer beside the outputs woke up to {:.1f} ms late.",
+      verdict.text(), to_ms(reference.worst), to_ms(reference.median), silence, to_ms(bare_timer_late));
 }
 
 std::string MergedVerdict::json() const {
@@ -154,6 +157,7 @@ std::string MergedVerdict::json() const {
   object["reference_error"] = {{"worst_ms", to_ms(reference.worst)},
                                {"median_ms", to_ms(reference.median)},
                                {"silent_s", reference.silent_seconds}};
+  object["bare_timer_late_ms"] = to_ms(bare_timer_late);
   return object.dump();
 }
 

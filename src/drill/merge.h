@@ -16,8 +16,9 @@ struct MergeOptions {
 };
 
 struct MergedVerdict {
-  Verdict verdict;           // judged as if the reference had no error
-  ReferenceError reference;  // the worst of any one machine
+  Verdict verdict;             // judged as if the reference had no error
+  ReferenceError reference;    // the worst of any one machine
+  Duration bare_timer_late{};  // the worst of any machine with outputs
 
   std::string text() const;
   std::string json() const;

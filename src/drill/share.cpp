@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "drill/bare_timer.h"
 #include "drill/needs.h"
 #include "drill/tape.h"
 #include "drill/venue.h"
@@ -32,6 +33,7 @@ class TapeAudit : public Audit {
       if (runs_here(plan, options, {TargetKind::output, output.index})) opening.outputs.push_back(output.index);
     }
     write(opening);
+    if (!opening.outputs.empty()) bare_timer_.emplace(board, options.capture_start, capture_end() + kMaxLiveAge);
   }
 
   void take(CaptureBatch batch) override {
@@ -78,6 +80,7 @@ class TapeAudit : public Audit {
     for (ProcessUse& use : processes) closing.processes.push_back({std::move(use)});
     if (reference_ != nullptr)
       closing.reference = reference_->error_between(options_.capture_start, capture_end() + kMaxLiveAge);
+    if (bare_timer_) closing.bare_timer_late_ns.value = static_cast<uint64_t>(bare_timer_->worst_lateness().count());
     write(closing);
     advance(now);
     if (!written_) failures_.push_back(written_.error());
@@ -96,6 +99,7 @@ class TapeAudit : public Audit {
   TapeWriter& tape_;
   const Board& board_;
   const ReferenceFollower* reference_;
+  std::optional<BareTimer> bare_timer_;
   std::map<uint32_t, std::vector<std::byte>> cursors_;
   std::vector<std::string> failures_;
   Result<> written_;

@@ -43,7 +43,8 @@ struct TapeClosing {
   };
   std::vector<Use> processes;
   ReferenceError reference;
-  FRAMEALIGN_FIELDS(processes, reference)
+  wire::Appended bare_timer_late_ns;
+  FRAMEALIGN_FIELDS(processes, reference, bare_timer_late_ns)
 };
 
 class TapeWriter {

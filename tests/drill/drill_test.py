@@ -151,6 +151,7 @@ class Drill(unittest.TestCase):
 
         verdict = self.verdict_of(self.start("drill-merge", *files, "--faults", faults, "--json"))
         self.assertGreater(verdict["reference_error"]["worst_ms"], 0)
+        self.assertGreater(verdict["bare_timer_late_ms"], 0)
         self.assertEqual(self.start("drill-merge", *files[:-1]).wait(PATIENCE_S), 2)
 
 
