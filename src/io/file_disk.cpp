@@ -133,11 +133,13 @@ class ExtentReader {
   uint64_t staged_end_ = 0;
 };
 
-Result<uint64_t> reserve(int file, const std::filesystem::path& path, uint64_t wanted) {
+// Where a file system cannot reserve space, the C library rewrites a byte of each block. So `from` must be past all
+// that is in use.
+Result<uint64_t> reserve(int file, const std::filesystem::path& path, uint64_t from, uint64_t wanted) {
   const off_t old_size = lseek(file, 0, SEEK_END);
   if (old_size < 0) return failure("cannot measure {}: {}", path.string(), errno_text());
   const uint64_t size = block_floor(std::max(wanted, static_cast<uint64_t>(old_size)));
-  if (const int error = posix_fallocate(file, 0, static_cast<off_t>(size)); error != 0) {
+  if (const int error = posix_fallocate(file, static_cast<off_t>(from), static_cast<off_t>(size - from)); error != 0) {
     std::ignore = ftruncate(file, old_size);  // gives back only what the attempt took
     return failure("cannot reserve {} MiB for {}: {}", size >> 20, path.string(),
                    std::generic_category().message(error));
@@ -175,10 +177,10 @@ class FileDisk final : public Disk {
       size_ = reserved.value_or(size_);
       growing_ = false;
     };
-    run<Result<uint64_t>>(readers_, done, [this, wanted] {
-      // Where a file system cannot reserve space, the C library writes single bytes, which direct I/O would refuse.
+    run<Result<uint64_t>>(readers_, done, [this, from = size_, wanted] {
+      // Direct I/O would refuse those single bytes.
       const Descriptor buffered(open(fmt::format("/proc/self/fd/{}", file_.get()).c_str(), O_RDWR | O_CLOEXEC));
-      return reserve(buffered.get(), path_, wanted);
+      return reserve(buffered.get(), path_, from, wanted);
     });
   }
 
@@ -232,7 +234,7 @@ Result<std::unique_ptr<Disk>> open_file_disk(Loop& loop, const std::filesystem::
   Descriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!file) return failure("cannot open {}: {}", path.string(), errno_text());
   if (flock(file.get(), LOCK_EX | LOCK_NB) != 0) return failure("{} is in use by another process", path.string());
-  const Result<uint64_t> reserved = reserve(file.get(), path, size.at_first);
+  const Result<uint64_t> reserved = reserve(file.get(), path, 0, size.at_first);
   if (!reserved) return tl::unexpected(reserved.error());
   if (fcntl(file.get(), F_SETFL, O_DIRECT) != 0) {
     loop.log(Severity::info, fmt::format("{} cannot bypass the page cache, which costs some CPU", path.string()));

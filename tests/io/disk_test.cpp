@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include "io/harness.h"
 
@@ -73,6 +74,18 @@ TEST_F(DiskTest, GrowsOnlyAsFarAsItMayAndKeepsWhatItHolds) {
   disk = must(host->open_disk(folder / "ring", {kSize, UINT64_MAX, 3}));
   EXPECT_THAT(read({{0, 5}, {kSize, 5}}), ::testing::ElementsAre("early", "later"));
   EXPECT_LT(disk->size_limit(), 2 * kSize + std::filesystem::space(folder / "ring").capacity / 3);
+}
+
+TEST_F(DiskTest, GrowingDoesNotTouchThePartThatIsInUse) {
+  disk.reset();
+  disk = must(host->open_disk(folder / "ring", {kSize, 2 * kSize}));
+  std::filesystem::resize_file(folder / "ring", 0);  // a hole, which reserving it again would fill
+  std::filesystem::resize_file(folder / "ring", kSize);
+  disk->grow_by(kSize);
+  ASSERT_TRUE(run_until({host.get()}, [&] { return disk->size() == 2 * kSize; }));
+  struct stat file{};
+  ASSERT_EQ(stat((folder / "ring").c_str(), &file), 0);
+  EXPECT_LT(file.st_blocks * S_BLKSIZE, kSize * 3 / 2);
 }
 
 TEST_F(DiskTest, DestroyingItCancelsCallbacks) {
