@@ -16,6 +16,7 @@ struct Held {
   const Entry* in_memory = nullptr;
   uint32_t payload_bytes = 0;
   bool key = false;
+  bool recovered = false;  // its copy on disk is from before this process, and may be torn
 
   bool saved() const { return offset != kUnsaved; }
 };

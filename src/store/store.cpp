@@ -24,6 +24,7 @@ Held describe(const Entry& entry) {
 void forget_copy(StoredCamera& camera, Position position, Held& held) {
   if (const auto spare = camera.spare_copies.extract(position)) {
     held.offset = spare.mapped();
+    held.recovered = true;
     return;
   }
   camera.saved.remove(Range::of(position));
@@ -96,8 +97,7 @@ void Store::put(StoredCamera& camera, Entry entry, bool live, uint64_t writer, u
   const MachineTime now = host_.now();
   const Held* held = camera.index.find(position);
   const bool is_new = held == nullptr;
-  // A copy that is only on disk may be torn, so it is written again.
-  if (!is_new && held->in_memory != nullptr && held->saved()) {
+  if (!is_new && held->saved() && !held->recovered) {
     tell_writer(writer, slot, position, true);
   } else if (ring_.has_room_for(entry)) {
     ring_.append({&camera.name, camera.id, entry, writer, slot, now});
@@ -185,7 +185,7 @@ uint32_t Store::on_found(const RecordSummary& record, uint64_t offset) {
   StoredCamera& camera = known != nullptr ? *known : add_camera(record.camera);
   camera.written = true;
   if (camera.index.find(record.position) == nullptr) {
-    camera.index.insert(record.position, {record.bundle_time, offset, nullptr, record.payload_bytes, record.key});
+    camera.index.insert(record.position, {record.bundle_time, offset, nullptr, record.payload_bytes, record.key, true});
     camera.saved.add(Range::of(record.position));
     camera.announce(record.position, record.bundle_time);
   } else {
@@ -211,6 +211,7 @@ void Store::on_committed(std::span<const Ring::Write> writes, const Result<>& re
     const bool was_evicted = held == nullptr;
     if (was_evicted) held = &camera.index.insert(position, describe(write.entry));
     held->offset = write.offset;
+    held->recovered = false;
     held->payload_bytes = static_cast<uint32_t>(write.entry.payload.size());
     if (was_evicted) camera.announce(position, held->time);
   }

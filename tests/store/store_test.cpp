@@ -159,6 +159,22 @@ TEST_F(StoreTest, ADamagedRecordDoesNotHideItsRepairedCopyAfterARestart) {
   EXPECT_EQ(camera_->saved.size(), 200);
 }
 
+TEST_F(StoreTest, WritesAFrameAgainOnlyIfItsCopyIsFromBeforeARestart) {
+  const auto bytes_written_for_frame_zero = [&] {
+    const uint64_t before = store_->ring().written();
+    confirmed_.clear();
+    next_index_ = 0;
+    put(1);
+    world_.run_for(5s);
+    EXPECT_EQ(confirmed_.size(), 1);
+    return store_->ring().written() - before;
+  };
+  EXPECT_GT(bytes_written_for_frame_zero(), 0);
+  EXPECT_EQ(bytes_written_for_frame_zero(), 0);
+  restart();
+  EXPECT_GT(bytes_written_for_frame_zero(), 0);
+}
+
 TEST_F(StoreTest, AFullDiskConfirmsNothingButStillOffersTheFrames) {
   drive_.full = true;
   put(10);
