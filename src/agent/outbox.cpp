@@ -90,7 +90,8 @@ bool Outbox::send_missing_copies(Waiting& waiting, MachineTime now) {
   for (StoreLink* store : stores_) {
     const auto enough = static_cast<ptrdiff_t>(kCopies);
     if (std::ranges::count_if(waiting.copies, counts) >= enough) break;
-    if (store->health() != StoreHealth::good && (!live || std::ranges::count_if(waiting.copies, serves) >= enough))
+    if (store->health() != StoreHealth::good &&
+        (live ? std::ranges::count_if(waiting.copies, serves) >= enough : !store->saves_as_it_drains()))
       break;
     if (worth_sending(waiting, *store)) send_to(*store);
   }

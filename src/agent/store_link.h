@@ -30,6 +30,7 @@ class StoreLink : public WriterLink {
   // Returns whether its health changed.
   bool assess(MachineTime now, Duration quickest_lag);
   StoreHealth health() const { return health_; }
+  bool saves_as_it_drains() const { return health_ == StoreHealth::live_only && draining() && saving(); }
   bool answers() const { return health_ < StoreHealth::stalled; }
   const std::string& store_problem() const { return store_problem_; }
 

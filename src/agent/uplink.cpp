@@ -126,8 +126,12 @@ bool Uplink::assess_stores(MachineTime now) {
   Duration quickest = kNoLag;
   bool changed = false;
   stores_.maintain(now);
+  // An idle link is quick even while our own uplink is full, so it is no measure for the others.
+  const bool busy = std::ranges::count_if(stores_, [&](const auto& item) {
+                      return item.second->up() && item.second->carries_frames(now);
+                    }) > 1;
   for (const auto& [name, store] : stores_) {
-    if (store->up()) quickest = std::min(quickest, store->lag(now));
+    if (store->up() && (store->carries_frames(now) || !busy)) quickest = std::min(quickest, store->lag(now));
     // One that never came up makes room for the next in the ranking.
     changed |= store->connection() == 0 && now - store->changed_at() < 1s + 2 * kIdleTick;
   }

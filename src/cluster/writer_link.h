@@ -16,10 +16,12 @@ class WriterLink : public NodeLink {
   }
   void put(uint32_t slot, const Entry& entry, bool live, MachineTime now) {
     send(Put{slot, live, entry.header}, entry.payload);
+    last_put_ = now;
     note_sent(now);
   }
 
   Duration lag(MachineTime now) const { return lag_.current(now); }
+  bool carries_frames(MachineTime now) const { return last_put_ && now - *last_put_ < 1s; }
   bool saving() const { return saving_; }
   bool draining() const { return draining_; }
 
@@ -43,6 +45,7 @@ class WriterLink : public NodeLink {
   }
 
   Lag lag_;
+  std::optional<MachineTime> last_put_;
   uint64_t noted_ = 0;
   bool saving_ = true;
   bool draining_ = false;
