@@ -78,9 +78,15 @@ Patience::Outcome Patience::review(Track& track, Supply& supply, const Moment& m
     if (outlook.release || on_offer) stuck_at_.reset();
     return Outcome::waiting;
   }
+  // Asking again about each of many small holes would be slower than the rings come round.
+  if (outlook.hole && outlook.hole->due <= forfeit_through_) {
+    track.give_up_before(outlook.hole->resume, GapReason::late);
+    return Outcome::gave_up;
+  }
   if (stuck_at_ != outlook.stop.next()) {
     stuck_at_ = outlook.stop.next();
     stuck_since_ = moment.now;
+    asked_when_stuck_ = moment.asked_until;
     age_when_stuck_ = moment.cluster_now - last_time_of(track);
     questions_.clear();
     abandoned_ = false;
@@ -128,14 +134,18 @@ Patience::Outcome Patience::judge_loss(Track& track, const Supply& supply, const
     const Duration wait = !hole && supply.agent() == AgentState::alive ? kQuietWait : kWidenAfter;
     return hopeless || answers.quiet_for > wait ? Outcome::ask_everyone : Outcome::waiting;
   }
-  if (overflowed || expired || never_coming || (hole && out_of_patience)) {
+  const ClusterTime too_old = moment.cluster_now - moment.limit;
+  if (overflowed || expired || never_coming || (hole && out_of_patience && hole->due < too_old)) {
     track.give_up_before(hole->resume, expired ? GapReason::expired : GapReason::lost);
-  } else if (out_of_patience) {
+  } else if (out_of_patience && !hole) {
     abandoned_ = true;
   } else if (history_runs_out && hole && hole->due <= answers.at_risk) {
     track.give_up_before(hole->resume, GapReason::late);  // and no further: the stores have what follows
+    forfeit_through_ = std::min(answers.at_risk, asked_when_stuck_);
   } else if (history_runs_out) {
     track.give_up_through(answers.at_risk);
+  } else if (out_of_patience) {
+    track.give_up_through(too_old);  // the hole's later frames have not been waited for
   } else {
     return Outcome::waiting;
   }

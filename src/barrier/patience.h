@@ -42,6 +42,8 @@ class Patience {
 
   std::optional<Position> stuck_at_;
   MachineTime stuck_since_;
+  ClusterTime asked_when_stuck_{};
+  ClusterTime forfeit_through_{};  // the stores have told all that they had up to here, and it cannot be waited for
   Duration age_when_stuck_{};
   std::optional<uint64_t> deliveries_;
   MachineTime last_news_;
