@@ -9,6 +9,8 @@ namespace framealign {
 namespace {
 
 constexpr int kRateTolerance = 1000;  // a camera may run fast against cluster time, by less than one part in this
+// Groups can be one and a half periods apart, so the last one before a missing frame may have to bear its mark.
+constexpr Duration kEarliestMark = 25ms;
 constexpr size_t kRememberedRuns = 16;
 constexpr size_t kMaxRunsAhead = 1024;
 
@@ -48,8 +50,9 @@ bool Track::seal(Group& group, RunId newest_run, bool blind) {
 
   if (!subscribed() || !state_.announced || group.frames.size() > frames_before) return false;
   const Progress& progress = state_.progress;
+  const Duration period = progress.rate.period();
   // Behind a hole that will never be filled, as after an agent's restart, the camera has nothing to be late with.
-  const bool behind = progress.last_time + progress.rate.period() * 3 / 4 <= instant &&
+  const bool behind = progress.last_time + period - std::min(period / 2, kEarliestMark) <= instant &&
                       progress.next() >= given_up_before_ && !knows_next_frame(newest_run);
   // A frame can miss its instant and still arrive before the next group. That group must then bear the mark.
   const bool unmarked = marked_late_at_ < latest_missed_;
@@ -177,7 +180,7 @@ void Track::name_hole(const Progress& progress, const Hole& hole, Group& group) 
   // We have not seen these frames' instants, so the camera's rate tells which of them the subscription covers.
   uint64_t first = same_run ? progress.seq : 0;
   uint64_t end = hole.resume.index;
-  if (progress.last_time < window->from)
+  if (progress.last_time < window->from && !may_be_subscribed_in(hole.era))
     first = std::max(first, end - std::min(end, most_frames_in(hole.reach - window->from, hole.rate)));
   if (const ClusterTime to = state_.windows.back().to; same_run && to < hole.reach) {
     // After passing a hole to reach this bundle, `last_time` is its first frame's own.
