@@ -139,7 +139,8 @@ void Ledger::check_saved(const Fact& fact) {
   const bool repeats = std::exchange(last_was_unsaved_, false);
   if (fact.saved || info_.slow_link || agent_died_soon_after(fact)) return;
   const Faults& faults = findings_.faults;
-  const Span saving{fact.handed, fact.handed + kTimeToSave + info_.transit};
+  // The frames of a burst are recorded a nanosecond apart, so just after their stall.
+  const Span saving{fact.handed - 1ms, fact.handed + kTimeToSave + info_.transit};
   const bool held_up = machine_.outages.overlaps(saving) || faults.cluster().cannot_save.overlaps(saving) ||
                        faults.camera(camera_).stalls.overlaps(saving) ||
                        faults.camera(camera_).silences.overlaps(saving);
