@@ -33,6 +33,7 @@ bool Track::seal(Group& group, RunId newest_run, bool blind) {
     }
   }
   for (const RunId run : std::exchange(state_.strays, {})) add_gap(group, run, 0, Gap::kToEndOfRun, GapReason::late);
+  latest_missed_ = {};
   if (state_.drop_wanted) {
     account_through(instant - 1ns, group);
     // Inside a bundle, frames already released still need their references.
@@ -44,7 +45,6 @@ bool Track::seal(Group& group, RunId newest_run, bool blind) {
     }
   }
   const size_t frames_before = group.frames.size();
-  latest_missed_ = {};
   account_through(instant, group);
   retire_windows(instant, newest_run, blind);
 
