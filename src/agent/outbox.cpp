@@ -63,6 +63,11 @@ Outbox::Copy* Outbox::copy_at(Waiting& waiting, const StoreLink& store) {
   return found == waiting.copies.end() ? nullptr : found;
 }
 
+bool Outbox::Copy::counts(bool live) const {
+  if (!valid() || refused) return false;
+  return saved ? !live || store->answers() : store->health() == StoreHealth::good;
+}
+
 bool Outbox::worth_sending(Waiting& waiting, const StoreLink& store) {
   const Copy* copy = copy_at(waiting, store);
   return copy == nullptr || (copy->refused && store.health() == StoreHealth::good);
@@ -73,10 +78,7 @@ bool Outbox::send_missing_copies(Waiting& waiting, MachineTime now) {
   auto serves = [&](const Copy& copy) { return copy.valid() && copy.store->answers(); };
   // The stores repair a saved frame's lost copy. Resending would flood the survivors just as outputs turn to them.
   if (waiting.acknowledged && (!live || std::ranges::any_of(waiting.copies, serves))) return false;
-  auto counts = [&](const Copy& copy) {
-    if (!copy.valid() || copy.refused) return false;
-    return copy.saved ? !live || copy.store->answers() : copy.store->health() == StoreHealth::good;
-  };
+  auto counts = [&](const Copy& copy) { return copy.counts(live); };
   bool sent = false;
   auto send_to = [&](StoreLink& store) {
     // Take the place of the copy that is worth least.
@@ -87,12 +89,13 @@ bool Outbox::send_missing_copies(Waiting& waiting, MachineTime now) {
     pacer_.spend(waiting.entry.payload.size());
     sent = true;
   };
+  const auto enough = static_cast<ptrdiff_t>(kCopies);
+  auto better_than_none = [&](const StoreLink& store) {
+    return live ? std::ranges::count_if(waiting.copies, serves) < enough : store.saves_as_it_drains();
+  };
   for (StoreLink* store : stores_) {
-    const auto enough = static_cast<ptrdiff_t>(kCopies);
     if (std::ranges::count_if(waiting.copies, counts) >= enough) break;
-    if (store->health() != StoreHealth::good &&
-        (live ? std::ranges::count_if(waiting.copies, serves) >= enough : !store->saves_as_it_drains()))
-      break;
+    if (store->health() != StoreHealth::good && !better_than_none(*store)) break;
     if (worth_sending(waiting, *store)) send_to(*store);
   }
   // Bad disks can push copies so far down the ranking that no output is looking there.

@@ -42,6 +42,7 @@ class Outbox {
     bool refused = false;  // the store will not save it, but still offers it to live outputs
     // After a reconnection the store may have lost its disk, so an older copy does not count.
     bool valid() const { return store != nullptr && store->up() && store->connection() == connection; }
+    bool counts(bool live) const;  // toward the two that a frame needs
   };
   struct Waiting {
     Entry entry;

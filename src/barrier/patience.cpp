@@ -108,6 +108,13 @@ Patience::Outcome Patience::review(Track& track, Supply& supply, const Moment& m
   return judge_loss(track, supply, answers, moment);
 }
 
+void Patience::forfeit_through(ClusterTime time, Track& track) {
+  const std::optional<Track::Hole> hole = track.outlook().hole;
+  if (!hole || hole->due > time) return track.give_up_through(time);
+  track.give_up_before(hole->resume, GapReason::late);  // and no further: the stores have what follows
+  forfeit_through_ = std::min(time, asked_when_stuck_);
+}
+
 Patience::Outcome Patience::judge_loss(Track& track, const Supply& supply, const Answers& answers,
                                        const Moment& moment) {
   const Track::Outlook outlook = track.outlook();
@@ -139,11 +146,8 @@ Patience::Outcome Patience::judge_loss(Track& track, const Supply& supply, const
     track.give_up_before(hole->resume, expired ? GapReason::expired : GapReason::lost);
   } else if (out_of_patience && !hole) {
     abandoned_ = true;
-  } else if (history_runs_out && hole && hole->due <= answers.at_risk) {
-    track.give_up_before(hole->resume, GapReason::late);  // and no further: the stores have what follows
-    forfeit_through_ = std::min(answers.at_risk, asked_when_stuck_);
   } else if (history_runs_out) {
-    track.give_up_through(answers.at_risk);
+    forfeit_through(answers.at_risk, track);
   } else if (out_of_patience) {
     track.give_up_through(too_old);  // the hole's later frames have not been waited for
   } else {

@@ -38,6 +38,7 @@ class Patience {
   };
 
   Answers collect_answers(const Supply& supply, MachineTime now);
+  void forfeit_through(ClusterTime time, Track& track);
   Outcome judge_loss(Track& track, const Supply& supply, const Answers& answers, const Moment& moment);
 
   std::optional<Position> stuck_at_;
