@@ -32,13 +32,17 @@ inline Descriptor new_socket(int type) {
   return Descriptor(handle);
 }
 
+// For TCP and UDP. It is below the ports that the kernel hands out, so no other test's client takes it meanwhile.
 inline Address free_address() {
-  const Descriptor probe = new_socket(SOCK_STREAM);
-  sockaddr_in address = loopback_at(0);
-  socklen_t size = sizeof address;
-  auto* generic = reinterpret_cast<sockaddr*>(&address);
-  invariant(bind(probe.get(), generic, size) == 0 && getsockname(probe.get(), generic, &size) == 0);
-  return {"127.0.0.1", ntohs(address.sin_port)};
+  std::random_device random;
+  while (true) {
+    const uint16_t port = std::uniform_int_distribution<uint16_t>(10000, 32000)(random);
+    const sockaddr_in address = loopback_at(port);
+    const auto is_free = [&](int type) {
+      return bind(new_socket(type).get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+    };
+    if (is_free(SOCK_STREAM) && is_free(SOCK_DGRAM)) return {"127.0.0.1", port};
+  }
 }
 
 // A blocking socket that bypasses the driver.
