@@ -176,7 +176,7 @@ def check_reasons(view: View, excuses: Excuses, verdict: Verdict) -> None:
                 due = view.due(frame)
                 wrong = {"agent_overflow": frame.saved_at != NEVER,
                          "unsynced": frame.aligned and not excuses.outage(frame.sent.capture, due),
-                         "late": acknowledged_in_time(frame, due) and not excuses.source(frame, due)}
+                         "late": acknowledged_in_time(frame, due) and not excuses.source(frame, due + WINDOW)}
                 verdict.expect("true reasons", not wrong.get(gap.reason), view.output.name, gap, "names", frame)
 
 

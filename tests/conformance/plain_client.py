@@ -42,7 +42,7 @@ class PlainClient:
         self._handed_cursor = b""
         self._last_link: WatchLink | None = None
         self._accepted_at = now()
-        self._why = "start"
+        self._why = "start"  # What set off the move that is under way.
         self._moved_for_blindness = False
         self._first_watch_at = NEVER
         self._trickle, self._trickled_at = TRICKLE, 0
@@ -53,7 +53,7 @@ class PlainClient:
             try:
                 self._turn()
             except OSError as error:
-                self._why = str(error)
+                self._why = self._why or str(error)
                 self._links.clear()
                 if isinstance(error, ConnectionRefusedError):
                     time.sleep(PAUSE_AFTER_REFUSAL / SECOND)
@@ -136,7 +136,7 @@ class PlainClient:
                 else:
                     self._accept(link, answer)
         except OSError as error:
-            self._why = str(error)
+            self._why = self._why or str(error)
             self._links = [other for other in self._links if other is not link]
 
     def _accept(self, link: WatchLink, sealed: Sealed) -> None:
@@ -152,7 +152,7 @@ class PlainClient:
             self._rows.write(Moved(self._accepted_at, now(), link.node, self._why))
             self._nodes.remove(link.node)
             self._nodes.append(link.node)
-        self._last_link, self._accepted_at = link, now()
+        self._last_link, self._accepted_at, self._why = link, now(), ""
         self._held.append(sealed)
         link.ready()
         self._hand_over()
