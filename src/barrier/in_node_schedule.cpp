@@ -21,6 +21,7 @@ constexpr Duration kFirstReach = 20ms;
 constexpr int kReachGrowth = 2;
 constexpr Duration kCreditStep = 10ms;
 constexpr Duration kResumingTime = kLead / kReachGrowth;
+constexpr Duration kTrunkAnswerTime = 45ms;  // to wait longer for some cameras would cost all of them
 constexpr Duration kMostOverdue = 60ms;
 constexpr Duration kWayToClient = 30ms;
 
@@ -28,7 +29,10 @@ constexpr Duration kWayToClient = 30ms;
 class InNodeSchedule final : public Schedule {
  public:
   InNodeSchedule(const Parts& parts, const Neighbours& neighbours)
-      : parts_(parts), neighbours_(neighbours), live_(live(parts)), resuming_(!parts.options.cursor.empty()) {
+      : parts_(parts),
+        neighbours_(neighbours),
+        resuming_(!parts.options.cursor.empty()),
+        live_(resuming_ ? live(parts, kTrunkAnswerTime) : live(parts)) {
     parts.feeds.prefer_nearest([&neighbours](const Member& member) { return neighbours.distance_to(member); });
   }
 
@@ -141,8 +145,8 @@ class InNodeSchedule final : public Schedule {
 
   Parts parts_;
   const Neighbours& neighbours_;
-  std::unique_ptr<Schedule> live_;
   bool resuming_;
+  std::unique_ptr<Schedule> live_;
   std::optional<MachineTime> began_;
   ClusterTime asked_until_{};
   ClusterTime answered_until_{};

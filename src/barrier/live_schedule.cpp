@@ -10,7 +10,6 @@ namespace {
 constexpr Duration kJoinTime = 150ms;        // for a new camera's first frames to get here
 constexpr Duration kAutoListenTime = 400ms;  // before the first group, to learn how old the cameras' frames are
 constexpr Duration kSweepSlack = 50ms;
-constexpr Duration kConnectingTime = 400ms;
 constexpr Duration kFirstFetchTime = 25ms;
 constexpr Duration kConnectingPoll = 1ms;
 constexpr size_t kFetchLimit = 4096;
@@ -18,7 +17,8 @@ constexpr size_t kFetchLimit = 4096;
 // Seals each instant at its due time, whatever has arrived.
 class LiveSchedule final : public Schedule {
  public:
-  explicit LiveSchedule(const Parts& parts) : parts_(parts), target_delay_(parts.delay) {}
+  LiveSchedule(const Parts& parts, Duration connecting_time)
+      : parts_(parts), connecting_time_(connecting_time), target_delay_(parts.delay) {}
 
   ClusterTime start_for_camera(const Now& now, bool first) override {
     const bool listen_first = first && parts_.options.auto_delay;
@@ -85,7 +85,7 @@ class LiveSchedule final : public Schedule {
   // An output that resumes from a cursor has overdue groups at once. Sealing them before their frames could get here
   // would cost every camera its GOP.
   bool still_connecting(MachineTime now) {
-    if (!connecting_until_) connecting_until_ = now + kConnectingTime;
+    if (!connecting_until_) connecting_until_ = now + connecting_time_;
     const std::vector<Feed*>& feeds = parts_.feeds.active();
     if (now < *connecting_until_ &&
         std::ranges::all_of(feeds, [](Feed* feed) { return feed->supply.heard_enough(); })) {
@@ -177,6 +177,7 @@ class LiveSchedule final : public Schedule {
   }
 
   Parts parts_;
+  Duration connecting_time_;
   Duration target_delay_;
   std::optional<Now> sealing_time_;
   std::optional<MachineTime> listening_until_;
@@ -187,6 +188,8 @@ class LiveSchedule final : public Schedule {
 
 }  // namespace
 
-std::unique_ptr<Schedule> Schedule::live(const Parts& parts) { return std::make_unique<LiveSchedule>(parts); }
+std::unique_ptr<Schedule> Schedule::live(const Parts& parts, Duration connecting_time) {
+  return std::make_unique<LiveSchedule>(parts, connecting_time);
+}
 
 }  // namespace framealign

@@ -51,6 +51,14 @@ Result<> PlainLink::take(const GroupFrame& frame, Bytes& payload) {
   return {};
 }
 
+// A Ready that was slow to arrive would make its group look old. The seal before it then gives the better bound.
+void PlainLink::note_when_sent(const GroupSeal& seal) {
+  constexpr int kMostDrift = 1000;  // one part in this
+  const Duration step(std::min<uint64_t>(seal.since_last_ns.value, Duration(1s).count()));
+  const MachineTime by_ready = ready_times_.front() + std::clamp<Duration>(seal.waited, {}, 24h);
+  earliest_sent_ = answered_ ? std::max(by_ready, earliest_sent_ + step - step / kMostDrift) : by_ready;
+}
+
 Result<> PlainLink::take(const GroupSeal& seal, Bytes& /*payload*/) {
   Group group = std::exchange(building_, {});
   group_began_.reset();
@@ -67,10 +75,11 @@ Result<> PlainLink::take(const GroupSeal& seal, Bytes& /*payload*/) {
     for (const std::string& name : *names) cameras->push_back(observer_.camera(name));
   }
   const ByteView cursor = bytes_of(seal.cursor);
+  note_when_sent(seal);
   Arrival arrival{std::move(group),
                   {cursor.begin(), cursor.end()},
                   seal.sent,
-                  ready_times_.front() + std::clamp<Duration>(seal.waited, {}, 24h),
+                  earliest_sent_,
                   std::clamp<Duration>(seal.shelf_life, -24h, 24h)};
   answered_ = true;
   ready_times_.pop_front();

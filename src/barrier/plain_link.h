@@ -46,6 +46,7 @@ class PlainLink : public NodeLink {
   MachineTime watched_at() const { return watched_at_; }
 
  private:
+  void note_when_sent(const GroupSeal& seal);
   void on_up() override { observer_.on_connection_change(); }
   void on_down() override;
   Result<> handle(Message& message) override;
@@ -61,6 +62,7 @@ class PlainLink : public NodeLink {
   MachineTime watched_at_;
   MachineTime owed_since_;
   std::deque<MachineTime> ready_times_;
+  MachineTime earliest_sent_;  // of the last seal
   Group building_;
   std::optional<MachineTime> group_began_;
 };

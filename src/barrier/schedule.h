@@ -44,7 +44,8 @@ class Schedule {
     std::optional<MachineTime> retry;
   };
 
-  static std::unique_ptr<Schedule> live(const Parts& parts);
+  // `connecting_time`: the longest that its first group waits for the stores to answer.
+  static std::unique_ptr<Schedule> live(const Parts& parts, Duration connecting_time = 400ms);
   static std::unique_ptr<Schedule> live_in_node(const Parts& parts, const Neighbours& neighbours);
   static std::unique_ptr<Schedule> complete(const Parts& parts);
   virtual ~Schedule() = default;

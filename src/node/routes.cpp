@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kPulseInUse = 10ms;
 constexpr Duration kIdlePulse = 250ms;
-constexpr Duration kAboutTogether = 150ms;
+constexpr Duration kAboutTogether = 400ms;  // on a lossy link, each trunk waits out retransmissions of its own
 constexpr Duration kSuspectSilence = 12ms;  // less than a client takes to notice the same death
 
 }  // namespace

@@ -4,11 +4,21 @@
 
 namespace framealign {
 
-void Trunk::open_channel(std::unique_ptr<PipeEnd> far) {
-  if (up()) {
-    wire::send(*far, Welcome{});  // the node has welcomed the trunk, so waiting for its word would waste a round trip
-    channels_.open(++last_channel_, std::move(far));
+void Trunk::carry(Carried message, Bytes payload) {
+  if (!up()) {
+    waiting_hellos_.emplace(message.channel, std::move(message));
+    return;
   }
+  send(message, std::move(payload));
+  if (message.type != static_cast<uint8_t>(Hello::kType)) return;
+  // The node has welcomed the trunk, so waiting for its word on a channel would waste a round trip.
+  const std::vector<std::byte> welcome = wire::encode(Welcome{});
+  channels_.deliver({message.channel, static_cast<uint8_t>(Welcome::kType), 0, std::string(text_of(welcome))}, {});
+}
+
+void Trunk::carry(const ChannelClosed& message) {
+  waiting_hellos_.erase(message.channel);
+  send(message);
 }
 
 void Trunk::pulse(MachineTime now) {
@@ -25,6 +35,7 @@ Duration Trunk::silence(MachineTime now) const {
 void Trunk::on_up() {
   lag_.reset();
   least_round_trip_.reset();
+  for (auto& [channel, hello] : std::exchange(waiting_hellos_, {})) carry(std::move(hello), {});
 }
 
 void Trunk::on_down() {

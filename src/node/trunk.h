@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "cluster/node_link.h"
 #include "node/channels.h"
@@ -13,7 +14,7 @@ class Trunk : public NodeLink, private Channels::Carrier {
  public:
   Trunk(Host& host, const Address& address, const Hello& hello) : NodeLink(host, address, hello) {}
 
-  void open_channel(std::unique_ptr<PipeEnd> far);  // closes it while the trunk is down
+  void open_channel(std::unique_ptr<PipeEnd> far) { channels_.open(++last_channel_, std::move(far)); }
   bool in_use() const { return !channels_.empty(); }
   void pulse(MachineTime now);
   // How long an answer to a pulse is overdue. The longest of times while the trunk is down.
@@ -31,10 +32,11 @@ class Trunk : public NodeLink, private Channels::Carrier {
   Result<> take(const Carried& message, Bytes& payload);
   Result<> take(const ChannelClosed& message, Bytes& payload);
   Result<> take(const Pulse& answer, Bytes& payload);
-  void carry(Carried message, Bytes payload) override { send(message, std::move(payload)); }
-  void carry(const ChannelClosed& message) override { send(message); }
+  void carry(Carried message, Bytes payload) override;
+  void carry(const ChannelClosed& message) override;
 
   uint64_t last_channel_ = 0;
+  std::map<uint64_t, Carried> waiting_hellos_;  // of channels that were opened while the trunk was down
   uint64_t last_pulse_ = 0;
   Lag lag_;
   std::optional<Duration> least_round_trip_;

@@ -51,6 +51,7 @@ class WatchSession : public Session {
   OutputOptions options_;
   uint32_t attempt_ = 0;
   std::deque<MachineTime> ready_times_;
+  MachineTime last_sent_at_ = host_.now();
   std::list<Lookup> open_lookups_;
   View passed_on_;
   int blind_checks_ = 0;

@@ -89,9 +89,10 @@ struct GroupSeal {
   std::vector<std::string> blind;
   std::vector<std::string> added;
   std::vector<std::string> dropped;
-  std::string cursor;  // opaque; any node carries on from it
+  std::string cursor;            // opaque; any node carries on from it
+  wire::Appended since_last_ns;  // since the link's previous seal, on the node's own clock
   FRAMEALIGN_FIELDS(attempt, number, instant, due, era, waited, shelf_life, sent, gaps, late, blind, added, dropped,
-                    cursor)
+                    cursor, since_last_ns)
 };
 
 }  // namespace framealign
