@@ -18,6 +18,8 @@ constexpr Duration kLongestRoundTrip = 5s;
 constexpr Duration kLongestNodeBound = 1s;
 constexpr Duration kStampError = 1ms;
 constexpr Duration kOverdue = 3s;
+constexpr Duration kSecondOpinion = 120ms;
+constexpr Duration kShortestSleep = 10ms;
 
 struct SentProbe {
   uint64_t nonce = 0;
@@ -54,16 +56,23 @@ class ProbingClock final : public ClusterClock {
 
   void follow(const View& view) override {
     picker_.follow(view);
+    view_era_ = view.era;
+    view_allowance_ = out_of_touch_allowance_of(view);
     if (!std::exchange(probing_, true)) probe_timer_->set(host_.now());
   }
 
   std::optional<ClockReading> at(MachineTime time) const override {
-    if (!estimator_) return {};
+    if (!estimator_ || has_slept()) return {};
     const timing::Estimate estimate = estimator_->at(time);
-    return ClockReading{.estimate = estimate.time,
-                        .bound = estimate.bound + lineage_.allowance,
-                        .era = lineage_.era,
-                        .certified = estimate.certified};
+    // An output uses any reading, and the first answer may have come through a long queue.
+    if (options_.coarse && !estimate.certified && host_.now() < first_answer_ + kSecondOpinion) return {};
+    Duration allowance = lineage_.allowance;
+    if (time <= out_of_touch_until_ || time > last_usual_answer_ + kOutOfTouchAfter) {
+      allowance = std::max(allowance, out_of_touch_allowance());
+    }
+    // The room that is kept for a change of rate counts toward an allowance that is larger than usual.
+    const Duration bound = std::max(estimate.bound + kHandoverAllowance, estimate.steady_bound + allowance);
+    return ClockReading{estimate.time, bound, lineage_.era, estimate.certified && time > woke_};
   }
 
   void note_used(uint32_t era, ClusterTime time) override { used_ = std::max(used_, UsedTime{era, time}); }
@@ -79,7 +88,7 @@ class ProbingClock final : public ClusterClock {
     lineage_ = own.lineage;
     estimator_ = Estimator::following(assumptions(), own);
     counted_ = {};
-    last_answer_ = own.machine;
+    last_answer_ = last_usual_answer_ = own.machine;
   }
 
   ClockReport report() const override {
@@ -97,9 +106,30 @@ class ProbingClock final : public ClusterClock {
 
  private:
   timing::Assumptions assumptions() const { return {options_.declared_asymmetry, options_.trust_quiet_paths}; }
-  bool is_certified(MachineTime now) const { return estimator_ && estimator_->at(now).certified; }
+  bool is_certified(MachineTime now) const { return estimator_ && !has_slept() && estimator_->at(now).certified; }
+  Duration out_of_touch_allowance() const { return view_era_ == lineage_.era ? view_allowance_ : kMostOutOfTouch; }
+
+  // The machine's clock stands still while it is suspended, so nothing that was known of it holds afterwards.
+  bool has_slept() const { return host_.time_suspended() > suspended_ + kShortestSleep; }
+  void notice_sleep() {
+    if (!has_slept()) return;
+    host_.count("clock_machine_slept");
+    suspended_ = host_.time_suspended();
+    woke_ = host_.now();
+    sent_.clear();
+    forget_the_time();
+  }
+
+  void forget_the_time() {
+    used_ = newest_used();
+    if (estimator_) idle_round_trip_ = estimator_->idle_round_trip();
+    estimator_.reset();
+    counted_ = {};
+    has_locked_ = false;
+  }
 
   void probe() {
+    notice_sleep();
     std::optional<Address> node = picker_.next();
     probing_ = node.has_value();
     if (!node) return;
@@ -132,6 +162,7 @@ class ProbingClock final : public ClusterClock {
   }
 
   void receive(const Datagram& datagram) {
+    notice_sleep();
     const auto reply = wire::decode<TimeReply>(datagram.bytes);
     if (!reply || sent_.empty()) return;
     const uint64_t index = reply->nonce - sent_.front().nonce;
@@ -140,11 +171,23 @@ class ProbingClock final : public ClusterClock {
     RoundTrip trip{sent_[index].time, reply->received, reply->sent, datagram.received, reply->bound};
     if (trip.returned < trip.sent || trip.delay() < -kStampError || !adopt(reply->lineage)) return;
     trip.on_usual_path = picker_.on_answer(sent_[index].node, trip.delay() + 2 * trip.node_bound);
+    // A node that is out of touch says so by its allowance.
+    trip.in_touch =
+        reply->bound == 0ns || reply->lineage.allowance < std::max(view_allowance_, kHandoverAllowance + 1ns);
     last_answer_ = host_.now();
+    if (trip.on_usual_path) note_touch(reply->lineage);
     least_round_trip_ = std::min(least_round_trip_, trip.delay());
     if (estimator_) return estimator_->add(trip);
-    estimator_.emplace(assumptions(), trip);
+    estimator_.emplace(assumptions(), trip, idle_round_trip_);
+    if (first_answer_ == MachineTime::min()) first_answer_ = last_answer_;
     round_trip_ = trip.delay();
+  }
+
+  void note_touch(const Lineage& offered) {
+    const MachineTime now = host_.now();
+    if (now > last_usual_answer_ + kOutOfTouchAfter) out_of_touch_until_ = now;
+    last_usual_answer_ = now;
+    lineage_.allowance = offered.allowance;
   }
 
   // Moves on to a newer timebase. An older one is refused for as long as the present one can be vouched for.
@@ -159,16 +202,15 @@ class ProbingClock final : public ClusterClock {
                                      std::min(std::abs(offered.rate_jumps - lineage_.rate_jumps), timing::kMaxRate));
     } else if (estimator_) {
       host_.count("clock_new_era");
-      used_ = newest_used();
-      estimator_.reset();
-      counted_ = {};
+      forget_the_time();
     }
     lineage_ = offered;
     return true;
   }
 
   void end_second() {
-    picker_.end_second();
+    has_locked_ |= is_certified(host_.now());
+    picker_.end_second(has_locked_);
     if (least_round_trip_ != Duration::max()) round_trip_ = std::exchange(least_round_trip_, Duration::max());
     if (!estimator_) return;
     estimator_->end_second(host_.now());
@@ -231,8 +273,18 @@ class ProbingClock final : public ClusterClock {
 
   Lineage lineage_;
   std::optional<Estimator> estimator_;
+  std::optional<double> idle_round_trip_;  // as the last estimator knew it
+  bool has_locked_ = false;
   UsedTime used_;
 
+  uint32_t view_era_ = 0;
+  Duration view_allowance_{};
+  MachineTime last_usual_answer_ = host_.now();
+  MachineTime out_of_touch_until_ = MachineTime::min();
+  Duration suspended_ = host_.time_suspended();
+  MachineTime woke_ = MachineTime::min();
+
+  MachineTime first_answer_ = MachineTime::min();
   MachineTime last_answer_ = host_.now();
   Duration round_trip_{};
   Duration least_round_trip_ = Duration::max();  // in this second

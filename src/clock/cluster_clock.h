@@ -21,7 +21,7 @@ struct ClockOptions {
 
 struct ClockReading {
   ClusterTime estimate{};
-  Duration bound{};  // the true cluster time is this close, with the allowance for a handover included
+  Duration bound{};  // the true cluster time is this close, with the allowance for handovers included
   uint32_t era = 0;
   bool certified = false;  // otherwise `bound` rests on hard limits alone, and no frame may be called aligned
 };

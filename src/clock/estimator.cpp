@@ -13,8 +13,7 @@ constexpr int kLeastIdleSeconds = 3;
 constexpr double kIdleJitter = 500 * kUs;
 constexpr double kIdleSlack = 100 * kUs;
 
-// A machine may be cut off for a minute and lose nothing.
-constexpr double kLongestSilence = 75;
+constexpr double kLongestSilence = to_seconds(kLongestCoast);
 constexpr double kStaleAnchor = 3;
 constexpr double kLargestBound = 1e6;
 
@@ -29,8 +28,11 @@ Cone cone_around(const OffsetRange& range, double offset, double rate) {
 
 }  // namespace
 
-Estimator::Estimator(const Assumptions& assumptions, const RoundTrip& first)
-    : assumptions_(assumptions), origin_(first.sent), cluster_origin_(first.received) {
+Estimator::Estimator(const Assumptions& assumptions, const RoundTrip& first, std::optional<double> idle_round_trip)
+    : assumptions_(assumptions),
+      origin_(first.sent),
+      cluster_origin_(first.received),
+      idle_round_trip_(idle_round_trip) {
   add(first);
 }
 
@@ -62,6 +64,7 @@ void Estimator::add(const RoundTrip& trip) {
   }
   if (trip.on_usual_path) path_.add(sample);
   last_heard_ = returned;
+  if (trip.in_touch) last_in_touch_ = returned;
   if (sample.round_trip() / 2 - least_delay() > kWidestBound) {
     // Answers that come only through queues are not silence.
     silent_until_ = returned + (history_.current().witnessed.error < kWidestBound ? kLongestSilence : 0);
@@ -125,7 +128,7 @@ void Estimator::reset_witnesses() {
 // What a witness may start from. It needs a few seconds to form, and those are covered by coasting.
 Known Estimator::known() const {
   const double now = witnessed_.now();
-  Known known{now, witnessed_.offset(), witnessed_.rate(), history_.current().rate};
+  Known known{now, witnessed_.offset(), witnessed_.rate(), history_.current().rate, history_.current().rate_bound()};
   if (now < holdover_.anchored_at() + kLongestBridge) known.offset = holdover_.within_reach(known.offset, now);
   return known;
 }
@@ -255,7 +258,7 @@ void Estimator::publish() {
     if (leaning_on_floors_ && !floors_.proven() && departure > kUnprovenDisagreement) return history_.update(fix);
     fix.coasting = holdover_.error_at(fix.time);
     fix.coasting.error += departure + doubt_;
-    fix.silent_until = silent_until_;
+    fix.silent_until = std::min(silent_until_, last_in_touch_ + kLongestSilence);
   }
   fix.witnessed = cone_around(witnessed_, fix.offset, fix.rate);
   // Doubt of a witness cannot undo what round trips have shown.
@@ -283,19 +286,20 @@ Estimate Estimator::at(MachineTime time) const {
   const Fix::Value value = history_.at(seconds_at(time));
   return {.time = cluster_time(time, value.offset),
           .bound = from_seconds(std::min(value.bound, kLargestBound)),
+          .steady_bound = from_seconds(std::min(value.steady_bound, kLargestBound)),
           .certified = value.certified};
 }
 
 Timebase Estimator::line_at(MachineTime now) const {
   const Fix& fix = history_.current();
   const double moment = seconds_at(now);
-  const double rate_bound =
-      std::isfinite(fix.coasting.error) ? std::min(fix.witnessed.growth, fix.coasting.growth) : fix.witnessed.growth;
+  const Fix::Value value = fix.at(moment);
   return {.machine = now,
-          .cluster = cluster_time(now, fix.at(moment).offset),
+          .cluster = cluster_time(now, value.offset),
           .rate = fix.rate,
           .bound = from_seconds(std::min(fix.witnessed_bound_at(moment), kLargestBound)),
-          .rate_bound = rate_bound + kMaxRateChange * std::abs(moment - fix.time)};
+          .steady_bound = from_seconds(std::min(value.steady_bound, kLargestBound)),
+          .rate_bound = fix.rate_bound() + kMaxRateChange * std::abs(moment - fix.time)};
 }
 
 }  // namespace framealign::timing

@@ -19,6 +19,7 @@ struct RoundTrip {
   MachineTime returned{};
   Duration node_bound{};
   bool on_usual_path = true;  // witnesses must not mix paths, but any round trip is a hard limit
+  bool in_touch = true;       // the node hears a conductor
 
   Duration delay() const { return (returned - sent) - (answered - received); }
 };
@@ -31,6 +32,7 @@ struct Assumptions {
 struct Estimate {
   ClusterTime time{};
   Duration bound{};
+  Duration steady_bound{};  // if the rate has held steady; at most `bound`
   bool certified = false;
 };
 
@@ -45,7 +47,8 @@ class Estimator {
     uint64_t sudden_rate_changes = 0;
   };
 
-  Estimator(const Assumptions& assumptions, const RoundTrip& first);
+  // An earlier estimator may have learned the idle round trip.
+  Estimator(const Assumptions& assumptions, const RoundTrip& first, std::optional<double> idle_round_trip = {});
   // As if it had been following a line that is known exactly, until `line.machine`.
   static Estimator following(const Assumptions& assumptions, const Timebase& line);
 
@@ -58,6 +61,7 @@ class Estimator {
   Timebase line_at(MachineTime now) const;
   // Whether the last second's probes met so little queueing that more of them would tell nothing new.
   bool calm() const { return calm_; }
+  std::optional<double> idle_round_trip() const { return idle_round_trip_; }
   Support support() const { return support_; }
   const Counts& counts() const { return counts_; }
 
@@ -88,6 +92,7 @@ class Estimator {
   std::array<bool, 2> narrowed_since_anchor_{};
   Holdover holdover_;
   double last_heard_ = 0;
+  double last_in_touch_ = 0;
   double silent_until_ = 0;
   FixHistory history_{{}};
 

@@ -18,16 +18,25 @@ double with_rate_change(const Cone& cone, double distance) {
 
 double Fix::witnessed_bound_at(double moment) const { return with_rate_change(witnessed, std::abs(moment - time)); }
 
+double Fix::rate_bound() const {
+  return std::isfinite(coasting.error) ? std::min(witnessed.growth, coasting.growth) : witnessed.growth;
+}
+
 Fix::Value Fix::at(double moment) const {
   const double distance = std::abs(moment - time);
   const double estimate = offset + rate * (moment - time);
   const double bound = witnessed_bound_at(moment);
-  const bool may_coast = coasting.error + coasting.growth * distance < kWidestBound &&
-                         (bound < kWorstCoastingError || (moment < silent_until && moment > time - 2));
+  const double coasted = coasting.error + coasting.growth * distance;
+  const bool may_coast =
+      coasted < kWidestBound && (bound < kWorstCoastingError || (moment < silent_until && moment > time - 2));
   if (!withdrawn && (bound < kWidestBound || may_coast)) {
-    return {.offset = estimate, .bound = std::clamp(bound, kLeastBound, kWidestBound), .certified = true};
+    return {.offset = estimate,
+            .bound = std::clamp(bound, kLeastBound, kWidestBound),
+            .steady_bound = std::min(bound, coasted),
+            .certified = true};
   }
-  return {.offset = estimate, .bound = with_rate_change(measured, distance)};
+  const double hard_bound = with_rate_change(measured, distance);
+  return {.offset = estimate, .bound = hard_bound, .steady_bound = hard_bound};
 }
 
 void FixHistory::keep_current() {

@@ -22,6 +22,7 @@ struct Fix {
   struct Value {
     double offset = 0;
     double bound = 0;
+    double steady_bound = 0;  // if the rate has held steady; at most `bound`
     bool certified = false;
   };
 
@@ -36,6 +37,7 @@ struct Fix {
 
   Value at(double moment) const;
   double witnessed_bound_at(double moment) const;
+  double rate_bound() const;
 };
 
 // Fixes of the last few minutes, so that a frame is timed with what was learned after its capture.

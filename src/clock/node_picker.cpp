@@ -13,8 +13,10 @@ constexpr Duration kRationInterval = 7ms;
 constexpr Duration kSilence = 600ms;
 constexpr uint64_t kScoutEvery = 8;
 constexpr uint64_t kScoutEveryInSilence = 2;
+constexpr uint64_t kFirstProbes = 6;
 constexpr Duration kGoodWidth = 1500us;
 constexpr Duration kAboutAsGood = 300us;
+constexpr int kSecondsToLock = 5;  // a distant site needs four
 
 }  // namespace
 
@@ -58,7 +60,8 @@ std::optional<Address> NodePicker::next() {
     probes_at_ration_ = probes_;  // never twice in a row, or a client that probes slowly would ask nobody else
     return rationed_;
   }
-  const uint64_t period = silent ? kScoutEveryInSilence : kScoutEvery;
+  const bool starting = probes_ < kFirstProbes;
+  const uint64_t period = silent || starting ? kScoutEveryInSilence : kScoutEvery;
   if (++probes_ % period != 0 && usual_) return usual_;
   if (!silent && usual_width() < kGoodWidth) return favourite_ ? favourite_ : usual_;
   return nodes_[next_scouted_++ % nodes_.size()];
@@ -79,17 +82,23 @@ bool NodePicker::on_answer(const Address& node, Duration width) {
 bool NodePicker::is_better(const Address& node, Duration width) const {
   // Nodes that left a congested conductor for each other would learn nothing more.
   if (!own_node_.empty()) return node == favourite_;
-  if (node == favourite_) return width - kAboutAsGood < usual_width();
+  if (seconds_in_vain_ >= kSecondsToLock) return true;
+  if (node == favourite_ && (has_locked_ || width < kGoodWidth)) return width - kAboutAsGood < usual_width();
   return usual_width() > kGoodWidth && width < usual_width() / 2;
 }
 
 void NodePicker::move_to(const Address& node, Duration width) {
   if (usual_) host_.count("clock_changed_node");
   usual_ = node;
+  seconds_in_vain_ = 0;
   usual_heard_ = host_.now();
   best_width_ = best_width_before_ = width;
 }
 
-void NodePicker::end_second() { best_width_before_ = std::exchange(best_width_, Duration::max()); }
+void NodePicker::end_second(bool has_locked) {
+  best_width_before_ = std::exchange(best_width_, Duration::max());
+  has_locked_ = has_locked;
+  seconds_in_vain_ = has_locked ? 0 : std::min(seconds_in_vain_ + 1, kSecondsToLock);
+}
 
 }  // namespace framealign::timing

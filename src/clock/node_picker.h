@@ -24,7 +24,8 @@ class NodePicker {
   std::optional<Address> next();
   // `width` is how much room the answer left for the offset. Returns whether the node is the usual one.
   bool on_answer(const Address& node, Duration width);
-  void end_second();
+  // A clock that has yet to lock has no witness to lose, and tries the other nodes in turn.
+  void end_second(bool has_locked);
 
  private:
   bool usual_is_silent() const;
@@ -43,6 +44,8 @@ class NodePicker {
   MachineTime usual_heard_{};
   Duration best_width_ = Duration::max();  // of the usual node, in this second and the last
   Duration best_width_before_ = Duration::max();
+  bool has_locked_ = false;
+  int seconds_in_vain_ = 0;
   uint64_t probes_ = 0;
   uint64_t probes_at_ration_ = 0;
   uint64_t next_scouted_ = 0;

@@ -23,6 +23,7 @@ struct Known {
   Span offset;
   Span rate;
   double best_rate = 0;
+  double best_rate_bound = 0;
 };
 
 // What one second of probes to one node showed.

@@ -1,11 +1,22 @@
 #pragma once
 
+#include <algorithm>
+
 #include "core/time.h"
 #include "wire/time_messages.h"
+#include "wire/view.h"
 
 namespace framealign {
 
+// conductor/allowance.h explains these.
 inline constexpr Duration kHandoverAllowance = 300us;
+inline constexpr Duration kMostOutOfTouch = 1500us;
+inline constexpr Duration kOutOfTouchAfter = 2s;
+// A machine may be cut off for a minute and lose nothing.
+inline constexpr Duration kLongestCoast = 75s;
+inline Duration out_of_touch_allowance_of(const View& view) {
+  return std::clamp(view.allowance, kHandoverAllowance, kMostOutOfTouch);
+}
 
 // Far past any real time, and small enough that sums and differences of times cannot overflow.
 inline constexpr ClusterTime kLatestClusterTime{Duration(int64_t{1} << 62)};
@@ -15,9 +26,10 @@ inline constexpr ClusterTime kLatestClusterTime{Duration(int64_t{1} << 62)};
 struct Timebase {
   Lineage lineage;
   MachineTime machine{};
-  ClusterTime cluster{};  // at `machine`
-  double rate = 0;        // cluster time runs at 1 + rate
-  Duration bound{};       // without the allowance; zero on the conductor
+  ClusterTime cluster{};    // at `machine`
+  double rate = 0;          // cluster time runs at 1 + rate
+  Duration bound{};         // without the allowance; zero on the conductor
+  Duration steady_bound{};  // if the rate has held steady; at most `bound`
   double rate_bound = 0;
 
   static Timebase begin_era(uint32_t era, uint64_t epoch, MachineTime now, ClusterTime start) {
@@ -25,7 +37,7 @@ struct Timebase {
   }
 
   // The line of a follower that becomes conductor: its estimate turns into the definition, and its doubt is announced
-  // as a possible jump. Whoever misses the announcement stays right only if `bound` was within the allowance.
+  // as a possible jump.
   Timebase taken_over(uint64_t epoch) const {
     Timebase next{.lineage = lineage, .machine = machine, .cluster = cluster, .rate = rate};
     next.lineage.epoch = epoch;

@@ -14,6 +14,7 @@ constexpr double kQuietSlack = 100 * kUs;
 constexpr double kCrossCheckSeconds = 120;
 constexpr double kRestlessFloor = 1 * kMs;
 constexpr double kOnsetSeconds = 2.5;  // of a queue, in which some probes still get through clean
+constexpr double kWellKnownRate = 20 * kPpm;
 constexpr double kUsualWander = 2.2 * kPpm;
 constexpr double kHiddenCreep = 10 * kPpm;  // by an error in the old course
 
@@ -43,6 +44,8 @@ void Straying::note_reading(Point reading) {
   // Past what two crystals' wander explains, all of it soon counts: the wander may have been the other way.
   constexpr double kSteepness = 6;
   beyond_wander_ = std::clamp(kSteepness * (departure - kUsualWander * elapsed), 0.0, departure);
+  // A young clock has no course to speak of, and a queue that grows evenly could pass for one.
+  beyond_wander_ += std::max(0.0, rate_bound_ - kWellKnownRate) * elapsed;
 }
 
 // Floors that have moved vouch for nothing: they may have been cancelling each other before.
@@ -72,14 +75,14 @@ std::optional<Testimony> QuietWitness::observe(const Second& second, const std::
   straying_->note_reading(reading);
   if (!follow(course_, reading, kQuietStep / 2 + second.node_bound)) course_ = OffsetRange(reading.time);
   if (floors && floors->earliest >= began_) cross_check(*floors);
-  settle_doubt(lead_given(measured, reading, second), second.known.best_rate);
+  settle_doubt(lead_given(measured, reading, second), second.known);
   if (seconds_ < kLeastQuietSeconds) return {};
   return Testimony{reading.time, lead_.shifted(reading.value).widened(kQuietSlack + second.node_bound),
                    course_.rate().widened(kHiddenCreep)};
 }
 
 // Where round trips limit the lead better than it was known with its doubt, they replace the doubt.
-void QuietWitness::settle_doubt(const Span& measured_lead, double rate) {
+void QuietWitness::settle_doubt(const Span& measured_lead, const Known& known) {
   const double excess = measured_lead.reach_from(lead_.middle()) - lead_.half_width() - kQuietSlack;
   if (measured_lead.half_width() + kQuietSlack < lead_.half_width()) {
     lead_ = measured_lead;
@@ -90,7 +93,7 @@ void QuietWitness::settle_doubt(const Span& measured_lead, double rate) {
   }
   inherited_doubt_ = doubt_ = 0;
   checks_.clear();
-  straying_ = Straying(last_, rate);
+  straying_ = Straying(last_, known);
 }
 
 // What is known may rest on the last run, so this one takes on its doubt, and is held to the same course.
@@ -98,7 +101,8 @@ void QuietWitness::begin_run(Point reading, const Second& second) {
   inherited_doubt_ = doubt();
   doubt_ = 0;
   checks_.clear();
-  straying_ = Straying(reading, straying_ ? straying_->rate() : second.known.best_rate);
+  straying_ = straying_.value_or(Straying(reading, second.known));
+  straying_->restart(reading);
   seconds_ = 0;
   began_ = second.known.time;
   course_ = OffsetRange(reading.time);

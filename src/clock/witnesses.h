@@ -18,7 +18,11 @@ struct Testimony {
 // How far a reading has strayed from the course that the clock was on, unless the floors vouch that the clock turned.
 class Straying {
  public:
-  Straying(Point reading, double rate) : start_(reading), rate_(rate) {}
+  Straying(Point reading, const Known& known)
+      : start_(reading), rate_(known.best_rate), rate_bound_(known.best_rate_bound) {}
+
+  // Starts again from this reading, on the same course.
+  void restart(Point reading) { *this = Straying(reading, {.best_rate = rate_, .best_rate_bound = rate_bound_}); }
 
   void note_reading(Point reading);
   void note_floors(const Floors& floors);
@@ -27,7 +31,8 @@ class Straying {
 
  private:
   Point start_;
-  double rate_ = 0;
+  double rate_;
+  double rate_bound_;
   double beyond_wander_ = 0;
   double before_floors_ = 0;
   std::optional<Span> sums_;
@@ -53,7 +58,7 @@ class QuietWitness {
   bool continues(Point reading, const Span& rate) const;
   void begin_run(Point reading, const Second& second);
   static Span lead_given(const Span& offset, Point reading, const Second& second);
-  void settle_doubt(const Span& measured_lead, double rate);
+  void settle_doubt(const Span& measured_lead, const Known& known);
   void cross_check(const Floors& floors);
 
   Direction direction_;

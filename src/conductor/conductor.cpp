@@ -6,6 +6,7 @@
 #include "beat/fitter.h"
 #include "beat/instants.h"
 #include "clock/probe_server.h"
+#include "conductor/allowance.h"
 #include "conductor/day_keeper.h"
 #include "conductor/election.h"
 #include "conductor/members.h"
@@ -22,6 +23,15 @@ constexpr Duration kSilenceGrace = 500ms;
 // Of each family, all nodes together relay about this many cameras.
 constexpr size_t kRelayedCameras = 512;
 constexpr size_t kLeastRelayedCameras = 8;
+// No clock locks over a longer round trip.
+constexpr Duration kLongestUsefulRoundTrip = 4800us;
+constexpr Duration kUnfollowedPatience = 2s;
+constexpr Duration kRestAfterAbdicating = 5s;
+// A node stops voting as it leaves, so the conductor must be there to pass its seat on.
+constexpr Duration kJustHeard = 250ms;
+constexpr Duration kLongestFarewell = 10s;
+// A promoted node cannot know what eras the others begin, so each member has numbers of its own, well above theirs.
+constexpr uint32_t kErasPerPromotion = 16;
 
 Result<> check(const ConductorOptions& options) {
   const size_t seats = options.seats.size();
@@ -75,7 +85,13 @@ class NodeConductor final : public Conductor {
   }
 
   void begin_draining() override { announce(Intent::drain); }
-  void leave() override { announce(Intent::leave); }
+  void leave() override {
+    wants_to_leave_ = true;
+    tick_soon();
+  }
+  bool has_left() const override {
+    return left_at_ && (member_index() == view_.members.size() || host_.now() - *left_at_ > kLongestFarewell);
+  }
 
   Result<> promote() override {
     if (leading()) return {};
@@ -111,6 +127,10 @@ class NodeConductor final : public Conductor {
   bool in_office() const { return election_.office() == Office::leading; }
   void tick_soon() { timer_->set(host_.now()); }
 
+  size_t member_index() const {
+    return static_cast<size_t>(std::ranges::find(view_.members, options_.name, &Member::name) - view_.members.begin());
+  }
+
   void announce(Intent intent) {
     intent_ = std::max(intent_, intent);
     tick_soon();
@@ -128,9 +148,10 @@ class NodeConductor final : public Conductor {
         .disk_read = disk_read_,
         .may_vote = election_.is_seat() && disk_read_ && election_.waited_out_a_lease() && intent_ != Intent::leave,
         .heirs = election_.seats().heirs()};
-    own.time_grade = time_.grade();
+    const bool resting = abdicated_at_ && host_.now() - *abdicated_at_ < kRestAfterAbdicating;
+    own.time_grade = resting ? 0 : time_.grade();
     if (!own.has_time() && time_.awaits_confirmation()) own.may_vote = false;
-    if (own.may_vote && election_.hears_majority(own) && better_informed_peer() == nullptr) {
+    if (own.may_vote && !resting && election_.hears_majority(own) && better_informed_peer() == nullptr) {
       own.fitness = intent_ == Intent::stay ? Fitness::fit : Fitness::departing;
       if (!own.has_time()) own.fitness = Fitness::timeless;
     }
@@ -152,12 +173,22 @@ class NodeConductor final : public Conductor {
     if (!heard) return;
     const Status& theirs = heard->beacon.status;
     if (heard->believed) time_.note_used(theirs.high_water);
+    if (heard->believed && heard->beacon.type == BeaconType::answer) {
+      note_round_trip(datagram.received - heard->beacon.echo.time);
+    }
+    if (heard->believed && in_office() && theirs.has_time() && theirs.edition.era == view_.era)
+      unfollowed_since_.reset();
     if (heard->believed && in_office() && theirs.edition > Edition::of(view_)) resign("a later conductor has led");
 
     const Status own = status();
     const bool granted = election_.hear(*heard, own);
     if (heard->beacon.type == BeaconType::call) peers_.answer(datagram, heard->beacon, own, granted);
     if (election_.office() == Office::standing && election_.won()) tick_soon();
+  }
+
+  void note_round_trip(Duration round_trip) {
+    least_round_trip_ = std::min(least_round_trip_, round_trip);
+    if (unfollowed_since_ && round_trip < kLongestUsefulRoundTrip) unfollowed_since_ = host_.now();
   }
 
   void on_probe(const Datagram& datagram) {
@@ -178,10 +209,31 @@ class NodeConductor final : public Conductor {
     time_.note_present(election_.live_leader() != nullptr);
     peers_.forget_the_long_silent();
     if (!election_.won() || in_office()) election_.campaign(status());
+    if (election_.promoted() && time_.has_heard_of_a_later_era()) resign("other nodes are conducting after all");
+    abdicate_if_unfollowed();
+    leave_if_heard();
     if (election_.won()) conduct();
     if (in_office() && intent_ != Intent::stay && election_.has_successor()) resign("this node is draining");
     follow_and_relay();
     call_peers();
+  }
+
+  // Nobody can lock to a new era through a queue. Only once, since the seats may simply be far apart.
+  void abdicate_if_unfollowed() {
+    const MachineTime now = host_.now();
+    if (!in_office() || abdicated_at_ || now - unfollowed_since_.value_or(now) < kUnfollowedPatience) return;
+    if (election_.promoted() || !election_.hears_majority(Status{})) return;
+    abdicated_at_ = now;
+    host_.count("conductor_abdicated");
+    resign("its link is too slow for the others to take the time from");
+  }
+
+  void leave_if_heard() {
+    if (!wants_to_leave_ || left_at_) return;
+    const Peer* leader = election_.live_leader();
+    if (!leading() && (leader == nullptr || host_.now() - leader->heard > kJustHeard)) return;
+    intent_ = Intent::leave;
+    left_at_ = host_.now();
   }
 
   void call_peers() {
@@ -238,7 +290,15 @@ class NodeConductor final : public Conductor {
 
   void open_epoch(View& next) {
     election_.take_office();
-    const Timebase& line = time_.lead(view_.epoch);
+    // Other nodes may be conducting still, and two lines of one era would drift apart.
+    const auto continued = election_.promoted() ? std::nullopt : time_.continue_era(next);
+    const uint32_t step = election_.promoted() ? kErasPerPromotion * static_cast<uint32_t>(member_index() + 1) : 1;
+    const Timebase line = continued ? *continued : time_.begin_era(next, step);
+    unfollowed_since_ = continued ? std::nullopt : std::optional(host_.now());
+    if (!continued) {
+      next.allowance = allowance_out_of_touch(least_round_trip_);
+      next.handovers = {};
+    }
     const Lineage& lineage = line.lineage;
     fitter_ = {};
     if (lineage.era != next.era) {
@@ -250,7 +310,6 @@ class NodeConductor final : public Conductor {
     next.epoch = lineage.epoch;
     next.version = 0;
     next.conductor = options_.name;
-    next.allowance = lineage.allowance;
     day_ = {};
   }
 
@@ -299,6 +358,11 @@ class NodeConductor final : public Conductor {
   beat::Fitter fitter_;
   beat::SampleBox to_relay_;
   Intent intent_ = Intent::stay;
+  bool wants_to_leave_ = false;
+  std::optional<MachineTime> left_at_;
+  Duration least_round_trip_ = Duration::max();  // to any other node
+  std::optional<MachineTime> unfollowed_since_;  // in an era of its own beginning
+  std::optional<MachineTime> abdicated_at_;
   bool disk_read_ = false;
   uint64_t ticks_ = 0;
   MachineTime last_tick_ = host_.now();

@@ -34,8 +34,9 @@ class Conductor {
   virtual Link::Handler* adopt(std::unique_ptr<Link> link, const Hello& hello) = 0;
 
   virtual void begin_draining() = 0;  // shows as draining, and hands the lease over if it has it
-  virtual void leave() = 0;           // asks to be taken off the member list; the node stops half a second later
-  virtual Result<> promote() = 0;     // an engineer's order to lead without a majority
+  virtual void leave() = 0;           // asks to be taken off the member list, once there is a conductor to do that
+  virtual bool has_left() const = 0;
+  virtual Result<> promote() = 0;  // an engineer's order to lead without a majority
 
   virtual const View& view() const = 0;
   virtual std::vector<Member> seats() const = 0;  // those who hold them now

@@ -27,6 +27,7 @@ class Election {
   bool has_successor() const;
 
   Office office() const { return office_; }
+  bool promoted() const { return promoted_; }
   bool won() const { return promoted_ || (claim_ && claim_->holds(host_.now())); }
 
   // Call often: stands, withdraws, or renews this seat's own vote.

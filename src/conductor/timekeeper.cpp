@@ -4,6 +4,8 @@
 #include <bit>
 #include <cmath>
 
+#include "conductor/allowance.h"
+
 namespace framealign::conductor {
 namespace {
 
@@ -19,9 +21,8 @@ constexpr uint32_t kLastEra = uint32_t{1} << 31;
 constexpr ClusterTime kLatestStart = kLatestClusterTime - std::chrono::years(10);
 // About two seconds of probes. An agent that is cut off coasts on the old rate, so a guess at it must not be continued.
 constexpr double kWidestRateBound = 160e-6;
-// A bound that is wide because the path is long or queued is shared by the agents, and a new era would not narrow it.
-// One that has grown for want of a conductor is this node's alone, and past this it could vouch for no frame.
-constexpr Duration kWidestDrift = 2ms;
+// An agent's bound is about a node's. Past this its frames stop fitting windows, and a new era costs less.
+constexpr Duration kWidestBoundWithAllowance = 3ms;
 constexpr double kDoubtSeconds = 10;
 // Each handover adds its estimator's rate error. Leaning toward the new conductor's crystal keeps their sum in bounds.
 constexpr double kRateLean = 0.5e-6;
@@ -88,6 +89,7 @@ void Timekeeper::note_present(bool conductor_is_heard) {
 
 void Timekeeper::follow(const View& view) {
   note_used({view.era, time_of_epoch(view.epoch)});
+  view_ = {.allowance = view.allowance, .handovers = view.handovers};
   clock_->follow(view);
 }
 
@@ -95,18 +97,28 @@ bool Timekeeper::is_overtaken(const Timebase& timebase) const {
   return high_water_.era > timebase.lineage.era || high_water_.time > timebase.at(host_.now()) + kForeignLead;
 }
 
+Duration Timekeeper::allowance(const Timebase& line) const {
+  const MachineTime now = host_.now();
+  if (own_) return allowance_in_touch(view_, line.at(now));
+  if (now - conductor_heard_ < kOutOfTouchAfter) return line.lineage.allowance;
+  return std::max(line.lineage.allowance, out_of_touch_allowance_of(view_));
+}
+
 std::optional<Timebase> Timekeeper::timebase() const {
   auto timebase = own_ ? own_ : clock_->timebase(host_.now());
-  if (timebase && is_overtaken(*timebase)) timebase.reset();
+  if (!timebase || is_overtaken(*timebase)) return std::nullopt;
+  timebase->lineage.allowance = allowance(*timebase);
   return timebase;
 }
 
 std::optional<Timebase> Timekeeper::continuable() const {
   auto line = timebase();
-  if (!line || line->rate_bound > kWidestRateBound) return std::nullopt;
-  const Duration unled = host_.now() - conductor_heard_;
-  const Duration drifted = from_seconds(line->rate_bound * to_seconds(unled));
-  return own_ || std::min(line->bound, drifted) <= kWidestDrift ? line : std::nullopt;
+  if (own_ || !line) return line;
+  if (line->rate_bound > kWidestRateBound) return std::nullopt;
+  line->bound = line->steady_bound;  // like an agent that is cut off, it coasts while there is nobody to follow
+  View next = view_;
+  note_handover(next, *line);
+  return allowance_in_touch(next, line->cluster) + line->bound <= kWidestBoundWithAllowance ? line : std::nullopt;
 }
 
 uint8_t Timekeeper::grade() const {
@@ -118,37 +130,45 @@ uint8_t Timekeeper::grade() const {
 
 std::optional<ClockReading> Timekeeper::now(bool lease_holds) const {
   if (!own_) return clock_->at(host_.now());
-  return ClockReading{own_->at(host_.now()), own_->lineage.allowance, own_->lineage.era, lease_holds};
+  return ClockReading{own_->at(host_.now()), allowance(*own_), own_->lineage.era, lease_holds};
 }
 
 ClockReport Timekeeper::report(bool lease_holds) const {
   if (!own_) return clock_->report();
-  return {.certified = lease_holds, .bound = own_->lineage.allowance, .drift_ppm = -own_->rate * 1e6};
+  return {.certified = lease_holds, .bound = allowance(*own_), .drift_ppm = -own_->rate * 1e6};
 }
 
-const Timebase& Timekeeper::lead(uint64_t last_epoch) {
-  const MachineTime now = host_.now();
-  conductor_heard_ = now;
-  if (const auto estimate = continuable()) {
-    Timebase line = rebased(*estimate, now);
-    const double lean = std::clamp(line.rate, -kRateLean, kRateLean);
-    line.rate -= lean;
-    line.rate_bound += std::abs(lean);
-    host_.log(Severity::info, fmt::format("conducting era {}, continued within {:.3f} ms and {:.1f} ppm",
-                                          line.lineage.era, to_ms(line.bound), line.rate_bound * 1e6));
-    host_.count(line.bound <= kHandoverAllowance ? "conductor_handover" : "conductor_rough_handover");
-    return own_.emplace(line.taken_over(epoch_at(line.cluster, last_epoch)));
-  }
+std::optional<Timebase> Timekeeper::continue_era(View& view) {
+  const auto estimate = continuable();
+  if (!estimate) return std::nullopt;
+  conductor_heard_ = host_.now();
+  Timebase line = rebased(*estimate, conductor_heard_);
+  const double lean = std::clamp(line.rate, -kRateLean, kRateLean);
+  line.rate -= lean;
+  line.rate_bound += std::abs(lean);
+  host_.log(Severity::info, fmt::format("conducting era {}, continued within {:.3f} ms and {:.1f} ppm",
+                                        line.lineage.era, to_ms(line.bound), line.rate_bound * 1e6));
+  host_.count(line.bound <= kHandoverAllowance ? "conductor_handover" : "conductor_rough_handover");
+  own_ = line.taken_over(epoch_at(line.cluster, view.epoch));
+  own_->lineage.jumps = note_handover(view, line);
+  return own_;
+}
+
+Timebase Timekeeper::begin_era(const View& view, uint32_t step) {
+  conductor_heard_ = host_.now();
   const ClusterTime wall(host_.wall_now().time_since_epoch());
   const ClusterTime start = std::max(std::min(wall, kLatestStart), high_water_.time + kEraGap);
+  const uint32_t era = high_water_.era + step;
   host_.count("conductor_new_era");
-  host_.log(Severity::info, fmt::format("conducting the new era {}", high_water_.era + 1));
-  return own_.emplace(Timebase::begin_era(high_water_.era + 1, epoch_at(start, last_epoch), now, start));
+  host_.log(Severity::info, fmt::format("conducting the new era {}", era));
+  return own_.emplace(Timebase::begin_era(era, epoch_at(start, view.epoch), conductor_heard_, start));
 }
 
 void Timekeeper::stop_leading() {
   // Doubt grows from the last moment when the line was known to be the definition, which a pause may leave far back.
-  if (own_) clock_->resume_from(rebased(*own_, conductor_heard_));
+  if (!own_) return;
+  own_->lineage.allowance = allowance(*own_);
+  clock_->resume_from(rebased(*own_, conductor_heard_));
   own_.reset();
 }
 

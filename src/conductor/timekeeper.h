@@ -29,18 +29,23 @@ class Timekeeper {
   std::optional<ClockReading> now(bool lease_holds) const;
   ClockReport report(bool lease_holds) const;
 
-  // Continues the timebase if it can, and begins a new era otherwise. The epoch will be above `last_epoch`.
-  const Timebase& lead(uint64_t last_epoch);
+  // Continues the timebase if it can, and notes that in `view`. Empty if it cannot.
+  std::optional<Timebase> continue_era(View& view);
+  // Its number is `step` above any that is known, and its epoch is above the view's.
+  Timebase begin_era(const View& view, uint32_t step);
+  bool has_heard_of_a_later_era() const { return own_ && high_water_.era > own_->lineage.era; }
   void stop_leading();
 
  private:
   std::optional<Timebase> continuable() const;
+  Duration allowance(const Timebase& line) const;
   bool is_overtaken(const Timebase& timebase) const;
 
   Host& host_;
   std::unique_ptr<ClusterClock> clock_;
   std::optional<Timebase> own_;
   MachineTime conductor_heard_ = host_.now();
+  View view_;  // its allowance and handovers alone
   HighWater high_water_;
   std::deque<std::pair<MachineTime, HighWater>> unconfirmed_;
   MachineTime confirm_by_ = MachineTime::min();

@@ -111,6 +111,8 @@ class Host {
   virtual ~Host() = default;
   virtual MachineTime now() const = 0;  // read afresh at each call
   virtual WallTime wall_now() const = 0;
+  // How long the machine has been suspended in all, which `now` does not count.
+  virtual Duration time_suspended() const { return {}; }
   virtual uint64_t random() = 0;
 
   virtual std::unique_ptr<Timer> make_timer(std::function<void()> fire) = 0;

@@ -17,6 +17,12 @@ Duration read_clock(clockid_t clock) {
 
 Duration raw_now() { return read_clock(CLOCK_MONOTONIC_RAW); }
 
+// Being held up between the two readings can only make this too small.
+Duration time_suspended() {
+  const Duration since_boot = read_clock(CLOCK_BOOTTIME);
+  return since_boot - read_clock(CLOCK_MONOTONIC);
+}
+
 namespace io {
 namespace {
 

@@ -47,6 +47,7 @@ class Driver final : public RealHost {
 
   MachineTime now() const override { return loop_.now(); }
   WallTime wall_now() const override { return loop_.wall_now(); }
+  Duration time_suspended() const override { return framealign::time_suspended(); }
   uint64_t random() override { return random_(); }
   void log(Severity severity, std::string_view text) override { loop_.log(severity, text); }
   void count(std::string_view event) override { loop_.count(event); }

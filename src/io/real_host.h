@@ -15,6 +15,7 @@
 namespace framealign {
 
 Duration raw_now();  // CLOCK_MONOTONIC_RAW, which every process of one machine shares
+Duration time_suspended();
 
 // Stands in for a machine's clocks. Timers and datagram stamps follow it, and notice a step within 250 ms.
 struct Clocks {

@@ -183,7 +183,7 @@ class ClusterNode final : public Node, private Connection::Owner {
       stop({});
     } else if (!left_at_ && repair_ && repair_->entries_short_of_copies() == 0) {
       conductor_->leave();
-      left_at_ = now;
+      if (conductor_->has_left()) left_at_ = now;
     }
   }
 

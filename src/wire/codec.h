@@ -35,6 +35,13 @@ struct Appended {
   bool operator==(const Appended&) const = default;
 };
 
+// The same for a list, which is empty in their messages.
+template <class T>
+struct AppendedList {
+  std::vector<T> items;
+  FRAMEALIGN_FIELDS(items)
+};
+
 template <class T>
 auto fields_of(T& value) {
   if constexpr (std::is_same_v<std::remove_const_t<T>, FrameRate>) {
@@ -103,6 +110,8 @@ template <class T>
     return true;
   } else if constexpr (std::is_same_v<T, Appended>) {
     return in.empty() || take(in, value.value);
+  } else if constexpr (requires { []<class Item>(AppendedList<Item>&) {}(value); }) {
+    return in.empty() || take(in, value.items);
   } else if constexpr (Scalar<T>) {
     if (in.size() < sizeof value) return false;
     std::memcpy(static_cast<void*>(&value), in.data(), sizeof value);

@@ -16,7 +16,7 @@ inline bool is_time_message(ByteView datagram) {
 struct Lineage {
   uint32_t era = 0;  // 0: no timebase
   uint64_t epoch = 0;
-  Duration allowance{};   // the most that the next handover is meant to move the time; added to every reading's bound
+  Duration allowance{};   // for handovers, past and unheard of; added to every reading's bound
   Duration jumps{};       // the most that all of the era's handovers together have moved the time
   double rate_jumps = 0;  // and its rate, as a ratio
   FRAMEALIGN_FIELDS(era, epoch, allowance, jumps, rate_jumps)

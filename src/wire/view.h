@@ -50,6 +50,13 @@ struct DaySegment {
   bool operator==(const DaySegment&) const = default;
 };
 
+struct Handover {
+  ClusterTime at{};
+  Duration jumps_before{};  // of the lineage
+  Duration jumps_after{};
+  FRAMEALIGN_FIELDS(at, jumps_before, jumps_after)
+};
+
 // What the conductor publishes. Any node passes it on, and the newest wins.
 struct View {
   static constexpr auto kType = MessageType::view;
@@ -59,9 +66,10 @@ struct View {
   std::string conductor;
   std::vector<Member> members;  // before any election, a node lists the seats that it was configured with
   std::vector<Beat> beats;      // oldest first; where ticks nearly coincide, the older beat's wins
-  Duration allowance{};         // the most that a handover is meant to move cluster time
+  Duration allowance{};         // for handovers, in the bound of a clock that is out of touch; fixed for the era
   std::vector<DaySegment> day;  // by start; the first also reaches back
-  FRAMEALIGN_FIELDS(era, epoch, version, conductor, members, beats, allowance, day)
+  wire::AppendedList<Handover> handovers;  // the recent ones, oldest first
+  FRAMEALIGN_FIELDS(era, epoch, version, conductor, members, beats, allowance, day, handovers)
 
   bool newer_than(const View& other) const {
     return std::tie(era, epoch, version) > std::tie(other.era, other.epoch, other.version);

@@ -31,6 +31,7 @@ class Process final : public Host {
 
   MachineTime now() const override { return clock_.now(); }
   WallTime wall_now() const override { return clock_.wall_now(); }
+  Duration time_suspended() const override { return suspended; }
   uint64_t random() override;
   std::unique_ptr<Timer> make_timer(std::function<void()> fire) override;
   std::unique_ptr<Link> connect(const Address& to, Link::Handler& handler) override;
@@ -41,6 +42,8 @@ class Process final : public Host {
   void count(std::string_view event) override;
 
   Disk& open(Drive& drive);  // valid for as long as the world
+
+  Duration suspended{};
 
   void pause();
   void resume();

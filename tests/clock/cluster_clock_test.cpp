@@ -324,6 +324,51 @@ TEST_F(Clocks, WithdrawsTheMomentsAroundAStepOfTheMachineClock) {
   EXPECT_TRUE(clock->at(well_before)->certified);
 }
 
+TEST_F(Clocks, VouchesForNothingAcrossASuspend) {
+  start();
+  world.run_for(20s);
+  const MachineTime before = process.now();
+  machine.cut_off();
+  machine.clock.jump(-2s);
+  process.pause();
+  world.run_for(2s);
+  process.suspended += 2s;
+  process.resume();
+  EXPECT_FALSE(certified());
+  world.run_for(3s);
+  EXPECT_FALSE(certified());
+  machine.heal();
+  world.run_for(1s);
+  expect_locked_for(5s);
+  EXPECT_FALSE(clock->at(before)->certified);
+}
+
+TEST_F(Clocks, ADistantSiteLocksThroughAnotherNodeWhileTheConductorIsCongested) {
+  world.run_for(20s);
+  nodes[0].computer.up.congestion.queue = 20ms;
+  machine.up.delay = machine.down.delay = 30ms;
+  start({.declared_asymmetry = 1ms});
+  EXPECT_TRUE(world.run_until([&] { return certified(); }, 12s));
+  expect_locked_for(60s);
+}
+
+TEST_F(Clocks, ADistantSiteLocksToANewEraAtOnce) {
+  machine.up.delay = machine.down.delay = 30ms;
+  start({.declared_asymmetry = 1ms});
+  world.run_for(10s);
+  lead(0, Timebase::begin_era(2, 2, nodes[0].process.now(), kEraStart + 2h));
+  world.run_for(300ms);
+  expect_locked_for(10s);
+}
+
+TEST_F(Clocks, AnOutputDoesNotStartFromOneQueuedAnswer) {
+  world.run_for(5s);
+  nodes[0].computer.up.congestion.floor = 30ms;
+  start({.coarse = true});
+  ASSERT_TRUE(world.run_until([&] { return clock->at(process.now()).has_value(); }, 200ms));
+  EXPECT_LT(abs(clock->at(process.now())->estimate - truth()), 1ms);
+}
+
 TEST_F(Clocks, SurvivesItsOwnPauseAndTheNodes) {
   start();
   for (sim::Process* paused : {&process, &nodes[0].process}) {

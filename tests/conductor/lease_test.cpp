@@ -1,5 +1,7 @@
 #include "conductor/lease.h"
 
+#include <set>
+
 #include "conductor/cluster.h"
 
 namespace framealign::test {
@@ -52,10 +54,10 @@ class Lease : public Cluster {
     witness_uncertified = {};
     return *leader();
   }
-  void expect_an_unbroken_era() {
+  void expect_an_unbroken_era(uint32_t era = 1) {
     run_for(3s);
     ASSERT_NE(leader(), nullptr);
-    EXPECT_EQ((*leader())->view().era, 1U);
+    EXPECT_EQ((*leader())->view().era, era);
     EXPECT_EQ(witness_uncertified, 0s);
   }
 };
@@ -156,14 +158,76 @@ TEST_P(Lease, APromotedSurvivorLeadsAlone) {
   ASSERT_TRUE(survivor->promote());
   run_for(3min);
   EXPECT_TRUE(survivor->leading());
+  const uint32_t era = survivor->view().era;
+  EXPECT_GT(era, 1U);
+  EXPECT_EQ(witness_reading().era, era);
   first.start(seats);
   second.start(seats);
-  expect_an_unbroken_era();
+  expect_an_unbroken_era(era);
   EXPECT_EQ(state_of(first), MemberState::up);
 
   // With a majority back, the order has lapsed.
   survivor.computer.cut_off();
   EXPECT_TRUE(await_leader(2s, &survivor));
+}
+
+TEST_P(Lease, HalvesThatBothConductNeverShareAnEra) {
+  settle(5);
+  const std::array apart{&follower(0), &follower(1)};
+  witness_process->kill();
+  for (TestNode* node : apart) node->computer.cut_off();
+  world.run_for(3s);
+  for (TestNode* node : apart) ASSERT_TRUE((*node)->promote());
+  world.run_for(30s);
+  std::set<uint32_t> eras;
+  for (const TestNode& node : nodes) {
+    if (node->leading()) eras.insert(node->now()->era);
+  }
+  EXPECT_EQ(eras.size(), 3U);
+
+  for (TestNode* node : apart) node->computer.heal();
+  world.run_for(10s);
+  EXPECT_EQ(std::ranges::count_if(nodes, [](const TestNode& node) { return node->leading(); }), 1);
+  for (const TestNode& node : nodes) {
+    EXPECT_TRUE(node->now()->certified);
+    EXPECT_EQ(node->now()->era, (*leader())->view().era);
+  }
+}
+
+// Every reading is checked against every other as time passes, the cut-off machine's too.
+TEST_P(Lease, HandoversOverALopsidedPathLeaveNoBoundShort) {
+  settle();
+  run_for(30s);
+  for (TestNode& node : nodes) node.computer.up.delay = node.computer.down.delay = 1us;
+  leader()->computer.up.delay = 3ms;
+  run_for(60s);
+  witness_process->computer().cut_off();
+  leader()->lose_power();
+  ASSERT_TRUE(await_leader(2s));
+  run_for(50s);
+  EXPECT_EQ((*leader())->view().era, 1U);
+  EXPECT_TRUE(witness_reading().certified);
+  run_for(90s);
+  EXPECT_LT(follower()->now()->bound, 500us);
+}
+
+TEST_P(Lease, AConductorThatNobodyCanFollowGivesWay) {
+  start(3);
+  while (leader() == nullptr) world.run_for(10us);
+  TestNode& first = *leader();
+  first.computer.up.congestion = first.computer.down.congestion = {.floor = 30ms, .queue = 50ms};
+  world.run_for(5s);
+  EXPECT_NE(leader(), &first);
+  EXPECT_TRUE(witness_reading().certified);
+}
+
+TEST_P(Lease, SeatsThatAreFarApartSettleOnOneEra) {
+  start(3);
+  for (TestNode& node : nodes) node.computer.up.delay = 10ms;
+  world.run_for(30s);
+  const uint32_t era = (*leader())->view().era;
+  world.run_for(60s);
+  EXPECT_EQ((*leader())->view().era, era);
 }
 
 TEST_P(Lease, ReplayedBeaconsKeepNoDeadConductorInOffice) {

@@ -55,6 +55,18 @@ TEST_P(Members, OneThatLeavesIsTakenOffTheList) {
   EXPECT_EQ((*leader())->view().members.size(), 2U);
 }
 
+TEST_P(Members, OneThatLeavesAsTheConductorDiesStaysToElectTheNext) {
+  run_for(5s);
+  TestNode& leaver = follower();
+  leader()->lose_power();
+  run_for(300ms);
+  leaver->leave();
+  run_for(500ms);
+  EXPECT_FALSE(leaver->has_left());
+  EXPECT_TRUE(await_leader(1s));
+  EXPECT_TRUE(run_until([&] { return leaver->has_left(); }, 1s));
+}
+
 TEST_P(Members, AReplacementTakesOverASeatAtANewAddress) {
   for (size_t seat = 0; seat < 2; ++seat) {
     nodes[seat].lose_power();

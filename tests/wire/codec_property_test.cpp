@@ -65,7 +65,10 @@ TYPED_TEST(Codec, RefusesEveryShortenedMessage) {
     const auto encoded = draw_encoded<TypeParam>();
     for (size_t size = 0; size < encoded.size(); ++size) {
       const bool has_grown = std::is_same_v<TypeParam, NodeReport> || std::is_same_v<TypeParam, Notices>;
-      const bool of_an_earlier_release = has_grown && size + sizeof(wire::Appended) == encoded.size();
+      bool of_an_earlier_release = has_grown && size + sizeof(wire::Appended) == encoded.size();
+      if constexpr (std::is_same_v<TypeParam, View>) {
+        of_an_earlier_release = size + wire::encoded_size(wire::decode<View>(encoded)->handovers) == encoded.size();
+      }
       RC_ASSERT(wire::decode<TypeParam>(ByteView(encoded).first(size)).has_value() == of_an_earlier_release);
     }
   });
