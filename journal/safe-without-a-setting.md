@@ -46,3 +46,6 @@ wake-up. But `async_wait` re-arms the descriptor each time, so the kernel checks
 `finish` called it safe to pull the power once the nodes had forgotten such a machine, after ten minutes. Keeping only the reports that
 show open cameras for longer would have raised false alarms: a node that an agent had left would keep its old report, after the node with
 its last one had dropped that. So nodes keep every agent's report for a day, and only the list on the page is cut at ten minutes.
+
+A later agent with the same name clears the alarm, since the backlog died with the old one. But cloned machines share a host name, so it must
+also have started after the old one fell silent.

@@ -7,7 +7,6 @@
 namespace framealign {
 namespace {
 
-constexpr Duration kUpkeepInterval = 250ms;
 constexpr uint64_t kTicksPerPhaseReport = 2;
 constexpr uint64_t kTicksPerReport = 4;
 constexpr uint64_t kTicksBeforeComplaining = 16;
@@ -20,7 +19,7 @@ class CaptureAgent final : public Agent {
         clock_(std::move(clock)),
         follower_(host, options.nodes, hello_, [this] { on_view(); }),
         uplink_(host, hello_, follower_.view(), *clock_, options.backlog),
-        upkeep_(host, kUpkeepInterval, [this] { maintain(); }) {}
+        upkeep_(host, kAgentTick, [this] { maintain(); }) {}
 
   Result<> open(const AgentOptions& options) {
     return Intake::start(host_, {options.encoders, options.backlog}, *clock_, follower_.view(), uplink_)

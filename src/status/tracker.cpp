@@ -52,11 +52,18 @@ void drop_before(Samples& samples, MachineTime limit) {
   while (!samples.empty() && samples.front().first < limit) samples.pop_front();
 }
 
-// Whether a later process has the name of this silent one, as after a restart.
+bool may_have_started_after(MachineTime time, const AgentReport& report, MachineTime at) {
+  return std::cmp_less_equal(report.number, (at - time + kOfflineAfter) / kAgentTick);
+}
+bool may_have_started_after(MachineTime /*time*/, const OutputReport& /*report*/, MachineTime /*at*/) { return true; }
+
+// Whether a later process has the name of this silent one, as after a restart. Cloned machines share a host name too,
+// but run side by side.
 template <class Processes, class Process>
 bool is_replaced(const Processes& processes, const Process& process, MachineTime now) {
   return now - process.at > kOfflineAfter && std::ranges::any_of(processes, [&](const auto& other) {
-           return other.second.report.name == process.report.name && other.second.at > process.at;
+           return other.second.report.name == process.report.name && other.second.at > process.at &&
+                  may_have_started_after(process.at, other.second.report, other.second.at);
          });
 }
 

@@ -12,6 +12,8 @@ namespace framealign {
 inline constexpr Duration kRememberOffline = 10min;  // how long status still lists what has gone
 inline constexpr Duration kRememberAgents = 24h;     // one that went silent may hold frames for as long as it runs
 
+inline constexpr Duration kAgentTick = 250ms;
+
 struct ClockReport {
   bool certified = false;
   Duration bound{};
@@ -51,7 +53,7 @@ struct AgentReport {
   static constexpr auto kType = MessageType::agent_report;
   std::string name;
   uint64_t instance = 0;
-  uint64_t number = 0;  // counts reports, so the newest copy can be told
+  uint64_t number = 0;  // counts kAgentTicks since it started, so the newest copy can be told
   ClockReport clock;
   UplinkReport uplink;
   std::vector<CameraReport> cameras;

@@ -98,6 +98,16 @@ TEST(WindDown, NamesARecorderThatDiedUnlessAnotherRunWentOn) {
   EXPECT_THAT(unfinished_recorders(show.step()), IsEmpty());
 }
 
+TEST(WindDown, AMachineWithTheSameHostNameDoesNotStandInForASilentOne) {
+  MadeUpShow show(2);
+  show.agents[0].silence = 20s;
+  show.agents[1].name = show.agents[0].name;
+  show.agents[1].number = 10s / kAgentTick;
+  EXPECT_THAT(show.step().went_silent, IsEmpty());  // a restart
+  show.agents[1].number = 1h / kAgentTick;
+  EXPECT_THAT(show.step().went_silent, ElementsAre("pc-0"));
+}
+
 TEST(WindDown, IsNeverSafeWhileAMachineIsCutOffOrNoNodeAnswers) {
   MadeUpShow show(1);
   show.agents[0].silence = 20s;
