@@ -46,6 +46,7 @@ OutputOptions output_options(const Plan& plan, uint32_t output, std::span<const 
                         .through_node = planned.through_node,
                         .standby = !planned.one_link,
                         .lead = planned.one_link ? 0ms : kMaxGroupLead};
+  if (planned.through_node) options.nodes.assign(nodes.begin(), nodes.end());  // it uses only those that it is told of
   for (const uint32_t camera : planned.cameras) options.cameras.push_back(plan.cameras[camera].name);
   const Duration history = from_seconds(plan.scenario.cluster.history_s);
   if (history < plan.duration) {
