@@ -59,12 +59,14 @@ class LiveSchedule final : public Schedule {
   Next next(const Now& present) override {
     if (listening_until_) return {.retry = *listening_until_ + kAdvanceInterval};
     if (still_connecting(present.machine)) return {.retry = present.machine + kConnectingPoll};
-    if (std::exchange(parts_.rules.era, present.cluster.era) != present.cluster.era) {
-      for (Feed* feed : parts_.feeds.active()) feed->track.enter_era(present.cluster.estimate - parts_.delay);
-    }
     parts_.rules.oldest_in_time = parts_.delay;
     const Now& now = time_to_seal_by(present);
     const ClusterTime latest_due = now.cluster.estimate - parts_.delay + present.lead;
+    if (std::exchange(parts_.rules.era, now.cluster.era) != now.cluster.era) {
+      for (Feed* feed : parts_.feeds.active()) feed->track.enter_era(now.cluster.estimate - parts_.delay);
+    } else if (latest_due - parts_.rules.sealed > kOwnFaultLag) {
+      parts_.rules.own_fault = std::max(parts_.rules.own_fault, latest_due);
+    }
     const ClusterTime instant = next_instant(latest_due);
     if (instant > latest_due) return {.retry = now.when(instant + parts_.delay - present.lead)};
 

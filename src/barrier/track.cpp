@@ -80,6 +80,7 @@ void Track::give_up_through(ClusterTime time) {
 // A machine may have entered the era before we did, so frames from before the last drop can have any instant up to now.
 void Track::enter_era(ClusterTime present) {
   if (!owes_nothing() && !subscribed()) state_.windows.back().to = std::max(state_.windows.back().to, present);
+  entered_era_at_ = present;
   outlook_.reset();
 }
 
@@ -173,8 +174,7 @@ Track::Verdict Track::judge(const Walk& walk, const InHand& item) const {
   }
   if (header.kind == EntryKind::unsynced) return {Fate::gap, GapReason::unsynced};
   if (item.came_late || !window->open()) return {Fate::gap, lateness_at(header.instant)};
-  if (rules_.era != 0 && header.era != rules_.era && !walk.progress.inside_bundle())
-    return {Fate::gap, GapReason::unsynced};
+  if (rules_.era != 0 && header.era != rules_.era) return {Fate::gap, GapReason::unsynced};
   if (!references_are_given(walk, header)) {
     const bool sent_late = std::chrono::microseconds(header.age_us) > rules_.oldest_in_time;
     return {Fate::gap, sent_late ? GapReason::late : GapReason::awaiting_keyframe};

@@ -120,6 +120,7 @@ class Track {
   Position given_up_before_;
   GapReason given_up_reason_ = GapReason::late;
   ClusterTime given_up_through_{};
+  ClusterTime entered_era_at_{};
   ClusterTime marked_late_at_{};
   ClusterTime latest_missed_{};  // of the frames that the present group names as late
   std::optional<Outlook> outlook_;

@@ -81,8 +81,9 @@ bool Track::knows_next_frame(RunId newest_run) const {
 void Track::retire_windows(ClusterTime instant, RunId newest_run, bool blind) {
   while (has_closed_window()) {
     const ClusterTime to = state_.windows.front().to;
-    const bool accounted_for = state_.progress.last_time >= to - 1ns ||
-                               (instant > to + kEncoderAllowance && !blind && knows_next_frame(newest_run));
+    const bool accounted_for =
+        state_.progress.last_time >= to - 1ns ||
+        (instant > std::max(to, entered_era_at_) + kEncoderAllowance && !blind && knows_next_frame(newest_run));
     if (!accounted_for) return;
     state_.windows.erase(state_.windows.begin());
   }

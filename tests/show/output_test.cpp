@@ -152,6 +152,19 @@ TEST_P(OutputTest, ALiveOutputThatWasAwayNamesTheLastFramesOfACameraThatClosed) 
   EXPECT_EQ(viewer.mentions(machine_.saved.back()), 1);
 }
 
+TEST_P(OutputTest, FramesMissedWhileAnOutputWasNotRunningAreNotCalledLate) {
+  Viewer& first = watch({});
+  rig_.world.run_for(3s);
+  const std::vector<std::byte> cursor = first.output->cursor();
+  rig_.world.run_for(2s);
+  machine_.agent->finish([] {});
+  rig_.world.run_for(5s);
+  const Viewer& second = watch({.cursor = cursor});
+  rig_.world.run_for(3s);
+  EXPECT_GT(second.gapped(GapReason::slow_output), 100);
+  EXPECT_EQ(second.gapped(GapReason::late), 0);
+}
+
 TEST_P(OutputTest, EverySavedFrameOutlivesAPowerLossOfTheWholeCluster) {
   rig_.world.run_for(3s);
   for (const Rig::Seat& seat : rig_.seats) seat.computer->lose_power();
