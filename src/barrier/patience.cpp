@@ -68,9 +68,19 @@ Patience::Answers Patience::collect_answers(const Supply& supply, MachineTime no
   return answers;
 }
 
+// However long a camera has been silent, a run that begins gets the whole wait.
+void Patience::watch_for_new_run(const Supply& supply, MachineTime now) {
+  if (newest_run_ && *newest_run_ < supply.newest_run()) {
+    run_began_ = now;
+    abandoned_ = false;
+  }
+  if (newest_run_ || supply.heard_enough()) newest_run_ = supply.newest_run();
+}
+
 Patience::Outcome Patience::review(Track& track, Supply& supply, const Moment& moment) {
   const Track::Outlook outlook = track.outlook();
   const auto on_offer = supply.first_on_offer();
+  watch_for_new_run(supply, moment.now);
   // Quiet counts from a camera's last entry, not from its turn to be waited for, or dead cameras' waits would add up.
   const bool keeps_up = outlook.watermark >= moment.asked_until;
   if (std::exchange(deliveries_, supply.deliveries()) != supply.deliveries() || keeps_up) last_news_ = moment.now;
@@ -104,7 +114,9 @@ Patience::Outcome Patience::review(Track& track, Supply& supply, const Moment& m
     track.give_up_through(moment.cluster_now - kEncoderAllowance);
     return Outcome::gave_up;
   }
-  if (!heard_enough && answers.quiet_for < moment.limit) return Outcome::waiting;
+  // Several absent stores are waited for once, not once for each camera.
+  const Duration waited = answers.given > 0 ? std::max(answers.quiet_for, answers.missing_for) : answers.quiet_for;
+  if (!heard_enough && waited < moment.limit) return Outcome::waiting;
   return judge_loss(track, supply, answers, moment);
 }
 
@@ -131,7 +143,8 @@ Patience::Outcome Patience::judge_loss(Track& track, const Supply& supply, const
   const bool expired = hole && last_time < answers.horizon &&
                        (hole->due < answers.at_risk + kHorizonSlack || answers.quiet_for > kQuietWait);
   const bool never_coming = hole && nobody_can_fill(*hole, supply) && age > kQuietWait && absent_waited_for;
-  const bool out_of_patience = age > moment.limit && answers.quiet_for > kQuietWait && absent_waited_for;
+  const bool run_is_new = !hole && run_began_ && moment.now - *run_began_ < moment.limit;
+  const bool out_of_patience = age > moment.limit && !run_is_new && answers.quiet_for > kQuietWait && absent_waited_for;
   // Waiting any longer would cost the other cameras their frames, even if this one is slowly getting on.
   const bool history_runs_out = outlook.watermark < answers.at_risk;
 

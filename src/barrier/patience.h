@@ -37,6 +37,7 @@ class Patience {
     ClusterTime at_risk{};
   };
 
+  void watch_for_new_run(const Supply& supply, MachineTime now);
   Answers collect_answers(const Supply& supply, MachineTime now);
   void forfeit_through(ClusterTime time, Track& track);
   Outcome judge_loss(Track& track, const Supply& supply, const Answers& answers, const Moment& moment);
@@ -49,6 +50,8 @@ class Patience {
   std::optional<uint64_t> deliveries_;
   MachineTime last_news_;
   std::vector<Question> questions_;
+  std::optional<RunId> newest_run_;
+  std::optional<MachineTime> run_began_;
   bool abandoned_ = false;
 };
 

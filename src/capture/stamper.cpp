@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "beat/instants.h"
+#include "core/limits.h"
 
 namespace framealign {
 namespace {
@@ -62,12 +63,14 @@ void Stamper::stamp(EntryHeader& header, const CaptureTime& capture, MachineTime
   last_capture_ = captured;
 }
 
-void Stamper::stamp_end(EntryHeader& header, MachineTime now) const {
+void Stamper::stamp_end(EntryHeader& header, MachineTime opened, MachineTime now) const {
   header.kind = EntryKind::end;
   header.era = last_era_;
   header.instant = last_instant_;
-  // A run without frames has no last instant. Its end must still be recent enough for the stores to keep.
-  const auto reading = last_capture_ ? std::nullopt : clock_.at(now - kLongestBuffering);
+  // A run without frames has no last instant. Its end must be recent enough for the stores to keep, and yet before the
+  // next run's frames, which may have waited.
+  const MachineTime ended = std::max(opened - kLongestBuffering, now - kLeastHistory);
+  const auto reading = last_capture_ ? std::nullopt : clock_.at(ended);
   if (reading) {
     header.era = reading->era;
     header.instant = std::max(last_instant_, reading->estimate);

@@ -16,7 +16,7 @@ class Stamper {
   void start_run() { last_capture_.reset(); }
   // Fills in the kind and the times, except `bundle_time`. The header has its rate, and the clock has a reading.
   void stamp(EntryHeader& header, const CaptureTime& capture, MachineTime arrival, MachineTime now);
-  void stamp_end(EntryHeader& header, MachineTime now) const;
+  void stamp_end(EntryHeader& header, MachineTime opened, MachineTime now) const;
 
  private:
   MachineTime guess_capture(std::optional<MachineTime> hint, Duration period, MachineTime arrival);

@@ -177,7 +177,7 @@ void Take::end_run(CameraLog& log, const Stamper& stamper, MachineTime now) {
                      .hash = hash_of({}),
                      .rate = camera_.rate,
                      .format = camera_.format};
-  stamper.stamp_end(header, now);
+  stamper.stamp_end(header, opened_, now);
   log.append({header, {}});
 }
 
