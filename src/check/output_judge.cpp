@@ -307,16 +307,21 @@ void OutputJudge::finish() {
     return findings_.faults.machine(ledgers_[camera].info().machine).outages.overlaps({kNever, kNever}) &&
            !ledgers_[camera].all_saving_decided();
   });
+  const TrueTime start = findings_.run.start + state_.info.start;
+  const bool waited_from_the_start = std::ranges::any_of(last_dropped_, [&](uint32_t camera) {
+    const Spans& outages = findings_.faults.machine(ledgers_[camera].info().machine).outages;
+    const std::optional<Span> endless = outages.first_overlap({kNever, kNever});
+    return endless && endless->from < start + kMachineRecovery;
+  });
   for (const uint32_t camera : last_dropped_) {
     if (state_.received >= findings_.run.end && !state_.closed_waiting) track_of(camera).resubscribe();
     // With no frame released, nothing ties its instants to true time, and it had got nowhere.
-    if (state_.closed_waiting && !landmark_) track_of(camera).unsubscribe(findings_.run.start);
+    if (state_.closed_waiting && !landmark_ && waited_from_the_start) track_of(camera).unsubscribe(findings_.run.start);
   }
   for (auto& [camera, track] : tracks_) {
     check_add_was_prompt(camera, findings_.now);
     track.settle(kNever, kNever);
   }
-  const TrueTime start = findings_.run.start + state_.info.start;
   if (!hears_requests_ && !last_instant_ && start + kTimeToSubscribe < findings_.run.end &&
       !troubled({start, findings_.now})) {
     findings_.report(Breach::unheeded, start, "output {} was never given a group", state_.index);

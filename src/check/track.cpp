@@ -10,6 +10,7 @@ constexpr Duration kHandOverSlack = 100ms;  // a fault this soon after a due tim
 constexpr Duration kGuessError = 1s;        // of an unsynced frame's instant
 constexpr Duration kLookBack = 2s;          // from where a subscription certainly began to where it may have
 constexpr Duration kTimeToName = 90s;       // a fault that begins later than this does not excuse a missing gap
+constexpr Duration kForGood = Duration::max();
 constexpr uint64_t kNoHole = UINT64_MAX;
 
 }  // namespace
@@ -213,8 +214,13 @@ bool Track::is_timely(const Fact& fact) const {
   // B-frames cannot be numbered until the next frame is out, and a capped link is slow to clear a stall's burst.
   const CameraFaults& encoder = faults_.camera(ledger_.camera());
   if (camera.b_frames > 0 && (encoder.stalls.overlaps(at_source) || encoder.silences.overlaps(at_source))) return false;
-  const bool after_stall = encoder.stalls.overlaps({at_source.from - kMachineRecovery, at_source.until});
-  const Duration transit = camera.transit + (after_stall ? camera.burst_transit : 0s);
+  Duration burst{};
+  for (const Span& stall : encoder.stalls.all()) {
+    if (stall.from <= at_source.until && stall.until >= at_source.from - kMachineRecovery)
+      burst += stall.until - stall.from;
+  }
+  const double share = std::min(to_seconds(burst) / to_seconds(kMaxLiveAge), 1.0);
+  const Duration transit = camera.transit + from_seconds(to_seconds(camera.burst_transit) * share);
   return fact.worst_lag + kTimelyMargin + transit + findings_.reference_error <= delay;
 }
 
@@ -256,7 +262,7 @@ bool Track::close_debt(const Debt& debt, bool overdue) {
   }
   if (!fact.saved || released_.find(fact.name) != nullptr) return true;
   const TrueTime name_by = std::min(findings_.now, std::max(debt.passed, fact.saved_at) + kTimeToName);
-  if (gap == nullptr && !beyond_reach(fact, name_by)) {
+  if (gap == nullptr && !beyond_reach(fact, name_by, kForGood)) {
     if (std::exchange(last_missing_, debt.place) + 1 == debt.place) {
       findings_.count(Breach::missing);
     } else {
@@ -272,12 +278,12 @@ bool Track::close_debt(const Debt& debt, bool overdue) {
   return true;
 }
 
-// Whether the output may have had no way to learn of this frame by `until`.
-bool Track::beyond_reach(const Fact& fact, TrueTime until) const {
+// Whether, by `until`, the frame's copies were lost, or the output or the cluster was out for longer than `outage`.
+bool Track::beyond_reach(const Fact& fact, TrueTime until, Duration outage) const {
   const Span waiting{fact.captured, until};
   const auto lasts = [&](const Spans& trouble) {
     return std::ranges::any_of(trouble.all(), [&](const Span& span) {
-      return span.from <= until && span.until >= waiting.from && span.longer_than(findings_.run.history);
+      return span.from <= until && span.until >= waiting.from && span.longer_than(outage);
     });
   };
   return lasts(output_.faults.trouble) || lasts(faults_.cluster().trouble) ||
@@ -288,7 +294,7 @@ bool Track::recorder_excused(const Fact& fact, const Debt& debt, const FrameRang
   const CameraInfo& camera = ledger_.info();
   const Duration patience = std::min(kSurvivableCut, findings_.run.history);
   const Span at_source{fact.captured, fact.handed + kTimeToSave};
-  if (beyond_reach(fact, debt.passed) || camera.slow_link || fact.worst_lag > patience ||
+  if (beyond_reach(fact, debt.passed, findings_.run.history) || camera.slow_link || fact.worst_lag > patience ||
       faults_.cut_off_too_long(ledger_.camera(), at_source, patience)) {
     return true;
   }

@@ -69,7 +69,7 @@ class Track {
   void check_late_mark(const Fact& fact);
   void note_freeze(TrueTime until);
   bool close_debt(const Debt& debt, bool overdue);
-  bool beyond_reach(const Fact& fact, TrueTime until) const;
+  bool beyond_reach(const Fact& fact, TrueTime until, Duration outage) const;
   bool recorder_excused(const Fact& fact, const Debt& debt, const FrameRanges::Range* gap) const;
   std::string describe(const Fact& fact) const;
   std::string describe_gap(const Fact& fact) const;
