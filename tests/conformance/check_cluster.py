@@ -13,11 +13,12 @@ def check_eras(ledger: Ledger, view: View, excuses: Excuses, verdict: Verdict) -
     name = view.output.name
     for group in view.groups:
         for released in group.frames:
-            if released.stamps:
+            if released.stamps and (frame := ledger.frames.get(released.hash)):
                 era, instant, tick = released.stamps
-                frame = ledger.frames.get(released.hash)
-                verdict.expect("stamps", (era, instant) == (group.era, group.instant) and bool(frame and (
-                    0 <= instant - tick <= frame.camera.period)), name, "has", released, "in", group[:4])
+                # A new era's beat changes phase as it settles, which stretches one period.
+                reach = frame.camera.period * (2 if excuses.outage(frame.sent.capture, frame.sent.at) else 1)
+                verdict.expect("stamps", (era, instant) == (group.era, group.instant) and 0 <= instant - tick <= reach,
+                               name, "has", released, "in", group[:4])
     if view.output.complete:
         return
     for before, after in zip(view.groups, view.groups[1:]):

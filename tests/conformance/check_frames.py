@@ -14,6 +14,7 @@ from .wire import MS, SECOND
 AT_A_NODE_BY = 100 * MS
 TIMELY_BY = 120 * MS
 IF_NOTHING_FAILS = 60 * MS
+TAKEN_WITHIN = 200 * MS
 STEADY_WITHIN = 5 * MS
 LONGEST_FREEZE = 2 * SECOND
 
@@ -36,6 +37,14 @@ def check_acknowledged(ledger: Ledger, excuses: Excuses, verdict: Verdict) -> No
                 elif not excuses.died_with_agent(frame) and not excuses.name_not_granted(frame, gop[0]):
                     # A restart takes with it the rest of a bundle, without which its first frames have no numbers.
                     verdict.expect("acknowledged", frame.ready_at == NEVER, frame, "was never acknowledged")
+
+
+def check_taken_at_once(ledger: Ledger, excuses: Excuses, verdict: Verdict) -> None:
+    """Other checks time a frame from its hand-over, so an agent that read slowly would earn itself an excuse."""
+    for frame in ledger.frames.values():
+        if not excuses.machine(frame.machine.name, frame.sent.at - frame.sent.behind, frame.sent.at):
+            verdict.measure("taken at once", frame.sent.behind)
+            verdict.expect("taken at once", frame.sent.behind <= TAKEN_WITHIN, frame, "waited", frame.sent.behind)
 
 
 def check_two_disks(ledger: Ledger, excuses: Excuses, verdict: Verdict) -> None:

@@ -1,7 +1,7 @@
 """Holds a record against every promise."""
 from .check_cluster import check_eras, check_nodes
 from .check_frames import (check_acknowledged, check_decodable, check_exactly_once, check_marked_late, check_reasons,
-                           check_recorded, check_timely, check_two_disks)
+                           check_recorded, check_taken_at_once, check_timely, check_two_disks)
 from .check_groups import (check_age, check_contents, check_grouping, check_moves, check_order, check_recorder_pace,
                            check_subscriptions, one_group_for_each_frame)
 from .check_options import check_auto_delay, check_decode_order, check_instant_picture, check_lookups, check_unaligned
@@ -44,6 +44,7 @@ def judge_output(ledger: Ledger, view: View, excuses: Excuses, verdict: Verdict)
 def judge(ledger: Ledger, excuses: Excuses) -> Verdict:
     verdict = Verdict()
     check_acknowledged(ledger, excuses, verdict)
+    check_taken_at_once(ledger, excuses, verdict)
     check_two_disks(ledger, excuses, verdict)
     check_grouping(one_group_for_each_frame(ledger, verdict), excuses, verdict)
     check_nodes(ledger, verdict)

@@ -123,9 +123,9 @@ class Source:
         digest = xxhash.xxh3_64_intdigest(payload)
         dts = self._ticks(first + self._count - min(camera.b_frames, 1))
         self._send(Type.ENCODED_FRAME, pack("QQQ?Q", digest, self._ticks(exposure), dts, key, digest), payload)
+        doubted, at = self._doubted or self._encoders.machine.undeclared, now()
         self._encoders.rows.write(
-            Sent(camera.name, digest, self._life, key, capture, now(), ends_bundle,
-                 self._doubted or self._encoders.machine.undeclared))
+            Sent(camera.name, digest, self._life, key, capture, at, ends_bundle, doubted, at - self._leaves_at(first)))
         self._count += 1
         if ends_bundle and capture >= self._cue.time_of(self._encoders.plan.duration_s):
             self._send(Type.CLOSE_CAMERA)

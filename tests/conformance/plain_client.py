@@ -13,8 +13,9 @@ from .tls import Key
 from .watch_link import CONNECT_LIMIT, Found, Sealed, WatchLink
 from .wire import MS, SECOND, now
 
-LIVE_SILENCE = 40 * MS
+LIVE_SILENCE = 30 * MS
 SILENCE_WITH_A_STANDBY = 25 * MS
+LAST_RESORT = 40 * MS
 COMPLETE_SILENCE = SECOND
 TRICKLE = 40 * MS
 TRICKLE_FORGOTTEN_AFTER = 2 * SECOND
@@ -106,7 +107,7 @@ class PlainClient:
     def _move_if_unheard(self, checked_at: int) -> None:
         newest = self._links[-1]
         silence = checked_at - newest.link.heard_at
-        limit = COMPLETE_SILENCE if self._output.complete else LIVE_SILENCE
+        limit = COMPLETE_SILENCE if self._output.complete else LAST_RESORT if self._standby else LIVE_SILENCE
         if silence > (limit if newest.welcomed else CONNECT_LIMIT):
             raise TimeoutError("silent")
         if checked_at - self._trickled_at > TRICKLE_FORGOTTEN_AFTER:

@@ -19,6 +19,7 @@ class Sent(NamedTuple):
     at: int
     ends_bundle: bool
     doubted: bool
+    behind: int = 0  # How long after the encoder had it ready.
 
 
 class Taken(NamedTuple):

@@ -103,6 +103,10 @@ class PlantedFaults(unittest.TestCase):
         self.rows["m"] = [row for row in self.rows["m"] if not (isinstance(row, Saved) and row.first == 50)]
         self.expect("acknowledged")
 
+    def test_an_agent_that_holds_its_encoder_up(self) -> None:
+        self.edit_sent("slow", 50, lambda sent: sent._replace(behind=201 * MS))
+        self.expect("taken at once")
+
     def test_an_acknowledged_frame_on_one_disk(self) -> None:
         of_kind(Audit, self.rows["audit"])[0].held["left"] = [(RUN, 0, FRAMES - 1)]
         self.expect("two disks")

@@ -8,6 +8,7 @@ EXAMPLES = 4
 PROMISES = {
     "aligned": "{checked:,} groups; widest {worst} (limit 8.3 ms)",
     "exact": "{checked:,} frames released with the bytes and the name that they were sent with",
+    "taken at once": "{checked:,} frames; longest wait for the agent to read one {worst} (limit 200 ms)",
     "acknowledged": "{checked:,} frames sent by working machines; slowest acknowledgement with no fault {worst}",
     "two disks": "{checked:,} checks of acknowledged frames on nodes restarted alone after a crash",
     "exactly once": "{checked:,} saved frames, each released or named in one gap",

@@ -103,6 +103,8 @@ class WatchLink:
                 self.group_began_at = min(self.group_began_at, self.link.heard_at)
             elif kind == Type.GROUP_SEAL and (sealed := self._seal(fields)):
                 yield sealed
+        if self.link.is_inside(Type.GROUP_FRAME):
+            self.group_began_at = min(self.group_began_at, self.link.heard_at)
 
     def _read_view(self, fields: Fields) -> None:
         fields.numbers("IQQ")  # Era, epoch and version.
