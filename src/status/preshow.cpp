@@ -109,8 +109,9 @@ Finding check_history(const Overview& overview, Duration wanted) {
   if (!history) return {"history", "unknown", {"no frames are coming in; start the encoders first"}};
   Finding finding{"history", fmt::format("{} with one node down", describe(*history))};
   if (*history < wanted) {
-    finding.reasons.push_back(fmt::format("for {}, set ring_gb to {:.0f} or more on every node", describe(wanted),
-                                          std::ceil(overview.share_per_node(1) * to_seconds(wanted) / 1e9)));
+    finding.reasons.push_back(
+        fmt::format("for {}, set ring_gb to {:.0f} or more on every node, and make room for that on its disk",
+                    describe(wanted), std::ceil(overview.share_per_node(1) * to_seconds(wanted) / 1e9)));
   }
   return finding;
 }
