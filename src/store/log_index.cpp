@@ -1,7 +1,6 @@
 #include "store/log_index.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "core/limits.h"
 
@@ -149,10 +148,12 @@ std::vector<Position> LogIndex::bundles_around(Position position) const {
 }
 
 Position LogIndex::last_before(ClusterTime time, bool keyframe) const {
-  const auto newest_first = std::views::reverse(spans_);
-  const auto span =
-      std::ranges::find_if(newest_first, [&](const Span& candidate) { return candidate.entries.front().time < time; });
-  if (span == newest_first.end()) return {};
+  // From the oldest, since a new agent's guessed times can be earlier than the old one's last frames.
+  auto span = std::ranges::find_if(spans_, [&](const Span& each) { return each.entries.back().time >= time; });
+  if (span == spans_.end() || span->entries.front().time >= time) {
+    if (span == spans_.begin()) return {};
+    --span;
+  }
   const auto& entries = span->entries;
   const ClusterTime last_time = std::prev(std::ranges::lower_bound(entries, time, {}, &Held::time))->time;
   auto index = static_cast<size_t>(std::ranges::lower_bound(entries, last_time, {}, &Held::time) - entries.begin());

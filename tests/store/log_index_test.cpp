@@ -42,6 +42,14 @@ TEST(LogIndex, FindsTheBundleAndTheKeyframeBeforeATime) {
   EXPECT_EQ(index.last_before(ClusterTime(31ms), true), (Position{1, 0}));
 }
 
+TEST(LogIndex, ANewerRunWithEarlierTimesHidesNothing) {
+  LogIndex index;
+  for (uint64_t at = 0; at < 5; ++at) index.insert({1, at}, {.time = ClusterTime(100ms + 10ms * at)});
+  index.insert({2, 0}, {.time = ClusterTime(50ms)});
+  EXPECT_EQ(index.last_before(ClusterTime(125ms), false), (Position{1, 2}));
+  EXPECT_EQ(index.last_before(ClusterTime(200ms), false), (Position{2, 0}));
+}
+
 TEST(LogIndex, LooksForAFrameInAllThatItHoldsOfItsBundle) {
   LogIndex index;
   for (const uint64_t at : {0, 2, 3, 4}) index.insert({1, at}, {.time = ClusterTime(10ms * ((at + 2) / 3))});
