@@ -22,9 +22,10 @@ Feeds::Feeds(Host& host, Hello hello, const View& view, const ReleaseRules& rule
       rules_(rules),
       both_holders_(both_holders),
       observer_(observer),
-      stores_([this, listener = static_cast<ReaderLink::Observer*>(this)](const Address& address) {
-        return std::make_unique<ReaderLink>(host_, address, hello_, *listener);
-      }),
+      lanes_(view,
+             [this, listener = static_cast<ReaderLink::Observer*>(this)](const Address& address) {
+               return std::make_unique<ReaderLink>(host_, address, hello_, *listener);
+             }),
       search_timer_(host.make_timer([this] { pursue_searches(); })) {
   hello_.purpose = Purpose::read;
 }
@@ -50,8 +51,10 @@ void Feeds::activate(Feed& feed) {
 
 void Feeds::retire_finished() {
   std::erase_if(active_, [](Feed* feed) {
-    if (feed->track.owes_nothing()) feed->supply.place({});
-    return feed->track.owes_nothing();
+    if (!feed->track.owes_nothing()) return false;
+    feed->supply.place({});
+    if (Lanes::Lane* lane = std::exchange(feed->lane, nullptr)) --lane->cameras;
+    return true;
   });
 }
 
@@ -71,6 +74,12 @@ const Member* Feeds::mirror_for(const Feed& feed) const {
 }
 
 void Feeds::place(Feed& feed) {
+  if (view_.members.empty()) return;
+  if (feed.lane == nullptr) {
+    // In a node, all links to a peer share one connection anyway.
+    feed.lane = distance_to_ ? &lanes_.first() : &lanes_.with_room();
+    ++feed.lane->cameras;
+  }
   const std::string& camera = feed.track.camera().name;
   const std::vector<const Member*> ranked = rank_members(view_, camera);
   const size_t wanted = feed.wide_until ? ranked.size() : candidates_for(view_, camera).size() + newcomers_;
@@ -79,22 +88,22 @@ void Feeds::place(Feed& feed) {
   std::vector<std::pair<uint64_t, size_t>> usual_holders;  // the distance to each, and its place in `stores`
   for (size_t rank = 0; rank < ranked.size(); ++rank) {
     const Member& member = *ranked[rank];
-    const ReaderLink* known = stores_.find(member.name);
+    const ReaderLink* known = feed.lane->find(member.name);
     if (rank >= wanted && &member != mirror && (known == nullptr || !still_needed(feed, *known))) continue;
     if (member.state == MemberState::up && usual_holders.size() < kCopies) {
       // Outputs take turns between a camera's two holders, so a popular camera does not fill one node's link.
       const uint64_t turn = (hash_of(bytes_of(camera), hello_.instance) + usual_holders.size()) % kCopies;
       usual_holders.emplace_back(distance_to_ ? distance_to_(member) : turn, stores.size());
     }
-    stores.push_back(&stores_.to(member));
+    stores.push_back(&feed.lane->to(member));
   }
   if (!usual_holders.empty()) std::swap(stores.front(), stores[std::ranges::min(usual_holders).second]);
   feed.supply.place(stores);
 }
 
 void Feeds::on_view() {
-  const size_t before = stores_.members().size();
-  if (!stores_.follow(view_)) return;
+  const size_t before = lanes_.first().members().size();
+  if (!lanes_.follow_view()) return;
   if (before > 0 && view_.members.size() > before) {
     newcomers_ = std::min(newcomers_ + view_.members.size() - before, kCandidates);
   }
@@ -127,11 +136,11 @@ void Feeds::review_placement(MachineTime now) {
 }
 
 void Feeds::advance(ClusterTime since, ClusterTime until, MachineTime now) {
-  for (const auto& [name, store] : stores_) store->advance(since, until, now);
+  for (const auto& store : lanes_.links()) store->advance(since, until, now);
 }
 
 void Feeds::maintain_links(MachineTime now) {
-  stores_.maintain(now);
+  lanes_.maintain(now);
   for (Feed* feed : active_) {
     if (std::exchange(feed->spread, feed->supply.spread()) != feed->supply.spread()) place(*feed);
     Supply& supply = feed->supply;
@@ -153,8 +162,8 @@ void Feeds::find_frame(const std::string& camera, RunId run, uint64_t seq, Frame
 void Feeds::pursue_searches() {
   if (!finder_.busy()) return;
   std::vector<NodeLink*> stores;
-  stores.reserve(stores_.members().size());
-  for (const Member& member : stores_.members()) stores.push_back(&stores_.to(member));
+  stores.reserve(view_.members.size());
+  for (const Member& member : view_.members) stores.push_back(&lanes_.first().to(member));
   finder_.maintain(stores, host_.now());
 }
 
@@ -214,7 +223,7 @@ Result<> Feeds::on_received(ReaderLink& /*store*/, const Found& found, Bytes& pa
 
 Duration Feeds::least_lag(MachineTime now) const {
   Duration least = Duration::max();
-  for (const auto& [name, store] : stores_) {
+  for (const auto& store : lanes_.links()) {
     if (store->up() && store->subscriptions > 0) least = std::min(least, store->lag(now));
   }
   return least;
@@ -227,9 +236,9 @@ std::string Feeds::problem() const {
     }
   }
   std::string problem;
-  for (const auto& [name, store] : stores_) {
+  for (const auto& [name, store] : lanes_.first()) {
     if (store->up()) return {};
-    if (problem.empty() && !stores_.departed(name)) problem = store->problem();
+    if (problem.empty() && !lanes_.first().departed(name)) problem = store->problem();
   }
   return problem;
 }

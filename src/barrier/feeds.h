@@ -7,10 +7,10 @@
 
 #include "barrier/auto_delay.h"
 #include "barrier/frame_finder.h"
+#include "barrier/lanes.h"
 #include "barrier/load_balance.h"
 #include "barrier/patience.h"
 #include "barrier/supply.h"
-#include "cluster/member_links.h"
 
 namespace framealign {
 
@@ -21,6 +21,7 @@ struct Feed {
 
   Track track;
   Supply supply;
+  Lanes::Lane* lane = nullptr;  // while it is placed
   LoadBalance balance;
   Patience patience;
   SteadyAge age;
@@ -53,7 +54,7 @@ class Feeds : private ReaderLink::Observer {
 
   void on_view();
   void widen(Feed& feed, MachineTime now);
-  bool at_every_member(const Feed& feed) const { return feed.supply.holders().size() >= stores_.members().size(); }
+  bool at_every_member(const Feed& feed) const { return feed.supply.holders().size() >= view_.members.size(); }
   void advance(ClusterTime since, ClusterTime until, MachineTime now);
   void maintain_links(MachineTime now);
   void review_placement(MachineTime now);  // once a second
@@ -83,7 +84,7 @@ class Feeds : private ReaderLink::Observer {
   std::function<uint64_t(const Member&)> distance_to_;
   std::optional<MachineTime> keep_holders_until_;
   size_t newcomers_ = 0;  // until then, a camera that is added looks this much further down its ranking
-  MemberLinks<ReaderLink> stores_;
+  Lanes lanes_;
   std::deque<Feed> feeds_;  // by Camera::number, which is also the slot
   std::map<std::string, Feed*> by_name_;
   std::vector<Feed*> active_;

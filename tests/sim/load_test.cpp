@@ -71,6 +71,17 @@ outputs = [{}]
   EXPECT_GT(8 * mean(sorted_mbps_out(outcome)), 2 * 400);
 }
 
+// With 100 ms on the way, one connection's window carries about 330 Mbps.
+TEST(Load, AnOutputWiderThanOneConnectionToEachNodeGetsWholeGroups) {
+  const Outcome outcome = held_run(R"(
+duration_s = 8
+machines = [{count = 45}]
+outputs = [{}]
+events = [{at_s = 1, do = "congest", target = "node:all", direction = "down", floor_ms = 100, clean_share = 1}]
+)");
+  EXPECT_EQ(outcome.verdict.figures.delivered.fraction(), 1);
+}
+
 TEST(Load, NodesThatKeepStallingAreNotAskedForMuchMore) {
   const std::string show = "duration_s = 20\nmachines = [{count = 6}]\noutputs = [{count = 4}]\n";
   const double calm = mean(sorted_mbps_out(held_run(show)));
