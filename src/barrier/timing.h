@@ -7,7 +7,7 @@ namespace framealign {
 
 // A live output asks for frames this long before they are due. The lead hides keyframe bursts, and a store's death
 // together with a retransmission timeout on the link to the other holder.
-inline constexpr Duration kLead = 600ms;
+inline constexpr Duration kLead = 750ms;
 // An output that has been away this long, or whose every link is this far behind, has only itself to blame for a gap.
 inline constexpr Duration kOwnFaultLag = 200ms;
 inline constexpr Duration kAdvanceInterval = 50ms;
