@@ -1,6 +1,7 @@
 #include "store/log_index.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "core/limits.h"
 
