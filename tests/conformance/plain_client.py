@@ -15,7 +15,7 @@ from .wire import MS, SECOND, now
 
 LIVE_SILENCE = 30 * MS
 SILENCE_WITH_A_STANDBY = 25 * MS
-LAST_RESORT = 40 * MS
+PATIENT_SILENCE = 40 * MS
 COMPLETE_SILENCE = SECOND
 TRICKLE = 40 * MS
 TRICKLE_FORGOTTEN_AFTER = 2 * SECOND
@@ -107,7 +107,8 @@ class PlainClient:
     def _move_if_unheard(self, checked_at: int) -> None:
         newest = self._links[-1]
         silence = checked_at - newest.link.heard_at
-        limit = COMPLETE_SILENCE if self._output.complete else LAST_RESORT if self._standby else LIVE_SILENCE
+        live_limit = PATIENT_SILENCE if self._standby or self._output.patient else LIVE_SILENCE
+        limit = COMPLETE_SILENCE if self._output.complete else live_limit
         if silence > (limit if newest.welcomed else CONNECT_LIMIT):
             raise TimeoutError("silent")
         if checked_at - self._trickled_at > TRICKLE_FORGOTTEN_AFTER:

@@ -103,7 +103,7 @@ class WatchLink:
                 self.group_began_at = min(self.group_began_at, self.link.heard_at)
             elif kind == Type.GROUP_SEAL and (sealed := self._seal(fields)):
                 yield sealed
-        if self.link.is_inside(Type.GROUP_FRAME):
+        if self.link.is_inside(Type.GROUP_FRAME) and not self._output.patient:
             self.group_began_at = min(self.group_began_at, self.link.heard_at)
 
     def _read_view(self, fields: Fields) -> None:

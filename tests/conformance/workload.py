@@ -74,7 +74,8 @@ class Workload:
         ]
         outputs += [Output(f"switcher{number}", self._some(names), plain=False) for number in range(switchers)]
         outputs += [Output("plain-recorder", self._some(names), plain=True, complete=True)]
-        outputs += [self._plain_switcher(f"plain{number}", names) for number in range(max(1, switchers))]
+        outputs += [replace(self._plain_switcher(f"plain{number}", names), patient=number == 0)
+                    for number in range(max(1, switchers))]
         return outputs
 
     def outputs_with_options(self, machines: list[Machine]) -> list[Output]:
