@@ -34,7 +34,10 @@ class LogIndex {
   void erase(Position position);
 
   std::optional<Item> first_from(Position position) const;
-  // Starts loading the next entries into the cache, so that their misses overlap.
+  // These start loading what a walk will need into the cache, so that the misses overlap.
+  void prefetch_end() const {
+    if (!spans_.empty()) __builtin_prefetch(&spans_.back().start), __builtin_prefetch(&spans_.back() + 1);
+  }
   void prefetch(Position from, ClusterTime until) const;
   // The first place after `from` that is not held, is in memory, or is at `time` or later.
   Position end_of_cold_stretch(Position from, ClusterTime time) const;

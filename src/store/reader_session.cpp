@@ -1,6 +1,7 @@
 #include "store/reader_session.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "core/limits.h"
 
@@ -12,6 +13,7 @@ constexpr size_t kMaxReadingBytes = size_t{4} << 20;
 constexpr size_t kFetchStepsPerTurn = 32;
 constexpr size_t kMaxFetchTurnsAtOnce = 128;
 constexpr size_t kMaxOpenFetches = 4 * kMaxCamerasPerOutput;
+constexpr size_t kPrefetchedSubscriptions = 16;
 constexpr size_t kNoticesPerMessage = 4096;
 constexpr Duration kNoticeDelay = 1ms;  // gathers the frames that arrive together
 constexpr Duration kFetchRetry = 5ms;
@@ -27,6 +29,7 @@ ReaderSession::Subscription::Subscription(ReaderSession& session, StoredCamera& 
       from_keyframe_(request.from_keyframe),
       next_(request.from) {
   camera.watchers.push_back(this);
+  session.in_order_.push_back(this);
   set_at_end(true);
   set_source(request.source);
   for (const Range& range : camera.dropped.ranges()) Subscription::on_dropped(range);
@@ -40,19 +43,25 @@ ReaderSession::Subscription::Subscription(ReaderSession& session, StoredCamera& 
 ReaderSession::Subscription::~Subscription() {
   set_at_end(false);
   set_source(false);
+  std::erase(session_.in_order_, this);
   std::erase(camera.watchers, static_cast<Watcher*>(this));
   session_.store_.forget_if_unused(camera);
 }
 
 void ReaderSession::Subscription::set_source(bool is_source) {
-  if (std::exchange(source, is_source) != is_source) camera.demand.sources += is_source ? 1 : -1;
+  if (std::exchange(source, is_source) == is_source) return;
+  camera.demand.sources += is_source ? 1 : -1;
+  session_.sources_ += is_source ? 1 : -1;
+}
+
+void ReaderSession::Subscription::prefetch() const {
+  camera.index.prefetch(next_, source ? session_.credit_.until : ClusterTime{});
 }
 
 void ReaderSession::Subscription::catch_up() {
   const ClusterTime until = session_.credit_.until;
   if (until == ClusterTime{}) return;
   if (last_time_ < from_time_) next_ = std::max(next_, camera.index.last_before(from_time_, from_keyframe_));
-  if (source) camera.index.prefetch(next_, until);
   while (const auto item = camera.index.first_from(next_)) {
     const Held& held = *item->held;
     if (last_time_ > until && held.time != last_time_) return set_at_end(false);
@@ -125,11 +134,6 @@ Result<> ReaderSession::on_message(Message& message) {
       message, [this](const auto& request) { return handle(request); });
 }
 
-size_t ReaderSession::streams_served() const {
-  return static_cast<size_t>(
-      std::ranges::count_if(subscriptions_, [](const auto& item) { return item.second.source; }));
-}
-
 Result<> ReaderSession::handle(const Subscribe& request) {
   subscriptions_.erase(request.slot);
   if (subscriptions_.size() >= kMaxCamerasPerOutput) {
@@ -160,7 +164,12 @@ Result<> ReaderSession::handle(const ChooseSource& request) {
 Result<> ReaderSession::handle(const Advance& request) {
   if (request.since < ClusterTime{} || request.until < ClusterTime{}) return failure("cluster times are positive");
   credit_ = request;
-  for (auto& [slot, subscription] : subscriptions_) subscription.catch_up();
+  for (size_t first = 0; first < in_order_.size(); first += kPrefetchedSubscriptions) {
+    const auto some = in_order_ | std::views::drop(first) | std::views::take(kPrefetchedSubscriptions);
+    for (const Subscription* subscription : some) subscription->camera.index.prefetch_end();
+    for (const Subscription* subscription : some) subscription->prefetch();
+    for (Subscription* subscription : some) subscription->catch_up();
+  }
   send_notices();
   return {};
 }

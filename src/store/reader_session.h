@@ -17,7 +17,7 @@ class ReaderSession : public Session {
   ReaderSession(Host& host, Store& store, Link& link);
 
   Result<> on_message(Message& message) override;
-  size_t streams_served() const override;
+  size_t streams_served() const override { return sources_; }
 
  private:
   class Subscription : private StoredCamera::Watcher {
@@ -28,6 +28,7 @@ class ReaderSession : public Session {
     ~Subscription() override;
 
     void set_source(bool is_source);
+    void prefetch() const;
     void catch_up();
     bool wants_payload_at(ClusterTime time) const;
     void deliver(const Entry& entry);
@@ -82,6 +83,8 @@ class ReaderSession : public Session {
   bool notices_scheduled_ = false;
   std::unique_ptr<Timer> notice_timer_;
   std::unique_ptr<Timer> fetch_timer_;
+  size_t sources_ = 0;
+  std::vector<Subscription*> in_order_;  // of subscribing; quicker to walk than the map
   std::map<uint32_t, Subscription> subscriptions_;
   Lifetime lifetime_;
 };
