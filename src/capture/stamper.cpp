@@ -24,7 +24,8 @@ uint32_t to_us(Duration span) {
 
 MachineTime Stamper::guess_capture(std::optional<MachineTime> hint, Duration period, MachineTime arrival) {
   const MachineTime earliest = arrival - kLongestBuffering;
-  if (hint && *hint > last_capture_.value_or(earliest) && *hint > earliest) return std::min(*hint, arrival);
+  if (hint && *hint > last_capture_.value_or(earliest) && *hint > earliest - known_age_)
+    return std::min(*hint, arrival);
   if (!last_capture_) return earliest;
   const MachineTime next = std::min(*last_capture_ + period, arrival);
   if (guesses_in_a_row_ == kBriefDoubt) return std::max(next, earliest);
@@ -33,7 +34,10 @@ MachineTime Stamper::guess_capture(std::optional<MachineTime> hint, Duration per
 }
 
 void Stamper::stamp(EntryHeader& header, const CaptureTime& capture, MachineTime arrival, MachineTime now) {
-  if (capture.known()) guesses_in_a_row_ = 0;
+  if (capture.known()) {
+    guesses_in_a_row_ = 0;
+    known_age_ = std::max(arrival - capture.moment.time, 0ns);
+  }
   MachineTime captured =
       capture.known() ? capture.moment.time : guess_capture(capture.hint, header.rate.period(), arrival);
   captured = std::min(captured, capture.roughly.value_or(captured));

@@ -26,6 +26,7 @@ class Stamper {
   ClusterTime last_instant_{};  // of any run
   uint32_t last_era_ = 0;
   std::optional<MachineTime> last_capture_;
+  Duration known_age_{};  // on arrival, of the last frame whose time was known
   int guesses_in_a_row_ = 0;
 };
 

@@ -128,7 +128,7 @@ class OutputViewer final : public Viewer {
       rows.push_back({.camera = index_of(*frame.camera),
                       .run = frame.header.run,
                       .seq = frame.header.seq,
-                      .hash = hash_of(frame.payload.view())});
+                      .hash = planned_.rehash ? hash_of(frame.payload.view()) : frame.header.hash});
     }
     for (const Camera* camera : group.late) rows.push_back({.kind = RowKind::late, .camera = index_of(*camera)});
     for (const Camera* camera : group.dropped) rows.push_back({.kind = RowKind::drop, .camera = index_of(*camera)});

@@ -16,6 +16,7 @@ constexpr size_t kMessagesPerTurn = 1024;
 constexpr size_t kWriteBytesPerTurn = size_t{4} << 20;
 
 constexpr size_t kScratchBytes = size_t{128} << 10;
+constexpr size_t kHalfALocalSocket = size_t{104} << 10;
 constexpr size_t kEncryptedWeight = 3;
 constexpr Duration kLinger = 1s;
 constexpr Duration kPinTime = 400ms;
@@ -113,6 +114,8 @@ size_t Connection::weigh(size_t bytes) const {
 }
 
 size_t Connection::write_weight() const { return weigh(std::min(queue_.size(), kWriteBytesPerTurn)); }
+
+bool Connection::read_much() const { return last_read_bytes_ >= kHalfALocalSocket || !reader_.between_messages(); }
 
 bool Connection::begin_reading() {
   read_put_off_ = writing_;

@@ -52,6 +52,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // About how long read() and write() will take, in plain bytes.
   size_t read_weight() const { return weigh(last_read_bytes_); }
   size_t write_weight() const;
+  bool read_much() const;
   bool read_by_the_clock() const { return read_by_the_clock_; }
 
  private:

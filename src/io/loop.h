@@ -45,7 +45,7 @@ class Loop {
   // Sleeps until there is work, a timer is due, or `limit`.
   void wait(MachineTime limit);
   bool just_in_time() const { return just_in_time_; }  // the turn began as a timer fell due
-  bool timer_is_due() const { return next_timer() <= now(); }
+  bool timer_fell_due() const { return next_timer() > turn_began_ && next_timer() <= now(); }  // during this turn
   MachineTime turn_began() const { return turn_began_; }
   void run_deferred();
   void drop_deferred();

@@ -9,7 +9,7 @@
 
 namespace framealign::io {
 
-// Cuts a stream into messages. Each payload gets a buffer of its own size, so keeping one pins nothing else.
+// Cuts a stream into messages. A payload gets a buffer of its own size, unless it can stay where it was read.
 class MessageReader {
  public:
   // Fails on a message past the limits. The messages before it can still be delivered.

@@ -101,19 +101,22 @@ void Switchboard::read_all() {
   }
   std::erase_if(in_step_, [](const Shared& connection) { return !connection->begin_reading(); });
   if (in_step_.empty()) return;
-  if (!std::ranges::all_of(in_step_, &Connection::read_by_the_clock)) loop_.note_traffic();
+  const bool by_the_clock = std::ranges::all_of(in_step_, &Connection::read_by_the_clock);
   size_t weight = 0;
   for (const Shared& connection : in_step_) weight += connection->read_weight();
   const size_t helpers = std::min({weight / kReadWeightPerHelper, size_t{crew_.size()}, in_step_.size() - 1});
   if (helpers > 0) crew_.share(in_step_.size(), helpers, [this](size_t index) { in_step_[index]->read(nullptr); });
   for (const Shared& connection : in_step_) {
-    if (punctual_ && &connection != &in_step_.front() && loop_.timer_is_due()) {
+    if (punctual_ && &connection != &in_step_.front() && loop_.timer_fell_due()) {
       to_read_.push_back(connection);
       continue;
     }
     if (helpers == 0) connection->read(punctual_ || connection->read_by_the_clock() ? &inbox_ : nullptr);
     connection->finish_reading();
   }
+  // A pause would hold up a sender that has little room, as on a local socket.
+  const bool heavy = !punctual_ && std::ranges::any_of(in_step_, &Connection::read_much);
+  if (!by_the_clock && !heavy) loop_.note_traffic();
   in_step_.clear();
 }
 

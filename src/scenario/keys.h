@@ -71,6 +71,7 @@ void list(Keys& keys, OutputBlock& block) {
   keys.read("both_holders", block.both_holders);
   keys.read("through_node", block.through_node);
   keys.read("one_link", block.one_link);
+  keys.read("rehash", block.rehash);
 }
 
 // `event.kind` must be set: it decides which keys there are.

@@ -73,6 +73,7 @@ struct OutputPlan {
   bool both_holders = false;
   bool through_node = false;
   bool one_link = false;
+  bool rehash = true;
   bool restarts = false;  // an event kills it and starts it again, so it must report its cursor
 };
 

@@ -66,6 +66,7 @@ struct OutputBlock {
   bool both_holders = false;
   bool through_node = false;
   bool one_link = false;
+  bool rehash = true;
   bool operator==(const OutputBlock&) const = default;
 };
 

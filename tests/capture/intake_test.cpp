@@ -258,6 +258,17 @@ TEST_F(IntakeTest, DoubtedFramesAreUnsyncedForTheEncodersReason) {
   EXPECT_EQ(count(EntryKind::aligned), 2 * kGop);
 }
 
+TEST_F(IntakeTest, DoubtAtAnEncoderThatIsFarBehindCostsNoLaterFrames) {
+  buffering = 4s;
+  start_granted();
+  play(kGop);
+  encoder->send(Doubt{0, "the wall clock stepped"});
+  play(10 * kGop);
+  encoder->send(Doubt{0, ""});
+  play(kGop);
+  EXPECT_EQ(count(EntryKind::aligned), 2 * kGop);
+}
+
 TEST_F(IntakeTest, PhasesAndStateNeedOnlyAnchors) {
   start_granted();
   encoder->send(Anchor{0, 7, host.now()});

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "core/limits.h"
 #include "io/envelope.h"
 #include "io/harness.h"
@@ -195,6 +197,39 @@ TEST(Gathering, HoldsInputBackUnlessALinkMustBeReadPromptly) {
   EXPECT_GT(time_to_hear(), kCoalesce / 2);
   server.peers.front().link->read_promptly();
   EXPECT_LT(time_to_hear(), kCoalesce / 2);
+}
+
+TEST(Gathering, DoesNotHoldUpASenderInTheMiddleOfAMessage) {
+  constexpr Duration kCoalesce = 1h;
+  const auto host = must(RealHost::create({.coalesce = kCoalesce}));
+  Server server(*host);
+  const Descriptor client = raw_connection(server.address);
+  const std::array envelope{io::Envelope(1, 0, 2)};
+  raw_send(client, std::as_bytes(std::span(envelope)));
+  host->run_until(host->now() + 20ms);
+  raw_send(client, bytes_of("a"));
+  std::jthread rest([&] {
+    std::this_thread::sleep_for(20ms);
+    raw_send(client, bytes_of("b"));
+  });
+  const MachineTime deadline = host->now() + kPatience;
+  ASSERT_TRUE(host->run_until([&] { return server.message_count() == 1; }, deadline));
+  EXPECT_LT(host->now(), deadline);
+}
+
+TEST(Punctual, ReadsEveryLinkBeforeATimerThatIsLongOverdue) {
+  const auto host = must(RealHost::create({.punctual = true}));
+  Server server(*host);
+  const std::array clients{raw_connection(server.address), raw_connection(server.address)};
+  ASSERT_TRUE(run_until({host.get()}, [&] { return server.peers.size() == clients.size(); }));
+  host->run_until(host->now() + 10ms);
+  std::optional<size_t> heard;
+  const auto timer = host->make_timer([&] { heard = server.message_count(); });
+  timer->set(host->now() - 1s);
+  const std::array envelope{io::Envelope(1, 0, 0)};
+  for (const Descriptor& client : clients) raw_send(client, std::as_bytes(std::span(envelope)));
+  host->run_until([&] { return heard.has_value(); });
+  EXPECT_EQ(heard, clients.size());
 }
 
 TEST(LocalSocket, IsPrivateAndReplacesOnlyAStaleFile) {
