@@ -56,7 +56,10 @@ class ProbingClock final : public ClusterClock {
 
   void follow(const View& view) override {
     picker_.follow(view);
+    if (view.era != view_era_ || view.epoch != view_epoch_) view_epoch_since_ = host_.now();
     view_era_ = view.era;
+    view_epoch_ = view.epoch;
+    if (view.era > used_.era) used_ = {view.era, newest_used().time};
     view_allowance_ = out_of_touch_allowance_of(view);
     if (!std::exchange(probing_, true)) probe_timer_->set(host_.now());
   }
@@ -156,7 +159,8 @@ class ProbingClock final : public ClusterClock {
 
   UsedTime newest_used() const {
     const auto reading = at(host_.now());
-    UsedTime used = reading ? std::max(used_, UsedTime{reading->era, reading->estimate}) : used_;
+    UsedTime used = used_;
+    if (reading) used = {std::max(used.era, reading->era), std::max(used.time, reading->estimate)};
     used.time = std::clamp(used.time, ClusterTime{}, kLatestClusterTime);
     return used;
   }
@@ -167,6 +171,12 @@ class ProbingClock final : public ClusterClock {
     if (!reply || sent_.empty()) return;
     const uint64_t index = reply->nonce - sent_.front().nonce;
     if (index >= sent_.size() || std::exchange(sent_[index].answered, true) || !is_plausible(*reply)) return;
+
+    // Only a conductor with no memory of this era's start can be behind a view for so long. Its era must end.
+    const bool behind_view = reply->lineage.era == view_era_ && reply->lineage.epoch < view_epoch_;
+    if (behind_view && reply->bound == 0ns && sent_[index].time > view_epoch_since_ + kOverdue) {
+      note_used(view_era_ + 1, newest_used().time);
+    }
 
     RoundTrip trip{sent_[index].time, reply->received, reply->sent, datagram.received, reply->bound};
     if (trip.returned < trip.sent || trip.delay() < -kStampError || !adopt(reply->lineage)) return;
@@ -278,6 +288,8 @@ class ProbingClock final : public ClusterClock {
   UsedTime used_;
 
   uint32_t view_era_ = 0;
+  uint64_t view_epoch_ = 0;
+  MachineTime view_epoch_since_{};
   Duration view_allowance_{};
   MachineTime last_usual_answer_ = host_.now();
   MachineTime out_of_touch_until_ = MachineTime::min();

@@ -26,9 +26,11 @@ constexpr size_t kLeastRelayedCameras = 8;
 // No clock locks over a longer round trip.
 constexpr Duration kLongestUsefulRoundTrip = 4800us;
 constexpr Duration kUnfollowedPatience = 2s;
+constexpr Duration kSlowLinkPatience = 8s;  // far longer than a busy spell, and far shorter than clocks can coast
+constexpr std::string_view kSlowLink = "its link is too slow for the others to take the time from";
 constexpr Duration kRestAfterAbdicating = 5s;
 // A node stops voting as it leaves, so the conductor must be there to pass its seat on.
-constexpr Duration kJustHeard = 250ms;
+constexpr Duration kJustHeard = 120ms;
 constexpr Duration kLongestFarewell = 10s;
 // A promoted node cannot know what eras the others begin, so each member has numbers of its own, well above theirs.
 constexpr uint32_t kErasPerPromotion = 16;
@@ -127,6 +129,10 @@ class NodeConductor final : public Conductor {
   bool in_office() const { return election_.office() == Office::leading; }
   void tick_soon() { timer_->set(host_.now()); }
 
+  bool would_rather_follow() const {
+    return intent_ != Intent::stay || host_.now() - last_quick_answer_ > kSlowLinkPatience;
+  }
+
   size_t member_index() const {
     return static_cast<size_t>(std::ranges::find(view_.members, options_.name, &Member::name) - view_.members.begin());
   }
@@ -152,7 +158,7 @@ class NodeConductor final : public Conductor {
     own.time_grade = resting ? 0 : time_.grade();
     if (!own.has_time() && time_.awaits_confirmation()) own.may_vote = false;
     if (own.may_vote && !resting && election_.hears_majority(own) && better_informed_peer() == nullptr) {
-      own.fitness = intent_ == Intent::stay ? Fitness::fit : Fitness::departing;
+      own.fitness = would_rather_follow() ? Fitness::departing : Fitness::fit;
       if (!own.has_time()) own.fitness = Fitness::timeless;
     }
     return own;
@@ -188,7 +194,7 @@ class NodeConductor final : public Conductor {
 
   void note_round_trip(Duration round_trip) {
     least_round_trip_ = std::min(least_round_trip_, round_trip);
-    if (unfollowed_since_ && round_trip < kLongestUsefulRoundTrip) unfollowed_since_ = host_.now();
+    if (round_trip < kLongestUsefulRoundTrip) last_quick_answer_ = host_.now();
   }
 
   void on_probe(const Datagram& datagram) {
@@ -213,7 +219,9 @@ class NodeConductor final : public Conductor {
     abdicate_if_unfollowed();
     leave_if_heard();
     if (election_.won()) conduct();
-    if (in_office() && intent_ != Intent::stay && election_.has_successor()) resign("this node is draining");
+    if (in_office() && would_rather_follow() && election_.has_successor()) {
+      resign(intent_ == Intent::stay ? kSlowLink : "this node is draining");
+    }
     follow_and_relay();
     call_peers();
   }
@@ -221,11 +229,12 @@ class NodeConductor final : public Conductor {
   // Nobody can lock to a new era through a queue. Only once, since the seats may simply be far apart.
   void abdicate_if_unfollowed() {
     const MachineTime now = host_.now();
-    if (!in_office() || abdicated_at_ || now - unfollowed_since_.value_or(now) < kUnfollowedPatience) return;
+    if (!in_office() || abdicated_at_ || !unfollowed_since_) return;
+    if (now - std::max(*unfollowed_since_, last_quick_answer_) < kUnfollowedPatience) return;
     if (election_.promoted() || !election_.hears_majority(Status{})) return;
     abdicated_at_ = now;
     host_.count("conductor_abdicated");
-    resign("its link is too slow for the others to take the time from");
+    resign(kSlowLink);
   }
 
   void leave_if_heard() {
@@ -361,6 +370,7 @@ class NodeConductor final : public Conductor {
   bool wants_to_leave_ = false;
   std::optional<MachineTime> left_at_;
   Duration least_round_trip_ = Duration::max();  // to any other node
+  MachineTime last_quick_answer_ = host_.now();
   std::optional<MachineTime> unfollowed_since_;  // in an era of its own beginning
   std::optional<MachineTime> abdicated_at_;
   bool disk_read_ = false;

@@ -221,6 +221,16 @@ TEST_P(Lease, AConductorThatNobodyCanFollowGivesWay) {
   EXPECT_TRUE(witness_reading().certified);
 }
 
+TEST_P(Lease, AConductorWhoseLinkTricklesHandsOver) {
+  TestNode& first = settle();
+  for (int round = 0; round < 30; ++round) {
+    first.computer.up.congestion = first.computer.down.congestion = {.floor = 10ms + round % 5 * 9ms, .queue = 50ms};
+    run_for(3s);
+  }
+  EXPECT_NE(leader(), &first);
+  expect_an_unbroken_era();
+}
+
 TEST_P(Lease, SeatsThatAreFarApartSettleOnOneEra) {
   start(3);
   for (TestNode& node : nodes) node.computer.up.delay = 10ms;
