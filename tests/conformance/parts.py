@@ -152,8 +152,8 @@ def load(seed: int) -> Plan:
 
 
 def across(seed: int) -> Plan:
-    """Nodes on other machines, whose faults come from outside."""
-    return replace(show("across", seed, 150, [], namespaces=False, options=True), aims=("moves",))
+    """Nodes on other machines, whose faults come from outside. All the clients fit four cores."""
+    return replace(show("across", seed, 150, [], mbps=60, namespaces=False, options=True), aims=("moves",))
 
 
 LONG: list[Callable[[int], Plan]] = [clients, disks, nodes, outage, majority, overlap, wipes, limits, links, ending]
