@@ -10,7 +10,7 @@ namespace {
 
 // Weights are in plain bytes, and a megabyte takes about half a millisecond. Waking a thread for little costs more than
 // it saves.
-constexpr size_t kReadWeightPerHelper = size_t{4} << 20;
+constexpr size_t kReadWeightPerHelper = size_t{8} << 20;
 constexpr size_t kHeavyWrite = size_t{2} << 20;
 constexpr size_t kLightWrite = size_t{64} << 10;
 constexpr size_t kWriteWeightPerTurn = size_t{24} << 20;  // past it, the loop keeps only light writes

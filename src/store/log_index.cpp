@@ -9,7 +9,6 @@ namespace framealign {
 namespace {
 
 constexpr size_t kMaxKeyframeSearch = 1200;
-constexpr size_t kMostPrefetched = 16;
 
 template <class Container>
 auto at(Container& container, uint64_t index) {
@@ -86,29 +85,17 @@ void LogIndex::erase(Position position) {
   }
 }
 
-std::optional<LogIndex::Item> LogIndex::first_from(Position position) const {
+LogIndex::Stretch LogIndex::stretch_from(Position position) const {
   const size_t number = span_reaching(position);
-  if (number == spans_.size()) return std::nullopt;
+  if (number == spans_.size()) return {};
   const Span& span = spans_[number];
   position = std::max(position, span.start);
-  return Item{position, &span.entries[position.index - span.start.index]};
+  return {position, {at(span.entries, position.index - span.start.index), span.entries.end()}};
 }
 
-void LogIndex::prefetch(Position from, ClusterTime until) const {
-  const size_t number = span_reaching(from);
-  if (number == spans_.size() || from < spans_[number].start) return;
-  const Span& span = spans_[number];
-  auto next = std::ranges::subrange(at(span.entries, from.index - span.start.index), span.entries.end()) |
-              std::views::take(kMostPrefetched) |
-              std::views::take_while([&](const Held& held) { return held.in_memory && held.time <= until; });
-  for (const Held& held : next) {
-    __builtin_prefetch(&held.in_memory->header);
-    __builtin_prefetch(&held.in_memory->payload);
-  }
-  // A payload's reference count lies just before it.
-  for (const Held& held : next) {
-    if (!held.in_memory->payload.empty()) __builtin_prefetch(held.in_memory->payload.view().data() - 32, 1);
-  }
+std::optional<LogIndex::Item> LogIndex::first_from(Position position) const {
+  const auto [start, entries] = stretch_from(position);
+  return entries.empty() ? std::nullopt : std::optional(Item{start, &entries.front()});
 }
 
 Position LogIndex::end_of_cold_stretch(Position from, ClusterTime time) const {

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <optional>
+#include <ranges>
 #include <vector>
 
 #include "wire/range_set.h"
@@ -29,16 +30,21 @@ class LogIndex {
     const Held* held = nullptr;  // valid until the index changes
   };
 
+  struct Stretch {
+    Position start;
+    std::ranges::subrange<std::deque<Held>::const_iterator> entries;
+  };
+
   Held* find(Position position);
   Held& insert(Position position, const Held& held);  // it must be new
   void erase(Position position);
 
   std::optional<Item> first_from(Position position) const;
-  // These start loading what a walk will need into the cache, so that the misses overlap.
+  // The entries that follow each other from the first at or after `position`. Valid until the index changes.
+  Stretch stretch_from(Position position) const;
   void prefetch_end() const {
-    if (!spans_.empty()) __builtin_prefetch(&spans_.back().start), __builtin_prefetch(&spans_.back() + 1);
+    if (!spans_.empty()) __builtin_prefetch(&spans_.back().entries.back());
   }
-  void prefetch(Position from, ClusterTime until) const;
   // The first place after `from` that is not held, is in memory, or is at `time` or later.
   Position end_of_cold_stretch(Position from, ClusterTime time) const;
   // Where the last bundle before `time` starts, or else where the last keyframe before it is. Zero if there is none.

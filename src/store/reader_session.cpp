@@ -14,6 +14,7 @@ constexpr size_t kFetchStepsPerTurn = 32;
 constexpr size_t kMaxFetchTurnsAtOnce = 128;
 constexpr size_t kMaxOpenFetches = 4 * kMaxCamerasPerOutput;
 constexpr size_t kPrefetchedSubscriptions = 16;
+constexpr size_t kPrefetchedEntries = 10;
 constexpr size_t kNoticesPerMessage = 4096;
 constexpr Duration kNoticeDelay = 1ms;  // gathers the frames that arrive together
 constexpr Duration kFetchRetry = 5ms;
@@ -54,30 +55,52 @@ void ReaderSession::Subscription::set_source(bool is_source) {
   session_.sources_ += is_source ? 1 : -1;
 }
 
-void ReaderSession::Subscription::prefetch() const {
-  camera.index.prefetch(next_, source ? session_.credit_.until : ClusterTime{});
+void ReaderSession::Subscription::prefetch_index() const {
+  for (const Held& held : camera.index.stretch_from(next_).entries | std::views::take(kPrefetchedEntries)) {
+    __builtin_prefetch(&held);
+  }
+}
+
+void ReaderSession::Subscription::prefetch_entries() const {
+  if (!source) return;
+  for (const Held& held : camera.index.stretch_from(next_).entries | std::views::take(kPrefetchedEntries)) {
+    if (held.in_memory == nullptr || held.time > session_.credit_.until) break;
+    __builtin_prefetch(&held.in_memory->header);
+    __builtin_prefetch(&held.in_memory->header.era);
+    __builtin_prefetch(&held.in_memory->payload);
+  }
 }
 
 void ReaderSession::Subscription::catch_up() {
   const ClusterTime until = session_.credit_.until;
   if (until == ClusterTime{}) return;
   if (last_time_ < from_time_) next_ = std::max(next_, camera.index.last_before(from_time_, from_keyframe_));
-  while (const auto item = camera.index.first_from(next_)) {
-    const Held& held = *item->held;
-    if (last_time_ > until && held.time != last_time_) return set_at_end(false);
-    last_time_ = held.time;
-    next_ = {item->position.run, item->position.index + 1};
-    if (source && held.in_memory != nullptr && !session_.congested()) {
-      deliver(*held.in_memory);
-      continue;
+  for (auto stretch = camera.index.stretch_from(next_); !stretch.entries.empty();
+       stretch = camera.index.stretch_from(next_)) {
+    Position position = stretch.start;
+    for (const Held& held : stretch.entries) {
+      if (last_time_ > until && held.time != last_time_) return set_at_end(false);
+      if (held.in_memory == nullptr) {
+        notice_cold_stretch(position);
+        break;
+      }
+      if (source && !session_.congested()) {
+        deliver(*held.in_memory);
+      } else {
+        append_range(session_.notices_.held, slot_, Range::of(position));
+      }
+      ++position.index;
+      next_ = position;
+      last_time_ = held.time;
     }
-    if (held.in_memory == nullptr) {
-      next_ = camera.index.end_of_cold_stretch(item->position, until);
-      last_time_ = camera.index.find({next_.run, next_.index - 1})->time;
-    }
-    append_range(session_.notices_.held, slot_, {next_.run, item->position.index, next_.index});
   }
   set_at_end(true);
+}
+
+void ReaderSession::Subscription::notice_cold_stretch(Position start) {
+  next_ = camera.index.end_of_cold_stretch(start, session_.credit_.until);
+  last_time_ = camera.index.find({next_.run, next_.index - 1})->time;
+  append_range(session_.notices_.held, slot_, {next_.run, start.index, next_.index});
 }
 
 void ReaderSession::Subscription::set_at_end(bool at_end) {
@@ -166,8 +189,8 @@ Result<> ReaderSession::handle(const Advance& request) {
   credit_ = request;
   for (size_t first = 0; first < in_order_.size(); first += kPrefetchedSubscriptions) {
     const auto some = in_order_ | std::views::drop(first) | std::views::take(kPrefetchedSubscriptions);
-    for (const Subscription* subscription : some) subscription->camera.index.prefetch_end();
-    for (const Subscription* subscription : some) subscription->prefetch();
+    for (const Subscription* subscription : some) subscription->prefetch_index();
+    for (const Subscription* subscription : some) subscription->prefetch_entries();
     for (Subscription* subscription : some) subscription->catch_up();
   }
   send_notices();

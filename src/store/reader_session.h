@@ -28,7 +28,9 @@ class ReaderSession : public Session {
     ~Subscription() override;
 
     void set_source(bool is_source);
-    void prefetch() const;
+    // These start loading what catch_up() will need, so that the cache misses of many subscriptions overlap.
+    void prefetch_index() const;
+    void prefetch_entries() const;
     void catch_up();
     bool wants_payload_at(ClusterTime time) const;
     void deliver(const Entry& entry);
@@ -41,6 +43,7 @@ class ReaderSession : public Session {
     void on_dropped(Range range) override;
     void on_presence() override;
     bool in_a_hurry() const override;
+    void notice_cold_stretch(Position start);
     void set_at_end(bool at_end);
 
     ReaderSession& session_;

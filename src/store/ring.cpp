@@ -42,10 +42,24 @@ void Ring::adopt(const RingScan::Batch& batch) {
   horizon_ = std::max(horizon_, header.horizon);
   uint64_t offset = batch.offset + header.index_bytes;
   for (const RecordSummary& record : batch.index.records) {
-    segment.entries[observer_.on_found(record, offset)].add(Range::of(record.position));
-    segment.cover(record.bundle_time);
+    note_entry(segment, observer_.on_found(record, offset), record.position, record.bundle_time);
     offset += kRecordHeaderBytes + record.payload_bytes;
   }
+}
+
+void Ring::note_entry(Segment& segment, uint32_t camera_id, Position position, ClusterTime time) {
+  segment.oldest = std::min(segment.oldest, time);
+  segment.newest = std::max(segment.newest, time);
+  if (camera_id >= last_stretch_.size()) last_stretch_.resize(camera_id + 1);
+  uint32_t& last = last_stretch_[camera_id];
+  std::vector<Stretch>& stretches = segment.stretches;
+  if (last < stretches.size() && stretches[last].camera_id == camera_id &&
+      stretches[last].entries.limit() == position) {
+    ++stretches[last].entries.end;
+    return;
+  }
+  last = static_cast<uint32_t>(stretches.size());
+  stretches.push_back({camera_id, Range::of(position)});
 }
 
 void Ring::finish_recovery(Result<> result) {
@@ -132,8 +146,7 @@ void Ring::finish_commit(const BatchHeader& header, const Result<>& result) {
   for (const Write& write : writing_) {
     queued_bytes_ -= cost_of(write.entry);
     if (!result) continue;
-    segment.entries[write.camera_id].add(Range::of(write.entry.header.position()));
-    segment.cover(write.entry.header.bundle_time);
+    note_entry(segment, write.camera_id, write.entry.header.position(), write.entry.header.bundle_time);
   }
   if (result) {
     segment.used += header.total_bytes;
@@ -148,6 +161,7 @@ void Ring::finish_commit(const BatchHeader& header, const Result<>& result) {
 
 void Ring::open_segment() {
   for (; segments_.size() < disk_.size() / kSegmentBytes; segments_.emplace_back()) unused_.push_back(segments_.size());
+  if (!order_.empty()) segments_[order_.back()].stretches.shrink_to_fit();
   const uint64_t sequence = order_.empty() ? 1 : segments_[order_.back()].sequence + 1;
   std::deque<uint64_t>& pool = unused_.empty() ? order_ : unused_;
   const uint64_t number = pool.front();
@@ -156,7 +170,7 @@ void Ring::open_segment() {
   order_.push_back(number);
   horizon_ = std::max(horizon_, old.newest);
   if (old.used > 0) host_.count("ring_segment_reused");
-  for (const auto& [camera_id, entries] : old.entries) observer_.on_overwriting(camera_id, entries, number);
+  for (const auto& [camera_id, entries] : old.stretches) observer_.on_overwriting(camera_id, entries, number);
   assess_risk();
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <map>
 #include <memory>
 #include <span>
 #include <string>
@@ -33,7 +32,7 @@ class Ring {
     virtual uint32_t on_found(const RecordSummary& record, uint64_t offset) = 0;
     virtual void on_recovered(Result<> result) = 0;
     virtual void on_committed(std::span<const Write> writes, const Result<>& result) = 0;
-    virtual void on_overwriting(uint32_t camera_id, const RangeSet& entries, uint64_t segment) = 0;
+    virtual void on_overwriting(uint32_t camera_id, Range entries, uint64_t segment) = 0;
   };
 
   Ring(Host& host, Disk& disk, Observer& observer);
@@ -59,21 +58,21 @@ class Ring {
   ClusterTime at_risk() const { return at_risk_; }
 
  private:
+  struct Stretch {
+    uint32_t camera_id = 0;
+    Range entries;
+  };
   struct Segment {
     uint64_t sequence = 0;  // 0: unused
     uint64_t used = 0;
     uint64_t last_checksum = 0;
     ClusterTime oldest = ClusterTime::max();
     ClusterTime newest{};
-    std::map<uint32_t, RangeSet> entries;
-
-    void cover(ClusterTime time) {
-      oldest = std::min(oldest, time);
-      newest = std::max(newest, time);
-    }
+    std::vector<Stretch> stretches;
   };
 
   void adopt(const RingScan::Batch& batch);
+  void note_entry(Segment& segment, uint32_t camera_id, Position position, ClusterTime time);
   void finish_recovery(Result<> result);
   void open_segment();
   ClusterTime newest_within(size_t segments) const;
@@ -88,7 +87,8 @@ class Ring {
   std::vector<Segment> segments_;
   std::deque<uint64_t> order_;  // the used segments, oldest first
   std::deque<uint64_t> unused_;
-  std::deque<Write> queue_;
+  std::vector<uint32_t> last_stretch_;  // by camera id: where its segment probably has it
+  std::vector<Write> queue_;
   std::vector<Write> writing_;
   uint64_t queued_bytes_ = 0;  // in both
   uint64_t written_ = 0;

@@ -94,13 +94,12 @@ void Store::tell_writer(uint64_t writer, uint32_t slot, Position position, bool 
 
 void Store::put(StoredCamera& camera, Entry entry, bool live, uint64_t writer, uint32_t slot) {
   const Position position = entry.header.position();
-  const MachineTime now = host_.now();
   const Held* held = camera.index.find(position);
   const bool is_new = held == nullptr;
   if (!is_new && held->saved() && !held->recovered) {
     tell_writer(writer, slot, position, true);
   } else if (ring_.has_room_for(entry)) {
-    ring_.append({&camera.name, camera.id, entry, writer, slot, now});
+    ring_.append({&camera.name, camera.id, entry, writer, slot, host_.now()});
   } else {
     note_disk_problem("the disk is too slow for the show");
     tell_writer(writer, slot, position, false);
@@ -136,13 +135,21 @@ void Store::evict_oldest(std::deque<InMemory>& queue) {
   queue.pop_front();
 }
 
+void Store::evict_before(MachineTime time, std::deque<InMemory>& queue) {
+  size_t count = 0;
+  for (auto next = queue.begin(); next != queue.end() && next->arrived < time; ++next, ++count) {
+    __builtin_prefetch(next->camera->index.find(next->entry.header.position()));
+  }
+  while (count-- > 0) evict_oldest(queue);
+}
+
 void Store::tick() {
   const MachineTime now = host_.now();
   tick_timer_->set(next_multiple(now, kCommitInterval));
   if (now - std::exchange(last_tick_, now) > kOwnPause) listening_since_ = now;
   ring_.commit();
-  while (!live_.empty() && now - live_.front().arrived > kMaxLiveAge) evict_oldest(live_);
-  while (!passing_.empty() && now - passing_.front().arrived > kPassingHold) evict_oldest(passing_);
+  evict_before(now - kMaxLiveAge, live_);
+  evict_before(now - kPassingHold, passing_);
 
   if (ring_.oldest_wait(now) > kSlowDisk && now - listening_since_ > kSlowDisk) {
     note_disk_problem("the disk is too slow for the show");
@@ -201,6 +208,7 @@ void Store::on_recovered(Result<> result) {
 
 void Store::on_committed(std::span<const Ring::Write> writes, const Result<>& result) {
   if (!result) note_disk_problem(fmt::format("the disk refuses writes: {}", result.error()));
+  for (const Ring::Write& write : writes) cameras_[write.camera_id].prefetch_ends();
   for (const Ring::Write& write : writes) {
     const Position position = write.entry.header.position();
     tell_writer(write.writer, write.slot, position, result.has_value());
@@ -218,17 +226,15 @@ void Store::on_committed(std::span<const Ring::Write> writes, const Result<>& re
   for (const auto& [id, writer] : writers_) writer->on_commit();
 }
 
-void Store::on_overwriting(uint32_t camera_id, const RangeSet& entries, uint64_t segment) {
+void Store::on_overwriting(uint32_t camera_id, Range entries, uint64_t segment) {
   StoredCamera& camera = cameras_[camera_id];
-  for (const Range& range : entries.ranges()) {
-    auto& spares = camera.spare_copies;
-    for (auto spare = spares.lower_bound(range.start()); spare != spares.end() && spare->first < range.limit();) {
-      spare = spare->second / kSegmentBytes == segment ? spares.erase(spare) : std::next(spare);
-    }
-    for (Position position = range.start(); position < range.limit(); ++position.index) {
-      Held* held = camera.index.find(position);
-      if (held != nullptr && held->offset / kSegmentBytes == segment) forget_copy(camera, position, *held);
-    }
+  auto& spares = camera.spare_copies;
+  for (auto spare = spares.lower_bound(entries.start()); spare != spares.end() && spare->first < entries.limit();) {
+    spare = spare->second / kSegmentBytes == segment ? spares.erase(spare) : std::next(spare);
+  }
+  for (Position position = entries.start(); position < entries.limit(); ++position.index) {
+    Held* held = camera.index.find(position);
+    if (held != nullptr && held->offset / kSegmentBytes == segment) forget_copy(camera, position, *held);
   }
   if (!camera.saved.empty()) camera.dropped.remove_before({camera.saved.ranges().front().run, 0});
 }

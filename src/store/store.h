@@ -69,13 +69,14 @@ class Store : private Ring::Observer {
   uint32_t on_found(const RecordSummary& record, uint64_t offset) override;
   void on_recovered(Result<> result) override;
   void on_committed(std::span<const Ring::Write> writes, const Result<>& result) override;
-  void on_overwriting(uint32_t camera_id, const RangeSet& entries, uint64_t segment) override;
+  void on_overwriting(uint32_t camera_id, Range entries, uint64_t segment) override;
 
   StoredCamera& add_camera(const std::string& name);
   void read_again(const std::vector<Wanted>& wanted, const std::vector<size_t>& places,
                   std::vector<std::optional<Entry>> entries, const ReadDone& done);
   void tick();
   void measure_demand(MachineTime now);
+  void evict_before(MachineTime time, std::deque<InMemory>& queue);
   void evict_oldest(std::deque<InMemory>& queue);
   void note_disk_problem(std::string problem);
   void tell_writer(uint64_t writer, uint32_t slot, Position position, bool saved);

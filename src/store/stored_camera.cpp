@@ -50,6 +50,14 @@ void StoredCamera::announce(Position position, ClusterTime time) {
   for (Watcher* watcher : watchers) watcher->on_entry(position, time);
 }
 
+void StoredCamera::prefetch_ends() const {
+  index.prefetch_end();
+  if (!saved.empty()) __builtin_prefetch(&saved.ranges().back());
+  if (!run_ends.empty()) __builtin_prefetch(&*run_ends.begin());
+  for (const void* field : std::initializer_list<const void*>{&name, &claim, &demand, &mirror, &newest})
+    __builtin_prefetch(field);
+}
+
 bool StoredCamera::awaited() const {
   return watchers_at_end > 0 && std::ranges::any_of(watchers, &Watcher::in_a_hurry);
 }

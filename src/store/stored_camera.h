@@ -62,6 +62,8 @@ struct StoredCamera {
 
   void announce(Position position, ClusterTime time);  // of an entry that is new in the index
   bool awaited() const;
+  // Starts loading what a new entry touches, so that the cache misses of many cameras overlap.
+  void prefetch_ends() const;
   void tell_presence() const {
     for (Watcher* watcher : watchers) watcher->on_presence();
   }

@@ -1,5 +1,7 @@
 #include "store/writer_session.h"
 
+#include <algorithm>
+
 #include "core/limits.h"
 
 namespace framealign {
@@ -36,9 +38,9 @@ Result<> WriterSession::on_message(Message& message) {
 }
 
 Result<WriterSession::Slot*> WriterSession::find_slot(uint32_t number) {
-  const auto found = slots_.find(number);
-  if (found == slots_.end()) return failure("slot {} has no camera", number);
-  return &found->second;
+  const auto found = std::ranges::lower_bound(slots_, number, {}, &Slot::number);
+  if (found == slots_.end() || found->number != number) return failure("slot {} has no camera", number);
+  return &*found;
 }
 
 Result<> WriterSession::handle(const Claim& claim, Bytes& /*payload*/) {
@@ -47,15 +49,15 @@ Result<> WriterSession::handle(const Claim& claim, Bytes& /*payload*/) {
                                   fmt::format("this key may not publish the camera \"{}\"", claim.camera)});
     return {};
   }
+  const Result<Slot*> bound = find_slot(claim.slot);
   const size_t limit = from_agent_ ? kMaxCamerasPerAgent : kMaxCamerasPerNode;
-  if (slots_.size() >= limit && !slots_.contains(claim.slot)) return failure("a link has at most {} cameras", limit);
+  if (slots_.size() >= limit && !bound) return failure("a link has at most {} cameras", limit);
   if (claim.run >= uint64_t{1} << 63) return failure("a run id must be below 2^63");
   const auto opened = store_.open_camera(claim.camera, Store::Use::writing);
   if (!opened) return failure("{}", opened.error());
   StoredCamera& camera = **opened;
-  if (slots_.try_emplace(claim.slot, Slot{&camera}).first->second.camera != &camera) {
-    return failure("slot {} already has another camera", claim.slot);
-  }
+  if (bound && (*bound)->camera != &camera) return failure("slot {} already has another camera", claim.slot);
+  if (!bound) slots_.insert(std::ranges::lower_bound(slots_, claim.slot, {}, &Slot::number), {claim.slot, &camera});
   if (from_agent_) {
     wire::send(link_, camera.claim.decide(claim, claimant_, store_.listening_for() > kAgentSilence));
     camera.tell_presence();
@@ -64,7 +66,8 @@ Result<> WriterSession::handle(const Claim& claim, Bytes& /*payload*/) {
 }
 
 Result<> WriterSession::handle(const Release& release, Bytes& /*payload*/) {
-  if (auto bound = slots_.extract(release.slot)) set_state(*bound.mapped().camera, AgentState::released);
+  if (const Result<Slot*> bound = find_slot(release.slot)) set_state(*(*bound)->camera, AgentState::released);
+  std::erase_if(slots_, [&](const Slot& slot) { return slot.number == release.slot; });
   return {};
 }
 
@@ -72,7 +75,10 @@ Result<> WriterSession::handle(const Put& put, Bytes& payload) {
   const auto slot = find_slot(put.slot);
   if (!slot) return failure("{}", slot.error());
   (*slot)->flowing_until = last_heard_ + kLongestStall;
-  bytes_since_tick_ += payload.size();
+  if (bytes_since_tick_ == 0 && from_agent_) {
+    for (const Slot& each : slots_) each.camera->prefetch_ends();
+  }
+  bytes_since_tick_ += sizeof put + payload.size();
   if (!put.live || bytes_since_tick_ > kMostBytesLeftWaiting) hurry_until_ = last_heard_ + kHurryTime;
   Entry entry{put.header, std::move(payload)};
   if (!entry.header.well_formed()) return failure("a frame's header is malformed");
@@ -118,7 +124,7 @@ void WriterSession::set_state(StoredCamera& camera, AgentState state) const {
 void WriterSession::set_silent(bool silent) {
   silent_ = silent;
   if (!from_agent_) return;
-  for (const auto& [number, slot] : slots_) set_state(*slot.camera, silent ? AgentState::silent : AgentState::alive);
+  for (const Slot& slot : slots_) set_state(*slot.camera, silent ? AgentState::silent : AgentState::alive);
 }
 
 void WriterSession::on_outcome(uint32_t slot, Position position, bool saved) {
@@ -144,7 +150,7 @@ void WriterSession::on_tick(MachineTime now) {
 bool WriterSession::can_wait_for_commit(MachineTime now) const {
   if (!from_agent_ || now < hurry_until_) return false;
   bool flowing = false;
-  for (const auto& [number, slot] : slots_) {
+  for (const Slot& slot : slots_) {
     if (slot.flowing_until < now) continue;
     if (slot.camera->awaited()) return false;
     flowing = true;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <functional>
-#include <map>
+#include <vector>
 
 #include "cluster/session.h"
 #include "store/store.h"
@@ -23,6 +23,7 @@ class WriterSession : public Session, private Store::Writer {
 
  private:
   struct Slot {
+    uint32_t number = 0;
     StoredCamera* camera = nullptr;
     MachineTime flowing_until;
   };
@@ -51,7 +52,7 @@ class WriterSession : public Session, private Store::Writer {
   bool from_agent_;
   Plausible plausible_;
   NameClaim::Claimant claimant_;
-  std::map<uint32_t, Slot> slots_;
+  std::vector<Slot> slots_;  // by number
   Receipt receipt_;
   uint64_t confirmed_ = 0;
   uint64_t received_at_last_tick_ = 0;
