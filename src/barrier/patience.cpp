@@ -33,6 +33,16 @@ bool no_run_between(RunId stopped, Position resume) {
   return resume.index == 0 && (stopped == 0 || resume.run == first_run_of(tenure_of(resume.run)));
 }
 
+// No further than the hole, if there is one: the stores have what follows it.
+void forfeit_through(ClusterTime time, Track& track) {
+  const std::optional<Track::Hole> hole = track.outlook().hole;
+  if (hole && hole->due <= time) {
+    track.give_up_before(hole->resume, GapReason::late);
+  } else {
+    track.give_up_through(time);
+  }
+}
+
 }  // namespace
 
 Patience::Answers Patience::collect_answers(const Supply& supply, MachineTime now) {
@@ -88,15 +98,9 @@ Patience::Outcome Patience::review(Track& track, Supply& supply, const Moment& m
     if (outlook.release || on_offer) stuck_at_.reset();
     return Outcome::waiting;
   }
-  // Asking again about each of many small holes would be slower than the rings come round.
-  if (outlook.hole && outlook.hole->due <= forfeit_through_) {
-    track.give_up_before(outlook.hole->resume, GapReason::late);
-    return Outcome::gave_up;
-  }
   if (stuck_at_ != outlook.stop.next()) {
     stuck_at_ = outlook.stop.next();
     stuck_since_ = moment.now;
-    asked_when_stuck_ = moment.asked_until;
     age_when_stuck_ = moment.cluster_now - last_time_of(track);
     questions_.clear();
     abandoned_ = false;
@@ -118,13 +122,6 @@ Patience::Outcome Patience::review(Track& track, Supply& supply, const Moment& m
   const Duration waited = answers.given > 0 ? std::max(answers.quiet_for, answers.missing_for) : answers.quiet_for;
   if (!heard_enough && waited < moment.limit) return Outcome::waiting;
   return judge_loss(track, supply, answers, moment);
-}
-
-void Patience::forfeit_through(ClusterTime time, Track& track) {
-  const std::optional<Track::Hole> hole = track.outlook().hole;
-  if (!hole || hole->due > time) return track.give_up_through(time);
-  track.give_up_before(hole->resume, GapReason::late);  // and no further: the stores have what follows
-  forfeit_through_ = std::min(time, asked_when_stuck_);
 }
 
 Patience::Outcome Patience::judge_loss(Track& track, const Supply& supply, const Answers& answers,

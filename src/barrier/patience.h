@@ -39,13 +39,10 @@ class Patience {
 
   void watch_for_new_run(const Supply& supply, MachineTime now);
   Answers collect_answers(const Supply& supply, MachineTime now);
-  void forfeit_through(ClusterTime time, Track& track);
   Outcome judge_loss(Track& track, const Supply& supply, const Answers& answers, const Moment& moment);
 
   std::optional<Position> stuck_at_;
   MachineTime stuck_since_;
-  ClusterTime asked_when_stuck_{};
-  ClusterTime forfeit_through_{};  // the stores have told all that they had up to here, and it cannot be waited for
   Duration age_when_stuck_{};
   std::optional<uint64_t> deliveries_;
   MachineTime last_news_;

@@ -54,6 +54,12 @@ class LiveTrack {
     }
   }
 
+  void enter_era(uint32_t era, uint64_t frame) {
+    rules_.era = era;
+    next_frame_ = frame;
+    track_->enter_era(instant_of(frame));
+  }
+
   void close() {
     Group group{.instant = rules_.sealed + 1ns};
     track_->close(group, kRun);
@@ -213,6 +219,40 @@ TEST(Track, ADropWaitsForTheBundleAndStillNamesLateFrames) {
   behind.seal_before(8);
   EXPECT_EQ(behind.story, "0 [1-2 late] ");
   EXPECT_TRUE(behind.track().owes_nothing());
+}
+
+TEST(Track, FramesFromBeforeADropAreNamedThoughTheirAgentWasInALaterEra) {
+  constexpr uint64_t kJump = 2000;
+  for (const bool output_follows : {true, false}) {
+    LiveTrack live;
+    live.enter_era(1, 0);
+    for (uint64_t index = 0; index < 10; ++index) {
+      EntryHeader header = header_at(index, kRun, index == 0 ? 0 : kJump);
+      header.era = index == 0 ? 1 : 2;
+      live.give(header);
+    }
+    live.seal_before(4);
+    live.track().unsubscribe();
+    live.seal_before(600);
+    if (output_follows) {
+      live.enter_era(2, kJump + 4);
+      live.seal_before(kJump + 20);
+    }
+    live.close();
+    EXPECT_EQ(live.story, output_follows ? "0 [1-3 late] " : "0 [1-end late] ");
+  }
+}
+
+TEST(Track, ReleasesNoPartOfABundleFromAnotherEra) {
+  LiveTrack live;
+  live.enter_era(1, 0);
+  for (uint64_t index = 0; index < 4; ++index) {
+    EntryHeader header = header_at(index);
+    header.era = index == 0 ? 1 : 2;
+    live.give(header);
+  }
+  live.seal_before(4);
+  EXPECT_EQ(live.released, std::vector<uint64_t>{0});
 }
 
 void assert_each_named_once(const LiveTrack& live, uint64_t frames) {
