@@ -34,6 +34,34 @@ The counters found two more at 30 nodes, where nothing failed. `store_stalled` w
 was noted looked unanswered. `asked_every_member` was 2,400, once for each camera: recorders subscribed at every node
 whenever an encoder was a second slow, which grows with nodes times cameras.
 
+## Losses in the long tail
+
+The first 24,000 seeds of a second search had 27 failures that were not about grouping. Each was shrunk and fixed by kind, and the
+search went on through about 200,000 more. The product's share fell into four kinds.
+
+**Time was trusted across eras.** A new era jumps 10 s or more, and each machine enters it when it hears.
+
+| Symptom | Cause |
+| --- | --- |
+| Neither release nor gap | A frame's instant and a subscription's edge were in different eras. Converting between them needs the jump, which an output that started later never saw. So such a frame is simply named; a gap may now cover a few frames too many. |
+| A frame 11 s late | An output that was finishing a bundle by the old time took the new era's frames too. |
+| A recorder gave up at once | The jump counted as waiting. |
+
+**A hole was treated as one thing.** Its start can be expired, overflowed or 75 s old while its end is a second old. Holes are now
+given up by their end, and named in parts.
+
+**A recorder waited for the wrong thing.**
+
+| Symptom | Cause |
+| --- | --- |
+| Healthy cameras expired | It waited for a trickling machine as long as any frame came. The checker had excused this. One later seed made us guess that asking the stores about each small hole was too slow; a shortcut for that changed nothing in 120 seeds, and was taken out. |
+| Stuck for good | Each reconnection of a trickling store restarted its wait. With two members absent, cameras' waits added up. |
+| Saved frames called `lost` | After a cut, one direction of a link sat in back-off while the other kept it alive. |
+| A slow encoder's new frames came too late | They queued behind a backlog that nobody wanted any more. Sending them first starved the start of short backlogs, and 6 of 4,000 seeds failed, so it applies only past 5 s. |
+
+**Runs were found only by their frames.** One that passed or expired unheard got no gap, so stores now remember each run's last
+time. A new agent's guessed times can be earlier than the old one's frames, and a search by time skipped those.
+
 ## Where the checker was wrong
 
 About as many failures were the checker's, and each of these widened an excuse. They are the places to doubt first. A
@@ -47,6 +75,9 @@ later review took back several more that went too far; `docs/checking.md` lists 
 | A conductor after any one fault | A cluster with one seat has none to spare. |
 | That a new agent takes frames within 5 s | The stores must first agree that the old one is gone, which the loss of two nodes delays. |
 | That a new output starts within 1 s | It has no time until an election is over, so it gets a failover's 2 s. |
+| Timeliness by an automatic delay's latest value | The delay at the frame's own time decides. |
+| That a stall's burst crosses a capped link at once | It takes its sending time. |
+| That a node with notice runs until its `kill` | It stops by itself. The checker is now told. |
 
 ## What still fails
 
