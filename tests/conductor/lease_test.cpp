@@ -156,11 +156,12 @@ TEST_P(Lease, APromotedSurvivorLeadsAlone) {
   second.lose_power();
   run_for(5s);
   ASSERT_TRUE(survivor->promote());
-  run_for(3min);
-  EXPECT_TRUE(survivor->leading());
+  run_for(500ms);
   const uint32_t era = survivor->view().era;
   EXPECT_GT(era, 1U);
   EXPECT_EQ(witness_reading().era, era);
+  run_for(3min);
+  EXPECT_TRUE(survivor->leading());
   first.start(seats);
   second.start(seats);
   expect_an_unbroken_era(era);
