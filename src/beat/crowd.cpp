@@ -111,7 +111,7 @@ double Crowd::support(const Camera& head) const {
     for (const Camera& other : group) {
       if (&other == &head) continue;
       const double odds = kinship(head, other).odds;
-      total += odds / (odds + kHalfSupporterOdds * size());
+      total += other.weight * odds / (odds + kHalfSupporterOdds * size());
     }
   }
   return total;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <span>
 
 #include "beat/track.h"
@@ -12,6 +13,7 @@ struct Camera {
   Duration bound{};
   FrameRate rate;      // needed only against other families
   uint64_t agent = 0;  // 0: none
+  double weight = 1;   // as a supporter
 };
 
 bool surely_keep_step(const Camera& head, const Camera& other);
@@ -27,11 +29,13 @@ struct Fit {
   Duration phase_doubt{};
   Duration path_doubt{};  // how far lopsided paths may have moved the whole party
   Duration freedom{};  // how far its ticks can move and still fit; none if free-running cameras need them evenly spaced
-  Duration extra_reach{};        // see BeatSegment
   bool majority = false;         // the party is most of its family
   bool genlocked = false;        // and more than one camera, so it is no accident
   bool settled = false;          // its rate has been measured
   bool someone_missing = false;  // a camera fell silent lately, so its agent may be cut off
+
+  // See BeatSegment. A tick may go that far twice, when the one that it joins has itself moved.
+  Duration extra_reach() const { return std::clamp((freedom - kLongestShift) / 2, 0ns, kMostExtraReach); }
 };
 
 // One family's cameras at one moment. Nobody says which are genlocked, so it weighs how likely each pair is to keep

@@ -13,7 +13,6 @@ constexpr Duration kFirstWait = 200ms;
 constexpr Duration kRipeSpan = 1800ms;
 constexpr Duration kSlowRipeSpan = 5800ms;      // few cameras
 constexpr Duration kSlowestRipeSpan = 10500ms;  // a party that shows only by its rate
-constexpr size_t kLeastCrowd = 3;
 constexpr double kLeastPartySupport = 1;
 constexpr double kKnownDriftError = 9e-6;
 constexpr Duration kLongestRipening = 12s;
@@ -56,7 +55,7 @@ bool Family::is_overdue(ClusterTime now) const { return now - first_heard_ >= kL
 
 bool Family::is_ripe(bool rate_is_known) const {
   Duration span = has_majority_ && rate_is_known ? kRipeSpan : kSlowRipeSpan;
-  if (!has_majority_ && tracks_.size() >= kLeastCrowd) span = kSlowestRipeSpan;
+  if (!has_majority_ && tracks_.size() > 1) span = kSlowestRipeSpan;
   const auto ripe = std::ranges::count_if(tracks_, [&](const auto& entry) { return entry.second.span() >= span; });
   return settling_ || 8 * ripe >= 7 * std::ssize(tracks_);
 }

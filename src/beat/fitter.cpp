@@ -1,6 +1,7 @@
 #include "beat/fitter.h"
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 
 #include "beat/schedule.h"
@@ -13,6 +14,7 @@ constexpr Duration kFitInterval = 1s;
 constexpr Duration kFirstFitInterval = 150ms;
 constexpr Duration kReportInterval = 900ms;
 constexpr size_t kStrangersPerFamily = 16;
+constexpr int kWholeRateLevel = 4;  // 16 times a base rate is a whole number, unless it is one of the 1001ths
 constexpr Duration kOldestSample = 8s;
 constexpr Duration kFurthestAhead = 2s;
 constexpr Duration kLeastRollCall = 10s;
@@ -20,6 +22,28 @@ constexpr Duration kLeastRollCall = 10s;
 bool plausible(const CameraPhase& phase, ClusterTime now) {
   return phase.rate.valid() && phase.exposure > now - kOldestSample && phase.exposure < now + kFurthestAhead &&
          phase.bound >= 0ns && phase.bound <= kHalfWindow;
+}
+
+// Those of a family that may support another's cameras. A party shares one vote, since one chance matches all of it.
+std::vector<Camera> envoys_of(std::span<const Camera> cameras) {
+  cameras = cameras.first(std::min(cameras.size(), kStrangersPerFamily));
+  std::vector<Camera> envoys;
+  for (const Camera& camera : cameras) {
+    const auto is_mate = [&](const Camera& other) { return &other == &camera || surely_keep_step(camera, other); };
+    envoys.emplace_back(camera).weight = 1.0 / static_cast<double>(std::ranges::count_if(cameras, is_mate));
+  }
+  return envoys;
+}
+
+// Earlier beats keep their ticks, and later ones come to them. So while no instant depends on the order yet, those that
+// cannot move go first, and those that meet the others only by chance, such as 59.94 fps, go last.
+void order_unsettled(std::vector<Beat>& beats, const std::map<uint64_t, Fit>& fits) {
+  const auto first = std::ranges::find_if(std::views::reverse(beats), is_settled).base();
+  std::ranges::stable_sort(first, beats.end(), {}, [&](const Beat& beat) {
+    const auto fit = fits.find(beat.family);
+    const double rate = 1 / period_in_seconds(beat.family, kWholeRateLevel);
+    return std::pair(fit != fits.end() && fit->second.freedom > 0ns, std::abs(std::remainder(rate, 1)) > 1e-4);
+  });
 }
 
 }  // namespace
@@ -53,14 +77,17 @@ std::map<uint64_t, Fit> Fitter::fit_families(std::vector<Beat>& beats, ClusterTi
                           return entry.second.is_ripe(knows_rate);
                         });
   std::map<uint64_t, std::vector<Camera>> cameras;
-  for (const auto& [id, family] : families_) cameras.emplace(id, family.cameras());
+  std::map<uint64_t, std::vector<Camera>> envoys;
+  for (const auto& [id, family] : families_) {
+    cameras[id] = family.cameras();
+    envoys[id] = envoys_of(cameras[id]);
+  }
 
   std::map<uint64_t, Fit> fits;
   for (auto& [id, family] : families_) {
     std::vector<Camera> strangers;
-    for (const auto& [other, theirs] : cameras) {
-      if (other != id)
-        std::copy_n(theirs.begin(), std::min(theirs.size(), kStrangersPerFamily), std::back_inserter(strangers));
+    for (const auto& [other, theirs] : envoys) {
+      if (other != id) strangers.insert(strangers.end(), theirs.begin(), theirs.end());
     }
     if (all_ripe || family.is_overdue(now)) family.settle();
     const auto published = std::ranges::find(beats, id, &Beat::family);
@@ -87,6 +114,7 @@ void Fitter::revise(std::vector<Beat>& beats, ClusterTime now) {
   for (auto& [id, family] : families_) family.forget_the_silent(now);
   std::erase_if(families_, [](const auto& entry) { return entry.second.empty(); });
   const std::map<uint64_t, Fit> fits = fit_families(beats, now);
+  order_unsettled(beats, fits);
   std::vector<Party> parties;
   for (Beat& beat : beats) {
     if (const auto fit = fits.find(beat.family); fit != fits.end()) parties.push_back({&beat, fit->second});

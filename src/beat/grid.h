@@ -14,7 +14,7 @@ inline constexpr int kCoarsestLevel = -20;
 // A tick this close to an older beat's takes that instant, which may itself have moved, unless it would go too far.
 inline constexpr Duration kSharingReach = 400us;
 inline constexpr Duration kLongestShift = 500us;
-inline constexpr Duration kMostExtraReach = 1ms;  // a segment may add this much to both
+inline constexpr Duration kMostExtraReach = 800us;  // a segment may add this much to the first, and twice to the second
 
 // A frame rate as a family and a level: 120 fps is level 1 of the family of 60, and 30 fps is level -1.
 struct Tempo {

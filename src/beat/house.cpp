@@ -11,7 +11,6 @@ constexpr double kSameHouseDeviations = 4;
 // While the timebase changes rate, families notice at different speeds. They stay together through that.
 constexpr Duration kMemory = 20s;
 constexpr Duration kLongestSnap = 1300us;
-constexpr Duration kLeastUsefulReach = 100us;
 constexpr int kLongestCycle = 32;
 
 bool agree_in_rate(const Line& a, const Line& b) {
@@ -35,8 +34,10 @@ double common_period(const Fit& a, const Fit& b) {
   return 0;
 }
 
-// Exposures that would coincide but for their agents' clock errors are taken to coincide.
+// Exposures that would coincide but for their agents' clock errors are taken to coincide. That is a guess, so a
+// party that is free to reach as far does without it.
 void snap(Party& party, std::span<const Party> older) {
+  if (party.fit.freedom > kLongestSnap) return;
   const auto is_housemate = [&](const Party& other) { return &other == party.leader || other.leader == party.leader; };
   // A free-running camera may pass for a housemate for a while, and must not pull two real ones apart.
   const bool has_sure_mate =
@@ -62,26 +63,6 @@ void snap(Party& party, std::span<const Party> older) {
   party.fit.freedom -= std::chrono::abs(apart);
 }
 
-// Rates with no common period cannot be snapped, so their chance meetings need a reach that covers their clocks'
-// errors. All of a house's followers get the same, since each must be able to go where its twin does.
-void extend_reach(const Party& leader, std::span<Party> parties) {
-  const auto in_house = [&](const Party& party) { return &party == &leader || party.leader == &leader; };
-  Duration wanted{};
-  Duration allowed = kMostExtraReach;
-  for (const Party& party : parties) {
-    if (party.leader != &leader) continue;
-    allowed = std::min(allowed, party.fit.freedom - kLongestShift);
-    for (const Party& other : parties) {
-      if (in_house(other) && common_period(other.fit, party.fit) == 0)
-        wanted = std::max(wanted, party.fit.path_doubt + other.fit.path_doubt);
-    }
-  }
-  const Duration extra = std::min(wanted, allowed);
-  for (Party& party : parties) {
-    if (party.leader == &leader && extra >= kLeastUsefulReach) party.fit.extra_reach = extra;
-  }
-}
-
 }  // namespace
 
 bool Houses::admit(Party& leader, const Party& party, ClusterTime now) {
@@ -99,6 +80,8 @@ bool Houses::admit(Party& leader, const Party& party, ClusterTime now) {
 }
 
 void Houses::join(std::vector<Party>& parties, ClusterTime now) {
+  // A party that may be one free-running camera must not set the rate for those that are surely genlocked.
+  std::ranges::stable_partition(parties, [](const Party& party) { return party.fit.majority; });
   std::erase_if(together_until_, [&](const auto& entry) { return entry.second < now; });
   for (auto party = parties.begin(); party != parties.end(); ++party) {
     for (auto older = parties.begin(); older != party && party->leader == nullptr; ++older) {
@@ -110,7 +93,6 @@ void Houses::join(std::vector<Party>& parties, ClusterTime now) {
     party->fit.line.drift = party->leader->fit.line.drift;
     snap(*party, {parties.begin(), party});
   }
-  for (Party& party : parties) extend_reach(party, parties);
 }
 
 }  // namespace framealign::beat

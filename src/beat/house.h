@@ -11,13 +11,13 @@ namespace framealign::beat {
 struct Party {
   Beat* beat = nullptr;
   Fit fit;
-  const Party* leader = nullptr;  // the oldest family on the same house signal, unless that is this one
+  const Party* leader = nullptr;  // the surest and then oldest family on its house signal, unless that is this one
 };
 
 // Finds the families that run on one house signal, and gives them one rate and, where they coincide, one phase.
 class Houses {
  public:
-  // `parties` is oldest first.
+  // `parties` is oldest first. Afterwards each leader comes before its followers.
   void join(std::vector<Party>& parties, ClusterTime now);
 
  private:

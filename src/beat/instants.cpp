@@ -41,7 +41,7 @@ ClusterTime shared_time(std::span<const Beat> older, ClusterTime time, Duration 
   }
   if (winner_index > 0) winner = shared_time(older.first(winner_index), winner, winners_extra);
   // A beat with extra reach follows its twin however far that one went.
-  const Duration longest = kLongestShift + (extra_reach > 0ns ? std::max(extra_reach, winners_extra) : 0ns);
+  const Duration longest = kLongestShift + (extra_reach > 0ns ? 2 * std::max(extra_reach, winners_extra) : 0ns);
   return std::chrono::abs(winner - time) < longest ? winner : time;
 }
 
@@ -73,7 +73,7 @@ class Candidates {
 
   ClusterTime next_tick(ClusterTime after) const {
     // Sharing can move a tick from before `after` to behind it.
-    ClusterTime from = after - kLongestShift - beat::kMostExtraReach;
+    ClusterTime from = after - kLongestShift - 2 * beat::kMostExtraReach;
     while (true) {
       const Stretch stretch = stretch_at(from);
       for (Step step = beat::round_down(beat::step_at(stretch.segment, from), tempo_.level);;

@@ -68,7 +68,7 @@ void write(Beat& beat, const Fit& fit, const Line& line, ClusterTime from) {
   const BeatSegment old = stretch_at(&beat, beat.family, from).segment;
   BeatSegment next = line.segment(fit.family);
   next.settled = fit.settled;
-  next.extra_reach = fit.extra_reach;
+  next.extra_reach = fit.extra_reach();
   // The change falls between ticks, those of 240 fps too, so that no exposure sees a tick of each segment.
   next.start = time_at(old, nearest_step(old, from, 0) + 3 * steps_at(3));
   // Of the equivalent origins, the one that keeps slower cameras' ticks where they were.
@@ -150,7 +150,7 @@ std::optional<ClusterTime> when_apart(const Beat& beat, const Fit& fit, const Le
   });
   if (apart || from) return apart ? apart : from;
   const ClusterTime horizon = now + kFullNotice;
-  const bool reach_is_off = std::chrono::abs(beat.segments.back().extra_reach - fit.extra_reach) > kLeaderTolerance;
+  const bool reach_is_off = std::chrono::abs(beat.segments.back().extra_reach - fit.extra_reach()) > kLeaderTolerance;
   if (is_due_for_routine(beat, now) && (reach_is_off || gap_at(horizon) > kRoutineError + fit.phase_doubt))
     return horizon;
   return std::nullopt;
