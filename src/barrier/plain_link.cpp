@@ -44,7 +44,7 @@ Result<> PlainLink::handle(Message& message) {
 
 Result<> PlainLink::take(const GroupFrame& frame, Bytes& payload) {
   if (!Entry{frame.header, payload}.intact()) return failure("it sent a damaged frame");
-  if (!group_began_) group_began_ = host().now();
+  if (!group_began_) group_began_ = std::max(last_heard(), owed_since_);
   std::vector<Frame>& aside = frame.use == FrameUse::to_decode ? building_.to_decode : building_.unaligned;
   std::vector<Frame>& list = frame.use == FrameUse::member ? building_.frames : aside;
   list.push_back({observer_.camera(frame.camera), frame.header, std::move(payload)});

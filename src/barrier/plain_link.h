@@ -42,7 +42,8 @@ class PlainLink : public NodeLink {
   bool has_answered() const { return answered_; }
   // Since when the node has owed a group and said nothing, if it does.
   std::optional<MachineTime> silent_since() const;
-  std::optional<MachineTime> group_began() const { return group_began_; }  // the one that is arriving
+  // While a group is arriving: when the message before it came. Its first frame may have been slow too.
+  std::optional<MachineTime> group_began() const { return group_began_; }
   MachineTime watched_at() const { return watched_at_; }
 
  private:
