@@ -61,6 +61,8 @@ void tune_stream(Socket& socket, bool local) {
   // A burst's last packet, if lost, would otherwise be sent again only after 200 ms.
   set_option(handle, IPPROTO_TCP, kLeastRetransmitOption, kLeastRetransmitMicroseconds);
   set_option(handle, IPPROTO_TCP, kLongestAckDelayOption, kLongestAckDelayMicroseconds);
+  // Most links have only a few packets in flight, and doubling the wait after each loss would soon outlast the lead.
+  set_option(handle, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
 }
 
 Result<Endpoint> local_endpoint(const std::string& path) {
