@@ -31,3 +31,16 @@ A five-minute drill on 3,200 Mbps links withheld 34% of its timely frames, and w
 withheld 21% after these changes, from its very first frames, and only at the widest outputs. The drill's capped link took just
 2 ms of traffic ahead, which is less than a node's turn, so it stood idle and carried far less than its rate. With 16 ms, the next
 two 30 s runs, both on a busy machine, withheld 0.2% and nothing.
+
+## Nodes that stall
+
+A node that is short of CPU does not queue. It goes silent and then answers everything, which looks like a death each time.
+We paused all three nodes for 200 ms about three times a second, in `sim`. Calm, each sends 2,500 Mbps.
+
+| Grace before a fetch | Frames delivered twice | Mbps out |
+| --- | --- | --- |
+| Always 100 ms | 234,745 | 3,445 |
+| 10 ms more for each frame that came twice, past the first 20, up to 400 ms | 63,842 | 2,808 |
+
+The first 20 are free, so one pause does not slow the next failover. Links that are simply too narrow are no cliff: at 72%,
+88% and 100% of the show's rate, live outputs got 45%, 69% and 81% of their frames, and recorders got all.
