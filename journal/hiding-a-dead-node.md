@@ -25,7 +25,8 @@ has noticed has come from the other. The same rule covers nodes that are paused,
 costs one frame sent twice. Its weakness showed on [full links](full-links.md).
 
 The third way first lost 47,944 timely frames, with a 1.55 s freeze: it waited 200 ms to be sure, and then sealed before its
-stores had answered. With TLS its handshakes can still use up the 100 ms between the delay and the age limit.
+stores had answered. With TLS its handshakes then used up the 100 ms between the delay and the age limit. Its row above is from that
+time; [moving a plain client](moving-a-plain-client.md) tells how it came to 3.9 ms.
 
 ## What the simulator could not show
 

@@ -10,27 +10,40 @@ We built the barrier once, against `Host`, so both are the same code. `through_n
 
 ## Numbers
 
-Shows of 80 cameras, 10 operators, 2 switchers and 2 recorders for each node. Traffic is from `sim` at 8 Mbps, for the mean node
-and the busiest. CPU is from one `drill` each, on a 32-core machine that had other work.
+Traffic is from `sim`, for shows of 80 cameras at 8 Mbps, 10 operators, 2 switchers and 2 recorders for each node. It is Mbit/s out
+of the mean node and the busiest. At first (`c78436b`) each client's barrier pulled its own frames. Since `db0b55e` a node pulls a
+camera once for all its live clients, over [trunks](moving-a-plain-client.md).
 
-| Nodes | Mbit/s out, library | Through a node | Node cores, library | Through a node |
+| Nodes | Library | Through a node, at first | With trunks | Messages a second at a node: library, trunks |
 | --- | --- | --- | --- | --- |
-| 3 | 2,463, 2,520 | 4,118, 4,710 | 1.39 | 2.88, and 9% of frames were lost |
-| 10 | 2,462, 2,911 | 4,638, 6,067 | 3.23 at 0.8 Mbps | 4.83 at 0.8 Mbps |
-| 30 | 2,463, 4,927 | 4,824, 13,095 | 7.19 at 0.8 Mbps | 9.21 at 0.8 Mbps |
+| 3 | 2,540, 2,586 | 4,118, 4,710 | 3,129, 3,539 | 32,000, 49,000 |
+| 10 | 2,541, 2,655 | 4,638, 6,067 | 3,905, 4,353 | 36,000, 73,000 |
+| 30 | 2,549, 2,793 | 4,824, 13,095 | 4,233, 6,332 | 41,000, 94,000 |
 
-Both 30-node drills overloaded the machine and lost most frames, so their CPU says little. The comparison flatters the library:
-our node runs a barrier for each client, where the plan pulled each camera once for all of a node's clients. That would
-bring three nodes to about 1.25 times the library's traffic (calculated), and would save much less at thirty.
+Trunks bring three nodes to 1.23 times the library's traffic, where we had calculated 1.25. At thirty a node's clients have few
+cameras in common, so it is 1.66. The busiest node's 13,095 was our mistake: scenarios told plain clients of only eight nodes.
 
-Work did not move to the outputs: they used 1.33 cores in all with their own barriers, and 1.14 without.
+CPU is from one 10 s `drill` each, on 11 cores of a machine that had other work. Every promise held in these. The small show has,
+for each node, 40 cameras at 15 fps and 0.25 Mbps, 3 operators and a recorder.
+
+| Show | Node cores: library | Through a node | Output cores: library | Through a node |
+| --- | --- | --- | --- | --- |
+| 3 nodes, the full show above | 0.72 | 1.06 | 0.62 | 0.85 |
+| 3 nodes, small | 0.15 | 0.21 | 0.07 | 0.13 |
+| 10 nodes, small | 0.48 | 0.93 | 0.22 | 0.45 |
+| 30 nodes, small | 2.04 | 4.32 | 0.82 | 1.29 |
+
+Before trunks, the full show took 2.88 cores against the library's 1.39, and lost 9% of its frames. We first tried thirty nodes with
+2,400 slow cameras and 420 outputs. That overloaded the 11 cores both ways: the library released 33% of timely frames, and plain
+clients, still crowded on eight nodes, 1%.
+
+We expected plain clients to be the lighter ones. They are not, since ours looks for silence every 4 ms.
 
 ## Choice
 
-The library. A node's traffic stays flat as the cluster grows, there is no cutoff before the due time, and hiding a dead barrier
-is no longer a problem at all. It costs messages: an output talks to most nodes, so a node's grow from 32,000 a second at three
-nodes to 52,000 at thirty. The other way stays for clients that can keep only one connection. It is meant for a few of them. When
-all 42 used it, nodes were slow enough for clients to take them for dead.
+The library. A node's traffic stays flat as the cluster grows, its CPU is half to two thirds, there is no cutoff before the due time,
+and 600 ms of frames in hand hide any pause of a node. The other way stays for clients that cannot keep a link to every node. Three
+nodes now carry a whole show of them, though with TLS and a node down they had too little to spare.
 
 The baseline for later comparisons is the commit tagged `first-show`, the first at which stock ffmpeg and the whole 240-camera
 show both ran.

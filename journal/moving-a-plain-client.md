@@ -1,0 +1,71 @@
+# Moving a plain client
+
+## Problem
+
+A plain client gets finished groups from one node. When that node fails, the client has about 90 ms to notice, reach another and
+get its next group, or that group passes the age limit. The conformance suite showed that with TLS it did not: the client took
+59 to 66 ms, and the new node 41 to 76 ms more, because each barrier dialled every store. It lost 1,479 timely frames on seed 3.
+Without TLS nothing was lost, but the picture froze for 43 to 82 ms.
+
+## Options
+
+| Idea | Verdict |
+| --- | --- |
+| A pool of spare links to the stores | Not built. All of a node's clients move at once, and each would still pull its own frames. |
+| One barrier-like cache in each node, feeding its clients' tracks | Not built. It needs no round trip, but old cursors, `instant_picture` and lookups would each need a second path. |
+| **Trunks**: one link between two nodes, with a channel for each barrier's link | Kept. The barrier and the store are unchanged. A payload is known by its address, so it crosses once. |
+| A standby that already has the subscription | Not built. The frames must reach the client anyway, so it saves at most half of the burst, and it doubles the nodes' barriers all the time. |
+| **An idle standby link**, raced against the silent node | Kept. In a drill, 11 clients had their next group 6 to 25 ms after asking. |
+| **A lead** of 50 ms | Kept. It gives up frames that arrive in the last 50 ms: 95.01% delivered against 95.06% in `kestrel-failover`. |
+
+Picture freeze in `sim scenarios/kestrel-failover.toml` with every output plain, where 3.9 ms is the freeze with no fault:
+
+| Before (`c78436b`) | Trunks, one link and no lead | Trunks, a lead and a standby |
+| --- | --- | --- |
+| 43 to 82 ms | 40 ms | 3.9 ms |
+
+[Failover](../docs/failover.md#plain-clients) has the drills.
+
+## A node that is alive but of no use
+
+Silence covers only a dead or paused node. Each of these needed a rule of its own.
+
+| Fault | What the client saw | Rule |
+| --- | --- | --- |
+| Cut from its peers | Groups on time, with slow cameras marked late, until the barrier's 500 ms had passed | Trunks are pulsed every 10 ms. Two that fall silent together make the node blind after 55 ms. |
+| The same, at a recorder | Nothing, for as long as the cut lasted | The node says Goodbye, once, so that a client with nowhere better can come back. |
+| It cannot hear the client | Heartbeats, and no groups | A node with no Ready in hand is silent. |
+| Its link trickles | Bytes, and no seals | Move after 40 ms with no seal or Heartbeat. We first timed from the group's first frame, and a slow first frame added 25 ms. |
+
+A client that knows only the rule of 40 ms of silence can still lose frames at a trickling node. Nothing that the node could say gets through.
+
+## What real processes showed
+
+The first drill lost 6% of its timely frames, where the simulator had lost none. The moves took 6 to 25 ms. The harm came 0.3 s later.
+
+| Guess | Test | Result |
+| --- | --- | --- |
+| Cold memory | Timing each turn of the loop showed stalls of 20 to 85 ms, with 2 to 4 page faults and much kernel time. Warm 800 MB at the start. | Right: no loss. A thread now keeps 48 MB warm ahead of the heap. |
+| Moves feed on themselves | With TLS, pauses of 25 ms moved clients some 600 times in 3 s, and each move hashed 600 ms of frames again: 13% of the loop. | Frames are hashed once on the trunk, and an alarm dulls the next. Two short drills then had 49 and fewer alarms, and held. |
+| Handshakes queue | Ten clients took 16 to 42 ms to connect, with a ration of 0.5 ms a turn. At 2 ms they took 12 to 36. | A small gain. Most of the time is one busy turn for each step. |
+| TLS writes crowd the loop | Half of its time is TLS and sockets. Hand writes to other threads after 2 MB a turn, not 24. | Wrong, on a busy machine: 3 of 4 drills failed, against 1 of 2. Not kept. |
+
+With TLS, all 42 outputs plain and a node down, the survivors still pause for longer than a lead can hide. Library outputs have 600 ms
+in hand and do not notice. A longer lead would break the promise to frames that arrive 100 ms before they are due.
+
+## What exploring showed
+
+We ran 4,000 explorer seeds with every output made plain. That found two faults. A channel to a node that had just joined failed
+while its trunk was connecting, and the resumed barrier then held all cameras for 400 ms. And a Ready that queued on its way made a
+fresh group look expired, which is why a seal now carries `since_last`.
+
+159 seeds still failed, at `2cc6f30`. Some 140 lost a reference after its B-frames had left. In the 45 that we looked at, nearly all had
+several nodes in trouble at once. Six withheld timely frames, all at clients with one link and no lead: two with a delay of 1,450 ms, two
+as several nodes failed together, one at a node that lost 10% of its packets, and one since fixed. The rest were split exposures.
+
+## B-frames
+
+A B-frame leaves before its reference, so a client that loses every node in between never gets the reference. We weighed two cures.
+Holding a B-frame until its reference is in hand spends the lead that hides a failure, and works only for bundles shorter than it.
+Sending references early, and letting the client seal their groups alone, puts half a barrier in every client, to save two frames as
+the picture stops anyway. `decode_order` already sends references first, so that is the answer for a client that cares.
