@@ -22,6 +22,7 @@ constexpr Duration kRetryDelay = 50ms;
 // less.
 constexpr Duration kSlowLiveGroup = 30ms;
 constexpr Duration kSlowCompleteGroup = 700ms;
+constexpr Duration kCatchUpTime = 400ms;
 constexpr Duration kLeastBearing = 50ms;
 constexpr Duration kMostBearing = 16s;
 constexpr Duration kCalmTime = 2s;
@@ -81,6 +82,9 @@ bool PlainRoute::accepts(PlainLink& link, const PlainLink::Arrival& arrival, Dur
   if (standby_) standby_->rest();
   left_blind_at_.reset();
   if (!standby_ || standby_->up()) fruitless_dials_ = 0;
+  // A node that has only just taken over is catching up.
+  const bool settled = live() && now - link.watched_at() > kCatchUpTime;
+  if (settled) slowness += std::max<Duration>(arrival.sent - arrival.group.due, 0ns);
   slow_ = slowness > slow_group() && now - slowness > awake_since_ && !was_paused(now);
   return true;
 }
