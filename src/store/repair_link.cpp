@@ -7,8 +7,8 @@ namespace {
 
 constexpr Duration kAbsenceGrace = 5s;  // a restart is over sooner than a repair would be
 constexpr size_t kChunkBytes = size_t{512} << 10;
-constexpr size_t kMaxWindow = size_t{10} << 20;
-constexpr Duration kQueueingLag = 60ms;  // past this we are in the way of live frames
+constexpr size_t kMaxWindow = size_t{7} << 20;  // about 300 MB/s; more would cost memory
+constexpr Duration kQueueingLag = 60ms;         // past this we are in the way of live frames
 
 }  // namespace
 
