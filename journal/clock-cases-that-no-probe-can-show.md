@@ -9,6 +9,14 @@ healthy case, except for one seed. [The manual](../docs/clocks.md) has the curre
   against the quiet direction. The first version forgave that change whenever the other floor seemed to move, judged by a rate that
   the creep had already bent, and certified 180 ms at 50 us a second. It is now judged by the rate from before, and a larger doubt
   needs a larger move to be forgiven.
+- *A quiet direction creeps while the other floor keeps moving.* This was taken for unclosable, and certified 17.9 ms at 5 us a second.
+  It has a healthy twin, but that twin's crystal changes by 5 ppm, and no target asks for that case to stay on air. The quiet
+  direction is now held to the course that the clock was on: past 2.2 ppm, its departure counts as doubt unless the floors' sum has held
+  still all along (3c6992c). The price is that a moving floor *and* a change of rate give gaps: on air 3%, where it was 100%.
+  Letting two steady minutes set a new course certified 36 ms, since a walking floor can cancel the creep for that long.
+- *Short quiet spells on a busy network.* Their small steps put readings outside the bound on 8 of 15 simulated cloud runs with three
+  nodes. A run is now believed only once it has lasted 20 s, or round trips are about to fail. Believing it only in the second case
+  let the estimate drift 0.56 ms under a low floor.
 - *Both floors walk.* Fresh seeds found 4.44 ms: the floors mirrored each other for three minutes, and their false rate was then
   coasted on. Floors that wander now lose what they showed, however long they had held: 3.08 ms. The first form of that fix also
   cleared the path's past, which hid a clock step from its check, and certified 5 ms for 50 minutes. The study caught it.
@@ -24,7 +32,7 @@ Add any function of time to the offset and to the downward delay, take it from t
 | Wrong | Its healthy twin |
 | --- | --- |
 | Two floors creep oppositely at 2 us a second | Steady floors, and a crystal that warms by 2 ppm |
-| One floor steps, and the quiet direction creeps at 5 us a second | One floor steps and creeps, and a crystal warms by 5 ppm |
+| One floor steps, and the quiet direction creeps at 2 us a second | One floor steps and creeps, and a crystal warms by 2 ppm |
 | Both floors walk, and happen to glide oppositely just as the rate changes by 100 ppm | Floors that stay within 0.65 ms, and a smaller change of rate |
 
 The `Twins` tests in `tests/clock/estimator_test.cpp` build the first two pairs, and check that an hour of stamps agrees within
@@ -32,6 +40,9 @@ The `Twins` tests in `tests/clock/estimator_test.cpp` build the first two pairs,
 stays within 1.3 ms there, or the witness would be dropped. A tighter limit would catch some of those seeds, but the noise of an 80 ms
 queue leaves little room for one, and it was not tried. Refusing young floors altogether would close that row, and put a gap
 in every congested minute.
+
+The second row is why `trust_quiet_paths` remains. Two crystals' ordinary wander is 2 ppm, so an hour on air under a stepping floor
+and safety from that creep exclude each other: the default certifies 7.1 ms there, and with the option off it is on air 3% of the time.
 
 *A step of the machine's clock* is certified until a probe has shown it. On a clear path that is the next probe, since each is
 checked as it arrives. Under standing queues a step looks like one floor falling, until the other has been seen to rise, which

@@ -15,8 +15,30 @@ every 20 ms that all certified readings of one era agree within their bounds.
 | The same with 2 ms, and waiting up to 5 s for a peer that knows the time much better | 0 of 400 | Chosen. The clock estimator also changed between this row and the last, so the gain is not this rule's alone. |
 
 The guess that failed was that the estimator's bound could decide alone. It is a hard limit, and a very cautious one: a seat
-claims 46 ppm after eight seconds, so a strict 0.3 ms would begin eras at handovers that are in fact harmless. What is left is a
-stated limit: a larger doubt is announced and logged, but an agent that does not hear it can be wrong by the excess.
+claims 46 ppm after eight seconds, so a strict 0.3 ms would begin eras at handovers that are in fact harmless.
+
+**Who pays for a larger doubt** (5967516). Between cloud machines every handover's doubt is about 1 ms, so the fixed 0.3 ms was
+short at each. What a group needs is only that any two certified intervals meet.
+
+| Way | Result |
+| --- | --- |
+| A new era past 0.3 ms | On paper: every failover in a cloud would lose 1.4 s of every camera. |
+| An agent amends its frames when it returns | On paper: some are already at a store, and entries never change. |
+| One large allowance for all who are out of touch | On paper: a distant site has only 0.5 ms to spare after a minute. |
+| An allowance sized to the seats' round trip, and those in touch add the excess | Chosen. `Lease.HandoversOverALopsidedPathLeaveNoBoundShort` fails without it. |
+
+The first version added the allowance to the whole bound, which then reached 4.5 ms, and put only 79% on air in the worst cloud run
+with two handovers. Counting the room that a bound keeps for a change of rate toward it gave 97%. It also summed 130 s of handovers, since
+a node that is cut off renewed its clients' coasting, and so began an era at about every 17th in a row. Only answers that trace back to a conductor
+renew it now, which makes it 81 s, and a hundred handovers keep one era again. The doubts about *rate* are not summed: they are some
+25 ppm each, would come to milliseconds in such a run, and stay under the first clock assumption.
+
+**Promotion** begins an era. Continuing was seamless, but no node can know that the others are off, and two lines of one era drift apart
+without limit. In the outside check the new era costs live outputs 1.4 to 3.6 s, and a recorder got 38 frames as `unsynced`. An era that is announced ahead
+and keeps the line would cost less, and was not built.
+
+**A conductor that nobody can time** kept its lease, since beacons get through a queue that probes cannot use. A seat with no quick
+answer for 8 s now ranks like a draining one. If all are slow, none is better and nothing moves.
 
 The same test found that a conductor which woke from a pause took its old line as exact up to the present. It now coasts from
 the end of its lease.

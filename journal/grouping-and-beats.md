@@ -89,3 +89,20 @@ faults are drawn, two split (seeds 20183 and 21450). Those have not been traced.
 
 `choose_instant` took 47 ns for a genlocked frame of the oldest family and 219 ns for a free-running frame of the third, in a
 loop of a million calls on the development machine.
+
+## Reaching instead of guessing
+
+Of 209 explorer seeds that split, nine in ten split between families. A snap had picked the wrong tick (25 and 240 fps meet every 0.8 ms), or a
+beat had followed a free-running camera near the genlocked one, or 59.94 fps had drawn one of two twins away. Each change below adds to the last (9a83cd0).
+
+| Change | Of those 209 |
+| --- | --- |
+| Every family with no free-running camera reaches 1 ms further | 111 |
+| Families that cannot move go first in the order, and a tick follows its twin twice as far, with 59.94 fps last | 65 |
+| No snapping for a family that can reach | 56 |
+| A party of strangers has one vote; two cameras that disagree settle as late as three | 39 |
+| Sure parties lead their house; the reach is 0.8 ms, so that a moved tick still fits a coasting clock | 43 |
+
+Those seeds flatter any change, since it reshuffles the chances. The second row looked like a threefold gain, and on 8,000 unselected seeds
+it gave 15 splits where there had been 19: a free-running family now came first, and set the others' rate and phase. The later rows fix that.
+Settling after 15 s and not 11 looked like a halving too, and gave 12 in place of 15 with a shorter reach, so it was left out.

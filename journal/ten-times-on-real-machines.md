@@ -48,13 +48,13 @@ Giving handshakes a quarter of the loop's time did not cure it: at 2 Mbps, 111,2
 recorders stood still. Serving the newest first did: 10,832, all in the first 4 s, and every recorder complete. Those 4 s
 remain, when 420 outputs open 11,000 TLS links within one second of the first frame.
 
-## Two hops to the time: not solved
+## Two hops to the time
 
 Above five nodes an agent asks any node for the time, and its bound includes that node's. Under load on these machines
 that passed 2 ms now and then: 185 exposures split and 96 frames `unsynced` in the best run. Sending agents to the
 conductor above 2.5 ms of width (commit e7dfe5f) left no frame `unsynced` on the next set of machines. On a slower set
 the conductor was then answering 20,000 probes a second, and was one of the nodes that could admit nobody. It was taken
-out again. Worth trying: let a few nodes with no store serve time, or let the conductor say how many clients it can take.
+out again. [The causes](two-hops-in-a-cloud.md) were found later.
 
 ## Overload is a cliff
 

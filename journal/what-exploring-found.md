@@ -87,8 +87,6 @@ and aligned.
 
 About 1 seed in 800 fails in some other way. Those that were looked into:
 
-- A conductor whose link trickles from the moment that a new era begins leaves agents unsynced until it recovers.
-- A distant agent that restarts while the conductor is congested does not lock until the congestion ends.
 - After an outage longer than the history, the backlog pushes newer frames out of the ring before a recorder reaches them.
 - The checker judges an automatic delay's frames by a later delay, and an output's first or last frame by a rough clock.
 

@@ -79,12 +79,17 @@ void Estimator::advance(double now) {
 
 // Every packet is a hard limit, since none arrives before it was sent. False if the limits contradict earlier ones.
 bool Estimator::measure(const Sample& sample) {
+  const auto is_wide = [](const OffsetRange& range) { return range.offset().half_width() >= kWidestBound; };
+  const bool had_lapsed = is_wide(witnessed_) && !history_.current().at(witnessed_.now()).certified;
   for (const Direction direction : kDirections) {
     Point limit = sample.leg[direction];
     limit.value += sample.node_bound - least_delay();
     if (measured_.narrow(direction, limit) == Outcome::contradiction) return false;
     narrow_witnessed(direction, limit);
   }
+  // A limit squeezes a range that witnesses led astray before it empties it, so that alone must not bring back the
+  // lock.
+  if (had_lapsed && !is_wide(witnessed_) && is_wide(measured_)) drop_witnesses();
   return true;
 }
 

@@ -33,6 +33,11 @@ TEST_P(Estimator, MeetsItsTarget) {
 
 INSTANTIATE_TEST_SUITE_P(, Estimator, testing::ValuesIn(names_with_targets()), test_name);
 
+TEST(Squeeze, ARangeThatWasLedAstrayIsNotCertifiedAsALimitClosesIn) {
+  constexpr uint64_t kSeedThatCertifiedTwelveMs = 50103;
+  EXPECT_LT(run_trial(condition_named("both step, 100 ppm at 0 s"), kSeedThatCertifiedTwelveMs).error_ms, 4);
+}
+
 // Where the estimator certifies a wrong time, a condition in which it must stay on air gives the very same stamps.
 void expect_twins(const Condition& broken, Condition healthy, double change_ppm) {
   constexpr uint64_t kSeedWithFallingRate = 1;

@@ -197,14 +197,15 @@ TEST_P(Lease, HalvesThatBothConductNeverShareAnEra) {
 
 // Every reading is checked against every other as time passes, the cut-off machine's too.
 TEST_P(Lease, HandoversOverALopsidedPathLeaveNoBoundShort) {
-  settle();
-  run_for(30s);
-  for (TestNode& node : nodes) node.computer.up.delay = node.computer.down.delay = 1us;
-  leader()->computer.up.delay = 3ms;
+  start(3);
+  while (leader() == nullptr) world.run_for(10us);
+  // The followers err by 1.5 ms, and the machine hardly at all.
+  for (const size_t which : {0, 1}) follower(which).computer.up.delay = 3ms;
   run_for(60s);
   witness_process->computer().cut_off();
   leader()->lose_power();
   ASSERT_TRUE(await_leader(2s));
+  for (TestNode& node : nodes) node.computer.up.delay = 50us;
   run_for(50s);
   EXPECT_EQ((*leader())->view().era, 1U);
   EXPECT_TRUE(witness_reading().certified);
