@@ -20,6 +20,8 @@ healthy case, except for one seed. [The manual](../docs/clocks.md) has the curre
 - *Both floors walk.* Fresh seeds found 4.44 ms: the floors mirrored each other for three minutes, and their false rate was then
   coasted on. Floors that wander now lose what they showed, however long they had held: 3.08 ms. The first form of that fix also
   cleared the path's past, which hid a clock step from its check, and certified 5 ms for 50 minutes. The study caught it.
+- *A hard limit closes in on a range that witnesses led astray.* Fresh seeds certified 12.7 ms for 4 s, just before the range emptied. A lock
+  that was lost now returns only by a witness or by round trips alone (a0e04ca).
 
 **Nearly closed.** *Both floors step, and the rate changes by 100 ppm.* Coasting ends when such a change could have reached 3.4 ms, not
 after a fixed time. That took the row from 9 wrong seeds of 200 to one, at 4.49 ms for 5 s. There the floors' last seconds bent the rate before

@@ -104,5 +104,6 @@ beat had followed a free-running camera near the genlocked one, or 59.94 fps had
 | Sure parties lead their house; the reach is 0.8 ms, so that a moved tick still fits a coasting clock | 43 |
 
 Those seeds flatter any change, since it reshuffles the chances. The second row looked like a threefold gain, and on 8,000 unselected seeds
-it gave 15 splits where there had been 19: a free-running family now came first, and set the others' rate and phase. The later rows fix that.
+it gave 15 splits where there had been 19: a free-running family now came first, and set the others' rate and phase. The later rows fix that: 7 of the same 8,000,
+and with the final reach 12 of 12,000 fresh ones (`--explore 12000 --seed 700001`).
 Settling after 15 s and not 11 looked like a halving too, and gave 12 in place of 15 with a shorter reach, so it was left out.

@@ -24,7 +24,7 @@ nodes, 150 agents and 30 s (`tests/scenarios/thirty-nodes-in-a-cloud.toml`), 15 
 | Nodes pass on the middle of their range, which is the tightest limit | No better |
 
 On seeds 101 to 130, at 9a83cd0, 4 fail, with 157 splits and 18 unsynced frames in all, and no reading is outside its bound. Three
-nodes hold on all 30. Real runs at 30 nodes on the day showed no split.
+nodes hold on all 30. Real runs at 30 nodes then showed no split.
 
 **Still weak.** If the conductor also dies 5 s into that load, 9 of 15 seeds fail. Every clock widens by the new conductor's doubt of
 about 1 ms, and its rate is that of another slewed crystal. Twice the ration left 4 of 15, for 6,000 probes a second at 600 agents.
