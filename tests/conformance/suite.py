@@ -1,5 +1,6 @@
 """Runs parts of the suite, checks their records, and prints one line for each promise. It exits with 1 on a breach."""
 import argparse
+import functools
 import gc
 import os
 import random
@@ -76,9 +77,9 @@ def check_again(options: argparse.Namespace) -> Verdict:
 
 def audit_remote_nodes(options: argparse.Namespace) -> None:
     """Nothing can be acknowledged while they are apart, so every acknowledgement so far came before their crash."""
-    crashed_at = now()
-    for seat, address in zip(SEATS, options.nodes.split(",")):
-        audit(options.audit, load_plan(options.audit), seat, address, crashed_at)
+    with ProcessPoolExecutor(len(SEATS), initializer=gc.disable) as pool:
+        each = functools.partial(audit, options.audit, load_plan(options.audit), crashed_at=now())
+        list(pool.map(each, SEATS, options.nodes.split(",")))
 
 
 def main() -> int:
