@@ -95,6 +95,8 @@ def links(seed: int) -> Plan:
     faults = itertools.product(["isolate", "throttle"], SEATS)
     plan = show("links", seed, 42, [Event(kind, seat, 2 + 7 * turn, 3) for turn, (kind, seat) in enumerate(faults)],
                 machines=4, cameras_each=6, mbps=60, switchers=0)
+    for output in plan.outputs:
+        output.patient = False  # Only the page's own rules promise to survive a trickle.
     return replace(plan, aims=("moves",))
 
 

@@ -113,7 +113,7 @@ class PlainClient:
             raise TimeoutError("silent")
         if checked_at - self._trickled_at > TRICKLE_FORGOTTEN_AFTER:
             self._trickle = TRICKLE
-        if checked_at - newest.group_began_at > self._trickle and not self._output.complete:
+        if checked_at - newest.trickling_since > self._trickle and not self._output.complete:
             self._trickle, self._trickled_at = 2 * self._trickle, checked_at
             raise TimeoutError("a trickle")
         if silence > SILENCE_WITH_A_STANDBY and len(self._links) == 1 and self._standby:

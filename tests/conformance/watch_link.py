@@ -45,7 +45,7 @@ class WatchLink:
         self.link = Link(node, key, connect_limit / SECOND).greet(Purpose.WATCH, output.name)
         self.welcomed = False
         self.away: set[str] = set()  # The nodes that the last View does not list as up.
-        self.group_began_at = NEVER
+        self.trickling_since = NEVER
         self._output = output
         self._attempt = 0
         self._beat_at = 0
@@ -63,7 +63,9 @@ class WatchLink:
             self.change_cameras(sorted(add), sorted(drop))
         self._readies.clear()
         self.ready(READIES_AHEAD)
-        self.link.heard_at, self.group_began_at = now(), NEVER
+        self.link.heard_at = now()
+        if self.welcomed:
+            self._restart_trickle_timer()
 
     def rest(self) -> None:
         self._attempt += 1
@@ -89,6 +91,8 @@ class WatchLink:
         for kind, fields, payload in self.link.receive(wait_ns):
             if kind == Type.GOODBYE:
                 raise ConnectionError(fields.text())
+            if kind in (Type.WELCOME, Type.HEARTBEAT, Type.GROUP_SEAL):
+                self._restart_trickle_timer()
             if kind == Type.WELCOME:
                 self.welcomed = True
             elif kind == Type.VIEW:
@@ -100,11 +104,12 @@ class WatchLink:
                 camera, (use,), header = fields.text(), fields.numbers("B"), fields.header()
                 self._by_use[use].append(Released(camera, header.run, header.seq, xxhash.xxh3_64_intdigest(payload),
                                                   (header.era, header.instant, header.tick)))
-                self.group_began_at = min(self.group_began_at, self.link.heard_at)
+                self.trickling_since = min(self.trickling_since, self.link.heard_at)
             elif kind == Type.GROUP_SEAL and (sealed := self._seal(fields)):
                 yield sealed
-        if self.link.is_inside(Type.GROUP_FRAME) and not self._output.patient:
-            self.group_began_at = min(self.group_began_at, self.link.heard_at)
+
+    def _restart_trickle_timer(self) -> None:
+        self.trickling_since = NEVER if self._output.patient else self.link.heard_at
 
     def _read_view(self, fields: Fields) -> None:
         fields.numbers("IQQ")  # Era, epoch and version.
@@ -119,7 +124,6 @@ class WatchLink:
             return Gap(camera, run, first, last, GAP_REASONS[reason])
 
         (members, fed, unaligned), self._by_use = self._by_use, [[] for _ in range(USES)]
-        self.group_began_at = NEVER
         attempt, number, instant, due, era, waited, shelf_life, sent = fields.numbers("IQqqIqqq")
         if attempt != self._attempt:
             return None

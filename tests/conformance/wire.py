@@ -169,10 +169,6 @@ class Link:
         self._unread += self._tls.unseal(chunk) if self._tls else chunk
         return self._whole_messages()
 
-    def is_inside(self, kind: Type) -> bool:
-        """Such a message has begun to arrive."""
-        return self._unread[:1] == bytes([kind])
-
     def _whole_messages(self) -> list[Message]:
         messages = []
         while len(self._unread) >= ENVELOPE.size:
