@@ -18,7 +18,10 @@ SILENCE_WITH_A_STANDBY = 25 * MS
 PATIENT_SILENCE = 40 * MS
 COMPLETE_SILENCE = SECOND
 TRICKLE = 40 * MS
-TRICKLE_FORGOTTEN_AFTER = 2 * SECOND
+BEHIND = 30 * MS
+SETTLING = 400 * MS
+OWN_STALL = 15 * MS
+SLOWNESS_FORGOTTEN_AFTER = 2 * SECOND
 PAUSE_AFTER_REFUSAL = 50 * MS
 TURN = 2 * MS
 
@@ -46,7 +49,8 @@ class PlainClient:
         self._why = "start"  # What set off the move that is under way.
         self._moved_for_blindness = False
         self._first_watch_at = NEVER
-        self._trickle, self._trickled_at = TRICKLE, 0
+        self._back_off, self._slow_at = 1, 0
+        self._checked_at = self._stalled_at = 0
 
     def run(self) -> None:
         self._rows.write(Asked(now(), self._output.cameras, []))
@@ -68,8 +72,13 @@ class PlainClient:
             self._move()
         checked_at = now()
         wait = min(TURN, max(0, self._held[0].hand_over_at - checked_at)) if self._held else TURN
-        for link in select.select(self._links, [], [], wait / SECOND)[0]:
-            self._hear(link)
+        readable = select.select(self._links, [], [], wait / SECOND)[0]
+        if now() - self._checked_at > OWN_STALL:
+            self._stalled_at = now()
+        self._checked_at = now()
+        for link in readable:
+            if link in self._links:
+                self._hear(link)
         if self._links:
             self._move_if_unheard(checked_at)
             self._change_cameras_when_due()
@@ -111,15 +120,32 @@ class PlainClient:
         limit = COMPLETE_SILENCE if self._output.complete else live_limit
         if silence > (limit if newest.welcomed else CONNECT_LIMIT):
             raise TimeoutError("silent")
-        if checked_at - self._trickled_at > TRICKLE_FORGOTTEN_AFTER:
-            self._trickle = TRICKLE
-        if checked_at - newest.trickling_since > self._trickle and not self._output.complete:
-            self._trickle, self._trickled_at = 2 * self._trickle, checked_at
+        if self._is_too_slow(checked_at - newest.trickling_since, TRICKLE):
             raise TimeoutError("a trickle")
-        if silence > SILENCE_WITH_A_STANDBY and len(self._links) == 1 and self._standby:
-            if link := self._standby.take():
-                self._why = "silent"
-                self._start_on(link)
+        if silence > SILENCE_WITH_A_STANDBY:
+            self._race("silent")
+
+    def _move_if_behind(self, link: WatchLink, sealed: Sealed) -> None:
+        heard_at = link.link.heard_at
+        if self._output.patient or self._output.nap or heard_at - max(link.watched_at, self._stalled_at) < SETTLING:
+            return
+        if self._is_too_slow(sealed.lateness, BEHIND) and not self._race("behind"):
+            raise TimeoutError("behind")
+
+    def _is_too_slow(self, wait: int, limit: int) -> bool:
+        """The cause may be this client's own link, so each try doubles the limit for a while."""
+        if now() - self._slow_at > SLOWNESS_FORGOTTEN_AFTER:
+            self._back_off = 1
+        if self._output.complete or wait <= limit * self._back_off:
+            return False
+        self._back_off, self._slow_at = 2 * self._back_off, now()
+        return True
+
+    def _race(self, why: str) -> bool:
+        if len(self._links) == 1 and self._standby and (link := self._standby.take()):
+            self._why = why
+            self._start_on(link)
+        return len(self._links) > 1
 
     def _change_cameras_when_due(self) -> None:
         if self._changes and now() >= self._cue.time_of(self._changes[0][0]):
@@ -132,11 +158,14 @@ class PlainClient:
 
     def _hear(self, link: WatchLink) -> None:
         try:
+            latest = None
             for answer in link.receive():
                 if isinstance(answer, Found):
                     self._lookups.hear(answer)
                 else:
-                    self._accept(link, answer)
+                    self._accept(link, latest := answer)
+            if latest:
+                self._move_if_behind(link, latest)
         except OSError as error:
             self._why = self._why or str(error)
             self._links = [other for other in self._links if other is not link]
@@ -161,7 +190,7 @@ class PlainClient:
 
     def _hand_over(self) -> None:
         while self._held and (at := now()) >= self._held[0].hand_over_at:
-            group, cursor, _hand_over_at, expires_at = self._held.popleft()
+            group, cursor, _hand_over_at, expires_at, _lateness = self._held.popleft()
             if at > expires_at:
                 print(at, "group", group.number, "expired", at - expires_at, "ns ago", flush=True)
                 self._held.clear()

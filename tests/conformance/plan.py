@@ -73,7 +73,7 @@ class Output:
     keep_unaligned: bool = False
     looks_up: bool = False
     lead: int = 0
-    patient: bool = False  # It waits out 40 ms of silence, and times a trickle from a group's first whole frame.
+    patient: bool = False  # It moves only after 40 ms of silence, or 40 ms inside a group.
     nap: int = 0  # After each group.
     changes: list[tuple[float, list[str], list[str]]] = field(default_factory=list)  # when, add, drop
 

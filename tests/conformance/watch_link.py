@@ -24,6 +24,7 @@ class Sealed(NamedTuple):
     cursor: bytes
     hand_over_at: int
     expires_at: int
+    lateness: int
 
 
 class Found(NamedTuple):
@@ -44,6 +45,7 @@ class WatchLink:
         self.node = node
         self.link = Link(node, key, connect_limit / SECOND).greet(Purpose.WATCH, output.name)
         self.welcomed = False
+        self.watched_at = NEVER
         self.away: set[str] = set()  # The nodes that the last View does not list as up.
         self.trickling_since = NEVER
         self._output = output
@@ -63,7 +65,7 @@ class WatchLink:
             self.change_cameras(sorted(add), sorted(drop))
         self._readies.clear()
         self.ready(READIES_AHEAD)
-        self.link.heard_at = now()
+        self.link.heard_at = self.watched_at = now()
         if self.welcomed:
             self._restart_trickle_timer()
 
@@ -133,4 +135,5 @@ class WatchLink:
         perishable = (members or fed) and not self._output.complete
         return Sealed(Group(0, number, era, instant, members, gaps, late, added, dropped, blind, fed, unaligned),
                       fields.raw(), self.link.heard_at + (max(0, due - sent) if self._output.lead else 0),
-                      asked_at + waited + shelf_life if perishable else NEVER)
+                      asked_at + waited + shelf_life if perishable else NEVER,
+                      self.link.heard_at - asked_at - waited + max(0, sent - due))
