@@ -22,6 +22,45 @@ Most findings were on the plain client's path, which the library does not take.
 | With keys, a plain client's failover does not fit in 100 ms | In 12 of 12, with no node short of a core, the client took 59 to 66 ms and the new node 41 to 76 ms more. |
 | The page did not describe keys | No outside client could have reached a cluster beyond loopback. |
 
+## Which excuses stand
+
+The checker had been eased several times after failures, by its own writer. A second reading held each excuse against the design.
+
+| Excuse | Verdict |
+| --- | --- |
+| A plain client took over 90 ms to reach another node | Removed. That time is the page's own silence rule and the node's handshake, and the design excuses only the output's link or process. It excused just the slowest failovers: the worse the product did, the less was checked. |
+| A frame that a stopping agent never acknowledged, if a recorder got it | Replaced. A recorder can read a frame that is on no disk. The agent's exit now stands for the acknowledgement, so two disks must hold it. |
+| Any frame of a machine, until 5 s after its fault | Narrowed. An acknowledgement 100 ms before due proves that the frame reached a node. |
+| Everything, while two nodes are down | Narrowed. The design says that the show goes on, so a node that has been alone for 3 s must release timely frames, and acknowledge none. |
+| A plain client's lost reference, while two nodes are down | Narrowed to while it moves. In capture order nothing can prevent that; with `decode_order` nothing excuses it. |
+| Frames near a new era, whose instants the checker had to guess | Made moot. A recorder with `keep_unaligned` now sees every saved frame's header in those parts. |
+| A subscription is judged by instants; a freeze ends when its camera is dropped; a group is due by its instant | Kept. Each is the definition. |
+
+A check that finds nothing to judge used to pass in silence, as a run across machines did in which no plain client happened to move.
+A part now names the checks that it aims at, and fails if one stays idle.
+
+## What the wider suite found
+
+Options, limits and a lone node had been tested only with the product's own code. Four new parts and a check of gaps' reasons found
+these, most on their first run.
+
+| Found | How it showed |
+| --- | --- |
+| A run that wholly expired while a recorder was away was never named | 593 acknowledged frames were neither released nor in a gap. It takes a short history and an encoder restart together. |
+| A gap's estimated start could miss a subscription's first frame | One frame in four million. |
+| A damaged record hid its repaired copy after a restart | 2 of about 3,600 sampled frames were listed by two nodes and readable from one. The same seed had passed before. |
+| One gap covered frames with different fates | Acknowledged frames were called `agent_overflow`, and a paused output called punctual cameras `late`. |
+| A complete plain client stayed on a node that had lost its peers | It got no group for as long as the cut lasted, while its heartbeats were answered. |
+| A lone node called a newly added camera blind | The client tried both dead nodes, and lost 0.4 s of every camera. |
+| An agent read only 240 Mbps from a blocking socket | A machine fell 5 s behind in 20 s. The checker had timed frames from when their write returned, so it called them late and excused them. Only an unrelated miss led to it. |
+| A new era at `promote` cost up to 7 s of picture | It was meant to make a wrongful promotion safe. The check was left as it was. |
+| A node that fell behind while still talking was never left | On separate machines, 172 frames expired at plain clients a few seconds after another node's return. No rule on the page covered it. |
+| A lone genlocked 50 fps camera lost its beat to two free-running ones | 44 exposures split. Exposures are phased by the machine's uptime, so a seed does not repeat this. |
+
+One change was an easing. A client that moves only after 40 ms of silence lost frames at a throttled node, since bytes came first and
+silence after. Changing every client to the page's newer 30 ms would have hidden whether older clients still hold elsewhere, so one
+keeps the old rule in every part but that one.
+
 ## Telling a busy machine from a fault
 
 | Tried | Result |
@@ -42,3 +81,6 @@ how many misses only starvation explains.
 - It waited for every output's first group before capture. A recorder waits 75 s for open cameras with no frames, so each
   run took 75 s longer.
 - It first gave namespaces routed loopback addresses, to do without keys. That hid the `blind` fault above.
+- It ended an output's own fault at capture plus delay. A group is due by its instant and then travels, so a pause that began 1 ms
+  later was blamed on the product. For a recorder, which has no delay, that window was empty.
+- It wanted a late mark for a frame 1.7 ms before its camera was dropped, though no group was left to carry one.
