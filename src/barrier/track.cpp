@@ -94,7 +94,11 @@ const Track::InHand* Track::next_entry(const Walk& walk, std::optional<Hole>& ho
   const Position start{head.run, head.bundle_first()};
   if (start > walk.progress.next()) {
     // The end of a run has the instant of its last frame.
-    const ClusterTime reach = head.bundle_time + (head.kind == EntryKind::end ? head.rate.period() : 0ns);
+    ClusterTime reach = head.bundle_time + (head.kind == EntryKind::end ? head.rate.period() : 0ns);
+    // A new agent's guessed times can be earlier than the frames that the old run still had to come.
+    const Progress& progress = walk.progress;
+    if (progress.run != 0 && progress.run != head.run && !progress.ended)
+      reach = std::max(reach, progress.last_time + progress.rate.period());
     hole = {start, head.bundle_time, reach, head.rate, start.index, head.era};
     return nullptr;
   }

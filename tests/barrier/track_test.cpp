@@ -181,6 +181,15 @@ TEST(Track, ANewerRunEndsTheOlderOne) {
   EXPECT_EQ(live.story, "0 [1-end source_ended] 0 ");
 }
 
+TEST(Track, ANewerRunWithEarlierTimesStillEndsTheOlderOneWithAGap) {
+  LiveTrack live(50);
+  live.give(0, 1, kRun, 50);
+  live.seal_before(51);
+  live.give(0, 1, first_run_of(10), 5);
+  live.seal_before(52);
+  EXPECT_EQ(live.story, "0 [1-end source_ended] ");
+}
+
 TEST(Track, NamesARunThatTurnsUpAfterItsSuccessor) {
   LiveTrack live;
   live.give(0, 1);
