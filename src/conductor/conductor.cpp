@@ -27,7 +27,6 @@ constexpr size_t kLeastRelayedCameras = 8;
 constexpr Duration kLongestUsefulRoundTrip = 4800us;
 constexpr Duration kUnfollowedPatience = 2s;
 constexpr Duration kSlowLinkPatience = 8s;  // far longer than a busy spell, and far shorter than clocks can coast
-constexpr std::string_view kSlowLink = "its link is too slow for the others to take the time from";
 constexpr Duration kRestAfterAbdicating = 5s;
 // A node stops voting as it leaves, so the conductor must be there to pass its seat on.
 constexpr Duration kJustHeard = 120ms;
@@ -154,7 +153,7 @@ class NodeConductor final : public Conductor {
         .disk_read = disk_read_,
         .may_vote = election_.is_seat() && disk_read_ && election_.waited_out_a_lease() && intent_ != Intent::leave,
         .heirs = election_.seats().heirs()};
-    const bool resting = abdicated_at_ && host_.now() - *abdicated_at_ < kRestAfterAbdicating;
+    const bool resting = host_.now() < rest_until_;
     own.time_grade = resting ? 0 : time_.grade();
     if (!own.has_time() && time_.awaits_confirmation()) own.may_vote = false;
     if (own.may_vote && !resting && election_.hears_majority(own) && better_informed_peer() == nullptr) {
@@ -220,7 +219,7 @@ class NodeConductor final : public Conductor {
     leave_if_heard();
     if (election_.won()) conduct();
     if (in_office() && would_rather_follow() && election_.has_successor()) {
-      resign(intent_ == Intent::stay ? kSlowLink : "this node is draining");
+      intent_ == Intent::stay ? abdicate() : resign("this node is draining");
     }
     follow_and_relay();
     call_peers();
@@ -229,12 +228,18 @@ class NodeConductor final : public Conductor {
   // Nobody can lock to a new era through a queue. Only once, since the seats may simply be far apart.
   void abdicate_if_unfollowed() {
     const MachineTime now = host_.now();
-    if (!in_office() || abdicated_at_ || !unfollowed_since_) return;
+    if (!in_office() || gave_up_an_era_ || !unfollowed_since_) return;
     if (now - std::max(*unfollowed_since_, last_quick_answer_) < kUnfollowedPatience) return;
     if (election_.promoted() || !election_.hears_majority(Status{})) return;
-    abdicated_at_ = now;
+    gave_up_an_era_ = true;
+    abdicate();
+  }
+
+  // It then claims to have no time, or the next conductor would wait to learn it from here.
+  void abdicate() {
+    rest_until_ = host_.now() + kRestAfterAbdicating;
     host_.count("conductor_abdicated");
-    resign(kSlowLink);
+    resign("its link is too slow for the others to take the time from");
   }
 
   void leave_if_heard() {
@@ -372,7 +377,8 @@ class NodeConductor final : public Conductor {
   Duration least_round_trip_ = Duration::max();  // to any other node
   MachineTime last_quick_answer_ = host_.now();
   std::optional<MachineTime> unfollowed_since_;  // in an era of its own beginning
-  std::optional<MachineTime> abdicated_at_;
+  bool gave_up_an_era_ = false;
+  MachineTime rest_until_ = MachineTime::min();
   bool disk_read_ = false;
   uint64_t ticks_ = 0;
   MachineTime last_tick_ = host_.now();

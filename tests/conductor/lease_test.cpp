@@ -233,6 +233,12 @@ TEST_P(Lease, AConductorWhoseLinkTricklesHandsOver) {
   expect_an_unbroken_era();
 }
 
+TEST_P(Lease, NobodyWaitsForTheTimeOfAConductorThatWasTooSlow) {
+  TestNode& first = settle();
+  first.computer.up.congestion = first.computer.down.congestion = {.floor = 30ms, .queue = 200ms};
+  EXPECT_TRUE(await_leader(9500ms, &first));
+}
+
 TEST_P(Lease, SeatsThatAreFarApartSettleOnOneEra) {
   start(3);
   for (TestNode& node : nodes) node.computer.up.delay = 10ms;
