@@ -33,9 +33,10 @@ a node that is cut off renewed its clients' coasting, and so began an era at abo
 renew it now, which makes it 81 s, and a hundred handovers keep one era again. The doubts about *rate* are not summed: they are some
 25 ppm each, would come to milliseconds in such a run, and stay under the first clock assumption.
 
-**Promotion** begins an era. Continuing was seamless, but no node can know that the others are off, and two lines of one era drift apart
-without limit. In the outside check the new era costs live outputs 1.4 to 3.6 s, and a recorder got 38 frames as `unsynced`. An era that is announced ahead
-and keeps the line would cost less, and was not built.
+**Promotion** was built both ways. No node can know that the others are off, and two lines of one era drift apart without limit, so
+5967516 always began an era. In the outside check that froze pictures for up to 6.9 s, and a recorder got 38 frames as `unsynced`: every
+rightful promotion paid for a mistaken one. It continues the time again, and the other seats being down is its stated precondition. An era that
+is announced ahead and keeps the line could give both, and was not built.
 
 **A conductor that nobody can time** kept its lease, since beacons get through a queue that probes cannot use. A seat with no quick
 answer for 8 s now ranks like a draining one. If all are slow, none is better and nothing moves.

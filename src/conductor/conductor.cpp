@@ -304,8 +304,7 @@ class NodeConductor final : public Conductor {
 
   void open_epoch(View& next) {
     election_.take_office();
-    // Other nodes may be conducting still, and two lines of one era would drift apart.
-    const auto continued = election_.promoted() ? std::nullopt : time_.continue_era(next);
+    const auto continued = time_.continue_era(next);
     const uint32_t step = election_.promoted() ? kErasPerPromotion * static_cast<uint32_t>(member_index() + 1) : 1;
     const Timebase line = continued ? *continued : time_.begin_era(next, step);
     unfollowed_since_ = continued ? std::nullopt : std::optional(host_.now());
