@@ -1,9 +1,12 @@
 #include "client/cursor_file.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/sysinfo.h>
 #include <unistd.h>
 
 #include <cstdio>
+#include <ctime>
 
 #include "access/files.h"
 #include "barrier/cursor.h"
@@ -16,12 +19,25 @@ constexpr auto kDraft = ".new";
 constexpr auto kSynced = ".synced";
 constexpr Duration kSyncInterval = 1s;
 
-Result<std::vector<std::byte>> read_cursor(const std::filesystem::path& file) {
-  return read_file(file).and_then([&](const std::string& text) -> Result<std::vector<std::byte>> {
+struct Saved {
+  std::vector<std::byte> bytes;
+  uint64_t next_group = 0;
+};
+
+Result<Saved> read_cursor(const std::filesystem::path& file) {
+  return read_file(file).and_then([&](const std::string& text) -> Result<Saved> {
     const ByteView bytes = bytes_of(text);
-    if (const auto cursor = decode_cursor(bytes); !cursor) return failure("{}: {}", file.string(), cursor.error());
-    return std::vector(bytes.begin(), bytes.end());
+    const Result<Cursor> cursor = decode_cursor(bytes);
+    if (!cursor) return failure("{}: {}", file.string(), cursor.error());
+    return Saved{{bytes.begin(), bytes.end()}, cursor->next_group};
   });
+}
+
+// One that was written since the machine started is as its writer left it, and that may be a user who wants to go back.
+bool may_have_lost_writes(const std::filesystem::path& file) {
+  struct sysinfo machine{};
+  struct stat status{};
+  return sysinfo(&machine) == 0 && stat(file.c_str(), &status) == 0 && status.st_mtime < time(nullptr) - machine.uptime;
 }
 
 }  // namespace
@@ -32,10 +48,12 @@ Result<std::vector<std::byte>> CursorFile::load() const {
     unlink(beside(kSynced).c_str());  // it is from the subscription that was thrown away
     return {};
   }
-  auto cursor = read_cursor(file_);
-  if (cursor) return cursor;
-  auto earlier = read_cursor(beside(kSynced));
-  return earlier ? earlier : cursor;
+  Result<Saved> saved = read_cursor(file_);
+  if (!saved || may_have_lost_writes(file_)) {
+    Result<Saved> synced = read_cursor(beside(kSynced));
+    if (synced && (!saved || synced->next_group > saved->next_group)) saved = std::move(synced);
+  }
+  return saved.map([](const Saved& latest) { return latest.bytes; });
 }
 
 Result<> CursorFile::save(ByteView cursor) {

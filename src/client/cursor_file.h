@@ -11,7 +11,7 @@
 namespace framealign {
 
 // Keeps a cursor in a file, fast enough for every group. A killed process leaves the last cursor or the one before. A
-// power loss can tear that file, so a second one, FILE.synced, follows it from another thread.
+// power loss can tear that file or set it back, so a second one, FILE.synced, follows it from another thread.
 class CursorFile {
  public:
   explicit CursorFile(std::filesystem::path file) : file_(std::move(file)) {}

@@ -115,6 +115,21 @@ TEST(CursorFile, OneThatAPowerLossToreGivesWayToTheSyncedOne) {
   EXPECT_TRUE(CursorFile(folder / "cursor").load().value().empty());
 }
 
+TEST(CursorFile, OneThatAPowerLossSetBackGivesWayButOneThatAUserPutBackDoesNot) {
+  const TempFolder folder;
+  CursorFile file(folder / "cursor");
+  ASSERT_TRUE(write_private_file(folder / "cursor.synced", framealign::text_of(cursor_at(9)), IfExists::fail));
+  const auto load_with = [&](uint64_t group, Duration age) {
+    EXPECT_TRUE(write_private_file(folder / "cursor", framealign::text_of(cursor_at(group)), IfExists::replace));
+    std::filesystem::last_write_time(folder / "cursor", std::filesystem::file_time_type::clock::now() - age);
+    return file.load().value();
+  };
+  constexpr Duration kBeforeThisBoot = std::chrono::years(20);
+  EXPECT_EQ(load_with(5, kBeforeThisBoot), cursor_at(9));
+  EXPECT_EQ(load_with(10, kBeforeThisBoot), cursor_at(10));
+  EXPECT_EQ(load_with(5, 0s), cursor_at(5));
+}
+
 TEST(GroupText, TellsOfFramesMarksAndGaps) {
   const Camera quoted{"a\"b"};
   const Camera slow{"slow"};
