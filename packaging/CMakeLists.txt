@@ -21,7 +21,7 @@ install(FILES ${CMAKE_CURRENT_BINARY_DIR}/libframealign.so DESTINATION ${python_
 install(FILES systemd/framealign-agent.service systemd/framealign-node@.service DESTINATION lib/systemd/system)
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME framealign.conf)
 install(FILES systemd/tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME framealign.conf)
-install(FILES systemd/sysctl.conf DESTINATION lib/sysctl.d RENAME 50-framealign.conf)
+install(FILES systemd/sysctl.conf DESTINATION lib/sysctl.d RENAME 10-framealign.conf)
 install(FILES alerts.yml framealign.toml DESTINATION ${CMAKE_INSTALL_DATADIR}/framealign)
 install(DIRECTORY ../examples ../scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/framealign)
 install(DIRECTORY ../docs/ TYPE DOC)
