@@ -2,6 +2,7 @@
 
 #include "access/files.h"
 #include "cli/cluster_options.h"
+#include "io/heap_warmer.h"
 #include "status/capacity.h"
 #include "status/status_server.h"
 
@@ -70,6 +71,7 @@ Result<int> run_node(const NodeArguments& arguments) {
   setup->host.revoked_file = plan->folder / "revoked";
   const auto host = RealHost::create(setup->host);
   if (!host) return tl::unexpected(host.error());
+  io::warm_heap_for_ring(plan->ring.at_first);
   const auto ring = (*host)->open_disk(plan->folder / "ring", plan->ring);
   if (!ring) return tl::unexpected(ring.error());
   plan->options.capacity = capacity_of(setup->settings.node, *plan);

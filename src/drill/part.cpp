@@ -12,6 +12,7 @@
 #include "drill/impaired_host.h"
 #include "drill/keys.h"
 #include "drill/messages.h"
+#include "io/heap_warmer.h"
 #include "status/status_server.h"
 
 namespace framealign::drill {
@@ -120,6 +121,7 @@ class Part : public Link::Handler, public RowSink {
 
   Result<> start_node() {
     const NodePlan& planned = plan_.nodes.at(index_);
+    io::warm_heap_for_ring(planned.first_ring_bytes);
     auto disk = real_host_->open_disk(ring_file(index_), {planned.first_ring_bytes, planned.ring_bytes});
     if (!disk) return tl::unexpected(disk.error());
     real_disk_ = std::move(*disk);

@@ -1,12 +1,16 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 
-// In a virtual machine a page's first use is slow. A node that takes over a failed one's work grows by hundreds of
-// megabytes in a second, so another thread faults the heap in ahead of its use.
+// In a virtual machine a page's first use is slow enough to make frames late, and a node that takes over a failed
+// one's work grows by hundreds of megabytes in a second. So a node's heap is faulted in ahead of its use.
 namespace framealign::io {
 
-void keep_heap_warm(char* start, size_t bytes);  // only a process's first call counts
-void note_heap_use(const void* address);
+// Backs the heap's next `bytes` with huge pages, keeps what is freed for reuse, and starts a thread that warms them.
+void grow_heap_on_huge_pages(size_t bytes);
+// Warms what the show will take from its start, before returning. The ring's size is the best hint of that.
+void warm_heap_for_ring(uint64_t ring_bytes);
+void note_heap_use(const void* address);  // the thread keeps ahead of this
 
 }  // namespace framealign::io

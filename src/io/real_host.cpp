@@ -7,6 +7,7 @@
 
 #include "io/file_disk.h"
 #include "io/gate.h"
+#include "io/heap_warmer.h"
 #include "io/listener.h"
 #include "io/process_tuning.h"
 #include "io/udp_socket.h"
@@ -30,8 +31,7 @@ class Driver final : public RealHost {
       : loop_(options),
         gate_(options.key ? std::make_unique<Gate>(loop_, *options.key, options, std::move(revoked)) : nullptr),
         board_(loop_, gate_.get(), options),
-        punctual_(options.punctual),
-        huge_heap_bytes_(options.huge_heap_bytes) {}
+        punctual_(options.punctual) {}
   Driver(const Driver&) = delete;
   Driver& operator=(const Driver&) = delete;
 
@@ -73,10 +73,6 @@ class Driver final : public RealHost {
   }
 
   Result<std::unique_ptr<Disk>> open_disk(const std::filesystem::path& file, DiskSize size) override {
-    // The ring's size is the best hint of how much memory the show will take.
-    constexpr uint64_t kRingBytesPerHeapByte = 10;
-    constexpr uint64_t kMostWarmBytes = uint64_t{420} << 20;
-    io::warm_heap(std::min({size.at_first / kRingBytesPerHeapByte, kMostWarmBytes, uint64_t{huge_heap_bytes_}}));
     return open_file_disk(loop_, file, size);
   }
 
@@ -124,7 +120,6 @@ class Driver final : public RealHost {
   std::unique_ptr<Gate> gate_;
   Switchboard board_;
   bool punctual_;
-  size_t huge_heap_bytes_;
   std::thread::id last_thread_;
   std::mt19937_64 random_ = seeded_by_the_system();
   std::atomic<bool> stopping_ = false;

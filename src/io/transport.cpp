@@ -4,7 +4,7 @@
 
 #include <cerrno>
 
-#include "access/files.h"
+#include "files/descriptor.h"
 
 namespace framealign::io {
 namespace {

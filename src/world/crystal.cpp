@@ -38,11 +38,6 @@ void Crystal::follow(std::function<MachineTime(TrueTime)> curve) {
   wall_offset_ -= reading_ - before;
 }
 
-void Crystal::restart_line() const {
-  reading_ = now();
-  base_ = scheduler_.now();
-}
-
 void Crystal::follow_curve() const {
   base_ = scheduler_.now();
   line_ends_ = base_ + kLineLength;

@@ -31,7 +31,6 @@ class Crystal {
   void follow(std::function<MachineTime(TrueTime)> curve);
 
  private:
-  void restart_line() const;
   void follow_curve() const;
 
   const Scheduler& scheduler_;
