@@ -40,6 +40,13 @@ Result<Socket> adopt_socket(Loop& loop, const Socket::protocol_type& protocol, i
   return socket;
 }
 
+// Where BBR is the default, it paces a link by the rate that it last carried, and is slow to take on a dead node's
+// share. A link that has begun with BBR stays paced whatever replaces it. Only root may ask for an algorithm that the
+// system does not list as allowed.
+void choose_congestion_control(int socket) {
+  setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(), kCongestionControl.size());
+}
+
 void tune_stream(Socket& socket, bool local) {
   const int handle = socket.native_handle();
   if (local) {
@@ -55,9 +62,6 @@ void tune_stream(Socket& socket, bool local) {
   set_option(handle, IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdleSeconds);
   set_option(handle, IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveGapSeconds);
   set_option(handle, IPPROTO_TCP, TCP_KEEPCNT, kKeepAliveProbes);
-  // Where BBR is the default, it paces a link by the rate that it last carried, and is slow to take on a dead node's
-  // share. Only root may ask for this if the system does not list it as allowed.
-  setsockopt(handle, IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(), kCongestionControl.size());
   // A burst's last packet, if lost, would otherwise be sent again only after 200 ms.
   set_option(handle, IPPROTO_TCP, kLeastRetransmitOption, kLeastRetransmitMicroseconds);
   set_option(handle, IPPROTO_TCP, kLongestAckDelayOption, kLongestAckDelayMicroseconds);

@@ -40,6 +40,7 @@ inline bool is_out_of_resources(int error) {
 
 // Takes what socket() or accept4() has just returned.
 Result<Socket> adopt_socket(Loop& loop, const Socket::protocol_type& protocol, int handle);
+void choose_congestion_control(int socket);  // before it connects or listens
 void tune_stream(Socket& socket, bool local);
 
 Result<Endpoint> local_endpoint(const std::string& path);
