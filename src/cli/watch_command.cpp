@@ -9,6 +9,7 @@ namespace framealign::cli {
 namespace {
 
 constexpr Duration kComplainAfter = 3s;
+constexpr std::string_view kWaiting = "still waiting for the cluster";
 
 struct WatchArguments {
   ClusterOptions cluster;
@@ -57,10 +58,13 @@ class Watcher {
 
     while (!stopping && groups_with_frames_ < arguments_.count) {
       const Group* group = subscriber_.next(kComplainAfter);
-      if (group == nullptr && !stopping) complain();
+      if (!stopping) subscriber_.log_problem(group == nullptr ? kWaiting : "");
       if (const Result<> shown = show(group); !shown) return tl::unexpected(shown.error());
     }
-    if (!heard_) return failure("no group came: {}", trouble());
+    if (!heard_) {
+      const std::string problem = subscriber_.output().problem();
+      return failure("no group came: {}", problem.empty() ? kWaiting : problem);
+    }
     // With a cursor the subscription is only put down, to be taken up again.
     const Result<> ended = arguments_.cursor_file.empty() ? show(subscriber_.output().close()) : cursor_file_.close();
     return ended.map([] { return kSuccess; });
@@ -70,7 +74,6 @@ class Watcher {
   Result<> show(const Group* group) {
     if (group == nullptr) return {};
     heard_ = true;
-    complaint_.clear();
     if (is_heartbeat(*group) && !arguments_.heartbeats) return {};
     if (!group->frames.empty()) ++groups_with_frames_;
     const View& view = subscriber_.output().view();
@@ -80,23 +83,11 @@ class Watcher {
     return cursor_file_.save(subscriber_.output().cursor());
   }
 
-  std::string trouble() const {
-    const std::string problem = subscriber_.output().problem();
-    return problem.empty() ? "still waiting for the cluster" : problem;
-  }
-
-  void complain() {
-    if (const std::string now = trouble(); now != std::exchange(complaint_, now)) {
-      subscriber_.host().log(Severity::warning, now);
-    }
-  }
-
   const WatchArguments& arguments_;
   Subscriber& subscriber_;
   CursorFile cursor_file_{arguments_.cursor_file};
   uint64_t groups_with_frames_ = 0;
   bool heard_ = false;
-  std::string complaint_;
 };
 
 Result<int> run_watch(const WatchArguments& arguments) {

@@ -1,5 +1,7 @@
 #include "client/subscriber.h"
 
+#include <utility>
+
 #include "client/deadline.h"
 
 namespace framealign {
@@ -25,6 +27,15 @@ const Group* Subscriber::next(Duration timeout) {
     may_have_group_ = false;
   } while (host_->now() < deadline);
   return nullptr;
+}
+
+void Subscriber::log_problem(std::string_view otherwise) {
+  constexpr Duration kLookInterval = 200ms;
+  if (host_->now() < next_look_for_problems_) return;
+  next_look_for_problems_ = host_->now() + kLookInterval;
+  std::string problem = output_->problem();
+  if (problem.empty()) problem = otherwise;
+  if (problem != std::exchange(logged_problem_, problem) && !problem.empty()) host_->log(Severity::warning, problem);
 }
 
 void Subscriber::interrupt() {

@@ -19,6 +19,9 @@ class Subscriber {
   // Sleeps until a group is due. Null after `timeout` or interrupt(). Output::next() says how long the group lasts.
   const Group* next(Duration timeout);
   void interrupt();  // from any thread
+  // Logs the output's problem, or else `otherwise`, if that has changed. Call it after every next(), since groups keep
+  // coming without a camera that is refused.
+  void log_problem(std::string_view otherwise = {});
 
   Output& output() { return *output_; }  // for the cursor, changes of camera, problem() and close()
   RealHost& host() { return *host_; }    // for timers and signals, which are served inside next()
@@ -30,6 +33,8 @@ class Subscriber {
   std::unique_ptr<Output> output_;
   bool may_have_group_ = false;
   std::atomic<bool> interrupted_ = false;
+  std::string logged_problem_;
+  MachineTime next_look_for_problems_ = MachineTime::min();
 };
 
 }  // namespace framealign

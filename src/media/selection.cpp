@@ -44,8 +44,7 @@ Result<std::unique_ptr<Feed>> Feed::open(const Selection& selection, OutputOptio
 
 const Group* Feed::next() {
   const Group* group = subscriber_->next(kShortWait);
-  const std::string problem = group == nullptr ? output().problem() : "";
-  if (problem != std::exchange(problem_, problem) && !problem.empty()) host().log(Severity::warning, problem);
+  subscriber_->log_problem();
   if (group != nullptr && !unheard_.empty()) {
     for (const Frame& frame : group->frames) unheard_.erase(frame.camera->name);
     for (const Gap& gap : group->gaps) unheard_.erase(gap.camera->name);

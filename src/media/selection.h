@@ -32,7 +32,7 @@ class Feed {
   // `options` starts as the selection's own.
   static Result<std::unique_ptr<Feed>> open(const Selection& selection, OutputOptions options);
 
-  // Null after a short wait, so that the caller can look about. It logs what keeps groups from coming.
+  // Null after a short wait, so that the caller can look about. It logs what keeps frames from coming.
   const Group* next();
   // Stops asking for the sound that has not come so far. A complete output waits some seconds
   // for a camera that does not exist, in case its first frames are still in an encoder.
@@ -48,7 +48,6 @@ class Feed {
   std::unique_ptr<Subscriber> subscriber_;
   std::unique_ptr<Lookout> signals_;
   std::set<std::string, std::less<>> unheard_;
-  std::string problem_;
   int signals_caught_ = 0;
 };
 

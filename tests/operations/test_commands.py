@@ -51,6 +51,12 @@ class WholeShowTest(ShowTest):
         cluster.agent.terminate()
         self.assertEqual(cluster.agent.wait(PATIENCE), 0)
 
+    def test_a_camera_that_the_key_does_not_cover_is_named_though_groups_come(self) -> None:
+        key = self.cluster.run("key", "issue", "guest", "--role", "output", "--cameras", "cam-0").stdout.strip()
+        watched = self.cluster.run("watch", "cam-0", "cam-1", "--count", "60", "--key", key)
+        self.assertNotIn("cam-1#", watched.stdout)
+        self.assertEqual(watched.stderr.count('may not watch the camera "cam-1"'), 1)
+
 
 if __name__ == "__main__":
     unittest.main()
