@@ -28,6 +28,7 @@ void PipeEnd::offer(std::unique_ptr<PipeEnd> end, const Listener::Accept& accept
 
 void PipeEnd::send(uint8_t type, ByteView body, Bytes payload) {
   if (other_ == nullptr) return;
+  if (other_->receives_copies_ && !payload.empty()) payload = Bytes::copy_of(payload.view());
   Inbox& inbox = other_->inbox_;
   if (inbox.items.empty()) other_->wake();
   inbox.payload_bytes += payload.size();

@@ -31,6 +31,9 @@ class PipeEnd final : public Link {
   // What this end receives goes on over `onward`, so that link's queue counts as the sender's.
   void lead_into(const Link& onward) { onward_ = &onward; }
 
+  // For a receiver that may keep payloads long: one that is shared can pin a whole block of the driver's input.
+  void receive_copies() { receives_copies_ = true; }
+
   void send(uint8_t type, ByteView body, Bytes payload) override;
   size_t queued_bytes() const override;
   const Identity& peer() const override { return peer_; }
@@ -57,6 +60,7 @@ class PipeEnd final : public Link {
   PipeEnd* other_ = nullptr;
   Handler* handler_ = nullptr;
   const Link* onward_ = nullptr;
+  bool receives_copies_ = false;
   Inbox inbox_;
   std::unique_ptr<Timer> timer_;
   Lifetime lifetime_;

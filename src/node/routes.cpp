@@ -69,9 +69,10 @@ uint64_t Routes::distance_to(const Member& member) const {
 }
 
 std::unique_ptr<Link> Routes::RoutedHost::connect(const Address& to, Link::Handler& handler) {
-  if (to != routes_.own_address_ && !use_trunks_) return host_.connect(to, handler);
+  if (to != routes_.own_address_ && mode_ == OutputMode::complete) return host_.connect(to, handler);
   auto [near, far] = PipeEnd::make_pair(host_, {.role = Role::node}, to.text());
   near->deliver_to(handler);
+  if (mode_ == OutputMode::complete) near->receive_copies();
   if (to == routes_.own_address_) {
     PipeEnd::offer(std::move(far), routes_.accept_);
   } else if (const auto trunk = routes_.trunks_.find(to); trunk != routes_.trunks_.end()) {

@@ -26,7 +26,7 @@ class Routes : public Neighbours {
  private:
   class RoutedHost : public Host {
    public:
-    RoutedHost(Routes& routes, bool use_trunks) : routes_(routes), host_(routes.host_), use_trunks_(use_trunks) {}
+    RoutedHost(Routes& routes, OutputMode mode) : routes_(routes), host_(routes.host_), mode_(mode) {}
 
     std::unique_ptr<Link> connect(const Address& to, Link::Handler& handler) override;
 
@@ -47,7 +47,7 @@ class Routes : public Neighbours {
    private:
     Routes& routes_;
     Host& host_;
-    bool use_trunks_;
+    OutputMode mode_;
   };
 
   void pulse();
@@ -57,8 +57,8 @@ class Routes : public Neighbours {
   Listener::Accept accept_;
   Address own_address_;
   std::map<Address, Trunk> trunks_;
-  RoutedHost live_host_{*this, true};
-  RoutedHost complete_host_{*this, false};
+  RoutedHost live_host_{*this, OutputMode::live};
+  RoutedHost complete_host_{*this, OutputMode::complete};
   MachineTime next_idle_pulse_;
   bool in_use_ = false;  // some trunk
   std::unique_ptr<Timer> pulse_timer_;

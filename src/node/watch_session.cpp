@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kForever = 24h;
 constexpr int kBlindChecks = 2;  // a barrier that has only just started is blind too
 constexpr size_t kMaxQueuedBytes = size_t{32} << 20;
+constexpr Duration kLongestStall = 1s;
 
 std::vector<std::string> names_of(const std::vector<const Camera*>& cameras) {
   std::vector<std::string> names;
@@ -39,21 +40,62 @@ WatchSession::WatchSession(Host& host, Link& link, const Hello& hello, Shared& n
 Result<> WatchSession::on_message(Message& message) {
   return wire::dispatch<Ready, Heartbeat, Watch, Rest, ChangeCameras, Lookup>(
       message, [this]<class T>(const T& request) {
-        constexpr bool kNeedsOutput = !std::is_same_v<T, Watch> && !std::is_same_v<T, Heartbeat>;
-        return kNeedsOutput && !output_ ? failure("send a Watch first") : handle(request);
+        if constexpr (std::is_same_v<T, Watch> || std::is_same_v<T, Heartbeat>) {
+          return handle(request);
+        } else {
+          return take_up().and_then([&] { return handle(request); });
+        }
       });
 }
 
 Result<> WatchSession::check() {
+  if (put_down_ && can_send()) return take_up();
   if (!output_) return {};
   send_groups();
+  if (options_.mode == OutputMode::live) {
+    put_down_if_stalled();
+    return {};
+  }
   // A live client reads this in its seals. A complete one gets none, and in the end would be told that frames are lost.
-  blind_checks_ = options_.mode == OutputMode::complete && output_->blind() ? blind_checks_ + 1 : 0;
+  blind_checks_ = output_->blind() ? blind_checks_ + 1 : 0;
   if (blind_checks_ >= kBlindChecks && node_.referrals.may_refer(instance_, host_.now())) {
     host_.count("plain_client_referred");
     return failure("this node cannot hear some camera's stores; try another");
   }
   return {};
+}
+
+bool WatchSession::can_send() const { return !ready_times_.empty() && link_.queued_bytes() < kMaxQueuedBytes; }
+
+// A live barrier goes on pulling frames whether or not its groups are taken, and would hold them all.
+void WatchSession::put_down_if_stalled() {
+  const MachineTime now = host_.now();
+  // Without the time, a camera that was added is not in the cursor yet.
+  if (can_send() || !output_->now()) last_needed_ = now;
+  if (now - std::max(last_needed_, last_sent_at_) < kLongestStall || !open_lookups_.empty()) return;
+  host_.count("plain_client_stalled");
+  options_.cursor = output_->cursor();
+  output_.reset();
+  put_down_ = true;
+}
+
+Result<> WatchSession::take_up() {
+  if (output_) return {};
+  return put_down_ ? start_barrier() : failure("send a Watch first");
+}
+
+Result<> WatchSession::start_barrier() {
+  options_.nodes.clear();
+  for (const Member& member : node_.view.members) options_.nodes.push_back(member.address);
+  return start_barrier_in_node(node_.routes.host_for(options_.mode), options_, node_.view, node_.time, node_.routes,
+                               [this] { send_groups(); })
+      .map([this](std::unique_ptr<Output> output) {
+        output_ = std::move(output);
+        put_down_ = false;
+        last_needed_ = host_.now();
+        for (auto open = open_lookups_.begin(); open != open_lookups_.end(); ++open) look_up(open);
+        heartbeat_->set(host_.now() + kWatchHeartbeatInterval);
+      });
 }
 
 // The barrier reads with this node's key, so the client's own limits are checked here.
@@ -66,8 +108,6 @@ Result<> WatchSession::check_access(const std::vector<std::string>& cameras) con
 
 Result<> WatchSession::handle(const Watch& request) {
   const ByteView cursor = bytes_of(request.cursor);
-  options_.nodes.clear();
-  for (const Member& member : node_.view.members) options_.nodes.push_back(member.address);
   options_.cameras = request.cameras;
   options_.mode = request.complete ? OutputMode::complete : OutputMode::live;
   options_.delay = request.delay;
@@ -85,15 +125,7 @@ Result<> WatchSession::handle(const Watch& request) {
   ready_times_.clear();
   return cameras_of(request)
       .and_then([this](const std::vector<std::string>& cameras) { return check_access(cameras); })
-      .and_then([this] {
-        return start_barrier_in_node(node_.routes.host_for(options_.mode), options_, node_.view, node_.time,
-                                     node_.routes, [this] { send_groups(); });
-      })
-      .map([this](std::unique_ptr<Output> output) {
-        output_ = std::move(output);
-        for (auto open = open_lookups_.begin(); open != open_lookups_.end(); ++open) look_up(open);
-        heartbeat_->set(host_.now() + kWatchHeartbeatInterval);
-      });
+      .and_then([this] { return start_barrier(); });
 }
 
 Result<> WatchSession::handle(const Rest& /*request*/) {
@@ -105,6 +137,7 @@ Result<> WatchSession::handle(const Rest& /*request*/) {
 }
 
 Result<> WatchSession::handle(const ChangeCameras& request) {
+  last_needed_ = host_.now();
   Result<> result = check_access(request.add);
   for (const std::string& camera : request.drop) output_->drop_camera(camera);
   for (const std::string& camera : request.add) {
@@ -153,7 +186,7 @@ void WatchSession::send_heartbeat() {
 }
 
 void WatchSession::send_groups() {
-  while (!ready_times_.empty() && link_.queued_bytes() < kMaxQueuedBytes) {
+  while (can_send()) {
     const auto now = output_->now();
     const Group* group = now ? output_->next() : nullptr;
     if (!now || group == nullptr) return;

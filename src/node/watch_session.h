@@ -37,6 +37,10 @@ class WatchSession : public Session {
   Result<> handle(const Lookup& request);
   Result<> handle(const Heartbeat& heartbeat);
 
+  Result<> start_barrier();
+  void put_down_if_stalled();
+  Result<> take_up();
+  bool can_send() const;
   Result<> check_access(const std::vector<std::string>& cameras) const;
   void look_up(std::list<Lookup>::iterator request);
   void send_groups();
@@ -55,6 +59,8 @@ class WatchSession : public Session {
   std::list<Lookup> open_lookups_;
   View passed_on_;
   int blind_checks_ = 0;
+  MachineTime last_needed_;
+  bool put_down_ = false;  // there is no barrier for now, but options_ has its cursor
   std::unique_ptr<Output> output_;
   std::unique_ptr<Timer> heartbeat_;
 };
