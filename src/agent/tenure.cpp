@@ -16,8 +16,22 @@ bool Tenure::introduce_to(StoreLink& store) {
   if (!store.up() || (standing != standings_.end() && standing->current())) return false;
   if (standing == standings_.end()) standing = standings_.emplace(standing);
   *standing = {&store, store.connection()};
-  store.send(Claim{slot_, camera_, run_});
+  claim_at(store);
   return true;
+}
+
+void Tenure::note_route(const std::vector<StoreLink*>& route) {
+  const bool one_answers = std::ranges::count_if(route, &StoreLink::answers) == 1;
+  StoreLink* const sole = one_answers ? *std::ranges::find_if(route, &StoreLink::answers) : nullptr;
+  StoreLink* const former = std::exchange(sole_store_, sole);
+  if (sole == former || state_ != ClaimState::granted) return;
+  for (StoreLink* store : {former, sole}) {
+    if (store != nullptr && may_write_to(*store)) claim_at(*store);
+  }
+}
+
+void Tenure::claim_at(StoreLink& store) const {
+  store.send(Claim{slot_, camera_, run_, {&store == sole_store_ ? 1U : 0U}});
 }
 
 bool Tenure::may_write_to(const StoreLink& store) const {
@@ -91,7 +105,7 @@ RunId Tenure::begin_run() {
 
 void Tenure::claim_everywhere() {
   for (const Standing& standing : standings_) {
-    if (standing.current()) standing.store->send(Claim{slot_, camera_, run_});
+    if (standing.current()) claim_at(*standing.store);
   }
 }
 

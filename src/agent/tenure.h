@@ -17,6 +17,8 @@ class Tenure {
 
   // Binds the slot at this store, if its present connection does not have it yet. True if it did so.
   bool introduce_to(StoreLink& store);
+  // Tells a store when it becomes the only one that answers, and when it no longer is.
+  void note_route(const std::vector<StoreLink*>& route);
   bool may_write_to(const StoreLink& store) const;
   void on_answer(StoreLink& store, const ClaimAnswer& answer);
   // Returns whether the state or its reason changed.
@@ -35,6 +37,7 @@ class Tenure {
     bool current() const { return store->up() && store->connection() == connection; }
   };
 
+  void claim_at(StoreLink& store) const;
   void claim_everywhere();
   void refuse(const std::string& reason);
   bool all_agree(MachineTime now) const;
@@ -43,6 +46,7 @@ class Tenure {
   uint32_t slot_;
   std::string camera_;
   std::vector<Standing> standings_;
+  StoreLink* sole_store_ = nullptr;
   ClaimState state_ = ClaimState::pending;
   std::string reason_;
   bool changed_ = false;

@@ -92,6 +92,7 @@ void Uplink::route(uint32_t slot, CameraUplink& camera, MachineTime now) {
     const bool connecting = store.connection() == 0 && now - store.changed_at() < 1s;
     promising += connecting || store.health() == StoreHealth::good ? 1 : 0;
   }
+  camera.tenure.note_route(route);
   camera.outbox.route_to(std::move(route), now);
 }
 

@@ -139,7 +139,11 @@ void ReaderSession::Subscription::on_dropped(Range range) {
 }
 
 void ReaderSession::Subscription::on_presence() {
-  const Presence presence{slot_, camera.claim.state(), camera.claim.newest_run(), {camera.demand.spread()}};
+  const Presence presence{slot_,
+                          camera.claim.state(),
+                          camera.claim.newest_run(),
+                          {camera.demand.spread()},
+                          {camera.claim.sole_store() ? 1U : 0U}};
   if (told_ && told_->fields() == presence.fields()) return;
   told_ = presence;
   wire::send(session_.link_, presence);

@@ -19,6 +19,7 @@ ClaimAnswer NameClaim::decide(const Claim& claim, const Claimant& claimant, bool
   } else {
     owner_ = claimant;
     state_ = AgentState::alive;
+    sole_store_ = claim.sole.value != 0;
     note_run(claim.run);
   }
   return answer;

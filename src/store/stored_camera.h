@@ -26,11 +26,13 @@ class NameClaim {
   void set_state(uint64_t writer, AgentState state);  // ignored unless that session has the name
 
   AgentState state() const { return state_; }
+  bool sole_store() const { return sole_store_; }  // the agent writes nowhere else
   RunId newest_run() const { return newest_begun_; }
 
  private:
   Claimant owner_;
   AgentState state_ = AgentState::unknown;
+  bool sole_store_ = false;
   RunId newest_ = 0;  // it may be a claim whose tenure has had no run yet
   RunId newest_begun_ = 0;
 };

@@ -22,8 +22,9 @@ struct Claim {
   static constexpr auto kType = MessageType::claim;
   uint32_t slot = 0;
   std::string camera;
-  RunId run = 0;  // the agent's latest; one below its tenure's first before it has any; 0 while it only asks
-  FRAMEALIGN_FIELDS(slot, camera, run)
+  RunId run = 0;        // the agent's latest; one below its tenure's first before it has any; 0 while it only asks
+  wire::Appended sole;  // 1 if no other store answers the agent
+  FRAMEALIGN_FIELDS(slot, camera, run, sole)
 };
 
 enum class ClaimVerdict : uint8_t {
@@ -172,7 +173,8 @@ struct Presence {
   AgentState agent = AgentState::unknown;  // `forbidden`: the reader's key does not cover this camera
   RunId newest_run = 0;
   wire::Appended spread;  // how many stores serve it, if it is too hot for two
-  FRAMEALIGN_FIELDS(slot, agent, newest_run, spread)
+  wire::Appended sole;    // as in the agent's last Claim
+  FRAMEALIGN_FIELDS(slot, agent, newest_run, spread, sole)
 };
 
 inline constexpr size_t kMaxOpenLookups = 16;
