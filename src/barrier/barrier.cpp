@@ -81,11 +81,19 @@ class Barrier final : public Output, private Feeds::Observer {
     if (!next.seal) return nullptr;
 
     begin_group(next.seal->instant, next.seal->due, std::max(era_, next.seal->era));
+    for (Feed* feed : feeds_.active()) {
+      if (feed->track.has_just_fallen_behind() && schedule_->out_of_touch(*feed, *next.seal, *now))
+        feed->track.excuse_through(group_.instant);
+    }
     if (next.seal->too_old) rules_.sealed = group_.instant;
     for (Feed* feed : feeds_.active()) {
       const bool blind_to_its_debts = feed->track.has_closed_window() && feed->supply.blind(now->machine);
       if (!feed->track.seal(group_, feed->supply.newest_run(), blind_to_its_debts)) continue;
-      (schedule_->blind(*feed, now->machine) ? group_.blind : group_.late).push_back(&feed->track.camera());
+      if (schedule_->blind(*feed, now->machine)) {
+        group_.blind.push_back(&feed->track.camera());
+      } else if (group_.instant > rules_.own_fault || !feed->supply.lags_at(group_.instant, now->machine)) {
+        group_.late.push_back(&feed->track.camera());
+      }
     }
     finish_group();
     if (schedule_->wants_more_credit(*now)) advance(*now);
@@ -95,7 +103,11 @@ class Barrier final : public Output, private Feeds::Observer {
   const Group* close() override {
     if (std::exchange(closed_, true) || !started_) return nullptr;
     begin_group(rules_.sealed + 1ns, rules_.sealed + 1ns + delay_, era_);
-    for (Feed* feed : feeds_.active()) feed->track.close(group_, feed->supply.newest_run());
+    for (Feed* feed : feeds_.active()) {
+      if (feed->track.has_just_fallen_behind() && feed->supply.agent() != AgentState::silent)
+        feed->track.excuse_through(group_.instant);
+      feed->track.close(group_, feed->supply.newest_run());
+    }
     finish_group();
     ++ticks_;  // so that this report, with the last gaps, is the newest
     follower_.report(report());
@@ -106,7 +118,13 @@ class Barrier final : public Output, private Feeds::Observer {
     if (!started_) return {};
     cursor_ = {next_group_, rules_.sealed, era_, delay_, std::move(cursor_.tracks)};
     cursor_.tracks.resize(feeds_.all().size());
-    for (const Feed& feed : feeds_.all()) cursor_.tracks[feed.track.camera().number] = feed.track.state();
+    for (const Feed& feed : feeds_.all()) {
+      const Track& track = feed.track;
+      cursor_.tracks[track.camera().number] = track.state();
+      if (track.owes_nothing() || track.own_fault() <= track.state().progress.last_time) continue;
+      cursor_.own_faults.items.resize(cursor_.tracks.size());
+      cursor_.own_faults.items[track.camera().number] = track.own_fault();
+    }
     return encode_cursor(cursor_);
   }
 
@@ -160,6 +178,7 @@ class Barrier final : public Output, private Feeds::Observer {
     for (TrackState& state : cursor.tracks) {
       if (feeds_.find(state.camera) != nullptr) return failure("the cursor is damaged");
       Feed& feed = feeds_.add(std::move(state));
+      feed.track.excuse_through(cursor.own_fault_of(feed.track.camera().number));
       schedule_->prepare(feed.track);
       if (!feed.track.owes_nothing()) feeds_.activate(feed);
     }

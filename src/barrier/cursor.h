@@ -51,7 +51,13 @@ struct Cursor {
   uint32_t era = 0;
   Duration delay{};
   std::vector<TrackState> tracks;
-  FRAMEALIGN_FIELDS(next_group, last_instant, era, delay, tracks)
+  // Empty, or for each track: frames that it missed up to here, and has yet to name, were the output's own fault.
+  wire::AppendedList<ClusterTime> own_faults;
+  FRAMEALIGN_FIELDS(next_group, last_instant, era, delay, tracks, own_faults)
+
+  ClusterTime own_fault_of(size_t track) const {
+    return track < own_faults.items.size() ? own_faults.items[track] : ClusterTime{};
+  }
 };
 
 std::vector<std::byte> encode_cursor(const Cursor& cursor);

@@ -74,7 +74,12 @@ class InNodeSchedule final : public Schedule {
   }
 
   bool blind(const Feed& feed, MachineTime now) const override {
+    if (feed.supply.hears_sole_store(now)) return false;
     return live_->blind(feed, now) || both_holders_among(feed, neighbours_.fell_silent_together(kBlindSilence));
+  }
+
+  bool out_of_touch(Feed& feed, const Seal& seal, const Now& now) const override {
+    return blind(feed, now.machine) || live_->out_of_touch(feed, seal, now);
   }
 
   void prepare(Track& track) override { live_->prepare(track); }
@@ -140,7 +145,9 @@ class InNodeSchedule final : public Schedule {
       return !holder.presence || holder.store->answered() < holder.store->asked();
     };
     const auto& holders = feed->supply.holders();
-    return std::cmp_less(std::ranges::count_if(holders, owes_answer), std::min(kCopies, holders.size()));
+    const auto is_awaited = [&](const Supply::Holder& holder) { return holder.store->up() && owes_answer(holder); };
+    const auto owing = static_cast<size_t>(std::ranges::count_if(holders, owes_answer));
+    return owing < holders.size() && (owing < kCopies || std::ranges::none_of(holders, is_awaited));
   }
 
   Parts parts_;

@@ -12,6 +12,9 @@ constexpr Duration kAutoListenTime = 400ms;  // before the first group, to learn
 constexpr Duration kSweepSlack = 50ms;
 constexpr Duration kFirstFetchTime = 25ms;
 constexpr Duration kConnectingPoll = 1ms;
+constexpr Duration kOverdue = 20ms;
+constexpr Duration kSettlingTime = 400ms;
+constexpr Duration kTimeToFetch = 40ms;
 constexpr size_t kFetchLimit = 4096;
 
 // Seals each instant at its due time, whatever has arrived.
@@ -81,6 +84,19 @@ class LiveSchedule final : public Schedule {
         std::min(too_old + std::clamp<Duration>((latest_due - too_old) / 2, 0ms, kSweepSlack), latest_due);
     parts_.rules.own_fault = std::max(parts_.rules.own_fault, swept);
     return {Seal{swept, swept + parts_.delay, true, now.cluster.era}};
+  }
+
+  bool blind(const Feed& feed, MachineTime now) const override {
+    return feed.supply.blind(now) && !feed.supply.hears_sole_store(now);
+  }
+
+  bool out_of_touch(Feed& feed, const Seal& seal, const Now& now) const override {
+    if (seal.instant < parts_.rules.own_fault + kSettlingTime || now.cluster.estimate > seal.due + kOverdue)
+      return true;
+    const bool just_began = now.machine < connecting_until_.value_or(now.machine) + kSettlingTime;
+    const bool asked_too_late = just_began && parts_.rules.sealed < too_old_at(now.cluster);
+    return asked_too_late || feed.supply.lags_at(seal.instant, now.machine) ||
+           feed.supply.has_offer_from_before(now.machine - (just_began ? 0ms : kTimeToFetch));
   }
 
  private:

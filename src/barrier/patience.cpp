@@ -34,7 +34,8 @@ bool no_run_between(RunId stopped, Position resume) {
 }
 
 // No further than the hole, if there is one: the stores have what follows it.
-void forfeit_through(ClusterTime time, Track& track) {
+void forfeit_through(ClusterTime time, ClusterTime horizon, Track& track) {
+  if (last_time_of(track) < horizon) track.note_expired_through(time);
   const std::optional<Track::Hole> hole = track.outlook().hole;
   if (hole && hole->due <= time) {
     track.give_up_before(hole->resume, GapReason::late);
@@ -157,7 +158,7 @@ Patience::Outcome Patience::judge_loss(Track& track, const Supply& supply, const
   } else if (out_of_patience && !hole) {
     abandoned_ = true;
   } else if (history_runs_out) {
-    forfeit_through(answers.at_risk, track);
+    forfeit_through(answers.at_risk, answers.horizon, track);
   } else if (out_of_patience) {
     track.give_up_through(too_old);  // the hole's later frames have not been waited for
   } else {

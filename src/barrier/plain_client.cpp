@@ -50,8 +50,11 @@ class PlainClient final : public Output, private PlainLink::Observer {
     if (std::exchange(closed_, true) || !cursor) return nullptr;
     const ClusterTime instant = cursor->last_instant + 1ns;
     group_ = {cursor->next_group++, instant, instant + cursor->delay, cursor->era};
+    last_rules_.sealed = cursor->last_instant;
     for (TrackState& state : cursor->tracks) {
-      Track& track = closed_tracks_.emplace_back(state, camera(state.camera)->number, no_rules_);
+      Track& track = closed_tracks_.emplace_back(state, camera(state.camera)->number, last_rules_);
+      track.excuse_through(cursor->own_fault_of(closed_tracks_.size() - 1));
+      if (track.has_just_fallen_behind()) track.excuse_through(instant);
       track.close(group_, state.progress.run);
       state = track.state();
     }
@@ -158,7 +161,7 @@ class PlainClient final : public Output, private PlainLink::Observer {
   View view_;
   SealClock clock_;
   bool closed_ = false;
-  ReleaseRules no_rules_;
+  ReleaseRules last_rules_;
   std::deque<Track> closed_tracks_;
   FrameFinder finder_;
   std::unique_ptr<Timer> ready_timer_;

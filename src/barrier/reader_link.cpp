@@ -3,7 +3,6 @@
 namespace framealign {
 namespace {
 
-constexpr uint64_t kMaxUnanswered = 8;
 constexpr Duration kLongestPause = 40ms;
 constexpr Duration kStandingQueue = 250ms;
 constexpr Duration kUnheardLimit = 2s;
@@ -24,6 +23,7 @@ void ReaderLink::advance(ClusterTime since, ClusterTime until, MachineTime now) 
   const Duration queued = queue_time(now);
   if (since != ClusterTime{} && std::min(queued, lag_.waiting(now)) > kStandingQueue) since += queued;
   send(Advance{++asked_, since, until});
+  asked_until_[asked_ % kMaxUnanswered] = until;
   lag_.asked(asked_, now);
 }
 
@@ -32,6 +32,7 @@ Duration ReaderLink::queue_time(MachineTime now) const { return now - last_messa
 void ReaderLink::on_up() {
   lag_.reset();
   answered_ = asked_;
+  answered_until_ = {};
   draining_ = false;
   observer_.on_connection_change(*this);
 }
@@ -43,7 +44,10 @@ Result<> ReaderLink::handle(Message& message) {
       if (body.answered > asked_ || !plausible_time(body.horizon) || !plausible_time(body.at_risk)) {
         return failure("its notices are malformed");
       }
-      if (body.answered > answered_) last_progress_ = last_message_;
+      if (body.answered > answered_) {
+        last_progress_ = last_message_;
+        answered_until_ = asked_until_[body.answered % kMaxUnanswered];
+      }
       answered_ = std::max(answered_, body.answered);
       lag_.answered(body.answered, host().now());
       horizon_ = body.horizon;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "cluster/node_link.h"
 #include "wire/store_messages.h"
 
@@ -25,11 +27,13 @@ class ReaderLink : public NodeLink {
   void advance(ClusterTime since, ClusterTime until, MachineTime now);
 
   Duration lag(MachineTime now) const { return lag_.current(now); }
+  Duration extra_lag(MachineTime now) const { return lag(now) - lag_.distance(); }
   // The lag of a link that is still delivering, which is a queue and not a fault. Zero for a silent one.
   Duration queue_time(MachineTime now) const;
   uint64_t asked() const { return asked_; }
   uint64_t answered() const { return answered_; }
-  ClusterTime useful_from() const { return useful_from_; }  // `since`, had the link no queue
+  ClusterTime useful_from() const { return useful_from_; }        // `since`, had the link no queue
+  ClusterTime answered_until() const { return answered_until_; }  // `until` of the last Advance that it answered
   ClusterTime horizon() const { return horizon_; }
   ClusterTime at_risk() const { return at_risk_; }
   bool draining() const { return draining_; }
@@ -38,6 +42,8 @@ class ReaderLink : public NodeLink {
   size_t subscriptions = 0;
 
  private:
+  static constexpr uint64_t kMaxUnanswered = 8;
+
   void on_up() override;
   void on_down() override { observer_.on_connection_change(*this); }
   Result<> handle(Message& message) override;
@@ -49,6 +55,8 @@ class ReaderLink : public NodeLink {
   uint64_t asked_ = 0;
   uint64_t answered_ = 0;
   ClusterTime useful_from_{};
+  std::array<ClusterTime, kMaxUnanswered> asked_until_{};  // by number
+  ClusterTime answered_until_{};
   ClusterTime horizon_{};
   ClusterTime at_risk_{};
   bool draining_ = false;

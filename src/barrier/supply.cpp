@@ -21,6 +21,8 @@ constexpr Duration kHopelessQueue = 1s;
 constexpr Duration kLeastShun = 2s;
 constexpr Duration kMostShun = 30s;
 
+bool is_sole(const Supply::Holder& holder) { return holder.presence && holder.presence->sole.value != 0; }
+
 }  // namespace
 
 Supply::Holder* Supply::holder_at(const ReaderLink* store) {
@@ -109,7 +111,7 @@ void Supply::on_held(const ReaderLink& store, Range range, MachineTime now) {
   if (received_.contains(range)) return;
   track_.note_run(range.run);
   holder->offered.add(range);
-  has_offers_ = true;
+  if (!std::exchange(has_offers_, true)) offers_since_ = now;
   last_notice_ = now;
 }
 
@@ -259,6 +261,20 @@ bool Supply::blind(MachineTime now) const {
   const auto heard = static_cast<size_t>(std::ranges::count_if(
       holders_, [&](const Holder& holder) { return holder.presence && holder.store->lag(now) < kBlindLag; }));
   return heard == 0 || (heard < kCopies && holders_.size() - heard >= kCopies);
+}
+
+bool Supply::hears_sole_store(MachineTime now) const {
+  return std::ranges::any_of(
+      holders_, [&](const Holder& holder) { return is_sole(holder) && holder.store->lag(now) < kBlindLag; });
+}
+
+bool Supply::lags_at(ClusterTime instant, MachineTime now) const {
+  const auto lags = [&](const Holder& holder) {
+    return !holder.presence || holder.store->answered_until() < instant || holder.store->extra_lag(now) > kPromptLag;
+  };
+  const auto sole = std::ranges::find_if(holders_, is_sole);
+  return (sole == holders_.end() || lags(*sole)) &&
+         std::cmp_greater_equal(std::ranges::count_if(holders_, lags), std::min(kCopies, holders_.size()));
 }
 
 bool Supply::heard_enough() const {

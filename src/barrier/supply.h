@@ -50,7 +50,11 @@ class Supply {
   RunId newest_run() const { return newest_run_; }
   uint64_t spread() const { return spread_; }
   uint64_t deliveries() const { return deliveries_; }
+  bool has_offer_from_before(MachineTime time) { return first_on_offer() && offers_since_ <= time; }
   bool blind(MachineTime now) const;
+  bool hears_sole_store(MachineTime now) const;  // so it misses no new frame, whatever else is silent
+  // Whether a frame at `instant` that reached the stores in time may be neither here nor on offer.
+  bool lags_at(ClusterTime instant, MachineTime now) const;
   bool heard_enough() const;  // so many stores have answered that one of them must hold the camera
 
  private:
@@ -77,6 +81,7 @@ class Supply {
   uint64_t deliveries_ = 0;
   Duration waste_{};  // rises with each entry that comes twice, and falls with each that is new
   bool has_offers_ = false;
+  MachineTime offers_since_;
   Position first_missing_;
   MachineTime missing_since_;
   MachineTime last_notice_;

@@ -159,7 +159,15 @@ bool Track::references_are_given(const Walk& walk, const EntryHeader& header, bo
 }
 
 GapReason Track::lateness_at(ClusterTime time) const {
-  return time <= rules_.own_fault ? GapReason::slow_output : GapReason::late;
+  if (time <= expired_through_) return GapReason::expired;
+  return time <= own_fault() ? GapReason::slow_output : GapReason::late;
+}
+
+bool Track::has_just_fallen_behind() {
+  const Progress& progress = state_.progress;
+  const ClusterTime next_by = progress.last_time + progress.rate.period() * 3 / 2;
+  if (outlook().release.value_or(ClusterTime::max()) <= next_by) return false;
+  return next_by > rules_.sealed || progress.last_time <= own_fault() || progress.ended;
 }
 
 Track::Verdict Track::judge(const Walk& walk, const InHand& item) const {
@@ -177,12 +185,11 @@ Track::Verdict Track::judge(const Walk& walk, const InHand& item) const {
                 : Fate::ignore};
   }
   if (header.kind == EntryKind::unsynced) return {Fate::gap, GapReason::unsynced};
-  if (item.came_late || !window->open()) return {Fate::gap, lateness_at(header.instant)};
+  const bool sent_late = std::chrono::microseconds(header.age_us) > rules_.oldest_in_time;
+  if (item.came_late || !window->open()) return {Fate::gap, sent_late ? GapReason::late : lateness_at(header.instant)};
   if (rules_.era != 0 && header.era != rules_.era) return {Fate::gap, GapReason::unsynced};
-  if (!references_are_given(walk, header)) {
-    const bool sent_late = std::chrono::microseconds(header.age_us) > rules_.oldest_in_time;
+  if (!references_are_given(walk, header))
     return {Fate::gap, sent_late ? GapReason::late : GapReason::awaiting_keyframe};
-  }
   if (header.instant <= std::max(rules_.sealed, walk.progress.last_time)) {
     return {Fate::gap, lateness_at(header.instant)};
   }

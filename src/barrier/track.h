@@ -56,7 +56,14 @@ class Track {
   // Stops waiting for missing entries: those before a place, or those up to a time.
   void give_up_before(Position position, GapReason reason);
   void give_up_through(ClusterTime time);
+  void note_expired_through(ClusterTime time) { expired_through_ = time; }
   void enter_era(ClusterTime present);
+
+  // Its next frame will not be released, and the camera had kept up so far.
+  bool has_just_fallen_behind();
+  // Frames that it misses up to this time are not the camera's fault.
+  void excuse_through(ClusterTime time) { excused_through_ = std::max(excused_through_, time); }
+  ClusterTime own_fault() const { return std::max(rules_.own_fault, excused_through_); }
 
   const Outlook& outlook();
   // The output has gone past all that it can judge here, so the next group would name those frames and make room.
@@ -120,6 +127,8 @@ class Track {
   Position given_up_before_;
   GapReason given_up_reason_ = GapReason::late;
   ClusterTime given_up_through_{};
+  ClusterTime expired_through_{};
+  ClusterTime excused_through_{};
   ClusterTime entered_era_at_{};
   ClusterTime marked_late_at_{};
   ClusterTime latest_missed_{};  // of the frames that the present group names as late

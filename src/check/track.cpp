@@ -239,6 +239,19 @@ void Track::check_late_mark(const Fact& fact) {
                    describe(fact));
 }
 
+// An early acknowledgement proves that the frame reached a node in time, whatever befell the output.
+void Track::check_blame(const Fact& fact, const Debt& debt) {
+  const TrueTime due = due_time(fact);
+  const Duration bundle = ledger_.info().b_frames * ledger_.period();
+  if (fact.saved_at + bundle + kTimelyMargin + findings_.reference_error > due ||
+      ledger_.clock_in_doubt({fact.captured, due + kHalfWindow}))
+    return;
+  const bool counted_as_withheld = output_.live() && is_timely(fact);
+  if (counted_as_withheld || faults_.cluster().trouble.overlaps({due, debt.passed})) return;
+  findings_.report(Breach::mismarked, due, "{} was saved {:.0f} ms before it was due, but got a gap (late)",
+                   describe(fact), to_ms(due - fact.saved_at));
+}
+
 void Track::note_freeze(TrueTime until) {
   const Duration freeze = until - *frozen_since_;
   raise_to(findings_.figures().picture_freeze, freeze);
@@ -261,6 +274,7 @@ bool Track::close_debt(const Debt& debt, bool overdue) {
                       describe(fact), to_ms(due - fact.handed), describe_gap(fact));
   }
   if (!fact.saved || released_.find(fact.name) != nullptr) return true;
+  if (gap != nullptr && gap->reason == GapReason::late) check_blame(fact, debt);
   const TrueTime name_by = std::min(findings_.now, std::max(debt.passed, fact.saved_at) + kTimeToName);
   if (gap == nullptr && !beyond_reach(fact, name_by, kForGood)) {
     if (std::exchange(last_missing_, debt.place) + 1 == debt.place) {

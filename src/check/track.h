@@ -67,6 +67,7 @@ class Track {
   void judge_live(const Fact& fact, bool releasable, bool released);
   bool is_timely(const Fact& fact) const;
   void check_late_mark(const Fact& fact);
+  void check_blame(const Fact& fact, const Debt& debt);
   void note_freeze(TrueTime until);
   bool close_debt(const Debt& debt, bool overdue);
   bool beyond_reach(const Fact& fact, TrueTime until, Duration outage) const;

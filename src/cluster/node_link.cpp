@@ -91,6 +91,7 @@ void Lag::asked(uint64_t number, MachineTime now) { open_.push_back({number, now
 void Lag::answered(uint64_t number, MachineTime now) {
   for (; !open_.empty() && open_.front().number <= number; open_.pop_front()) {
     last_round_trip_ = now - open_.front().time;
+    least_round_trip_ = std::min(least_round_trip_.value_or(last_round_trip_), last_round_trip_);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "core/host.h"
@@ -76,6 +77,7 @@ class Lag {
 
   Duration waiting(MachineTime now) const { return open_.empty() ? Duration{} : now - open_.front().time; }
   Duration current(MachineTime now) const { return std::max(waiting(now), last_round_trip_); }
+  Duration distance() const { return least_round_trip_.value_or(0ns); }  // the part of it that is no queue
 
  private:
   struct Request {
@@ -84,6 +86,7 @@ class Lag {
   };
   std::deque<Request> open_;
   Duration last_round_trip_{};
+  std::optional<Duration> least_round_trip_;
 };
 
 }  // namespace framealign

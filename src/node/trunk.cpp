@@ -28,13 +28,10 @@ void Trunk::pulse(MachineTime now) {
   lag_.asked(last_pulse_, now);
 }
 
-Duration Trunk::silence(MachineTime now) const {
-  return up() ? lag_.waiting(now) - least_round_trip_.value_or(0ns) : Duration::max();
-}
+Duration Trunk::silence(MachineTime now) const { return up() ? lag_.waiting(now) - lag_.distance() : Duration::max(); }
 
 void Trunk::on_up() {
   lag_.reset();
-  least_round_trip_.reset();
   for (auto& [channel, hello] : std::exchange(waiting_hellos_, {})) carry(std::move(hello), {});
 }
 
@@ -75,10 +72,7 @@ Result<> Trunk::take(const ChannelClosed& message, Bytes& /*payload*/) {
 }
 
 Result<> Trunk::take(const Pulse& answer, Bytes& /*payload*/) {
-  const MachineTime now = host().now();
-  const Duration round_trip = lag_.waiting(now);
-  least_round_trip_ = std::min(least_round_trip_.value_or(round_trip), round_trip);
-  lag_.answered(answer.number, now);
+  lag_.answered(answer.number, host().now());
   for (; oldest_payload_ < answer.oldest_payload && !payloads_.empty(); ++oldest_payload_) payloads_.pop_front();
   return {};
 }

@@ -39,7 +39,6 @@ class Trunk : public NodeLink, private Channels::Carrier {
   std::map<uint64_t, Carried> waiting_hellos_;  // of channels that were opened while the trunk was down
   uint64_t last_pulse_ = 0;
   Lag lag_;
-  std::optional<Duration> least_round_trip_;
   std::deque<Payload> payloads_;
   uint64_t oldest_payload_ = 1;  // its number
   Channels channels_{*this};

@@ -165,6 +165,58 @@ TEST_P(OutputTest, FramesMissedWhileAnOutputWasNotRunningAreNotCalledLate) {
   EXPECT_EQ(second.gapped(GapReason::late), 0);
 }
 
+TEST_P(OutputTest, NoLengthOfAbsenceMakesAPunctualCameraLate) {
+  Viewer* viewer = &watch({});
+  rig_.world.run_for(3s);
+  uint64_t missed = 0;
+  for (Duration away = 60ms; away < 300ms; away += 10ms) {
+    const std::vector<std::byte> cursor = viewer->output->cursor();
+    rig_.world.run_for(away);
+    viewer = &watch({.cursor = cursor});
+    rig_.world.run_for(1s);
+    missed += viewer->gapped(GapReason::slow_output);
+    EXPECT_EQ(viewer->gapped(GapReason::late) + viewer->late_marks(), 0) << to_ms(away) << " ms";
+  }
+  EXPECT_GT(missed, 50);
+}
+
+TEST_P(OutputTest, ACursorRemembersWhoseFaultItsUnnamedFramesAre) {
+  Viewer& viewer = watch({});
+  rig_.world.run_for(3s);
+  viewer.computer.cut_off();
+  rig_.world.run_for(2s);
+  const Viewer& heir = watch({.cursor = viewer.output->cursor()});
+  rig_.world.run_for(3s);
+  EXPECT_GT(heir.gapped(GapReason::slow_output), 50);
+  EXPECT_EQ(heir.gapped(GapReason::late), 0);
+}
+
+TEST_P(OutputTest, ACutMachineIsStillLateAfterTheOutputHasMoved) {
+  const Viewer& viewer = watch({});
+  rig_.world.run_for(3s);
+  machine_.computer.cut_off();
+  rig_.world.run_for(4s);
+  const Viewer& heir = watch({.cursor = viewer.output->cursor()});
+  rig_.world.run_for(2s);
+  machine_.computer.heal();
+  rig_.world.run_for(8s);
+  EXPECT_GT(heir.gapped(GapReason::late), 200);
+  EXPECT_EQ(heir.gapped(GapReason::slow_output), 0);
+}
+
+TEST_P(OutputTest, ALoneNodeIsNotBlindToACameraWhoseAgentWritesOnlyThere) {
+  rig_.seats[0].computer->lose_power();
+  rig_.seats[1].computer->lose_power();
+  rig_.world.run_for(2s);
+  Viewer& viewer = watch({});
+  rig_.world.run_for(5s);
+  viewer.groups.clear();
+  machine_.computer.cut_off();
+  rig_.world.run_for(2s);
+  EXPECT_GT(viewer.late_marks(), 10);
+  for (const Group& group : viewer.groups) EXPECT_TRUE(group.blind.empty()) << "group " << group.number;
+}
+
 TEST_P(OutputTest, EverySavedFrameOutlivesAPowerLossOfTheWholeCluster) {
   rig_.world.run_for(3s);
   for (const Rig::Seat& seat : rig_.seats) seat.computer->lose_power();

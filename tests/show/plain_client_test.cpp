@@ -70,6 +70,17 @@ TEST_F(PlainClientTest, LeavesANodeThatCannotHearIt) {
   EXPECT_LT(latest_, kOneFrame);
 }
 
+TEST_F(PlainClientTest, ALoneNodeTakesOverFromACursorWithNoLoss) {
+  rig_.seats[0].computer->lose_power();
+  rig_.seats[1].computer->lose_power();
+  const Viewer& first = rig_.add_viewer({});
+  rig_.world.run_for(5s);
+  const Viewer& heir = rig_.add_viewer(
+      {.nodes = {rig_.seats[2].computer->address()}, .through_node = true, .cursor = first.output->cursor()});
+  rig_.world.run_for(2s);
+  EXPECT_GE(heir.frames(), 99);
+}
+
 TEST_F(PlainClientTest, ANodePullsACameraOnceForAllItsClients) {
   const auto received_by_nodes = [this] {
     uint64_t bytes = 0;

@@ -74,7 +74,7 @@ void Machine::on_message(Message& message) {
 }
 
 Viewer::Viewer(sim::World& world, const std::string& name, OutputOptions options) : computer(world.add_computer(name)) {
-  options.nodes = addresses();
+  if (options.nodes.empty()) options.nodes = addresses();
   output = Output::start(computer.start_process(), options, [this] {
              while (const Group* group = output->next()) groups.push_back(*group);
            }).value();
@@ -93,6 +93,12 @@ uint64_t Viewer::gapped(GapReason reason) const {
       if (gap.reason == reason) total += gap.last_seq == Gap::kToEndOfRun ? 1 : gap.last_seq - gap.first_seq + 1;
     }
   }
+  return total;
+}
+
+size_t Viewer::late_marks() const {
+  size_t total = 0;
+  for (const Group& group : groups) total += group.late.size();
   return total;
 }
 

@@ -57,6 +57,7 @@ class Viewer {
 
   size_t frames() const;
   uint64_t gapped(GapReason reason) const;
+  size_t late_marks() const;
   // How often it was given the frame or a gap for it.
   int mentions(Position frame) const;
   bool got(Position frame, uint64_t hash) const;

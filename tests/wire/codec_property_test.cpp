@@ -69,6 +69,9 @@ TYPED_TEST(Codec, RefusesEveryShortenedMessage) {
       if constexpr (std::is_same_v<TypeParam, View>) {
         of_an_earlier_release = size + wire::encoded_size(wire::decode<View>(encoded)->handovers) == encoded.size();
       }
+      if constexpr (std::is_same_v<TypeParam, Cursor>) {
+        of_an_earlier_release = size + wire::encoded_size(wire::decode<Cursor>(encoded)->own_faults) == encoded.size();
+      }
       RC_ASSERT(wire::decode<TypeParam>(ByteView(encoded).first(size)).has_value() == of_an_earlier_release);
     }
   });
