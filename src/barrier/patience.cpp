@@ -75,7 +75,10 @@ Patience::Answers Patience::collect_answers(const Supply& supply, MachineTime no
   // Agents need time to find stores that have just returned, but one that keeps returning must not hold us for good.
   std::ranges::sort(changes);
   if (changes.size() > kCopies) changes.pop_back();
-  answers.quiet_for = now - std::max(last_news_, changes.empty() ? last_news_ : changes.back());
+  answers.settled_for = now - (changes.empty() ? last_news_ : changes.back());
+  answers.quiet_for = std::min(now - last_news_, answers.settled_for);
+  // Reading a dead agent's last frames from history is no sign of life.
+  answers.lifeless_for = supply.agent() == AgentState::alive ? answers.quiet_for : answers.settled_for;
   return answers;
 }
 
@@ -92,6 +95,7 @@ Patience::Outcome Patience::review(Track& track, Supply& supply, const Moment& m
   const Track::Outlook outlook = track.outlook();
   const auto on_offer = supply.first_on_offer();
   watch_for_new_run(supply, moment.now);
+  knew_agent_ |= supply.agent() != AgentState::unknown;
   // Quiet counts from a camera's last entry, not from its turn to be waited for, or dead cameras' waits would add up.
   const bool keeps_up = outlook.watermark >= moment.asked_until;
   if (std::exchange(deliveries_, supply.deliveries()) != supply.deliveries() || keeps_up) last_news_ = moment.now;
@@ -115,7 +119,10 @@ Patience::Outcome Patience::review(Track& track, Supply& supply, const Moment& m
     track.give_up_before(outlook.hole->resume, GapReason::lost);
     return Outcome::gave_up;
   }
-  if (!outlook.hole && (abandoned_ || (between_runs && heard_enough && off_air(supply, outlook.stop.run)))) {
+  // Stores that have restarted know of no agent until it calls again.
+  const bool agent_may_call = knew_agent_ && supply.agent() == AgentState::unknown && answers.settled_for < kQuietWait;
+  const bool is_off_air = between_runs && heard_enough && !agent_may_call && off_air(supply, outlook.stop.run);
+  if (!outlook.hole && (abandoned_ || is_off_air)) {
     track.give_up_through(moment.cluster_now - kEncoderAllowance);
     return Outcome::gave_up;
   }
@@ -142,7 +149,8 @@ Patience::Outcome Patience::judge_loss(Track& track, const Supply& supply, const
                        (hole->due < answers.at_risk + kHorizonSlack || answers.quiet_for > kQuietWait);
   const bool never_coming = hole && nobody_can_fill(*hole, supply) && age > kQuietWait && absent_waited_for;
   const bool run_is_new = !hole && run_began_ && moment.now - *run_began_ < moment.limit;
-  const bool out_of_patience = age > moment.limit && !run_is_new && answers.quiet_for > kQuietWait && absent_waited_for;
+  const bool out_of_patience =
+      age > moment.limit && !run_is_new && answers.lifeless_for > kQuietWait && absent_waited_for;
   // Waiting any longer would cost the other cameras their frames, even if this one is slowly getting on.
   const bool history_runs_out = outlook.watermark < answers.at_risk;
 

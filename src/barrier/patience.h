@@ -32,7 +32,9 @@ class Patience {
     size_t missing = 0;
     Duration missing_for{};  // the least time that a store has failed to answer
     Duration absent_for{};   // the same, but a store that connects and fails again does not start afresh
+    Duration settled_for{};  // since the stores came back
     Duration quiet_for{};    // since anything changed
+    Duration lifeless_for{};
     ClusterTime horizon{};
     ClusterTime at_risk{};
   };
@@ -50,6 +52,7 @@ class Patience {
   std::optional<RunId> newest_run_;
   std::optional<MachineTime> run_began_;
   bool abandoned_ = false;
+  bool knew_agent_ = false;
 };
 
 }  // namespace framealign
