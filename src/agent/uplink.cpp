@@ -12,6 +12,8 @@ constexpr Duration kIdleTick = 50ms;
 constexpr Duration kBacklogTick = 10ms;
 constexpr Duration kUnsavedAlarm = 2s;
 constexpr Duration kNoLag = 1h;
+constexpr Duration kLongestOwnQueue = 500ms;
+constexpr int kOwnQueueFading = 8;  // times its length
 
 }  // namespace
 
@@ -136,7 +138,10 @@ bool Uplink::assess_stores(MachineTime now) {
     // One that never came up makes room for the next in the ranking.
     changed |= store->connection() == 0 && now - store->changed_at() < 1s + 2 * kIdleTick;
   }
-  for (const auto& [name, store] : stores_) changed |= store->assess(now, quickest);
+  // After a burst, the store with the fewest of our cameras catches up first. The others are no slower for that.
+  own_queue_ = std::max(own_queue_ - (now - std::exchange(assessed_at_, now)) / kOwnQueueFading,
+                        quickest == kNoLag ? 0ns : std::min(quickest, kLongestOwnQueue));
+  for (const auto& [name, store] : stores_) changed |= store->assess(now, std::max(quickest, own_queue_));
   return changed;
 }
 

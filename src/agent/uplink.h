@@ -60,6 +60,8 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   uint32_t last_slot_ = 0;
   uint64_t dropped_frames_ = 0;
   MachineTime last_saved_;
+  MachineTime assessed_at_ = host_.now();
+  Duration own_queue_{};  // the quickest store's recent lag
   std::optional<Duration> distance_;
   MachineTime next_distance_check_;
   std::unique_ptr<Timer> timer_;
