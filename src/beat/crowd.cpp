@@ -7,6 +7,7 @@
 #include <numeric>
 #include <tuple>
 
+#include "beat/truth.h"
 #include "core/limits.h"
 
 namespace framealign::beat {
@@ -14,9 +15,10 @@ namespace {
 
 // How genlocked cameras scatter, against how free-running ones do.
 constexpr double kPhaseScatter = 120e-6;
-constexpr double kOneClockScatter = 70e-6;   // cameras on one machine share their clock's error
-constexpr Duration kBestBound = 1ms;         // an agent with a wider bound may stray by the excess as well
-constexpr Duration kShortPathBound = 650us;  // this much of a bound is allowances, and no doubt about the path
+constexpr double kOneClockScatter = 70e-6;  // cameras on one machine share their clock's error
+constexpr Duration kBestBound = 1ms;        // an agent with a wider bound may stray by the excess as well
+constexpr Duration kBoundsGrowth = 500us;
+constexpr Duration kUsualBoundsGrowth = 350us;
 constexpr double kDriftScatter = 1.5e-6;
 constexpr double kFreeDriftRange = 200e-6;
 // With these odds a camera counts as half a member, when a party's line is averaged.
@@ -35,36 +37,41 @@ struct Kinship {
 Duration path_doubt_of(Duration bound) { return std::max(bound - kShortPathBound, 0ns); }
 
 // At about the party's rate, and no further from it than the errors of two distant clocks can explain.
-bool is_stray_member(const Kinship& kin, const Camera& camera) {
+bool is_stray_member(const Kinship& kin, const Camera& head, const Camera& camera) {
   constexpr double kLeastOdds = 0.3;
-  return kin.odds > kLeastOdds && std::abs(kin.lateness) < 1.5 * to_seconds(camera.bound);
+  return kin.odds * std::max(camera.credence, 1.0) > kLeastOdds &&
+         std::abs(kin.lateness) < 1.5 * to_seconds(std::max(head.bound, camera.bound));
 }
 
 // The ticks whose window holds every member's interval. Distant cameras err both ways, and can leave out the average.
 struct Room {
-  static constexpr Duration kBoundsGrowth = 500us;
   double earliest = -std::numeric_limits<double>::infinity();
   double latest = std::numeric_limits<double>::infinity();
   double surest_lateness = 0;
   Duration surest_bound = kHalfWindow;
 
   void leave_for(double lateness, Duration bound) {
-    const double slack = to_seconds(kHalfWindow - bound - kBoundsGrowth);
+    const double slack = to_seconds(kHalfWindow - bound);
     earliest = std::max(earliest, lateness - slack);
     latest = std::min(latest, lateness + slack);
   }
   void note_member(double lateness, Duration bound) {
     if (bound < surest_bound) std::tie(surest_lateness, surest_bound) = std::pair(lateness, bound);
   }
+  double fitting(double lateness) const {
+    return earliest <= latest ? std::clamp(lateness, earliest, latest) : (earliest + latest) / 2;
+  }
+  Truth::Estimate nearest_within(Truth::Estimate truth) const {
+    const double move = std::clamp(fitting(truth.lateness) - truth.lateness, -truth.doubt, truth.doubt);
+    return {truth.lateness + move, truth.doubt + std::abs(move)};
+  }
   // A distant free-running camera can pass for a stray member, so none may draw the tick away from where the
   // best-timed member knows the exposure to be.
   double nearest_to(double lateness) const {
-    const double fitting = earliest <= latest ? std::clamp(lateness, earliest, latest) : (earliest + latest) / 2;
     const double doubt = to_seconds(path_doubt_of(surest_bound));
-    return std::clamp(fitting, std::min(lateness, surest_lateness - doubt),
+    return std::clamp(fitting(lateness), std::min(lateness, surest_lateness - doubt),
                       std::max(lateness, surest_lateness + doubt));
   }
-  double freedom_at(double lateness) const { return std::min(lateness - earliest, latest - lateness); }
 };
 
 // Genlocked exposures of these two are a whole number of this many nominal seconds apart.
@@ -98,19 +105,53 @@ Kinship kinship(const Camera& head, const Camera& other) {
   const Duration stray = std::max({head.bound, other.bound, kBestBound}) - kBestBound;
   const double usual = head.agent == other.agent ? kOneClockScatter : kPhaseScatter + to_seconds(stray);
   const double scatter = usual + head.line.drift_error * std::abs(apart);
-  return {lateness, phase_odds(lateness, scatter, period) * drift_odds(head.line, other.line)};
+  return {lateness,
+          phase_odds(lateness, scatter, period) * drift_odds(head.line, other.line) * std::min(other.credence, 1.0)};
+}
+
+// Whether another camera is so closely in step with it that chance is an unlikely cause.
+bool is_vouched_for(const Camera& camera, std::span<const Camera> family) {
+  return camera.credence > 1 || std::ranges::any_of(family, [&](const Camera& other) {
+           if (&other == &camera) return false;
+           const Kinship kin = kinship(camera, other);
+           return kin.odds * std::min(camera.credence, 1.0) >= kSureOdds && std::abs(kin.lateness) < 2 * kPhaseScatter;
+         });
 }
 
 }  // namespace
 
 bool surely_keep_step(const Camera& head, const Camera& other) { return kinship(head, other).odds >= kSureOdds; }
 
+// A machine's cameras share a clock, so they are compared more sharply than any others. They also tend to be alike.
+void weigh_by_machine(std::vector<Camera>& cameras) {
+  constexpr int kMostCompared = 3;
+  constexpr double kInStepCredence = 10;
+  constexpr double kOutOfStepCredence = 0.1;
+  constexpr double kInStepOdds = 10;
+  std::vector<double> credences;
+  for (const Camera& camera : cameras) {
+    int siblings = 0;
+    int mates = 0;
+    int strangers = 0;
+    for (auto other = cameras.begin(); other != cameras.end() && siblings < kMostCompared; ++other) {
+      if (other->agent != camera.agent || &*other == &camera) continue;
+      ++siblings;
+      const double odds = kinship(camera, *other).odds;
+      mates += odds >= kInStepOdds ? 1 : 0;
+      strangers += odds < 1 ? 1 : 0;
+    }
+    const double unless_in_step = siblings > 0 && strangers == siblings ? kOutOfStepCredence : 1;
+    credences.push_back(2 * mates > siblings ? kInStepCredence : unless_in_step);
+  }
+  for (size_t index = 0; index < cameras.size(); ++index) cameras[index].credence = credences[index];
+}
+
 double Crowd::support(const Camera& head) const {
   double total = 0;
   for (const auto group : {cameras_, strangers_}) {
     for (const Camera& other : group) {
       if (&other == &head) continue;
-      const double odds = kinship(head, other).odds;
+      const double odds = kinship(head, other).odds * std::min(head.credence, 1.0) * std::max(other.credence, 1.0);
       total += other.weight * odds / (odds + kHalfSupporterOdds * size());
     }
   }
@@ -142,6 +183,9 @@ Fit Crowd::party_of(const Camera& head) const {
   double drift_weight = 0;
   double drift = 0;
   Room room;
+  Room usual_room;
+  Truth by_all;
+  Truth by_vouched;
   for (const Camera& other : cameras_) {
     const Kinship kin = kinship(head, other);
     const double share = kin.odds * kin.odds / (kin.odds * kin.odds + kHalfMemberOdds * kHalfMemberOdds);
@@ -150,8 +194,13 @@ Fit Crowd::party_of(const Camera& head) const {
     lateness += share * kin.lateness;
     drift_weight += precision;
     drift += precision * other.line.drift;
-    if (kin.odds >= kHalfMemberOdds || is_stray_member(kin, other)) {
-      room.leave_for(kin.lateness, other.bound);
+    if (kin.odds >= kHalfMemberOdds || is_stray_member(kin, head, other)) {
+      room.leave_for(kin.lateness, other.bound + kBoundsGrowth);
+      usual_room.leave_for(kin.lateness, other.usual_bound + kUsualBoundsGrowth);
+      fit.fastest_to_share = std::max(fit.fastest_to_share, other.tempo.level);
+      const double doubt = to_seconds(path_doubt_of(other.usual_bound));
+      by_all.add(kin.lateness, doubt);
+      if (is_vouched_for(other, cameras_)) by_vouched.add(kin.lateness, doubt);
       ++fitted;
     }
     if (kin.odds < kHalfMemberOdds) continue;
@@ -164,15 +213,24 @@ Fit Crowd::party_of(const Camera& head) const {
     fit.slowest = other.tempo.level;
     fit.line.origin = other.line.origin - from_seconds(kin.lateness);
   }
-  const double phase = room.nearest_to(lateness / phase_weight);
+  // A free-running camera that passes for a member must not say where the truth is.
+  const bool all_are_members = fitted == cameras_.size();
+  const Truth& truth = by_vouched.is_known() || !all_are_members ? by_vouched : by_all;
+  const double average = lateness / phase_weight;
+  const auto [phase, doubt] =
+      truth.is_known() ? room.nearest_within(truth.estimate(average))
+                       : Truth::Estimate{room.nearest_to(average), to_seconds(path_doubt_of(fit.widest_bound))};
+  fit.credible = truth.is_known() && cameras_.size() > 1;
   fit.line.origin += from_seconds(phase);
-  fit.path_doubt = path_doubt_of(fit.widest_bound);
-  if (fitted == cameras_.size()) fit.freedom = from_seconds(room.freedom_at(phase));
+  fit.path_doubt = from_seconds(doubt);
+  if (all_are_members) {
+    fit.earliest = from_seconds(usual_room.earliest - phase);
+    fit.latest = from_seconds(usual_room.latest - phase);
+  }
   fit.line.drift = drift / drift_weight;
   fit.line.drift_error = std::min(head.line.drift_error, 1 / std::sqrt(drift_weight));
   fit.phase_doubt = from_seconds(fit.line.drift_error * kYoungFitSeconds);
   fit.majority = 2 * members > cameras_.size();
-  fit.genlocked = fit.majority && members > 1;
   fit.fastest_in_house = fit.fastest;
   return fit;
 }

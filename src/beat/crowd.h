@@ -1,11 +1,14 @@
 #pragma once
 
-#include <algorithm>
 #include <span>
 
+#include "beat/sharing.h"
 #include "beat/track.h"
 
 namespace framealign::beat {
+
+// This much of a bound is allowances, and no doubt about the path.
+inline constexpr Duration kShortPathBound = 650us;
 
 struct Camera {
   Line line;
@@ -13,9 +16,12 @@ struct Camera {
   Duration bound{};
   FrameRate rate;      // needed only against other families
   uint64_t agent = 0;  // 0: none
-  double weight = 1;   // as a supporter
+  Duration usual_bound{};
+  double credence = 1;  // how its machine's other cameras change the odds that it is genlocked
+  double weight = 1;    // as a supporter
 };
 
+void weigh_by_machine(std::vector<Camera>& cameras);
 bool surely_keep_step(const Camera& head, const Camera& other);
 
 // The line that a party of cameras shares.
@@ -25,17 +31,20 @@ struct Fit {
   int slowest = 0;  // levels
   int fastest = 0;
   int fastest_in_house = 0;
+  int fastest_to_share = 0;  // of those that may be members
   Duration widest_bound{};
   Duration phase_doubt{};
-  Duration path_doubt{};  // how far lopsided paths may have moved the whole party
-  Duration freedom{};  // how far its ticks can move and still fit; none if free-running cameras need them evenly spaced
+  Duration path_doubt{};  // how far lopsided paths may have moved the line
+  // How far its ticks can move and still fit. Not at all if free-running cameras need them evenly spaced.
+  Duration earliest{};
+  Duration latest{};
   bool majority = false;         // the party is most of its family
-  bool genlocked = false;        // and more than one camera, so it is no accident
+  bool credible = false;         // it is not just free-running cameras that keep step by chance
   bool settled = false;          // its rate has been measured
   bool someone_missing = false;  // a camera fell silent lately, so its agent may be cut off
 
-  // See BeatSegment. A tick may go that far twice, when the one that it joins has itself moved.
-  Duration extra_reach() const { return std::clamp((freedom - kLongestShift) / 2, 0ns, kMostExtraReach); }
+  int64_t doubt_grade() const { return path_doubt / 200us; }  // so that noise does not decide between equals
+  bool can_move() const { return earliest < latest; }
 };
 
 // One family's cameras at one moment. Nobody says which are genlocked, so it weighs how likely each pair is to keep

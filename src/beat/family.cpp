@@ -25,7 +25,7 @@ Camera stand_in(const Beat& beat, ClusterTime now) {
           {beat.family, 0}};
 }
 
-Camera stand_in(const Fit& fit) { return {fit.line, {fit.family, fit.slowest}}; }
+Camera stand_in(const Fit& fit) { return {fit.line, {fit.family, fit.slowest}, kShortPathBound + fit.path_doubt}; }
 
 }  // namespace
 
@@ -46,12 +46,16 @@ std::vector<Camera> Family::cameras() const {
   cameras.reserve(tracks_.size());
   for (const auto& [key, track] : tracks_) {
     const PhaseSample& latest = track.latest();
-    cameras.push_back({track.line(), tempo_of(latest.phase.rate), latest.phase.bound, latest.phase.rate, latest.agent});
+    cameras.push_back({track.line(), tempo_of(latest.phase.rate), latest.phase.bound, latest.phase.rate, latest.agent,
+                       track.usual_bound()});
   }
+  weigh_by_machine(cameras);
   return cameras;
 }
 
-bool Family::is_overdue(ClusterTime now) const { return now - first_heard_ >= kLongestRipening; }
+bool Family::is_overdue(ClusterTime now) const { return !settling_ && now - first_heard_ >= kLongestRipening; }
+
+bool Family::could_settle(ClusterTime now) const { return now - first_heard_ >= kSlowRipeSpan; }
 
 bool Family::is_ripe(bool rate_is_known) const {
   Duration span = has_majority_ && rate_is_known ? kRipeSpan : kSlowRipeSpan;

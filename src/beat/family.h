@@ -23,7 +23,8 @@ class Family {
   bool knows_rate() const { return knows_rate_; }  // well enough to last through an agent's minute of absence
   // Whether enough has been heard to choose a party. It takes longer unless some family knows the rate.
   bool is_ripe(bool rate_is_known) const;
-  bool is_overdue(ClusterTime now) const;  // it has waited long enough, ripe or not
+  bool is_overdue(ClusterTime now) const;    // it has waited long enough, ripe or not
+  bool could_settle(ClusterTime now) const;  // with one that is overdue
   void settle() { settling_ = true; }
   // `published` says which party an earlier conductor followed. Empty while too little has been heard, or the party is
   // away.

@@ -36,13 +36,17 @@ std::vector<Camera> envoys_of(std::span<const Camera> cameras) {
 }
 
 // Earlier beats keep their ticks, and later ones come to them. So while no instant depends on the order yet, those that
-// cannot move go first, and those that meet the others only by chance, such as 59.94 fps, go last.
+// cannot move go first and then the best timed, and those that meet the others only by chance, such as 59.94 fps, go
+// last. A party that may be no party goes ahead only if there are no two others that it could draw apart.
 void order_unsettled(std::vector<Beat>& beats, const std::map<uint64_t, Fit>& fits) {
   const auto first = std::ranges::find_if(std::views::reverse(beats), is_settled).base();
   std::ranges::stable_sort(first, beats.end(), {}, [&](const Beat& beat) {
-    const auto fit = fits.find(beat.family);
+    const auto found = fits.find(beat.family);
+    const Fit fit = found != fits.end() ? found->second : Fit{};
+    const bool goes_ahead = fit.credible || (!fit.can_move() && beats.size() <= 2);
     const double rate = 1 / period_in_seconds(beat.family, kWholeRateLevel);
-    return std::pair(fit != fits.end() && fit->second.freedom > 0ns, std::abs(std::remainder(rate, 1)) > 1e-4);
+    return std::tuple(!goes_ahead, fit.can_move(), !fit.credible, fit.doubt_grade(),
+                      std::abs(std::remainder(rate, 1)) > 1e-4);
   });
 }
 
@@ -76,6 +80,8 @@ std::map<uint64_t, Fit> Fitter::fit_families(std::vector<Beat>& beats, ClusterTi
   const bool all_ripe = now >= expecting_more_until_ && std::ranges::all_of(families_, [&](const auto& entry) {
                           return entry.second.is_ripe(knows_rate);
                         });
+  const bool any_overdue =
+      std::ranges::any_of(families_, [&](const auto& entry) { return entry.second.is_overdue(now); });
   std::map<uint64_t, std::vector<Camera>> cameras;
   std::map<uint64_t, std::vector<Camera>> envoys;
   for (const auto& [id, family] : families_) {
@@ -89,7 +95,7 @@ std::map<uint64_t, Fit> Fitter::fit_families(std::vector<Beat>& beats, ClusterTi
     for (const auto& [other, theirs] : envoys) {
       if (other != id) strangers.insert(strangers.end(), theirs.begin(), theirs.end());
     }
-    if (all_ripe || family.is_overdue(now)) family.settle();
+    if (all_ripe || (any_overdue && family.could_settle(now))) family.settle();
     const auto published = std::ranges::find(beats, id, &Beat::family);
     const bool is_new = published == beats.end();
     const auto fit = family.fit(Crowd(cameras[id], strangers), is_new ? nullptr : &*published, now);
@@ -100,7 +106,8 @@ std::map<uint64_t, Fit> Fitter::fit_families(std::vector<Beat>& beats, ClusterTi
   return fits;
 }
 
-void Fitter::revise(std::vector<Beat>& beats, ClusterTime now) {
+void Fitter::revise(View& view, ClusterTime now) {
+  std::vector<Beat>& beats = view.beats;
   if (started_ == ClusterTime{}) started_ = now;
   const auto awaits_beat = [&](const auto& entry) {
     const auto beat = std::ranges::find(beats, entry.first, &Beat::family);
@@ -122,6 +129,7 @@ void Fitter::revise(std::vector<Beat>& beats, ClusterTime now) {
   houses_.join(parties, now);
   for (const Party& party : parties) {
     const auto leader = party.leader ? std::optional(Leader{*party.leader->beat, party.leader->fit}) : std::nullopt;
+    revise_sharing(view, party.fit, is_settled(*party.beat), now);
     revise_beat(*party.beat, party.fit, leader ? &*leader : nullptr, now);
     if (now < reach_back_until_) party.beat->since = {};
   }

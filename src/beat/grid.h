@@ -11,10 +11,6 @@ inline constexpr int kPeriodFractionBits = 32;
 // Level 0 is a family's base period. Each level above it halves the spacing, and each one below doubles it.
 inline constexpr int kFinestLevel = 12;
 inline constexpr int kCoarsestLevel = -20;
-// A tick this close to an older beat's takes that instant, which may itself have moved, unless it would go too far.
-inline constexpr Duration kSharingReach = 400us;
-inline constexpr Duration kLongestShift = 500us;
-inline constexpr Duration kMostExtraReach = 800us;  // a segment may add this much to the first, and twice to the second
 
 // A frame rate as a family and a level: 120 fps is level 1 of the family of 60, and 30 fps is level -1.
 struct Tempo {

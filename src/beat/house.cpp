@@ -10,7 +10,6 @@ constexpr double kSameHouseDrift = 3e-6;
 constexpr double kSameHouseDeviations = 4;
 // While the timebase changes rate, families notice at different speeds. They stay together through that.
 constexpr Duration kMemory = 20s;
-constexpr Duration kLongestSnap = 1300us;
 constexpr int kLongestCycle = 32;
 
 bool agree_in_rate(const Line& a, const Line& b) {
@@ -34,33 +33,35 @@ double common_period(const Fit& a, const Fit& b) {
   return 0;
 }
 
-// Exposures that would coincide but for their agents' clock errors are taken to coincide. That is a guess, so a
-// party that is free to reach as far does without it.
-void snap(Party& party, std::span<const Party> older) {
-  if (party.fit.freedom > kLongestSnap) return;
-  const auto is_housemate = [&](const Party& other) { return &other == party.leader || other.leader == party.leader; };
-  // A free-running camera may pass for a housemate for a while, and must not pull two real ones apart.
-  const bool has_sure_mate =
-      std::ranges::any_of(older, [&](const Party& other) { return is_housemate(other) && other.fit.genlocked; });
-  const auto is_trusted = [&](const Party& other) {
-    return other.fit.genlocked || (!has_sure_mate && (&other == party.leader || !party.fit.genlocked));
-  };
+// Exposures that would coincide but for their agents' clock errors are taken to coincide.
+void snap(Party& party, std::span<Party* const> surer) {
+  const auto house_of = [](const Party& member) { return member.leader != nullptr ? member.leader : &member; };
   const Fit* anchor = nullptr;
   double period = 0;
-  for (const Party& other : older) {
-    const double common = common_period(other.fit, party.fit);
-    if (common <= period || !is_housemate(other) || !is_trusted(other)) continue;
-    anchor = &other.fit;
+  for (const Party* other : surer) {
+    const double common = common_period(other->fit, party.fit);
+    // A free-running camera may pass for a housemate for a while, and must not pull two real ones apart.
+    const bool is_trusted = other->fit.credible || anchor == nullptr;
+    if (common <= period || house_of(*other) != house_of(party) || !is_trusted) continue;
+    anchor = &other->fit;
     period = common;
   }
   if (anchor == nullptr) return;
   Line& line = party.fit.line;
   const Duration apart =
       from_seconds(std::remainder(to_seconds(line.origin - anchor->line.origin), period * (1 + line.drift)));
-  if (std::chrono::abs(apart) > std::min(kSharingReach + party.fit.path_doubt + anchor->path_doubt, kLongestSnap))
-    return;
+  const Duration reach = kSharingReach + party.fit.path_doubt + anchor->path_doubt;
+  const bool is_sure =
+      (anchor->credible || anchor->can_move()) && from_seconds(period) - std::chrono::abs(apart) > reach;
+  if (std::chrono::abs(apart) > reach) return;
+  // A party that can reach as far does without a guess.
+  if (party.fit.can_move()) {
+    if (!is_sure || -apart < party.fit.earliest || -apart > party.fit.latest) return;
+    party.fit.earliest += apart;
+    party.fit.latest += apart;
+  }
   line.origin -= apart;
-  party.fit.freedom -= std::chrono::abs(apart);
+  if (is_sure) party.fit.path_doubt = anchor->path_doubt;
 }
 
 }  // namespace
@@ -81,18 +82,22 @@ bool Houses::admit(Party& leader, const Party& party, ClusterTime now) {
 
 void Houses::join(std::vector<Party>& parties, ClusterTime now) {
   // A party that may be one free-running camera must not set the rate for those that are surely genlocked.
-  std::ranges::stable_partition(parties, [](const Party& party) { return party.fit.majority; });
+  std::ranges::stable_partition(parties, [](const Party& party) { return party.fit.credible; });
   std::erase_if(together_until_, [&](const auto& entry) { return entry.second < now; });
   for (auto party = parties.begin(); party != parties.end(); ++party) {
     for (auto older = parties.begin(); older != party && party->leader == nullptr; ++older) {
       if (older->leader == nullptr && admit(*older, *party, now)) party->leader = &*older;
     }
   }
-  for (auto party = parties.begin(); party != parties.end(); ++party) {
-    if (party->leader == nullptr) continue;
-    party->fit.line.drift = party->leader->fit.line.drift;
-    snap(*party, {parties.begin(), party});
+  std::vector<Party*> surest_first;
+  for (Party& party : parties) {
+    if (party.leader != nullptr) party.fit.line.drift = party.leader->fit.line.drift;
+    surest_first.push_back(&party);
   }
+  std::ranges::stable_sort(
+      surest_first, {}, [](const Party* party) { return std::pair(!party->fit.credible, party->fit.doubt_grade()); });
+  for (size_t index = 0; index < surest_first.size(); ++index)
+    snap(*surest_first[index], std::span(surest_first).first(index));
 }
 
 }  // namespace framealign::beat

@@ -1,57 +1,26 @@
 #include "beat/instants.h"
 
 #include <algorithm>
-#include <span>
 
-#include "beat/grid.h"
+#include "beat/sharing.h"
 #include "core/limits.h"
 
 namespace framealign {
 namespace {
 
-using beat::kLongestShift;
-using beat::kSharingReach;
 using beat::Step;
 using beat::Stretch;
 using beat::time_at;
 
 constexpr Duration kFinestSpacing = 2100us;
-// Genlocked cameras of up to 256 fps expose on this level's points, so these are the ones that families share.
-constexpr int kSharedLevel = 2;
-
-Duration extra_reach_of(const Stretch& stretch) {
-  return std::clamp(stretch.segment.extra_reach, 0ns, beat::kMostExtraReach);
-}
-
-// The time of a point, once it has given way to an older beat's point nearby, and that one to an older one still.
-ClusterTime shared_time(std::span<const Beat> older, ClusterTime time, Duration extra_reach) {
-  Duration closest = kSharingReach + extra_reach;
-  ClusterTime winner = time;
-  size_t winner_index = 0;
-  Duration winners_extra{};
-  for (size_t index = 0; index < older.size(); ++index) {
-    const Stretch stretch = beat::stretch_at(&older[index], older[index].family, time);
-    if (!stretch.fitted) continue;
-    const ClusterTime point = time_at(stretch.segment, beat::nearest_step(stretch.segment, time, kSharedLevel));
-    if (point <= time - closest || point >= time + closest) continue;
-    closest = std::chrono::abs(point - time);
-    winner = point;
-    winner_index = index;
-    winners_extra = extra_reach_of(stretch);
-  }
-  if (winner_index > 0) winner = shared_time(older.first(winner_index), winner, winners_extra);
-  // A beat with extra reach follows its twin however far that one went.
-  const Duration longest = kLongestShift + (extra_reach > 0ns ? 2 * std::max(extra_reach, winners_extra) : 0ns);
-  return std::chrono::abs(winner - time) < longest ? winner : time;
-}
+// A frame that fits none of those points, through a wide bound or a tick that has moved, is still better in a group.
+constexpr Duration kLastResortSpacing = 300us;
 
 // The candidate instants of one frame rate, under one view.
 class Candidates {
  public:
   Candidates(const View& view, FrameRate rate)
-      : tempo_(beat::tempo_of(rate)), beat_(beat::find_beat(view, tempo_.family)) {
-    if (beat_ != nullptr) older_ = {view.beats.data(), beat_};
-  }
+      : view_(view), tempo_(beat::tempo_of(rate)), beat_(beat::find_beat(view, tempo_.family)) {}
 
   std::optional<ChosenInstant> choose(ClusterTime earliest, ClusterTime latest, ClusterTime after) const {
     const Range range{std::max(latest - kHalfWindow, after + 1ns), earliest + kHalfWindow,
@@ -67,13 +36,13 @@ class Candidates {
       const Duration reach = finest ? kHalfWindow : spacing * 3 / 4;
       const auto point = nearest(range, level);
       if (point && point->distance <= reach) return with_tick(*point);
-      if (finest) return std::nullopt;
+      if (finest && (spacing <= kLastResortSpacing || level == beat::kFinestLevel)) return std::nullopt;
     }
   }
 
   ClusterTime next_tick(ClusterTime after) const {
     // Sharing can move a tick from before `after` to behind it.
-    ClusterTime from = after - kLongestShift - 2 * beat::kMostExtraReach;
+    ClusterTime from = after - beat::kMostRoom;
     while (true) {
       const Stretch stretch = stretch_at(from);
       for (Step step = beat::round_down(beat::step_at(stretch.segment, from), tempo_.level);;
@@ -105,9 +74,7 @@ class Candidates {
   Stretch stretch_at(ClusterTime time) const { return beat::stretch_at(beat_, tempo_.family, time); }
 
   ClusterTime instant_at(const Stretch& stretch, Step step) const {
-    const ClusterTime own = time_at(stretch.segment, step);
-    const bool shares = stretch.fitted && step == beat::round_down(step, kSharedLevel);
-    return shares ? shared_time(older_, own, extra_reach_of(stretch)) : own;
+    return stretch.fitted ? beat::shared_time(view_, *beat_, stretch.segment, step) : time_at(stretch.segment, step);
   }
 
   // Of this level's points in the range, the one nearest the middle.
@@ -140,9 +107,9 @@ class Candidates {
     return {point.instant, std::min(point.instant, instant_at(before, last))};
   }
 
+  const View& view_;
   beat::Tempo tempo_;
   const Beat* beat_;
-  std::span<const Beat> older_;
 };
 
 double gain_of(const DaySegment& segment) { return std::clamp(segment.gain_ppb * 1e-9, -0.5, 0.5); }

@@ -44,7 +44,7 @@ Duration doubt_at(const Fit& fit, ClusterTime time) {
 // hold a correction back while some camera's agent cannot be told.
 Duration tolerance_of(const Fit& fit) {
   const Duration furthest_reach = 2 * fit.widest_bound - kPaddingInBounds;
-  const Duration by_window = kHalfWindow - kLongestShift - kFitLag - furthest_reach;
+  const Duration by_window = kHalfWindow - kLeastRoom - kFitLag - furthest_reach;
   const Duration by_neighbours = spacing_at(fit.family, std::max(fit.fastest_in_house, 0)) * 2 / 5 - kFitLag;
   const Duration most = std::clamp(std::min(by_window, by_neighbours), kLeastTolerance, kMostTolerance);
   return fit.someone_missing ? most : most * 2 / 3;
@@ -68,7 +68,6 @@ void write(Beat& beat, const Fit& fit, const Line& line, ClusterTime from) {
   const BeatSegment old = stretch_at(&beat, beat.family, from).segment;
   BeatSegment next = line.segment(fit.family);
   next.settled = fit.settled;
-  next.extra_reach = fit.extra_reach();
   // The change falls between ticks, those of 240 fps too, so that no exposure sees a tick of each segment.
   next.start = time_at(old, nearest_step(old, from, 0) + 3 * steps_at(3));
   // Of the equivalent origins, the one that keeps slower cameras' ticks where they were.
@@ -150,9 +149,7 @@ std::optional<ClusterTime> when_apart(const Beat& beat, const Fit& fit, const Le
   });
   if (apart || from) return apart ? apart : from;
   const ClusterTime horizon = now + kFullNotice;
-  const bool reach_is_off = std::chrono::abs(beat.segments.back().extra_reach - fit.extra_reach()) > kLeaderTolerance;
-  if (is_due_for_routine(beat, now) && (reach_is_off || gap_at(horizon) > kRoutineError + fit.phase_doubt))
-    return horizon;
+  if (is_due_for_routine(beat, now) && gap_at(horizon) > kRoutineError + fit.phase_doubt) return horizon;
   return std::nullopt;
 }
 
@@ -185,6 +182,39 @@ void revise_beat(Beat& beat, const Fit& fit, const Leader* leader, ClusterTime n
   if (beat.segments.empty()) beat.since = ClusterTime::max();
   leader != nullptr ? follow(beat, fit, *leader, *from) : lead(beat, fit, *from);
   trim(beat, now);
+}
+
+void revise_sharing(View& view, const Fit& fit, bool beat_is_settled, ClusterTime now) {
+  std::vector<Sharing>& entries = view.sharing.items;
+  const bool is_new = std::ranges::count(entries, fit.family, &Sharing::family) == 0;
+  const Sharing last = sharing_at(view, fit.family, ClusterTime::max());
+  // Fast cameras that have left may return.
+  const int level =
+      std::clamp<int>(fit.fastest_to_share, beat_is_settled && !is_new ? last.level : 0, kFinestSharedLevel);
+  Sharing wanted{.family = fit.family,
+                 .level = static_cast<uint8_t>(level),
+                 .doubt = fit.path_doubt,
+                 .earliest = std::clamp(fit.earliest, -kMostRoom, -kLeastRoom),
+                 .latest = std::clamp(fit.latest, kLeastRoom, kMostRoom)};
+  const Duration change =
+      std::max({std::chrono::abs(wanted.doubt - last.doubt), std::chrono::abs(wanted.earliest - last.earliest),
+                std::chrono::abs(wanted.latest - last.latest)});
+  const Duration least_doubt = std::min(last.doubt, sharing_at(view, fit.family, now + kShortNotice).doubt);
+  if (!beat_is_settled && (is_new || fit.settled || wanted.level != last.level || change > kLeaderTolerance)) {
+    wanted.start = now + kFirstNotice;
+  } else if (fit.settled && (is_new || wanted.level > last.level || wanted.doubt > least_doubt + kLeaderTolerance)) {
+    wanted.start = now + kShortNotice;
+  } else if (fit.settled && change > kLeaderTolerance && last.start < now) {
+    wanted.start = now + kFullNotice;
+  } else {
+    return;
+  }
+  const ClusterTime oldest_needed = sharing_at(view, fit.family, now - kLeastHistory).start;
+  std::erase_if(entries, [&](const Sharing& entry) {
+    if (entry.family != fit.family) return find_beat(view, entry.family) == nullptr;
+    return entry.start >= wanted.start || entry.start < oldest_needed;
+  });
+  entries.push_back(wanted);
 }
 
 }  // namespace framealign::beat

@@ -17,5 +17,6 @@ struct Leader {
 };
 
 void revise_beat(Beat& beat, const Fit& fit, const Leader* leader, ClusterTime now);
+void revise_sharing(View& view, const Fit& fit, bool beat_is_settled, ClusterTime now);
 
 }  // namespace framealign::beat

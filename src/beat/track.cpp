@@ -13,6 +13,7 @@ constexpr double kTellingBias = 120e-6;
 constexpr double kLeastWeightToJudge = 2;
 // Exposures closer than this rest on the same anchors, and would count one error several times.
 constexpr Duration kLeastGap = 450ms;
+constexpr Duration kUsualBoundRise = 5us;  // with each sample
 constexpr double kSampleError = 70e-6;
 constexpr double kDriftPrior = 300e-6;
 constexpr double kMaxDrift = 2000e-6;
@@ -24,7 +25,8 @@ BeatSegment Line::segment(uint64_t family) const {
           .period = family + static_cast<uint64_t>(std::llround(static_cast<double>(family) * drift))};
 }
 
-Track::Track(const PhaseSample& first, ClusterTime now) : first_(first.phase.exposure), latest_(first), heard_(now) {}
+Track::Track(const PhaseSample& first, ClusterTime now)
+    : first_(first.phase.exposure), latest_(first), heard_(now), usual_bound_(first.phase.bound) {}
 
 void Track::add(const PhaseSample& sample, ClusterTime now) {
   heard_ = now;
@@ -56,6 +58,7 @@ void Track::add(const PhaseSample& sample, ClusterTime now) {
   mean_x_ *= old_share;
   mean_y_ *= old_share;
   latest_ = sample;
+  usual_bound_ = std::min(usual_bound_ + kUsualBoundRise, phase.bound);
 }
 
 Line Track::line() const {

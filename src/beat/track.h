@@ -24,12 +24,14 @@ class Track {
   Line line() const;
   const PhaseSample& latest() const { return latest_; }
   ClusterTime heard() const { return heard_; }
+  Duration usual_bound() const { return usual_bound_; }  // what its path imposes, without passing congestion
   Duration span() const { return latest_.phase.exposure - first_; }
 
  private:
   ClusterTime first_;
   PhaseSample latest_;
   ClusterTime heard_;
+  Duration usual_bound_;
   // Weighted sums. x is nominal time and y is how late an exposure was, both in seconds from the latest sample.
   double weight_ = 1;
   double mean_x_ = 0;

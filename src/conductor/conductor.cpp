@@ -291,10 +291,10 @@ class NodeConductor final : public Conductor {
     const ClusterTime cluster_now = time_.now(true)->estimate;
     day_.revise(next, cluster_now, host_.wall_now());
     next.members = revise_members(next.members, status(), peers_, host_.now(), host_.now() >= judge_silence_from_);
-    fitter_.revise(next.beats, cluster_now);
+    fitter_.revise(next, cluster_now);
 
     if (next.epoch == view_.epoch && next.members == view_.members && next.beats == view_.beats &&
-        next.day == view_.day) {
+        next.sharing.items == view_.sharing.items && next.day == view_.day) {
       return;
     }
     ++next.version;
@@ -317,6 +317,7 @@ class NodeConductor final : public Conductor {
     if (lineage.era != next.era) {
       if (lineage.era > 1) fitter_.reach_back_until(line.cluster + kFirstBeatWithin);
       next.beats.clear();
+      next.sharing = {};
       DayKeeper::restart(next, line.cluster, host_.wall_now());
     }
     next.era = lineage.era;

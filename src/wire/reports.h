@@ -142,7 +142,7 @@ struct NodeReport {
   std::vector<Member> seats;
   Capacity capacity;
   wire::Appended ring_limit;  // the bytes that its ring could grow to
-  // Nothing can be appended in the middle of a message, so the view goes without its handovers.
+  // Nothing can be appended in the middle of a message, so the view goes without its appended lists.
   FRAMEALIGN_FIELDS(name, ready, draining, now, view.era, view.epoch, view.version, view.conductor, view.members,
                     view.beats, view.allowance, view.day, clock, store, agents, outputs, seats, capacity, ring_limit)
 };

@@ -25,10 +25,10 @@ struct Member {
 struct BeatSegment {
   ClusterTime start{};  // in force from here until the next segment's start
   ClusterTime origin{};
-  uint64_t period = 0;     // in units of 2^-32 ns
-  bool settled = true;     // false while only the phase has been measured, and not yet the rate
-  Duration extra_reach{};  // added to the distance at which its points give way to an older beat's
-  FRAMEALIGN_FIELDS(start, origin, period, settled, extra_reach)
+  uint64_t period = 0;  // in units of 2^-32 ns
+  bool settled = true;  // false while only the phase has been measured, and not yet the rate
+  Duration unused{};
+  FRAMEALIGN_FIELDS(start, origin, period, settled, unused)
   bool operator==(const BeatSegment&) const = default;
 };
 
@@ -39,6 +39,18 @@ struct Beat {
   std::vector<BeatSegment> segments;  // by start; the first reaches back to `since`, and the last has no end
   FRAMEALIGN_FIELDS(family, since, segments)
   bool operator==(const Beat&) const = default;
+};
+
+// From `start` until its family's next such entry, how a beat's ticks join those of older beats.
+struct Sharing {
+  uint64_t family = 0;
+  ClusterTime start{};
+  uint8_t level = 0;    // its fastest genlocked cameras expose 2^level times in each period
+  Duration doubt{};     // how far lopsided paths may have moved its ticks from the true exposures
+  Duration earliest{};  // how far a tick can move and still suit every camera
+  Duration latest{};
+  FRAMEALIGN_FIELDS(family, start, level, doubt, earliest, latest)
+  bool operator==(const Sharing&) const = default;
 };
 
 // From `start` until the next segment's, the time of day runs on from `wall`.
@@ -69,7 +81,8 @@ struct View {
   Duration allowance{};         // for handovers, in the bound of a clock that is out of touch; fixed for the era
   std::vector<DaySegment> day;  // by start; the first also reaches back
   wire::AppendedList<Handover> handovers;  // the recent ones, oldest first
-  FRAMEALIGN_FIELDS(era, epoch, version, conductor, members, beats, allowance, day, handovers)
+  wire::AppendedList<Sharing> sharing;     // each family's by start; its first also reaches back
+  FRAMEALIGN_FIELDS(era, epoch, version, conductor, members, beats, allowance, day, handovers, sharing)
 
   bool newer_than(const View& other) const {
     return std::tie(era, epoch, version) > std::tie(other.era, other.epoch, other.version);

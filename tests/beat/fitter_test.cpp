@@ -46,8 +46,10 @@ class Studio {
       fitter_.hear(samples_of(index, {1, {{camera.rate, camera.seen, kBound}}}), now());
     }
     ++steps_;
-    fitter_.revise(view_.beats, now());
-    if (history_.empty() || history_.back().second.beats != view_.beats) history_.emplace_back(now(), view_);
+    fitter_.revise(view_, now());
+    if (history_.empty() || history_.back().second.beats != view_.beats ||
+        history_.back().second.sharing.items != view_.sharing.items)
+      history_.emplace_back(now(), view_);
   }
 
   // Runs on, and counts the steps in which genlocked cameras disagreed. Some agents get each view a little late.
@@ -247,19 +249,19 @@ INSTANTIATE_TEST_SUITE_P(Seeds, Fitting, testing::Range<uint64_t>(1, 9));
 
 TEST(Fitter, IgnoresImplausibleSamplesAndBoundsItsFamilies) {
   Fitter fitter;
-  std::vector<Beat> beats;
+  View view;
   for (ClusterTime now = kStart; now < kStart + 5s; now += kStep) {
     fitter.hear(samples_of(1, {1, {{{0, 0}, now, kBound}, {{60, 1}, ClusterTime::min(), kBound}, {{60, 1}, now, -1h}}}),
                 now);
-    fitter.revise(beats, now);
+    fitter.revise(view, now);
   }
-  EXPECT_TRUE(beats.empty());
+  EXPECT_TRUE(view.beats.empty());
   for (ClusterTime now = kStart + 5s; now < kStart + 10s; now += kStep) {
     for (uint32_t frames = 1; frames < 200; ++frames)
       fitter.hear(samples_of(1, {1, {{{frames, 7}, now, kBound}}}), now);
-    fitter.revise(beats, now);
+    fitter.revise(view, now);
   }
-  EXPECT_EQ(beats.size(), kMaxFamilies);
+  EXPECT_EQ(view.beats.size(), kMaxFamilies);
 }
 
 }  // namespace

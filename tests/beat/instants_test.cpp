@@ -122,17 +122,48 @@ TEST(NextTick, StepsThroughTheInstantsOfGenlockedFrames) {
   }
 }
 
-TEST(ChooseInstant, ExtraReachJoinsTicksThatClockErrorsPartAndIsBounded) {
-  constexpr FrameRate kDropFrame{60000, 1001};
-  const auto joins = [&](Duration apart, Duration extra_reach) {
+// A 59.94 fps tick lies `apart` after one of 60 fps.
+class TwoBeats : public testing::Test {
+ protected:
+  ClusterTime instant(Duration apart) const {
     View view{.beats = {beat_for({60, 1}, kStart), beat_for(kDropFrame, kStart + apart)}};
-    view.beats[1].segments[0].extra_reach = extra_reach;
-    return choose(view, kDropFrame, kStart + apart).instant == kStart;
-  };
-  EXPECT_FALSE(joins(900us, 0us));
-  EXPECT_TRUE(joins(900us, 600us));
-  EXPECT_FALSE(joins(1100us, 600us));
-  EXPECT_FALSE(joins(1500us, 1h));
+    view.sharing.items = {older, younger};
+    return choose(view, kDropFrame, kStart + apart).instant;
+  }
+
+  static constexpr FrameRate kDropFrame{60000, 1001};
+  Sharing older{.family = beat::tempo_of({60, 1}).family};
+  Sharing younger{.family = beat::tempo_of(kDropFrame).family, .earliest = -2ms, .latest = 2ms};
+};
+
+TEST_F(TwoBeats, ReachAsFarAsTheirDoubtsTogether) {
+  EXPECT_NE(instant(900us), kStart);
+  older.doubt = younger.doubt = 300us;
+  EXPECT_EQ(instant(900us), kStart);
+  EXPECT_NE(instant(1100us), kStart);
+}
+
+TEST_F(TwoBeats, MoveNoFurtherThanTheirRoom) {
+  younger.doubt = 1h;
+  EXPECT_EQ(instant(1500us), kStart);
+  younger.earliest = -1400us;
+  EXPECT_EQ(instant(1500us), kStart + 1500us);
+}
+
+TEST_F(TwoBeats, JoinOnlyPointsAtWhichCamerasExpose) {
+  const Duration half = FrameRate{120, 1}.period();
+  EXPECT_EQ(instant(half + 200us), kStart + half + 200us);
+  older.level = 1;
+  EXPECT_EQ(instant(half + 200us), kStart + half);
+}
+
+TEST(ChooseInstant, AWideIntervalTakesAFinerPointRatherThanNone) {
+  constexpr Duration kWide = 3900us;
+  for (Duration phase{}; phase < 17ms; phase += 10us) {
+    const auto chosen = choose_instant(View{}, {60, 1}, kStart + phase - kWide, kStart + phase + kWide, {});
+    ASSERT_TRUE(chosen.has_value());
+    ASSERT_LE(std::chrono::abs(chosen->instant - (kStart + phase)) + kWide, kHalfWindow);
+  }
 }
 
 TEST(BeatSettled, HoldsOnlyFromAFittedSegmentOn) {

@@ -67,7 +67,9 @@ TYPED_TEST(Codec, RefusesEveryShortenedMessage) {
       const bool has_grown = std::is_same_v<TypeParam, NodeReport> || std::is_same_v<TypeParam, Notices>;
       bool of_an_earlier_release = has_grown && size + sizeof(wire::Appended) == encoded.size();
       if constexpr (std::is_same_v<TypeParam, View>) {
-        of_an_earlier_release = size + wire::encoded_size(wire::decode<View>(encoded)->handovers) == encoded.size();
+        const View view = *wire::decode<View>(encoded);
+        const size_t without_sharing = encoded.size() - wire::encoded_size(view.sharing);
+        of_an_earlier_release = size == without_sharing || size + wire::encoded_size(view.handovers) == without_sharing;
       }
       if constexpr (std::is_same_v<TypeParam, Cursor>) {
         of_an_earlier_release = size + wire::encoded_size(wire::decode<Cursor>(encoded)->own_faults) == encoded.size();

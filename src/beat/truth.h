@@ -1,0 +1,31 @@
+#pragma once
+
+#include <vector>
+
+namespace framealign::beat {
+
+// Where a party's true exposure can be, given how far each member's path may have put its clock out. In seconds.
+class Truth {
+ public:
+  struct Estimate {
+    double lateness = 0;
+    double doubt = 0;
+  };
+
+  void add(double lateness, double path_doubt) { claims_.push_back({lateness - path_doubt, lateness + path_doubt}); }
+  bool is_known() const { return !claims_.empty(); }
+  // The members' average, unless the best timed of them know better.
+  Estimate estimate(double average) const;
+
+ private:
+  struct Claim {
+    double earliest = 0;
+    double latest = 0;
+  };
+
+  double most_claimed() const;
+
+  std::vector<Claim> claims_;
+};
+
+}  // namespace framealign::beat
