@@ -36,10 +36,26 @@ behaviour, since refusing would leave no way to try the product in such a sandbo
 | Looking a name up is quick. | Asio does it on one thread, and the name server can be down. | No link could be reopened then. Names now keep their last answer. |
 | Syncing a file saves it. | Its name is in its folder, and that folder's in its parent. | A checkpoint could outlive the recording that it described. |
 | Swapping two cursor files is safe. | Against a kill, but a power loss can leave either one empty. | A synced copy now follows once a second, from another thread. |
+| A cursor file that is whole is the latest. | Its blocks are overwritten in place and written back when the kernel likes. | `watch` could repeat half a minute. After a reboot it takes the later of the two files; without one, a user may have put an old one back. |
+| Any file in `/etc/sysctl.d` overrides the package's. | sysctl.d(5) sorts by name across all folders. | Ours could lower a limit. It is now `10-`, not `50-`. |
 | TCP's window grows with distance, as in the simulator. | Linux stops at `tcp_wmem`, 4 MB: about 250 Mbps over 120 ms. | The package raises the limit. |
 
 One suspicion was wrong. Sockets are edge-triggered in Asio, and the driver stops reading after a short read, which looked like a lost
 wake-up. But `async_wait` re-arms the descriptor each time, so the kernel checks its level again.
+
+These were read beside Debian 12's manuals too, and agree:
+
+| The code relies on | Source |
+| --- | --- |
+| A ring grows through a second descriptor, whose close leaves the first one's lock alone. It is open for reading too, and only the new part is reserved, since the C library's stand-in can undo writes. | flock(2), posix_fallocate(3) |
+| Warming the heap from another thread touches no contents. Before Linux 5.14 it does nothing. | madvise(2) |
+| A socket leaves Asio only with no wait under way, which `release()` would abort. | Asio's `basic_socket.hpp` |
+| A link moves between threads, so each TLS read clears the error queue and asks for its error on the same thread. | SSL_get_error(3) |
+| A key is renewed only between whole writes. Our BIO takes every byte, so none is ever half done. | SSL_key_update(3) |
+| A handshake can go on without the pre-shared key, so each side checks that the session shows as resumed. | SSL_CTX_set_psk_find_session_callback(3), SSL_CTX_set_psk_use_session_callback(3) |
+
+ThreadSanitizer reports nothing in `io_tests` and `client_tests`. In `status_tests` it has two reports, both inside cpp-httplib, which is
+not instrumented; they look like the first use of a static table.
 
 ## A machine that went silent
 
