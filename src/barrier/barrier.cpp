@@ -87,7 +87,8 @@ class Barrier final : public Output, private Feeds::Observer {
     }
     if (next.seal->too_old) rules_.sealed = group_.instant;
     for (Feed* feed : feeds_.active()) {
-      const bool blind_to_its_debts = feed->track.has_closed_window() && feed->supply.blind(now->machine);
+      const bool blind_to_its_debts =
+          feed->track.has_closed_window() && (feed->supply.blind(now->machine) || !feed->supply.heard_enough());
       if (!feed->track.seal(group_, feed->supply.newest_run(), blind_to_its_debts)) continue;
       if (schedule_->blind(*feed, now->machine)) {
         group_.blind.push_back(&feed->track.camera());
