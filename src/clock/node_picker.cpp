@@ -84,6 +84,8 @@ bool NodePicker::is_better(const Address& node, Duration width) const {
   if (!own_node_.empty()) return node == favourite_;
   if (seconds_in_vain_ >= kSecondsToLock) return true;
   if (node == favourite_ && (has_locked_ || width < kGoodWidth)) return width - kAboutAsGood < usual_width();
+  // On a long path a queue is a small part of the round trip, but still keeps a clock from its first lock.
+  if (!has_locked_ && width < usual_width() - kGoodWidth) return true;
   return usual_width() > kGoodWidth && width < usual_width() / 2;
 }
 
