@@ -83,7 +83,7 @@ class Barrier final : public Output, private Feeds::Observer {
     begin_group(next.seal->instant, next.seal->due, std::max(era_, next.seal->era));
     for (Feed* feed : feeds_.active()) {
       if (feed->track.has_just_fallen_behind() && schedule_->out_of_touch(*feed, *next.seal, *now))
-        feed->track.excuse_through(group_.instant);
+        feed->track.excuse_through(group_.instant + kAdvanceInterval);  // what it asked for too late is still to come
     }
     if (next.seal->too_old) rules_.sealed = group_.instant;
     for (Feed* feed : feeds_.active()) {

@@ -182,6 +182,7 @@ Result<> Feeds::on_received(ReaderLink& store, const Delivery& delivery, Bytes& 
   Feed& feed = feeds_[delivery.slot];
   if (!delivery.with_payload && entry.header.instant > std::max(rules_.sealed, store.useful_from())) {
     feed.supply.on_withheld(store, entry.header.position());
+    feed.track.excuse_through(entry.header.instant);
     return {};
   }
   if (!feed.supply.on_delivered(store, entry.header.position())) return {};

@@ -272,8 +272,8 @@ bool Supply::lags_at(ClusterTime instant, MachineTime now) const {
   const auto lags = [&](const Holder& holder) {
     return !holder.presence || holder.store->answered_until() < instant || holder.store->extra_lag(now) > kPromptLag;
   };
-  const auto sole = std::ranges::find_if(holders_, is_sole);
-  return (sole == holders_.end() || lags(*sole)) &&
+  if (const auto sole = std::ranges::find_if(holders_, is_sole); sole != holders_.end() && !lags(*sole)) return false;
+  return (source_ != nullptr && source_->up() && source_->extra_lag(now) > kPromptLag) ||
          std::cmp_greater_equal(std::ranges::count_if(holders_, lags), std::min(kCopies, holders_.size()));
 }
 

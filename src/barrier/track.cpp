@@ -165,9 +165,11 @@ GapReason Track::lateness_at(ClusterTime time) const {
 
 bool Track::has_just_fallen_behind() {
   const Progress& progress = state_.progress;
-  const ClusterTime next_by = progress.last_time + progress.rate.period() * 3 / 2;
-  if (outlook().release.value_or(ClusterTime::max()) <= next_by) return false;
-  return next_by > rules_.sealed || progress.last_time <= own_fault() || progress.ended;
+  const Duration longest_step = progress.rate.period() * 3 / 2;
+  if (outlook().release.value_or(ClusterTime::max()) <= progress.last_time + longest_step) return false;
+  const ClusterTime since =
+      owes_nothing() ? progress.last_time : std::max(progress.last_time, state_.windows.back().from);
+  return since + longest_step > rules_.sealed || since <= own_fault() || progress.ended;
 }
 
 Track::Verdict Track::judge(const Walk& walk, const InHand& item) const {
