@@ -104,7 +104,9 @@ class Candidates {
     const ClusterTime boundary = point.stretch.from - 1ns;
     const Stretch before = stretch_at(boundary);
     const Step last = beat::round_down(beat::step_at(before.segment, boundary), tempo_.level);
-    return {point.instant, std::min(point.instant, instant_at(before, last))};
+    const ClusterTime tick = std::min(point.instant, instant_at(before, last));
+    // A beat that jumps can leave more than a period between its ticks.
+    return {point.instant, point.instant - tick < beat::spacing_at(tempo_.family, tempo_.level) ? tick : own};
   }
 
   const View& view_;

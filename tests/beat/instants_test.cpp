@@ -50,6 +50,18 @@ TEST(Tempo, AnyRateHasABasePeriodInOneOctave) {
   }
 }
 
+TEST(ChooseInstant, ATickIsWithinAPeriodWhereABeatJumps) {
+  constexpr FrameRate kRate{25, 1};
+  View view;
+  view.beats = {beat_for(kRate, kStart)};
+  view.beats[0].segments.push_back({kStart + 37ms, kStart + 60ms, view.beats[0].family});
+  for (ClusterTime capture = kStart; capture < kStart + 100ms; capture += 1ms) {
+    const ChosenInstant chosen = choose(view, kRate, capture);
+    ASSERT_LE(chosen.tick, chosen.instant);
+    ASSERT_LT(chosen.instant - chosen.tick, kRate.period());
+  }
+}
+
 TEST(ChooseInstant, EveryFrameOfAnyRateFitsItsWindowAndIncreases) {
   View view;
   view.beats = {beat_for({60, 1}, kStart + 3ms), beat_for({25, 1}, kStart), beat_for({24, 1}, kStart + 1ms)};
