@@ -24,6 +24,10 @@ constexpr double kFreeDriftRange = 200e-6;
 // With these odds a camera counts as half a member, when a party's line is averaged.
 constexpr double kHalfMemberOdds = 5;
 constexpr double kSureOdds = 40;
+// Of following the house signal.
+constexpr double kTellingOdds = 2;
+constexpr double kStrongOdds = 10;
+constexpr double kOutOfStepCredence = 0.1;
 // As a supporter it needs odds of this much for each camera present, since chance pairs grow with the crowd.
 constexpr double kHalfSupporterOdds = 4;
 constexpr double kYoungFitSeconds = 4;  // turns a young fit's doubt about the rate into one about the phase
@@ -118,7 +122,59 @@ bool is_vouched_for(const Camera& camera, std::span<const Camera> family) {
          });
 }
 
+double house_odds_of(Camera camera, std::span<const Camera> strangers) {
+  constexpr double kWeightInATrio = 0.4;
+  camera.credence = 1;
+  double log_odds = 0;
+  int witnesses = 0;
+  for (const Camera& stranger : strangers) {
+    if (stranger.weight > kWeightInATrio) continue;
+    log_odds += std::log(kinship(stranger, camera).odds);
+    ++witnesses;
+  }
+  return witnesses > 0 ? std::exp(log_odds / witnesses) : 0;
+}
+
+// Cameras of one rate tend to be alike.
+double share_in_step(const Camera& camera, std::span<const Camera> family) {
+  double same_rate = 0;
+  double in_step = 0;
+  for (const Camera& other : family) {
+    if (other.rate != camera.rate) continue;
+    ++same_rate;
+    in_step += &other == &camera || surely_keep_step(camera, other) ? 1 : 0;
+  }
+  return in_step / same_rate;
+}
+
 }  // namespace
+
+void weigh_by_house(std::vector<Camera>& cameras, std::span<const Camera> strangers) {
+  constexpr size_t kMostCameras = 32;  // the cost grows with their square
+  constexpr size_t kPlainParty = 4;
+  if (cameras.size() > kMostCameras) return;
+  double best = 0;
+  for (Camera& camera : cameras) {
+    camera.house_odds = house_odds_of(camera, strangers);
+    if (camera.house_odds > 0) camera.house_odds *= share_in_step(camera, cameras);
+    best = std::max(best, camera.house_odds);
+  }
+  if (best < kTellingOdds) return;
+  // A pair may have a signal of its own.
+  std::vector<Camera*> loners;
+  for (Camera& camera : cameras) {
+    if (!is_vouched_for(camera, cameras)) loners.push_back(&camera);
+  }
+  if (cameras.size() - loners.size() >= kPlainParty && best < kStrongOdds) return;
+  for (Camera* camera : loners) camera->credence = std::pow(camera->house_odds / best, 2);
+}
+
+bool Crowd::may_follow_house(const Camera& camera) const { return house_odds_of(camera, strangers_) >= kTellingOdds; }
+
+const Camera& Crowd::unless_discredited(const Camera& head) const {
+  const Camera& likeliest = *std::ranges::max_element(cameras_, {}, &Camera::house_odds);
+  return likeliest.house_odds >= kStrongOdds && head.credence < kOutOfStepCredence ? likeliest : head;
+}
 
 bool surely_keep_step(const Camera& head, const Camera& other) { return kinship(head, other).odds >= kSureOdds; }
 
@@ -126,7 +182,6 @@ bool surely_keep_step(const Camera& head, const Camera& other) { return kinship(
 void weigh_by_machine(std::vector<Camera>& cameras) {
   constexpr int kMostCompared = 3;
   constexpr double kInStepCredence = 10;
-  constexpr double kOutOfStepCredence = 0.1;
   constexpr double kInStepOdds = 10;
   std::vector<double> credences;
   for (const Camera& camera : cameras) {
@@ -138,7 +193,7 @@ void weigh_by_machine(std::vector<Camera>& cameras) {
       ++siblings;
       const double odds = kinship(camera, *other).odds;
       mates += odds >= kInStepOdds ? 1 : 0;
-      strangers += odds < 1 ? 1 : 0;
+      strangers += odds < 1 && other->rate == camera.rate ? 1 : 0;
     }
     const double unless_in_step = siblings > 0 && strangers == siblings ? kOutOfStepCredence : 1;
     credences.push_back(2 * mates > siblings ? kInStepCredence : unless_in_step);

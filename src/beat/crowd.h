@@ -17,11 +17,14 @@ struct Camera {
   FrameRate rate;      // needed only against other families
   uint64_t agent = 0;  // 0: none
   Duration usual_bound{};
-  double credence = 1;  // how its machine's other cameras change the odds that it is genlocked
-  double weight = 1;    // as a supporter
+  double credence = 1;    // how its machine's other cameras change the odds that it is genlocked
+  double house_odds = 0;  // that it follows the house signal, if other families show one
+  double weight = 1;      // as a supporter
 };
 
 void weigh_by_machine(std::vector<Camera>& cameras);
+// Strangers that keep step among themselves show the house signal. It tells which of a few cameras are genlocked.
+void weigh_by_house(std::vector<Camera>& cameras, std::span<const Camera> strangers);
 bool surely_keep_step(const Camera& head, const Camera& other);
 
 // The line that a party of cameras shares.
@@ -59,6 +62,8 @@ class Crowd {
   double support(const Camera& head) const;
   bool clearly_beats(double challenger, double incumbent) const;
   bool is_unbeatable(double incumbent) const { return !clearly_beats(size() - incumbent, incumbent); }
+  bool may_follow_house(const Camera& camera) const;
+  const Camera& unless_discredited(const Camera& head) const;  // or else the likeliest to follow the house signal
   const Camera& closest_to(const Camera& head) const;
   Fit party_of(const Camera& head) const;
 

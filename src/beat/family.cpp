@@ -14,6 +14,7 @@ constexpr Duration kRipeSpan = 1800ms;
 constexpr Duration kSlowRipeSpan = 5800ms;      // few cameras
 constexpr Duration kSlowestRipeSpan = 10500ms;  // a party that shows only by its rate
 constexpr double kLeastPartySupport = 1;
+constexpr double kMostChanceSupport = 1.5;
 constexpr double kKnownDriftError = 9e-6;
 constexpr Duration kLongestRipening = 12s;
 constexpr size_t kChallengersPerFit = 12;
@@ -66,7 +67,7 @@ bool Family::is_ripe(bool rate_is_known) const {
 
 const Camera& Family::choose_head(const Crowd& crowd) {
   const auto cameras = crowd.cameras();
-  const Camera* head = followed_ ? &crowd.closest_to(*followed_) : &cameras.front();
+  const Camera* head = &crowd.unless_discredited(followed_ ? crowd.closest_to(*followed_) : cameras.front());
   const double incumbent = crowd.support(*head);
   if (crowd.is_unbeatable(incumbent)) return *head;
   double best = incumbent;
@@ -82,9 +83,11 @@ const Camera& Family::choose_head(const Crowd& crowd) {
 
 // While all of a genlocked party is away, its beat runs on. One that went to a free-running camera would split the
 // party's exposures for seconds after its return.
-bool Family::awaits_party(const Camera& best, double best_support, ClusterTime now) const {
-  return followed_ && now < missing_until_ && now - followed_at_ < kLongestAbsence && support_ >= kLeastPartySupport &&
-         best_support < support_ * 3 / 4 && !surely_keep_step(*followed_, best);
+bool Family::awaits_party(const Crowd& crowd, const Camera& best, double best_support, ClusterTime now) const {
+  if (!followed_ || now >= missing_until_ || now - followed_at_ >= kLongestAbsence) return false;
+  if (surely_keep_step(*followed_, best)) return false;
+  const bool was_larger = settled_ && support_ >= kLeastPartySupport && best_support < support_ * 3 / 4;
+  return was_larger || (best_support < kMostChanceSupport && crowd.may_follow_house(*followed_));
 }
 
 std::optional<Fit> Family::fit(const Crowd& crowd, const Beat* published, ClusterTime now) {
@@ -92,11 +95,13 @@ std::optional<Fit> Family::fit(const Crowd& crowd, const Beat* published, Cluste
   if (!settled_) followed_.reset();
   if (!settled_ && published != nullptr && is_settled(*published)) {
     followed_ = stand_in(*published, now);
+    followed_->rate = crowd.cameras().front().rate;
+    followed_at_ = first_heard_;
     missing_until_ = std::max(missing_until_, first_heard_ + kLongestAbsence);  // only the earlier conductor knew
   }
   const Camera& head = choose_head(crowd);
   const double support = crowd.support(head);
-  if (settled_ && awaits_party(head, support, now)) return std::nullopt;
+  if (awaits_party(crowd, head, support, now)) return std::nullopt;
   followed_ = head;
   support_ = support;
   followed_at_ = now;

@@ -32,7 +32,7 @@ class Family {
 
  private:
   const Camera& choose_head(const Crowd& crowd);
-  bool awaits_party(const Camera& best, double best_support, ClusterTime now) const;
+  bool awaits_party(const Crowd& crowd, const Camera& best, double best_support, ClusterTime now) const;
 
   ClusterTime first_heard_;
   std::map<uint64_t, Track> tracks_;

@@ -95,6 +95,7 @@ std::map<uint64_t, Fit> Fitter::fit_families(std::vector<Beat>& beats, ClusterTi
     for (const auto& [other, theirs] : envoys) {
       if (other != id) strangers.insert(strangers.end(), theirs.begin(), theirs.end());
     }
+    weigh_by_house(cameras[id], strangers);
     if (all_ripe || (any_overdue && family.could_settle(now))) family.settle();
     const auto published = std::ranges::find(beats, id, &Beat::family);
     const bool is_new = published == beats.end();

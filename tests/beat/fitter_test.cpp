@@ -222,6 +222,18 @@ TEST_P(Fitting, AnotherFamilyShowsWhichLoneCameraIsGenlocked) {
   EXPECT_EQ(studio.splits_within(1min), 0);
 }
 
+TEST_P(Fitting, ALoneCameraOnTheHouseSignalKeepsItsBeatThroughACutAndAnElection) {
+  studio.add(1, {50, 1}, true);
+  studio.add(4, {25, 1}, false);
+  studio.add(12, {60, 1}, true);
+  studio.settle();
+  EXPECT_EQ(studio.splits_within(30s), 0);
+  EXPECT_EQ(studio.splits_while_cut_off(20s), 0);
+  studio.change_conductor();
+  EXPECT_EQ(studio.splits_while_cut_off(40s), 0);
+  EXPECT_EQ(studio.splits_within(20s), 0);
+}
+
 TEST_P(Fitting, AFamilyThatJoinsLaterFallsIntoStep) {
   studio.add(8, {30, 1}, true);
   studio.settle();
