@@ -131,7 +131,7 @@ class Driver final : public RealHost {
 HostOptions HostOptions::tuned_for(Role role) {
   // Each adds up to this much to a frame's trip. A wake-up costs more than handling a frame does.
   constexpr Duration kNodeCoalesce = 4ms;
-  constexpr Duration kAgentCoalesce = 8ms;
+  constexpr Duration kAgentCoalesce = 10ms;
   constexpr Duration kOutputCoalesce = 5ms;
   constexpr unsigned kMaxThreads = 16;
   constexpr size_t kNodeHeapBytes = size_t{1024} << 20;

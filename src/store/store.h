@@ -16,7 +16,7 @@ namespace framealign {
 // Holds entries in memory for live outputs and in the ring for history. It says only what it has.
 class Store : private Ring::Observer {
  public:
-  static constexpr Duration kCommitInterval = 25ms;  // it commits at multiples of this
+  static constexpr Duration kCommitInterval = 20ms;  // it commits at multiples of this
 
   // Whoever sends entries to be saved.
   struct Writer {
