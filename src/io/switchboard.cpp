@@ -13,7 +13,9 @@ namespace {
 constexpr size_t kReadWeightPerHelper = size_t{8} << 20;
 constexpr size_t kHeavyWrite = size_t{2} << 20;
 constexpr size_t kLightWrite = size_t{64} << 10;
-constexpr size_t kWriteWeightPerTurn = size_t{24} << 20;  // past it, the loop keeps only light writes
+// Past this, in a burst or over time, the loop keeps only light writes. It must have time left to read and acknowledge.
+constexpr double kOwnWriteBurst = 32e6;
+constexpr double kOwnWritesPerSecond = 1.1e9;
 // Past this, even a refusal is not worth its descriptor.
 constexpr size_t kMaxConnectionsWithRefused = kMaxConnectionsPerNode + 1024;
 
@@ -41,7 +43,11 @@ class ConnectionLink final : public Link {
 }  // namespace
 
 Switchboard::Switchboard(Loop& loop, Gate* gate, const HostOptions& options)
-    : loop_(loop), gate_(gate), punctual_(options.punctual), crew_(options.worker_threads) {}
+    : loop_(loop),
+      gate_(gate),
+      punctual_(options.punctual),
+      crew_(options.worker_threads),
+      last_written_(loop.turn_began()) {}
 
 Switchboard::~Switchboard() {
   crew_.finish();
@@ -122,16 +128,17 @@ void Switchboard::read_all() {
 
 void Switchboard::write_all() {
   in_step_.swap(to_write_);
-  size_t weight_here = 0;
+  const Duration elapsed = loop_.turn_began() - std::exchange(last_written_, loop_.turn_began());
+  own_writes_ = std::max(own_writes_ - to_seconds(elapsed) * kOwnWritesPerSecond, 0.0);
   for (const Shared& connection : in_step_) {
     if (!connection->begin_writing()) continue;
     if (punctual_) loop_.note_traffic();
     const size_t weight = connection->write_weight();
-    if (crew_.size() > 0 && weight >= (weight_here < kWriteWeightPerTurn ? kHeavyWrite : kLightWrite)) {
+    if (crew_.size() > 0 && weight >= (own_writes_ < kOwnWriteBurst ? kHeavyWrite : kLightWrite)) {
       write_elsewhere(connection);
       continue;
     }
-    weight_here += weight;
+    own_writes_ += static_cast<double>(weight);
     connection->write();
     connection->finish_writing();
   }

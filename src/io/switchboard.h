@@ -61,6 +61,8 @@ class Switchboard {
   std::map<MachineTime, std::vector<Shared>> to_read_later_;
   std::vector<Shared> to_write_;
   std::vector<Shared> in_step_;
+  double own_writes_ = 0;  // the weight that the loop has written itself lately
+  MachineTime last_written_;
 };
 
 }  // namespace framealign::io
