@@ -18,7 +18,9 @@ constexpr double kPhaseScatter = 120e-6;
 constexpr double kOneClockScatter = 70e-6;  // cameras on one machine share their clock's error
 constexpr Duration kBestBound = 1ms;        // an agent with a wider bound may stray by the excess as well
 constexpr Duration kBoundsGrowth = 500us;
-constexpr Duration kUsualBoundsGrowth = 350us;
+// A lopsided path leaves its cameras little room for a young or congested clock's bound, so the tick leans their way.
+constexpr Duration kWidestLikelyBound = 3200us;
+constexpr Duration kLongestFavour = 600us;
 constexpr double kDriftScatter = 1.5e-6;
 constexpr double kFreeDriftRange = 200e-6;
 // With these odds a camera counts as half a member, when a party's line is averaged.
@@ -65,8 +67,9 @@ struct Room {
   double fitting(double lateness) const {
     return earliest <= latest ? std::clamp(lateness, earliest, latest) : (earliest + latest) / 2;
   }
-  Truth::Estimate nearest_within(Truth::Estimate truth) const {
-    const double move = std::clamp(fitting(truth.lateness) - truth.lateness, -truth.doubt, truth.doubt);
+  Truth::Estimate nearest_within(Truth::Estimate truth, Duration beyond = {}) const {
+    const double most = truth.doubt + to_seconds(beyond);
+    const double move = std::clamp(fitting(truth.lateness) - truth.lateness, -most, most);
     return {truth.lateness + move, truth.doubt + std::abs(move)};
   }
   // A distant free-running camera can pass for a stray member, so none may draw the tick away from where the
@@ -239,6 +242,7 @@ Fit Crowd::party_of(const Camera& head) const {
   double drift = 0;
   Room room;
   Room usual_room;
+  Room ample_room;
   Truth by_all;
   Truth by_vouched;
   for (const Camera& other : cameras_) {
@@ -251,11 +255,14 @@ Fit Crowd::party_of(const Camera& head) const {
     drift += precision * other.line.drift;
     if (kin.odds >= kHalfMemberOdds || is_stray_member(kin, head, other)) {
       room.leave_for(kin.lateness, other.bound + kBoundsGrowth);
-      usual_room.leave_for(kin.lateness, other.usual_bound + kUsualBoundsGrowth);
+      usual_room.leave_for(kin.lateness, other.usual_bound + kBoundsGrowth);
       fit.fastest_to_share = std::max(fit.fastest_to_share, other.tempo.level);
       const double doubt = to_seconds(path_doubt_of(other.usual_bound));
       by_all.add(kin.lateness, doubt);
-      if (is_vouched_for(other, cameras_)) by_vouched.add(kin.lateness, doubt);
+      if (is_vouched_for(other, cameras_)) {
+        by_vouched.add(kin.lateness, doubt);
+        ample_room.leave_for(kin.lateness, std::min(other.usual_bound + 2 * kBoundsGrowth, kWidestLikelyBound));
+      }
       ++fitted;
     }
     if (kin.odds < kHalfMemberOdds) continue;
@@ -271,9 +278,10 @@ Fit Crowd::party_of(const Camera& head) const {
   // A free-running camera that passes for a member must not say where the truth is.
   const bool all_are_members = fitted == cameras_.size();
   const Truth& truth = by_vouched.is_known() || !all_are_members ? by_vouched : by_all;
+  const Duration favour = strangers_.empty() ? kLongestFavour : 0ns;  // it would part the tick from other families'
   const double average = lateness / phase_weight;
   const auto [phase, doubt] =
-      truth.is_known() ? room.nearest_within(truth.estimate(average))
+      truth.is_known() ? ample_room.nearest_within(room.nearest_within(truth.estimate(average)), favour)
                        : Truth::Estimate{room.nearest_to(average), to_seconds(path_doubt_of(fit.widest_bound))};
   fit.credible = truth.is_known() && cameras_.size() > 1;
   fit.line.origin += from_seconds(phase);

@@ -10,6 +10,7 @@ constexpr double kSameHouseDrift = 3e-6;
 constexpr double kSameHouseDeviations = 4;
 // While the timebase changes rate, families notice at different speeds. They stay together through that.
 constexpr Duration kMemory = 20s;
+constexpr Duration kSureOverdraft = 300us;  // of the room that is kept for bounds to grow
 constexpr int kLongestCycle = 32;
 
 bool agree_in_rate(const Line& a, const Line& b) {
@@ -56,7 +57,7 @@ void snap(Party& party, std::span<Party* const> surer) {
   if (std::chrono::abs(apart) > reach) return;
   // A party that can reach as far does without a guess.
   if (party.fit.can_move()) {
-    if (!is_sure || -apart < party.fit.earliest || -apart > party.fit.latest) return;
+    if (!is_sure || -apart < party.fit.earliest - kSureOverdraft || -apart > party.fit.latest + kSureOverdraft) return;
     party.fit.earliest += apart;
     party.fit.latest += apart;
   }
