@@ -21,6 +21,7 @@ class WriterLink : public NodeLink {
   }
 
   Duration lag(MachineTime now) const { return lag_.current(now); }
+  Duration extra_lag(MachineTime now) const { return lag(now) - lag_.distance(); }
   bool carries_frames(MachineTime now) const { return last_put_ && now - *last_put_ < 1s; }
   bool saving() const { return saving_; }
   bool draining() const { return draining_; }

@@ -7,8 +7,12 @@ namespace {
 
 constexpr Duration kAbsenceGrace = 5s;  // a restart is over sooner than a repair would be
 constexpr size_t kChunkBytes = size_t{512} << 10;
-constexpr size_t kMaxWindow = size_t{7} << 20;  // about 300 MB/s; more would cost memory
-constexpr Duration kQueueingLag = 60ms;         // past this we are in the way of live frames
+constexpr size_t kLeastWindow = size_t{128} << 10;
+constexpr size_t kMaxWindow = size_t{4} << 20;
+constexpr double kMostBytesPerSecond = 300e6;  // more would cost the other store memory
+constexpr Duration kPaceBurst = 5ms;
+// A plain client's groups share the queue that we make, and have little time to spare.
+constexpr Duration kQueueingLag = 12ms;
 
 }  // namespace
 
@@ -17,11 +21,12 @@ RepairLink::RepairLink(Host& host, Store& store, const Address& address, const H
       store_(store),
       last_answer_(host.now()),
       jobs_(store.ring()),
-      window_(kChunkBytes) {}
+      window_(kLeastWindow),
+      pace_timer_(host.make_timer([this] { send_more(); })) {}
 
 void RepairLink::on_up() {
   start_afresh();
-  window_ = kChunkBytes;
+  window_ = kLeastWindow;
 }
 
 void RepairLink::on_down() {
@@ -68,10 +73,14 @@ void RepairLink::take(const Receipt& receipt) {
     if (const auto found = holdings_.find(slot); found != holdings_.end()) found->second.add(range);
   }
   for (const auto& [slot, range] : receipt.unsaved) copying_[slot].remove(range);
+  size_t arrived = 0;
   for (; !unconfirmed_.empty() && unconfirmed_.front().message <= receipt.received; unconfirmed_.pop_front()) {
-    open_bytes_ -= unconfirmed_.front().bytes;
+    arrived += unconfirmed_.front().bytes;
   }
-  window_ = std::clamp(lag(host().now()) > kQueueingLag || !saving() ? window_ / 2 : window_ + kChunkBytes, kChunkBytes,
+  open_bytes_ -= arrived;
+  // Each round trip, the window halves or grows by an eighth.
+  const bool in_the_way = extra_lag(host().now()) > kQueueingLag || !saving();
+  window_ = std::clamp(in_the_way ? window_ - std::min(window_, arrived / 2) : window_ + arrived / 8, kLeastWindow,
                        kMaxWindow);
   send_more();
 }
@@ -83,16 +92,20 @@ void RepairLink::copy(StoredCamera& camera, RangeSet entries) {
 
 void RepairLink::send_more() {
   while (up() && saving() && open_bytes_ < window_ && !jobs_.done()) {
-    std::vector<Store::Wanted> wanted = jobs_.take(kChunkBytes);
+    const MachineTime now = host().now();
+    if (paced_until_ > now + kPaceBurst) return pace_timer_->set(paced_until_);
+    std::vector<Store::Wanted> wanted = jobs_.take(std::min(kChunkBytes, window_ / 2));
     for (const auto& [camera, position] : wanted) copying_[camera->id].add(Range::of(position));
     const size_t bytes = size_on_disk(wanted);
     open_bytes_ += bytes;
+    paced_until_ = std::max(paced_until_, now) + from_seconds(static_cast<double>(bytes) / kMostBytesPerSecond);
     auto done = [this, bytes, connection = connection(), wanted](const auto& entries) {
       if (!up() || connection != this->connection()) {
         open_bytes_ -= bytes;
         return;
       }
       send_read(wanted, entries);
+      send(Heartbeat{});
       unconfirmed_.push_back({sent(), bytes});
     };
     store_.read(std::move(wanted), lifetime_.guard(std::move(done)));

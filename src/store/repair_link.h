@@ -48,6 +48,8 @@ class RepairLink : public WriterLink {
   std::deque<Sent> unconfirmed_;
   size_t open_bytes_ = 0;  // being read, or not yet confirmed
   size_t window_;
+  MachineTime paced_until_;
+  std::unique_ptr<Timer> pace_timer_;
   Lifetime lifetime_;
 };
 

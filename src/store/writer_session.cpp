@@ -116,6 +116,12 @@ Result<> WriterSession::handle(const Survey& survey, Bytes& /*payload*/) {
   return {};
 }
 
+// A repairing store times this answer, so it must not wait for a commit.
+Result<> WriterSession::handle(const Heartbeat& /*heartbeat*/, Bytes& /*payload*/) {
+  if (!from_agent_) send_receipt();
+  return {};
+}
+
 void WriterSession::set_state(StoredCamera& camera, AgentState state) const {
   camera.claim.set_state(claimant_.writer, state);
   camera.tell_presence();

@@ -37,7 +37,7 @@ class WriterSession : public Session, private Store::Writer {
   Result<> handle(const Put& put, Bytes& payload);
   Result<> handle(const Dropped& dropped, Bytes& payload);
   Result<> handle(const Survey& survey, Bytes& payload);
-  static Result<> handle(const Heartbeat& /*heartbeat*/, Bytes& /*payload*/) { return {}; }
+  Result<> handle(const Heartbeat& heartbeat, Bytes& payload);
 
   Result<Slot*> find_slot(uint32_t number);
   bool can_wait_for_commit(MachineTime now) const;
