@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kAveragingTime = 1s;
 constexpr Duration kEveningTime = 800ms;  // several times the age of a store's figure, or outputs would overshoot
-constexpr double kEvenEnough = 0.08;
+constexpr double kEvenEnough = 0.05;
 
 double chance(Host& host) { return static_cast<double>(host.random() >> 11) * 0x1p-53; }
 
