@@ -122,13 +122,15 @@ Patience::Outcome Patience::review(Track& track, Supply& supply, const Moment& m
   // Stores that have restarted know of no agent until it calls again.
   const bool agent_may_call = knew_agent_ && supply.agent() == AgentState::unknown && answers.settled_for < kQuietWait;
   const bool is_off_air = between_runs && heard_enough && !agent_may_call && off_air(supply, outlook.stop.run);
+  // Several absent stores are waited for once, not once for each camera. While none answers, a camera that has long
+  // been quiet may have come back.
+  const Duration waited = answers.given > 0 ? std::max(answers.quiet_for, answers.missing_for)
+                                            : std::min(answers.quiet_for, answers.absent_for);
+  if (!heard_enough && waited < moment.limit) return Outcome::waiting;
   if (!outlook.hole && (abandoned_ || is_off_air)) {
     track.give_up_through(moment.cluster_now - kEncoderAllowance);
     return Outcome::gave_up;
   }
-  // Several absent stores are waited for once, not once for each camera.
-  const Duration waited = answers.given > 0 ? std::max(answers.quiet_for, answers.missing_for) : answers.quiet_for;
-  if (!heard_enough && waited < moment.limit) return Outcome::waiting;
   return judge_loss(track, supply, answers, moment);
 }
 
