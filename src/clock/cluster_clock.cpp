@@ -171,6 +171,7 @@ class ProbingClock final : public ClusterClock {
     if (!reply || sent_.empty()) return;
     const uint64_t index = reply->nonce - sent_.front().nonce;
     if (index >= sent_.size() || std::exchange(sent_[index].answered, true) || !is_plausible(*reply)) return;
+    if (host_.now() - sent_[index].time > kLongestRoundTrip) return;  // it waited through a pause of ours
 
     // Only a conductor with no memory of this era's start can be behind a view for so long. Its era must end.
     const bool behind_view = reply->lineage.era == view_era_ && reply->lineage.epoch < view_epoch_;
@@ -189,7 +190,7 @@ class ProbingClock final : public ClusterClock {
     least_round_trip_ = std::min(least_round_trip_, trip.delay());
     if (estimator_) return estimator_->add(trip);
     estimator_.emplace(assumptions(), trip, idle_round_trip_);
-    if (first_answer_ == MachineTime::min()) first_answer_ = last_answer_;
+    first_answer_ = last_answer_;
     round_trip_ = trip.delay();
   }
 
