@@ -37,7 +37,28 @@ Silence covers only a dead or paused node. Each of these needed a rule of its ow
 | It cannot hear the client | Heartbeats, and no groups | A node with no Ready in hand is silent. |
 | Its link trickles | Bytes, and no seals | Move after 40 ms with no seal or Heartbeat. We first timed from the group's first frame, and a slow first frame added 25 ms. |
 
-A client that knows only the rule of 40 ms of silence can still lose frames at a trickling node. Nothing that the node could say gets through.
+A client that knows only the rule of 40 ms of silence can still lose frames at a trickling node. We looked for a way for the node
+to help, and built none. A Goodbye or a reset waits behind the same queue. Falling silent does not empty that queue, which in the suite holds
+500 ms, and the client has 90 ms. The node could only shorten a loss that has begun, at the risk of dropping clients whose own link is slow.
+
+## A node that falls behind
+
+On separate machines, plain clients' groups twice fell 90 ms behind, a few seconds after another node's return. Stores begin repair 5 s after a
+peer falls silent, which is about when it came back. Repair's window shrank only at 60 ms of lag, because that lag included the other store's
+commit. Libraries have 750 ms in hand and never noticed.
+
+The simulator shares a cable evenly between links, and showed nothing. Real TCP did, in namespaces with each node's cable shaped to 600 Mbps
+and a node away for 7 s. A store now answers a repair link's Heartbeat at once, so the window follows the link alone, and keeps 12 ms of queue.
+
+| One run each | Before | After |
+| --- | --- | --- |
+| Latest group at a plain client during the repair | 77 ms | 36 ms |
+| Moves | 5 | 0 |
+
+A pace of 300 MB/s now bounds the memory. With 240 cameras on loopback, repair copied 35,000 frames a second and a node peaked at 558 MB.
+
+Both runs lost some 140 frames at one-link clients as the node died. The survivors' cables then have about half their room left, and the
+failover's own burst seems to fill it. That is not cured.
 
 ## What real processes showed
 
