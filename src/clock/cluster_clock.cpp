@@ -190,7 +190,7 @@ class ProbingClock final : public ClusterClock {
     least_round_trip_ = std::min(least_round_trip_, trip.delay());
     if (estimator_) return estimator_->add(trip);
     estimator_.emplace(assumptions(), trip, idle_round_trip_);
-    first_answer_ = last_answer_;
+    if (first_answer_ == MachineTime::min()) first_answer_ = last_answer_;
     round_trip_ = trip.delay();
   }
 
