@@ -14,6 +14,7 @@ constexpr Duration kSlowDisk = 500ms;
 constexpr Duration kDiskRest = 1s;        // before it asks for frames again
 constexpr Duration kDiskWellAgain = 10s;  // before the problem is no longer reported
 constexpr Duration kOwnPause = 1s;
+constexpr size_t kManyWriters = 128;
 
 Held describe(const Entry& entry) {
   return {.time = entry.header.bundle_time,
@@ -86,6 +87,9 @@ uint64_t Store::add_writer(Writer& writer) {
   writers_[++last_writer_] = &writer;
   return last_writer_;
 }
+
+// In a large cluster an agent brings a frame or two to a commit, and its read and receipt cost more than the frames.
+Duration Store::intake_interval() const { return kCommitInterval * (writers_.size() > kManyWriters ? 2 : 1); }
 
 void Store::tell_writer(uint64_t writer, uint32_t slot, Position position, bool saved) {
   if (const auto found = writers_.find(writer); found != writers_.end())

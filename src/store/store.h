@@ -41,6 +41,7 @@ class Store : private Ring::Observer {
   std::deque<StoredCamera>& cameras() { return cameras_; }
 
   uint64_t add_writer(Writer& writer);
+  Duration intake_interval() const;  // how often it reads an agent whose frames nobody waits for
   void remove_writer(uint64_t id) { writers_.erase(id); }
   void put(StoredCamera& camera, Entry entry, bool live, uint64_t writer, uint32_t slot);
   void hold(StoredCamera& camera, Entry entry, bool live);  // in memory only

@@ -8,7 +8,7 @@ namespace framealign {
 namespace {
 
 constexpr Duration kAgentSilence = 2s;
-constexpr Duration kReceiptInterval = 40ms;  // when no commit sends one sooner
+constexpr Duration kCommitAllowance = 20ms;  // for the commit that would send a receipt anyway
 constexpr Duration kLongestStall = 2 * kMaxLiveAge;
 constexpr size_t kMostBytesLeftWaiting = size_t{640} << 10;  // within a socket's first receive window
 constexpr Duration kHurryTime = 200ms;
@@ -146,9 +146,9 @@ void WriterSession::on_tick(MachineTime now) {
   if (!silent_ && std::min(now - last_heard_, store_.listening_for()) > kAgentSilence) set_silent(true);
   const bool has_news = receipt_.received > confirmed_ || !receipt_.unsaved.empty() ||
                         receipt_.saving != wants_more() || receipt_.draining != store_.draining();
-  if (has_news && now - last_receipt_ > kReceiptInterval) send_receipt();
+  if (has_news && now - last_receipt_ > store_.intake_interval() + kCommitAllowance) send_receipt();
   bytes_since_tick_ = 0;
-  link_.read_every(can_wait_for_commit(now) ? Store::kCommitInterval : 0ns);
+  link_.read_every(can_wait_for_commit(now) ? store_.intake_interval() : 0ns);
 }
 
 // Frames usually arrive long before a live output asks for them. Reading them all at once, just before the commit,
