@@ -14,15 +14,15 @@ constexpr Duration kOldHolderTime = 3s;
 
 }  // namespace
 
-Feeds::Feeds(Host& host, Hello hello, const View& view, const ReleaseRules& rules, bool both_holders,
+Feeds::Feeds(Host& host, Hello hello, const View& view, const ReleaseRules& rules, const OutputOptions& options,
              Observer& observer)
     : host_(host),
       hello_(std::move(hello)),
       view_(view),
       rules_(rules),
-      both_holders_(both_holders),
+      both_holders_(options.both_holders),
       observer_(observer),
-      lanes_(view,
+      lanes_(view, options.mode == OutputMode::live,
              [this, listener = static_cast<ReaderLink::Observer*>(this)](const Address& address) {
                return std::make_unique<ReaderLink>(host_, address, hello_, *listener);
              }),

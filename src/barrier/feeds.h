@@ -9,6 +9,7 @@
 #include "barrier/frame_finder.h"
 #include "barrier/lanes.h"
 #include "barrier/load_balance.h"
+#include "barrier/output.h"
 #include "barrier/patience.h"
 #include "barrier/supply.h"
 
@@ -41,7 +42,8 @@ class Feeds : private ReaderLink::Observer {
     virtual void on_store_up(ReaderLink& store) = 0;
   };
 
-  Feeds(Host& host, Hello hello, const View& view, const ReleaseRules& rules, bool both_holders, Observer& observer);
+  Feeds(Host& host, Hello hello, const View& view, const ReleaseRules& rules, const OutputOptions& options,
+        Observer& observer);
 
   void prefer_nearest(std::function<uint64_t(const Member&)> distance_to) { distance_to_ = std::move(distance_to); }
   Feed* find(const std::string& camera);

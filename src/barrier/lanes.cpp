@@ -3,18 +3,23 @@
 namespace framealign {
 namespace {
 
-constexpr size_t kCamerasPerLink = 32;
+// A live output's link must take on a failed store's share in time, on a path that may lose packets. With more lanes
+// each takes more, since links cost the stores CPU.
+constexpr size_t kCamerasPerLinkAndLane = 8;
+constexpr size_t kMostCamerasPerLink = 32;
 constexpr size_t kMostLanes = 8;
 
 }  // namespace
 
-Lanes::Lanes(const View& view, Lane::Open open) : view_(view), open_(std::move(open)) { lanes_.emplace_back(open_); }
+Lanes::Lanes(const View& view, bool live, Lane::Open open) : view_(view), live_(live), open_(std::move(open)) {
+  lanes_.emplace_back(open_);
+}
 
 Lanes::Lane& Lanes::with_room() {
-  for (Lane& lane : lanes_) {
-    if (lane.cameras < kCamerasPerLink * view_.members.size()) return lane;
-  }
-  if (lanes_.size() == kMostLanes) return *std::ranges::min_element(lanes_, {}, &Lane::cameras);
+  Lane& emptiest = *std::ranges::min_element(lanes_, {}, &Lane::cameras);
+  const size_t per_link =
+      live_ ? std::min(kCamerasPerLinkAndLane * lanes_.size(), kMostCamerasPerLink) : kMostCamerasPerLink;
+  if (emptiest.cameras < per_link * view_.members.size() || lanes_.size() == kMostLanes) return emptiest;
   lanes_.emplace_back(open_).follow(view_);
   return lanes_.back();
 }

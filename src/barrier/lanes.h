@@ -17,7 +17,7 @@ class Lanes {
     size_t cameras = 0;
   };
 
-  Lanes(const View& view, Lane::Open open);
+  Lanes(const View& view, bool live, Lane::Open open);
 
   Lane& with_room();
   Lane& first() { return lanes_.front(); }
@@ -29,6 +29,7 @@ class Lanes {
 
  private:
   const View& view_;
+  bool live_;
   Lane::Open open_;
   std::deque<Lane> lanes_;
 };
