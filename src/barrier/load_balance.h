@@ -4,8 +4,8 @@
 
 namespace framealign {
 
-// Moves one camera of one output to a quieter store. Each output decides alone, by chance in proportion to the
-// difference in load, so together they move a part of that difference and do not all rush to the same store.
+// Moves one camera of one output to a quieter store, or off a link that has a queue. Each output decides alone, by
+// chance in proportion to the difference, so together they move a part of it and do not all rush to the same store.
 class LoadBalance {
  public:
   void note_delivered(size_t bytes) { new_bytes_ += bytes; }

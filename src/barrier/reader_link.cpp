@@ -3,7 +3,7 @@
 namespace framealign {
 namespace {
 
-constexpr Duration kLongestPause = 40ms;
+constexpr Duration kLongestPause = 100ms;  // a link that waits to resend a lost packet has not failed
 constexpr Duration kStandingQueue = 250ms;
 constexpr Duration kUnheardLimit = 2s;
 

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "sim/simulation.h"
+#include "store/store.h"
 
 namespace framealign::sim {
 namespace {
@@ -80,6 +81,49 @@ outputs = [{}]
 events = [{at_s = 1, do = "congest", target = "node:all", direction = "down", floor_ms = 100, clean_share = 1}]
 )");
   EXPECT_EQ(outcome.verdict.figures.delivered.fraction(), 1);
+}
+
+// With 200 ms it carries about 170 Mbps: a third of this output, but not half.
+TEST(Load, AnOutputsConnectionsHaveRoomForAFailedNodesShare) {
+  const Outcome outcome = held_run(R"(
+duration_s = 10
+machines = [{count = 12}]
+outputs = [{count = 2}]
+events = [{at_s = 1, do = "congest", target = "node:all", direction = "down", floor_ms = 200, clean_share = 1},
+          {at_s = 4, do = "power_loss", target = "node:1"}]
+)");
+  EXPECT_EQ(outcome.verdict.figures.delivered.fraction(), 1);
+}
+
+// An even share would be 256 Mbps.
+TEST(Load, CamerasLeaveALinkThatCannotKeepUp) {
+  Outcome outcome = held_run(R"(
+duration_s = 15
+machines = [{count = 6}]
+outputs = [{count = 4}]
+events = [{at_s = 1, do = "throttle", target = "node:0", mbps = 210}]
+)");
+  EXPECT_LT(outcome.rare_paths["delivered_twice"], 500);
+}
+
+TEST(Load, AQueuedLinkThatDeliversInFitsHasNotFailed) {
+  Outcome outcome = held_run(R"(
+duration_s = 15
+machines = [{count = 6}]
+outputs = [{count = 4}]
+events = [{at_s = 2, do = "throttle", target = "node:0", mbps = 220},
+          {at_s = 1, do = "congest", target = "node:all", direction = "down", queue_ms = 85, clean_share = 1}]
+)");
+  EXPECT_LT(outcome.rare_paths["source_changed"], 15);
+}
+
+TEST(Load, OnlyAStoreWithManyAgentsAnswersThemEveryOtherCommit) {
+  const auto ack_with = [](int machines) {
+    const auto show = fmt::format("duration_s = 3\nmachines = [{{count = {}, cameras = 1, mbps = 0.5}}]\n", machines);
+    return to_ms(held_run(show).verdict.figures.ack_p99);
+  };
+  EXPECT_NEAR(ack_with(100), to_ms(Store::kCommitInterval), 5);
+  EXPECT_NEAR(ack_with(200), to_ms(2 * Store::kCommitInterval), 5);
 }
 
 TEST(Load, NodesThatKeepStallingAreNotAskedForMuchMore) {
