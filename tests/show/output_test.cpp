@@ -50,6 +50,22 @@ TEST_P(OutputTest, AnInstantPictureStartsFromTheLastKeyframe) {
   EXPECT_EQ(viewer.gapped(GapReason::awaiting_keyframe), 0);
 }
 
+TEST_P(OutputTest, ACameraThatIsAddedAgainStartsFromAKeyframeToo) {
+  Viewer& viewer = watch({.instant_picture = true});
+  for (int round = 0; round < 8; ++round) {
+    rig_.world.run_for(1130ms);
+    viewer.output->drop_camera("camera");
+    rig_.world.run_for(150ms);
+    viewer.groups.clear();
+    ASSERT_TRUE(viewer.output->add_camera("camera"));
+    rig_.world.run_for(300ms);
+    const auto first = std::ranges::find_if(viewer.groups, [](const Group& group) { return !group.to_decode.empty(); });
+    ASSERT_NE(first, viewer.groups.end());
+    EXPECT_TRUE(first->to_decode.front().header.key) << round;
+    EXPECT_GT(viewer.frames(), 3) << round;
+  }
+}
+
 TEST_P(OutputTest, UnsyncedFramesJoinNoGroupButCanBeFetched) {
   const Viewer& viewer = watch({});
   rig_.world.run_for(1s);
