@@ -1,5 +1,6 @@
 #include "clock/estimator.h"
 
+#include <limits>
 #include <utility>
 
 namespace framealign::timing {
@@ -57,6 +58,7 @@ void Estimator::add(const RoundTrip& trip) {
               Point{returned, to_seconds((trip.returned - origin_) - (trip.answered - cluster_origin_))}},
       .node_bound = to_seconds(trip.node_bound)};
   advance(returned);
+  least_round_trip_ = std::min(least_round_trip_, sample.round_trip());
   if (idle_round_trip_) idle_round_trip_ = std::min(*idle_round_trip_, sample.round_trip());
   if (!measure(sample)) {
     restart_after_step(std::min(last_heard_, sent) - kStaleAnchor);
@@ -99,12 +101,14 @@ double Estimator::least_delay() const {
   return std::max(0.0, (*idle_round_trip_ - to_seconds(*assumptions_.declared_asymmetry)) / 2 - kIdleSlack);
 }
 
-// The least round trip seen is the idle one only once round trips have shown no queue for a while.
+// The least round trip seen is the idle one only once round trips have shown no queue for a while. A full
+// link can be as steady as an idle one, but the first probes left before the machine's own frames filled it.
 void Estimator::learn_idle_round_trip(const Second& second) {
   if (idle_round_trip_) return;
   const bool steady = second.round_trip - second.least_round_trip < kIdleJitter;
   steady_round_trip_seconds_ = steady ? steady_round_trip_seconds_ + 1 : 0;
-  if (steady_round_trip_seconds_ >= kLeastIdleSeconds) idle_round_trip_ = second.least_round_trip;
+  if (steady_round_trip_seconds_ >= kLeastIdleSeconds)
+    idle_round_trip_ = std::min(least_round_trip_, second.least_round_trip);
 }
 
 void Estimator::restart_after_step(double since) {
@@ -112,6 +116,7 @@ void Estimator::restart_after_step(double since) {
   history_.withdraw_since(since, measured_.now());
   measured_ = OffsetRange(measured_.now());
   idle_round_trip_.reset();
+  least_round_trip_ = std::numeric_limits<double>::infinity();
   steady_round_trip_seconds_ = 0;
   drop_witnesses();
 }

@@ -103,6 +103,7 @@ class Estimator {
   bool leaning_on_floors_ = false;
   double doubt_ = 0;
   std::optional<double> idle_round_trip_;
+  double least_round_trip_ = std::numeric_limits<double>::infinity();
   int steady_round_trip_seconds_ = 0;
 
   bool calm_ = false;
