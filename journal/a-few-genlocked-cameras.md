@@ -25,4 +25,8 @@ while somebody may be missing.
 Favouring the faster camera only fitted the suite's habit, so it went. The final code also spares close pairs, which may have a signal of their
 own. On 320 seeds that nothing was tuned to, 48 split before and 5 after. Three of those have one genlocked and one free camera.
 
+The suite then split a second's exposures on seed 9104: the beat had settled at 7 s on a chance majority. A family of up to four cameras of
+unlike rates now takes the full 11 s beside a house signal. In the first 15 s of 800 new small shows, 9 split, against 14; of the 320, 6 did, against 5.
+What remains is mostly a free camera that matches the house in both phase and rate, or a lone genlocked one with a distant clock.
+
 A weak house signal must not touch a family with a plain party of its own: that split one exposure in 3 of 200 mixed shows as they settled.

@@ -28,6 +28,15 @@ Camera stand_in(const Beat& beat, ClusterTime now) {
 
 Camera stand_in(const Fit& fit) { return {fit.line, {fit.family, fit.slowest}, kShortPathBound + fit.path_doubt}; }
 
+// A few unlike cameras can make a majority by chance. The house signal shows that, once their rates are well known.
+bool needs_house_to_tell(std::span<const Camera> cameras) {
+  constexpr size_t kFew = 4;
+  const auto is_unlike = [&](const Camera& camera) {
+    return camera.house_odds > 0 && camera.rate != cameras.front().rate;
+  };
+  return cameras.size() <= kFew && std::ranges::any_of(cameras, is_unlike);
+}
+
 }  // namespace
 
 void Family::hear(const PhaseSample& sample, ClusterTime now) {
@@ -109,7 +118,7 @@ std::optional<Fit> Family::fit(const Crowd& crowd, const Beat* published, Cluste
   Fit fit = crowd.party_of(*followed_);
   for (int pass = 0; pass < (settled_ ? 1 : 3); ++pass) fit = crowd.party_of(stand_in(fit));
   settled_ = settling_;
-  has_majority_ = fit.majority;
+  has_majority_ = fit.majority && !needs_house_to_tell(crowd.cameras());
   knows_rate_ = fit.line.drift_error <= kKnownDriftError;
   fit.settled = settled_;
   fit.someone_missing = now < missing_until_;

@@ -234,6 +234,16 @@ TEST_P(Fitting, ALoneCameraOnTheHouseSignalKeepsItsBeatThroughACutAndAnElection)
   EXPECT_EQ(studio.splits_within(20s), 0);
 }
 
+TEST_P(Fitting, AFewUnlikeCamerasSettleOnlyOnceTheirRatesCanBeToldApart) {
+  studio.add(1, {50, 1}, true);
+  studio.add(1, {25, 1}, true);
+  studio.add(12, {60, 1}, true);
+  const Duration time = studio.settle();
+  EXPECT_GT(time, 10s);
+  EXPECT_LT(time, 13s);
+  EXPECT_EQ(studio.splits_within(20s), 0);
+}
+
 TEST_P(Fitting, AFamilyThatJoinsLaterFallsIntoStep) {
   studio.add(8, {30, 1}, true);
   studio.settle();
