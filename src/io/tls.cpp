@@ -213,6 +213,7 @@ size_t TlsTransport::encrypt(std::span<const iovec> from) {
   std::array<std::byte, kRecordBytes> record;  // NOLINT(*-member-init)
   size_t filled = 0;
   size_t taken = 0;
+  SSL_clear_mode(ssl_.get(), SSL_MODE_RELEASE_BUFFERS);  // or each record would get a new buffer, cold in the cache
   for (const iovec& slot : from) {
     ByteView rest(static_cast<const std::byte*>(slot.iov_base), std::min(slot.iov_len, kBytesPerSend - taken));
     taken += rest.size();
@@ -229,6 +230,7 @@ size_t TlsTransport::encrypt(std::span<const iovec> from) {
     }
     if (taken == kBytesPerSend) break;
   }
+  SSL_set_mode(ssl_.get(), SSL_MODE_RELEASE_BUFFERS);
   if (filled > 0) seal_record({record.data(), filled});
   return taken;
 }
