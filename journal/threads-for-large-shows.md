@@ -17,10 +17,29 @@ acknowledgements wait with it. Smaller turns cured that and starved the outputs.
 is two batches, so the loop fills one while a thread drains the other, and the link puts off reading and closing meanwhile.
 That stayed. Reads are still shared and joined.
 
-**It is not solved.** The last two designs ran while the host was busier, so the table cannot rank them against the first two. In
-each failure that was looked at, the first frames lost were captured within about 1.5 s of the start, and belonged to cameras late
-in an output's list. That is when the outputs first touch about 6 GB of new memory. A reader that falls 32 MB behind is sent
-notices and must fetch, which costs the node more, so it may not catch up. Neither cause has been confirmed.
+## Why it still failed
 
-Warming the nodes' heaps did not settle it: the next run on that guest delivered 26%. On a second guest the same design held in 2 of
-2 runs. Raising the 32 MB limit to 96 MB there held in 2 of 3 and delivered 50% in the third, so the limit is not the cause, and stayed.
+The last two designs ran while the host was busier, so the table cannot rank them against the first two. We had three wrong guesses:
+
+| Guess | Test | Result |
+| --- | --- | --- |
+| New memory is slow, since losses began as outputs first touched 6 GB | Warm the heaps; later, huge pages for outputs | 26% delivered; held in 2 of 3 |
+| A reader that is 32 MB behind gets notices, and cannot catch up | 96 MB | Held in 2 of 3 |
+| Writes are too large or too rare | `TCP_NOTSENT_LOWAT`, a lower threshold for threads, no gathering at outputs | No cure |
+
+What helped was removing a copy of every byte at the outputs (5a5a69b): on the Zen 3 guest it went from 0 of 3 runs to 3 of 3. A longer
+lead and unpaced links then took it back to 0 of 3, and showed a flaw. Threads were used only when one turn had over 24 MB to write, so a loop with short
+turns did everything itself, at 98% of a core. The limit is now a rate (f8e6cd3). On the Zen 5 guest that took ack p99 from 49 to 44 ms, for 3.2 cores in place of 2.5.
+
+On the Zen 3 guest it did not cure the case: 1 of 6 runs held. Sampling the machine each second showed about 20 cores busy, 10.6 GB/s on
+the loopback, and in each failure the virtual disk slowing from 470 MB/s to between 250 and 400. Agents then send third copies to a machine with nothing to spare.
+Slow disks alone do not touch the picture: Kestrel held with all three capped at half its rate. With the drill's second hash of every
+payload turned off, the case held in 3 of 3. So we think that the limit is that guest's memory bandwidth, which its disk shares. It has no counters to prove that.
+
+A shorter lead, a lower rate for the loop, and waiting longer before a blocked queue copies its payloads each held in 1 of 3. The last kept
+a failing node at 660 MB in place of 1.2 to 3 GB, but would let stalled outputs pin more of the reference show.
+
+## What threads cost
+
+A thread writes frames that another core has just read, so TLS costs about 15% more with them: 2.3 to 2.6 cores, against 2.1 to 2.3
+with nearly everything on the loop. But the loop's turns then grow, and ack p99 went from about 55 ms to 80 or 90. The threads stayed.
