@@ -71,8 +71,11 @@ The first drill lost 6% of its timely frames, where the simulator had lost none.
 | Handshakes queue | Ten clients took 16 to 42 ms to connect, with a ration of 0.5 ms a turn. At 2 ms they took 12 to 36. | A small gain. Most of the time is one busy turn for each step. |
 | TLS writes crowd the loop | Half of its time is TLS and sockets. Hand writes to other threads after 2 MB a turn, not 24. | Wrong, on a busy machine: 3 of 4 drills failed, against 1 of 2. Not kept. |
 
-With TLS, all 42 outputs plain and a node down, the survivors still pause for longer than a lead can hide. Library outputs have 600 ms
+With TLS, all 42 outputs plain and a node down, the survivors still paused for longer than a lead can hide. Library outputs have 600 ms
 in hand and do not notice. A longer lead would break the promise to frames that arrive 100 ms before they are due.
+
+Since nodes hand writes to threads by their rate, one such drill at `5c40337` released every timely frame, where it had been 89%. The freeze was
+16.8 ms, and a node peaked at 810 MB.
 
 ## What exploring showed
 
