@@ -45,5 +45,5 @@ The library. A node's traffic stays flat as the cluster grows, its CPU is half t
 and 600 ms of frames in hand hide any pause of a node. The other way stays for clients that cannot keep a link to every node. Three
 nodes now carry a whole show of them, though with TLS and a node down they had too little to spare.
 
-The baseline for later comparisons is the commit tagged `first-show`, the first at which stock ffmpeg and the whole 240-camera
+The baseline for later comparisons is f2c71c9, tagged `first-show`, the first at which stock ffmpeg and the whole 240-camera
 show both ran.
