@@ -17,6 +17,8 @@ UNSAVED_AT_A_CRASH = 3 * SECOND
 STALL = 500 * MS
 # Frames travel to an output this long before they are due.
 LEAD = 250 * MS
+# A group that comes this long after it was due is still fit to use.
+SHELF_LIFE = 90 * MS
 FORGETFUL = ("kill", "restart", "power_loss", "destroy")
 HARMLESS = ("bad_input", "copy_disk", "join", "crashed", "wipe", "promote", "revoke")
 Span = tuple[int, int]
@@ -141,6 +143,12 @@ class Excuses:
 
     def output(self, view: View, start: int, end: int) -> bool:
         return self._outputs[view.output.name].touch(start - LEAD, end)
+
+    def stopped_while_waiting(self, view: View, frame: Frame) -> bool:
+        """A planned fault stopped the output while the frame's group had yet to come, and could still be in time."""
+        due = view.due(frame)
+        return any(fault.kind != "starved" and due <= fault.start <= min(due + SHELF_LIFE, view.reached_at(frame))
+                   for fault in self._faults[view.output.name])
 
     def output_or_its_link(self, view: View, start: int, end: int) -> bool:
         """A plain client holds nothing in reserve, and with two nodes down may have nowhere to move to."""

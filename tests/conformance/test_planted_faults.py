@@ -195,6 +195,22 @@ class PlantedFaults(unittest.TestCase):
         self.withhold("live", LAST_OF_GOP + GOP, "late")
         self.expect("true reasons")
 
+    def test_a_pause_excuses_only_a_group_that_could_still_have_come(self) -> None:
+        def pause_after(wait_ms: int, kind: str = "pause") -> None:
+            self.rows["runner"] = [Fault(kind, "live", due + wait_ms * MS, due + 200 * MS)]
+
+        due = LEFT.exposure(LAST_OF_GOP) + DEFAULT_DELAY
+        self.withhold("live", LAST_OF_GOP)
+        pause_after(20)
+        self.expect("timely")  # Its group came before the pause, without it.
+        for seq in range(LAST_OF_GOP, LAST_OF_GOP + GOP):
+            self.put("live", self.group("live", seq)._replace(at=due + 200 * MS))
+        self.expect()
+        pause_after(20, "starved")
+        self.expect("timely")
+        pause_after(91)
+        self.expect("timely")
+
     def test_a_long_freeze(self) -> None:
         for seq in range(100, 210):
             self.withhold("live", seq)
