@@ -154,8 +154,11 @@ def load(seed: int) -> Plan:
 
 
 def across(seed: int) -> Plan:
-    """Nodes on other machines, whose faults come from outside. All the clients fit four cores."""
-    return replace(show("across", seed, 150, [], mbps=60, namespaces=False, options=True), aims=("moves",))
+    """Nodes on other machines, whose faults come from outside. All the clients fit four cores, and fail too."""
+    return replace(show("across", seed, 150, [
+        Event("kill", "recorder", 8, 3), Event("kill", "m2", 32, 3), Event("kill", "resumer", 44, 3),
+        Event("pause", "m3", 68, 3), Event("pause", "plain-recorder", 80, 3), Event("restart", "m4", 104, 2),
+    ], mbps=60, namespaces=False, options=True), aims=("moves",))
 
 
 LONG: list[Callable[[int], Plan]] = [clients, disks, nodes, outage, majority, overlap, wipes, limits, links, ending]
