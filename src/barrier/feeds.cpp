@@ -202,7 +202,7 @@ Result<> Feeds::on_received(ReaderLink& store, const Notices& notices, Bytes& /*
   const MachineTime now = host_.now();
   for (const auto& [slot, range] : notices.gone) {
     feeds_[slot].supply.on_gone(store, range);
-    feeds_[slot].track.note_run(range.run);
+    feeds_[slot].track.note_run(range.run, range.end == 0);
   }
   for (const auto& [slot, range] : notices.held) feeds_[slot].supply.on_held(store, range, now);
   for (const auto& [slot, range] : notices.dropped) feeds_[slot].track.note_dropped(range);

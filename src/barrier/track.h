@@ -51,7 +51,8 @@ class Track {
   std::optional<ClusterTime> unannounced_start() const;
 
   void accept(Entry entry, bool has_payload);
-  void note_run(RunId run);  // some store holds entries of it
+  // Some store holds entries of it. It is `owed` if they are known to reach into the subscription.
+  void note_run(RunId run, bool owed = false);
   void note_dropped(Range range) { dropped_.add(range); }
   // Stops waiting for missing entries: those before a place, or those up to a time.
   void give_up_before(Position position, GapReason reason);

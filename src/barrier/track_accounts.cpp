@@ -241,7 +241,7 @@ void Track::remember_run(RunId run) {
   if (runs.size() > kRememberedRuns) runs.erase(runs.begin());
 }
 
-void Track::note_run(RunId run) {
+void Track::note_run(RunId run, bool owed) {
   if (run > state_.progress.run) {
     const auto place = std::ranges::lower_bound(runs_ahead_, run);
     if ((place == runs_ahead_.end() || *place != run) && runs_ahead_.size() < kMaxRunsAhead)
@@ -252,7 +252,8 @@ void Track::note_run(RunId run) {
   const std::vector<RunId>& runs = state_.runs;
   if (run == state_.progress.run || runs.empty() || std::ranges::binary_search(runs, run)) return;
   // So can the backlog of a run before the first that we saw. Any other run that old is forgotten, or not ours.
-  if (run < runs.front() && (runs.size() == kRememberedRuns || tenure_of(run) != tenure_of(runs.front()))) return;
+  const bool ours = owed || tenure_of(run) == tenure_of(runs.front());
+  if (run < runs.front() && (runs.size() == kRememberedRuns || !ours)) return;
   remember_run(run);
   state_.strays.push_back(run);
 }

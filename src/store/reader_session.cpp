@@ -36,7 +36,7 @@ ReaderSession::Subscription::Subscription(ReaderSession& session, StoredCamera& 
   for (const Range& range : camera.dropped.ranges()) Subscription::on_dropped(range);
   // A whole run can pass, or be overwritten, while a reader cannot hear its holders. It is owed a gap all the same.
   for (const auto& [run, end] : camera.run_ends) {
-    if (run != from_.run && end >= from_time_) session_.notices_.gone.push_back({slot_, {run, 0, 0}});
+    if (run != from_.run && end >= from_time_) tell_of_run(run);
   }
   Subscription::on_presence();
 }
@@ -47,6 +47,11 @@ ReaderSession::Subscription::~Subscription() {
   std::erase(session_.in_order_, this);
   std::erase(camera.watchers, static_cast<Watcher*>(this));
   session_.store_.forget_if_unused(camera);
+}
+
+void ReaderSession::Subscription::tell_of_run(RunId run) {
+  told_run_ = run;
+  session_.notices_.gone.push_back({slot_, {run, 0, 0}});
 }
 
 void ReaderSession::Subscription::set_source(bool is_source) {
@@ -126,6 +131,8 @@ void ReaderSession::Subscription::on_entry(Position position, ClusterTime time) 
     catch_up();
   } else if (position >= from_ || time >= from_time_) {
     append_range(session_.notices_.held, slot_, Range::of(position));
+    // An older run can turn up after the reader has subscribed, from the disk or by repair.
+    if (position.run < next_.run && time >= from_time_ && position.run != told_run_) tell_of_run(position.run);
   }
   // News of frames that are too old for this reader can wait for its next Advance.
   const size_t waiting = session_.notices_.held.size();

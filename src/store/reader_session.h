@@ -43,6 +43,7 @@ class ReaderSession : public Session {
     void on_dropped(Range range) override;
     void on_presence() override;
     bool in_a_hurry() const override;
+    void tell_of_run(RunId run);
     void notice_cold_stretch(Position start);
     void set_at_end(bool at_end);
 
@@ -55,6 +56,7 @@ class ReaderSession : public Session {
     Position next_;
     ClusterTime last_time_{};  // of the entry before `next_`
     std::optional<Presence> told_;
+    RunId told_run_ = 0;
   };
 
   Result<> handle(const Subscribe& request);
