@@ -131,6 +131,7 @@ class Track {
   ClusterTime expired_through_{};
   ClusterTime excused_through_{};
   ClusterTime entered_era_at_{};
+  Progress wound_back_from_;  // for an instant picture; the frames before it must not be named again
   ClusterTime marked_late_at_{};
   ClusterTime latest_missed_{};  // of the frames that the present group names as late
   std::optional<Outlook> outlook_;

@@ -223,6 +223,8 @@ void Track::name_unseen(Group& group, RunId run, uint64_t first, uint64_t last, 
 }
 
 void Track::add_gap(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const {
+  if (run == wound_back_from_.run) first = std::max(first, wound_back_from_.seq);
+  if (first > last) return;
   if (!group.gaps.empty()) {
     Gap& previous = group.gaps.back();
     if (previous.camera == &camera_ && previous.run == run && previous.reason == reason &&

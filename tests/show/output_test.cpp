@@ -66,6 +66,23 @@ TEST_P(OutputTest, ACameraThatIsAddedAgainStartsFromAKeyframeToo) {
   }
 }
 
+TEST_P(OutputTest, ACameraThatIsAddedAgainGetsNoGapForWhatItWasGivenBefore) {
+  for (const bool heals : {true, false}) {
+    Viewer& viewer = watch({.instant_picture = true});
+    rig_.world.run_for(3s);
+    viewer.output->drop_camera("camera");
+    rig_.world.run_for(6s);
+    ASSERT_TRUE(viewer.output->add_camera("camera"));
+    viewer.computer.cut_off();
+    rig_.world.run_for(3s);
+    if (heals) viewer.computer.heal();
+    rig_.world.run_for(3s);
+    viewer.groups.push_back(*viewer.output->close());
+    const auto twice = [&](Position frame) { return viewer.mentions(frame) > 1; };
+    EXPECT_EQ(std::ranges::count_if(machine_.saved, twice), 0) << heals;
+  }
+}
+
 TEST_P(OutputTest, UnsyncedFramesJoinNoGroupButCanBeFetched) {
   const Viewer& viewer = watch({});
   rig_.world.run_for(1s);
