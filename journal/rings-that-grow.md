@@ -33,6 +33,13 @@ Scenarios now use these rules too, so drills and the explorer exercise the defau
 Under `drill scenarios/failures/machine-cut-off.toml`, the rings grew from 4 to 15.3 GB during the show, and recorders got all
 1,008,000 frames. The cut-off agent peaked at 271 MB.
 
+## Repair shortens a ring that cannot grow
+
+A survivor of three writes a lost node's history after its own, and overwrites in that order, so its history dips to two thirds. In
+`tests/scenarios/node-dies-while-a-machine-is-cut-off.toml`, rings capped at 84 s cost a recorder frames in 9 of 12 seeds, and rings that could
+reach 119 s in none. The scenario's cap was raised, so the product still has this limit. Overwriting the segment with the oldest frames would end it, and was
+not built. The status page's alarm, at 75 s of ring, does not allow for it; `check`'s default of 2 minutes does.
+
 ## What went wrong
 
 The first version reserved the whole file again at each step. Where a file system has no `fallocate`, the C library rewrites a
