@@ -107,3 +107,44 @@ Those seeds flatter any change, since it reshuffles the chances. The second row 
 it gave 15 splits where there had been 19: a free-running family now came first, and set the others' rate and phase. The later rows fix that: 7 of the same 8,000,
 and with the final reach 12 of 12,000 fresh ones (`--explore 12000 --seed 700001`).
 Settling after 15 s and not 11 looked like a halving too, and gave 12 in place of 15 with a shorter reach, so it was left out.
+
+## Sharing by doubt
+
+One reach for all suited the explorer's small shows. On larger ones (`scripts/explore-venues 3000 --seed 500001`), 205 seeds split. It was too
+short for a site that uses its declared 3 ms, and needlessly long on a LAN. Ticks also joined any quarter point, where mostly no camera exposes.
+The view now says for each family which points are exposures, how far its paths may have moved them, and how far they may move. Each row adds
+to the last, on an earlier form of that generator, which split 7.4% of its seeds with faults. These runs have none.
+
+| Change | Seeds that split |
+| --- | --- |
+| Only exposures join, as far as both families' doubts; the best timed go first | 4.2% of 1,500 |
+| Cameras weighted by their precision, and a lone party last | 3.5%, with new failures: one local free-running camera outweighed a distant party |
+| Equal weights again; a machine's cameras vouch for or against each other | 2.3% |
+| The phase that most members' paths allow (Marzullo); any family may snap to a surer one | 1.8% of 2,500 |
+
+With the same 3,000 unseen seeds as above, 56 split. The explorer's own shows gained nothing: 10 of 12,000 seeds before, and 11 after.
+
+- **Room is a trade.** Keeping 0.2 ms for bounds to grow let false joins push distant cameras off their tick, and 0.5 ms left true twins
+  out of reach. A join now keeps 0.5 ms, and a snap, which is sure, 0.2.
+- **A doubtful party draws others apart.** Putting it first helped two seeds of the explorer and cost 12 of 2,500 larger ones. It goes first only
+  where there are two families.
+- **Leaning the tick toward a lopsided site** took a one-family show from 6 splits in 100 seeds to none. With several families it lost more than
+  it won, so it applies only to one.
+
+A few genlocked cameras among free-running ones of their rate, on 60 seeds of 40 s with no fault:
+
+| Genlocked | Free-running | Seeds that split, before | After |
+| --- | --- | --- | --- |
+| 2 on one machine | 30 machines of 4 | 18 | 0 |
+| 2 machines of 1 | 30 machines of 4 | 22 | 3 |
+| 2 machines of 1 | 11 machines of 4 | 12 | 2 |
+| 2 machines of 1 | 60 machines of 1 | 13 | 13 |
+| 3 machines of 1 | 60 machines of 1 | 1 | 1 |
+
+## What is left
+
+Among 60 single cameras, about four pairs keep step by chance for the first 11 s, and nothing tells them from the true pair. The ruling could still
+be met by keeping each boundary between two instants away from every such pair, since a window leaves about 3 ms of choice. That needs boundaries in
+the view, and was not built.
+
+With a 3 ms path, a true twin and a tick that merely passes can lie at the same distance. With 144 or 240 fps, several ticks lie within one doubt.

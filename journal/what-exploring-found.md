@@ -79,31 +79,50 @@ later review took back several more that went too far; `docs/checking.md` lists 
 | That a stall's burst crosses a capped link at once | It takes its sending time. |
 | That a node with notice runs until its `kill` | It stops by itself. The checker is now told. |
 
+## Other draws find other faults
+
+By now the explorer failed 2 of 6,000 fresh seeds, which said more about its draws than about the product. A second generator
+(`scripts/explore-venues`) has more cameras, odder rates, paths at their limit and longer faults, and 209 of its 3,000 seeds failed. Nearly all
+were [splits](grouping-and-beats.md#sharing-by-doubt). The rest, with those from variants of it:
+
+| Symptom | Cause |
+| --- | --- |
+| A time that was 16 ms out was certified | A distant agent restarted on a full link, whose queue was as steady as an idle path. Its first probes, sent before any frame, now count. |
+| A picture froze for 23 s, in 30 of 200 seeds | An output woke from a pause to the old conductor's answer of a minute ago, and took the middle of that round trip. Also making it wait for a second opinion at each new era parted B-frames from their references in 3 of 12,000 seeds, and was taken back. |
+| Neither release nor gap | After a cut, two stores that never had a dropped camera answered first, and that closed its account. |
+| A recorder lost frames to a cut of 58 s and a dead node, in 9 of 12 seeds | Rings are overwritten in the order of their writes. After repair, a survivor of three keeps only two thirds of its own history. A ring that is free to grow makes up for that, but a scenario's had a limit. It is now half again as high where an output can fall that far behind. |
+| A recorder gave up a camera as it came back | It took the camera's time off air for time spent waiting for the stores, or restarted stores' ignorance for a camera off air. |
+| A recorder took 5 s more for each dead camera | Reading a camera's last frames from history passed for a sign of life. |
+| Timely frames were late after a stall | The store with the fewest of a machine's cameras caught up first, so the others looked stalled and got their frames twice. |
+| A distant agent took over 5 s to lock, in 35 of 50 seeds | It left a congested node only for one with half the round trip. Also leaving after two jittery seconds took 140 failures of 550 harder runs to 121, and was left out. |
+
 ## What still fails
 
-`split`, in about 1 seed of 200. In the ten that were shrunk, the show had several families of frame rates, and one exposure
-of genlocked cameras left in two groups. Most had free-running or distant cameras, or a family of one. Each frame was still released
-and aligned.
+[The manual](../docs/simulator.md#figures) has the rates. Most failures are [splits](grouping-and-beats.md#what-is-left). Of the others, these were traced:
 
-About 1 seed in 800 fails in some other way. Those that were looked into:
-
+- A distant agent that restarts while the conductor's link is congested or throttled, or while its own backlog fills its link, is `unsynced` for up to
+  about 10 s. The path's idle round trip could be kept across a restart.
+- A machine that is cut off again before it has caught up has frames over 75 s old, which a recorder no longer waits for.
+- A camera that is off air, and comes back while its machine is paused or cut off, loses the start of its run at a recorder, which trails it by only 4.5 s.
+- With two nodes of three out, a plain client can get a B-frame whose reference never comes.
+- An output that is cut off for longer than the history gets no gap for short runs of agents that have come and gone meanwhile.
+- In a cluster of two, a recorder can give up frames while one node has a damaged disk and the other is down (seed 6240).
 - After an outage longer than the history, the backlog pushes newer frames out of the ring before a recorder reaches them.
-- The checker judges an automatic delay's frames by a later delay, and an output's first or last frame by a rough clock.
 
 A node that has had notice stops by itself shortly before its `kill`, and the checker is not told. With several nodes at once that
 gave false alarms, so storms no longer draw `notice_s`. Single faults still do.
 
 ## Planted bugs
 
-Exploring from seed 1, each patch in `tests/planted/` was caught at the seed shown. Draws have changed since, so today's seeds differ.
+Exploring from seed 1 at c05af9e, each patch in `tests/planted/` was caught at the seed shown.
 
 | Patch | Seed | Caught as |
 | --- | --- | --- |
 | `release-without-references` | 1 | undecodable |
-| `never-fetch-elsewhere` | 1 | frozen |
-| `cursor-forgets-its-instant` | 5 | disordered |
-| `handover-loses-the-time` | 6 | shifted |
-| `unnamed-hole` | 13 | missing |
-| `acknowledged-after-one-copy` | 23 | incomplete |
-| `acknowledged-before-the-disk` | 23 | incomplete |
-| `stale-hand-over` | 201 | overdue |
+| `never-fetch-elsewhere` | 1 | missing |
+| `unnamed-hole` | 3 | missing |
+| `handover-loses-the-time` | 4 | split |
+| `stale-hand-over` | 82 | overdue |
+| `acknowledged-after-one-copy` | 125 | incomplete |
+| `acknowledged-before-the-disk` | 125 | incomplete |
+| `cursor-forgets-its-instant` | 622 | disordered |
