@@ -105,7 +105,8 @@ were [splits](grouping-and-beats.md#sharing-by-doubt). The rest, with those from
 - A machine that is cut off again before it has caught up has frames over 75 s old, which a recorder no longer waits for.
 - A camera that is off air, and comes back while its machine is paused or cut off, loses the start of its run at a recorder, which trails it by only 4.5 s.
 - With two nodes of three out, a plain client can get a B-frame whose reference never comes.
-- An output that is cut off for longer than the history gets no gap for short runs of agents that have come and gone meanwhile.
+- A cursor remembers 16 runs of a camera. If its agent restarts more often than that while an output is cut off, and the first store to answer
+  missed the earliest of those runs, they get no gap (seed 202512).
 - In a cluster of two, a recorder can give up frames while one node has a damaged disk and the other is down (seed 6240).
 - After an outage longer than the history, the backlog pushes newer frames out of the ring before a recorder reaches them.
 
