@@ -41,4 +41,5 @@ The last row held with one seed, and then failed with half of eight. Three thing
 
 An output had one connection to each store. With 100 ms on the path, one of 180 cameras got 16% of its frames in `sim`, and gets
 all of them with a second set of connections (793c961). On real machines 1 ms apart, a bare bulk transfer over one connection
-reached only 460 to 600 Mbps, so we expected a 240-camera output to fail there too. It held either way.
+reached only 460 to 600 Mbps, so we expected a 240-camera output to fail there too. It held either way. Switchers
+later got a second connection too, for [lossy paths](lossy-paths.md).

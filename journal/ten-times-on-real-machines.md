@@ -1,8 +1,8 @@
 # What separate machines showed that loopback and the simulator did not
 
-All runs used 4-core cloud machines about 1 ms apart, with TLS, on an overlay network that loses a few packets in a
-thousand under load. The machines differed from set to set: the Kestrel show cost its nodes 1.6, 1.9 and 2.5 cores on
-three of them. Most rows below are one run, so trust only large differences.
+All runs used cloud machines about 1 ms apart, with TLS, on an overlay network that loses packets under load. The machines
+differed from set to set, by up to two times in CPU and ten times in what one path carried. Most rows below are one run, so trust only
+large differences. [Sizing](../docs/sizing.md#what-held-on-separate-machines) has the last set's results, at c05af9e.
 
 ## The lead was too short
 
@@ -27,16 +27,22 @@ machines, BBR withheld 41,588 frames and CUBIC 236, and the nodes used 10% less 
 
 ## CPU grew with links
 
-A node at ten times has about 750 links, and every output renewed its credit on each 20 times a second. Above five
-nodes it now does so a third as often.
+A node at ten times has about 750 links, and pays for each read and each answer whatever its size. Only figures from the same machines
+can be compared, so ten Kestrels ran side by side on the 30 nodes, in turn with the large show.
 
-| Node CPU per camera, over Kestrel's on the same machines | Three times | Ten times |
-| --- | --- | --- |
-| Credit every 50 ms | | 1.39 |
-| Every 150 ms | 1.05 | 1.21 |
+| Step | Node CPU per camera at ten times, over Kestrel's |
+| --- | --- |
+| Outputs renew their credit on every link each 50 ms | 1.39 |
+| Each 150 ms, where a link carries few cameras | 1.21, but that run delivered only 94% of its frames |
+| The same, once Kestrel itself had become cheaper | 1.31 and 1.27 |
+| A store with over 128 agents reads and answers them every other commit (406beb6) | 1.21, and 1.16 with a node away for 6 s |
+| That, and credit each 250 ms | 1.24. Dropped: no gain, and less of the lead in hand. |
+| At c05af9e, three runs | 1.19 each |
 
-The target is 1.25. The 1.21 flatters: that run delivered only 94% of its frames, because of the next fault. At 2 Mbps,
-where bytes count for less, the ratio was 1.36.
+The target is 1.25. The runs at 1.31, 1.27 and 1.24 each had an overloaded machine of clients, and sent 2 to 3% more bytes, so the
+gain from every other commit is nearer 3% than the 6% that the table suggests. It costs large clusters one commit in acknowledgement time: p99 goes from
+27 to 52 ms in `sim` with a 25 ms commit, and is 42 ms with today's 20. No live frame waits for it. On the real machines p99 was 143 to 210 ms
+at ten times and 57 to 185 at Kestrel's size, so the network counts for more.
 
 ## Handshakes that never finished
 
@@ -58,6 +64,39 @@ out again. [The causes](two-hops-in-a-cloud.md) were found later.
 
 ## Overload is a cliff
 
-On the slower set, ten times at the full rate delivered 62% of its frames in one run and 12% in another. Agents resend
-to a third store and outputs fetch second copies just when there is no room for either. No frame was misaligned,
-altered or repeated.
+On a slow set, ten times at the full rate delivered 62% of its frames in one run and 12% in another. Agents resend
+to a third store and outputs fetch second copies just when there is no room for either.
+
+To use fewer machines, we then put 14 outputs and 20 agents on each of thirty. Each needed 2.7 Gbps in, and could take 3 to 7 when
+it did nothing else. Of five runs, one held every promise through a power loss, with a freeze of 4.5 ms, and one withheld 459 frames. In the
+other three, one or two machines fell behind in the first seconds and stayed behind, taking in about a fifth more than they needed: 129,000
+to 268,000 frames withheld. With half as many clients on a machine, the worst of six runs withheld 4,770.
+
+## Kestrel through four faults
+
+A power loss, a partition, a pause and a replaced machine, on 4-core nodes:
+
+| Build | Timely frames withheld | Picture freeze |
+| --- | --- | --- |
+| With the longer lead | 0 | 43 ms |
+| About 793c961; the record was not kept | 0 | 4.7 ms |
+| b880def | 934 | 1.1 s |
+| c05af9e, with [the changes for lossy paths](lossy-paths.md), three clusters at once | 257, 1,419 and 537,946 | 0.9, 1.3 and 19 s |
+
+Each row had its own machines, so it says as much about them as about the build. The 537,946 had one machine on paths of 0.57 Gbps. The
+other two lost their first frames with a node away, when each survivor sent 4 to 4.7 Gbps. Bulk TCP out of such a machine reached 3.8 to 5.6.
+
+## What is still unexplained
+
+On the last set, the larger shows lost a few hundred frames in most runs, with or without a fault, and at half the bit rate too. In nearly every case
+that we could look at, one machine of clients was retransmitting 80 to 900 packets a second, where it usually resent under 30, and it often sent a
+fifth more as its agents turned to third stores. So its network faltered in both directions. But it still took in over 90% of its usual bytes in that second,
+and a lead of 750 ms ought to cover that. Our guess is that a few of its connections stall for most of the lead, and that the second copy
+is asked for too late, over a link in the same state. We had no log of those links, and did not run an older build on that set, so a
+regression is not ruled out.
+
+The next things to try are a log of each link's lag beside `ss`, which is what explained the lossy paths; asking both holders at once when half
+the lead is gone; and a congestion window in the simulator, so that this can be explored there.
+
+Plain clients lost frames in all five of their runs, in four of them from the first frames of the show. Each takes its whole show over one
+connection that has been idle until then, so slow start is the first suspect. The same shows hold in `sim`.

@@ -16,14 +16,23 @@ camera once for all its live clients, over [trunks](moving-a-plain-client.md).
 
 | Nodes | Library | Through a node, at first | With trunks | Messages a second at a node: library, trunks |
 | --- | --- | --- | --- | --- |
-| 3 | 2,540, 2,586 | 4,118, 4,710 | 3,129, 3,539 | 32,000, 49,000 |
-| 10 | 2,541, 2,655 | 4,638, 6,067 | 3,905, 4,353 | 36,000, 73,000 |
-| 30 | 2,549, 2,793 | 4,824, 13,095 | 4,233, 6,332 | 41,000, 94,000 |
+| 3 | 2,520, 2,553 | 4,118, 4,710 | 2,852, 3,057 | 32,000, 49,000 |
+| 10 | 2,502, 2,579 | 4,638, 6,067 | 3,779, 4,716 | 34,000, 71,000 |
+| 30 | 2,508, 2,730 | 4,824, 13,095 | 4,160, 5,543 | 39,000, 91,000 |
 
-Trunks bring three nodes to 1.23 times the library's traffic, where we had calculated 1.25. At thirty a node's clients have few
+All but the third column are from c05af9e. Trunks bring three nodes to 1.13 times the library's traffic. At thirty a node's clients have few
 cameras in common, so it is 1.66. The busiest node's 13,095 was our mistake: scenarios told plain clients of only eight nodes.
 
-CPU is from one 10 s `drill` each, on 11 cores of a machine that had other work. Every promise held in these. The small show has,
+The same shows ran on [separate machines](../docs/sizing.md#what-held-on-separate-machines) for 15 s, with TLS, at 4 Mbps so that the links could carry both
+ways. Each way ran on the same machines, twice for 3 and 10 nodes.
+
+| Nodes | Node cores: library | Through a node | Mbps out of a node: library | Through a node | Timely frames withheld: library | Through a node |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 | 0.90 | 1.22 | 1,320 | 1,660 | 0, 0 | 137, 1,389 |
+| 10 | 2.87 | 5.03 | 1,320 | 2,100 | 0, 0 | 6,866, 18,343 |
+| 30 | 10.9 | 20.2 | 1,325 | 2,300 | 93 | 397,049 |
+
+Earlier, CPU came from one 10 s `drill` each, on 11 cores of a machine that had other work. Every promise held in these. The small show has,
 for each node, 40 cameras at 15 fps and 0.25 Mbps, 3 operators and a recorder.
 
 | Show | Node cores: library | Through a node | Output cores: library | Through a node |
@@ -41,7 +50,7 @@ We expected plain clients to be the lighter ones. They are not, since ours looks
 
 ## Choice
 
-The library. A node's traffic stays flat as the cluster grows, its CPU is half to two thirds, there is no cutoff before the due time,
+The library. A node's traffic stays flat as the cluster grows, its CPU is half to three quarters, there is no cutoff before the due time,
 and 600 ms of frames in hand hide any pause of a node. The other way stays for clients that cannot keep a link to every node. Three
 nodes now carry a whole show of them, though with TLS and a node down they had too little to spare.
 
