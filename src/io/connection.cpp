@@ -44,6 +44,8 @@ void Connection::dial(const Address& to) {
 }
 
 void Connection::open(Channel channel) {
+  asio::error_code ignored;
+  local_ = channel.socket.local_endpoint(ignored).protocol().family() == AF_UNIX;
   socket_.adopt(std::move(channel.socket));
   transport_ = std::move(channel.transport);
   peer_address_ = std::move(channel.peer_address);
@@ -116,6 +118,10 @@ size_t Connection::weigh(size_t bytes) const {
 size_t Connection::write_weight() const { return weigh(std::min(queue_.size(), kWriteBytesPerTurn)); }
 
 bool Connection::read_much() const { return last_read_bytes_ >= kHalfALocalSocket || !reader_.between_messages(); }
+
+bool Connection::held_up_its_sender() const {
+  return local_ && last_read_bytes_ >= kHalfALocalSocket && !reader_.between_messages();
+}
 
 bool Connection::begin_reading() {
   read_put_off_ = writing_;

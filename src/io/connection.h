@@ -53,6 +53,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   size_t read_weight() const { return weigh(last_read_bytes_); }
   size_t write_weight() const;
   bool read_much() const;
+  bool held_up_its_sender() const;  // a local one, whose message did not fit in the socket
   bool read_by_the_clock() const { return read_by_the_clock_; }
 
  private:
@@ -76,6 +77,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   size_t last_read_bytes_ = 0;
   Duration read_period_{};
   bool read_by_the_clock_ = false;
+  bool local_ = false;
   std::optional<std::string> violation_;  // after one, the stream is read and thrown away
 
   SendQueue queue_;

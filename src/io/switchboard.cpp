@@ -16,6 +16,7 @@ constexpr size_t kLightWrite = size_t{64} << 10;
 // Past this, in a burst or over time, the loop keeps only light writes. It must have time left to read and acknowledge.
 constexpr double kOwnWriteBurst = 32e6;
 constexpr double kOwnWritesPerSecond = 1.1e9;
+constexpr Duration kPromptTime = 100ms;  // covers a heavy encoder's next frames
 // Past this, even a refusal is not worth its descriptor.
 constexpr size_t kMaxConnectionsWithRefused = kMaxConnectionsPerNode + 1024;
 
@@ -122,7 +123,8 @@ void Switchboard::read_all() {
   }
   // A pause would hold up a sender that has little room, as on a local socket.
   const bool heavy = !punctual_ && std::ranges::any_of(in_step_, &Connection::read_much);
-  if (!by_the_clock && !heavy) loop_.note_traffic();
+  if (std::ranges::any_of(in_step_, &Connection::held_up_its_sender)) prompt_until_ = loop_.turn_began() + kPromptTime;
+  if (!by_the_clock && !heavy && loop_.turn_began() >= prompt_until_) loop_.note_traffic();
   in_step_.clear();
 }
 

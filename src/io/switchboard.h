@@ -63,6 +63,7 @@ class Switchboard {
   std::vector<Shared> in_step_;
   double own_writes_ = 0;  // the weight that the loop has written itself lately
   MachineTime last_written_;
+  MachineTime prompt_until_ = MachineTime::min();
 };
 
 }  // namespace framealign::io
