@@ -126,3 +126,24 @@ write took nodes from 2.31 to 2.54 cores down to 2.19 to 2.29, in six runs each.
 | Writing to disk straight from the receive blocks | The copy is 4 to 6% of a node, and removing it changes the ring's format. |
 | One pair of stores for each machine, as the relay has | A third fewer receipts, worth about 5%, but outputs find holders by the camera's name alone. |
 | Forwarding the second copy between nodes | It adds a send to the nodes, and puts one node's death on the other copy's path. |
+
+## Against the first whole show
+
+`first-show` (f2c71c9) and c05af9e ran in turn, three times, each between two runs of the relay.
+
+| | `first-show` | c05af9e |
+| --- | --- | --- |
+| Node cores | 1.37, 1.33, 1.48 | 0.82, 0.88, 0.83 |
+| Over the relay | 2.3, 2.1, 2.4 | 1.42, 1.47, 1.46 |
+| With TLS | 2.21, 2.67, 2.55 | 2.06, 2.08, 2.03 |
+| An agent | 3.2 to 3.6% | 1.8 to 1.9% |
+| Outputs, in all | 1.11 to 1.22 | 0.91 to 0.99 |
+| Hand-over, p99.9 | 1.3 to 1.6 ms | 0.9 to 1.7 ms |
+| Hand-over, worst | 2.9 to 4.2 ms | 1.7, 2.0 and 15.3 ms |
+| Ack p99 | 33 to 36 ms | 42 to 45 ms |
+| A node's memory | 311 MB | 417 MB |
+
+No work moved to agents or outputs: both fell too. The price is 9 ms of acknowledgement time and 100 MB.
+
+The agent's longer gather had one more cost, which the check from outside found. An encoder at 250 Mbps and 120 fps has frames larger than its socket, so each write
+waited out a pause longer than a frame, and a burst behind it took 358 ms. A read that ends inside such a frame now turns gathering off for 100 ms.
