@@ -86,6 +86,19 @@ A power loss, a partition, a pause and a replaced machine, on 4-core nodes:
 Each row had its own machines, so it says as much about them as about the build. The 537,946 had one machine on paths of 0.57 Gbps. The
 other two lost their first frames with a node away, when each survivor sent 4 to 4.7 Gbps. Bulk TCP out of such a machine reached 3.8 to 5.6.
 
+## Pacing is not the cause
+
+Links had [stopped being paced](cpu-for-a-show.md) before that last row, so their bursts were a suspect. Two Kestrel clusters ran 7568ee8 with and
+without pacing, in turn, each time with a node killed for 8 s of 24.
+
+| Cluster | Bulk TCP from a node to one machine of clients | Unpaced | Paced |
+| --- | --- | --- | --- |
+| First | 2.3 Gbps | 5 of 5 held; freeze 3.5 to 14.1 ms | 5 of 5 held; 4.4 to 13.8 ms |
+| Second | 0.78 Gbps, where 0.67 is needed with a node down | 1 of 5 held; 451 to 3,780 frames withheld | 2 of 5 held; 579 to 3,262 |
+
+Every failing run first lost frames at that one machine's outputs. So the path decides, and a sixth to spare is too little to catch up after a failure.
+Pacing cost the first cluster's nodes 9% more CPU.
+
 ## What is still unexplained
 
 On the last set, the larger shows lost a few hundred frames in most runs, with or without a fault, and at half the bit rate too. In nearly every case
