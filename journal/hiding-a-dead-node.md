@@ -33,6 +33,14 @@ time; [moving a plain client](moving-a-plain-client.md) tells how it came to 3.9
 - **Memory.** At a delay of 150 ms, real drills lost 5 to 7% of their frames, nearly all in the first 1.7 s and a few just after the
   power loss. Those are the moments when a node's memory grows, and in a virtual machine a page's first use is slow. Nodes now
   touch their heap before they listen. The next drill, also on a quieter machine, lost none.
-- **Repair on a slow disk.** Two drills sharing a disk had acknowledgements 27 s behind, and 8 of 20 seeds failed. Repair was paced
+- **Repair on a slow disk.** Drills that shared a disk fell far behind, as the next section shows. Repair was paced
   by how fast its frames were received, not saved. A store now stops taking repairs while its commits wait over 150 ms. That
   repair was the cause is inferred: we did not repeat the shared-disk series.
+
+## On a shared, overloaded disk
+
+At `38e1e86`, before both changes, `kestrel-failover.toml` ran two drills at a time, so six nodes shared one virtual disk, whose speed
+we did not measure. Ack p99 had a median of 8.9 s and a worst of 27.4 s, and a median of 5.5 s even with no node fault. No run repeated
+a frame, released one older than 1.5 s or left a recorder incomplete. But 8 of 20 seeds broke a promise: in seven a recorder got nothing
+for 4.8 to 12.3 s, against a limit of 2 s, and one withheld 15 timely frames and froze for 250 ms. A ninth held, but froze for 27.3 ms.
+With TLS, 8,467 timely frames were withheld and the picture froze for 1,950 ms; with 1,000 strangers too, 5,942 and 1,684 ms.
