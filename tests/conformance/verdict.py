@@ -9,7 +9,7 @@ PROMISES = {
     "aligned": "{checked:,} groups; widest {worst} (limit 8.3 ms)",
     "exact": "{checked:,} frames released with the bytes and the name that they were sent with",
     "taken at once": "{checked:,} frames; longest wait for the agent to read one {worst} (limit 200 ms)",
-    "acknowledged": "{checked:,} frames sent by working machines; slowest acknowledgement with no fault {worst}",
+    "acknowledged": "{checked:,} frames sent by working machines; slowest acknowledgement {worst}",
     "two disks": "{checked:,} checks of acknowledged frames on nodes restarted alone after a crash",
     "exactly once": "{checked:,} saved frames, each released or named in one gap",
     "true reasons": "{checked:,} frames in gaps, none blamed on a source that delivered",
