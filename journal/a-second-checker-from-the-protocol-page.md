@@ -61,6 +61,20 @@ One change was an easing. A client that moves only after 40 ms of silence lost f
 silence after. Changing every client to the page's newer 30 ms would have hidden whether older clients still hold elsewhere, so one
 keeps the old rule in every part but that one.
 
+## What new seeds still found
+
+Two whole runs with new seeds held. The next runs each missed something, so two clean runs are weak evidence.
+
+| Found | How it showed | Outcome |
+| --- | --- | --- |
+| A camera that was added again for an instant picture, just after a new era, had frames named twice | 8 frames, in `across` on one machine with seed 717006. Only that part gives such a client a blackout. | That seed held after a fix for a like case. The frames at issue depend on when the new era begins, which a seed does not repeat, so this is no proof. |
+| An agent that gathers input for 10 ms held up a blocking encoder | Seed 631210 drew a camera of 250 Mbps at 120 fps, and each of its frames waited out the gather. Another camera's burst on that socket then waited 358 ms, against a limit of 200. | Fixed in the agent: 105 ms on that seed. |
+| Plain clients with one link lose frames on separate machines | 106 frames, and one freeze of 2,085 ms. The page's rule for a node that falls behind was meant to end this. One client followed it, and its move took all of the 90 ms that a group may be late. | Open. The client with a lead lost nothing. |
+
+A plain client that swapped half its cameras every 2 s through a blackout found nothing in two runs after the first of those fixes, and was not
+kept. It did show that a camera added during an outage gets `unsynced` gaps for frames captured up to 35 s before. The checker
+judges only frames inside a subscription.
+
 ## Telling a busy machine from a fault
 
 | Tried | Result |
@@ -84,3 +98,6 @@ how many misses only starvation explains.
 - It ended an output's own fault at capture plus delay. A group is due by its instant and then travels, so a pause that began 1 ms
   later was blamed on the product. For a recorder, which has no delay, that window was empty.
 - It wanted a late mark for a frame 1.7 ms before its camera was dropped, though no group was left to carry one.
+- It ended an output's excuse 4 ms after a frame was due, though a group is fit to use for about 90 ms. A node was silent for 28 ms, a planned
+  pause then stopped its client, and 7 frames counted as withheld, with a freeze of 35 s. Widening every output's excuse by 90 ms would also
+  have covered groups that came without their frames, and starvation. So only a group that had yet to come is excused, and only by a planned fault.
