@@ -93,3 +93,11 @@ A B-frame leaves before its reference, so a client that loses every node in betw
 Holding a B-frame until its reference is in hand spends the lead that hides a failure, and works only for bundles shorter than it.
 Sending references early, and letting the client seal their groups alone, puts half a barrier in every client, to save two frames as
 the picture stops anyway. `decode_order` already sends references first, so that is the answer for a client that cares.
+
+## Still failing at the full show with TLS
+
+`plain-clients.toml` [loses frames](../docs/failover.md#plain-clients) on a Zen 3 guest. We suspected the rule that hands a node's writes to threads above a rate, since a
+link is not read while a thread writes to it. Without that rule all three runs failed too: 1,189 to 8,064 frames withheld, against 2,424 to 11,792 with it.
+
+A plain client's group leaves the node at most 50 ms before it is due, so it has none of the 750 ms that hides a busy node from the library. The next thing to try is
+a thread of its own for a node's barriers and their links, or sending a group's frames well ahead and only its seal at the end.
