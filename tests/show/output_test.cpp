@@ -83,6 +83,24 @@ TEST_P(OutputTest, ACameraThatIsAddedAgainGetsNoGapForWhatItWasGivenBefore) {
   }
 }
 
+TEST_P(OutputTest, ACameraThatIsAddedAgainInANewEraGetsNoSecondGapForTheOldOne) {
+  Viewer& viewer = watch({.instant_picture = true});
+  rig_.world.run_for(3s);
+  for (const Rig::Seat& seat : rig_.seats) seat.computer->lose_power();
+  rig_.world.run_for(6s);
+  for (size_t node = 0; node < rig_.seats.size(); ++node) rig_.start_node(node);
+  for (int round = 0; round < 30; ++round) {
+    rig_.world.run_for(350ms);
+    viewer.output->drop_camera("camera");
+    rig_.world.run_for(150ms);
+    ASSERT_TRUE(viewer.output->add_camera("camera"));
+  }
+  rig_.world.run_for(3s);
+  ASSERT_GT(viewer.groups.back().era, viewer.groups.front().era);
+  const auto twice = [&](Position frame) { return viewer.mentions(frame) > 1; };
+  EXPECT_EQ(std::ranges::count_if(machine_.saved, twice), 0);
+}
+
 TEST_P(OutputTest, UnsyncedFramesJoinNoGroupButCanBeFetched) {
   const Viewer& viewer = watch({});
   rig_.world.run_for(1s);
