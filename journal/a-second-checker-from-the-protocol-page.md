@@ -67,7 +67,7 @@ Two whole runs with new seeds held. The next runs each missed something, so two 
 
 | Found | How it showed | Outcome |
 | --- | --- | --- |
-| A camera that was added again for an instant picture, just after a new era, had frames named twice | 8 frames, in `across` on one machine with seed 717006. Only that part gives such a client a blackout. | That seed held after a fix for a like case. The frames at issue depend on when the new era begins, which a seed does not repeat, so this is no proof. |
+| A camera that was added again for an instant picture, just after a new era, had frames named twice | 8 frames, in `across` on one machine with seed 717006. Only that part gives such a client a blackout. | The fix for a like case (adfaea5) covers it. That seed then held, which proved little, since it does not repeat when the era begins. A simulated test does, and fails without the fix. |
 | An agent that gathers input for 10 ms held up a blocking encoder | Seed 631210 drew a camera of 250 Mbps at 120 fps, and each of its frames waited out the gather. Another camera's burst on that socket then waited 358 ms, against a limit of 200. | Fixed in the agent: 105 ms on that seed. |
 | Plain clients with one link lose frames on separate machines | 106 frames, and one freeze of 2,085 ms. The page's rule for a node that falls behind was meant to end this. One client followed it, and its move took all of the 90 ms that a group may be late. | Open. The client with a lead lost nothing. |
 
