@@ -17,6 +17,44 @@ struct Seal {
   FRAMEALIGN_FIELDS(magic, version, checksum)
 };
 
+// A track's newer fields. Few tracks need one.
+struct Supplement {
+  uint32_t track = 0;
+  RunId forgotten_before = 0;
+  Position wound_back_from;
+  FRAMEALIGN_FIELDS(track, forgotten_before, wound_back_from)
+};
+using Supplements = wire::AppendedList<Supplement>;
+
+// Without a supplement, as in the first release, a full list of runs has forgotten those before it.
+RunId implied_forgotten_before(const TrackState& track) {
+  return track.runs.size() >= kKeptRuns ? track.runs.front() : 0;
+}
+
+Supplements supplements_of(const Cursor& cursor) {
+  Supplements supplements;
+  for (uint32_t number = 0; number < cursor.tracks.size(); ++number) {
+    const TrackState& track = cursor.tracks[number];
+    const bool wound_back = Position{track.progress.run, track.progress.seq} < track.wound_back_from;
+    if (wound_back || track.forgotten_before != implied_forgotten_before(track))
+      supplements.items.push_back({number, track.forgotten_before, track.wound_back_from});
+  }
+  return supplements;
+}
+
+std::optional<Cursor> take_cursor(ByteView bytes) {
+  Cursor cursor;
+  Supplements supplements;
+  if (!wire::take(bytes, cursor) || !wire::take(bytes, supplements)) return std::nullopt;
+  for (TrackState& track : cursor.tracks) track.forgotten_before = implied_forgotten_before(track);
+  for (const auto& [number, forgotten_before, wound_back_from] : supplements.items) {
+    if (number >= cursor.tracks.size()) return std::nullopt;
+    cursor.tracks[number].forgotten_before = forgotten_before;
+    cursor.tracks[number].wound_back_from = wound_back_from;
+  }
+  return cursor;
+}
+
 bool sound(const TrackState& track) {
   const Progress& progress = track.progress;
   auto window_is_sound = [](const Window& window) {
@@ -33,6 +71,8 @@ std::vector<std::byte> encode_cursor(const Cursor& cursor) {
   std::vector<std::byte> bytes = wire::encode(Seal{});
   const size_t seal_size = bytes.size();
   wire::append(bytes, cursor);
+  if (const Supplements supplements = supplements_of(cursor); !supplements.items.empty())
+    wire::append(bytes, supplements);
   wire::encode_into(Seal{.checksum = hash_of(ByteView(bytes).subspan(seal_size))}, bytes.data());
   return bytes;
 }
@@ -43,7 +83,7 @@ Result<Cursor> decode_cursor(ByteView bytes) {
   if (seal.version != kCursorVersion) {
     return failure("the cursor has format version {}, and this release reads version {}", seal.version, kCursorVersion);
   }
-  auto cursor = wire::decode<Cursor>(bytes);
+  auto cursor = take_cursor(bytes);
   if (seal.checksum != hash_of(bytes) || !cursor || !plausible_time(cursor->last_instant) ||
       cursor->delay < kMinDelay || cursor->delay > kMaxDelay || cursor->tracks.size() > kMaxCamerasPerOutput ||
       !std::ranges::all_of(cursor->tracks, sound)) {

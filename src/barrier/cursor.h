@@ -33,6 +33,8 @@ struct Window {
   bool open() const { return to == ClusterTime::max(); }
 };
 
+inline constexpr size_t kKeptRuns = 16;  // of a camera, however long ago they were passed
+
 struct TrackState {
   std::string camera;
   Progress progress;
@@ -42,6 +44,10 @@ struct TrackState {
   std::vector<RunId> runs;    // the latest that were reached or named in a gap, in order
   std::vector<RunId> strays;  // runs that turned up after the output had passed them; each is owed a gap
   FRAMEALIGN_FIELDS(camera, progress, windows, announced, drop_wanted, runs, strays)
+
+  // encode_cursor() puts these after the cursor's other fields, where the first release ignores them.
+  RunId forgotten_before = 0;  // `runs` no longer tells which earlier ones were named
+  Position wound_back_from;    // by seq, for an instant picture: that run's earlier frames must not be named again
 };
 
 // All the state that an output needs to carry on, in another process or through another node.

@@ -125,6 +125,7 @@ void Feeds::review_placement(MachineTime now) {
   }
   for (Feed* feed : active_) {
     Supply& supply = feed->supply;
+    if (!supply.blind(now)) feed->track.note_second_in_touch();
     const bool starved = std::exchange(feed->deliveries_a_second_ago, supply.deliveries()) == supply.deliveries();
     // Its agent may be able to reach only stores far down the ranking.
     if (starved && supply.agent() <= AgentState::silent) widen(*feed, now);

@@ -22,8 +22,9 @@ void Track::subscribe(ClusterTime from) {
   state_.drop_wanted = false;
   if (subscribed()) return;
   // The decoder of a camera that was dropped is gone, so its picture starts from a keyframe again.
-  if (rules_.instant_picture && owes_nothing() && state_.progress.run != 0) {
-    wound_back_from_ = std::exchange(state_.progress, {.rate = state_.progress.rate});
+  if (Progress& progress = state_.progress; rules_.instant_picture && owes_nothing() && !progress.ended) {
+    state_.wound_back_from = std::max(state_.wound_back_from, {progress.run, progress.seq});
+    progress = {.run = progress.run, .rate = progress.rate};
   }
   if (state_.windows.size() == kMaxWindows) {
     state_.windows[1].from = state_.windows[0].from;  // so it names a few frames that it need not

@@ -53,6 +53,8 @@ class Track {
   void accept(Entry entry, bool has_payload);
   // Some store holds entries of it. It is `owed` if they are known to reach into the subscription.
   void note_run(RunId run, bool owed = false);
+  // Call for each second in which enough stores are heard. Runs that were passed long before are then forgotten.
+  void note_second_in_touch();
   void note_dropped(Range range) { dropped_.add(range); }
   // Stops waiting for missing entries: those before a place, or those up to a time.
   void give_up_before(Position position, GapReason reason);
@@ -113,6 +115,7 @@ class Track {
   void name_unseen(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const;
   void add_gap(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const;
   void remember_run(RunId run);
+  void forget_runs_before(RunId run);
   const Window* first_window_in(ClusterTime after, ClusterTime before) const;
   bool may_be_subscribed_in(uint32_t era) const;
   GapReason lateness_at(ClusterTime time) const;
@@ -131,7 +134,8 @@ class Track {
   ClusterTime expired_through_{};
   ClusterTime excused_through_{};
   ClusterTime entered_era_at_{};
-  Progress wound_back_from_;  // for an instant picture; the frames before it must not be named again
+  uint32_t seconds_in_touch_ = 0;
+  RunId next_forgetting_ = 0;
   ClusterTime marked_late_at_{};
   ClusterTime latest_missed_{};  // of the frames that the present group names as late
   std::optional<Outlook> outlook_;

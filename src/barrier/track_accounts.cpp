@@ -11,8 +11,9 @@ namespace {
 constexpr int kRateTolerance = 1000;  // a camera may run fast against cluster time, by less than one part in this
 // Groups can be one and a half periods apart, so the last one before a missing frame may have to bear its mark.
 constexpr Duration kEarliestMark = 25ms;
-constexpr size_t kRememberedRuns = 16;
-constexpr size_t kMaxRunsAhead = 1024;
+constexpr size_t kMaxRuns = 1024;  // remembered, or known to lie ahead
+// A run can turn up after its successors, from a store that answers later or in a displaced agent's backlog.
+constexpr uint32_t kSecondsToTurnUp = kDefaultHistory / 1s;
 
 // At least as many as a camera at this rate captures in `span`.
 uint64_t most_frames_in(Duration span, FrameRate rate) {
@@ -142,6 +143,7 @@ void Track::carry_out(Walk& walk, const InHand& item, Verdict verdict, Group& gr
   step_over(walk, header, verdict.fate);
   if (verdict.fate == Fate::ignore) return;
   if (verdict.fate == Fate::gap) {
+    if (Position{header.run, header.seq} < state_.wound_back_from) return;
     add_gap(group, header.run, header.seq, header.seq, verdict.reason);
     if (verdict.reason == GapReason::late) latest_missed_ = header.instant;
     if (rules_.keep_unaligned && item.has_payload) group.unaligned.push_back({&camera_, header, item.entry.payload});
@@ -223,7 +225,7 @@ void Track::name_unseen(Group& group, RunId run, uint64_t first, uint64_t last, 
 }
 
 void Track::add_gap(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const {
-  if (run == wound_back_from_.run) first = std::max(first, wound_back_from_.seq);
+  if (run == state_.wound_back_from.run) first = std::max(first, state_.wound_back_from.index);
   if (first > last) return;
   if (!group.gaps.empty()) {
     Gap& previous = group.gaps.back();
@@ -240,22 +242,32 @@ void Track::remember_run(RunId run) {
   std::vector<RunId>& runs = state_.runs;
   const auto place = std::ranges::lower_bound(runs, run);
   if (place == runs.end() || *place != run) runs.insert(place, run);
-  if (runs.size() > kRememberedRuns) runs.erase(runs.begin());
+  if (runs.size() > kMaxRuns) forget_runs_before(runs[1]);
+}
+
+void Track::forget_runs_before(RunId run) {
+  std::erase_if(state_.runs, [&](RunId each) { return each < run; });
+  state_.forgotten_before = std::max(state_.forgotten_before, run);
+}
+
+void Track::note_second_in_touch() {
+  if (++seconds_in_touch_ % kSecondsToTurnUp != 0) return;
+  const std::vector<RunId>& runs = state_.runs;
+  forget_runs_before(std::exchange(next_forgetting_, runs.size() > kKeptRuns ? runs[runs.size() - kKeptRuns] : 0));
 }
 
 void Track::note_run(RunId run, bool owed) {
   if (run > state_.progress.run) {
     const auto place = std::ranges::lower_bound(runs_ahead_, run);
-    if ((place == runs_ahead_.end() || *place != run) && runs_ahead_.size() < kMaxRunsAhead)
-      runs_ahead_.insert(place, run);
+    if ((place == runs_ahead_.end() || *place != run) && runs_ahead_.size() < kMaxRuns) runs_ahead_.insert(place, run);
     return;
   }
   // A displaced agent can come back with runs that began while it was cut off.
   const std::vector<RunId>& runs = state_.runs;
   if (run == state_.progress.run || runs.empty() || std::ranges::binary_search(runs, run)) return;
-  // So can the backlog of a run before the first that we saw. Any other run that old is forgotten, or not ours.
+  // So can the backlog of a run before the first that we saw. Any other run that old is not ours.
   const bool ours = owed || tenure_of(run) == tenure_of(runs.front());
-  if (run < runs.front() && (runs.size() == kRememberedRuns || !ours)) return;
+  if (run < state_.forgotten_before || (run < runs.front() && !ours)) return;
   remember_run(run);
   state_.strays.push_back(run);
 }

@@ -32,7 +32,8 @@ EntryHeader header_at(uint64_t index, RunId run = kRun, uint64_t first_frame = 0
 // A live output of one camera, which seals one instant for each frame period.
 class LiveTrack {
  public:
-  explicit LiveTrack(uint64_t first_frame = 0) : next_frame_(first_frame) {
+  explicit LiveTrack(uint64_t first_frame = 0, bool instant_picture = false) : next_frame_(first_frame) {
+    rules_.instant_picture = instant_picture;
     rules_.sealed = instant_of(first_frame) - 1ns;
     start({.camera = "camera"});
     track_->subscribe(instant_of(first_frame));
@@ -200,6 +201,82 @@ TEST(Track, NamesARunThatTurnsUpAfterItsSuccessor) {
   ASSERT_EQ(live.gaps.size(), 2);
   EXPECT_EQ(std::tuple(live.gaps[1].run, live.gaps[1].first_seq, live.gaps[1].last_seq),
             std::tuple(kRun + 1, 0, Gap::kToEndOfRun));
+}
+
+// One frame of each of these agents' runs, a frame period apart.
+void pass_runs(LiveTrack& live, uint64_t first, uint64_t end) {
+  for (uint64_t agent = first; agent < end; ++agent) {
+    live.give(0, 1, first_run_of(100 + agent), agent);
+    live.seal_before(agent + 1);
+  }
+}
+
+size_t gaps_of(const LiveTrack& live, uint64_t agent) {
+  return static_cast<size_t>(std::ranges::count(live.gaps, first_run_of(100 + agent), &Gap::run));
+}
+
+TEST(Track, NamesARunThatTurnsUpAfterManySuccessors) {
+  LiveTrack live;
+  pass_runs(live, 1, 200);
+  live.restart_from_cursor();
+  for (uint64_t agent = 0; agent < 200; ++agent) live.track().note_run(first_run_of(100 + agent), true);
+  live.seal_before(201);
+  for (uint64_t agent = 0; agent < 199; ++agent) EXPECT_EQ(gaps_of(live, agent), 1) << agent;
+}
+
+TEST(Track, ForgetsOldRunsInTimeAndDoesNotNameThemAgain) {
+  LiveTrack live;
+  pass_runs(live, 0, 200);
+  for (int second = 0; second < 600; ++second) live.track().note_second_in_touch();
+  EXPECT_EQ(live.track().state().runs.size(), kKeptRuns);
+  pass_runs(live, 200, 210);
+  live.restart_from_cursor();
+  for (uint64_t agent = 0; agent < 210; ++agent) live.track().note_run(first_run_of(100 + agent), true);
+  live.seal_before(211);
+  for (uint64_t agent = 0; agent < 209; ++agent) EXPECT_EQ(gaps_of(live, agent), 1) << agent;
+}
+
+TEST(Track, ACursorOfTheFirstReleaseHasForgottenWhatIsBeforeItsSixteenRuns) {
+  TrackState state{.camera = "camera", .progress = {.run = first_run_of(116)}, .windows = {{instant_of(0)}}};
+  for (uint64_t agent = 101; agent <= 116; ++agent) state.runs.push_back(first_run_of(agent));
+  const std::vector<std::byte> body = wire::encode(Cursor{.delay = 1s, .tracks = {state}});
+  std::vector<std::byte> stored = wire::encode(uint32_t{0x55434146});
+  wire::append(stored, uint32_t{1});
+  wire::append(stored, hash_of(body));
+  stored.insert(stored.end(), body.begin(), body.end());
+
+  const ReleaseRules rules;
+  Track track(decode_cursor(stored).value().tracks.front(), 0, rules);
+  track.note_run(first_run_of(100), true);
+  EXPECT_TRUE(track.state().strays.empty());
+}
+
+TEST(Track, AnInstantPictureNamesNoFrameAgainAfterARestartFromItsCursor) {
+  LiveTrack live(0, true);
+  live.give(0, 11);
+  live.seal_before(10);
+  live.track().unsubscribe();
+  live.seal_before(30);
+  live.track().subscribe(instant_of(35));
+  live.restart_from_cursor();
+  live.seal_before(40);
+  live.close();
+  EXPECT_EQ(live.story, "0 1 2 3 4 5 6 7 8 9 [11-end late] ");
+}
+
+TEST(Track, AnInstantPictureIgnoresAStoreThatOffersAnEarlierRun) {
+  LiveTrack live(0, true);
+  live.give(0, 1, first_run_of(8));
+  live.seal_before(1);
+  live.give(0, 11, kRun, 1);
+  live.seal_before(11);
+  live.track().unsubscribe();
+  live.seal_before(30);
+  live.track().subscribe(instant_of(35));
+  live.give(0, 1, first_run_of(8));
+  live.give(40, 41, kRun, 1);
+  live.seal_before(42);
+  EXPECT_EQ(std::ranges::count(live.gaps, first_run_of(8), &Gap::run), 1);
 }
 
 TEST(Track, JoiningMidGopNamesOnlyTheSubscribedFrames) {
