@@ -33,12 +33,26 @@ Scenarios now use these rules too, so drills and the explorer exercise the defau
 Under `drill scenarios/failures/machine-cut-off.toml`, the rings grew from 4 to 15.3 GB during the show, and recorders got all
 1,008,000 frames. The cut-off agent peaked at 271 MB.
 
-## Repair shortens a ring that cannot grow
+## Repair shortened a ring that could not grow
 
-A survivor of three writes a lost node's history after its own, and overwrites in that order, so its history dips to two thirds. In
-`tests/scenarios/node-dies-while-a-machine-is-cut-off.toml`, rings capped at 84 s cost a recorder frames in 9 of 12 seeds, and rings that could
-reach 119 s in none. The scenario's cap was raised, so the product still has this limit. Overwriting the segment with the oldest frames would end it, and was
-not built. The status page's alarm, at 75 s of ring, does not allow for it; `check`'s default of 2 minutes does.
+A ring was overwritten in the order of its writes. A survivor of three writes a lost node's history after its own, so its history
+dipped to two thirds of what `check` reported. A node that returns empty was worse off: repair fills it newest first, so it overwrote the
+newest first, and the cluster's horizon jumped to the moment of its return. Either way, a recorder gave up on a cut-off machine.
+
+Seeds 1 to 12 of two scenarios in `tests/scenarios`, whose rings hold 84 s with a node down:
+
+| Runs in which a recorder lost frames | `node-dies-while-a-machine-is-cut-off` | `node-returns-empty-while-a-machine-is-cut-off` |
+| --- | --- | --- |
+| In the order of writes | 9 | 12 |
+| The same, with half as much ring again | 0 | 7 |
+| **Copies in segments of their own, and the oldest frames go first** | 0 | 0 |
+
+We first took the second way for scenarios, and meant to have `check` ask for that room. It would have cost every node half as much disk
+again, and the second scenario showed that it does not cover a replaced node.
+
+Overwriting the oldest frames is not enough alone, since a commit mixed copies with live frames, which made every segment new. So copies
+are written apart, at the price of a second sync in each 20 ms while repair runs. Agents' commits go first. The format is the same: a
+segment's age is the `newest` that its batches already had.
 
 ## What went wrong
 

@@ -90,7 +90,7 @@ were [splits](grouping-and-beats.md#sharing-by-doubt). The rest, with those from
 | A time that was 16 ms out was certified | A distant agent restarted on a full link, whose queue was as steady as an idle path. Its first probes, sent before any frame, now count. |
 | A picture froze for 23 s, in 30 of 200 seeds | An output woke from a pause to the old conductor's answer of a minute ago, and took the middle of that round trip. Also making it wait for a second opinion at each new era parted B-frames from their references in 3 of 12,000 seeds, and was taken back. |
 | Neither release nor gap | After a cut, two stores that never had a dropped camera answered first, and that closed its account. |
-| A recorder lost frames to a cut of 58 s and a dead node, in 9 of 12 seeds | Rings are overwritten in the order of their writes. After repair, a survivor of three keeps only two thirds of its own history. A ring that is free to grow makes up for that, but a scenario's had a limit. It is now half again as high where an output can fall that far behind. |
+| A recorder lost frames to a cut of 58 s and a dead node, in 9 of 12 seeds | Rings were overwritten in the order of their writes, so repaired copies outlasted newer frames. See [rings](rings-that-grow.md#repair-shortened-a-ring-that-could-not-grow). |
 | A recorder gave up a camera as it came back | It took the camera's time off air for time spent waiting for the stores, or restarted stores' ignorance for a camera off air. |
 | A recorder took 5 s more for each dead camera | Reading a camera's last frames from history passed for a sign of life. |
 | Timely frames were late after a stall | The store with the fewest of a machine's cameras caught up first, so the others looked stalled and got their frames twice. |

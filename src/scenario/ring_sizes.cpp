@@ -52,37 +52,17 @@ double growth_from_drains(const Plan& plan) {
   return working(plan.first_nodes) / working(fewest);
 }
 
-// A ring is overwritten in the order of its writes. So a survivor of three that takes in a lost node's history keeps
-// only two thirds of its own. That shows only to an output that is far behind, and disks are dear.
-double growth_from_repair(const Plan& plan) {
-  constexpr double kRepairedRing = 1.5;
-  const Duration far_behind = from_seconds(plan.scenario.cluster.history_s / 2);
-  const auto is_on_node = [](const PlannedEvent& planned) { return planned.event.target.kind == TargetKind::node; };
-  const auto troubles_a_node = [&](const PlannedEvent& planned) {
-    return is_on_node(planned) && planned.event.kind != EventKind::add_node;
-  };
-  const auto holds_back = [&](const PlannedEvent& planned) {
-    return !is_on_node(planned) && planned.length > far_behind;
-  };
-  const auto rewinds_far = [&](const OutputPlan& output) { return output.rewind > far_behind; };
-  const bool falls_behind =
-      std::ranges::any_of(plan.events, holds_back) || std::ranges::any_of(plan.outputs, rewinds_far);
-  return falls_behind && std::ranges::any_of(plan.events, troubles_a_node) ? kRepairedRing : 1;
-}
-
 }  // namespace
 
 void planning::size_rings(Plan& plan) {
-  const double seconds =
-      std::min(plan.scenario.cluster.history_s * growth_from_repair(plan), plan.scenario.duration_s) * kRingOverHistory;
+  const double seconds = std::min(plan.scenario.cluster.history_s, plan.scenario.duration_s) * kRingOverHistory;
   const double bytes = seconds * ((heaviest_load(plan) * growth_from_drains(plan)) + kPaddingBytesPerSecond);
   const uint64_t segments = static_cast<uint64_t>(std::ceil(bytes / kSegmentBytes)) + kSpareSegments;
   const uint64_t size = std::max(kMinRingBytes, segments * kSegmentBytes);
   for (NodePlan& node : plan.nodes) {
     node.ring_bytes = size;
     // Like a node with no setting, unless the scenario asks for more history than that one would keep.
-    node.first_ring_bytes =
-        seconds <= to_seconds(kDefaultHistory) * growth_from_repair(plan) ? std::min(size, kFirstRingBytes) : size;
+    node.first_ring_bytes = seconds <= to_seconds(kDefaultHistory) ? std::min(size, kFirstRingBytes) : size;
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -12,10 +13,13 @@
 
 namespace framealign {
 
-// Writes entries to disk in group commits, and reuses the oldest segment when it needs room. If the disk may grow,
-// it makes it large enough for kDefaultHistory.
+// Writes entries to disk in group commits, and reuses the segment with the oldest frames when it needs room. If the
+// disk may grow, it makes it large enough for kDefaultHistory.
 class Ring {
  public:
+  // Repair brings old frames. They get segments of their own, so that they do not outlast newer ones.
+  enum class Origin : uint8_t { agent, repair };
+
   struct Write {
     const std::string* camera = nullptr;  // outlives the ring
     uint32_t camera_id = 0;
@@ -37,12 +41,13 @@ class Ring {
 
   Ring(Host& host, Disk& disk, Observer& observer);
 
-  bool has_room_for(const Entry& entry) const;
-  void append(Write write);
-  void commit();  // starts writing what is queued, unless a write is under way
+  bool has_room_for(const Entry& entry, Origin origin) const;
+  bool has_room_to_spare(Origin origin) const;
+  void append(Write write, Origin origin);
+  void commit();  // has what is queued written, agents' entries first
 
   bool recovered() const { return recovered_; }
-  Duration oldest_wait(MachineTime now) const;
+  Duration oldest_wait(MachineTime now, Origin origin) const;
   Duration commit_time() const { return commit_time_; }
   uint64_t capacity() const { return segments_.size() * kSegmentBytes; }
   uint64_t used() const { return order_.size() * kSegmentBytes; }
@@ -68,29 +73,46 @@ class Ring {
     uint64_t last_checksum = 0;
     ClusterTime oldest = ClusterTime::max();
     ClusterTime newest{};
+    ClusterTime rank{};  // the highest `newest` in its batches' headers
     std::vector<Stretch> stretches;
   };
+  struct Lane {
+    uint64_t max_queued_bytes = 0;
+    uint64_t max_batch_bytes = 0;  // unless one frame is larger
+    std::vector<Write> queue;
+    std::vector<Write> writing;
+    uint64_t queued_bytes = 0;  // in both
+    std::optional<uint64_t> segment;
+    bool due = false;
+  };
+
+  Lane& lane_of(Origin origin) { return origin == Origin::agent ? from_agents_ : from_repair_; }
+  const Lane& lane_of(Origin origin) const { return origin == Origin::agent ? from_agents_ : from_repair_; }
 
   void adopt(const RingScan::Batch& batch);
   void note_entry(Segment& segment, uint32_t camera_id, Position position, ClusterTime time);
   void finish_recovery(Result<> result);
-  void open_segment();
+  void write_next();
+  void write_batch(Lane& lane);
+  void open_segment(Lane& lane);
+  bool is_reused_before(uint64_t segment, uint64_t other) const;
+  void raise_rank(uint64_t segment, ClusterTime rank);
   ClusterTime newest_within(size_t segments) const;
   void assess_risk();
-  size_t count_that_fit(uint64_t room) const;
-  std::vector<Bytes> lay_out(BatchIndex& index, uint64_t offset, uint64_t previous_checksum);
-  void finish_commit(const BatchHeader& header, const Result<>& result);
+  static size_t count_that_fit(const Lane& lane, uint64_t room);
+  std::vector<Bytes> lay_out(Lane& lane, BatchIndex& index, uint64_t offset, uint64_t previous_checksum);
+  void finish_commit(Lane& lane, Segment& segment, const BatchHeader& header, const Result<>& result);
 
   Host& host_;
   Disk& disk_;
   Observer& observer_;
   std::vector<Segment> segments_;
-  std::deque<uint64_t> order_;  // the used segments, oldest first
+  std::deque<uint64_t> order_;  // the used segments, in the order of their reuse
   std::deque<uint64_t> unused_;
   std::vector<uint32_t> last_stretch_;  // by camera id: where its segment probably has it
-  std::vector<Write> queue_;
-  std::vector<Write> writing_;
-  uint64_t queued_bytes_ = 0;  // in both
+  Lane from_agents_;
+  Lane from_repair_;
+  uint64_t last_sequence_ = 0;
   uint64_t written_ = 0;
   MachineTime commit_started_;
   Duration commit_time_{};

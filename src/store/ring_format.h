@@ -5,7 +5,8 @@
 
 #include "wire/entry.h"
 
-// The ring is a file of segments, reused oldest first. A segment holds batches, each from a block boundary:
+// The ring is a file of segments, reused by the age of their frames. A segment holds batches, each from a block
+// boundary:
 //
 //   BatchHeader, a list of RecordSummary, then for each record: EntryHeader, its checksum, the payload.
 //
@@ -25,8 +26,8 @@ struct BatchHeader {
   uint32_t total_bytes = 0;
   uint64_t sequence = 0;  // of the segment
   uint64_t salt = 0;
-  uint32_t era = 0;  // this and `horizon`: the highest that the store has known
-  ClusterTime newest{};
+  uint32_t era = 0;      // this and `horizon`: the highest that the store has known
+  ClusterTime newest{};  // the same, but in a batch of repaired copies only the highest of those
   ClusterTime horizon{};
   FRAMEALIGN_FIELDS(checksum, magic, version, index_bytes, total_bytes, sequence, salt, era, newest, horizon)
 };

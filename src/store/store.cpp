@@ -97,20 +97,29 @@ void Store::tell_writer(uint64_t writer, uint32_t slot, Position position, bool 
 }
 
 void Store::put(StoredCamera& camera, Entry entry, bool live, uint64_t writer, uint32_t slot) {
+  save(camera, entry, Ring::Origin::agent, writer, slot);
+  if (live && camera.mirror) camera.mirror(entry);
+  hold(camera, std::move(entry), live);
+}
+
+void Store::put_copy(StoredCamera& camera, Entry entry, uint64_t writer, uint32_t slot) {
+  save(camera, entry, Ring::Origin::repair, writer, slot);
+  hold(camera, std::move(entry), false);
+}
+
+void Store::save(StoredCamera& camera, const Entry& entry, Ring::Origin origin, uint64_t writer, uint32_t slot) {
   const Position position = entry.header.position();
   const Held* held = camera.index.find(position);
   const bool is_new = held == nullptr;
   if (!is_new && held->saved() && !held->recovered) {
     tell_writer(writer, slot, position, true);
-  } else if (ring_.has_room_for(entry)) {
-    ring_.append({&camera.name, camera.id, entry, writer, slot, host_.now()});
+  } else if (ring_.has_room_for(entry, origin)) {
+    ring_.append({&camera.name, camera.id, entry, writer, slot, host_.now()}, origin);
   } else {
-    note_disk_problem("the disk is too slow for the show");
+    if (origin == Ring::Origin::agent) note_disk_problem("the disk is too slow for the show");
     tell_writer(writer, slot, position, false);
   }
   if (!is_new) host_.count("store_duplicate");
-  if (live && camera.mirror) camera.mirror(entry);
-  hold(camera, std::move(entry), live);
 }
 
 void Store::hold(StoredCamera& camera, Entry entry, bool live) {
@@ -155,7 +164,7 @@ void Store::tick() {
   evict_before(now - kMaxLiveAge, live_);
   evict_before(now - kPassingHold, passing_);
 
-  if (ring_.oldest_wait(now) > kSlowDisk && now - listening_since_ > kSlowDisk) {
+  if (ring_.oldest_wait(now, Ring::Origin::agent) > kSlowDisk && now - listening_since_ > kSlowDisk) {
     note_disk_problem("the disk is too slow for the show");
   }
   if (now - last_disk_problem_ > kDiskRest) saving_ = true;
@@ -184,7 +193,12 @@ void Store::note_disk_problem(std::string problem) {
   last_disk_problem_ = host_.now();
 }
 
-bool Store::disk_has_room_for_repair() const { return saving_ && ring_.oldest_wait(host_.now()) < kBusyDisk; }
+bool Store::disk_has_room_for_repair() const {
+  const auto keeps_up = [&](Ring::Origin origin) {
+    return ring_.oldest_wait(host_.now(), origin) < kBusyDisk && ring_.has_room_to_spare(origin);
+  };
+  return saving_ && keeps_up(Ring::Origin::agent) && keeps_up(Ring::Origin::repair);
+}
 
 Duration Store::listening_for() const {
   const MachineTime now = host_.now();

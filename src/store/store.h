@@ -44,7 +44,8 @@ class Store : private Ring::Observer {
   Duration intake_interval() const;  // how often it reads an agent whose frames nobody waits for
   void remove_writer(uint64_t id) { writers_.erase(id); }
   void put(StoredCamera& camera, Entry entry, bool live, uint64_t writer, uint32_t slot);
-  void hold(StoredCamera& camera, Entry entry, bool live);  // in memory only
+  void put_copy(StoredCamera& camera, Entry entry, uint64_t writer, uint32_t slot);  // from a repairing store
+  void hold(StoredCamera& camera, Entry entry, bool live);                           // in memory only
   // Reads saved entries from disk. One with no intact copy is forgotten, so that repair replaces it.
   void read(std::vector<Wanted> wanted, ReadDone done);
 
@@ -73,6 +74,7 @@ class Store : private Ring::Observer {
   void on_overwriting(uint32_t camera_id, Range entries, uint64_t segment) override;
 
   StoredCamera& add_camera(const std::string& name);
+  void save(StoredCamera& camera, const Entry& entry, Ring::Origin origin, uint64_t writer, uint32_t slot);
   void read_again(const std::vector<Wanted>& wanted, const std::vector<size_t>& places,
                   std::vector<std::optional<Entry>> entries, const ReadDone& done);
   void tick();

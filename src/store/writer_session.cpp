@@ -87,10 +87,12 @@ Result<> WriterSession::handle(const Put& put, Bytes& payload) {
     host_.count("frame_from_the_future");
     receipt_.problem = "a frame is stamped in the future";
     on_outcome(put.slot, entry.header.position(), false);
-  } else if (put.live && !from_agent_) {
+  } else if (from_agent_) {
+    store_.put(*(*slot)->camera, std::move(entry), put.live, claimant_.writer, put.slot);
+  } else if (put.live) {
     store_.hold(*(*slot)->camera, std::move(entry), true);
   } else {
-    store_.put(*(*slot)->camera, std::move(entry), put.live, claimant_.writer, put.slot);
+    store_.put_copy(*(*slot)->camera, std::move(entry), claimant_.writer, put.slot);
   }
   return {};
 }

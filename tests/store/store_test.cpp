@@ -118,6 +118,39 @@ TEST_F(StoreTest, OverwritesTheOldestAndRemembersItsHorizon) {
   EXPECT_EQ(store_->ring().newest(), make_entry(599, 8).header.instant);
 }
 
+// As a node does that came back empty. Newest first, and beside live frames.
+TEST_F(StoreTest, RepairedCopiesDoNotOutlastNewerFramesEvenAfterARestart) {
+  constexpr size_t kFrameBytes = size_t{1} << 20;
+  constexpr uint64_t kLeastHeld = 5 * (kSegmentBytes / kFrameBytes - 1);  // of eight segments, two are open
+  next_index_ = 1000;
+  for (uint64_t index = 1000; index > 850; --index) {
+    store_->put_copy(*camera_, make_entry(index - 1, kFrameBytes), writer_, 0);
+    if (index % 3 == 0) put(1, kFrameBytes);
+  }
+  for (int round = 0; round < 20; ++round) {
+    world_.run_for(1s);
+    if (round == 3) restart();
+    ASSERT_TRUE(camera_->saved.contains({kRun, next_index_ - kLeastHeld, next_index_})) << "round " << round;
+    ASSERT_LT(store_->ring().horizon(), make_entry(next_index_ - kLeastHeld, 8).header.instant);
+    put(10, kFrameBytes);
+  }
+  EXPECT_TRUE(refused_.empty());
+}
+
+TEST_F(StoreTest, AFloodOfRepairNeitherRefusesNorHoldsUpAnAgentsFrames) {
+  drive_.write_latency = 30ms;
+  for (uint64_t index = 0; index < 200; ++index) {
+    store_->put_copy(*camera_, make_entry(index, size_t{1} << 20), writer_, 0);
+  }
+  EXPECT_FALSE(store_->disk_has_room_for_repair());
+  world_.run_for(Store::kCommitInterval);
+  next_index_ = 1000;
+  put(1);
+  world_.run_for(2 * drive_.write_latency + Store::kCommitInterval);
+  EXPECT_TRUE(confirmed_.contains({kRun, 1000, 1001}));
+  EXPECT_TRUE(store_->saving());
+}
+
 TEST_F(StoreTest, ARingThatMayGrowHoldsTheDefaultHistoryAndLittleMore) {
   constexpr size_t kFrames = kDefaultHistory / 10ms;
   constexpr size_t kFrameBytes = 500'000;
