@@ -1,7 +1,6 @@
 #include "barrier/output.h"
 
 #include "barrier/barrier.h"
-#include "barrier/plain_client.h"
 
 namespace framealign {
 
@@ -22,12 +21,6 @@ Result<> check_options(const OutputOptions& options) {
     return failure("only a complete output can start in the past or keep unaligned frames");
   }
   return {};
-}
-
-Result<std::unique_ptr<Output>> Output::start(Host& host, const OutputOptions& options,
-                                              std::function<void()> on_ready) {
-  return check_options(options).and_then(
-      [&] { return (options.through_node ? start_plain_client : start_barrier)(host, options, std::move(on_ready)); });
 }
 
 }  // namespace framealign

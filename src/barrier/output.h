@@ -49,9 +49,6 @@ struct OutputOptions {
 // A subscription to some cameras: the barrier and its cursor. It reads from the stores directly, unless `through_node`.
 class Output {
  public:
-  // `on_ready` is called whenever next() may have become able to give a group, at each due time too.
-  static Result<std::unique_ptr<Output>> start(Host& host, const OutputOptions& options,
-                                               std::function<void()> on_ready);
   virtual ~Output() = default;
 
   // The hand-over. Call it until it gives null, or come back later: a live group that is left too long turns into gaps.

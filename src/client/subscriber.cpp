@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "client/deadline.h"
+#include "plain/start_output.h"
 
 namespace framealign {
 
@@ -10,7 +11,7 @@ Result<std::unique_ptr<Subscriber>> Subscriber::open(const OutputOptions& option
   auto host = RealHost::create(std::move(host_options));
   if (!host) return tl::unexpected(host.error());
   std::unique_ptr<Subscriber> self(new Subscriber(std::move(*host)));
-  auto output = Output::start(*self->host_, options, [subscriber = self.get()] { subscriber->may_have_group_ = true; });
+  auto output = start_output(*self->host_, options, [subscriber = self.get()] { subscriber->may_have_group_ = true; });
   if (!output) return tl::unexpected(output.error());
   self->output_ = std::move(*output);
   return self;

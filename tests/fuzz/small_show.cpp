@@ -1,5 +1,7 @@
 #include "fuzz/small_show.h"
 
+#include "plain/start_output.h"
+
 namespace framealign::fuzz {
 namespace {
 
@@ -90,7 +92,7 @@ Result<> SmallShow::add_output(OutputOptions options) {
   const auto take_groups = [this, &slot, live = options.mode == OutputMode::live] {
     while (const Group* group = slot->next()) frames_seen_ += live ? group->frames.size() : 0;
   };
-  return Output::start(outputs, options, take_groups).map([&](std::unique_ptr<Output> output) {
+  return start_output(outputs, options, take_groups).map([&](std::unique_ptr<Output> output) {
     slot = std::move(output);
   });
 }

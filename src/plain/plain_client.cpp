@@ -1,13 +1,13 @@
-#include "barrier/plain_client.h"
+#include "plain/plain_client.h"
 
 #include <algorithm>
 #include <deque>
 #include <map>
 
 #include "barrier/frame_finder.h"
-#include "barrier/plain_route.h"
-#include "barrier/seal_clock.h"
 #include "barrier/track.h"
+#include "plain/plain_route.h"
+#include "plain/seal_clock.h"
 
 namespace framealign {
 namespace {

@@ -1,4 +1,4 @@
-#include "barrier/plain_route.h"
+#include "plain/plain_route.h"
 
 #include <algorithm>
 

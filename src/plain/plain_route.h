@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "barrier/output.h"
-#include "barrier/plain_link.h"
+#include "plain/plain_link.h"
 
 namespace framealign {
 

@@ -1,4 +1,4 @@
-#include "barrier/plain_link.h"
+#include "plain/plain_link.h"
 
 #include <algorithm>
 
