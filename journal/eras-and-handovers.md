@@ -35,8 +35,16 @@ renew it now, which makes it 81 s, and a hundred handovers keep one era again. T
 
 **Promotion** was built both ways. No node can know that the others are off, and two lines of one era drift apart without limit, so
 5967516 always began an era. In the outside check that froze pictures for up to 6.9 s, and a recorder got 38 frames as `unsynced`: every
-rightful promotion paid for a mistaken one. It continues the time again, and the other seats being down is its stated precondition. An era that
-is announced ahead and keeps the line could give both, and was not built.
+rightful promotion paid for a mistaken one. Continuing the era, with the other seats being down as a stated
+precondition, left a wrong answer one mistaken command away. A *branch* gives both: a new number on the old line, from an instant 2 s ahead.
+
+- A clock times each era by that era's answers alone, and lets the old estimator coast up to the branch. So safety rests on no announcement, and no message
+  changed: an era's first epoch already says when it begins. Carrying the estimator across would spare machines behind standing queues, but a reply does not
+  say which line it descends from.
+- The era goes by a frame's instant, not its capture, or one exposure could fall on both sides.
+- The beats move by under 5 us at the branch. Otherwise a machine that is cut off meets the others on the same instants in another era, and a
+  recorder must drop one side.
+- Writing the test found a second way to two lines: a seat carries the promoted era to a majority, which continues it. That majority now branches too.
 
 **A conductor that nobody can time** kept its lease, since beacons get through a queue that probes cannot use. A seat with no quick
 answer for 8 s now ranks like a draining one. If all are slow, none is better and nothing moves.

@@ -65,6 +65,7 @@ class LiveSchedule final : public Schedule {
     parts_.rules.oldest_in_time = parts_.delay;
     const Now& now = time_to_seal_by(present);
     const ClusterTime latest_due = now.cluster.estimate - parts_.delay + present.lead;
+    parts_.rules.branch = now.cluster.branch;
     if (std::exchange(parts_.rules.era, now.cluster.era) != now.cluster.era) {
       for (Feed* feed : parts_.feeds.active()) feed->track.enter_era(now.cluster.estimate - parts_.delay);
     } else if (latest_due - parts_.rules.sealed > kOwnFaultLag) {
@@ -76,14 +77,14 @@ class LiveSchedule final : public Schedule {
     const ClusterTime too_old = too_old_at(now.cluster);
     if (instant > too_old) {
       Seal seal = seal_on_time(instant);
-      seal.era = now.cluster.era;
+      seal.era = now.cluster.era_at(instant);
       return {seal};
     }
     // Sweeping only to the limit would leave the next group no time to get to an application that is already slow.
     const ClusterTime swept =
         std::min(too_old + std::clamp<Duration>((latest_due - too_old) / 2, 0ms, kSweepSlack), latest_due);
     parts_.rules.own_fault = std::max(parts_.rules.own_fault, swept);
-    return {Seal{swept, swept + parts_.delay, true, now.cluster.era}};
+    return {Seal{swept, swept + parts_.delay, true, now.cluster.era_at(swept)}};
   }
 
   bool blind(const Feed& feed, MachineTime now) const override {
@@ -120,6 +121,7 @@ class LiveSchedule final : public Schedule {
       return feed->track.state().progress.inside_bundle() && feed->track.outlook().release;
     };
     if (sealing_time_ && sealing_time_->cluster.era != present.cluster.era &&
+        sealing_time_->cluster.era != present.cluster.branch.former_era &&
         std::ranges::any_of(parts_.feeds.active(), owes_references)) {
       sealing_time_->cluster.estimate += present.machine - std::exchange(sealing_time_->machine, present.machine);
     } else {

@@ -195,7 +195,8 @@ Track::Verdict Track::judge(const Walk& walk, const InHand& item) const {
   if (header.kind == EntryKind::unsynced) return {Fate::gap, GapReason::unsynced};
   const bool sent_late = std::chrono::microseconds(header.age_us) > rules_.oldest_in_time;
   if (item.came_late || !window->open()) return {Fate::gap, sent_late ? GapReason::late : lateness_at(header.instant)};
-  if (rules_.era != 0 && header.era != rules_.era) return {Fate::gap, GapReason::unsynced};
+  if (rules_.era != 0 && header.era != rules_.era && !rules_.branch.leaves_to(header.era, header.instant))
+    return {Fate::gap, GapReason::unsynced};
   if (!references_are_given(walk, header))
     return {Fate::gap, sent_late ? GapReason::late : GapReason::awaiting_keyframe};
   if (header.instant <= std::max(rules_.sealed, walk.progress.last_time)) {

@@ -5,6 +5,7 @@
 
 #include "barrier/cursor.h"
 #include "barrier/group.h"
+#include "clock/timebase.h"
 #include "wire/range_set.h"
 
 namespace framealign {
@@ -15,6 +16,7 @@ struct ReleaseRules {
   ClusterTime own_fault{};                    // frames missed up to here were missed because the output itself was slow
   Duration oldest_in_time = Duration::max();  // a frame that its agent sent at a greater age was late
   uint32_t era = 0;                           // the only era that may be released, or 0 for any
+  Branch branch;                              // and what it leaves to the era before
   uint32_t subscribing_era = 0;  // whose present the subscriptions start from, or 0 if they start at a given instant
   bool decode_order = false;
   bool instant_picture = false;

@@ -54,6 +54,7 @@ void Stamper::stamp(EntryHeader& header, const CaptureTime& capture, MachineTime
   }
   if (chosen) {
     header.kind = EntryKind::aligned;
+    header.era = reading.era_at(chosen->instant);
     header.instant = chosen->instant;
     header.tick = std::max(chosen->tick, ClusterTime{});
   } else {
@@ -63,7 +64,7 @@ void Stamper::stamp(EntryHeader& header, const CaptureTime& capture, MachineTime
     header.tick = header.instant;
   }
   last_instant_ = header.instant;
-  last_era_ = reading.era;
+  last_era_ = header.era;
   last_capture_ = captured;
 }
 

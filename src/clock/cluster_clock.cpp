@@ -20,6 +20,8 @@ constexpr Duration kStampError = 1ms;
 constexpr Duration kOverdue = 3s;
 constexpr Duration kSecondOpinion = 120ms;
 constexpr Duration kShortestSleep = 10ms;
+// Far more than lies between a capture and its instant, and far less than an era jumps unless it is a branch.
+constexpr Duration kNearBranch = 100ms;
 
 struct SentProbe {
   uint64_t nonce = 0;
@@ -37,6 +39,31 @@ bool is_plausible(const TimeReply& reply) {
          within(lineage.allowance, kLongestNodeBound) && within(lineage.jumps, kLatestClusterTime.time_since_epoch()) &&
          std::isfinite(lineage.rate_jumps) && lineage.rate_jumps >= 0;
 }
+
+ClockReading reading_of(const timing::Estimate& estimate, uint32_t era, Duration allowance) {
+  // The room that is kept for a change of rate counts toward an allowance that is larger than usual.
+  const Duration bound = std::max(estimate.bound + kHandoverAllowance, estimate.steady_bound + allowance);
+  return {estimate.time, bound, era, estimate.certified};
+}
+
+// The era that the present one branched off. It hears no more answers, and coasts up to the branch.
+struct FormerEra {
+  Estimator estimator;
+  Duration allowance{};
+  Branch branch;
+  MachineTime ends{};
+
+  ClockReading amend(ClockReading later, MachineTime time) const {
+    later.branch = branch;
+    if (time > ends + kNearBranch) return later;
+    const ClockReading former = reading_of(estimator.at(time), branch.former_era, allowance);
+    if (time < ends - kNearBranch) return former;
+    const ClusterTime earliest = std::min(former.estimate - former.bound, later.estimate - later.bound);
+    const ClusterTime latest = std::max(former.estimate + former.bound, later.estimate + later.bound);
+    const Duration bound = (latest - earliest + 1ns) / 2;
+    return {earliest + bound, bound, later.era, former.certified && later.certified, branch};
+  }
+};
 
 class ProbingClock final : public ClusterClock {
  public:
@@ -61,6 +88,7 @@ class ProbingClock final : public ClusterClock {
     view_epoch_ = view.epoch;
     if (view.era > used_.era) used_ = {view.era, newest_used().time};
     view_allowance_ = out_of_touch_allowance_of(view);
+    if (view.era == lineage_.era) era_allowance_ = view_allowance_;
     if (!std::exchange(probing_, true)) probe_timer_->set(host_.now());
   }
 
@@ -71,11 +99,12 @@ class ProbingClock final : public ClusterClock {
     if (options_.coarse && !estimate.certified && host_.now() < first_answer_ + kSecondOpinion) return {};
     Duration allowance = lineage_.allowance;
     if (time <= out_of_touch_until_ || time > last_usual_answer_ + kOutOfTouchAfter) {
-      allowance = std::max(allowance, out_of_touch_allowance());
+      allowance = std::max(allowance, era_allowance_);
     }
-    // The room that is kept for a change of rate counts toward an allowance that is larger than usual.
-    const Duration bound = std::max(estimate.bound + kHandoverAllowance, estimate.steady_bound + allowance);
-    return ClockReading{estimate.time, bound, lineage_.era, estimate.certified && time > woke_};
+    ClockReading reading = reading_of(estimate, lineage_.era, allowance);
+    if (former_) reading = former_->amend(reading, time);
+    reading.certified &= time > woke_;
+    return reading;
   }
 
   void note_used(uint32_t era, ClusterTime time) override { used_ = std::max(used_, UsedTime{era, time}); }
@@ -88,7 +117,8 @@ class ProbingClock final : public ClusterClock {
   }
 
   void resume_from(const Timebase& own) override {
-    lineage_ = own.lineage;
+    if (own.lineage.era != lineage_.era) former_.reset();
+    enter(own.lineage);
     estimator_ = Estimator::following(assumptions(), own);
     counted_ = {};
     last_answer_ = last_usual_answer_ = own.machine;
@@ -110,7 +140,11 @@ class ProbingClock final : public ClusterClock {
  private:
   timing::Assumptions assumptions() const { return {options_.declared_asymmetry, options_.trust_quiet_paths}; }
   bool is_certified(MachineTime now) const { return estimator_ && !has_slept() && estimator_->at(now).certified; }
-  Duration out_of_touch_allowance() const { return view_era_ == lineage_.era ? view_allowance_ : kMostOutOfTouch; }
+
+  void enter(const Lineage& lineage) {
+    if (lineage.era != lineage_.era) era_allowance_ = lineage.era == view_era_ ? view_allowance_ : kMostOutOfTouch;
+    lineage_ = lineage;
+  }
 
   // The machine's clock stands still while it is suspended, so nothing that was known of it holds afterwards.
   bool has_slept() const { return host_.time_suspended() > suspended_ + kShortestSleep; }
@@ -127,6 +161,7 @@ class ProbingClock final : public ClusterClock {
     used_ = newest_used();
     if (estimator_) idle_round_trip_ = estimator_->idle_round_trip();
     estimator_.reset();
+    former_.reset();
     counted_ = {};
     has_locked_ = false;
   }
@@ -180,7 +215,7 @@ class ProbingClock final : public ClusterClock {
     }
 
     RoundTrip trip{sent_[index].time, reply->received, reply->sent, datagram.received, reply->bound};
-    if (trip.returned < trip.sent || trip.delay() < -kStampError || !adopt(reply->lineage)) return;
+    if (trip.returned < trip.sent || trip.delay() < -kStampError || !adopt(reply->lineage, trip)) return;
     trip.on_usual_path = picker_.on_answer(sent_[index].node, trip.delay() + 2 * trip.node_bound);
     // A node that is out of touch says so by its allowance.
     trip.in_touch =
@@ -202,7 +237,7 @@ class ProbingClock final : public ClusterClock {
   }
 
   // Moves on to a newer timebase. An older one is refused for as long as the present one can be vouched for.
-  bool adopt(const Lineage& offered) {
+  bool adopt(const Lineage& offered, const RoundTrip& trip) {
     const auto order = std::tie(offered.era, offered.epoch) <=> std::tie(lineage_.era, lineage_.epoch);
     if (std::is_eq(order)) return true;
     if (std::is_lt(order) && (is_certified(host_.now()) || host_.now() - last_answer_ < kOverdue)) return false;
@@ -213,10 +248,25 @@ class ProbingClock final : public ClusterClock {
                                      std::min(std::abs(offered.rate_jumps - lineage_.rate_jumps), timing::kMaxRate));
     } else if (estimator_) {
       host_.count("clock_new_era");
+      std::optional<FormerEra> former = as_former_era(offered, trip);
       forget_the_time();
+      former_ = std::move(former);
     }
-    lineage_ = offered;
+    enter(offered);
     return true;
+  }
+
+  // Each era is timed by its own answers alone, so taking one for a branch by mistake makes no reading wrong.
+  std::optional<FormerEra> as_former_era(const Lineage& offered, const RoundTrip& trip) const {
+    const timing::Estimate present = estimator_->at(trip.returned);
+    const bool branches = offered.era > lineage_.era && present.certified &&
+                          std::chrono::abs(present.time - trip.answered) < trip.delay() + kNearBranch;
+    if (!branches) return {};
+    const ClusterTime from = time_of_epoch(offered.epoch);
+    return FormerEra{.estimator = *estimator_,
+                     .allowance = std::max(lineage_.allowance, era_allowance_),
+                     .branch = {lineage_.era, from},
+                     .ends = trip.returned + (from - present.time)};
   }
 
   void end_second() {
@@ -284,7 +334,9 @@ class ProbingClock final : public ClusterClock {
 
   Lineage lineage_;
   std::optional<Estimator> estimator_;
-  std::optional<double> idle_round_trip_;  // as the last estimator knew it
+  std::optional<FormerEra> former_;
+  Duration era_allowance_ = kMostOutOfTouch;  // for being out of touch
+  std::optional<double> idle_round_trip_;     // as the last estimator knew it
   bool has_locked_ = false;
   UsedTime used_;
 

@@ -24,6 +24,9 @@ struct ClockReading {
   Duration bound{};  // the true cluster time is this close, with the allowance for handovers included
   uint32_t era = 0;
   bool certified = false;  // otherwise `bound` rests on hard limits alone, and no frame may be called aligned
+  Branch branch;           // near it, the reading holds in both eras
+
+  uint32_t era_at(ClusterTime instant) const { return instant < branch.from ? branch.former_era : era; }
 };
 
 // Follows the cluster's timebase by round trips.

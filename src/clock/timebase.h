@@ -21,6 +21,21 @@ inline Duration out_of_touch_allowance_of(const View& view) {
 // Far past any real time, and small enough that sums and differences of times cannot overflow.
 inline constexpr ClusterTime kLatestClusterTime{Duration(int64_t{1} << 62)};
 
+// Epochs count milliseconds of cluster time, so they rise even if every node that knew the last one has restarted.
+// An era's first epoch says when it begins.
+constexpr uint64_t epoch_of(ClusterTime time) { return static_cast<uint64_t>(time.time_since_epoch() / 1ms); }
+constexpr ClusterTime time_of_epoch(uint64_t epoch) {
+  return ClusterTime(std::chrono::milliseconds(std::min(epoch, epoch_of(kLatestClusterTime))));
+}
+
+// An era can branch off another's line, with notice and no jump. Instants before the branch are still the other's.
+struct Branch {
+  uint32_t former_era = 0;
+  ClusterTime from = ClusterTime::min();
+
+  bool leaves_to(uint32_t era, ClusterTime instant) const { return era == former_era && instant < from; }
+};
+
 // Cluster time as a line over this machine's clock. The conductor's line defines cluster time; a follower's is an
 // estimate (ClusterClock::timebase), good for a few seconds around `machine`.
 struct Timebase {

@@ -5,10 +5,12 @@
 
 #include "beat/fitter.h"
 #include "beat/instants.h"
+#include "beat/schedule.h"
 #include "clock/probe_server.h"
 #include "conductor/allowance.h"
 #include "conductor/day_keeper.h"
 #include "conductor/election.h"
+#include "conductor/eras.h"
 #include "conductor/members.h"
 #include "conductor/timekeeper.h"
 #include "conductor/view_links.h"
@@ -31,8 +33,7 @@ constexpr Duration kRestAfterAbdicating = 5s;
 // A node stops voting as it leaves, so the conductor must be there to pass its seat on.
 constexpr Duration kJustHeard = 120ms;
 constexpr Duration kLongestFarewell = 10s;
-// A promoted node cannot know what eras the others begin, so each member has numbers of its own, well above theirs.
-constexpr uint32_t kErasPerPromotion = 16;
+constexpr Duration kMostBeatShift = 4093ns;  // a prime, so that eras' shifts differ
 
 Result<> check(const ConductorOptions& options) {
   const size_t seats = options.seats.size();
@@ -287,7 +288,7 @@ class NodeConductor final : public Conductor {
 
   void conduct() {
     View next = view_;
-    if (!in_office() || !time_.timebase()) open_epoch(next);
+    if (!in_office() || !time_.timebase() || leads_by_order_ != election_.promoted()) open_epoch(next);
     const ClusterTime cluster_now = time_.now(true)->estimate;
     day_.revise(next, cluster_now, host_.wall_now());
     next.members = revise_members(next.members, status(), peers_, host_.now(), host_.now() >= judge_silence_from_);
@@ -303,28 +304,48 @@ class NodeConductor final : public Conductor {
   }
 
   void open_epoch(View& next) {
+    const bool was_in_office = in_office();
+    const uint32_t era_before = time_.timebase().value_or(Timebase{}).lineage.era;
     election_.take_office();
-    const auto continued = time_.continue_era(next);
-    const uint32_t step = election_.promoted() ? kErasPerPromotion * static_cast<uint32_t>(member_index() + 1) : 1;
-    const Timebase line = continued ? *continued : time_.begin_era(next, step);
+    leads_by_order_ = election_.promoted();
+    const uint32_t highest = time_.high_water().era;
+    const uint32_t new_era = leads_by_order_ ? next_promoted_era(highest, member_index()) : next_elected_era(highest);
+    const bool may_have_rival = leads_by_order_ || (!was_in_office && may_be_led_by_order(era_before, next));
+    const bool continued = may_have_rival ? branch_era(next, new_era) : time_.continue_era(next);
+    if (!continued) begin_era(next, new_era);
     unfollowed_since_ = continued ? std::nullopt : std::optional(host_.now());
-    if (!continued) {
-      next.allowance = allowance_out_of_touch(least_round_trip_);
-      next.handovers = {};
-    }
-    const Lineage& lineage = line.lineage;
+
+    const Timebase line = *time_.timebase();
     fitter_ = {};
-    if (lineage.era != next.era) {
-      if (lineage.era > 1) fitter_.reach_back_until(line.cluster + kFirstBeatWithin);
-      next.beats.clear();
-      next.sharing = {};
-      DayKeeper::restart(next, line.cluster, host_.wall_now());
-    }
-    next.era = lineage.era;
-    next.epoch = lineage.epoch;
+    if (!continued || era_before != next.era) start_beats_and_day(next, line);
+    next.era = line.lineage.era;
+    next.epoch = line.lineage.epoch;
     next.version = 0;
     next.conductor = options_.name;
     day_ = {};
+  }
+
+  bool branch_era(View& next, uint32_t era) {
+    const auto branch = time_.branch_era(next, era);
+    if (!branch) return false;
+    next.handovers = {};
+    // A machine that does not hear of it goes on in the old era. With the same instants, its frames would get gaps.
+    beat::shift_beats(next, branch->from, era % kMostBeatShift.count() * 1ns);
+    return true;
+  }
+
+  void begin_era(View& next, uint32_t era) {
+    time_.begin_era(next, era);
+    next.allowance = allowance_out_of_touch(least_round_trip_);
+    next.handovers = {};
+  }
+
+  void start_beats_and_day(View& next, const Timebase& line) {
+    const ClusterTime present = line.at(host_.now());
+    if (line.lineage.era > 1) fitter_.reach_back_until(present + kFirstBeatWithin);
+    next.beats.clear();
+    next.sharing = {};
+    DayKeeper::restart(next, present, host_.wall_now());
   }
 
   void resign_if_lapsed() {
@@ -378,6 +399,7 @@ class NodeConductor final : public Conductor {
   MachineTime last_quick_answer_ = host_.now();
   std::optional<MachineTime> unfollowed_since_;  // in an era of its own beginning
   bool gave_up_an_era_ = false;
+  bool leads_by_order_ = false;  // in this epoch
   MachineTime rest_until_ = MachineTime::min();
   bool disk_read_ = false;
   uint64_t ticks_ = 0;

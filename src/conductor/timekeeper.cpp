@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kEraGap = 10s;
 // A time this far ahead of ours is no clock error: it comes from an era that nobody mentioned when ours began.
 constexpr Duration kForeignLead = 5s;
+constexpr Duration kBranchNotice = 2s;  // for every clock and view to hear of it; less than kForeignLead
 constexpr Duration kConfirmationGap = 100ms;
 constexpr Duration kConfirmationPatience = 2s;  // a client that gets no answers probes each node about once a second
 constexpr size_t kMaxUnconfirmed = 64;
@@ -27,14 +28,7 @@ constexpr double kDoubtSeconds = 10;
 // Each handover adds its estimator's rate error. Leaning toward the new conductor's crystal keeps their sum in bounds.
 constexpr double kRateLean = 0.5e-6;
 
-// Epochs count milliseconds of cluster time, so they rise even if every node that knew the last one has restarted.
-uint64_t epoch_at(ClusterTime time, uint64_t last_epoch) {
-  return std::max(last_epoch + 1, static_cast<uint64_t>(time.time_since_epoch() / 1ms));
-}
-
-ClusterTime time_of_epoch(uint64_t epoch) {
-  return ClusterTime(std::chrono::milliseconds(std::min(epoch, epoch_at(kLatestStart, 0))));
-}
+uint64_t epoch_at(ClusterTime time, uint64_t last_epoch) { return std::max(last_epoch + 1, epoch_of(time)); }
 
 Timebase rebased(Timebase timebase, MachineTime time) {
   timebase.cluster = timebase.at(time);
@@ -88,7 +82,7 @@ void Timekeeper::note_present(bool conductor_is_heard) {
 }
 
 void Timekeeper::follow(const View& view) {
-  note_used({view.era, time_of_epoch(view.epoch)});
+  note_used({view.era, std::min(time_of_epoch(view.epoch), kLatestStart)});
   view_ = {.allowance = view.allowance, .handovers = view.handovers};
   clock_->follow(view);
 }
@@ -130,7 +124,7 @@ uint8_t Timekeeper::grade() const {
 
 std::optional<ClockReading> Timekeeper::now(bool lease_holds) const {
   if (!own_) return clock_->at(host_.now());
-  return ClockReading{own_->at(host_.now()), allowance(*own_), own_->lineage.era, lease_holds};
+  return ClockReading{own_->at(host_.now()), allowance(*own_), own_->lineage.era, lease_holds, branch_};
 }
 
 ClockReport Timekeeper::report(bool lease_holds) const {
@@ -138,7 +132,7 @@ ClockReport Timekeeper::report(bool lease_holds) const {
   return {.certified = lease_holds, .bound = allowance(*own_), .drift_ppm = -own_->rate * 1e6};
 }
 
-std::optional<Timebase> Timekeeper::continue_era(View& view) {
+std::optional<Timebase> Timekeeper::line_to_lead() {
   const auto estimate = continuable();
   if (!estimate) return std::nullopt;
   conductor_heard_ = host_.now();
@@ -146,22 +140,40 @@ std::optional<Timebase> Timekeeper::continue_era(View& view) {
   const double lean = std::clamp(line.rate, -kRateLean, kRateLean);
   line.rate -= lean;
   line.rate_bound += std::abs(lean);
-  host_.log(Severity::info, fmt::format("conducting era {}, continued within {:.3f} ms and {:.1f} ppm",
-                                        line.lineage.era, to_ms(line.bound), line.rate_bound * 1e6));
-  host_.count(line.bound <= kHandoverAllowance ? "conductor_handover" : "conductor_rough_handover");
-  own_ = line.taken_over(epoch_at(line.cluster, view.epoch));
-  own_->lineage.jumps = note_handover(view, line);
-  return own_;
+  return line;
 }
 
-Timebase Timekeeper::begin_era(const View& view, uint32_t step) {
+bool Timekeeper::continue_era(View& view) {
+  const auto line = line_to_lead();
+  if (!line) return false;
+  host_.log(Severity::info, fmt::format("conducting era {}, continued within {:.3f} ms and {:.1f} ppm",
+                                        line->lineage.era, to_ms(line->bound), line->rate_bound * 1e6));
+  host_.count(line->bound <= kHandoverAllowance ? "conductor_handover" : "conductor_rough_handover");
+  branch_ = now(true).value_or(ClockReading{}).branch;
+  own_ = line->taken_over(epoch_at(line->cluster, view.epoch));
+  own_->lineage.jumps = note_handover(view, *line);
+  return true;
+}
+
+std::optional<Branch> Timekeeper::branch_era(const View& view, uint32_t era) {
+  const auto line = line_to_lead();
+  if (!line) return std::nullopt;
+  host_.count("conductor_branched_era");
+  host_.log(Severity::info, fmt::format("conducting era {}, which continues era {}", era, line->lineage.era));
+  const uint64_t epoch = epoch_at(line->cluster + kBranchNotice, view.epoch);
+  own_ = Timebase::begin_era(era, epoch, line->machine, line->cluster);
+  own_->rate = line->rate;
+  return branch_ = {line->lineage.era, time_of_epoch(epoch)};
+}
+
+void Timekeeper::begin_era(const View& view, uint32_t era) {
   conductor_heard_ = host_.now();
   const ClusterTime wall(host_.wall_now().time_since_epoch());
   const ClusterTime start = std::max(std::min(wall, kLatestStart), high_water_.time + kEraGap);
-  const uint32_t era = high_water_.era + step;
+  branch_ = {};
   host_.count("conductor_new_era");
   host_.log(Severity::info, fmt::format("conducting the new era {}", era));
-  return own_.emplace(Timebase::begin_era(era, epoch_at(start, view.epoch), conductor_heard_, start));
+  own_ = Timebase::begin_era(era, epoch_at(start, view.epoch), conductor_heard_, start);
 }
 
 void Timekeeper::stop_leading() {

@@ -29,21 +29,25 @@ class Timekeeper {
   std::optional<ClockReading> now(bool lease_holds) const;
   ClockReport report(bool lease_holds) const;
 
-  // Continues the timebase if it can, and notes that in `view`. Empty if it cannot.
-  std::optional<Timebase> continue_era(View& view);
-  // Its number is `step` above any that is known, and its epoch is above the view's.
-  Timebase begin_era(const View& view, uint32_t step);
+  // Continues the timebase if it can, and notes that in `view`.
+  bool continue_era(View& view);
+  // Continues the line as another era, since some other node may be continuing this one. Empty if it cannot.
+  std::optional<Branch> branch_era(const View& view, uint32_t era);
+  // Its epoch is above the view's.
+  void begin_era(const View& view, uint32_t era);
   bool has_heard_of_a_later_era() const { return own_ && high_water_.era > own_->lineage.era; }
   void stop_leading();
 
  private:
   std::optional<Timebase> continuable() const;
+  std::optional<Timebase> line_to_lead();
   Duration allowance(const Timebase& line) const;
   bool is_overtaken(const Timebase& timebase) const;
 
   Host& host_;
   std::unique_ptr<ClusterClock> clock_;
   std::optional<Timebase> own_;
+  Branch branch_;  // of `own_`
   MachineTime conductor_heard_ = host_.now();
   View view_;  // its allowance and handovers alone
   HighWater high_water_;

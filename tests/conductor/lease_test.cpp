@@ -54,12 +54,13 @@ class Lease : public Cluster {
     witness_uncertified = {};
     return *leader();
   }
-  void expect_an_unbroken_era() {
+  void expect_an_unbroken_era(uint32_t era = 1) {
     run_for(3s);
     ASSERT_NE(leader(), nullptr);
-    EXPECT_EQ((*leader())->view().era, 1U);
+    EXPECT_EQ((*leader())->view().era, era);
     EXPECT_EQ(witness_uncertified, 0s);
   }
+  void expect_three_eras_from_promotions_after(Duration cut);
 };
 
 TEST_P(Lease, AColdClusterHasATimebaseWithinTwoSeconds) {
@@ -156,24 +157,56 @@ TEST_P(Lease, APromotedSurvivorLeadsAlone) {
   second.lose_power();
   run_for(5s);
   ASSERT_TRUE(survivor->promote());
+  run_for(3s);
+  const uint32_t era = survivor->view().era;
+  EXPECT_GT(era, 1U);
+  EXPECT_EQ(witness_reading().era, era);
   run_for(3min);
   EXPECT_TRUE(survivor->leading());
   first.start(seats);
   second.start(seats);
-  expect_an_unbroken_era();
+  expect_an_unbroken_era(era);
   EXPECT_EQ(state_of(first), MemberState::up);
 
   // With a majority back, the order has lapsed.
   survivor.computer.cut_off();
   EXPECT_TRUE(await_leader(2s, &survivor));
+  expect_an_unbroken_era(era);
 }
 
-TEST_P(Lease, NodesThatArePromotedWithNoTimeNeverShareAnEra) {
+TEST_P(Lease, HalvesThatBothConductNeverShareAnEra) { expect_three_eras_from_promotions_after(3s); }
+
+TEST_P(Lease, NodesThatArePromotedWithNoTimeNeverShareAnEra) { expect_three_eras_from_promotions_after(100s); }
+
+TEST_P(Lease, AMajorityDoesNotContinueAnEraThatAPromotedNodeMayStillLead) {
+  settle(5);
+  witness_process->kill();
+  TestNode& promoted = follower(0);
+  TestNode& messenger = follower(1);
+  for (TestNode& node : nodes) {
+    if (&node == &promoted || &node == &messenger) continue;
+    for (TestNode* apart : {&promoted, &messenger}) apart->computer.cut_off_from(node.computer);
+  }
+  world.run_for(3s);
+  ASSERT_TRUE(promoted->promote());
+  world.run_for(10s);
+  for (TestNode& node : nodes) node.computer.heal();
+  promoted.computer.cut_off();
+  world.run_for(15s);
+  std::multiset<uint32_t> eras;
+  for (const TestNode& node : nodes) {
+    if (node->leading()) eras.insert(node->now()->era);
+  }
+  ASSERT_EQ(eras.size(), 2U);
+  EXPECT_EQ(eras.count(promoted->now()->era), 1U);
+}
+
+void Lease::expect_three_eras_from_promotions_after(Duration cut) {
   settle(5);
   const std::array apart{&follower(0), &follower(1)};
   witness_process->kill();
   for (TestNode* node : apart) node->computer.cut_off();
-  world.run_for(100s);
+  world.run_for(cut);
   for (TestNode* node : apart) ASSERT_TRUE((*node)->promote());
   world.run_for(30s);
   std::set<uint32_t> eras;

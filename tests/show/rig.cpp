@@ -156,9 +156,9 @@ Viewer& Rig::add_viewer(OutputOptions options) {
   return viewers_.emplace_back(world, fmt::format("viewer{}", viewers_.size()), std::move(options));
 }
 
-Caller& Rig::call_node(const Hello& hello) {
+Caller& Rig::call_node(const Hello& hello, const std::optional<Address>& node) {
   sim::Computer& computer = world.add_computer(fmt::format("caller{}", callers_.size()));
-  return callers_.emplace_back(computer.start_process(), addresses().front(), hello);
+  return callers_.emplace_back(computer.start_process(), node.value_or(addresses().front()), hello);
 }
 
 }  // namespace framealign::rig

@@ -73,7 +73,7 @@ class Rig {
   void start_node(size_t index);
   Machine& add_machine(const std::string& camera = "camera", BacklogLimit backlog = {});
   Viewer& add_viewer(OutputOptions options);
-  Caller& call_node(const Hello& hello);
+  Caller& call_node(const Hello& hello, const std::optional<Address>& node = {});
   Machine& on_air(Machine& machine);  // waits until it is
 
   sim::World world;

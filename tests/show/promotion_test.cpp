@@ -1,0 +1,87 @@
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "show/rig.h"
+
+namespace framealign::rig {
+namespace {
+
+class Promotion : public testing::Test {
+ protected:
+  Promotion() {
+    rig_.on_air(right_);
+    rig_.on_air(left_);
+    std::ranges::transform(rig_.seats, std::back_inserter(seats_), [](Rig::Seat& seat) { return &seat; });
+    std::ranges::stable_partition(seats_, [](const Rig::Seat* seat) { return seat->node->leading(); });
+  }
+
+  Viewer& watch(OutputOptions options) {
+    options.cameras = {"left", "right"};
+    return rig_.add_viewer(std::move(options));
+  }
+
+  void promote_the_last() {
+    Rig::Seat& last = *seats_.back();
+    Caller& admin = rig_.call_node({.purpose = Purpose::control, .name = "admin"}, last.computer->address());
+    wire::send(*admin.link, Command{CommandKind::promote});
+    ASSERT_TRUE(rig_.world.run_until([&] { return last.node->leading(); }, 1s));
+  }
+
+  static void expect_no_gap_across_eras(const Viewer& viewer) {
+    for (const Group& group : viewer.groups) {
+      ASSERT_TRUE(group.gaps.empty() || viewer.groups.front().instant > group.instant - 1s) << "group " << group.number;
+      for (const Frame& frame : group.frames) ASSERT_EQ(frame.header.era, group.era);
+    }
+    EXPECT_GT(viewer.groups.back().era, 1U);
+  }
+
+  Rig rig_;
+  Machine& left_ = rig_.add_machine("left");
+  Machine& right_ = rig_.add_machine("right");
+  std::vector<Rig::Seat*> seats_;  // the conductor first
+};
+
+TEST_F(Promotion, ARightfulOneCostsNoFrame) {
+  const std::array viewers{&watch({}), &watch({.through_node = true})};
+  for (const size_t index : {0, 1}) {
+    rig_.world.run_for(4s);
+    seats_[index]->computer->lose_power();
+  }
+  rig_.world.run_for(8s);
+  promote_the_last();
+  const size_t before = viewers[0]->frames();
+  rig_.world.run_for(10s);
+  EXPECT_NEAR(viewers[0]->frames() - before, 1000, 2);
+  for (const Viewer* viewer : viewers) {
+    expect_no_gap_across_eras(*viewer);
+    EXPECT_TRUE(std::ranges::is_sorted(viewer->groups, {}, &Group::era));
+  }
+}
+
+TEST_F(Promotion, AMistakenOneMixesNoGroupAndCostsARecorderNothing) {
+  const Viewer& recorder = watch({.mode = OutputMode::complete});
+  rig_.world.run_for(2s);
+  sim::Computer& apart = *seats_.back()->computer;
+  apart.cut_off_from(left_.computer);
+  for (const size_t index : {0, 1}) {
+    apart.cut_off_from(*seats_[index]->computer);
+    right_.computer.cut_off_from(*seats_[index]->computer);
+  }
+  rig_.world.run_for(3s);
+  promote_the_last();
+  const ClusterTime parted = seats_.back()->node->cluster_now()->estimate + 3s;
+  rig_.world.run_for(20s);
+  for (Rig::Seat* seat : seats_) seat->computer->heal();
+  for (Machine* machine : {&left_, &right_}) machine->computer.heal();
+  rig_.world.run_for(40s);
+  expect_no_gap_across_eras(recorder);
+  EXPECT_GT(recorder.frames(), 6300U);
+  EXPECT_EQ(recorder.groups[100].frames.size(), 2U);
+  for (const Group& group : recorder.groups) {
+    ASSERT_FALSE(group.frames.size() == 2 && group.instant > parted && group.instant < parted + 15s);
+  }
+}
+
+}  // namespace
+}  // namespace framealign::rig
