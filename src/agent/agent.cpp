@@ -59,17 +59,20 @@ class CaptureAgent final : public Agent {
     if (intake_) report.cameras = intake_->take_reports();
     const std::string shortfall = uplink_.backlog_shortfall();
     if (ticks_ >= kTicksBeforeComplaining) {
-      log_change(uplink_troubled_, report.uplink.problem, "frames are being saved again");
-      log_change(clock_troubled_, report.clock.problem, "the clock is locked again");
-      log_change(backlog_troubled_, shortfall, "the backlog is large enough again");
+      log_change(uplink_problem_, report.uplink.problem, "frames are being saved again");
+      log_change(clock_problem_, report.clock.problem, "the clock is locked again");
+      log_change(backlog_problem_, shortfall, "the backlog is large enough again");
     }
     if (report.uplink.problem.empty()) report.uplink.problem = shortfall;
     follower_.report(report);
   }
 
-  void log_change(bool& troubled, const std::string& problem, std::string_view recovery) {
-    if (std::exchange(troubled, !problem.empty()) == !problem.empty()) return;
-    host_.log(troubled ? Severity::warning : Severity::info, troubled ? problem : recovery);
+  // A new cause is news, and a new figure is not.
+  void log_change(std::string& logged_words, const std::string& problem, std::string_view recovery) {
+    std::string words = problem;
+    std::erase_if(words, [](char letter) { return letter >= '0' && letter <= '9'; });
+    if (std::exchange(logged_words, words) == words) return;
+    host_.log(problem.empty() ? Severity::info : Severity::warning, problem.empty() ? recovery : problem);
   }
 
   Host& host_;
@@ -80,9 +83,9 @@ class CaptureAgent final : public Agent {
   std::unique_ptr<Intake> intake_;
   std::function<void()> on_finished_;
   uint64_t ticks_ = 0;
-  bool uplink_troubled_ = false;
-  bool clock_troubled_ = false;
-  bool backlog_troubled_ = false;
+  std::string uplink_problem_;  // these three: as last logged, without their digits
+  std::string clock_problem_;
+  std::string backlog_problem_;
   Ticker upkeep_;
 };
 

@@ -26,6 +26,7 @@ bool StoreLink::assess(MachineTime now, Duration quickest_lag) {
 void StoreLink::on_up() {
   start_afresh();
   health_ = StoreHealth::good;
+  store_problem_.clear();
   observer_.on_connection_change(*this);
 }
 

@@ -1,12 +1,16 @@
 #include "cluster/view_follower.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
+#include <ranges>
 
 namespace framealign {
 namespace {
 
 constexpr size_t kSources = 2;
 constexpr size_t kMostCalls = 8;
+constexpr size_t kMostProblemsNamed = 3;
 constexpr Duration kDownLimit = 1s;
 constexpr Duration kStaleLimit = 4s;  // the node may be cut off from the conductor
 
@@ -45,12 +49,13 @@ void ViewFollower::maintain(MachineTime now) {
   bool dropped_a_stale_one = false;  // one at a time, so that the other stays up meanwhile
   std::erase_if(sources_, [&](const auto& source) {
     source->maintain(now);
-    if (!source->problem().empty()) last_problem_ = source->problem();
+    note_problem(*source, now);
     if (!source->up()) return now - source->changed_at() > kDownLimit;
     return now - source->last_current > kStaleLimit && !std::exchange(dropped_a_stale_one, true);
   });
   // Until some node answers, it calls more of them each time, and then hangs up on those that it does not need.
   const bool unanswered = std::ranges::none_of(sources_, &Source::up);
+  if (!unanswered) problems_.clear();
   const size_t wanted = unanswered ? std::min(sources_.size() + kSources, kMostCalls) : kSources;
   if (sources_.size() > wanted) {
     std::ranges::stable_partition(sources_, &Source::up);
@@ -60,6 +65,14 @@ void ViewFollower::maintain(MachineTime now) {
     auto source = try_another();
     if (!source) break;
     sources_.push_back(std::move(source));
+  }
+}
+
+void ViewFollower::note_problem(const Source& source, MachineTime now) {
+  if (!source.problem().empty()) {
+    problems_[source.address()] = source.problem();
+  } else if (!source.up() && now - source.changed_at() > kDownLimit) {
+    problems_[source.address()] = fmt::format("node at {}: it does not answer", source.address().text());
   }
 }
 
@@ -80,7 +93,9 @@ std::unique_ptr<ViewFollower::Source> ViewFollower::try_another() {
 }
 
 std::string ViewFollower::problem() const {
-  return std::ranges::any_of(sources_, &Source::up) ? std::string() : last_problem_;
+  if (std::ranges::any_of(sources_, &Source::up)) return {};
+  if (problems_.empty()) return "no node has answered yet";
+  return fmt::format("{}", fmt::join(problems_ | std::views::values | std::views::take(kMostProblemsNamed), "; "));
 }
 
 }  // namespace framealign

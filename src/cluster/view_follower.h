@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -36,6 +37,7 @@ class ViewFollower {
     ViewFollower& owner_;
   };
 
+  void note_problem(const Source& source, MachineTime now);
   std::unique_ptr<Source> try_another();
 
   Host& host_;
@@ -44,7 +46,7 @@ class ViewFollower {
   std::vector<Address> seeds_;
   uint64_t turn_;
   View view_;
-  std::string last_problem_ = "no node has answered yet";
+  std::map<Address, std::string> problems_;  // the latest of each node, since one last answered
   std::vector<std::unique_ptr<Source>> sources_;
 };
 

@@ -7,7 +7,9 @@
 namespace framealign::rig {
 namespace {
 
+using testing::AllOf;
 using testing::HasSubstr;
+using testing::Not;
 
 TEST(Agent, ASecondAgentIsToldThatTheNameIsTaken) {
   Rig rig;
@@ -113,6 +115,35 @@ TEST(Agent, SaysBeforeAnyCutThatItsBacklogIsTooSmall) {
   }
   EXPECT_THAT(problems.at(small.computer.name()), HasSubstr("would lose frames if it were cut off"));
   EXPECT_EQ(problems.at(large.computer.name()), "");
+}
+
+TEST(Agent, ItsWarningFollowsTheCause) {
+  Rig rig;
+  std::string warning;
+  Machine& machine = rig.on_air(rig.add_machine());
+  rig.world.on_log = [&](const sim::Process& /*process*/, Severity severity, std::string_view text) {
+    if (severity == Severity::warning && text.find("node at") != std::string_view::npos) warning = text;
+  };
+  for (Rig::Seat& seat : rig.seats) seat.node.reset();
+  rig.world.run_for(5s);
+  EXPECT_THAT(warning, HasSubstr("refused"));
+
+  machine.computer.cut_off();
+  rig.world.run_for(20s);
+  EXPECT_THAT(warning, AllOf(HasSubstr("does not answer"), Not(HasSubstr("refused"))));
+  rig.world.on_log = nullptr;
+}
+
+TEST(Agent, WithNothingToSaveItStillSaysWhyNoNodeAnswersNow) {
+  Rig rig;
+  for (Rig::Seat& seat : rig.seats) seat.node.reset();
+  Machine& machine = rig.add_machine();
+  rig.world.run_for(5s);
+  EXPECT_THAT(machine.agent->uplink_report().problem, HasSubstr("refused"));
+
+  machine.computer.cut_off();
+  rig.world.run_for(5s);
+  EXPECT_THAT(machine.agent->uplink_report().problem, AllOf(HasSubstr("does not answer"), Not(HasSubstr("refused"))));
 }
 
 TEST(Agent, OneNodeAloneAcknowledgesNothing) {
