@@ -5,6 +5,7 @@
 #include "access/key_folder.h"
 #include "cli/cluster_options.h"
 #include "io/revoker.h"
+#include "status/monitor.h"
 
 namespace framealign::cli {
 namespace {
@@ -83,6 +84,13 @@ Result<RevokedKeys> mark_revoked(const std::string& name, const KeyFolder& keys,
   return all;
 }
 
+// The settings may name a seat that has left, and lack nodes that have joined. They count only if no node answers.
+std::vector<Address> members_of(RealHost& host, const Resolved& cluster) {
+  std::vector<Address> addresses;
+  for (const NodeStatus& node : Monitor(host, cluster.nodes).look().nodes) addresses.push_back(node.address);
+  return addresses;
+}
+
 Result<int> revoke(const KeyOptions& options, const KeyFolder& keys, const Resolved& cluster) {
   if (cluster.host.key_file.empty()) return failure("revoking needs an admin's key; give it with --key");
   const auto host = RealHost::create(cluster.host);
@@ -90,9 +98,10 @@ Result<int> revoke(const KeyOptions& options, const KeyFolder& keys, const Resol
   const Result<RevokedKeys> revoked = mark_revoked(options.name, keys, cluster);
   if (!revoked) return tl::unexpected(revoked.error());
 
-  const std::vector<Result<>> outcomes = revoke_at(**host, cluster.nodes, *revoked);
+  const std::vector<Address> nodes = members_of(**host, cluster);
+  const std::vector<Result<>> outcomes = revoke_at(**host, nodes, *revoked);
   for (size_t index = 0; index < outcomes.size(); ++index) {
-    fmt::print("{}: {}\n", cluster.nodes[index].text(), outcomes[index] ? "revoked" : outcomes[index].error());
+    fmt::print("{}: {}\n", nodes[index].text(), outcomes[index] ? "revoked" : outcomes[index].error());
   }
   const auto confirmed = std::ranges::count_if(outcomes, &Result<>::has_value);
   if (confirmed == std::ssize(outcomes)) return kSuccess;

@@ -2,7 +2,7 @@
 import json
 import unittest
 
-from cluster import PATIENCE, wait_until
+from cluster import PATIENCE, free_node_port, wait_until
 from small_show import ShowTest, groups_in, numbers_in
 
 
@@ -28,6 +28,24 @@ class ChangingNodesTest(ShowTest):
         recorder.terminate()
         self.assertEqual(recorder.wait(PATIENCE), 0)
         self.assert_unbroken(numbers_in(groups_in(record.read_text()), "cam-0"))
+
+    def test_a_revocation_goes_to_the_members_and_not_to_the_settings_seats(self) -> None:
+        cluster = self.cluster
+        cluster.ports["heir"] = free_node_port()
+        heir = f"127.0.0.1:{cluster.ports['heir']}"
+        cluster.start_node("heir", "--listen", heir)
+        cluster.wait_until_ready("heir")
+        self.assertEqual(cluster.run("drain", "node1").returncode, 0)
+        self.assertEqual(cluster.nodes["node1"].wait(PATIENCE), 0)
+
+        cluster.run("key", "issue", "guest", "--role", "output").check_returncode()
+        revoked = cluster.run("key", "revoke", "guest")
+        self.assertEqual(revoked.returncode, 0, revoked.stdout)
+        self.assertIn(f"{heir}: revoked", revoked.stdout)
+
+        cluster.nodes["heir"].kill()
+        cluster.nodes["heir"].wait(PATIENCE)
+        self.assertEqual(cluster.run("key", "revoke", "guest").returncode, 1)
 
     def test_the_page_outlives_the_conductor_and_a_last_node_can_be_promoted(self) -> None:
         cluster = self.cluster
