@@ -13,8 +13,6 @@ namespace {
 constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
 constexpr size_t kBytesPerSend = size_t{256} << 10;
 constexpr size_t kReadAheadBytes = size_t{96} << 10;
-// RFC 8446 allows about 2^24.5 records under one AES-GCM key, which a busy link reaches within hours.
-constexpr uint64_t kRecordsPerKey = uint64_t{1} << 22;
 
 constexpr std::array<uint8_t, 2> kAes128GcmSha256{0x13, 0x01};
 // What follows the handshake, as ALPN names. The accepting side picks.
@@ -104,10 +102,11 @@ struct TlsTransport::Callbacks {
   }
 };
 
-TlsContext::TlsContext(Key key, bool encrypt)
+TlsContext::TlsContext(Key key, bool encrypt, uint64_t records_per_key)
     : key_(std::move(key)),
       encoded_grant_(key_.grant.encode()),
       encrypt_(encrypt),
+      records_per_key_(records_per_key),
       context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
   SSL_CTX* context = context_.get();
   invariant(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
@@ -236,7 +235,10 @@ size_t TlsTransport::encrypt(std::span<const iovec> from) {
 }
 
 void TlsTransport::seal_record(ByteView plain) {
-  if (++records_sealed_ % kRecordsPerKey == 0) SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
+  if (++records_under_key_ > context_.records_per_key_) {
+    records_under_key_ = 1;
+    broken_ = broken_ || SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1;
+  }
   size_t written = 0;
   broken_ = broken_ || SSL_write_ex(ssl_.get(), plain.data(), plain.size(), &written) != 1;
 }

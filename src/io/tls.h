@@ -17,7 +17,10 @@ enum class Side : uint8_t { dialing, accepting };
 // and the accepting side derives the same secret from it.
 class TlsContext {
  public:
-  TlsContext(Key key, bool encrypt);
+  // RFC 8446 allows about 2^24.5 records under one AES-GCM key, which a busy link reaches within hours.
+  static constexpr uint64_t kRecordsPerKey = uint64_t{1} << 22;
+
+  TlsContext(Key key, bool encrypt, uint64_t records_per_key = kRecordsPerKey);
 
  private:
   friend class TlsTransport;
@@ -25,6 +28,7 @@ class TlsContext {
   Key key_;
   std::vector<std::byte> encoded_grant_;
   bool encrypt_;
+  uint64_t records_per_key_;
   std::unique_ptr<SSL_CTX, void (*)(SSL_CTX*)> context_;
 };
 
@@ -59,7 +63,7 @@ class TlsTransport final : public Transport {
   std::optional<Grant> peer_grant_;
   std::vector<std::byte> held_;  // whole records, gathered for one system call
   Transfer last_receive_;
-  uint64_t records_sealed_ = 0;
+  uint64_t records_under_key_ = 0;
   bool broken_ = false;
 };
 
