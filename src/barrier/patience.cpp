@@ -8,8 +8,9 @@
 namespace framealign {
 namespace {
 
-constexpr Duration kAbsenceWait = 10s;  // for one store, which holds an only copy just after another was wiped
-constexpr Duration kQuietWait = 5s;     // agents reconnect sooner than this
+constexpr Duration kAbsenceWait = 10s;   // for one store, which seldom holds an only copy
+constexpr Duration kOnlyCopyWait = 30s;  // if another has restarted, and so may have lost its own
+constexpr Duration kQuietWait = 5s;      // agents reconnect sooner than this
 constexpr Duration kWidenAfter = 1s;
 constexpr Duration kHorizonSlack = 1s;  // from the last frame overwritten to the first one kept
 
@@ -46,6 +47,12 @@ void forfeit_through(ClusterTime time, ClusterTime horizon, Track& track) {
 
 }  // namespace
 
+bool Patience::Answers::absent_were_waited_for(Duration age) const {
+  // Once every node has restarted, those that joined are not even listed until they return.
+  if (given > 0 && longest_uptime < (given + missing < kCopies ? kOnlyCopyWait : kAbsenceWait)) return false;
+  return missing == 0 || absent_for > (shortest_uptime < age ? kOnlyCopyWait : kAbsenceWait);
+}
+
 Patience::Answers Patience::collect_answers(const Supply& supply, MachineTime now) {
   Answers answers{.missing_for = Duration::max(), .absent_for = Duration::max()};
   std::vector<MachineTime> changes;
@@ -61,6 +68,9 @@ Patience::Answers Patience::collect_answers(const Supply& supply, MachineTime no
       ++answers.given;
       answers.horizon = std::max(answers.horizon, store.horizon());
       answers.at_risk = std::max(answers.at_risk, store.at_risk());
+      const Duration uptime = holder.listening_since ? now - *holder.listening_since : Duration::max();
+      answers.shortest_uptime = std::min(answers.shortest_uptime, uptime);
+      answers.longest_uptime = std::max(answers.longest_uptime, uptime);
       changes.push_back(store.changed_at());
       question->open_since.reset();
     } else {
@@ -91,11 +101,25 @@ void Patience::watch_for_new_run(const Supply& supply, MachineTime now) {
   if (newest_run_ || supply.heard_enough()) newest_run_ = supply.newest_run();
 }
 
+// So does an agent that is cut off: it may have a backlog, or a camera that comes back on air meanwhile.
+void Patience::watch_agent(const Supply& supply, MachineTime now) {
+  const AgentState agent = supply.agent();
+  knew_agent_ |= agent != AgentState::unknown;
+  if (agent == AgentState::unknown) return;
+  const bool was_alive = std::exchange(agent_is_alive_, agent == AgentState::alive);
+  if (agent != AgentState::silent) {
+    if (std::exchange(agent_lost_at_, std::nullopt)) last_news_ = now;
+  } else if (was_alive) {
+    agent_lost_at_ = now;
+    abandoned_ = false;
+  }
+}
+
 Patience::Outcome Patience::review(Track& track, Supply& supply, const Moment& moment) {
   const Track::Outlook outlook = track.outlook();
   const auto on_offer = supply.first_on_offer();
   watch_for_new_run(supply, moment.now);
-  knew_agent_ |= supply.agent() != AgentState::unknown;
+  watch_agent(supply, moment.now);
   // Quiet counts from a camera's last entry, not from its turn to be waited for, or dead cameras' waits would add up.
   const bool keeps_up = outlook.watermark >= moment.asked_until;
   if (std::exchange(deliveries_, supply.deliveries()) != supply.deliveries() || keeps_up) last_news_ = moment.now;
@@ -122,6 +146,8 @@ Patience::Outcome Patience::review(Track& track, Supply& supply, const Moment& m
   // Stores that have restarted know of no agent until it calls again.
   const bool agent_may_call = knew_agent_ && supply.agent() == AgentState::unknown && answers.settled_for < kQuietWait;
   const bool is_off_air = between_runs && heard_enough && !agent_may_call && off_air(supply, outlook.stop.run);
+  // With no member in reach, no other camera gains by giving this one up.
+  if (answers.given == 0 && moment.everyone_is_asked) return Outcome::waiting;
   // Several absent stores are waited for once, not once for each camera. While none answers, a camera that has long
   // been quiet may have come back.
   const Duration waited = answers.given > 0 ? std::max(answers.quiet_for, answers.missing_for)
@@ -141,7 +167,7 @@ Patience::Outcome Patience::judge_loss(Track& track, const Supply& supply, const
   const ClusterTime last_time = last_time_of(track);
   // Cluster time jumps at a new era, and that is no time spent waiting.
   const Duration age = std::min(moment.cluster_now - last_time, age_when_stuck_ + (moment.now - stuck_since_));
-  const bool absent_waited_for = answers.missing == 0 || answers.absent_for > kAbsenceWait;
+  const bool absent_waited_for = answers.absent_were_waited_for(age);
   const RangeSet& dropped = track.dropped();
 
   const bool overflowed = hole && !dropped.empty() && dropped.ranges().back().limit() > outlook.stop.next() &&
@@ -151,8 +177,9 @@ Patience::Outcome Patience::judge_loss(Track& track, const Supply& supply, const
                        (hole->due < answers.at_risk + kHorizonSlack || answers.quiet_for > kQuietWait);
   const bool never_coming = hole && nobody_can_fill(*hole, supply) && age > kQuietWait && absent_waited_for;
   const bool run_is_new = !hole && run_began_ && moment.now - *run_began_ < moment.limit;
+  const bool agent_may_return = agent_lost_at_ && moment.now - *agent_lost_at_ < moment.limit;
   const bool out_of_patience =
-      age > moment.limit && !run_is_new && answers.lifeless_for > kQuietWait && absent_waited_for;
+      age > moment.limit && !run_is_new && !agent_may_return && answers.lifeless_for > kQuietWait && absent_waited_for;
   // Waiting any longer would cost the other cameras their frames, even if this one is slowly getting on.
   const bool history_runs_out = outlook.watermark < answers.at_risk;
 

@@ -35,11 +35,16 @@ class Patience {
     Duration settled_for{};  // since the stores came back
     Duration quiet_for{};    // since anything changed
     Duration lifeless_for{};
+    Duration shortest_uptime = Duration::max();  // of the stores that have answered
+    Duration longest_uptime{};
     ClusterTime horizon{};
     ClusterTime at_risk{};
+
+    bool absent_were_waited_for(Duration age) const;  // for frames that old
   };
 
   void watch_for_new_run(const Supply& supply, MachineTime now);
+  void watch_agent(const Supply& supply, MachineTime now);
   Answers collect_answers(const Supply& supply, MachineTime now);
   Outcome judge_loss(Track& track, const Supply& supply, const Answers& answers, const Moment& moment);
 
@@ -51,6 +56,8 @@ class Patience {
   std::vector<Question> questions_;
   std::optional<RunId> newest_run_;
   std::optional<MachineTime> run_began_;
+  std::optional<MachineTime> agent_lost_at_;  // while it is silent
+  bool agent_is_alive_ = false;
   bool abandoned_ = false;
   bool knew_agent_ = false;
 };

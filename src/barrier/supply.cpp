@@ -20,6 +20,7 @@ constexpr Duration kBlindLag = 500ms;
 constexpr Duration kHopelessQueue = 1s;
 constexpr Duration kLeastShun = 2s;
 constexpr Duration kMostShun = 30s;
+constexpr Duration kLongAgo = 24h;
 
 bool is_sole(const Supply::Holder& holder) { return holder.presence && holder.presence->sole.value != 0; }
 
@@ -129,7 +130,11 @@ void Supply::on_gone(const ReaderLink& store, Range range) {
 }
 
 void Supply::on_presence(const ReaderLink& store, const Presence& presence) {
-  if (Holder* holder = holder_at(&store)) holder->presence = presence;
+  if (Holder* holder = holder_at(&store)) {
+    holder->presence = presence;
+    if (const Duration listening(presence.listening_ns.value); listening > 0ns && listening < kLongAgo)
+      holder->listening_since = host_.now() - listening;
+  }
   merge_presence();
 }
 

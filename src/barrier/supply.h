@@ -14,7 +14,8 @@ class Supply {
  public:
   struct Holder {
     ReaderLink* store = nullptr;
-    std::optional<Presence> presence;  // once it has confirmed the subscription
+    std::optional<Presence> presence;            // once it has confirmed the subscription
+    std::optional<MachineTime> listening_since;  // earlier releases do not say
     bool subscribed = false;
     Position reached;  // it has delivered or noticed up to here
     RangeSet offered;

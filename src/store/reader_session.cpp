@@ -146,13 +146,14 @@ void ReaderSession::Subscription::on_dropped(Range range) {
 }
 
 void ReaderSession::Subscription::on_presence() {
-  const Presence presence{slot_,
-                          camera.claim.state(),
-                          camera.claim.newest_run(),
-                          {camera.demand.spread()},
-                          {camera.claim.sole_store() ? 1U : 0U}};
+  Presence presence{slot_,
+                    camera.claim.state(),
+                    camera.claim.newest_run(),
+                    {camera.demand.spread()},
+                    {camera.claim.sole_store() ? 1U : 0U}};
   if (told_ && told_->fields() == presence.fields()) return;
   told_ = presence;
+  presence.listening_ns.value = static_cast<uint64_t>(std::max(session_.store_.listening_for(), 1ns).count());
   wire::send(session_.link_, presence);
 }
 

@@ -172,9 +172,10 @@ struct Presence {
   uint32_t slot = 0;
   AgentState agent = AgentState::unknown;  // `forbidden`: the reader's key does not cover this camera
   RunId newest_run = 0;
-  wire::Appended spread;  // how many stores serve it, if it is too hot for two
-  wire::Appended sole;    // as in the agent's last Claim
-  FRAMEALIGN_FIELDS(slot, agent, newest_run, spread, sole)
+  wire::Appended spread;        // how many stores serve it, if it is too hot for two
+  wire::Appended sole;          // as in the agent's last Claim
+  wire::Appended listening_ns;  // since the store started or was last paused; at least 1
+  FRAMEALIGN_FIELDS(slot, agent, newest_run, spread, sole, listening_ns)
 };
 
 inline constexpr size_t kMaxOpenLookups = 16;
