@@ -15,6 +15,8 @@ constexpr size_t kBytesPerSend = size_t{256} << 10;
 constexpr size_t kReadAheadBytes = size_t{96} << 10;
 
 constexpr std::array<uint8_t, 2> kAes128GcmSha256{0x13, 0x01};
+// A system's settings may put P-384 first, which holds a node's loop up for milliseconds at each handshake.
+constexpr const char* kQuickestGroupsFirst = "P-256:X25519:P-384:P-521";
 // What follows the handshake, as ALPN names. The accepting side picks.
 constexpr std::string_view kEncrypted = "framealign";
 constexpr std::string_view kPlain = "framealign-plain";
@@ -130,6 +132,7 @@ TlsTransport::TlsTransport(const TlsContext& context, Side side, int socket)
   SSL_set_bio(ssl_.get(), bio, bio);
   SSL_set_app_data(ssl_.get(), this);
   if (side == Side::dialing) {
+    SSL_set1_groups_list(ssl_.get(), kQuickestGroupsFirst);
     SSL_set_connect_state(ssl_.get());
   } else {
     SSL_set_accept_state(ssl_.get());

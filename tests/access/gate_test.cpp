@@ -38,6 +38,35 @@ class GateTest : public ::testing::TestWithParam<bool> {
     EXPECT_EQ(wire::decode<RevokeDone>(bytes_of(admin.received[0].body))->error, "");
   }
 
+  // All that crosses the wire, both ways, as a client connects and sends this.
+  std::string overhear(std::string_view payload) {
+    const Address tap_address = free_address();
+    const Descriptor tap = new_socket(SOCK_STREAM | SOCK_NONBLOCK);
+    const sockaddr_in at = loopback_at(tap_address.port);
+    EXPECT_EQ(bind(tap.get(), reinterpret_cast<const sockaddr*>(&at), sizeof at), 0);
+    EXPECT_EQ(listen(tap.get(), 1), 0);
+    const Peer peer(host_with(key_for(Role::agent)), tap_address);
+    peer.link->send(1, {}, Bytes::copy_of(bytes_of(payload)));
+    int accepted = -1;
+    EXPECT_TRUE(run([&] { return accepted >= 0 || (accepted = accept(tap.get(), nullptr, nullptr)) >= 0; }));
+    const Descriptor near(accepted);
+    const Descriptor far = raw_connection(server.address);
+    std::string seen;
+    const auto pass = [&](const Descriptor& from, const Descriptor& to) {
+      std::array<std::byte, 4096> buffer{};
+      const ssize_t size = recv(from.get(), buffer.data(), buffer.size(), MSG_DONTWAIT);
+      if (size <= 0) return;
+      raw_send(to, ByteView(buffer).first(static_cast<size_t>(size)));
+      seen += text_of(ByteView(buffer).first(static_cast<size_t>(size)));
+    };
+    EXPECT_TRUE(run([&] {
+      pass(near, far);
+      pass(far, near);
+      return server.message_count() == 1;
+    }));
+    return seen;
+  }
+
   TempFolder folder;
   Issuer issuer = Issuer::for_new_cluster();
   std::vector<std::unique_ptr<RealHost>> owned;
@@ -77,31 +106,12 @@ TEST_P(GateTest, AClientSaysNothingToAnImpostor) {
 }
 
 TEST_P(GateTest, MediaIsReadableOnTheWireOnlyIfTheNodeChoseSo) {
-  const Address tap_address = free_address();
-  const Descriptor tap = new_socket(SOCK_STREAM | SOCK_NONBLOCK);
-  const sockaddr_in at = loopback_at(tap_address.port);
-  ASSERT_EQ(bind(tap.get(), reinterpret_cast<const sockaddr*>(&at), sizeof at), 0);
-  ASSERT_EQ(listen(tap.get(), 1), 0);
-  const Peer peer(host_with(key_for(Role::agent)), tap_address);
-  peer.link->send(1, {}, Bytes::copy_of(bytes_of("the player's screen")));
-  int accepted = -1;
-  ASSERT_TRUE(run([&] { return accepted >= 0 || (accepted = accept(tap.get(), nullptr, nullptr)) >= 0; }));
-  const Descriptor near(accepted);
-  const Descriptor far = raw_connection(server.address);
-  std::string seen;
-  const auto pass = [&](const Descriptor& from, const Descriptor& to) {
-    std::array<std::byte, 4096> buffer{};
-    const ssize_t size = recv(from.get(), buffer.data(), buffer.size(), MSG_DONTWAIT);
-    if (size <= 0) return;
-    raw_send(to, ByteView(buffer).first(static_cast<size_t>(size)));
-    seen += text_of(ByteView(buffer).first(static_cast<size_t>(size)));
-  };
-  ASSERT_TRUE(run([&] {
-    pass(near, far);
-    pass(far, near);
-    return server.message_count() == 1;
-  }));
-  EXPECT_EQ(seen.find("the player's screen") == std::string::npos, GetParam());
+  EXPECT_EQ(overhear("the player's screen").find("the player's screen") == std::string::npos, GetParam());
+}
+
+TEST_P(GateTest, AClientOpensWithAQuickKeyExchangeWhateverItsSystemPrefers) {
+  constexpr std::string_view kP256KeyShare("\x00\x17\x00\x41\x04", 5);
+  EXPECT_NE(overhear("a frame").find(kP256KeyShare), std::string::npos);
 }
 
 TEST_P(GateTest, RevokingEndsAKeysLinksAtEveryNodeAndOnlyThatKeys) {
