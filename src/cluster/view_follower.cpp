@@ -12,7 +12,7 @@ constexpr size_t kSources = 2;
 constexpr size_t kMostCalls = 8;
 constexpr size_t kMostProblemsNamed = 3;
 constexpr Duration kDownLimit = 1s;
-constexpr Duration kStaleLimit = 4s;  // the node may be cut off from the conductor
+constexpr Duration kStaleLimit = 2 * kViewRenewal + 1s;  // the node may be cut off from the conductor
 
 }  // namespace
 

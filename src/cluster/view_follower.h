@@ -10,6 +10,9 @@
 
 namespace framealign {
 
+// A node that knows its view to be current sends it again this often, so that its followers stay.
+inline constexpr Duration kViewRenewal = 1500ms;
+
 // Keeps a client's view current through links to two nodes, which also carry its reports.
 class ViewFollower {
  public:

@@ -109,6 +109,10 @@ class NodeConductor final : public Conductor {
   }
 
   const View& view() const override { return view_; }
+  bool view_is_current() const override {
+    const Peer* leader = election_.live_leader();
+    return leading() || (leader != nullptr && leader->status.edition <= Edition::of(view_));
+  }
   std::vector<Member> seats() const override {
     std::vector<Member> holders;
     for (const std::string& name : election_.seats().holders()) {

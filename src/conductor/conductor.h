@@ -39,6 +39,7 @@ class Conductor {
   virtual Result<> promote() = 0;  // an engineer's order to lead without a majority
 
   virtual const View& view() const = 0;
+  virtual bool view_is_current() const = 0;       // the conductor is heard, and has no newer one
   virtual std::vector<Member> seats() const = 0;  // those who hold them now
   virtual bool leading() const = 0;
   virtual std::optional<ClockReading> now() const = 0;

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "cluster/view_follower.h"
 #include "conductor/conductor.h"
 #include "core/limits.h"
 #include "node/conduct_session.h"
@@ -99,7 +100,12 @@ class ClusterNode final : public Node, private Connection::Owner {
   void on_view(const View& view) {
     view_ = view;
     routes_.follow(view);
-    const std::vector<std::byte> encoded = wire::encode(view);
+    offer_view();
+  }
+
+  void offer_view() {
+    view_offered_at_ = host_.now();
+    const std::vector<std::byte> encoded = wire::encode(view_);
     for (const auto& [id, session] : control_sessions_) session->offer_view(encoded);
   }
 
@@ -174,6 +180,7 @@ class ClusterNode final : public Node, private Connection::Owner {
     }
     if (repair_) conductor_->note_stored(store_.ring().era(), store_.ring().newest());
     board_.forget_old();
+    if (host_.now() - view_offered_at_ > kViewRenewal && conductor_->view_is_current()) offer_view();
     if (departure_) continue_draining(host_.now());
   }
 
@@ -195,6 +202,7 @@ class ClusterNode final : public Node, private Connection::Owner {
   NodeOptions options_;
   std::function<void(Result<>)> on_stop_;
   View view_;
+  MachineTime view_offered_at_;
   std::optional<ClockReading> latest_;
   std::optional<Departure> departure_;
   MachineTime draining_since_;
