@@ -13,6 +13,8 @@ constexpr uint64_t kTicksPerUpkeep = 4;
 constexpr size_t kStreamsWorthACredit = 32;  // from one store, in one tick
 constexpr uint64_t kTicksPerSparseCredit = 3;
 static_assert(2 * kTicksPerSparseCredit * kAdvanceInterval + kFetchBeforeDue < kLead);
+// A link is seen to lag only once the next credit has gone unanswered.
+constexpr Duration kTimeToNoticeALapse = (kTicksPerSparseCredit + 1) * kAdvanceInterval;
 constexpr size_t kMaxReportedGaps = 4096;
 constexpr uint64_t kTicksPerSecond = 1s / kAdvanceInterval;
 
@@ -82,8 +84,7 @@ class Barrier final : public Output, private Feeds::Observer {
 
     begin_group(next.seal->instant, next.seal->due, std::max(era_, next.seal->era));
     for (Feed* feed : feeds_.active()) {
-      if (feed->track.has_just_fallen_behind() && schedule_->out_of_touch(*feed, *next.seal, *now))
-        feed->track.excuse_through(group_.instant + kAdvanceInterval);  // what it asked for too late is still to come
+      if (feed->track.misses_next_frame()) share_blame(*feed, *next.seal, *now);
     }
     if (next.seal->too_old) rules_.sealed = group_.instant;
     for (Feed* feed : feeds_.active()) {
@@ -297,6 +298,20 @@ class Barrier final : public Output, private Feeds::Observer {
       const Schedule::Credit credit = schedule_->credit(now);
       store.advance(credit.since, credit.until, now.machine);
     });
+  }
+
+  void share_blame(Feed& feed, const Schedule::Seal& seal, const Now& now) const {
+    const ClusterTime through = seal.instant + kAdvanceInterval;  // what it asked for too late is still to come
+    if (feed.track.has_just_fallen_behind() && schedule_->out_of_touch(feed, seal, now)) {
+      feed.track.excuse_through(through);
+      return;
+    }
+    if (options_.mode == OutputMode::complete) return;
+    if (feed.supply.unheard_at(seal.instant, now.machine)) {
+      feed.track.note_lapse({std::max(seal.instant - kTimeToNoticeALapse, ClusterTime{}), through});
+    } else if (feed.supply.has_offer_due_at(seal.instant)) {
+      feed.track.note_lapse({seal.instant, through});
+    }
   }
 
   void begin_group(ClusterTime instant, ClusterTime due, uint32_t era) {

@@ -21,8 +21,9 @@ struct Seal {
 struct Supplement {
   uint32_t track = 0;
   RunId forgotten_before = 0;
+  Lapse lapse;
   Position wound_back_from;
-  FRAMEALIGN_FIELDS(track, forgotten_before, wound_back_from)
+  FRAMEALIGN_FIELDS(track, forgotten_before, lapse, wound_back_from)
 };
 using Supplements = wire::AppendedList<Supplement>;
 
@@ -36,8 +37,8 @@ Supplements supplements_of(const Cursor& cursor) {
   for (uint32_t number = 0; number < cursor.tracks.size(); ++number) {
     const TrackState& track = cursor.tracks[number];
     const bool wound_back = Position{track.progress.run, track.progress.seq} < track.wound_back_from;
-    if (wound_back || track.forgotten_before != implied_forgotten_before(track))
-      supplements.items.push_back({number, track.forgotten_before, track.wound_back_from});
+    if (wound_back || track.has_lapse_ahead() || track.forgotten_before != implied_forgotten_before(track))
+      supplements.items.push_back({number, track.forgotten_before, track.lapse, track.wound_back_from});
   }
   return supplements;
 }
@@ -47,9 +48,10 @@ std::optional<Cursor> take_cursor(ByteView bytes) {
   Supplements supplements;
   if (!wire::take(bytes, cursor) || !wire::take(bytes, supplements)) return std::nullopt;
   for (TrackState& track : cursor.tracks) track.forgotten_before = implied_forgotten_before(track);
-  for (const auto& [number, forgotten_before, wound_back_from] : supplements.items) {
+  for (const auto& [number, forgotten_before, lapse, wound_back_from] : supplements.items) {
     if (number >= cursor.tracks.size()) return std::nullopt;
     cursor.tracks[number].forgotten_before = forgotten_before;
+    cursor.tracks[number].lapse = lapse;
     cursor.tracks[number].wound_back_from = wound_back_from;
   }
   return cursor;
@@ -61,6 +63,7 @@ bool sound(const TrackState& track) {
     return plausible_time(window.from) && (window.open() || plausible_time(window.to));
   };
   return check_name(track.camera) && plausible_rate(progress.rate) && plausible_time(progress.last_time) &&
+         plausible_time(track.lapse.from) && plausible_time(track.lapse.through) &&
          progress.seq - progress.bundle < kMaxBundleFrames && std::ranges::all_of(track.windows, window_is_sound) &&
          (!track.windows.empty() || (track.announced && !track.drop_wanted));
 }

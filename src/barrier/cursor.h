@@ -33,6 +33,13 @@ struct Window {
   bool open() const { return to == ClusterTime::max(); }
 };
 
+// The output did not hear the stores while these instants fell due, or was still fetching their frames.
+struct Lapse {
+  ClusterTime from{};
+  ClusterTime through{};
+  FRAMEALIGN_FIELDS(from, through)
+};
+
 inline constexpr size_t kKeptRuns = 16;  // of a camera, however long ago they were passed
 
 struct TrackState {
@@ -47,7 +54,10 @@ struct TrackState {
 
   // encode_cursor() puts these after the cursor's other fields, where the first release ignores them.
   RunId forgotten_before = 0;  // `runs` no longer tells which earlier ones were named
-  Position wound_back_from;    // by seq, for an instant picture: that run's earlier frames must not be named again
+  Lapse lapse;
+  Position wound_back_from;  // by seq, for an instant picture: that run's earlier frames must not be named again
+
+  bool has_lapse_ahead() const { return lapse.through > progress.last_time; }
 };
 
 // All the state that an output needs to carry on, in another process or through another node.

@@ -24,6 +24,10 @@ constexpr Duration kLongAgo = 24h;
 
 bool is_sole(const Supply::Holder& holder) { return holder.presence && holder.presence->sole.value != 0; }
 
+bool lags(const Supply::Holder& holder, ClusterTime instant, MachineTime now) {
+  return !holder.presence || holder.store->answered_until() < instant || holder.store->extra_lag(now) > kPromptLag;
+}
+
 }  // namespace
 
 Supply::Holder* Supply::holder_at(const ReaderLink* store) {
@@ -164,6 +168,14 @@ std::optional<Position> Supply::first_on_offer() {
   return first;
 }
 
+bool Supply::has_offer_due_at(ClusterTime instant) {
+  const Progress& progress = track_.state().progress;
+  if (instant < progress.last_time || !first_on_offer()) return false;
+  const auto skipped = static_cast<uint64_t>((instant - progress.last_time) / progress.rate.period());
+  const Range due = Range::of({progress.run, progress.seq + skipped});
+  return std::ranges::any_of(holders_, [&](const Holder& holder) { return holder.offered.contains(due); });
+}
+
 Duration Supply::sources_grace() const { return kUsualGrace + std::max(waste_ - kFreeWaste, 0ns); }
 
 // The one rule for whatever a store owes: it gets its grace and its link's queue, but not past `needed_by`. After that
@@ -273,13 +285,19 @@ bool Supply::hears_sole_store(MachineTime now) const {
       holders_, [&](const Holder& holder) { return is_sole(holder) && holder.store->lag(now) < kBlindLag; });
 }
 
+bool Supply::sole_store_keeps_up(ClusterTime instant, MachineTime now) const {
+  const auto sole = std::ranges::find_if(holders_, is_sole);
+  return sole != holders_.end() && !lags(*sole, instant, now);
+}
+
+bool Supply::unheard_at(ClusterTime instant, MachineTime now) const {
+  const auto lagging = std::ranges::count_if(holders_, [&](const Holder& each) { return lags(each, instant, now); });
+  return std::cmp_greater_equal(lagging, std::min(kCopies, holders_.size())) && !sole_store_keeps_up(instant, now);
+}
+
 bool Supply::lags_at(ClusterTime instant, MachineTime now) const {
-  const auto lags = [&](const Holder& holder) {
-    return !holder.presence || holder.store->answered_until() < instant || holder.store->extra_lag(now) > kPromptLag;
-  };
-  if (const auto sole = std::ranges::find_if(holders_, is_sole); sole != holders_.end() && !lags(*sole)) return false;
-  return (source_ != nullptr && source_->up() && source_->extra_lag(now) > kPromptLag) ||
-         std::cmp_greater_equal(std::ranges::count_if(holders_, lags), std::min(kCopies, holders_.size()));
+  const bool source_lags = source_ != nullptr && source_->up() && source_->extra_lag(now) > kPromptLag;
+  return source_lags ? !sole_store_keeps_up(instant, now) : unheard_at(instant, now);
 }
 
 bool Supply::heard_enough() const {

@@ -56,12 +56,15 @@ class Supply {
   bool hears_sole_store(MachineTime now) const;  // so it misses no new frame, whatever else is silent
   // Whether a frame at `instant` that reached the stores in time may be neither here nor on offer.
   bool lags_at(ClusterTime instant, MachineTime now) const;
+  bool unheard_at(ClusterTime instant, MachineTime now) const;  // so many stores lag that both its holders may
+  bool has_offer_due_at(ClusterTime instant);  // going by the camera's rate
   bool heard_enough() const;  // so many stores have answered that one of them must hold the camera
 
  private:
   Holder* holder_at(const ReaderLink* store);
   void subscribe(Holder& holder);
   void merge_presence();
+  bool sole_store_keeps_up(ClusterTime instant, MachineTime now) const;
   Duration sources_grace() const;
   MachineTime chance_ends(const Holder& holder, MachineTime since, Duration grace, MachineTime needed_by,
                           MachineTime now) const;

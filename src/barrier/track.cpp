@@ -13,6 +13,8 @@ constexpr size_t kMaxEntriesInHand = 65536;
 constexpr size_t kPileOfEntries = 64;
 constexpr size_t kMaxWindows = 256;
 
+Duration longest_step(const Progress& progress) { return progress.rate.period() * 3 / 2; }
+
 }  // namespace
 
 Track::Track(TrackState state, uint32_t number, const ReleaseRules& rules)
@@ -169,13 +171,26 @@ GapReason Track::lateness_at(ClusterTime time) const {
   return time <= own_fault() ? GapReason::slow_output : GapReason::late;
 }
 
+GapReason Track::excused_by_lapse(GapReason reason, ClusterTime from, ClusterTime through) const {
+  const bool overlaps = state_.lapse.from <= through && from < state_.lapse.through;
+  return reason == GapReason::late && overlaps ? GapReason::slow_output : reason;
+}
+
+void Track::note_lapse(Lapse lapse) {
+  if (state_.has_lapse_ahead()) lapse.from = std::min(lapse.from, state_.lapse.from);
+  state_.lapse = lapse;
+}
+
+bool Track::misses_next_frame() {
+  return outlook().release.value_or(ClusterTime::max()) > state_.progress.last_time + longest_step(state_.progress);
+}
+
 bool Track::has_just_fallen_behind() {
+  if (!misses_next_frame()) return false;
   const Progress& progress = state_.progress;
-  const Duration longest_step = progress.rate.period() * 3 / 2;
-  if (outlook().release.value_or(ClusterTime::max()) <= progress.last_time + longest_step) return false;
   const ClusterTime since =
       owes_nothing() ? progress.last_time : std::max(progress.last_time, state_.windows.back().from);
-  return since + longest_step > rules_.sealed || since <= own_fault() || progress.ended;
+  return since + longest_step(progress) > rules_.sealed || since <= own_fault() || progress.ended;
 }
 
 Track::Verdict Track::judge(const Walk& walk, const InHand& item) const {
@@ -194,13 +209,16 @@ Track::Verdict Track::judge(const Walk& walk, const InHand& item) const {
   }
   if (header.kind == EntryKind::unsynced) return {Fate::gap, GapReason::unsynced};
   const bool sent_late = std::chrono::microseconds(header.age_us) > rules_.oldest_in_time;
-  if (item.came_late || !window->open()) return {Fate::gap, sent_late ? GapReason::late : lateness_at(header.instant)};
+  if (item.came_late || !window->open()) {
+    const GapReason reason = excused_by_lapse(lateness_at(header.instant), header.instant, header.instant);
+    return {Fate::gap, sent_late ? GapReason::late : reason};
+  }
   if (rules_.era != 0 && header.era != rules_.era && !rules_.branch.leaves_to(header.era, header.instant))
     return {Fate::gap, GapReason::unsynced};
   if (!references_are_given(walk, header))
     return {Fate::gap, sent_late ? GapReason::late : GapReason::awaiting_keyframe};
   if (header.instant <= std::max(rules_.sealed, walk.progress.last_time)) {
-    return {Fate::gap, lateness_at(header.instant)};
+    return {Fate::gap, excused_by_lapse(lateness_at(header.instant), header.instant, header.instant)};
   }
   return {Fate::release};
 }

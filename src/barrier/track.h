@@ -64,10 +64,12 @@ class Track {
   void note_expired_through(ClusterTime time) { expired_through_ = time; }
   void enter_era(ClusterTime present);
 
-  // Its next frame will not be released, and the camera had kept up so far.
-  bool has_just_fallen_behind();
+  bool misses_next_frame();
+  bool has_just_fallen_behind();  // it misses its next frame, and had kept up so far
   // Frames that it misses up to this time are not the camera's fault.
   void excuse_through(ClusterTime time) { excused_through_ = std::max(excused_through_, time); }
+  // The same for these instants alone, whoever is to blame for earlier ones.
+  void note_lapse(Lapse lapse);
   ClusterTime own_fault() const { return std::max(rules_.own_fault, excused_through_); }
 
   const Outlook& outlook();
@@ -112,6 +114,7 @@ class Track {
   void account_through(ClusterTime time, Group& group);
   void carry_out(Walk& walk, const InHand& item, Verdict verdict, Group& group);
   void name_hole(const Progress& progress, const Hole& hole, Group& group);
+  void name_late_part(const Hole& hole, uint64_t first, uint64_t end, Group& group) const;
   void name_runs_before(RunId end, RunId after, GapReason reason, Group& group);
   void name_the_rest(Group& group, RunId newest_run);
   void name_unseen(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const;
@@ -121,6 +124,7 @@ class Track {
   const Window* first_window_in(ClusterTime after, ClusterTime before) const;
   bool may_be_subscribed_in(uint32_t era) const;
   GapReason lateness_at(ClusterTime time) const;
+  GapReason excused_by_lapse(GapReason reason, ClusterTime from, ClusterTime through) const;
   bool knows_next_frame(RunId newest_run) const;
   void retire_windows(ClusterTime instant, RunId newest_run, bool blind);
 

@@ -100,7 +100,9 @@ void Track::name_the_rest(Group& group, RunId newest_run) {
     const GapReason reason = lateness_at(std::max(progress.last_time, state_.windows.front().from));
     if (progress.run != 0 && !progress.ended) add_gap(group, progress.run, progress.seq, Gap::kToEndOfRun, reason);
     if (newest_run > progress.run) note_run(newest_run);
-    if (!runs_ahead_.empty()) name_runs_before(runs_ahead_.back() + 1, progress.run, reason, group);
+    if (!runs_ahead_.empty())
+      name_runs_before(runs_ahead_.back() + 1, progress.run,
+                       excused_by_lapse(reason, progress.last_time, group.instant), group);
   }
   state_.windows.clear();
   runs_ahead_.clear();
@@ -178,7 +180,8 @@ void Track::name_hole(const Progress& progress, const Hole& hole, Group& group) 
     name_unseen(group, progress.run, progress.seq, Gap::kToEndOfRun,
                 tenure_of(progress.run) < tenure_of(hole.resume.run) ? GapReason::source_ended : reason);
   }
-  if (!same_run) name_runs_before(hole.resume.run, progress.run, reason, group);
+  if (!same_run)
+    name_runs_before(hole.resume.run, progress.run, excused_by_lapse(reason, progress.last_time, hole.reach), group);
 
   // We have not seen these frames' instants, so the camera's rate tells which of them the subscription covers.
   uint64_t first = same_run ? progress.seq : 0;
@@ -191,8 +194,26 @@ void Track::name_hole(const Progress& progress, const Hole& hole, Group& group) 
     end = std::min(end, progress.seq + at_last_time + most_frames_in(to - progress.last_time, hole.rate));
   }
   if (first >= end) return;
-  name_unseen(group, hole.resume.run, first, end - 1, reason);
-  if (reason == GapReason::late) latest_missed_ = hole.due - hole.rate.period();
+  if (reason != GapReason::late) return name_unseen(group, hole.resume.run, first, end - 1, reason);
+  name_late_part(hole, first, end, group);
+  latest_missed_ = hole.due - hole.rate.period();
+}
+
+// The frames [first, end) of a hole are late, apart from those that fell due in a lapse.
+void Track::name_late_part(const Hole& hole, uint64_t first, uint64_t end, Group& group) const {
+  const auto name_until = [&](uint64_t until, GapReason reason) {
+    until = std::min(until, end);
+    if (first < until) name_unseen(group, hole.resume.run, std::exchange(first, until), until - 1, reason);
+  };
+  const auto first_since = [&](ClusterTime time) {
+    if (time >= hole.due) return end;
+    return hole.first_in_hand - std::min(hole.first_in_hand, most_frames_in(hole.due - time, hole.rate));
+  };
+  if (state_.has_lapse_ahead()) {
+    name_until(first_since(state_.lapse.from), GapReason::late);
+    name_until(first_since(state_.lapse.through), GapReason::slow_output);
+  }
+  name_until(end, GapReason::late);
 }
 
 // A tenure numbers its runs without holes, so each run that we have heard of vouches for those before it.

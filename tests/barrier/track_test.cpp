@@ -145,6 +145,18 @@ TEST(Track, NamesAHoleOnceWhatFollowsItIsDue) {
   EXPECT_EQ(live.story, "0 1 2 3 [4-9 late] 10 ");
 }
 
+TEST(Track, OnlyThePartOfAHoleThatFellDueInALapseIsTheOutputsFault) {
+  LiveTrack live;
+  live.give(0, 4);
+  live.seal_before(20);
+  live.track().note_lapse({instant_of(12), instant_of(15)});
+  live.track().note_lapse({instant_of(14), instant_of(20)});
+  live.restart_from_cursor();
+  live.give(30, 31);
+  live.seal_before(31);
+  EXPECT_EQ(live.story, "0 1 2 3 [4-11 late] [12-19 slow_output] [20-29 late] 30 ");
+}
+
 TEST(Track, OnlyThePartOfAHoleThatTheAgentDroppedIsAnOverflow) {
   LiveTrack live;
   live.give(0, 4);
