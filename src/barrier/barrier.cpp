@@ -253,6 +253,7 @@ class Barrier final : public Output, private Feeds::Observer {
 
   void add_waiting_cameras(const Now& now) {
     if (started_ && to_add_.empty()) return;
+    if (!started_ && options_.rewind > 0ns && view().era < now.cluster.era) return;  // only its view tells its skip
     const ClusterTime start = schedule_->start_for_camera(now, !started_);
     if (!std::exchange(started_, true)) rules_.sealed = start - 1ns;
     for (Feed* feed : std::exchange(to_add_, {})) {

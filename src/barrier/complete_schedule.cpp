@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <ranges>
 
 #include "barrier/schedule.h"
 #include "barrier/timing.h"
@@ -18,6 +19,16 @@ constexpr Duration kMostReadAhead = 1s;
 constexpr Duration kReadAheadOfAllCameras = 64s;
 constexpr size_t kFetchLimit = 128;
 
+// A rewind counts only time that really passed.
+ClusterTime rewound(const View& view, ClusterTime now, Duration rewind) {
+  ClusterTime start = now - rewind;
+  for (const Skip& skip : view.skips.items | std::views::reverse) {
+    if (start < skip.to && skip.to <= now)
+      start -= std::clamp(skip.length, 0ns, std::max(start.time_since_epoch(), 0ns));
+  }
+  return start;
+}
+
 // Seals an instant once every camera's watermark has passed it.
 class CompleteSchedule final : public Schedule {
  public:
@@ -25,7 +36,9 @@ class CompleteSchedule final : public Schedule {
 
   ClusterTime start_for_camera(const Now& now, bool first) override {
     if (!first) return parts_.rules.sealed + 1ns;
-    return std::max(parts_.options.start.value_or(now.cluster.estimate - parts_.options.rewind), ClusterTime(1ns));
+    const OutputOptions& options = parts_.options;
+    return std::max(options.start.value_or(rewound(parts_.view, now.cluster.estimate, options.rewind)),
+                    ClusterTime(1ns));
   }
 
   void prepare(Track& /*track*/) override {}

@@ -10,6 +10,7 @@ namespace framealign::conductor {
 namespace {
 
 constexpr Duration kEraGap = 10s;
+constexpr size_t kMaxSkips = 16;
 // A time this far ahead of ours is no clock error: it comes from an era that nobody mentioned when ours began.
 constexpr Duration kForeignLead = 5s;
 constexpr Duration kBranchNotice = 2s;  // for every clock and view to hear of it; less than kForeignLead
@@ -166,10 +167,17 @@ std::optional<Branch> Timekeeper::branch_era(const View& view, uint32_t era) {
   return branch_ = {line->lineage.era, time_of_epoch(epoch)};
 }
 
-void Timekeeper::begin_era(const View& view, uint32_t era) {
+void Timekeeper::begin_era(View& view, uint32_t era) {
   conductor_heard_ = host_.now();
   const ClusterTime wall(host_.wall_now().time_since_epoch());
   const ClusterTime start = std::max(std::min(wall, kLatestStart), high_water_.time + kEraGap);
+  if (high_water_.era > 0) {
+    // A node that has restarted cannot tell an outage, which did pass, from a skip of more than the usual gap.
+    const auto before = now(false);
+    auto& skips = view.skips.items;
+    if (skips.size() >= kMaxSkips) skips.erase(skips.begin());
+    skips.push_back({start, before ? std::max(start - before->estimate, kEraGap) : kEraGap});
+  }
   branch_ = {};
   host_.count("conductor_new_era");
   host_.log(Severity::info, fmt::format("conducting the new era {}", era));

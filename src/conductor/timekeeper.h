@@ -33,8 +33,8 @@ class Timekeeper {
   bool continue_era(View& view);
   // Continues the line as another era, since some other node may be continuing this one. Empty if it cannot.
   std::optional<Branch> branch_era(const View& view, uint32_t era);
-  // Its epoch is above the view's.
-  void begin_era(const View& view, uint32_t era);
+  // Its epoch is above the view's. Notes in `view` how much time it skips.
+  void begin_era(View& view, uint32_t era);
   bool has_heard_of_a_later_era() const { return own_ && high_water_.era > own_->lineage.era; }
   void stop_leading();
 

@@ -69,6 +69,13 @@ struct Handover {
   FRAMEALIGN_FIELDS(at, jumps_before, jumps_after)
 };
 
+// Cluster time that never passed: a new era began at `to`, this far above the time before.
+struct Skip {
+  ClusterTime to{};
+  Duration length{};
+  FRAMEALIGN_FIELDS(to, length)
+};
+
 // What the conductor publishes. Any node passes it on, and the newest wins.
 struct View {
   static constexpr auto kType = MessageType::view;
@@ -82,7 +89,8 @@ struct View {
   std::vector<DaySegment> day;  // by start; the first also reaches back
   wire::AppendedList<Handover> handovers;  // the recent ones, oldest first
   wire::AppendedList<Sharing> sharing;     // each family's by start; its first also reaches back
-  FRAMEALIGN_FIELDS(era, epoch, version, conductor, members, beats, allowance, day, handovers, sharing)
+  wire::AppendedList<Skip> skips;          // the recent ones, oldest first
+  FRAMEALIGN_FIELDS(era, epoch, version, conductor, members, beats, allowance, day, handovers, sharing, skips)
 
   bool newer_than(const View& other) const {
     return std::tie(era, epoch, version) > std::tie(other.era, other.epoch, other.version);

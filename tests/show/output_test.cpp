@@ -101,6 +101,22 @@ TEST_P(OutputTest, ACameraThatIsAddedAgainInANewEraGetsNoSecondGapForTheOldOne) 
   EXPECT_EQ(std::ranges::count_if(machine_.saved, twice), 0);
 }
 
+TEST_P(OutputTest, ARewindReachesBackAcrossANewEra) {
+  const size_t first = machine_.saved.size() + 10;
+  const TrueTime began = rig_.world.now();
+  rig_.world.run_for(3s);
+  const std::vector<Position> before(machine_.saved.begin() + static_cast<ptrdiff_t>(first), machine_.saved.end());
+  for (const Rig::Seat& seat : rig_.seats) seat.computer->lose_power();
+  rig_.world.run_for(2s);
+  for (size_t node = 0; node < rig_.seats.size(); ++node) rig_.start_node(node);
+  rig_.world.run_for(6s);
+  const Viewer& replay = watch({.mode = OutputMode::complete, .rewind = rig_.world.now() - began + 600ms});
+  rig_.world.run_for(5s);
+  ASSERT_GT(replay.groups.back().era, 1);
+  for (const Position& frame : before) ASSERT_TRUE(replay.got(frame, machine_.taken.at(frame))) << frame.index;
+  EXPECT_EQ(replay.mentions(machine_.saved.front()), 0);
+}
+
 TEST_P(OutputTest, UnsyncedFramesJoinNoGroupButCanBeFetched) {
   const Viewer& viewer = watch({});
   rig_.world.run_for(1s);

@@ -68,8 +68,10 @@ TYPED_TEST(Codec, RefusesEveryShortenedMessage) {
       bool of_an_earlier_release = has_grown && size + sizeof(wire::Appended) == encoded.size();
       if constexpr (std::is_same_v<TypeParam, View>) {
         const View view = *wire::decode<View>(encoded);
-        const size_t without_sharing = encoded.size() - wire::encoded_size(view.sharing);
-        of_an_earlier_release = size == without_sharing || size + wire::encoded_size(view.handovers) == without_sharing;
+        const size_t without_skips = encoded.size() - wire::encoded_size(view.skips);
+        const size_t without_sharing = without_skips - wire::encoded_size(view.sharing);
+        of_an_earlier_release = size == without_skips || size == without_sharing ||
+                                size + wire::encoded_size(view.handovers) == without_sharing;
       }
       if constexpr (std::is_same_v<TypeParam, Cursor>) {
         of_an_earlier_release = size + wire::encoded_size(wire::decode<Cursor>(encoded)->own_faults) == encoded.size();
