@@ -57,7 +57,7 @@ class Supply {
   // Whether a frame at `instant` that reached the stores in time may be neither here nor on offer.
   bool lags_at(ClusterTime instant, MachineTime now) const;
   bool unheard_at(ClusterTime instant, MachineTime now) const;  // so many stores lag that both its holders may
-  bool has_offer_due_at(ClusterTime instant);  // going by the camera's rate
+  bool has_offer_due_at(ClusterTime instant);                   // going by the camera's rate
   bool heard_enough() const;  // so many stores have answered that one of them must hold the camera
 
  private:
