@@ -64,6 +64,7 @@ class Barrier final : public Output, private Feeds::Observer {
   }
 
   void start_from(const View& view) { follower_.take(view); }
+  void tell_of_coming_frames(OnComing on_coming) { on_coming_ = std::move(on_coming); }
 
   Result<> open() {
     if (options_.cursor.empty()) {
@@ -279,10 +280,13 @@ class Barrier final : public Output, private Feeds::Observer {
     }
   }
 
-  void on_entry(const EntryHeader& header) override {
+  void on_entry(Track& track, const Entry& entry) override {
     // Reading the clock for each frame is costly, and a recent reading tells due times just as well.
     if (!recent_) return;
-    if (const auto ready = schedule_->ready_time(header, *recent_)) ready_.set_no_later_than(*ready);
+    const auto ready = schedule_->ready_time(entry.header, *recent_);
+    if (!ready) return;
+    ready_.set_no_later_than(*ready);
+    if (on_coming_ && (entry.header.key || track.outlook().release)) on_coming_(track.camera(), entry, *ready);
   }
 
   void on_notices() override {
@@ -359,6 +363,7 @@ class Barrier final : public Output, private Feeds::Observer {
   Hello hello_;
   std::unique_ptr<ClusterClock> clock_;  // or else:
   NodeTime node_time_;
+  OnComing on_coming_;
   ViewFollower follower_;
   ReleaseRules rules_;
   Duration delay_;
@@ -395,10 +400,11 @@ Result<std::unique_ptr<Output>> start_barrier(Host& host, const OutputOptions& o
 
 Result<std::unique_ptr<Output>> start_barrier_in_node(Host& host, const OutputOptions& options, const View& view,
                                                       NodeTime time, const Neighbours& neighbours,
-                                                      std::function<void()> on_ready) {
+                                                      std::function<void()> on_ready, OnComing on_coming) {
   return check_options(options).and_then([&] {
     auto barrier = std::make_unique<Barrier>(host, options, nullptr, std::move(time), &neighbours, std::move(on_ready));
     barrier->start_from(view);
+    barrier->tell_of_coming_frames(std::move(on_coming));
     return opened(std::move(barrier));
   });
 }

@@ -189,8 +189,8 @@ Result<> Feeds::on_received(ReaderLink& store, const Delivery& delivery, Bytes& 
   if (!feed.supply.on_delivered(store, entry.header.position())) return {};
   feed.balance.note_delivered(entry.payload.size());
   feed.age.observe(entry.header);
+  observer_.on_entry(feed.track, entry);
   feed.track.accept(std::move(entry), delivery.with_payload);
-  observer_.on_entry(delivery.header);
   return {};
 }
 

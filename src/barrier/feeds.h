@@ -37,7 +37,7 @@ class Feeds : private ReaderLink::Observer {
  public:
   struct Observer {
     virtual ~Observer() = default;
-    virtual void on_entry(const EntryHeader& header) = 0;
+    virtual void on_entry(Track& track, const Entry& entry) = 0;  // just before the track takes it
     virtual void on_notices() = 0;
     virtual void on_store_up(ReaderLink& store) = 0;
   };

@@ -41,6 +41,7 @@ struct OutputOptions {
   bool through_node = false;
   bool standby = true;            // through_node: keep an idle link to a second node
   Duration lead = kMaxGroupLead;  // through_node: get groups this long before they are due, and hold them
+  bool early_frames = true;       // through_node: have frames sent ahead of their groups
   // From Output::cursor(). It replaces `cameras`, `delay` and the starting point.
   std::vector<std::byte> cursor;
   ClockOptions clock{.coarse = true};

@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kForever = 24h;
 constexpr int kBlindChecks = 2;  // a barrier that has only just started is blind too
 constexpr size_t kMaxQueuedBytes = size_t{32} << 20;
+constexpr size_t kShortQueueBytes = size_t{64} << 10;
 constexpr Duration kLongestStall = 1s;
 
 std::vector<std::string> names_of(const std::vector<const Camera*>& cameras) {
@@ -67,6 +68,8 @@ Result<> WatchSession::check() {
 
 bool WatchSession::can_send() const { return !ready_times_.empty() && link_.queued_bytes() < kMaxQueuedBytes; }
 
+bool WatchSession::can_send_early() const { return early_ && link_.queued_bytes() < kShortQueueBytes; }
+
 // A live barrier goes on pulling frames whether or not its groups are taken, and would hold them all.
 void WatchSession::put_down_if_stalled() {
   const MachineTime now = host_.now();
@@ -76,6 +79,7 @@ void WatchSession::put_down_if_stalled() {
   host_.count("plain_client_stalled");
   options_.cursor = output_->cursor();
   output_.reset();
+  if (early_) early_->drop_waiting();
   put_down_ = true;
 }
 
@@ -87,8 +91,12 @@ Result<> WatchSession::take_up() {
 Result<> WatchSession::start_barrier() {
   options_.nodes.clear();
   for (const Member& member : node_.view.members) options_.nodes.push_back(member.address);
-  return start_barrier_in_node(node_.routes.host_for(options_.mode), options_, node_.view, node_.time, node_.routes,
-                               [this] { send_groups(); })
+  const OnComing offer = [this](const Camera& camera, const Entry& entry, MachineTime needed_at) {
+    if (early_) early_->offer(camera, entry, needed_at, host_.now());
+  };
+  return start_barrier_in_node(
+             node_.routes.host_for(options_.mode), options_, node_.view, node_.time, node_.routes,
+             [this] { send_groups(); }, offer)
       .map([this](std::unique_ptr<Output> output) {
         output_ = std::move(output);
         put_down_ = false;
@@ -122,6 +130,8 @@ Result<> WatchSession::handle(const Watch& request) {
   options_.lead = Duration(static_cast<int64_t>(request.lead_ns.value));
   attempt_ = request.attempt;
   blind_checks_ = 0;
+  early_.reset();
+  if (!request.complete && request.early_room.value > 0) early_.emplace(link_, request, host_.now());
   ready_times_.clear();
   return cameras_of(request)
       .and_then([this](const std::vector<std::string>& cameras) { return check_access(cameras); })
@@ -130,6 +140,7 @@ Result<> WatchSession::handle(const Watch& request) {
 
 Result<> WatchSession::handle(const Rest& /*request*/) {
   output_.reset();
+  early_.reset();
   ready_times_.clear();
   open_lookups_.clear();
   heartbeat_->cancel();
@@ -181,27 +192,37 @@ void WatchSession::pass_on_view() {
 void WatchSession::send_heartbeat() {
   if (options_.mode != OutputMode::live) return;
   // With no Ready in hand, the client may be unable to get through. Silence tells it so.
-  if (node_.time() && !ready_times_.empty() && link_.queued_bytes() == 0) wire::send(link_, Heartbeat{});
+  if (node_.time() && !ready_times_.empty() && link_.queued_bytes() == 0) {
+    wire::send(link_, Heartbeat{});
+    if (early_) early_->send_some(host_.now());
+  }
   heartbeat_->set(host_.now() + kWatchHeartbeatInterval);
 }
 
 void WatchSession::send_groups() {
+  const bool queue_was_short = can_send_early();
+  bool sealed = false;
   while (can_send()) {
     const auto now = output_->now();
     const Group* group = now ? output_->next() : nullptr;
-    if (!now || group == nullptr) return;
+    if (!now || group == nullptr) break;
     pass_on_view();
     send(*group, *now);
+    sealed = true;
   }
+  if (sealed && queue_was_short) early_->send_some(host_.now());
 }
 
 void WatchSession::send(const Group& group, const ClockReading& now) {
   for (const auto& [frames, use] :
        {std::pair(&group.to_decode, FrameUse::to_decode), std::pair(&group.unaligned, FrameUse::unaligned),
         std::pair(&group.frames, FrameUse::member)}) {
-    for (const Frame& frame : *frames)
-      wire::send(link_, GroupFrame{frame.camera->name, use, frame.header}, frame.payload);
+    for (const Frame& frame : *frames) {
+      const bool held = early_ && early_->client_holds(frame);
+      wire::send(link_, GroupFrame{frame.camera->name, use, frame.header}, held ? Bytes() : frame.payload);
+    }
   }
+  if (early_) early_->on_sealed(group.instant);
   const MachineTime sent_at = host_.now();
   GroupSeal seal{
       .attempt = attempt_,

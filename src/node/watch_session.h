@@ -6,6 +6,7 @@
 
 #include "barrier/barrier.h"
 #include "cluster/session.h"
+#include "node/early_sender.h"
 #include "node/referrals.h"
 #include "node/routes.h"
 #include "wire/group_messages.h"
@@ -41,6 +42,7 @@ class WatchSession : public Session {
   void put_down_if_stalled();
   Result<> take_up();
   bool can_send() const;
+  bool can_send_early() const;
   Result<> check_access(const std::vector<std::string>& cameras) const;
   void look_up(std::list<Lookup>::iterator request);
   void send_groups();
@@ -61,6 +63,7 @@ class WatchSession : public Session {
   int blind_checks_ = 0;
   MachineTime last_needed_;
   bool put_down_ = false;  // there is no barrier for now, but options_ has its cursor
+  std::optional<EarlySender> early_;
   std::unique_ptr<Output> output_;
   std::unique_ptr<Timer> heartbeat_;
 };

@@ -102,10 +102,21 @@ class PlainClient final : public Output, private PlainLink::Observer {
     if (!first_watch_) first_watch_ = host_.now();
     const Duration rewind = live() ? 0ns : options_.rewind + (host_.now() - *first_watch_);
     const std::vector<std::byte>& cursor = held_.empty() ? options_.cursor : held_.back().cursor;
-    link.watch(Watch{0, options_.cameras, !live(), options_.delay, options_.auto_delay, rewind,
-                     options_.start.value_or(ClusterTime{}), options_.patience, options_.decode_order,
-                     options_.instant_picture, options_.keep_unaligned, std::string(text_of(cursor)),
-                     wire::Appended{static_cast<uint64_t>(options_.lead.count())}});
+    link.watch(Watch{0,
+                     options_.cameras,
+                     !live(),
+                     options_.delay,
+                     options_.auto_delay,
+                     rewind,
+                     options_.start.value_or(ClusterTime{}),
+                     options_.patience,
+                     options_.decode_order,
+                     options_.instant_picture,
+                     options_.keep_unaligned,
+                     std::string(text_of(cursor)),
+                     wire::Appended{static_cast<uint64_t>(options_.lead.count())},
+                     wire::Appended{options_.early_frames ? EarlyFrames::kRoom : 0},
+                     {early_frames_.list()}});
     ChangeCameras change;
     for (const auto& [name, wanted] : changes_) (wanted ? change.add : change.drop).push_back(name);
     link.send(change);
@@ -127,12 +138,14 @@ class PlainClient final : public Output, private PlainLink::Observer {
     return &cameras_.try_emplace(name, Camera{name, static_cast<uint32_t>(cameras_.size())}).first->second;
   }
 
+  EarlyFrames& early_frames() override { return early_frames_; }
   void on_connection_change() override { route_.review_soon(); }
 
   void on_group(PlainLink& link, PlainLink::Arrival arrival) override {
     const MachineTime now = host_.now();
     const Duration slowness = clock_.observe(arrival.sent, arrival.group.era, arrival.earliest_sent, now);
     if (!route_.accepts(link, arrival, slowness)) return;
+    early_frames_.forget_through(arrival.group.instant);
     Held& held = held_.emplace_back(Held{std::move(arrival.group), std::move(arrival.cursor)});
     if (live()) {
       held.due = now + std::min(held.group.due - arrival.sent, options_.lead) - slowness;
@@ -155,6 +168,7 @@ class PlainClient final : public Output, private PlainLink::Observer {
   OutputOptions options_;  // its cursor follows the groups given
   std::map<std::string, Camera> cameras_;
   std::map<std::string, bool> changes_;
+  EarlyFrames early_frames_;
   std::deque<Held> held_;
   Group group_;
   std::optional<MachineTime> first_watch_;

@@ -33,21 +33,40 @@ std::optional<MachineTime> PlainLink::silent_since() const {
 void PlainLink::on_down() {
   watching_ = false;
   building_ = {};
-  group_began_.reset();
+  lacks_a_payload_ = false;
+  trickling_since_.reset();
   observer_.on_connection_change();
 }
 
 Result<> PlainLink::handle(Message& message) {
-  return wire::dispatch<GroupFrame, GroupSeal, View, Found>(message,
-                                                            [&](auto& body) { return take(body, message.payload); });
+  return wire::dispatch<EarlyFrame, GroupFrame, GroupSeal, View, Found>(
+      message, [&](auto& body) { return take(body, message.payload); });
+}
+
+void PlainLink::note_pulse() {
+  pulse_at_ = host().now();
+  trickling_since_.reset();
+}
+
+Result<> PlainLink::take(const EarlyFrame& frame, Bytes& payload) {
+  if (!frame.header.well_formed() || !Entry{frame.header, payload}.intact()) return failure("it sent a damaged frame");
+  const MachineTime since = std::max(pulse_at_, owed_since_);
+  if (silent_since() && host().now() - since > kWatchHeartbeatInterval) trickling_since_ = since;
+  return observer_.early_frames().keep({observer_.camera(frame.camera), frame.header, std::move(payload)});
 }
 
 Result<> PlainLink::take(const GroupFrame& frame, Bytes& payload) {
-  if (!Entry{frame.header, payload}.intact()) return failure("it sent a damaged frame");
-  if (!group_began_) group_began_ = std::max(last_heard(), owed_since_);
+  const Camera* camera = observer_.camera(frame.camera);
+  if (auto early = payload.empty() ? observer_.early_frames().payload_of(*camera, frame.header) : std::nullopt) {
+    payload = std::move(*early);
+  } else if (!Entry{frame.header, payload}.intact()) {
+    if (!payload.empty()) return failure("it sent a damaged frame");
+    lacks_a_payload_ = true;  // no fault, if the group turns out to be from a Watch that was given up
+  }
+  if (!trickling_since_) trickling_since_ = std::max(last_heard(), owed_since_);
   std::vector<Frame>& aside = frame.use == FrameUse::to_decode ? building_.to_decode : building_.unaligned;
   std::vector<Frame>& list = frame.use == FrameUse::member ? building_.frames : aside;
-  list.push_back({observer_.camera(frame.camera), frame.header, std::move(payload)});
+  list.push_back({camera, frame.header, std::move(payload)});
   return {};
 }
 
@@ -61,8 +80,10 @@ void PlainLink::note_when_sent(const GroupSeal& seal) {
 
 Result<> PlainLink::take(const GroupSeal& seal, Bytes& /*payload*/) {
   Group group = std::exchange(building_, {});
-  group_began_.reset();
+  note_pulse();
+  const bool lacks_a_payload = std::exchange(lacks_a_payload_, false);
   if (!watching_ || seal.attempt != attempt_) return {};
+  if (lacks_a_payload) return failure("it left out a frame that had not come early");
   if (ready_times_.empty()) return failure("it sent a group that was not asked for");
   if (!plausible_time(seal.sent) || !plausible_time(seal.due)) return failure("its seal is malformed");
   std::tie(group.number, group.instant, group.due, group.era) = std::tie(seal.number, seal.instant, seal.due, seal.era);

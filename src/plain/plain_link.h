@@ -5,6 +5,7 @@
 
 #include "barrier/group.h"
 #include "cluster/node_link.h"
+#include "plain/early_frames.h"
 #include "wire/group_messages.h"
 #include "wire/store_messages.h"
 #include "wire/view.h"
@@ -25,6 +26,7 @@ class PlainLink : public NodeLink {
   struct Observer {
     virtual ~Observer() = default;
     virtual const Camera* camera(const std::string& name) = 0;
+    virtual EarlyFrames& early_frames() = 0;
     virtual void on_connection_change() = 0;
     virtual void on_group(PlainLink& link, Arrival arrival) = 0;
     virtual void on_view(View view) = 0;
@@ -42,15 +44,18 @@ class PlainLink : public NodeLink {
   bool has_answered() const { return answered_; }
   // Since when the node has owed a group and said nothing, if it does.
   std::optional<MachineTime> silent_since() const;
-  // While a group is arriving: when the message before it came. Its first frame may have been slow too.
-  std::optional<MachineTime> group_began() const { return group_began_; }
+  // While frames are arriving in place of a seal or Heartbeat: since when. The first of them may have been slow too.
+  std::optional<MachineTime> trickling_since() const { return trickling_since_; }
   MachineTime watched_at() const { return watched_at_; }
 
  private:
+  void note_pulse();
   void note_when_sent(const GroupSeal& seal);
   void on_up() override { observer_.on_connection_change(); }
   void on_down() override;
+  void on_heartbeat() override { note_pulse(); }
   Result<> handle(Message& message) override;
+  Result<> take(const EarlyFrame& frame, Bytes& payload);
   Result<> take(const GroupFrame& frame, Bytes& payload);
   Result<> take(const GroupSeal& seal, Bytes& payload);
   Result<> take(View& view, Bytes& payload);
@@ -65,7 +70,9 @@ class PlainLink : public NodeLink {
   std::deque<MachineTime> ready_times_;
   MachineTime earliest_sent_;  // of the last seal
   Group building_;
-  std::optional<MachineTime> group_began_;
+  bool lacks_a_payload_ = false;
+  MachineTime pulse_at_;  // the last seal or Heartbeat
+  std::optional<MachineTime> trickling_since_;
 };
 
 }  // namespace framealign

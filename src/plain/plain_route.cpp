@@ -165,7 +165,8 @@ bool PlainRoute::in_doubt(MachineTime now) {
     dull_until_ = now + kCalmTime;
     return true;
   }
-  if (now < bear_slowness_until_ || !(slow_ || longer_than(link.group_began(), slow_group() + kWatchHeartbeatInterval)))
+  if (now < bear_slowness_until_ ||
+      !(slow_ || longer_than(link.trickling_since(), slow_group() + kWatchHeartbeatInterval)))
     return false;
   const bool again = now < bear_slowness_until_ + kCalmTime;
   bearing_time_ = again ? std::clamp(2 * bearing_time_, kLeastBearing, kMostBearing) : kLeastBearing;

@@ -4,11 +4,19 @@
 #include <vector>
 
 #include "wire/entry.h"
+#include "wire/range_set.h"
 #include "wire/reports.h"
 
 // A plain client has one link (Purpose::watch), and the node runs the barrier for it. It may also send Lookup, and is
 // sent each new View.
 namespace framealign {
+
+struct HeldFrames {
+  std::string camera;
+  Range range;
+  FRAMEALIGN_FIELDS(camera, range)
+};
+inline constexpr size_t kMaxHeldRanges = 65536;  // a node ignores the rest
 
 // Starts the subscription, or starts it over. The fields are those of OutputOptions.
 struct Watch {
@@ -26,8 +34,10 @@ struct Watch {
   bool keep_unaligned = false;
   std::string cursor;
   wire::Appended lead_ns;
+  wire::Appended early_room;            // the bytes of EarlyFrames that a live client will keep; zero for none
+  wire::AppendedList<HeldFrames> held;  // those that it has already
   FRAMEALIGN_FIELDS(attempt, cameras, complete, delay, auto_delay, rewind, start, patience, decode_order,
-                    instant_picture, keep_unaligned, cursor, lead_ns)
+                    instant_picture, keep_unaligned, cursor, lead_ns, early_room, held)
 };
 
 // Ends the subscription, and keeps the link.
@@ -54,7 +64,15 @@ inline constexpr Duration kWatchHeartbeatInterval = 10ms;
 
 enum class FrameUse : uint8_t { member = 0, to_decode = 1, unaligned = 2 };
 
-// With the frame as its payload. It belongs to the next seal.
+// With the frame as its payload. The client keeps it until it accepts a group of that instant or a later one.
+struct EarlyFrame {
+  static constexpr auto kType = MessageType::early_frame;
+  std::string camera;
+  EntryHeader header;
+  FRAMEALIGN_FIELDS(camera, header)
+};
+
+// With the frame as its payload, unless the client holds that. It belongs to the next seal.
 struct GroupFrame {
   static constexpr auto kType = MessageType::group_frame;
   std::string camera;

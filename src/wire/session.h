@@ -44,6 +44,7 @@ enum class MessageType : uint8_t {
   group_seal = 51,
   ready = 52,
   rest = 53,
+  early_frame = 54,
   // An encoder and its agent (encoder_messages.h).
   open_camera = 64,
   anchor = 65,

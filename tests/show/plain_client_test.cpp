@@ -64,6 +64,13 @@ TEST_F(PlainClientTest, OneLinkWithNoLeadSkipsNothing) {
   EXPECT_LT(latest_, 3 * kOneFrame);
 }
 
+// This is also what our client meets at a node that does not know of them.
+TEST_F(PlainClientTest, SkipsNothingWithoutEarlyFrames) {
+  viewer_ = &rig_.add_viewer({.through_node = true, .standby = false, .lead = 0ms, .early_frames = false});
+  cut_each_node([](sim::Computer& node) { node.cut_off(); });
+  EXPECT_LT(latest_, 3 * kOneFrame);
+}
+
 TEST_F(PlainClientTest, LeavesANodeThatCannotHearIt) {
   viewer_ = &rig_.add_viewer({.through_node = true});
   cut_each_node([this](sim::Computer& node) { viewer_->computer.cut_off_from(node, true); });
@@ -124,6 +131,7 @@ TEST_F(PlainClientTest, ANodePullsACameraOnceForAllItsClients) {
 }
 
 TEST_F(PlainClientTest, AWatchMayEndBeforeItsLeadButNotAskForTooMuch) {
+  constexpr size_t kBytesAfterLead = 12;
   const auto goodbye_to = [this](Duration lead, size_t bytes_left_off) {
     Caller& caller = rig_.call_node({.purpose = Purpose::watch, .name = "caller"});
     const auto body = wire::encode(
@@ -133,7 +141,8 @@ TEST_F(PlainClientTest, AWatchMayEndBeforeItsLeadButNotAskForTooMuch) {
     return caller.goodbye;
   };
   EXPECT_EQ(goodbye_to(kMaxGroupLead, 0), "");
-  EXPECT_EQ(goodbye_to(1h, sizeof(Duration)), "");
+  EXPECT_EQ(goodbye_to(kMaxGroupLead, kBytesAfterLead), "");
+  EXPECT_EQ(goodbye_to(1h, sizeof(Duration) + kBytesAfterLead), "");
   EXPECT_EQ(goodbye_to(kMaxGroupLead + 1ns, 0), "the lead must be from 0 to 50 ms");
   EXPECT_EQ(goodbye_to(-1ns, 0), "the lead must be from 0 to 50 ms");
 }

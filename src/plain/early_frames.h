@@ -1,0 +1,30 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "barrier/group.h"
+#include "wire/group_messages.h"
+
+namespace framealign {
+
+// The frames that a plain client has been sent ahead of their groups, by any node.
+class EarlyFrames {
+ public:
+  static constexpr uint64_t kRoom = uint64_t{256} << 20;  // for each Watch
+
+  // It forgets everything, and fails, if it would hold far more than kRoom.
+  Result<> keep(Frame frame);
+  std::optional<Bytes> payload_of(const Camera& camera, const EntryHeader& header) const;
+  void forget_through(ClusterTime instant);
+  std::vector<HeldFrames> list() const;
+
+ private:
+  using Key = std::pair<ClusterTime, uint32_t>;  // instant and camera
+
+  std::map<Key, Frame> frames_;
+  uint64_t bytes_ = 0;
+};
+
+}  // namespace framealign
