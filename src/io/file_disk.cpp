@@ -19,7 +19,8 @@ namespace framealign::io {
 namespace {
 
 constexpr size_t kHugePageBytes = size_t{2} << 20;
-constexpr size_t kStagingBytes = 2 * kHugePageBytes;
+constexpr size_t kWriteBytes = 2 * kHugePageBytes;
+constexpr size_t kReadBytes = size_t{1} << 20;  // each reading thread keeps this much
 constexpr size_t kReaderThreads = 12;  // one camera's frames are scattered, so repair and replay wait on latency
 // Reading through a gap this small is cheaper than a second request.
 constexpr uint64_t kMaxGapBytes = uint64_t{64} << 10;
@@ -29,14 +30,16 @@ constexpr uint64_t block_floor(uint64_t offset) { return offset / Disk::kBlockBy
 constexpr uint64_t block_ceiling(uint64_t offset) { return block_floor(offset + Disk::kBlockBytes - 1); }
 
 // Direct I/O needs aligned memory, and pins it page by page, so this asks for huge ones.
+template <size_t Size>
 std::span<std::byte> staging() {
   thread_local const auto owned = [] {
-    std::unique_ptr<void, void (*)(void*)> memory(std::aligned_alloc(kHugePageBytes, kStagingBytes), std::free);
+    constexpr size_t kAlignment = Size < kHugePageBytes ? Disk::kBlockBytes : kHugePageBytes;
+    std::unique_ptr<void, void (*)(void*)> memory(std::aligned_alloc(kAlignment, Size), std::free);
     invariant(memory != nullptr);
-    madvise(memory.get(), kStagingBytes, MADV_HUGEPAGE);
+    madvise(memory.get(), Size, MADV_HUGEPAGE);
     return memory;
   }();
-  return {static_cast<std::byte*>(owned.get()), kStagingBytes};
+  return {static_cast<std::byte*>(owned.get()), Size};
 }
 
 template <class Call>
@@ -52,7 +55,7 @@ Result<> transfer_all(Call call, int file, std::span<std::byte> buffer, uint64_t
 }
 
 Result<> write_durably(int file, uint64_t offset, const std::vector<Bytes>& pieces) {
-  const std::span<std::byte> buffer = staging();
+  const std::span<std::byte> buffer = staging<kWriteBytes>();
   size_t filled = 0;
   for (const Bytes& piece : pieces) {
     for (ByteView rest = piece.view(); !rest.empty();) {
@@ -102,7 +105,7 @@ class ExtentReader {
         return {};
       }
       const uint64_t size = std::min(end, staged_end_) - at;
-      std::memcpy(buffer.get() + (at - extent.offset), &staging()[at - staged_from_], size);
+      std::memcpy(buffer.get() + (at - extent.offset), &buffer_[at - staged_from_], size);
       at += size;
     }
     const ByteView view(buffer.get(), extent.size);
@@ -112,7 +115,7 @@ class ExtentReader {
   uint64_t end_of_neighbours(size_t rank, uint64_t from) const {
     uint64_t end = end_of(order_[rank]);
     for (const size_t index : std::span(order_).subspan(rank + 1)) {
-      if (extents_[index].offset > end + kMaxGapBytes || end_of(index) > block_floor(from) + kStagingBytes) break;
+      if (extents_[index].offset > end + kMaxGapBytes || end_of(index) > block_floor(from) + kReadBytes) break;
       end = std::max(end, end_of(index));
     }
     return end;
@@ -120,8 +123,8 @@ class ExtentReader {
 
   bool stage(uint64_t from, uint64_t end) {
     staged_from_ = staged_end_ = block_floor(from);
-    const size_t size = std::min<uint64_t>(block_ceiling(end) - staged_from_, kStagingBytes);
-    if (!transfer_all(pread, file_, staging().first(size), staged_from_)) return false;
+    const size_t size = std::min<uint64_t>(block_ceiling(end) - staged_from_, kReadBytes);
+    if (!transfer_all(pread, file_, buffer_.first(size), staged_from_)) return false;
     staged_end_ += size;
     return true;
   }
@@ -129,6 +132,7 @@ class ExtentReader {
   int file_;
   const std::vector<Disk::Extent>& extents_;
   std::vector<size_t> order_;
+  std::span<std::byte> buffer_ = staging<kReadBytes>();
   uint64_t staged_from_ = 0;
   uint64_t staged_end_ = 0;
 };

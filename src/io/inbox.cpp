@@ -5,7 +5,7 @@
 namespace framealign::io {
 namespace {
 
-constexpr size_t kBlockBytes = (size_t{512} << 10) - 64;  // with its reference count, one of the pool's sizes
+constexpr size_t kBlockBytes = kPoolBlockBytes - 64;  // with its reference count, one of the pool's sizes
 constexpr size_t kLeastSpace = size_t{16} << 10;
 
 }  // namespace

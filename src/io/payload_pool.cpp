@@ -2,8 +2,10 @@
 
 #include <array>
 #include <bit>
+#include <list>
 #include <mutex>
 #include <new>
+#include <utility>
 #include <vector>
 
 #include "io/heap_warmer.h"
@@ -13,6 +15,7 @@ namespace {
 
 constexpr size_t kSmallestPooled = size_t{1} << 10;
 constexpr size_t kLargestPooled = size_t{1} << 20;
+constexpr size_t kLargestInSlab = kPoolBlockBytes / 8;
 constexpr unsigned kStepBits = 3;  // eight sizes to each doubling, which wastes 6% on average
 constexpr size_t kMaxSpareBytes = size_t{24} << 20;
 
@@ -69,13 +72,80 @@ class Pool {
   size_t next_to_trim_ = 0;
 };
 
+// Cuts small chunks from the pool's blocks, one size to a block. Taken from the heap one by one, they would leave holes
+// too small for a block, and a node would keep enough memory for its frames in each form.
+class Slabs {
+ public:
+  explicit Slabs(Pool& pool) : pool_(pool) {}
+
+  void* take(size_t bytes) {
+    const SizeClass size = class_of(sizeof(Label) + bytes);
+    const std::scoped_lock lock(mutex_);
+    auto& [open, full] = shelves_[size.number];
+    if (open.empty()) open.push_back({static_cast<std::byte*>(pool_.take(kBlock))});
+    const auto slab = open.begin();
+    void* chunk = slab->block + (slab->in_use * size.bytes);
+    if (slab->returned != nullptr) chunk = std::exchange(slab->returned, slab->returned->next_returned);
+    if (++slab->in_use == kBlock.bytes / size.bytes) full.splice(full.end(), open, slab);
+    return new (chunk) Label{slab} + 1;
+  }
+
+  void give_back(void* payload, size_t bytes) {
+    const SizeClass size = class_of(sizeof(Label) + bytes);
+    Label* const label = static_cast<Label*>(payload) - 1;
+    const std::scoped_lock lock(mutex_);
+    auto& [open, full] = shelves_[size.number];
+    const auto slab = label->slab;
+    // It goes last, so that it can empty while others fill.
+    if (slab->in_use-- == kBlock.bytes / size.bytes) open.splice(open.end(), full, slab);
+    label->next_returned = std::exchange(slab->returned, label);
+    if (slab->in_use > 0) return;
+    pool_.give_back(slab->block, kBlock);
+    open.erase(slab);
+  }
+
+ private:
+  struct Label;
+  struct Slab {
+    std::byte* block = nullptr;
+    size_t in_use = 0;
+    Label* returned = nullptr;
+  };
+  struct Label {  // before each chunk
+    std::list<Slab>::iterator slab;
+    Label* next_returned = nullptr;
+  };
+  struct Shelf {
+    std::list<Slab> open;
+    std::list<Slab> full;
+  };
+  static constexpr SizeClass kBlock = class_of(kPoolBlockBytes);
+
+  Pool& pool_;
+  std::mutex mutex_;
+  std::array<Shelf, class_of(sizeof(Label) + kLargestInSlab).number + 1> shelves_;
+};
+
 // Never destroyed, since an application may hold a payload until it exits.
 Pool& pool() {
   static Pool* const shared = new Pool;
   return *shared;
 }
 
-bool is_pooled(size_t bytes) { return bytes >= kSmallestPooled && bytes <= kLargestPooled; }
+Slabs& slabs() {
+  static auto* const shared = new Slabs(pool());
+  return *shared;
+}
+
+void* take(size_t bytes) {
+  if (bytes < kSmallestPooled || bytes > kLargestPooled) return operator new(bytes);
+  return bytes <= kLargestInSlab ? slabs().take(bytes) : pool().take(class_of(bytes));
+}
+
+void give_back(void* chunk, size_t bytes) {
+  if (bytes < kSmallestPooled || bytes > kLargestPooled) return operator delete(chunk);
+  return bytes <= kLargestInSlab ? slabs().give_back(chunk, bytes) : pool().give_back(chunk, class_of(bytes));
+}
 
 // Puts the reference count in the same chunk as the bytes.
 template <class T>
@@ -86,19 +156,8 @@ struct PoolAllocator {
   PoolAllocator(const PoolAllocator<Other>& /*other*/) {}
   bool operator==(const PoolAllocator&) const = default;
 
-  T* allocate(size_t count) {
-    const size_t bytes = count * sizeof(T);
-    return static_cast<T*>(is_pooled(bytes) ? pool().take(class_of(bytes)) : operator new(bytes));
-  }
-
-  void deallocate(T* chunk, size_t count) {
-    const size_t bytes = count * sizeof(T);
-    if (is_pooled(bytes)) {
-      pool().give_back(chunk, class_of(bytes));
-    } else {
-      operator delete(chunk);
-    }
-  }
+  T* allocate(size_t count) { return static_cast<T*>(take(count * sizeof(T))); }
+  void deallocate(T* chunk, size_t count) { give_back(chunk, count * sizeof(T)); }
 };
 
 }  // namespace
