@@ -60,6 +60,14 @@ std::unique_ptr<PlainLink> PlainRoute::dial() {
   return std::make_unique<PlainLink>(host_, nodes_.back(), hello_, observer_);
 }
 
+// A silent link is given up before it has a problem. That must not hide another node's, such as a refused key.
+void PlainRoute::replace(std::unique_ptr<PlainLink>& link) {
+  if (!link->up() && link->problem().empty() && link->address() == problem_at_.value_or(link->address())) {
+    problem_ = fmt::format("node at {}: it does not answer", link->address().text());
+  }
+  link = dial();
+}
+
 bool PlainRoute::accepts(PlainLink& link, const PlainLink::Arrival& arrival, Duration slowness) {
   const MachineTime now = host_.now();
   const bool fled = std::exchange(fled_blindness_, false);
@@ -113,7 +121,9 @@ void PlainRoute::review() {
   for (PlainLink* link : {chosen_.get(), standby_.get()}) {
     if (link == nullptr) continue;
     link->maintain(now);
-    if (!link->problem().empty()) problem_ = link->problem();
+    if (link->problem().empty()) continue;
+    problem_ = link->problem();
+    problem_at_ = link->address();
   }
   // A blind node is better than none.
   const bool shunned = left_blind_at_ && (!standby_ || now - *left_blind_at_ < kRetryDelay);
@@ -126,13 +136,13 @@ void PlainRoute::review() {
   } else if (in_doubt(now)) {
     host_.count("plain_client_moved");
     left_blind_at_.reset();
-    chosen_ = dial();
+    replace(chosen_);
   }
 }
 
 void PlainRoute::review_standby(MachineTime now) {
   if (has_failed(*standby_, now, kIdleSilence)) {
-    standby_ = dial();
+    replace(standby_);
   } else if (standby_->up() && !standby_->watching() && in_doubt(now)) {
     host_.count("plain_client_asked_standby");
     watch_(*standby_);

@@ -34,6 +34,7 @@ class PlainRoute {
   bool in_doubt(MachineTime now);
   bool has_failed(const PlainLink& link, MachineTime now, Duration silence) const;
   std::unique_ptr<PlainLink> dial();
+  void replace(std::unique_ptr<PlainLink>& link);
 
   Host& host_;
   const OutputOptions& options_;
@@ -57,6 +58,7 @@ class PlainRoute {
   std::optional<MachineTime> left_blind_at_;  // the chosen link
   MachineTime bear_blindness_until_;
   std::string problem_ = "no node has answered yet";
+  std::optional<Address> problem_at_;
   std::unique_ptr<Timer> timer_;
 };
 

@@ -1,4 +1,4 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <algorithm>
 
@@ -86,6 +86,18 @@ TEST_F(PlainClientTest, ALoneNodeTakesOverFromACursorWithNoLoss) {
       {.nodes = {rig_.seats[2].computer->address()}, .through_node = true, .cursor = first.output->cursor()});
   rig_.world.run_for(2s);
   EXPECT_GE(heir.frames(), 99);
+}
+
+TEST_F(PlainClientTest, ItsProblemFollowsTheCause) {
+  for (Rig::Seat& seat : rig_.seats) seat.node.reset();
+  for (const bool standby : {true, false}) {
+    Viewer& viewer = rig_.add_viewer({.through_node = true, .standby = standby});
+    rig_.world.run_for(5s);
+    EXPECT_THAT(viewer.output->problem(), testing::HasSubstr("refused"));
+    viewer.computer.cut_off();
+    rig_.world.run_for(10s);
+    EXPECT_THAT(viewer.output->problem(), testing::HasSubstr("does not answer"));
+  }
 }
 
 // Simulated links share a cable evenly. On a real one, groups wait behind all that repair has sent.
