@@ -11,7 +11,7 @@ uint64_t cost_of(const Frame& frame) { return sizeof frame + frame.payload.size(
 
 Result<> EarlyFrames::keep(Frame frame) {
   const uint64_t cost = cost_of(frame);
-  const Key key{frame.header.instant, frame.camera->number};
+  const Key key(*frame.camera, frame.header);
   if (frames_.emplace(key, std::move(frame)).second) bytes_ += cost;
   if (bytes_ <= kMostBytes) return {};
   forget_through(ClusterTime::max());
@@ -19,13 +19,13 @@ Result<> EarlyFrames::keep(Frame frame) {
 }
 
 std::optional<Bytes> EarlyFrames::payload_of(const Camera& camera, const EntryHeader& header) const {
-  const auto found = frames_.find({header.instant, camera.number});
+  const auto found = frames_.find({camera, header});
   if (found == frames_.end() || found->second.header.hash != header.hash) return std::nullopt;
   return found->second.payload;
 }
 
 void EarlyFrames::forget_through(ClusterTime instant) {
-  for (; !frames_.empty() && frames_.begin()->first.first <= instant; frames_.erase(frames_.begin())) {
+  for (; !frames_.empty() && frames_.begin()->first.instant <= instant; frames_.erase(frames_.begin())) {
     bytes_ -= cost_of(frames_.begin()->second);
   }
 }

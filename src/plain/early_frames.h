@@ -21,7 +21,15 @@ class EarlyFrames {
   std::vector<HeldFrames> list() const;
 
  private:
-  using Key = std::pair<ClusterTime, uint32_t>;  // instant and camera
+  struct Key {
+    Key(const Camera& of, const EntryHeader& header)
+        : instant(header.instant), camera(of.number), position(header.position()) {}
+    auto operator<=>(const Key&) const = default;
+
+    ClusterTime instant;
+    uint32_t camera;
+    Position position;
+  };
 
   std::map<Key, Frame> frames_;
   uint64_t bytes_ = 0;

@@ -149,6 +149,16 @@ TEST(EarlyFrames, AreListedAsRangesUntilTheirInstantIsPassed) {
   EXPECT_FALSE(frames.payload_of(camera, header));
 }
 
+// A spare that takes a camera over stamps its frames on the same beat as the agent that it supersedes.
+TEST(EarlyFrames, OfTwoRunsMayShareAnInstant) {
+  const Camera camera{"camera"};
+  EarlyFrames frames;
+  Frame rival = frame_of(camera, 1, 5);
+  rival.header.run = rival.header.hash = 2;
+  ASSERT_TRUE(frames.keep(frame_of(camera, 1, 5)) && frames.keep(rival));
+  EXPECT_TRUE(frames.payload_of(camera, rival.header));
+}
+
 TEST(EarlyFrames, AFloodIsRefusedAndForgotten) {
   const Camera camera{"camera"};
   EarlyFrames frames;
