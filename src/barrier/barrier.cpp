@@ -309,13 +309,9 @@ class Barrier final : public Output, private Feeds::Observer {
     const ClusterTime through = seal.instant + kAdvanceInterval;  // what it asked for too late is still to come
     if (feed.track.has_just_fallen_behind() && schedule_->out_of_touch(feed, seal, now)) {
       feed.track.excuse_through(through);
-      return;
-    }
-    if (options_.mode == OutputMode::complete) return;
-    if (feed.supply.unheard_at(seal.instant, now.machine)) {
+    } else if (options_.mode == OutputMode::live &&
+               (feed.supply.unheard_at(seal.instant, now.machine) || feed.supply.has_offer_due_at(seal.instant))) {
       feed.track.note_lapse({std::max(seal.instant - kTimeToNoticeALapse, ClusterTime{}), through});
-    } else if (feed.supply.has_offer_due_at(seal.instant)) {
-      feed.track.note_lapse({seal.instant, through});
     }
   }
 

@@ -271,6 +271,22 @@ TEST_P(OutputTest, ACutMachineIsStillLateAfterTheOutputHasMoved) {
   EXPECT_EQ(heir.gapped(GapReason::slow_output), 0);
 }
 
+TEST_P(OutputTest, ACutMachineIsStillLateWhileOneNodeIsDown) {
+  const Viewer& viewer = watch({});
+  rig_.world.run_for(3s);
+  machine_.computer.cut_off();
+  for (size_t node = 0; node < rig_.seats.size(); ++node) {
+    rig_.world.run_for(4s);
+    rig_.seats[node].computer->lose_power();
+    rig_.world.run_for(4s);
+    rig_.start_node(node);
+  }
+  machine_.computer.heal();
+  rig_.world.run_for(8s);
+  EXPECT_GT(viewer.gapped(GapReason::late), 1000);
+  EXPECT_EQ(viewer.gapped(GapReason::slow_output), 0);
+}
+
 TEST_P(OutputTest, ALoneNodeIsNotBlindToACameraWhoseAgentWritesOnlyThere) {
   rig_.seats[0].computer->lose_power();
   rig_.seats[1].computer->lose_power();
