@@ -77,8 +77,9 @@ std::optional<Testimony> QuietWitness::observe(const Second& second, const std::
   if (floors && floors->earliest >= began_) cross_check(*floors);
   settle_doubt(lead_given(measured, reading, second), second.known);
   if (seconds_ < kLeastQuietSeconds) return {};
-  return Testimony{reading.time, lead_.shifted(reading.value).widened(kQuietSlack + second.node_bound),
-                   course_.rate().widened(kHiddenCreep)};
+  // Over a few seconds, one small step in the delay looks like a rate that is 100 ppm out.
+  const Span rate = seasoned() ? course_.rate().widened(kHiddenCreep) : Span{}.widened(kMaxRate);
+  return Testimony{reading.time, lead_.shifted(reading.value).widened(kQuietSlack + second.node_bound), rate};
 }
 
 // Where round trips limit the lead better than it was known with its doubt, they replace the doubt.

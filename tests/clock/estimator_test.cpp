@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "clock/study/network.h"
 #include "clock/study/trial.h"
 
@@ -36,6 +38,30 @@ INSTANTIATE_TEST_SUITE_P(, Estimator, testing::ValuesIn(names_with_targets()), t
 TEST(Squeeze, ARangeThatWasLedAstrayIsNotCertifiedAsALimitClosesIn) {
   constexpr uint64_t kSeedThatCertifiedTwelveMs = 50103;
   EXPECT_LT(run_trial(condition_named("both step, 100 ppm at 0 s"), kSeedThatCertifiedTwelveMs).error_ms, 4);
+}
+
+// A young clock meets queues, in which the downlink has no jitter for four seconds, but one small step.
+TEST(ShortQuietSpell, LeavesNoFalseRateBehind) {
+  std::mt19937 random(1);
+  const auto queue = [&](double most_ms) { return from_ms(std::uniform_real_distribution(0.0, most_ms)(random)); };
+  for (double step_ms = -0.8; step_ms < 0.8; step_ms += 0.02) {
+    const auto trip_at = [&](Duration time) {
+      const bool in_spell = time > 8s && time < 12s;
+      Duration up = 600us + (time > 4s ? queue(5) : 0ms) + (time > 4s && time < 12s ? 3ms : 0ms);
+      Duration down = 600us + (time > 4s && !in_spell ? queue(5) : 0ms) + (time > 4s && time < 12s ? 1ms : 0ms);
+      if (in_spell && time > 9s) down += from_ms(step_ms);
+      const ClusterTime answered(1h + time + up);
+      return timing::RoundTrip{MachineTime(time), answered, answered, MachineTime(time + up + down)};
+    };
+    timing::Estimator estimator({}, trip_at(0s));
+    for (Duration time = 20ms; time < 40s; time += 20ms) {
+      if (time % 1s == 0s) estimator.end_second(MachineTime(time));
+      const timing::Estimate estimate = estimator.at(MachineTime(time));
+      ASSERT_LE(to_ms(abs(estimate.time - ClusterTime(1h + time))), to_ms(estimate.bound))
+          << "at " << to_seconds(time) << " s, after a step of " << step_ms << " ms";
+      estimator.add(trip_at(time));
+    }
+  }
 }
 
 // Where the estimator certifies a wrong time, a condition in which it must stay on air gives the very same stamps.
