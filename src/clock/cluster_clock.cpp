@@ -271,10 +271,10 @@ class ProbingClock final : public ClusterClock {
 
   void end_second() {
     has_locked_ |= is_certified(host_.now());
-    picker_.end_second(has_locked_);
+    if (estimator_) estimator_->end_second(host_.now());
+    picker_.end_second(has_locked_, estimator_ && estimator_->held_up());
     if (least_round_trip_ != Duration::max()) round_trip_ = std::exchange(least_round_trip_, Duration::max());
     if (!estimator_) return;
-    estimator_->end_second(host_.now());
     count_rare_paths();
     if (probing_) log_changes();
   }

@@ -106,6 +106,7 @@ double Estimator::least_delay() const {
 void Estimator::learn_idle_round_trip(const Second& second) {
   if (idle_round_trip_) return;
   const bool steady = second.round_trip - second.least_round_trip < kIdleJitter;
+  held_up_ = !steady && std::isfinite(second.round_trip) && assumptions_.declared_asymmetry;
   steady_round_trip_seconds_ = steady ? steady_round_trip_seconds_ + 1 : 0;
   if (steady_round_trip_seconds_ >= kLeastIdleSeconds)
     idle_round_trip_ = std::min(least_round_trip_, second.least_round_trip);
@@ -146,6 +147,7 @@ Known Estimator::known() const {
 void Estimator::end_second(MachineTime now) {
   advance(seconds_at(now));
   support_ = Support::none;
+  held_up_ = false;
   if (const Second* ended = path_.end_second(known())) {
     const Second second = *ended;
     const bool clean = second.round_trip + 2 * second.node_bound < kCleanRoundTrip;

@@ -61,6 +61,8 @@ class Estimator {
   Timebase line_at(MachineTime now) const;
   // Whether the last second's probes met so little queueing that more of them would tell nothing new.
   bool calm() const { return calm_; }
+  // Whether a queue in the last second put off learning the idle round trip, which a distant site needs to lock.
+  bool held_up() const { return held_up_; }
   std::optional<double> idle_round_trip() const { return idle_round_trip_; }
   Support support() const { return support_; }
   const Counts& counts() const { return counts_; }
@@ -107,6 +109,7 @@ class Estimator {
   int steady_round_trip_seconds_ = 0;
 
   bool calm_ = false;
+  bool held_up_ = false;
   Support support_ = Support::round_trips;
   Counts counts_;
 };

@@ -9,6 +9,7 @@ constexpr double kWorstCoastingError = 3.4 * kMs;
 constexpr double kLeastBound = 150 * kUs;
 constexpr double kHistorySeconds = 300;
 constexpr double kHindsightSeconds = 60;
+constexpr double kMostHindsightLoss = 50 * kUs;
 
 double with_rate_change(const Cone& cone, double distance) {
   return cone.error + std::min(cone.growth + kMaxRateChange * distance / 2, 2 * kMaxRate) * distance;
@@ -37,6 +38,12 @@ Fix::Value Fix::at(double moment) const {
   }
   const double hard_bound = with_rate_change(measured, distance);
   return {.offset = estimate, .bound = hard_bound, .steady_bound = hard_bound};
+}
+
+// While the rate is little known, a fix from a second later would widen a frame's bound by up to a millisecond.
+void FixHistory::update(const Fix& fix) {
+  current_ = fix;
+  if (!past_.empty() && fix.witnessed.growth * (fix.time - past_.back().time) > kMostHindsightLoss) keep_current();
 }
 
 void FixHistory::keep_current() {

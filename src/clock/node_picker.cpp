@@ -97,10 +97,10 @@ void NodePicker::move_to(const Address& node, Duration width) {
   best_width_ = best_width_before_ = width;
 }
 
-void NodePicker::end_second(bool has_locked) {
+void NodePicker::end_second(bool has_locked, bool held_up) {
   best_width_before_ = std::exchange(best_width_, Duration::max());
   has_locked_ = has_locked;
-  seconds_in_vain_ = has_locked ? 0 : std::min(seconds_in_vain_ + 1, kSecondsToLock);
+  seconds_in_vain_ = has_locked ? 0 : std::min(seconds_in_vain_ + (held_up ? kSecondsToLock : 1), kSecondsToLock);
 }
 
 }  // namespace framealign::timing

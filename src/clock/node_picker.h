@@ -24,8 +24,9 @@ class NodePicker {
   std::optional<Address> next();
   // `width` is how much room the answer left for the offset. Returns whether the node is the usual one.
   bool on_answer(const Address& node, Duration width);
-  // A clock that has yet to lock has no witness to lose, and tries the other nodes in turn.
-  void end_second(bool has_locked);
+  // A clock that has yet to lock has no witness to lose, and tries the other nodes in turn, at once if a queue
+  // holds it up.
+  void end_second(bool has_locked, bool held_up);
 
  private:
   bool usual_is_silent() const;

@@ -352,6 +352,27 @@ TEST_F(Clocks, ADistantSiteLocksThroughAnotherNodeWhileTheConductorIsCongested) 
   expect_locked_for(60s);
 }
 
+TEST_F(Clocks, ADistantSiteSoonLeavesANodeWhoseQueueIsShort) {
+  world.run_for(10s);
+  machine.up.delay = machine.down.delay = 20ms;
+  nodes[0].computer.up.congestion = {.queue = 2500us};
+  start({.declared_asymmetry = 2ms});
+  world.run_for(5s);
+  expect_locked_for(10s);
+}
+
+TEST_F(Clocks, AYoungClockTimesThePastAsTightlyAsThePresent) {
+  machine.up.delay = machine.down.delay = 20ms;
+  start({.declared_asymmetry = 3ms});
+  ASSERT_TRUE(world.run_until([&] { return certified(); }, 5s));
+  world.run_for(500ms);
+  const MachineTime from = process.now();
+  const Duration widest = expect_locked_for(2s);
+  for (MachineTime moment = from; moment < process.now(); moment += 10ms) {
+    ASSERT_LT(to_ms(clock->at(moment)->bound), to_ms(widest + 100us));
+  }
+}
+
 TEST_F(Clocks, ADistantSiteLocksToANewEraAtOnce) {
   machine.up.delay = machine.down.delay = 30ms;
   start({.declared_asymmetry = 1ms});
