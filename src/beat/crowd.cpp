@@ -242,7 +242,8 @@ Fit Crowd::party_of(const Camera& head) const {
   double drift = 0;
   Room room;
   Room usual_room;
-  Room ample_room;
+  Room ample_for_all;
+  Room ample_for_vouched;
   Truth by_all;
   Truth by_vouched;
   for (const Camera& other : cameras_) {
@@ -253,15 +254,17 @@ Fit Crowd::party_of(const Camera& head) const {
     lateness += share * kin.lateness;
     drift_weight += precision;
     drift += precision * other.line.drift;
+    fit.fastest_to_share = std::max(fit.fastest_to_share, other.tempo.level);
     if (kin.odds >= kHalfMemberOdds || is_stray_member(kin, head, other)) {
       room.leave_for(kin.lateness, other.bound + kBoundsGrowth);
       usual_room.leave_for(kin.lateness, other.usual_bound + kBoundsGrowth);
-      fit.fastest_to_share = std::max(fit.fastest_to_share, other.tempo.level);
       const double doubt = to_seconds(path_doubt_of(other.usual_bound));
+      const Duration ample_bound = std::min(other.usual_bound + 2 * kBoundsGrowth, kWidestLikelyBound);
       by_all.add(kin.lateness, doubt);
+      ample_for_all.leave_for(kin.lateness, ample_bound);
       if (is_vouched_for(other, cameras_)) {
         by_vouched.add(kin.lateness, doubt);
-        ample_room.leave_for(kin.lateness, std::min(other.usual_bound + 2 * kBoundsGrowth, kWidestLikelyBound));
+        ample_for_vouched.leave_for(kin.lateness, ample_bound);
       }
       ++fitted;
     }
@@ -277,6 +280,7 @@ Fit Crowd::party_of(const Camera& head) const {
   }
   // A free-running camera that passes for a member must not say where the truth is.
   const bool all_are_members = fitted == cameras_.size();
+  const Room& ample_room = all_are_members ? ample_for_all : ample_for_vouched;
   const Truth& truth = by_vouched.is_known() || !all_are_members ? by_vouched : by_all;
   const Duration favour = strangers_.empty() ? kLongestFavour : 0ns;  // it would part the tick from other families'
   const double average = lateness / phase_weight;

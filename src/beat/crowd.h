@@ -34,7 +34,7 @@ struct Fit {
   int slowest = 0;  // levels
   int fastest = 0;
   int fastest_in_house = 0;
-  int fastest_to_share = 0;  // of those that may be members
+  int fastest_to_share = 0;  // of all its cameras: a fast one is hard to tell for a member
   Duration widest_bound{};
   Duration phase_doubt{};
   Duration path_doubt{};  // how far lopsided paths may have moved the line

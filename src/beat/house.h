@@ -14,7 +14,7 @@ struct Party {
   const Party* leader = nullptr;  // the surest and then oldest family on its house signal, unless that is this one
 };
 
-// Finds the families that run on one house signal, and gives them one rate and, where they coincide, one phase.
+// Finds the families that run on one house signal, and gives them one rate.
 class Houses {
  public:
   // `parties` is oldest first. Afterwards each leader comes before its followers.

@@ -1,6 +1,7 @@
 #include "beat/instants.h"
 
 #include <algorithm>
+#include <array>
 
 #include "beat/sharing.h"
 #include "core/limits.h"
@@ -84,8 +85,11 @@ class Candidates {
     for (ClusterTime from = range.first; from <= range.last;) {
       const Stretch stretch = stretch_at(from);
       const Step below = beat::round_down(beat::step_at(stretch.segment, target), level);
-      for (const Step step : {below, below + beat::steps_at(level)}) {
-        const ClusterTime own = time_at(stretch.segment, step);
+      const Step above = below + beat::steps_at(level);
+      std::array points{std::pair(below, time_at(stretch.segment, below)), std::pair(above, time_at(stretch.segment, above))};
+      // The nearer first, since it mostly fits, and finding an instant is the dear part.
+      if (points[1].second - range.middle < range.middle - points[0].second) std::swap(points[0], points[1]);
+      for (const auto& [step, own] : points) {
         const Duration distance = std::chrono::abs(own - range.middle);
         if (!stretch.governs(own) || (best && distance >= best->distance)) continue;
         const ClusterTime instant = instant_at(stretch, step);

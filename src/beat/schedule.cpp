@@ -208,6 +208,7 @@ void revise_sharing(View& view, const Fit& fit, bool beat_is_settled, ClusterTim
                  .doubt = fit.path_doubt,
                  .earliest = std::clamp(fit.earliest, -kMostRoom, -kLeastRoom),
                  .latest = std::clamp(fit.latest, kLeastRoom, kMostRoom)};
+  if (!fit.credible && !fit.can_move()) wanted.earliest = wanted.latest = 0ns;
   const Duration change =
       std::max({std::chrono::abs(wanted.doubt - last.doubt), std::chrono::abs(wanted.earliest - last.earliest),
                 std::chrono::abs(wanted.latest - last.latest)});

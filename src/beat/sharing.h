@@ -2,7 +2,7 @@
 
 #include "beat/grid.h"
 
-// Ticks of two families that may be one exposure take one instant: the younger beat's gives way to the older's.
+// Ticks of several families that may be one exposure take one instant: the oldest beat's, or as near to it as suits all.
 namespace framealign::beat {
 
 inline constexpr Duration kSharingReach = 400us;  // between two ticks, to which each beat adds its doubt

@@ -41,14 +41,14 @@ struct Beat {
   bool operator==(const Beat&) const = default;
 };
 
-// From `start` until its family's next such entry, how a beat's ticks join those of older beats.
+// From `start` until its family's next such entry, how a beat's ticks join those of other beats.
 struct Sharing {
   uint64_t family = 0;
   ClusterTime start{};
-  uint8_t level = 0;    // its fastest genlocked cameras expose 2^level times in each period
+  uint8_t level = 0;    // its fastest cameras expose 2^level times in each period
   Duration doubt{};     // how far lopsided paths may have moved its ticks from the true exposures
   Duration earliest{};  // how far a tick can move and still suit every camera
-  Duration latest{};
+  Duration latest{};    // both are zero if the beat may be following free-running cameras alone
   FRAMEALIGN_FIELDS(family, start, level, doubt, earliest, latest)
   bool operator==(const Sharing&) const = default;
 };

@@ -169,6 +169,45 @@ TEST_F(TwoBeats, JoinOnlyPointsAtWhichCamerasExpose) {
   EXPECT_EQ(instant(half + 200us), kStart + half);
 }
 
+// Families whose ticks lie near kStart, oldest first.
+class NearTicks : public testing::Test {
+ protected:
+  void add(FrameRate rate, Duration late, Duration doubt, Duration room) {
+    view_.beats.push_back(beat_for(rate, kStart + late));
+    view_.sharing.items.push_back(
+        {.family = beat::tempo_of(rate).family, .doubt = doubt, .earliest = -room, .latest = room});
+    exposures_.emplace_back(rate, kStart + late);
+  }
+  Duration instant_of(size_t family) const {
+    return choose(view_, exposures_[family].first, exposures_[family].second).instant - kStart;
+  }
+
+  View view_;
+  std::vector<std::pair<FrameRate, ClusterTime>> exposures_;
+};
+
+TEST_F(NearTicks, TheOlderComesToOneThatCannotReachIt) {
+  add({60, 1}, 0us, 0us, 3ms);
+  add({60000, 1001}, 1500us, 1400us, 1400us);
+  EXPECT_EQ(instant_of(0), 600us);
+  EXPECT_EQ(instant_of(1), 600us);
+}
+
+TEST_F(NearTicks, OneThatMayBeTheTwinOfTwoOthersJoinsThemAll) {
+  add({48, 1}, 0us, 0us, 3ms);
+  add({50, 1}, 1700us, 0us, 3ms);
+  add({60000, 1001}, 700us, 1ms, 2ms);
+  for (const size_t family : {0, 1, 2}) EXPECT_EQ(instant_of(family), 0us);
+}
+
+TEST_F(NearTicks, ABeatOfFreeRunningCamerasDrawsNoTwinsApart) {
+  add({50, 1}, -900us, 0us, 0us);
+  add({60, 1}, 0us, 1400us, 1500us);
+  add({48, 1}, 1ms, 0us, 500us);
+  EXPECT_EQ(instant_of(1), instant_of(2));
+  EXPECT_EQ(instant_of(0), -900us);
+}
+
 TEST(ChooseInstant, AWideIntervalTakesAFinerPointRatherThanNone) {
   constexpr Duration kWide = 3900us;
   for (Duration phase{}; phase < 17ms; phase += 10us) {
