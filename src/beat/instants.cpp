@@ -86,7 +86,8 @@ class Candidates {
       const Stretch stretch = stretch_at(from);
       const Step below = beat::round_down(beat::step_at(stretch.segment, target), level);
       const Step above = below + beat::steps_at(level);
-      std::array points{std::pair(below, time_at(stretch.segment, below)), std::pair(above, time_at(stretch.segment, above))};
+      std::array points{std::pair(below, time_at(stretch.segment, below)),
+                        std::pair(above, time_at(stretch.segment, above))};
       // The nearer first, since it mostly fits, and finding an instant is the dear part.
       if (points[1].second - range.middle < range.middle - points[0].second) std::swap(points[0], points[1]);
       for (const auto& [step, own] : points) {

@@ -2,7 +2,8 @@
 
 #include "beat/grid.h"
 
-// Ticks of several families that may be one exposure take one instant: the oldest beat's, or as near to it as suits all.
+// Ticks of several families that may be one exposure take one instant: the oldest beat's, or as near to it as suits
+// all.
 namespace framealign::beat {
 
 inline constexpr Duration kSharingReach = 400us;  // between two ticks, to which each beat adds its doubt

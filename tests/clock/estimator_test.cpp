@@ -41,25 +41,27 @@ TEST(Squeeze, ARangeThatWasLedAstrayIsNotCertifiedAsALimitClosesIn) {
 }
 
 // A young clock meets queues, in which the downlink has no jitter for four seconds, but one small step.
+timing::RoundTrip trip_with_a_quiet_spell(Duration time, Duration step, std::mt19937& random) {
+  const auto queue = [&] { return from_ms(std::uniform_real_distribution(0.0, 5.0)(random)); };
+  const bool has_floors = time > 4s && time < 12s;
+  const bool in_spell = time > 8s && time < 12s;
+  const Duration up = 600us + (time > 4s ? queue() : 0ms) + (has_floors ? 3ms : 0ms);
+  Duration down = 600us + (time > 4s && !in_spell ? queue() : 0ms) + (has_floors ? 1ms : 0ms);
+  if (in_spell && time > 9s) down += step;
+  const ClusterTime answered(1h + time + up);
+  return {MachineTime(time), answered, answered, MachineTime(time + up + down)};
+}
+
 TEST(ShortQuietSpell, LeavesNoFalseRateBehind) {
   std::mt19937 random(1);
-  const auto queue = [&](double most_ms) { return from_ms(std::uniform_real_distribution(0.0, most_ms)(random)); };
-  for (double step_ms = -0.8; step_ms < 0.8; step_ms += 0.02) {
-    const auto trip_at = [&](Duration time) {
-      const bool in_spell = time > 8s && time < 12s;
-      Duration up = 600us + (time > 4s ? queue(5) : 0ms) + (time > 4s && time < 12s ? 3ms : 0ms);
-      Duration down = 600us + (time > 4s && !in_spell ? queue(5) : 0ms) + (time > 4s && time < 12s ? 1ms : 0ms);
-      if (in_spell && time > 9s) down += from_ms(step_ms);
-      const ClusterTime answered(1h + time + up);
-      return timing::RoundTrip{MachineTime(time), answered, answered, MachineTime(time + up + down)};
-    };
-    timing::Estimator estimator({}, trip_at(0s));
+  for (Duration step = -800us; step < 800us; step += 20us) {
+    timing::Estimator estimator({}, trip_with_a_quiet_spell(0s, step, random));
     for (Duration time = 20ms; time < 40s; time += 20ms) {
       if (time % 1s == 0s) estimator.end_second(MachineTime(time));
       const timing::Estimate estimate = estimator.at(MachineTime(time));
       ASSERT_LE(to_ms(abs(estimate.time - ClusterTime(1h + time))), to_ms(estimate.bound))
-          << "at " << to_seconds(time) << " s, after a step of " << step_ms << " ms";
-      estimator.add(trip_at(time));
+          << "at " << to_seconds(time) << " s, after a step of " << to_ms(step) << " ms";
+      estimator.add(trip_with_a_quiet_spell(time, step, random));
     }
   }
 }
