@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/placement.h"
+#include "core/limits.h"
 
 namespace framealign {
 namespace {
@@ -25,6 +26,8 @@ constexpr Duration kLongAgo = 24h;
 bool is_sole(const Supply::Holder& holder) { return holder.presence && holder.presence->sole.value != 0; }
 
 bool lags(const Supply::Holder& holder, ClusterTime instant, MachineTime now) {
+  // One that has just restarted may have lost the frame, so its word counts for nothing.
+  if (holder.listening_since && now - *holder.listening_since < kMaxLiveAge) return true;
   return !holder.presence || holder.store->answered_until() < instant || holder.store->extra_lag(now) > kPromptLag;
 }
 
