@@ -21,6 +21,7 @@ def show(name: str, seed: int, duration_s: float, events: list[Event], machines:
     sources = workload.machines(machines, cameras_each, mbps, namespaces)
     outputs = workload.outputs(sources, switchers)
     outputs += workload.outputs_with_options(sources) if options else [workload.hiding_output(sources)]
+    outputs += workload.newer_clients(sources) + [workload.early_decoder(sources)] * options
     ring_gb = SMALLEST_RING_GB + mbps / 8000 * duration_s * RING_SLACK
     return Plan(name, seed, duration_s, sources, outputs, events, namespaces, ring_gb)
 
@@ -154,11 +155,14 @@ def load(seed: int) -> Plan:
 
 
 def across(seed: int) -> Plan:
-    """Nodes on other machines, whose faults come from outside. All the clients fit four cores, and fail too."""
-    return replace(show("across", seed, 150, [
+    """Nodes on other machines, whose faults come from outside. The clients want eight cores, and fail too."""
+    plan = show("across", seed, 150, [
         Event("kill", "recorder", 8, 3), Event("kill", "m2", 32, 3), Event("kill", "resumer", 44, 3),
         Event("pause", "m3", 68, 3), Event("pause", "plain-recorder", 80, 3), Event("restart", "m4", 104, 2),
-    ], mbps=60, namespaces=False, options=True), aims=("moves",))
+    ], namespaces=False, options=True)
+    for output in plan.outputs:
+        output.patient = output.name == "plain0"  # A real network falls behind, which needs all the rules for moving.
+    return replace(plan, outputs=[output for output in plan.outputs if output.name != "current"], aims=("moves",))
 
 
 LONG: list[Callable[[int], Plan]] = [clients, disks, nodes, outage, majority, overlap, wipes, limits, links, ending]

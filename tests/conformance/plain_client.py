@@ -5,16 +5,19 @@ from collections import deque
 from pathlib import Path
 
 from .cue import NEVER, Cue, Progress
+from .early_frames import EarlyFrames
 from .lookups import Lookups
 from .plan import Output
 from .record import Asked, Moved, Writer
 from .standby import Standby
 from .tls import Key
 from .watch_link import CONNECT_LIMIT, Found, Sealed, WatchLink
-from .wire import MS, SECOND, now
+from .wire import MS, SECOND, Moment, now
 
 LIVE_SILENCE = 30 * MS
 SILENCE_WITH_A_STANDBY = 25 * MS
+SILENCE_AFTER_A_FALSE_ALARM = 50 * MS
+WARY_FOR = 2 * SECOND
 PATIENT_SILENCE = 40 * MS
 COMPLETE_SILENCE = SECOND
 TRICKLE = 40 * MS
@@ -38,6 +41,7 @@ class PlainClient:
         self._nodes = deque(nodes)  # The one that was tried longest ago is first.
         self._standby = Standby(nodes, self._connect) if output.lead else None
         self._lookups = Lookups(self._rows)
+        self._early = EarlyFrames(self._rows)
         self._changes = deque(output.changes)
         self._to_add: set[str] = set()
         self._to_drop: set[str] = set()
@@ -50,7 +54,7 @@ class PlainClient:
         self._moved_for_blindness = False
         self._first_watch_at = NEVER
         self._back_off, self._slow_at = 1, 0
-        self._checked_at = self._stalled_at = 0
+        self._checked_at = self._stalled_at = self._false_alarm_at = 0
 
     def run(self) -> None:
         self._rows.write(Asked(now(), self._output.cameras, []))
@@ -64,15 +68,18 @@ class PlainClient:
                     time.sleep(PAUSE_AFTER_REFUSAL / SECOND)
 
     def _connect(self, node: str) -> WatchLink:
-        return WatchLink(node, self._key, self._output)
+        return WatchLink(node, self._key, self._output, self._early)
 
     def _turn(self) -> None:
         self._hand_over()
         if not self._links:
             self._move()
-        checked_at = now()
+        checked_at, cpu = Moment.take()
         wait = min(TURN, max(0, self._held[0].hand_over_at - checked_at)) if self._held else TURN
         readable = select.select(self._links, [], [], wait / SECOND)[0]
+        for link in self._links:
+            if link not in readable:
+                link.link.empty = Moment(checked_at + wait, cpu)
         if now() - self._checked_at > OWN_STALL:
             self._stalled_at = now()
         self._checked_at = now()
@@ -118,11 +125,14 @@ class PlainClient:
         silence = checked_at - newest.link.heard_at
         live_limit = PATIENT_SILENCE if self._standby or self._output.patient else LIVE_SILENCE
         limit = COMPLETE_SILENCE if self._output.complete else live_limit
+        race_after = SILENCE_WITH_A_STANDBY
+        if checked_at - self._false_alarm_at < WARY_FOR:
+            race_after, limit = SILENCE_AFTER_A_FALSE_ALARM, limit + SILENCE_AFTER_A_FALSE_ALARM - race_after
         if silence > (limit if newest.welcomed else CONNECT_LIMIT):
             raise TimeoutError("silent")
         if self._is_too_slow(checked_at - newest.trickling_since, TRICKLE):
             raise TimeoutError("a trickle")
-        if silence > SILENCE_WITH_A_STANDBY:
+        if silence > race_after:
             self._race("silent")
 
     def _move_if_behind(self, link: WatchLink, sealed: Sealed) -> None:
@@ -175,6 +185,8 @@ class PlainClient:
             self._moved_for_blindness = True
             raise ConnectionError("blind")
         self._moved_for_blindness = bool(sealed.group.blind)
+        if len(self._links) > 1 and link is self._last_link:
+            self._false_alarm_at = now()
         for other in self._links:
             if other is not link and self._standby:
                 self._standby.keep(other)
@@ -185,14 +197,16 @@ class PlainClient:
             self._nodes.append(link.node)
         self._last_link, self._accepted_at, self._why = link, now(), ""
         self._held.append(sealed)
+        self._early.forget_through(sealed.group.instant)
         link.ready()
         self._hand_over()
 
     def _hand_over(self) -> None:
         while self._held and (at := now()) >= self._held[0].hand_over_at:
-            group, cursor, _hand_over_at, expires_at, _lateness = self._held.popleft()
+            group, cursor, _hand_over_at, expires_at, _lateness, timed = self._held.popleft()
+            if not self._output.complete:
+                self._rows.write(timed._replace(at=at, expired=at > expires_at))
             if at > expires_at:
-                print(at, "group", group.number, "expired", at - expires_at, "ns ago", flush=True)
                 self._held.clear()
                 for link in self._links:
                     self._watch(link)

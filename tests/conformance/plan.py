@@ -73,6 +73,7 @@ class Output:
     keep_unaligned: bool = False
     looks_up: bool = False
     lead: int = 0
+    early_room: int = 0
     patient: bool = False  # It moves only after 40 ms of silence, or 40 ms inside a group.
     nap: int = 0  # After each group.
     changes: list[tuple[float, list[str], list[str]]] = field(default_factory=list)  # when, add, drop
@@ -98,6 +99,7 @@ class Plan:
     namespaces: bool = True
     ring_gb: float | None = None
     history_s: float | None = None  # The least that the rings hold, if that is less than the show.
+    not_before: int = 0  # The true time before which capture does not start.
     aims: tuple[str, ...] = ()  # Checks that must have had something to judge.
 
     def cameras(self) -> list[Camera]:

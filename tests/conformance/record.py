@@ -66,6 +66,21 @@ class Group(NamedTuple):
     blind: Sequence[str] = ()
     fed: Sequence[Released] = ()
     unaligned: Sequence[Released] = ()
+    early: int = 0  # How many of its payloads had come ahead.
+
+
+class Timed(NamedTuple):
+    """The steps of one group to a live plain client. `due` and `sent` are cluster time, and the rest true time."""
+    node: str
+    era: int
+    due: int
+    sent: int
+    asked_at: int
+    empty_at: int  # The last time that the socket was seen not to hold its seal.
+    read_at: int
+    ran_for: int  # The client's CPU time, from `empty_at` until it had read the seal.
+    at: int = 0  # When it was handed over, or discarded.
+    expired: bool = False
 
 
 class LookedUp(NamedTuple):
@@ -125,7 +140,7 @@ class Peak(NamedTuple):
     size: int
 
 
-Row = Sent | Taken | Saved | Group | LookedUp | Asked | Moved | Fault | Audit | Trial | Repaired | Peak
+Row = Sent | Taken | Saved | Group | Timed | LookedUp | Asked | Moved | Fault | Audit | Trial | Repaired | Peak
 RUNNER = "runner"
 PLAN_FILE = "plan.pickle"
 

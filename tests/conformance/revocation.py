@@ -4,12 +4,14 @@ import subprocess
 import sys
 from pathlib import Path
 
+from .early_frames import EarlyFrames
 from .plan import Output, Plan
 from .record import Trial, Writer
 from .refusals import is_refused, watch
 from .tls import Key
 from .watch_link import Sealed, WatchLink
 from .wire import SECOND, now
+from .workload import AMPLE_ROOM
 
 NAME = "guest"
 PATTERN = "m0-*"
@@ -35,8 +37,9 @@ def cameras_seen(links: list[WatchLink], span: int) -> list[set[str] | None]:
     return seen
 
 
-def open_watch(node: str, key: Key | None, cameras: list[str]) -> WatchLink:
-    link = WatchLink(node, key, Output(NAME, cameras, plain=True), connect_limit=5 * SECOND)
+def open_watch(node: str, key: Key | None, cameras: list[str], early: EarlyFrames | None = None) -> WatchLink:
+    output = Output(NAME, cameras, plain=True, early_room=AMPLE_ROOM if early else 0)
+    link = WatchLink(node, key, output, early or EarlyFrames(), connect_limit=5 * SECOND)
     link.watch(b"", set(), set())
     return link
 
@@ -49,8 +52,10 @@ def use_and_revoke(folder: Path, plan: Plan, nodes: list[str], key_command: list
     run("issue", "--role", "output", "--cameras", PATTERN)
     key, names = Key.of_run(folder, NAME), [camera.name for camera in plan.cameras()]
     covered = fnmatch.filter(names, PATTERN)
-    for seen in cameras_seen([open_watch(node, key, sorted(set(names) - set(covered))) for node in nodes], WATCH_FOR):
-        rows.write(Trial("a camera that the key does not cover", not seen, "keys"))
+    others, early = sorted(set(names) - set(covered)), EarlyFrames()
+    for seen in cameras_seen([open_watch(node, key, others, held) for node in nodes for held in (None, early)],
+                             WATCH_FOR):
+        rows.write(Trial("a camera that the key does not cover", not seen and not early.cameras(), "keys"))
     links = [open_watch(node, key, covered) for node in nodes]
     for seen in cameras_seen(links, WATCH_FOR):
         rows.write(Trial("a new key's own cameras", bool(seen), "keys"))

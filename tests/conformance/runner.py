@@ -31,7 +31,7 @@ class Runner:
 
     def run(self) -> None:
         plan, cue = self._plan, self._cue
-        self._together([self._set_up()])
+        self._together([self._set_up(), until(plan.not_before - nanoseconds(LEAD_S))])
         cue.give(now() + nanoseconds(LEAD_S))
         print(f"{plan.name}: capture starts at {time.time() + LEAD_S:.2f}", file=sys.stderr, flush=True)
         steps = [self._faults.apply(event, cue.time_of(event.at_s)) for event in plan.events]

@@ -13,9 +13,10 @@ from pathlib import Path
 
 from .checker import check
 from .cue import Cue
+from .lateness import report
 from .network import DIES_WITH_PARENT, OWN_NAMESPACES, python_module
 from .parts import LONG, PARTS
-from .plan import SEATS
+from .plan import SEATS, nanoseconds
 from .record import Fault, Record, Writer, load_plan, save_plan
 from .store_reader import audit
 from .verdict import Verdict
@@ -27,6 +28,7 @@ MOST_PARTS_AT_ONCE = 3
 
 def play(name: str, folder: Path, options: argparse.Namespace) -> None:
     plan = PARTS[name](options.seed)
+    plan.not_before = now() + nanoseconds(options.start_in)
     folder.mkdir(parents=True)
     save_plan(folder, plan)
     if options.keys:
@@ -39,7 +41,9 @@ def play(name: str, folder: Path, options: argparse.Namespace) -> None:
 
 def check_folder(folder: Path) -> Verdict:
     gc.disable()
-    verdict = check(Record.load(folder))
+    record = Record.load(folder)
+    verdict = check(record)
+    (folder / "late-groups.txt").write_text("".join(f"{line}\n" for line in report(record, Cue(folder).time_of(0))))
     (folder / "verdict.txt").write_text("".join(f"{line}\n" for line in verdict.lines()))
     print(f"{folder.name}: {'BROKEN: ' + ', '.join(verdict.breaches) if verdict.breaches else 'holds'}",
           file=sys.stderr, flush=True)
@@ -93,6 +97,8 @@ def main() -> int:
     parser.add_argument("--keep", type=Path, metavar="FOLDER", help="keep the records; otherwise only after a breach")
     parser.add_argument("--nodes", metavar="A,B,C", help="for `across`: HOST:PORT of running nodes named a, b and c")
     parser.add_argument("--keys", type=Path, metavar="FOLDER", help="for `across`: the cluster's keys, from `init`")
+    parser.add_argument("--start-in", type=float, default=0, metavar="SECONDS",
+                        help="for `across`: capture starts no sooner, so that faults can be planned")
     parser.add_argument("--check", type=Path, metavar="FOLDER", help="only check one part's record again")
     parser.add_argument("--fault", action="append", default=[], metavar="KIND,NODE,START_S,END_S",
                         help="with --check: a fault applied from outside; the kind `blackout` is all nodes at once")

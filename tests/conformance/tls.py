@@ -1,7 +1,7 @@
 """Links with keys, from the protocol page. Python's ssl module has no pre-shared keys, so this calls OpenSSL."""
 import ctypes
 import socket
-from ctypes import POINTER, c_char_p, c_int, c_size_t, c_void_p
+from ctypes import POINTER, c_char_p, c_int, c_long, c_size_t, c_void_p
 from pathlib import Path
 from typing import NamedTuple
 
@@ -9,6 +9,7 @@ ROLES = ("node", "agent", "output", "viewer", "admin")
 TLS_1_3 = 0x0304
 AES_128_GCM_SHA256 = b"\x13\x01"
 WANT_READ = 2
+SET_GROUPS_LIST = 92
 BUFFER_BYTES = 1 << 16
 UseSession = ctypes.CFUNCTYPE(c_int, c_void_p, c_void_p, POINTER(c_void_p), POINTER(c_size_t), POINTER(c_void_p))
 OPENSSL = ctypes.CDLL("libssl.so.3")
@@ -22,6 +23,7 @@ def pointer(function: str, *arguments: object) -> c_void_p:
 
 CONTEXT = pointer("SSL_CTX_new", pointer("TLS_client_method"))
 OPENSSL.SSL_CTX_set_ciphersuites(CONTEXT, b"TLS_AES_128_GCM_SHA256")
+OPENSSL.SSL_CTX_ctrl(CONTEXT, SET_GROUPS_LIST, c_long(0), b"P-256:X25519")
 
 
 class Key(NamedTuple):

@@ -36,6 +36,7 @@ PROMISES = {
     "auto delay": "{checked:,} steps, none sudden; it came to within {worst} of the slowest steady camera",
     "decode order": "{checked:,} checks of the decoder's feed",
     "instant picture": "{checked:,} cameras added in mid-GOP, each with a picture at once",
+    "early frames": "{checked:,} groups with payloads that had come ahead, within their room",
     "unaligned": "{checked:,} checks that frames with no group still reach a recorder that asks",
     "by number": "{checked:,} checks of frames fetched by number",
     "overflow": "{checked:,} checks that only a full backlog drops frames, and that a gap says so",

@@ -6,12 +6,15 @@ from typing import NamedTuple
 import xxhash
 
 from .cue import NEVER
+from .early_frames import NO_PAYLOAD, EarlyFrames
 from .plan import Output, nanoseconds
-from .record import Gap, Group, Released
+from .record import Gap, Group, Released, Timed
 from .tls import Key
-from .wire import GAP_REASONS, MS, SECOND, Fields, Link, Purpose, Type, message, now, pack, pack_names, pack_str
+from .wire import (GAP_REASONS, MS, SECOND, Fields, Link, Moment, Purpose, Type, message, now, pack, pack_names,
+                   pack_str)
 
 CONNECT_LIMIT = 200 * MS
+LONGEST_USUAL_ROUND_TRIP = 2 * MS
 HEARTBEAT_EVERY = 100 * MS
 PATIENCE = 75 * SECOND
 READIES_AHEAD = 32
@@ -25,6 +28,7 @@ class Sealed(NamedTuple):
     hand_over_at: int
     expires_at: int
     lateness: int
+    timed: Timed
 
 
 class Found(NamedTuple):
@@ -32,24 +36,32 @@ class Found(NamedTuple):
     hash: int  # 0 if the node did not find it.
 
 
-def watch_body(output: Output, attempt: int, cursor: bytes, waited: int = 0) -> bytes:
+def watch_body(output: Output, attempt: int, cursor: bytes, waited: int = 0, held: bytes = b"") -> bytes:
     rewind = nanoseconds(output.rewind_s) + (waited if output.complete and not cursor else 0)
     options = pack("?q?qqq???", output.complete, output.delay, output.auto_delay, rewind, 0, PATIENCE,
                    output.decode_order, output.instant_picture, output.keep_unaligned)
-    lead = pack("q", output.lead) if output.lead else b""
-    return pack("I", attempt) + pack_names(output.cameras) + options + pack_str(cursor) + lead
+    optional = pack("q", output.lead) if output.lead or output.early_room else b""
+    if output.early_room:
+        optional += pack("Q", output.early_room) + held
+    return pack("I", attempt) + pack_names(output.cameras) + options + pack_str(cursor) + optional
 
 
 class WatchLink:
-    def __init__(self, node: str, key: Key | None, output: Output, connect_limit: int = CONNECT_LIMIT) -> None:
+    def __init__(self, node: str, key: Key | None, output: Output, early: EarlyFrames,
+                 connect_limit: int = CONNECT_LIMIT) -> None:
         self.node = node
         self.link = Link(node, key, connect_limit / SECOND).greet(Purpose.WATCH, output.name)
+        self.round_trip = 0 if output.patient else min(self.link.round_trip, LONGEST_USUAL_ROUND_TRIP)
         self.welcomed = False
         self.watched_at = NEVER
         self.away: set[str] = set()  # The nodes that the last View does not list as up.
         self.trickling_since = NEVER
         self._output = output
+        self._early = early
         self._attempt = 0
+        self._sealed_at: int | None = None  # When the node sent this attempt's last seal, at the earliest.
+        self._unpassed: list[tuple[int, int]] = []  # The instant and size of this attempt's early frames.
+        self._from_early = 0
         self._beat_at = 0
         self._readies: deque[int] = deque()
         self._by_use: list[list[Released]] = [[] for _ in range(USES)]
@@ -59,19 +71,24 @@ class WatchLink:
 
     def watch(self, cursor: bytes, add: set[str], drop: set[str], waited: int = 0) -> None:
         """`waited` is the time since the client's first Watch."""
-        self._attempt += 1
-        self.link.send(Type.WATCH, watch_body(self._output, self._attempt, cursor, waited))
+        self._end_attempt()
+        self.link.send(Type.WATCH, watch_body(self._output, self._attempt, cursor, waited, self._early.listing()))
         if add or drop:
             self.change_cameras(sorted(add), sorted(drop))
         self._readies.clear()
         self.ready(READIES_AHEAD)
-        self.link.heard_at = self.watched_at = now()
+        self.watched_at = now()
+        self.link.heard_at = self.watched_at + self.round_trip
         if self.welcomed:
             self._restart_trickle_timer()
 
     def rest(self) -> None:
-        self._attempt += 1
+        self._end_attempt()
         self.link.send(Type.REST)
+
+    def _end_attempt(self) -> None:
+        self._attempt += 1
+        self._sealed_at, self._unpassed = None, []
 
     def ready(self, count: int = 1) -> None:
         self._readies += [now()] * count
@@ -103,12 +120,28 @@ class WatchLink:
                 ticket, held = fields.numbers("Q?")
                 yield Found(ticket, xxhash.xxh3_64_intdigest(payload) if held else 0)
             elif kind == Type.GROUP_FRAME:
-                camera, (use,), header = fields.text(), fields.numbers("B"), fields.header()
-                self._by_use[use].append(Released(camera, header.run, header.seq, xxhash.xxh3_64_intdigest(payload),
-                                                  (header.era, header.instant, header.tick)))
-                self.trickling_since = min(self.trickling_since, self.link.heard_at)
+                self._read_group_frame(fields, payload)
+            elif kind == Type.EARLY_FRAME:
+                self._read_early_frame(fields, payload)
             elif kind == Type.GROUP_SEAL and (sealed := self._seal(fields)):
                 yield sealed
+
+    def _read_group_frame(self, fields: Fields, payload: bytes) -> None:
+        camera, (use,), header = fields.text(), fields.numbers("B"), fields.header()
+        digest = xxhash.xxh3_64_intdigest(payload) if payload else self._early.hash_of(camera, header)
+        self._from_early += not payload and digest != NO_PAYLOAD
+        self._by_use[use].append(Released(camera, header.run, header.seq, digest,
+                                          (header.era, header.instant, header.tick)))
+        self.trickling_since = min(self.trickling_since, self.link.heard_at)
+
+    def _read_early_frame(self, fields: Fields, payload: bytes) -> None:
+        camera, header, room = fields.text(), fields.header(), self._output.early_room
+        self._early.keep(camera, header, payload)
+        self._early.require(room > 0 and not self._output.complete, "an early frame that was not asked for")
+        self._early.require(not any(self._by_use), "an early frame inside a group")
+        if self._attempt == 1 or self._sealed_at is not None:  # Otherwise it may be the last attempt's.
+            self._unpassed.append((header.instant, len(payload)))
+            self._early.require(sum(size for _instant, size in self._unpassed) <= room, "more than early_room")
 
     def _restart_trickle_timer(self) -> None:
         self.trickling_since = NEVER if self._output.patient else self.link.heard_at
@@ -126,14 +159,23 @@ class WatchLink:
             return Gap(camera, run, first, last, GAP_REASONS[reason])
 
         (members, fed, unaligned), self._by_use = self._by_use, [[] for _ in range(USES)]
+        from_early, self._from_early = self._from_early, 0
         attempt, number, instant, due, era, waited, shelf_life, sent = fields.numbers("IQqqIqqq")
         if attempt != self._attempt:
             return None
         gaps = fields.many(gap)
         late, blind, added, dropped = (fields.many(fields.text) for _ in range(4))
-        asked_at = self._readies.popleft()
+        cursor, (since_last,) = fields.raw(), fields.numbers("q")
+        self._unpassed = [frame for frame in self._unpassed if frame[0] > instant]
+        asked_at, heard_at, came_after = self._readies.popleft(), self.link.heard_at, self.link.came_after
+        if self._sealed_at is None or self._output.patient:
+            self._sealed_at = asked_at + waited
+        else:
+            self._sealed_at = max(asked_at + waited, self._sealed_at + since_last * 999 // 1000)
         perishable = (members or fed) and not self._output.complete
-        return Sealed(Group(0, number, era, instant, members, gaps, late, added, dropped, blind, fed, unaligned),
-                      fields.raw(), self.link.heard_at + (max(0, due - sent) if self._output.lead else 0),
-                      asked_at + waited + shelf_life if perishable else NEVER,
-                      self.link.heard_at - asked_at - waited + max(0, sent - due))
+        return Sealed(
+            Group(0, number, era, instant, members, gaps, late, added, dropped, blind, fed, unaligned, from_early),
+            cursor, heard_at + (max(0, due - sent) if self._output.lead else 0),
+            self._sealed_at + shelf_life if perishable else NEVER,
+            heard_at - asked_at - waited - self.round_trip + max(0, sent - due),
+            Timed(self.node, era, due, sent, asked_at, came_after.at, heard_at, Moment.take().cpu - came_after.cpu))

@@ -18,7 +18,7 @@ REST_OF_RUN = 2**64 - 1
 MAGIC = 0x4E4C4146
 VERSION = 1
 ENVELOPE = struct.Struct("<II")
-HEADER = struct.Struct("<Q8xQ8xqq16xI28x")
+HEADER = struct.Struct("<QQQ8xqq8xQI28x")
 MOST_OPEN_LOOKUPS = 16
 READ_BYTES = 1 << 20
 INSTANCE = int.from_bytes(os.urandom(8), "little")
@@ -51,6 +51,7 @@ class Type(IntEnum):
     GROUP_SEAL = 51
     READY = 52
     REST = 53
+    EARLY_FRAME = 54
     OPEN_CAMERA = 64
     ANCHOR = 65
     ENCODED_FRAME = 66
@@ -64,6 +65,15 @@ class Type(IntEnum):
 def now() -> int:
     """True time. Every client of a run is on one machine, so there is no reference error."""
     return time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
+
+
+class Moment(NamedTuple):
+    at: int
+    cpu: int  # How long this thread has run.
+
+    @classmethod
+    def take(cls) -> "Moment":
+        return cls(now(), time.thread_time_ns())
 
 
 def pack(layout: str, *values: int) -> bytes:
@@ -90,9 +100,11 @@ def hello(purpose: int, name: str, version: int = VERSION) -> bytes:
 class Header(NamedTuple):
     """The fields of a frame's header that are checked."""
     run: int
+    position: int
     seq: int
     instant: int
     tick: int
+    hash: int
     era: int
 
 
@@ -135,6 +147,7 @@ class Link:
     def __init__(self, address: str, key: Key | None = None, timeout_s: float = 5) -> None:
         self._unread = bytearray()
         self._tls: Tls | None = None
+        dialled_at = now()
         if address.startswith("/"):
             self.stream = socket.socket(socket.AF_UNIX)
             self.stream.connect(address)
@@ -142,12 +155,14 @@ class Link:
             host, port = address.rsplit(":", 1)
             self.stream = socket.create_connection((host, int(port)), timeout_s)
             self.stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.round_trip = now() - dialled_at
         if key:
             grant = pack("BB", 1, key.role) + key.serial + pack_str(key.name) + pack_names(key.cameras)
             self._tls = Tls(grant, key.secret)
             self._tls.shake_hands(self.stream)
         self.stream.settimeout(None)
         self.heard_at = now()
+        self.empty = self.came_after = Moment.take()  # When the socket last held nothing, and did before the last read.
 
     def greet(self, purpose: Purpose, name: str) -> "Link":
         self.write(hello(purpose, name))
@@ -162,7 +177,11 @@ class Link:
     def receive(self, wait_ns: int) -> list[Message]:
         if not select.select([self.stream], [], [], max(0, wait_ns) / SECOND)[0]:
             return []
+        reading = Moment.take()
         chunk = self.stream.recv(READ_BYTES)
+        self.came_after = self.empty
+        if len(chunk) < READ_BYTES:
+            self.empty = reading
         if not chunk:
             raise ConnectionError("closed")
         self.heard_at = now()

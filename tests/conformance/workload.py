@@ -16,6 +16,8 @@ NEVER_LIVE_BUFFER = 2 * SECOND
 EDGE_BUFFER = 1270 * MS
 SLOWEST_FOR_AUTO = 900 * MS
 LEAD = 50 * MS
+AMPLE_ROOM = 1 << 28
+TIGHT_ROOM = 1 << 17
 
 
 class Workload:
@@ -74,7 +76,7 @@ class Workload:
         ]
         outputs += [Output(f"switcher{number}", self._some(names), plain=False) for number in range(switchers)]
         outputs += [Output("plain-recorder", self._some(names), plain=True, complete=True)]
-        outputs += [replace(self._plain_switcher(f"plain{number}", names), patient=number == 0)
+        outputs += [replace(self._plain_switcher(f"plain{number}", names), patient=True)
                     for number in range(max(1, switchers))]
         return outputs
 
@@ -84,8 +86,8 @@ class Workload:
             camera.latency < SLOWEST_FOR_AUTO or camera.buffer == NEVER_LIVE_BUFFER)]
         return [
             Output("auto", quick, plain=False, auto_delay=True, keeps_cursor=True),
-            Output("plain-auto", quick[1:], plain=True, auto_delay=True),
-            replace(self._plain_switcher("decoder", names), decode_order=True, instant_picture=True),
+            Output("plain-auto", quick[1:], plain=True, auto_delay=True, patient=True),
+            replace(self._plain_switcher("decoder", names), decode_order=True, instant_picture=True, patient=True),
             self.hiding_output(machines), self.archive(machines),
         ]
 
@@ -93,6 +95,22 @@ class Workload:
         """A plain client with a lead and a standby."""
         names = [camera.name for machine in machines for camera in machine.cameras]
         return replace(self._plain_switcher("hiding", names), lead=LEAD)
+
+    def newer_clients(self, machines: list[Machine]) -> list[Output]:
+        """Plain clients that follow all of the protocol page's rules for moving, and some that take early frames."""
+        names = [camera.name for machine in machines for camera in machine.cameras]
+        return [self._plain_switcher("current", names),
+                replace(self._plain_switcher("early", names), early_room=AMPLE_ROOM),
+                replace(self._plain_switcher("early-hiding", names), early_room=AMPLE_ROOM, lead=LEAD)]
+
+    def early_decoder(self, machines: list[Machine]) -> Output:
+        """It has little room for early frames, and adds each camera that it drops again at once."""
+        output = self._plain_switcher("early-decoder", [camera.name for machine in machines for camera in machine.cameras])
+        changes: list[tuple[float, list[str], list[str]]] = []
+        for when_s, _add, _drop in output.changes:
+            camera = self.random.choice(output.cameras)
+            changes += [(when_s, [], [camera]), (when_s + self.random.uniform(0.3, 1), [camera], [])]
+        return replace(output, changes=changes, decode_order=True, instant_picture=True, early_room=TIGHT_ROOM)
 
     @staticmethod
     def archive(machines: list[Machine]) -> Output:
