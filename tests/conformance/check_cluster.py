@@ -1,4 +1,5 @@
 """Promises about the nodes themselves: eras, repair, memory, and what they refuse."""
+from .cue import NEVER
 from .excuses import Excuses
 from .ledger import Ledger, View
 from .record import Peak, Repaired, Trial
@@ -6,6 +7,7 @@ from .verdict import Verdict
 from .wire import SECOND
 
 REPAIR_LIMIT = 30 * SECOND
+BEGIN_AN_ERA = ("blackout", "promote", "usurp")
 MOST_NODE_BYTES = 600_000_000
 
 
@@ -24,9 +26,12 @@ def check_eras(ledger: Ledger, view: View, excuses: Excuses, verdict: Verdict) -
     for before, after in zip(view.groups, view.groups[1:]):
         if after.era != before.era:
             verdict.expect("eras", excuses.outage(before.at, after.at), name, "changed era at", after.at)
-    for blackout in [fault for fault in ledger.faults if fault.kind == "blackout"]:
-        eras = [group.era for group in view.groups if group.at < blackout.start]
-        verdict.expect("eras", not eras or view.groups[-1].era > eras[-1], name, "stayed in its era after a blackout")
+    for fault in [fault for fault in ledger.faults if fault.kind in BEGIN_AN_ERA]:
+        eras = [group.era for group in view.groups if group.at < fault.start]
+        then = min((other.start for other in ledger.faults if other.kind in BEGIN_AN_ERA and other.start > fault.end),
+                   default=NEVER)
+        later = max((group.era for group in view.groups if group.at < then), default=0)
+        verdict.expect("eras", not eras or later > eras[-1], name, "stayed in its era after a", fault.kind)
 
 
 def check_nodes(ledger: Ledger, verdict: Verdict) -> None:

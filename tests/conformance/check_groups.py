@@ -1,6 +1,7 @@
 """Promises that can be judged from the groups that outputs got."""
 from collections import defaultdict
 
+from .cue import NEVER
 from .excuses import Excuses
 from .ledger import WINDOW, Frame, Ledger, View, of_kind
 from .plan import nanoseconds
@@ -33,11 +34,12 @@ def check_contents(ledger: Ledger, view: View, verdict: Verdict) -> None:
             verdict.expect("aligned", spread <= WINDOW, name, "group", group.number, "spans", spread)
 
 
-def check_order(view: View, verdict: Verdict) -> None:
+def check_order(view: View, excuses: Excuses, verdict: Verdict) -> None:
     name = view.output.name
     for before, after in zip(view.groups, view.groups[1:]):
-        verdict.expect("ordered", after.instant > before.instant and after.number == before.number + 1
-                       and after.era >= before.era, name, before[:4], "then", after[:4])
+        in_era = after.era >= before.era or (view.output.complete and excuses.two_halves(after))
+        verdict.expect("ordered", after.instant > before.instant and after.number == before.number + 1 and in_era,
+                       name, before[:4], "then", after[:4])
     latest: dict[str, Frame] = {}
     for frame in view.released:
         previous = latest.get(frame.camera.name)
@@ -108,10 +110,13 @@ def one_group_for_each_frame(ledger: Ledger, verdict: Verdict) -> dict[Frame, Gr
         for frame, group in view.released.items():
             verdict.expect("no shift", groups.setdefault(frame, group).instant == group.instant,
                            frame, "has two instants")
+    time_lost_at = min((fault.start - 2 * SECOND for fault in ledger.faults if fault.kind == "blackout"), default=NEVER)
+    if not any(fault.kind in ("promote", "usurp") for fault in ledger.faults):
+        time_lost_at = 0  # Only a promotion's era is promised to continue the time.
     in_order = sorted(groups, key=lambda frame: frame.sent.capture)
     for before, after in zip(in_order, in_order[1:]):
         jump = groups[after].instant - groups[before].instant - (after.sent.capture - before.sent.capture)
-        if abs(jump) > WINDOW and groups[before].era == groups[after].era:
+        if abs(jump) > WINDOW and (groups[before].era == groups[after].era or after.sent.capture < time_lost_at):
             verdict.expect("no shift", False, "instants jump by", jump, "from", before, "to", after)
     return groups
 

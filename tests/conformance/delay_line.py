@@ -1,4 +1,5 @@
 """A long cable between two network namespaces, since the kernel may have no netem: DELAY_NS DEVICE DEVICE."""
+import contextlib
 import fcntl
 import os
 import select
@@ -36,4 +37,5 @@ def carry(delay: int, near: int, far: int) -> None:
 if __name__ == "__main__":
     ends = open_tunnel(sys.argv[2]), open_tunnel(sys.argv[3])
     print("open", flush=True)
-    carry(int(sys.argv[1]), *ends)
+    with contextlib.suppress(OSError):  # A host that loses power takes its end with it.
+        carry(int(sys.argv[1]), *ends)

@@ -5,7 +5,7 @@ from collections import defaultdict
 
 from .cue import NEVER
 from .ledger import Frame, Ledger, View, of_kind
-from .record import Fault, Moved
+from .record import Fault, Group, Moved
 from .starvation import EVERYTHING
 from .wire import MS, SECOND
 
@@ -21,6 +21,7 @@ LEAD = 250 * MS
 SHELF_LIFE = 90 * MS
 FORGETFUL = ("kill", "restart", "power_loss", "destroy")
 HARMLESS = ("bad_input", "copy_disk", "join", "crashed", "wipe", "promote", "revoke")
+OF_THE_CLUSTER = ("blackout", "usurp")
 Span = tuple[int, int]
 
 
@@ -78,7 +79,7 @@ class Excuses:
 
     def _find_outages(self, nodes: list[str]) -> list[Span]:
         outages = [(fault.start, fault.end + NODE_RECOVERS + CLUSTER_RECOVERS)
-                   for node in nodes for fault in self._faults[node] if fault.kind == "blackout"]
+                   for node in nodes for fault in self._faults[node] if fault.kind in OF_THE_CLUSTER]
         down = [(fault, fault.end + (0 if fault.kind == "starved" else NODE_RECOVERS))
                 for node in nodes for fault in self._faults[node]]
         for (one, one_end), (other, other_end) in itertools.combinations(down, 2):
@@ -135,6 +136,12 @@ class Excuses:
 
     def outage(self, start: int, end: int) -> bool:
         return self._outages.touch(start, end)
+
+    def two_halves(self, group: Group) -> bool:
+        """Its frames were captured while two halves conducted. A recorder takes both eras' groups, by instant."""
+        captures = [frame.sent.capture for frame in self._ledger.frames_of([*group.frames, *group.unaligned])]
+        return any(fault.start <= min(captures, default=fault.start) <= fault.end + NODE_RECOVERS
+                   for fault in self._ledger.faults if fault.kind == "usurp")
 
     def source(self, frame: Frame, until: int) -> bool:
         """Its own machine, or more than one node, was in trouble between its capture and then."""

@@ -75,6 +75,12 @@ class Faults:
         conductor = yield from self._conductor()
         self._stage.rows.write(Trial("promote", conductor == target, "promote"))
 
+    def usurp(self, target: str, event: Event) -> Steps:
+        """A promotion by mistake. It lasts until the halves meet."""
+        halves_meet_at = now() + nanoseconds(event.for_s)
+        yield from finished(self._stage.command("promote", target))  # It may notice the mistake, and say no.
+        yield from until(halves_meet_at)
+
     def revoke(self, _target: str, _event: Event) -> Steps:
         return self._succeed(self._stage.revocation_client(), "revoke")
 
@@ -102,6 +108,16 @@ class Faults:
         self._network.cut_between(target, [node for node in self._stage.addresses if node != target])
         yield from self._last(event)
         self._network.heal(target)
+
+    def split(self, target: str, event: Event) -> Steps:
+        """The node and two machines lose the other nodes and machines. Outputs reach both halves."""
+        machines = [machine.name for machine in self._stage.plan.machines]
+        half = [target, *machines[:2]]
+        for host in half:
+            self._network.cut_between(host, [other for other in [*SEATS, *machines] if other not in half])
+        yield from self._last(event)
+        for host in half:
+            self._network.heal(host)
 
     def throttle(self, target: str, event: Event) -> Steps:
         self._network.throttle(target, True)

@@ -22,8 +22,8 @@ class Shares(NamedTuple):
 def shares(timed: Timed, offset: int) -> Shares:
     """`offset` turns the node's cluster time into true time. The seal reached the socket after it was last empty."""
     due, sent = timed.due + offset, timed.sent + offset
-    asked, left, arrived = (max(due, time) for time in (min(timed.asked_at, sent), sent, max(sent, timed.empty_at)))
-    return Shares(asked - due, left - asked, arrived - left, max(0, timed.at - arrived))
+    asked, arrived, lead = max(due, min(timed.asked_at, sent)), max(sent, timed.empty_at), max(0, due - sent)
+    return Shares(asked - due, max(0, sent - asked), arrived - sent, max(0, timed.at - arrived - lead))
 
 
 def late_groups(timings: list[Timed]) -> Iterator[tuple[Timed, Shares]]:
@@ -47,8 +47,9 @@ def report(record: Record, start: int) -> list[str]:
         for timed, split in late_groups(timings):
             largest[CAUSES[split.index(max(split))]] += 1
             parts = ", ".join(f"{cause} {share / MS:.0f}" for cause, share in zip(CAUSES, split))
-            lines.append(f"{(timed.at - start) / SECOND:8.3f} s {output.name} from {timed.node}: {sum(split) / MS:.0f} ms"
-                         f" late: {parts} (it ran for {timed.ran_for / MS:.0f}){', expired' * timed.expired}")
+            lines.append(f"{(timed.at - start) / SECOND:8.3f} s {output.name} from {timed.node}:"
+                         f" {sum(split) / MS:.0f} ms late: {parts} (it ran for {timed.ran_for / MS:.0f})"
+                         f"{', expired' * timed.expired}")
         if timings:
             summaries.append(f"{output.name}: {largest.total()} of {len(timings):,} groups were {LATE // MS} ms late;"
                              f" largest share: {', '.join(f'{cause} {largest[cause]}' for cause in CAUSES)}")

@@ -12,7 +12,11 @@ from .workload import Workload
 SMALLEST_RING_GB = 0.3
 RING_SLACK = 1.3
 NEARLY_LATE_BUFFER = 1335 * MS
+CLOUD_ROUND_TRIP = 6 * MS // 10
 NAP = 20 * MS
+FULL_MBPS = 240
+FULL_HISTORY_S = 22
+SEGMENTS_IN_USE_GB = 0.14
 
 
 def show(name: str, seed: int, duration_s: float, events: list[Event], machines: int = 6, cameras_each: int = 8,
@@ -67,11 +71,12 @@ def clients(seed: int) -> Plan:
 
 
 def outage(seed: int) -> Plan:
-    """Two nodes at once, and then all three."""
+    """Two nodes at once, and then all three. A late replay rewinds across the new era."""
     plan = show("outage", seed, 66, [
         Event("power_loss", "a", 5, 6), Event("cut", "b", 7, 6), Event("blackout", "cluster", 34, 1),
     ])
     plan.outputs.append(Workload.archive(plan.machines))
+    plan.outputs.append(Output("era-replay", plan.outputs[0].cameras, False, complete=True, start_s=60, rewind_s=35))
     return replace(plan, aims=("eras",))
 
 
@@ -88,7 +93,7 @@ def wipes(seed: int) -> Plan:
             output.cameras = [name for name in output.cameras if name != nearly_late.name]
     plan.outputs.append(Output("whole-replay", plan.outputs[0].cameras, False, complete=True, start_s=44, rewind_s=44))
     return replace(plan, aims=("repaired", "keys", "nothing fails", "auto delay", "decode order", "instant picture",
-                               "unaligned", "by number", "recorders go on", "moves"))
+                               "unaligned", "by number", "recorders go on", "moves", "early frames"))
 
 
 def links(seed: int) -> Plan:
@@ -99,6 +104,41 @@ def links(seed: int) -> Plan:
     for output in plan.outputs:
         output.patient = False  # Only the page's own rules promise to survive a trickle.
     return replace(plan, aims=("moves",))
+
+
+def peers(seed: int) -> Plan:
+    """Each node in turn loses only its peers, which the clients that wait for 40 ms of silence must survive too."""
+    return replace(show("peers", seed, 23, [Event("isolate", seat, 2 + 7 * turn, 3) for turn, seat in enumerate(SEATS)],
+                        machines=4, cameras_each=6, mbps=60, switchers=0), aims=("moves",))
+
+
+def handovers(seed: int) -> Plan:
+    """The conductor is lost again and again, on a network whose round trips leave each successor in some doubt."""
+    plan = show("handovers", seed, 74, [Event(kind, CONDUCTOR, 2 + 8 * turn, 3)
+                                        for turn, kind in enumerate(["cut", "pause", "kill"] * 3)],
+                machines=3, cameras_each=4, mbps=12, switchers=0)
+    return replace(plan, node_round_trip=CLOUD_ROUND_TRIP)
+
+
+def halves(seed: int) -> Plan:
+    """A node is promoted by mistake while the others conduct. First all machines hear both halves, and later not."""
+    plan = show("halves", seed, 62, [
+        Event("isolate", "c", 3, 12), Event("usurp", "c", 6, 9),
+        Event("split", "a", 32, 12), Event("usurp", "a", 35, 9),
+    ])
+    plan.outputs.append(Workload.archive(plan.machines))
+    return replace(plan, aims=("eras",))
+
+
+def full(seed: int) -> Plan:
+    """A node is away for a while and returns empty, when rings of a fixed size are full. Replays try the history."""
+    plan = show("full", seed, 76, [Event("wipe", "a", 42, 12)], machines=4, cameras_each=4, mbps=FULL_MBPS, switchers=0)
+    names = plan.outputs[0].cameras
+    plan.outputs = [output for output in plan.outputs if not output.rewind_s] + [
+        Output(f"replay{start_s}", names, plain=False, complete=True, start_s=start_s, rewind_s=FULL_HISTORY_S - 1)
+        for start_s in range(50, 76, 6)]
+    ring_gb = FULL_MBPS / 8000 * FULL_HISTORY_S + SEGMENTS_IN_USE_GB  # The sizing page's rule, with one node down.
+    return replace(plan, ring_gb=ring_gb, history_s=FULL_HISTORY_S, aims=("repaired",))
 
 
 def majority(seed: int) -> Plan:
@@ -162,8 +202,10 @@ def across(seed: int) -> Plan:
     ], namespaces=False, options=True)
     for output in plan.outputs:
         output.patient = output.name == "plain0"  # A real network falls behind, which needs all the rules for moving.
-    return replace(plan, outputs=[output for output in plan.outputs if output.name != "current"], aims=("moves",))
+    return replace(plan, outputs=[output for output in plan.outputs if output.name != "current"],
+                   aims=("moves", "early frames"))
 
 
-LONG: list[Callable[[int], Plan]] = [clients, disks, nodes, outage, majority, overlap, wipes, limits, links, ending]
+LONG: list[Callable[[int], Plan]] = [
+    clients, disks, full, handovers, nodes, outage, halves, majority, overlap, wipes, limits, links, peers, ending]
 PARTS = {part.__name__: part for part in (*LONG, load, short, across)}

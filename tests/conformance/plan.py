@@ -99,6 +99,7 @@ class Plan:
     namespaces: bool = True
     ring_gb: float | None = None
     history_s: float | None = None  # The least that the rings hold, if that is less than the show.
+    node_round_trip: int = 0  # From each node to the router.
     not_before: int = 0  # The true time before which capture does not start.
     aims: tuple[str, ...] = ()  # Checks that must have had something to judge.
 

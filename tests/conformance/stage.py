@@ -44,7 +44,7 @@ class Stage:
             subprocess.run([program, "init", folder], stdout=subprocess.DEVNULL, check=True)
 
     def add_node(self, node: str) -> None:
-        self.network.add_host(node)
+        self.network.add_host(node, self.plan.node_round_trip)
         self.addresses[node] = self.network.node_address(node)
 
     def ring(self, node: str) -> Path:

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import xxhash
 
-from .plan import Plan
+from .plan import Plan, nanoseconds
 from .record import Audit, Holdings, Repaired, Saved, Sent, Taken, Writer, read_rows
 from .revocation import try_revoked_key
 from .tls import Key
@@ -16,6 +16,7 @@ COPIES = 2
 NEWEST_FRAMES = 300
 RANDOM_FRAMES = 300
 TIME_LIMIT = 60 * SECOND
+SAVED_WITHIN = 3 * SECOND  # Of its capture, from the slowest encoder.
 RETRY_S = 0.05
 SURVEYS_APART_S = 0.5
 
@@ -89,10 +90,13 @@ def audit(folder: Path, plan: Plan, node: str, address: str, crashed_at: int) ->
 def await_repair(folder: Path, plan: Plan, node: str, addresses: list[str]) -> None:
     since, key = now(), Key.of_run(folder, "node")
     cameras = sorted({camera.name for camera in plan.cameras()})
-    wanting = [(row.camera, row.run, position) for machine in plan.machines for row in read_rows(folder, machine.name)
+    wanting = [(row.at, row.camera, row.run, position)
+               for machine in plan.machines for row in read_rows(folder, machine.name)
                if isinstance(row, Saved) for position in range(row.first, row.end)]
     while wanting and now() - since < TIME_LIMIT:
         time.sleep(SURVEYS_APART_S)
         surveys = [survey(address, key, cameras) for address in addresses]
-        wanting = [frame for frame in wanting if sum(lists(held, *frame) for held in surveys) < COPIES]
+        history_from = now() - nanoseconds(plan.history_s) + SAVED_WITHIN if plan.history_s else 0
+        wanting = [frame for frame in wanting
+                   if frame[0] > history_from and sum(lists(held, *frame[1:]) for held in surveys) < COPIES]
     Writer(folder, "repairs").write(Repaired(node, since, now()))

@@ -4,10 +4,11 @@ from collections.abc import Callable
 from dataclasses import replace
 
 from .checker import check
+from .lateness import late_groups
 from .ledger import of_kind
 from .plan import DEFAULT_DELAY, SEATS, Camera, Machine, Output, Plan
 from .record import (Asked, Audit, Fault, Gap, Group, LookedUp, Moved, Peak, Record, Released, Repaired, Row, Saved,
-                     Sent, Taken, Trial)
+                     Sent, Taken, Timed, Trial)
 from .wire import MS, SECOND
 
 FRAMES = 300
@@ -355,6 +356,39 @@ class PlantedFaults(unittest.TestCase):
     def test_a_blackout_with_no_new_era(self) -> None:
         self.fault("blackout", "cluster", 3, 4)
         self.expect("eras")
+
+    def test_a_promotion_that_keeps_its_era_or_jumps(self) -> None:
+        def begin_era(jump: int) -> None:
+            for output in "live", "recorder":
+                self.put(output, self.group(output, last)._replace(
+                    era=2, instant=LEFT.exposure(last) + CLUSTER_AHEAD + jump))
+
+        last = FRAMES - 1
+        self.fault("usurp", "c", 5, 6)
+        self.expect("eras")
+        begin_era(0)
+        self.expect()
+        begin_era(10 * SECOND)
+        self.expect("no shift")
+
+    def test_only_a_recorder_may_take_two_halves_eras_in_turn(self) -> None:
+        self.put("recorder", self.group("recorder", 260)._replace(era=2))
+        self.expect("ordered")
+        self.fault("usurp", "c", 5, 6)
+        self.put("live", self.group("live", FRAMES - 1)._replace(era=2))
+        self.expect()
+        self.put("live", self.group("live", 260)._replace(era=2))
+        self.expect("ordered")
+
+    def test_a_late_group_is_blamed_on_the_step_that_held_it(self) -> None:
+        def timed(asked_ms: int, sent_ms: int, empty_ms: int, read_ms: int) -> Timed:
+            asked, sent, empty, read = (START + ms * MS for ms in (asked_ms, sent_ms, empty_ms, read_ms))
+            return Timed("a", 1, START + CLUSTER_AHEAD, sent + CLUSTER_AHEAD, asked, empty, read, 0, read)
+
+        timings = [timed(-99, 0, 0, 0), timed(30, 30, 30, 30), timed(-99, 30, 30, 30), timed(-99, 0, 30, 30),
+                   timed(-99, 0, 0, 30)]
+        self.assertEqual([split for _timed, split in late_groups(timings)],
+                         [(30 * MS, 0, 0, 0), (0, 30 * MS, 0, 0), (0, 0, 30 * MS, 0), (0, 0, 0, 30 * MS)])
 
     def test_a_slow_repair_and_a_swollen_node(self) -> None:
         self.rows["runner"] += [Repaired("a", START, START + 31 * SECOND), Peak("a", 601_000_000)]

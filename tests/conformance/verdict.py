@@ -26,7 +26,7 @@ PROMISES = {
     "decodable": "{checked:,} frames released with all that they depend on",
     "no shift": "{checked:,} frames with one instant at all outputs; earliest hand-over {worst} before due",
     "stamps": "{checked:,} frames with their group's era and instant, and a tick within a period",
-    "eras": "{checked:,} checks that a blackout begins an era, and that one node's fault does not",
+    "eras": "{checked:,} checks that a blackout or `promote` begins an era, and that one node's fault does not",
     "genlock": "{checked:,} exposures, each in one group",
     "four groups": "{checked:,} periods",
     "recorded": "{checked:,} saved frames at recorders, late and cut-off ones too",

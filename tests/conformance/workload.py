@@ -105,7 +105,8 @@ class Workload:
 
     def early_decoder(self, machines: list[Machine]) -> Output:
         """It has little room for early frames, and adds each camera that it drops again at once."""
-        output = self._plain_switcher("early-decoder", [camera.name for machine in machines for camera in machine.cameras])
+        names = [camera.name for machine in machines for camera in machine.cameras]
+        output = self._plain_switcher("early-decoder", names)
         changes: list[tuple[float, list[str], list[str]]] = []
         for when_s, _add, _drop in output.changes:
             camera = self.random.choice(output.cameras)
