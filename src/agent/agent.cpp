@@ -3,6 +3,7 @@
 #include "agent/uplink.h"
 #include "capture/intake.h"
 #include "cluster/view_follower.h"
+#include "core/limits.h"
 
 namespace framealign {
 namespace {
@@ -29,6 +30,11 @@ class CaptureAgent final : public Agent {
   void finish(std::function<void()> done) override {
     intake_.reset();
     on_finished_ = std::move(done);
+    finish_began_ = host_.now();
+  }
+
+  bool finish_is_stuck() const override {
+    return on_finished_ && host_.now() - std::max(finish_began_, uplink_.last_saved()) > kLeastHistory;
   }
 
   std::optional<ClockReading> clock_at(MachineTime time) const override { return clock_->at(time); }
@@ -82,6 +88,7 @@ class CaptureAgent final : public Agent {
   Uplink uplink_;
   std::unique_ptr<Intake> intake_;
   std::function<void()> on_finished_;
+  MachineTime finish_began_;
   uint64_t ticks_ = 0;
   std::string uplink_problem_;  // these three: as last logged, without their digits
   std::string clock_problem_;

@@ -28,6 +28,8 @@ class Agent {
 
   // Stops taking frames, and calls `done` once everything taken is saved.
   virtual void finish(std::function<void()> done) = 0;
+  // Since finish(), nothing has been saved for longer than a machine may be cut off.
+  virtual bool finish_is_stuck() const = 0;
   virtual std::optional<ClockReading> clock_at(MachineTime time) const = 0;
   virtual UplinkReport uplink_report() const = 0;
 };

@@ -21,6 +21,7 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   Result<std::unique_ptr<CameraLog>> open(const std::string& name, CameraLog::Observer& observer) override;
   void on_view();
   bool idle() const { return cameras_.empty(); }
+  MachineTime last_saved() const { return last_saved_; }
   UplinkReport report() const;
   std::string backlog_shortfall() const;  // empty if it would last through a cut of a minute
 

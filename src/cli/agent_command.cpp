@@ -12,7 +12,7 @@ struct AgentArguments {
   std::string socket;
 };
 
-int run_until_signalled(RealHost& host, Agent& agent, Duration patience) {
+int run_until_signalled(RealHost& host, Agent& agent, std::optional<double> limit_s) {
   int signals_caught = 0;
   const auto signals = host.watch_signals({SIGTERM, SIGINT}, [&](int /*signal*/) { ++signals_caught; });
   host.run_until([&] { return signals_caught > 0; });
@@ -20,7 +20,11 @@ int run_until_signalled(RealHost& host, Agent& agent, Duration patience) {
   host.log(Severity::info, "saving what is left; a second signal stops it at once");
   bool saved = false;
   agent.finish([&] { saved = true; });
-  host.run_until([&] { return saved || signals_caught > 1; }, host.now() + patience);
+  const MachineTime began = host.now();
+  const auto out_of_time = [&] {
+    return limit_s ? to_seconds(host.now() - began) >= *limit_s : agent.finish_is_stuck();
+  };
+  host.run_until([&] { return saved || signals_caught > 1 || out_of_time(); });
   if (saved) return kSuccess;
   host.log(Severity::error, fmt::format("stopping with {} frames not saved", agent.uplink_report().unsaved_frames));
   return kFailure;
@@ -42,7 +46,7 @@ Result<int> run_agent(const AgentArguments& arguments) {
   const auto agent = Agent::start(**host, options);
   if (!agent) return tl::unexpected(agent.error());
   (*host)->log(Severity::info, fmt::format("agent {} takes encoders at {}", options.name, options.encoders.host));
-  return run_until_signalled(**host, **agent, from_seconds(settings.finish_s));
+  return run_until_signalled(**host, **agent, settings.finish_s);
 }
 
 Run configure_agent(CLI::App& app) {

@@ -44,7 +44,7 @@ struct AgentSettings {
   std::string name;
   std::filesystem::path socket;
   std::optional<size_t> backlog_mb;
-  double finish_s = 60;
+  std::optional<double> finish_s;
   bool operator==(const AgentSettings&) const = default;
 };
 

@@ -117,6 +117,30 @@ TEST(Agent, SaysBeforeAnyCutThatItsBacklogIsTooSmall) {
   EXPECT_EQ(problems.at(large.computer.name()), "");
 }
 
+TEST(Agent, StoppedInACutOfAMinuteItStillSavesItsBacklog) {
+  Rig rig;
+  Machine& machine = rig.on_air(rig.add_machine());
+  machine.computer.cut_off();
+  rig.world.run_for(100s);
+  bool saved = false;
+  machine.agent->finish([&] { saved = true; });
+  const auto stops = [&] { return saved || machine.agent->finish_is_stuck(); };
+  ASSERT_FALSE(rig.world.run_until(stops, 60s));
+  machine.computer.heal();
+  ASSERT_FALSE(rig.world.run_until(stops, 16s));  // so it outlasts any limit that counts from the stop
+  ASSERT_TRUE(rig.world.run_until(stops, 5min));
+  EXPECT_TRUE(saved);
+}
+
+TEST(Agent, StoppedWithNoClusterItGivesUpInTheEnd) {
+  Rig rig;
+  Machine& machine = rig.on_air(rig.add_machine());
+  machine.computer.cut_off();
+  rig.world.run_for(1s);
+  machine.agent->finish([] { ADD_FAILURE() << "nothing can have been saved"; });
+  EXPECT_TRUE(rig.world.run_until([&] { return machine.agent->finish_is_stuck(); }, 80s));
+}
+
 TEST(Agent, ItsWarningFollowsTheCause) {
   Rig rig;
   std::string warning;
