@@ -33,3 +33,9 @@ of payloads after a restart uses the same sweep.
 
 Frames now arrive one or two of a camera at a time, newest first. The index kept a separate span for each piece that arrived out of
 order, so it now joins spans that touch.
+
+## A later stall was the disk
+
+Repair later stopped with 96,000 frames left. With the disk's counters beside it, the next run was slow exactly while the disk was always busy,
+and went back to its full rate within a second of the disk's recovery. The disk had first slowed before the fault, with no repair running.
+[Failover](../docs/failover.md#repair) has the figures.

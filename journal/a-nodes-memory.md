@@ -1,0 +1,28 @@
+# A node's memory through faults
+
+**Problem.** A survivor of three holds 350 MiB of frames, but its process peaked at 630 to 810 MB, and the goal is 600.
+
+**What held it.** We guessed send queues to dead peers. Counters in a scratch build showed that those copied next to nothing. Instead:
+
+| Cause | Size |
+| --- | --- |
+| Holes in the heap. A node reads frames one by one while it hurries, and into 512 KB blocks otherwise. Blocks did not fit where single frames had been, so the heap grew while its use fell. | 100 to 130 MiB |
+| A 4 MiB buffer for each of 12 threads that read the disk, from the first repair or replay on | 48 MiB |
+| The heap that is warmed ahead of its use, and spare buffers. Both are wanted. | 72 MiB |
+
+**Options.** Peak memory in MB, one drill for each figure:
+
+| | `blackout` | `rolling-restart` | `siege` |
+| --- | --- | --- | --- |
+| Before | 677 | 640 | 683 |
+| Reading threads keep 1 MiB, and spare buffers are freed before a block is allocated | 592, 601 | | 634, 654 |
+| **Reading threads keep 1 MiB, and frames up to 64 KB are cut from blocks** | 684, 501 | 500 | 543 |
+
+Freeing the spares was not enough, since the index and the frames still held lay between the holes.
+
+Two ways were passed over on paper. Returning holes to the kernel brings back the page faults that make frames late. Counting all memory
+against the store's limit would evict live frames for the sake of a slow peer, and trade a goal for a promise.
+
+**What remains.** After a blackout, frames can wait for the new era's beat and then come in a burst. Each is held for 1.5 s from its arrival, among
+blocks that the backlog left half empty: that is the run of 684. `plain-clients` peaked at 651 and 658. There the payloads in use exceed the
+store's by about 100 MiB, most likely frames from other nodes that its barriers hold, and the blocks that those pin.
