@@ -39,12 +39,25 @@ rightful promotion paid for a mistaken one. Continuing the era, with the other s
 precondition, left a wrong answer one mistaken command away. A *branch* gives both: a new number on the old line, from an instant 2 s ahead.
 
 - A clock times each era by that era's answers alone, and lets the old estimator coast up to the branch. So safety rests on no announcement, and no message
-  changed: an era's first epoch already says when it begins. Carrying the estimator across would spare machines behind standing queues, but a reply does not
+  changed: an era's first epoch already says when it begins. Carrying the estimator across would spare machines behind standing queues, but a promoted node's reply does not
   say which line it descends from.
 - The era goes by a frame's instant, not its capture, or one exposure could fall on both sides.
 - The beats move by under 5 us at the branch. Otherwise a machine that is cut off meets the others on the same instants in another era, and a
   recorder must drop one side.
 - Writing the test found a second way to two lines: a seat carries the promoted era to a majority, which continues it. That majority now branches too.
+
+**Branching when the allowance runs out.** On separate machines with 1 ms paths, the fifth handover in 48 s began an era with a jump, and one node's
+fault froze every picture for up to 5 s. Simulated with `cloud = true`, 8 cameras and six cuts of the conductor 12 s apart, on 40 seeds:
+
+| Rule | Seeds that fail | Timely frames withheld | Exposures split |
+| --- | --- | --- | --- |
+| Jump | 40 | 55,557 | 17,151 |
+| Branch, and clocks keep their estimators | 32 | 6,756 | 12,464 |
+| The same, but sooner: an agent's bound is taken as at least 1.5 round trips (chosen) | 20 | 4,217 | 6,147 |
+
+A flat limit of 1.5 ms on the allowance did the same there, but made a LAN branch for no gain. With fresh estimators, all of 8 seeds still lost frames. An elected branch is announced ahead and takes the next number, which does show what it
+descends from. The failures that remain are those of [a young clock in that cloud](two-hops-in-a-cloud.md). An outside check also found that a majority
+which heard of a mistaken promotion jumped above it, and that a B-frame could leave before the branch and lose its reference after it.
 
 **A conductor that nobody can time** kept its lease, since beacons get through a queue that probes cannot use. A seat with no quick
 answer for 8 s now ranks like a draining one. If all are slow, none is better and nothing moves.

@@ -160,7 +160,8 @@ bool Track::references_are_given(const Walk& walk, const EntryHeader& header, bo
   // References that are shown later have not been judged yet.
   for (size_t at = walk.at; at < walk.at + header.bundle_offset; ++at) {
     const EntryHeader& reference = hand_[at].entry.header;
-    const bool given = (unaligned_too || reference.kind == EntryKind::aligned) && hand_[at].has_payload;
+    const bool aligned = reference.kind == EntryKind::aligned && rules_.admit_era_of(reference);
+    const bool given = (unaligned_too || aligned) && hand_[at].has_payload;
     if (reference.seq > header.seq && !given) return false;
   }
   return true;
@@ -213,8 +214,7 @@ Track::Verdict Track::judge(const Walk& walk, const InHand& item) const {
     const GapReason reason = excused_by_lapse(lateness_at(header.instant), header.instant, header.instant);
     return {Fate::gap, sent_late ? GapReason::late : reason};
   }
-  if (rules_.era != 0 && header.era != rules_.era && !rules_.branch.leaves_to(header.era, header.instant))
-    return {Fate::gap, GapReason::unsynced};
+  if (!rules_.admit_era_of(header)) return {Fate::gap, GapReason::unsynced};
   if (!references_are_given(walk, header))
     return {Fate::gap, sent_late ? GapReason::late : GapReason::awaiting_keyframe};
   if (header.instant <= std::max(rules_.sealed, walk.progress.last_time)) {

@@ -21,6 +21,10 @@ struct ReleaseRules {
   bool decode_order = false;
   bool instant_picture = false;
   bool keep_unaligned = false;
+
+  bool admit_era_of(const EntryHeader& frame) const {
+    return era == 0 || frame.era == era || branch.leaves_to(frame.era, frame.instant);
+  }
 };
 
 // One camera at one output: the entries in hand, and the decision for each frame, in capture order.

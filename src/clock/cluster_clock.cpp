@@ -241,7 +241,10 @@ class ProbingClock final : public ClusterClock {
     const auto order = std::tie(offered.era, offered.epoch) <=> std::tie(lineage_.era, lineage_.epoch);
     if (std::is_eq(order)) return true;
     if (std::is_lt(order) && (is_certified(host_.now()) || host_.now() - last_answer_ < kOverdue)) return false;
-    if (estimator_ && offered.era == lineage_.era && std::is_gt(order)) {
+    // Only a branch is announced ahead, and it skips no number if this era's line is the one that it continues.
+    const bool descends = offered.era == lineage_.era + 1 && trip.answered < time_of_epoch(offered.epoch);
+    if (estimator_ && ((offered.era == lineage_.era && std::is_gt(order)) || descends)) {
+      if (descends) former_ = as_former_era(offered, trip);
       host_.count("clock_handover");
       const Duration announced = offered.jumps - lineage_.jumps;
       estimator_->allow_for_handover(announced < Duration::zero() ? offered.allowance - announced : announced,
@@ -256,17 +259,19 @@ class ProbingClock final : public ClusterClock {
     return true;
   }
 
-  // Each era is timed by its own answers alone, so taking one for a branch by mistake makes no reading wrong.
+  // The former era is timed by its own answers alone, so taking one for a branch by mistake makes no reading wrong.
   std::optional<FormerEra> as_former_era(const Lineage& offered, const RoundTrip& trip) const {
-    const timing::Estimate present = estimator_->at(trip.returned);
+    // An era that is replaced before it has begun has no frames, so the one before it goes on.
+    const bool has_begun = !former_ || trip.returned > former_->ends;
+    FormerEra former =
+        has_begun ? FormerEra{*estimator_, std::max(lineage_.allowance, era_allowance_), {lineage_.era}} : *former_;
+    const timing::Estimate present = former.estimator.at(trip.returned);
     const bool branches = offered.era > lineage_.era && present.certified &&
                           std::chrono::abs(present.time - trip.answered) < trip.delay() + kNearBranch;
     if (!branches) return {};
-    const ClusterTime from = time_of_epoch(offered.epoch);
-    return FormerEra{.estimator = *estimator_,
-                     .allowance = std::max(lineage_.allowance, era_allowance_),
-                     .branch = {lineage_.era, from},
-                     .ends = trip.returned + (from - present.time)};
+    former.branch.from = time_of_epoch(offered.epoch);
+    former.ends = trip.returned + (former.branch.from - present.time);
+    return former;
   }
 
   void end_second() {

@@ -309,13 +309,13 @@ class NodeConductor final : public Conductor {
 
   void open_epoch(View& next) {
     const bool was_in_office = in_office();
-    const uint32_t era_before = time_.timebase().value_or(Timebase{}).lineage.era;
+    const uint32_t era_before = time_.era_of_line();
     election_.take_office();
     leads_by_order_ = election_.promoted();
     const uint32_t highest = time_.high_water().era;
     const uint32_t new_era = leads_by_order_ ? next_promoted_era(highest, member_index()) : next_elected_era(highest);
     const bool may_have_rival = leads_by_order_ || (!was_in_office && may_be_led_by_order(era_before, next));
-    const bool continued = may_have_rival ? branch_era(next, new_era) : time_.continue_era(next);
+    const bool continued = (!may_have_rival && time_.continue_era(next)) || branch_era(next, new_era);
     if (!continued) begin_era(next, new_era);
     unfollowed_since_ = continued ? std::nullopt : std::optional(host_.now());
 

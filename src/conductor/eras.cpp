@@ -6,11 +6,13 @@ namespace {
 constexpr uint32_t kPromotedEvery = 16;
 constexpr uint32_t kMembersApart = 128;
 
-bool is_promoted(uint32_t era) { return era % kPromotedEvery == 0; }
-
 }  // namespace
 
-uint32_t next_elected_era(uint32_t highest_known) { return highest_known + (is_promoted(highest_known + 1) ? 2 : 1); }
+bool is_promoted_era(uint32_t era) { return era % kPromotedEvery == 0; }
+
+uint32_t next_elected_era(uint32_t highest_known) {
+  return highest_known + (is_promoted_era(highest_known + 1) ? 2 : 1);
+}
 
 uint32_t next_promoted_era(uint32_t highest_known, size_t member) {
   uint32_t turn = highest_known / kPromotedEvery + 1;
@@ -19,7 +21,7 @@ uint32_t next_promoted_era(uint32_t highest_known, size_t member) {
 }
 
 bool may_be_led_by_order(uint32_t era, const View& view) {
-  return is_promoted(era) && (view.era != era || view.handovers.items.empty());
+  return is_promoted_era(era) && (view.era != era || view.handovers.items.empty());
 }
 
 }  // namespace framealign::conductor

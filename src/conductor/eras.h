@@ -6,6 +6,7 @@
 // happening, but a promoted node has none. So it leads an era that is its own until a majority backs it.
 namespace framealign::conductor {
 
+bool is_promoted_era(uint32_t era);
 uint32_t next_elected_era(uint32_t highest_known);
 // No other member, elected or promoted, can choose this number.
 uint32_t next_promoted_era(uint32_t highest_known, size_t member);

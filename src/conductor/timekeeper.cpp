@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "conductor/allowance.h"
+#include "conductor/eras.h"
 
 namespace framealign::conductor {
 namespace {
@@ -23,7 +24,7 @@ constexpr uint32_t kLastEra = uint32_t{1} << 31;
 constexpr ClusterTime kLatestStart = kLatestClusterTime - std::chrono::years(10);
 // About two seconds of probes. An agent that is cut off coasts on the old rate, so a guess at it must not be continued.
 constexpr double kWidestRateBound = 160e-6;
-// An agent's bound is about a node's. Past this its frames stop fitting windows, and a new era costs less.
+// Past this an agent's frames stop fitting windows, and a branch costs less.
 constexpr Duration kWidestBoundWithAllowance = 3ms;
 constexpr double kDoubtSeconds = 10;
 // Each handover adds its estimator's rate error. Leaning toward the new conductor's crystal keeps their sum in bounds.
@@ -107,13 +108,21 @@ std::optional<Timebase> Timekeeper::timebase() const {
 }
 
 std::optional<Timebase> Timekeeper::continuable() const {
+  // A node that was promoted by mistake takes a higher era, but leaves this line as good as it was.
+  if (own_ && is_promoted_era(high_water_.era) && high_water_.time < own_->at(host_.now()) + kBranchNotice) return own_;
   auto line = timebase();
   if (own_ || !line) return line;
   if (line->rate_bound > kWidestRateBound) return std::nullopt;
   line->bound = line->steady_bound;  // like an agent that is cut off, it coasts while there is nobody to follow
+  return line;
+}
+
+bool Timekeeper::leaves_frames_a_window(const Timebase& line) const {
   View next = view_;
-  note_handover(next, *line);
-  return allowance_in_touch(next, line->cluster) + line->bound <= kWidestBoundWithAllowance ? line : std::nullopt;
+  note_handover(next, line);
+  // An agent's bound is about a node's, or under load what the view allows for a seat's doubt.
+  const Duration agents_bound = std::max(line.bound, out_of_touch_allowance_of(view_));
+  return allowance_in_touch(next, line.cluster) + agents_bound <= kWidestBoundWithAllowance;
 }
 
 uint8_t Timekeeper::grade() const {
@@ -146,7 +155,7 @@ std::optional<Timebase> Timekeeper::line_to_lead() {
 
 bool Timekeeper::continue_era(View& view) {
   const auto line = line_to_lead();
-  if (!line) return false;
+  if (!line || is_overtaken(*line) || (!own_ && !leaves_frames_a_window(*line))) return false;
   host_.log(Severity::info, fmt::format("conducting era {}, continued within {:.3f} ms and {:.1f} ppm",
                                         line->lineage.era, to_ms(line->bound), line->rate_bound * 1e6));
   host_.count(line->bound <= kHandoverAllowance ? "conductor_handover" : "conductor_rough_handover");
@@ -162,8 +171,8 @@ std::optional<Branch> Timekeeper::branch_era(const View& view, uint32_t era) {
   host_.count("conductor_branched_era");
   host_.log(Severity::info, fmt::format("conducting era {}, which continues era {}", era, line->lineage.era));
   const uint64_t epoch = epoch_at(line->cluster + kBranchNotice, view.epoch);
-  own_ = Timebase::begin_era(era, epoch, line->machine, line->cluster);
-  own_->rate = line->rate;
+  own_ = line->taken_over(epoch);
+  own_->lineage.era = era;
   return branch_ = {line->lineage.era, time_of_epoch(epoch)};
 }
 

@@ -31,16 +31,18 @@ class Timekeeper {
 
   // Continues the timebase if it can, and notes that in `view`.
   bool continue_era(View& view);
-  // Continues the line as another era, since some other node may be continuing this one. Empty if it cannot.
+  // Continues the line as another era, which owes nothing to the old one's other lines. Empty if it cannot.
   std::optional<Branch> branch_era(const View& view, uint32_t era);
   // Its epoch is above the view's. Notes in `view` how much time it skips.
   void begin_era(View& view, uint32_t era);
+  uint32_t era_of_line() const { return continuable().value_or(Timebase{}).lineage.era; }
   bool has_heard_of_a_later_era() const { return own_ && high_water_.era > own_->lineage.era; }
   void stop_leading();
 
  private:
   std::optional<Timebase> continuable() const;
   std::optional<Timebase> line_to_lead();
+  bool leaves_frames_a_window(const Timebase& line) const;
   Duration allowance(const Timebase& line) const;
   bool is_overtaken(const Timebase& timebase) const;
 

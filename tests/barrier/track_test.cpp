@@ -55,7 +55,8 @@ class LiveTrack {
     }
   }
 
-  void enter_era(uint32_t era, uint64_t frame) {
+  void enter_era(uint32_t era, uint64_t frame, Branch branch = {}) {
+    rules_.branch = branch;
     rules_.era = era;
     next_frame_ = frame;
     track_->enter_era(instant_of(frame));
@@ -131,6 +132,18 @@ TEST(Track, AnUnsyncedReferenceHoldsBackTheFramesShownBeforeIt) {
   reference.kind = EntryKind::unsynced;
   live.give(reference);
   live.give(0, 4);
+  live.seal_before(4);
+  EXPECT_EQ(live.story, "0 [1-1 awaiting_keyframe] [2-2 awaiting_keyframe] [3-3 unsynced] ");
+}
+
+TEST(Track, AReferenceThatStaysInTheOldEraPastABranchHoldsBackTheFramesShownBeforeIt) {
+  LiveTrack live;
+  live.enter_era(16, 0, {.former_era = 1, .from = instant_of(3)});
+  for (uint64_t index = 0; index < 4; ++index) {
+    EntryHeader header = header_at(index);
+    header.era = 1;
+    live.give(header);
+  }
   live.seal_before(4);
   EXPECT_EQ(live.story, "0 [1-1 awaiting_keyframe] [2-2 awaiting_keyframe] [3-3 unsynced] ");
 }

@@ -7,9 +7,9 @@
 namespace framealign::rig {
 namespace {
 
-class Promotion : public testing::Test {
+class Branching : public testing::Test {
  protected:
-  Promotion() {
+  Branching() {
     rig_.on_air(right_);
     rig_.on_air(left_);
     std::ranges::transform(rig_.seats, std::back_inserter(seats_), [](Rig::Seat& seat) { return &seat; });
@@ -42,7 +42,7 @@ class Promotion : public testing::Test {
   std::vector<Rig::Seat*> seats_;  // the conductor first
 };
 
-TEST_F(Promotion, ARightfulOneCostsNoFrame) {
+TEST_F(Branching, ARightfulPromotionCostsNoFrame) {
   const std::array viewers{&watch({}), &watch({.through_node = true})};
   for (const size_t index : {0, 1}) {
     rig_.world.run_for(4s);
@@ -59,7 +59,18 @@ TEST_F(Promotion, ARightfulOneCostsNoFrame) {
   }
 }
 
-TEST_F(Promotion, AMistakenOneMixesNoGroupAndCostsARecorderNothing) {
+TEST_F(Branching, AMistakenPromotionThatTheMajorityHearsOfCostsNoFrame) {
+  const Viewer& viewer = watch({});
+  for (const size_t index : {0, 1}) seats_.back()->computer->cut_off_from(*seats_[index]->computer);
+  rig_.world.run_for(3s);
+  promote_the_last();
+  const size_t before = viewer.frames();
+  rig_.world.run_for(10s);
+  EXPECT_NEAR(viewer.frames() - before, 1000, 2);
+  expect_no_gap_across_eras(viewer);
+}
+
+TEST_F(Branching, AMistakenPromotionMixesNoGroupAndCostsARecorderNothing) {
   const Viewer& recorder = watch({.mode = OutputMode::complete});
   rig_.world.run_for(2s);
   sim::Computer& apart = *seats_.back()->computer;
@@ -81,6 +92,21 @@ TEST_F(Promotion, AMistakenOneMixesNoGroupAndCostsARecorderNothing) {
   for (const Group& group : recorder.groups) {
     ASSERT_FALSE(group.frames.size() == 2 && group.instant > parted && group.instant < parted + 15s);
   }
+}
+
+TEST_F(Branching, HandoversThatUseUpTheAllowanceCostNoFrameEvenBehindAStandingQueue) {
+  for (Rig::Seat* seat : seats_) seat->computer->up.delay = seat->computer->down.delay = 300us;
+  const Viewer& viewer = watch({});
+  rig_.world.run_for(60s);
+  right_.computer.up.congestion = {.floor = 10ms, .queue = 20ms};
+  for (int handover = 0; handover < 6; ++handover) {
+    rig_.world.run_for(7s);
+    const auto leader = std::ranges::find_if(seats_, [](const Rig::Seat* seat) { return seat->node->leading(); });
+    (*leader)->computer->cut_off();
+    rig_.world.run_for(5s);
+    (*leader)->computer->heal();
+  }
+  expect_no_gap_across_eras(viewer);
 }
 
 }  // namespace
