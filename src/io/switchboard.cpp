@@ -10,12 +10,20 @@ namespace {
 
 // Weights are in plain bytes, and a megabyte takes about half a millisecond. Waking a thread for little costs more than
 // it saves.
-constexpr size_t kReadWeightPerHelper = size_t{8} << 20;
 constexpr size_t kHeavyWrite = size_t{2} << 20;
 constexpr size_t kLightWrite = size_t{64} << 10;
-// Past this, in a burst or over time, the loop keeps only light writes. It must have time left to read and acknowledge.
-constexpr double kOwnWriteBurst = 32e6;
-constexpr double kOwnWritesPerSecond = 1.1e9;
+
+// What the loop takes on itself. Past either limit on writes it keeps only light ones.
+struct Share {
+  size_t read_weight;  // each helper gets as much
+  double write_burst;
+  double writes_per_second;
+};
+constexpr Share kThriftyShare{size_t{8} << 20, 32e6, 1.1e9};  // it must have time left to read and acknowledge
+constexpr Share kHurriedShare{size_t{1500} << 10, 2e6, 0.1e9};
+
+const Share& share_of(const Loop& loop) { return loop.in_a_hurry() ? kHurriedShare : kThriftyShare; }
+
 constexpr Duration kPromptTime = 100ms;  // covers a heavy encoder's next frames
 // Past this, even a refusal is not worth its descriptor.
 constexpr size_t kMaxConnectionsWithRefused = kMaxConnectionsPerNode + 1024;
@@ -111,7 +119,7 @@ void Switchboard::read_all() {
   const bool by_the_clock = std::ranges::all_of(in_step_, &Connection::read_by_the_clock);
   size_t weight = 0;
   for (const Shared& connection : in_step_) weight += connection->read_weight();
-  const size_t helpers = std::min({weight / kReadWeightPerHelper, size_t{crew_.size()}, in_step_.size() - 1});
+  const size_t helpers = std::min({weight / share_of(loop_).read_weight, size_t{crew_.size()}, in_step_.size() - 1});
   if (helpers > 0) crew_.share(in_step_.size(), helpers, [this](size_t index) { in_step_[index]->read(nullptr); });
   for (const Shared& connection : in_step_) {
     if (punctual_ && &connection != &in_step_.front() && loop_.timer_fell_due()) {
@@ -131,12 +139,13 @@ void Switchboard::read_all() {
 void Switchboard::write_all() {
   in_step_.swap(to_write_);
   const Duration elapsed = loop_.turn_began() - std::exchange(last_written_, loop_.turn_began());
-  own_writes_ = std::max(own_writes_ - to_seconds(elapsed) * kOwnWritesPerSecond, 0.0);
+  const Share& share = share_of(loop_);
+  own_writes_ = std::clamp(own_writes_ - to_seconds(elapsed) * share.writes_per_second, 0.0, 2 * share.write_burst);
   for (const Shared& connection : in_step_) {
     if (!connection->begin_writing()) continue;
     if (punctual_) loop_.note_traffic();
     const size_t weight = connection->write_weight();
-    if (crew_.size() > 0 && weight >= (own_writes_ < kOwnWriteBurst ? kHeavyWrite : kLightWrite)) {
+    if (crew_.size() > 0 && weight >= (own_writes_ < share.write_burst ? kHeavyWrite : kLightWrite)) {
       write_elsewhere(connection);
       continue;
     }

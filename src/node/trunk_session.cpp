@@ -23,6 +23,7 @@ Result<> TrunkSession::on_message(Message& message) {
 }
 
 void TrunkSession::handle(const Carried& message, Bytes& payload) {
+  host_.hurry();
   if (message.channel > last_channel_) {
     last_channel_ = message.channel;
     auto [near, far] = PipeEnd::make_pair(host_, link_.peer(), link_.peer_address());

@@ -54,6 +54,7 @@ Result<> WatchSession::check() {
   if (!output_) return {};
   send_groups();
   if (options_.mode == OutputMode::live) {
+    host_.hurry();
     put_down_if_stalled();
     return {};
   }
@@ -89,6 +90,7 @@ Result<> WatchSession::take_up() {
 }
 
 Result<> WatchSession::start_barrier() {
+  if (options_.mode == OutputMode::live) host_.hurry();
   options_.nodes.clear();
   for (const Member& member : node_.view.members) options_.nodes.push_back(member.address);
   const OnComing offer = [this](const Camera& camera, const Entry& entry, MachineTime needed_at) {

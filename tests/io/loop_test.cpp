@@ -48,6 +48,21 @@ TEST(Timers, OneThatIsAlwaysDueDoesNotStarveAnother) {
   EXPECT_TRUE(host->run_until([&] { return fired; }, host->now() + kPatience));
 }
 
+TEST(Timers, InAHurryAChainOfThemTakesOneTurnButCannotKeepTheLoop) {
+  const auto host = must(RealHost::create());
+  int fired = 0;
+  std::unique_ptr<Timer> timer = host->make_timer([&] {
+    ++fired;
+    timer->set(host->now() - 1s);
+  });
+  timer->set(host->now() - 1s);
+  host->run_until(host->now());
+  EXPECT_EQ(fired, 1);
+  host->hurry();
+  host->run_until(host->now());
+  EXPECT_EQ(fired, 7);
+}
+
 TEST(Timers, FollowAnInjectedClockThroughAStep) {
   const auto clocks = std::make_shared<SteppedClocks>();
   const auto host = must(RealHost::create({.clocks = clocks}));
