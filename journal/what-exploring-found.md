@@ -96,19 +96,37 @@ were [splits](grouping-and-beats.md#sharing-by-doubt). The rest, with those from
 | Timely frames were late after a stall | The store with the fewest of a machine's cameras caught up first, so the others looked stalled and got their frames twice. |
 | A distant agent took over 5 s to lock, in 35 of 50 seeds | It left a congested node only for one with half the round trip. Also leaving after two jittery seconds took 140 failures of 550 harder runs to 121, and was left out. |
 
+## The last known losses
+
+These had been traced and left. Each shrunk scenario failed in all 20 seeds that we tried, unless the table says otherwise, and now in none.
+
+| Symptom | Cause | Rule now |
+| --- | --- | --- |
+| No gap for a run, after over 16 restarts of an agent in an output's cut (one seed) | The first store to answer had missed it, and the cursor had forgotten that far back. | Older runs are forgotten only after two minutes in touch with the stores. Keeping a store's 256 for good would add up to 2 KB a camera to every group of a plain client. |
+| An instant picture named frames twice (unit tests) | The place that it had wound back from was not in the cursor. It also wound back past its run, so a store could offer it an older one. | It winds back within its run, and the cursor says from where. |
+| A rewind across a new era missed 10 s, with no gap (59 of 200 seeds) | It counted cluster time, which had jumped. We first took this for a missing gap, but aligned frames were lost too. | The view lists what each era skipped. Counting by the time of day would let a stepped wall clock move the start by hours. |
+| A camera lost its start if it came back during a cut, and a machine its backlog if it was cut off twice (one seed) | The wait ran from the camera's last frame, or from the start of a rewind. | An agent gets the whole wait each time that it falls silent. Waiting from the last delivery would cost a lagging recorder 75 s at every permanent hole. |
+| A cluster of two lost frames to a damaged disk | The restarted seat listed only itself, so "every member" had answered. | Stores say how long they have listened. Nothing is `lost` while the list may be that new. |
+| Frames were `lost` with one holder emptied and the other away for 25 s | One absent store got 10 s. | It gets 30 s if another has restarted since the frames' capture. |
+| A recorder that was cut off for 100 s lost 96 s that the rings still had (one seed) | It gave cameras up after 75 s, though no other camera could gain by that. The checker excuses this at the default `history_s`. | While it reaches no member, it waits. |
+
+We could not make a backlog push newer frames out of a ring before a recorder reached them, in five kinds of outage of over twice the
+history. Rings now [overwrite their oldest frames first](rings-that-grow.md#repair-shortened-a-ring-that-could-not-grow).
+
 ## What still fails
 
 [The manual](../docs/simulator.md#figures) has the rates. Most failures are [splits](grouping-and-beats.md#what-is-left). Of the others, these were traced:
 
 - A distant agent that restarts while the conductor's link is congested or throttled, or while its own backlog fills its link, is `unsynced` for up to
   about 10 s. The path's idle round trip could be kept across a restart.
-- A machine that is cut off again before it has caught up has frames over 75 s old, which a recorder no longer waits for.
-- A camera that is off air, and comes back while its machine is paused or cut off, loses the start of its run at a recorder, which trails it by only 4.5 s.
-- With two nodes of three out, a plain client can get a B-frame whose reference never comes.
-- A cursor remembers 16 runs of a camera. If its agent restarts more often than that while an output is cut off, and the first store to answer
-  missed the earliest of those runs, they get no gap (seed 202512).
-- In a cluster of two, a recorder can give up frames while one node has a damaged disk and the other is down (seed 6240).
-- After an outage longer than the history, the backlog pushes newer frames out of the ring before a recorder reaches them.
+- With two nodes or more out, a plain client can get a B-frame whose reference never comes. The explorer draws no plain clients; with every
+  output made one, 67 of 2,000 seeds failed so.
+- A frame that trickles to an output can be [called `late`](whose-fault-a-gap-is.md#lapses) before its link is seen to lag.
+- A store remembers 256 runs of a camera. If more pass while an output is cut off, the earliest get no gap.
+- The list of members and of skips lives in memory. After every node has restarted, a recorder waits only 10 s for one that is not a seat to
+  be listed again, and a rewind falls short across an earlier era. It also does if the new conductor's wall clock is far ahead and it has lost the time.
+- Seed 1001981 is `missing`, and we think that the checker is wrong. A recorder drops a slow camera just after a new era, and the checker dates
+  that drop by another camera's frame of the era before, which was captured 1.5 s later.
 
 A node that has had notice stops by itself shortly before its `kill`, and the checker is not told. With several nodes at once that
 gave false alarms, so storms no longer draw `notice_s`. Single faults still do.

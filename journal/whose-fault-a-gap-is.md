@@ -24,13 +24,34 @@ explorer seeds failed with library outputs too. The causes:
 | Everything before a cursor is the output's fault | Rejected. Each move would blame the output for the whole hole of a machine that is cut off. |
 | **Ask, as a camera first falls behind, whether the output could have had the frame** | Kept. It could if it sealed on time, the stores had answered for that instant promptly, and nothing was on offer. |
 
-A camera that was already behind stays late. So does a frame whose header says that its agent sent it after it was due, whatever the
+A camera that was already behind stays late, except [in a lapse](#lapses). So does a frame whose header says that its agent sent it after it was due, whatever the
 output was doing. The price is that a network fault that begins while the output is out of touch is called `slow_output`.
 
 Late marks are withheld only while the output is both far behind and unanswered. We first meant to withhold them at every doubt, but
 a camera that stalls during a plain client's move would then lose a mark that is promised.
 
-About one explorer seed in 2,500 still gets a wrong `late`. So did 1 of 2,000 larger shows, against 29 before the last two cures.
+## Lapses
+
+With that rule, 4 of 20,000 explorer seeds still had a wrong `late`. In each, the camera was already behind when the output's link
+failed, or when the output noticed. It had no frame yet, or was coming out of a stall, or the link was cut between two credits.
+
+Excusing all that a camera had missed so far would blame the output for a cut-off machine's whole minute. So the output notes a
+**lapse**: the instants that fell due while two of the camera's stores lagged, or while the frame was on offer and not yet fetched. It
+reaches back 200 ms, since a link is seen to lag only when the next credit goes unanswered. A late hole is split around it, by the
+camera's rate. A store that restarted in the last 1.5 s counts as lagging, since it may have come back empty. One lagging store is not
+enough, even the source, or a node's death would excuse a dead camera for seconds.
+
+| Shrunk scenario, 100 seeds each | Failed before | After |
+| --- | --- | --- |
+| A cut of 66 ms, with an automatic delay | 8 | 0 |
+| A throttled output and a camera's first frame, two ways | 35, 56 | 0, 0 |
+| A stall that ends while the output is throttled | 79 | 0 |
+| Stalls and throttles that repeat | 100 | 1 |
+| A long stall's burst on a throttled link; before is with no reaching back from an offer | 20 | 0 |
+| A plain client that restarts at an emptied node; before is with that store believed | 9 | 0 |
+
+What is left is a frame that trickles in, and is named, before any credit has gone unanswered. Only the store's word on when it
+arrived could settle that.
 
 ## A lone node
 
