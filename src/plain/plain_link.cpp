@@ -30,6 +30,11 @@ std::optional<MachineTime> PlainLink::silent_since() const {
   return watching_ && !ready_times_.empty() ? std::optional(std::max(owed_since_, last_heard())) : std::nullopt;
 }
 
+void PlainLink::on_up() {
+  if (connection() == 1) connect_time_ = changed_at() - dialled_at_;
+  observer_.on_connection_change();
+}
+
 void PlainLink::on_down() {
   watching_ = false;
   building_ = {};

@@ -47,11 +47,13 @@ class PlainLink : public NodeLink {
   // While frames are arriving in place of a seal or Heartbeat: since when. The first of them may have been slow too.
   std::optional<MachineTime> trickling_since() const { return trickling_since_; }
   MachineTime watched_at() const { return watched_at_; }
+  MachineTime dialled_at() const { return dialled_at_; }
+  Duration connect_time() const { return connect_time_; }  // until its first Welcome
 
  private:
   void note_pulse();
   void note_when_sent(const GroupSeal& seal);
-  void on_up() override { observer_.on_connection_change(); }
+  void on_up() override;
   void on_down() override;
   void on_heartbeat() override { note_pulse(); }
   Result<> handle(Message& message) override;
@@ -62,6 +64,8 @@ class PlainLink : public NodeLink {
   Result<> take(const Found& found, Bytes& payload) { return observer_.on_found(found, payload); }
 
   Observer& observer_;
+  MachineTime dialled_at_ = host().now();
+  Duration connect_time_{};
   bool watching_ = false;
   bool answered_ = false;
   uint32_t attempt_ = 0;

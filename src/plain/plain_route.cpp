@@ -22,6 +22,7 @@ constexpr Duration kRetryDelay = 50ms;
 // less.
 constexpr Duration kSlowLiveGroup = 30ms;
 constexpr Duration kSlowCompleteGroup = 700ms;
+constexpr Duration kLookInterval = 100ms;
 constexpr Duration kCatchUpTime = 400ms;
 constexpr Duration kLeastBearing = 50ms;
 constexpr Duration kMostBearing = 16s;
@@ -56,7 +57,6 @@ std::unique_ptr<PlainLink> PlainRoute::dial() {
     return std::pair(chosen_ && node == chosen_->address(), first_round && away);
   };
   std::ranges::rotate(nodes_, std::next(std::ranges::min_element(nodes_, {}, drawback)));
-  dialled_at_ = host_.now();
   return std::make_unique<PlainLink>(host_, nodes_.back(), hello_, observer_);
 }
 
@@ -86,6 +86,7 @@ bool PlainRoute::accepts(PlainLink& link, const PlainLink::Arrival& arrival, Dur
   if (&link != chosen_.get()) {
     host_.count("plain_client_moved");
     std::swap(chosen_, standby_);
+    looking_since_.reset();
   }
   if (standby_) standby_->rest();
   left_blind_at_.reset();
@@ -118,7 +119,7 @@ void PlainRoute::review() {
   if (was_paused(now)) awake_since_ = now;
   next_review_ = now + (live() ? kLiveReview : kCompleteReview);
   timer_->set(next_review_);
-  for (PlainLink* link : {chosen_.get(), standby_.get()}) {
+  for (PlainLink* link : {chosen_.get(), standby_.get(), scout_.get()}) {
     if (link == nullptr) continue;
     link->maintain(now);
     if (link->problem().empty()) continue;
@@ -127,17 +128,59 @@ void PlainRoute::review() {
   }
   // A blind node is better than none.
   const bool shunned = left_blind_at_ && (!standby_ || now - *left_blind_at_ < kRetryDelay);
-  if (chosen_->up() && !chosen_->watching() && !shunned) {
-    connect_time_ = chosen_->changed_at() - dialled_at_;
-    watch_(*chosen_);
+  if (looking_since_) {
+    move_if_answered(now, now - *looking_since_);
+  } else if (slow_ && now >= std::max(next_look_, bear_slowness_until_)) {
+    start_looking(now);
   }
+  if (chosen_->up() && !chosen_->watching() && !shunned) watch_(*chosen_);
   if (standby_) {
     review_standby(now);
   } else if (in_doubt(now)) {
     host_.count("plain_client_moved");
     left_blind_at_.reset();
-    replace(chosen_);
+    looking_since_.reset();
+    if (scout_) {
+      chosen_ = std::move(scout_);
+    } else {
+      replace(chosen_);
+    }
   }
+}
+
+// A late link that still flows would win any race for the next group, so it has to be given up. That pays only if
+// another is quicker: the lateness may be this client's own link's, and the other node may be dead.
+void PlainRoute::start_looking(MachineTime now) {
+  if (nodes_.size() < 2 || !chosen_->watching()) return;
+  looking_since_ = now;
+  if (standby_) {
+    standby_->send(Heartbeat{});
+  } else {
+    scout_ = dial();
+  }
+}
+
+void PlainRoute::move_if_answered(MachineTime now, Duration waited) {
+  std::unique_ptr<PlainLink>& other = standby_ ? standby_ : scout_;
+  const bool answered = other->up() && other->last_heard() > now - waited;
+  const Duration quick_round_trip = chosen_->connect_time() / 2 + slow_group() * 2 / 3;
+  if (!answered && waited < quick_round_trip * (standby_ ? 1 : 2)) return;
+  if (answered) {
+    host_.count("plain_client_moved");
+    chosen_->rest();
+    std::swap(chosen_, other);
+    bear_slowness(now);
+  }
+  slow_ = false;
+  scout_.reset();
+  looking_since_.reset();
+  next_look_ = now + kLookInterval;
+}
+
+void PlainRoute::bear_slowness(MachineTime now) {
+  const bool again = now < bear_slowness_until_ + kCalmTime;
+  bearing_time_ = again ? std::clamp(2 * bearing_time_, kLeastBearing, kMostBearing) : kLeastBearing;
+  bear_slowness_until_ = now + bearing_time_;
 }
 
 void PlainRoute::review_standby(MachineTime now) {
@@ -153,8 +196,8 @@ bool PlainRoute::has_failed(const PlainLink& link, MachineTime now, Duration sil
   const auto since = [&](MachineTime time) { return now - std::max(time, awake_since_); };
   if (!link.up()) {
     const size_t rounds = std::min(fruitless_dials_ / nodes_.size(), kMostDoublings);
-    return link.problem().empty() ? since(dialled_at_) > kFirstConnectLimit * (1 << rounds)
-                                  : now - dialled_at_ > kRetryDelay;
+    return link.problem().empty() ? since(link.dialled_at()) > kFirstConnectLimit * (1 << rounds)
+                                  : now - link.dialled_at() > kRetryDelay;
   }
   const bool owes_first_group = live() && link.watching() && !link.has_answered();
   return since(link.last_heard()) > silence || (owes_first_group && since(link.watched_at()) > kFirstGroupLimit);
@@ -170,18 +213,14 @@ bool PlainRoute::in_doubt(MachineTime now) {
     return since && now - std::max(*since, awake_since_) > limit;
   };
   const Duration with_standby = now < dull_until_ ? kSilenceAfterAlarm : kSilenceWithStandby;
-  const Duration alone = kSilenceAlone + (link.has_answered() ? 0ns : connect_time_);
+  const Duration alone = kSilenceAlone + (link.has_answered() ? 0ns : link.connect_time());
   if (live() && longer_than(link.silent_since(), standby_ ? with_standby : alone)) {
     dull_until_ = now + kCalmTime;
     return true;
   }
-  if (now < bear_slowness_until_ ||
-      !(slow_ || longer_than(link.trickling_since(), slow_group() + kWatchHeartbeatInterval)))
+  if (now < bear_slowness_until_ || !longer_than(link.trickling_since(), slow_group() + kWatchHeartbeatInterval))
     return false;
-  const bool again = now < bear_slowness_until_ + kCalmTime;
-  bearing_time_ = again ? std::clamp(2 * bearing_time_, kLeastBearing, kMostBearing) : kLeastBearing;
-  bear_slowness_until_ = now + bearing_time_;
-  slow_ = false;
+  bear_slowness(now);
   return true;
 }
 

@@ -9,7 +9,8 @@
 namespace framealign {
 
 // Which node a plain client takes its groups from. When that one is in doubt the standby is asked too, and whichever
-// sends the next group is kept. With no standby, the one link is given up for a new one.
+// sends the next group is kept. With no standby, the one link is given up for a new one. A node that is only late is
+// left for one that has just answered.
 class PlainRoute {
  public:
   // `watch` starts the subscription on a link, from the last group that was accepted.
@@ -32,6 +33,9 @@ class PlainRoute {
   void review();
   void review_standby(MachineTime now);
   bool in_doubt(MachineTime now);
+  void start_looking(MachineTime now);
+  void move_if_answered(MachineTime now, Duration waited);
+  void bear_slowness(MachineTime now);
   bool has_failed(const PlainLink& link, MachineTime now, Duration silence) const;
   std::unique_ptr<PlainLink> dial();
   void replace(std::unique_ptr<PlainLink>& link);
@@ -45,13 +49,14 @@ class PlainRoute {
   std::vector<Address> nodes_;  // the one that was dialled last is last
   std::unique_ptr<PlainLink> chosen_;
   std::unique_ptr<PlainLink> standby_;
-  Duration connect_time_{};
-  MachineTime dialled_at_;
+  std::unique_ptr<PlainLink> scout_;  // with no standby, while it looks for a quicker node
   size_t fruitless_dials_ = 0;
   MachineTime next_review_;
   MachineTime awake_since_;  // this process; what it missed before is no node's fault
   MachineTime dull_until_;
   bool slow_ = false;
+  std::optional<MachineTime> looking_since_;
+  MachineTime next_look_;
   MachineTime bear_slowness_until_;
   Duration bearing_time_{};
   bool fled_blindness_ = false;

@@ -42,6 +42,29 @@ class PlainClientTest : public testing::Test {
     EXPECT_GT(earliest_, -1ms);
   }
 
+  // A queue builds up, too slowly to pass for silence, stands, and drains. Returns how late groups were once it had
+  // stood.
+  Duration queue_up(sim::Lane& lane, Duration most) {
+    for (lane.delay = 0ms; lane.delay < most; lane.delay += 1ms) watch_for(5ms);
+    watch_for(500ms);
+    latest_ = Duration::min();
+    watch_for(500ms);
+    const Duration late = latest_;
+    for (; lane.delay > 0ms; lane.delay -= 1ms) watch_for(5ms);
+    watch_for(5s);
+    return late;
+  }
+
+  void expect_it_to_leave_each_late_node() {
+    watch_for(2s);
+    for (size_t node = 0; node < rig_.seats.size(); ++node) {
+      witness_ = (node + 1) % rig_.seats.size();
+      EXPECT_LT(queue_up(rig_.seats[node].computer->up, 52ms), kOneFrame);  // any more, and the node would be blind
+    }
+    EXPECT_GT(viewer_->frames(), 21 * 50 - 25);
+    EXPECT_EQ(viewer_->gapped(GapReason::late) + viewer_->gapped(GapReason::slow_output), 0);
+  }
+
   Rig rig_;
   Machine& machine_ = rig_.on_air(rig_.add_machine());
   Viewer* viewer_ = nullptr;
@@ -69,6 +92,27 @@ TEST_F(PlainClientTest, SkipsNothingWithoutEarlyFrames) {
   viewer_ = &rig_.add_viewer({.through_node = true, .standby = false, .lead = 0ms, .early_frames = false});
   cut_each_node([](sim::Computer& node) { node.cut_off(); });
   EXPECT_LT(latest_, 3 * kOneFrame);
+}
+
+TEST_F(PlainClientTest, AStandbyTakesOverFromANodeWhoseGroupsKeepComingLate) {
+  viewer_ = &rig_.add_viewer({.through_node = true, .lead = 0ms});
+  viewer_->computer.up.delay = 25ms;  // so a Watch takes longer than the wait for the next group
+  expect_it_to_leave_each_late_node();
+}
+
+TEST_F(PlainClientTest, OneLinkLeavesANodeWhoseGroupsKeepComingLate) {
+  viewer_ = &rig_.add_viewer({.through_node = true, .standby = false, .lead = 0ms});
+  expect_it_to_leave_each_late_node();
+}
+
+TEST_F(PlainClientTest, OneLinkIsKeptWhileTheQueueIsItsOwn) {
+  viewer_ = &rig_.add_viewer({.through_node = true, .standby = false, .lead = 0ms});
+  watch_for(2s);
+  const uint64_t moves = rig_.world.count_of("plain_client_moved");
+  queue_up(viewer_->computer.down, 70ms);
+  EXPECT_EQ(rig_.world.count_of("plain_client_moved"), moves);
+  EXPECT_GT(viewer_->frames(), 8 * 50);
+  EXPECT_EQ(viewer_->gapped(GapReason::late) + viewer_->gapped(GapReason::slow_output), 0);
 }
 
 TEST_F(PlainClientTest, LeavesANodeThatCannotHearIt) {
