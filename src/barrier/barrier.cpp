@@ -107,8 +107,8 @@ class Barrier final : public Output, private Feeds::Observer {
     if (std::exchange(closed_, true) || !started_) return nullptr;
     begin_group(rules_.sealed + 1ns, rules_.sealed + 1ns + delay_, era_);
     for (Feed* feed : feeds_.active()) {
-      if (feed->track.has_just_fallen_behind() && feed->supply.agent() != AgentState::silent)
-        feed->track.excuse_through(group_.instant);
+      const bool kept_up = feed->track.has_just_fallen_behind() && feed->supply.agent() != AgentState::silent;
+      if (kept_up || feed->supply.unheard_at(ClusterTime{}, host_.now())) feed->track.excuse_through(group_.instant);
       feed->track.close(group_, feed->supply.newest_run());
     }
     finish_group();
