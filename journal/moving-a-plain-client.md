@@ -68,14 +68,10 @@ The first drill lost 6% of its timely frames, where the simulator had lost none.
 | --- | --- | --- |
 | Cold memory | Timing each turn of the loop showed stalls of 20 to 85 ms, with 2 to 4 page faults and much kernel time. Warm 800 MB at the start. | Right: no loss. A thread now keeps 48 MB warm ahead of the heap. |
 | Moves feed on themselves | With TLS, pauses of 25 ms moved clients some 600 times in 3 s, and each move hashed 600 ms of frames again: 13% of the loop. | Frames are hashed once on the trunk, and an alarm dulls the next. Two short drills then had 49 and fewer alarms, and held. |
-| Handshakes queue | Ten clients took 16 to 42 ms to connect, with a ration of 0.5 ms a turn. At 2 ms they took 12 to 36. | A small gain. Most of the time is one busy turn for each step. |
+| Handshakes queue | Ten clients took 16 to 42 ms to connect, with a ration of 0.5 ms a turn. At 2 ms they took 12 to 36. | A small gain. We blamed one busy turn for each step, and missed [the real cause](#the-full-show-with-tls). |
 | TLS writes crowd the loop | Half of its time is TLS and sockets. Hand writes to other threads after 2 MB a turn, not 24. | Wrong, on a busy machine: 3 of 4 drills failed, against 1 of 2. Not kept. |
 
-With TLS, all 42 outputs plain and a node down, the survivors still paused for longer than a lead can hide. Library outputs have 600 ms
-in hand and do not notice. A longer lead would break the promise to frames that arrive 100 ms before they are due.
-
-Since nodes hand writes to threads by their rate, one such drill at `5c40337` released every timely frame, where it had been 89%. The freeze was
-16.8 ms, and a node peaked at 810 MB.
+A longer lead would hide a busy node too, but it would break the promise to frames that arrive 100 ms before they are due.
 
 ## What exploring showed
 
@@ -94,10 +90,38 @@ Holding a B-frame until its reference is in hand spends the lead that hides a fa
 Sending references early, and letting the client seal their groups alone, puts half a barrier in every client, to save two frames as
 the picture stops anyway. `decode_order` already sends references first, so that is the answer for a client that cares.
 
-## Still failing at the full show with TLS
+## The full show with TLS
 
-`plain-clients.toml` [loses frames](../docs/failover.md#plain-clients) on a Zen 3 guest. We suspected the rule that hands a node's writes to threads above a rate, since a
-link is not read while a thread writes to it. Without that rule all three runs failed too: 1,189 to 8,064 frames withheld, against 2,424 to 11,792 with it.
+`plain-clients.toml` lost 2,400 to 15,700 timely frames in every run on a Zen 3 guest. We made two wrong guesses. One was the rule that hands a
+node's writes to threads above a rate, but all three runs failed without it too. The other was that a node's barriers need a thread of their own.
+Timing each step of each turn showed that logic was under a quarter of a survivor's loop. A tenth went to work that should not have been there at all.
 
-A plain client's group leaves the node at most 50 ms before it is due, so it has none of the 750 ms that hides a busy node from the library. The next thing to try is
-a thread of its own for a node's barriers and their links, or sending a group's frames well ahead and only its seal at the end.
+| Found | Cause | Cure |
+| --- | --- | --- |
+| A handshake held the loop for about 4 ms, where we had assumed 0.3 | The machine's OpenSSL settings put P-384 first, and OpenSSL 3.0 has no fast code for it. We had fixed the cipher and left the group to the system. | The dialling side offers P-256 first. A node still accepts what its system allows. |
+| A node took some 50 handshakes in half a second, every 4 s, with no fault | A follower took 4 s without a View as a sign that its node was cut off. Views are sent only when they change, so in a calm show every agent and output kept redialling. | A node that hears the conductor repeats its View. |
+
+No test could see the second, since it lost nothing by itself, and a profile of a whole run hid both in the cost of TLS. Together they made turns of 15 to
+25 ms, and a move takes about eight turns. With both cured the scenario held in 3 of 3 runs, but the survivors' loops were 97% busy during repair. So we
+made all 36 live outputs plain, half of the operators with one link, and tried the driver's other choices. Seeds 1 to 3, on the same guest:
+
+| | Runs that held | Timely frames withheld | Turns over 10 ms | Slowest first group after a Watch | Node cores |
+| --- | --- | --- | --- | --- | --- |
+| As it was | 0 | 3,269 to 4,664 | 109 to 300 | 59 to 92 ms | 2.4 to 2.6 |
+| A message crosses the node's pipes in one turn | 0 | 958 to 19,230 | 92 to 490 | 51 to 75 ms | 2.4 to 2.7 |
+| That, and threads take all but the smallest writes and share reads | 3 | 0 | 0 to 14 | 26 to 46 ms | 2.9 to 3.3 |
+
+The last costs a quarter more CPU, which would put a show of libraries over its goal for TLS, and they have 750 ms in hand. So a node does it
+only while it serves a live plain client or carries another node's (`Host::hurry`). We did not try the threads without the single turn.
+
+## A link that is late, not silent
+
+Across machines, one node's path to the clients queued for 30 to 160 ms. The check from outside split each late group's delay between the node, the way and the
+client, and so showed two faults in the rule for a late group:
+
+- **A standby never won.** The client kept whichever link sent the next group, and a late link's next group is always on its way. Such clients stayed
+  100 ms behind for 2 s, beside others that had moved and were 3 ms behind. The simulator hid this, since its standby answers sooner than the next group comes.
+- **One link moved blindly.** It dropped a link that still worked, and then dialled a node that had just died, or shook hands through its own queue.
+
+Both now ask first, by a Heartbeat or by connecting, and go on taking groups meanwhile. They move only if the answer is quick. In the simulator, a 70 ms
+queue on a one-link client's own cable cost it frames by the old rule, and costs none now.
