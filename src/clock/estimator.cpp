@@ -151,8 +151,10 @@ void Estimator::end_second(MachineTime now) {
   if (const Second* ended = path_.end_second(known())) {
     const Second second = *ended;
     const bool clean = second.round_trip + 2 * second.node_bound < kCleanRoundTrip;
-    calm_ = clean || (second.quiet[up] && second.quiet[down]);
     learn_idle_round_trip(second);
+    // Among ten probes, a keyframe's burst can pass for a queue, and the idle round trip takes three seconds more.
+    const bool learning = assumptions_.declared_asymmetry && !idle_round_trip_;
+    calm_ = clean || (second.quiet[up] && second.quiet[down] && !learning);
     if (clean) {
       reset_witnesses();
       support_ = Support::round_trips;
