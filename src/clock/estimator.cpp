@@ -166,7 +166,6 @@ void Estimator::end_second(MachineTime now) {
     }
   }
   publish();
-  history_.keep_current();
 }
 
 Estimator::Support Estimator::hear_witnesses(const Second& second) {

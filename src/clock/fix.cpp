@@ -9,7 +9,8 @@ constexpr double kWorstCoastingError = 3.4 * kMs;
 constexpr double kLeastBound = 150 * kUs;
 constexpr double kHistorySeconds = 300;
 constexpr double kHindsightSeconds = 60;
-constexpr double kMostHindsightLoss = 50 * kUs;
+constexpr double kKeepEvery = 1;
+constexpr double kLeastNews = 50 * kUs;
 
 double with_rate_change(const Cone& cone, double distance) {
   return cone.error + std::min(cone.growth + kMaxRateChange * distance / 2, 2 * kMaxRate) * distance;
@@ -40,15 +41,17 @@ Fix::Value Fix::at(double moment) const {
   return {.offset = estimate, .bound = hard_bound, .steady_bound = hard_bound};
 }
 
-// While the rate is little known, a fix from a second later would widen a frame's bound by up to a millisecond.
+// A moment is timed by the next fix that was kept. While the rate is little known, one from a second later would widen
+// its bound by up to a millisecond, and so would one that is itself stale.
 void FixHistory::update(const Fix& fix) {
   current_ = fix;
-  if (!past_.empty() && fix.witnessed.growth * (fix.time - past_.back().time) > kMostHindsightLoss) keep_current();
-}
-
-void FixHistory::keep_current() {
-  past_.push_back(current_);
-  while (past_.front().time < current_.time - kHistorySeconds) past_.pop_front();
+  if (!past_.empty()) {
+    const Fix& last = past_.back();
+    const bool is_news = fix.witnessed.error < std::min(last.witnessed_bound_at(fix.time) - kLeastNews, kWidestBound);
+    if (fix.time - last.time < kKeepEvery && !is_news) return;
+  }
+  past_.push_back(fix);
+  while (past_.front().time < fix.time - kHistorySeconds) past_.pop_front();
 }
 
 void FixHistory::withdraw_since(double time, double now) {

@@ -46,7 +46,6 @@ class FixHistory {
   explicit FixHistory(const Fix& first) : current_(first) {}
 
   void update(const Fix& fix);
-  void keep_current();
   // The clock stepped at some moment since `time`, so no fix may vouch across that stretch.
   void withdraw_since(double time, double now);
 
