@@ -111,8 +111,10 @@ void Tenure::claim_everywhere() {
 
 void Tenure::release() {
   first_grant_.reset();
-  for (const Standing& standing : standings_) {
+  for (Standing& standing : standings_) {
     if (standing.current()) standing.store->send(Release{slot_});
+    // A store that refused and has since stopped must not keep the name from us. One that still works refuses again.
+    if (standing.verdict == ClaimVerdict::taken) standing.verdict.reset();
   }
 }
 
