@@ -131,12 +131,13 @@ def halves(seed: int) -> Plan:
 
 
 def full(seed: int) -> Plan:
-    """A node is away for a while and returns empty, when rings of a fixed size are full. Replays try the history."""
-    plan = show("full", seed, 76, [Event("wipe", "a", 42, 12)], machines=4, cameras_each=4, mbps=FULL_MBPS, switchers=0)
+    """Rings of a fixed size are full. One node is away while replays try the history, and another returns empty."""
+    plan = show("full", seed, 92, [Event("power_loss", "a", 42, 26), Event("wipe", "b", 84, 1)],
+                machines=4, cameras_each=4, mbps=FULL_MBPS, switchers=0)
     names = plan.outputs[0].cameras
     plan.outputs = [output for output in plan.outputs if not output.rewind_s] + [
         Output(f"replay{start_s}", names, plain=False, complete=True, start_s=start_s, rewind_s=FULL_HISTORY_S - 1)
-        for start_s in range(50, 76, 6)]
+        for start_s in range(54, 70, 4)]
     ring_gb = FULL_MBPS / 8000 * FULL_HISTORY_S + SEGMENTS_IN_USE_GB  # The sizing page's rule, with one node down.
     return replace(plan, ring_gb=ring_gb, history_s=FULL_HISTORY_S, aims=("repaired",))
 
