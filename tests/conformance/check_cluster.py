@@ -2,13 +2,22 @@
 from .cue import NEVER
 from .excuses import Excuses
 from .ledger import Ledger, View
+from .plan import SEATS
 from .record import Peak, Repaired, Trial
 from .verdict import Verdict
 from .wire import SECOND
 
 REPAIR_LIMIT = 30 * SECOND
+DOUBTS_LAST = 81 * SECOND
+HANDOVERS_TO_BRANCH = 4
 BEGIN_AN_ERA = ("blackout", "promote", "usurp")
 MOST_NODE_BYTES = 600_000_000
+
+
+def many_handovers(ledger: Ledger, at: int) -> bool:
+    """Their doubts add up, until an era branches. Its instants must not jump, and it excuses no loss."""
+    return sum(fault.target in SEATS and fault.kind != "starved" and at - DOUBTS_LAST <= fault.start <= at
+               for fault in ledger.faults) >= HANDOVERS_TO_BRANCH
 
 
 def check_eras(ledger: Ledger, view: View, excuses: Excuses, verdict: Verdict) -> None:
@@ -25,7 +34,8 @@ def check_eras(ledger: Ledger, view: View, excuses: Excuses, verdict: Verdict) -
         return
     for before, after in zip(view.groups, view.groups[1:]):
         if after.era != before.era:
-            verdict.expect("eras", excuses.outage(before.at, after.at), name, "changed era at", after.at)
+            verdict.expect("eras", excuses.outage(before.at, after.at) or many_handovers(ledger, after.at),
+                           name, "changed era at", after.at)
     for fault in [fault for fault in ledger.faults if fault.kind in BEGIN_AN_ERA]:
         eras = [group.era for group in view.groups if group.at < fault.start]
         then = min((other.start for other in ledger.faults if other.kind in BEGIN_AN_ERA and other.start > fault.end),

@@ -1,8 +1,7 @@
 """Promises that can be judged from the groups that outputs got."""
 from collections import defaultdict
 
-from .cue import NEVER
-from .excuses import Excuses
+from .excuses import CLUSTER_RECOVERS, Excuses, Spans
 from .ledger import WINDOW, Frame, Ledger, View, of_kind
 from .plan import nanoseconds
 from .record import Asked, Group, Moved
@@ -14,6 +13,7 @@ MOST_AGE = 1500 * MS
 MOST_EARLY = 12 * MS
 MOST_GROUPS_A_PERIOD = 4
 LONGEST_FOUR_WINDOW_PERIOD = 21 * MS
+LONGEST_BUFFER = 5 * SECOND  # With a stall.
 HEED_WITHIN = 2 * SECOND
 RESUME_WITHIN = 2 * SECOND
 
@@ -110,13 +110,13 @@ def one_group_for_each_frame(ledger: Ledger, verdict: Verdict) -> dict[Frame, Gr
         for frame, group in view.released.items():
             verdict.expect("no shift", groups.setdefault(frame, group).instant == group.instant,
                            frame, "has two instants")
-    time_lost_at = min((fault.start - 2 * SECOND for fault in ledger.faults if fault.kind == "blackout"), default=NEVER)
-    if not any(fault.kind in ("promote", "usurp") for fault in ledger.faults):
-        time_lost_at = 0  # Only a promotion's era is promised to continue the time.
+    blackouts = Spans([(fault.start - LONGEST_BUFFER, fault.end + CLUSTER_RECOVERS)
+                       for fault in ledger.faults if fault.kind == "blackout"])
     in_order = sorted(groups, key=lambda frame: frame.sent.capture)
     for before, after in zip(in_order, in_order[1:]):
         jump = groups[after].instant - groups[before].instant - (after.sent.capture - before.sent.capture)
-        if abs(jump) > WINDOW and (groups[before].era == groups[after].era or after.sent.capture < time_lost_at):
+        if abs(jump) > WINDOW and (groups[before].era == groups[after].era
+                                   or not blackouts.touch(before.sent.capture, after.sent.capture)):
             verdict.expect("no shift", False, "instants jump by", jump, "from", before, "to", after)
     return groups
 

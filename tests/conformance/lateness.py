@@ -22,8 +22,8 @@ class Shares(NamedTuple):
 def shares(timed: Timed, offset: int) -> Shares:
     """`offset` turns the node's cluster time into true time. The seal reached the socket after it was last empty."""
     due, sent = timed.due + offset, timed.sent + offset
-    asked, arrived, lead = max(due, min(timed.asked_at, sent)), max(sent, timed.empty_at), max(0, due - sent)
-    return Shares(asked - due, max(0, sent - asked), arrived - sent, max(0, timed.at - arrived - lead))
+    asked, left, arrived = (max(due, time) for time in (min(timed.asked_at, sent), sent, max(sent, timed.empty_at)))
+    return Shares(asked - due, left - asked, arrived - left, max(0, timed.at - arrived))
 
 
 def late_groups(timings: list[Timed]) -> Iterator[tuple[Timed, Shares]]:

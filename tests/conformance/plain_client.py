@@ -9,6 +9,7 @@ from .early_frames import EarlyFrames
 from .lookups import Lookups
 from .plan import Output
 from .record import Asked, Moved, Writer
+from .scout import Scout
 from .standby import Standby
 from .tls import Key
 from .watch_link import CONNECT_LIMIT, Found, Sealed, WatchLink
@@ -30,7 +31,7 @@ TURN = 2 * MS
 
 
 class PlainClient:
-    """With a lead it also keeps a standby. Without, it never has more than one link."""
+    """With a lead it also keeps a standby. Without, it opens a second link only to see if that is quicker."""
 
     def __init__(self, folder: Path, output: Output, nodes: list[str]) -> None:
         self._progress = Progress(folder, output.name)
@@ -40,6 +41,9 @@ class PlainClient:
         self._rows = Writer(folder, output.name)
         self._nodes = deque(nodes)  # The one that was tried longest ago is first.
         self._standby = Standby(nodes, self._connect) if output.lead else None
+        self._scout = Scout(self._connect)
+        self._usual_welcome = CONNECT_LIMIT
+        self._behind_since = NEVER
         self._lookups = Lookups(self._rows)
         self._early = EarlyFrames(self._rows)
         self._changes = deque(output.changes)
@@ -88,6 +92,7 @@ class PlainClient:
                 self._hear(link)
         if self._links:
             self._move_if_unheard(checked_at)
+            self._move_if_behind()
             self._change_cameras_when_due()
             for link in self._links:
                 link.keep_alive()
@@ -109,6 +114,8 @@ class PlainClient:
             away.remove(self._nodes[-1])
 
     def _start_on(self, link: WatchLink) -> None:
+        self._behind_since = NEVER
+        self._scout.forget()
         self._links.append(link)
         self._watch(link)
 
@@ -131,31 +138,47 @@ class PlainClient:
         if silence > (limit if newest.welcomed else CONNECT_LIMIT):
             raise TimeoutError("silent")
         if self._is_too_slow(checked_at - newest.trickling_since, TRICKLE):
+            self._back_off_further()
             raise TimeoutError("a trickle")
         if silence > race_after:
             self._race("silent")
 
-    def _move_if_behind(self, link: WatchLink, sealed: Sealed) -> None:
+    def _note_lateness(self, link: WatchLink, sealed: Sealed) -> None:
         heard_at = link.link.heard_at
         if self._output.patient or self._output.nap or heard_at - max(link.watched_at, self._stalled_at) < SETTLING:
             return
-        if self._is_too_slow(sealed.lateness, BEHIND) and not self._race("behind"):
-            raise TimeoutError("behind")
+        self._behind_since = min(self._behind_since, now()) if self._is_too_slow(sealed.lateness, BEHIND) else NEVER
+
+    def _move_if_behind(self) -> None:
+        if self._behind_since == NEVER or len(self._links) > 1:
+            self._scout.take_if_quick()  # It is no longer needed.
+            return
+        if not self._standby:
+            self._scout.look(self._another_node, self._usual_welcome)
+        if link := self._standby.take_if_quick(self._behind_since) if self._standby else self._scout.take_if_quick():
+            slow, self._why = self._links.pop(), "behind"
+            if self._standby:
+                self._standby.keep(slow)
+            self._back_off_further()
+            self._start_on(link)
+
+    def _another_node(self) -> str:
+        node = self._next_node()
+        return self._next_node() if node == self._links[0].node else node
 
     def _is_too_slow(self, wait: int, limit: int) -> bool:
         """The cause may be this client's own link, so each try doubles the limit for a while."""
         if now() - self._slow_at > SLOWNESS_FORGOTTEN_AFTER:
             self._back_off = 1
-        if self._output.complete or wait <= limit * self._back_off:
-            return False
-        self._back_off, self._slow_at = 2 * self._back_off, now()
-        return True
+        return not self._output.complete and wait > limit * self._back_off
 
-    def _race(self, why: str) -> bool:
+    def _back_off_further(self) -> None:
+        self._back_off, self._slow_at = 2 * self._back_off, now()
+
+    def _race(self, why: str) -> None:
         if len(self._links) == 1 and self._standby and (link := self._standby.take()):
             self._why = why
             self._start_on(link)
-        return len(self._links) > 1
 
     def _change_cameras_when_due(self) -> None:
         if self._changes and now() >= self._cue.time_of(self._changes[0][0]):
@@ -175,7 +198,7 @@ class PlainClient:
                 else:
                     self._accept(link, latest := answer)
             if latest:
-                self._move_if_behind(link, latest)
+                self._note_lateness(link, latest)
         except OSError as error:
             self._why = self._why or str(error)
             self._links = [other for other in self._links if other is not link]
@@ -193,6 +216,7 @@ class PlainClient:
         self._links = [link]
         if link is not self._last_link:
             self._rows.write(Moved(self._accepted_at, now(), link.node, self._why))
+            self._usual_welcome = min(self._usual_welcome, link.welcome_took)
             self._nodes.remove(link.node)
             self._nodes.append(link.node)
         self._last_link, self._accepted_at, self._why = link, now(), ""

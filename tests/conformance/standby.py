@@ -8,6 +8,7 @@ from .watch_link import WatchLink
 from .wire import MS, now
 
 UNANSWERED = 300 * MS
+QUICK_WITHIN = 20 * MS
 ATTEMPTS_APART = 50 * MS
 
 
@@ -23,6 +24,15 @@ class Standby:
     def take(self) -> WatchLink | None:
         link, self._link = self._link, None
         return link
+
+    def take_if_quick(self, since: int) -> WatchLink | None:
+        """Asks for a Heartbeat, until one that was sent since then has been answered quickly."""
+        if link := self._link:
+            if link.answered_beat_at >= since and link.answer_took <= link.round_trip + QUICK_WITHIN:
+                return self.take()
+            with contextlib.suppress(OSError):
+                link.keep_alive(at_once=True)
+        return None
 
     def keep(self, link: WatchLink) -> None:
         """Takes over a link that has been watching."""

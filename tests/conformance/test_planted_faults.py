@@ -353,6 +353,18 @@ class PlantedFaults(unittest.TestCase):
         self.put("live", self.group("live", FRAMES - 1)._replace(era=2))
         self.expect("eras")
 
+    def test_an_era_may_branch_after_many_handovers_but_not_jump(self) -> None:
+        last = self.group("live", FRAMES - 1)
+        self.put("live", last._replace(era=2))
+        for start_s in -30, -20, -10:
+            self.fault("cut", "a", start_s, start_s + 1)
+        self.expect("eras")
+        self.fault("cut", "a", 5, 6)
+        self.expect()
+        for output in "live", "recorder":
+            self.put(output, self.group(output, FRAMES - 1)._replace(era=2, instant=last.instant + 10 * SECOND))
+        self.expect("no shift")
+
     def test_a_blackout_with_no_new_era(self) -> None:
         self.fault("blackout", "cluster", 3, 4)
         self.expect("eras")

@@ -15,6 +15,7 @@ from .wire import (GAP_REASONS, MS, SECOND, Fields, Link, Moment, Purpose, Type,
 
 CONNECT_LIMIT = 200 * MS
 LONGEST_USUAL_ROUND_TRIP = 2 * MS
+LATELY = 10 * SECOND
 HEARTBEAT_EVERY = 100 * MS
 PATIENCE = 75 * SECOND
 READIES_AHEAD = 32
@@ -50,9 +51,12 @@ class WatchLink:
     def __init__(self, node: str, key: Key | None, output: Output, early: EarlyFrames,
                  connect_limit: int = CONNECT_LIMIT) -> None:
         self.node = node
+        self._dialled_at = now()
         self.link = Link(node, key, connect_limit / SECOND).greet(Purpose.WATCH, output.name)
         self.round_trip = 0 if output.patient else min(self.link.round_trip, LONGEST_USUAL_ROUND_TRIP)
-        self.welcomed = False
+        self.welcome_took = NEVER
+        self.answered_beat_at, self.answer_took = 0, NEVER  # Of the latest Heartbeat, which tells only on an idle link.
+        self._trips: deque[tuple[int, int]] = deque()  # When, and how long; only those that no later one has beaten.
         self.watched_at = NEVER
         self.away: set[str] = set()  # The nodes that the last View does not list as up.
         self.trickling_since = NEVER
@@ -65,6 +69,10 @@ class WatchLink:
         self._beat_at = 0
         self._readies: deque[int] = deque()
         self._by_use: list[list[Released]] = [[] for _ in range(USES)]
+
+    @property
+    def welcomed(self) -> bool:
+        return self.welcome_took != NEVER
 
     def fileno(self) -> int:
         return self.link.stream.fileno()
@@ -100,8 +108,8 @@ class WatchLink:
     def look_up(self, ticket: int, camera: str, run: int, seq: int) -> None:
         self.link.send(Type.LOOKUP, pack("Q", ticket) + pack_str(camera) + pack("QQ", run, seq))
 
-    def keep_alive(self) -> None:
-        if now() - self._beat_at > HEARTBEAT_EVERY:
+    def keep_alive(self, at_once: bool = False) -> None:
+        if now() - self._beat_at > HEARTBEAT_EVERY or (at_once and self.answered_beat_at == self._beat_at):
             self._beat_at = now()
             self.link.send(Type.HEARTBEAT)
 
@@ -113,7 +121,9 @@ class WatchLink:
             if kind in (Type.WELCOME, Type.HEARTBEAT, Type.GROUP_SEAL):
                 self._restart_trickle_timer()
             if kind == Type.WELCOME:
-                self.welcomed = True
+                self.welcome_took = self.link.heard_at - self._dialled_at
+            elif kind == Type.HEARTBEAT:
+                self.answered_beat_at, self.answer_took = self._beat_at, self.link.heard_at - self._beat_at
             elif kind == Type.VIEW:
                 self._read_view(fields)
             elif kind == Type.FOUND:
@@ -146,6 +156,14 @@ class WatchLink:
     def _restart_trickle_timer(self) -> None:
         self.trickling_since = NEVER if self._output.patient else self.link.heard_at
 
+    def _beyond_the_least_of_late(self, trip: int) -> int:
+        while self._trips and self._trips[-1][1] >= trip:
+            self._trips.pop()
+        self._trips.append((now(), trip))
+        while self._trips[0][0] < now() - LATELY:
+            self._trips.popleft()
+        return trip - self._trips[0][1]
+
     def _read_view(self, fields: Fields) -> None:
         fields.numbers("IQQ")  # Era, epoch and version.
         fields.text()  # The conductor.
@@ -175,7 +193,7 @@ class WatchLink:
         perishable = (members or fed) and not self._output.complete
         return Sealed(
             Group(0, number, era, instant, members, gaps, late, added, dropped, blind, fed, unaligned, from_early),
-            cursor, heard_at + (max(0, due - sent) if self._output.lead else 0),
+            cursor, self._sealed_at + due - sent + self.round_trip // 2 if self._output.lead else heard_at,
             self._sealed_at + shelf_life if perishable else NEVER,
-            heard_at - asked_at - waited - self.round_trip + max(0, sent - due),
+            self._beyond_the_least_of_late(heard_at - asked_at - waited) + max(0, sent - due),
             Timed(self.node, era, due, sent, asked_at, came_after.at, heard_at, Moment.take().cpu - came_after.cpu))
