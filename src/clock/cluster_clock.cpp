@@ -19,6 +19,7 @@ constexpr Duration kLongestNodeBound = 1s;
 constexpr Duration kStampError = 1ms;
 constexpr Duration kOverdue = 3s;
 constexpr Duration kSecondOpinion = 120ms;
+constexpr Duration kLongestAwait = 1s;  // less than a branch's notice
 constexpr Duration kShortestSleep = 10ms;
 // Far more than lies between a capture and its instant, and far less than an era jumps unless it is a branch.
 constexpr Duration kNearBranch = 100ms;
@@ -214,6 +215,7 @@ class ProbingClock final : public ClusterClock {
       note_used(view_era_ + 1, newest_used().time);
     }
 
+    if (awaits_new_conductor(*reply)) return;
     RoundTrip trip{sent_[index].time, reply->received, reply->sent, datagram.received, reply->bound};
     if (trip.returned < trip.sent || trip.delay() < -kStampError || !adopt(reply->lineage, trip)) return;
     trip.on_usual_path = picker_.on_answer(sent_[index].node, trip.delay() + 2 * trip.node_bound);
@@ -227,6 +229,14 @@ class ProbingClock final : public ClusterClock {
     estimator_.emplace(assumptions(), trip, idle_round_trip_);
     if (first_answer_ == MachineTime::min()) first_answer_ = last_answer_;
     round_trip_ = trip.delay();
+  }
+
+  // A distant site has no room for both a handover's doubt and a follower's, so it coasts until the conductor answers.
+  bool awaits_new_conductor(const TimeReply& reply) {
+    if (!options_.declared_asymmetry || reply.bound == 0ns || reply.lineage.epoch <= lineage_.epoch) return false;
+    const MachineTime now = host_.now();
+    if (std::exchange(awaited_epoch_, reply.lineage.epoch) != reply.lineage.epoch) awaited_since_ = now;
+    return now < awaited_since_ + kLongestAwait && is_certified(now);
   }
 
   void note_touch(const Lineage& offered) {
@@ -349,6 +359,8 @@ class ProbingClock final : public ClusterClock {
   uint64_t view_epoch_ = 0;
   MachineTime view_epoch_since_{};
   Duration view_allowance_{};
+  uint64_t awaited_epoch_ = 0;
+  MachineTime awaited_since_{};
   MachineTime last_usual_answer_ = host_.now();
   MachineTime out_of_touch_until_ = MachineTime::min();
   Duration suspended_ = host_.time_suspended();

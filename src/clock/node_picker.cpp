@@ -37,6 +37,11 @@ void NodePicker::follow(const View& view) {
       candidates.push_back(member.address);
     }
   }
+  if (view.conductor != conductor_ && !conductor_.empty() && !coarse_ && own_node_.empty()) {
+    const auto conductor = std::ranges::find(view.members, view.conductor, &Member::name);
+    if (conductor != view.members.end()) first_asked_ = conductor->address;
+  }
+  conductor_ = view.conductor;
   if (!favourite_ || std::ranges::count(candidates, *favourite_) == 0) {
     favourite_.reset();
     if (!candidates.empty()) favourite_ = candidates[host_.random() % candidates.size()];
@@ -53,6 +58,7 @@ bool NodePicker::usual_is_silent() const { return !usual_ || host_.now() - usual
 
 std::optional<Address> NodePicker::next() {
   if (nodes_.empty()) return {};
+  if (first_asked_) return std::exchange(first_asked_, std::nullopt);
   const bool silent = usual_is_silent();
   const bool wants_conductor = silent || (!coarse_ && usual_width() > kGoodWidth);
   if (rationed_ && wants_conductor && host_.now() >= next_ration_ && probes_ != probes_at_ration_) {

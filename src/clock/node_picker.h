@@ -40,6 +40,8 @@ class NodePicker {
   std::vector<Address> nodes_;
   std::optional<Address> rationed_;  // the conductor of a large cluster, which is not among `nodes_`
   MachineTime next_ration_ = MachineTime::min();
+  std::string conductor_;
+  std::optional<Address> first_asked_;  // a new conductor: its followers' bounds are at their widest just then
   std::optional<Address> favourite_;
   std::optional<Address> usual_;
   MachineTime usual_heard_{};

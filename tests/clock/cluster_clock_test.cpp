@@ -239,6 +239,23 @@ TEST_F(Clocks, ADeclaredAsymmetryKeepsARemoteSiteLockedThroughAHandover) {
   expect_locked_for(60s);
 }
 
+TEST_F(Clocks, ARemoteSiteStaysLockedThroughHandoversBetweenSeatsAMillisecondApart) {
+  for (TimeNode& node : nodes) node.computer.up.delay = node.computer.down.delay = 400us;
+  machine.up.delay = machine.down.delay = 20ms;
+  start({.declared_asymmetry = 3ms});
+  world.run_for(30s);
+  for (int handover = 0; handover < 10; ++handover) {
+    TimeNode& old = nodes[leader];
+    old.computer.cut_off();
+    expect_locked_for(1100ms);
+    old.own.reset();
+    hand_over_to((leader + 1) % nodes.size());
+    expect_locked_for(3s);
+    old.computer.heal();
+    expect_locked_for(10s);
+  }
+}
+
 TEST_F(Clocks, AnUncertifiedEstimateCoastsInsteadOfSplittingTheRoundTrip) {
   start({.trust_quiet_paths = false, .coarse = true});
   world.run_for(60s);
