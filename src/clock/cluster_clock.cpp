@@ -51,13 +51,16 @@ ClockReading reading_of(const timing::Estimate& estimate, uint32_t era, Duration
 struct FormerEra {
   Estimator estimator;
   Duration allowance{};
+  Duration out_of_touch_allowance{};
   Branch branch;
   MachineTime ends{};
+  MachineTime out_of_touch_until = MachineTime::max();
 
   ClockReading amend(ClockReading later, MachineTime time) const {
     later.branch = branch;
     if (time > ends + kNearBranch) return later;
-    const ClockReading former = reading_of(estimator.at(time), branch.former_era, allowance);
+    const Duration added = time > out_of_touch_until ? allowance : std::max(allowance, out_of_touch_allowance);
+    const ClockReading former = reading_of(estimator.at(time), branch.former_era, added);
     if (time < ends - kNearBranch) return former;
     const ClusterTime earliest = std::min(former.estimate - former.bound, later.estimate - later.bound);
     const ClusterTime latest = std::max(former.estimate + former.bound, later.estimate + later.bound);
@@ -254,7 +257,7 @@ class ProbingClock final : public ClusterClock {
     // Only a branch is announced ahead, and it skips no number if this era's line is the one that it continues.
     const bool descends = offered.era == lineage_.era + 1 && trip.answered < time_of_epoch(offered.epoch);
     if (estimator_ && ((offered.era == lineage_.era && std::is_gt(order)) || descends)) {
-      if (descends) former_ = as_former_era(offered, trip);
+      if (descends) follow_elected_branch(offered, trip);
       host_.count("clock_handover");
       const Duration announced = offered.jumps - lineage_.jumps;
       estimator_->allow_for_handover(announced < Duration::zero() ? offered.allowance - announced : announced,
@@ -269,12 +272,20 @@ class ProbingClock final : public ClusterClock {
     return true;
   }
 
+  // The lease has passed to the branch, so a clock that was in touch will miss no handover of the former era.
+  void follow_elected_branch(const Lineage& offered, const RoundTrip& trip) {
+    const bool in_touch = trip.returned <= last_usual_answer_ + kOutOfTouchAfter;
+    former_ = as_former_era(offered, trip);
+    if (former_ && in_touch && former_->branch.former_era == lineage_.era)
+      former_->out_of_touch_until = out_of_touch_until_;
+  }
+
   // The former era is timed by its own answers alone, so taking one for a branch by mistake makes no reading wrong.
   std::optional<FormerEra> as_former_era(const Lineage& offered, const RoundTrip& trip) const {
     // An era that is replaced before it has begun has no frames, so the one before it goes on.
     const bool has_begun = !former_ || trip.returned > former_->ends;
     FormerEra former =
-        has_begun ? FormerEra{*estimator_, std::max(lineage_.allowance, era_allowance_), {lineage_.era}} : *former_;
+        has_begun ? FormerEra{*estimator_, lineage_.allowance, era_allowance_, {lineage_.era}} : *former_;
     const timing::Estimate present = former.estimator.at(trip.returned);
     const bool branches = offered.era > lineage_.era && present.certified &&
                           std::chrono::abs(present.time - trip.answered) < trip.delay() + kNearBranch;

@@ -256,6 +256,22 @@ TEST_F(Clocks, ARemoteSiteStaysLockedThroughHandoversBetweenSeatsAMillisecondApa
   }
 }
 
+TEST_F(Clocks, AnElectedBranchDoesNotCountAsBeingOutOfTouch) {
+  view.era = 1;
+  view.allowance = kMostOutOfTouch;
+  start();
+  world.run_for(30s);
+  const Timebase line = *nodes[1].clock->timebase(nodes[1].process.now());
+  Timebase branch = line.taken_over(epoch_of(line.cluster + 2s));
+  view.era = branch.lineage.era = 2;
+  nodes[0].computer.cut_off();
+  lead(1, branch);
+  EXPECT_LT(expect_locked_for(1s), 1ms);
+  EXPECT_EQ(clock->at(process.now())->era, 1U);
+  EXPECT_LT(expect_locked_for(2s), 1ms);
+  EXPECT_EQ(clock->at(process.now())->era, 2U);
+}
+
 TEST_F(Clocks, AnUncertifiedEstimateCoastsInsteadOfSplittingTheRoundTrip) {
   start({.trust_quiet_paths = false, .coarse = true});
   world.run_for(60s);
