@@ -58,7 +58,7 @@ and a node away for 7 s. A store now answers a repair link's Heartbeat at once, 
 A pace of 300 MB/s now bounds the memory. With 240 cameras on loopback, repair copied 35,000 frames a second and a node peaked at 558 MB.
 
 Both runs lost some 140 frames at one-link clients as the node died. The survivors' cables then have about half their room left, and the
-failover's own burst seems to fill it. That is not cured.
+failover's own burst filled it. [Sending frames ahead](sending-frames-ahead.md) cured that.
 
 ## What real processes showed
 
