@@ -101,15 +101,15 @@ void Patience::watch_for_new_run(const Supply& supply, MachineTime now) {
   if (newest_run_ || supply.heard_enough()) newest_run_ = supply.newest_run();
 }
 
-// So does an agent that is cut off: it may have a backlog, or a camera that comes back on air meanwhile.
-void Patience::watch_agent(const Supply& supply, MachineTime now) {
+// So does an agent that is cut off: it may have a backlog, or a camera that comes back on air meanwhile. One that comes
+// and goes with nothing to show for it gets the wait only once.
+void Patience::watch_agent(const Supply& supply, ClusterTime watermark, MachineTime now) {
   const AgentState agent = supply.agent();
-  knew_agent_ |= agent != AgentState::unknown;
   if (agent == AgentState::unknown) return;
-  const bool was_alive = std::exchange(agent_is_alive_, agent == AgentState::alive);
-  if (agent != AgentState::silent) {
-    if (std::exchange(agent_lost_at_, std::nullopt)) last_news_ = now;
-  } else if (was_alive) {
+  const AgentState before = std::exchange(last_known_agent_, agent);
+  if (before == AgentState::silent && agent != AgentState::silent && agent_lost_at_) last_news_ = now;
+  if (before == AgentState::alive && agent == AgentState::silent &&
+      std::exchange(watermark_when_lost_, watermark) != watermark) {
     agent_lost_at_ = now;
     abandoned_ = false;
   }
@@ -119,7 +119,7 @@ Patience::Outcome Patience::review(Track& track, Supply& supply, const Moment& m
   const Track::Outlook outlook = track.outlook();
   const auto on_offer = supply.first_on_offer();
   watch_for_new_run(supply, moment.now);
-  watch_agent(supply, moment.now);
+  watch_agent(supply, outlook.watermark, moment.now);
   // Quiet counts from a camera's last entry, not from its turn to be waited for, or dead cameras' waits would add up.
   const bool keeps_up = outlook.watermark >= moment.asked_until;
   if (std::exchange(deliveries_, supply.deliveries()) != supply.deliveries() || keeps_up) last_news_ = moment.now;
@@ -144,7 +144,8 @@ Patience::Outcome Patience::review(Track& track, Supply& supply, const Moment& m
     return Outcome::gave_up;
   }
   // Stores that have restarted know of no agent until it calls again.
-  const bool agent_may_call = knew_agent_ && supply.agent() == AgentState::unknown && answers.settled_for < kQuietWait;
+  const bool agent_may_call = last_known_agent_ != AgentState::unknown && supply.agent() == AgentState::unknown &&
+                              answers.settled_for < kQuietWait;
   const bool is_off_air = between_runs && heard_enough && !agent_may_call && off_air(supply, outlook.stop.run);
   // With no member in reach, no other camera gains by giving this one up.
   if (answers.given == 0 && moment.everyone_is_asked) return Outcome::waiting;
@@ -177,7 +178,8 @@ Patience::Outcome Patience::judge_loss(Track& track, const Supply& supply, const
                        (hole->due < answers.at_risk + kHorizonSlack || answers.quiet_for > kQuietWait);
   const bool never_coming = hole && nobody_can_fill(*hole, supply) && age > kQuietWait && absent_waited_for;
   const bool run_is_new = !hole && run_began_ && moment.now - *run_began_ < moment.limit;
-  const bool agent_may_return = agent_lost_at_ && moment.now - *agent_lost_at_ < moment.limit;
+  const bool agent_may_return =
+      last_known_agent_ == AgentState::silent && agent_lost_at_ && moment.now - *agent_lost_at_ < moment.limit;
   const bool out_of_patience =
       age > moment.limit && !run_is_new && !agent_may_return && answers.lifeless_for > kQuietWait && absent_waited_for;
   // Waiting any longer would cost the other cameras their frames, even if this one is slowly getting on.

@@ -44,7 +44,7 @@ class Patience {
   };
 
   void watch_for_new_run(const Supply& supply, MachineTime now);
-  void watch_agent(const Supply& supply, MachineTime now);
+  void watch_agent(const Supply& supply, ClusterTime watermark, MachineTime now);
   Answers collect_answers(const Supply& supply, MachineTime now);
   Outcome judge_loss(Track& track, const Supply& supply, const Answers& answers, const Moment& moment);
 
@@ -56,10 +56,10 @@ class Patience {
   std::vector<Question> questions_;
   std::optional<RunId> newest_run_;
   std::optional<MachineTime> run_began_;
-  std::optional<MachineTime> agent_lost_at_;  // while it is silent
-  bool agent_is_alive_ = false;
+  AgentState last_known_agent_ = AgentState::unknown;
+  std::optional<MachineTime> agent_lost_at_;
+  std::optional<ClusterTime> watermark_when_lost_;
   bool abandoned_ = false;
-  bool knew_agent_ = false;
 };
 
 }  // namespace framealign
