@@ -56,7 +56,11 @@ fault froze every picture for up to 5 s. Simulated with `cloud = true`, 8 camera
 | The same, but sooner: an agent's bound is taken as at least 1.5 round trips (chosen) | 20 | 4,217 | 6,147 |
 
 A flat limit of 1.5 ms on the allowance did the same there, but made a LAN branch for no gain. With fresh estimators, all of 8 seeds still lost frames. An elected branch is announced ahead and takes the next number, which does show what it
-descends from. The failures that remain are those of [a young clock in that cloud](two-hops-in-a-cloud.md). An outside check also found that a majority
+descends from. The failures that remain are those of [a young clock in that cloud](two-hops-in-a-cloud.md). Two later changes, for distant sites, took the last row to 24 seeds and 5,193 frames. Such a site now takes a handover from the
+new conductor itself, since a follower's answer carries two doubts: with 3 ms declared and nine handovers, 30,436 withheld frames in 32 seeds became none. And it keeps its
+usual allowance through the notice, which took the seeds that split from 6 to 0.
+
+An outside check also found that a majority
 which heard of a mistaken promotion jumped above it, and that a B-frame could leave before the branch and lose its reference after it.
 
 **A conductor that nobody can time** kept its lease, since beacons get through a queue that probes cannot use. A seat with no quick

@@ -141,10 +141,35 @@ A few genlocked cameras among free-running ones of their rate, on 60 seeds of 40
 | 2 machines of 1 | 60 machines of 1 | 13 | 13 |
 | 3 machines of 1 | 60 machines of 1 | 1 | 1 |
 
+## Meeting in the middle
+
+We printed each split's ticks, rooms and bounds for 3,000 other seeds (`--seed 100001`), of which 71 split. In about a third, the younger tick could not reach a twin
+that had room to spare, or lay between two and joined the wrong one. Another tenth came from the clock: a buffered frame was timed by a fix from up to a second
+later, which widened a young clock's bound by up to a millisecond. Twins now form parties, likeliest first, and a party takes an instant that suits all its members.
+
+| Change, each added to the last | Still split, of 100 seeds that failed before or in a first trial |
+| --- | --- |
+| Parties, more fixes kept, no snapping of beats that can move, and beats that may be chance go last | 31 |
+| No snapping at all | 27 |
+| The tick leans toward a lone lopsided camera too; nearer twins first; an immovable tick keeps 0.1 ms spare | 21 |
+| A family shares at its fastest camera's rate, member or not (kept) | 20 |
+
+Leaning with several families (22) and a wider margin (22) gained nothing. Without the rule for chance beats, a family of free-running cameras drew true twins apart.
+Those seeds flatter any change. On seeds that were not tuned on, `scripts/explore-venues 3000 --seed 500001` went from 56 splits to 23, and
+`framealign sim --explore 20000 --seed 600001` from 19 to 12.
+
+The price is that a new family can move an older one's shared ticks, under an agent that is cut off. The oldest family also looks at the others now: with three families
+`choose_instant` takes about 100 ns for each, where it took 54 to 97. With one it takes 35 ns, not 55, since the nearer point is tried first.
+
 ## What is left
 
 Among 60 single cameras, about four pairs keep step by chance for the first 11 s, and nothing tells them from the true pair. The ruling could still
 be met by keeping each boundary between two instants away from every such pair, since a window leaves about 3 ms of choice. That needs boundaries in
 the view, and was not built.
 
-With a 3 ms path, a true twin and a tick that merely passes can lie at the same distance. With 144 or 240 fps, several ticks lie within one doubt.
+Most of the rest have free-running cameras in a family. Either its one or two genlocked cameras lose the beat to one of those, or the family's ticks cannot move
+the 1.5 ms to a distant twin without breaking the limit of four groups. An encoder's word that it is genlocked would settle the first, but is a setting.
+
+A site that uses all of a declared 3 ms has 0.5 ms to spare, and the allowance for handovers between seats a millisecond apart is up to 1.5 ms. With nine
+handovers 8 s apart, 10 of 32 simulated seeds split. Real processes did so on a symmetric path too (`scripts/conformance handovers --seed 13`, 134 exposures). One guess is
+that no conductor there lasts long enough to correct the beat.

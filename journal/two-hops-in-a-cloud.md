@@ -26,6 +26,12 @@ nodes, 150 agents and 30 s (`tests/scenarios/thirty-nodes-in-a-cloud.toml`), 15 
 On seeds 101 to 130, at 9a83cd0, 4 fail, with 157 splits and 18 unsynced frames in all, and no reading is outside its bound. Three
 nodes hold on all 30. Real runs at 30 nodes then showed no split.
 
+**A false rate.** With three nodes, 3 of 200 seeds (201 to 400) still had readings outside their bound. The guess was the sudden slews, which break the
+first assumption. But one seed still failed with slews spread over two minutes, and a trace showed the cause: a quiet spell of three seconds, with one step
+in its delay, had narrowed the rate to a range some 80 ppm from the truth. The estimate then drifted for over 10 s, well after the spell. A run now says nothing
+about the rate until it has lasted 20 s, and none of those seeds has such a reading. Dropping the witness as soon as round trips suffice did as well on
+another 200 seeds (2 to 0), and needs more code. The study's rows did not change.
+
 **Still weak.** If the conductor also dies 5 s into that load, 9 of 15 seeds fail. Every clock widens by the new conductor's doubt of
 about 1 ms, and its rate is that of another slewed crystal. Twice the ration left 4 of 15, for 6,000 probes a second at 600 agents.
 Scouting other nodes with every second probe left 7. Neither was kept. The rate is a slope between two points, and a weighted fit is

@@ -117,8 +117,9 @@ history. Rings now [overwrite their oldest frames first](rings-that-grow.md#repa
 
 [The manual](../docs/simulator.md#figures) has the rates. Most failures are [splits](grouping-and-beats.md#what-is-left). Of the others, these were traced:
 
-- A distant agent that restarts while the conductor's link is congested or throttled, or while its own backlog fills its link, is `unsynced` for up to
-  about 10 s. The path's idle round trip could be kept across a restart.
+- A distant agent that restarts is `unsynced` for about 2 s, or up to 5.6 s if the conductor's link is nearly full. That was 8.4 s, until it left a node after
+  one queued second and probed 100 times a second from the start. While its own link stays full it cannot lock at all. Keeping the idle round trip across a restart
+  would cure that, but would certify a wrong time if the path had become shorter.
 - With two nodes or more out, a plain client can get a B-frame whose reference never comes. The explorer draws no plain clients; with every
   output made one, 67 of 2,000 seeds failed so.
 - A frame that trickles to an output can be [called `late`](whose-fault-a-gap-is.md#lapses) before its link is seen to lag.
