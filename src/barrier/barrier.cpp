@@ -15,6 +15,7 @@ constexpr uint64_t kTicksPerSparseCredit = 3;
 static_assert(2 * kTicksPerSparseCredit * kAdvanceInterval + kFetchBeforeDue < kLead);
 // A link is seen to lag only once the next credit has gone unanswered.
 constexpr Duration kTimeToNoticeALapse = (kTicksPerSparseCredit + 1) * kAdvanceInterval;
+constexpr Duration kEraOverdue = 3s;  // by then a later era is gone, and the picture matters more
 constexpr size_t kMaxReportedGaps = 4096;
 constexpr uint64_t kTicksPerSecond = 1s / kAdvanceInterval;
 
@@ -83,7 +84,7 @@ class Barrier final : public Output, private Feeds::Observer {
     if (next.retry) ready_.set_no_later_than(*next.retry);
     if (!next.seal) return nullptr;
 
-    begin_group(next.seal->instant, next.seal->due, std::max(era_, next.seal->era));
+    begin_group(next.seal->instant, next.seal->due, live() ? next.seal->era : std::max(era_, next.seal->era));
     for (Feed* feed : feeds_.active()) {
       if (feed->track.misses_next_frame()) share_blame(*feed, *next.seal, *now);
     }
@@ -156,7 +157,7 @@ class Barrier final : public Output, private Feeds::Observer {
     feeds_.find_frame(camera, run, seq, std::move(done));
   }
 
-  std::optional<ClockReading> now() const override { return clock_ ? clock_->at(host_.now()) : node_time_(); }
+  std::optional<ClockReading> now() const override { return clock_ ? clock_->at(host_.now()) : usable_node_time(); }
   const View& view() const override { return follower_.view(); }
 
   std::string problem() const override {
@@ -171,11 +172,20 @@ class Barrier final : public Output, private Feeds::Observer {
   }
 
  private:
+  bool live() const { return options_.mode == OutputMode::live; }
+
+  // A node that has not heard of the cursor's era would take its client back to an old one.
+  std::optional<ClockReading> usable_node_time() const {
+    const auto time = node_time_();
+    const bool behind = live() && time && time->era < era_ && time->estimate < rules_.sealed + delay_ + kEraOverdue;
+    return behind ? std::nullopt : time;
+  }
+
   Result<> resume(Cursor cursor) {
     next_group_ = cursor.next_group;
     rules_.sealed = cursor.last_instant;
     era_ = cursor.era;
-    if (options_.mode == OutputMode::live) rules_.era = era_;
+    if (live()) rules_.era = era_;
     delay_ = options_.auto_delay ? std::min(cursor.delay, options_.delay) : cursor.delay;
     if (clock_) clock_->note_used(era_, rules_.sealed);
     for (TrackState& state : cursor.tracks) {
@@ -191,7 +201,7 @@ class Barrier final : public Output, private Feeds::Observer {
 
   std::optional<Now> read_time() const {
     const MachineTime machine = host_.now();
-    const auto cluster = clock_ ? clock_->at(machine) : node_time_();
+    const auto cluster = clock_ ? clock_->at(machine) : usable_node_time();
     return cluster ? std::optional(Now{machine, *cluster}) : std::nullopt;
   }
 
@@ -237,7 +247,7 @@ class Barrier final : public Output, private Feeds::Observer {
       } else {
         fetch_missing(now);
       }
-      if (options_.mode == OutputMode::complete || !std::exchange(woken_, true)) ready_.set_no_later_than(now.machine);
+      if (!live() || !std::exchange(woken_, true)) ready_.set_no_later_than(now.machine);
     });
     if (started_ && ticks_ % kTicksPerSecond == 0) {
       feeds_.review_placement(machine);
@@ -309,7 +319,7 @@ class Barrier final : public Output, private Feeds::Observer {
     const ClusterTime through = seal.instant + kAdvanceInterval;  // what it asked for too late is still to come
     if (feed.track.has_just_fallen_behind() && schedule_->out_of_touch(feed, seal, now)) {
       feed.track.excuse_through(through);
-    } else if (options_.mode == OutputMode::live &&
+    } else if (live() &&
                (feed.supply.unheard_at(seal.instant, now.machine) || feed.supply.has_offer_due_at(seal.instant))) {
       feed.track.note_lapse({std::max(seal.instant - kTimeToNoticeALapse, ClusterTime{}), through});
     }
@@ -327,7 +337,7 @@ class Barrier final : public Output, private Feeds::Observer {
 
   void finish_group() {
     rules_.sealed = group_.instant;
-    era_ = std::max(era_, group_.era);
+    era_ = live() ? group_.era : std::max(era_, group_.era);
     frames_released_ += group_.frames.size();
     for (const Gap& gap : group_.gaps) {
       const uint64_t frames = gap.last_seq == Gap::kToEndOfRun ? 1 : gap.last_seq - gap.first_seq + 1;
@@ -340,7 +350,7 @@ class Barrier final : public Output, private Feeds::Observer {
     OutputReport report{options_.name,
                         hello_.instance,
                         ticks_,
-                        options_.mode == OutputMode::complete,
+                        !live(),
                         delay_,
                         rules_.sealed,
                         static_cast<uint32_t>(feeds_.active().size()),

@@ -194,7 +194,7 @@ void WatchSession::pass_on_view() {
 void WatchSession::send_heartbeat() {
   if (options_.mode != OutputMode::live) return;
   // With no Ready in hand, the client may be unable to get through. Silence tells it so.
-  if (node_.time() && !ready_times_.empty() && link_.queued_bytes() == 0) {
+  if (output_ && output_->now() && !ready_times_.empty() && link_.queued_bytes() == 0) {
     wire::send(link_, Heartbeat{});
     if (early_) early_->send_some(host_.now());
   }
