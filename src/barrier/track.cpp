@@ -154,13 +154,20 @@ void Track::pass(Walk& walk, const Hole& hole) const {
   while (walk.at < hand_.size() && hand_[walk.at].entry.header.position() < hole.resume) ++walk.at;
 }
 
+// B-frames that have left need the rest of their bundle, though the output may have changed era since.
+bool Track::admits_era(const Walk& walk, const EntryHeader& header) const {
+  const Progress& progress = walk.progress;
+  return rules_.admit_era_of(header) ||
+         (progress.inside_bundle() && progress.broken_from >= header.bundle_first() + header.bundle_size);
+}
+
 bool Track::references_are_given(const Walk& walk, const EntryHeader& header, bool unaligned_too) const {
   if (header.key) return true;
   if (walk.progress.ended || header.index >= walk.progress.broken_from) return false;
   // References that are shown later have not been judged yet.
   for (size_t at = walk.at; at < walk.at + header.bundle_offset; ++at) {
     const EntryHeader& reference = hand_[at].entry.header;
-    const bool aligned = reference.kind == EntryKind::aligned && rules_.admit_era_of(reference);
+    const bool aligned = reference.kind == EntryKind::aligned && admits_era(walk, reference);
     const bool given = (unaligned_too || aligned) && hand_[at].has_payload;
     if (reference.seq > header.seq && !given) return false;
   }
@@ -214,7 +221,7 @@ Track::Verdict Track::judge(const Walk& walk, const InHand& item) const {
     const GapReason reason = excused_by_lapse(lateness_at(header.instant), header.instant, header.instant);
     return {Fate::gap, sent_late ? GapReason::late : reason};
   }
-  if (!rules_.admit_era_of(header)) return {Fate::gap, GapReason::unsynced};
+  if (!admits_era(walk, header)) return {Fate::gap, GapReason::unsynced};
   if (!references_are_given(walk, header))
     return {Fate::gap, sent_late ? GapReason::late : GapReason::awaiting_keyframe};
   if (header.instant <= std::max(rules_.sealed, walk.progress.last_time)) {

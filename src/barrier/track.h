@@ -112,6 +112,7 @@ class Track {
   bool may_pass(const Progress& progress, const Hole& hole) const;
   void pass(Walk& walk, const Hole& hole) const;
   Verdict judge(const Walk& walk, const InHand& item) const;
+  bool admits_era(const Walk& walk, const EntryHeader& header) const;
   bool references_are_given(const Walk& walk, const EntryHeader& header, bool unaligned_too = false) const;
   static void step_over(Walk& walk, const EntryHeader& header, Fate fate);
 

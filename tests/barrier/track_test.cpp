@@ -354,6 +354,20 @@ TEST(Track, FramesFromBeforeADropAreNamedThoughTheirAgentWasInALaterEra) {
   }
 }
 
+TEST(Track, FinishesABundleWhoseEraItLeavesHalfwayThrough) {
+  LiveTrack live;
+  live.enter_era(1, 0);
+  for (uint64_t index = 0; index < 7; ++index) {
+    EntryHeader header = header_at(index);
+    header.era = 1;
+    live.give(header);
+  }
+  live.seal_before(2);
+  live.enter_era(49, 2, {.former_era = 48, .from = instant_of(100)});
+  live.seal_before(7);
+  EXPECT_EQ(live.released, (std::vector<uint64_t>{0, 1, 2, 3}));
+}
+
 TEST(Track, ReleasesNoPartOfABundleFromAnotherEra) {
   LiveTrack live;
   live.enter_era(1, 0);
