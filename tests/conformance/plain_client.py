@@ -8,7 +8,7 @@ from .cue import NEVER, Cue, Progress
 from .early_frames import EarlyFrames
 from .lookups import Lookups
 from .plan import Output
-from .record import Asked, Moved, Writer
+from .record import Asked, Moved, Timed, Writer
 from .scout import Scout
 from .standby import Standby
 from .tls import Key
@@ -27,6 +27,7 @@ SETTLING = 400 * MS
 OWN_STALL = 15 * MS
 SLOWNESS_FORGOTTEN_AFTER = 2 * SECOND
 PAUSE_AFTER_REFUSAL = 50 * MS
+DRIFT_ONE_IN = 2000
 TURN = 2 * MS
 
 
@@ -44,6 +45,7 @@ class PlainClient:
         self._scout = Scout(self._connect)
         self._usual_welcome = CONNECT_LIMIT
         self._behind_since = NEVER
+        self._quickest = 0, 0, 0
         self._lookups = Lookups(self._rows)
         self._early = EarlyFrames(self._rows)
         self._changes = deque(output.changes)
@@ -220,14 +222,22 @@ class PlainClient:
             self._nodes.remove(link.node)
             self._nodes.append(link.node)
         self._last_link, self._accepted_at, self._why = link, now(), ""
-        self._held.append(sealed)
+        self._held.append(sealed._replace(hand_over_at=self._when_due(sealed.timed)) if self._output.lead else sealed)
         self._early.forget_through(sealed.group.instant)
         link.ready()
         self._hand_over()
 
+    def _when_due(self, timed: Timed) -> int:
+        """By the quickest seal of this era, whose word counts for less as the clocks may drift."""
+        era, at, least = self._quickest
+        trip = timed.read_at - timed.sent
+        least = min(trip, least + (timed.read_at - at) // DRIFT_ONE_IN) if era == timed.era else trip
+        self._quickest = timed.era, timed.read_at, least
+        return timed.due + least
+
     def _hand_over(self) -> None:
         while self._held and (at := now()) >= self._held[0].hand_over_at:
-            group, cursor, _hand_over_at, expires_at, _lateness, timed = self._held.popleft()
+            group, cursor, expires_at, _lateness, timed, _hand_over_at = self._held.popleft()
             if not self._output.complete:
                 self._rows.write(timed._replace(at=at, expired=at > expires_at))
             if at > expires_at:

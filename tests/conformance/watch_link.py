@@ -26,10 +26,10 @@ UP = 0
 class Sealed(NamedTuple):
     group: Group
     cursor: bytes
-    hand_over_at: int
     expires_at: int
     lateness: int
     timed: Timed
+    hand_over_at: int = 0
 
 
 class Found(NamedTuple):
@@ -193,7 +193,6 @@ class WatchLink:
         perishable = (members or fed) and not self._output.complete
         return Sealed(
             Group(0, number, era, instant, members, gaps, late, added, dropped, blind, fed, unaligned, from_early),
-            cursor, self._sealed_at + due - sent + self.round_trip // 2 if self._output.lead else heard_at,
-            self._sealed_at + shelf_life if perishable else NEVER,
+            cursor, self._sealed_at + shelf_life if perishable else NEVER,
             self._beyond_the_least_of_late(heard_at - asked_at - waited) + max(0, sent - due),
             Timed(self.node, era, due, sent, asked_at, came_after.at, heard_at, Moment.take().cpu - came_after.cpu))
