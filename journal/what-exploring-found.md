@@ -105,10 +105,10 @@ These had been traced and left. Each shrunk scenario failed in all 20 seeds that
 | No gap for a run, after over 16 restarts of an agent in an output's cut (one seed) | The first store to answer had missed it, and the cursor had forgotten that far back. | Older runs are forgotten only after two minutes in touch with the stores. Keeping a store's 256 for good would add up to 2 KB a camera to every group of a plain client. |
 | An instant picture named frames twice (unit tests) | The place that it had wound back from was not in the cursor. It also wound back past its run, so a store could offer it an older one. | It winds back within its run, and the cursor says from where. |
 | A rewind across a new era missed 10 s, with no gap (59 of 200 seeds) | It counted cluster time, which had jumped. We first took this for a missing gap, but aligned frames were lost too. | The view lists what each era skipped. Counting by the time of day would let a stepped wall clock move the start by hours. |
-| A camera lost its start if it came back during a cut, and a machine its backlog if it was cut off twice (one seed) | The wait ran from the camera's last frame, or from the start of a rewind. | An agent gets the whole wait each time that it falls silent. Waiting from the last delivery would cost a lagging recorder 75 s at every permanent hole. |
+| A camera lost its start if it came back during a cut, and a machine its backlog if it was cut off twice (one seed) | The wait ran from the camera's last frame, or from the start of a rewind. | An agent gets the whole wait when it falls silent. Giving it each time held a recorder for good behind a machine that came and went, in 51 of 60 seeds, so now something must have come since. Waiting from the last delivery would cost a lagging recorder 75 s at every permanent hole. |
 | A cluster of two lost frames to a damaged disk | The restarted seat listed only itself, so "every member" had answered. | Stores say how long they have listened. Nothing is `lost` while the list may be that new. |
 | Frames were `lost` with one holder emptied and the other away for 25 s | One absent store got 10 s. | It gets 30 s if another has restarted since the frames' capture. |
-| A recorder that was cut off for 100 s lost 96 s that the rings still had (one seed) | It gave cameras up after 75 s, though no other camera could gain by that. The checker excuses this at the default `history_s`. | While it reaches no member, it waits. |
+| A recorder that was cut off for 100 s lost 96 s that the rings still had (one seed) | It gave cameras up after 75 s, though no other camera could gain by that. The checker excuses this at the default `history_s`. | While it reaches no member, it waits. If it closes meanwhile, it calls nothing late. |
 
 We could not make a backlog push newer frames out of a ring before a recorder reached them, in five kinds of outage of over twice the
 history. Rings now [overwrite their oldest frames first](rings-that-grow.md#repair-shortened-a-ring-that-could-not-grow).
@@ -126,8 +126,20 @@ history. Rings now [overwrite their oldest frames first](rings-that-grow.md#repa
 - A store remembers 256 runs of a camera. If more pass while an output is cut off, the earliest get no gap.
 - The list of members and of skips lives in memory. After every node has restarted, a recorder waits only 10 s for one that is not a seat to
   be listed again, and a rewind falls short across an earlier era. It also does if the new conductor's wall clock is far ahead and it has lost the time.
-- Seed 1001981 is `missing`, and we think that the checker is wrong. A recorder drops a slow camera just after a new era, and the checker dates
-  that drop by another camera's frame of the era before, which was captured 1.5 s later.
+- An output that restarts or reconnects just after a node has joined can miss a few saved frames, and call them `late` (seeds 1304132 and 1312500).
+  We guess that it does not look at the store that the newcomer pushed down the ranking.
+- A recorder waits 75 s at a hole in a working agent's run, though both copies are gone (seed 1104775). The agent could say what it no longer has.
+- A recorder's one wait for a trickling machine can outlast a scenario's end, which counts as `unheeded`: 3 of 60 seeds of `trickling-agent-comes-and-goes`.
+- Before a slow encoder's first frame, an output does not know its rate, and can give a 240 fps camera too few late marks (seed 1214344).
+- A machine on a capped link can stay late for long after a throttle has ended (seed 1201770).
+
+In two cases we think that the checker is wrong, and have left it as it is:
+
+- Seeds 1001981 and 1311426 are `missing`. A recorder drops a slow camera just after a new era, and the frames have later instants than the drop. The checker
+  dates that drop by another camera's frame of the era before, which was captured about 1.5 s later.
+- Seeds 1111943 and 1200211 are `frozen`. As the show ends, a recorder stands still for 4 s during a node's slow disk. It seems to be trailing cameras that have closed.
+
+Three earlier ranges of 20,000 seeds, from 1000001, 1100001 and 1200001, failed 14, 12 and 14 while these fixes were being made.
 
 A node that has had notice stops by itself shortly before its `kill`, and the checker is not told. With several nodes at once that
 gave false alarms, so storms no longer draw `notice_s`. Single faults still do.
