@@ -16,6 +16,7 @@ constexpr Duration kSilenceAfterAlarm = 50ms;
 constexpr Duration kIdleSilence = 700ms;        // two Heartbeats have gone unanswered
 constexpr Duration kFirstConnectLimit = 200ms;  // it doubles with each round of the nodes, for a distant client
 constexpr size_t kMostDoublings = 3;
+constexpr Duration kHeadStart = 15ms;
 constexpr Duration kFirstGroupLimit = 1s;
 constexpr Duration kRetryDelay = 50ms;
 // A node's link can slow to a trickle. So can the client's own, and then moving helps nothing, so it is tried ever
@@ -65,7 +66,7 @@ void PlainRoute::replace(std::unique_ptr<PlainLink>& link) {
   if (!link->up() && link->problem().empty() && link->address() == problem_at_.value_or(link->address())) {
     problem_ = fmt::format("node at {}: it does not answer", link->address().text());
   }
-  link = dial();
+  link = scout_ ? std::move(scout_) : dial();
 }
 
 bool PlainRoute::accepts(PlainLink& link, const PlainLink::Arrival& arrival, Duration slowness) {
@@ -133,6 +134,7 @@ void PlainRoute::review() {
   } else if (slow_ && now >= std::max(next_look_, bear_slowness_until_)) {
     start_looking(now);
   }
+  if (!standby_ && !looking_since_) hedge_dial(now);
   if (chosen_->up() && !chosen_->watching() && !shunned) watch_(*chosen_);
   if (standby_) {
     review_standby(now);
@@ -140,11 +142,18 @@ void PlainRoute::review() {
     host_.count("plain_client_moved");
     left_blind_at_.reset();
     looking_since_.reset();
-    if (scout_) {
-      chosen_ = std::move(scout_);
-    } else {
-      replace(chosen_);
-    }
+    replace(chosen_);
+  }
+}
+
+// The View is a second behind, so the node that was dialled may be dead. Its head start keeps clients spread.
+void PlainRoute::hedge_dial(MachineTime now) {
+  if (chosen_->up()) {
+    scout_.reset();
+  } else if (scout_ && scout_->up()) {
+    chosen_ = std::move(scout_);
+  } else if (!scout_ && nodes_.size() > 1 && chosen_->problem().empty() && now - chosen_->dialled_at() > kHeadStart) {
+    scout_ = dial();
   }
 }
 

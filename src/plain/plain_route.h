@@ -33,6 +33,7 @@ class PlainRoute {
   void review();
   void review_standby(MachineTime now);
   bool in_doubt(MachineTime now);
+  void hedge_dial(MachineTime now);
   void start_looking(MachineTime now);
   void move_if_answered(MachineTime now, Duration waited);
   void bear_slowness(MachineTime now);
@@ -49,7 +50,7 @@ class PlainRoute {
   std::vector<Address> nodes_;  // the one that was dialled last is last
   std::unique_ptr<PlainLink> chosen_;
   std::unique_ptr<PlainLink> standby_;
-  std::unique_ptr<PlainLink> scout_;  // with no standby, while it looks for a quicker node
+  std::unique_ptr<PlainLink> scout_;  // with no standby, while it tries a second node
   size_t fruitless_dials_ = 0;
   MachineTime next_review_;
   MachineTime awake_since_;  // this process; what it missed before is no node's fault

@@ -115,6 +115,21 @@ TEST_F(PlainClientTest, OneLinkIsKeptWhileTheQueueIsItsOwn) {
   EXPECT_EQ(viewer_->gapped(GapReason::late) + viewer_->gapped(GapReason::slow_output), 0);
 }
 
+TEST_F(PlainClientTest, OneLinkDoesNotWaitOnANodeThatDiedAMomentAgo) {
+  viewer_ = &rig_.add_viewer({.through_node = true, .standby = false, .lead = 0ms});
+  for (size_t turn = 0; turn < 12; ++turn) {
+    sim::Computer& dead = *rig_.seats[turn % 3].computer;
+    rig_.world.run_for(3s);
+    viewer_->computer.cut_off_from(dead);
+    rig_.world.run_for(300ms);
+    viewer_->computer.cut_off_from(*rig_.seats[(turn + 1 + turn / 6) % 3].computer);
+    rig_.world.run_for(500ms);
+    viewer_->computer.heal();
+  }
+  EXPECT_GT(viewer_->frames(), 45 * 50);
+  EXPECT_EQ(viewer_->gapped(GapReason::late) + viewer_->gapped(GapReason::slow_output), 0);
+}
+
 TEST_F(PlainClientTest, LeavesANodeThatCannotHearIt) {
   viewer_ = &rig_.add_viewer({.through_node = true});
   cut_each_node([this](sim::Computer& node) { viewer_->computer.cut_off_from(node, true); });
