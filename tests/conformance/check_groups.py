@@ -37,7 +37,7 @@ def check_contents(ledger: Ledger, view: View, verdict: Verdict) -> None:
 def check_order(view: View, excuses: Excuses, verdict: Verdict) -> None:
     name = view.output.name
     for before, after in zip(view.groups, view.groups[1:]):
-        in_era = after.era >= before.era or (view.output.complete and excuses.two_halves(after))
+        in_era = after.era >= before.era or excuses.two_halves(after)
         verdict.expect("ordered", after.instant > before.instant and after.number == before.number + 1 and in_era,
                        name, before[:4], "then", after[:4])
     latest: dict[str, Frame] = {}

@@ -49,6 +49,7 @@ class Excuses:
         nodes = [name for name in self._faults if name not in clients and name != EVERYTHING]
         self._outages = Spans(self._find_outages(nodes))
         self._node_faults = Spans([span for node in nodes for span in self._spans(node, NODE_RECOVERS)])
+        self._splits = Spans([(fault.start, fault.end) for fault in ledger.faults if fault.kind == "split"])
         self._lone_spans = self._find_lone_spans(nodes)
         self._machines = {machine.name: Spans(self._spans(machine.name, MACHINE_RECOVERS)) for machine in plan.machines}
         self._outputs = {output.name: Spans([(0, NEVER)] if output.nap else self._spans(output.name, OUTPUT_RECOVERS))
@@ -137,8 +138,12 @@ class Excuses:
     def outage(self, start: int, end: int) -> bool:
         return self._outages.touch(start, end)
 
+    def no_node_hears_all(self, view: View, start: int, end: int) -> bool:
+        """A plain client depends on one node, and in a split each node has only its half's cameras."""
+        return view.output.plain and self._splits.touch(start, end)
+
     def two_halves(self, group: Group) -> bool:
-        """Its frames were captured while two halves conducted. A recorder takes both eras' groups, by instant."""
+        """Its frames were captured while two halves conducted. Their eras' groups may then take turns."""
         captures = [frame.sent.capture for frame in self._ledger.frames_of([*group.frames, *group.unaligned])]
         return any(fault.start <= min(captures, default=fault.start) <= fault.end + NODE_RECOVERS
                    for fault in self._ledger.faults if fault.kind == "usurp")

@@ -78,8 +78,9 @@ class Faults:
     def usurp(self, target: str, event: Event) -> Steps:
         """A promotion by mistake. It lasts until the halves meet."""
         halves_meet_at = now() + nanoseconds(event.for_s)
-        yield from finished(self._stage.command("promote", target))  # It may notice the mistake, and say no.
+        command = self._stage.command("promote", target)  # It may notice the mistake, and never succeed.
         yield from until(halves_meet_at)
+        command.kill()
 
     def revoke(self, _target: str, _event: Event) -> Steps:
         return self._succeed(self._stage.revocation_client(), "revoke")
@@ -112,12 +113,14 @@ class Faults:
     def split(self, target: str, event: Event) -> Steps:
         """The node and two machines lose the other nodes and machines. Outputs reach both halves."""
         machines = [machine.name for machine in self._stage.plan.machines]
-        half = [target, *machines[:2]]
+        half, start = [target, *machines[:2]], now()
         for host in half:
             self._network.cut_between(host, [other for other in [*SEATS, *machines] if other not in half])
         yield from self._last(event)
         for host in half:
             self._network.heal(host)
+        for machine in half[1:]:  # They lose two nodes at once.
+            self._stage.rows.write(Fault("cut", machine, start, now()))
 
     def throttle(self, target: str, event: Event) -> Steps:
         self._network.throttle(target, True)

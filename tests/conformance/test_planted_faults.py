@@ -383,14 +383,21 @@ class PlantedFaults(unittest.TestCase):
         begin_era(10 * SECOND)
         self.expect("no shift")
 
-    def test_only_a_recorder_may_take_two_halves_eras_in_turn(self) -> None:
+    def test_eras_take_turns_only_while_two_halves_conduct(self) -> None:
         self.put("recorder", self.group("recorder", 260)._replace(era=2))
         self.expect("ordered")
         self.fault("usurp", "c", 5, 6)
         self.put("live", self.group("live", FRAMES - 1)._replace(era=2))
         self.expect()
-        self.put("live", self.group("live", 260)._replace(era=2))
+        self.put("recorder", self.group("recorder", 100)._replace(era=2))
         self.expect("ordered")
+
+    def test_a_split_excuses_only_plain_clients(self) -> None:
+        self.withhold("live", LAST_OF_GOP)
+        self.fault("split", "a", 2, 3)
+        self.expect("timely")
+        self.plan.outputs[0].plain = True
+        self.expect()
 
     def test_a_late_group_is_blamed_on_the_step_that_held_it(self) -> None:
         def timed(asked_ms: int, sent_ms: int, empty_ms: int, read_ms: int) -> Timed:
