@@ -104,7 +104,9 @@ class PlainClient:
 
     def _move(self) -> None:
         link = self._standby and self._standby.take()
-        self._start_on(link or self._connect(self._next_node()))
+        if self._output.patient:
+            link = self._connect(self._next_node())
+        self._start_on(link or self._scout.first_to_answer(self._next_node))
 
     def _next_node(self) -> str:
         """A node that was away is passed over only once, since the View grows stale."""
