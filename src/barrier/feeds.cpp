@@ -73,6 +73,14 @@ const Member* Feeds::mirror_for(const Feed& feed) const {
   return unusual.empty() ? nullptr : std::ranges::max(unusual, {}, draw);
 }
 
+// An output that has just started saw nobody join, but the stores say how long they have listened.
+size_t Feeds::newcomers_for(const Feed& feed) const {
+  const MachineTime lately = host_.now() - kOldHolderTime;
+  const auto is_new = [&](const Supply::Holder& holder) { return holder.listening_since > lately; };
+  const auto new_holders = static_cast<size_t>(std::ranges::count_if(feed.supply.holders(), is_new));
+  return std::min(std::max(newcomers_, new_holders), kCandidates);
+}
+
 void Feeds::place(Feed& feed) {
   if (view_.members.empty()) return;
   if (feed.lane == nullptr) {
@@ -82,7 +90,7 @@ void Feeds::place(Feed& feed) {
   }
   const std::string& camera = feed.track.camera().name;
   const std::vector<const Member*> ranked = rank_members(view_, camera);
-  const size_t wanted = feed.wide_until ? ranked.size() : candidates_for(view_, camera).size() + newcomers_;
+  const size_t wanted = feed.wide_until ? ranked.size() : candidates_for(view_, camera).size() + newcomers_for(feed);
   const Member* mirror = mirror_for(feed);
   std::vector<ReaderLink*> stores;
   std::vector<std::pair<uint64_t, size_t>> usual_holders;  // the distance to each, and its place in `stores`
@@ -214,7 +222,13 @@ Result<> Feeds::on_received(ReaderLink& store, const Notices& notices, Bytes& /*
 Result<> Feeds::on_received(ReaderLink& store, const Presence& presence, Bytes& /*payload*/) {
   if (presence.slot >= feeds_.size() || presence.newest_run >= uint64_t{1} << 63)
     return failure("its news is malformed");
-  feeds_[presence.slot].supply.on_presence(store, presence);
+  Feed& feed = feeds_[presence.slot];
+  const size_t newcomers = newcomers_for(feed);
+  feed.supply.on_presence(store, presence);
+  if (newcomers_for(feed) > newcomers && !at_every_member(feed)) {
+    keep_holders_until_ = host_.now() + kOldHolderTime;
+    place(feed);
+  }
   return {};
 }
 

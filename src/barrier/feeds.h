@@ -74,6 +74,7 @@ class Feeds : private ReaderLink::Observer {
 
   bool still_needed(const Feed& feed, const ReaderLink& store) const;
   const Member* mirror_for(const Feed& feed) const;
+  size_t newcomers_for(const Feed& feed) const;
   void place(Feed& feed);
   void pursue_searches();
 
