@@ -319,8 +319,8 @@ class Barrier final : public Output, private Feeds::Observer {
     const ClusterTime through = seal.instant + kAdvanceInterval;  // what it asked for too late is still to come
     if (feed.track.has_just_fallen_behind() && schedule_->out_of_touch(feed, seal, now)) {
       feed.track.excuse_through(through);
-    } else if (live() &&
-               (feed.supply.unheard_at(seal.instant, now.machine) || feed.supply.has_offer_due_at(seal.instant))) {
+    } else if (live() && (feed.supply.unheard_at(seal.instant, now.machine, follower_.in_touch()) ||
+                          feed.supply.has_offer_due_at(seal.instant))) {
       feed.track.note_lapse({std::max(seal.instant - kTimeToNoticeALapse, ClusterTime{}), through});
     }
   }

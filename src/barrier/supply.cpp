@@ -293,9 +293,10 @@ bool Supply::sole_store_keeps_up(ClusterTime instant, MachineTime now) const {
   return sole != holders_.end() && !lags(*sole, instant, now);
 }
 
-bool Supply::unheard_at(ClusterTime instant, MachineTime now) const {
+bool Supply::unheard_at(ClusterTime instant, MachineTime now, bool view_is_current) const {
   const auto lagging = std::ranges::count_if(holders_, [&](const Holder& each) { return lags(each, instant, now); });
-  return std::cmp_greater_equal(lagging, std::min(kCopies, holders_.size())) && !sole_store_keeps_up(instant, now);
+  const size_t enough = std::min(view_is_current ? kCopies : kCopies - 1, holders_.size());
+  return std::cmp_greater_equal(lagging, enough) && !sole_store_keeps_up(instant, now);
 }
 
 bool Supply::lags_at(ClusterTime instant, MachineTime now) const {

@@ -56,9 +56,10 @@ class Supply {
   bool hears_sole_store(MachineTime now) const;  // so it misses no new frame, whatever else is silent
   // Whether a frame at `instant` that reached the stores in time may be neither here nor on offer.
   bool lags_at(ClusterTime instant, MachineTime now) const;
-  bool unheard_at(ClusterTime instant, MachineTime now) const;  // so many stores lag that both its holders may
-  bool has_offer_due_at(ClusterTime instant);                   // going by the camera's rate
-  bool heard_enough() const;  // so many stores have answered that one of them must hold the camera
+  // So many stores lag that both its holders may. Unless the view is current, one may be a member that it lacks.
+  bool unheard_at(ClusterTime instant, MachineTime now, bool view_is_current = true) const;
+  bool has_offer_due_at(ClusterTime instant);  // going by the camera's rate
+  bool heard_enough() const;                   // so many stores have answered that one of them must hold the camera
 
  private:
   Holder* holder_at(const ReaderLink* store);

@@ -92,8 +92,10 @@ std::unique_ptr<ViewFollower::Source> ViewFollower::try_another() {
   return nullptr;
 }
 
+bool ViewFollower::in_touch() const { return std::ranges::any_of(sources_, &Source::up); }
+
 std::string ViewFollower::problem() const {
-  if (std::ranges::any_of(sources_, &Source::up)) return {};
+  if (in_touch()) return {};
   if (problems_.empty()) return "no node has answered yet";
   return fmt::format("{}", fmt::join(problems_ | std::views::values | std::views::take(kMostProblemsNamed), "; "));
 }

@@ -21,6 +21,7 @@ class ViewFollower {
   void maintain(MachineTime now);
   void take(View view);  // if it is newer
   const View& view() const { return view_; }
+  bool in_touch() const;        // otherwise the view may be old
   std::string problem() const;  // empty while some node answers
 
   template <class T>
