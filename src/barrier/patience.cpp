@@ -102,17 +102,16 @@ void Patience::watch_for_new_run(const Supply& supply, MachineTime now) {
 }
 
 // So does an agent that is cut off: it may have a backlog, or a camera that comes back on air meanwhile. One that comes
-// and goes with nothing to show for it gets the wait only once.
+// and goes with nothing to show for it gets the wait only for its first silence.
 void Patience::watch_agent(const Supply& supply, ClusterTime watermark, MachineTime now) {
   const AgentState agent = supply.agent();
   if (agent == AgentState::unknown) return;
   const AgentState before = std::exchange(last_known_agent_, agent);
   if (before == AgentState::silent && agent != AgentState::silent && agent_lost_at_) last_news_ = now;
-  if (before == AgentState::alive && agent == AgentState::silent &&
-      std::exchange(watermark_when_lost_, watermark) != watermark) {
-    agent_lost_at_ = now;
-    abandoned_ = false;
-  }
+  if (before != AgentState::alive || agent != AgentState::silent) return;
+  if (std::exchange(watermark_when_lost_, watermark) == watermark) return agent_lost_at_.reset();
+  agent_lost_at_ = now;
+  abandoned_ = false;
 }
 
 Patience::Outcome Patience::review(Track& track, Supply& supply, const Moment& moment) {
