@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <utility>
 
 #include "beat/instants.h"
 #include "core/limits.h"
@@ -14,6 +15,21 @@ namespace {
 constexpr Duration kLongestBuffering = 2100ms;
 constexpr Duration kMaxCaution = 1s;
 constexpr int kBriefDoubt = 64;  // frames; so few are placed by their neighbours alone, even in a stall's burst
+
+// A branch moves every beat by a few microseconds and changes nothing else, which no correction does.
+ClusterTime last_branch_in(const View& view) {
+  constexpr Duration kSlightShift = 5us;
+  ClusterTime last{};
+  for (const Beat& beat : view.beats) {
+    for (size_t at = 1; at < beat.segments.size(); ++at) {
+      const BeatSegment& before = beat.segments[at - 1];
+      const BeatSegment& after = beat.segments[at];
+      const Duration shift = after.origin - before.origin;
+      if (after.period == before.period && shift > 0ns && shift < kSlightShift) last = std::max(last, after.start);
+    }
+  }
+  return last;
+}
 
 uint32_t to_us(Duration span) {
   const int64_t us = std::chrono::ceil<std::chrono::microseconds>(span).count();
@@ -31,6 +47,12 @@ MachineTime Stamper::guess_capture(std::optional<MachineTime> hint, Duration per
   if (guesses_in_a_row_ == kBriefDoubt) return std::max(next, earliest);
   ++guesses_in_a_row_;
   return next;
+}
+
+// A clock that locked near a branch never knew the former era, so it times even earlier frames by the later one.
+bool Stamper::precedes_its_era(const EntryHeader& header) {
+  if (std::exchange(view_era_, view_.era) != view_.era) branched_at_ = last_branch_in(view_);
+  return header.instant < branched_at_ && header.era == view_era_;
 }
 
 void Stamper::stamp(EntryHeader& header, const CaptureTime& capture, MachineTime arrival, MachineTime now) {
@@ -56,6 +78,9 @@ void Stamper::stamp(EntryHeader& header, const CaptureTime& capture, MachineTime
     header.kind = EntryKind::aligned;
     header.era = reading.era_at(chosen->instant);
     header.instant = chosen->instant;
+    // Otherwise it would meet the former era's frames at their instants, and an output could release only one side.
+    if (precedes_its_era(header))
+      header.instant = std::min(header.instant + 1ns, reading.estimate - bound + kHalfWindow);
     header.tick = std::max(chosen->tick, ClusterTime{});
   } else {
     const Duration caution = capture.known() ? bound : reading.bound + header.rate.period();

@@ -20,11 +20,14 @@ class Stamper {
 
  private:
   MachineTime guess_capture(std::optional<MachineTime> hint, Duration period, MachineTime arrival);
+  bool precedes_its_era(const EntryHeader& header);
 
   const ClusterClock& clock_;
   const View& view_;
   ClusterTime last_instant_{};  // of any run
   uint32_t last_era_ = 0;
+  uint32_t view_era_ = 0;
+  ClusterTime branched_at_{};  // as of that view
   std::optional<MachineTime> last_capture_;
   Duration known_age_{};  // on arrival, of the last frame whose time was known
   int guesses_in_a_row_ = 0;
