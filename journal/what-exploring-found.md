@@ -113,6 +113,19 @@ These had been traced and left. Each shrunk scenario failed in all 20 seeds that
 We could not make a backlog push newer frames out of a ring before a recorder reached them, in five kinds of outage of over twice the
 history. Rings now [overwrite their oldest frames first](rings-that-grow.md#repair-shortened-a-ring-that-could-not-grow).
 
+## Joins, trickles and branches
+
+| Symptom | Cause | Rule now |
+| --- | --- | --- |
+| An output that restarted just after a join missed saved frames (seed 1304132) | It never saw the join, so it did not look at the store that the newcomer displaced. | It looks one store further for each that has listened for under 3 s. |
+| One that came back from a cut called frames `late` (seed 1312500) | We guessed the same cause. But its view had no newcomer at all, so one of two stores seemed enough to hear. | While no node sends it the view, one unheard store makes a lapse. |
+| A recorder stood still for over 90 s behind a trickling machine, in 5 of 120 seeds and now in none of 300 | The agent's first silence came after 25 s and lasted 0.1 s, but began a wait of 75 s. | That wait lasts only through the one silence. |
+| B-frames lost their reference near a branch (seed 2001441) | A restarted agent stamped the later era on instants before the branch. They met the other machines' frames, and outputs dropped whichever came second. | The agent adds 1 ns to those instants, so its frames leave in groups of their own. |
+
+The last was no rare chance: with genlocked cameras, `agent-restarts-as-an-era-branches` failed 20 of 24 seeds, and now none. We first had the output put the
+second frame off by 1 ns. That failed 11 of the 24, since outputs with different frames in hand gave one frame two instants. The agent finds the branch by
+the shift in the view's beats. A field in the view would be plainer, but this needs no change to a message.
+
 ## What still fails
 
 [The manual](../docs/simulator.md#figures) has the rates. Most failures are [splits](grouping-and-beats.md#what-is-left). Of the others, these were traced:
@@ -126,12 +139,15 @@ history. Rings now [overwrite their oldest frames first](rings-that-grow.md#repa
 - A store remembers 256 runs of a camera. If more pass while an output is cut off, the earliest get no gap.
 - The list of members and of skips lives in memory. After every node has restarted, a recorder waits only 10 s for one that is not a seat to
   be listed again, and a rewind falls short across an earlier era. It also does if the new conductor's wall clock is far ahead and it has lost the time.
-- An output that restarts or reconnects just after a node has joined can miss a few saved frames, and call them `late` (seeds 1304132 and 1312500).
-  We guess that it does not look at the store that the newcomer pushed down the ranking.
+- An agent that starts near a branch still meets the former era's instants if its family has no beat yet.
 - A recorder waits 75 s at a hole in a working agent's run, though both copies are gone (seed 1104775). The agent could say what it no longer has.
-- A recorder's one wait for a trickling machine can outlast a scenario's end, which counts as `unheeded`: 3 of 60 seeds of `trickling-agent-comes-and-goes`.
 - Before a slow encoder's first frame, an output does not know its rate, and can give a 240 fps camera too few late marks (seed 1214344).
-- A machine on a capped link can stay late for long after a throttle has ended (seed 1201770).
+- A machine on a capped link stays late for 8 s or more after a long throttle (seed 1201770, whose scenario fails with all of 100 seeds). Each link that
+  reconnects looks quick, so the others look stalled and live frames queue for all five stores. Allowing the agent's own queue 1.5 s in place of 0.5 s
+  left 97 failing, and halving the lag at which it stops sending left 100, so we kept neither.
+- A restarted agent can be refused its camera's name for over 16 s (seed 1302963). One node is throttled, and we think that it still hears the dead agent's queued
+  frames. Letting other stores outvote it would let a spare displace a working agent that reaches only one node.
+- A camera's first frame was called `late` in seed 3301552, which we have not traced.
 
 In two cases we think that the checker is wrong, and have left it as it is:
 
