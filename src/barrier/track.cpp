@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "barrier/timing.h"
 #include "core/limits.h"
 
 // Walking the log and judging its frames. track_accounts.cpp turns those decisions into a group's records.
@@ -105,6 +106,8 @@ const Track::InHand* Track::next_entry(const Walk& walk, std::optional<Hole>& ho
     ClusterTime reach = head.bundle_time + (head.kind == EntryKind::end ? head.rate.period() : 0ns);
     // A new agent's guessed times can be earlier than the frames that the old run still had to come.
     const Progress& progress = walk.progress;
+    if (head.kind != EntryKind::aligned && start == Position{first_run_of(tenure_of(head.run)), 0})
+      reach += kEncoderAllowance;
     if (progress.run != 0 && progress.run != head.run && !progress.ended)
       reach = std::max(reach, progress.last_time + progress.rate.period());
     hole = {start, head.bundle_time, reach, head.rate, start.index, head.era};
