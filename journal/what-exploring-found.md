@@ -120,6 +120,7 @@ history. Rings now [overwrite their oldest frames first](rings-that-grow.md#repa
 | An output that restarted just after a join missed saved frames (seed 1304132) | It never saw the join, so it did not look at the store that the newcomer displaced. | It looks one store further for each that has listened for under 3 s. |
 | One that came back from a cut called frames `late` (seed 1312500) | We guessed the same cause. But its view had no newcomer at all, so one of two stores seemed enough to hear. | While no node sends it the view, one unheard store makes a lapse. |
 | A recorder stood still for over 90 s behind a trickling machine, in 5 of 120 seeds and now in none of 300 | The agent's first silence came after 25 s and lasted 0.1 s, but began a wait of 75 s. | That wait lasts only through the one silence. |
+| A recorder that rewound across an agent's restart lost the old run, in 103 of 200 seeds and now in none (seed 3503306) | The new agent's empty first run had a guessed end before the rewind, and came first. So the hole before it seemed not to matter. | A hole before a new agent's guess reaches 4.5 s further. |
 | B-frames lost their reference near a branch (seed 2001441) | A restarted agent stamped the later era on instants before the branch. They met the other machines' frames, and outputs dropped whichever came second. | The agent adds 1 ns to those instants, so its frames leave in groups of their own. |
 
 The last was no rare chance: with genlocked cameras, `agent-restarts-as-an-era-branches` failed 20 of 24 seeds, and now none. We first had the output put the
