@@ -30,3 +30,31 @@ unlike rates now takes the full 11 s beside a house signal. In the first 15 s of
 What remains is mostly a free camera that matches the house in both phase and rate, or a lone genlocked one with a distant clock.
 
 A weak house signal must not touch a family with a plain party of its own: that split one exposure in 3 of 200 mixed shows as they settled.
+
+## One genlocked camera
+
+The suite still split 101 exposures of a lone 50 fps camera among three free-running 25s (`scripts/conformance full --seed 12`). We drew that suite's shows
+with a genlocked 50 and a free 25, and fed them to the fitter with modelled clocks: one election, or nine with an allowance of 0.6 to 1.2 ms. Two causes stood out.
+
+- A lone camera's beat always ranked as chance. So 60 fps ticks joined a distant free-running 59.94 first, and left the 50 behind.
+- A free camera that passed within 2 ms at nearly the house's rate drew the tick about 1 ms away.
+
+| Change, each added to the last | One election: shows that split | Nine |
+| --- | --- | --- |
+| Before | 10.6% | 16.2% |
+| A camera that fits the house is not chance | 2.0% | 3.3% |
+| The house's cameras on its own machine judge it, where there are any | 1.7% | 2.9% |
+| The camera that meets the house holds the tick | 1.0% | 2.4% |
+| A beat keeps its rank while somebody may be missing | 0.5% | 2.0% |
+| Narrowed as below (kept) | 1.3% | 2.1% |
+
+Rows use different sets of 1,000 to 5,000 seeds. On 2,000 fresh ones of each kind, 193 and 300 split before, and 18 and 45 after.
+`tests/scenarios/lone-genlocked-fifty.toml` split on 99 of 100 seeds, and now on one.
+
+The first rules were too eager, and took `scripts/explore-venues 1500 --seed 2200001` from 13 failures to 18. Lopsided paths made one camera of a large party
+meet the house by chance, and move the rest, so a sure party now keeps its own phase. Free cameras passed at odds of 2, so meeting the house takes 5. Odds of 10
+lost more (1.8% and 3.2%). Those venues then failed on the same 13 seeds as before, 1,500 fresh ones (`--seed 2300001`) on the same 12, and
+`framealign sim --explore 3000 --seed 2100001` on the same one.
+
+What remains is mostly a free camera within a few ppm of the house, at a phase where a genlocked one could be. Across machines, 13 exposures also split by 60 us
+as a new era's beats settled. That was not traced. One guess is that the order of beats, which has no start time, changed under a 2 s encoder.

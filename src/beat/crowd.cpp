@@ -28,7 +28,10 @@ constexpr double kHalfMemberOdds = 5;
 constexpr double kSureOdds = 40;
 // Of following the house signal.
 constexpr double kTellingOdds = 2;
+constexpr double kMeetingOdds = 5;
 constexpr double kStrongOdds = 10;
+constexpr Duration kMeetingReach = 250us;
+constexpr Duration kTieSlack = 100us;
 constexpr double kOutOfStepCredence = 0.1;
 // As a supporter it needs odds of this much for each camera present, since chance pairs grow with the crowd.
 constexpr double kHalfSupporterOdds = 4;
@@ -125,18 +128,49 @@ bool is_vouched_for(const Camera& camera, std::span<const Camera> family) {
          });
 }
 
-double house_odds_of(Camera camera, std::span<const Camera> strangers) {
+// A stranger shows the house signal if it is one of at least three in step.
+bool is_witness(const Camera& stranger) {
   constexpr double kWeightInATrio = 0.4;
+  return stranger.weight <= kWeightInATrio;
+}
+
+double house_odds_of(Camera camera, std::span<const Camera> strangers) {
+  // Those on its own machine share its clock's error, so they judge it sharply however far away that machine is.
+  const auto is_near = [&](const Camera& stranger) { return is_witness(stranger) && stranger.agent == camera.agent; };
+  const bool any_near = std::ranges::any_of(strangers, is_near);
   camera.credence = 1;
   double log_odds = 0;
   int witnesses = 0;
   for (const Camera& stranger : strangers) {
-    if (stranger.weight > kWeightInATrio) continue;
+    if (any_near ? !is_near(stranger) : !is_witness(stranger)) continue;
     log_odds += std::log(kinship(stranger, camera).odds);
     ++witnesses;
   }
   return witnesses > 0 ? std::exp(log_odds / witnesses) : 0;
 }
+
+// Rates that can meet at nearly any phase, as 60 and 59.94 do, say nothing about it.
+bool meets_most_witnesses(const Camera& camera, std::span<const Camera> strangers) {
+  int lead = 0;
+  for (const Camera& stranger : strangers) {
+    if (!is_witness(stranger) || common_period(stranger, camera) < to_seconds(4 * kMeetingReach)) continue;
+    lead += std::abs(kinship(stranger, camera).lateness) < to_seconds(kMeetingReach) ? 1 : -1;
+  }
+  return lead > 0;
+}
+
+// The member that best fits the house signal holds the tick, which a passing free-running camera would draw away.
+struct HouseTie {
+  double odds = 0;
+  double lateness = 0;
+
+  void note_member(double members_lateness, const Camera& member) {
+    if (member.meets_house && member.house_odds > odds) *this = {member.house_odds, members_lateness};
+  }
+  double nearest_to(double phase) const {
+    return odds > 0 ? std::clamp(phase, lateness - to_seconds(kTieSlack), lateness + to_seconds(kTieSlack)) : phase;
+  }
+};
 
 // Cameras of one rate tend to be alike.
 double share_in_step(const Camera& camera, std::span<const Camera> family) {
@@ -160,6 +194,7 @@ void weigh_by_house(std::vector<Camera>& cameras, std::span<const Camera> strang
   for (Camera& camera : cameras) {
     camera.house_odds = house_odds_of(camera, strangers);
     if (camera.house_odds > 0) camera.house_odds *= share_in_step(camera, cameras);
+    camera.meets_house = camera.house_odds >= kMeetingOdds && meets_most_witnesses(camera, strangers);
     best = std::max(best, camera.house_odds);
   }
   if (best < kTellingOdds) return;
@@ -246,6 +281,7 @@ Fit Crowd::party_of(const Camera& head) const {
   Room ample_for_vouched;
   Truth by_all;
   Truth by_vouched;
+  HouseTie tie;
   for (const Camera& other : cameras_) {
     const Kinship kin = kinship(head, other);
     const double share = kin.odds * kin.odds / (kin.odds * kin.odds + kHalfMemberOdds * kHalfMemberOdds);
@@ -266,6 +302,7 @@ Fit Crowd::party_of(const Camera& head) const {
         by_vouched.add(kin.lateness, doubt);
         ample_for_vouched.leave_for(kin.lateness, ample_bound);
       }
+      tie.note_member(kin.lateness, other);
       ++fitted;
     }
     if (kin.odds < kHalfMemberOdds) continue;
@@ -284,9 +321,11 @@ Fit Crowd::party_of(const Camera& head) const {
   const Truth& truth = by_vouched.is_known() || !all_are_members ? by_vouched : by_all;
   const Duration favour = strangers_.empty() ? kLongestFavour : 0ns;  // it would part the tick from other families'
   const double average = lateness / phase_weight;
-  const auto [phase, doubt] =
+  const auto [own_phase, doubt] =
       truth.is_known() ? ample_room.nearest_within(room.nearest_within(truth.estimate(average)), favour)
                        : Truth::Estimate{room.nearest_to(average), to_seconds(path_doubt_of(fit.widest_bound))};
+  // A sure party knows its own phase best: a lopsided path can make one of its cameras meet the house by chance.
+  const double phase = by_vouched.is_known() ? own_phase : tie.nearest_to(own_phase);
   fit.credible = truth.is_known() && cameras_.size() > 1;
   fit.line.origin += from_seconds(phase);
   fit.path_doubt = from_seconds(doubt);

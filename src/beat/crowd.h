@@ -17,9 +17,10 @@ struct Camera {
   FrameRate rate;      // needed only against other families
   uint64_t agent = 0;  // 0: none
   Duration usual_bound{};
-  double credence = 1;    // how its machine's other cameras change the odds that it is genlocked
-  double house_odds = 0;  // that it follows the house signal, if other families show one
-  double weight = 1;      // as a supporter
+  double credence = 1;       // how its machine's other cameras change the odds that it is genlocked
+  double house_odds = 0;     // that it follows the house signal, if other families show one
+  bool meets_house = false;  // it probably does, and its exposures are seen to coincide with that signal's
+  double weight = 1;         // as a supporter
 };
 
 void weigh_by_machine(std::vector<Camera>& cameras);
@@ -43,6 +44,7 @@ struct Fit {
   Duration latest{};
   bool majority = false;         // the party is most of its family
   bool credible = false;         // it is not just free-running cameras that keep step by chance
+  bool on_house = false;         // its exposures coincide with those of another family's party
   bool settled = false;          // its rate has been measured
   bool someone_missing = false;  // a camera fell silent lately, so its agent may be cut off
 

@@ -120,6 +120,7 @@ std::optional<Fit> Family::fit(const Crowd& crowd, const Beat* published, Cluste
   settled_ = settling_;
   has_majority_ = fit.majority && !needs_house_to_tell(crowd.cameras());
   knows_rate_ = fit.line.drift_error <= kKnownDriftError;
+  fit.on_house = head.meets_house;
   fit.settled = settled_;
   fit.someone_missing = now < missing_until_;
   return fit;

@@ -208,7 +208,9 @@ void revise_sharing(View& view, const Fit& fit, bool beat_is_settled, ClusterTim
                  .doubt = fit.path_doubt,
                  .earliest = std::clamp(fit.earliest, -kMostRoom, -kLeastRoom),
                  .latest = std::clamp(fit.latest, kLeastRoom, kMostRoom)};
-  if (!fit.credible && !fit.can_move()) wanted.earliest = wanted.latest = 0ns;
+  // The evidence may be with a camera that is cut off, or with the last conductor.
+  const bool keeps_standing = fit.someone_missing && beat_is_settled && !is_new && last.earliest < last.latest;
+  if (!fit.credible && !fit.on_house && !fit.can_move() && !keeps_standing) wanted.earliest = wanted.latest = 0ns;
   const Duration change =
       std::max({std::chrono::abs(wanted.doubt - last.doubt), std::chrono::abs(wanted.earliest - last.earliest),
                 std::chrono::abs(wanted.latest - last.latest)});
