@@ -60,6 +60,19 @@ descends from. The failures that remain are those of [a young clock in that clou
 new conductor itself, since a follower's answer carries two doubts: with 3 ms declared and nine handovers, 30,436 withheld frames in 32 seeds became none. And it keeps its
 usual allowance through the notice, which took the seeds that split from 6 to 0.
 
+**A distant site on real sockets** still failed `scripts/conformance handovers --seed 13`, which the simulation passed. A trace of every answer showed three causes.
+
+| Seen | Cause | Rule |
+| --- | --- | --- |
+| A few `unsynced` frames at a handover | The new conductor's first answer had queued for 10 ms, so it narrowed only one side of a range that the handover had just widened: 2.66 ms. | The site also waits, within the same second, for an answer at most 1 ms slower than the idle round trip. |
+| The timebase's rate stepped by 60 ppm at one handover | The successor had 5 s of measurement, and a rate is the slope from its first anchor. One answer that queues for 0.5 ms tilts that by 56 ppm in a test. | A baseline starts again from a tighter anchor in its first 0.3 s. |
+| The ticks then walked 2 ms off, and 1,226 exposures split | A new conductor fits beats afresh, which took 10.5 s in that show, and each lasted 7 s. | Left to the beats. |
+
+The guess that failed was that the allowance alone left no room. It leaves 0.7 ms, which is enough on an even path, except in the last half second
+before a branch, where one run still split 10 exposures. Branching one handover sooner would leave more, but each
+branch parts a machine that is cut off from the others. A least-squares rate was not tried. In the simulated cloud with six cuts, the first two rules changed nothing
+beyond chance: on 2,700 seeds, 401,837 withheld frames became 394,246, and runs with a reading outside its bound 22 became 10, though the first 1,200 seeds alone went the other way.
+
 An outside check also found that a majority
 which heard of a mistaken promotion jumped above it, and that a B-frame could leave before the branch and lose its reference after it.
 

@@ -20,6 +20,7 @@ constexpr Duration kStampError = 1ms;
 constexpr Duration kOverdue = 3s;
 constexpr Duration kSecondOpinion = 120ms;
 constexpr Duration kLongestAwait = 1s;  // less than a branch's notice
+constexpr Duration kShortQueue = 1ms;
 constexpr Duration kShortestSleep = 10ms;
 // Far more than lies between a capture and its instant, and far less than an era jumps unless it is a branch.
 constexpr Duration kNearBranch = 100ms;
@@ -218,8 +219,8 @@ class ProbingClock final : public ClusterClock {
       note_used(view_era_ + 1, newest_used().time);
     }
 
-    if (awaits_new_conductor(*reply)) return;
     RoundTrip trip{sent_[index].time, reply->received, reply->sent, datagram.received, reply->bound};
+    if (awaits_new_conductor(reply->lineage, trip)) return;
     if (trip.returned < trip.sent || trip.delay() < -kStampError || !adopt(reply->lineage, trip)) return;
     trip.on_usual_path = picker_.on_answer(sent_[index].node, trip.delay() + 2 * trip.node_bound);
     // A node that is out of touch says so by its allowance.
@@ -234,11 +235,15 @@ class ProbingClock final : public ClusterClock {
     round_trip_ = trip.delay();
   }
 
-  // A distant site has no room for both a handover's doubt and a follower's, so it coasts until the conductor answers.
-  bool awaits_new_conductor(const TimeReply& reply) {
-    if (!options_.declared_asymmetry || reply.bound == 0ns || reply.lineage.epoch <= lineage_.epoch) return false;
+  // A distant site has no room for a handover's doubt on top of a follower's or a queue's, so it coasts until the
+  // conductor answers over a clear path.
+  bool awaits_new_conductor(const Lineage& offered, const RoundTrip& trip) {
+    if (!options_.declared_asymmetry || !estimator_ || offered.epoch <= lineage_.epoch) return false;
+    const std::optional<double> idle = estimator_->idle_round_trip();
+    const bool queued = idle && trip.delay() > from_seconds(*idle) + kShortQueue;
+    if (trip.node_bound == 0ns && !queued) return false;
     const MachineTime now = host_.now();
-    if (std::exchange(awaited_epoch_, reply.lineage.epoch) != reply.lineage.epoch) awaited_since_ = now;
+    if (std::exchange(awaited_epoch_, offered.epoch) != offered.epoch) awaited_since_ = now;
     return now < awaited_since_ + kLongestAwait && is_certified(now);
   }
 

@@ -6,6 +6,8 @@ namespace {
 constexpr double kRateBaseline = 60;
 constexpr double kAnchorSpacing = 1;
 constexpr double kMuchWider = 1.5;
+constexpr double kSettlingSeconds = 0.3;
+constexpr double kNoticeablyTighter = 30 * kUs;
 constexpr double kRateWander = 5 * kPpm;
 // A range's middle is steadier than its width suggests, since a path's asymmetry is the same at both ends of a
 // baseline.
@@ -37,8 +39,12 @@ Span Holdover::within_reach(const Span& offset, double time) const {
 Holdover::Rate Holdover::measure_rate(const OffsetRange& range) {
   const double half_width = range.offset().half_width();
   while (!earlier_.empty() && earlier_.front().half_width > kMuchWider * half_width) earlier_.pop_front();
+  if (earlier_.empty()) settled_at_ = anchor_.time + kSettlingSeconds;
   if (earlier_.empty() || anchor_.time >= earlier_.back().anchor.time + kAnchorSpacing) {
     earlier_.push_back({anchor_, half_width});
+  } else if (anchor_.time < settled_at_ && half_width < earlier_.front().half_width - kNoticeablyTighter) {
+    // A baseline's first answer may have met a queue, as in a node that is catching up, and would tilt the whole slope.
+    earlier_.front() = {anchor_, half_width};
   }
   while (earlier_.size() > 1 && earlier_[1].anchor.time < anchor_.time - kRateBaseline) earlier_.pop_front();
 

@@ -43,6 +43,7 @@ class Holdover {
   double rate_ = 0;
   Cone error_;
   std::deque<Earlier> earlier_;
+  double settled_at_ = 0;          // until then, a tighter anchor replaces the first of `earlier_`
   std::optional<Rate> inherited_;  // from before a handover, until a better one has been measured
 };
 

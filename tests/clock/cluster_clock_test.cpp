@@ -272,6 +272,30 @@ TEST_F(Clocks, AnElectedBranchDoesNotCountAsBeingOutOfTouch) {
   EXPECT_EQ(clock->at(process.now())->era, 2U);
 }
 
+TEST_F(Clocks, ARemoteSiteDoesNotTakeAHandoverFromAQueuedAnswer) {
+  for (TimeNode& node : nodes) node.computer.up.delay = node.computer.down.delay = 500us;
+  machine.up.delay = machine.down.delay = 20ms;
+  start({.declared_asymmetry = 3ms});
+  world.run_for(30s);
+  nodes[0].computer.cut_off();
+  expect_locked_for(1100ms);
+  machine.down.congestion.floor = 8ms;
+  hand_over_to(1);
+  expect_locked_for(300ms);
+  machine.down.congestion = {};
+  expect_locked_for(10s);
+}
+
+TEST_F(Clocks, AQueueBeforeTheFirstAnswerDoesNotTiltTheRate) {
+  machine.up.delay = machine.down.delay = 700us;
+  machine.up.congestion.floor = 500us;
+  start();
+  ASSERT_TRUE(world.run_until([&] { return certified(); }, 1s));
+  machine.up.congestion = {};
+  world.run_for(4500ms);
+  EXPECT_NEAR(clock->report().drift_ppm, 390, 15);
+}
+
 TEST_F(Clocks, AnUncertifiedEstimateCoastsInsteadOfSplittingTheRoundTrip) {
   start({.trust_quiet_paths = false, .coarse = true});
   world.run_for(60s);
