@@ -58,3 +58,15 @@ lost more (1.8% and 3.2%). Those venues then failed on the same 13 seeds as befo
 
 What remains is mostly a free camera within a few ppm of the house, at a phase where a genlocked one could be. Across machines, 13 exposures also split by 60 us
 as a new era's beats settled. That was not traced. One guess is that the order of beats, which has no start time, changed under a 2 s encoder.
+
+## Conductors that do not last
+
+A family with no majority takes 10.5 s to ripen, and all families settle together. Conductors that lived 7 s therefore never corrected the beat, and a handover's error
+in rate walked the ticks 2 ms off. Settling every inherited beat after 5.8 s cured that, but young fits with wide bounds let free cameras in. So a conductor hurries only when
+a majority's rate is four deviations from its beat's. Of 600 modelled shows with nine elections, these split:
+
+| Rate error at each handover | Never hurry | Always | At four deviations (kept) |
+| --- | --- | --- | --- |
+| Up to 2 ppm | 13 | 61 | 13 |
+| Up to 10 ppm | 73 | 85 | 58 |
+| Up to 30 ppm | 326 | 129 | 137 |

@@ -28,6 +28,13 @@ Camera stand_in(const Beat& beat, ClusterTime now) {
 
 Camera stand_in(const Fit& fit) { return {fit.line, {fit.family, fit.slowest}, kShortPathBound + fit.path_doubt}; }
 
+bool differs_in_rate(const Fit& fit, const Beat& beat, ClusterTime now) {
+  constexpr double kSureDeviations = 4;
+  constexpr Duration kPastAnyGlide = 4s;
+  const double published = stand_in(beat, now + kPastAnyGlide).line.drift;
+  return std::abs(fit.line.drift - published) > kSureDeviations * fit.line.drift_error;
+}
+
 // A few unlike cameras can make a majority by chance. The house signal shows that, once their rates are well known.
 bool needs_house_to_tell(std::span<const Camera> cameras) {
   constexpr size_t kFew = 4;
@@ -102,7 +109,8 @@ bool Family::awaits_party(const Crowd& crowd, const Camera& best, double best_su
 std::optional<Fit> Family::fit(const Crowd& crowd, const Beat* published, ClusterTime now) {
   if (now - first_heard_ < kFirstWait) return std::nullopt;
   if (!settled_) followed_.reset();
-  if (!settled_ && published != nullptr && is_settled(*published)) {
+  const bool inherits = !settled_ && published != nullptr && is_settled(*published);
+  if (inherits) {
     followed_ = stand_in(*published, now);
     followed_->rate = crowd.cameras().front().rate;
     followed_at_ = first_heard_;
@@ -119,6 +127,7 @@ std::optional<Fit> Family::fit(const Crowd& crowd, const Beat* published, Cluste
   for (int pass = 0; pass < (settled_ ? 1 : 3); ++pass) fit = crowd.party_of(stand_in(fit));
   settled_ = settling_;
   has_majority_ = fit.majority && !needs_house_to_tell(crowd.cameras());
+  has_left_beat_ = inherits && has_majority_ && differs_in_rate(fit, *published, now);
   knows_rate_ = fit.line.drift_error <= kKnownDriftError;
   fit.on_house = head.meets_house;
   fit.settled = settled_;

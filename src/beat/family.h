@@ -25,6 +25,8 @@ class Family {
   bool is_ripe(bool rate_is_known) const;
   bool is_overdue(ClusterTime now) const;    // it has waited long enough, ripe or not
   bool could_settle(ClusterTime now) const;  // with one that is overdue
+  // Its majority runs at another rate than the beat that an earlier conductor settled.
+  bool has_left_beat() const { return has_left_beat_; }
   void settle() { settling_ = true; }
   // `published` says which party an earlier conductor followed. Empty while too little has been heard, or the party is
   // away.
@@ -42,6 +44,7 @@ class Family {
   size_t next_challenger_ = 0;
   bool has_majority_ = false;
   bool knows_rate_ = false;
+  bool has_left_beat_ = false;
   bool settling_ = false;
   bool settled_ = false;
   ClusterTime missing_until_{};

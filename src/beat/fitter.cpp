@@ -80,8 +80,10 @@ std::map<uint64_t, Fit> Fitter::fit_families(std::vector<Beat>& beats, ClusterTi
   const bool all_ripe = now >= expecting_more_until_ && std::ranges::all_of(families_, [&](const auto& entry) {
                           return entry.second.is_ripe(knows_rate);
                         });
-  const bool any_overdue =
-      std::ranges::any_of(families_, [&](const auto& entry) { return entry.second.is_overdue(now); });
+  // A beat at the wrong rate cannot wait for the slowest family, since this conductor may not last that long.
+  const bool any_overdue = std::ranges::any_of(families_, [&](const auto& entry) {
+    return entry.second.is_overdue(now) || (entry.second.has_left_beat() && entry.second.could_settle(now));
+  });
   std::map<uint64_t, std::vector<Camera>> cameras;
   std::map<uint64_t, std::vector<Camera>> envoys;
   for (const auto& [id, family] : families_) {

@@ -207,6 +207,19 @@ TEST_P(Fitting, FollowsASuddenChangeOfTheTimebasesRate) {
   EXPECT_EQ(studio.splits_within(3min), 0);
 }
 
+TEST_P(Fitting, FollowsAChangeOfRateThoughNoConductorLastsLong) {
+  studio.add(1, {50, 1}, true);
+  studio.add(1, {25, 1}, false);
+  studio.add(12, {60, 1}, true);
+  studio.settle();
+  studio.splits_within(30s);
+  studio.change_drift(60e-6);
+  for (int change = 0; change < 12; ++change) {
+    studio.change_conductor();
+    ASSERT_EQ(studio.splits_within(7s), 0) << change;
+  }
+}
+
 TEST_P(Fitting, FindsAFewGenlockedCamerasAmongManyFreeOnes) {
   studio.add(44, {60, 1}, false);
   studio.add(4, {60, 1}, true);
