@@ -171,5 +171,5 @@ Most of the rest have free-running cameras in a family. Either its one or two ge
 the 1.5 ms to a distant twin without breaking the limit of four groups. An encoder's word that it is genlocked would settle the first, but is a setting.
 
 A site that uses all of a declared 3 ms has 0.5 ms to spare, and the allowance for handovers between seats a millisecond apart is up to 1.5 ms. With nine
-handovers 8 s apart, 10 of 32 simulated seeds split. Real processes did so on a symmetric path too (`scripts/conformance handovers --seed 13`, 134 exposures). One guess is
-that no conductor there lasts long enough to correct the beat.
+handovers 8 s apart, 10 of 32 simulated seeds split. Real processes did so on a symmetric path too (`scripts/conformance handovers --seed 13`, 134 exposures). No conductor there
+lasted long enough to correct the beat, which [has since been fixed](a-few-genlocked-cameras.md#conductors-that-do-not-last).
