@@ -105,13 +105,19 @@ class Candidates {
     const Step step = beat::round_down(point.step, tempo_.level);
     if (step == point.step) return {point.instant, point.instant};
     const ClusterTime own = time_at(point.stretch.segment, step);
-    if (point.stretch.governs(own)) return {point.instant, std::min(point.instant, instant_at(point.stretch, step))};
-    const ClusterTime boundary = point.stretch.from - 1ns;
+    const ClusterTime tick = std::min(
+        point.instant, point.stretch.governs(own) ? instant_at(point.stretch, step) : last_tick_before(point.stretch));
+    if (point.instant - tick < beat::spacing_at(tempo_.family, tempo_.level)) return {point.instant, tick};
+    // A jump of the beat, or a tick that moved to join another beat's, can leave more than a period between ticks.
+    const auto& segment = point.stretch.segment;
+    const Step unmoved = beat::round_down(beat::step_at(segment, point.instant), tempo_.level);
+    return {point.instant, std::min(point.instant, time_at(segment, unmoved))};
+  }
+
+  ClusterTime last_tick_before(const Stretch& stretch) const {
+    const ClusterTime boundary = stretch.from - 1ns;
     const Stretch before = stretch_at(boundary);
-    const Step last = beat::round_down(beat::step_at(before.segment, boundary), tempo_.level);
-    const ClusterTime tick = std::min(point.instant, instant_at(before, last));
-    // A beat that jumps can leave more than a period between its ticks.
-    return {point.instant, point.instant - tick < beat::spacing_at(tempo_.family, tempo_.level) ? tick : own};
+    return instant_at(before, beat::round_down(beat::step_at(before.segment, boundary), tempo_.level));
   }
 
   const View& view_;

@@ -162,6 +162,18 @@ TEST_F(TwoBeats, MoveNoFurtherThanTheirRoom) {
   EXPECT_EQ(instant(1500us), kStart + 1500us);
 }
 
+TEST_F(TwoBeats, LeaveEveryInstantATickWithinAPeriod) {
+  younger.doubt = 1h;
+  View view{.beats = {beat_for({60, 1}, kStart), beat_for(kDropFrame, kStart + 1500us)}};
+  view.sharing.items = {older, younger};
+  for (ClusterTime capture = kStart; capture < kStart + 1s; capture += 137us) {
+    const auto chosen = choose_instant(view, kDropFrame, capture - 4ms, capture + 4ms, {});
+    if (!chosen) continue;
+    ASSERT_LE(chosen->tick, chosen->instant);
+    ASSERT_LE(chosen->instant - chosen->tick, kDropFrame.period());
+  }
+}
+
 TEST_F(TwoBeats, JoinOnlyPointsAtWhichCamerasExpose) {
   const Duration half = FrameRate{120, 1}.period();
   EXPECT_EQ(instant(half + 200us), kStart + half + 200us);
