@@ -114,6 +114,10 @@ made all 36 live outputs plain, half of the operators with one link, and tried t
 The last costs a quarter more CPU, which would put a show of libraries over its goal for TLS, and they have 750 ms in hand. So a node does it
 only while it serves a live plain client or carries another node's (`Host::hurry`). We did not try the threads without the single turn.
 
+That show is at the edge. As merged, it held in 3 of 3 more runs, with moves of up to 83 ms. With the outputs in another order (`all-plain-clients.toml`) and the
+later rules for moving, it held in 1 of 3, and we have not traced those losses. The loops are still over 95% busy. The next thing to try is giving threads the
+small writes too, in batches.
+
 ## A link that is late, not silent
 
 Across machines, one node's path to the clients queued for 30 to 160 ms. The check from outside split each late group's delay between the node, the way and the
@@ -125,3 +129,6 @@ client, and so showed two faults in the rule for a late group:
 
 Both now ask first, by a Heartbeat or by connecting, and go on taking groups meanwhile. They move only if the answer is quick. In the simulator, a 70 ms
 queue on a one-link client's own cable cost it frames by the old rule, and costs none now.
+
+A later run across machines lost 198 frames when two clients left a silent node, and spent 200 ms dialling one that had been paused 0.3 s before. Dialling every
+node at once would send all clients to the quickest, so the first node gets a head start of 15 ms.

@@ -112,4 +112,5 @@ The next things to try are a log of each link's lag beside `ss`, which is what e
 the lead is gone; and a congestion window in the simulator, so that this can be explored there.
 
 Plain clients lost frames in all five of their runs, in four of them from the first frames of the show. Each takes its whole show over one
-connection that has been idle until then, so slow start is the first suspect. The same shows hold in `sim`.
+connection that has been idle until then, so slow start is the first suspect. The same shows hold in `sim`. That guess was not needed: with [frames sent ahead](sending-frames-ahead.md),
+four runs of four held on three nodes, at 86412c3.
