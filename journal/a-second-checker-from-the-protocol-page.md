@@ -57,9 +57,9 @@ these, most on their first run.
 | A node that fell behind while still talking was never left | On separate machines, 172 frames expired at plain clients a few seconds after another node's return. No rule on the page covered it. |
 | A lone genlocked 50 fps camera lost its beat to two free-running ones | 44 exposures split. Exposures are phased by the machine's uptime, so a seed does not repeat this. |
 
-One change was an easing. A client that moves only after 40 ms of silence lost frames at a throttled node, since bytes came first and
-silence after. Changing every client to the page's newer 30 ms would have hidden whether older clients still hold elsewhere, so one
-keeps the old rule in every part but that one.
+A client that moves only after 40 ms of silence lost frames at a throttled node in 2 of 7 runs, since bytes came first and silence after.
+The page's rule became 30 ms, and most clients followed it, which hid whether older ones still hold elsewhere. Those clients are back at
+40 ms, with newer ones beside them. `links` has none, as the changelog disclaims that case, and `peers` gives them its other faults.
 
 ## What new seeds still found
 
@@ -69,11 +69,51 @@ Two whole runs with new seeds held. The next runs each missed something, so two 
 | --- | --- | --- |
 | A camera that was added again for an instant picture, just after a new era, had frames named twice | 8 frames, in `across` on one machine with seed 717006. Only that part gives such a client a blackout. | The fix for a like case (adfaea5) covers it. That seed then held, which proved little, since it does not repeat when the era begins. A simulated test does, and fails without the fix. |
 | An agent that gathers input for 10 ms held up a blocking encoder | Seed 631210 drew a camera of 250 Mbps at 120 fps, and each of its frames waited out the gather. Another camera's burst on that socket then waited 358 ms, against a limit of 200. | Fixed in the agent: 105 ms on that seed. |
-| Plain clients with one link lose frames on separate machines | 106 frames, and one freeze of 2,085 ms. The page's rule for a node that falls behind was meant to end this. One client followed it, and its move took all of the 90 ms that a group may be late. | Open. The client with a lead lost nothing. |
+| Plain clients with one link lose frames on separate machines | 106 frames, and one freeze of 2,085 ms. The page's rule for a node that falls behind was meant to end this. One client followed it, and its move took all of the 90 ms that a group may be late. | See the next section. |
 
 A plain client that swapped half its cameras every 2 s through a blackout found nothing in two runs after the first of those fixes, and was not
 kept. It did show that a camera added during an outage gets `unsynced` gaps for frames captured up to 35 s before. The checker
 judges only frames inside a subscription.
+
+## Across machines
+
+The first record could not say whether the node, the network or the client had been slow. Three ways to tell were weighed.
+
+| Way | Verdict |
+| --- | --- |
+| R + `waited` against the seal's arrival | It adds the Ready's trip, half a second earlier, to the group's. |
+| The kernel's receive timestamp | On a stream it dates the last packet of a read, so a stalled client would blame the network. Not built. |
+| The last time that the client saw its socket empty | Kept. It is right to the client's 2 ms turn, and errs toward blaming the client. |
+
+Then `across` went back from 60 to 100 Mbps, with the same nine faults and a power loss of all in each run.
+
+| Seed, commit | Paths | What the record showed | Outcome |
+| --- | --- | --- | --- |
+| 836004, 4d4faaf | Not measured | The fifth handover in 48 s used up the allowance and began an era 10 s ahead. Every live output froze, for up to 5.1 s. One machine had never shown it, as its round trips leave no doubt. | Such an era now branches. `handovers` puts 1.2 ms between nodes, and failed at every fifth handover before the fix. |
+| The same run | | Plain clients lost 190 to 470 frames each. The way had the largest share in 89% of 12,914 late groups, and the client in 7. All clients of a node shared one delay of 20 to 160 ms, so its path was full. Moving for lateness made it worse, and a lead absorbed none of it. | The page changed: leave a late node only for a quick one, and hold a group by the quickest seal. |
+| 836004, 909465b | 1.8 to 1.9 Gbps | Clients with one link lost 257 frames, and one froze for 2,204 ms. Each time one connection stalled while its neighbours did not. Two clients then spent 200 ms dialling a node that had been paused 0.3 s before. | The page changed: dial a second node after 15 ms. |
+| 397097, 11a3cd4 | 2.0 to 2.2 Gbps | Every check held. | |
+
+The first rule for holding, R + `waited` + `due` - `sent`, handed groups over up to 10 ms early after a move to a busy node, which read the Readies late.
+
+## Mistaken promotions and full rings
+
+| Found | How it showed |
+| --- | --- |
+| A conductor that heard of a promotion began an era 10 s ahead | `halves`, on its first run |
+| B-frames went out whose reference lay in the other half's era | 172 at libraries, and after that fix 54 at plain clients as the halves met |
+| A lone genlocked 50 fps camera left the house signal beside three free-running 25s | 101 exposures split in `full` with seed 12 |
+
+`full` first kept a node away for 12 s, and passed on the code from before the ring's fix too. A survivor's own frames run out only some 20 s after the
+loss. With 26 s, the old code names 56 frames `expired` too soon, and the new code none.
+
+Three checks were changed after they had failed, since they asked for more than is promised.
+
+| Check | Now | What keeps it strict |
+| --- | --- | --- |
+| One node's fault begins no era | The fourth in 81 s may | Instants may no longer jump at any era but a blackout's, and no loss is excused. |
+| Eras never fall | They may take turns while two halves conduct | Instants must still rise, on one line. |
+| A split is one node's fault | Its two machines lose two nodes, and no node hears every camera | Libraries still owe the larger half's frames until the promotion. |
 
 ## Telling a busy machine from a fault
 
