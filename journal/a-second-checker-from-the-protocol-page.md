@@ -113,7 +113,9 @@ Three checks were changed after they had failed, since they asked for more than 
 | --- | --- | --- |
 | One node's fault begins no era | The fourth in 81 s may | Instants may no longer jump at any era but a blackout's, and no loss is excused. |
 | Eras never fall | They may take turns while two halves conduct | Instants must still rise, on one line. |
-| A split is one node's fault | Its two machines lose two nodes, and no node hears every camera | Libraries still owe the larger half's frames until the promotion. |
+| A split is one node's fault | Its two machines lose two nodes | Every output is still owed the larger half's frames until the promotion. |
+
+A second reading narrowed all three. A fourth check, that a mistaken `promote` succeeds, was dropped when it failed: a node may notice the mistake and step down.
 
 ## Telling a busy machine from a fault
 

@@ -1,6 +1,6 @@
 """Promises about the nodes themselves: eras, repair, memory, and what they refuse."""
 from .cue import NEVER
-from .excuses import Excuses
+from .excuses import HARMLESS, Excuses
 from .ledger import Ledger, View
 from .plan import SEATS
 from .record import Peak, Repaired, Trial
@@ -10,14 +10,17 @@ from .wire import SECOND
 REPAIR_LIMIT = 30 * SECOND
 DOUBTS_LAST = 81 * SECOND
 HANDOVERS_TO_BRANCH = 4
+BRANCHES_WITHIN = 8 * SECOND
 BEGIN_AN_ERA = ("blackout", "promote", "usurp")
 MOST_NODE_BYTES = 600_000_000
 
 
-def many_handovers(ledger: Ledger, at: int) -> bool:
+def many_handovers(ledger: Ledger, since: int, at: int) -> bool:
     """Their doubts add up, until an era branches. Its instants must not jump, and it excuses no loss."""
-    return sum(fault.target in SEATS and fault.kind != "starved" and at - DOUBTS_LAST <= fault.start <= at
-               for fault in ledger.faults) >= HANDOVERS_TO_BRANCH
+    starts = [fault.start for fault in ledger.faults if fault.target in SEATS
+              and fault.kind not in (*HARMLESS, "starved") and max(since, at - DOUBTS_LAST) <= fault.start <= at]
+    nodes_are_apart = ledger.plan.node_round_trip > 0 or ledger.plan.name == "across"
+    return nodes_are_apart and len(starts) >= HANDOVERS_TO_BRANCH and at - max(starts) <= BRANCHES_WITHIN
 
 
 def check_eras(ledger: Ledger, view: View, excuses: Excuses, verdict: Verdict) -> None:
@@ -32,10 +35,12 @@ def check_eras(ledger: Ledger, view: View, excuses: Excuses, verdict: Verdict) -
                                name, "has", released, "in", group[:4])
     if view.output.complete:
         return
+    changed_at = 0
     for before, after in zip(view.groups, view.groups[1:]):
         if after.era != before.era:
-            verdict.expect("eras", excuses.outage(before.at, after.at) or many_handovers(ledger, after.at),
-                           name, "changed era at", after.at)
+            branched = after.era > before.era and many_handovers(ledger, changed_at, after.at)
+            verdict.expect("eras", excuses.outage(before.at, after.at) or branched, name, "changed era at", after.at)
+            changed_at = after.at
     for fault in [fault for fault in ledger.faults if fault.kind in BEGIN_AN_ERA]:
         eras = [group.era for group in view.groups if group.at < fault.start]
         then = min((other.start for other in ledger.faults if other.kind in BEGIN_AN_ERA and other.start > fault.end),

@@ -121,7 +121,7 @@ def owed_live(frame: Frame, view: View, excuses: Excuses) -> str | None:
     group_at = view.released[frame].at if frame in view.released else due
     if frame.taken is None or excuses.output(view, earliest_due, max(latest_due, group_at)):
         return None
-    if excuses.stopped_while_waiting(view, frame) or excuses.no_node_hears_all(view, capture, latest_due):
+    if excuses.stopped_while_waiting(view, frame):
         return None
     # An automatic delay must leave time for every steady camera that the greatest delay would.
     if view.output.auto_delay and frame.ready_at - capture <= camera.latency + STEADY_WITHIN:
@@ -174,8 +174,7 @@ def check_marked_late(view: View, excuses: Excuses, verdict: Verdict) -> None:
             due, instants = frame.sent.capture + view.output.delay + WINDOW, marks[frame.camera.name]
             if frame.taken and frame.sent.at > due and not (
                     excuses.source(frame, due) or excuses.output(view, view.due(frame), due)
-                    or excuses.stopped_while_waiting(view, frame)
-                    or excuses.no_node_hears_all(view, frame.sent.capture, due)):
+                    or excuses.stopped_while_waiting(view, frame)):
                 last = frame.instant + frame.camera.period + WINDOW
                 marked = bisect.bisect(instants, last) > bisect.bisect(instants, frame.instant - WINDOW)
                 verdict.expect("marked late", marked, view.output.name, "has no mark for", frame)

@@ -34,10 +34,12 @@ def check_contents(ledger: Ledger, view: View, verdict: Verdict) -> None:
             verdict.expect("aligned", spread <= WINDOW, name, "group", group.number, "spans", spread)
 
 
-def check_order(view: View, excuses: Excuses, verdict: Verdict) -> None:
+def check_order(ledger: Ledger, view: View, excuses: Excuses, verdict: Verdict) -> None:
     name = view.output.name
+    capture = 0  # Of the latest group with a frame.
     for before, after in zip(view.groups, view.groups[1:]):
-        in_era = after.era >= before.era or excuses.two_halves(after)
+        capture = next((frame.sent.capture for frame in ledger.frames_of(after.frames[:1])), capture)
+        in_era = after.era >= before.era or excuses.two_halves(capture)
         verdict.expect("ordered", after.instant > before.instant and after.number == before.number + 1 and in_era,
                        name, before[:4], "then", after[:4])
     latest: dict[str, Frame] = {}

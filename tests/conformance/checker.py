@@ -15,7 +15,7 @@ from .verdict import Verdict
 def judge_output(ledger: Ledger, view: View, excuses: Excuses, verdict: Verdict) -> None:
     output = view.output
     check_contents(ledger, view, verdict)
-    check_order(view, excuses, verdict)
+    check_order(ledger, view, excuses, verdict)
     check_eras(ledger, view, excuses, verdict)
     check_subscriptions(ledger, view, excuses, verdict)
     check_exactly_once(view, excuses, verdict)

@@ -5,7 +5,7 @@ from collections import defaultdict
 
 from .cue import NEVER
 from .ledger import Frame, Ledger, View, of_kind
-from .record import Fault, Group, Moved
+from .record import Fault, Moved
 from .starvation import EVERYTHING
 from .wire import MS, SECOND
 
@@ -21,7 +21,7 @@ LEAD = 250 * MS
 SHELF_LIFE = 90 * MS
 FORGETFUL = ("kill", "restart", "power_loss", "destroy")
 HARMLESS = ("bad_input", "copy_disk", "join", "crashed", "wipe", "promote", "revoke")
-OF_THE_CLUSTER = ("blackout", "usurp")
+OF_THE_CLUSTER = {"blackout": NODE_RECOVERS + CLUSTER_RECOVERS, "usurp": NODE_RECOVERS}
 Span = tuple[int, int]
 
 
@@ -49,7 +49,6 @@ class Excuses:
         nodes = [name for name in self._faults if name not in clients and name != EVERYTHING]
         self._outages = Spans(self._find_outages(nodes))
         self._node_faults = Spans([span for node in nodes for span in self._spans(node, NODE_RECOVERS)])
-        self._splits = Spans([(fault.start, fault.end) for fault in ledger.faults if fault.kind == "split"])
         self._lone_spans = self._find_lone_spans(nodes)
         self._machines = {machine.name: Spans(self._spans(machine.name, MACHINE_RECOVERS)) for machine in plan.machines}
         self._outputs = {output.name: Spans([(0, NEVER)] if output.nap else self._spans(output.name, OUTPUT_RECOVERS))
@@ -79,7 +78,7 @@ class Excuses:
                 for fault in self._faults[target] + self._faults[EVERYTHING]]
 
     def _find_outages(self, nodes: list[str]) -> list[Span]:
-        outages = [(fault.start, fault.end + NODE_RECOVERS + CLUSTER_RECOVERS)
+        outages = [(fault.start, fault.end + OF_THE_CLUSTER[fault.kind])
                    for node in nodes for fault in self._faults[node] if fault.kind in OF_THE_CLUSTER]
         down = [(fault, fault.end + (0 if fault.kind == "starved" else NODE_RECOVERS))
                 for node in nodes for fault in self._faults[node]]
@@ -138,14 +137,9 @@ class Excuses:
     def outage(self, start: int, end: int) -> bool:
         return self._outages.touch(start, end)
 
-    def no_node_hears_all(self, view: View, start: int, end: int) -> bool:
-        """A plain client depends on one node, and in a split each node has only its half's cameras."""
-        return view.output.plain and self._splits.touch(start, end)
-
-    def two_halves(self, group: Group) -> bool:
-        """Its frames were captured while two halves conducted. Their eras' groups may then take turns."""
-        captures = [frame.sent.capture for frame in self._ledger.frames_of([*group.frames, *group.unaligned])]
-        return any(fault.start <= min(captures, default=fault.start) <= fault.end + NODE_RECOVERS
+    def two_halves(self, capture: int) -> bool:
+        """Two halves conducted then, so their eras' groups may take turns."""
+        return any(fault.start <= capture <= fault.end + NODE_RECOVERS
                    for fault in self._ledger.faults if fault.kind == "usurp")
 
     def source(self, frame: Frame, until: int) -> bool:

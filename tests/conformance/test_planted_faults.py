@@ -360,6 +360,8 @@ class PlantedFaults(unittest.TestCase):
             self.fault("cut", "a", start_s, start_s + 1)
         self.expect("eras")
         self.fault("cut", "a", 5, 6)
+        self.expect("eras")
+        self.plan.node_round_trip = MS
         self.expect()
         for output in "live", "recorder":
             self.put(output, self.group(output, FRAMES - 1)._replace(era=2, instant=last.instant + 10 * SECOND))
@@ -391,13 +393,6 @@ class PlantedFaults(unittest.TestCase):
         self.expect()
         self.put("recorder", self.group("recorder", 100)._replace(era=2))
         self.expect("ordered")
-
-    def test_a_split_excuses_only_plain_clients(self) -> None:
-        self.withhold("live", LAST_OF_GOP)
-        self.fault("split", "a", 2, 3)
-        self.expect("timely")
-        self.plan.outputs[0].plain = True
-        self.expect()
 
     def test_a_late_group_is_blamed_on_the_step_that_held_it(self) -> None:
         def timed(asked_ms: int, sent_ms: int, empty_ms: int, read_ms: int) -> Timed:
