@@ -92,7 +92,8 @@ Then `across` went back from 60 to 100 Mbps, with the same nine faults and a pow
 | 836004, 4d4faaf | Not measured | The fifth handover in 48 s used up the allowance and began an era 10 s ahead. Every live output froze, for up to 5.1 s. One machine had never shown it, as its round trips leave no doubt. | Such an era now branches. `handovers` puts 1.2 ms between nodes, and failed at every fifth handover before the fix. |
 | The same run | | Plain clients lost 190 to 470 frames each. The way had the largest share in 89% of 12,914 late groups, and the client in 7. All clients of a node shared one delay of 20 to 160 ms, so its path was full. Moving for lateness made it worse, and a lead absorbed none of it. | The page changed: leave a late node only for a quick one, and hold a group by the quickest seal. |
 | 836004, 909465b | 1.8 to 1.9 Gbps | Clients with one link lost 257 frames, and one froze for 2,204 ms. Each time one connection stalled while its neighbours did not. Two clients then spent 200 ms dialling a node that had been paused 0.3 s before. | The page changed: dial a second node after 15 ms. |
-| 397097, 11a3cd4 | 2.0 to 2.2 Gbps | Every check held. | |
+| 397097, 11a3cd4 | 2.0 to 2.2 Gbps | Every check held. | One clean run proved little. |
+| 537434 and 836004, 4531ef5 | 2.0 Gbps | Clients with one link lost 124 and 103 frames, each time in a move for silence from a node that was up. | Open. One idea is to keep the silent link until the new one has sent a group. |
 
 The first rule for holding, R + `waited` + `due` - `sent`, handed groups over up to 10 ms early after a move to a busy node, which read the Readies late.
 
