@@ -141,6 +141,8 @@ the shift in the view's beats. A field in the view would be plainer, but this ne
 - The list of members and of skips lives in memory. After every node has restarted, a recorder waits only 10 s for one that is not a seat to
   be listed again, and a rewind falls short across an earlier era. It also does if the new conductor's wall clock is far ahead and it has lost the time.
 - An agent that starts near a branch still meets the former era's instants if its family has no beat yet.
+- While two halves both conduct, their beats drift past each other, and two eras can meet at one instant. A group cannot hold both, so a recorder gets a gap for one
+  frame, even a reference whose B-frames have left (conformance part `halves`, seed 801437). Instants whose last bits depend on the era could not meet.
 - A recorder waits 75 s at a hole in a working agent's run, though both copies are gone (seed 1104775). The agent could say what it no longer has.
 - Before a slow encoder's first frame, an output does not know its rate, and can give a 240 fps camera too few late marks (seed 1214344).
 - A machine on a capped link stays late for 8 s or more after a long throttle (seed 1201770, whose scenario fails with all of 100 seeds). Each link that
