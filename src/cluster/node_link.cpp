@@ -36,9 +36,13 @@ void NodeLink::maintain(MachineTime now) {
   }
 }
 
+std::string NodeLink::describe(std::string_view reason) const {
+  return fmt::format("node at {}: {}", address_.text(), reason);
+}
+
 void NodeLink::time_out() {
   host_.count("link_timed_out");
-  on_closed("it does not answer");
+  on_closed(kNoAnswer);
   retry_at_ = host_.now();
 }
 
@@ -79,7 +83,7 @@ Result<> NodeLink::greet(const Message& message) {
 
 void NodeLink::on_closed(const std::string& reason) {
   const MachineTime now = host_.now();
-  problem_ = fmt::format("node at {}: {}", address_.text(), reason);
+  problem_ = describe(reason);
   link_.reset();
   retry_at_ = now + kRetryDelay + Duration(host_.random() % static_cast<uint64_t>(kRetryDelay.count()));
   if (!std::exchange(up_, false)) return;

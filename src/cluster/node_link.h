@@ -13,6 +13,8 @@ namespace framealign {
 // A client's link to one node. It says Hello, keeps the link alive, and connects again whenever it fails.
 class NodeLink : private Link::Handler {
  public:
+  static constexpr const char* kNoAnswer = "it does not answer";
+
   NodeLink(Host& host, Address address, Hello hello);
   NodeLink(const NodeLink&) = delete;
   NodeLink& operator=(const NodeLink&) = delete;
@@ -29,6 +31,7 @@ class NodeLink : private Link::Handler {
   MachineTime last_heard() const { return last_heard_; }  // as of the last call to maintain()
   const Address& address() const { return address_; }
   const std::string& problem() const { return problem_; }  // why it is down
+  std::string describe(std::string_view reason) const;     // as problem() would
 
   template <class T>
   void send(const T& message, Bytes payload = {}) {

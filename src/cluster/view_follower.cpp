@@ -54,7 +54,7 @@ void ViewFollower::maintain(MachineTime now) {
     return now - source->last_current > kStaleLimit && !std::exchange(dropped_a_stale_one, true);
   });
   // Until some node answers, it calls more of them each time, and then hangs up on those that it does not need.
-  const bool unanswered = std::ranges::none_of(sources_, &Source::up);
+  const bool unanswered = !in_touch();
   if (!unanswered) problems_.clear();
   const size_t wanted = unanswered ? std::min(sources_.size() + kSources, kMostCalls) : kSources;
   if (sources_.size() > wanted) {
@@ -72,7 +72,7 @@ void ViewFollower::note_problem(const Source& source, MachineTime now) {
   if (!source.problem().empty()) {
     problems_[source.address()] = source.problem();
   } else if (!source.up() && now - source.changed_at() > kDownLimit) {
-    problems_[source.address()] = fmt::format("node at {}: it does not answer", source.address().text());
+    problems_[source.address()] = source.describe(NodeLink::kNoAnswer);
   }
 }
 

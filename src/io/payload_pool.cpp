@@ -137,13 +137,15 @@ Slabs& slabs() {
   return *shared;
 }
 
+bool is_pooled(size_t bytes) { return bytes >= kSmallestPooled && bytes <= kLargestPooled; }
+
 void* take(size_t bytes) {
-  if (bytes < kSmallestPooled || bytes > kLargestPooled) return operator new(bytes);
+  if (!is_pooled(bytes)) return operator new(bytes);
   return bytes <= kLargestInSlab ? slabs().take(bytes) : pool().take(class_of(bytes));
 }
 
 void give_back(void* chunk, size_t bytes) {
-  if (bytes < kSmallestPooled || bytes > kLargestPooled) return operator delete(chunk);
+  if (!is_pooled(bytes)) return operator delete(chunk);
   return bytes <= kLargestInSlab ? slabs().give_back(chunk, bytes) : pool().give_back(chunk, class_of(bytes));
 }
 

@@ -64,7 +64,7 @@ std::unique_ptr<PlainLink> PlainRoute::dial() {
 // A silent link is given up before it has a problem. That must not hide another node's, such as a refused key.
 void PlainRoute::replace(std::unique_ptr<PlainLink>& link) {
   if (!link->up() && link->problem().empty() && link->address() == problem_at_.value_or(link->address())) {
-    problem_ = fmt::format("node at {}: it does not answer", link->address().text());
+    problem_ = link->describe(NodeLink::kNoAnswer);
   }
   link = scout_ ? std::move(scout_) : dial();
 }
@@ -130,7 +130,7 @@ void PlainRoute::review() {
   // A blind node is better than none.
   const bool shunned = left_blind_at_ && (!standby_ || now - *left_blind_at_ < kRetryDelay);
   if (looking_since_) {
-    move_if_answered(now, now - *looking_since_);
+    move_if_answered(*looking_since_, now);
   } else if (slow_ && now >= std::max(next_look_, bear_slowness_until_)) {
     start_looking(now);
   }
@@ -169,11 +169,11 @@ void PlainRoute::start_looking(MachineTime now) {
   }
 }
 
-void PlainRoute::move_if_answered(MachineTime now, Duration waited) {
+void PlainRoute::move_if_answered(MachineTime asked_at, MachineTime now) {
   std::unique_ptr<PlainLink>& other = standby_ ? standby_ : scout_;
-  const bool answered = other->up() && other->last_heard() > now - waited;
+  const bool answered = other->up() && other->last_heard() > asked_at;
   const Duration quick_round_trip = chosen_->connect_time() / 2 + slow_group() * 2 / 3;
-  if (!answered && waited < quick_round_trip * (standby_ ? 1 : 2)) return;
+  if (!answered && now - asked_at < quick_round_trip * (standby_ ? 1 : 2)) return;
   if (answered) {
     host_.count("plain_client_moved");
     chosen_->rest();

@@ -35,7 +35,7 @@ class PlainRoute {
   bool in_doubt(MachineTime now);
   void hedge_dial(MachineTime now);
   void start_looking(MachineTime now);
-  void move_if_answered(MachineTime now, Duration waited);
+  void move_if_answered(MachineTime asked_at, MachineTime now);
   void bear_slowness(MachineTime now);
   bool has_failed(const PlainLink& link, MachineTime now, Duration silence) const;
   std::unique_ptr<PlainLink> dial();
