@@ -23,7 +23,10 @@ find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)
 
 add_custom_target(programs)  # what scripts/build builds, and what is installed
-add_each_subdirectory(src)
+foreach(area base platform time cluster agent node playout media apps)
+  add_each_subdirectory(src/${area})
+endforeach()
+add_each_subdirectory(testbed)
 add_subdirectory(examples)
 add_subdirectory(packaging)
 if(BUILD_TESTING)

@@ -11,7 +11,7 @@ function(framealign_part name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp *.h)
   add_library(fa_${name} STATIC ${sources})
   set_target_properties(fa_${name} PROPERTIES LINKER_LANGUAGE CXX)
-  target_include_directories(fa_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_include_directories(fa_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
   target_link_libraries(fa_${name} PUBLIC ${ARGN})
 endfunction()
 

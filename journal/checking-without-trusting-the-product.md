@@ -18,7 +18,7 @@ product could look perfect gave these checks. All but the `auto` one have a plan
 | Subscribe late, or never | Hears the application's requests, and allows 1 s |
 | Get stuck, then drop every camera at that point as it closes | Takes back the closing group's drops |
 | Choose a short `auto` delay, so that little is timely | Counts the share on air against 1.4 s. This is a figure, not a violation |
-| Blame a fault | Accepts only the spans in `src/check/faults.cpp`, and prints the share on air with no excuses at all |
+| Blame a fault | Accepts only the spans in `testbed/check/faults.cpp`, and prints the share on air with no excuses at all |
 
 Each camera has a ledger of recent frames, and each pair of output and camera walks it once. A frame leaves the ledger
 when it is saved and every output has released or named it. Released frames and gaps are kept as ranges, so a repeat is

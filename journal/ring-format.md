@@ -25,7 +25,7 @@ The price is an index in memory, of 32 bytes a frame: about 1.1 GB for each hour
 
 ## The wire
 
-Messages are fixed little-endian fields, listed once for each struct (`src/wire/codec.h`). Protobuf was the first plan for
+Messages are fixed little-endian fields, listed once for each struct (`src/base/wire/codec.h`). Protobuf was the first plan for
 control messages. But nearly all messages are frames, notices and receipts, which would have needed the fixed form anyway,
 and one format means that a client in another language needs only `struct.unpack`. Readers ignore trailing bytes, which gives
 the one kind of evolution that we expect.

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "access/revocations.h"
+#include "base/wire/session.h"
 #include "io/harness.h"
-#include "wire/session.h"
+#include "platform/access/revocations.h"
 
 namespace framealign::testing {
 namespace {

@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
 
-#include "access/crypto.h"
-#include "access/datagram_seal.h"
-#include "access/key_folder.h"
 #include "io/harness.h"
+#include "platform/access/crypto.h"
+#include "platform/access/datagram_seal.h"
+#include "platform/access/key_folder.h"
 
 namespace framealign::testing {
 namespace {

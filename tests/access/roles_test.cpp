@@ -2,14 +2,14 @@
 
 #include <set>
 
-#include "access/revocations.h"
-#include "barrier/cursor.h"
-#include "core/limits.h"
+#include "base/core/limits.h"
+#include "base/wire/group_messages.h"
+#include "base/wire/store_messages.h"
+#include "base/wire/time_messages.h"
 #include "io/harness.h"
-#include "node/node.h"
-#include "wire/group_messages.h"
-#include "wire/store_messages.h"
-#include "wire/time_messages.h"
+#include "node/server/node.h"
+#include "platform/access/revocations.h"
+#include "playout/barrier/cursor.h"
 
 // A real node, and each kind of key trying each thing that a peer can ask of it.
 namespace framealign::testing {

@@ -1,4 +1,4 @@
-#include "barrier/track.h"
+#include "playout/barrier/track.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "beat/fitter.h"
+#include "time/beat/fitter.h"
 
 #include <gtest/gtest.h>
 
@@ -9,7 +9,7 @@
 #include <random>
 #include <set>
 
-#include "beat/instants.h"
+#include "time/beat/instants.h"
 
 namespace framealign::beat {
 namespace {

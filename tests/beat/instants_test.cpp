@@ -1,12 +1,12 @@
-#include "beat/instants.h"
+#include "time/beat/instants.h"
 
 #include <gtest/gtest.h>
 
 #include <random>
 #include <set>
 
-#include "beat/grid.h"
-#include "core/limits.h"
+#include "base/core/limits.h"
+#include "time/beat/grid.h"
 
 namespace framealign {
 namespace {

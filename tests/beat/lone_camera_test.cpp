@@ -4,8 +4,8 @@
 #include <cmath>
 #include <set>
 
-#include "beat/fitter.h"
-#include "beat/instants.h"
+#include "time/beat/fitter.h"
+#include "time/beat/instants.h"
 
 namespace framealign::beat {
 namespace {

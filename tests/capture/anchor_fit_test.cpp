@@ -1,4 +1,4 @@
-#include "capture/anchor_fit.h"
+#include "agent/capture/anchor_fit.h"
 
 #include <gtest/gtest.h>
 

@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "capture/intake.h"
+#include "agent/capture/intake.h"
 
 // An intake between a scripted encoder and a log that keeps what it is given.
 namespace framealign::test {

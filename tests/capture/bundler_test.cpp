@@ -1,8 +1,8 @@
-#include "capture/bundler.h"
+#include "agent/capture/bundler.h"
 
 #include <gmock/gmock.h>
 
-#include "core/limits.h"
+#include "base/core/limits.h"
 
 namespace framealign {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <deque>
 
+#include "base/core/limits.h"
 #include "capture/bench.h"
-#include "core/limits.h"
 
 namespace framealign::test {
 namespace {

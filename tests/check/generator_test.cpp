@@ -1,10 +1,10 @@
-#include "check/generator.h"
+#include "testbed/check/generator.h"
 
 #include <gmock/gmock.h>
 
 #include <set>
 
-#include "world/world.h"
+#include "testbed/world/world.h"
 
 namespace framealign {
 namespace {

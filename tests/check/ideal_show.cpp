@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "check/encoder_model.h"
+#include "testbed/check/encoder_model.h"
 
 namespace framealign {
 namespace {

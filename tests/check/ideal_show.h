@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "check/audit.h"
+#include "testbed/check/audit.h"
 
 namespace framealign {
 

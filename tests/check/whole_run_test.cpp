@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
-#include "check/audit.h"
-#include "sim/simulation.h"
+#include "testbed/check/audit.h"
+#include "testbed/sim/simulation.h"
 
 // The checker against the real nodes, agents and outputs, in virtual time.
 namespace framealign {

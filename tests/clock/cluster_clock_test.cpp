@@ -1,12 +1,12 @@
-#include "clock/cluster_clock.h"
+#include "time/clock/cluster_clock.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <deque>
 
-#include "clock/probe_server.h"
-#include "world/world.h"
+#include "testbed/world/world.h"
+#include "time/clock/probe_server.h"
 
 namespace framealign {
 namespace {

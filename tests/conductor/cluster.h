@@ -5,8 +5,8 @@
 #include <deque>
 #include <random>
 
-#include "conductor/conductor.h"
-#include "world/world.h"
+#include "cluster/conductor/conductor.h"
+#include "testbed/world/world.h"
 
 namespace framealign::test {
 

@@ -1,4 +1,4 @@
-#include "conductor/lease.h"
+#include "cluster/conductor/lease.h"
 
 #include <set>
 

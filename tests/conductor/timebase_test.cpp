@@ -1,7 +1,7 @@
 #include <algorithm>
 
-#include "beat/instants.h"
 #include "conductor/cluster.h"
+#include "time/beat/instants.h"
 
 namespace framealign::test {
 namespace {

@@ -1,4 +1,4 @@
-#include "director/director.h"
+#include "testbed/director/director.h"
 
 #include <gmock/gmock.h>
 

@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <fstream>
 
-#include "drill/faulty_disk.h"
-#include "drill/ring_files.h"
-#include "drill/workspace.h"
-#include "io/real_host.h"
+#include "platform/io/real_host.h"
+#include "testbed/drill/faulty_disk.h"
+#include "testbed/drill/ring_files.h"
+#include "testbed/drill/workspace.h"
 
 namespace framealign::drill {
 namespace {

@@ -3,8 +3,8 @@
 #include <array>
 #include <optional>
 
-#include "drill/impaired_host.h"
-#include "drill/ports.h"
+#include "testbed/drill/impaired_host.h"
+#include "testbed/drill/ports.h"
 
 // Real sockets on one loop. A loaded machine can only make things later, so these assert that nothing comes early.
 namespace framealign::drill {

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "drill/reference_clock.h"
-#include "scenario/random.h"
+#include "testbed/drill/reference_clock.h"
+#include "testbed/scenario/random.h"
 
 namespace framealign::drill {
 namespace {

@@ -1,4 +1,4 @@
-#include "explore/draw.h"
+#include "testbed/explore/draw.h"
 
 #include <gtest/gtest.h>
 

@@ -1,8 +1,8 @@
-#include "explore/shrink.h"
+#include "testbed/explore/shrink.h"
 
 #include <gmock/gmock.h>
 
-#include "explore/draw.h"
+#include "testbed/explore/draw.h"
 
 namespace framealign::sim {
 namespace {

@@ -4,7 +4,7 @@
 #include <cstring>
 #include <vector>
 
-#include "wire/codec.h"
+#include "base/wire/codec.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size);
 

@@ -1,9 +1,9 @@
 #include <sys/socket.h>
 
-#include "access/datagram_seal.h"
-#include "access/files.h"
 #include "fuzz/input.h"
-#include "io/tls.h"
+#include "platform/access/datagram_seal.h"
+#include "platform/access/files.h"
+#include "platform/io/tls.h"
 
 // All that a stranger's bytes can reach on a node with keys, and key files.
 namespace framealign::fuzz {

@@ -1,5 +1,5 @@
+#include "base/wire/store_messages.h"
 #include "fuzz/small_show.h"
-#include "wire/store_messages.h"
 
 // What clients and other nodes send to a node.
 

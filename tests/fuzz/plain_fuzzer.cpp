@@ -1,5 +1,5 @@
+#include "base/wire/group_messages.h"
 #include "fuzz/small_show.h"
-#include "wire/group_messages.h"
 
 // What a plain client and its node send each other, with frames ahead of their groups.
 

@@ -1,7 +1,7 @@
 #include "fuzz/input.h"
-#include "store/ring_format.h"
-#include "store/store.h"
-#include "world/world.h"
+#include "node/store/ring_format.h"
+#include "node/store/store.h"
+#include "testbed/world/world.h"
 
 // A store recovers a ring whose batches were edited, both before their checksums were taken and after.
 namespace framealign::fuzz {

@@ -1,6 +1,6 @@
 #include "fuzz/small_show.h"
 
-#include "plain/start_output.h"
+#include "playout/plain/start_output.h"
 
 namespace framealign::fuzz {
 namespace {

@@ -4,11 +4,11 @@
 #include <memory>
 #include <vector>
 
-#include "agent/agent.h"
-#include "barrier/output.h"
+#include "agent/uplink/agent.h"
 #include "fuzz/tap.h"
-#include "node/node.h"
-#include "world/world.h"
+#include "node/server/node.h"
+#include "playout/barrier/output.h"
+#include "testbed/world/world.h"
 
 namespace framealign::fuzz {
 

@@ -1,8 +1,8 @@
 #include <array>
 
 #include "fuzz/input.h"
-#include "io/message_reader.h"
-#include "io/send_queue.h"
+#include "platform/io/message_reader.h"
+#include "platform/io/send_queue.h"
 
 namespace framealign::fuzz {
 namespace {

@@ -4,9 +4,9 @@
 #include <map>
 #include <memory>
 
-#include "core/host.h"
+#include "base/core/host.h"
+#include "base/wire/codec.h"
 #include "fuzz/input.h"
-#include "wire/codec.h"
 
 namespace framealign::fuzz {
 

@@ -11,8 +11,8 @@
 #include <optional>
 #include <random>
 
-#include "access/files.h"
-#include "io/real_host.h"
+#include "platform/access/files.h"
+#include "platform/io/real_host.h"
 
 namespace framealign::testing {
 

@@ -2,10 +2,10 @@
 
 #include <thread>
 
-#include "core/limits.h"
-#include "io/envelope.h"
+#include "base/core/limits.h"
+#include "base/wire/session.h"
 #include "io/harness.h"
-#include "wire/session.h"
+#include "platform/io/envelope.h"
 
 namespace framealign::testing {
 namespace {

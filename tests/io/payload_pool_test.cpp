@@ -1,4 +1,4 @@
-#include "io/payload_pool.h"
+#include "platform/io/payload_pool.h"
 
 #include <gtest/gtest.h>
 #include <malloc.h>
@@ -10,7 +10,7 @@
 #include <span>
 #include <string>
 
-#include "io/inbox.h"
+#include "platform/io/inbox.h"
 
 namespace framealign::io {
 namespace {

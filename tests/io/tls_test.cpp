@@ -1,4 +1,4 @@
-#include "io/tls.h"
+#include "platform/io/tls.h"
 
 #include <gtest/gtest.h>
 

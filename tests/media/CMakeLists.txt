@@ -1,4 +1,4 @@
-framealign_tests(media fa_media)
+framealign_tests(media fa_media_in fa_media_out)
 
 # Never instrumented, because stock programs load them too.
 foreach(preload shifted_clocks sync_log)

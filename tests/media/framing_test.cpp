@@ -2,10 +2,10 @@
 
 #include <random>
 
-#include "media/decode_order.h"
-#include "media/gap_index.h"
-#include "media/rtp.h"
-#include "media/ts_watcher.h"
+#include "media/in/rtp.h"
+#include "media/in/ts_watcher.h"
+#include "media/out/decode_order.h"
+#include "media/out/gap_index.h"
 
 namespace framealign::media {
 namespace {

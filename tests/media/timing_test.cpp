@@ -5,12 +5,12 @@
 #include <set>
 #include <utility>
 
-#include "media/clock_history.h"
-#include "media/decode_clock.h"
-#include "media/frame_grid.h"
-#include "media/pacer.h"
-#include "media/timecode.h"
-#include "media/track_clock.h"
+#include "media/in/clock_history.h"
+#include "media/in/decode_clock.h"
+#include "media/in/frame_grid.h"
+#include "media/in/pacer.h"
+#include "media/out/timecode.h"
+#include "media/out/track_clock.h"
 
 namespace framealign::media {
 namespace {

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "io/harness.h"
-#include "media/input.h"
-#include "media/muxer.h"
+#include "media/in/input.h"
+#include "media/out/muxer.h"
 
 namespace framealign::media {
 namespace {

@@ -1,8 +1,8 @@
 // Serves the status page of a made-up show with some of every trouble, until standard input ends.
 #include <iostream>
 
+#include "apps/status/site.h"
 #include "status/made_up_show.h"
-#include "status/site.h"
 
 namespace framealign {
 namespace {

@@ -1,8 +1,8 @@
-#include "scenario/clock_model.h"
+#include "testbed/scenario/clock_model.h"
 
 #include <gtest/gtest.h>
 
-#include "scenario/random.h"
+#include "testbed/scenario/random.h"
 
 namespace framealign {
 namespace {

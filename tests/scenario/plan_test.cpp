@@ -1,4 +1,4 @@
-#include "scenario/plan.h"
+#include "testbed/scenario/plan.h"
 
 #include <gmock/gmock.h>
 

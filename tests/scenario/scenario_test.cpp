@@ -1,4 +1,4 @@
-#include "scenario/scenario.h"
+#include "testbed/scenario/scenario.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "settings/settings.h"
+#include "apps/settings/settings.h"
 
 #include <gmock/gmock.h>
 #include <unistd.h>
@@ -6,7 +6,7 @@
 #include <fstream>
 #include <sstream>
 
-#include "settings/resolve.h"
+#include "apps/settings/resolve.h"
 
 namespace framealign {
 namespace {

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/wire/store_messages.h"
 #include "show/rig.h"
-#include "wire/store_messages.h"
 
 namespace framealign::rig {
 namespace {

@@ -1,4 +1,4 @@
-#include "plain/early_frames.h"
+#include "playout/plain/early_frames.h"
 
 #include <gmock/gmock.h>
 

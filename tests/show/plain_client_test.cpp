@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "base/wire/group_messages.h"
 #include "show/rig.h"
-#include "wire/group_messages.h"
 
 namespace framealign::rig {
 namespace {

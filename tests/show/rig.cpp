@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "plain/start_output.h"
+#include "playout/plain/start_output.h"
 
 namespace framealign::rig {
 namespace {

@@ -6,10 +6,10 @@
 #include <string>
 #include <vector>
 
-#include "agent/agent.h"
-#include "barrier/output.h"
-#include "node/node.h"
-#include "world/world.h"
+#include "agent/uplink/agent.h"
+#include "node/server/node.h"
+#include "playout/barrier/output.h"
+#include "testbed/world/world.h"
 
 // Three nodes in virtual time, for what scenario files cannot ask: rival agents, options and calls of the library.
 namespace framealign::rig {

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "node/routes.h"
+#include "base/wire/group_messages.h"
+#include "node/server/routes.h"
 #include "show/rig.h"
-#include "wire/group_messages.h"
 
 namespace framealign::rig {
 namespace {

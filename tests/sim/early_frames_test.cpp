@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "sim/simulation.h"
+#include "testbed/sim/simulation.h"
 
 namespace framealign::sim {
 namespace {

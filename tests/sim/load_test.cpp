@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
-#include "sim/simulation.h"
-#include "store/store.h"
+#include "node/store/store.h"
+#include "testbed/sim/simulation.h"
 
 namespace framealign::sim {
 namespace {

@@ -1,4 +1,4 @@
-#include "sim/recovery_check.h"
+#include "testbed/sim/recovery_check.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "sim/simulation.h"
+#include "testbed/sim/simulation.h"
 
 #include <gtest/gtest.h>
 #include <unistd.h>

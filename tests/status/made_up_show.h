@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "status/tracker.h"
+#include "apps/status/tracker.h"
 
 namespace framealign {
 

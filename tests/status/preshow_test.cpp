@@ -1,9 +1,9 @@
-#include "status/preshow.h"
+#include "apps/status/preshow.h"
 
 #include <gmock/gmock.h>
 
+#include "apps/status/wind_down.h"
 #include "status/made_up_show.h"
-#include "status/wind_down.h"
 
 namespace framealign {
 namespace {

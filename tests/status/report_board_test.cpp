@@ -1,10 +1,10 @@
-#include "node/report_board.h"
+#include "node/server/report_board.h"
 
 #include <gmock/gmock.h>
 
+#include "apps/status/wind_down.h"
 #include "status/made_up_show.h"
-#include "status/wind_down.h"
-#include "world/world.h"
+#include "testbed/world/world.h"
 
 namespace framealign {
 namespace {

@@ -1,17 +1,17 @@
-#include "status/site.h"
+#include "apps/status/site.h"
 
 #include <gmock/gmock.h>
 #include <httplib.h>
 
 #include <nlohmann/json.hpp>
 
-#include "access/revocations.h"
+#include "apps/status/certificate.h"
+#include "apps/status/password.h"
+#include "apps/status/printable.h"
 #include "io/failing_accept.h"
 #include "io/harness.h"
-#include "status/certificate.h"
+#include "platform/access/revocations.h"
 #include "status/made_up_show.h"
-#include "status/password.h"
-#include "status/printable.h"
 
 namespace framealign {
 namespace {

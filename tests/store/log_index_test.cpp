@@ -1,4 +1,4 @@
-#include "store/log_index.h"
+#include "node/store/log_index.h"
 
 #include <gtest/gtest.h>
 

@@ -1,11 +1,11 @@
-#include "store/store.h"
+#include "node/store/store.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "core/limits.h"
-#include "store/scrub.h"
-#include "world/world.h"
+#include "base/core/limits.h"
+#include "node/store/scrub.h"
+#include "testbed/world/world.h"
 
 namespace framealign {
 namespace {

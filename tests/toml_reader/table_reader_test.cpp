@@ -1,4 +1,4 @@
-#include "toml_reader/table_reader.h"
+#include "base/toml_reader/table_reader.h"
 
 #include <gmock/gmock.h>
 

@@ -1,11 +1,11 @@
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 
-#include "barrier/cursor.h"
-#include "core/limits.h"
-#include "wire/reports.h"
-#include "wire/store_messages.h"
-#include "wire/time_messages.h"
+#include "base/core/limits.h"
+#include "base/wire/reports.h"
+#include "base/wire/store_messages.h"
+#include "base/wire/time_messages.h"
+#include "playout/barrier/cursor.h"
 
 namespace framealign {
 namespace {

@@ -1,4 +1,4 @@
-#include "wire/range_set.h"
+#include "base/wire/range_set.h"
 
 #include <gtest/gtest.h>
 

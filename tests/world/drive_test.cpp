@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "world/world.h"
+#include "testbed/world/world.h"
 
 namespace framealign::sim {
 namespace {

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "world/world.h"
+#include "testbed/world/world.h"
 
 namespace framealign::sim {
 namespace {

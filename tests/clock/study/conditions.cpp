@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "core/result.h"
+#include "base/core/result.h"
 
 namespace framealign::study {
 namespace {

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "toml_reader/table_reader.h"
+#include "base/toml_reader/table_reader.h"
 
 // Network and clock conditions for the estimator, and what it must achieve in each.
 namespace framealign::study {

@@ -2,7 +2,7 @@
 
 #include <numbers>
 
-#include "scenario/random.h"
+#include "testbed/scenario/random.h"
 
 namespace framealign::study {
 namespace {

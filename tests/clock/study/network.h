@@ -3,8 +3,8 @@
 #include <memory>
 #include <optional>
 
-#include "clock/estimator.h"
 #include "clock/study/conditions.h"
+#include "time/clock/estimator.h"
 
 namespace framealign::study {
 

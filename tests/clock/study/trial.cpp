@@ -3,7 +3,7 @@
 #include <queue>
 
 #include "clock/study/network.h"
-#include "scenario/random.h"
+#include "testbed/scenario/random.h"
 
 namespace framealign::study {
 namespace {

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/core/limits.h"
+
+namespace framealign {
+
+// How much an agent keeps of frames that it cannot pass on. It goes past `usual` only for frames young enough to reach
+// a recorder, so light cameras never take much of a machine that has other work.
+struct BacklogLimit {
+  size_t usual = size_t{1} << 30;
+  size_t most = SIZE_MAX;
+
+  bool exceeded_by(size_t bytes, Duration oldest_age) const {
+    return bytes > most || (bytes > usual && oldest_age > kDefaultHistory);
+  }
+};
+
+}  // namespace framealign

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "agent/capture/anchor_fit.h"
+#include "base/core/bytes.h"
+
+namespace framealign {
+
+// A frame between its encoder and its log.
+struct RawFrame {
+  uint64_t tag = 0;
+  uint64_t hash = 0;
+  Bytes payload;
+  TimelineTime pts{};
+  TimelineTime dts{};
+  MachineTime arrival{};
+  bool key = false;
+  bool doubted = false;  // its stamps are not to be believed
+  // Set by the bundler.
+  uint8_t bundle_size = 1;
+  uint8_t rank = 0;  // its place in its bundle, in capture order
+};
+
+// Cuts frames that come in decode order into bundles, each as soon as no frame can still come that precedes it.
+class Bundler {
+ public:
+  explicit Bundler(Duration period) : period_(period) {}
+
+  // Both append whole bundles to `out`, in decode order.
+  void add(RawFrame frame, std::deque<RawFrame>& out);
+  void flush(std::deque<RawFrame>& out);
+
+ private:
+  size_t shortest_bundle() const;
+  bool settled(size_t size, TimelineTime dts) const;
+  void release(size_t size, std::deque<RawFrame>& out);
+
+  Duration period_;
+  std::vector<RawFrame> pending_;
+  std::optional<TimelineTime> released_until_;  // the last bundle's greatest PTS
+};
+
+}  // namespace framealign

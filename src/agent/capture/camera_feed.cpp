@@ -1,0 +1,124 @@
+#include "agent/capture/camera_feed.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "time/beat/instants.h"
+
+namespace framealign {
+namespace {
+
+constexpr Duration kRetryInterval = 10ms;
+constexpr Duration kAcknowledgementPatience = 2min;
+constexpr size_t kMaxTakes = 256;
+
+}  // namespace
+
+CameraFeed::CameraFeed(IntakeContext& context, std::string name)
+    : context_(context),
+      name_(std::move(name)),
+      stamper_(context.clock, context.view),
+      last_busy_(context.host.now()),
+      retry_(context.host.make_timer([this] { pump(context_.host.now()); })) {}
+
+CameraFeed::~CameraFeed() {
+  const MachineTime now = context_.host.now();
+  if (Take* take = open_take()) take->close();
+  pump(now);
+  for (const auto& take : takes_) take->end_run(*log_, stamper_, now);
+}
+
+Result<Take*> CameraFeed::open_take(const OpenCamera& camera, Link& link) {
+  if (open_take() != nullptr) return failure("another encoder on this machine is sending this camera");
+  if (takes_.size() >= kMaxTakes) return failure("{} earlier timelines are still waiting for the cluster", kMaxTakes);
+  if (!log_) {
+    auto log = context_.logs.open(name_, *this);
+    if (!log) return tl::unexpected(log.error());
+    log_ = std::move(*log);
+    claim_ = ClaimState::pending;
+  }
+  Take* take = takes_.emplace_back(std::make_unique<Take>(context_, camera, link)).get();
+  pump(context_.host.now());
+  return take;
+}
+
+void CameraFeed::forget(const Link& link) {
+  for (const auto& take : takes_) take->forget(link);
+  for (const auto& take : written_) take->forget(link);
+}
+
+void CameraFeed::pump(MachineTime now) {
+  if (std::exchange(revoked_, false) || claim_ == ClaimState::refused) {
+    // Another agent speaks for this camera, so these frames would contradict its own.
+    for (const auto& take : takes_) {
+      take->end_run(*log_, stamper_, now);
+      take->discard();
+    }
+  }
+  if (!context_.clock_answered) context_.clock_answered = context_.clock.at(now).has_value();
+  while (!takes_.empty()) {
+    Take& take = *takes_.front();
+    if (claim_ == ClaimState::granted) take.write(*log_, stamper_, now);
+    if (!take.finished()) break;
+    if (written_.size() == kMaxTakes) written_.pop_front();
+    written_.push_back(std::move(takes_.front()));
+    takes_.pop_front();
+    last_busy_ = now;
+  }
+  if (takes_.empty() || !takes_.front()->has_waiting_frames()) return;
+  for (const auto& take : takes_) take->shed_overflow(now);
+  retry_->set(now + kRetryInterval);
+}
+
+void CameraFeed::tick(MachineTime now) {
+  if (Take* take = open_take()) update_condition(*take, now);
+  std::erase_if(written_, [](const auto& take) { return !take->owes_acknowledgements(); });
+  if (!log_) return;
+  if (!takes_.empty()) {
+    pump(now);
+  } else if (written_.empty() || now - last_busy_ > kAcknowledgementPatience) {
+    written_.clear();
+    log_.reset();
+  }
+}
+
+void CameraFeed::on_claim(ClaimState state, const std::string& reason) {
+  claim_ = state;
+  refusal_ = reason;
+  revoked_ = revoked_ || state == ClaimState::refused;
+  retry_->set(context_.host.now());
+}
+
+void CameraFeed::on_saved(RunId run, uint64_t first, uint64_t end) {
+  if (!takes_.empty() && takes_.front()->run() == run) return takes_.front()->note_saved(first, end);
+  const auto take = std::ranges::find(written_, run, &Take::run);
+  if (take != written_.end()) (*take)->note_saved(first, end);
+}
+
+void CameraFeed::update_condition(Take& take, MachineTime now) {
+  using enum CameraCondition;
+  if (claim_ == ClaimState::refused) return take.announce(refused, refusal_);
+  if (const auto problem = take.timing_problem(now); !problem.empty()) return take.announce(unanchored, problem);
+  if (claim_ == ClaimState::pending) return take.announce(starting, "waiting for the cluster to grant the name");
+  if (!take.latest_exposure(now)) return take.announce(starting, "waiting for the first anchor");
+
+  const std::optional<CameraPhase> seen = phase(now);
+  if (!seen && context_.expect_lock) return take.announce(starting, "waiting for the clock to lock");
+  if (!seen) return take.announce(unsynced, "this machine's clock cannot be vouched for");
+  if (!choose_instant(context_.view, seen->rate, seen->exposure - seen->bound, seen->exposure + seen->bound, {})) {
+    return take.announce(unsynced, "this machine's clock is not known closely enough for a group's window");
+  }
+  if (!beat_settled(context_.view, seen->rate, seen->exposure)) return take.announce(starting, "waiting for the beat");
+  take.announce(aligned, {});
+}
+
+std::optional<CameraPhase> CameraFeed::phase(MachineTime now) const {
+  const Take* take = open_take();
+  if (take == nullptr || claim_ == ClaimState::refused) return std::nullopt;
+  const std::optional<Moment> exposure = take->latest_exposure(now);
+  const auto reading = exposure ? context_.clock.at(exposure->time) : std::nullopt;
+  if (!reading || !reading->certified) return std::nullopt;
+  return CameraPhase{take->camera().rate, reading->estimate, reading->bound + exposure->error};
+}
+
+}  // namespace framealign

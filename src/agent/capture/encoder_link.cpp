@@ -1,0 +1,144 @@
+#include "agent/capture/encoder_link.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/core/limits.h"
+
+namespace framealign {
+namespace {
+
+constexpr Duration kHelloWithin = 10s;
+constexpr Duration kMaxAnchorError = 10s;
+constexpr size_t kMaxUnreadBytes = size_t{16} << 20;
+constexpr size_t kMaxReasonBytes = 400;
+
+}  // namespace
+
+EncoderLink::EncoderLink(Host& host, std::unique_ptr<Link> link, FindFeed find_feed, Closed closed)
+    : host_(host),
+      link_(std::move(link)),
+      find_feed_(std::move(find_feed)),
+      closed_(std::move(closed)),
+      connected_(host.now()) {}
+
+void EncoderLink::on_message(Message& message) {
+  const auto route = [&](const auto& decoded) { return handle(decoded, message.payload); };
+  const Result<> result =
+      greeted_ ? wire::dispatch<EncodedFrame, Anchor, OpenCamera, Doubt, CloseCamera>(message, route) : greet(message);
+  if (!result) refuse(result.error());
+}
+
+void EncoderLink::on_closed(const std::string& /*reason*/) {
+  closed_(*link_);
+  for (auto& [number, slot] : slots_) detach(slot);
+  slots_.clear();
+  link_.reset();
+}
+
+void EncoderLink::tick(MachineTime now) {
+  if (closed()) return;
+  if (!greeted_ && now - connected_ > kHelloWithin) return refuse("no Hello came");
+  if (link_->queued_bytes() > kMaxUnreadBytes) return refuse("the encoder does not read the agent's answers");
+  for (auto& [number, slot] : slots_) attach(slot);
+}
+
+void EncoderLink::refuse(const std::string& reason) {
+  host_.count("encoder_refused");
+  host_.log(Severity::warning, fmt::format("closing an encoder's link: {}", reason));
+  wire::send(*link_, Goodbye{reason});
+  on_closed(reason);
+}
+
+Result<> EncoderLink::greet(const Message& message) {
+  const Result<Hello> hello = read_hello(message);
+  if (!hello) return tl::unexpected(hello.error());
+  if (hello->purpose != Purpose::encode) return failure("this is an agent's socket, for encoders only");
+  greeted_ = true;
+  wire::send(*link_, Welcome{"agent"});
+  return {};
+}
+
+Result<> EncoderLink::handle(const OpenCamera& camera, Bytes& /*payload*/) {
+  if (auto valid = check_name(camera.name).and_then([&] { return Timeline::check(camera); }); !valid) {
+    return failure("cannot open the camera in slot {}: {}", camera.slot, valid.error());
+  }
+  if (!link_->peer().may(Action::publish, camera.name)) return failure("this key may not publish {}", camera.name);
+  if (!slots_.contains(camera.slot) && slots_.size() >= kMaxCamerasPerAgent) {
+    return failure("an encoder can have at most {} cameras open", kMaxCamerasPerAgent);
+  }
+  if (camera.declared_delay >= 0ns) link_->read_promptly();
+  Slot& slot = slots_[camera.slot];
+  detach(slot);
+  slot = {.camera = camera};
+  attach(slot);
+  return {};
+}
+
+Result<> EncoderLink::handle(const Anchor& anchor, Bytes& /*payload*/) {
+  if (anchor.error < 0ns || anchor.error > kMaxAnchorError) {
+    return failure("an anchor's error must be between 0 and {} s", to_seconds(kMaxAnchorError));
+  }
+  return find_slot(anchor.slot).map([&](Slot* slot) {
+    if (attach(*slot)) slot->take->add_anchor(anchor);
+  });
+}
+
+Result<> EncoderLink::handle(const EncodedFrame& frame, Bytes& payload) {
+  if (payload.size() > kMaxFrameBytes) return failure("a frame can have at most {} bytes", kMaxFrameBytes);
+  if (hash_of(payload.view()) != frame.hash) return failure("frame {} does not match its hash", frame.tag);
+  return find_slot(frame.slot).map([&](Slot* slot) {
+    if (!attach(*slot)) return;
+    const MachineTime now = host_.now();
+    slot->take->add_frame(frame, std::move(payload), now);
+    slot->feed->pump(now);
+  });
+}
+
+Result<> EncoderLink::handle(const Doubt& doubt, Bytes& /*payload*/) {
+  const auto is_control = [](unsigned char byte) { return byte < ' ' || byte == 0x7f; };
+  if (doubt.reason.size() > kMaxReasonBytes || std::ranges::any_of(doubt.reason, is_control)) {
+    return failure("a reason is one line of at most {} bytes", kMaxReasonBytes);
+  }
+  return find_slot(doubt.slot).map([&](Slot* slot) {
+    slot->doubt = doubt.reason;
+    if (attach(*slot)) slot->take->set_doubt(doubt.reason);
+  });
+}
+
+Result<> EncoderLink::handle(const CloseCamera& camera, Bytes& /*payload*/) {
+  return find_slot(camera.slot).map([&](Slot* slot) {
+    detach(*slot);
+    slots_.erase(camera.slot);
+  });
+}
+
+Result<EncoderLink::Slot*> EncoderLink::find_slot(uint32_t number) {
+  const auto found = slots_.find(number);
+  if (found == slots_.end()) return failure("no camera is open in slot {}", number);
+  return &found->second;
+}
+
+bool EncoderLink::attach(Slot& slot) {
+  if (slot.take != nullptr) return true;
+  const Result<Take*> take = find_feed_(slot.camera.name).and_then([&](CameraFeed* feed) {
+    slot.feed = feed;
+    return feed->open_take(slot.camera, *link_);
+  });
+  if (take) {
+    slot.take = *take;
+    slot.take->set_doubt(slot.doubt);
+  } else if (slot.refusal != take.error()) {
+    slot.refusal = take.error();
+    wire::send(*link_, CameraState{slot.camera.slot, CameraCondition::refused, slot.refusal});
+  }
+  return take.has_value();
+}
+
+void EncoderLink::detach(Slot& slot) {
+  if (slot.take == nullptr) return;
+  std::exchange(slot.take, nullptr)->close();
+  slot.feed->pump(host_.now());
+}
+
+}  // namespace framealign

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "agent/capture/camera_feed.h"
+
+namespace framealign {
+
+// One encoder's connection: checks what it sends, and routes that to its cameras.
+class EncoderLink final : public Link::Handler {
+ public:
+  using FindFeed = std::function<Result<CameraFeed*>(const std::string& camera)>;
+  using Closed = std::function<void(const Link& link)>;
+
+  EncoderLink(Host& host, std::unique_ptr<Link> link, FindFeed find_feed, Closed closed);
+
+  void on_message(Message& message) override;
+  void on_closed(const std::string& reason) override;
+  void tick(MachineTime now);
+  bool closed() const { return !link_; }
+
+ private:
+  struct Slot {
+    OpenCamera camera;
+    CameraFeed* feed = nullptr;
+    Take* take = nullptr;  // null while the name is busy here, as when a restarted encoder overtakes its old link
+    std::string refusal;
+    std::string doubt;
+  };
+
+  Result<> greet(const Message& message);
+  Result<> handle(const OpenCamera& camera, Bytes& payload);
+  Result<> handle(const Anchor& anchor, Bytes& payload);
+  Result<> handle(const EncodedFrame& frame, Bytes& payload);
+  Result<> handle(const Doubt& doubt, Bytes& payload);
+  Result<> handle(const CloseCamera& camera, Bytes& payload);
+  Result<Slot*> find_slot(uint32_t number);
+  bool attach(Slot& slot);
+  void detach(Slot& slot);
+  void refuse(const std::string& reason);
+
+  Host& host_;
+  std::unique_ptr<Link> link_;
+  FindFeed find_feed_;
+  Closed closed_;
+  MachineTime connected_;
+  bool greeted_ = false;
+  std::map<uint32_t, Slot> slots_;
+};
+
+}  // namespace framealign

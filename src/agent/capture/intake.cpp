@@ -1,0 +1,116 @@
+#include "agent/capture/intake.h"
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "agent/capture/camera_feed.h"
+#include "agent/capture/encoder_link.h"
+#include "base/core/limits.h"
+#include "time/beat/instants.h"
+
+namespace framealign {
+namespace {
+
+constexpr Duration kTickInterval = 200ms;
+constexpr Duration kFirstLockWithin = 15s;  // of the cluster's first answer
+constexpr Duration kRememberIdleFeeds = 1min;
+constexpr size_t kMaxEncoders = 2 * kMaxCamerasPerAgent;
+constexpr size_t kMaxFeeds = 2 * kMaxCamerasPerAgent;
+
+class IntakeImpl final : public Intake {
+ public:
+  explicit IntakeImpl(const IntakeContext& context)
+      : context_(context), ticker_(context.host, kTickInterval, [this] { tick(); }) {}
+
+  ~IntakeImpl() override {
+    context_.expect_lock = false;
+    feeds_.clear();  // while the links can still carry the last frames' names
+  }
+
+  Result<> listen(const Address& at) {
+    return context_.host.listen(at, [this](std::unique_ptr<Link> link) { return accept(std::move(link)); })
+        .map([this](std::unique_ptr<Listener>&& listener) { listener_ = std::move(listener); });
+  }
+
+  PhaseReport phases() const override {
+    const MachineTime now = context_.host.now();
+    PhaseReport report{.era = context_.clock.at(now).value_or(ClockReading{}).era};
+    for (const auto& [name, feed] : feeds_) {
+      if (const auto phase = feed.phase(now)) {
+        report.cameras.push_back(*phase);
+      } else if (feed.open_take() != nullptr) {
+        ++report.untimed;
+      }
+    }
+    return report;
+  }
+
+  std::vector<CameraReport> take_reports() override {
+    std::vector<CameraReport> reports;
+    for (const auto& [name, feed] : feeds_) {
+      if (Take* take = feed.open_take()) reports.push_back(take->take_report());
+    }
+    return reports;
+  }
+
+ private:
+  Link::Handler* accept(std::unique_ptr<Link> link) {
+    std::erase_if(encoders_, [](const auto& encoder) { return encoder->closed(); });
+    if (encoders_.size() >= kMaxEncoders) {
+      wire::send(*link, Goodbye{fmt::format("an agent takes at most {} encoders", kMaxEncoders)});
+      return nullptr;
+    }
+    encoders_.push_back(std::make_unique<EncoderLink>(
+        context_.host, std::move(link), [this](const std::string& name) { return find_feed(name); },
+        [this](const Link& closed) {
+          for (auto& [name, feed] : feeds_) feed.forget(closed);
+        }));
+    return encoders_.back().get();
+  }
+
+  Result<CameraFeed*> find_feed(const std::string& name) {
+    if (!feeds_.contains(name) && feeds_.size() >= kMaxFeeds) return failure("this agent has too many cameras");
+    return &feeds_.try_emplace(name, context_, name).first->second;
+  }
+
+  void tick() {
+    const MachineTime now = context_.host.now();
+    if (context_.expect_lock) watch_for_lock(now);
+    watch_for_era(now);
+    for (const auto& encoder : encoders_) encoder->tick(now);
+    for (auto& [name, feed] : feeds_) feed.tick(now);
+    std::erase_if(feeds_, [&](const auto& entry) { return entry.second.idle_for(now) > kRememberIdleFeeds; });
+  }
+
+  void watch_for_era(MachineTime now) {
+    const std::optional<ClockReading> reading = context_.clock.at(now);
+    if (!reading || reading->era <= context_.era) return;
+    context_.era = reading->era;
+    context_.expect_beats_until = now + kFirstBeatWithin;
+  }
+
+  void watch_for_lock(MachineTime now) {
+    const std::optional<ClockReading> reading = context_.clock.at(now);
+    if (!reading) return;
+    if (!first_answer_) first_answer_ = now;
+    context_.expect_lock = !reading->certified && now - *first_answer_ < kFirstLockWithin;
+  }
+
+  IntakeContext context_;
+  std::optional<MachineTime> first_answer_;
+  std::map<std::string, CameraFeed> feeds_;
+  std::vector<std::unique_ptr<EncoderLink>> encoders_;
+  std::unique_ptr<Listener> listener_;
+  Ticker ticker_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Intake>> Intake::start(Host& host, const IntakeOptions& options, const ClusterClock& clock,
+                                              const View& view, CameraLogs& logs) {
+  auto intake = std::make_unique<IntakeImpl>(IntakeContext{host, clock, view, logs, options.waiting_limit});
+  return intake->listen(options.listen).map([&]() -> std::unique_ptr<Intake> { return std::move(intake); });
+}
+
+}  // namespace framealign

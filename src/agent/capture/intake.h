@@ -1,0 +1,32 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "agent/capture/backlog_limit.h"
+#include "agent/capture/camera_log.h"
+#include "base/core/host.h"
+#include "base/wire/reports.h"
+#include "time/clock/cluster_clock.h"
+
+namespace framealign {
+
+struct IntakeOptions {
+  Address listen;
+  // For frames that cannot be named yet, because the cluster has never answered.
+  BacklogLimit waiting_limit;
+};
+
+// The encoders' side of an agent: turns their frames and anchors into log entries with numbers and instants.
+class Intake {
+ public:
+  // `view` is kept current by the caller. All references outlive the intake.
+  static Result<std::unique_ptr<Intake>> start(Host& host, const IntakeOptions& options, const ClusterClock& clock,
+                                               const View& view, CameraLogs& logs);
+  virtual ~Intake() = default;  // ends every open run
+
+  virtual PhaseReport phases() const = 0;
+  virtual std::vector<CameraReport> take_reports() = 0;
+};
+
+}  // namespace framealign

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstddef>
+
+#include "agent/capture/backlog_limit.h"
+#include "agent/capture/camera_log.h"
+#include "base/core/host.h"
+#include "time/clock/cluster_clock.h"
+
+namespace framealign {
+
+// What all of an agent's cameras share.
+struct IntakeContext {
+  Host& host;
+  const ClusterClock& clock;
+  const View& view;
+  CameraLogs& logs;
+  BacklogLimit waiting_limit;
+  size_t waiting_bytes = 0;
+  bool clock_answered = false;
+  bool expect_lock = true;  // the clock has never been certified, and is young enough that it soon may be
+  uint32_t era = 1;         // the clock's, when it was last looked at
+  MachineTime expect_beats_until{};
+};
+
+}  // namespace framealign

@@ -1,0 +1,111 @@
+#include "agent/capture/stamper.h"
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+#include "base/core/limits.h"
+#include "time/beat/instants.h"
+
+namespace framealign {
+namespace {
+
+// A guess that is too late would shut out the well-timed frames after it, since instants never go back. One that is
+// too early harms nothing. So guesses err early: by the clock's bound, and by the deepest buffering that we expect.
+constexpr Duration kLongestBuffering = 2100ms;
+constexpr Duration kMaxCaution = 1s;
+constexpr int kBriefDoubt = 64;  // frames; so few are placed by their neighbours alone, even in a stall's burst
+
+// A branch moves every beat by a few microseconds and changes nothing else, which no correction does.
+ClusterTime last_branch_in(const View& view) {
+  constexpr Duration kSlightShift = 5us;
+  ClusterTime last{};
+  for (const Beat& beat : view.beats) {
+    for (size_t at = 1; at < beat.segments.size(); ++at) {
+      const BeatSegment& before = beat.segments[at - 1];
+      const BeatSegment& after = beat.segments[at];
+      const Duration shift = after.origin - before.origin;
+      if (after.period == before.period && shift > 0ns && shift < kSlightShift) last = std::max(last, after.start);
+    }
+  }
+  return last;
+}
+
+uint32_t to_us(Duration span) {
+  const int64_t us = std::chrono::ceil<std::chrono::microseconds>(span).count();
+  return static_cast<uint32_t>(std::clamp<int64_t>(us, 0, std::numeric_limits<uint32_t>::max()));
+}
+
+}  // namespace
+
+MachineTime Stamper::guess_capture(std::optional<MachineTime> hint, Duration period, MachineTime arrival) {
+  const MachineTime earliest = arrival - kLongestBuffering;
+  if (hint && *hint > last_capture_.value_or(earliest) && *hint > earliest - known_age_)
+    return std::min(*hint, arrival);
+  if (!last_capture_) return earliest;
+  const MachineTime next = std::min(*last_capture_ + period, arrival);
+  if (guesses_in_a_row_ == kBriefDoubt) return std::max(next, earliest);
+  ++guesses_in_a_row_;
+  return next;
+}
+
+// A clock that locked near a branch never knew the former era, so it times even earlier frames by the later one.
+bool Stamper::precedes_its_era(const EntryHeader& header) {
+  if (std::exchange(view_era_, view_.era) != view_.era) branched_at_ = last_branch_in(view_);
+  return header.instant < branched_at_ && header.era == view_era_;
+}
+
+void Stamper::stamp(EntryHeader& header, const CaptureTime& capture, MachineTime arrival, MachineTime now) {
+  if (capture.known()) {
+    guesses_in_a_row_ = 0;
+    known_age_ = std::max(arrival - capture.moment.time, 0ns);
+  }
+  MachineTime captured =
+      capture.known() ? capture.moment.time : guess_capture(capture.hint, header.rate.period(), arrival);
+  captured = std::min(captured, capture.roughly.value_or(captured));
+  const ClockReading reading = clock_.at(captured).value_or(ClockReading{last_instant_, kMaxCaution, last_era_});
+  const Duration bound = reading.bound + (capture.known() ? capture.moment.error : kLongestBuffering);
+  header.era = reading.era;
+  header.capture = std::max({reading.estimate, capture.known() ? ClusterTime{} : last_instant_, ClusterTime(1ns)});
+  header.bound_us = to_us(bound);
+  header.age_us = to_us(now - captured);
+
+  std::optional<ChosenInstant> chosen;
+  if (capture.known() && reading.certified && reading.estimate - bound > ClusterTime{}) {
+    chosen = choose_instant(view_, header.rate, reading.estimate - bound, reading.estimate + bound, last_instant_);
+  }
+  if (chosen) {
+    header.kind = EntryKind::aligned;
+    header.era = reading.era_at(chosen->instant);
+    header.instant = chosen->instant;
+    // Otherwise it would meet the former era's frames at their instants, and an output could release only one side.
+    if (precedes_its_era(header))
+      header.instant = std::min(header.instant + 1ns, reading.estimate - bound + kHalfWindow);
+    header.tick = std::max(chosen->tick, ClusterTime{});
+  } else {
+    const Duration caution = capture.known() ? bound : reading.bound + header.rate.period();
+    header.kind = EntryKind::unsynced;
+    header.instant = std::max({reading.estimate - std::min(caution, kMaxCaution), last_instant_, ClusterTime(1ns)});
+    header.tick = header.instant;
+  }
+  last_instant_ = header.instant;
+  last_era_ = header.era;
+  last_capture_ = captured;
+}
+
+void Stamper::stamp_end(EntryHeader& header, MachineTime opened, MachineTime now) const {
+  header.kind = EntryKind::end;
+  header.era = last_era_;
+  header.instant = last_instant_;
+  // A run without frames has no last instant. Its end must be recent enough for the stores to keep, and yet before the
+  // next run's frames, which may have waited.
+  const MachineTime ended = std::max(opened - kLongestBuffering, now - kLeastHistory);
+  const auto reading = last_capture_ ? std::nullopt : clock_.at(ended);
+  if (reading) {
+    header.era = reading->era;
+    header.instant = std::max(last_instant_, reading->estimate);
+  }
+  header.bundle_time = header.tick = header.capture = header.instant;
+}
+
+}  // namespace framealign

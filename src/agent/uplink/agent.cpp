@@ -1,0 +1,110 @@
+#include "agent/uplink/agent.h"
+
+#include "agent/capture/intake.h"
+#include "agent/uplink/uplink.h"
+#include "base/core/limits.h"
+#include "cluster/links/view_follower.h"
+
+namespace framealign {
+namespace {
+
+constexpr uint64_t kTicksPerPhaseReport = 2;
+constexpr uint64_t kTicksPerReport = 4;
+constexpr uint64_t kTicksBeforeComplaining = 16;
+
+class CaptureAgent final : public Agent {
+ public:
+  CaptureAgent(Host& host, const AgentOptions& options, std::unique_ptr<ClusterClock> clock)
+      : host_(host),
+        hello_{.name = options.name, .instance = host.random()},
+        clock_(std::move(clock)),
+        follower_(host, options.nodes, hello_, [this] { on_view(); }),
+        uplink_(host, hello_, follower_.view(), *clock_, options.backlog),
+        upkeep_(host, kAgentTick, [this] { maintain(); }) {}
+
+  Result<> open(const AgentOptions& options) {
+    return Intake::start(host_, {options.encoders, options.backlog}, *clock_, follower_.view(), uplink_)
+        .map([this](std::unique_ptr<Intake> intake) { intake_ = std::move(intake); });
+  }
+
+  void finish(std::function<void()> done) override {
+    intake_.reset();
+    on_finished_ = std::move(done);
+    finish_began_ = host_.now();
+  }
+
+  bool finish_is_stuck() const override {
+    return on_finished_ && host_.now() - std::max(finish_began_, uplink_.last_saved()) > kLeastHistory;
+  }
+
+  std::optional<ClockReading> clock_at(MachineTime time) const override { return clock_->at(time); }
+
+  UplinkReport uplink_report() const override {
+    UplinkReport report = uplink_.report();
+    if (report.problem.empty()) report.problem = follower_.problem();
+    return report;
+  }
+
+ private:
+  void on_view() {
+    clock_->follow(follower_.view());
+    uplink_.on_view();
+  }
+
+  void maintain() {
+    follower_.maintain(host_.now());
+    ++ticks_;
+    if (intake_ && ticks_ % kTicksPerPhaseReport == 0) follower_.report(intake_->phases());
+    const bool finished = on_finished_ && uplink_.idle();
+    if (finished || ticks_ % kTicksPerReport == 0) report();  // the last one tells status that nothing is left
+    if (finished) std::exchange(on_finished_, nullptr)();
+  }
+
+  void report() {
+    AgentReport report{hello_.name, hello_.instance, ticks_, clock_->report(), uplink_report()};
+    if (intake_) report.cameras = intake_->take_reports();
+    const std::string shortfall = uplink_.backlog_shortfall();
+    if (ticks_ >= kTicksBeforeComplaining) {
+      log_change(uplink_problem_, report.uplink.problem, "frames are being saved again");
+      log_change(clock_problem_, report.clock.problem, "the clock is locked again");
+      log_change(backlog_problem_, shortfall, "the backlog is large enough again");
+    }
+    if (report.uplink.problem.empty()) report.uplink.problem = shortfall;
+    follower_.report(report);
+  }
+
+  // A new cause is news, and a new figure is not.
+  void log_change(std::string& logged_words, const std::string& problem, std::string_view recovery) {
+    std::string words = problem;
+    std::erase_if(words, [](char letter) { return letter >= '0' && letter <= '9'; });
+    if (std::exchange(logged_words, words) == words) return;
+    host_.log(problem.empty() ? Severity::info : Severity::warning, problem.empty() ? recovery : problem);
+  }
+
+  Host& host_;
+  Hello hello_;
+  std::unique_ptr<ClusterClock> clock_;
+  ViewFollower follower_;
+  Uplink uplink_;
+  std::unique_ptr<Intake> intake_;
+  std::function<void()> on_finished_;
+  MachineTime finish_began_;
+  uint64_t ticks_ = 0;
+  std::string uplink_problem_;  // these three: as last logged, without their digits
+  std::string clock_problem_;
+  std::string backlog_problem_;
+  Ticker upkeep_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Agent>> Agent::start(Host& host, const AgentOptions& options) {
+  if (options.nodes.empty()) return failure("an agent needs the address of at least one node");
+  if (auto valid = check_name(options.name); !valid) return failure("the agent's name: {}", valid.error());
+  return ClusterClock::start(host, options.clock).and_then([&](std::unique_ptr<ClusterClock> clock) {
+    auto agent = std::make_unique<CaptureAgent>(host, options, std::move(clock));
+    return agent->open(options).map([&]() -> std::unique_ptr<Agent> { return std::move(agent); });
+  });
+}
+
+}  // namespace framealign

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "agent/capture/backlog_limit.h"
+#include "base/core/host.h"
+#include "time/clock/cluster_clock.h"
+
+namespace framealign {
+
+struct AgentOptions {
+  std::string name;
+  std::vector<Address> nodes;  // any of them leads to the rest
+  Address encoders;            // the local socket that encoders connect to
+  BacklogLimit backlog;
+  ClockOptions clock;
+};
+
+// One capture machine's part: names and times its cameras' frames, and gets them saved.
+class Agent {
+ public:
+  static Result<std::unique_ptr<Agent>> start(Host& host, const AgentOptions& options);
+  virtual ~Agent() = default;
+
+  // Stops taking frames, and calls `done` once everything taken is saved.
+  virtual void finish(std::function<void()> done) = 0;
+  // Since finish(), nothing has been saved for longer than a machine may be cut off.
+  virtual bool finish_is_stuck() const = 0;
+  virtual std::optional<ClockReading> clock_at(MachineTime time) const = 0;
+  virtual UplinkReport uplink_report() const = 0;
+};
+
+}  // namespace framealign

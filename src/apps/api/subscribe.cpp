@@ -1,0 +1,155 @@
+#include <sstream>
+
+#include "apps/api/failure.h"
+#include "apps/client/subscriber.h"
+#include "apps/settings/resolve.h"
+#include "time/beat/instants.h"
+
+using namespace framealign;
+using namespace framealign::api;
+
+namespace {
+
+fa_frame plain(const Frame& frame) {
+  const EntryHeader& header = frame.header;
+  return {frame.camera->name.c_str(), frame.payload.view().data(), frame.payload.size(),  header.run,    header.seq,
+          to_ns(header.instant),      to_ns(header.tick),          to_ns(header.capture), header.format, header.key};
+}
+
+fa_gap plain(const Gap& gap) {
+  static_assert(Gap::kToEndOfRun == FA_TO_END_OF_RUN);
+  const char* reason = &name_of(gap.reason).front();  // a whole literal, so it ends in a zero
+  return {gap.camera->name.c_str(), gap.run, gap.first_seq, gap.last_seq, reason};
+}
+
+const char* plain(const Camera* camera) { return camera->name.c_str(); }
+
+template <class List, class Item, class Plain>
+List plain_list(const std::vector<Item>& items, std::vector<Plain>& kept) {
+  kept.clear();
+  for (const Item& item : items) kept.push_back(plain(item));
+  return {kept.data(), kept.size()};
+}
+
+// A group as C sees it. It points into the output's own.
+class PlainGroup {
+ public:
+  const fa_group* fill(const Group& group, const View& view) {
+    group_ = {.number = group.number,
+              .instant_ns = to_ns(group.instant),
+              .time_of_day_ns = to_ns(time_of_day(view, group.instant).value_or(WallTime{})),
+              .frames = plain_list<fa_frames>(group.frames, frames_),
+              .gaps = plain_list<fa_gaps>(group.gaps, gaps_),
+              .late = plain_list<fa_names>(group.late, late_),
+              .blind = plain_list<fa_names>(group.blind, blind_),
+              .added = plain_list<fa_names>(group.added, added_),
+              .dropped = plain_list<fa_names>(group.dropped, dropped_),
+              .to_decode = plain_list<fa_frames>(group.to_decode, to_decode_),
+              .unaligned = plain_list<fa_frames>(group.unaligned, unaligned_)};
+    return &group_;
+  }
+
+ private:
+  fa_group group_{};
+  std::vector<fa_frame> frames_, to_decode_, unaligned_;
+  std::vector<fa_gap> gaps_;
+  std::vector<const char*> late_, blind_, added_, dropped_;
+};
+
+Result<std::vector<Address>> nodes_from(const char* list, const Settings& settings) {
+  if (list == nullptr) return node_addresses(settings);
+  std::vector<Address> nodes;
+  std::istringstream items(list);
+  for (std::string item; std::getline(items >> std::ws, item, ',');) {
+    const Result<Address> address = parse_network_address(item);
+    if (!address) return tl::unexpected(address.error());
+    nodes.push_back(*address);
+  }
+  return nodes;
+}
+
+OutputOptions output_from(const fa_subscriber_options& given) {
+  OutputOptions options{.mode = given.complete || given.rewind_ns != 0 ? OutputMode::complete : OutputMode::live,
+                        .auto_delay = given.delay_ns == FA_AUTO_DELAY,
+                        .rewind = Duration(given.rewind_ns),
+                        .decode_order = given.decode_order,
+                        .instant_picture = given.instant_picture,
+                        .keep_unaligned = given.keep_unaligned};
+  if (given.name != nullptr) options.name = given.name;
+  if (given.delay_ns != 0 && !options.auto_delay) options.delay = Duration(given.delay_ns);
+  for (const char* camera : std::span(given.cameras, given.camera_count)) options.cameras.push_back(text_of(camera));
+  const auto* cursor = static_cast<const std::byte*>(given.cursor);
+  options.cursor.assign(cursor, cursor + given.cursor_size);
+  return options;
+}
+
+Result<std::unique_ptr<Subscriber>> open(const fa_subscriber_options& given, const Settings& settings) {
+  HostOptions host = host_options(settings, Role::output);
+  if (given.key_file != nullptr) host.key_file = given.key_file;
+  return nodes_from(given.nodes, settings).and_then([&](const std::vector<Address>& nodes) {
+    OutputOptions options = output_from(given);
+    options.nodes = nodes;
+    return Subscriber::open(options, host);
+  });
+}
+
+}  // namespace
+
+struct fa_subscriber {
+  std::unique_ptr<Subscriber> inner;
+  PlainGroup group;
+  std::vector<std::byte> cursor;
+  std::string problem;
+
+  fa_result give(const Group* next, const fa_group** out) {
+    *out = next != nullptr ? group.fill(*next, inner->output().view()) : nullptr;
+    return yes_if(next != nullptr);
+  }
+};
+
+fa_subscriber* fa_subscribe(const fa_subscriber_options* options) {
+  const fa_subscriber_options given = options != nullptr ? *options : fa_subscriber_options{};
+  return guarded<fa_subscriber*>(nullptr, [&] {
+    return find_settings(text_of(given.settings))
+        .and_then([&](const Settings& settings) { return open(given, settings); })
+        .map([](std::unique_ptr<Subscriber>&& inner) { return new fa_subscriber{std::move(inner)}; });
+  });
+}
+
+fa_result fa_next(fa_subscriber* subscriber, int64_t timeout_ns, const fa_group** group) {
+  return guarded(FA_ERROR, [&] { return subscriber->give(subscriber->inner->next(Duration(timeout_ns)), group); });
+}
+
+fa_result fa_last(fa_subscriber* subscriber, const fa_group** group) {
+  return guarded(FA_ERROR, [&] { return subscriber->give(subscriber->inner->output().close(), group); });
+}
+
+void fa_interrupt(fa_subscriber* subscriber) { subscriber->inner->interrupt(); }
+
+fa_result fa_add_camera(fa_subscriber* subscriber, const char* camera) {
+  return guarded(FA_ERROR, [&] { return subscriber->inner->output().add_camera(text_of(camera)).map(yes); });
+}
+
+fa_result fa_drop_camera(fa_subscriber* subscriber, const char* camera) {
+  return guarded(FA_ERROR, [&] {
+    subscriber->inner->output().drop_camera(text_of(camera));
+    return FA_YES;
+  });
+}
+
+const void* fa_cursor(fa_subscriber* subscriber, size_t* size) {
+  return guarded<const void*>(nullptr, [&] {
+    subscriber->cursor = subscriber->inner->output().cursor();
+    *size = subscriber->cursor.size();
+    return *size > 0 ? static_cast<const void*>(subscriber->cursor.data()) : "";
+  });
+}
+
+const char* fa_subscriber_problem(fa_subscriber* subscriber) {
+  return guarded<const char*>(nullptr, [&] {
+    subscriber->problem = subscriber->inner->output().problem();
+    return subscriber->problem.c_str();
+  });
+}
+
+void fa_subscriber_free(fa_subscriber* subscriber) { delete subscriber; }

@@ -1,0 +1,66 @@
+#include <csignal>
+
+#include "apps/cli/cluster_options.h"
+#include "platform/access/files.h"
+
+namespace framealign::cli {
+namespace {
+
+struct AgentArguments {
+  ClusterOptions cluster;
+  std::string name;
+  std::string socket;
+};
+
+int run_until_signalled(RealHost& host, Agent& agent, std::optional<double> limit_s) {
+  int signals_caught = 0;
+  const auto signals = host.watch_signals({SIGTERM, SIGINT}, [&](int /*signal*/) { ++signals_caught; });
+  host.run_until([&] { return signals_caught > 0; });
+
+  host.log(Severity::info, "saving what is left; a second signal stops it at once");
+  bool saved = false;
+  agent.finish([&] { saved = true; });
+  const MachineTime began = host.now();
+  const auto out_of_time = [&] {
+    return limit_s ? to_seconds(host.now() - began) >= *limit_s : agent.finish_is_stuck();
+  };
+  host.run_until([&] { return saved || signals_caught > 1 || out_of_time(); });
+  if (saved) return kSuccess;
+  host.log(Severity::error, fmt::format("stopping with {} frames not saved", agent.uplink_report().unsaved_frames));
+  return kFailure;
+}
+
+Result<int> run_agent(const AgentArguments& arguments) {
+  auto setup = arguments.cluster.resolve();
+  if (!setup) return tl::unexpected(setup.error());
+  AgentSettings& settings = setup->settings.agent;
+  if (!arguments.name.empty()) settings.name = arguments.name;
+  if (!arguments.socket.empty()) settings.socket = arguments.socket;
+  AgentOptions options = agent_options(setup->settings);
+  options.nodes = setup->nodes;
+  const auto host =
+      check_name(options.name)
+          .and_then([&] { return make_private_folder(std::filesystem::path(options.encoders.host).parent_path()); })
+          .and_then([&] { return RealHost::create(setup->host); });
+  if (!host) return tl::unexpected(host.error());
+  const auto agent = Agent::start(**host, options);
+  if (!agent) return tl::unexpected(agent.error());
+  (*host)->log(Severity::info, fmt::format("agent {} takes encoders at {}", options.name, options.encoders.host));
+  return run_until_signalled(**host, **agent, settings.finish_s);
+}
+
+Run configure_agent(CLI::App& app) {
+  auto arguments = std::make_shared<AgentArguments>();
+  app.add_option("--name", arguments->name, "What status calls this machine. Default: its host name")
+      ->type_name("NAME");
+  app.add_option("--socket", arguments->socket, "Where encoders connect")->type_name("PATH");
+  arguments->cluster.add_to(app, Role::agent);
+  app.footer("SIGTERM or Ctrl-C stops taking frames, and waits until the rest are saved. It exits 1 if some were not.");
+  return [arguments] { return run_agent(*arguments); };
+}
+
+const Subcommand kAgent("agent", "Run on a capture machine: it times its encoders' frames and gets them saved",
+                        configure_agent);
+
+}  // namespace
+}  // namespace framealign::cli

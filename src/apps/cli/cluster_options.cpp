@@ -1,0 +1,35 @@
+#include "apps/cli/cluster_options.h"
+
+#include "apps/settings/logging.h"
+
+namespace framealign::cli {
+
+void ClusterOptions::add_to(CLI::App& app, Role role) {
+  role_ = role;
+  app.add_option("--settings", settings_,
+                 "The settings file. Default: $FRAMEALIGN_SETTINGS, or /etc/framealign/framealign.toml if it exists")
+      ->type_name("FILE");
+  app.add_option("--key", key_, "A key file, in place of the one in the settings")->type_name("FILE");
+  if (role == Role::node) return;
+  app.add_option("--nodes", nodes_, "Any of the cluster's nodes, in place of the seats in the settings")
+      ->type_name("HOST:PORT,...")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+}
+
+Result<ClusterOptions::Resolved> ClusterOptions::resolve() const {
+  const Result<Settings> settings = find_settings(settings_);
+  if (!settings) return tl::unexpected(settings.error());
+  Resolved resolved{*settings, host_options(*settings, role_)};
+  if (!key_.empty()) resolved.host.key_file = key_;
+  resolved.host.logger = make_logger(settings->log_level);
+  if (nodes_.empty()) resolved.nodes = node_addresses(*settings);
+  for (const std::string& text : nodes_) {
+    const Result<Address> address = parse_network_address(text);
+    if (!address) return failure("--nodes: {}", address.error());
+    resolved.nodes.push_back(*address);
+  }
+  return resolved;
+}
+
+}  // namespace framealign::cli

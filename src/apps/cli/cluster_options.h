@@ -1,0 +1,27 @@
+#pragma once
+
+#include "apps/cli/subcommand.h"
+#include "apps/settings/resolve.h"
+
+namespace framealign::cli {
+
+// The options of every subcommand that takes part in a cluster: --settings, --key and, for clients, --nodes.
+class ClusterOptions {
+ public:
+  struct Resolved {
+    Settings settings;
+    HostOptions host;  // with the role's key, and a logger
+    std::vector<Address> nodes;
+  };
+
+  void add_to(CLI::App& app, Role role);
+  Result<Resolved> resolve() const;
+
+ private:
+  Role role_ = Role::anyone;
+  std::string settings_;
+  std::string key_;
+  std::vector<std::string> nodes_;
+};
+
+}  // namespace framealign::cli

@@ -1,0 +1,117 @@
+// An admin's orders to one node: drain and promote.
+#include <algorithm>
+
+#include "apps/cli/cluster_options.h"
+#include "apps/status/control_link.h"
+#include "apps/status/monitor.h"
+
+namespace framealign::cli {
+namespace {
+
+constexpr Duration kAnswerWithin = 5s;
+constexpr Duration kRetryInterval = 250ms;
+constexpr Duration kElectionWithin = 15s;
+
+struct OrderArguments {
+  ClusterOptions cluster;
+  std::string node;
+};
+
+const NodeStatus* find_running(const Overview& overview, const std::string& name) {
+  const auto found = std::ranges::find(overview.nodes, name, &NodeStatus::name);
+  return found != overview.nodes.end() && found->state != NodeState::down ? &*found : nullptr;
+}
+
+Result<> give_order(RealHost& host, const Address& node, CommandKind kind) {
+  std::optional<std::string> error;
+  ControlLink link(host, node,
+                   {.done = [&](const CommandDone& done) { error = done.error; },
+                    .closed = [&](const std::string& reason) { error = error.value_or(reason); }});
+  link.send(Command{kind});
+  if (!host.run_until([&] { return error.has_value(); }, host.now() + kAnswerWithin)) error = "it does not answer";
+  return error->empty() ? Result<>() : failure("{}", *error);
+}
+
+// For a moment after the others die, a node still counts on them, and refuses.
+Result<> insist_on_promotion(RealHost& host, const Address& node) {
+  const MachineTime deadline = host.now() + kAnswerWithin;
+  Result<> accepted = give_order(host, node, CommandKind::promote);
+  while (!accepted && host.now() < deadline) {
+    host.run_until(host.now() + kRetryInterval);
+    accepted = give_order(host, node, CommandKind::promote);
+  }
+  return accepted;
+}
+
+// Draining could never end, for want of a place for the second copies.
+Result<> check_can_leave(const Overview& overview, const std::string& name) {
+  const auto others = std::ranges::count_if(
+      overview.nodes, [&](const NodeStatus& node) { return node.name != name && node.state == NodeState::up; });
+  if (others >= 2) return {};
+  return failure("two other nodes must be up to take over its copies; to stop it for a while, send it SIGTERM");
+}
+
+int await_departure(Monitor& monitor, const std::string& name) {
+  fmt::print(stderr, "{} is handing over its work and its history\n", name);
+  Duration last_seen = raw_now();
+  while (raw_now() - last_seen < kElectionWithin) {
+    const Overview overview = monitor.look();
+    if (std::ranges::count(overview.nodes, name, &NodeStatus::name) == 0) {
+      fmt::print("{} has left\n", name);
+      return kSuccess;
+    }
+    if (find_running(overview, name) != nullptr) last_seen = raw_now();
+  }
+  fmt::print("{} went silent before it had left; keep its disk, and see `framealign status`\n", name);
+  return kFailure;
+}
+
+int await_promotion(Monitor& monitor, const std::string& name) {
+  const Duration deadline = raw_now() + kElectionWithin;
+  bool leads = false;
+  while (!leads && raw_now() < deadline) leads = monitor.look().conductor == name;
+  fmt::print("{} {}\n", name, leads ? "is the conductor" : "has not become the conductor; see its log");
+  return leads ? kSuccess : kFailure;
+}
+
+Result<int> run_order(const OrderArguments& arguments, CommandKind kind) {
+  const auto setup = arguments.cluster.resolve();
+  if (!setup) return tl::unexpected(setup.error());
+  const auto host = RealHost::create(setup->host);
+  if (!host) return tl::unexpected(host.error());
+  Monitor monitor(**host, setup->nodes);
+  const Overview overview = monitor.look();
+  if (overview.nodes_answering() == 0) return failure("no node answers: {}", overview.nodes.front().error);
+  const NodeStatus* node = find_running(overview, arguments.node);
+  if (node == nullptr) return failure("no running node is named {}; `framealign status` lists them", arguments.node);
+
+  const bool drains = kind == CommandKind::drain;
+  const auto order_drain = [&] { return give_order(**host, node->address, CommandKind::drain); };
+  const Result<> accepted =
+      drains ? check_can_leave(overview, node->name).and_then(order_drain) : insist_on_promotion(**host, node->address);
+  if (!accepted) return failure("{}: {}", node->name, accepted.error());
+  return drains ? await_departure(monitor, node->name) : await_promotion(monitor, node->name);
+}
+
+Run configure_order(CLI::App& app, CommandKind kind, const std::string& footer) {
+  auto arguments = std::make_shared<OrderArguments>();
+  app.add_option("node", arguments->node, "The node's name")->type_name("NAME")->required();
+  arguments->cluster.add_to(app, Role::admin);
+  app.footer(footer);
+  return [arguments, kind] { return run_order(*arguments, kind); };
+}
+
+Run configure_drain(CLI::App& app) {
+  return configure_order(app, CommandKind::drain, "To restart a node instead, send it SIGTERM, as systemctl does.");
+}
+
+const Subcommand kDrain("drain", "Retire a node for good, once its history has two copies elsewhere", configure_drain);
+
+Run configure_promote(CLI::App& app) {
+  return configure_order(app, CommandKind::promote, "First make sure that the other seats are off, not just cut off.");
+}
+
+const Subcommand kPromote("promote", "Make a survivor the conductor, when most seats are gone", configure_promote);
+
+}  // namespace
+}  // namespace framealign::cli

@@ -1,0 +1,150 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "apps/cli/cluster_options.h"
+#include "apps/status/monitor.h"
+#include "platform/access/key_folder.h"
+#include "platform/io/revoker.h"
+
+namespace framealign::cli {
+namespace {
+
+using Resolved = ClusterOptions::Resolved;
+using Records = std::vector<KeyFolder::Record>;
+
+struct KeyOptions {
+  ClusterOptions cluster;
+  std::string folder;
+  std::string name;
+  std::string role;
+  std::vector<std::string> cameras;
+  std::string output;
+};
+
+Result<int> issue(const KeyOptions& options, const KeyFolder& keys, const Resolved& /*cluster*/) {
+  const Result<Role> role = parse_role(options.role);
+  if (!role) return tl::unexpected(role.error());
+  Identity identity{options.name, *role};
+  if (!options.cameras.empty()) {
+    if (*role != Role::agent && *role != Role::output) return failure("--cameras limits only agents and outputs");
+    identity.cameras = options.cameras;
+  }
+  return keys.issue(identity, options.output).map([](const std::filesystem::path& file) {
+    fmt::print("{}\n", file.string());
+    return kSuccess;
+  });
+}
+
+Result<int> list(const KeyOptions& /*options*/, const KeyFolder& keys, const Resolved& /*cluster*/) {
+  return keys.list().map([](const Records& records) {
+    constexpr auto kRow = "{:<24} {:<7} {:<8} {}\n";
+    fmt::print(kRow, "NAME", "ROLE", "STATE", "CAMERAS");
+    for (const auto& [grant, revoked] : records) {
+      fmt::print(kRow, grant.identity.key_name, name_of(grant.identity.role), revoked ? "revoked" : "valid",
+                 fmt::join(grant.identity.cameras, " "));
+    }
+    return kSuccess;
+  });
+}
+
+Result<> check_safe_to_revoke(const Grant& grant, const Resolved& cluster) {
+  const auto is_in = [&](const std::filesystem::path& file) {
+    const Result<Key> key = Key::load(file);
+    return key && key->grant.id() == grant.id();
+  };
+  if (is_in(cluster.host.key_file))
+    return failure("that is the key in use; issue another admin's, and give it with --key");
+  if (is_in(cluster.settings.keys.node)) {
+    return failure("the settings give nodes that key, so the cluster would fall apart; move them to a new one first");
+  }
+  return {};
+}
+
+// Gives every key that was ever revoked, so that nodes also learn those that they missed.
+Result<RevokedKeys> mark_revoked(const std::string& name, const KeyFolder& keys, const Resolved& cluster) {
+  const Result<Records> records = keys.list();
+  if (!records) return tl::unexpected(records.error());
+  RevokedKeys all;
+  bool found = false;
+  for (const auto& [grant, revoked] : *records) {
+    const bool named = grant.identity.key_name == name;
+    found = found || named;
+    if (named || revoked) all.insert(grant.id());
+    if (!named || revoked) continue;
+    const Result<> marked =
+        check_safe_to_revoke(grant, cluster).and_then([&] { return keys.mark_revoked(grant.id()); });
+    if (!marked) return tl::unexpected(marked.error());
+    if (grant.identity.role == Role::node) {
+      fmt::print(
+          "A node's key holds the cluster's secret. If it was stolen, make a new cluster with `framealign init`.\n");
+    }
+  }
+  if (!found) return failure("no key is named \"{}\"; see `framealign key list`", name);
+  return all;
+}
+
+// The settings may name a seat that has left, and lack nodes that have joined. They count only if no node answers.
+std::vector<Address> members_of(RealHost& host, const Resolved& cluster) {
+  std::vector<Address> addresses;
+  for (const NodeStatus& node : Monitor(host, cluster.nodes).look().nodes) addresses.push_back(node.address);
+  return addresses;
+}
+
+Result<int> revoke(const KeyOptions& options, const KeyFolder& keys, const Resolved& cluster) {
+  if (cluster.host.key_file.empty()) return failure("revoking needs an admin's key; give it with --key");
+  const auto host = RealHost::create(cluster.host);
+  if (!host) return tl::unexpected(host.error());
+  const Result<RevokedKeys> revoked = mark_revoked(options.name, keys, cluster);
+  if (!revoked) return tl::unexpected(revoked.error());
+
+  const std::vector<Address> nodes = members_of(**host, cluster);
+  const std::vector<Result<>> outcomes = revoke_at(**host, nodes, *revoked);
+  for (size_t index = 0; index < outcomes.size(); ++index) {
+    fmt::print("{}: {}\n", nodes[index].text(), outcomes[index] ? "revoked" : outcomes[index].error());
+  }
+  const auto confirmed = std::ranges::count_if(outcomes, &Result<>::has_value);
+  if (confirmed == std::ssize(outcomes)) return kSuccess;
+  fmt::print("{}\n", confirmed == 0
+                         ? "No node knows yet, so the key still works. Run this again once a node is up."
+                         : "The others will learn it when they reach a node that knows. Run this again to check.");
+  return kFailure;
+}
+
+template <class Action>
+Result<int> with_keys(const KeyOptions& options, Action action) {
+  return options.cluster.resolve().and_then([&](const Resolved& cluster) -> Result<int> {
+    if (options.folder.empty() && cluster.settings.keys.admin.empty()) {
+      return failure("the settings name no keys; give --settings with the file that `framealign init` wrote");
+    }
+    return KeyFolder::open(options.folder.empty() ? cluster.settings.keys.admin.parent_path().string() : options.folder)
+        .and_then([&](const KeyFolder& keys) { return action(options, keys, cluster); });
+  });
+}
+
+const Subcommand kKey("key", "Issue, list and revoke keys", [](CLI::App& app) -> Run {
+  const auto options = std::make_shared<KeyOptions>();
+  app.require_subcommand(1);
+  CLI::App* issuing = app.add_subcommand("issue", "Make a key, and print its file's path");
+  CLI::App* listing = app.add_subcommand("list", "Show every key that was issued");
+  CLI::App* revoking = app.add_subcommand("revoke", "End a key's connections, and refuse it from now on");
+  for (CLI::App* each : {issuing, listing, revoking}) {
+    if (each != listing) each->add_option("name", options->name, "The key's name")->type_name("NAME")->required();
+    options->cluster.add_to(*each, Role::admin);
+    each->add_option("--folder", options->folder, "The keys' folder. Default: that of the settings' admin key")
+        ->type_name("FOLDER");
+  }
+  issuing->add_option("--role", options->role, "node, agent, output, viewer or admin")->type_name("ROLE")->required();
+  issuing->add_option("--cameras", options->cameras, "Shell patterns of the cameras that it covers. Default: all")
+      ->type_name("PATTERN,...")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  issuing->add_option("--output", options->output, "Where to write it. Default: the keys' folder")->type_name("FILE");
+  return [options, issuing, listing] {
+    if (issuing->parsed()) return with_keys(*options, issue);
+    return with_keys(*options, listing->parsed() ? list : revoke);
+  };
+});
+
+}  // namespace
+}  // namespace framealign::cli

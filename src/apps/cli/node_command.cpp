@@ -1,0 +1,103 @@
+#include <csignal>
+
+#include "apps/cli/cluster_options.h"
+#include "apps/status/capacity.h"
+#include "apps/status/status_server.h"
+#include "platform/access/files.h"
+#include "platform/io/heap_warmer.h"
+
+namespace framealign::cli {
+namespace {
+
+struct NodeArguments {
+  ClusterOptions cluster;
+  std::string name;
+  std::string listen;
+  std::string advertise;
+  std::string data;
+  std::string status;
+  double ring_gb = 0;
+
+  Result<NodeSetup> apply_to(Settings settings) const {
+    NodeSettings& node = settings.node;
+    if (!name.empty()) node.name = name;
+    if (!data.empty()) node.data = data;
+    if (ring_gb > 0) node.ring_gb = ring_gb;
+    const auto set = [](std::optional<Address>& address, const std::string& text) -> Result<> {
+      if (text.empty()) return {};
+      return parse_network_address(text).map([&](const Address& parsed) { address = parsed; });
+    };
+    return set(node.listen, listen)
+        .and_then([&] { return set(node.advertise, advertise); })
+        .and_then([&] { return status.empty() ? Result<>() : set_status_address(node, status); })
+        .and_then([&] { return plan_node(settings); });
+  }
+};
+
+Capacity capacity_of(const NodeSettings& settings, const NodeSetup& plan) {
+  const auto link = static_cast<uint64_t>(settings.link_mbps * 1e6 / 8);
+  const auto disk = static_cast<uint64_t>(settings.disk_mb_per_s * 1e6);
+  return {link > 0 ? link : link_speed(plan.options.advertise), disk > 0 ? disk : disk_speed(plan.folder)};
+}
+
+Result<int> serve(RealHost& host, const HostOptions& host_options, Disk& ring, const NodeSetup& plan) {
+  std::optional<Result<>> outcome;
+  const auto node = Node::start(host, ring, plan.options, [&](const Result<>& result) { outcome = result; });
+  if (!node) return tl::unexpected(node.error());
+  Result<std::unique_ptr<StatusServer>> page;
+  if (plan.status) page = StatusServer::start(host, host_options, plan.options, *plan.status, plan.folder);
+  if (!page) return tl::unexpected(page.error());
+  host.log(Severity::info, fmt::format("node {} listens on {} and keeps its files in {}{}", plan.options.name,
+                                       plan.options.listen.text(), plan.folder.string(),
+                                       *page ? "; its status page is " + (*page)->description() : ""));
+
+  bool draining = false;
+  const auto signals = host.watch_signals({SIGTERM, SIGINT}, [&](int /*signal*/) {
+    if (std::exchange(draining, true)) return void(outcome = failure("stopped before the drain was over"));
+    (*node)->drain(Departure::restart);
+  });
+  host.run_until([&] { return outcome.has_value(); });
+  if (!*outcome) host.log(Severity::error, outcome->error());
+  return *outcome ? kSuccess : kFailure;
+}
+
+Result<int> run_node(const NodeArguments& arguments) {
+  auto setup = arguments.cluster.resolve();
+  if (!setup) return tl::unexpected(setup.error());
+  Result<NodeSetup> plan = arguments.apply_to(setup->settings);
+  if (!plan) return tl::unexpected(plan.error());
+  if (auto made = make_private_folder(plan->folder); !made) return tl::unexpected(made.error());
+
+  setup->host.revoked_file = plan->folder / "revoked";
+  const auto host = RealHost::create(setup->host);
+  if (!host) return tl::unexpected(host.error());
+  io::warm_heap_for_ring(plan->ring.at_first);
+  const auto ring = (*host)->open_disk(plan->folder / "ring", plan->ring);
+  if (!ring) return tl::unexpected(ring.error());
+  plan->options.capacity = capacity_of(setup->settings.node, *plan);
+  return serve(**host, setup->host, **ring, *plan);
+}
+
+Run configure_node(CLI::App& app) {
+  auto arguments = std::make_shared<NodeArguments>();
+  app.add_option("--name", arguments->name, "This node's seat, or a new name to join without one")->type_name("NAME");
+  app.add_option("--listen", arguments->listen, "Default: its seat's address")->type_name("HOST:PORT");
+  app.add_option("--advertise", arguments->advertise, "Where others reach it, if that differs")->type_name("HOST:PORT");
+  app.add_option("--data", arguments->data, "Where to keep its files, in a subfolder with its name")
+      ->type_name("FOLDER");
+  app.add_option("--ring-gb", arguments->ring_gb,
+                 "The size of its history on disk. Default: it grows to hold 2 minutes")
+      ->check(CLI::Range(kMinRingGb, kMaxRingGb).description(""));
+  app.add_option("--status", arguments->status, "Where to serve the status page. Default: 1000 ports above --listen")
+      ->type_name("HOST:PORT|off");
+  arguments->cluster.add_to(app, Role::node);
+  app.footer(
+      "With no settings it is a cluster of one, on 127.0.0.1:7400. SIGTERM or Ctrl-C hands its work over first; a "
+      "second stops it at once.");
+  return [arguments] { return run_node(*arguments); };
+}
+
+const Subcommand kNode("node", "Run one node of the cluster: it stores frames and serves them", configure_node);
+
+}  // namespace
+}  // namespace framealign::cli

@@ -1,0 +1,139 @@
+// The subcommands that look at a running show: status, check and finish.
+#include <set>
+
+#include "apps/cli/cluster_options.h"
+#include "apps/status/monitor.h"
+#include "apps/status/password.h"
+#include "apps/status/preshow.h"
+#include "apps/status/render.h"
+#include "apps/status/wind_down.h"
+
+namespace framealign::cli {
+namespace {
+
+constexpr Duration kGlance = 500ms;  // two looks, which is enough for rates
+constexpr Duration kCloseLook = 3s;
+
+Result<int> with_monitor(const ClusterOptions& cluster, const std::function<int(Monitor&)>& use) {
+  const auto setup = cluster.resolve();
+  if (!setup) return tl::unexpected(setup.error());
+  return RealHost::create(setup->host).map([&](const std::unique_ptr<RealHost>& host) {
+    Monitor monitor(*host, setup->nodes);
+    return use(monitor);
+  });
+}
+
+struct StatusArguments {
+  ClusterOptions cluster;
+  bool json = false;
+  bool all = false;
+  bool password = false;
+};
+
+Result<int> print_password(const ClusterOptions::Resolved& setup) {
+  if (setup.host.key_file.empty()) return failure("there is no key, so the page is on loopback and needs no password");
+  return Key::load(setup.host.key_file).and_then([](const Key& key) -> Result<int> {
+    if (!key.grant.identity.may(Action::view_status)) return failure("that takes a viewer's or an admin's key");
+    fmt::print("{}\n", page_password(key));
+    return kSuccess;
+  });
+}
+
+Result<int> run_status(const StatusArguments& arguments) {
+  if (arguments.password) return arguments.cluster.resolve().and_then(print_password);
+  return with_monitor(arguments.cluster, [&](Monitor& monitor) {
+    const Overview overview = monitor.look_for(kGlance);
+    fmt::print("{}", arguments.json ? render_json(overview) + "\n" : render_text(overview, arguments.all));
+    return overview.nodes_answering() > 0 ? kSuccess : kFailure;
+  });
+}
+
+Run configure_status(CLI::App& app) {
+  auto arguments = std::make_shared<StatusArguments>();
+  app.add_flag("--json", arguments->json, "Print everything, as JSON");
+  app.add_flag("--all", arguments->all, "List every row, not only the worst of each table");
+  app.add_flag("--password", arguments->password, "Print this key's password for the status page and metrics");
+  arguments->cluster.add_to(app, Role::viewer);
+  app.footer("It exits 1 if no node answers.");
+  return [arguments] { return run_status(*arguments); };
+}
+
+const Subcommand kStatus("status", "Show cameras, clocks, nodes and outputs, and what is wrong", configure_status);
+
+struct CheckArguments {
+  ClusterOptions cluster;
+  size_t cameras = PreshowOptions().cameras;
+  double minutes = to_seconds(PreshowOptions().history) / 60;
+};
+
+int check(Monitor& monitor, const CheckArguments& arguments) {
+  const Overview overview = monitor.look_for(kCloseLook);
+  bool fit = true;
+  for (const Finding& finding : check_preshow(overview, {from_seconds(arguments.minutes * 60), arguments.cameras})) {
+    fmt::print("{:6}{:17}{}\n", finding.reasons.empty() ? "ok" : "FAIL", finding.topic, finding.summary);
+    for (const std::string& reason : finding.reasons) fmt::print("        {}\n", reason);
+    fit = fit && finding.reasons.empty();
+  }
+  fmt::print("\n{}\n", fit ? "Ready for the show." : "Not ready for the show.");
+  return fit ? kSuccess : kFailure;
+}
+
+Run configure_check(CLI::App& app) {
+  auto arguments = std::make_shared<CheckArguments>();
+  app.add_option("--cameras", arguments->cameras, "How many cameras should be on air")->type_name("N");
+  app.add_option("--history", arguments->minutes, "How much history the show needs with one node down")
+      ->type_name("MINUTES")
+      ->capture_default_str()
+      ->check(CLI::Range(0.0, kLongestSeconds / 60).description(""));
+  arguments->cluster.add_to(app, Role::viewer);
+  app.footer("Run it with every encoder and output connected. It exits 1, with the reasons, if anything is unfit.");
+  return [arguments] {
+    return with_monitor(arguments->cluster, [&](Monitor& monitor) { return check(monitor, *arguments); });
+  };
+}
+
+const Subcommand kCheck("check", "Test before a show: clocks, anchors, headroom, history, and one node down",
+                        configure_check);
+
+int finish(Monitor& monitor, Duration timeout, const std::set<std::string>& given_up) {
+  const Duration deadline = raw_now() + timeout;
+  WindDown wind_down(given_up);
+  std::set<std::string> told;
+  Overview overview = monitor.look_for(kGlance);
+  std::vector<std::string> awaited = wind_down.awaited(overview);
+  while (!awaited.empty() && raw_now() < deadline) {
+    for (const std::string& reason : awaited) {
+      if (told.insert(reason).second) fmt::print(stderr, "waiting: {}\n", reason);
+    }
+    overview = monitor.look();
+    awaited = wind_down.awaited(overview);
+  }
+  for (const std::string& name : unfinished_recorders(overview)) {
+    fmt::print("Recorder {} stopped early. Run it again before the next show overwrites the rings.\n", name);
+  }
+  fmt::print("{}\n{}\n", render_gaps(overview), awaited.empty() ? "It is safe to pull the power." : "NOT safe yet:");
+  for (const std::string& reason : awaited) fmt::print("  {}\n", reason);
+  return awaited.empty() ? kSuccess : kFailure;
+}
+
+Run configure_finish(CLI::App& app) {
+  auto cluster = std::make_shared<ClusterOptions>();
+  auto seconds = std::make_shared<double>(600);
+  app.add_option("--timeout", *seconds, "Give up after this long, and exit 1")
+      ->type_name("SECONDS")
+      ->capture_default_str()
+      ->check(CLI::Range(0.0, kLongestSeconds).description(""));
+  auto given_up = std::make_shared<std::set<std::string>>();
+  app.add_option("--without", *given_up, "Do not wait for these silent machines")->type_name("NAME");
+  cluster->add_to(app, Role::viewer);
+  app.footer("Stop the encoders first, and leave agents and recorders running.");
+  return [cluster, seconds, given_up] {
+    return with_monitor(*cluster, [&](Monitor& monitor) { return finish(monitor, from_seconds(*seconds), *given_up); });
+  };
+}
+
+const Subcommand kFinish("finish", "After a show, wait until it is safe to pull the power, and list every gap",
+                         configure_finish);
+
+}  // namespace
+}  // namespace framealign::cli

@@ -1,0 +1,60 @@
+#include "apps/cli/subcommand.h"
+
+#include <map>
+#include <string>
+
+namespace framealign::cli {
+namespace {
+
+constexpr auto kVersion = "framealign " FRAMEALIGN_VERSION;
+constexpr auto kSummary = "Aligns many cameras' encoded frames by the instant at which they were captured.";
+constexpr auto kFooter = "Run 'framealign SUBCOMMAND --help' for a subcommand's options.";
+
+struct Definition {
+  std::string_view summary;
+  Subcommand::Configure configure = nullptr;
+};
+
+std::map<std::string_view, Definition>& definitions() {
+  static std::map<std::string_view, Definition> by_name;
+  return by_name;
+}
+
+int exit_code_of(std::string_view name, const Result<int>& result) {
+  if (!result) fmt::print(stderr, "framealign {}: {}\n", name, result.error());
+  return result.value_or(kBadUsage);
+}
+
+}  // namespace
+
+Subcommand::Subcommand(std::string_view name, std::string_view summary, Configure configure) noexcept {
+  invariant(definitions().emplace(name, Definition{summary, configure}).second);
+}
+
+int run_program(int argc, const char* const* argv) {
+  CLI::App app(kSummary, "framealign");
+  app.set_version_flag("--version", kVersion);
+  app.require_subcommand(0, 1);
+
+  std::map<std::string, Run> runs;
+  for (const auto& [name, definition] : definitions()) {
+    CLI::App& subcommand = *app.add_subcommand(std::string(name), std::string(definition.summary));
+    subcommand.set_version_flag("--version", kVersion);
+    runs.emplace(name, definition.configure(subcommand));
+  }
+  app.footer(kFooter);  // only now, or the subcommands would inherit it
+
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? kSuccess : kBadUsage;
+  }
+  if (app.get_subcommands().empty()) {
+    fmt::print(stderr, "{}", app.help());
+    return kBadUsage;
+  }
+  const std::string& name = app.get_subcommands().front()->get_name();
+  return exit_code_of(name, runs.at(name)());
+}
+
+}  // namespace framealign::cli

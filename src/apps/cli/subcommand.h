@@ -1,0 +1,36 @@
+#pragma once
+
+#include <CLI/App.hpp>
+#include <CLI/Config.hpp>
+#include <CLI/Formatter.hpp>
+#include <functional>
+#include <string_view>
+
+#include "base/core/result.h"
+
+namespace framealign::cli {
+
+inline constexpr int kSuccess = 0;
+inline constexpr int kFailure = 1;   // it ran, and the answer is no: a broken promise, a failed check
+inline constexpr int kBadUsage = 2;  // it could not run: a bad option, file or setting
+
+inline constexpr double kLongestSeconds = 1e7;  // for options that are spans of time
+
+// Gives the exit code. An error is printed, and exits with kBadUsage.
+using Run = std::function<Result<int>()>;
+
+// Define one at namespace scope, in a file of its own, and the program that links the file has that subcommand:
+//
+//   const Subcommand kGreet("greet", "Say hello", configure_greet);
+//
+// `configure` declares the options, and returns what to run once they are parsed.
+class Subcommand {
+ public:
+  using Configure = Run (*)(CLI::App&);
+  Subcommand(std::string_view name, std::string_view summary, Configure configure) noexcept;
+};
+
+// Parses the command line, runs the chosen subcommand, and returns the exit code.
+int run_program(int argc, const char* const* argv);
+
+}  // namespace framealign::cli

@@ -1,0 +1,47 @@
+#include "apps/client/subscriber.h"
+
+#include <utility>
+
+#include "apps/client/deadline.h"
+#include "playout/plain/start_output.h"
+
+namespace framealign {
+
+Result<std::unique_ptr<Subscriber>> Subscriber::open(const OutputOptions& options, HostOptions host_options) {
+  auto host = RealHost::create(std::move(host_options));
+  if (!host) return tl::unexpected(host.error());
+  std::unique_ptr<Subscriber> self(new Subscriber(std::move(*host)));
+  auto output = start_output(*self->host_, options, [subscriber = self.get()] { subscriber->may_have_group_ = true; });
+  if (!output) return tl::unexpected(output.error());
+  self->output_ = std::move(*output);
+  return self;
+}
+
+const Group* Subscriber::next(Duration timeout) {
+  const MachineTime deadline = deadline_after(*host_, timeout);
+  // An application that is always behind must still let the loop serve its sockets and signals.
+  if (may_have_group_) host_->run_until(MachineTime::min());
+  do {
+    const bool woken = host_->run_until([this] { return may_have_group_ || interrupted_; }, deadline);
+    if (interrupted_.exchange(false) || !woken) return nullptr;
+    if (const Group* group = output_->next()) return group;
+    may_have_group_ = false;
+  } while (host_->now() < deadline);
+  return nullptr;
+}
+
+void Subscriber::log_problem(std::string_view otherwise) {
+  constexpr Duration kLookInterval = 200ms;
+  if (host_->now() < next_look_for_problems_) return;
+  next_look_for_problems_ = host_->now() + kLookInterval;
+  std::string problem = output_->problem();
+  if (problem.empty()) problem = otherwise;
+  if (problem != std::exchange(logged_problem_, problem) && !problem.empty()) host_->log(Severity::warning, problem);
+}
+
+void Subscriber::interrupt() {
+  interrupted_ = true;
+  host_->post([] {});
+}
+
+}  // namespace framealign

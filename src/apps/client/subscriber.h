@@ -1,0 +1,40 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "platform/io/real_host.h"
+#include "playout/barrier/output.h"
+
+namespace framealign {
+
+// An output for programs that would rather block than have a loop. It has no thread: it works only inside next(), so
+// a live application should come back within a few tens of milliseconds. What it misses by staying away turns into
+// gaps.
+class Subscriber {
+ public:
+  static Result<std::unique_ptr<Subscriber>> open(const OutputOptions& options,
+                                                  HostOptions host_options = HostOptions::tuned_for(Role::output));
+
+  // Sleeps until a group is due. Null after `timeout` or interrupt(). Output::next() says how long the group lasts.
+  const Group* next(Duration timeout);
+  void interrupt();  // from any thread
+  // Logs the output's problem, or else `otherwise`, if that has changed. Call it after every next(), since groups keep
+  // coming without a camera that is refused.
+  void log_problem(std::string_view otherwise = {});
+
+  Output& output() { return *output_; }  // for the cursor, changes of camera, problem() and close()
+  RealHost& host() { return *host_; }    // for timers and signals, which are served inside next()
+
+ private:
+  explicit Subscriber(std::unique_ptr<RealHost> host) : host_(std::move(host)) {}
+
+  std::unique_ptr<RealHost> host_;
+  std::unique_ptr<Output> output_;
+  bool may_have_group_ = false;
+  std::atomic<bool> interrupted_ = false;
+  std::string logged_problem_;
+  MachineTime next_look_for_problems_ = MachineTime::min();
+};
+
+}  // namespace framealign

@@ -1,0 +1,99 @@
+#include <csignal>
+
+#include "apps/cli/media_subcommands.h"
+#include "apps/media_cli/options.h"
+#include "apps/settings/logging.h"
+#include "media/in/ingest.h"
+#include "testbed/scenario/scenario.h"
+
+namespace framealign::cli {
+namespace {
+
+constexpr Duration kFinishWithin = 5s;
+constexpr double kMaxOffsetMs = 10'000;
+constexpr double kMaxDeclaredDelayMs = 60'000;
+
+struct Arguments {
+  std::string camera;
+  EndpointOptions from;
+  std::string fps = "60";
+  std::string codec = "h264";
+  double offset_ms = 0;
+  std::optional<double> declared_delay_ms;
+  std::string print_command;
+  std::string settings;
+  std::string socket;
+};
+
+Result<media::IngestOptions> resolve(const Arguments& arguments) {
+  if (auto named = check_name(arguments.camera); !named) return tl::unexpected(named.error());
+  const Result<FrameRate> rate = parse_frame_rate(arguments.fps);
+  if (!rate) return failure("--fps: {}", rate.error());
+  return arguments.from.resolve().map([&](const media::Endpoint& from) {
+    media::IngestOptions options{.camera = arguments.camera,
+                                 .from = from,
+                                 .rate = *rate,
+                                 .codec = arguments.codec == "hevc" ? media::Codec::hevc : media::Codec::h264,
+                                 .offset = from_ms(arguments.offset_ms)};
+    if (arguments.declared_delay_ms) options.declared_delay = from_ms(*arguments.declared_delay_ms);
+    return options;
+  });
+}
+
+Result<int> print_command(const std::string& tool, const media::IngestOptions& options) {
+  const Result<std::string> command = tool == "ffmpeg" ? ffmpeg_command(options) : gstreamer_command(options);
+  return command.map([](const std::string& text) {
+    fmt::print("{}\n", text);
+    return kSuccess;
+  });
+}
+
+Result<int> run(const Arguments& arguments) {
+  const Result<media::IngestOptions> options = resolve(arguments);
+  if (!options) return tl::unexpected(options.error());
+  if (!arguments.print_command.empty()) return print_command(arguments.print_command, *options);
+  const Result<Settings> settings = find_settings(arguments.settings);
+  if (!settings) return tl::unexpected(settings.error());
+  prepare_libav(settings->log_level);
+
+  const Address agent = arguments.socket.empty() ? agent_socket(*settings) : Address{arguments.socket};
+  const auto opened = Publisher::open({.agent = agent, .name = "ingest"}, {.logger = make_logger(settings->log_level)});
+  if (!opened) return tl::unexpected(opened.error());
+  Publisher& publisher = **opened;
+  bool stopping = false;
+  const auto signals = publisher.host().watch_signals({SIGINT, SIGTERM}, [&](int /*signal*/) { stopping = true; });
+  return ingest(*options, publisher, [&] { return !stopping; }).map([&] {
+    const bool saved = publisher.finish(kFinishWithin);
+    publisher.host().log(Severity::info, fmt::format("{}: {} of {} frames are saved", options->camera,
+                                                     publisher.counts().saved, publisher.counts().offered));
+    return saved ? kSuccess : kFailure;
+  });
+}
+
+const Subcommand kIngest(kIngestCommand.name, kIngestCommand.summary, [](CLI::App& app) -> Run {
+  const auto arguments = std::make_shared<Arguments>();
+  app.add_option("camera", arguments->camera, "The camera's name")->type_name("NAME")->required();
+  arguments->from.add_to(app, "--from",
+                         "MPEG-TS from -, a named pipe, udp://HOST:PORT or srt://HOST:PORT; or rtp://HOST:PORT");
+  app.add_option("--fps", arguments->fps, "The camera's frame rate, such as 50 or 60000/1001")->capture_default_str();
+  app.add_option("--codec", arguments->codec, "Of RTP, and of a printed command; MPEG-TS states its own")
+      ->check(CLI::IsMember({"h264", "hevc"}))
+      ->capture_default_str();
+  app.add_option("--offset-ms", arguments->offset_ms, "From the exposure to the encoder's stamp")
+      ->check(CLI::Range(-kMaxOffsetMs, kMaxOffsetMs));
+  app.add_option(
+         "--declared-delay-ms", arguments->declared_delay_ms,
+         "For an encoder that cannot stamp by this machine's clock: the least time from capture until a frame is here")
+      ->check(CLI::Range(0.0, kMaxDeclaredDelayMs));
+  app.add_option("--print-command", arguments->print_command,
+                 "Print an encoder command that suits these options, and exit")
+      ->check(CLI::IsMember({"ffmpeg", "gstreamer"}));
+  app.add_option("--settings", arguments->settings, "The settings file, which names the agent's socket")
+      ->type_name("FILE");
+  app.add_option("--socket", arguments->socket, "The agent's socket, in place of the one in the settings")
+      ->type_name("PATH");
+  return [arguments] { return run(*arguments); };
+});
+
+}  // namespace
+}  // namespace framealign::cli

@@ -1,0 +1,161 @@
+#include "apps/settings/resolve.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <climits>
+#include <cstdlib>
+
+#include "apps/settings/memory.h"
+
+namespace framealign {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr auto kSharedSocketFolder = "/run/framealign";
+constexpr uint16_t kStatusPortOffset = 1000;
+constexpr unsigned kMegabyteBits = 20;
+
+std::string machine_name() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  gethostname(name.data(), HOST_NAME_MAX);
+  return name.data();
+}
+
+fs::path state_folder() {
+  if (const char* given_by_systemd = std::getenv("STATE_DIRECTORY")) return given_by_systemd;
+  if (const char* state = std::getenv("XDG_STATE_HOME")) return fs::path(state) / "framealign";
+  const char* home = std::getenv("HOME");
+  return fs::path(home != nullptr ? home : ".") / ".local/state/framealign";
+}
+
+// A name is the user's text, and must not lead out of the data folder.
+std::string folder_name_for(std::string_view name) {
+  std::string folder;
+  for (const unsigned char byte : name) {
+    const bool plain = (byte != '/' && byte != '%') && (byte != '.' || !folder.empty());
+    folder += plain ? std::string(1, static_cast<char>(byte)) : fmt::format("%{:02X}", byte);
+  }
+  return folder;
+}
+
+std::string node_name(const Settings& settings) {
+  if (!settings.node.name.empty()) return settings.node.name;
+  return settings.seats.size() == 1 ? settings.seats.front().name : machine_name();
+}
+
+Result<Address> advertised_address(const Settings& settings, const std::string& name) {
+  if (settings.node.advertise) return *settings.node.advertise;
+  const auto seat = std::ranges::find(settings.seats, name, &Seat::name);
+  if (seat != settings.seats.end()) return seat->address;
+  const std::optional<Address>& listen = settings.node.listen;
+  if (!listen) {
+    std::vector<std::string_view> seats(settings.seats.size());
+    std::ranges::transform(settings.seats, seats.begin(), &Seat::name);
+    return failure("{} has no seat. Choose one of {} with --name, or give --listen HOST:PORT to join without one", name,
+                   fmt::join(seats, ", "));
+  }
+  if (listen->host == "0.0.0.0" || listen->host == "::") {
+    return failure("others cannot reach {} at {}; give --advertise HOST:PORT", name, listen->text());
+  }
+  return *listen;
+}
+
+Result<std::optional<Address>> status_address(const NodeSettings& node, const Address& listen) {
+  if (!node.serves_status) return std::nullopt;
+  if (node.status) return node.status;
+  if (listen.port > UINT16_MAX - kStatusPortOffset) {
+    return failure("there is no port {} above {} for the status page; give --status HOST:PORT or --status off",
+                   kStatusPortOffset, listen.port);
+  }
+  return Address{listen.host, static_cast<uint16_t>(listen.port + kStatusPortOffset)};
+}
+
+DiskSize ring_size(const Settings& settings, const NodeOptions& node) {
+  if (settings.node.ring_gb)
+    return {static_cast<uint64_t>(*settings.node.ring_gb * 1e9) >> kMegabyteBits << kMegabyteBits};
+  // Seats on this machine most likely use its disk too.
+  const auto neighbours = std::ranges::count_if(settings.seats, [&](const Seat& seat) {
+    return seat.name != node.name && seat.address.host == node.advertise.host;
+  });
+  return {kFirstRingBytes, UINT64_MAX, static_cast<uint64_t>(neighbours) + 1};
+}
+
+BacklogLimit backlog_limit(const AgentSettings& agent) {
+  if (agent.backlog_mb) return {*agent.backlog_mb << kMegabyteBits, *agent.backlog_mb << kMegabyteBits};
+  return {.most = usable_memory_bytes() / 2};
+}
+
+const fs::path& key_file(const KeySettings& keys, Role role) {
+  std::error_code ignored;
+  switch (role) {
+    case Role::node:
+      return keys.node;
+    case Role::agent:
+      return keys.agent;
+    case Role::output:
+      return keys.output;
+    case Role::viewer:
+      return fs::exists(keys.viewer, ignored) || !fs::exists(keys.admin, ignored) ? keys.viewer : keys.admin;
+    default:
+      return keys.admin;
+  }
+}
+
+}  // namespace
+
+Result<NodeSetup> plan_node(const Settings& settings) {
+  const NodeSettings& node = settings.node;
+  NodeSetup plan;
+  NodeOptions& options = plan.options;
+  options.name = node_name(settings);
+  const auto advertise = check_name(options.name).and_then([&] { return advertised_address(settings, options.name); });
+  if (!advertise) return tl::unexpected(advertise.error());
+  options.advertise = *advertise;
+  options.listen = node.listen.value_or(*advertise);
+  for (const Seat& seat : settings.seats) options.seats.push_back({seat.name, seat.address});
+  options.memory_bytes = node.memory_mb << kMegabyteBits;
+  options.probe_dscp = settings.clock.probe_dscp;
+
+  plan.folder = (node.data.empty() ? state_folder() : node.data) / folder_name_for(options.name);
+  plan.ring = ring_size(settings, options);
+  return status_address(node, options.listen).map([&](const std::optional<Address>& status) {
+    plan.status = status;
+    return plan;
+  });
+}
+
+AgentOptions agent_options(const Settings& settings) {
+  AgentOptions options{.name = settings.agent.name.empty() ? machine_name() : settings.agent.name,
+                       .nodes = node_addresses(settings),
+                       .encoders = agent_socket(settings),
+                       .backlog = backlog_limit(settings.agent)};
+  if (const auto declared = settings.clock.declared_asymmetry_ms) options.clock.declared_asymmetry = from_ms(*declared);
+  options.clock.trust_quiet_paths = settings.clock.trust_quiet_paths;
+  options.clock.probes = {.bind = {settings.clock.probe_from, 0}, .dscp = settings.clock.probe_dscp};
+  return options;
+}
+
+Address agent_socket(const Settings& settings) {
+  if (!settings.agent.socket.empty()) return {settings.agent.socket.string()};
+  const fs::path folder = access(kSharedSocketFolder, X_OK) == 0 ? kSharedSocketFolder : state_folder();
+  return {(folder / "agent.sock").string()};
+}
+
+std::vector<Address> node_addresses(const Settings& settings) {
+  std::vector<Address> addresses(settings.seats.size());
+  std::ranges::transform(settings.seats, addresses.begin(), &Seat::address);
+  return addresses;
+}
+
+HostOptions host_options(const Settings& settings, Role role) {
+  HostOptions options = HostOptions::tuned_for(role);
+  options.key_file = key_file(settings.keys, role);
+  options.encrypt = settings.keys.encrypt;
+  return options;
+}
+
+}  // namespace framealign

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "agent/uplink/agent.h"
+#include "apps/settings/settings.h"
+#include "node/server/node.h"
+#include "platform/io/real_host.h"
+
+// From settings, where much is left empty, to the options of the things that run.
+namespace framealign {
+
+struct NodeSetup {
+  NodeOptions options;
+  std::filesystem::path folder;  // this node's own
+  DiskSize ring;
+  std::optional<Address> status;
+};
+
+Result<NodeSetup> plan_node(const Settings& settings);
+AgentOptions agent_options(const Settings& settings);
+Address agent_socket(const Settings& settings);
+std::vector<Address> node_addresses(const Settings& settings);
+
+// With the key for this role, if there is one. The logger is left empty.
+HostOptions host_options(const Settings& settings, Role role);
+
+}  // namespace framealign

@@ -1,0 +1,142 @@
+#include "apps/settings/settings.h"
+
+#include <algorithm>
+#include <array>
+#include <cstdlib>
+
+#include "base/toml_reader/table_reader.h"
+
+namespace framealign {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr auto kMachineSettings = "/etc/framealign/framealign.toml";
+constexpr std::array<std::string_view, 4> kLogLevels{"debug", "info", "warning", "error"};
+constexpr int64_t kMaxMegabytes = int64_t{1} << 24;
+constexpr double kMaxRate = 1e7;
+
+Result<std::string> parse_name(const std::string& text) {
+  return check_name(text).map([&] { return text; });
+}
+
+Result<std::string> parse_optional_name(const std::string& text) { return text.empty() ? text : parse_name(text); }
+
+Result<std::optional<Address>> parse_optional_address(std::string_view text) {
+  if (text.empty()) return std::nullopt;
+  return parse_network_address(text);
+}
+
+class SettingsReader {
+ public:
+  explicit SettingsReader(fs::path folder) : folder_(std::move(folder)) {}
+
+  void read(TableReader& top, Settings& settings) const {
+    top.read_choice("log_level", settings.log_level, kLogLevels);
+    if (top.has("seats")) settings.seats = read_seats(top);
+    top.table("keys", [&](TableReader& table) { read(table, settings.keys); });
+    top.table("node", [&](TableReader& table) { read(table, settings.node); });
+    top.table("agent", [&](TableReader& table) { read(table, settings.agent); });
+    top.table("clock", [&](TableReader& table) { read(table, settings.clock); });
+  }
+
+ private:
+  static std::vector<Seat> read_seats(TableReader& top) {
+    std::vector<Seat> seats;
+    top.tables("seats", [&](TableReader& table) {
+      Seat seat;
+      table.require("name");
+      table.require("address");
+      table.read_parsed("name", seat.name, parse_name);
+      table.read_parsed("address", seat.address, parse_network_address);
+      for (const Seat& other : seats) {
+        if (other.name == seat.name) table.reject("name", "another seat has this name");
+        if (other.address == seat.address) table.reject("address", "another seat has this address");
+      }
+      seats.push_back(std::move(seat));
+    });
+    if (seats.size() != 1 && seats.size() != 3 && seats.size() != 5) {
+      top.reject("seats", fmt::format("a cluster has 1, 3 or 5 seats, not {}; more nodes need no seat", seats.size()));
+    }
+    std::ranges::sort(seats, {}, &Seat::name);
+    return seats;
+  }
+
+  void read(TableReader& table, KeySettings& keys) const {
+    read_path(table, "node", keys.node);
+    read_path(table, "agent", keys.agent);
+    read_path(table, "output", keys.output);
+    read_path(table, "viewer", keys.viewer);
+    read_path(table, "admin", keys.admin);
+    table.read("encrypt", keys.encrypt);
+  }
+
+  void read(TableReader& table, NodeSettings& node) const {
+    table.read_parsed("name", node.name, parse_optional_name);
+    table.read_parsed("listen", node.listen, parse_optional_address);
+    table.read_parsed("advertise", node.advertise, parse_optional_address);
+    read_path(table, "data", node.data);
+    table.read("ring_gb", node.ring_gb, kMinRingGb, kMaxRingGb);
+    table.read("memory_mb", node.memory_mb, 64, kMaxMegabytes);
+    std::string status;
+    table.read("status", status);
+    if (auto set = set_status_address(node, status); !set) table.reject("status", set.error());
+    table.read("link_mbps", node.link_mbps, 0, kMaxRate);
+    table.read("disk_mb_per_s", node.disk_mb_per_s, 0, kMaxRate);
+  }
+
+  void read(TableReader& table, AgentSettings& agent) const {
+    table.read_parsed("name", agent.name, parse_optional_name);
+    read_path(table, "socket", agent.socket);
+    table.read("backlog_mb", agent.backlog_mb, 32, kMaxMegabytes);
+    table.read("finish_s", agent.finish_s, 0, 86400);
+  }
+
+  static void read(TableReader& table, ClockSettings& clock) {
+    table.read("declared_asymmetry_ms", clock.declared_asymmetry_ms, 0.0, 1000.0);
+    table.read("trust_quiet_paths", clock.trust_quiet_paths);
+    table.read("probe_dscp", clock.probe_dscp, 0, 63);
+    table.read("probe_from", clock.probe_from);
+  }
+
+  void read_path(TableReader& table, std::string_view key, fs::path& path) const {
+    std::string text;
+    table.read(key, text);
+    if (text.starts_with('~')) table.reject(key, "\"~\" is not expanded here; write the whole path");
+    if (!text.empty()) path = folder_ / text;
+  }
+
+  fs::path folder_;
+};
+
+}  // namespace
+
+Result<Settings> read_settings(const fs::path& file) {
+  Settings settings;
+  const SettingsReader reader(file.parent_path());
+  return read_toml_file(file, [&](TableReader& top) { reader.read(top, settings); }).map([&] { return settings; });
+}
+
+Result<Settings> find_settings(const fs::path& file) {
+  if (!file.empty()) return read_settings(file);
+  if (const char* named = std::getenv("FRAMEALIGN_SETTINGS"); named != nullptr && *named != '\0') {
+    return read_settings(named);
+  }
+  std::error_code error;
+  if (fs::exists(kMachineSettings, error) || error) return read_settings(kMachineSettings);
+  return Settings{};
+}
+
+Result<Address> parse_network_address(std::string_view text) {
+  Result<Address> address = Address::parse(text);
+  if (address && !address->is_local_socket()) return address;
+  return failure("\"{}\" is not HOST:PORT with a port from 1 to 65535", text);
+}
+
+Result<> set_status_address(NodeSettings& node, std::string_view text) {
+  node.serves_status = text != "off";
+  if (!node.serves_status) return {};
+  return parse_optional_address(text).map([&](const std::optional<Address>& address) { node.status = address; });
+}
+
+}  // namespace framealign

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/core/host.h"
+
+// packaging/framealign.toml explains each of these.
+namespace framealign {
+
+struct Seat {
+  std::string name;
+  Address address;
+  bool operator==(const Seat&) const = default;
+};
+
+struct KeySettings {
+  std::filesystem::path node;
+  std::filesystem::path agent;
+  std::filesystem::path output;
+  std::filesystem::path viewer;
+  std::filesystem::path admin;
+  bool encrypt = true;
+  bool operator==(const KeySettings&) const = default;
+};
+
+struct NodeSettings {
+  std::string name;
+  std::optional<Address> listen;
+  std::optional<Address> advertise;
+  std::filesystem::path data;
+  std::optional<double> ring_gb;
+  size_t memory_mb = 448;
+  bool serves_status = true;
+  std::optional<Address> status;
+  double link_mbps = 0;
+  double disk_mb_per_s = 0;
+  bool operator==(const NodeSettings&) const = default;
+};
+
+struct AgentSettings {
+  std::string name;
+  std::filesystem::path socket;
+  std::optional<size_t> backlog_mb;
+  std::optional<double> finish_s;
+  bool operator==(const AgentSettings&) const = default;
+};
+
+struct ClockSettings {
+  std::optional<double> declared_asymmetry_ms;
+  bool trust_quiet_paths = true;
+  uint8_t probe_dscp = 0;
+  std::string probe_from;
+  bool operator==(const ClockSettings&) const = default;
+};
+
+struct Settings {
+  Severity log_level = Severity::info;
+  std::vector<Seat> seats{{"node1", {"127.0.0.1", 7400}}};  // in order of name
+  KeySettings keys;
+  NodeSettings node;
+  AgentSettings agent;
+  ClockSettings clock;
+  bool operator==(const Settings&) const = default;
+};
+
+inline constexpr double kMinRingGb = 0.3;
+inline constexpr double kMaxRingGb = 1e6;
+
+Result<Settings> read_settings(const std::filesystem::path& file);
+// With no file: the one that $FRAMEALIGN_SETTINGS names, or else the machine's own if it has one, or else the defaults.
+Result<Settings> find_settings(const std::filesystem::path& file = {});
+
+Result<Address> parse_network_address(std::string_view text);  // HOST:PORT only
+Result<> set_status_address(NodeSettings& node, std::string_view text);
+
+}  // namespace framealign

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <openssl/types.h>
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/core/result.h"
+
+namespace framealign {
+
+// What the status page proves itself with.
+struct Certificate {
+  // From status.pem in `folder`. If there is none, it first signs one itself, for these hosts.
+  static Result<Certificate> load_or_make(const std::filesystem::path& folder, const std::vector<std::string>& hosts);
+
+  std::shared_ptr<SSL_CTX> context;
+  std::string fingerprint;  // SHA-256, in hex
+};
+
+}  // namespace framealign

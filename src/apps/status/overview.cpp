@@ -1,0 +1,79 @@
+#include "apps/status/overview.h"
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+
+#include "cluster/links/placement.h"
+
+namespace framealign {
+namespace {
+constexpr double kLongestHistorySeconds = 1e8;
+
+bool is_serving(const NodeStatus& node) { return node.state == NodeState::up; }
+}  // namespace
+
+size_t Overview::nodes_answering() const {
+  return nodes.size() - static_cast<size_t>(std::ranges::count(nodes, NodeState::down, &NodeStatus::state));
+}
+
+size_t Overview::count(CameraAirState state) const {
+  return static_cast<size_t>(std::ranges::count(cameras, state, &CameraStatus::state));
+}
+
+uint64_t Overview::single_copy_frames() const {
+  uint64_t frames = 0;
+  for (const NodeStatus& node : nodes) frames += node.store.single_copy_frames;
+  return frames;
+}
+
+double Overview::share_per_node(size_t nodes_down) const {
+  const auto serving = static_cast<size_t>(std::ranges::count_if(nodes, is_serving));
+  const size_t holders = std::max(serving - std::min(serving, nodes_down), kCopies);
+  return bytes_per_second * kCopies / static_cast<double>(holders);
+}
+
+std::optional<Duration> Overview::history_capacity(size_t nodes_down) const {
+  if (bytes_per_second == 0) return std::nullopt;
+  const auto held_by = [&](uint64_t bytes) {
+    return from_seconds(std::min(static_cast<double>(bytes) / share_per_node(nodes_down), kLongestHistorySeconds));
+  };
+  std::optional<Duration> least;
+  for (const NodeStatus& node : nodes) {
+    const Duration held = std::max(held_by(node.store.ring_bytes), std::min(held_by(node.ring_limit), kDefaultHistory));
+    if (is_serving(node)) least = std::min(least.value_or(held), held);
+  }
+  return least;
+}
+
+std::string_view name_of(NodeState state) {
+  constexpr std::array<std::string_view, 4> kNames{"up", "starting", "draining", "down"};
+  return kNames.at(static_cast<size_t>(state));
+}
+
+std::string_view name_of(CameraAirState state) {
+  constexpr std::array<std::string_view, kCameraAirStates> kNames{"on_air",  "late",     "unsynced", "unanchored",
+                                                                  "refused", "starting", "offline"};
+  return kNames.at(static_cast<size_t>(state));
+}
+
+std::string_view name_of(Subject subject) {
+  constexpr std::array<std::string_view, 5> kNames{"cluster", "node", "machine", "camera", "output"};
+  return kNames.at(static_cast<size_t>(subject));
+}
+
+bool naturally_before(std::string_view left, std::string_view right) {
+  return strverscmp(std::string(left).c_str(), std::string(right).c_str()) < 0;
+}
+
+std::string describe(Duration span) {
+  const double seconds = to_seconds(span);
+  if (span < 10ms) return fmt::format("{:.2f} ms", to_ms(span));
+  if (span < 1s) return fmt::format("{:.0f} ms", to_ms(span));
+  if (span < 10s) return fmt::format("{:.3g} s", seconds);
+  if (span < 2min) return fmt::format("{:.0f} s", seconds);
+  if (span < 2h) return fmt::format("{:.0f} min", seconds / 60);
+  return fmt::format("{:.0f} h", seconds / 3600);
+}
+
+}  // namespace framealign

@@ -1,0 +1,32 @@
+#include "apps/status/password.h"
+
+#include "platform/access/crypto.h"
+#include "platform/access/revocations.h"
+
+namespace framealign {
+namespace {
+
+constexpr size_t kProofBytes = 16;
+
+// The grant, then proof that its key's secret is known.
+std::string password_of(const Grant& grant, const Secret& secret) {
+  const Digest proof = hmac_sha256(secret, {bytes_of("framealign status page")});
+  return to_hex(grant.encode()) + to_hex(ByteView(proof).first(kProofBytes));
+}
+
+}  // namespace
+
+std::string page_password(const Key& key) { return password_of(key.grant, key.secret); }
+
+bool opens_page(const std::string& password, const Issuer& issuer, const std::filesystem::path& revoked_file) {
+  std::vector<std::byte> bytes(password.size() / 2);
+  if (bytes.size() <= kProofBytes || !from_hex(password, bytes)) return false;
+  const std::optional<Grant> grant = Grant::decode(ByteView(bytes).first(bytes.size() - kProofBytes));
+  if (!grant || !grant->identity.may(Action::view_status)) return false;
+  const std::string expected = password_of(*grant, issuer.secret_of(grant->id()));
+  if (!equal_in_constant_time(bytes_of(expected), bytes_of(password))) return false;
+  const Result<RevokedKeys> revoked = revoked_file.empty() ? RevokedKeys() : load_revoked_keys(revoked_file);
+  return revoked && !revoked->contains(grant->id());
+}
+
+}  // namespace framealign

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "platform/access/keys.h"
+
+// A browser cannot hold a key, so it shows a password that is derived from one. The password opens the status page and
+// nothing else, and stops working when its key is revoked.
+namespace framealign {
+
+std::string page_password(const Key& key);
+bool opens_page(const std::string& password, const Issuer& issuer, const std::filesystem::path& revoked_file);
+
+}  // namespace framealign

@@ -1,0 +1,147 @@
+#include "apps/status/preshow.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "cluster/links/placement.h"
+
+namespace framealign {
+namespace {
+
+constexpr double kMostLoad = 0.8;  // of a link or disk: keyframes and repair need the rest
+
+void add_problems(Finding& finding, const Overview& overview, std::initializer_list<Subject> subjects) {
+  for (const Problem& problem : overview.problems) {
+    if (std::ranges::count(subjects, problem.subject) > 0) finding.reasons.push_back(problem.text);
+  }
+}
+
+size_t nodes_up(const Overview& overview) {
+  return static_cast<size_t>(std::ranges::count(overview.nodes, NodeState::up, &NodeStatus::state));
+}
+
+Finding check_nodes(const Overview& overview) {
+  Finding finding{"nodes", fmt::format("{} of {} up", nodes_up(overview), overview.nodes.size())};
+  add_problems(finding, overview, {Subject::cluster, Subject::node});
+  return finding;
+}
+
+Finding check_machines(const Overview& overview) {
+  size_t locked = 0;
+  Duration widest{};
+  for (const MachineStatus& machine : overview.machines) {
+    if (!machine.online || !machine.clock.certified) continue;
+    ++locked;
+    widest = std::max(widest, machine.clock.bound);
+  }
+  Finding finding{"clocks, uplinks", fmt::format("{} of {} machines locked, to within {}", locked,
+                                                 overview.machines.size(), describe(widest))};
+  add_problems(finding, overview, {Subject::machine});
+  return finding;
+}
+
+Finding check_cameras(const Overview& overview, size_t wanted) {
+  const size_t on_air = overview.count(CameraAirState::on_air);
+  Duration slowest{};
+  for (const CameraStatus& camera : overview.cameras) slowest = std::max(slowest, camera.age.value_or(0ns));
+  Finding finding{"cameras", fmt::format("{} of {} anchored and on air; the slowest buffers {}", on_air,
+                                         overview.cameras.size(), describe(slowest))};
+  add_problems(finding, overview, {Subject::camera});
+  if (on_air < wanted) {
+    finding.reasons.push_back(fmt::format("{} cameras are on air, and the show needs {}", on_air, wanted));
+  }
+  return finding;
+}
+
+Finding check_outputs(const Overview& overview) {
+  Finding finding{"outputs",
+                  fmt::format("{} connected", std::ranges::count(overview.outputs, true, &OutputStatus::online))};
+  add_problems(finding, overview, {Subject::output});
+  return finding;
+}
+
+struct Resource {
+  std::string_view name;
+  uint64_t Capacity::* capacity;
+  std::string_view setting;
+  std::string_view unit;
+  double bytes_per_unit;
+};
+
+// `need` is in bytes a second, for each node.
+Finding check_headroom(const Overview& overview, const Resource& resource, double need) {
+  Finding finding{fmt::format("{} headroom", resource.name)};
+  double worst = 0;
+  for (const NodeStatus& node : overview.nodes) {
+    if (node.state != NodeState::up) continue;
+    const auto capacity = static_cast<double>(node.capacity.*resource.capacity);
+    if (capacity == 0) {
+      finding.reasons.push_back(
+          fmt::format("node {} cannot tell its {}'s speed; set {}", node.name, resource.name, resource.setting));
+      continue;
+    }
+    worst = std::max(worst, need / capacity);
+    if (need <= capacity * kMostLoad) continue;
+    finding.reasons.push_back(fmt::format(
+        "with one node down, node {0} needs {1:.0f} {2} of its {3}'s {4:.0f}; add a "
+        "node, or give it a faster {3}",
+        node.name, need / resource.bytes_per_unit, resource.unit, resource.name, capacity / resource.bytes_per_unit));
+  }
+  finding.summary = fmt::format("with one node down, {:.0f} {} a node, or {:.0f}% of the slowest",
+                                need / resource.bytes_per_unit, resource.unit, 100 * worst);
+  return finding;
+}
+
+Finding check_links(const Overview& overview) {
+  double out = 0;
+  for (const NodeStatus& node : overview.nodes) out += node.traffic.out;
+  out /= static_cast<double>(std::max<size_t>(nodes_up(overview), 2) - 1);
+  return check_headroom(overview, {"link", &Capacity::link, "link_mbps", "Mbps", 1e6 / 8},
+                        std::max(out, overview.share_per_node(1)));
+}
+
+Finding check_disks(const Overview& overview) {
+  return check_headroom(overview, {"disk", &Capacity::disk, "disk_mb_per_s", "MB/s", 1e6}, overview.share_per_node(1));
+}
+
+Finding check_history(const Overview& overview, Duration wanted) {
+  const std::optional<Duration> history = overview.history_capacity(1);
+  if (!history) return {"history", "unknown", {"no frames are coming in; start the encoders first"}};
+  Finding finding{"history", fmt::format("{} with one node down", describe(*history))};
+  if (*history < wanted) {
+    finding.reasons.push_back(
+        fmt::format("for {}, set ring_gb to {:.0f} or more on every node, and make room for that on its disk",
+                    describe(wanted), std::ceil(overview.share_per_node(1) * to_seconds(wanted) / 1e9)));
+  }
+  return finding;
+}
+
+Finding check_survival(const Overview& overview) {
+  const auto seats = std::ranges::count(overview.nodes, true, &NodeStatus::seat);
+  const auto voting = std::ranges::count_if(
+      overview.nodes, [](const NodeStatus& node) { return node.seat && node.state == NodeState::up; });
+  const size_t left = std::max<size_t>(nodes_up(overview), 1) - 1;
+  const auto votes = std::max<ptrdiff_t>(voting, 1) - 1;
+  Finding finding{"one node down", fmt::format("would leave {} running, with {} of {} seats", left, votes, seats)};
+  if (left < kCopies) finding.reasons.emplace_back("nothing could then be saved twice; run at least three nodes");
+  if (2 * votes <= seats) {
+    finding.reasons.emplace_back("no conductor could then be chosen; have three or five seats, and all of them up");
+  }
+  return finding;
+}
+
+}  // namespace
+
+std::vector<Finding> check_preshow(const Overview& overview, const PreshowOptions& options) {
+  if (overview.nodes_answering() == 0) return {check_nodes(overview)};
+  return {check_nodes(overview),
+          check_machines(overview),
+          check_cameras(overview, options.cameras),
+          check_outputs(overview),
+          check_links(overview),
+          check_disks(overview),
+          check_history(overview, options.history),
+          check_survival(overview)};
+}
+
+}  // namespace framealign

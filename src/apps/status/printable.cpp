@@ -1,0 +1,32 @@
+#include "apps/status/printable.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <regex>
+
+namespace framealign {
+
+void make_printable(std::string& text) {
+  if (std::ranges::all_of(text, [](unsigned char byte) { return byte >= ' ' && byte <= '~'; })) return;
+  using nlohmann::json;
+  static const std::regex kControl("[[:cntrl:]]|\xc2[\x80-\x9f]", std::regex::ECMAScript);
+  const std::string utf8 = json::parse(json(text).dump(-1, ' ', false, json::error_handler_t::replace));
+  text = std::regex_replace(utf8, kControl, "\uFFFD");
+}
+
+void make_printable(NodeReport& report) {
+  for (AgentReport& agent : report.agents) {
+    for (std::string* text : {&agent.name, &agent.clock.problem, &agent.uplink.problem}) make_printable(*text);
+    for (CameraReport& camera : agent.cameras) {
+      make_printable(camera.name);
+      make_printable(camera.reason);
+    }
+    for (ClosedCamera& camera : agent.closed) make_printable(camera.name);
+  }
+  for (OutputReport& output : report.outputs) {
+    make_printable(output.name);
+    for (GapTotal& gap : output.gaps) make_printable(gap.camera);
+  }
+}
+
+}  // namespace framealign

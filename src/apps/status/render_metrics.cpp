@@ -1,0 +1,127 @@
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+#include <algorithm>
+
+#include "apps/status/printable.h"
+#include "apps/status/render.h"
+
+namespace framealign {
+namespace {
+
+using prometheus::MetricType;
+using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+class Metrics {
+ public:
+  void label(Labels labels) {
+    for (auto& label : labels) make_printable(label.value);  // or Prometheus would refuse the whole scrape
+    labels_ = std::move(labels);
+  }
+
+  // A name that ends in _total is a counter.
+  template <class Number>
+  void add(std::string_view name, std::string_view help, Number value) {
+    auto [place, is_new] = families_.try_emplace(name);
+    prometheus::MetricFamily& family = place->second;
+    if (is_new) {
+      family = {fmt::format("framealign_{}", name), std::string(help),
+                name.ends_with("_total") ? MetricType::Counter : MetricType::Gauge};
+    }
+    prometheus::ClientMetric& metric = family.metric.emplace_back();
+    metric.label = labels_;
+    metric.counter.value = metric.gauge.value = static_cast<double>(value);
+  }
+
+  std::string text() && {
+    std::vector<prometheus::MetricFamily> families;
+    families.reserve(families_.size());
+    for (auto& [name, family] : families_) families.push_back(std::move(family));
+    return prometheus::TextSerializer().Serialize(families);
+  }
+
+ private:
+  Labels labels_;
+  std::map<std::string_view, prometheus::MetricFamily> families_;
+};
+
+void add_cluster(Metrics& metrics, const Overview& overview) {
+  metrics.add("conductor_present", "1 while a conductor answers.", !overview.conductor.empty());
+  metrics.add("history_seconds", "How far back the history reaches.", to_seconds(overview.history));
+  if (const auto capacity = overview.history_capacity(0)) {
+    metrics.add("history_capacity_seconds", "How much of this show the rings can hold.", to_seconds(*capacity));
+  }
+  metrics.add("single_copy_frames", "Saved frames that await a second copy.", overview.single_copy_frames());
+  for (size_t number = 0; number < kCameraAirStates; ++number) {
+    const auto state = static_cast<CameraAirState>(number);
+    metrics.label({{"state", std::string(name_of(state))}});
+    metrics.add("cameras", "Cameras in each state.", overview.count(state));
+  }
+}
+
+void add_node(Metrics& metrics, const NodeStatus& node) {
+  metrics.label({{"node", node.name}});
+  metrics.add("node_up", "1 while the node answers and is ready.", node.state == NodeState::up);
+  if (node.state == NodeState::down) return;
+  metrics.add("node_saving", "1 while the node can write its ring.", node.store.saving);
+  metrics.add("node_commit_seconds", "The latest write and sync.", to_seconds(node.store.commit_time));
+  metrics.add("node_ring_bytes", "The size of the ring.", node.store.ring_bytes);
+  metrics.add("node_ring_used_bytes", "The part of the ring that holds frames.", node.store.used_bytes);
+  metrics.add("node_memory_bytes", "Frames held in memory.", node.store.memory_bytes);
+  metrics.add("node_received_bytes_total", "Frame bytes received.", node.store.received_bytes);
+  metrics.add("node_sent_bytes_total", "Frame bytes sent.", node.store.sent_bytes);
+  metrics.add("node_written_bytes_total", "Bytes written to the ring.", node.store.written_bytes);
+}
+
+void add_machine(Metrics& metrics, const MachineStatus& machine) {
+  metrics.label({{"machine", machine.name}});
+  metrics.add("machine_up", "1 while the agent reports.", machine.online);
+  if (!machine.online) return;
+  metrics.add("machine_clock_certified", "1 while the clock can be vouched for.", machine.clock.certified);
+  metrics.add("machine_clock_bound_seconds", "The most that the clock can be off.", to_seconds(machine.clock.bound));
+  metrics.add("machine_clock_drift_ratio", "The clock's rate error.", machine.clock.drift_ppm * 1e-6);
+  metrics.add("machine_lag_seconds", "How long frames take to reach a node.", to_seconds(machine.uplink.lag));
+  metrics.add("machine_unsaved_bytes", "The backlog.", machine.uplink.unsaved_bytes);
+  metrics.add("machine_dropped_frames_total", "Frames dropped from a full backlog.", machine.uplink.dropped_frames);
+}
+
+void add_camera(Metrics& metrics, const CameraStatus& camera) {
+  metrics.label({{"camera", camera.name}, {"machine", camera.machine}});
+  metrics.add("camera_on_air", "1 while the camera is aligned and on time.", camera.state == CameraAirState::on_air);
+  if (!camera.age) return;
+  metrics.add("camera_margin_seconds", "How much later its frames could come and still be guaranteed.",
+              to_seconds(kGuaranteedAge - *camera.age));
+}
+
+void add_output(Metrics& metrics, const OutputStatus& output) {
+  if (!output.online) return;
+  metrics.label({{"output", output.label}});
+  metrics.add("output_behind_seconds", "From the output's last instant to now.", to_seconds(output.behind));
+  metrics.add("output_frames_total", "Frames handed to the application.", output.report.frames);
+  // Every reason starts at zero, or increase() would miss an output's first gap.
+  std::map<std::string_view, uint64_t> by_reason;
+  for (uint8_t reason = 0; reason < kGapReasons; ++reason) by_reason[name_of(GapReason{reason})] = 0;
+  for (const GapTotal& gap : output.report.gaps) by_reason[name_of(gap.reason)] += gap.frames;
+  for (const auto& [reason, frames] : by_reason) {
+    metrics.label({{"output", output.label}, {"reason", std::string(reason)}});
+    metrics.add("output_gap_frames_total", "Frames named in gaps.", frames);
+  }
+}
+
+}  // namespace
+
+std::string render_metrics(const Overview& overview, const EventCounts& events) {
+  Metrics metrics;
+  add_cluster(metrics, overview);
+  for (const NodeStatus& node : overview.nodes) add_node(metrics, node);
+  for (const MachineStatus& machine : overview.machines) add_machine(metrics, machine);
+  for (const CameraStatus& camera : overview.cameras) add_camera(metrics, camera);
+  for (const OutputStatus& output : overview.outputs) add_output(metrics, output);
+  for (const auto& [event, count] : events) {
+    metrics.label({{"event", event}});
+    metrics.add("events_total", "Rare paths taken by the node that serves this.", count);
+  }
+  return std::move(metrics).text();
+}
+
+}  // namespace framealign

@@ -1,0 +1,95 @@
+#include "apps/status/site.h"
+
+#include <arpa/inet.h>
+
+#include <algorithm>
+
+#include "apps/status/page_files.h"
+#include "apps/status/password.h"
+
+namespace framealign {
+namespace {
+
+constexpr Duration kStuckAfter = 5s;
+
+WebResponse verdict(bool good, const char* otherwise) {
+  return good ? WebResponse{200, "ok\n"} : WebResponse{503, otherwise};
+}
+
+// Otherwise any web site could point a name of its own at 127.0.0.1, and read this through the engineer's browser.
+bool is_addressed_to_loopback(const WebRequest& request) {
+  const auto addressed = Address::parse(request.host).or_else([&](const auto& /*no_port*/) {
+    return Address::parse(request.host + ":80");
+  });
+  return addressed && is_loopback_name(addressed->host);
+}
+
+}  // namespace
+
+void Site::show(Overview overview) {
+  auto fresh = std::make_shared<const Overview>(std::move(overview));
+  const std::scoped_lock held(mutex_);
+  overview_.swap(fresh);
+}
+
+void Site::note_alive(const EventCounts& events) {
+  last_alive_ = std::chrono::steady_clock::now();
+  if (const std::unique_lock held(mutex_, std::try_to_lock); held) events_ = events;
+}
+
+WebResponse Site::answer(const WebRequest& request) const {
+  const std::string& path = request.path;
+  if (path == "/healthz") return verdict(alive(), "the node's loop is stuck\n");
+  if (path == "/readyz") return verdict(alive() && ready(), "the node is starting or draining\n");
+  if (auto refusal = refusal_of(request)) return std::move(*refusal);
+
+  if (path == "/") return {200, std::string(page_html()), "text/html; charset=utf-8"};
+  if (path == "/page.css") return {200, std::string(page_css()), "text/css; charset=utf-8"};
+  if (path == "/page.js") return {200, std::string(page_js()), "text/javascript; charset=utf-8"};
+  if (path != "/status.json" && path != "/metrics") return {404, "there is no such page\n"};
+  const std::shared_ptr<const Overview> shown = overview();
+  if (!shown) return {503, "the node has only just started\n"};
+  if (path == "/metrics") return {200, render_metrics(*shown, events()), "text/plain; version=0.0.4; charset=utf-8"};
+  return {200, render_json(*shown), "application/json"};
+}
+
+std::optional<WebResponse> Site::refusal_of(const WebRequest& request) const {
+  // First, so that a browser is never asked for the password in the clear.
+  if (request.could_be_overheard) {
+    return WebResponse{.status = 308, .body = "Use https.\n", .location = "https://" + request.host + request.path};
+  }
+  if ((!lock_ || lock_->open_to_own_user) && request.from_own_user && is_addressed_to_loopback(request))
+    return std::nullopt;
+  if (!lock_)
+    return WebResponse{403, "Open this page as localhost or 127.0.0.1, and as the user that runs the node.\n"};
+  if (opens_page(request.password, lock_->issuer, lock_->revoked_file)) return std::nullopt;
+  return WebResponse{401, "Give any user name, and the password that `framealign status --password` prints.\n"};
+}
+
+std::shared_ptr<const Overview> Site::overview() const {
+  const std::scoped_lock held(mutex_);
+  return overview_;
+}
+
+EventCounts Site::events() const {
+  const std::scoped_lock held(mutex_);
+  return events_;
+}
+
+bool Site::alive() const { return std::chrono::steady_clock::now() - last_alive_.load() < kStuckAfter; }
+
+bool Site::ready() const {
+  const std::shared_ptr<const Overview> shown = overview();
+  return shown && std::ranges::any_of(shown->nodes, [this](const NodeStatus& node) {
+           return node.name == node_name_ && node.state == NodeState::up;
+         });
+}
+
+bool is_loopback_name(const std::string& host) {
+  in_addr address{};
+  if (inet_pton(AF_INET, host.c_str(), &address) == 1)
+    return ntohl(address.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
+  return host == "localhost" || host == "::1";
+}
+
+}  // namespace framealign

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "apps/status/render.h"
+#include "apps/status/web_server.h"
+#include "platform/access/keys.h"
+
+namespace framealign {
+
+// Who must show a password, and how it is checked.
+struct SiteLock {
+  Issuer issuer;
+  std::filesystem::path revoked_file;
+  bool open_to_own_user = false;  // on loopback
+};
+
+// What a node serves over HTTP. Any thread may call it.
+class Site {
+ public:
+  // With no lock, it answers only its own user's requests that were addressed to loopback.
+  Site(std::string node_name, std::optional<SiteLock> lock)
+      : node_name_(std::move(node_name)), lock_(std::move(lock)) {}
+
+  void show(Overview overview);
+  void note_alive(const EventCounts& events);  // from the node's loop, every second. It never waits.
+  WebResponse answer(const WebRequest& request) const;
+
+ private:
+  std::shared_ptr<const Overview> overview() const;
+  EventCounts events() const;
+  bool alive() const;
+  bool ready() const;
+  std::optional<WebResponse> refusal_of(const WebRequest& request) const;
+
+  const std::string node_name_;
+  const std::optional<SiteLock> lock_;
+  std::atomic<std::chrono::steady_clock::time_point> last_alive_{std::chrono::steady_clock::now()};
+  mutable std::mutex mutex_;
+  std::shared_ptr<const Overview> overview_;
+  EventCounts events_;
+};
+
+bool is_loopback_name(const std::string& host);
+
+}  // namespace framealign

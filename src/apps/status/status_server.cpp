@@ -1,0 +1,86 @@
+#include "apps/status/status_server.h"
+
+#include <atomic>
+#include <thread>
+
+#include "apps/status/certificate.h"
+#include "apps/status/monitor.h"
+#include "apps/status/site.h"
+
+namespace framealign {
+namespace {
+
+class RunningServer final : public StatusServer {
+ public:
+  RunningServer(RealHost& node_host, std::unique_ptr<RealHost> own_host, const NodeOptions& node,
+                std::optional<SiteLock> lock)
+      : site_(node.name, std::move(lock)),
+        pulse_(node_host, 1s, [this, &node_host] { site_.note_alive(node_host.counters()); }),
+        host_(std::move(own_host)),
+        watcher_([this, first = node.advertise] { watch(first); }) {}
+
+  ~RunningServer() override {
+    stopping_ = true;
+    host_->stop();
+    watcher_.join();
+  }
+
+  Result<> listen(const Address& at, const Certificate& certificate) {
+    return WebServer::start(
+               at, [this](const WebRequest& request) { return site_.answer(request); }, certificate.context)
+        .map([&](std::unique_ptr<WebServer>&& server) {
+          const std::string address = Address{at.host, server->port()}.text();
+          description_ = certificate.context
+                             ? fmt::format("https://{}/, whose certificate has the SHA-256 fingerprint {}", address,
+                                           certificate.fingerprint)
+                             : fmt::format("http://{}/", address);
+          server_ = std::move(server);
+        });
+  }
+
+  std::string description() const override { return description_; }
+
+ private:
+  void watch(const Address& first_node) {
+    run_in_background();
+    Monitor monitor(*host_, {first_node});
+    while (!stopping_) site_.show(monitor.look());
+  }
+
+  Site site_;
+  Ticker pulse_;
+  std::unique_ptr<WebServer> server_;
+  std::string description_;
+  std::unique_ptr<RealHost> host_;
+  std::atomic<bool> stopping_ = false;
+  std::thread watcher_;
+};
+
+Result<std::optional<Key>> key_in(const HostOptions& options) {
+  if (options.key || options.key_file.empty()) return options.key;
+  return Key::load(options.key_file);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<StatusServer>> StatusServer::start(RealHost& node_host, const HostOptions& host_options,
+                                                          const NodeOptions& node, const Address& listen,
+                                                          const std::filesystem::path& folder) {
+  const Result<std::optional<Key>> key = key_in(host_options);
+  if (!key) return tl::unexpected(key.error());
+  std::optional<SiteLock> lock;
+  const bool on_loopback = is_loopback_name(listen.host);
+  if (*key && (*key)->cluster_secret)
+    lock = SiteLock{Issuer(*(*key)->cluster_secret), host_options.revoked_file, on_loopback};
+  if (!on_loopback && !lock)
+    return failure("a status page on {} needs keys; make them with `framealign init`", listen.host);
+  const Result<Certificate> certificate =
+      on_loopback ? Certificate() : Certificate::load_or_make(folder, {node.advertise.host, listen.host});
+  if (!certificate) return tl::unexpected(certificate.error());
+  auto own_host = RealHost::create({.key = *key, .logger = [](Severity, std::string_view) {}});
+  if (!own_host) return tl::unexpected(own_host.error());
+  auto server = std::make_unique<RunningServer>(node_host, std::move(*own_host), node, std::move(lock));
+  return server->listen(listen, *certificate).map([&]() -> std::unique_ptr<StatusServer> { return std::move(server); });
+}
+
+}  // namespace framealign

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/core/host.h"
+#include "base/wire/reports.h"
+
+namespace framealign {
+
+struct NodeAnswer {
+  Address address;
+  std::optional<NodeReport> report;
+  MachineTime received{};
+  std::string error;  // why there is no report
+};
+
+// Asks every node for its report, over links that it keeps. It learns the other nodes from the first that answers.
+class StatusSurvey {
+ public:
+  StatusSurvey(Host& host, std::vector<Address> seeds);
+  ~StatusSurvey();
+
+  void ask();
+  bool settled() const;  // every node has answered or failed since ask()
+  std::vector<NodeAnswer> answers() const;
+
+ private:
+  class Respondent;
+  void follow(const View& view);
+
+  Host& host_;
+  std::vector<Address> seeds_;
+  View view_;
+  std::map<Address, std::unique_ptr<Respondent>> respondents_;
+};
+
+}  // namespace framealign

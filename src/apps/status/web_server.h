@@ -1,0 +1,44 @@
+#pragma once
+
+#include <openssl/types.h>
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/core/address.h"
+#include "base/core/result.h"
+
+namespace framealign {
+
+struct WebRequest {
+  std::string path;
+  std::string host;      // the Host header
+  std::string password;  // from Basic or Bearer authorization
+  bool from_own_user = false;
+  bool could_be_overheard = false;  // it came from another machine without TLS, which this server offers
+};
+
+struct WebResponse {
+  int status = 200;
+  std::string body;
+  std::string type = "text/plain; charset=utf-8";
+  std::string location;  // of a redirection
+};
+
+// Answers GET requests on a few threads of its own. Each request's size and time are capped, and so is the number
+// of connections, so that no client can use up the memory or descriptors of the process.
+class WebServer {
+ public:
+  using Answer = std::function<WebResponse(const WebRequest&)>;  // called from several threads at once
+
+  // Port 0 picks a free one. Given `tls`, the one port takes both HTTP and HTTPS.
+  static Result<std::unique_ptr<WebServer>> start(const Address& at, Answer answer, std::shared_ptr<SSL_CTX> tls = {});
+  virtual ~WebServer() = default;
+  virtual uint16_t port() const = 0;
+};
+
+// For threads that must give way to those that carry frames. Threads that they start inherit it.
+void run_in_background();
+
+}  // namespace framealign

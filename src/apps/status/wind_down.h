@@ -1,0 +1,31 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "apps/status/overview.h"
+
+namespace framealign {
+
+// Decides when the power may go: nothing is being captured, all of it is saved, and recorders have read to the end.
+class WindDown {
+ public:
+  // It does not wait for the machines in `given_up` if they are silent.
+  explicit WindDown(std::set<std::string> given_up = {}) : given_up_(std::move(given_up)) {}
+
+  // What is still awaited after this look. Empty once it is safe.
+  std::vector<std::string> awaited(const Overview& overview);
+
+ private:
+  std::vector<std::string> awaited_machines(const Overview& overview) const;
+
+  std::set<std::string> given_up_;
+  std::optional<ClusterTime> show_end_;  // no frame is later than this
+};
+
+// Those that went without closing. They hold nothing up, since the rings keep their frames through a power cut.
+std::vector<std::string> unfinished_recorders(const Overview& overview);
+
+}  // namespace framealign

@@ -1,0 +1,148 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/core/address.h"
+#include "base/core/bytes.h"
+#include "base/core/identity.h"
+#include "base/core/result.h"
+#include "base/core/time.h"
+
+// All that protocol logic can see of the world. The real driver and the simulator each implement it.
+//
+// Callbacks run one at a time, from the driver's loop, and never from inside a call made to the driver. Destroying an
+// object cancels its callbacks, and is allowed inside any callback, its own included.
+namespace framealign {
+
+// On the wire: type (1 byte), body length (3), payload length (4), body, payload.
+struct Message {
+  uint8_t type = 0;
+  ByteView body;  // valid only during the callback
+  Bytes payload;
+};
+inline constexpr size_t kEnvelopeBytes = 8;
+
+// A reliable, ordered stream of messages. Destroying it sends what is queued, if it soon can, and closes it.
+class Link {
+ public:
+  struct Handler {
+    virtual ~Handler() = default;
+    virtual void on_message(Message& message) = 0;
+    virtual void on_closed(const std::string& reason) = 0;  // also when connecting fails; nothing follows it
+  };
+
+  virtual ~Link() = default;
+  // Copies the body and shares the payload. What one turn of the loop sends leaves together, after that turn, link
+  // by link in the order of their first send. Sending before the link is up queues; after it closed, does nothing.
+  virtual void send(uint8_t type, ByteView body, Bytes payload) = 0;
+  virtual size_t queued_bytes() const = 0;   // sent, but not yet taken by the network
+  virtual const Identity& peer() const = 0;  // on an accepted link
+  virtual std::string peer_address() const = 0;
+  // Arrival times on this link matter, so while it is open the driver must not let input gather.
+  virtual void read_promptly() {}
+  // The driver may leave input unread until the next multiple of `period`, and then reads it before the timers of that
+  // moment fire. Zero ends this.
+  virtual void read_every(Duration /*period*/) {}
+};
+
+class Listener {
+ public:
+  // Takes the new link and returns its handler, or returns null after dropping it.
+  using Accept = std::function<Link::Handler*(std::unique_ptr<Link>)>;
+  virtual ~Listener() = default;
+};
+
+// Valid only during the callback. With keys, only authenticated datagrams get this far; replays still may.
+struct Datagram {
+  ByteView bytes;
+  MachineTime received;  // the kernel's stamp: may be late, never early
+  const Identity& sender;
+  const std::function<void(ByteView)>& reply;
+};
+
+class DatagramSocket {
+ public:
+  using Receive = std::function<void(const Datagram&)>;
+  virtual ~DatagramSocket() = default;
+  virtual void send(const Address& to, ByteView bytes) = 0;  // at once, like `reply`
+};
+
+struct DatagramOptions {
+  Address bind;  // empty: any interface and port. A host with port 0 picks the interface.
+  uint8_t dscp = 0;
+};
+
+class Timer {
+ public:
+  virtual ~Timer() = default;
+  virtual void set(MachineTime when) = 0;  // fires once, never early; replaces the last setting
+  virtual void cancel() = 0;
+};
+
+// A file whose space is reserved. What was never written reads as zeros.
+class Disk {
+ public:
+  static constexpr size_t kBlockBytes = 4096;
+  struct Extent {
+    uint64_t offset = 0;
+    uint32_t size = 0;
+  };
+
+  virtual ~Disk() = default;
+  virtual uint64_t size() const = 0;
+  virtual uint64_t size_limit() const = 0;  // what it could grow to just now
+  // Reserves more in the background, as far as the limit allows. size() shows it once that is done.
+  virtual void grow_by(uint64_t bytes) = 0;
+  // Writes the pieces end to end from a block boundary, pads the last block, and reports once they are durable.
+  virtual void write(uint64_t offset, std::vector<Bytes> pieces, std::function<void(Result<>)> done) = 0;
+  // Any alignment. Gives one Bytes for each extent, empty where the read failed. Reads do not wait for writes.
+  virtual void read(std::vector<Extent> extents, std::function<void(std::vector<Bytes>)> done) = 0;
+};
+
+enum class Severity : uint8_t { debug, info, warning, error };
+
+class Host {
+ public:
+  virtual ~Host() = default;
+  virtual MachineTime now() const = 0;  // read afresh at each call
+  virtual WallTime wall_now() const = 0;
+  // How long the machine has been suspended in all, which `now` does not count.
+  virtual Duration time_suspended() const { return {}; }
+  virtual uint64_t random() = 0;
+  // Some of the traffic has no time in hand. For the next second, the driver spends CPU to keep its turns short.
+  virtual void hurry() {}
+
+  virtual std::unique_ptr<Timer> make_timer(std::function<void()> fire) = 0;
+  virtual std::unique_ptr<Link> connect(const Address& to, Link::Handler& handler) = 0;
+  virtual Result<std::unique_ptr<Listener>> listen(const Address& at, Listener::Accept accept) = 0;
+  virtual Result<std::unique_ptr<DatagramSocket>> open_datagrams(const DatagramOptions& options,
+                                                                 DatagramSocket::Receive receive) = 0;
+
+  virtual void log(Severity severity, std::string_view text) = 0;
+  // Counts a rare path by a literal name, for metrics and for the simulator's coverage.
+  virtual void count(std::string_view event) = 0;
+};
+
+// Calls `tick` every `interval` until destroyed.
+class Ticker {
+ public:
+  Ticker(Host& host, Duration interval, const std::function<void()>& tick)
+      : timer_(host.make_timer([this, &host, interval, tick] {
+          timer_->set(host.now() + interval);
+          tick();
+        })) {
+    timer_->set(host.now() + interval);
+  }
+  Ticker(const Ticker&) = delete;
+  Ticker& operator=(const Ticker&) = delete;
+
+ private:
+  std::unique_ptr<Timer> timer_;
+};
+
+}  // namespace framealign

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <string>
+
+#include "base/wire/entry.h"
+#include "base/wire/session.h"
+
+// An encoder talks to its agent over a local socket, after Hello{Purpose::encode}. It picks a `slot` for each camera.
+namespace framealign {
+
+// Starts a timeline, and so a run. On a slot that is open it first ends the old one.
+struct OpenCamera {
+  static constexpr auto kType = MessageType::open_camera;
+  uint32_t slot = 0;
+  std::string name;
+  FrameRate rate;
+  uint32_t format = 0;
+  uint32_t ticks_per_second = 90000;
+  uint8_t wrap_bits = 64;
+  Duration offset{};            // from the sensor to the anchor's stamp
+  Duration declared_delay{-1};  // for an encoder that cannot anchor: from capture to hand-over
+  FRAMEALIGN_FIELDS(slot, name, rate, format, ticks_per_second, wrap_bits, offset, declared_delay)
+};
+
+// One exposure's PTS and the machine's clock at that exposure, taken before the encoder. May precede the first frame.
+struct Anchor {
+  static constexpr auto kType = MessageType::anchor;
+  uint32_t slot = 0;
+  uint64_t ticks = 0;
+  MachineTime time{};
+  Duration error = 100us;  // the most that `time` is off
+  FRAMEALIGN_FIELDS(slot, ticks, time, error)
+};
+
+// In decode order, with the frame as its payload.
+struct EncodedFrame {
+  static constexpr auto kType = MessageType::encoded_frame;
+  uint32_t slot = 0;
+  uint64_t tag = 0;  // the encoder's own name for the frame
+  uint64_t pts = 0;
+  uint64_t dts = 0;
+  bool key = false;
+  uint64_t hash = 0;
+  FRAMEALIGN_FIELDS(slot, tag, pts, dts, key, hash)
+};
+
+// The encoder knows that the stamps of the frames after this are wrong. They are saved as unsynced, and the camera is
+// `unanchored` for this reason, until a Doubt with no reason. Their stamps still serve as guesses, so they should err
+// early.
+struct Doubt {
+  static constexpr auto kType = MessageType::doubt;
+  uint32_t slot = 0;
+  std::string reason;
+  FRAMEALIGN_FIELDS(slot, reason)
+};
+
+struct CloseCamera {
+  static constexpr auto kType = MessageType::close_camera;
+  uint32_t slot = 0;
+  FRAMEALIGN_FIELDS(slot)
+};
+
+enum class CameraCondition : uint8_t {
+  starting = 0,    // waiting for the cluster, the clock or the beat
+  aligned = 1,     // name granted, clock certified, anchored, and on a beat that has settled
+  unsynced = 2,    // the clock cannot be vouched for
+  unanchored = 3,  // the timeline cannot be tied to the clock
+  refused = 4,     // another agent has the name, or the key does not cover it
+};
+
+// Sent whenever it changes.
+struct CameraState {
+  static constexpr auto kType = MessageType::camera_state;
+  uint32_t slot = 0;
+  CameraCondition condition = CameraCondition::starting;
+  std::string reason;
+  FRAMEALIGN_FIELDS(slot, condition, reason)
+};
+
+// The frame has its name. This leaves the agent before the frame does. A run starts at a keyframe; frames that the
+// agent does not take get no answer.
+struct FrameTaken {
+  static constexpr auto kType = MessageType::frame_taken;
+  uint32_t slot = 0;
+  uint64_t tag = 0;
+  RunId run = 0;
+  uint64_t seq = 0;
+  uint64_t index = 0;
+  FRAMEALIGN_FIELDS(slot, tag, run, seq, index)
+};
+
+// Two nodes hold indexes [first, end) on disk. Ranges may come in any order.
+struct FramesSaved {
+  static constexpr auto kType = MessageType::frames_saved;
+  uint32_t slot = 0;
+  RunId run = 0;
+  uint64_t first = 0;
+  uint64_t end = 0;
+  FRAMEALIGN_FIELDS(slot, run, first, end)
+};
+
+}  // namespace framealign

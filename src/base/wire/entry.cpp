@@ -1,0 +1,16 @@
+#include "base/wire/entry.h"
+
+#include "base/core/limits.h"
+
+namespace framealign {
+
+bool EntryHeader::well_formed() const {
+  constexpr uint64_t kMaxIndex = uint64_t{1} << 48;
+  return run > 0 && run < uint64_t{1} << 63 && index < kMaxIndex && kind <= EntryKind::end && plausible_rate(rate) &&
+         bundle_size <= kMaxBundleFrames && bundle_offset < bundle_size && bundle_offset <= index &&
+         seq >= bundle_first() && seq < bundle_end() && (kind != EntryKind::end || bundle_size == 1) &&
+         plausible_time(bundle_time) && plausible_time(instant) && plausible_time(tick) && plausible_time(capture) &&
+         bundle_time <= instant;
+}
+
+}  // namespace framealign

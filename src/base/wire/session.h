@@ -1,0 +1,122 @@
+#pragma once
+
+#include <string>
+
+#include "base/wire/codec.h"
+
+namespace framealign {
+
+inline constexpr uint32_t kWireMagic = 0x4e4c4146;  // "FALN"
+inline constexpr uint16_t kWireVersion = 1;
+
+enum class MessageType : uint8_t {
+  // Any link (this file).
+  hello = 1,
+  welcome = 2,
+  goodbye = 3,
+  heartbeat = 4,
+  follow_view = 5,
+  view = 6,
+  // Writing to a store (store_messages.h).
+  claim = 16,
+  claim_answer = 17,
+  release = 18,
+  put = 19,
+  dropped = 20,
+  receipt = 21,
+  survey = 22,
+  holdings = 23,
+  // Reading from a store (store_messages.h).
+  subscribe = 32,
+  unsubscribe = 33,
+  choose_source = 34,
+  advance = 35,
+  fetch = 36,
+  delivery = 37,
+  notices = 38,
+  presence = 39,
+  lookup = 40,
+  found = 41,
+  // A plain client and the barrier in a node (group_messages.h).
+  watch = 48,
+  change_cameras = 49,
+  group_frame = 50,
+  group_seal = 51,
+  ready = 52,
+  rest = 53,
+  early_frame = 54,
+  // An encoder and its agent (encoder_messages.h).
+  open_camera = 64,
+  anchor = 65,
+  encoded_frame = 66,
+  close_camera = 67,
+  camera_state = 68,
+  frame_taken = 69,
+  frames_saved = 70,
+  doubt = 71,
+  // Reports and control (reports.h, view.h).
+  phase_report = 80,
+  agent_report = 81,
+  output_report = 82,
+  status_request = 83,
+  node_report = 84,
+  command = 85,
+  command_done = 86,
+  // 96 to 111 are for links between conductors.
+  // Many links over one (trunk_messages.h).
+  carried = 112,
+  channel_closed = 113,
+  pulse = 114,
+};
+
+enum class Purpose : uint8_t {
+  publish = 1,
+  read = 2,
+  repair = 3,
+  watch = 4,
+  control = 5,
+  encode = 6,
+  conduct = 7,
+  trunk = 8
+};
+
+// The first message on every link.
+struct Hello {
+  static constexpr auto kType = MessageType::hello;
+  uint32_t magic = kWireMagic;
+  uint16_t version = kWireVersion;
+  Purpose purpose = Purpose::control;
+  std::string name;       // the agent's, output's or node's, for people
+  uint64_t instance = 0;  // random; the same on all links of one process
+  FRAMEALIGN_FIELDS(magic, version, purpose, name, instance)
+};
+
+struct Welcome {
+  static constexpr auto kType = MessageType::welcome;
+  std::string name;
+  FRAMEALIGN_FIELDS(name)
+};
+
+// The last message before a refusal closes the link.
+struct Goodbye {
+  static constexpr auto kType = MessageType::goodbye;
+  std::string reason;
+  FRAMEALIGN_FIELDS(reason)
+};
+
+struct Heartbeat {
+  static constexpr auto kType = MessageType::heartbeat;
+  FRAMEALIGN_FIELDS()
+};
+
+// Asks for the current view now, and for each later one.
+struct FollowView {
+  static constexpr auto kType = MessageType::follow_view;
+  bool follow = true;
+  FRAMEALIGN_FIELDS(follow)
+};
+
+// Checks a link's first message.
+Result<Hello> read_hello(const Message& message);
+
+}  // namespace framealign

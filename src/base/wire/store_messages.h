@@ -1,0 +1,204 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/wire/range_set.h"
+#include "base/wire/session.h"
+
+// The client picks a `slot` for each camera. It stands for the camera's name on that link.
+namespace framealign {
+
+struct SlotRange {
+  uint32_t slot = 0;
+  Range range;
+  FRAMEALIGN_FIELDS(slot, range)
+};
+
+// Writing: agents (Purpose::publish) and repairing stores (Purpose::repair).
+
+// Binds a slot. From an agent it also asks for the name, or says that it has it.
+struct Claim {
+  static constexpr auto kType = MessageType::claim;
+  uint32_t slot = 0;
+  std::string camera;
+  RunId run = 0;        // the agent's latest; one below its tenure's first before it has any; 0 while it only asks
+  wire::Appended sole;  // 1 if no other store answers the agent
+  FRAMEALIGN_FIELDS(slot, camera, run, sole)
+};
+
+enum class ClaimVerdict : uint8_t {
+  granted = 0,
+  too_soon = 1,    // the store has not listened long enough to know that the name is free
+  taken = 2,       // another agent has it, and is alive
+  superseded = 3,  // another agent has had it since; frames of the older runs are still saved
+  forbidden = 4,
+};
+
+struct ClaimAnswer {
+  static constexpr auto kType = MessageType::claim_answer;
+  uint32_t slot = 0;
+  RunId run = 0;  // as in the claim
+  ClaimVerdict verdict = ClaimVerdict::granted;
+  RunId newest_run = 0;
+  std::string reason;
+  FRAMEALIGN_FIELDS(slot, run, verdict, newest_run, reason)
+};
+
+// Gives up the name and frees the slot.
+struct Release {
+  static constexpr auto kType = MessageType::release;
+  uint32_t slot = 0;
+  FRAMEALIGN_FIELDS(slot)
+};
+
+// With the frame as its payload.
+struct Put {
+  static constexpr auto kType = MessageType::put;
+  uint32_t slot = 0;
+  bool live = true;  // young enough for a live output, so worth keeping in memory; from a node, only there
+  EntryHeader header;
+  FRAMEALIGN_FIELDS(slot, live, header)
+};
+
+// The agent's backlog overflowed, and these will never come.
+struct Dropped {
+  static constexpr auto kType = MessageType::dropped;
+  SlotRange frames;
+  FRAMEALIGN_FIELDS(frames)
+};
+
+struct Receipt {
+  static constexpr auto kType = MessageType::receipt;
+  uint64_t received = 0;  // messages since the Hello
+  bool saving = true;     // the disk keeps up
+  bool draining = false;
+  std::vector<SlotRange> saved;
+  std::vector<SlotRange> unsaved;  // to be sent again, here or elsewhere
+  std::string problem;
+  FRAMEALIGN_FIELDS(received, saving, draining, saved, unsaved, problem)
+};
+
+struct Survey {
+  static constexpr auto kType = MessageType::survey;
+  std::vector<std::string> cameras;
+  FRAMEALIGN_FIELDS(cameras)
+};
+
+struct CameraHoldings {
+  std::string camera;
+  std::vector<Range> saved;
+  FRAMEALIGN_FIELDS(camera, saved)
+};
+
+struct Holdings {
+  static constexpr auto kType = MessageType::holdings;
+  ClusterTime horizon{};
+  std::vector<CameraHoldings> cameras;
+  FRAMEALIGN_FIELDS(horizon, cameras)
+};
+
+// Reading: barriers (Purpose::read). A store goes through each subscribed log in order, as far as the link's `until`
+// and one bundle more. It delivers an entry if it is that camera's source and has it in memory, and otherwise notices
+// it. Entries that turn up behind that place are noticed too.
+
+struct Subscribe {
+  static constexpr auto kType = MessageType::subscribe;
+  uint32_t slot = 0;
+  std::string camera;
+  Position from;
+  ClusterTime from_time{};     // start no earlier than the last bundle before this time
+  bool from_keyframe = false;  // or than the last keyframe before it
+  bool source = false;
+  FRAMEALIGN_FIELDS(slot, camera, from, from_time, from_keyframe, source)
+};
+
+struct Unsubscribe {
+  static constexpr auto kType = MessageType::unsubscribe;
+  uint32_t slot = 0;
+  FRAMEALIGN_FIELDS(slot)
+};
+
+struct ChooseSource {
+  static constexpr auto kType = MessageType::choose_source;
+  uint32_t slot = 0;
+  bool source = false;
+  FRAMEALIGN_FIELDS(slot, source)
+};
+
+// The reader's credit. Notices answers it, after the deliveries that it allows.
+struct Advance {
+  static constexpr auto kType = MessageType::advance;
+  uint64_t number = 0;
+  ClusterTime since{};  // earlier frames are of no use: their headers will do
+  ClusterTime until{};
+  FRAMEALIGN_FIELDS(number, since, until)
+};
+
+// Each entry is delivered, or noticed as `gone`.
+struct Fetch {
+  static constexpr auto kType = MessageType::fetch;
+  SlotRange entries;
+  FRAMEALIGN_FIELDS(entries)
+};
+
+struct Delivery {
+  static constexpr auto kType = MessageType::delivery;
+  uint32_t slot = 0;
+  bool with_payload = true;
+  EntryHeader header;
+  FRAMEALIGN_FIELDS(slot, with_payload, header)
+};
+
+struct Notices {
+  static constexpr auto kType = MessageType::notices;
+  uint64_t answered = 0;  // the latest Advance
+  ClusterTime horizon{};  // the ring has overwritten frames up to here
+  ClusterTime at_risk{};  // and will soon overwrite them up to here
+  bool draining = false;
+  std::vector<SlotRange> held;
+  std::vector<SlotRange> gone;     // not here after all; another store may have them
+  std::vector<SlotRange> dropped;  // by the agent
+  wire::Appended load;             // bytes a second that the store's readers have it send
+  FRAMEALIGN_FIELDS(answered, horizon, at_risk, draining, held, gone, dropped, load)
+};
+
+// In the order in which one store's word outweighs another's.
+enum class AgentState : uint8_t { unknown = 0, silent = 1, released = 2, alive = 3, forbidden = 4 };
+
+// Answers Subscribe, and follows each change.
+struct Presence {
+  static constexpr auto kType = MessageType::presence;
+  uint32_t slot = 0;
+  AgentState agent = AgentState::unknown;  // `forbidden`: the reader's key does not cover this camera
+  RunId newest_run = 0;
+  wire::Appended spread;        // how many stores serve it, if it is too hot for two
+  wire::Appended sole;          // as in the agent's last Claim
+  wire::Appended listening_ns;  // since the store started or was last paused; at least 1
+  FRAMEALIGN_FIELDS(slot, agent, newest_run, spread, sole, listening_ns)
+};
+
+inline constexpr size_t kMaxOpenLookups = 16;
+
+// One frame by its number in capture order.
+struct Lookup {
+  static constexpr auto kType = MessageType::lookup;
+  uint64_t ticket = 0;
+  std::string camera;
+  RunId run = 0;
+  uint64_t seq = 0;
+  FRAMEALIGN_FIELDS(ticket, camera, run, seq)
+};
+
+struct Found {
+  static constexpr auto kType = MessageType::found;
+  uint64_t ticket = 0;
+  bool held = false;
+  EntryHeader header;
+  FRAMEALIGN_FIELDS(ticket, held, header)
+};
+
+// Adds to a list that is about to be sent, joining it to a recent item where it can.
+void append_range(std::vector<SlotRange>& list, uint32_t slot, Range range);
+
+}  // namespace framealign

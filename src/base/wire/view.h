@@ -1,0 +1,116 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/wire/session.h"
+
+namespace framealign {
+
+enum class MemberState : uint8_t {
+  up = 0,
+  absent = 1,    // the conductor does not hear it; it may still hold frames, and others may still reach it
+  draining = 2,  // serves what it has, but wants nothing new
+};
+
+struct Member {
+  std::string name;  // placement hashes this, so it outlives restarts and changes of address
+  Address address;
+  MemberState state = MemberState::up;
+  FRAMEALIGN_FIELDS(name, address, state)
+  bool operator==(const Member&) const = default;
+};
+
+// A straight stretch of a beat: it has a tick at `origin`, and one every `period` before and after that.
+struct BeatSegment {
+  ClusterTime start{};  // in force from here until the next segment's start
+  ClusterTime origin{};
+  uint64_t period = 0;  // in units of 2^-32 ns
+  bool settled = true;  // false while only the phase has been measured, and not yet the rate
+  Duration unused{};
+  FRAMEALIGN_FIELDS(start, origin, period, settled, unused)
+  bool operator==(const BeatSegment&) const = default;
+};
+
+// When the cameras of one family of rates expose. Rates that differ by a power of two are one family.
+struct Beat {
+  uint64_t family = 0;                // the nominal period of its rate above 32 and up to 64 fps, in units of 2^-32 ns
+  ClusterTime since{};                // before this, the family keeps to its nominal grid
+  std::vector<BeatSegment> segments;  // by start; the first reaches back to `since`, and the last has no end
+  FRAMEALIGN_FIELDS(family, since, segments)
+  bool operator==(const Beat&) const = default;
+};
+
+// From `start` until its family's next such entry, how a beat's ticks join those of other beats.
+struct Sharing {
+  uint64_t family = 0;
+  ClusterTime start{};
+  uint8_t level = 0;    // its fastest cameras expose 2^level times in each period
+  Duration doubt{};     // how far lopsided paths may have moved its ticks from the true exposures
+  Duration earliest{};  // how far a tick can move and still suit every camera
+  Duration latest{};    // both are zero if the beat may be following free-running cameras alone
+  FRAMEALIGN_FIELDS(family, start, level, doubt, earliest, latest)
+  bool operator==(const Sharing&) const = default;
+};
+
+// From `start` until the next segment's, the time of day runs on from `wall`.
+struct DaySegment {
+  ClusterTime start{};
+  WallTime wall{};
+  int32_t gain_ppb = 0;  // on cluster time
+  FRAMEALIGN_FIELDS(start, wall, gain_ppb)
+  bool operator==(const DaySegment&) const = default;
+};
+
+struct Handover {
+  ClusterTime at{};
+  Duration jumps_before{};  // of the lineage
+  Duration jumps_after{};
+  FRAMEALIGN_FIELDS(at, jumps_before, jumps_after)
+};
+
+// Cluster time that never passed: a new era began at `to`, this far above the time before.
+struct Skip {
+  ClusterTime to{};
+  Duration length{};
+  FRAMEALIGN_FIELDS(to, length)
+};
+
+// What the conductor publishes. Any node passes it on, and the newest wins.
+struct View {
+  static constexpr auto kType = MessageType::view;
+  uint32_t era = 0;      // 0: there is no timebase yet
+  uint64_t epoch = 0;    // one conductor's time in office
+  uint64_t version = 0;  // within the epoch
+  std::string conductor;
+  std::vector<Member> members;  // before any election, a node lists the seats that it was configured with
+  std::vector<Beat> beats;      // oldest first; where ticks nearly coincide, the older beat's wins
+  Duration allowance{};         // for handovers, in the bound of a clock that is out of touch; fixed for the era
+  std::vector<DaySegment> day;  // by start; the first also reaches back
+  wire::AppendedList<Handover> handovers;  // the recent ones, oldest first
+  wire::AppendedList<Sharing> sharing;     // each family's by start; its first also reaches back
+  wire::AppendedList<Skip> skips;          // the recent ones, oldest first
+  FRAMEALIGN_FIELDS(era, epoch, version, conductor, members, beats, allowance, day, handovers, sharing, skips)
+
+  bool newer_than(const View& other) const {
+    return std::tie(era, epoch, version) > std::tie(other.era, other.epoch, other.version);
+  }
+};
+
+struct CameraPhase {
+  FrameRate rate;
+  ClusterTime exposure{};  // a recent capture time
+  Duration bound{};
+  FRAMEALIGN_FIELDS(rate, exposure, bound)
+};
+
+// From an agent to any one node, a few times a second, for the conductor to fit the beats to.
+struct PhaseReport {
+  static constexpr auto kType = MessageType::phase_report;
+  uint32_t era = 0;
+  std::vector<CameraPhase> cameras;
+  uint32_t untimed = 0;  // cameras that are left out, for want of an anchor or a clock lock
+  FRAMEALIGN_FIELDS(era, cameras, untimed)
+};
+
+}  // namespace framealign

@@ -1,0 +1,46 @@
+#include "cluster/conductor/allowance.h"
+
+#include <algorithm>
+
+namespace framealign::conductor {
+namespace {
+
+// With this much, a distant site that is cut off for a minute still fits its frames into windows.
+constexpr Duration kLeastOutOfTouch = 500us;
+// A node that was cut off may notice only as its lease ends, and its clients as long after that.
+constexpr Duration kLongestUnaware = 2 * kOutOfTouchAfter + 2s;
+constexpr Duration kLongestOldTime = kLongestUnaware + kLongestCoast;
+constexpr size_t kMaxHandovers = 64;
+
+Duration jumps_since(const View& view, ClusterTime since) {
+  const auto& handovers = view.handovers.items;
+  const auto first = std::ranges::find_if(handovers, [&](const Handover& handover) { return handover.at > since; });
+  return first == handovers.end() ? 0ns : handovers.back().jumps_after - first->jumps_before;
+}
+
+}  // namespace
+
+Duration allowance_out_of_touch(Duration least_round_trip) {
+  // A seat's doubt is half of the round trip, or more under load.
+  return std::clamp(std::min(least_round_trip, kMostOutOfTouch) * 3 / 2, kLeastOutOfTouch, kMostOutOfTouch);
+}
+
+Duration allowance_in_touch(const View& view, ClusterTime now) {
+  return std::max({kHandoverAllowance, jumps_since(view, now - kLongestUnaware) - kHandoverAllowance,
+                   jumps_since(view, now - kLongestOldTime) - out_of_touch_allowance_of(view)});
+}
+
+Duration note_handover(View& view, const Timebase& estimate) {
+  auto& handovers = view.handovers.items;
+  const Duration before = handovers.empty() ? estimate.lineage.jumps : handovers.back().jumps_after;
+  const Duration after = std::max(before, estimate.lineage.jumps) + estimate.bound;
+  std::erase_if(handovers, [&](const Handover& old) { return old.at <= estimate.cluster - kLongestOldTime; });
+  if (handovers.size() >= kMaxHandovers) {
+    handovers[1].jumps_before = handovers[0].jumps_before;
+    handovers.erase(handovers.begin());
+  }
+  handovers.push_back({estimate.cluster, before, after});
+  return after;
+}
+
+}  // namespace framealign::conductor

@@ -1,0 +1,431 @@
+#include "cluster/conductor/conductor.h"
+
+#include <algorithm>
+#include <set>
+
+#include "cluster/conductor/allowance.h"
+#include "cluster/conductor/day_keeper.h"
+#include "cluster/conductor/election.h"
+#include "cluster/conductor/eras.h"
+#include "cluster/conductor/members.h"
+#include "cluster/conductor/timekeeper.h"
+#include "cluster/conductor/view_links.h"
+#include "time/beat/fitter.h"
+#include "time/beat/instants.h"
+#include "time/beat/schedule.h"
+#include "time/clock/probe_server.h"
+
+namespace framealign::conductor {
+namespace {
+
+constexpr Duration kTick = 100ms;
+constexpr uint64_t kTicksPerSlowCall = 2;
+// After its own pause, or its promotion, a conductor gives the others this long to be heard.
+constexpr Duration kSilenceGrace = 500ms;
+// Of each family, all nodes together relay about this many cameras.
+constexpr size_t kRelayedCameras = 512;
+constexpr size_t kLeastRelayedCameras = 8;
+// No clock locks over a longer round trip.
+constexpr Duration kLongestUsefulRoundTrip = 4800us;
+constexpr Duration kUnfollowedPatience = 2s;
+constexpr Duration kSlowLinkPatience = 8s;  // far longer than a busy spell, and far shorter than clocks can coast
+constexpr Duration kRestAfterAbdicating = 5s;
+// A node stops voting as it leaves, so the conductor must be there to pass its seat on.
+constexpr Duration kJustHeard = 120ms;
+constexpr Duration kLongestFarewell = 10s;
+constexpr Duration kMostBeatShift = 4093ns;  // a prime, so that eras' shifts differ
+
+Result<> check(const ConductorOptions& options) {
+  const size_t seats = options.seats.size();
+  if (seats != 1 && seats != 3 && seats != 5) return failure("a cluster needs 1, 3 or 5 seats, not {}", seats);
+  std::set<std::string_view> names;
+  for (const Member& seat : options.seats) {
+    if (auto valid = check_name(seat.name); !valid) return failure("a seat's name is wrong: {}", valid.error());
+    if (!names.insert(seat.name).second) return failure("two seats are named {}", seat.name);
+  }
+  return check_name(options.name);
+}
+
+class NodeConductor final : public Conductor {
+ public:
+  NodeConductor(Host& host, const ConductorOptions& options, std::unique_ptr<ClusterClock> clock,
+                std::function<void(const View&)> on_view)
+      : host_(host),
+        options_(options),
+        on_view_(std::move(on_view)),
+        view_{.members = options.seats},
+        peers_(host, options.name),
+        election_(host, peers_, options.name, options.seats),
+        time_(host, std::move(clock)),
+        links_(host, {.purpose = Purpose::conduct, .name = options.name, .instance = peers_.instance()}, view_,
+               {.on_view = [this](View view) { adopt_view(std::move(view)); },
+                .on_phases = [this](const PhaseRelay& relay) { take_phases(relay.era, relay.batch); }}),
+        timer_(host.make_timer([this] { tick(); })) {
+    if (options_.advertise.host.empty()) options_.advertise = options_.listen;
+    tell_clock();
+    tick_soon();
+  }
+
+  Result<> open() {
+    return host_
+        .open_datagrams({options_.listen, options_.probe_dscp},
+                        [this](const Datagram& datagram) { on_datagram(datagram); })
+        .map([&](auto socket) { socket_ = std::move(socket); });
+  }
+
+  void note_stored(uint32_t era, ClusterTime newest) override {
+    disk_read_ = true;
+    time_.note_used({era, newest});
+  }
+
+  void on_phase_report(uint64_t agent_instance, const PhaseReport& report) override {
+    take_phases(report.era, beat::samples_of(agent_instance, report));
+  }
+
+  Link::Handler* adopt(std::unique_ptr<Link> link, const Hello& hello) override {
+    return links_.adopt(std::move(link), hello);
+  }
+
+  void begin_draining() override { announce(Intent::drain); }
+  void leave() override {
+    wants_to_leave_ = true;
+    tick_soon();
+  }
+  bool has_left() const override {
+    return left_at_ && (member_index() == view_.members.size() || host_.now() - *left_at_ > kLongestFarewell);
+  }
+
+  Result<> promote() override {
+    if (leading()) return {};
+    if (const Peer* leader = election_.live_leader()) return failure("node {} is conducting", leader->status.name);
+    if (!disk_read_ || !election_.waited_out_a_lease()) return failure("this node is still starting; try again");
+    if (election_.hears_majority(status())) return failure("a majority of the seats is up, and will elect a conductor");
+    resign_if_lapsed();
+    host_.count("conductor_promoted");
+    election_.promote();
+    judge_silence_from_ = host_.now() + kSilenceGrace;
+    tick_soon();
+    return {};
+  }
+
+  const View& view() const override { return view_; }
+  bool view_is_current() const override {
+    const Peer* leader = election_.live_leader();
+    return leading() || (leader != nullptr && leader->status.edition <= Edition::of(view_));
+  }
+  std::vector<Member> seats() const override {
+    std::vector<Member> holders;
+    for (const std::string& name : election_.seats().holders()) {
+      for (const auto* known : {&options_.seats, &view_.members}) {
+        const auto found = std::ranges::find(*known, name, &Member::name);
+        if (found == known->end()) continue;
+        holders.push_back(*found);
+        break;
+      }
+    }
+    return holders;
+  }
+  bool leading() const override { return in_office() && election_.won(); }
+  std::optional<ClockReading> now() const override { return time_.now(leading()); }
+  ClockReport clock_report() const override { return time_.report(leading()); }
+
+ private:
+  bool in_office() const { return election_.office() == Office::leading; }
+  void tick_soon() { timer_->set(host_.now()); }
+
+  bool would_rather_follow() const {
+    return intent_ != Intent::stay || host_.now() - last_quick_answer_ > kSlowLinkPatience;
+  }
+
+  size_t member_index() const {
+    return static_cast<size_t>(std::ranges::find(view_.members, options_.name, &Member::name) - view_.members.begin());
+  }
+
+  void announce(Intent intent) {
+    intent_ = std::max(intent_, intent);
+    tick_soon();
+  }
+
+  Status status() const {
+    Status own{
+        .name = options_.name,
+        .address = options_.advertise,
+        .seats_hash = election_.seats().hash(),
+        .edition = Edition::of(view_),
+        .high_water = time_.high_water(),
+        .office = election_.office(),
+        .intent = intent_,
+        .disk_read = disk_read_,
+        .may_vote = election_.is_seat() && disk_read_ && election_.waited_out_a_lease() && intent_ != Intent::leave,
+        .heirs = election_.seats().heirs()};
+    const bool resting = host_.now() < rest_until_;
+    own.time_grade = resting ? 0 : time_.grade();
+    if (!own.has_time() && time_.awaits_confirmation()) own.may_vote = false;
+    if (own.may_vote && !resting && election_.hears_majority(own) && better_informed_peer() == nullptr) {
+      own.fitness = would_rather_follow() ? Fitness::departing : Fitness::fit;
+      if (!own.has_time()) own.fitness = Fitness::timeless;
+    }
+    return own;
+  }
+
+  const Peer* better_informed_peer() const {
+    const Peer* best = nullptr;
+    for (const Peer& peer : peers_.live()) {
+      if (peer.status.edition > (best ? best->status.edition : Edition::of(view_))) best = &peer;
+    }
+    return best;
+  }
+
+  void on_datagram(const Datagram& datagram) {
+    resign_if_lapsed();
+    if (is_time_message(datagram.bytes)) return on_probe(datagram);
+    const auto heard = peers_.hear(datagram);
+    if (!heard) return;
+    const Status& theirs = heard->beacon.status;
+    if (heard->believed) time_.note_used(theirs.high_water);
+    if (heard->believed && heard->beacon.type == BeaconType::answer) {
+      note_round_trip(datagram.received - heard->beacon.echo.time);
+    }
+    if (heard->believed && in_office() && theirs.has_time() && theirs.edition.era == view_.era)
+      unfollowed_since_.reset();
+    if (heard->believed && in_office() && theirs.edition > Edition::of(view_)) resign("a later conductor has led");
+
+    const Status own = status();
+    const bool granted = election_.hear(*heard, own);
+    if (heard->beacon.type == BeaconType::call) peers_.answer(datagram, heard->beacon, own, granted);
+    if (election_.office() == Office::standing && election_.won()) tick_soon();
+  }
+
+  void note_round_trip(Duration round_trip) {
+    least_round_trip_ = std::min(least_round_trip_, round_trip);
+    if (round_trip < kLongestUsefulRoundTrip) last_quick_answer_ = host_.now();
+  }
+
+  void on_probe(const Datagram& datagram) {
+    const auto timebase = time_.timebase();
+    const auto used = answer_probe(host_, datagram, timebase);
+    // A later era would interrupt a running show, so only those who write frames can call for one.
+    if (used && (!timebase || datagram.sender.may(Action::publish))) time_.note_hearsay({used->era, used->time});
+  }
+
+  void tick() {
+    const MachineTime now = host_.now();
+    timer_->set(now + kTick);
+    if (now > last_tick_ + kSilenceGrace) judge_silence_from_ = now + kSilenceGrace;
+    last_tick_ = now;
+    ++ticks_;
+
+    resign_if_lapsed();
+    time_.note_present(election_.live_leader() != nullptr);
+    peers_.forget_the_long_silent();
+    if (!election_.won() || in_office()) election_.campaign(status());
+    if (election_.promoted() && time_.has_heard_of_a_later_era()) resign("other nodes are conducting after all");
+    abdicate_if_unfollowed();
+    leave_if_heard();
+    if (election_.won()) conduct();
+    if (in_office() && would_rather_follow() && election_.has_successor()) {
+      intent_ == Intent::stay ? abdicate() : resign("this node is draining");
+    }
+    follow_and_relay();
+    call_peers();
+  }
+
+  // Nobody can lock to a new era through a queue. Only once, since the seats may simply be far apart.
+  void abdicate_if_unfollowed() {
+    const MachineTime now = host_.now();
+    if (!in_office() || gave_up_an_era_ || !unfollowed_since_) return;
+    if (now - std::max(*unfollowed_since_, last_quick_answer_) < kUnfollowedPatience) return;
+    if (election_.promoted() || !election_.hears_majority(Status{})) return;
+    gave_up_an_era_ = true;
+    abdicate();
+  }
+
+  // It then claims to have no time, or the next conductor would wait to learn it from here.
+  void abdicate() {
+    rest_until_ = host_.now() + kRestAfterAbdicating;
+    host_.count("conductor_abdicated");
+    resign("its link is too slow for the others to take the time from");
+  }
+
+  void leave_if_heard() {
+    if (!wants_to_leave_ || left_at_) return;
+    const Peer* leader = election_.live_leader();
+    if (!leading() && (leader == nullptr || host_.now() - leader->heard > kJustHeard)) return;
+    intent_ = Intent::leave;
+    left_at_ = host_.now();
+  }
+
+  void call_peers() {
+    const Status own = status();
+    const bool slow_turn = ticks_ % kTicksPerSlowCall == 0;
+    const bool electing = own.may_vote && election_.live_leader() == nullptr;
+    if (!slow_turn && !electing && own.office == Office::none && own.intent == Intent::stay) return;
+    for (const Member& seat : seats()) {
+      if (seat.name != own.name) peers_.call(*socket_, seat, own);
+    }
+    if (!slow_turn) return;
+    for (const Member& member : view_.members) {
+      if (member.name == own.name) continue;
+      const bool live = peers_.find_live(member.name) != nullptr;
+      // A seat may have moved, and a promoted node is unknown to those who call only the seats.
+      const bool wanted =
+          election_.seats().seat_of(member.name) ? !live : member.name == view_.conductor || (in_office() && !live);
+      if (wanted) peers_.call(*socket_, member, own);
+    }
+  }
+
+  void follow_and_relay() {
+    const Peer* leader = in_office() ? nullptr : election_.live_leader();
+    links_.keep_following(leader != nullptr ? leader : better_informed_peer());
+    if (ticks_ % kTicksPerSlowCall != 0) return;
+    const PhaseRelay relay{view_.era, to_relay_.take()};
+    if (leader != nullptr && (relay.batch.more_are_coming || !relay.batch.samples.empty()))
+      links_.pass_phases_up(relay);
+  }
+
+  void take_phases(uint32_t era, beat::PhaseBatch batch) {
+    if (era != view_.era) batch.samples.clear();
+    if (const auto reading = now(); leading()) return fitter_.hear(batch, reading->estimate);
+    const size_t share = kRelayedCameras / std::max<size_t>(view_.members.size(), 1);
+    to_relay_.add(batch, std::max(share, kLeastRelayedCameras));
+  }
+
+  void conduct() {
+    View next = view_;
+    if (!in_office() || !time_.timebase() || leads_by_order_ != election_.promoted()) open_epoch(next);
+    const ClusterTime cluster_now = time_.now(true)->estimate;
+    day_.revise(next, cluster_now, host_.wall_now());
+    next.members = revise_members(next.members, status(), peers_, host_.now(), host_.now() >= judge_silence_from_);
+    fitter_.revise(next, cluster_now);
+
+    if (next.epoch == view_.epoch && next.members == view_.members && next.beats == view_.beats &&
+        next.sharing.items == view_.sharing.items && next.day == view_.day) {
+      return;
+    }
+    ++next.version;
+    election_.fill_vacant_seats(next);
+    publish(std::move(next));
+  }
+
+  void open_epoch(View& next) {
+    const bool was_in_office = in_office();
+    const uint32_t era_before = time_.era_of_line();
+    election_.take_office();
+    leads_by_order_ = election_.promoted();
+    const uint32_t highest = time_.high_water().era;
+    const uint32_t new_era = leads_by_order_ ? next_promoted_era(highest, member_index()) : next_elected_era(highest);
+    const bool may_have_rival = leads_by_order_ || (!was_in_office && may_be_led_by_order(era_before, next));
+    const bool continued = (!may_have_rival && time_.continue_era(next)) || branch_era(next, new_era);
+    if (!continued) begin_era(next, new_era);
+    unfollowed_since_ = continued ? std::nullopt : std::optional(host_.now());
+
+    const Timebase line = *time_.timebase();
+    fitter_ = {};
+    if (!continued || era_before != next.era) start_beats_and_day(next, line);
+    next.era = line.lineage.era;
+    next.epoch = line.lineage.epoch;
+    next.version = 0;
+    next.conductor = options_.name;
+    day_ = {};
+  }
+
+  bool branch_era(View& next, uint32_t era) {
+    const auto branch = time_.branch_era(next, era);
+    if (!branch) return false;
+    next.handovers = {};
+    // A machine that does not hear of it goes on in the old era. With the same instants, its frames would get gaps.
+    beat::shift_beats(next, branch->from, era % kMostBeatShift.count() * 1ns);
+    return true;
+  }
+
+  void begin_era(View& next, uint32_t era) {
+    time_.begin_era(next, era);
+    next.allowance = allowance_out_of_touch(least_round_trip_);
+    next.handovers = {};
+  }
+
+  void start_beats_and_day(View& next, const Timebase& line) {
+    const ClusterTime present = line.at(host_.now());
+    if (line.lineage.era > 1) fitter_.reach_back_until(present + kFirstBeatWithin);
+    next.beats.clear();
+    next.sharing = {};
+    DayKeeper::restart(next, present, host_.wall_now());
+  }
+
+  void resign_if_lapsed() {
+    if (!in_office() || election_.won()) return;
+    host_.count("conductor_lease_lapsed");
+    resign("no majority of the seats renewed the lease");
+  }
+
+  void resign(std::string_view reason) {
+    host_.log(Severity::info, fmt::format("no longer conducting: {}", reason));
+    election_.give_up();
+    time_.stop_leading();
+    tell_clock();
+  }
+
+  void adopt_view(View view) {
+    if (!view.newer_than(view_)) return;
+    if (in_office()) resign("a later conductor has led");
+    publish(std::move(view));
+  }
+
+  void publish(View view) {
+    view_ = std::move(view);
+    tell_clock();
+    links_.pass_view_down();
+    if (on_view_) on_view_(view_);
+  }
+
+  // The view may still name this node as conductor, from before it resigned or restarted. The clock must probe then.
+  void tell_clock() {
+    View view = view_;
+    if (!in_office() && view.conductor == options_.name) view.conductor.clear();
+    time_.follow(view);
+  }
+
+  Host& host_;
+  ConductorOptions options_;
+  std::function<void(const View&)> on_view_;
+  View view_;
+  Peers peers_;
+  Election election_;
+  Timekeeper time_;
+  ViewLinks links_;
+  DayKeeper day_;
+  beat::Fitter fitter_;
+  beat::SampleBox to_relay_;
+  Intent intent_ = Intent::stay;
+  bool wants_to_leave_ = false;
+  std::optional<MachineTime> left_at_;
+  Duration least_round_trip_ = Duration::max();  // to any other node
+  MachineTime last_quick_answer_ = host_.now();
+  std::optional<MachineTime> unfollowed_since_;  // in an era of its own beginning
+  bool gave_up_an_era_ = false;
+  bool leads_by_order_ = false;  // in this epoch
+  MachineTime rest_until_ = MachineTime::min();
+  bool disk_read_ = false;
+  uint64_t ticks_ = 0;
+  MachineTime last_tick_ = host_.now();
+  MachineTime judge_silence_from_ = MachineTime::min();
+  std::unique_ptr<Timer> timer_;
+  std::unique_ptr<DatagramSocket> socket_;
+};
+
+}  // namespace
+}  // namespace framealign::conductor
+
+namespace framealign {
+
+Result<std::unique_ptr<Conductor>> Conductor::start(Host& host, const ConductorOptions& options,
+                                                    std::function<void(const View&)> on_view) {
+  if (auto valid = conductor::check(options); !valid) return tl::unexpected(valid.error());
+  auto clock = ClusterClock::start(host, {.probes = {.dscp = options.probe_dscp}, .own_node = options.name});
+  if (!clock) return tl::unexpected(clock.error());
+  auto started = std::make_unique<conductor::NodeConductor>(host, options, std::move(*clock), std::move(on_view));
+  if (auto opened = started->open(); !opened) return tl::unexpected(opened.error());
+  return started;
+}
+
+}  // namespace framealign

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/core/host.h"
+#include "base/wire/view.h"
+#include "time/clock/cluster_clock.h"
+
+namespace framealign {
+
+struct ConductorOptions {
+  std::string name;
+  Address listen;             // it binds the UDP port here
+  Address advertise;          // how others reach this node
+  std::vector<Member> seats;  // the 1, 3 or 5 voters; a node that is not among them just joins
+  uint8_t probe_dscp = 0;
+};
+
+// Every node's part in the lease, the timebase, the member list and the beats. It also answers clock probes.
+class Conductor {
+ public:
+  static Result<std::unique_ptr<Conductor>> start(Host& host, const ConductorOptions& options,
+                                                  std::function<void(const View&)> on_view);
+  virtual ~Conductor() = default;
+
+  // The newest era and time on this node's disk. It does not vote before the first call.
+  virtual void note_stored(uint32_t era, ClusterTime newest) = 0;
+  virtual void on_phase_report(uint64_t agent_instance, const PhaseReport& report) = 0;
+  // Takes over a link whose Hello said Purpose::conduct; its peer may act as a node. Null if the link was dropped.
+  virtual Link::Handler* adopt(std::unique_ptr<Link> link, const Hello& hello) = 0;
+
+  virtual void begin_draining() = 0;  // shows as draining, and hands the lease over if it has it
+  virtual void leave() = 0;           // asks to be taken off the member list, once there is a conductor to do that
+  virtual bool has_left() const = 0;
+  virtual Result<> promote() = 0;  // an engineer's order to lead without a majority
+
+  virtual const View& view() const = 0;
+  virtual bool view_is_current() const = 0;       // the conductor is heard, and has no newer one
+  virtual std::vector<Member> seats() const = 0;  // those who hold them now
+  virtual bool leading() const = 0;
+  virtual std::optional<ClockReading> now() const = 0;
+  virtual ClockReport clock_report() const = 0;
+};
+
+}  // namespace framealign

@@ -1,0 +1,139 @@
+#include "cluster/conductor/election.h"
+
+#include <algorithm>
+
+namespace framealign::conductor {
+namespace {
+
+constexpr Duration kLongestCandidacy = kLease + kLease / 2;
+constexpr Duration kLongestRest = 300ms;
+// No frame needs a conductor, so a seat waits this long for peers that know the time better than it does.
+constexpr Duration kPatience = 5s;
+
+// A candidate must hold the newest view, or it would drop members and published beats.
+bool is_current(const Status& caller, const Status& own) {
+  return caller.edition >= (caller.office == Office::leading ? own.edition.first_of_epoch() : own.edition);
+}
+
+}  // namespace
+
+Election::Election(Host& host, Peers& peers, std::string own_name, const std::vector<Member>& seats)
+    : host_(host),
+      peers_(peers),
+      own_name_(std::move(own_name)),
+      seats_(seats),
+      own_seat_(seats_.seat_of(own_name_)),
+      vote_(host.now()) {}
+
+void Election::fill_vacant_seats(const View& view) {
+  seats_.fill_vacancies(view);
+  find_own_seat();
+}
+
+// An heir waits out a lease, like a restarted node, since the seat's last holder may have voted as it left.
+void Election::find_own_seat() {
+  const auto seat = seats_.seat_of(own_name_);
+  if (std::exchange(own_seat_, seat) == seat || !seat) return;
+  vote_ = Vote(host_.now());
+  host_.count("conductor_seat_inherited");
+  host_.log(Severity::info, "this node now holds the seat of one that left");
+}
+
+std::optional<size_t> Election::voting_seat_of(const Status& status) const {
+  return status.may_vote && status.seats_hash == seats_.hash() ? seats_.seat_of(status.name) : std::nullopt;
+}
+
+bool Election::hears_majority(const Status& own) const {
+  size_t voters = voting_seat_of(own) ? 1 : 0;
+  for (const std::string& seat : seats_.holders()) {
+    if (const Peer* peer = peers_.find_live(seat); peer != nullptr && voting_seat_of(peer->status)) ++voters;
+  }
+  return voters > seats_.count() / 2;
+}
+
+const Peer* Election::live_leader() const {
+  for (const Peer& peer : peers_.live()) {
+    if (peer.status.office == Office::leading) return &peer;
+  }
+  return nullptr;
+}
+
+bool Election::has_successor() const {
+  return std::ranges::any_of(peers_.live(), [&](const Peer& peer) {
+    return voting_seat_of(peer.status) && peer.status.fitness > Fitness::departing;
+  });
+}
+
+bool Election::is_best_seat(const Status& own) const {
+  return std::ranges::none_of(peers_.live(), [&](const Peer& peer) {
+    const Status& rival = peer.status;
+    return voting_seat_of(rival) &&
+           std::tie(rival.fitness, rival.time_grade, own.name) > std::tie(own.fitness, own.time_grade, rival.name);
+  });
+}
+
+bool Election::should_stand(const Status& own) {
+  if (own.fitness == Fitness::unfit || live_leader() != nullptr || !is_best_seat(own)) {
+    waiting_for_time_since_.reset();
+    return false;
+  }
+  const auto may_know_more = [&](const Peer& peer) {
+    return peer.status.time_grade > own.time_grade + 2 || (!own.has_time() && !peer.status.disk_read);
+  };
+  if (own.time_grade >= kGoodTimeGrade || std::ranges::none_of(peers_.live(), may_know_more)) return true;
+  if (!waiting_for_time_since_) waiting_for_time_since_ = host_.now();
+  return host_.now() - *waiting_for_time_since_ >= kPatience;
+}
+
+void Election::campaign(const Status& own) {
+  const MachineTime now = host_.now();
+  if (office_ == Office::standing && now - claim_->started() > kLongestCandidacy) {
+    host_.count("conductor_candidacy_failed");
+    give_up();
+    rest_until_ = now + Duration(host_.random() % kLongestRest.count());
+  } else if (office_ == Office::standing && !should_stand(own)) {
+    give_up();
+  } else if (office_ == Office::none && should_stand(own) && now >= rest_until_) {
+    office_ = Office::standing;
+    claim_.emplace(seats_.count(), peers_.stamp().time);
+  }
+  if (claim_ && voting_seat_of(own)) {
+    const MachineTime asked = peers_.stamp().time;
+    if (vote_.grant(peers_.instance(), host_.now())) count(*own_seat_, asked);
+  }
+}
+
+bool Election::hear(const Peers::Heard& heard, const Status& own) {
+  const Beacon& beacon = heard.beacon;
+  if (!heard.believed) return false;
+  if (beacon.status.seats_hash == seats_.hash()) seats_.learn(beacon.status.heirs);
+  find_own_seat();
+  if (heard.newest && beacon.status.office == Office::none) vote_.release(beacon.stamp.instance);
+  if (beacon.type == BeaconType::answer) {
+    if (const auto seat = voting_seat_of(beacon.status); seat && beacon.granted && claim_)
+      count(*seat, beacon.echo.time);
+    return false;
+  }
+  return beacon.status.office != Office::none && beacon.status.seats_hash == seats_.hash() && voting_seat_of(own) &&
+         is_current(beacon.status, own) && vote_.grant(beacon.stamp.instance, host_.now());
+}
+
+void Election::count(size_t seat, MachineTime asked) {
+  claim_->count(seat, asked);
+  if (claim_->holds(host_.now())) promoted_ = false;
+}
+
+void Election::promote() {
+  office_ = Office::standing;
+  claim_.emplace(seats_.count(), peers_.stamp().time);
+  promoted_ = true;
+}
+
+void Election::give_up() {
+  office_ = Office::none;
+  claim_.reset();
+  promoted_ = false;
+  vote_.release(peers_.instance());
+}
+
+}  // namespace framealign::conductor

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/conductor/lease.h"
+#include "cluster/conductor/peers.h"
+#include "cluster/conductor/seats.h"
+
+namespace framealign::conductor {
+
+// Decides when this node stands, whom it votes for, and whether it is in office.
+//
+// Votes alone keep two nodes from leading at once. The ranking of seats only avoids split votes, and picks the seat
+// that can best continue the time.
+class Election {
+ public:
+  Election(Host& host, Peers& peers, std::string own_name, const std::vector<Member>& seats);
+
+  const Seats& seats() const { return seats_; }
+  bool is_seat() const { return own_seat_.has_value(); }
+  bool waited_out_a_lease() const { return vote_.usable(host_.now()); }
+  bool hears_majority(const Status& own) const;
+  const Peer* live_leader() const;
+  // Whether some seat that stays could continue the time.
+  bool has_successor() const;
+
+  Office office() const { return office_; }
+  bool promoted() const { return promoted_; }
+  bool won() const { return promoted_ || (claim_ && claim_->holds(host_.now())); }
+
+  // Call often: stands, withdraws, or renews this seat's own vote.
+  void campaign(const Status& own);
+  // Returns whether the caller gets this seat's vote.
+  bool hear(const Peers::Heard& heard, const Status& own);
+  void fill_vacant_seats(const View& view);
+  void take_office() { office_ = Office::leading; }
+  void promote();
+  void give_up();
+
+ private:
+  void find_own_seat();
+  std::optional<size_t> voting_seat_of(const Status& status) const;
+  bool should_stand(const Status& own);
+  bool is_best_seat(const Status& own) const;
+  void count(size_t seat, MachineTime asked);
+
+  Host& host_;
+  Peers& peers_;
+  std::string own_name_;
+  Seats seats_;
+  std::optional<size_t> own_seat_;
+  Vote vote_;
+  std::optional<Claim> claim_;
+  Office office_ = Office::none;
+  bool promoted_ = false;  // leads by order, until a majority backs it
+  MachineTime rest_until_ = MachineTime::min();
+  std::optional<MachineTime> waiting_for_time_since_;
+};
+
+}  // namespace framealign::conductor

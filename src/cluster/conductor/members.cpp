@@ -1,0 +1,31 @@
+#include "cluster/conductor/members.h"
+
+#include <map>
+
+namespace framealign::conductor {
+
+std::vector<Member> revise_members(const std::vector<Member>& members, const Status& own, const Peers& peers,
+                                   MachineTime now, bool judge_silence) {
+  std::map<std::string_view, Member> by_name;
+  for (const Member& member : members) {
+    Member& kept = by_name[member.name] = member;
+    if (judge_silence) kept.state = MemberState::absent;
+  }
+  const auto take_word = [&](const Status& status, bool live) {
+    if (status.intent == Intent::leave) {
+      by_name.erase(status.name);
+    } else if (live && (by_name.size() < kMaxMembers || by_name.contains(status.name))) {
+      const auto state = status.intent == Intent::drain ? MemberState::draining : MemberState::up;
+      by_name[status.name] = {status.name, status.address, state};
+    }
+  };
+  take_word(own, true);
+  for (const auto& [name, peer] : peers.all()) take_word(peer.status, peer.live(now));
+
+  std::vector<Member> revised;
+  revised.reserve(by_name.size());
+  for (auto& [name, member] : by_name) revised.push_back(std::move(member));
+  return revised;
+}
+
+}  // namespace framealign::conductor

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/wire/view.h"
+#include "time/beat/phase_sample.h"
+
+// What nodes tell each other about the lease: beacons by datagram, and views and phases on `conduct` links.
+namespace framealign::conductor {
+
+// One moment of one process. Only that process reads meaning into `time`.
+struct Stamp {
+  uint64_t instance = 0;
+  MachineTime time{};
+  FRAMEALIGN_FIELDS(instance, time)
+};
+
+struct Edition {
+  uint32_t era = 0;
+  uint64_t epoch = 0;
+  uint64_t version = 0;
+  FRAMEALIGN_FIELDS(era, epoch, version)
+  auto operator<=>(const Edition&) const = default;
+
+  static Edition of(const View& view) { return {view.era, view.epoch, view.version}; }
+  Edition first_of_epoch() const { return {era, epoch, 0}; }
+};
+
+// The highest era and the latest time that anyone is known to have used. They may come from different witnesses.
+struct HighWater {
+  uint32_t era = 0;
+  ClusterTime time{};
+  FRAMEALIGN_FIELDS(era, time)
+};
+
+// How good a conductor a seat would make, from worst to best.
+enum class Fitness : uint8_t { unfit = 0, timeless = 1, departing = 2, fit = 3 };
+enum class Office : uint8_t { none = 0, standing = 1, leading = 2 };
+enum class Intent : uint8_t { stay = 0, drain = 1, leave = 2 };
+
+inline constexpr int kBestTimeGrade = 64;
+inline constexpr int kGoodTimeGrade = kBestTimeGrade - 2;
+
+// A node that has taken over the seat of one that left.
+struct Heir {
+  uint8_t seat = 0;  // among the settings' seats, sorted by name
+  std::string name;
+  Edition named_in;  // the later naming wins
+  FRAMEALIGN_FIELDS(seat, name, named_in)
+};
+
+struct Status {
+  std::string name;
+  Address address;
+  uint64_t seats_hash = 0;  // votes count only between nodes that agree on the seats
+  Edition edition;
+  HighWater high_water;
+  Office office = Office::none;
+  Fitness fitness = Fitness::unfit;
+  Intent intent = Intent::stay;
+  bool disk_read = false;
+  bool may_vote = false;
+  uint8_t time_grade = 0;  // 0: it could not continue the time. Each grade above that halves the doubt.
+  std::vector<Heir> heirs;
+  FRAMEALIGN_FIELDS(name, address, seats_hash, edition, high_water, office, fitness, intent, disk_read, may_vote,
+                    time_grade, heirs)
+
+  bool has_time() const { return time_grade > 0; }
+};
+
+enum class BeaconType : uint8_t { call = 16, answer = 17 };
+
+// A beacon is believed only if it echoes a recent stamp of its receiver. That defeats replays, and shows that the path
+// works both ways.
+struct Beacon {
+  BeaconType type = BeaconType::call;
+  uint16_t version = kWireVersion;
+  Stamp stamp;
+  Stamp echo;            // in an answer, the call's stamp; in a call, the last one heard
+  bool granted = false;  // in an answer: the caller has this seat's vote for one lease
+  Status status;
+  FRAMEALIGN_FIELDS(type, version, stamp, echo, granted, status)
+};
+
+// From a node toward the conductor.
+struct PhaseRelay {
+  static constexpr auto kType = static_cast<MessageType>(96);
+  uint32_t era = 0;
+  beat::PhaseBatch batch;
+  FRAMEALIGN_FIELDS(era, batch)
+};
+
+}  // namespace framealign::conductor

@@ -1,0 +1,86 @@
+#include "cluster/conductor/peers.h"
+
+#include <algorithm>
+
+namespace framealign::conductor {
+namespace {
+
+constexpr Duration kMemory = 10s;
+constexpr Duration kWarningInterval = 60s;
+constexpr size_t kMaxHostBytes = 255;
+
+bool well_formed(const Beacon& beacon) {
+  const Status& status = beacon.status;
+  return (beacon.type == BeaconType::call || beacon.type == BeaconType::answer) && beacon.version == kWireVersion &&
+         status.office <= Office::leading && status.fitness <= Fitness::fit && status.intent <= Intent::leave &&
+         status.address.host.size() <= kMaxHostBytes && !status.address.is_local_socket() && check_name(status.name);
+}
+
+}  // namespace
+
+Peers::Peers(Host& host, std::string own_name)
+    : host_(host), own_name_(std::move(own_name)), instance_(host.random() | 1) {}
+
+Stamp Peers::stamp() {
+  last_stamp_ = std::max(host_.now(), last_stamp_ + 1ns);
+  return {instance_, last_stamp_};
+}
+
+std::optional<Peers::Heard> Peers::hear(const Datagram& datagram) {
+  if (!datagram.sender.may(Action::act_as_node)) return std::nullopt;
+  auto beacon = wire::decode<Beacon>(datagram.bytes);
+  if (!beacon || !well_formed(*beacon) || beacon->status.name == own_name_) return std::nullopt;
+
+  const MachineTime now = host_.now();
+  Heard heard{std::move(*beacon)};
+  const Stamp& echo = heard.beacon.echo;
+  heard.believed =
+      echo.instance == instance_ && echo.time > now - kLease && echo.time <= last_stamp_ && admit(heard.beacon, now);
+  if (!heard.believed) return heard;
+
+  Peer& peer = table_[heard.beacon.status.name];
+  heard.newest = peer.stamp.instance != heard.beacon.stamp.instance || peer.stamp.time < heard.beacon.stamp.time;
+  if (heard.newest) peer = {heard.beacon.status, heard.beacon.stamp, now};
+  return heard;
+}
+
+// A name passes to a process at another address only once its holder has been silent for a lease.
+bool Peers::admit(const Beacon& beacon, MachineTime now) {
+  const Peer* holder = find(beacon.status.name);
+  if (holder == nullptr) return table_.size() < kMaxMembers;
+  if (!holder->live(now) || holder->status.address == beacon.status.address) return true;
+  if (now >= next_warning_) {
+    next_warning_ = now + kWarningInterval;
+    host_.log(Severity::warning,
+              fmt::format("the node at {} is ignored until the one at {}, also named {}, has stopped",
+                          beacon.status.address.text(), holder->status.address.text(), beacon.status.name));
+  }
+  return false;
+}
+
+void Peers::answer(const Datagram& datagram, const Beacon& call, const Status& own, bool granted) {
+  datagram.reply(wire::encode(
+      Beacon{.type = BeaconType::answer, .stamp = stamp(), .echo = call.stamp, .granted = granted, .status = own}));
+}
+
+void Peers::call(DatagramSocket& socket, const Member& member, const Status& own) {
+  const Peer* peer = find(member.name);
+  const Address& to = peer != nullptr && peer->live(host_.now()) ? peer->status.address : member.address;
+  socket.send(to, wire::encode(Beacon{.stamp = stamp(), .echo = peer ? peer->stamp : Stamp{}, .status = own}));
+}
+
+void Peers::forget_the_long_silent() {
+  std::erase_if(table_, [now = host_.now()](const auto& entry) { return now - entry.second.heard > kMemory; });
+}
+
+const Peer* Peers::find(std::string_view name) const {
+  const auto found = table_.find(name);
+  return found == table_.end() ? nullptr : &found->second;
+}
+
+const Peer* Peers::find_live(std::string_view name) const {
+  const Peer* peer = find(name);
+  return peer != nullptr && peer->live(host_.now()) ? peer : nullptr;
+}
+
+}  // namespace framealign::conductor

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <ranges>
+#include <string>
+
+#include "base/core/host.h"
+#include "cluster/conductor/lease.h"
+#include "cluster/conductor/messages.h"
+
+namespace framealign::conductor {
+
+inline constexpr size_t kMaxMembers = 1024;
+
+struct Peer {
+  Status status;
+  Stamp stamp;  // of the newest beacon believed
+  MachineTime heard{};
+
+  bool live(MachineTime now) const { return now - heard < kLease; }
+};
+
+// Exchanges beacons, and remembers the last word of each node that both hears and is heard.
+class Peers {
+ public:
+  using Table = std::map<std::string, Peer, std::less<>>;
+  struct Heard {
+    Beacon beacon;
+    bool believed = false;
+    bool newest = false;  // believed, and not overtaken by a later beacon
+  };
+
+  Peers(Host& host, std::string own_name);
+
+  uint64_t instance() const { return instance_; }
+  // Later than every stamp before it.
+  Stamp stamp();
+
+  // Empty for anything that is not a beacon from another node.
+  std::optional<Heard> hear(const Datagram& datagram);
+  void answer(const Datagram& datagram, const Beacon& call, const Status& own, bool granted);
+  void call(DatagramSocket& socket, const Member& member, const Status& own);
+  void forget_the_long_silent();
+
+  const Peer* find(std::string_view name) const;
+  const Peer* find_live(std::string_view name) const;
+  auto live() const {
+    return table_ | std::views::values | std::views::filter([now = host_.now()](auto& peer) { return peer.live(now); });
+  }
+  const Table& all() const { return table_; }
+
+ private:
+  bool admit(const Beacon& beacon, MachineTime now);
+
+  Host& host_;
+  std::string own_name_;
+  uint64_t instance_;
+  MachineTime last_stamp_ = MachineTime::min();
+  MachineTime next_warning_ = MachineTime::min();
+  Table table_;
+};
+
+}  // namespace framealign::conductor

@@ -1,0 +1,204 @@
+#include "cluster/conductor/timekeeper.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+#include "cluster/conductor/allowance.h"
+#include "cluster/conductor/eras.h"
+
+namespace framealign::conductor {
+namespace {
+
+constexpr Duration kEraGap = 10s;
+constexpr size_t kMaxSkips = 16;
+// A time this far ahead of ours is no clock error: it comes from an era that nobody mentioned when ours began.
+constexpr Duration kForeignLead = 5s;
+constexpr Duration kBranchNotice = 2s;  // for every clock and view to hear of it; less than kForeignLead
+constexpr Duration kConfirmationGap = 100ms;
+constexpr Duration kConfirmationPatience = 2s;  // a client that gets no answers probes each node about once a second
+constexpr size_t kMaxUnconfirmed = 64;
+constexpr uint32_t kMostErasMissed = 65'536;
+constexpr Duration kFurthestWitness = std::chrono::years(1);
+constexpr uint32_t kLastEra = uint32_t{1} << 31;
+constexpr ClusterTime kLatestStart = kLatestClusterTime - std::chrono::years(10);
+// About two seconds of probes. An agent that is cut off coasts on the old rate, so a guess at it must not be continued.
+constexpr double kWidestRateBound = 160e-6;
+// Past this an agent's frames stop fitting windows, and a branch costs less.
+constexpr Duration kWidestBoundWithAllowance = 3ms;
+constexpr double kDoubtSeconds = 10;
+// Each handover adds its estimator's rate error. Leaning toward the new conductor's crystal keeps their sum in bounds.
+constexpr double kRateLean = 0.5e-6;
+
+uint64_t epoch_at(ClusterTime time, uint64_t last_epoch) { return std::max(last_epoch + 1, epoch_of(time)); }
+
+Timebase rebased(Timebase timebase, MachineTime time) {
+  timebase.cluster = timebase.at(time);
+  timebase.machine = time;
+  return timebase;
+}
+
+}  // namespace
+
+void Timekeeper::note_used(HighWater used) {
+  if (used.era == 0 || used.era >= kLastEra || used.time > kLatestStart) return;
+  high_water_ = {std::max(high_water_.era, used.era), std::max(high_water_.time, used.time)};
+}
+
+void Timekeeper::note_hearsay(HighWater used) {
+  if (used.era <= high_water_.era && used.time <= high_water_.time) return;
+  const ClusterTime latest = std::max(high_water_.time, ClusterTime(host_.wall_now().time_since_epoch()));
+  if (used.era > high_water_.era + kMostErasMissed || used.time - kFurthestWitness > latest) return;
+
+  const MachineTime now = host_.now();
+  std::erase_if(unconfirmed_, [&](const auto& entry) { return now - entry.first > kForeignLead; });
+  const auto earlier = std::ranges::find_if(unconfirmed_, [&](const auto& entry) {
+    return entry.second.era == used.era && std::chrono::abs(entry.second.time - used.time) < kForeignLead;
+  });
+  if (earlier != unconfirmed_.end()) {
+    if (now - earlier->first >= kConfirmationGap) note_used(used);
+    return;
+  }
+  if (unconfirmed_.size() == kMaxUnconfirmed) unconfirmed_.pop_front();
+  if (unconfirmed_.empty()) confirm_by_ = now + kConfirmationPatience;
+  unconfirmed_.emplace_back(now, used);
+}
+
+bool Timekeeper::awaits_confirmation() const {
+  return host_.now() < confirm_by_ && std::ranges::any_of(
+                                          unconfirmed_,
+                                          [&](const auto& entry) {
+                                            return entry.second.era > high_water_.era ||
+                                                   entry.second.time > high_water_.time + kForeignLead;
+                                          });
+}
+
+void Timekeeper::note_present(bool conductor_is_heard) {
+  const MachineTime now = host_.now();
+  if (own_ || conductor_is_heard) conductor_heard_ = now;
+  if (own_) {
+    note_used({own_->lineage.era, own_->at(now)});
+  } else if (const auto estimate = clock_->timebase(now)) {
+    note_used({estimate->lineage.era, estimate->at(now)});
+  }
+}
+
+void Timekeeper::follow(const View& view) {
+  note_used({view.era, std::min(time_of_epoch(view.epoch), kLatestStart)});
+  view_ = {.allowance = view.allowance, .handovers = view.handovers};
+  clock_->follow(view);
+}
+
+bool Timekeeper::is_overtaken(const Timebase& timebase) const {
+  return high_water_.era > timebase.lineage.era || high_water_.time > timebase.at(host_.now()) + kForeignLead;
+}
+
+Duration Timekeeper::allowance(const Timebase& line) const {
+  const MachineTime now = host_.now();
+  if (own_) return allowance_in_touch(view_, line.at(now));
+  if (now - conductor_heard_ < kOutOfTouchAfter) return line.lineage.allowance;
+  return std::max(line.lineage.allowance, out_of_touch_allowance_of(view_));
+}
+
+std::optional<Timebase> Timekeeper::timebase() const {
+  auto timebase = own_ ? own_ : clock_->timebase(host_.now());
+  if (!timebase || is_overtaken(*timebase)) return std::nullopt;
+  timebase->lineage.allowance = allowance(*timebase);
+  return timebase;
+}
+
+std::optional<Timebase> Timekeeper::continuable() const {
+  // A node that was promoted by mistake takes a higher era, but leaves this line as good as it was.
+  if (own_ && is_promoted_era(high_water_.era) && high_water_.time < own_->at(host_.now()) + kBranchNotice) return own_;
+  auto line = timebase();
+  if (own_ || !line) return line;
+  if (line->rate_bound > kWidestRateBound) return std::nullopt;
+  line->bound = line->steady_bound;  // like an agent that is cut off, it coasts while there is nobody to follow
+  return line;
+}
+
+bool Timekeeper::leaves_frames_a_window(const Timebase& line) const {
+  View next = view_;
+  note_handover(next, line);
+  // An agent's bound is about a node's, or under load what the view allows for a seat's doubt.
+  const Duration agents_bound = std::max(line.bound, out_of_touch_allowance_of(view_));
+  return allowance_in_touch(next, line.cluster) + agents_bound <= kWidestBoundWithAllowance;
+}
+
+uint8_t Timekeeper::grade() const {
+  const auto line = continuable();
+  if (!line) return 0;
+  const Duration doubt = line->bound + from_seconds(line->rate_bound * kDoubtSeconds);
+  return static_cast<uint8_t>(kBestTimeGrade - std::bit_width(static_cast<uint64_t>(doubt / kHandoverAllowance)));
+}
+
+std::optional<ClockReading> Timekeeper::now(bool lease_holds) const {
+  if (!own_) return clock_->at(host_.now());
+  return ClockReading{own_->at(host_.now()), allowance(*own_), own_->lineage.era, lease_holds, branch_};
+}
+
+ClockReport Timekeeper::report(bool lease_holds) const {
+  if (!own_) return clock_->report();
+  return {.certified = lease_holds, .bound = allowance(*own_), .drift_ppm = -own_->rate * 1e6};
+}
+
+std::optional<Timebase> Timekeeper::line_to_lead() {
+  const auto estimate = continuable();
+  if (!estimate) return std::nullopt;
+  conductor_heard_ = host_.now();
+  Timebase line = rebased(*estimate, conductor_heard_);
+  const double lean = std::clamp(line.rate, -kRateLean, kRateLean);
+  line.rate -= lean;
+  line.rate_bound += std::abs(lean);
+  return line;
+}
+
+bool Timekeeper::continue_era(View& view) {
+  const auto line = line_to_lead();
+  if (!line || is_overtaken(*line) || (!own_ && !leaves_frames_a_window(*line))) return false;
+  host_.log(Severity::info, fmt::format("conducting era {}, continued within {:.3f} ms and {:.1f} ppm",
+                                        line->lineage.era, to_ms(line->bound), line->rate_bound * 1e6));
+  host_.count(line->bound <= kHandoverAllowance ? "conductor_handover" : "conductor_rough_handover");
+  branch_ = now(true).value_or(ClockReading{}).branch;
+  own_ = line->taken_over(epoch_at(line->cluster, view.epoch));
+  own_->lineage.jumps = note_handover(view, *line);
+  return true;
+}
+
+std::optional<Branch> Timekeeper::branch_era(const View& view, uint32_t era) {
+  const auto line = line_to_lead();
+  if (!line) return std::nullopt;
+  host_.count("conductor_branched_era");
+  host_.log(Severity::info, fmt::format("conducting era {}, which continues era {}", era, line->lineage.era));
+  const uint64_t epoch = epoch_at(line->cluster + kBranchNotice, view.epoch);
+  own_ = line->taken_over(epoch);
+  own_->lineage.era = era;
+  return branch_ = {line->lineage.era, time_of_epoch(epoch)};
+}
+
+void Timekeeper::begin_era(View& view, uint32_t era) {
+  conductor_heard_ = host_.now();
+  const ClusterTime wall(host_.wall_now().time_since_epoch());
+  const ClusterTime start = std::max(std::min(wall, kLatestStart), high_water_.time + kEraGap);
+  if (high_water_.era > 0) {
+    // A node that has restarted cannot tell an outage, which did pass, from a skip of more than the usual gap.
+    const auto before = now(false);
+    auto& skips = view.skips.items;
+    if (skips.size() >= kMaxSkips) skips.erase(skips.begin());
+    skips.push_back({start, before ? std::max(start - before->estimate, kEraGap) : kEraGap});
+  }
+  branch_ = {};
+  host_.count("conductor_new_era");
+  host_.log(Severity::info, fmt::format("conducting the new era {}", era));
+  own_ = Timebase::begin_era(era, epoch_at(start, view.epoch), conductor_heard_, start);
+}
+
+void Timekeeper::stop_leading() {
+  // Doubt grows from the last moment when the line was known to be the definition, which a pause may leave far back.
+  if (!own_) return;
+  own_->lineage.allowance = allowance(*own_);
+  clock_->resume_from(rebased(*own_, conductor_heard_));
+  own_.reset();
+}
+
+}  // namespace framealign::conductor

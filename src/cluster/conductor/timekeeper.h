@@ -1,0 +1,60 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+
+#include "cluster/conductor/messages.h"
+#include "time/clock/cluster_clock.h"
+
+namespace framealign::conductor {
+
+// A node's time: the line that it defines while it leads, or else its estimate of the conductor's.
+class Timekeeper {
+ public:
+  Timekeeper(Host& host, std::unique_ptr<ClusterClock> clock) : host_(host), clock_(std::move(clock)) {}
+
+  const HighWater& high_water() const { return high_water_; }
+  void note_used(HighWater used);
+  // For what a probe says. One stray datagram must not move the cluster, so it counts once a later probe agrees.
+  void note_hearsay(HighWater used);
+  bool awaits_confirmation() const;  // of a probe that would put a new era higher
+  // Call often, while the lease still holds if there is one.
+  void note_present(bool conductor_is_heard);
+  void follow(const View& view);
+
+  // Empty unless this node can vouch for the time in the newest era that it has heard of.
+  std::optional<Timebase> timebase() const;
+  uint8_t grade() const;  // see Status::time_grade
+  std::optional<ClockReading> now(bool lease_holds) const;
+  ClockReport report(bool lease_holds) const;
+
+  // Continues the timebase if it can, and notes that in `view`.
+  bool continue_era(View& view);
+  // Continues the line as another era, which owes nothing to the old one's other lines. Empty if it cannot.
+  std::optional<Branch> branch_era(const View& view, uint32_t era);
+  // Its epoch is above the view's. Notes in `view` how much time it skips.
+  void begin_era(View& view, uint32_t era);
+  uint32_t era_of_line() const { return continuable().value_or(Timebase{}).lineage.era; }
+  bool has_heard_of_a_later_era() const { return own_ && high_water_.era > own_->lineage.era; }
+  void stop_leading();
+
+ private:
+  std::optional<Timebase> continuable() const;
+  std::optional<Timebase> line_to_lead();
+  bool leaves_frames_a_window(const Timebase& line) const;
+  Duration allowance(const Timebase& line) const;
+  bool is_overtaken(const Timebase& timebase) const;
+
+  Host& host_;
+  std::unique_ptr<ClusterClock> clock_;
+  std::optional<Timebase> own_;
+  Branch branch_;  // of `own_`
+  MachineTime conductor_heard_ = host_.now();
+  View view_;  // its allowance and handovers alone
+  HighWater high_water_;
+  std::deque<std::pair<MachineTime, HighWater>> unconfirmed_;
+  MachineTime confirm_by_ = MachineTime::min();
+};
+
+}  // namespace framealign::conductor

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <memory>
+#include <string>
+
+#include "cluster/conductor/peers.h"
+
+namespace framealign::conductor {
+
+// The `conduct` links. Each node opens one, toward the conductor: views come down it and phases go up.
+class ViewLinks {
+ public:
+  struct Handlers {
+    std::function<void(View)> on_view;
+    std::function<void(const PhaseRelay&)> on_phases;
+  };
+
+  // `view` is the node's current one, and outlives this.
+  ViewLinks(Host& host, Hello hello, const View& view, Handlers handlers);
+  ViewLinks(const ViewLinks&) = delete;
+  ViewLinks& operator=(const ViewLinks&) = delete;
+  ~ViewLinks();
+
+  Link::Handler* adopt(std::unique_ptr<Link> link, const Hello& hello);
+  // Call often with the peer to follow, or null for none.
+  void keep_following(const Peer* source);
+  void pass_view_down();
+  void pass_phases_up(const PhaseRelay& relay);
+
+ private:
+  struct End;
+
+  void on_message(End& end, const Message& message);
+  void drop(End& end);
+
+  Host& host_;
+  Hello hello_;
+  const View& view_;
+  Handlers handlers_;
+  std::list<End> followers_;
+  std::unique_ptr<End> upstream_;
+  uint64_t upstream_instance_ = 0;
+  MachineTime upstream_worked_{};
+  MachineTime next_attempt_ = MachineTime::min();
+  Duration patience_{};
+};
+
+}  // namespace framealign::conductor

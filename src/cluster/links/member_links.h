@@ -1,0 +1,67 @@
+#pragma once
+
+#include <algorithm>
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+
+#include "base/wire/view.h"
+
+namespace framealign {
+
+// At most one link to each member, opened on first use. A link is never destroyed, so pointers to it stay good.
+template <class MemberLink>
+class MemberLinks {
+ public:
+  using Open = std::function<std::unique_ptr<MemberLink>(const Address&)>;
+
+  explicit MemberLinks(Open open) : open_(std::move(open)) {}
+
+  MemberLink& to(const Member& member) {
+    std::unique_ptr<MemberLink>& link = links_[member.name];
+    if (!link) link = open_(member.address);
+    return *link;
+  }
+
+  MemberLink* find(const std::string& name) const {
+    const auto found = links_.find(name);
+    return found == links_.end() ? nullptr : found->second.get();
+  }
+
+  // Returns whether the members differ from the last view's.
+  bool follow(const View& view) {
+    if (members_ == view.members) return false;
+    members_ = view.members;
+    departed_.clear();
+    for (const auto& [name, link] : links_) {
+      const auto member = std::ranges::find(members_, name, &Member::name);
+      if (member == members_.end()) {
+        departed_.insert(name);
+      } else {
+        link->move_to(member->address);
+      }
+    }
+    return true;
+  }
+
+  void maintain(MachineTime now) {
+    for (const auto& [name, link] : links_) {
+      if (link->up() || !departed(name)) link->maintain(now);
+    }
+  }
+
+  const std::vector<Member>& members() const { return members_; }
+  bool departed(const std::string& name) const { return departed_.contains(name); }
+  auto begin() const { return links_.begin(); }
+  auto end() const { return links_.end(); }
+
+ private:
+  Open open_;
+  std::vector<Member> members_;
+  std::map<std::string, std::unique_ptr<MemberLink>> links_;
+  std::set<std::string> departed_;
+};
+
+}  // namespace framealign

@@ -1,0 +1,104 @@
+#include "cluster/links/node_link.h"
+
+namespace framealign {
+namespace {
+
+constexpr Duration kHeartbeatInterval = 250ms;
+constexpr Duration kSilenceLimit = 3s;
+constexpr Duration kConnectLimit = 2s;   // the kernel tries again after 1 s, and then not until 3 s
+constexpr Duration kRetryDelay = 150ms;  // and up to as much again, so that clients do not return in step
+
+}  // namespace
+
+NodeLink::NodeLink(Host& host, Address address, Hello hello)
+    : host_(host),
+      address_(std::move(address)),
+      hello_(std::move(hello)),
+      link_(host.connect(address_, *this)),
+      changed_at_(host.now()),
+      last_heard_(changed_at_) {
+  wire::send(*link_, hello_);
+}
+
+void NodeLink::maintain(MachineTime now) {
+  if (std::exchange(heard_, false)) last_heard_ = now;
+  if (!link_) {
+    if (now < retry_at_) return;
+    link_ = host_.connect(address_, *this);
+    wire::send(*link_, hello_);
+    last_heard_ = now;
+  } else if (now - last_heard_ > (up_ ? kSilenceLimit : kConnectLimit)) {
+    time_out();
+  } else if (now >= next_beat_) {
+    if (sent_ == sent_at_last_beat_) send(Heartbeat{});
+    sent_at_last_beat_ = sent_;
+    next_beat_ = now + kHeartbeatInterval;
+  }
+}
+
+std::string NodeLink::describe(std::string_view reason) const {
+  return fmt::format("node at {}: {}", address_.text(), reason);
+}
+
+void NodeLink::time_out() {
+  host_.count("link_timed_out");
+  on_closed(kNoAnswer);
+  retry_at_ = host_.now();
+}
+
+void NodeLink::move_to(const Address& address) {
+  if (address == address_) return;
+  on_closed("it moved");
+  address_ = address;
+}
+
+void NodeLink::on_message(Message& message) {
+  heard_ = true;
+  Result<> result;
+  if (!up_ || message.type == static_cast<uint8_t>(Goodbye::kType)) {
+    result = greet(message);
+  } else if (message.type == static_cast<uint8_t>(Heartbeat::kType)) {
+    on_heartbeat();
+  } else {
+    result = handle(message);
+  }
+  if (!result) on_closed(result.error());
+}
+
+Result<> NodeLink::greet(const Message& message) {
+  return wire::dispatch<Welcome, Goodbye>(message, [this]<class T>(const T& answer) -> Result<> {
+    if constexpr (std::is_same_v<T, Goodbye>) {
+      return failure("{}", answer.reason);
+    } else {
+      up_ = true;
+      ++connection_;
+      sent_ = 0;
+      changed_at_ = host_.now();
+      problem_.clear();
+      on_up();
+      return {};
+    }
+  });
+}
+
+void NodeLink::on_closed(const std::string& reason) {
+  const MachineTime now = host_.now();
+  problem_ = describe(reason);
+  link_.reset();
+  retry_at_ = now + kRetryDelay + Duration(host_.random() % static_cast<uint64_t>(kRetryDelay.count()));
+  if (!std::exchange(up_, false)) return;
+  changed_at_ = now;
+  host_.log(Severity::debug, problem_);
+  on_down();
+}
+
+void Lag::asked(uint64_t number, MachineTime now) { open_.push_back({number, now}); }
+
+void Lag::answered(uint64_t number, MachineTime now) {
+  for (; !open_.empty() && open_.front().number <= number; open_.pop_front()) {
+    last_round_trip_ = now - open_.front().time;
+    least_round_trip_ = std::min(least_round_trip_.value_or(last_round_trip_), last_round_trip_);
+  }
+}
+
+}  // namespace framealign

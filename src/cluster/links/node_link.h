@@ -1,0 +1,96 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/core/host.h"
+#include "base/wire/session.h"
+
+namespace framealign {
+
+// A client's link to one node. It says Hello, keeps the link alive, and connects again whenever it fails.
+class NodeLink : private Link::Handler {
+ public:
+  static constexpr const char* kNoAnswer = "it does not answer";
+
+  NodeLink(Host& host, Address address, Hello hello);
+  NodeLink(const NodeLink&) = delete;
+  NodeLink& operator=(const NodeLink&) = delete;
+  ~NodeLink() override = default;
+
+  // Call it a few times a second.
+  void maintain(MachineTime now);
+  void move_to(const Address& address);
+
+  bool up() const { return up_; }
+  // Differs for each connection. Nothing that was said on an earlier one still holds.
+  uint32_t connection() const { return connection_; }
+  MachineTime changed_at() const { return changed_at_; }  // when it last came up or went down
+  MachineTime last_heard() const { return last_heard_; }  // as of the last call to maintain()
+  const Address& address() const { return address_; }
+  const std::string& problem() const { return problem_; }  // why it is down
+  std::string describe(std::string_view reason) const;     // as problem() would
+
+  template <class T>
+  void send(const T& message, Bytes payload = {}) {
+    if (!up_) return;
+    wire::send(*link_, message, std::move(payload));
+    ++sent_;
+  }
+
+ protected:
+  // None of these may destroy the link.
+  virtual void on_up() = 0;
+  virtual void on_down() {}
+  virtual void on_heartbeat() {}
+  virtual Result<> handle(Message& message) = 0;
+
+  void time_out();  // and connects again at once
+  Host& host() const { return host_; }
+  uint64_t sent() const { return sent_; }  // messages since the Hello
+
+ private:
+  void on_message(Message& message) override;
+  void on_closed(const std::string& reason) override;
+  Result<> greet(const Message& message);
+
+  Host& host_;
+  Address address_;
+  Hello hello_;
+  std::unique_ptr<Link> link_;
+  bool up_ = false;
+  bool heard_ = false;  // since the last call to maintain()
+  uint32_t connection_ = 0;
+  uint64_t sent_ = 0;
+  uint64_t sent_at_last_beat_ = 0;
+  MachineTime changed_at_;
+  MachineTime last_heard_;
+  MachineTime next_beat_;
+  MachineTime retry_at_;
+  std::string problem_;
+};
+
+// How far behind a peer is with answering numbered requests.
+class Lag {
+ public:
+  void asked(uint64_t number, MachineTime now);
+  void answered(uint64_t number, MachineTime now);
+  void reset() { *this = {}; }
+
+  Duration waiting(MachineTime now) const { return open_.empty() ? Duration{} : now - open_.front().time; }
+  Duration current(MachineTime now) const { return std::max(waiting(now), last_round_trip_); }
+  Duration distance() const { return least_round_trip_.value_or(0ns); }  // the part of it that is no queue
+
+ private:
+  struct Request {
+    uint64_t number = 0;
+    MachineTime time;
+  };
+  std::deque<Request> open_;
+  Duration last_round_trip_{};
+  std::optional<Duration> least_round_trip_;
+};
+
+}  // namespace framealign

@@ -1,0 +1,103 @@
+#include "cluster/links/view_follower.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <ranges>
+
+namespace framealign {
+namespace {
+
+constexpr size_t kSources = 2;
+constexpr size_t kMostCalls = 8;
+constexpr size_t kMostProblemsNamed = 3;
+constexpr Duration kDownLimit = 1s;
+constexpr Duration kStaleLimit = 2 * kViewRenewal + 1s;  // the node may be cut off from the conductor
+
+}  // namespace
+
+ViewFollower::Source::Source(ViewFollower& owner, const Address& address)
+    : NodeLink(owner.host_, address, owner.hello_), last_current(owner.host_.now()), owner_(owner) {}
+
+void ViewFollower::Source::on_up() { send(FollowView{}); }
+
+Result<> ViewFollower::Source::handle(Message& message) {
+  return wire::dispatch<View>(message, [this](View& view) -> Result<> {
+    if (!owner_.view_.newer_than(view)) last_current = host().now();
+    owner_.take(std::move(view));
+    return {};
+  });
+}
+
+ViewFollower::ViewFollower(Host& host, std::vector<Address> seeds, Hello hello, std::function<void()> on_view)
+    : host_(host),
+      hello_(std::move(hello)),
+      on_view_(std::move(on_view)),
+      seeds_(std::move(seeds)),
+      turn_(host.random() >> 1) {
+  hello_.purpose = Purpose::control;
+  maintain(host.now());
+}
+
+void ViewFollower::take(View view) {
+  if (!view.newer_than(view_) && !view_.members.empty()) return;
+  view_ = std::move(view);
+  on_view_();
+}
+
+void ViewFollower::maintain(MachineTime now) {
+  bool dropped_a_stale_one = false;  // one at a time, so that the other stays up meanwhile
+  std::erase_if(sources_, [&](const auto& source) {
+    source->maintain(now);
+    note_problem(*source, now);
+    if (!source->up()) return now - source->changed_at() > kDownLimit;
+    return now - source->last_current > kStaleLimit && !std::exchange(dropped_a_stale_one, true);
+  });
+  // Until some node answers, it calls more of them each time, and then hangs up on those that it does not need.
+  const bool unanswered = !in_touch();
+  if (!unanswered) problems_.clear();
+  const size_t wanted = unanswered ? std::min(sources_.size() + kSources, kMostCalls) : kSources;
+  if (sources_.size() > wanted) {
+    std::ranges::stable_partition(sources_, &Source::up);
+    sources_.resize(wanted);
+  }
+  while (sources_.size() < wanted) {
+    auto source = try_another();
+    if (!source) break;
+    sources_.push_back(std::move(source));
+  }
+}
+
+void ViewFollower::note_problem(const Source& source, MachineTime now) {
+  if (!source.problem().empty()) {
+    problems_[source.address()] = source.problem();
+  } else if (!source.up() && now - source.changed_at() > kDownLimit) {
+    problems_[source.address()] = source.describe(NodeLink::kNoAnswer);
+  }
+}
+
+std::unique_ptr<ViewFollower::Source> ViewFollower::try_another() {
+  std::vector<Address> known;
+  known.reserve(view_.members.size() + seeds_.size());
+  for (const Member& member : view_.members) known.push_back(member.address);
+  for (const Address& seed : seeds_) {
+    if (std::ranges::find(known, seed) == known.end()) known.push_back(seed);
+  }
+  for (size_t tried = 0; tried < known.size(); ++tried) {
+    const Address& address = known[turn_++ % known.size()];
+    if (std::ranges::none_of(sources_, [&](const auto& source) { return source->address() == address; })) {
+      return std::make_unique<Source>(*this, address);
+    }
+  }
+  return nullptr;
+}
+
+bool ViewFollower::in_touch() const { return std::ranges::any_of(sources_, &Source::up); }
+
+std::string ViewFollower::problem() const {
+  if (in_touch()) return {};
+  if (problems_.empty()) return "no node has answered yet";
+  return fmt::format("{}", fmt::join(problems_ | std::views::values | std::views::take(kMostProblemsNamed), "; "));
+}
+
+}  // namespace framealign

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "base/wire/view.h"
+#include "cluster/links/node_link.h"
+
+namespace framealign {
+
+// A node that knows its view to be current sends it again this often, so that its followers stay.
+inline constexpr Duration kViewRenewal = 1500ms;
+
+// Keeps a client's view current through links to two nodes, which also carry its reports.
+class ViewFollower {
+ public:
+  ViewFollower(Host& host, std::vector<Address> seeds, Hello hello, std::function<void()> on_view);
+
+  void maintain(MachineTime now);
+  void take(View view);  // if it is newer
+  const View& view() const { return view_; }
+  bool in_touch() const;        // otherwise the view may be old
+  std::string problem() const;  // empty while some node answers
+
+  template <class T>
+  void report(const T& message) {
+    for (const auto& source : sources_) source->send(message);
+  }
+
+ private:
+  class Source : public NodeLink {
+   public:
+    Source(ViewFollower& owner, const Address& address);
+    MachineTime last_current;  // when it last passed on a view as new as any
+
+   private:
+    void on_up() override;
+    Result<> handle(Message& message) override;
+    ViewFollower& owner_;
+  };
+
+  void note_problem(const Source& source, MachineTime now);
+  std::unique_ptr<Source> try_another();
+
+  Host& host_;
+  Hello hello_;
+  std::function<void()> on_view_;
+  std::vector<Address> seeds_;
+  uint64_t turn_;
+  View view_;
+  std::map<Address, std::string> problems_;  // the latest of each node, since one last answered
+  std::vector<std::unique_ptr<Source>> sources_;
+};
+
+}  // namespace framealign

@@ -1,0 +1,110 @@
+#include "media/common/endpoint.h"
+
+#include <array>
+#include <asio/io_context.hpp>
+#include <asio/ip/multicast.hpp>
+#include <asio/ip/udp.hpp>
+#include <utility>
+
+namespace framealign::media {
+namespace {
+
+using Kind = Endpoint::Kind;
+constexpr std::array<std::pair<std::string_view, Kind>, 3> kSchemes{
+    {{"udp://", Kind::udp}, {"srt://", Kind::srt}, {"rtp://", Kind::rtp}}};
+constexpr size_t kMinPassphrase = 10;  // SRT's own limits
+constexpr size_t kMaxPassphrase = 79;
+constexpr int kDatagramBytes = 7 * 188;
+constexpr int kSocketBufferBytes = 8 << 20;  // a keyframe comes as one burst; the system caps this
+constexpr int kLeastReceiveBufferBytes = 2 << 20;
+
+Result<> locate(Endpoint& endpoint, std::string_view host_and_port) {
+  const Result<Address> address = Address::parse(host_and_port);
+  if (!address || address->is_local_socket()) return failure("'{}' is not HOST:PORT", host_and_port);
+  asio::io_context context;
+  std::error_code error;
+  const auto found = asio::ip::udp::resolver(context).resolve(address->host, "", error);
+  if (error || found.empty()) return failure("cannot find {}: {}", address->host, error.message());
+  const asio::ip::address first = found.begin()->endpoint().address();  // the one that ffmpeg would pick
+  endpoint.address = {first.to_string(), address->port};
+  endpoint.on_this_machine = first.is_loopback();
+  return {};
+}
+
+Result<> check_passphrase(const Endpoint& endpoint) {
+  const size_t size = endpoint.srt.passphrase.size();
+  if (endpoint.kind != Kind::srt) return size == 0 ? Result<>() : failure("only SRT can use a passphrase");
+  if (size == 0 && !endpoint.on_this_machine) return failure("SRT beyond loopback needs --passphrase-file");
+  // libav would cut it at a zero, and the other end would never guess a byte order mark.
+  if (endpoint.srt.passphrase.find('\0') != std::string::npos || endpoint.srt.passphrase.starts_with("\uFEFF")) {
+    return failure("save the passphrase as UTF-8 with no byte order mark");
+  }
+  if (size > 0 && (size < kMinPassphrase || size > kMaxPassphrase)) {
+    return failure("an SRT passphrase has {} to {} characters", kMinPassphrase, kMaxPassphrase);
+  }
+  return {};
+}
+
+Dictionary::Entries options_for(const Endpoint& endpoint) {
+  if (endpoint.kind == Kind::pipe) return {};
+  Dictionary::Entries options{{"pkt_size", std::to_string(kDatagramBytes)}};
+  if (endpoint.kind == Kind::udp) {
+    options["buffer_size"] = std::to_string(kSocketBufferBytes);
+    return options;
+  }
+  options["mode"] = endpoint.srt.call ? "caller" : "listener";
+  options["latency"] = std::to_string(endpoint.srt.latency / 1us);
+  if (!endpoint.srt.passphrase.empty()) options["passphrase"] = endpoint.srt.passphrase;
+  return options;
+}
+
+}  // namespace
+
+Result<Endpoint> Endpoint::parse(std::string_view text, Srt srt) {
+  Endpoint endpoint{.srt = std::move(srt)};
+  for (const auto& [scheme, kind] : kSchemes) {
+    if (!text.starts_with(scheme)) continue;
+    endpoint.kind = kind;
+    if (auto located = locate(endpoint, text.substr(scheme.size())); !located) return tl::unexpected(located.error());
+  }
+  if (endpoint.kind == Kind::pipe && text != "-") {
+    if (text.find("://") != std::string_view::npos) return failure("'{}' is not a udp, srt or rtp address", text);
+    endpoint.path = text;
+  }
+  return check_passphrase(endpoint).map([&] { return endpoint; });
+}
+
+std::string Endpoint::url() const {
+  for (const auto& [scheme, its_kind] : kSchemes) {
+    if (its_kind == kind) return std::string(scheme) + address.text();
+  }
+  return path.empty() ? "pipe:" : "file:" + path;
+}
+
+Result<Owned<AVIOContext>> Endpoint::open(int direction, const KeepWaiting& keep_waiting) const {
+  const AVIOInterruptCB interrupt{[](void* opaque) { return (*static_cast<KeepWaiting*>(opaque))() ? 0 : 1; },
+                                  const_cast<KeepWaiting*>(&keep_waiting)};
+  AVIOContext* io = nullptr;
+  const int code = avio_open2(&io, url().c_str(), direction, &interrupt, Dictionary(options_for(*this)).get());
+  return check(code, "open " + url()).map([&] { return Owned<AVIOContext>(io); });
+}
+
+Result<Descriptor> listen_udp(const Address& numeric, Host& host) try {
+  const asio::ip::udp::endpoint at(asio::ip::make_address(numeric.host), numeric.port);
+  asio::io_context context;
+  asio::ip::udp::socket socket(context, at);
+  socket.set_option(asio::socket_base::receive_buffer_size(kSocketBufferBytes));
+  asio::socket_base::receive_buffer_size granted;
+  socket.get_option(granted);
+  if (granted.value() < kLeastReceiveBufferBytes) {
+    host.log(Severity::warning,
+             fmt::format("{} can hold only {} KB, so keyframes may be lost; run `sysctl net.core.rmem_max={}`",
+                         numeric.text(), granted.value() >> 10, kSocketBufferBytes));
+  }
+  if (at.address().is_multicast()) socket.set_option(asio::ip::multicast::join_group(at.address()));
+  return Descriptor(socket.release());
+} catch (const std::system_error& error) {
+  return failure("cannot listen at {}: {}", numeric.text(), error.code().message());
+}
+
+}  // namespace framealign::media

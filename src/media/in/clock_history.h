@@ -1,0 +1,32 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "base/core/time.h"
+
+namespace framealign::media {
+
+// How another of this machine's clocks has lately stood against its raw clock. A frame's stamp is as old as the
+// encoder's buffer, and the clock may have slewed or stepped since.
+class ClockHistory {
+ public:
+  static constexpr Duration kLength = 15s;
+
+  void add(MachineTime time, Duration reading);
+  // When the clock read this. After a step back there can be two answers, and it gives the one nearer `expected`. Empty
+  // for a reading from right around a step. Needs one add() first.
+  std::optional<MachineTime> when(Duration reading, MachineTime expected) const;
+  bool has_stepped() const { return stretches_.size() > 1; }
+
+ private:
+  struct Sample {
+    MachineTime time{};
+    Duration reading{};
+  };
+  using Stretch = std::deque<Sample>;  // between two steps
+
+  std::deque<Stretch> stretches_;
+};
+
+}  // namespace framealign::media

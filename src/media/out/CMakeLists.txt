@@ -1,0 +1,1 @@
+framealign_part(media_out fa_media_common)

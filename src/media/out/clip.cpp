@@ -1,0 +1,152 @@
+#include "media/out/clip.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+
+#include "base/files/descriptor.h"
+#include "base/files/durable.h"
+#include "time/beat/instants.h"
+
+namespace framealign::media {
+namespace {
+
+constexpr Duration kAnswerWithin = 10s;
+constexpr Duration kMaxWaitForEnd = 1h;
+constexpr Duration kCutInterval = 250ms;
+constexpr Duration kLongestBundle = 3s;
+
+Result<Reel::Bounds> find_bounds(const Selection& selection, const ClipTimes& times) {
+  const auto subscriber = Subscriber::open(selection.output, selection.host);
+  if (!subscriber) return tl::unexpected(subscriber.error());
+  const Output& output = (*subscriber)->output();
+  RealHost& host = (*subscriber)->host();
+  if (!host.run_until([&] { return output.now() && output.view().era != 0; }, host.now() + kAnswerWithin)) {
+    return failure("the cluster does not answer. {}", output.problem());
+  }
+  const ClusterTime now = output.now()->estimate;
+  const auto on_cluster = [&](WallTime time) { return *cluster_time_of(output.view(), time); };
+  Reel::Bounds bounds{now - times.last, now};
+  if (times.between) bounds = {on_cluster(times.between->first), on_cluster(times.between->second)};
+  if (bounds.start >= bounds.end) return failure("the clip must start before it ends");
+  if (bounds.end > now + kMaxWaitForEnd) return failure("the clip ends more than an hour from now");
+  if (bounds.start <= ClusterTime{}) return failure("the clip starts before the cluster did");
+  return bounds;
+}
+
+std::vector<Reel::State> fresh_states(const Selection& selection) {
+  std::vector<Reel::State> states;
+  states.reserve(selection.cameras.size());
+  for (const std::string& camera : selection.cameras) states.push_back({.camera = camera});
+  return states;
+}
+
+class Clipper {
+ public:
+  Clipper(const Selection& selection, Feed& feed, const Destination& to, Reel::Bounds bounds)
+      : feed_(feed),
+        to_(to),
+        bounds_(bounds),
+        reels_(feed, fresh_states(selection), bounds, {}),
+        files_(selection.cameras.size()) {}
+
+  Result<> run(Duration patience) {
+    ClusterTime next_cut = bounds_.start;
+    MachineTime last_heard = feed_.host().now();
+    while (!complete()) {
+      if (feed_.stopping())
+        return finish().and_then([]() -> Result<> { return failure("stopped; the files are short"); });
+      const Group* group = feed_.next();
+      if (group == nullptr) {
+        if (feed_.host().now() - last_heard < patience + kAnswerWithin) continue;
+        return finish().and_then(
+            []() -> Result<> { return failure("the cluster stopped answering; the files are short"); });
+      }
+      last_heard = feed_.host().now();
+      reels_.take(*group);
+      instant_ = group->instant;
+      if (instant_ < next_cut) continue;
+      next_cut = instant_ + kCutInterval;
+      if (instant_ > bounds_.start + kSoundShowsWithin) feed_.drop_absent_sound();
+      if (auto written = write(false); !written) return written;
+    }
+    return finish();
+  }
+
+ private:
+  struct File {
+    uint32_t part = 0;
+    std::unique_ptr<Movie> movie;
+  };
+
+  // B-frames before the end need the frame after it.
+  bool complete() {
+    const auto unfinished = [&](const Reel& reel) { return reel.within_bundle(bounds_.end); };
+    return instant_ > bounds_.end + kLongestBundle ||
+           (instant_ > bounds_.end && std::ranges::none_of(reels_.all(), unfinished));
+  }
+
+  Result<> write(bool last) {
+    for (size_t camera = 0; camera < files_.size(); ++camera) {
+      Reel& reel = reels_.all()[camera];
+      for (const Reel::Passage& passage : reel.cut(instant_, last)) {
+        if (auto written = write(reel.state().camera, passage, files_[camera]); !written) return written;
+      }
+    }
+    return {};
+  }
+
+  Result<> write(const std::string& camera, const Reel::Passage& passage, File& file) {
+    if (passage.part != file.part) {
+      if (auto finished = file.movie ? file.movie->finish() : Result<>(); !finished) return finished;
+      auto movie = Movie::create(to_.file_of(camera, passage.part), to_.container, passage.layout);
+      if (!movie) return tl::unexpected(movie.error());
+      file = {passage.part, std::move(*movie)};
+    }
+    return file.movie->write(passage.samples);
+  }
+
+  Result<> finish() {
+    if (auto written = write(true); !written) return written;
+    std::string absent;
+    for (size_t camera = 0; camera < files_.size(); ++camera) {
+      if (!files_[camera].movie) {
+        absent += (absent.empty() ? "" : ", ") + reels_.all()[camera].state().camera;
+      } else if (auto finished = files_[camera].movie->finish(); !finished) {
+        return finished;
+      }
+    }
+    const std::string rows = std::string(GapIndex::kHeader) + reels_.gaps().take();
+    const std::filesystem::path index_file = to_.folder / GapIndex::kFileName;
+    return Descriptor::open(index_file, O_WRONLY | O_CREAT | O_EXCL)
+        .and_then([&](const Descriptor& index) { return index.write(bytes_of(rows)); })
+        .and_then([&] { return sync_file(index_file); })
+        .and_then(
+            [&] { return absent.empty() ? Result<>() : failure("history has no pictures then from {}", absent); });
+  }
+
+  Feed& feed_;
+  const Destination& to_;
+  Reel::Bounds bounds_;
+  Reels reels_;
+  std::vector<File> files_;
+  ClusterTime instant_{};
+};
+
+}  // namespace
+
+Result<> clip(const Selection& selection, const Destination& to, const ClipTimes& times) {
+  if (auto named = selection.places(); !named) return tl::unexpected(named.error());
+  const Result<Reel::Bounds> bounds = to.create_empty().and_then([&] { return find_bounds(selection, times); });
+  if (!bounds) return tl::unexpected(bounds.error());
+  OutputOptions options = Reels::options_for(selection);
+  options.start = bounds->start;
+  options.patience = times.patience;
+  return Feed::open(selection, options).and_then([&](const std::unique_ptr<Feed>& feed) {
+    Result<> clipped = Clipper(selection, *feed, to, *bounds).run(times.patience);
+    feed->output().close();  // or `framealign finish` would take it for a recorder that stopped early
+    return clipped;
+  });
+}
+
+}  // namespace framealign::media

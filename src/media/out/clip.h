@@ -1,0 +1,19 @@
+#pragma once
+
+#include <optional>
+#include <utility>
+
+#include "media/out/reels.h"
+
+namespace framealign::media {
+
+struct ClipTimes {
+  std::optional<std::pair<WallTime, WallTime>> between;
+  Duration last{};         // otherwise: this long, up to now
+  Duration patience = 5s;  // for a camera whose frames have not been saved yet
+};
+
+// Writes a file for each camera from history. All start at the same instant, wherever their keyframes fall.
+Result<> clip(const Selection& selection, const Destination& to, const ClipTimes& times);
+
+}  // namespace framealign::media

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "playout/barrier/group.h"
+
+namespace framealign::media {
+
+// A name that is safe as one part of a path, and different for different cameras.
+std::string file_name_of(std::string_view camera, uint32_t part, std::string_view extension);
+
+// The rows of a recording's gaps.csv.
+class GapIndex {
+ public:
+  static constexpr std::string_view kFileName = "gaps.csv";
+  static constexpr std::string_view kHeader = "camera,timecode,frames,in_file,reason,run,first_seq,last_seq\n";
+
+  // `timecode` is when the output was told, which is at or soon after the frames.
+  void add_gap(const Gap& gap, std::string_view timecode);
+  void add_left_out(std::string_view camera, const EntryHeader& header, std::string_view timecode,
+                    std::string_view reason);
+  void add_hole(std::string_view camera, std::string_view timecode, int64_t frames);
+  std::string take() { return std::exchange(rows_, {}); }
+
+ private:
+  std::string rows_;
+};
+
+}  // namespace framealign::media

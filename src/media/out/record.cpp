@@ -1,0 +1,230 @@
+#include "media/out/record.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/files/descriptor.h"
+#include "base/files/durable.h"
+
+namespace framealign::media {
+namespace {
+
+constexpr std::string_view kStateFile = "record.state";
+constexpr std::string_view kDraftFile = "record.state.new";
+constexpr uint32_t kStateVersion = 1;
+constexpr Duration kCheckpointInterval = 1s;
+constexpr Duration kCatchUpWithin = 15s;
+constexpr Duration kPicturesWithin = 15s;
+
+struct FileState {
+  Reel::State reel;
+  Fragments fragments;
+  uint64_t bytes = 0;  // of its current part; anything beyond is from after the checkpoint, and will be written again
+  FRAMEALIGN_FIELDS(reel, fragments, bytes)
+};
+
+// The files' lengths and the cursor, replaced together. The cursor is from before every frame that is not in a file
+// yet.
+struct Checkpoint {
+  uint32_t version = kStateVersion;
+  Container container = Container::mp4;
+  ClusterTime start{};  // for as long as there is no cursor
+  std::vector<std::byte> cursor;
+  ClusterTime noted_until{};
+  uint64_t index_bytes = 0;
+  bool with_sound = true;
+  std::vector<FileState> files;
+  FRAMEALIGN_FIELDS(version, container, start, cursor, noted_until, index_bytes, with_sound, files)
+};
+
+Result<> write_at(const std::filesystem::path& file, uint64_t& length, ByteView bytes) {
+  const Result<> written =
+      Descriptor::open(file, O_WRONLY | (length == 0 ? O_CREAT : 0)).and_then([&](const Descriptor& open) {
+        return open.cut_to(length).and_then([&] { return open.write(bytes); }).and_then([&] { return open.sync(); });
+      });
+  if (!written) return failure("{}: {}", file.string(), written.error());
+  // A new file's name must be on the disk before a checkpoint that counts on it.
+  return std::exchange(length, length + bytes.size()) == 0 ? sync_folder_of(file) : Result<>();
+}
+
+Result<Checkpoint> load_or_begin(const Selection& selection, const Destination& to) {
+  if (std::error_code error; !std::filesystem::exists(to.folder / kStateFile, error) && !error) {
+    std::error_code usually_absent;
+    std::filesystem::remove(to.folder / kDraftFile, usually_absent);
+    Checkpoint fresh{.container = to.container, .with_sound = selection.with_sound};
+    for (const std::string& camera : selection.cameras) fresh.files.push_back({.reel = {.camera = camera}});
+    return to.create_empty().map([&] { return fresh; });
+  }
+  const Result<std::string> saved = read_file(to.folder / kStateFile);
+  if (!saved) return tl::unexpected(saved.error());
+  const std::optional<Checkpoint> checkpoint = wire::decode<Checkpoint>(bytes_of(*saved));
+  if (!checkpoint || checkpoint->version != kStateVersion) {
+    return failure("{} is damaged, or from another version", (to.folder / kStateFile).string());
+  }
+  const auto camera_of = [](const FileState& file) { return file.reel.camera; };
+  if (!std::ranges::equal(checkpoint->files, selection.cameras, {}, camera_of) ||
+      checkpoint->container != to.container || checkpoint->with_sound != selection.with_sound) {
+    return failure("{} holds a recording with other cameras or options; repeat its command, or choose a new folder",
+                   to.folder.string());
+  }
+  return *checkpoint;
+}
+
+class Recorder {
+ public:
+  Recorder(Feed& feed, const Destination& to, Checkpoint checkpoint)
+      : feed_(feed), to_(to), state_(std::move(checkpoint)), reels_(feed, states(), {}, state_.noted_until) {}
+
+  Result<> run() {
+    MachineTime due = feed_.host().now() + kCheckpointInterval;
+    const MachineTime patient_until = feed_.host().now() + kPicturesWithin;
+    bool warned = false;
+    while (!done()) {
+      const Group* group = feed_.next();
+      if (group != nullptr) {
+        if (auto taken = take(*group); !taken) return taken;
+      }
+      // By the show's time too, so that catching up holds no more in memory than keeping up.
+      if (feed_.host().now() < due && instant_ < checkpoint_instant_ + kCheckpointInterval) continue;
+      if (auto saved = checkpoint(false); !saved) return saved;
+      due = feed_.host().now() + kCheckpointInterval;
+      if (due > patient_until && !std::exchange(warned, true)) warn_of_absent_cameras();
+    }
+    return checkpoint(true).and_then([this] { return sync_folder_of(to_.folder / kStateFile); }).and_then([this] {
+      warn_of_absent_cameras();
+      // One that is not closed shows in `framealign finish` as having stopped early.
+      return check_reached_the_end().map([this] { feed_.output().close(); });
+    });
+  }
+
+ private:
+  // A recording runs some seconds behind the show, and must still reach the moment at which it was stopped.
+  bool done() {
+    if (!feed_.stopping()) return false;
+    const std::optional<ClockReading> now = feed_.output().now();
+    if (!now || feed_.stopping_at_once()) return true;
+    if (!stopped_at_) {
+      stopped_at_ = now->estimate;
+      feed_.host().log(Severity::info, "recording up to this moment; a second signal stops it at once");
+    }
+    return instant_ >= *stopped_at_ || now->estimate > *stopped_at_ + kCatchUpWithin;
+  }
+
+  Result<> check_reached_the_end() const {
+    if (stopped_at_ && instant_ >= *stopped_at_) return {};
+    const std::string end = stopped_at_ && last_group_
+                                ? fmt::format("end {:.0f} s early", std::ceil(to_seconds(*stopped_at_ - instant_)))
+                                : "may end early";
+    return failure("the files {}; repeat the command while the cluster's history still has the rest", end);
+  }
+
+  void warn_of_absent_cameras() const {
+    for (const FileState& file : state_.files) {
+      if (file.reel.part > 0) continue;
+      feed_.host().log(Severity::warning, fmt::format("no picture has come from {}; check its name", file.reel.camera));
+    }
+  }
+
+  std::vector<Reel::State> states() const {
+    std::vector<Reel::State> states;
+    states.reserve(state_.files.size());
+    for (const FileState& file : state_.files) states.push_back(file.reel);
+    return states;
+  }
+
+  Result<> take(const Group& group) {
+    reels_.take(group);
+    instant_ = group.instant;
+    last_group_ = group.number;
+    if (state_.start != ClusterTime{}) return {};
+    state_.start = checkpoint_instant_ = group.instant;
+    return save();
+  }
+
+  Result<> checkpoint(bool last) {
+    if (!last_group_) return {};
+    uint64_t oldest_unwritten = *last_group_ + 1;
+    for (size_t camera = 0; camera < state_.files.size(); ++camera) {
+      Reel& reel = reels_.all()[camera];
+      if (auto written = write(reel, state_.files[camera], last); !written) return written;
+      oldest_unwritten = std::min(oldest_unwritten, reel.oldest_group().value_or(oldest_unwritten));
+    }
+    const std::string rows = std::string(state_.index_bytes == 0 ? GapIndex::kHeader : "") + reels_.gaps().take();
+    if (!rows.empty()) {
+      if (auto written = write_at(to_.folder / GapIndex::kFileName, state_.index_bytes, bytes_of(rows)); !written) {
+        return written;
+      }
+    }
+    cursors_[*last_group_] = feed_.output().cursor();
+    while (!cursors_.empty() && cursors_.begin()->first < oldest_unwritten) {
+      state_.cursor = std::move(cursors_.extract(cursors_.begin()).mapped());
+    }
+    state_.noted_until = std::max(state_.noted_until, instant_);
+    checkpoint_instant_ = instant_;
+    return save();
+  }
+
+  Result<> write(Reel& reel, FileState& file, bool last) {
+    for (const Reel::Passage& passage : reel.cut(instant_, last)) {
+      if (std::exchange(file.reel.part, passage.part) != passage.part) {
+        file.fragments = {};
+        file.bytes = 0;
+      }
+      const Result<> written =
+          file.fragments.next(to_.container, passage.layout, passage.samples).and_then([&](const Bytes& fragment) {
+            return write_at(to_.file_of(file.reel.camera, passage.part), file.bytes, fragment.view());
+          });
+      if (!written) return written;
+    }
+    file.reel = reel.state();
+    return {};
+  }
+
+  // Synced before it is renamed, so that a power loss leaves the old checkpoint or the new one.
+  Result<> save() const {
+    uint64_t length = 0;
+    return write_at(to_.folder / kDraftFile, length, wire::encode(state_)).and_then([&]() -> Result<> {
+      std::error_code error;
+      std::filesystem::rename(to_.folder / kDraftFile, to_.folder / kStateFile, error);
+      return error ? failure("cannot replace {}: {}", kStateFile, error.message()) : Result<>();
+    });
+  }
+
+  Feed& feed_;
+  const Destination& to_;
+  Checkpoint state_;
+  Reels reels_;
+  std::map<uint64_t, std::vector<std::byte>> cursors_;  // by the group that each follows
+  std::optional<uint64_t> last_group_;
+  ClusterTime instant_{};
+  ClusterTime checkpoint_instant_{};
+  std::optional<ClusterTime> stopped_at_;
+};
+
+}  // namespace
+
+Result<> record(const Selection& selection, const Destination& to, Duration rewind) {
+  if (auto named = selection.places(); !named) return tl::unexpected(named.error());
+  if (auto made = make_folder(to.folder); !made) return made;
+  const Result<Descriptor> lock = Descriptor::open(to.folder, O_RDONLY | O_DIRECTORY);
+  if (!lock) return tl::unexpected(lock.error());
+  if (::flock(lock->get(), LOCK_EX | LOCK_NB) != 0) return failure("another recorder is using {}", to.folder.string());
+  Result<Checkpoint> checkpoint = load_or_begin(selection, to);
+  if (!checkpoint) return tl::unexpected(checkpoint.error());
+
+  OutputOptions options = Reels::options_for(selection);
+  options.cursor = checkpoint->cursor;
+  if (checkpoint->start == ClusterTime{}) {
+    options.rewind = rewind;
+  } else if (options.cursor.empty()) {
+    options.start = checkpoint->start;
+  }
+  return Feed::open(selection, options).and_then([&](const std::unique_ptr<Feed>& feed) {
+    return Recorder(*feed, to, std::move(*checkpoint)).run();
+  });
+}
+
+}  // namespace framealign::media

@@ -1,0 +1,59 @@
+#include "media/out/selection.h"
+
+#include <csignal>
+#include <utility>
+
+#include "media/common/codec.h"
+
+namespace framealign::media {
+namespace {
+constexpr Duration kShortWait = 250ms;
+}  // namespace
+
+Result<std::map<std::string, Selection::Place>> Selection::places() const {
+  std::map<std::string, Place> places;
+  for (size_t index = 0; index < cameras.size(); ++index) {
+    if (auto named = check_name(cameras[index]); !named) return failure("camera {}: {}", index + 1, named.error());
+    if (!places.emplace(cameras[index], Place{index}).second) return failure("{} is named twice", cameras[index]);
+  }
+  for (size_t index = 0; with_sound && index < cameras.size(); ++index) {
+    const std::string name = audio_name(cameras[index]);
+    if (check_name(name)) places.emplace(name, Place{index, true});
+  }
+  return places;
+}
+
+Result<std::unique_ptr<Feed>> Feed::open(const Selection& selection, OutputOptions options) {
+  auto places = selection.places();
+  if (!places) return tl::unexpected(places.error());
+  for (const auto& [name, place] : *places) options.cameras.push_back(name);
+  return Subscriber::open(options, selection.host).map([&](std::unique_ptr<Subscriber>&& subscriber) {
+    auto feed = std::make_unique<Feed>();
+    feed->places_ = std::move(*places);
+    for (const auto& [name, place] : feed->places_) {
+      if (place.sound) feed->unheard_.insert(name);
+    }
+    feed->subscriber_ = std::move(subscriber);
+    feed->signals_ = feed->subscriber_->host().watch_signals({SIGINT, SIGTERM}, [self = feed.get()](int /*signal*/) {
+      ++self->signals_caught_;
+      self->subscriber_->interrupt();
+    });
+    return feed;
+  });
+}
+
+const Group* Feed::next() {
+  const Group* group = subscriber_->next(kShortWait);
+  subscriber_->log_problem();
+  if (group != nullptr && !unheard_.empty()) {
+    for (const Frame& frame : group->frames) unheard_.erase(frame.camera->name);
+    for (const Gap& gap : group->gaps) unheard_.erase(gap.camera->name);
+  }
+  return group;
+}
+
+void Feed::drop_absent_sound() {
+  for (const std::string& name : std::exchange(unheard_, {})) output().drop_camera(name);
+}
+
+}  // namespace framealign::media

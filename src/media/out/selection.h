@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "apps/client/subscriber.h"
+
+namespace framealign::media {
+
+inline constexpr Duration kSoundShowsWithin = 300ms;  // of its camera's pictures, if it has any
+
+// Which cameras serve, record or clip takes, and from which cluster.
+struct Selection {
+  std::vector<std::string> cameras;
+  bool with_sound = true;
+  OutputOptions output;  // with its name, nodes and clock
+  HostOptions host;
+
+  struct Place {
+    size_t camera = 0;
+    bool sound = false;
+  };
+  // Of every name to subscribe to. Fails for a bad or repeated name.
+  Result<std::map<std::string, Place>> places() const;
+};
+
+// A subscriber to a selection, until SIGINT or SIGTERM.
+class Feed {
+ public:
+  // `options` starts as the selection's own.
+  static Result<std::unique_ptr<Feed>> open(const Selection& selection, OutputOptions options);
+
+  // Null after a short wait, so that the caller can look about. It logs what keeps frames from coming.
+  const Group* next();
+  // Stops asking for the sound that has not come so far. A complete output waits some seconds
+  // for a camera that does not exist, in case its first frames are still in an encoder.
+  void drop_absent_sound();
+  bool stopping() const { return signals_caught_ > 0; }
+  bool stopping_at_once() const { return signals_caught_ > 1; }
+  Selection::Place place_of(const Camera& camera) const { return places_.at(camera.name); }
+  Output& output() { return subscriber_->output(); }
+  Host& host() { return subscriber_->host(); }
+
+ private:
+  std::map<std::string, Selection::Place> places_;
+  std::unique_ptr<Subscriber> subscriber_;
+  std::unique_ptr<Lookout> signals_;
+  std::set<std::string, std::less<>> unheard_;
+  int signals_caught_ = 0;
+};
+
+}  // namespace framealign::media

@@ -1,0 +1,64 @@
+#include "media/out/timecode.h"
+
+#include <array>
+#include <ctime>
+#include <regex>
+
+extern "C" {
+#include <libavutil/mathematics.h>
+#include <libavutil/timecode.h>
+}
+
+namespace framealign::media {
+namespace {
+
+constexpr int64_t kNsPerSecond = 1'000'000'000;
+constexpr uint32_t kMinTimecodeRate = 1;
+constexpr uint32_t kMaxTimecodeRate = 255;
+
+Duration zone_offset_at(WallTime time) {
+  const std::time_t seconds = time.time_since_epoch() / 1s;
+  std::tm local{};
+  localtime_r(&seconds, &local);
+  return local.tm_gmtoff * 1s;
+}
+
+Duration since_local_midnight(WallTime time) { return (time.time_since_epoch() + zone_offset_at(time)) % 24h; }
+
+}  // namespace
+
+int64_t frame_number_at(WallTime time, FrameRate rate) {
+  return av_rescale(to_ns(time), rate.frames, kNsPerSecond * rate.seconds);
+}
+
+WallTime time_of_frame(int64_t number, FrameRate rate) {
+  return WallTime(Duration(av_rescale(number, kNsPerSecond * rate.seconds, rate.frames)));
+}
+
+std::string timecode_of(int64_t number, FrameRate rate) {
+  const uint32_t whole_rate = (rate.frames + rate.seconds / 2) / rate.seconds;
+  if (whole_rate < kMinTimecodeRate || whole_rate > kMaxTimecodeRate) return {};
+  const bool drop_frame = rate.frames % rate.seconds != 0 && whole_rate % 30 == 0;
+  const WallTime time = time_of_frame(number, rate);
+  const int64_t today = number - frame_number_at(time - since_local_midnight(time), rate);
+  const AVTimecode timecode{
+      .start = 0,
+      .flags = AV_TIMECODE_FLAG_24HOURSMAX | (drop_frame ? uint32_t{AV_TIMECODE_FLAG_DROPFRAME} : 0U),
+      .rate = {static_cast<int>(rate.frames), static_cast<int>(rate.seconds)},
+      .fps = whole_rate};
+  std::array<char, AV_TIMECODE_STR_SIZE> text{};
+  return av_timecode_make_string(&timecode, text.data(), static_cast<int>(today));
+}
+
+Result<WallTime> parse_time_of_day(std::string_view text, WallTime now) {
+  const std::regex form(R"(([01]?\d|2[0-3]):([0-5]\d):([0-5]\d(\.\d{1,9})?))");
+  std::match_results<std::string_view::const_iterator> parts;
+  if (!std::regex_match(text.begin(), text.end(), parts, form)) {
+    return failure("'{}' is not a time of day, such as 20:15:03.5", text);
+  }
+  const Duration wanted = std::stoi(parts[1]) * 1h + std::stoi(parts[2]) * 1min + from_seconds(std::stod(parts[3]));
+  const Duration ahead = (wanted - since_local_midnight(now) + 36h) % 24h - 12h;
+  return now + ahead + (zone_offset_at(now) - zone_offset_at(now + ahead));  // the clocks may change in between
+}
+
+}  // namespace framealign::media

@@ -1,0 +1,53 @@
+#include "media/out/track_clock.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace framealign::media {
+namespace {
+
+constexpr Duration kHysteresis = 500us;
+
+int64_t nearest_multiple(Duration span, Duration period) { return std::llround(to_seconds(span) / to_seconds(period)); }
+
+}  // namespace
+
+ClusterTime SlotPicker::pick(const EntryHeader& header) {
+  const Duration period = header.rate.period();
+  if (header.kind == EntryKind::aligned) known_tick = header.tick;
+  if (known_tick == ClusterTime{}) known_tick = header.capture;
+  ClusterTime slot = known_tick + period * nearest_multiple(header.capture - phase - known_tick, period);
+  if (header.bundle_offset == 0) {
+    // Off centre, because genlocked cameras at half the beat's rate may expose exactly between two of their ticks.
+    const Duration off_centre = header.capture - slot - period / 10;
+    if (std::chrono::abs(off_centre) > period / 2 + kHysteresis) slot += period * nearest_multiple(off_centre, period);
+    phase = header.capture - slot;
+  }
+  return slot;
+}
+
+int64_t TrackClock::fit_among_neighbours(int64_t pts, int64_t rank) const {
+  pts = std::max(pts, earlier_bundles_pts + 1 + rank);
+  for (int64_t other = 0; other < std::ssize(bundle_pts); ++other) {
+    const int64_t placed = bundle_pts[static_cast<size_t>(other)];
+    if (placed == kNever) continue;
+    pts = other < rank ? std::max(pts, placed + rank - other) : std::min(pts, placed + rank - other);
+  }
+  return pts;
+}
+
+Sample TrackClock::next(const EntryHeader& header, Bytes payload, int64_t pts, int64_t duration) {
+  if (header.bundle_offset == 0 || bundle_pts.size() != header.bundle_size) {
+    earlier_bundles_pts = greatest_pts;
+    bundle_pts.assign(header.bundle_size, kNever);
+  }
+  const uint64_t rank = header.seq - header.bundle_first();
+  const int64_t dts = pts - duration * nearest_multiple(header.decode_lead_us * 1us, header.rate.period());
+  pts = fit_among_neighbours(pts, static_cast<int64_t>(rank));
+  last_dts = std::max(std::min(dts, pts), last_dts + 1);
+  bundle_pts[rank] = pts = std::max(pts, last_dts);
+  greatest_pts = std::max(greatest_pts, pts);
+  return {.payload = std::move(payload), .pts = pts, .dts = last_dts, .duration = duration, .key = header.key};
+}
+
+}  // namespace framealign::media

@@ -1,0 +1,88 @@
+#include "node/server/control_session.h"
+
+#include "base/core/limits.h"
+
+namespace framealign {
+namespace {
+
+constexpr size_t kMaxRequestBytes = size_t{1} << 20;
+constexpr size_t kMaxQueuedViewBytes = size_t{1} << 20;
+
+}  // namespace
+
+ControlSession::ControlSession(Node& node, Conductor& conductor, ReportBoard& board, Link& link, uint64_t instance)
+    : node_(node), conductor_(conductor), board_(board), link_(link), instance_(instance) {}
+
+Result<> ControlSession::on_message(Message& message) {
+  if (message.body.size() > kMaxRequestBytes) return failure("a report has at most {} bytes", kMaxRequestBytes);
+  return wire::dispatch<Heartbeat, FollowView, PhaseReport, AgentReport, OutputReport, StatusRequest, Command>(
+      message, [this](auto& body) { return handle(body); });
+}
+
+void ControlSession::offer_view(ByteView encoded_view) {
+  if (following_ && link_.queued_bytes() < kMaxQueuedViewBytes) {
+    link_.send(static_cast<uint8_t>(View::kType), encoded_view, {});
+  }
+}
+
+Result<> ControlSession::require(Action action, std::string_view what) const {
+  return link_.peer().may(action) ? Result<>() : failure("this key may not {}", what);
+}
+
+Result<> ControlSession::handle(const Heartbeat& heartbeat) {
+  wire::send(link_, heartbeat);
+  return {};
+}
+
+Result<> ControlSession::handle(const FollowView& request) {
+  following_ = request.follow;
+  offer_view(wire::encode(conductor_.view()));
+  return {};
+}
+
+Result<> ControlSession::handle(const PhaseReport& report) {
+  if (report.cameras.size() > kMaxCamerasPerAgent)
+    return failure("an agent has at most {} cameras", kMaxCamerasPerAgent);
+  return require(Action::publish, "publish").map([&] { conductor_.on_phase_report(instance_, report); });
+}
+
+Result<> ControlSession::handle(AgentReport& report) {
+  return require(Action::publish, "publish").and_then([&] {
+    report.instance = instance_;
+    board_.post(std::move(report));
+    return handle(Heartbeat{});
+  });
+}
+
+Result<> ControlSession::handle(OutputReport& report) {
+  return require(Action::watch, "watch").and_then([&] {
+    report.instance = instance_;
+    board_.post(std::move(report));
+    return handle(Heartbeat{});
+  });
+}
+
+Result<> ControlSession::handle(const StatusRequest& /*request*/) {
+  return require(Action::view_status, "see the status").and_then([&]() -> Result<> {
+    const NodeReport report = node_.report();
+    if (wire::encoded_size(report) > kMaxBodyBytes) return failure("the status is too large to send");
+    wire::send(link_, report);
+    return {};
+  });
+}
+
+Result<> ControlSession::handle(const Command& command) {
+  return require(Action::administer, "give commands").map([&] {
+    Result<> outcome;
+    if (command.kind == CommandKind::drain) {
+      node_.drain(Departure::for_good);
+    } else if (command.kind == CommandKind::promote) {
+      outcome = conductor_.promote();
+    } else {
+      outcome = failure("this node does not know that command");
+    }
+    wire::send(link_, CommandDone{outcome ? std::string() : outcome.error()});
+  });
+}
+
+}  // namespace framealign

@@ -1,0 +1,236 @@
+#include "node/server/node.h"
+
+#include <map>
+
+#include "base/core/limits.h"
+#include "cluster/conductor/conductor.h"
+#include "cluster/links/view_follower.h"
+#include "node/server/conduct_session.h"
+#include "node/server/connection.h"
+#include "node/server/control_session.h"
+#include "node/server/trunk_session.h"
+#include "node/server/watch_session.h"
+#include "node/store/mirrors.h"
+#include "node/store/reader_session.h"
+#include "node/store/repair.h"
+#include "node/store/scrub.h"
+#include "node/store/writer_session.h"
+
+namespace framealign {
+namespace {
+
+constexpr Duration kFutureAllowance = 2s;
+// Long enough for agents to move away, and for the last frame that came here to fall due.
+constexpr Duration kHandOverTime = kMaxLiveAge + 1s;
+constexpr Duration kFarewellTime = 500ms;
+
+class ClusterNode final : public Node, private Connection::Owner {
+ public:
+  ClusterNode(Host& host, Disk& disk, NodeOptions options, std::function<void(Result<>)> on_stop)
+      : host_(host),
+        options_(std::move(options)),
+        on_stop_(std::move(on_stop)),
+        store_(host, disk, options_.memory_bytes, [this](Result<> result) { on_recovered(std::move(result)); }),
+        upkeep_(host, Connection::kCheckInterval, [this] { maintain(); }) {}
+
+  Result<> open() {
+    const ConductorOptions conducting{options_.name, options_.listen, options_.advertise, options_.seats,
+                                      options_.probe_dscp};
+    return Conductor::start(host_, conducting, [this](const View& view) { on_view(view); })
+        .and_then([this](std::unique_ptr<Conductor> conductor) {
+          conductor_ = std::move(conductor);
+          on_view(conductor_->view());
+          return host_.listen(options_.listen, accept_);
+        })
+        .map([this](std::unique_ptr<Listener> listener) { listener_ = std::move(listener); });
+  }
+
+  void drain(Departure departure) override {
+    if (!departure_) {
+      host_.log(Severity::info, "draining");
+      draining_since_ = host_.now();
+      store_.begin_draining();
+      conductor_->begin_draining();
+    }
+    departure_ = departure;
+    if (departure == Departure::for_good && repair_) repair_->begin_leaving();
+  }
+
+  bool leading() const override { return conductor_->leading(); }
+  std::optional<ClockReading> cluster_now() const override { return conductor_->now(); }
+
+  size_t streams_served() const override {
+    size_t streams = 0;
+    for (const auto& [id, connection] : connections_) {
+      if (connection.session() != nullptr) streams += connection.session()->streams_served();
+    }
+    return streams;
+  }
+
+  NodeReport report() const override {
+    const auto now = conductor_->now();
+    NodeReport report;
+    report.name = options_.name;
+    report.ready = repair_ && now && !departure_;
+    report.draining = departure_.has_value();
+    report.now = now ? now->estimate : ClusterTime{};
+    report.view = view_;
+    report.clock = conductor_->clock_report();
+    report.store = store_.report();
+    report.store.single_copy_frames = repair_ ? repair_->entries_short_of_copies().value_or(0) : 0;
+    report.seats = conductor_->seats();
+    report.capacity = options_.capacity;
+    report.ring_limit.value = store_.ring_limit();
+    board_.add_to(report);
+    return report;
+  }
+
+ private:
+  void on_recovered(Result<> result) {
+    if (!result) {
+      stop(std::move(result));
+      return;
+    }
+    conductor_->note_stored(store_.ring().era(), store_.ring().newest());
+    scrub_.emplace(host_, store_);
+    repair_.emplace(host_, store_, view_, options_.name);
+    if (departure_ == Departure::for_good) repair_->begin_leaving();
+  }
+
+  void on_view(const View& view) {
+    view_ = view;
+    routes_.follow(view);
+    offer_view();
+  }
+
+  void offer_view() {
+    view_offered_at_ = host_.now();
+    const std::vector<std::byte> encoded = wire::encode(view_);
+    for (const auto& [id, session] : control_sessions_) session->offer_view(encoded);
+  }
+
+  Link::Handler* accept(std::unique_ptr<Link> link) {
+    if (connections_.size() >= kMaxConnectionsPerNode) {
+      wire::send(*link, Goodbye{fmt::format("a node has at most {} connections", kMaxConnectionsPerNode)});
+      return nullptr;
+    }
+    ++last_connection_;
+    Connection::Owner& owner = *this;
+    return &connections_.try_emplace(last_connection_, host_, owner, last_connection_, std::move(link)).first->second;
+  }
+
+  Result<> admit(const Identity& peer, Purpose purpose) const {
+    switch (purpose) {
+      case Purpose::control:
+        return {};
+      case Purpose::conduct:
+      case Purpose::repair:
+      case Purpose::trunk:
+        if (!peer.may(Action::act_as_node)) return failure("this key may not act as a node");
+        break;
+      case Purpose::publish:
+        if (!peer.may(Action::publish)) return failure("this key may not publish");
+        break;
+      case Purpose::read:
+      case Purpose::watch:
+        if (!peer.may(Action::watch)) return failure("this key may not watch");
+        break;
+      default:
+        return failure("a node does not serve links of purpose {}", static_cast<int>(purpose));
+    }
+    if (purpose != Purpose::conduct && !repair_) return failure("the node is still reading its disk");
+    return {};
+  }
+
+  Result<std::unique_ptr<Session>> open_session(Connection& connection, const Hello& hello) override {
+    Link& link = connection.link();
+    return admit(link.peer(), hello.purpose).map([&]() -> std::unique_ptr<Session> {
+      if (hello.purpose == Purpose::conduct) return std::make_unique<ConductSession>(*conductor_, link, hello);
+      wire::send(link, Welcome{options_.name});
+      if (hello.purpose == Purpose::read) return std::make_unique<ReaderSession>(host_, store_, link);
+      if (hello.purpose == Purpose::watch) return std::make_unique<WatchSession>(host_, link, hello, watching_);
+      if (hello.purpose == Purpose::trunk) return std::make_unique<TrunkSession>(host_, link, accept_);
+      if (hello.purpose == Purpose::control) {
+        auto session = std::make_unique<ControlSession>(*this, *conductor_, board_, link, hello.instance);
+        control_sessions_[connection.id()] = session.get();
+        return session;
+      }
+      return std::make_unique<WriterSession>(host_, store_, link, hello,
+                                             [this](const EntryHeader& header) { return plausible(header); });
+    });
+  }
+
+  void remove(Connection& connection) override {
+    const uint64_t id = connection.id();
+    control_sessions_.erase(id);
+    connections_.erase(id);
+  }
+
+  bool plausible(const EntryHeader& header) {
+    auto within = [&] { return header.era <= latest_->era && header.instant <= latest_->estimate + kFutureAllowance; };
+    if (latest_ && within()) return true;
+    latest_ = conductor_->now();
+    return !latest_ || within();
+  }
+
+  void maintain() {
+    for (auto next = connections_.begin(); next != connections_.end();) {
+      Connection& connection = (next++)->second;
+      if (const Result<> health = connection.check(); !health) connection.refuse(health.error());
+    }
+    if (repair_) conductor_->note_stored(store_.ring().era(), store_.ring().newest());
+    board_.forget_old();
+    if (host_.now() - view_offered_at_ > kViewRenewal && conductor_->view_is_current()) offer_view();
+    if (departure_) continue_draining(host_.now());
+  }
+
+  void continue_draining(MachineTime now) {
+    if (now - draining_since_ < kHandOverTime) return;
+    if (departure_ == Departure::restart || (left_at_ && now - *left_at_ >= kFarewellTime)) {
+      stop({});
+    } else if (!left_at_ && repair_ && repair_->entries_short_of_copies() == 0) {
+      conductor_->leave();
+      if (conductor_->has_left()) left_at_ = now;
+    }
+  }
+
+  void stop(Result<> result) {
+    if (const auto on_stop = std::exchange(on_stop_, nullptr)) on_stop(std::move(result));
+  }
+
+  Host& host_;
+  NodeOptions options_;
+  std::function<void(Result<>)> on_stop_;
+  View view_;
+  MachineTime view_offered_at_;
+  std::optional<ClockReading> latest_;
+  std::optional<Departure> departure_;
+  MachineTime draining_since_;
+  std::optional<MachineTime> left_at_;
+  Store store_;
+  Mirrors mirrors_{host_, store_, view_, options_.name};
+  std::optional<Scrub> scrub_;
+  std::optional<Repair> repair_;  // once the store has recovered
+  ReportBoard board_{host_};
+  std::map<uint64_t, ControlSession*> control_sessions_;
+  Listener::Accept accept_ = [this](std::unique_ptr<Link> link) { return accept(std::move(link)); };
+  Routes routes_{host_, options_.name, accept_};
+  WatchSession::Shared watching_{view_, [this] { return conductor_->now(); }, routes_};
+  std::unique_ptr<Conductor> conductor_;
+  uint64_t last_connection_ = 0;
+  std::map<uint64_t, Connection> connections_;
+  std::unique_ptr<Listener> listener_;
+  Ticker upkeep_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Node>> Node::start(Host& host, Disk& disk, const NodeOptions& options,
+                                          std::function<void(Result<>)> on_stop) {
+  if (disk.size() < kMinRingBytes) return failure("the ring needs at least {} MiB", kMinRingBytes >> 20);
+  if (auto valid = check_name(options.name); !valid) return failure("the node's name: {}", valid.error());
+  auto node = std::make_unique<ClusterNode>(host, disk, options, std::move(on_stop));
+  return node->open().map([&]() -> std::unique_ptr<Node> { return std::move(node); });
+}
+
+}  // namespace framealign

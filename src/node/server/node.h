@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/core/host.h"
+#include "base/wire/reports.h"
+#include "time/clock/cluster_clock.h"
+
+namespace framealign {
+
+inline constexpr uint64_t kMinRingBytes = uint64_t{256} << 20;
+inline constexpr uint64_t kFirstRingBytes = uint64_t{3840} << 20;  // of one that grows with the show
+
+struct NodeOptions {
+  std::string name;
+  Address listen;
+  Address advertise;
+  std::vector<Member> seats;  // the voters, the same on every node; a node that is not among them just joins
+  size_t memory_bytes = size_t{448} << 20;  // for recent frames; older ones are read from disk
+  uint8_t probe_dscp = 0;
+  Capacity capacity;  // only reported
+};
+
+enum class Departure : uint8_t {
+  restart,   // hands over live work, in a few seconds, and keeps its place and history
+  for_good,  // also waits until its history has two copies elsewhere, then leaves the member list
+};
+
+// One process of the cluster: a store, a conductor, and a barrier for plain clients.
+class Node {
+ public:
+  // `on_stop` is called once a drain is over, or with the error that makes the node unable to go on.
+  static Result<std::unique_ptr<Node>> start(Host& host, Disk& disk, const NodeOptions& options,
+                                             std::function<void(Result<>)> on_stop);
+  virtual ~Node() = default;
+
+  virtual void drain(Departure departure) = 0;
+  virtual bool leading() const = 0;
+  virtual std::optional<ClockReading> cluster_now() const = 0;
+  virtual size_t streams_served() const = 0;  // pairs of output and camera that this node sends frames for
+  virtual NodeReport report() const = 0;
+};
+
+}  // namespace framealign

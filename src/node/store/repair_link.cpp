@@ -1,0 +1,131 @@
+#include "node/store/repair_link.h"
+
+#include <algorithm>
+
+namespace framealign {
+namespace {
+
+constexpr Duration kAbsenceGrace = 5s;  // a restart is over sooner than a repair would be
+constexpr size_t kChunkBytes = size_t{512} << 10;
+constexpr size_t kLeastWindow = size_t{128} << 10;
+constexpr size_t kMaxWindow = size_t{4} << 20;
+constexpr double kMostBytesPerSecond = 300e6;  // more would cost the other store memory
+constexpr Duration kPaceBurst = 5ms;
+// A plain client's groups share the queue that we make, and have little time to spare.
+constexpr Duration kQueueingLag = 12ms;
+
+}  // namespace
+
+RepairLink::RepairLink(Host& host, Store& store, const Address& address, const Hello& hello)
+    : WriterLink(host, address, hello),
+      store_(store),
+      last_answer_(host.now()),
+      jobs_(store.ring()),
+      window_(kLeastWindow),
+      pace_timer_(host.make_timer([this] { send_more(); })) {}
+
+void RepairLink::on_up() {
+  start_afresh();
+  window_ = kLeastWindow;
+}
+
+void RepairLink::on_down() {
+  for (const Sent& sent : unconfirmed_) open_bytes_ -= sent.bytes;
+  unconfirmed_.clear();
+  bound_.clear();
+  copying_.clear();
+  jobs_.clear();
+}
+
+void RepairLink::survey(std::vector<std::string> cameras) { send(Survey{std::move(cameras)}); }
+
+bool RepairLink::answering(MachineTime now) const { return up() && now - last_answer_ < kAbsenceGrace; }
+
+std::optional<RangeSet> RepairLink::holdings(const StoredCamera& camera, MachineTime now) const {
+  if (now - last_answer_ > kAbsenceGrace) return RangeSet();
+  const auto found = holdings_.find(camera.id);
+  return found == holdings_.end() ? std::nullopt : std::optional(found->second);
+}
+
+Result<> RepairLink::handle(Message& message) {
+  return wire::dispatch<Receipt, Holdings>(message, [this](const auto& answer) -> Result<> {
+    take(answer);
+    return {};
+  });
+}
+
+void RepairLink::take(const Holdings& holdings) {
+  last_answer_ = host().now();
+  horizon_ = holdings.horizon;
+  holdings_.clear();
+  for (const CameraHoldings& item : holdings.cameras) {
+    const StoredCamera* camera = store_.find_camera(item.camera);
+    if (camera == nullptr) continue;
+    RangeSet& held = holdings_[camera->id];
+    for (const Range& range : item.saved) held.add(range);
+  }
+}
+
+void RepairLink::take(const Receipt& receipt) {
+  note_receipt(receipt);
+  for (const auto& [slot, range] : receipt.saved) {
+    copying_[slot].remove(range);
+    if (const auto found = holdings_.find(slot); found != holdings_.end()) found->second.add(range);
+  }
+  for (const auto& [slot, range] : receipt.unsaved) copying_[slot].remove(range);
+  size_t arrived = 0;
+  for (; !unconfirmed_.empty() && unconfirmed_.front().message <= receipt.received; unconfirmed_.pop_front()) {
+    arrived += unconfirmed_.front().bytes;
+  }
+  open_bytes_ -= arrived;
+  // Each round trip, the window halves or grows by an eighth.
+  const bool in_the_way = extra_lag(host().now()) > kQueueingLag || !saving();
+  window_ = std::clamp(in_the_way ? window_ - std::min(window_, arrived / 2) : window_ + arrived / 8, kLeastWindow,
+                       kMaxWindow);
+  send_more();
+}
+
+void RepairLink::copy(StoredCamera& camera, RangeSet entries) {
+  if (const auto found = copying_.find(camera.id); found != copying_.end()) entries.remove(found->second);
+  jobs_.add(camera, std::move(entries));
+}
+
+void RepairLink::send_more() {
+  while (up() && saving() && open_bytes_ < window_ && !jobs_.done()) {
+    const MachineTime now = host().now();
+    if (paced_until_ > now + kPaceBurst) return pace_timer_->set(paced_until_);
+    std::vector<Store::Wanted> wanted = jobs_.take(std::min(kChunkBytes, window_ / 2));
+    for (const auto& [camera, position] : wanted) copying_[camera->id].add(Range::of(position));
+    const size_t bytes = size_on_disk(wanted);
+    open_bytes_ += bytes;
+    paced_until_ = std::max(paced_until_, now) + from_seconds(static_cast<double>(bytes) / kMostBytesPerSecond);
+    auto done = [this, bytes, connection = connection(), wanted](const auto& entries) {
+      if (!up() || connection != this->connection()) {
+        open_bytes_ -= bytes;
+        return;
+      }
+      send_read(wanted, entries);
+      send(Heartbeat{});
+      unconfirmed_.push_back({sent(), bytes});
+    };
+    store_.read(std::move(wanted), lifetime_.guard(std::move(done)));
+  }
+}
+
+void RepairLink::send_read(const std::vector<Store::Wanted>& wanted, const std::vector<std::optional<Entry>>& entries) {
+  const MachineTime now = host().now();
+  for (size_t i = 0; i < wanted.size(); ++i) {
+    const StoredCamera& camera = *wanted[i].camera;
+    const std::optional<Entry>& entry = entries[i];
+    if (!entry) {
+      copying_[camera.id].remove(Range::of(wanted[i].position));
+      continue;
+    }
+    if (bound_.insert(camera.id).second) send(Claim{camera.id, camera.name});
+    put(camera.id, *entry, false, now);
+    store_.note_sent(entry->payload.size());
+    host().count("frame_repaired");
+  }
+}
+
+}  // namespace framealign

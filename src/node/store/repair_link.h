@@ -1,0 +1,56 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "base/core/lifetime.h"
+#include "cluster/links/writer_link.h"
+#include "node/store/sweep.h"
+
+namespace framealign {
+
+// One store's link to another: learns what that one holds, and copies entries to it, newest first.
+class RepairLink : public WriterLink {
+ public:
+  RepairLink(Host& host, Store& store, const Address& address, const Hello& hello);
+
+  void survey(std::vector<std::string> cameras);
+  // What it holds, as far as we go by that. Empty if we have yet to hear.
+  std::optional<RangeSet> holdings(const StoredCamera& camera, MachineTime now) const;
+  bool answering(MachineTime now) const;
+  ClusterTime horizon() const { return horizon_; }
+
+  void clear_jobs() { jobs_.clear(); }
+  void copy(StoredCamera& camera, RangeSet entries);
+  void send_more();
+
+ private:
+  struct Sent {
+    uint64_t message = 0;
+    size_t bytes = 0;
+  };
+
+  void on_up() override;
+  void on_down() override;
+  Result<> handle(Message& message) override;
+  void take(const Receipt& receipt);
+  void take(const Holdings& holdings);
+  void send_read(const std::vector<Store::Wanted>& wanted, const std::vector<std::optional<Entry>>& entries);
+
+  Store& store_;
+  std::map<uint32_t, RangeSet> holdings_;  // by our camera id, which is also the slot
+  std::map<uint32_t, RangeSet> copying_;
+  std::set<uint32_t> bound_;
+  ClusterTime horizon_{};
+  MachineTime last_answer_;
+  Sweep jobs_;
+  std::deque<Sent> unconfirmed_;
+  size_t open_bytes_ = 0;  // being read, or not yet confirmed
+  size_t window_;
+  MachineTime paced_until_;
+  std::unique_ptr<Timer> pace_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace framealign

@@ -1,0 +1,255 @@
+#include "node/store/ring.h"
+
+#include <algorithm>
+#include <functional>
+#include <ranges>
+
+#include "base/core/limits.h"
+
+namespace framealign {
+namespace {
+
+constexpr uint64_t kMaxQueuedBytes = uint64_t{96} << 20;
+constexpr uint64_t kMaxBatchBytes = uint64_t{16} << 20;
+constexpr uint64_t kMaxQueuedRepairBytes = uint64_t{48} << 20;
+constexpr uint64_t kMaxRepairBatchBytes = uint64_t{8} << 20;  // agents' entries may have to wait for one
+constexpr size_t kRiskyShare = 8;                             // the oldest eighth of a full ring
+constexpr int kWatchedShare = 4;  // it grows by what is in the oldest quarter, so before any of that is at risk
+constexpr uint64_t kGrowthBytes = 16 * kSegmentBytes;
+static_assert(kMaxFrameBytes + Disk::kBlockBytes <= kSegmentBytes && kSegmentBytes <= kMaxQueuedRepairBytes);
+
+// With its share of the batch's index.
+uint64_t cost_of(const Entry& entry) {
+  static const size_t kOverhead = kRecordHeaderBytes + wire::encoded_size(RecordSummary{}) + kMaxNameBytes;
+  return kOverhead + entry.payload.size();
+}
+
+}  // namespace
+
+Ring::Ring(Host& host, Disk& disk, Observer& observer)
+    : host_(host),
+      disk_(disk),
+      observer_(observer),
+      segments_(disk.size() / kSegmentBytes),
+      from_agents_{.max_queued_bytes = kMaxQueuedBytes, .max_batch_bytes = kMaxBatchBytes},
+      from_repair_{.max_queued_bytes = kMaxQueuedRepairBytes, .max_batch_bytes = kMaxRepairBatchBytes},
+      scan_(
+          disk, [this](const RingScan::Batch& batch) { adopt(batch); },
+          [this](Result<> result) { finish_recovery(std::move(result)); }) {}
+
+void Ring::adopt(const RingScan::Batch& batch) {
+  const BatchHeader& header = batch.index.header;
+  Segment& segment = segments_[batch.offset / kSegmentBytes];
+  segment.sequence = header.sequence;
+  segment.used += header.total_bytes;
+  segment.last_checksum = header.checksum;
+  segment.rank = std::max(segment.rank, header.newest);
+  last_sequence_ = std::max(last_sequence_, header.sequence);
+  era_ = std::max(era_, header.era);
+  newest_ = std::max(newest_, header.newest);
+  horizon_ = std::max(horizon_, header.horizon);
+  uint64_t offset = batch.offset + header.index_bytes;
+  for (const RecordSummary& record : batch.index.records) {
+    note_entry(segment, observer_.on_found(record, offset), record.position, record.bundle_time);
+    offset += kRecordHeaderBytes + record.payload_bytes;
+  }
+}
+
+void Ring::note_entry(Segment& segment, uint32_t camera_id, Position position, ClusterTime time) {
+  segment.oldest = std::min(segment.oldest, time);
+  segment.newest = std::max(segment.newest, time);
+  if (camera_id >= last_stretch_.size()) last_stretch_.resize(camera_id + 1);
+  uint32_t& last = last_stretch_[camera_id];
+  std::vector<Stretch>& stretches = segment.stretches;
+  if (last < stretches.size() && stretches[last].camera_id == camera_id &&
+      stretches[last].entries.limit() == position) {
+    ++stretches[last].entries.end;
+    return;
+  }
+  last = static_cast<uint32_t>(stretches.size());
+  stretches.push_back({camera_id, Range::of(position)});
+}
+
+void Ring::finish_recovery(Result<> result) {
+  for (uint64_t number = 0; number < segments_.size(); ++number) {
+    (segments_[number].used > 0 ? order_ : unused_).push_back(number);
+  }
+  std::ranges::stable_sort(order_, std::bind_front(&Ring::is_reused_before, this));
+  if (!order_.empty()) from_agents_.segment = order_.back();
+  assess_risk();
+  recovered_ = result.has_value();
+  observer_.on_recovered(std::move(result));
+}
+
+bool Ring::has_room_for(const Entry& entry, Origin origin) const {
+  const Lane& lane = lane_of(origin);
+  return lane.queued_bytes + cost_of(entry) <= lane.max_queued_bytes;
+}
+
+bool Ring::has_room_to_spare(Origin origin) const {
+  const Lane& lane = lane_of(origin);
+  return lane.queued_bytes <= lane.max_queued_bytes / 2;
+}
+
+void Ring::append(Write write, Origin origin) {
+  Lane& lane = lane_of(origin);
+  lane.queued_bytes += cost_of(write.entry);
+  lane.queue.push_back(std::move(write));
+}
+
+size_t Ring::count_that_fit(const Lane& lane, uint64_t room) {
+  uint64_t total = kBatchHeaderBytes + sizeof(uint32_t);
+  size_t count = 0;
+  for (; count < lane.queue.size(); ++count) {
+    total += cost_of(lane.queue[count].entry);
+    if (total > room || (count > 0 && total > lane.max_batch_bytes)) break;
+  }
+  return count;
+}
+
+void Ring::commit() {
+  if (!recovered_) return;
+  for (Lane* lane : {&from_agents_, &from_repair_}) lane->due = lane->writing.empty();
+  write_next();
+}
+
+void Ring::write_next() {
+  if (!from_agents_.writing.empty() || !from_repair_.writing.empty()) return;
+  for (Lane* lane : {&from_agents_, &from_repair_}) {
+    if (std::exchange(lane->due, false) && !lane->queue.empty()) return write_batch(*lane);
+  }
+}
+
+void Ring::write_batch(Lane& lane) {
+  size_t count = lane.segment ? count_that_fit(lane, kSegmentBytes - segments_[*lane.segment].used) : 0;
+  if (count == 0) {
+    open_segment(lane);
+    count = count_that_fit(lane, kSegmentBytes);
+  }
+  const auto taken = lane.queue.begin() + static_cast<ptrdiff_t>(count);
+  lane.writing.assign(std::make_move_iterator(lane.queue.begin()), std::make_move_iterator(taken));
+  lane.queue.erase(lane.queue.begin(), taken);
+
+  const uint64_t number = lane.segment.value_or(0);
+  const Segment& segment = segments_[number];
+  const uint64_t offset = number * kSegmentBytes + segment.used;
+  BatchIndex index{.header{.sequence = segment.sequence, .salt = host_.random(), .horizon = horizon_}};
+  std::vector<Bytes> pieces = lay_out(lane, index, offset, segment.last_checksum);
+  raise_rank(number, index.header.newest);
+  commit_started_ = host_.now();
+  auto finish = [this, &lane, number, header = index.header](const Result<>& result) {
+    finish_commit(lane, segments_[number], header, result);
+  };
+  disk_.write(offset, std::move(pieces), lifetime_.guard(std::move(finish)));
+}
+
+std::vector<Bytes> Ring::lay_out(Lane& lane, BatchIndex& index, uint64_t offset, uint64_t previous_checksum) {
+  const auto headers = std::make_shared<std::vector<std::byte>>();
+  headers->reserve(lane.writing.size() * kRecordHeaderBytes);
+  index.records.reserve(lane.writing.size());
+  ClusterTime newest{};
+  for (const Write& write : lane.writing) {
+    const EntryHeader& header = write.entry.header;
+    index.records.push_back({*write.camera, header.position(), header.bundle_time,
+                             static_cast<uint32_t>(write.entry.payload.size()), header.key});
+    append_record_header(*headers, *write.camera, header);
+    era_ = std::max(era_, header.era);
+    newest = std::max(newest, header.instant);
+  }
+  newest_ = std::max(newest_, newest);
+  index.header.era = era_;
+  // An agent's backlog counts as new, since no recorder has had it yet.
+  index.header.newest = &lane == &from_repair_ ? newest : newest_;
+
+  std::vector<Bytes> pieces;
+  pieces.reserve(1 + 2 * lane.writing.size());
+  pieces.push_back(Bytes::adopt(encode_batch_index(index, previous_checksum)));
+  offset += index.header.index_bytes;
+  ByteView rest(*headers);
+  for (Write& write : lane.writing) {
+    write.offset = offset;
+    offset += kRecordHeaderBytes + write.entry.payload.size();
+    pieces.emplace_back(headers, rest.first(kRecordHeaderBytes));
+    rest = rest.subspan(kRecordHeaderBytes);
+    if (!write.entry.payload.empty()) pieces.push_back(write.entry.payload);
+  }
+  return pieces;
+}
+
+void Ring::finish_commit(Lane& lane, Segment& segment, const BatchHeader& header, const Result<>& result) {
+  commit_time_ = host_.now() - commit_started_;
+  for (const Write& write : lane.writing) {
+    lane.queued_bytes -= cost_of(write.entry);
+    if (!result) continue;
+    note_entry(segment, write.camera_id, write.entry.header.position(), write.entry.header.bundle_time);
+  }
+  if (result) {
+    segment.used += header.total_bytes;
+    segment.last_checksum = header.checksum;
+    written_ += header.total_bytes;
+  }
+  observer_.on_committed(lane.writing, result);
+  lane.writing.clear();
+  // What did not fit in this batch has waited long enough.
+  lane.due = !lane.queue.empty() && lane.queue.front().queued_at < commit_started_;
+  write_next();
+}
+
+void Ring::open_segment(Lane& lane) {
+  for (; segments_.size() < disk_.size() / kSegmentBytes; segments_.emplace_back()) unused_.push_back(segments_.size());
+  if (lane.segment) segments_[*lane.segment].stretches.shrink_to_fit();
+  std::deque<uint64_t>& pool = unused_.empty() ? order_ : unused_;
+  const uint64_t number = pool.front();
+  pool.pop_front();
+  for (Lane* each : {&from_agents_, &from_repair_}) {
+    if (each->segment == number) each->segment.reset();
+  }
+  lane.segment = number;
+  const Segment old = std::exchange(segments_[number], Segment{.sequence = ++last_sequence_});
+  order_.push_back(number);
+  horizon_ = std::max(horizon_, old.newest);
+  if (old.used > 0) host_.count("ring_segment_reused");
+  for (const auto& [camera_id, entries] : old.stretches) observer_.on_overwriting(camera_id, entries, number);
+  assess_risk();
+}
+
+bool Ring::is_reused_before(uint64_t segment, uint64_t other) const {
+  const auto key = [this](uint64_t number) { return std::pair(segments_[number].rank, segments_[number].sequence); };
+  return key(segment) < key(other);
+}
+
+void Ring::raise_rank(uint64_t segment, ClusterTime rank) {
+  if (rank <= segments_[segment].rank && segments_[segment].used > 0) return;
+  segments_[segment].rank = rank;
+  order_.erase(std::ranges::find(std::views::reverse(order_), segment).base() - 1);
+  order_.insert(std::ranges::upper_bound(order_, segment, std::bind_front(&Ring::is_reused_before, this)), segment);
+}
+
+// The newest time that writing so many more segments would overwrite, or zero.
+ClusterTime Ring::newest_within(size_t segments) const {
+  ClusterTime newest{};
+  for (size_t age = 0; age + unused_.size() < segments; ++age) newest = std::max(newest, segments_[order_[age]].newest);
+  return newest;
+}
+
+void Ring::assess_risk() {
+  at_risk_ = std::max(horizon_, newest_within(segments_.size() / kRiskyShare));
+  const ClusterTime soon_at_risk = newest_within(segments_.size() / kWatchedShare);
+  if (soon_at_risk != ClusterTime{} && newest_ - soon_at_risk < kDefaultHistory - kDefaultHistory / kWatchedShare) {
+    disk_.grow_by(kGrowthBytes);
+  }
+}
+
+Duration Ring::oldest_wait(MachineTime now, Origin origin) const {
+  const Lane& lane = lane_of(origin);
+  if (!lane.writing.empty()) return now - lane.writing.front().queued_at;
+  return lane.queue.empty() ? Duration{} : now - lane.queue.front().queued_at;
+}
+
+ClusterTime Ring::oldest() const {
+  if (order_.empty()) return {};
+  const Segment& first = segments_[order_.front()];
+  return std::min(first.oldest, first.newest);  // zero until its first write is done
+}
+
+}  // namespace framealign

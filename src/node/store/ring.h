@@ -1,0 +1,128 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/core/lifetime.h"
+#include "base/wire/range_set.h"
+#include "node/store/ring_scan.h"
+
+namespace framealign {
+
+// Writes entries to disk in group commits, and reuses the segment with the oldest frames when it needs room. If the
+// disk may grow, it makes it large enough for kDefaultHistory.
+class Ring {
+ public:
+  // Repair brings old frames. They get segments of their own, so that they do not outlast newer ones.
+  enum class Origin : uint8_t { agent, repair };
+
+  struct Write {
+    const std::string* camera = nullptr;  // outlives the ring
+    uint32_t camera_id = 0;
+    Entry entry;
+    uint64_t writer = 0;  // this and `slot`: whom to tell
+    uint32_t slot = 0;
+    MachineTime queued_at;
+    uint64_t offset = 0;  // set by the ring
+  };
+
+  struct Observer {
+    virtual ~Observer() = default;
+    // Returns the camera's id.
+    virtual uint32_t on_found(const RecordSummary& record, uint64_t offset) = 0;
+    virtual void on_recovered(Result<> result) = 0;
+    virtual void on_committed(std::span<const Write> writes, const Result<>& result) = 0;
+    virtual void on_overwriting(uint32_t camera_id, Range entries, uint64_t segment) = 0;
+  };
+
+  Ring(Host& host, Disk& disk, Observer& observer);
+
+  bool has_room_for(const Entry& entry, Origin origin) const;
+  bool has_room_to_spare(Origin origin) const;
+  void append(Write write, Origin origin);
+  void commit();  // has what is queued written, agents' entries first
+
+  bool recovered() const { return recovered_; }
+  Duration oldest_wait(MachineTime now, Origin origin) const;
+  Duration commit_time() const { return commit_time_; }
+  uint64_t capacity() const { return segments_.size() * kSegmentBytes; }
+  uint64_t used() const { return order_.size() * kSegmentBytes; }
+  uint64_t written() const { return written_; }
+  // Orders places on the disk by when they were written.
+  uint64_t written_before(uint64_t offset) const {
+    return (segments_[offset / kSegmentBytes].sequence * kSegmentBytes) + (offset % kSegmentBytes);
+  }
+  uint32_t era() const { return era_; }
+  ClusterTime newest() const { return newest_; }
+  ClusterTime oldest() const;
+  ClusterTime horizon() const { return horizon_; }
+  ClusterTime at_risk() const { return at_risk_; }
+
+ private:
+  struct Stretch {
+    uint32_t camera_id = 0;
+    Range entries;
+  };
+  struct Segment {
+    uint64_t sequence = 0;  // 0: unused
+    uint64_t used = 0;
+    uint64_t last_checksum = 0;
+    ClusterTime oldest = ClusterTime::max();
+    ClusterTime newest{};
+    ClusterTime rank{};  // the highest `newest` in its batches' headers
+    std::vector<Stretch> stretches;
+  };
+  struct Lane {
+    uint64_t max_queued_bytes = 0;
+    uint64_t max_batch_bytes = 0;  // unless one frame is larger
+    std::vector<Write> queue;
+    std::vector<Write> writing;
+    uint64_t queued_bytes = 0;  // in both
+    std::optional<uint64_t> segment;
+    bool due = false;
+  };
+
+  Lane& lane_of(Origin origin) { return origin == Origin::agent ? from_agents_ : from_repair_; }
+  const Lane& lane_of(Origin origin) const { return origin == Origin::agent ? from_agents_ : from_repair_; }
+
+  void adopt(const RingScan::Batch& batch);
+  void note_entry(Segment& segment, uint32_t camera_id, Position position, ClusterTime time);
+  void finish_recovery(Result<> result);
+  void write_next();
+  void write_batch(Lane& lane);
+  void open_segment(Lane& lane);
+  bool is_reused_before(uint64_t segment, uint64_t other) const;
+  void raise_rank(uint64_t segment, ClusterTime rank);
+  ClusterTime newest_within(size_t segments) const;
+  void assess_risk();
+  static size_t count_that_fit(const Lane& lane, uint64_t room);
+  std::vector<Bytes> lay_out(Lane& lane, BatchIndex& index, uint64_t offset, uint64_t previous_checksum);
+  void finish_commit(Lane& lane, Segment& segment, const BatchHeader& header, const Result<>& result);
+
+  Host& host_;
+  Disk& disk_;
+  Observer& observer_;
+  std::vector<Segment> segments_;
+  std::deque<uint64_t> order_;  // the used segments, in the order of their reuse
+  std::deque<uint64_t> unused_;
+  std::vector<uint32_t> last_stretch_;  // by camera id: where its segment probably has it
+  Lane from_agents_;
+  Lane from_repair_;
+  uint64_t last_sequence_ = 0;
+  uint64_t written_ = 0;
+  MachineTime commit_started_;
+  Duration commit_time_{};
+  uint32_t era_ = 0;
+  ClusterTime newest_{};
+  ClusterTime horizon_{};
+  ClusterTime at_risk_{};
+  bool recovered_ = false;
+  RingScan scan_;
+  Lifetime lifetime_;
+};
+
+}  // namespace framealign

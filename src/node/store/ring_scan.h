@@ -1,0 +1,44 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "base/core/host.h"
+#include "base/core/lifetime.h"
+#include "node/store/ring_format.h"
+
+namespace framealign {
+
+// Finds the sound batches in a ring after a restart. It reads their indexes, not their payloads.
+class RingScan {
+ public:
+  struct Batch {
+    uint64_t offset = 0;
+    BatchIndex index;
+  };
+  // Batches of one segment come in order.
+  RingScan(Disk& disk, std::function<void(const Batch&)> on_batch, std::function<void(Result<>)> on_done);
+
+ private:
+  struct Walk {
+    uint64_t offset = 0;
+    uint64_t end = 0;
+    uint64_t previous_checksum = 0;
+    uint32_t index_bytes = 0;  // of the batch at `offset`, once its header has been read
+    std::vector<Batch> batches;
+    bool finished = false;
+  };
+
+  void start_next_segments();
+  void read_next();
+  static Result<> advance(Walk& walk, ByteView bytes);
+
+  Disk& disk_;
+  std::function<void(const Batch&)> on_batch_;
+  std::function<void(Result<>)> on_done_;
+  uint64_t next_segment_ = 0;
+  std::vector<Walk> walks_;
+  Lifetime lifetime_;
+};
+
+}  // namespace framealign

@@ -1,0 +1,324 @@
+#include "node/store/store.h"
+
+#include <algorithm>
+
+#include "base/core/limits.h"
+
+namespace framealign {
+namespace {
+
+constexpr Duration kPassingHold = 100ms;
+constexpr Duration kDemandInterval = 100ms;
+constexpr Duration kBusyDisk = 150ms;
+constexpr Duration kSlowDisk = 500ms;
+constexpr Duration kDiskRest = 1s;        // before it asks for frames again
+constexpr Duration kDiskWellAgain = 10s;  // before the problem is no longer reported
+constexpr Duration kOwnPause = 1s;
+constexpr size_t kManyWriters = 128;
+
+Held describe(const Entry& entry) {
+  return {.time = entry.header.bundle_time,
+          .payload_bytes = static_cast<uint32_t>(entry.payload.size()),
+          .key = entry.header.key};
+}
+
+void forget_copy(StoredCamera& camera, Position position, Held& held) {
+  if (const auto spare = camera.spare_copies.extract(position)) {
+    held.offset = spare.mapped();
+    held.recovered = true;
+    return;
+  }
+  camera.saved.remove(Range::of(position));
+  held.offset = Held::kUnsaved;
+  if (held.in_memory == nullptr) camera.index.erase(position);
+}
+
+}  // namespace
+
+Store::Store(Host& host, Disk& disk, size_t memory_bytes, std::function<void(Result<>)> on_recovered)
+    : host_(host),
+      disk_(disk),
+      memory_limit_(memory_bytes),
+      on_recovered_(std::move(on_recovered)),
+      last_tick_(host.now()),
+      last_measured_(last_tick_),
+      listening_since_(last_tick_),
+      ring_(host, disk, *this),
+      tick_timer_(host.make_timer([this] { tick(); })) {
+  tick_timer_->set(next_multiple(last_tick_, kCommitInterval));
+}
+
+StoredCamera* Store::find_camera(const std::string& name) {
+  const auto found = by_name_.find(name);
+  return found == by_name_.end() ? nullptr : found->second;
+}
+
+StoredCamera& Store::add_camera(const std::string& name) {
+  if (free_ids_.empty()) {
+    free_ids_.push_back(static_cast<uint32_t>(cameras_.size()));
+    cameras_.emplace_back();
+  }
+  StoredCamera& camera = cameras_[free_ids_.back()] = {.name = name, .id = free_ids_.back()};
+  free_ids_.pop_back();
+  by_name_[name] = &camera;
+  return camera;
+}
+
+Result<StoredCamera*> Store::open_camera(const std::string& name, Use use) {
+  StoredCamera* camera = find_camera(name);
+  if (camera == nullptr) {
+    // Readers cannot crowd out cameras by naming ones that do not exist.
+    const size_t limit = use == Use::writing ? kMaxCamerasPerNode : kMaxCamerasPerNode / 2;
+    if (by_name_.size() >= limit) return failure("this node already knows {} camera names", limit);
+    if (auto valid = check_name(name); !valid) return failure("{}", valid.error());
+    camera = &add_camera(name);
+  }
+  camera->written |= use == Use::writing;
+  return camera;
+}
+
+void Store::forget_if_unused(StoredCamera& camera) {
+  if (camera.written || !camera.watchers.empty()) return;
+  by_name_.erase(camera.name);
+  free_ids_.push_back(camera.id);
+}
+
+uint64_t Store::add_writer(Writer& writer) {
+  writers_[++last_writer_] = &writer;
+  return last_writer_;
+}
+
+// In a large cluster an agent brings a frame or two to a commit, and its read and receipt cost more than the frames.
+Duration Store::intake_interval() const { return kCommitInterval * (writers_.size() > kManyWriters ? 2 : 1); }
+
+void Store::tell_writer(uint64_t writer, uint32_t slot, Position position, bool saved) {
+  if (const auto found = writers_.find(writer); found != writers_.end())
+    found->second->on_outcome(slot, position, saved);
+}
+
+void Store::put(StoredCamera& camera, Entry entry, bool live, uint64_t writer, uint32_t slot) {
+  save(camera, entry, Ring::Origin::agent, writer, slot);
+  if (live && camera.mirror) camera.mirror(entry);
+  hold(camera, std::move(entry), live);
+}
+
+void Store::put_copy(StoredCamera& camera, Entry entry, uint64_t writer, uint32_t slot) {
+  save(camera, entry, Ring::Origin::repair, writer, slot);
+  hold(camera, std::move(entry), false);
+}
+
+void Store::save(StoredCamera& camera, const Entry& entry, Ring::Origin origin, uint64_t writer, uint32_t slot) {
+  const Position position = entry.header.position();
+  const Held* held = camera.index.find(position);
+  const bool is_new = held == nullptr;
+  if (!is_new && held->saved() && !held->recovered) {
+    tell_writer(writer, slot, position, true);
+  } else if (ring_.has_room_for(entry, origin)) {
+    ring_.append({&camera.name, camera.id, entry, writer, slot, host_.now()}, origin);
+  } else {
+    if (origin == Ring::Origin::agent) note_disk_problem("the disk is too slow for the show");
+    tell_writer(writer, slot, position, false);
+  }
+  if (!is_new) host_.count("store_duplicate");
+}
+
+void Store::hold(StoredCamera& camera, Entry entry, bool live) {
+  const Position position = entry.header.position();
+  received_bytes_ += entry.payload.size();
+  Held* held = camera.index.find(position);
+  const bool is_new = held == nullptr;
+  if (is_new) held = &camera.index.insert(position, describe(entry));
+  if (is_new && live) camera.demand.note_frame(entry.payload.size());
+  if (held->in_memory != nullptr) return;
+
+  memory_bytes_ += sizeof(InMemory) + entry.payload.size();
+  held->in_memory = &(live ? live_ : passing_).emplace_back(InMemory{std::move(entry), &camera, host_.now()}).entry;
+  if (is_new) camera.announce(position, held->time);
+  while (memory_bytes_ > memory_limit_) evict_oldest(passing_.empty() ? live_ : passing_);
+}
+
+void Store::evict_oldest(std::deque<InMemory>& queue) {
+  const InMemory& oldest = queue.front();
+  const Position position = oldest.entry.header.position();
+  Held* held = oldest.camera->index.find(position);
+  invariant(held != nullptr && held->in_memory == &oldest.entry);
+  held->in_memory = nullptr;
+  if (!held->saved()) oldest.camera->index.erase(position);
+  memory_bytes_ -= sizeof(InMemory) + oldest.entry.payload.size();
+  queue.pop_front();
+}
+
+void Store::evict_before(MachineTime time, std::deque<InMemory>& queue) {
+  size_t count = 0;
+  for (auto next = queue.begin(); next != queue.end() && next->arrived < time; ++next, ++count) {
+    __builtin_prefetch(next->camera->index.find(next->entry.header.position()));
+  }
+  while (count-- > 0) evict_oldest(queue);
+}
+
+void Store::tick() {
+  const MachineTime now = host_.now();
+  tick_timer_->set(next_multiple(now, kCommitInterval));
+  if (now - std::exchange(last_tick_, now) > kOwnPause) listening_since_ = now;
+  ring_.commit();
+  evict_before(now - kMaxLiveAge, live_);
+  evict_before(now - kPassingHold, passing_);
+
+  if (ring_.oldest_wait(now, Ring::Origin::agent) > kSlowDisk && now - listening_since_ > kSlowDisk) {
+    note_disk_problem("the disk is too slow for the show");
+  }
+  if (now - last_disk_problem_ > kDiskRest) saving_ = true;
+  if (now - last_disk_problem_ > kDiskWellAgain) disk_problem_.clear();
+  for (const auto& [id, writer] : writers_) writer->on_tick(now);
+  if (now - last_measured_ >= kDemandInterval) measure_demand(now);
+}
+
+void Store::measure_demand(MachineTime now) {
+  const Duration elapsed = now - std::exchange(last_measured_, now);
+  double load = 0;
+  for (StoredCamera& camera : cameras_) {
+    const uint32_t spread = camera.demand.spread();
+    camera.demand.update(elapsed, camera.watchers.size());
+    if (camera.demand.spread() != spread) camera.tell_presence();
+    load += camera.demand.bytes_per_second();
+  }
+  load_ = static_cast<uint64_t>(load);
+}
+
+void Store::note_disk_problem(std::string problem) {
+  if (disk_problem_.empty()) host_.log(Severity::warning, problem);
+  if (saving_) host_.count("store_stopped_saving");
+  saving_ = false;
+  disk_problem_ = std::move(problem);
+  last_disk_problem_ = host_.now();
+}
+
+bool Store::disk_has_room_for_repair() const {
+  const auto keeps_up = [&](Ring::Origin origin) {
+    return ring_.oldest_wait(host_.now(), origin) < kBusyDisk && ring_.has_room_to_spare(origin);
+  };
+  return saving_ && keeps_up(Ring::Origin::agent) && keeps_up(Ring::Origin::repair);
+}
+
+Duration Store::listening_for() const {
+  const MachineTime now = host_.now();
+  return now - last_tick_ > kOwnPause ? Duration{} : now - listening_since_;
+}
+
+uint32_t Store::on_found(const RecordSummary& record, uint64_t offset) {
+  StoredCamera* known = find_camera(record.camera);
+  StoredCamera& camera = known != nullptr ? *known : add_camera(record.camera);
+  camera.written = true;
+  if (camera.index.find(record.position) == nullptr) {
+    camera.index.insert(record.position, {record.bundle_time, offset, nullptr, record.payload_bytes, record.key, true});
+    camera.saved.add(Range::of(record.position));
+    camera.announce(record.position, record.bundle_time);
+  } else {
+    camera.spare_copies.emplace(record.position, offset);
+  }
+  return camera.id;
+}
+
+void Store::on_recovered(Result<> result) {
+  listening_since_ = host_.now();
+  on_recovered_(std::move(result));
+}
+
+void Store::on_committed(std::span<const Ring::Write> writes, const Result<>& result) {
+  if (!result) note_disk_problem(fmt::format("the disk refuses writes: {}", result.error()));
+  for (const Ring::Write& write : writes) cameras_[write.camera_id].prefetch_ends();
+  for (const Ring::Write& write : writes) {
+    const Position position = write.entry.header.position();
+    tell_writer(write.writer, write.slot, position, result.has_value());
+    if (!result) continue;
+    StoredCamera& camera = cameras_[write.camera_id];
+    camera.saved.add(Range::of(position));
+    Held* held = camera.index.find(position);
+    const bool was_evicted = held == nullptr;
+    if (was_evicted) held = &camera.index.insert(position, describe(write.entry));
+    held->offset = write.offset;
+    held->recovered = false;
+    held->payload_bytes = static_cast<uint32_t>(write.entry.payload.size());
+    if (was_evicted) camera.announce(position, held->time);
+  }
+  for (const auto& [id, writer] : writers_) writer->on_commit();
+}
+
+void Store::on_overwriting(uint32_t camera_id, Range entries, uint64_t segment) {
+  StoredCamera& camera = cameras_[camera_id];
+  auto& spares = camera.spare_copies;
+  for (auto spare = spares.lower_bound(entries.start()); spare != spares.end() && spare->first < entries.limit();) {
+    spare = spare->second / kSegmentBytes == segment ? spares.erase(spare) : std::next(spare);
+  }
+  for (Position position = entries.start(); position < entries.limit(); ++position.index) {
+    Held* held = camera.index.find(position);
+    if (held != nullptr && held->offset / kSegmentBytes == segment) forget_copy(camera, position, *held);
+  }
+  if (!camera.saved.empty()) camera.dropped.remove_before({camera.saved.ranges().front().run, 0});
+}
+
+void Store::read(std::vector<Wanted> wanted, ReadDone done) {
+  std::vector<Disk::Extent> extents;
+  extents.reserve(2 * wanted.size());
+  for (const Wanted& item : wanted) {
+    const Held* held = item.camera->index.find(item.position);
+    invariant(held != nullptr && held->saved());
+    extents.push_back({held->offset, static_cast<uint32_t>(kRecordHeaderBytes)});
+    extents.push_back({held->offset + kRecordHeaderBytes, held->payload_bytes});
+  }
+  auto finish = [this, wanted = std::move(wanted), extents, done = std::move(done)](std::vector<Bytes> pieces) {
+    std::vector<std::optional<Entry>> entries;
+    entries.reserve(wanted.size());
+    std::vector<size_t> elsewhere;
+    for (size_t i = 0; i < wanted.size(); ++i) {
+      const auto [camera, position] = wanted[i];
+      entries.push_back(decode_record(pieces[2 * i].view(), std::move(pieces[2 * i + 1]), camera->name, position));
+      Held* held = entries.back() ? nullptr : camera->index.find(position);
+      if (held != nullptr && held->offset == extents[2 * i].offset) {
+        host_.count("store_record_damaged");
+        forget_copy(*camera, position, *held);
+      }
+      if (!entries.back() && camera->saved.contains(Range::of(position))) elsewhere.push_back(i);
+    }
+    read_again(wanted, elsewhere, std::move(entries), done);
+  };
+  disk_.read(std::move(extents), lifetime_.guard(std::move(finish)));
+}
+
+void Store::read_again(const std::vector<Wanted>& wanted, const std::vector<size_t>& places,
+                       std::vector<std::optional<Entry>> entries, const ReadDone& done) {
+  if (places.empty()) return done(std::move(entries));
+  std::vector<Wanted> again;
+  again.reserve(places.size());
+  for (const size_t place : places) again.push_back(wanted[place]);
+  read(std::move(again), [places, entries = std::move(entries), done](std::vector<std::optional<Entry>> found) mutable {
+    for (size_t i = 0; i < places.size(); ++i) entries[places[i]] = std::move(found[i]);
+    done(std::move(entries));
+  });
+}
+
+StoreReport Store::report() const {
+  StoreReport report;
+  report.recovering = !ring_.recovered();
+  report.saving = ring_.recovered() && disk_problem_.empty();
+  report.ring_bytes = ring_.capacity();
+  report.used_bytes = ring_.used();
+  report.memory_bytes = memory_bytes_;
+  report.received_bytes = received_bytes_;
+  report.sent_bytes = sent_bytes_;
+  report.written_bytes = ring_.written();
+  report.commit_time = ring_.commit_time();
+  report.oldest = ring_.oldest();
+  report.horizon = ring_.horizon();
+  for (const StoredCamera& camera : cameras_) report.cameras += camera.index.empty() ? 0 : 1;
+  return report;
+}
+
+size_t size_on_disk(const std::vector<Store::Wanted>& entries) {
+  size_t bytes = 0;
+  for (const auto& [camera, position] : entries)
+    bytes += kRecordHeaderBytes + camera->index.find(position)->payload_bytes;
+  return bytes;
+}
+
+}  // namespace framealign

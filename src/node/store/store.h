@@ -1,0 +1,116 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "base/core/lifetime.h"
+#include "base/wire/reports.h"
+#include "node/store/ring.h"
+#include "node/store/stored_camera.h"
+
+namespace framealign {
+
+// Holds entries in memory for live outputs and in the ring for history. It says only what it has.
+class Store : private Ring::Observer {
+ public:
+  static constexpr Duration kCommitInterval = 20ms;  // it commits at multiples of this
+
+  // Whoever sends entries to be saved.
+  struct Writer {
+    virtual ~Writer() = default;
+    virtual void on_outcome(uint32_t slot, Position position, bool saved) = 0;
+    virtual void on_commit() = 0;
+    virtual void on_tick(MachineTime now) = 0;
+  };
+  struct Wanted {
+    StoredCamera* camera = nullptr;
+    Position position;
+  };
+  enum class Use : uint8_t { reading, writing };
+  using ReadDone = std::function<void(std::vector<std::optional<Entry>>)>;
+
+  Store(Host& host, Disk& disk, size_t memory_bytes, std::function<void(Result<>)> on_recovered);
+
+  // Fails for a bad name, or past the limit. A camera stays in place once it is opened for writing, or while watched.
+  Result<StoredCamera*> open_camera(const std::string& name, Use use);
+  void forget_if_unused(StoredCamera& camera);
+  StoredCamera* find_camera(const std::string& name);
+  std::deque<StoredCamera>& cameras() { return cameras_; }
+
+  uint64_t add_writer(Writer& writer);
+  Duration intake_interval() const;  // how often it reads an agent whose frames nobody waits for
+  void remove_writer(uint64_t id) { writers_.erase(id); }
+  void put(StoredCamera& camera, Entry entry, bool live, uint64_t writer, uint32_t slot);
+  void put_copy(StoredCamera& camera, Entry entry, uint64_t writer, uint32_t slot);  // from a repairing store
+  void hold(StoredCamera& camera, Entry entry, bool live);                           // in memory only
+  // Reads saved entries from disk. One with no intact copy is forgotten, so that repair replaces it.
+  void read(std::vector<Wanted> wanted, ReadDone done);
+
+  void begin_draining() { draining_ = true; }
+  bool draining() const { return draining_; }
+  bool saving() const { return saving_; }
+  bool disk_has_room_for_repair() const;  // so that repair never pushes live frames' commits into a backlog
+  const std::string& disk_problem() const { return disk_problem_; }
+  Duration listening_for() const;
+  uint64_t ring_limit() const { return disk_.size_limit(); }
+  const Ring& ring() const { return ring_; }
+  uint64_t load() const { return load_; }  // bytes a second that readers have it send
+  void note_sent(size_t bytes) { sent_bytes_ += bytes; }
+  StoreReport report() const;
+
+ private:
+  struct InMemory {
+    Entry entry;
+    StoredCamera* camera = nullptr;
+    MachineTime arrived;
+  };
+
+  uint32_t on_found(const RecordSummary& record, uint64_t offset) override;
+  void on_recovered(Result<> result) override;
+  void on_committed(std::span<const Ring::Write> writes, const Result<>& result) override;
+  void on_overwriting(uint32_t camera_id, Range entries, uint64_t segment) override;
+
+  StoredCamera& add_camera(const std::string& name);
+  void save(StoredCamera& camera, const Entry& entry, Ring::Origin origin, uint64_t writer, uint32_t slot);
+  void read_again(const std::vector<Wanted>& wanted, const std::vector<size_t>& places,
+                  std::vector<std::optional<Entry>> entries, const ReadDone& done);
+  void tick();
+  void measure_demand(MachineTime now);
+  void evict_before(MachineTime time, std::deque<InMemory>& queue);
+  void evict_oldest(std::deque<InMemory>& queue);
+  void note_disk_problem(std::string problem);
+  void tell_writer(uint64_t writer, uint32_t slot, Position position, bool saved);
+
+  Host& host_;
+  Disk& disk_;
+  size_t memory_limit_;
+  std::function<void(Result<>)> on_recovered_;
+  std::deque<StoredCamera> cameras_;
+  std::map<std::string, StoredCamera*, std::less<>> by_name_;
+  std::vector<uint32_t> free_ids_;
+  std::map<uint64_t, Writer*> writers_;
+  uint64_t last_writer_ = 0;
+  std::deque<InMemory> live_;
+  std::deque<InMemory> passing_;  // backlog and repair, kept only briefly
+  size_t memory_bytes_ = 0;
+  uint64_t received_bytes_ = 0;
+  uint64_t sent_bytes_ = 0;
+  uint64_t load_ = 0;
+  bool draining_ = false;
+  bool saving_ = true;
+  std::string disk_problem_;
+  MachineTime last_disk_problem_;
+  MachineTime last_tick_;
+  MachineTime last_measured_;
+  MachineTime listening_since_;
+  Ring ring_;
+  std::unique_ptr<Timer> tick_timer_;
+  Lifetime lifetime_;
+};
+
+size_t size_on_disk(const std::vector<Store::Wanted>& entries);
+
+}  // namespace framealign

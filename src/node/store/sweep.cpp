@@ -1,0 +1,44 @@
+#include "node/store/sweep.h"
+
+namespace framealign {
+namespace {
+
+constexpr size_t kMaxEntriesAtOnce = 256;
+
+Position last_of(const RangeSet& entries) { return {entries.ranges().back().run, entries.ranges().back().end - 1}; }
+
+}  // namespace
+
+uint64_t Sweep::place_of_last(const Stretch& stretch) const {
+  const Held* held = stretch.camera->index.find(last_of(stretch.entries));
+  return held != nullptr && held->saved() ? ring_.written_before(held->offset) : UINT64_MAX;
+}
+
+void Sweep::add(StoredCamera& camera, RangeSet entries) {
+  if (entries.empty()) return;
+  Stretch stretch{&camera, std::move(entries)};
+  const uint64_t place = place_of_last(stretch);
+  stretches_.emplace(place, std::move(stretch));
+}
+
+std::vector<Store::Wanted> Sweep::take(size_t bytes) {
+  std::vector<Store::Wanted> wanted;
+  for (size_t total = 0; !done() && total < bytes && wanted.size() < kMaxEntriesAtOnce;) {
+    auto next = stretches_.extract(stretches_.begin());
+    auto& [camera, entries] = next.mapped();
+    const Position position = last_of(entries);
+    if (const Held* held = camera->index.find(position); held != nullptr && held->saved()) {
+      wanted.push_back({camera, position});
+      total += held->payload_bytes;
+    } else {
+      entries = entries.shared_with(camera->saved);
+    }
+    entries.remove(Range::of(position));
+    if (entries.empty()) continue;
+    next.key() = place_of_last(next.mapped());
+    stretches_.insert(std::move(next));
+  }
+  return wanted;
+}
+
+}  // namespace framealign

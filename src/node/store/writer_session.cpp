@@ -1,0 +1,183 @@
+#include "node/store/writer_session.h"
+
+#include <algorithm>
+
+#include "base/core/limits.h"
+
+namespace framealign {
+namespace {
+
+constexpr Duration kAgentSilence = 2s;
+constexpr Duration kCommitAllowance = 20ms;  // for the commit that would send a receipt anyway
+constexpr Duration kLongestStall = 2 * kMaxLiveAge;
+constexpr size_t kMostBytesLeftWaiting = size_t{640} << 10;  // within a socket's first receive window
+constexpr Duration kHurryTime = 200ms;
+constexpr size_t kMaxDroppedRanges = 1024;
+
+}  // namespace
+
+WriterSession::WriterSession(Host& host, Store& store, Link& link, const Hello& hello, Plausible plausible)
+    : host_(host),
+      store_(store),
+      link_(link),
+      from_agent_(hello.purpose == Purpose::publish),
+      plausible_(std::move(plausible)),
+      claimant_{hello.instance, hello.name, store.add_writer(*this)},
+      last_heard_(host.now()) {}
+
+WriterSession::~WriterSession() {
+  set_silent(true);
+  store_.remove_writer(claimant_.writer);
+}
+
+Result<> WriterSession::on_message(Message& message) {
+  ++receipt_.received;
+  if (silent_) set_silent(false);
+  return wire::dispatch<Put, Heartbeat, Claim, Release, Dropped, Survey>(
+      message, [&](const auto& body) { return handle(body, message.payload); });
+}
+
+Result<WriterSession::Slot*> WriterSession::find_slot(uint32_t number) {
+  const auto found = std::ranges::lower_bound(slots_, number, {}, &Slot::number);
+  if (found == slots_.end() || found->number != number) return failure("slot {} has no camera", number);
+  return &*found;
+}
+
+Result<> WriterSession::handle(const Claim& claim, Bytes& /*payload*/) {
+  if (from_agent_ && !link_.peer().may(Action::publish, claim.camera)) {
+    wire::send(link_, ClaimAnswer{claim.slot, claim.run, ClaimVerdict::forbidden, 0,
+                                  fmt::format("this key may not publish the camera \"{}\"", claim.camera)});
+    return {};
+  }
+  const Result<Slot*> bound = find_slot(claim.slot);
+  const size_t limit = from_agent_ ? kMaxCamerasPerAgent : kMaxCamerasPerNode;
+  if (slots_.size() >= limit && !bound) return failure("a link has at most {} cameras", limit);
+  if (claim.run >= uint64_t{1} << 63) return failure("a run id must be below 2^63");
+  const auto opened = store_.open_camera(claim.camera, Store::Use::writing);
+  if (!opened) return failure("{}", opened.error());
+  StoredCamera& camera = **opened;
+  if (bound && (*bound)->camera != &camera) return failure("slot {} already has another camera", claim.slot);
+  if (!bound) slots_.insert(std::ranges::lower_bound(slots_, claim.slot, {}, &Slot::number), {claim.slot, &camera});
+  if (from_agent_) {
+    wire::send(link_, camera.claim.decide(claim, claimant_, store_.listening_for() > kAgentSilence));
+    camera.tell_presence();
+  }
+  return {};
+}
+
+Result<> WriterSession::handle(const Release& release, Bytes& /*payload*/) {
+  if (const Result<Slot*> bound = find_slot(release.slot)) set_state(*(*bound)->camera, AgentState::released);
+  std::erase_if(slots_, [&](const Slot& slot) { return slot.number == release.slot; });
+  return {};
+}
+
+Result<> WriterSession::handle(const Put& put, Bytes& payload) {
+  const auto slot = find_slot(put.slot);
+  if (!slot) return failure("{}", slot.error());
+  (*slot)->flowing_until = last_heard_ + kLongestStall;
+  if (bytes_since_tick_ == 0 && from_agent_) {
+    for (const Slot& each : slots_) each.camera->prefetch_ends();
+  }
+  bytes_since_tick_ += sizeof put + payload.size();
+  if (!put.live || bytes_since_tick_ > kMostBytesLeftWaiting) hurry_until_ = last_heard_ + kHurryTime;
+  Entry entry{put.header, std::move(payload)};
+  if (!entry.header.well_formed()) return failure("a frame's header is malformed");
+  if (!entry.intact()) return failure("a frame's payload does not match its checksum");
+  if (!plausible_(entry.header)) {
+    host_.count("frame_from_the_future");
+    receipt_.problem = "a frame is stamped in the future";
+    on_outcome(put.slot, entry.header.position(), false);
+  } else if (from_agent_) {
+    store_.put(*(*slot)->camera, std::move(entry), put.live, claimant_.writer, put.slot);
+  } else if (put.live) {
+    store_.hold(*(*slot)->camera, std::move(entry), true);
+  } else {
+    store_.put_copy(*(*slot)->camera, std::move(entry), claimant_.writer, put.slot);
+  }
+  return {};
+}
+
+Result<> WriterSession::handle(const Dropped& dropped, Bytes& /*payload*/) {
+  return find_slot(dropped.frames.slot).map([&](const Slot* slot) {
+    StoredCamera* camera = slot->camera;
+    camera->dropped.add(dropped.frames.range);
+    if (camera->dropped.ranges().size() > kMaxDroppedRanges) camera->dropped.remove(camera->dropped.ranges().front());
+    for (StoredCamera::Watcher* watcher : camera->watchers) watcher->on_dropped(dropped.frames.range);
+  });
+}
+
+Result<> WriterSession::handle(const Survey& survey, Bytes& /*payload*/) {
+  if (from_agent_) return failure("only a node may survey a store");
+  Holdings holdings{.horizon = store_.ring().horizon()};
+  for (const std::string& name : survey.cameras) {
+    const StoredCamera* camera = store_.find_camera(name);
+    holdings.cameras.push_back({name, camera != nullptr ? camera->saved.ranges() : std::vector<Range>()});
+  }
+  if (wire::encoded_size(holdings) > kMaxBodyBytes) return failure("the survey's answer is too large");
+  wire::send(link_, holdings);
+  return {};
+}
+
+// A repairing store times this answer, so it must not wait for a commit.
+Result<> WriterSession::handle(const Heartbeat& /*heartbeat*/, Bytes& /*payload*/) {
+  if (!from_agent_) send_receipt();
+  return {};
+}
+
+void WriterSession::set_state(StoredCamera& camera, AgentState state) const {
+  camera.claim.set_state(claimant_.writer, state);
+  camera.tell_presence();
+}
+
+void WriterSession::set_silent(bool silent) {
+  silent_ = silent;
+  if (!from_agent_) return;
+  for (const Slot& slot : slots_) set_state(*slot.camera, silent ? AgentState::silent : AgentState::alive);
+}
+
+void WriterSession::on_outcome(uint32_t slot, Position position, bool saved) {
+  append_range(saved ? receipt_.saved : receipt_.unsaved, slot, Range::of(position));
+}
+
+void WriterSession::on_commit() {
+  if (!receipt_.saved.empty()) send_receipt();
+}
+
+void WriterSession::on_tick(MachineTime now) {
+  if (std::exchange(received_at_last_tick_, receipt_.received) != receipt_.received) last_heard_ = now;
+  if (!silent_ && std::min(now - last_heard_, store_.listening_for()) > kAgentSilence) set_silent(true);
+  const bool has_news = receipt_.received > confirmed_ || !receipt_.unsaved.empty() ||
+                        receipt_.saving != wants_more() || receipt_.draining != store_.draining();
+  if (has_news && now - last_receipt_ > store_.intake_interval() + kCommitAllowance) send_receipt();
+  bytes_since_tick_ = 0;
+  link_.read_every(can_wait_for_commit(now) ? store_.intake_interval() : 0ns);
+}
+
+// Frames usually arrive long before a live output asks for them. Reading them all at once, just before the commit,
+// costs much less than reading each as it comes.
+bool WriterSession::can_wait_for_commit(MachineTime now) const {
+  if (!from_agent_ || now < hurry_until_) return false;
+  bool flowing = false;
+  for (const Slot& slot : slots_) {
+    if (slot.flowing_until < now) continue;
+    if (slot.camera->awaited()) return false;
+    flowing = true;
+  }
+  return flowing;
+}
+
+bool WriterSession::wants_more() const { return from_agent_ ? store_.saving() : store_.disk_has_room_for_repair(); }
+
+void WriterSession::send_receipt() {
+  receipt_.saving = wants_more();
+  receipt_.draining = store_.draining();
+  if (receipt_.problem.empty()) receipt_.problem = store_.disk_problem();
+  wire::send(link_, receipt_);
+  confirmed_ = receipt_.received;
+  last_receipt_ = host_.now();
+  receipt_.saved.clear();
+  receipt_.unsaved.clear();
+  receipt_.problem.clear();
+}
+
+}  // namespace framealign

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "cluster/links/session.h"
+#include "node/store/store.h"
+
+namespace framealign {
+
+// A store's side of a link from an agent or a repairing store.
+class WriterSession : public Session, private Store::Writer {
+ public:
+  // Says whether an entry's time could be real, so that a wild stamp cannot drag the horizon or the next era along.
+  using Plausible = std::function<bool(const EntryHeader&)>;
+
+  WriterSession(Host& host, Store& store, Link& link, const Hello& hello, Plausible plausible);
+  WriterSession(const WriterSession&) = delete;
+  WriterSession& operator=(const WriterSession&) = delete;
+  ~WriterSession() override;
+
+  Result<> on_message(Message& message) override;
+
+ private:
+  struct Slot {
+    uint32_t number = 0;
+    StoredCamera* camera = nullptr;
+    MachineTime flowing_until;
+  };
+
+  void on_outcome(uint32_t slot, Position position, bool saved) override;
+  void on_commit() override;
+  void on_tick(MachineTime now) override;
+
+  Result<> handle(const Claim& claim, Bytes& payload);
+  Result<> handle(const Release& release, Bytes& payload);
+  Result<> handle(const Put& put, Bytes& payload);
+  Result<> handle(const Dropped& dropped, Bytes& payload);
+  Result<> handle(const Survey& survey, Bytes& payload);
+  Result<> handle(const Heartbeat& heartbeat, Bytes& payload);
+
+  Result<Slot*> find_slot(uint32_t number);
+  bool can_wait_for_commit(MachineTime now) const;
+  void set_state(StoredCamera& camera, AgentState state) const;
+  void set_silent(bool silent);
+  bool wants_more() const;
+  void send_receipt();
+
+  Host& host_;
+  Store& store_;
+  Link& link_;
+  bool from_agent_;
+  Plausible plausible_;
+  NameClaim::Claimant claimant_;
+  std::vector<Slot> slots_;  // by number
+  Receipt receipt_;
+  uint64_t confirmed_ = 0;
+  uint64_t received_at_last_tick_ = 0;
+  size_t bytes_since_tick_ = 0;
+  MachineTime hurry_until_;
+  MachineTime last_heard_;
+  MachineTime last_receipt_;
+  bool silent_ = false;
+};
+
+}  // namespace framealign

@@ -1,0 +1,100 @@
+#include "platform/access/key_folder.h"
+
+#include <algorithm>
+
+#include "platform/access/crypto.h"
+#include "platform/access/files.h"
+
+namespace framealign {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr auto kSecretFile = "cluster.secret";
+// One file for each key, named by its id. Revoking renames it, so two admins cannot undo each other's work.
+constexpr auto kRecordFolder = "records";
+constexpr auto kIssued = ".issued";
+constexpr auto kRevoked = ".revoked";
+
+fs::path record_file(const fs::path& folder, const KeyId& id, const char* state) {
+  return folder / kRecordFolder / (to_hex(id) + state);
+}
+
+Result<Grant> read_record(const fs::path& file) {
+  return read_private_file(file).and_then([&](const std::string& text) -> Result<Grant> {
+    std::vector<std::byte> encoded(text.size() / 2);
+    if (const auto grant = from_hex(text, encoded) ? Grant::decode(encoded) : std::nullopt) return *grant;
+    return failure("{} is damaged", file.string());
+  });
+}
+
+}  // namespace
+
+Result<KeyFolder> KeyFolder::create(const fs::path& folder) {
+  std::error_code error;
+  if (fs::exists(folder / kSecretFile, error)) return failure("{} already holds a cluster's keys", folder.string());
+  if (auto made = make_folder(folder / kRecordFolder); !made) return tl::unexpected(made.error());
+  const Issuer issuer = Issuer::for_new_cluster();
+  return write_private_file(folder / kSecretFile, to_hex(issuer.cluster_secret()), IfExists::fail).map([&] {
+    return KeyFolder(folder, issuer);
+  });
+}
+
+Result<KeyFolder> KeyFolder::open(const fs::path& folder) {
+  const auto text = read_private_file(folder / kSecretFile);
+  if (!text) return failure("{}; keys are managed where `framealign init` ran", text.error());
+  Secret secret{};
+  // An editor, or a store of secrets, may have ended the line.
+  if (!from_hex(text->substr(0, text->find_last_not_of(" \t\r\n") + 1), secret))
+    return failure("{} is damaged", (folder / kSecretFile).string());
+  return KeyFolder(folder, Issuer(secret));
+}
+
+Result<fs::path> KeyFolder::issue(const Identity& identity, fs::path file) const {
+  const Result<Key> key = issuer_.issue(identity);
+  if (!key) return tl::unexpected(key.error());
+  const auto records = list();
+  if (!records) return tl::unexpected(records.error());
+  const auto has_the_name = [&](const Record& old) { return old.grant.identity.key_name == identity.key_name; };
+  if (std::ranges::any_of(*records, [&](const Record& old) { return has_the_name(old) && !old.revoked; })) {
+    return failure("there is already a key named \"{}\"; revoke it first, or choose another name", identity.key_name);
+  }
+  if (file.empty()) {
+    if (identity.key_name.find('/') != std::string::npos) return failure("a name with a slash needs --output FILE");
+    const auto earlier = std::ranges::count_if(*records, has_the_name);
+    file = folder_ / (earlier == 0 ? fmt::format("{}.key", identity.key_name)
+                                   : fmt::format("{}-{}.key", identity.key_name, earlier + 1));
+  }
+  // The record comes first, so that no key ever exists that could not be revoked.
+  const fs::path record = record_file(folder_, key->grant.id(), kIssued);
+  const Result<> saved =
+      write_private_file(record, to_hex(key->grant.encode()), IfExists::fail).and_then([&] { return key->save(file); });
+  if (!saved) unlink(record.c_str());
+  return saved.map([&] { return file; });
+}
+
+Result<std::vector<KeyFolder::Record>> KeyFolder::list() const {
+  std::vector<Record> records;
+  std::error_code error;
+  for (const fs::path& file : fs::directory_iterator(folder_ / kRecordFolder, error)) {
+    if (file.extension() != kIssued && file.extension() != kRevoked) continue;
+    Result<Grant> grant = read_record(file);
+    if (!grant) return tl::unexpected(grant.error());
+    records.push_back({std::move(*grant), file.extension() == kRevoked});
+  }
+  if (error) return failure("cannot list {}: {}", (folder_ / kRecordFolder).string(), error.message());
+  std::ranges::sort(records, {}, [](const Record& record) {
+    return std::tie(record.grant.identity.key_name, record.revoked, record.grant.serial);
+  });
+  return records;
+}
+
+Result<> KeyFolder::mark_revoked(const KeyId& id) const {
+  const fs::path revoked = record_file(folder_, id, kRevoked);
+  std::error_code error;
+  if (!fs::exists(revoked, error)) fs::rename(record_file(folder_, id, kIssued), revoked, error);
+  if (error) return failure("cannot write {}: {}", revoked.string(), error.message());
+  return sync_folder_of(revoked);
+}
+
+}  // namespace framealign

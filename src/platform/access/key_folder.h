@@ -1,0 +1,35 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "platform/access/keys.h"
+#include "platform/access/revocations.h"
+
+namespace framealign {
+
+// Where a cluster's keys are made: its secret, the key files, and a record of each key that outlasts its file.
+class KeyFolder {
+ public:
+  struct Record {
+    Grant grant;
+    bool revoked = false;
+  };
+
+  static Result<KeyFolder> create(const std::filesystem::path& folder);  // never over an existing cluster's
+  static Result<KeyFolder> open(const std::filesystem::path& folder);
+
+  // Gives the new key's file, which is in this folder unless `file` says otherwise.
+  Result<std::filesystem::path> issue(const Identity& identity, std::filesystem::path file = {}) const;
+  Result<std::vector<Record>> list() const;  // by name
+  Result<> mark_revoked(const KeyId& id) const;
+
+ private:
+  KeyFolder(std::filesystem::path folder, const Issuer& issuer) : folder_(std::move(folder)), issuer_(issuer) {}
+
+  std::filesystem::path folder_;
+  Issuer issuer_;
+};
+
+}  // namespace framealign

@@ -1,0 +1,246 @@
+#include "platform/io/connection.h"
+
+#include <array>
+#include <climits>
+
+#include "base/wire/session.h"
+#include "platform/io/dialer.h"
+#include "platform/io/switchboard.h"
+
+namespace framealign::io {
+namespace {
+
+// What one link may do in one turn, so that a flood delays the others very little.
+constexpr size_t kReadBytesPerTurn = size_t{512} << 10;
+constexpr size_t kMessagesPerTurn = 1024;
+constexpr size_t kWriteBytesPerTurn = size_t{4} << 20;
+
+constexpr size_t kScratchBytes = size_t{128} << 10;
+constexpr size_t kHalfALocalSocket = size_t{104} << 10;
+constexpr size_t kEncryptedWeight = 3;
+constexpr Duration kLinger = 1s;
+constexpr Duration kPinTime = 400ms;
+
+std::span<std::byte> scratch() {
+  thread_local std::vector<std::byte> buffer(kScratchBytes);
+  return buffer;
+}
+
+}  // namespace
+
+Connection::Connection(Switchboard& board) : board_(board), socket_(board.loop().context()) {}
+
+Connection::~Connection() = default;
+
+void Connection::dial(const Address& to) {
+  peer_address_ = to.text();
+  dialer_ = std::make_unique<Dialer>(board_.loop(), board_.tls(), to, [this](Result<Channel> channel) {
+    if (channel) {
+      open(std::move(*channel));
+    } else {
+      close(fmt::format("cannot connect to {}: {}", peer_address_, channel.error()));
+    }
+  });
+}
+
+void Connection::open(Channel channel) {
+  asio::error_code ignored;
+  local_ = channel.socket.local_endpoint(ignored).protocol().family() == AF_UNIX;
+  socket_.adopt(std::move(channel.socket));
+  transport_ = std::move(channel.transport);
+  peer_address_ = std::move(channel.peer_address);
+  peer_ = std::move(channel.peer);
+  peer_key_ = channel.peer_key;
+  board_.on_opened(*this);
+  board_.read_next(shared_from_this());
+  want_write();
+}
+
+void Connection::send(uint8_t type, ByteView body, Bytes payload) {
+  if (closed_ || linger_ || cannot_write_) return;
+  queue_.push(type, body, std::move(payload));
+  want_write();
+}
+
+void Connection::want_write() {
+  if (write_wanted_ || !transport_) return;
+  write_wanted_ = true;
+  board_.write_next(shared_from_this());
+}
+
+void Connection::refuse(const std::string& reason) {
+  send(static_cast<uint8_t>(Goodbye::kType), wire::encode(Goodbye{reason}), {});
+  Link::Handler* const handler = handler_;
+  release();
+  if (handler != nullptr) handler->on_closed(reason);
+}
+
+void Connection::release() {
+  handler_ = nullptr;
+  if (closed_ || linger_) return;
+  if (!transport_ && queue_.size() == 0) {
+    close({});
+    return;
+  }
+  linger_ = board_.loop().make_timer([this] { close({}); });
+  linger_->set(board_.loop().now() + kLinger);
+  want_write();
+}
+
+void Connection::close(const std::string& reason) {
+  if (writing_) close_put_off_ = reason;
+  if (closed_ || writing_) return;
+  const auto self = shared_from_this();
+  closed_ = true;
+  // The stream ends in the middle anyway, so what the kernel holds should not take up the network.
+  if (queued_bytes() > 0) socket_.discard_unsent();
+  transport_.reset();
+  socket_.close();
+  queue_.clear();
+  held_bytes_ = 0;
+  linger_.reset();
+  unpin_.reset();
+  dialer_.reset();
+  board_.on_closed(self);
+  if (auto* handler = std::exchange(handler_, nullptr)) handler->on_closed(reason);
+}
+
+void Connection::abandon() {
+  handler_ = nullptr;
+  writing_ = false;
+  close({});
+}
+
+size_t Connection::weigh(size_t bytes) const {
+  return transport_ && transport_->encrypted() ? bytes * kEncryptedWeight : bytes;
+}
+
+size_t Connection::write_weight() const { return weigh(std::min(queue_.size(), kWriteBytesPerTurn)); }
+
+bool Connection::read_much() const { return last_read_bytes_ >= kHalfALocalSocket || !reader_.between_messages(); }
+
+bool Connection::held_up_its_sender() const {
+  return local_ && last_read_bytes_ >= kHalfALocalSocket && !reader_.between_messages();
+}
+
+bool Connection::begin_reading() {
+  read_put_off_ = writing_;
+  return transport_ && !writing_;
+}
+
+void Connection::read(Inbox* inbox) {
+  if (!transport_) return;  // an earlier link's callback closed it
+  last_read_bytes_ = 0;
+  do {
+    const std::span<std::byte> direct = violation_ ? std::span<std::byte>() : reader_.payload_space();
+    const std::span<std::byte> spill = inbox != nullptr ? inbox->space() : scratch();
+    std::array<iovec, 2> slots{{{direct.data(), direct.size()}, {spill.data(), spill.size()}}};
+    last_read_ = transport_->read(slots);
+    last_read_bytes_ += last_read_.bytes;
+    if (violation_) continue;
+    const size_t direct_bytes = std::min(last_read_.bytes, direct.size());
+    reader_.payload_written(direct_bytes);
+    const ByteView spilt = spill.first(last_read_.bytes - direct_bytes);
+    const Result<> fed = inbox != nullptr ? reader_.feed(spilt, inbox->block()) : reader_.feed(spilt);
+    if (!fed) violation_ = fed.error();
+    if (inbox != nullptr) inbox->keep(spilt.size());
+  } while (last_read_.flow == Flow::open && last_read_bytes_ < kReadBytesPerTurn &&
+           reader_.complete_count() < kMessagesPerTurn);
+}
+
+void Connection::finish_reading() {
+  reader_.deliver([this](Message& message) { deliver(message); });
+  if (violation_ && handler_ != nullptr) {
+    board_.loop().count("oversized_message");
+    refuse(*violation_);
+  }
+  if (closed_) return;
+  switch (last_read_.flow) {
+    case Flow::open:
+      board_.read_next(shared_from_this());
+      break;
+    case Flow::blocked:
+      await_input();
+      break;
+    case Flow::ended:
+      close(last_read_.why_ended);
+      break;
+  }
+}
+
+void Connection::await_input() {
+  // Half a message may be the start of more than the socket can hold.
+  read_by_the_clock_ = read_period_ > Duration::zero() && reader_.between_messages() && handler_ != nullptr;
+  if (read_by_the_clock_) {
+    if (!write_wanted_) socket_.stop_watching();
+    board_.read_at(next_multiple(board_.loop().turn_began(), read_period_), shared_from_this());
+    return;
+  }
+  socket_.when(Socket::wait_read, [self = shared_from_this()] {
+    if (!self->closed_) self->board_.read_next(self);
+  });
+}
+
+void Connection::unpin_later() {
+  if (unpin_ || !board_.shares_input()) return;
+  unpin_ = board_.loop().make_timer([this] {
+    unpin_.reset();
+    if (!writing_) queue_.copy_old_payloads();
+    if (queue_.size() > 0) unpin_later();
+  });
+  unpin_->set(board_.loop().now() + kPinTime);
+}
+
+void Connection::deliver(Message& message) {
+  if (handler_ != nullptr && !board_.intercept(*this, message)) handler_->on_message(message);
+}
+
+bool Connection::begin_writing() {
+  writing_ = transport_ && !cannot_write_;
+  if (writing_) queue_.promote();
+  return writing_;
+}
+
+void Connection::write() {
+  std::array<iovec, IOV_MAX> slots;  // NOLINT(*-member-init): front() fills what is used
+  const auto has_more = [this] { return queue_.leaving_size() + transport_->held_bytes() > 0; };
+  write_flow_ = Flow::open;
+  for (size_t sent = 0; write_flow_ == Flow::open && has_more() && sent < kWriteBytesPerTurn;) {
+    const Transfer transfer = transport_->write(queue_.front(slots, kWriteBytesPerTurn - sent));
+    queue_.consume(transfer.bytes);
+    sent += transfer.bytes;
+    write_flow_ = transfer.flow;
+  }
+}
+
+void Connection::finish_writing() {
+  if (closed_) return;
+  writing_ = false;
+  held_bytes_ = transport_->held_bytes();
+  if (close_put_off_) {
+    close(*close_put_off_);
+    return;
+  }
+  if (std::exchange(read_put_off_, false)) board_.read_next(shared_from_this());
+  if (write_flow_ == Flow::blocked) {
+    unpin_later();
+    socket_.when(Socket::wait_write, [self = shared_from_this()] {
+      if (!self->closed_) self->board_.write_next(self);
+    });
+    return;
+  }
+  write_wanted_ = false;
+  if (write_flow_ == Flow::ended) {
+    // The peer may have said why before it left, so the reading side reports the end.
+    cannot_write_ = true;
+    queue_.clear();
+    shutdown(socket_.handle(), SHUT_RDWR);
+  } else if (queued_bytes() > 0) {
+    want_write();
+  } else if (linger_) {
+    // Closing with unread input would reset the connection and could lose the last message.
+    shutdown(socket_.handle(), SHUT_WR);
+  }
+}
+
+}  // namespace framealign::io

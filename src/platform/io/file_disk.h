@@ -1,0 +1,13 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "platform/io/disk_size.h"
+#include "platform/io/loop.h"
+
+namespace framealign::io {
+
+Result<std::unique_ptr<Disk>> open_file_disk(Loop& loop, const std::filesystem::path& path, DiskSize size);
+
+}  // namespace framealign::io

@@ -1,0 +1,72 @@
+#include "platform/io/heap_warmer.h"
+
+#include <malloc.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <climits>
+#include <thread>
+#include <vector>
+
+namespace framealign::io {
+namespace {
+
+constexpr size_t kStepBytes = size_t{2} << 20;
+constexpr size_t kStepsAhead = 24;
+
+std::atomic<char*> heap = nullptr;
+std::atomic<size_t> steps = 0;
+std::atomic<size_t> wanted_steps = 0;
+
+void warm_as_wanted() {
+  for (size_t step = 0; step < steps; ++step) {
+    for (size_t wanted = wanted_steps; wanted <= step; wanted = wanted_steps) wanted_steps.wait(wanted);
+    madvise(heap + step * kStepBytes, kStepBytes, MADV_POPULATE_WRITE);  // it leaves the contents alone
+  }
+}
+
+void keep_heap_warm(char* start, size_t bytes) {
+  char* none = nullptr;
+  if (!heap.compare_exchange_strong(none, start)) return;
+  steps = bytes / kStepBytes;
+  std::thread(warm_as_wanted).detach();
+}
+
+}  // namespace
+
+// malloc has no call for this. Making it grow in one step gives a stretch of heap that can be marked.
+void grow_heap_on_huge_pages(size_t bytes) {
+  constexpr int kLargestFromHeap = 4 << 20;
+  constexpr int kUsualStep = 128 << 10;
+  if (mallopt(M_TRIM_THRESHOLD, INT_MAX) != 1) return;  // another allocator is in use
+  mallopt(M_ARENA_MAX, 1);  // so that frames read from disk reuse the memory of those that were evicted
+  mallopt(M_MMAP_THRESHOLD, kLargestFromHeap);
+  mallopt(M_TOP_PAD, static_cast<int>(bytes));
+  auto* const old_end = static_cast<char*>(sbrk(0));
+  void* volatile forces_growth = malloc(kLargestFromHeap / 2);
+  const auto grown = static_cast<size_t>(static_cast<char*>(sbrk(0)) - old_end);
+  madvise(old_end, grown, MADV_HUGEPAGE);
+  keep_heap_warm(old_end, grown);
+  free(forces_growth);
+  mallopt(M_TOP_PAD, kUsualStep);
+}
+
+void warm_heap_for_ring(uint64_t ring_bytes) {
+  constexpr uint64_t kRingBytesPerHeapByte = 10;
+  constexpr uint64_t kMostBytes = uint64_t{420} << 20;
+  constexpr size_t kChunkBytes = size_t{1} << 20;
+  const uint64_t bytes = std::min(ring_bytes / kRingBytesPerHeapByte, kMostBytes);
+  std::vector<std::vector<char>> chunks(bytes / kChunkBytes);
+  for (std::vector<char>& chunk : chunks) chunk.assign(kChunkBytes, 1);
+}
+
+void note_heap_use(const void* address) {
+  const size_t step = (reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(heap.load())) / kStepBytes;
+  if (step >= steps || step + kStepsAhead <= wanted_steps) return;
+  wanted_steps = step + kStepsAhead;
+  wanted_steps.notify_one();
+}
+
+}  // namespace framealign::io

@@ -1,0 +1,165 @@
+#include "platform/io/real_host.h"
+
+#include <algorithm>
+#include <atomic>
+#include <random>
+#include <thread>
+
+#include "platform/io/file_disk.h"
+#include "platform/io/gate.h"
+#include "platform/io/heap_warmer.h"
+#include "platform/io/listener.h"
+#include "platform/io/process_tuning.h"
+#include "platform/io/udp_socket.h"
+#include "platform/io/watches.h"
+
+namespace framealign {
+namespace io {
+namespace {
+
+constexpr Duration kLastSends = 200ms;
+
+std::mt19937_64 seeded_by_the_system() {
+  std::random_device device;
+  std::seed_seq seed{device(), device(), device(), device(), device(), device(), device(), device()};
+  return std::mt19937_64(seed);
+}
+
+class Driver final : public RealHost {
+ public:
+  Driver(const HostOptions& options, RevokedKeys revoked)
+      : loop_(options),
+        gate_(options.key ? std::make_unique<Gate>(loop_, *options.key, options, std::move(revoked)) : nullptr),
+        board_(loop_, gate_.get(), options),
+        punctual_(options.punctual) {}
+  Driver(const Driver&) = delete;
+  Driver& operator=(const Driver&) = delete;
+
+  // Only links get turns here: work that was posted too late may refer to objects that are gone.
+  ~Driver() override {
+    const MachineTime deadline = loop_.now() + kLastSends;
+    for (board_.write_all(); board_.has_unsent() && loop_.now() < deadline; board_.write_all()) {
+      loop_.drop_deferred();
+      loop_.wait(std::min(board_.next_work(), deadline));
+      board_.read_all();
+    }
+  }
+
+  MachineTime now() const override { return loop_.now(); }
+  WallTime wall_now() const override { return loop_.wall_now(); }
+  Duration time_suspended() const override { return framealign::time_suspended(); }
+  uint64_t random() override { return random_(); }
+  void hurry() override { loop_.hurry(); }
+  void log(Severity severity, std::string_view text) override { loop_.log(severity, text); }
+  void count(std::string_view event) override { loop_.count(event); }
+  bool is_revoked(const KeyId& key) const override { return gate_ && gate_->is_revoked(key); }
+  const Counters& counters() const override { return loop_.counters(); }
+
+  std::unique_ptr<Timer> make_timer(std::function<void()> fire) override { return loop_.make_timer(std::move(fire)); }
+
+  std::unique_ptr<Link> connect(const Address& to, Link::Handler& handler) override {
+    return board_.connect(to, handler);
+  }
+
+  Result<std::unique_ptr<Listener>> listen(const Address& at, Listener::Accept accept) override {
+    if (gate_ && !gate_->is_node() && !at.is_local_socket()) {
+      return failure("listening on {} needs a key with the role \"node\"", at.text());
+    }
+    return open_listener(board_, at, std::move(accept));
+  }
+
+  Result<std::unique_ptr<DatagramSocket>> open_datagrams(const DatagramOptions& options,
+                                                         DatagramSocket::Receive receive) override {
+    return open_udp_socket(loop_, gate_.get(), options, std::move(receive));
+  }
+
+  Result<std::unique_ptr<Disk>> open_disk(const std::filesystem::path& file, DiskSize size) override {
+    return open_file_disk(loop_, file, size);
+  }
+
+  std::unique_ptr<Lookout> watch_signals(const std::vector<int>& signals, std::function<void(int)> caught) override {
+    return make_signal_watch(loop_, signals, std::move(caught));
+  }
+
+  Result<std::unique_ptr<Lookout>> watch_readable(int descriptor, std::function<void()> ready) override {
+    return make_readable_watch(loop_, descriptor, std::move(ready));
+  }
+
+  bool run_until(const std::function<bool()>& done, MachineTime deadline) override {
+    if (punctual_ && std::exchange(last_thread_, std::this_thread::get_id()) != std::this_thread::get_id())
+      ask_for_short_time_slices();
+    board_.write_all();
+    if (done()) return true;
+    while (!stopping_.exchange(false)) {
+      turn(deadline);
+      if (done()) return true;
+      if (now() >= deadline) break;
+    }
+    return false;
+  }
+
+  void stop() override {
+    stopping_ = true;
+    loop_.post([] {});
+  }
+
+  void post(std::function<void()> work) override { loop_.post(std::move(work)); }
+
+ private:
+  // Input comes before timers, so that a process that was held up does not take its own delay for a peer's silence.
+  void turn(MachineTime deadline) {
+    loop_.wait(std::min(board_.next_work(), deadline));
+    if (!punctual_ || !loop_.just_in_time()) {
+      loop_.run_deferred();
+      board_.read_all();
+    }
+    loop_.fire_timers();
+    board_.write_all();
+  }
+
+  Loop loop_;
+  std::unique_ptr<Gate> gate_;
+  Switchboard board_;
+  bool punctual_;
+  std::thread::id last_thread_;
+  std::mt19937_64 random_ = seeded_by_the_system();
+  std::atomic<bool> stopping_ = false;
+};
+
+}  // namespace
+}  // namespace io
+
+HostOptions HostOptions::tuned_for(Role role) {
+  // Each adds up to this much to a frame's trip. A wake-up costs more than handling a frame does.
+  constexpr Duration kNodeCoalesce = 4ms;
+  constexpr Duration kAgentCoalesce = 10ms;
+  constexpr Duration kOutputCoalesce = 5ms;
+  constexpr unsigned kMaxThreads = 16;
+  constexpr size_t kNodeHeapBytes = size_t{1024} << 20;
+  switch (role) {
+    case Role::node:
+      return {.coalesce = kNodeCoalesce,
+              .worker_threads = std::clamp(std::thread::hardware_concurrency(), 1U, kMaxThreads) - 1,
+              .huge_heap_bytes = kNodeHeapBytes};
+    case Role::agent:
+      return {.coalesce = kAgentCoalesce, .timers_gather = true};
+    case Role::output:
+      return {.coalesce = kOutputCoalesce, .punctual = true};
+    default:
+      return {};
+  }
+}
+
+Result<std::unique_ptr<RealHost>> RealHost::create(HostOptions options) {
+  if (!options.key && !options.key_file.empty()) {
+    auto key = Key::load(options.key_file);
+    if (!key) return tl::unexpected(key.error());
+    options.key = std::move(*key);
+  }
+  auto revoked = options.revoked_file.empty() ? RevokedKeys() : load_revoked_keys(options.revoked_file);
+  if (!revoked) return tl::unexpected(revoked.error());
+  if (options.huge_heap_bytes > 0) io::grow_heap_on_huge_pages(options.huge_heap_bytes);
+  return std::make_unique<io::Driver>(options, std::move(*revoked));
+}
+
+}  // namespace framealign

@@ -1,0 +1,260 @@
+#include "platform/io/tls.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+
+namespace framealign::io {
+namespace {
+
+constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
+constexpr size_t kBytesPerSend = size_t{256} << 10;
+constexpr size_t kReadAheadBytes = size_t{96} << 10;
+
+constexpr std::array<uint8_t, 2> kAes128GcmSha256{0x13, 0x01};
+// A system's settings may put P-384 first, which holds a node's loop up for milliseconds at each handshake.
+constexpr const char* kQuickestGroupsFirst = "P-256:X25519:P-384:P-521";
+// What follows the handshake, as ALPN names. The accepting side picks.
+constexpr std::string_view kEncrypted = "framealign";
+constexpr std::string_view kPlain = "framealign-plain";
+constexpr std::string_view kBothOffered = "\012framealign\020framealign-plain";
+
+const uint8_t* as_octets(const void* data) { return static_cast<const uint8_t*>(data); }
+
+SSL_SESSION* session_for(SSL* ssl, const Secret& secret) {
+  SSL_SESSION* session = SSL_SESSION_new();
+  invariant(session != nullptr && SSL_SESSION_set1_master_key(session, as_octets(secret.data()), secret.size()) == 1 &&
+            SSL_SESSION_set_cipher(session, SSL_CIPHER_find(ssl, kAes128GcmSha256.data())) == 1 &&
+            SSL_SESSION_set_protocol_version(session, TLS1_3_VERSION) == 1);
+  return session;
+}
+
+}  // namespace
+
+struct TlsTransport::Callbacks {
+  static TlsTransport& owner(SSL* ssl) { return *static_cast<TlsTransport*>(SSL_get_app_data(ssl)); }
+  static TlsTransport& owner(BIO* bio) { return *static_cast<TlsTransport*>(BIO_get_data(bio)); }
+
+  static int present_key(SSL* ssl, const EVP_MD* /*digest*/, const uint8_t** identity, size_t* size,
+                         SSL_SESSION** session) {
+    const TlsContext& context = owner(ssl).context_;
+    *identity = as_octets(context.encoded_grant_.data());
+    *size = context.encoded_grant_.size();
+    *session = session_for(ssl, context.key_.secret);
+    return 1;
+  }
+
+  // OpenSSL stops at the first identity that gets a session, and then makes the peer prove that one.
+  static int find_key(SSL* ssl, const uint8_t* identity, size_t size, SSL_SESSION** session) {
+    TlsTransport& self = owner(ssl);
+    const auto& cluster_secret = self.context_.key_.cluster_secret;
+    self.peer_grant_ = Grant::decode(std::as_bytes(std::span(identity, size)));
+    if (!self.peer_grant_ || !cluster_secret) return 0;
+    *session = session_for(ssl, Issuer(*cluster_secret).secret_of(self.peer_grant_->id()));
+    return 1;
+  }
+
+  static int choose_mode(SSL* ssl, const uint8_t** chosen, uint8_t* size, const uint8_t* /*offered*/,
+                         unsigned /*offered_size*/, void* /*argument*/) {
+    const std::string_view mode = owner(ssl).context_.encrypt_ ? kEncrypted : kPlain;
+    *chosen = as_octets(mode.data());
+    *size = static_cast<uint8_t>(mode.size());
+    return SSL_TLSEXT_ERR_OK;
+  }
+
+  static int hold(BIO* bio, const char* data, size_t size, size_t* taken) {
+    const ByteView bytes = std::as_bytes(std::span(data, size));
+    std::vector<std::byte>& held = owner(bio).held_;
+    held.insert(held.end(), bytes.begin(), bytes.end());
+    *taken = size;
+    return 1;
+  }
+
+  static int receive(BIO* bio, char* data, size_t size, size_t* given) {  // NOLINT(readability-non-const-parameter)
+    TlsTransport& self = owner(bio);
+    BIO_clear_retry_flags(bio);
+    *given = 0;
+    if (self.last_receive_.flow == Flow::open) {
+      iovec slot{data, size};
+      self.last_receive_ = self.socket_.read({&slot, 1});
+      *given = self.last_receive_.bytes;
+    }
+    if (*given > 0) return 1;
+    BIO_set_retry_read(bio);
+    return 0;
+  }
+
+  static long control(BIO* /*bio*/, int command, long /*number*/, void* /*pointer*/) {  // NOLINT(google-runtime-int)
+    return command == BIO_CTRL_FLUSH ? 1 : 0;
+  }
+
+  static const BIO_METHOD* method() {
+    static const BIO_METHOD* const shared = [] {
+      BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "framealign");
+      invariant(method != nullptr);
+      BIO_meth_set_write_ex(method, hold);
+      BIO_meth_set_read_ex(method, receive);
+      BIO_meth_set_ctrl(method, control);
+      return method;
+    }();
+    return shared;
+  }
+};
+
+TlsContext::TlsContext(Key key, bool encrypt, uint64_t records_per_key)
+    : key_(std::move(key)),
+      encoded_grant_(key_.grant.encode()),
+      encrypt_(encrypt),
+      records_per_key_(records_per_key),
+      context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
+  SSL_CTX* context = context_.get();
+  invariant(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
+            SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 &&
+            SSL_CTX_set_alpn_protos(context, as_octets(kBothOffered.data()), kBothOffered.size()) == 0);
+  SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_set_default_read_buffer_len(context, kReadAheadBytes);
+  SSL_CTX_set_psk_use_session_callback(context, TlsTransport::Callbacks::present_key);
+  SSL_CTX_set_psk_find_session_callback(context, TlsTransport::Callbacks::find_key);
+  SSL_CTX_set_alpn_select_cb(context, TlsTransport::Callbacks::choose_mode, nullptr);
+}
+
+TlsTransport::TlsTransport(const TlsContext& context, Side side, int socket)
+    : context_(context), socket_(socket), ssl_(SSL_new(context.context_.get()), SSL_free) {
+  BIO* bio = BIO_new(Callbacks::method());
+  invariant(ssl_ != nullptr && bio != nullptr);
+  BIO_set_data(bio, this);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(ssl_.get(), bio, bio);
+  SSL_set_app_data(ssl_.get(), this);
+  if (side == Side::dialing) {
+    SSL_set1_groups_list(ssl_.get(), kQuickestGroupsFirst);
+    SSL_set_connect_state(ssl_.get());
+  } else {
+    SSL_set_accept_state(ssl_.get());
+  }
+}
+
+Result<bool> TlsTransport::shake_hands() {
+  ERR_clear_error();
+  last_receive_ = {};
+  const int status = SSL_do_handshake(ssl_.get());
+  const bool waiting = SSL_get_error(ssl_.get(), status) == SSL_ERROR_WANT_READ && last_receive_.flow != Flow::ended;
+  const Transfer sent = send_held();
+  if (status != 1 && !waiting) return tl::unexpected(explain_failure());
+  if (sent.flow == Flow::ended) return tl::unexpected(sent.why_ended);
+  if (waiting) return false;
+  // A server that ignores the key and shows some certificate would otherwise get this far.
+  if (SSL_session_reused(ssl_.get()) != 1) return failure("the peer did not prove that it belongs to this cluster");
+  SSL_set_read_ahead(ssl_.get(), 1);
+  last_receive_ = {};
+  return true;
+}
+
+std::string TlsTransport::explain_failure() const {
+  const auto error = ERR_peek_error();
+  ERR_clear_error();
+  switch (ERR_GET_REASON(error)) {
+    case 0:
+      return last_receive_.flow == Flow::ended ? last_receive_.why_ended : "the peer closed the connection";
+    case SSL_R_BINDER_DOES_NOT_VERIFY:
+    case SSL_R_SSLV3_ALERT_ILLEGAL_PARAMETER:
+    case SSL_R_TLSV1_ALERT_DECRYPT_ERROR:
+      return "the key was refused: it was altered, or belongs to another cluster";
+    case SSL_R_WRONG_VERSION_NUMBER:
+      return "the peer does not speak TLS; a cluster that runs without keys takes none";
+    default:
+      const char* reason = ERR_reason_error_string(error);
+      return fmt::format("TLS failed: {}", reason != nullptr ? reason : "unknown error");
+  }
+}
+
+bool TlsTransport::stays_encrypted() const {
+  const uint8_t* chosen = nullptr;
+  unsigned size = 0;
+  SSL_get0_alpn_selected(ssl_.get(), &chosen, &size);
+  return !std::ranges::equal(std::as_bytes(std::span(chosen, size)), bytes_of(kPlain));
+}
+
+Transfer TlsTransport::read(std::span<iovec> into) {
+  ERR_clear_error();
+  size_t total = 0;
+  for (const iovec& slot : into) {
+    for (size_t filled = 0, got = 0; filled < slot.iov_len; filled += got, total += got) {
+      if (SSL_read_ex(ssl_.get(), static_cast<std::byte*>(slot.iov_base) + filled, slot.iov_len - filled, &got) == 1) {
+        continue;
+      }
+      if (SSL_get_error(ssl_.get(), 0) != SSL_ERROR_WANT_READ || last_receive_.flow == Flow::ended) {
+        return {total, Flow::ended, explain_failure()};
+      }
+      last_receive_ = {};
+      return {total, Flow::blocked};
+    }
+  }
+  return {total, Flow::open};
+}
+
+Transfer TlsTransport::write(std::span<iovec> from) {
+  if (!held_.empty()) return send_held();
+  // One buffer, warm in the cache, serves every link whose socket has room.
+  thread_local std::vector<std::byte> shared;
+  held_.swap(shared);
+  const size_t taken = encrypt(from);
+  Transfer sent = broken_ ? Transfer{0, Flow::ended, explain_failure()} : send_held();
+  if (held_.empty()) held_.swap(shared);
+  sent.bytes = taken;
+  return sent;
+}
+
+// Packs small pieces into full records, since each record has a fixed cost.
+size_t TlsTransport::encrypt(std::span<const iovec> from) {
+  std::array<std::byte, kRecordBytes> record;  // NOLINT(*-member-init)
+  size_t filled = 0;
+  size_t taken = 0;
+  SSL_clear_mode(ssl_.get(), SSL_MODE_RELEASE_BUFFERS);  // or each record would get a new buffer, cold in the cache
+  for (const iovec& slot : from) {
+    ByteView rest(static_cast<const std::byte*>(slot.iov_base), std::min(slot.iov_len, kBytesPerSend - taken));
+    taken += rest.size();
+    while (!rest.empty()) {
+      const ByteView part = rest.first(std::min(rest.size(), kRecordBytes - filled));
+      rest = rest.subspan(part.size());
+      if (part.size() == kRecordBytes) {
+        seal_record(part);
+        continue;
+      }
+      std::memcpy(&record[filled], part.data(), part.size());
+      filled += part.size();
+      if (filled == kRecordBytes) seal_record({record.data(), std::exchange(filled, 0)});
+    }
+    if (taken == kBytesPerSend) break;
+  }
+  SSL_set_mode(ssl_.get(), SSL_MODE_RELEASE_BUFFERS);
+  if (filled > 0) seal_record({record.data(), filled});
+  return taken;
+}
+
+void TlsTransport::seal_record(ByteView plain) {
+  if (++records_under_key_ > context_.records_per_key_) {
+    records_under_key_ = 1;
+    broken_ = broken_ || SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1;
+  }
+  size_t written = 0;
+  broken_ = broken_ || SSL_write_ex(ssl_.get(), plain.data(), plain.size(), &written) != 1;
+}
+
+// Its count of bytes is zero, since they were counted when they were taken.
+Transfer TlsTransport::send_held() {
+  if (held_.empty()) return {};
+  iovec slot{held_.data(), held_.size()};
+  Transfer sent = socket_.write({&slot, 1});
+  const size_t gone = sent.flow == Flow::ended ? held_.size() : sent.bytes;
+  held_.erase(held_.begin(), held_.begin() + static_cast<ptrdiff_t>(gone));
+  sent.bytes = 0;
+  return sent;
+}
+
+}  // namespace framealign::io

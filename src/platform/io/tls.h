@@ -1,0 +1,70 @@
+#pragma once
+
+#include <openssl/types.h>
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "platform/access/keys.h"
+#include "platform/io/transport.h"
+
+namespace framealign::io {
+
+enum class Side : uint8_t { dialing, accepting };
+
+// TLS 1.3 with a pre-shared key and a fresh key exchange. The dialing side presents its grant as the key's identity,
+// and the accepting side derives the same secret from it.
+class TlsContext {
+ public:
+  // RFC 8446 allows about 2^24.5 records under one AES-GCM key, which a busy link reaches within hours.
+  static constexpr uint64_t kRecordsPerKey = uint64_t{1} << 22;
+
+  TlsContext(Key key, bool encrypt, uint64_t records_per_key = kRecordsPerKey);
+
+ private:
+  friend class TlsTransport;
+
+  Key key_;
+  std::vector<std::byte> encoded_grant_;
+  bool encrypt_;
+  uint64_t records_per_key_;
+  std::unique_ptr<SSL_CTX, void (*)(SSL_CTX*)> context_;
+};
+
+class TlsTransport final : public Transport {
+ public:
+  TlsTransport(const TlsContext& context, Side side, int socket);
+  TlsTransport(const TlsTransport&) = delete;
+  TlsTransport& operator=(const TlsTransport&) = delete;
+
+  // Call until it gives true. It reads nothing past the handshake, so the socket can go on in plain text.
+  Result<bool> shake_hands();
+  const std::optional<Grant>& peer_grant() const { return peer_grant_; }  // on the accepting side
+  bool stays_encrypted() const;
+
+  Transfer read(std::span<iovec> into) override;
+  Transfer write(std::span<iovec> from) override;
+  size_t held_bytes() const override { return held_.size(); }
+  bool encrypted() const override { return true; }
+
+ private:
+  friend class TlsContext;
+  struct Callbacks;
+
+  std::string explain_failure() const;
+  size_t encrypt(std::span<const iovec> from);
+  void seal_record(ByteView plain);
+  Transfer send_held();
+
+  const TlsContext& context_;
+  PlainTransport socket_;
+  std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
+  std::optional<Grant> peer_grant_;
+  std::vector<std::byte> held_;  // whole records, gathered for one system call
+  Transfer last_receive_;
+  uint64_t records_under_key_ = 0;
+  bool broken_ = false;
+};
+
+}  // namespace framealign::io

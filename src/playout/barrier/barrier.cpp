@@ -1,0 +1,418 @@
+#include "playout/barrier/barrier.h"
+
+#include <algorithm>
+
+#include "cluster/links/view_follower.h"
+#include "playout/barrier/schedule.h"
+#include "time/beat/instants.h"
+
+namespace framealign {
+namespace {
+
+constexpr uint64_t kTicksPerUpkeep = 4;
+constexpr size_t kStreamsWorthACredit = 32;  // from one store, in one tick
+constexpr uint64_t kTicksPerSparseCredit = 3;
+static_assert(2 * kTicksPerSparseCredit * kAdvanceInterval + kFetchBeforeDue < kLead);
+// A link is seen to lag only once the next credit has gone unanswered.
+constexpr Duration kTimeToNoticeALapse = (kTicksPerSparseCredit + 1) * kAdvanceInterval;
+constexpr Duration kEraOverdue = 3s;  // by then a later era is gone, and the picture matters more
+constexpr size_t kMaxReportedGaps = 4096;
+constexpr uint64_t kTicksPerSecond = 1s / kAdvanceInterval;
+
+// A timer that only ever moves earlier until it fires.
+class Alarm {
+ public:
+  Alarm(Host& host, std::function<void()> ring)
+      : timer_(host.make_timer([this, ring = std::move(ring)] {
+          when_ = MachineTime::max();
+          ring();
+        })) {}
+
+  void set_no_later_than(MachineTime when) {
+    if (when < when_) timer_->set(when_ = when);
+  }
+
+ private:
+  std::unique_ptr<Timer> timer_;
+  MachineTime when_ = MachineTime::max();
+};
+
+std::unique_ptr<Schedule> make_schedule(const Schedule::Parts& parts, const Neighbours* neighbours) {
+  if (parts.options.mode == OutputMode::complete) return Schedule::complete(parts);
+  return neighbours != nullptr ? Schedule::live_in_node(parts, *neighbours) : Schedule::live(parts);
+}
+
+class Barrier final : public Output, private Feeds::Observer {
+ public:
+  Barrier(Host& host, OutputOptions options, std::unique_ptr<ClusterClock> clock, NodeTime node_time,
+          const Neighbours* neighbours, std::function<void()> on_ready)
+      : host_(host),
+        options_(std::move(options)),
+        hello_{.name = options_.name, .instance = host.random()},
+        clock_(std::move(clock)),
+        node_time_(std::move(node_time)),
+        follower_(host, options_.nodes, hello_, [this] { on_view(); }),
+        rules_{.decode_order = options_.decode_order || options_.instant_picture,
+               .instant_picture = options_.instant_picture,
+               .keep_unaligned = options_.keep_unaligned},
+        delay_(options_.delay),
+        feeds_(host, hello_, follower_.view(), rules_, options_, *this),
+        schedule_(make_schedule({options_, follower_.view(), feeds_, rules_, delay_}, neighbours)),
+        ready_(host, std::move(on_ready)),
+        fetch_(host, [this] { with_time([this](const Now& now) { fetch_missing(now); }); }),
+        tick_(host, [this] { tick(); }) {
+    tick_.set_no_later_than(host.now());
+  }
+
+  void start_from(const View& view) { follower_.take(view); }
+  void tell_of_coming_frames(OnComing on_coming) { on_coming_ = std::move(on_coming); }
+
+  Result<> open() {
+    if (options_.cursor.empty()) {
+      for (const std::string& camera : options_.cameras) {
+        if (auto added = add_camera(camera); !added) return added;
+      }
+      return {};
+    }
+    return decode_cursor(options_.cursor).and_then([this](Cursor cursor) { return resume(std::move(cursor)); });
+  }
+
+  const Group* next() override {
+    const auto now = read_time();
+    if (!now || !started_ || closed_) return nullptr;
+    const Schedule::Next next = schedule_->next(*now);
+    if (next.retry) ready_.set_no_later_than(*next.retry);
+    if (!next.seal) return nullptr;
+
+    begin_group(next.seal->instant, next.seal->due, live() ? next.seal->era : std::max(era_, next.seal->era));
+    for (Feed* feed : feeds_.active()) {
+      if (feed->track.misses_next_frame()) share_blame(*feed, *next.seal, *now);
+    }
+    if (next.seal->too_old) rules_.sealed = group_.instant;
+    for (Feed* feed : feeds_.active()) {
+      const bool blind_to_its_debts =
+          feed->track.has_closed_window() && (feed->supply.blind(now->machine) || !feed->supply.heard_enough());
+      if (!feed->track.seal(group_, feed->supply.newest_run(), blind_to_its_debts)) continue;
+      if (schedule_->blind(*feed, now->machine)) {
+        group_.blind.push_back(&feed->track.camera());
+      } else if (group_.instant > rules_.own_fault || !feed->supply.lags_at(group_.instant, now->machine)) {
+        group_.late.push_back(&feed->track.camera());
+      }
+    }
+    finish_group();
+    if (schedule_->wants_more_credit(*now)) advance(*now);
+    return &group_;
+  }
+
+  const Group* close() override {
+    if (std::exchange(closed_, true) || !started_) return nullptr;
+    begin_group(rules_.sealed + 1ns, rules_.sealed + 1ns + delay_, era_);
+    for (Feed* feed : feeds_.active()) {
+      const bool kept_up = feed->track.has_just_fallen_behind() && feed->supply.agent() != AgentState::silent;
+      if (kept_up || feed->supply.unheard_at(ClusterTime{}, host_.now())) feed->track.excuse_through(group_.instant);
+      feed->track.close(group_, feed->supply.newest_run());
+    }
+    finish_group();
+    ++ticks_;  // so that this report, with the last gaps, is the newest
+    follower_.report(report());
+    return &group_;
+  }
+
+  std::vector<std::byte> cursor() const override {
+    if (!started_) return {};
+    cursor_ = {next_group_, rules_.sealed, era_, delay_, std::move(cursor_.tracks)};
+    cursor_.tracks.resize(feeds_.all().size());
+    for (const Feed& feed : feeds_.all()) {
+      const Track& track = feed.track;
+      cursor_.tracks[track.camera().number] = track.state();
+      if (track.owes_nothing() || track.own_fault() <= track.state().progress.last_time) continue;
+      cursor_.own_faults.items.resize(cursor_.tracks.size());
+      cursor_.own_faults.items[track.camera().number] = track.own_fault();
+    }
+    return encode_cursor(cursor_);
+  }
+
+  Result<> add_camera(const std::string& name) override {
+    if (auto valid = check_name(name); !valid) return failure("the camera's name: {}", valid.error());
+    Feed* feed = feeds_.find(name);
+    if (feed == nullptr) {
+      if (feeds_.all().size() >= kMaxCamerasPerOutput)
+        return failure("an output has at most {} cameras", kMaxCamerasPerOutput);
+      feed = &feeds_.add({.camera = name});
+      schedule_->prepare(feed->track);
+    }
+    if (std::ranges::find(to_add_, feed) == to_add_.end()) to_add_.push_back(feed);
+    tick_.set_no_later_than(host_.now());
+    return {};
+  }
+
+  void drop_camera(const std::string& name) override {
+    Feed* feed = feeds_.find(name);
+    if (feed == nullptr) return;
+    std::erase(to_add_, feed);
+    feed->track.unsubscribe();
+  }
+
+  void fetch(const std::string& camera, RunId run, uint64_t seq, std::function<void(Result<Frame>)> done) override {
+    feeds_.find_frame(camera, run, seq, std::move(done));
+  }
+
+  std::optional<ClockReading> now() const override { return clock_ ? clock_->at(host_.now()) : usable_node_time(); }
+  const View& view() const override { return follower_.view(); }
+
+  std::string problem() const override {
+    std::string problem = follower_.problem();
+    if (problem.empty()) problem = feeds_.problem();
+    return problem.empty() && !now() ? "the cluster has no timebase yet; a majority of its seats must be up" : problem;
+  }
+
+  bool blind() const override {
+    const MachineTime now = host_.now();
+    return std::ranges::any_of(feeds_.active(), [&](const Feed* feed) { return schedule_->blind(*feed, now); });
+  }
+
+ private:
+  bool live() const { return options_.mode == OutputMode::live; }
+
+  // A node that has not heard of the cursor's era would take its client back to an old one.
+  std::optional<ClockReading> usable_node_time() const {
+    const auto time = node_time_();
+    const bool behind = live() && time && time->era < era_ && time->estimate < rules_.sealed + delay_ + kEraOverdue;
+    return behind ? std::nullopt : time;
+  }
+
+  Result<> resume(Cursor cursor) {
+    next_group_ = cursor.next_group;
+    rules_.sealed = cursor.last_instant;
+    era_ = cursor.era;
+    if (live()) rules_.era = era_;
+    delay_ = options_.auto_delay ? std::min(cursor.delay, options_.delay) : cursor.delay;
+    if (clock_) clock_->note_used(era_, rules_.sealed);
+    for (TrackState& state : cursor.tracks) {
+      if (feeds_.find(state.camera) != nullptr) return failure("the cursor is damaged");
+      Feed& feed = feeds_.add(std::move(state));
+      feed.track.excuse_through(cursor.own_fault_of(feed.track.camera().number));
+      schedule_->prepare(feed.track);
+      if (!feed.track.owes_nothing()) feeds_.activate(feed);
+    }
+    started_ = true;
+    return {};
+  }
+
+  std::optional<Now> read_time() const {
+    const MachineTime machine = host_.now();
+    const auto cluster = clock_ ? clock_->at(machine) : usable_node_time();
+    return cluster ? std::optional(Now{machine, *cluster}) : std::nullopt;
+  }
+
+  template <class Work>
+  void with_time(Work work) {
+    if (const auto now = read_time()) work(*now);
+  }
+
+  void on_view() {
+    if (clock_) clock_->follow(follower_.view());
+    feeds_.on_view();
+  }
+
+  // Outputs ask in step, so a store sends a frame to all of them while it is in its cache. They ask just after a
+  // hand-over, so the answer does not arrive during the next one.
+  MachineTime next_tick_time(MachineTime machine) const {
+    constexpr Duration kAfterHandOver = 1ms;
+    constexpr size_t kMostCamerasInStep = 64;  // larger answers, all at once, would swamp a store
+    const auto now = read_time();
+    if (!now || feeds_.active().size() > kMostCamerasInStep) return machine + kAdvanceInterval;
+    const ClusterTime step((now->cluster.estimate - delay_).time_since_epoch() / kAdvanceInterval * kAdvanceInterval);
+    const ClusterTime instant = next_tick(follower_.view(), FrameRate{}, step + kAdvanceInterval);
+    return std::clamp(now->when(instant + delay_ + kAfterHandOver), machine + kAdvanceInterval / 2,
+                      machine + kAdvanceInterval * 3 / 2);
+  }
+
+  void tick() {
+    const MachineTime machine = host_.now();
+    // Until the clock answers, each millisecond of waiting would delay the first frame.
+    tick_.set_no_later_than(started_ ? next_tick_time(machine) : machine + kAdvanceInterval / 10);
+    if (++ticks_ % kTicksPerUpkeep == 0) {
+      follower_.maintain(machine);
+      feeds_.maintain_links(machine);
+    }
+    with_time([this](const Now& now) {
+      if (closed_) return;
+      const bool renew_credit = !to_add_.empty() || ticks_ % ticks_per_credit() == 0;
+      if (!options_.start) rules_.subscribing_era = now.cluster.era;
+      add_waiting_cameras(now);
+      schedule_->tick(now);
+      if (renew_credit) {
+        advance(now);
+      } else {
+        fetch_missing(now);
+      }
+      if (!live() || !std::exchange(woken_, true)) ready_.set_no_later_than(now.machine);
+    });
+    if (started_ && ticks_ % kTicksPerSecond == 0) {
+      feeds_.review_placement(machine);
+      follower_.report(report());
+      if (clock_) clock_->note_used(era_, rules_.sealed);
+    }
+  }
+
+  // Each credit costs every store a turn, so an output that gets little from each of them asks less often.
+  uint64_t ticks_per_credit() const {
+    const size_t cameras = std::max<size_t>(feeds_.active().size(), 1);
+    return std::clamp<uint64_t>(kStreamsWorthACredit * view().members.size() / cameras, 1, kTicksPerSparseCredit);
+  }
+
+  void add_waiting_cameras(const Now& now) {
+    if (started_ && to_add_.empty()) return;
+    if (!started_ && options_.rewind > 0ns && view().era < now.cluster.era) return;  // only its view tells its skip
+    const ClusterTime start = schedule_->start_for_camera(now, !started_);
+    if (!std::exchange(started_, true)) rules_.sealed = start - 1ns;
+    for (Feed* feed : std::exchange(to_add_, {})) {
+      feed->track.subscribe(start);
+      feeds_.activate(*feed);
+    }
+  }
+
+  void advance(const Now& now) {
+    fetch_missing(now);
+    const Schedule::Credit credit = schedule_->credit(now);
+    feeds_.advance(credit.since, credit.until, now.machine);
+  }
+
+  void fetch_missing(const Now& now) {
+    for (Feed* feed : feeds_.active()) {
+      const auto missing = feed->supply.first_on_offer();
+      if (!missing) continue;
+      const MachineTime needed_by = schedule_->needed_by(feed->track.time_before(*missing), now);
+      const auto again = feed->supply.fetch_missing(now.machine, needed_by, schedule_->fetch_limit());
+      // The next tick looks anyway.
+      if (again && *again < now.machine + kAdvanceInterval) fetch_.set_no_later_than(*again);
+    }
+  }
+
+  void on_entry(Track& track, const Entry& entry) override {
+    // Reading the clock for each frame is costly, and a recent reading tells due times just as well.
+    if (!recent_) return;
+    const auto ready = schedule_->ready_time(entry.header, *recent_);
+    if (!ready) return;
+    ready_.set_no_later_than(*ready);
+    if (on_coming_ && (entry.header.key || track.outlook().release)) on_coming_(track.camera(), entry, *ready);
+  }
+
+  void on_notices() override {
+    with_time([this](const Now& now) {
+      recent_ = now;
+      fetch_missing(now);
+      if (schedule_->on_notices(now)) ready_.set_no_later_than(now.machine);
+    });
+  }
+
+  void on_store_up(ReaderLink& store) override {
+    if (!started_) return;
+    with_time([&](const Now& now) {
+      const Schedule::Credit credit = schedule_->credit(now);
+      store.advance(credit.since, credit.until, now.machine);
+    });
+  }
+
+  void share_blame(Feed& feed, const Schedule::Seal& seal, const Now& now) const {
+    const ClusterTime through = seal.instant + kAdvanceInterval;  // what it asked for too late is still to come
+    if (feed.track.has_just_fallen_behind() && schedule_->out_of_touch(feed, seal, now)) {
+      feed.track.excuse_through(through);
+    } else if (live() && (feed.supply.unheard_at(seal.instant, now.machine, follower_.in_touch()) ||
+                          feed.supply.has_offer_due_at(seal.instant))) {
+      feed.track.note_lapse({std::max(seal.instant - kTimeToNoticeALapse, ClusterTime{}), through});
+    }
+  }
+
+  void begin_group(ClusterTime instant, ClusterTime due, uint32_t era) {
+    group_.number = next_group_++;
+    group_.instant = instant;
+    group_.due = due;
+    group_.era = era;
+    for (auto* frames : {&group_.frames, &group_.to_decode, &group_.unaligned}) frames->clear();
+    for (auto* cameras : {&group_.late, &group_.blind, &group_.added, &group_.dropped}) cameras->clear();
+    group_.gaps.clear();
+  }
+
+  void finish_group() {
+    rules_.sealed = group_.instant;
+    era_ = live() ? group_.era : std::max(era_, group_.era);
+    frames_released_ += group_.frames.size();
+    for (const Gap& gap : group_.gaps) {
+      const uint64_t frames = gap.last_seq == Gap::kToEndOfRun ? 1 : gap.last_seq - gap.first_seq + 1;
+      feeds_.all()[gap.camera->number].gapped_frames[static_cast<size_t>(gap.reason)] += frames;
+    }
+    feeds_.retire_finished();
+  }
+
+  OutputReport report() const {
+    OutputReport report{options_.name,
+                        hello_.instance,
+                        ticks_,
+                        !live(),
+                        delay_,
+                        rules_.sealed,
+                        static_cast<uint32_t>(feeds_.active().size()),
+                        frames_released_};
+    for (const Feed& feed : feeds_.all()) {
+      for (size_t reason = 0; reason < kGapReasons && report.gaps.size() < kMaxReportedGaps; ++reason) {
+        const uint64_t frames = feed.gapped_frames[reason];
+        if (frames > 0) report.gaps.push_back({feed.track.camera().name, static_cast<GapReason>(reason), frames});
+      }
+    }
+    return report;
+  }
+
+  Host& host_;
+  OutputOptions options_;
+  Hello hello_;
+  std::unique_ptr<ClusterClock> clock_;  // or else:
+  NodeTime node_time_;
+  OnComing on_coming_;
+  ViewFollower follower_;
+  ReleaseRules rules_;
+  Duration delay_;
+  Feeds feeds_;
+  std::unique_ptr<Schedule> schedule_;
+  std::vector<Feed*> to_add_;
+  std::optional<Now> recent_;
+  Group group_;
+  mutable Cursor cursor_;  // kept only for its memory: a node asks for a cursor with every group
+  uint64_t next_group_ = 0;
+  uint32_t era_ = 0;
+  uint64_t frames_released_ = 0;
+  uint64_t ticks_ = 0;
+  bool started_ = false;
+  bool woken_ = false;
+  bool closed_ = false;
+  Alarm ready_;
+  Alarm fetch_;
+  Alarm tick_;
+};
+
+Result<std::unique_ptr<Output>> opened(std::unique_ptr<Barrier> barrier) {
+  return barrier->open().map([&]() -> std::unique_ptr<Output> { return std::move(barrier); });
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Output>> start_barrier(Host& host, const OutputOptions& options,
+                                              std::function<void()> on_ready) {
+  return ClusterClock::start(host, options.clock).and_then([&](std::unique_ptr<ClusterClock> clock) {
+    return opened(std::make_unique<Barrier>(host, options, std::move(clock), nullptr, nullptr, std::move(on_ready)));
+  });
+}
+
+Result<std::unique_ptr<Output>> start_barrier_in_node(Host& host, const OutputOptions& options, const View& view,
+                                                      NodeTime time, const Neighbours& neighbours,
+                                                      std::function<void()> on_ready, OnComing on_coming) {
+  return check_options(options).and_then([&] {
+    auto barrier = std::make_unique<Barrier>(host, options, nullptr, std::move(time), &neighbours, std::move(on_ready));
+    barrier->start_from(view);
+    barrier->tell_of_coming_frames(std::move(on_coming));
+    return opened(std::move(barrier));
+  });
+}
+
+}  // namespace framealign

@@ -1,0 +1,124 @@
+#include <algorithm>
+#include <ranges>
+
+#include "playout/barrier/schedule.h"
+#include "playout/barrier/timing.h"
+
+namespace framealign {
+namespace {
+
+// Staying this far behind the present lets stores send in batches, not frame by frame.
+constexpr Duration kTrail = 450ms;
+constexpr Duration kHeartbeatInterval = 100ms;
+// A camera that was given up on may come back with more old frames than fit in hand. Groups this close name them.
+constexpr Duration kSweepStep = 1us;
+// How far ahead it reads: little at first, for a quick first frame, and less when there are many cameras.
+constexpr Duration kFirstReadAhead = 100ms;
+constexpr Duration kLeastReadAhead = 250ms;
+constexpr Duration kMostReadAhead = 1s;
+constexpr Duration kReadAheadOfAllCameras = 64s;
+constexpr size_t kFetchLimit = 128;
+
+// A rewind counts only time that really passed.
+ClusterTime rewound(const View& view, ClusterTime now, Duration rewind) {
+  ClusterTime start = now - rewind;
+  for (const Skip& skip : view.skips.items | std::views::reverse) {
+    if (start < skip.to && skip.to <= now)
+      start -= std::clamp(skip.length, 0ns, std::max(start.time_since_epoch(), 0ns));
+  }
+  return start;
+}
+
+// Seals an instant once every camera's watermark has passed it.
+class CompleteSchedule final : public Schedule {
+ public:
+  explicit CompleteSchedule(const Parts& parts) : parts_(parts) {}
+
+  ClusterTime start_for_camera(const Now& now, bool first) override {
+    if (!first) return parts_.rules.sealed + 1ns;
+    const OutputOptions& options = parts_.options;
+    return std::max(options.start.value_or(rewound(parts_.view, now.cluster.estimate, options.rewind)),
+                    ClusterTime(1ns));
+  }
+
+  void prepare(Track& /*track*/) override {}
+
+  Credit credit(const Now& now) override {
+    asked_until_ = std::max(asked_until_, wanted_until(now));
+    return {ClusterTime{}, asked_until_};
+  }
+
+  bool wants_more_credit(const Now& now) override {
+    return wanted_until(now) > asked_until_ + std::max(read_ahead() / 4, 2 * kAdvanceInterval);
+  }
+
+  MachineTime needed_by(ClusterTime /*instant*/, const Now& /*now*/) const override { return MachineTime::max(); }
+  size_t fetch_limit() const override { return kFetchLimit; }
+
+  void tick(const Now& now) override { review(now, false); }
+  bool on_notices(const Now& now) override { return review(now, true); }
+
+  std::optional<MachineTime> ready_time(const EntryHeader& /*header*/, const Now& now) const override {
+    return now.machine;
+  }
+
+  Next next(const Now& now) override {
+    const ClusterTime sealed = parts_.rules.sealed;
+    ClusterTime watermark = ClusterTime::max();
+    ClusterTime event = ClusterTime::max();
+    Duration least_step = kHeartbeatInterval;
+    for (Feed* feed : parts_.feeds.active()) {
+      if (!feed->track.subscribed()) continue;
+      const Track::Outlook& outlook = feed->track.outlook();
+      const bool sweep = feed->track.holds_overtaken_entries();
+      if (sweep) least_step = kSweepStep;
+      watermark = std::min(watermark, sweep ? std::max(outlook.watermark, sealed + kSweepStep) : outlook.watermark);
+      event = std::min({event, outlook.release.value_or(event), feed->track.unannounced_start().value_or(event)});
+    }
+    if (watermark == ClusterTime::max()) watermark = now.cluster.estimate - kEncoderAllowance;
+    event = std::max(event, sealed + 1ns);
+    if (event <= watermark) return {Seal{event, now.cluster.estimate}};
+    if (watermark >= sealed + least_step) return {Seal{watermark, now.cluster.estimate}};
+    return {};
+  }
+
+  bool out_of_touch(Feed& feed, const Seal& /*seal*/, const Now& now) const override {
+    return feed.supply.lags_at({}, now.machine) || feed.supply.first_on_offer();
+  }
+
+ private:
+  Duration read_ahead() const {
+    const auto cameras = static_cast<int64_t>(std::max<size_t>(parts_.feeds.active().size(), 1));
+    return std::clamp(kReadAheadOfAllCameras / cameras, kLeastReadAhead, kMostReadAhead);
+  }
+
+  ClusterTime wanted_until(const Now& now) {
+    const ClusterTime sealed = parts_.rules.sealed;
+    if (!began_at_) began_at_ = sealed;
+    const Duration ahead = std::min(read_ahead(), kFirstReadAhead + 4 * std::min(sealed - *began_at_, kMostReadAhead));
+    return std::max(std::min(sealed + ahead, now.cluster.estimate - kTrail), ClusterTime(1ns));
+  }
+
+  bool review(const Now& now, bool holes_only) {
+    bool gave_up = false;
+    for (Feed* feed : parts_.feeds.active()) {
+      if (!feed->track.subscribed() || (holes_only && !feed->track.outlook().hole)) continue;
+      const Patience::Moment moment{now.machine, now.cluster.estimate, asked_until_, parts_.options.patience,
+                                    parts_.feeds.at_every_member(*feed)};
+      const Patience::Outcome outcome = feed->patience.review(feed->track, feed->supply, moment);
+      if (outcome == Patience::Outcome::ask_everyone) parts_.feeds.widen(*feed, now.machine);
+      gave_up |= outcome == Patience::Outcome::gave_up;
+    }
+    return gave_up;
+  }
+
+  Parts parts_;
+  ClusterTime asked_until_{};
+  std::optional<ClusterTime> began_at_;
+};
+
+}  // namespace
+
+std::unique_ptr<Schedule> Schedule::complete(const Parts& parts) { return std::make_unique<CompleteSchedule>(parts); }
+
+}  // namespace framealign

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/wire/entry.h"
+
+namespace framealign {
+
+// How far an output has got in one camera's log. Every frame before this place was released or named in a gap.
+struct Progress {
+  static constexpr uint64_t kIntact = UINT64_MAX;
+  RunId run = 0;             // 0 before the first entry
+  uint64_t bundle = 0;       // the index that the current bundle starts at
+  uint64_t seq = 0;          // the next frame
+  uint64_t broken_from = 0;  // the first index since the keyframe that the output was not given
+  uint64_t decoded = 0;      // the first index not yet offered in decode order
+  bool ended = false;
+  ClusterTime last_time{};
+  FrameRate rate;
+  FRAMEALIGN_FIELDS(run, bundle, seq, broken_from, decoded, ended, last_time, rate)
+
+  bool inside_bundle() const { return seq != bundle; }
+  Position next() const { return ended ? Position{run + 1, 0} : Position{run, bundle}; }
+};
+
+// The instants [from, to) for which a camera is subscribed.
+struct Window {
+  ClusterTime from{};
+  ClusterTime to = ClusterTime::max();
+  FRAMEALIGN_FIELDS(from, to)
+
+  bool open() const { return to == ClusterTime::max(); }
+};
+
+// The output did not hear the stores while these instants fell due, or was still fetching their frames.
+struct Lapse {
+  ClusterTime from{};
+  ClusterTime through{};
+  FRAMEALIGN_FIELDS(from, through)
+};
+
+inline constexpr size_t kKeptRuns = 16;  // of a camera, however long ago they were passed
+
+struct TrackState {
+  std::string camera;
+  Progress progress;
+  std::vector<Window> windows;  // a closed one stays until all its frames are accounted for
+  bool announced = true;        // the last window's `added` has been given
+  bool drop_wanted = false;
+  std::vector<RunId> runs;    // the latest that were reached or named in a gap, in order
+  std::vector<RunId> strays;  // runs that turned up after the output had passed them; each is owed a gap
+  FRAMEALIGN_FIELDS(camera, progress, windows, announced, drop_wanted, runs, strays)
+
+  // encode_cursor() puts these after the cursor's other fields, where the first release ignores them.
+  RunId forgotten_before = 0;  // `runs` no longer tells which earlier ones were named
+  Lapse lapse;
+  Position wound_back_from;  // by seq, for an instant picture: that run's earlier frames must not be named again
+
+  bool has_lapse_ahead() const { return lapse.through > progress.last_time; }
+};
+
+// All the state that an output needs to carry on, in another process or through another node.
+struct Cursor {
+  uint64_t next_group = 0;
+  ClusterTime last_instant{};
+  uint32_t era = 0;
+  Duration delay{};
+  std::vector<TrackState> tracks;
+  // Empty, or for each track: frames that it missed up to here, and has yet to name, were the output's own fault.
+  wire::AppendedList<ClusterTime> own_faults;
+  FRAMEALIGN_FIELDS(next_group, last_instant, era, delay, tracks, own_faults)
+
+  ClusterTime own_fault_of(size_t track) const {
+    return track < own_faults.items.size() ? own_faults.items[track] : ClusterTime{};
+  }
+};
+
+std::vector<std::byte> encode_cursor(const Cursor& cursor);
+Result<Cursor> decode_cursor(ByteView bytes);
+
+}  // namespace framealign

@@ -1,0 +1,262 @@
+#include "playout/barrier/feeds.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "cluster/links/placement.h"
+
+namespace framealign {
+namespace {
+
+constexpr Duration kWideTime = 10s;
+// A store that new members push down a camera's ranking still holds frames that are not yet due.
+constexpr Duration kOldHolderTime = 3s;
+
+}  // namespace
+
+Feeds::Feeds(Host& host, Hello hello, const View& view, const ReleaseRules& rules, const OutputOptions& options,
+             Observer& observer)
+    : host_(host),
+      hello_(std::move(hello)),
+      view_(view),
+      rules_(rules),
+      both_holders_(options.both_holders),
+      observer_(observer),
+      lanes_(view, options.mode == OutputMode::live,
+             [this, listener = static_cast<ReaderLink::Observer*>(this)](const Address& address) {
+               return std::make_unique<ReaderLink>(host_, address, hello_, *listener);
+             }),
+      search_timer_(host.make_timer([this] { pursue_searches(); })) {
+  hello_.purpose = Purpose::read;
+}
+
+Feed* Feeds::find(const std::string& camera) {
+  const auto found = by_name_.find(camera);
+  return found == by_name_.end() ? nullptr : found->second;
+}
+
+Feed& Feeds::add(TrackState state) {
+  Feed& feed =
+      feeds_.emplace_back(host_, std::move(state), static_cast<uint32_t>(feeds_.size()), rules_, both_holders_);
+  by_name_[feed.track.camera().name] = &feed;
+  return feed;
+}
+
+void Feeds::activate(Feed& feed) {
+  auto number = [](const Feed* each) { return each->track.camera().number; };
+  const auto place_in_order = std::ranges::lower_bound(active_, number(&feed), {}, number);
+  if (place_in_order == active_.end() || *place_in_order != &feed) active_.insert(place_in_order, &feed);
+  place(feed);
+}
+
+void Feeds::retire_finished() {
+  std::erase_if(active_, [](Feed* feed) {
+    if (!feed->track.owes_nothing()) return false;
+    feed->supply.place({});
+    if (Lanes::Lane* lane = std::exchange(feed->lane, nullptr)) --lane->cameras;
+    return true;
+  });
+}
+
+bool Feeds::still_needed(const Feed& feed, const ReaderLink& store) const {
+  const std::vector<Supply::Holder>& holders = feed.supply.holders();
+  return &store == feed.supply.source() ||
+         (keep_holders_until_ && std::ranges::find(holders, &store, &Supply::Holder::store) != holders.end());
+}
+
+// Each output adds just one of a hot camera's mirrors to its usual stores.
+const Member* Feeds::mirror_for(const Feed& feed) const {
+  const std::string& camera = feed.track.camera().name;
+  const std::vector<const Member*> mirrors = mirrors_for(view_, camera, feed.spread);
+  const auto unusual = mirrors | std::views::drop(kCandidates - kCopies);
+  const auto draw = [&](const Member* member) { return hash_of(bytes_of(member->name), hello_.instance); };
+  return unusual.empty() ? nullptr : std::ranges::max(unusual, {}, draw);
+}
+
+// An output that has just started saw nobody join, but the stores say how long they have listened.
+size_t Feeds::newcomers_for(const Feed& feed) const {
+  const MachineTime lately = host_.now() - kOldHolderTime;
+  const auto is_new = [&](const Supply::Holder& holder) { return holder.listening_since > lately; };
+  const auto new_holders = static_cast<size_t>(std::ranges::count_if(feed.supply.holders(), is_new));
+  return std::min(std::max(newcomers_, new_holders), kCandidates);
+}
+
+void Feeds::place(Feed& feed) {
+  if (view_.members.empty()) return;
+  if (feed.lane == nullptr) {
+    // In a node, all links to a peer share one connection anyway.
+    feed.lane = distance_to_ ? &lanes_.first() : &lanes_.with_room();
+    ++feed.lane->cameras;
+  }
+  const std::string& camera = feed.track.camera().name;
+  const std::vector<const Member*> ranked = rank_members(view_, camera);
+  const size_t wanted = feed.wide_until ? ranked.size() : candidates_for(view_, camera).size() + newcomers_for(feed);
+  const Member* mirror = mirror_for(feed);
+  std::vector<ReaderLink*> stores;
+  std::vector<std::pair<uint64_t, size_t>> usual_holders;  // the distance to each, and its place in `stores`
+  for (size_t rank = 0; rank < ranked.size(); ++rank) {
+    const Member& member = *ranked[rank];
+    const ReaderLink* known = feed.lane->find(member.name);
+    if (rank >= wanted && &member != mirror && (known == nullptr || !still_needed(feed, *known))) continue;
+    if (member.state == MemberState::up && usual_holders.size() < kCopies) {
+      // Outputs take turns between a camera's two holders, so a popular camera does not fill one node's link.
+      const uint64_t turn = (hash_of(bytes_of(camera), hello_.instance) + usual_holders.size()) % kCopies;
+      usual_holders.emplace_back(distance_to_ ? distance_to_(member) : turn, stores.size());
+    }
+    stores.push_back(&feed.lane->to(member));
+  }
+  if (!usual_holders.empty()) std::swap(stores.front(), stores[std::ranges::min(usual_holders).second]);
+  feed.supply.place(stores);
+}
+
+void Feeds::on_view() {
+  const size_t before = lanes_.first().members().size();
+  if (!lanes_.follow_view()) return;
+  if (before > 0 && view_.members.size() > before) {
+    newcomers_ = std::min(newcomers_ + view_.members.size() - before, kCandidates);
+  }
+  keep_holders_until_ = host_.now() + kOldHolderTime;
+  for (Feed* feed : active_) place(*feed);
+}
+
+void Feeds::widen(Feed& feed, MachineTime now) {
+  if (std::exchange(feed.wide_until, now + kWideTime) || at_every_member(feed)) return;
+  host_.count("asked_every_member");
+  place(feed);
+}
+
+void Feeds::review_placement(MachineTime now) {
+  if (keep_holders_until_ && now > *keep_holders_until_) {
+    keep_holders_until_.reset();
+    newcomers_ = 0;
+    for (Feed* feed : active_) place(*feed);
+  }
+  for (Feed* feed : active_) {
+    Supply& supply = feed->supply;
+    if (!supply.blind(now)) feed->track.note_second_in_touch();
+    const bool starved = std::exchange(feed->deliveries_a_second_ago, supply.deliveries()) == supply.deliveries();
+    // Its agent may be able to reach only stores far down the ranking.
+    if (starved && supply.agent() <= AgentState::silent) widen(*feed, now);
+    if (feed->wide_until && now > *feed->wide_until && !starved) {
+      feed->wide_until.reset();
+      place(*feed);
+    }
+  }
+}
+
+void Feeds::advance(ClusterTime since, ClusterTime until, MachineTime now) {
+  for (const auto& store : lanes_.links()) store->advance(since, until, now);
+}
+
+void Feeds::maintain_links(MachineTime now) {
+  lanes_.maintain(now);
+  for (Feed* feed : active_) {
+    if (std::exchange(feed->spread, feed->supply.spread()) != feed->supply.spread()) place(*feed);
+    Supply& supply = feed->supply;
+    if (!distance_to_) {
+      feed->balance.review(supply, host_, now);
+    } else if (!supply.holders().empty() && supply.could_take_over(supply.holders().front(), now)) {
+      supply.choose_source(supply.holders().front().store);
+    }
+  }
+  pursue_searches();
+}
+
+void Feeds::find_frame(const std::string& camera, RunId run, uint64_t seq, FrameFinder::Done done) {
+  const Feed* feed = find(camera);
+  finder_.find(feed != nullptr ? &feed->track.camera() : nullptr, run, seq, std::move(done));
+  search_timer_->set(host_.now());
+}
+
+void Feeds::pursue_searches() {
+  if (!finder_.busy()) return;
+  std::vector<NodeLink*> stores;
+  stores.reserve(view_.members.size());
+  for (const Member& member : view_.members) stores.push_back(&lanes_.first().to(member));
+  finder_.maintain(stores, host_.now());
+}
+
+void Feeds::on_connection_change(ReaderLink& store) {
+  for (Feed* feed : active_) feed->supply.on_connection_change(store);
+  if (store.up()) observer_.on_store_up(store);
+  observer_.on_notices();
+}
+
+Result<> Feeds::on_received(ReaderLink& store, const Delivery& delivery, Bytes& payload) {
+  Entry entry{delivery.header, std::move(payload)};
+  const bool unchecked = delivery.with_payload && !distance_to_;  // a node checks a frame once, for all its barriers
+  if (delivery.slot >= feeds_.size() || !entry.header.well_formed() || (unchecked && !entry.intact())) {
+    return failure("it sent a damaged frame");
+  }
+  Feed& feed = feeds_[delivery.slot];
+  if (!delivery.with_payload && entry.header.instant > std::max(rules_.sealed, store.useful_from())) {
+    feed.supply.on_withheld(store, entry.header.position());
+    feed.track.excuse_through(entry.header.instant);
+    return {};
+  }
+  if (!feed.supply.on_delivered(store, entry.header.position())) return {};
+  feed.balance.note_delivered(entry.payload.size());
+  feed.age.observe(entry.header);
+  observer_.on_entry(feed.track, entry);
+  feed.track.accept(std::move(entry), delivery.with_payload);
+  return {};
+}
+
+Result<> Feeds::on_received(ReaderLink& store, const Notices& notices, Bytes& /*payload*/) {
+  for (const auto* list : {&notices.held, &notices.gone, &notices.dropped}) {
+    if (std::ranges::any_of(*list, [&](const SlotRange& item) { return item.slot >= feeds_.size(); })) {
+      return failure("its notices are malformed");
+    }
+  }
+  const MachineTime now = host_.now();
+  for (const auto& [slot, range] : notices.gone) {
+    feeds_[slot].supply.on_gone(store, range);
+    feeds_[slot].track.note_run(range.run, range.end == 0);
+  }
+  for (const auto& [slot, range] : notices.held) feeds_[slot].supply.on_held(store, range, now);
+  for (const auto& [slot, range] : notices.dropped) feeds_[slot].track.note_dropped(range);
+  observer_.on_notices();
+  return {};
+}
+
+Result<> Feeds::on_received(ReaderLink& store, const Presence& presence, Bytes& /*payload*/) {
+  if (presence.slot >= feeds_.size() || presence.newest_run >= uint64_t{1} << 63)
+    return failure("its news is malformed");
+  Feed& feed = feeds_[presence.slot];
+  const size_t newcomers = newcomers_for(feed);
+  feed.supply.on_presence(store, presence);
+  if (newcomers_for(feed) > newcomers && !at_every_member(feed)) {
+    keep_holders_until_ = host_.now() + kOldHolderTime;
+    place(feed);
+  }
+  return {};
+}
+
+Result<> Feeds::on_received(ReaderLink& /*store*/, const Found& found, Bytes& payload) {
+  search_timer_->set(host_.now());
+  return finder_.on_found(found, payload);
+}
+
+Duration Feeds::least_lag(MachineTime now) const {
+  Duration least = Duration::max();
+  for (const auto& store : lanes_.links()) {
+    if (store->up() && store->subscriptions > 0) least = std::min(least, store->lag(now));
+  }
+  return least;
+}
+
+std::string Feeds::problem() const {
+  for (const Feed* feed : active_) {
+    if (feed->supply.agent() == AgentState::forbidden) {
+      return fmt::format("this key may not watch the camera \"{}\"", feed->track.camera().name);
+    }
+  }
+  std::string problem;
+  for (const auto& [name, store] : lanes_.first()) {
+    if (store->up()) return {};
+    if (problem.empty() && !lanes_.first().departed(name)) problem = store->problem();
+  }
+  return problem;
+}
+
+}  // namespace framealign

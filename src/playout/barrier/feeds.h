@@ -1,0 +1,98 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <map>
+#include <string>
+
+#include "playout/barrier/auto_delay.h"
+#include "playout/barrier/frame_finder.h"
+#include "playout/barrier/lanes.h"
+#include "playout/barrier/load_balance.h"
+#include "playout/barrier/output.h"
+#include "playout/barrier/patience.h"
+#include "playout/barrier/supply.h"
+
+namespace framealign {
+
+// All that an output keeps for one camera.
+struct Feed {
+  Feed(Host& host, TrackState state, uint32_t number, const ReleaseRules& rules, bool both_holders)
+      : track(std::move(state), number, rules), supply(host, track, both_holders, rules.instant_picture) {}
+
+  Track track;
+  Supply supply;
+  Lanes::Lane* lane = nullptr;  // while it is placed
+  LoadBalance balance;
+  Patience patience;
+  SteadyAge age;
+  std::array<uint64_t, kGapReasons> gapped_frames{};
+  std::optional<MachineTime> wide_until;  // subscribed at every member, not only the likely ones
+  uint64_t deliveries_a_second_ago = 0;
+  uint64_t spread = 0;  // as of its last placing
+};
+
+// An output's cameras, and its links to the stores that hold them.
+class Feeds : private ReaderLink::Observer {
+ public:
+  struct Observer {
+    virtual ~Observer() = default;
+    virtual void on_entry(Track& track, const Entry& entry) = 0;  // just before the track takes it
+    virtual void on_notices() = 0;
+    virtual void on_store_up(ReaderLink& store) = 0;
+  };
+
+  Feeds(Host& host, Hello hello, const View& view, const ReleaseRules& rules, const OutputOptions& options,
+        Observer& observer);
+
+  void prefer_nearest(std::function<uint64_t(const Member&)> distance_to) { distance_to_ = std::move(distance_to); }
+  Feed* find(const std::string& camera);
+  Feed& add(TrackState state);
+  void activate(Feed& feed);  // after its track is subscribed
+  void retire_finished();
+  std::deque<Feed>& all() { return feeds_; }
+  const std::deque<Feed>& all() const { return feeds_; }
+  const std::vector<Feed*>& active() const { return active_; }
+
+  void on_view();
+  void widen(Feed& feed, MachineTime now);
+  bool at_every_member(const Feed& feed) const { return feed.supply.holders().size() >= view_.members.size(); }
+  void advance(ClusterTime since, ClusterTime until, MachineTime now);
+  void maintain_links(MachineTime now);
+  void review_placement(MachineTime now);  // once a second
+  void find_frame(const std::string& camera, RunId run, uint64_t seq, FrameFinder::Done done);
+
+  Duration least_lag(MachineTime now) const;
+  std::string problem() const;
+
+ private:
+  void on_connection_change(ReaderLink& store) override;
+  Result<> on_received(ReaderLink& store, const Delivery& delivery, Bytes& payload) override;
+  Result<> on_received(ReaderLink& store, const Notices& notices, Bytes& payload) override;
+  Result<> on_received(ReaderLink& store, const Presence& presence, Bytes& payload) override;
+  Result<> on_received(ReaderLink& store, const Found& found, Bytes& payload) override;
+
+  bool still_needed(const Feed& feed, const ReaderLink& store) const;
+  const Member* mirror_for(const Feed& feed) const;
+  size_t newcomers_for(const Feed& feed) const;
+  void place(Feed& feed);
+  void pursue_searches();
+
+  Host& host_;
+  Hello hello_;
+  const View& view_;
+  const ReleaseRules& rules_;
+  bool both_holders_;
+  Observer& observer_;
+  std::function<uint64_t(const Member&)> distance_to_;
+  std::optional<MachineTime> keep_holders_until_;
+  size_t newcomers_ = 0;  // until then, a camera that is added looks this much further down its ranking
+  Lanes lanes_;
+  std::deque<Feed> feeds_;  // by Camera::number, which is also the slot
+  std::map<std::string, Feed*> by_name_;
+  std::vector<Feed*> active_;
+  FrameFinder finder_;
+  std::unique_ptr<Timer> search_timer_;
+};
+
+}  // namespace framealign

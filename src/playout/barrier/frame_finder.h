@@ -1,0 +1,41 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <vector>
+
+#include "base/wire/store_messages.h"
+#include "cluster/links/node_link.h"
+#include "playout/barrier/group.h"
+
+namespace framealign {
+
+// Fetches single frames by number, by asking every store.
+class FrameFinder {
+ public:
+  using Done = std::function<void(Result<Frame>)>;
+
+  // `camera` is null if the output has never had it.
+  void find(const Camera* camera, RunId run, uint64_t seq, Done done);
+  bool busy() const { return !searches_.empty(); }
+  // Sends the open questions to stores that have not had them, and ends searches that cannot succeed.
+  void maintain(const std::vector<NodeLink*>& stores, MachineTime now);
+  Result<> on_found(const Found& found, Bytes& payload);
+
+ private:
+  struct Search {
+    const Camera* camera = nullptr;
+    Lookup request;
+    Done done;
+    std::optional<MachineTime> started;
+    std::vector<Address> asked;
+    size_t refusals = 0;
+  };
+
+  void finish(size_t place, Result<Frame> result);
+
+  std::deque<Search> searches_;
+  uint64_t last_ticket_ = 0;
+};
+
+}  // namespace framealign

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/wire/entry.h"
+#include "base/wire/reports.h"
+
+namespace framealign {
+
+// Owned by the output, and valid for as long as it lives.
+struct Camera {
+  std::string name;
+  uint32_t number = 0;  // dense, in the order of first subscription
+};
+
+struct Frame {
+  const Camera* camera = nullptr;
+  EntryHeader header;
+  Bytes payload;
+};
+
+// These frames will not be released at this output.
+struct Gap {
+  static constexpr uint64_t kToEndOfRun = UINT64_MAX;
+  const Camera* camera = nullptr;
+  RunId run = 0;
+  uint64_t first_seq = 0;
+  uint64_t last_seq = 0;
+  GapReason reason = GapReason::late;
+};
+
+// All that an output is told about one instant. One with no frames is a heartbeat.
+struct Group {
+  uint64_t number = 0;  // counts on across a restart from a cursor
+  ClusterTime instant{};
+  ClusterTime due{};  // instant + delay; for a complete output, when it was sealed
+  uint32_t era = 0;
+  std::vector<Frame> frames;  // at most one for each camera
+  std::vector<Gap> gaps;      // about frames at or before this instant; they precede `frames` in each camera's order
+  std::vector<const Camera*> late;     // the group left without these
+  std::vector<const Camera*> blind;    // no store of these can be heard, so nobody knows whether they are late
+  std::vector<const Camera*> added;    // the first group with these
+  std::vector<const Camera*> dropped;  // the first group without these; their gaps may still follow
+
+  // With OutputOptions::decode_order: what to feed the decoders now, in order. It holds the references of `frames`
+  // ahead of their own groups. With `instant_picture`, it also holds the frames back to the last keyframe before a
+  // camera was added. Those have instants before the `added` group's, and are for decoding only.
+  std::vector<Frame> to_decode;
+  // With OutputOptions::keep_unaligned: the frames that `gaps` names and that exist, in each camera's capture order.
+  std::vector<Frame> unaligned;
+};
+
+}  // namespace framealign

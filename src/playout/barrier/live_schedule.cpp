@@ -1,0 +1,215 @@
+#include <algorithm>
+
+#include "playout/barrier/schedule.h"
+#include "playout/barrier/timing.h"
+#include "time/beat/instants.h"
+
+namespace framealign {
+namespace {
+
+constexpr Duration kJoinTime = 150ms;        // for a new camera's first frames to get here
+constexpr Duration kAutoListenTime = 400ms;  // before the first group, to learn how old the cameras' frames are
+constexpr Duration kSweepSlack = 50ms;
+constexpr Duration kFirstFetchTime = 25ms;
+constexpr Duration kConnectingPoll = 1ms;
+constexpr Duration kOverdue = 20ms;
+constexpr Duration kSettlingTime = 400ms;
+constexpr Duration kTimeToFetch = 40ms;
+constexpr size_t kFetchLimit = 4096;
+
+// Seals each instant at its due time, whatever has arrived.
+class LiveSchedule final : public Schedule {
+ public:
+  LiveSchedule(const Parts& parts, Duration connecting_time)
+      : parts_(parts), connecting_time_(connecting_time), target_delay_(parts.delay) {}
+
+  ClusterTime start_for_camera(const Now& now, bool first) override {
+    const bool listen_first = first && parts_.options.auto_delay;
+    if (listen_first) listening_until_ = now.machine + kAutoListenTime;
+    const ClusterTime earliest =
+        now.cluster.estimate - parts_.delay + (listen_first ? kAutoListenTime : 0ms) + kJoinTime;
+    return next_tick(parts_.view, pace(), std::max(earliest, parts_.rules.sealed));
+  }
+
+  void prepare(Track& track) override { track.give_up_through(ClusterTime::max()); }
+
+  Credit credit(const Now& now) override {
+    return {std::max(parts_.rules.sealed, now.cluster.estimate - kMaxLiveAge),
+            now.cluster.estimate - parts_.delay + kLead};
+  }
+  bool wants_more_credit(const Now& /*now*/) override { return false; }
+
+  MachineTime needed_by(ClusterTime instant, const Now& now) const override {
+    return now.when(instant + parts_.delay - kFetchBeforeDue);
+  }
+  size_t fetch_limit() const override { return kFetchLimit; }
+
+  void tick(const Now& now) override {
+    const Duration away = now.machine - std::exchange(last_tick_, now.machine).value_or(now.machine);
+    if (!still_connecting(now.machine) && std::max(away, parts_.feeds.least_lag(now.machine)) > kOwnFaultLag) {
+      parts_.rules.own_fault = now.cluster.estimate - parts_.delay + kAdvanceInterval;
+    }
+    if (parts_.options.auto_delay) follow_cameras(now);
+  }
+
+  bool on_notices(const Now& /*now*/) override { return false; }
+
+  std::optional<MachineTime> ready_time(const EntryHeader& header, const Now& now) const override {
+    if (header.instant <= parts_.rules.sealed && header.bundle_size == 1) return std::nullopt;
+    return now.when(header.bundle_time + parts_.delay);
+  }
+
+  Next next(const Now& present) override {
+    if (listening_until_) return {.retry = *listening_until_ + kAdvanceInterval};
+    if (still_connecting(present.machine)) return {.retry = present.machine + kConnectingPoll};
+    parts_.rules.oldest_in_time = parts_.delay;
+    const Now& now = time_to_seal_by(present);
+    const ClusterTime latest_due = now.cluster.estimate - parts_.delay + present.lead;
+    parts_.rules.branch = now.cluster.branch;
+    if (std::exchange(parts_.rules.era, now.cluster.era) != now.cluster.era) {
+      for (Feed* feed : parts_.feeds.active()) feed->track.enter_era(now.cluster.estimate - parts_.delay);
+    } else if (latest_due - parts_.rules.sealed > kOwnFaultLag) {
+      parts_.rules.own_fault = std::max(parts_.rules.own_fault, latest_due);
+    }
+    const ClusterTime instant = next_instant(latest_due);
+    if (instant > latest_due) return {.retry = now.when(instant + parts_.delay - present.lead)};
+
+    const ClusterTime too_old = too_old_at(now.cluster);
+    if (instant > too_old) {
+      Seal seal = seal_on_time(instant);
+      seal.era = now.cluster.era_at(instant);
+      return {seal};
+    }
+    // Sweeping only to the limit would leave the next group no time to get to an application that is already slow.
+    const ClusterTime swept =
+        std::min(too_old + std::clamp<Duration>((latest_due - too_old) / 2, 0ms, kSweepSlack), latest_due);
+    parts_.rules.own_fault = std::max(parts_.rules.own_fault, swept);
+    return {Seal{swept, swept + parts_.delay, true, now.cluster.era_at(swept)}};
+  }
+
+  bool blind(const Feed& feed, MachineTime now) const override {
+    return feed.supply.blind(now) && !feed.supply.hears_sole_store(now);
+  }
+
+  bool out_of_touch(Feed& feed, const Seal& seal, const Now& now) const override {
+    if (seal.instant < parts_.rules.own_fault + kSettlingTime || now.cluster.estimate > seal.due + kOverdue)
+      return true;
+    const bool just_began = now.machine < connecting_until_.value_or(now.machine) + kSettlingTime;
+    const bool asked_too_late = just_began && parts_.rules.sealed < too_old_at(now.cluster);
+    return asked_too_late || feed.supply.lags_at(seal.instant, now.machine) ||
+           feed.supply.has_offer_from_before(now.machine - (just_began ? 0ms : kTimeToFetch));
+  }
+
+ private:
+  // An output that resumes from a cursor has overdue groups at once. Sealing them before their frames could get here
+  // would cost every camera its GOP.
+  bool still_connecting(MachineTime now) {
+    if (!connecting_until_) connecting_until_ = now + connecting_time_;
+    const std::vector<Feed*>& feeds = parts_.feeds.active();
+    if (now < *connecting_until_ &&
+        std::ranges::all_of(feeds, [](Feed* feed) { return feed->supply.heard_enough(); })) {
+      const bool fetching =
+          std::ranges::any_of(feeds, [](Feed* feed) { return feed->supply.first_on_offer().has_value(); });
+      connecting_until_ = std::min(*connecting_until_, now + (fetching ? kFirstFetchTime : 0ms));
+    }
+    return now < *connecting_until_;
+  }
+
+  // A new era's time jumps ahead. B-frames that have left still need their references, so those leave on the old time.
+  const Now& time_to_seal_by(const Now& present) {
+    const auto owes_references = [](Feed* feed) {
+      return feed->track.state().progress.inside_bundle() && feed->track.outlook().release;
+    };
+    if (sealing_time_ && sealing_time_->cluster.era != present.cluster.era &&
+        sealing_time_->cluster.era != present.cluster.branch.former_era &&
+        std::ranges::any_of(parts_.feeds.active(), owes_references)) {
+      sealing_time_->cluster.estimate += present.machine - std::exchange(sealing_time_->machine, present.machine);
+    } else {
+      sealing_time_ = present;
+    }
+    return *sealing_time_;
+  }
+
+  // The fastest camera's rate, so that each frame that is missing has a group near it to be marked late in.
+  FrameRate pace() const {
+    std::optional<FrameRate> fastest;
+    for (const Feed* feed : parts_.feeds.active()) {
+      const FrameRate rate = feed->track.state().progress.rate;
+      if (!fastest || (rate != *fastest && rate.period() < fastest->period())) fastest = rate;
+    }
+    return fastest.value_or(FrameRate{});
+  }
+
+  // The next frame's instant, or an empty tick if no frame comes near it.
+  ClusterTime next_instant(ClusterTime latest_due) const {
+    ClusterTime release = ClusterTime::max();
+    ClusterTime start = ClusterTime::max();
+    for (Feed* feed : parts_.feeds.active()) {
+      release = std::min(release, feed->track.outlook().release.value_or(release));
+      start = std::min(start, feed->track.unannounced_start().value_or(start));
+    }
+    const ClusterTime sealed = parts_.rules.sealed;
+    start = std::max(start, sealed + 1ns);
+    const FrameRate fastest = pace();
+    const Duration period = std::min(fastest.period(), kAdvanceInterval);
+    if (release <= sealed + period * 3 / 2) return std::min(release, start);
+    const FrameRate rate = period == fastest.period() ? fastest : FrameRate{};
+    const ClusterTime tick = next_tick(parts_.view, rate, std::max(sealed + period / 4, latest_due - period));
+    return std::min(release <= tick + period / 4 ? release : tick, start);
+  }
+
+  // An automatic delay moves a little with each group, so it takes no step after a pause.
+  Seal seal_on_time(ClusterTime instant) {
+    const Seal seal{instant, instant + parts_.delay};
+    if (parts_.options.auto_delay) {
+      parts_.delay = slew_delay(parts_.delay, target_delay_, std::min(instant - parts_.rules.sealed, kAdvanceInterval));
+    }
+    return seal;
+  }
+
+  void follow_cameras(const Now& now) {
+    const bool choosing_first_delay = listening_until_ && now.machine >= *listening_until_;
+    if (choosing_first_delay || now.machine >= next_second_) {
+      next_second_ = now.machine + 1s;
+      std::optional<Duration> needed;
+      bool all_heard = true;
+      for (Feed* feed : parts_.feeds.active()) {
+        feed->age.next_second();
+        const auto age = feed->age.value();
+        all_heard &= age.has_value();
+        if (age) needed = std::max(needed, delay_for(*age, parts_.options.delay));
+      }
+      target_delay_ = needed.value_or(parts_.delay);
+      if (choosing_first_delay && all_heard) jump_to_target(now);
+      if (choosing_first_delay) listening_until_.reset();
+    }
+  }
+
+  // Nothing has been shown yet, so the delay may jump.
+  void jump_to_target(const Now& now) {
+    parts_.delay = target_delay_;
+    const ClusterTime start = start_for_camera(now, false);
+    parts_.rules.sealed = start - 1ns;
+    for (Feed* feed : parts_.feeds.active()) {
+      feed->track.unsubscribe();
+      feed->track.subscribe(start);
+    }
+  }
+
+  Parts parts_;
+  Duration connecting_time_;
+  Duration target_delay_;
+  std::optional<Now> sealing_time_;
+  std::optional<MachineTime> listening_until_;
+  std::optional<MachineTime> connecting_until_;
+  std::optional<MachineTime> last_tick_;
+  MachineTime next_second_;
+};
+
+}  // namespace
+
+std::unique_ptr<Schedule> Schedule::live(const Parts& parts, Duration connecting_time) {
+  return std::make_unique<LiveSchedule>(parts, connecting_time);
+}
+
+}  // namespace framealign

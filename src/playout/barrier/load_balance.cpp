@@ -1,0 +1,52 @@
+#include "playout/barrier/load_balance.h"
+
+#include <algorithm>
+
+#include "playout/barrier/timing.h"
+
+namespace framealign {
+namespace {
+
+constexpr Duration kAveragingTime = 1s;
+constexpr Duration kEveningTime = 800ms;  // several times the age of a store's figure, or outputs would overshoot
+constexpr double kEvenEnough = 0.05;
+constexpr Duration kLongQueue = 150ms;  // more than a burst of keyframes makes
+
+double chance(Host& host) { return static_cast<double>(host.random() >> 11) * 0x1p-53; }
+
+// Each gives the part of the source's cameras that should go to `other`.
+double share_for_queue(const ReaderLink& source, const ReaderLink& other, MachineTime now) {
+  const Duration lag = source.lag(now);
+  if (lag < kLongQueue || other.lag(now) > lag / 2) return 0;
+  return to_seconds(lag - other.lag(now)) / to_seconds(kLead);
+}
+
+double share_for_load(const ReaderLink& source, const ReaderLink& other, double camera_rate) {
+  const auto load = static_cast<double>(source.load());
+  const double difference = load - static_cast<double>(other.load());
+  return difference > std::max(kEvenEnough * load, 2 * camera_rate) ? difference / load : 0;
+}
+
+}  // namespace
+
+void LoadBalance::review(Supply& supply, Host& host, MachineTime now) {
+  const Duration elapsed = std::min(now - std::exchange(last_review_, now), kEveningTime / 2);
+  const auto bytes = static_cast<double>(std::exchange(new_bytes_, 0));
+  rate_ += (bytes - rate_ * to_seconds(elapsed)) / to_seconds(kAveragingTime);
+  if (bytes == 0 || supply.source() == nullptr) return;
+
+  ReaderLink* quietest = nullptr;
+  for (const Supply::Holder& holder : supply.holders()) {
+    if (supply.could_take_over(holder, now) && (quietest == nullptr || holder.store->load() < quietest->load())) {
+      quietest = holder.store;
+    }
+  }
+  if (quietest == nullptr) return;
+  const ReaderLink& source = *supply.source();
+  const double share = std::max(share_for_queue(source, *quietest, now), share_for_load(source, *quietest, rate_));
+  if (share == 0 || chance(host) >= share * to_seconds(elapsed) / to_seconds(kEveningTime)) return;
+  host.count("source_moved_for_load");
+  supply.choose_source(quietest);
+}
+
+}  // namespace framealign

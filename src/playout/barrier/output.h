@@ -1,0 +1,73 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/core/host.h"
+#include "base/core/limits.h"
+#include "playout/barrier/group.h"
+#include "playout/barrier/timing.h"
+#include "time/clock/cluster_clock.h"
+
+namespace framealign {
+
+// A node may seal a group this early, and still has time to fetch a frame that the source does not bring.
+inline constexpr Duration kMaxGroupLead = 50ms;
+static_assert(kMaxGroupLead < kFetchBeforeDue);
+
+enum class OutputMode : uint8_t {
+  live = 0,      // the deadline wins
+  complete = 1,  // waits for every saved frame
+};
+
+struct OutputOptions {
+  std::string name = "output";
+  std::vector<Address> nodes;  // any of them leads to the rest
+  std::vector<std::string> cameras;
+  OutputMode mode = OutputMode::live;
+  Duration delay = kDefaultDelay;
+  bool auto_delay = false;               // `delay` is then the most that it may be
+  Duration rewind{};                     // complete: start this long before now
+  std::optional<ClusterTime> start;      // complete: or start here
+  Duration patience = kDefaultPatience;  // complete: how long to wait for a camera that makes no progress
+  bool decode_order = false;
+  bool instant_picture = false;  // implies decode_order
+  bool keep_unaligned = false;   // complete only
+  bool both_holders = false;     // have both holders send every frame, at twice the traffic
+  // Have a node assemble the groups, for a machine that cannot keep a link to every node.
+  bool through_node = false;
+  bool standby = true;            // through_node: keep an idle link to a second node
+  Duration lead = kMaxGroupLead;  // through_node: get groups this long before they are due, and hold them
+  bool early_frames = true;       // through_node: have frames sent ahead of their groups
+  // From Output::cursor(). It replaces `cameras`, `delay` and the starting point.
+  std::vector<std::byte> cursor;
+  ClockOptions clock{.coarse = true};
+};
+
+// A subscription to some cameras: the barrier and its cursor. It reads from the stores directly, unless `through_node`.
+class Output {
+ public:
+  virtual ~Output() = default;
+
+  // The hand-over. Call it until it gives null, or come back later: a live group that is left too long turns into gaps.
+  // The group is valid until the next call, and its payloads can be kept.
+  virtual const Group* next() = 0;
+  // Ends the subscription with one last group, which drops every camera and names what is still unaccounted for.
+  virtual const Group* close() = 0;
+  virtual std::vector<std::byte> cursor() const = 0;  // the place just after the last group given
+
+  virtual Result<> add_camera(const std::string& name) = 0;
+  virtual void drop_camera(const std::string& name) = 0;
+  // One saved frame of a subscribed camera, by number, whatever its kind.
+  virtual void fetch(const std::string& camera, RunId run, uint64_t seq, std::function<void(Result<Frame>)> done) = 0;
+
+  virtual std::optional<ClockReading> now() const = 0;
+  virtual const View& view() const = 0;
+  virtual std::string problem() const = 0;  // empty, or why no node can be used, such as a refused key
+  virtual bool blind() const = 0;           // to some camera: its stores cannot be heard
+};
+
+}  // namespace framealign

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "playout/barrier/feeds.h"
+#include "playout/barrier/neighbours.h"
+#include "playout/barrier/output.h"
+
+namespace framealign {
+
+// This machine's time and the cluster's, read together.
+struct Now {
+  MachineTime machine;
+  ClockReading cluster;
+  Duration lead{};  // a live group may be sealed this long before it is due
+
+  MachineTime when(ClusterTime time) const { return machine + (time - cluster.estimate); }
+};
+
+// What differs between a live output and a complete one: when to ask for frames, and when to seal an instant.
+class Schedule {
+ public:
+  struct Parts {
+    const OutputOptions& options;
+    const View& view;
+    Feeds& feeds;
+    ReleaseRules& rules;
+    Duration& delay;
+  };
+  struct Credit {
+    ClusterTime since{};
+    ClusterTime until{};
+  };
+  struct Seal {
+    ClusterTime instant{};
+    ClusterTime due{};
+    bool too_old = false;  // even its own frames become gaps
+    uint32_t era = 0;      // of the instant, if the schedule knows
+  };
+  // A group to hand over now, or else when to try again, if that is known.
+  struct Next {
+    std::optional<Seal> seal;
+    std::optional<MachineTime> retry;
+  };
+
+  // `connecting_time`: the longest that its first group waits for the stores to answer.
+  static std::unique_ptr<Schedule> live(const Parts& parts, Duration connecting_time = 400ms);
+  static std::unique_ptr<Schedule> live_in_node(const Parts& parts, const Neighbours& neighbours);
+  static std::unique_ptr<Schedule> complete(const Parts& parts);
+  virtual ~Schedule() = default;
+
+  // The first instant of a camera that is added now. `first`: the output is starting, with no cursor.
+  virtual ClusterTime start_for_camera(const Now& now, bool first) = 0;
+  virtual void prepare(Track& track) = 0;
+  virtual Credit credit(const Now& now) = 0;
+  virtual bool wants_more_credit(const Now& now) = 0;  // before the next regular Advance
+  virtual MachineTime needed_by(ClusterTime instant, const Now& now) const = 0;
+  virtual size_t fetch_limit() const = 0;
+
+  virtual void tick(const Now& now) = 0;
+  virtual bool on_notices(const Now& now) = 0;  // whether a group may have become ready
+  // When next() could first give a group because of this entry.
+  virtual std::optional<MachineTime> ready_time(const EntryHeader& header, const Now& now) const = 0;
+  virtual Next next(const Now& now) = 0;
+  // Whether the camera's next frame may have reached a node in time, though it is not in hand at this seal.
+  virtual bool out_of_touch(Feed& feed, const Seal& seal, const Now& now) const = 0;
+  virtual bool blind(const Feed& feed, MachineTime now) const { return feed.supply.blind(now); }
+};
+
+}  // namespace framealign

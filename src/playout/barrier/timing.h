@@ -1,0 +1,28 @@
+#pragma once
+
+#include "base/core/limits.h"
+#include "time/clock/cluster_clock.h"
+
+namespace framealign {
+
+// A live output asks for frames this long before they are due. The lead hides keyframe bursts, and a store's death
+// together with a retransmission timeout on the link to the other holder.
+inline constexpr Duration kLead = 750ms;
+// An output that has been away this long, or whose every link is this far behind, has only itself to blame for a gap.
+inline constexpr Duration kOwnFaultLag = 200ms;
+inline constexpr Duration kAdvanceInterval = 50ms;
+// A frame that one store has noticed and the source has not delivered is fetched by this long before it is due.
+inline constexpr Duration kFetchBeforeDue = 90ms;
+static_assert(kFetchBeforeDue + kAdvanceInterval < kLead);
+
+// A camera with no open run may still produce frames this old: 2 s in an encoder, and 2 s until a cut is noticed.
+inline constexpr Duration kEncoderAllowance = 4500ms;
+inline constexpr Duration kDefaultPatience = 75s;
+
+// Frames at or before this instant might be past the age limit by the time that an application has them.
+constexpr ClusterTime too_old_at(const ClockReading& now) {
+  constexpr Duration kHandOverMargin = 2ms;
+  return now.estimate + now.bound + kHalfWindow + kHandOverMargin - kMaxLiveAge;
+}
+
+}  // namespace framealign

@@ -1,0 +1,138 @@
+#include "time/beat/family.h"
+
+#include <algorithm>
+
+namespace framealign::beat {
+namespace {
+
+constexpr size_t kMaxTracks = 256;
+constexpr Duration kMissed = 900ms;
+constexpr Duration kSilence = 8s;
+constexpr Duration kLongestAbsence = 70s;
+constexpr Duration kFirstWait = 200ms;
+constexpr Duration kRipeSpan = 1800ms;
+constexpr Duration kSlowRipeSpan = 5800ms;      // few cameras
+constexpr Duration kSlowestRipeSpan = 10500ms;  // a party that shows only by its rate
+constexpr double kLeastPartySupport = 1;
+constexpr double kMostChanceSupport = 1.5;
+constexpr double kKnownDriftError = 9e-6;
+constexpr Duration kLongestRipening = 12s;
+constexpr size_t kChallengersPerFit = 12;
+
+Camera stand_in(const Beat& beat, ClusterTime now) {
+  constexpr double kPublishedDriftError = 10e-6;
+  const BeatSegment segment = stretch_at(&beat, beat.family, now).segment;
+  return {{time_at(segment, nearest_step(segment, now, 0)), drift_of(segment, beat.family), kPublishedDriftError},
+          {beat.family, 0}};
+}
+
+Camera stand_in(const Fit& fit) { return {fit.line, {fit.family, fit.slowest}, kShortPathBound + fit.path_doubt}; }
+
+bool differs_in_rate(const Fit& fit, const Beat& beat, ClusterTime now) {
+  constexpr double kSureDeviations = 4;
+  constexpr Duration kPastAnyGlide = 4s;
+  const double published = stand_in(beat, now + kPastAnyGlide).line.drift;
+  return std::abs(fit.line.drift - published) > kSureDeviations * fit.line.drift_error;
+}
+
+// A few unlike cameras can make a majority by chance. The house signal shows that, once their rates are well known.
+bool needs_house_to_tell(std::span<const Camera> cameras) {
+  constexpr size_t kFew = 4;
+  const auto is_unlike = [&](const Camera& camera) {
+    return camera.house_odds > 0 && camera.rate != cameras.front().rate;
+  };
+  return cameras.size() <= kFew && std::ranges::any_of(cameras, is_unlike);
+}
+
+}  // namespace
+
+void Family::hear(const PhaseSample& sample, ClusterTime now) {
+  const auto [track, added] = tracks_.try_emplace(sample.camera, sample, now);
+  if (!added) track->second.add(sample, now);
+  if (tracks_.size() > kMaxTracks) tracks_.erase(std::prev(tracks_.end()));
+}
+
+void Family::forget_the_silent(ClusterTime now) {
+  const auto is_missing = [&](const auto& entry) { return now - entry.second.heard() > kMissed; };
+  if (std::ranges::any_of(tracks_, is_missing)) missing_until_ = now + kLongestAbsence;
+  std::erase_if(tracks_, [&](const auto& entry) { return now - entry.second.latest().phase.exposure > kSilence; });
+}
+
+std::vector<Camera> Family::cameras() const {
+  std::vector<Camera> cameras;
+  cameras.reserve(tracks_.size());
+  for (const auto& [key, track] : tracks_) {
+    const PhaseSample& latest = track.latest();
+    cameras.push_back({track.line(), tempo_of(latest.phase.rate), latest.phase.bound, latest.phase.rate, latest.agent,
+                       track.usual_bound()});
+  }
+  weigh_by_machine(cameras);
+  return cameras;
+}
+
+bool Family::is_overdue(ClusterTime now) const { return !settling_ && now - first_heard_ >= kLongestRipening; }
+
+bool Family::could_settle(ClusterTime now) const { return now - first_heard_ >= kSlowRipeSpan; }
+
+bool Family::is_ripe(bool rate_is_known) const {
+  Duration span = has_majority_ && rate_is_known ? kRipeSpan : kSlowRipeSpan;
+  if (!has_majority_ && tracks_.size() > 1) span = kSlowestRipeSpan;
+  const auto ripe = std::ranges::count_if(tracks_, [&](const auto& entry) { return entry.second.span() >= span; });
+  return settling_ || 8 * ripe >= 7 * std::ssize(tracks_);
+}
+
+const Camera& Family::choose_head(const Crowd& crowd) {
+  const auto cameras = crowd.cameras();
+  const Camera* head = &crowd.unless_discredited(followed_ ? crowd.closest_to(*followed_) : cameras.front());
+  const double incumbent = crowd.support(*head);
+  if (crowd.is_unbeatable(incumbent)) return *head;
+  double best = incumbent;
+  for (size_t left = followed_ ? std::min(cameras.size(), kChallengersPerFit) : cameras.size(); left > 0; --left) {
+    const Camera& challenger = cameras[next_challenger_++ % cameras.size()];
+    const double support = crowd.support(challenger);
+    if (support <= best || (followed_ && !crowd.clearly_beats(support, incumbent))) continue;
+    best = support;
+    head = &challenger;
+  }
+  return *head;
+}
+
+// While all of a genlocked party is away, its beat runs on. One that went to a free-running camera would split the
+// party's exposures for seconds after its return.
+bool Family::awaits_party(const Crowd& crowd, const Camera& best, double best_support, ClusterTime now) const {
+  if (!followed_ || now >= missing_until_ || now - followed_at_ >= kLongestAbsence) return false;
+  if (surely_keep_step(*followed_, best)) return false;
+  const bool was_larger = settled_ && support_ >= kLeastPartySupport && best_support < support_ * 3 / 4;
+  return was_larger || (best_support < kMostChanceSupport && crowd.may_follow_house(*followed_));
+}
+
+std::optional<Fit> Family::fit(const Crowd& crowd, const Beat* published, ClusterTime now) {
+  if (now - first_heard_ < kFirstWait) return std::nullopt;
+  if (!settled_) followed_.reset();
+  const bool inherits = !settled_ && published != nullptr && is_settled(*published);
+  if (inherits) {
+    followed_ = stand_in(*published, now);
+    followed_->rate = crowd.cameras().front().rate;
+    followed_at_ = first_heard_;
+    missing_until_ = std::max(missing_until_, first_heard_ + kLongestAbsence);  // only the earlier conductor knew
+  }
+  const Camera& head = choose_head(crowd);
+  const double support = crowd.support(head);
+  if (awaits_party(crowd, head, support, now)) return std::nullopt;
+  followed_ = head;
+  support_ = support;
+  followed_at_ = now;
+  // The first average leans toward the head's own errors, so it is taken again around itself.
+  Fit fit = crowd.party_of(*followed_);
+  for (int pass = 0; pass < (settled_ ? 1 : 3); ++pass) fit = crowd.party_of(stand_in(fit));
+  settled_ = settling_;
+  has_majority_ = fit.majority && !needs_house_to_tell(crowd.cameras());
+  has_left_beat_ = inherits && has_majority_ && differs_in_rate(fit, *published, now);
+  knows_rate_ = fit.line.drift_error <= kKnownDriftError;
+  fit.on_house = head.meets_house;
+  fit.settled = settled_;
+  fit.someone_missing = now < missing_until_;
+  return fit;
+}
+
+}  // namespace framealign::beat

@@ -1,0 +1,141 @@
+#include "time/beat/fitter.h"
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+
+#include "base/core/limits.h"
+#include "time/beat/schedule.h"
+
+namespace framealign::beat {
+namespace {
+
+constexpr Duration kFitInterval = 1s;
+constexpr Duration kFirstFitInterval = 150ms;
+constexpr Duration kReportInterval = 900ms;
+constexpr size_t kStrangersPerFamily = 16;
+constexpr int kWholeRateLevel = 4;  // 16 times a base rate is a whole number, unless it is one of the 1001ths
+constexpr Duration kOldestSample = 8s;
+constexpr Duration kFurthestAhead = 2s;
+constexpr Duration kLeastRollCall = 10s;
+
+bool plausible(const CameraPhase& phase, ClusterTime now) {
+  return phase.rate.valid() && phase.exposure > now - kOldestSample && phase.exposure < now + kFurthestAhead &&
+         phase.bound >= 0ns && phase.bound <= kHalfWindow;
+}
+
+// Those of a family that may support another's cameras. A party shares one vote, since one chance matches all of it.
+std::vector<Camera> envoys_of(std::span<const Camera> cameras) {
+  cameras = cameras.first(std::min(cameras.size(), kStrangersPerFamily));
+  std::vector<Camera> envoys;
+  for (const Camera& camera : cameras) {
+    const auto is_mate = [&](const Camera& other) { return &other == &camera || surely_keep_step(camera, other); };
+    envoys.emplace_back(camera).weight = 1.0 / static_cast<double>(std::ranges::count_if(cameras, is_mate));
+  }
+  return envoys;
+}
+
+// Earlier beats keep their ticks, and later ones come to them. So while no instant depends on the order yet, those that
+// cannot move go first and then the best timed, and those that meet the others only by chance, such as 59.94 fps, go
+// last. A party that may be no party goes ahead only if there are no two others that it could draw apart.
+void order_unsettled(std::vector<Beat>& beats, const std::map<uint64_t, Fit>& fits) {
+  const auto first = std::ranges::find_if(std::views::reverse(beats), is_settled).base();
+  std::ranges::stable_sort(first, beats.end(), {}, [&](const Beat& beat) {
+    const auto found = fits.find(beat.family);
+    const Fit fit = found != fits.end() ? found->second : Fit{};
+    const bool goes_ahead = fit.credible || (!fit.can_move() && beats.size() <= 2);
+    const double rate = 1 / period_in_seconds(beat.family, kWholeRateLevel);
+    return std::tuple(!goes_ahead, fit.can_move(), !fit.credible, fit.doubt_grade(),
+                      std::abs(std::remainder(rate, 1)) > 1e-4);
+  });
+}
+
+}  // namespace
+
+void Fitter::hear(const PhaseBatch& batch, ClusterTime now) {
+  if (batch.more_are_coming) expecting_more_until_ = now + kReportInterval;
+  for (const PhaseSample& sample : batch.samples) {
+    if (!plausible(sample.phase, now)) continue;
+    const uint64_t family = tempo_of(sample.phase.rate).family;
+    if (families_.size() >= kMaxFamilies && !families_.contains(family)) continue;
+    families_.try_emplace(family, now).first->second.hear(sample, now);
+  }
+}
+
+// A full list gives up its youngest idle beat, on whose ticks the fewest others rest.
+bool Fitter::make_room(std::vector<Beat>& beats, ClusterTime now) const {
+  if (beats.size() < kMaxFamilies) return true;
+  if (now - started_ < kLeastRollCall) return false;
+  const auto youngest_first = std::views::reverse(beats);
+  const auto idle =
+      std::ranges::find_if(youngest_first, [&](const Beat& beat) { return !families_.contains(beat.family); });
+  if (idle == youngest_first.end()) return false;
+  beats.erase(std::next(idle).base());
+  return true;
+}
+
+std::map<uint64_t, Fit> Fitter::fit_families(std::vector<Beat>& beats, ClusterTime now) {
+  // Families that start together settle together, so that those on one house signal start with one rate.
+  const bool knows_rate = std::ranges::any_of(families_, [](const auto& entry) { return entry.second.knows_rate(); });
+  const bool all_ripe = now >= expecting_more_until_ && std::ranges::all_of(families_, [&](const auto& entry) {
+                          return entry.second.is_ripe(knows_rate);
+                        });
+  // A beat at the wrong rate cannot wait for the slowest family, since this conductor may not last that long.
+  const bool any_overdue = std::ranges::any_of(families_, [&](const auto& entry) {
+    return entry.second.is_overdue(now) || (entry.second.has_left_beat() && entry.second.could_settle(now));
+  });
+  std::map<uint64_t, std::vector<Camera>> cameras;
+  std::map<uint64_t, std::vector<Camera>> envoys;
+  for (const auto& [id, family] : families_) {
+    cameras[id] = family.cameras();
+    envoys[id] = envoys_of(cameras[id]);
+  }
+
+  std::map<uint64_t, Fit> fits;
+  for (auto& [id, family] : families_) {
+    std::vector<Camera> strangers;
+    for (const auto& [other, theirs] : envoys) {
+      if (other != id) strangers.insert(strangers.end(), theirs.begin(), theirs.end());
+    }
+    weigh_by_house(cameras[id], strangers);
+    if (all_ripe || (any_overdue && family.could_settle(now))) family.settle();
+    const auto published = std::ranges::find(beats, id, &Beat::family);
+    const bool is_new = published == beats.end();
+    const auto fit = family.fit(Crowd(cameras[id], strangers), is_new ? nullptr : &*published, now);
+    if (!fit || (is_new && !make_room(beats, now))) continue;
+    if (is_new) beats.push_back({.family = id});
+    fits.emplace(id, *fit);
+  }
+  return fits;
+}
+
+void Fitter::revise(View& view, ClusterTime now) {
+  std::vector<Beat>& beats = view.beats;
+  if (started_ == ClusterTime{}) started_ = now;
+  const auto awaits_beat = [&](const auto& entry) {
+    const auto beat = std::ranges::find(beats, entry.first, &Beat::family);
+    return beat == beats.end() || !is_settled(*beat);
+  };
+  const bool starting = std::ranges::any_of(families_, awaits_beat);
+  if (!starting) expecting_more_until_ = {};
+  if (now - last_fit_ < (starting ? kFirstFitInterval : kFitInterval)) return;
+  last_fit_ = now;
+
+  for (auto& [id, family] : families_) family.forget_the_silent(now);
+  std::erase_if(families_, [](const auto& entry) { return entry.second.empty(); });
+  const std::map<uint64_t, Fit> fits = fit_families(beats, now);
+  order_unsettled(beats, fits);
+  std::vector<Party> parties;
+  for (Beat& beat : beats) {
+    if (const auto fit = fits.find(beat.family); fit != fits.end()) parties.push_back({&beat, fit->second});
+  }
+  houses_.join(parties, now);
+  for (const Party& party : parties) {
+    const auto leader = party.leader ? std::optional(Leader{*party.leader->beat, party.leader->fit}) : std::nullopt;
+    revise_sharing(view, party.fit, is_settled(*party.beat), now);
+    revise_beat(*party.beat, party.fit, leader ? &*leader : nullptr, now);
+    if (now < reach_back_until_) party.beat->since = {};
+  }
+}
+
+}  // namespace framealign::beat

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "time/beat/family.h"
+#include "time/beat/house.h"
+
+namespace framealign::beat {
+
+// The conductor's side of the beats: hears cameras' phases, and keeps the published beats on them.
+class Fitter {
+ public:
+  // In an era that has just replaced another, frames wait for their first beat, so it also covers the past.
+  void reach_back_until(ClusterTime time) { reach_back_until_ = time; }
+  void hear(const PhaseBatch& batch, ClusterTime now);
+  // Call several times a second. Mostly it changes nothing.
+  void revise(View& view, ClusterTime now);
+
+ private:
+  std::map<uint64_t, Fit> fit_families(std::vector<Beat>& beats, ClusterTime now);
+  bool make_room(std::vector<Beat>& beats, ClusterTime now) const;
+
+  std::map<uint64_t, Family> families_;
+  Houses houses_;
+  ClusterTime started_{};
+  ClusterTime reach_back_until_{};
+  ClusterTime last_fit_{};
+  ClusterTime expecting_more_until_{};
+};
+
+}  // namespace framealign::beat

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <optional>
+
+#include "base/wire/view.h"
+
+namespace framealign {
+
+// For this long into any era but the first, frames wait for their family's beat while they can still be on time.
+inline constexpr Duration kFirstBeatWithin = 3s;
+
+struct ChosenInstant {
+  ClusterTime instant{};
+  ClusterTime tick{};
+};
+
+// The coarsest candidate later than `after` whose window holds all of [earliest, latest]. Empty if there is none.
+// It works with no beat for this rate too, on a grid that every machine derives alike.
+std::optional<ChosenInstant> choose_instant(const View& view, FrameRate rate, ClusterTime earliest, ClusterTime latest,
+                                            ClusterTime after);
+
+// The first tick of a camera at this rate that is later than `after`.
+ClusterTime next_tick(const View& view, FrameRate rate, ClusterTime after);
+
+bool has_beat(const View& view, FrameRate rate);
+
+// Whether a fitted beat for this rate is in force at `time`, so that genlocked exposures will stay together.
+bool beat_settled(const View& view, FrameRate rate, ClusterTime time);
+
+// Empty while there is no timebase. A past time's answer is the same under every later view.
+std::optional<WallTime> time_of_day(const View& view, ClusterTime time);
+std::optional<ClusterTime> cluster_time_of(const View& view, WallTime time_of_day);
+
+}  // namespace framealign

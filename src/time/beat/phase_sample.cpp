@@ -1,0 +1,40 @@
+#include "time/beat/phase_sample.h"
+
+#include <utility>
+
+#include "time/beat/grid.h"
+
+namespace framealign::beat {
+
+PhaseBatch samples_of(uint64_t agent_instance, const PhaseReport& report) {
+  std::vector<PhaseSample> samples;
+  samples.reserve(report.cameras.size());
+  for (const CameraPhase& phase : report.cameras) {
+    // When an agent's list changes, a place passes to another camera. The track sees the jump and starts again.
+    const uint64_t place[] = {samples.size(), phase.rate.frames, phase.rate.seconds};
+    samples.push_back({hash_of(std::as_bytes(std::span(place)), agent_instance), agent_instance | 1, phase});
+  }
+  return {std::move(samples), report.untimed > 0};
+}
+
+void SampleBox::add(const PhaseBatch& batch, size_t cameras_per_family) {
+  more_are_coming_ |= batch.more_are_coming;
+  for (const PhaseSample& sample : batch.samples) {
+    const uint64_t family = tempo_of(sample.phase.rate).family;
+    if (families_.size() >= kMaxFamilies && !families_.contains(family)) continue;
+    auto& cameras = families_[family];
+    cameras[sample.camera] = sample;
+    if (cameras.size() > cameras_per_family) cameras.erase(std::prev(cameras.end()));
+  }
+}
+
+PhaseBatch SampleBox::take() {
+  std::vector<PhaseSample> samples;
+  for (const auto& [family, cameras] : families_) {
+    for (const auto& [camera, sample] : cameras) samples.push_back(sample);
+  }
+  families_.clear();
+  return {std::move(samples), std::exchange(more_are_coming_, false)};
+}
+
+}  // namespace framealign::beat

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "base/wire/view.h"
+
+namespace framealign::beat {
+
+inline constexpr size_t kMaxFamilies = 16;
+
+struct PhaseSample {
+  uint64_t camera = 0;  // a hash, so the cameras with the lowest ones are a fair sample that every node agrees on
+  uint64_t agent = 0;
+  CameraPhase phase;
+  FRAMEALIGN_FIELDS(camera, agent, phase)
+};
+
+struct PhaseBatch {
+  std::vector<PhaseSample> samples;
+  bool more_are_coming = false;  // some agent has cameras that it cannot time yet
+  FRAMEALIGN_FIELDS(samples, more_are_coming)
+};
+
+PhaseBatch samples_of(uint64_t agent_instance, const PhaseReport& report);
+
+// Keeps the latest sample of a bounded number of cameras in each family.
+class SampleBox {
+ public:
+  void add(const PhaseBatch& batch, size_t cameras_per_family);
+  PhaseBatch take();
+
+ private:
+  std::map<uint64_t, std::map<uint64_t, PhaseSample>> families_;
+  bool more_are_coming_ = false;
+};
+
+}  // namespace framealign::beat

@@ -1,0 +1,235 @@
+#include "time/beat/schedule.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/core/limits.h"
+
+namespace framealign::beat {
+namespace {
+
+constexpr Duration kFirstNotice = 300ms;
+constexpr Duration kShortNotice = 2s;  // outlasts an election, in case the view dies with its conductor
+constexpr Duration kScanStep = 2s;
+constexpr Duration kGlideTime = 1s;
+constexpr Duration kSameMoment = 100ms;
+constexpr Duration kRoutineError = 150us;
+constexpr Duration kRoutineInterval = 20s;
+constexpr Duration kLeastTolerance = 600us;
+constexpr Duration kMostTolerance = 2ms;
+constexpr Duration kPaddingInBounds = 500us;  // no clock errs by its whole bound, which includes an allowance
+constexpr Duration kFitLag = 300us;
+constexpr Duration kLeaderTolerance = 250us;
+constexpr double kSureDeviations = 3;
+constexpr Duration kKeptBehind = 10min;
+constexpr size_t kMaxSegments = 64;
+
+// How much later than the fitted exposures a segment's ticks are, around `time`.
+Duration error_of(const BeatSegment& segment, const Fit& fit, ClusterTime time) {
+  const BeatSegment truth = fit.line.segment(fit.family);
+  const int level = std::max(fit.slowest, 0);
+  const ClusterTime exposure = time_at(truth, nearest_step(truth, time, level));
+  return time_at(segment, nearest_step(segment, exposure, level)) - exposure;
+}
+
+Duration error_of(const Beat& beat, const Fit& fit, ClusterTime time) {
+  return error_of(stretch_at(&beat, beat.family, time).segment, fit, time);
+}
+
+Duration doubt_at(const Fit& fit, ClusterTime time) {
+  return from_seconds(kSureDeviations * fit.line.drift_error * to_seconds(time - fit.line.origin));
+}
+
+// How far off a tick may be, and still be chosen by every camera of the party. A third of that is kept in reserve, to
+// hold a correction back while some camera's agent cannot be told.
+Duration tolerance_of(const Fit& fit) {
+  const Duration furthest_reach = 2 * fit.widest_bound - kPaddingInBounds;
+  const Duration by_window = kHalfWindow - kLeastRoom - kFitLag - furthest_reach;
+  const Duration by_neighbours = spacing_at(fit.family, std::max(fit.fastest_in_house, 0)) * 2 / 5 - kFitLag;
+  const Duration most = std::clamp(std::min(by_window, by_neighbours), kLeastTolerance, kMostTolerance);
+  return fit.someone_missing ? most : most * 2 / 3;
+}
+
+// The last moment before `is_wrong` first holds, between the shortest notice and the full one.
+template <class Predicate>
+std::optional<ClusterTime> last_good_moment(ClusterTime now, Predicate is_wrong) {
+  for (ClusterTime time = now + kShortNotice; time < now + kFullNotice; time += kScanStep) {
+    if (is_wrong(time + kScanStep)) return time;
+  }
+  return std::nullopt;
+}
+
+bool is_due_for_routine(const Beat& beat, ClusterTime now) {
+  return now + kFullNotice - beat.segments.back().start >= kRoutineInterval;
+}
+
+// Replaces whatever was planned from about `from` on with `line`.
+void write(Beat& beat, const Fit& fit, const Line& line, ClusterTime from) {
+  const BeatSegment old = stretch_at(&beat, beat.family, from).segment;
+  BeatSegment next = line.segment(fit.family);
+  next.settled = fit.settled;
+  // The change falls between ticks, those of 240 fps too, so that no exposure sees a tick of each segment.
+  next.start = time_at(old, nearest_step(old, from, 0) + 3 * steps_at(3));
+  // Of the equivalent origins, the one that keeps slower cameras' ticks where they were.
+  constexpr int kKeptLevel = -4;
+  const ClusterTime old_tick = time_at(old, nearest_step(old, from, kKeptLevel));
+  next.origin = time_at(next, nearest_step(next, old_tick, fit.slowest));
+
+  std::erase_if(beat.segments, [&](const BeatSegment& planned) { return planned.start > next.start - kSameMoment; });
+  if (beat.segments.empty()) beat.since = std::min(next.start, beat.since);
+  beat.segments.push_back(next);
+}
+
+// A line that is `error` later than the fitted exposures at `time`.
+Line line_at(const Fit& fit, ClusterTime time, Duration error, double drift) {
+  const BeatSegment truth = fit.line.segment(fit.family);
+  return {.origin = time_at(truth, nearest_step(truth, time, fit.slowest)) + error, .drift = drift};
+}
+
+// Takes a beat from where it is to `error` later than the fit, and returns when it arrives. A step would crowd five
+// groups into one period, and part two families whose segments change a few milliseconds apart.
+ClusterTime glide(Beat& beat, const Fit& fit, ClusterTime from, Duration error, double drift) {
+  const BeatSegment old = stretch_at(&beat, beat.family, from).segment;
+  // Whole ticks of the fastest camera are jumped, which moves none of its instants.
+  const Duration tick = spacing_at(fit.family, std::max(fit.fastest, 0));
+  const Duration present = from_seconds(std::remainder(to_seconds(error_of(old, fit, from)), to_seconds(tick)));
+  if (!old.settled || std::chrono::abs(error - present) <= kRoutineError) return from;
+  write(beat, fit, line_at(fit, from, present, drift + to_seconds(error - present) / to_seconds(kGlideTime)), from);
+  return from + kGlideTime;
+}
+
+void lead(Beat& beat, const Fit& fit, ClusterTime from) {
+  write(beat, fit, fit.line, glide(beat, fit, from, 0ns, fit.line.drift));
+}
+
+// Copies the leader's plan from `from` on.
+void follow(Beat& beat, const Fit& fit, const Leader& leader, ClusterTime from) {
+  const auto leaders_error = [&](ClusterTime time) { return error_of(leader.beat, leader.fit, time); };
+  if (std::chrono::abs(error_of(beat, fit, from) - leaders_error(from)) > kLeaderTolerance) {
+    from = glide(beat, fit, from, leaders_error(from + kGlideTime), fit.line.drift);
+  }
+  while (from != ClusterTime::max()) {
+    const Stretch stretch = stretch_at(&leader.beat, leader.beat.family, from);
+    write(beat, fit, line_at(fit, from, leaders_error(from), drift_of(stretch.segment, leader.beat.family)), from);
+    from = stretch.until;
+  }
+}
+
+// When a beat must change, if it must.
+std::optional<ClusterTime> when_off(const Beat& beat, const Fit& fit, ClusterTime now) {
+  const auto error_at = [&](ClusterTime time) { return std::chrono::abs(error_of(beat, fit, time)); };
+  const Duration tolerance = tolerance_of(fit);
+  if (last_good_moment(now, [&](ClusterTime time) { return error_at(time) - doubt_at(fit, time) > tolerance; })) {
+    // A little early, or each better fit would bring the correction forward again.
+    return last_good_moment(now, [&](ClusterTime time) { return error_at(time) > tolerance * 4 / 5; });
+  }
+  const ClusterTime beyond = now + kFullNotice + kRoutineInterval;
+  if (is_due_for_routine(beat, now) && error_at(beyond) - doubt_at(fit, beyond) > kRoutineError) {
+    return now + kFullNotice;
+  }
+  return std::nullopt;
+}
+
+std::optional<ClusterTime> when_apart(const Beat& beat, const Fit& fit, const Leader& leader, ClusterTime now) {
+  const auto gap_at = [&](ClusterTime time) {
+    return std::chrono::abs(error_of(beat, fit, time) - error_of(leader.beat, leader.fit, time));
+  };
+  std::optional<ClusterTime> from;
+  for (const BeatSegment& planned : leader.beat.segments) {
+    const auto matches = [&](const BeatSegment& own) {
+      return std::chrono::abs(own.start - planned.start) < kSameMoment;
+    };
+    if (planned.start < now + kShortNotice / 2 || std::ranges::any_of(beat.segments, matches)) continue;
+    from = planned.start;
+    break;
+  }
+  const auto apart = last_good_moment(now, [&](ClusterTime time) {
+    return (!from || time < *from) && gap_at(time) > kLeaderTolerance + fit.phase_doubt + leader.fit.phase_doubt &&
+           gap_at(time - kScanStep / 4) > kLeaderTolerance;
+  });
+  if (apart || from) return apart ? apart : from;
+  const ClusterTime horizon = now + kFullNotice;
+  if (is_due_for_routine(beat, now) && gap_at(horizon) > kRoutineError + fit.phase_doubt) return horizon;
+  return std::nullopt;
+}
+
+// A first segment rests on too few samples to know the rate, and may have to last while slow agents lock.
+bool has_strayed(const Beat& beat, const Fit& fit, const Leader* leader, ClusterTime now) {
+  const Duration age = now - beat.segments.back().start;
+  if (leader == nullptr) return age > kShortNotice && std::chrono::abs(error_of(beat, fit, now)) > kLeastTolerance;
+  const ClusterTime soon = now + 2 * kFirstNotice;
+  return std::chrono::abs(error_of(beat, fit, soon) - error_of(leader->beat, leader->fit, soon)) > kLeaderTolerance;
+}
+
+// Drops segments that no waiting frame can need.
+void trim(Beat& beat, ClusterTime now) {
+  auto& segments = beat.segments;
+  while (segments.size() > 1 && (segments[1].start < now - kKeptBehind || segments.size() > kMaxSegments)) {
+    segments.erase(segments.begin());
+  }
+}
+
+}  // namespace
+
+void revise_beat(Beat& beat, const Fit& fit, const Leader* leader, ClusterTime now) {
+  std::optional<ClusterTime> from;
+  if (!is_settled(beat)) {
+    if (beat.segments.empty() || fit.settled || has_strayed(beat, fit, leader, now)) from = now + kFirstNotice;
+  } else if (fit.settled) {
+    from = leader != nullptr ? when_apart(beat, fit, *leader, now) : when_off(beat, fit, now);
+  }
+  if (!from) return;
+  if (beat.segments.empty()) beat.since = ClusterTime::max();
+  leader != nullptr ? follow(beat, fit, *leader, *from) : lead(beat, fit, *from);
+  trim(beat, now);
+}
+
+void shift_beats(View& view, ClusterTime from, Duration shift) {
+  for (Beat& beat : view.beats) {
+    auto later = std::ranges::lower_bound(beat.segments, from, {}, &BeatSegment::start);
+    if (later != beat.segments.begin() && (later == beat.segments.end() || later->start != from)) {
+      BeatSegment rest = *std::prev(later);
+      rest.start = from;
+      later = beat.segments.insert(later, rest);
+    }
+    for (; later != beat.segments.end(); ++later) later->origin += shift;
+  }
+}
+
+void revise_sharing(View& view, const Fit& fit, bool beat_is_settled, ClusterTime now) {
+  std::vector<Sharing>& entries = view.sharing.items;
+  const bool is_new = std::ranges::count(entries, fit.family, &Sharing::family) == 0;
+  const Sharing last = sharing_at(view, fit.family, ClusterTime::max());
+  // Fast cameras that have left may return.
+  const int level =
+      std::clamp<int>(fit.fastest_to_share, beat_is_settled && !is_new ? last.level : 0, kFinestSharedLevel);
+  Sharing wanted{.family = fit.family,
+                 .level = static_cast<uint8_t>(level),
+                 .doubt = fit.path_doubt,
+                 .earliest = std::clamp(fit.earliest, -kMostRoom, -kLeastRoom),
+                 .latest = std::clamp(fit.latest, kLeastRoom, kMostRoom)};
+  // The evidence may be with a camera that is cut off, or with the last conductor.
+  const bool keeps_standing = fit.someone_missing && beat_is_settled && !is_new && last.earliest < last.latest;
+  if (!fit.credible && !fit.on_house && !fit.can_move() && !keeps_standing) wanted.earliest = wanted.latest = 0ns;
+  const Duration change =
+      std::max({std::chrono::abs(wanted.doubt - last.doubt), std::chrono::abs(wanted.earliest - last.earliest),
+                std::chrono::abs(wanted.latest - last.latest)});
+  const Duration least_doubt = std::min(last.doubt, sharing_at(view, fit.family, now + kShortNotice).doubt);
+  if (!beat_is_settled && (is_new || fit.settled || wanted.level != last.level || change > kLeaderTolerance)) {
+    wanted.start = now + kFirstNotice;
+  } else if (fit.settled && (is_new || wanted.level > last.level || wanted.doubt > least_doubt + kLeaderTolerance)) {
+    wanted.start = now + kShortNotice;
+  } else if (fit.settled && change > kLeaderTolerance && last.start < now) {
+    wanted.start = now + kFullNotice;
+  } else {
+    return;
+  }
+  const ClusterTime oldest_needed = sharing_at(view, fit.family, now - kLeastHistory).start;
+  std::erase_if(entries, [&](const Sharing& entry) {
+    if (entry.family != fit.family) return find_beat(view, entry.family) == nullptr;
+    return entry.start >= wanted.start || entry.start < oldest_needed;
+  });
+  entries.push_back(wanted);
+}
+
+}  // namespace framealign::beat

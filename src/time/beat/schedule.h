@@ -1,0 +1,24 @@
+#pragma once
+
+#include "time/beat/crowd.h"
+
+// Turns fits into published segments.
+//
+// Two agents choose the same instant only if they hold the same segment, and an agent may have been cut off for a
+// minute. So a correction is published further ahead than that, unless frames would stop fitting their tick first.
+namespace framealign::beat {
+
+inline constexpr Duration kFullNotice = 80s;
+
+// A beat that another one keeps step with, errors included, so that their coinciding ticks stay together.
+struct Leader {
+  const Beat& beat;
+  const Fit& fit;
+};
+
+void revise_beat(Beat& beat, const Fit& fit, const Leader* leader, ClusterTime now);
+void revise_sharing(View& view, const Fit& fit, bool beat_is_settled, ClusterTime now);
+// Moves every tick from `from` on.
+void shift_beats(View& view, ClusterTime from, Duration shift);
+
+}  // namespace framealign::beat

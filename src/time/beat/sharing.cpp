@@ -1,0 +1,173 @@
+#include "time/beat/sharing.h"
+
+#include <algorithm>
+#include <array>
+#include <optional>
+#include <span>
+
+namespace framealign::beat {
+namespace {
+
+// Left free at each end of a room where that can be done, since bounds grow while a conductor is replaced.
+constexpr Duration kComfort = 500us;
+constexpr size_t kMostTicks = 20;
+
+struct Room {
+  ClusterTime first;
+  ClusterTime last;
+
+  Room overlap(const Room& other) const { return {std::max(first, other.first), std::min(last, other.last)}; }
+  bool empty() const { return first > last; }
+  ClusterTime nearest_to(ClusterTime time) const {
+    return empty() ? last + (first - last) / 2 : std::clamp(time, first, last);
+  }
+};
+
+struct Tick {
+  size_t beat = 0;  // its place in the view
+  ClusterTime time;
+  Duration doubt{};
+  Duration half_spacing{};
+  Duration back{};  // how far it can move
+  Duration ahead{};
+  bool may_be_chance = false;
+
+  Tick() = default;
+  Tick(size_t place, ClusterTime own_time, const Sharing& sharing)
+      : beat(place),
+        time(own_time),
+        doubt(sharing.doubt),
+        half_spacing(spacing_at(sharing.family, sharing.level + 1)),  // further, and two ticks could pass each other
+        back(std::max(std::min(-sharing.earliest, half_spacing), kLeastRoom)),
+        ahead(std::max(std::min(sharing.latest, half_spacing), kLeastRoom)),
+        may_be_chance(sharing.earliest == sharing.latest) {}
+
+  Room room() const { return {time - back + 1ns, time + ahead - 1ns}; }
+  Room comfortable_room() const {
+    return {time - std::max(back - kComfort, kSharingReach), time + std::max(ahead - kComfort, kSharingReach)};
+  }
+};
+
+Duration reach_of(const Tick& a, const Tick& b) { return kSharingReach + a.doubt + b.doubt; }
+Duration distance_of(const Tick& a, const Tick& b) { return std::chrono::abs(a.time - b.time); }
+
+// Each is the other's nearest, and they may be one exposure.
+bool are_twins(const Tick& a, const Tick& b) {
+  return a.beat != b.beat && distance_of(a, b) < std::min({reach_of(a, b), a.half_spacing, b.half_spacing});
+}
+
+// The lower, the likelier that twins are truly one exposure.
+std::pair<bool, Duration> rank_of(const Tick& a, const Tick& b) {
+  return {a.may_be_chance || b.may_be_chance, reach_of(a, b) + distance_of(a, b)};
+}
+
+std::optional<Tick> twin_of(const Tick& tick, const View& view, size_t place) {
+  const Beat& beat = view.beats[place];
+  const Stretch stretch = stretch_at(&beat, beat.family, tick.time);
+  if (!stretch.fitted) return {};
+  const Sharing sharing = sharing_at(view, beat.family, tick.time);
+  const Tick nearest(place, time_at(stretch.segment, nearest_step(stretch.segment, tick.time, sharing.level)), sharing);
+  return are_twins(tick, nearest) ? std::optional(nearest) : std::nullopt;
+}
+
+// A tick, its twins, theirs and so on, which are the same from whichever of them one starts. Twins join, the likeliest
+// first, for as long as some instant suits all of a party.
+class Meeting {
+ public:
+  Meeting(const View& view, const Tick& own, const Tick& twin) : ticks_{own, twin} {
+    for (size_t index = 0; index < count_; ++index) {
+      for (size_t beat = 0; beat < view.beats.size(); ++beat) add_twin(ticks_[index], view, beat);
+    }
+    std::ranges::sort(ticks(), {}, [](const Tick& tick) { return std::pair(tick.beat, tick.time); });
+    for (size_t index = 0; index < count_; ++index) {
+      const Tick& tick = ticks_[index];
+      parties_[index] = {index, uint64_t{1} << (tick.beat % 64), tick.room(), tick.comfortable_room()};
+      if (tick.beat == own.beat && tick.time == own.time) own_ = index;
+    }
+    while (const auto party = likeliest_union()) {
+      for (Party& old : std::span(parties_).first(count_)) {
+        if (old.oldest == party->first.oldest || old.oldest == party->second) old = party->first;
+      }
+    }
+  }
+
+  ClusterTime instant() const {
+    const Party& party = parties_[own_];
+    return party.room.nearest_to(party.comfortable_room.nearest_to(ticks_[party.oldest].time));
+  }
+
+ private:
+  struct Party {
+    size_t oldest = 0;
+    uint64_t beats = 0;  // a bit for each
+    Room room;
+    Room comfortable_room;
+  };
+
+  std::span<Tick> ticks() { return std::span(ticks_).first(count_); }
+
+  void add_twin(const Tick& tick, const View& view, size_t beat) {
+    const auto is_known = [&](const Tick& known) {
+      return known.beat == beat && distance_of(known, tick) < known.half_spacing;
+    };
+    if (count_ == kMostTicks || std::ranges::any_of(ticks(), is_known)) return;
+    if (const auto twin = twin_of(tick, view, beat)) ticks_[count_++] = *twin;
+  }
+
+  // The joined party, and the oldest tick of the party that ends.
+  std::optional<std::pair<Party, size_t>> likeliest_union() const {
+    std::optional<std::pair<Party, size_t>> best;
+    std::pair<bool, Duration> best_rank;
+    for (size_t second = 1; second < count_; ++second) {
+      for (size_t first = 0; first < second; ++first) {
+        const Party& a = parties_[first];
+        const Party& b = parties_[second];
+        if ((a.beats & b.beats) != 0 || !are_twins(ticks_[first], ticks_[second])) continue;
+        const auto rank = rank_of(ticks_[first], ticks_[second]);
+        const Party both{std::min(a.oldest, b.oldest), a.beats | b.beats, a.room.overlap(b.room),
+                         a.comfortable_room.overlap(b.comfortable_room)};
+        // A beat that may follow no genlocked camera is not worth another's comfort.
+        const bool fits = !both.room.empty() && !(rank.first && both.comfortable_room.empty());
+        if (!fits || (best && rank >= best_rank)) continue;
+        best.emplace(both, std::max(a.oldest, b.oldest));
+        best_rank = rank;
+      }
+    }
+    return best;
+  }
+
+  std::array<Tick, kMostTicks> ticks_;
+  std::array<Party, kMostTicks> parties_;  // of each tick
+  size_t count_ = 2;
+  size_t own_ = 0;
+};
+
+}  // namespace
+
+Sharing sharing_at(const View& view, uint64_t family, ClusterTime time) {
+  const Sharing* found = nullptr;
+  for (const Sharing& entry : view.sharing.items) {
+    if (entry.family == family && (found == nullptr || entry.start <= time)) found = &entry;
+  }
+  Sharing sharing = found != nullptr ? *found : Sharing{.family = family, .level = kFinestSharedLevel};
+  sharing.level = std::min<uint8_t>(sharing.level, kFinestSharedLevel);
+  sharing.doubt = std::clamp(sharing.doubt, 0ns, kMostRoom);
+  sharing.earliest = std::clamp(sharing.earliest, -kMostRoom, 0ns);
+  sharing.latest = std::clamp(sharing.latest, 0ns, kMostRoom);
+  return sharing;
+}
+
+ClusterTime shared_time(const View& view, const Beat& beat, const BeatSegment& segment, Step step) {
+  const ClusterTime time = time_at(segment, step);
+  if (view.beats.size() == 1) return time;
+  const Sharing sharing = sharing_at(view, beat.family, time);
+  if (step != round_down(step, sharing.level)) return time;
+  const Tick own(static_cast<size_t>(&beat - view.beats.data()), time, sharing);
+  for (size_t other = 0; other < view.beats.size(); ++other) {
+    if (other == own.beat) continue;
+    if (const auto twin = twin_of(own, view, other)) return Meeting(view, own, *twin).instant();
+  }
+  return time;
+}
+
+}  // namespace framealign::beat

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "time/beat/grid.h"
+
+// Ticks of several families that may be one exposure take one instant: the oldest beat's, or as near to it as suits
+// all.
+namespace framealign::beat {
+
+inline constexpr Duration kSharingReach = 400us;  // between two ticks, to which each beat adds its doubt
+// Any tick may move this far. Further would crowd free-running cameras into five groups a period.
+inline constexpr Duration kLeastRoom = 500us;
+inline constexpr Duration kMostRoom = 3ms;
+inline constexpr int kFinestSharedLevel = 2;  // cameras of up to 256 fps
+
+Sharing sharing_at(const View& view, uint64_t family, ClusterTime time);
+
+// The instant of a point of one of the view's beats.
+ClusterTime shared_time(const View& view, const Beat& beat, const BeatSegment& segment, Step step);
+
+}  // namespace framealign::beat

@@ -1,0 +1,402 @@
+#include "time/clock/cluster_clock.h"
+
+#include <algorithm>
+#include <deque>
+#include <utility>
+
+#include "time/clock/estimator.h"
+#include "time/clock/node_picker.h"
+#include "time/clock/probe_server.h"
+
+namespace framealign {
+namespace {
+
+using timing::Estimator;
+using timing::RoundTrip;
+
+constexpr Duration kLongestRoundTrip = 5s;
+constexpr Duration kLongestNodeBound = 1s;
+constexpr Duration kStampError = 1ms;
+constexpr Duration kOverdue = 3s;
+constexpr Duration kSecondOpinion = 120ms;
+constexpr Duration kLongestAwait = 1s;  // less than a branch's notice
+constexpr Duration kShortQueue = 1ms;
+constexpr Duration kShortestSleep = 10ms;
+// Far more than lies between a capture and its instant, and far less than an era jumps unless it is a branch.
+constexpr Duration kNearBranch = 100ms;
+
+struct SentProbe {
+  uint64_t nonce = 0;
+  MachineTime time{};
+  Address node;
+  bool answered = false;
+};
+
+bool within(Duration span, Duration most) { return span >= Duration::zero() && span <= most; }
+
+bool is_plausible(const TimeReply& reply) {
+  const Lineage& lineage = reply.lineage;
+  return reply.type == TimeMessageType::reply && lineage.era > 0 && reply.received >= ClusterTime{} &&
+         reply.sent >= reply.received && reply.sent <= kLatestClusterTime && within(reply.bound, kLongestNodeBound) &&
+         within(lineage.allowance, kLongestNodeBound) && within(lineage.jumps, kLatestClusterTime.time_since_epoch()) &&
+         std::isfinite(lineage.rate_jumps) && lineage.rate_jumps >= 0;
+}
+
+ClockReading reading_of(const timing::Estimate& estimate, uint32_t era, Duration allowance) {
+  // The room that is kept for a change of rate counts toward an allowance that is larger than usual.
+  const Duration bound = std::max(estimate.bound + kHandoverAllowance, estimate.steady_bound + allowance);
+  return {estimate.time, bound, era, estimate.certified};
+}
+
+// The era that the present one branched off. It hears no more answers, and coasts up to the branch.
+struct FormerEra {
+  Estimator estimator;
+  Duration allowance{};
+  Duration out_of_touch_allowance{};
+  Branch branch;
+  MachineTime ends{};
+  MachineTime out_of_touch_until = MachineTime::max();
+
+  ClockReading amend(ClockReading later, MachineTime time) const {
+    later.branch = branch;
+    if (time > ends + kNearBranch) return later;
+    const Duration added = time > out_of_touch_until ? allowance : std::max(allowance, out_of_touch_allowance);
+    const ClockReading former = reading_of(estimator.at(time), branch.former_era, added);
+    if (time < ends - kNearBranch) return former;
+    const ClusterTime earliest = std::min(former.estimate - former.bound, later.estimate - later.bound);
+    const ClusterTime latest = std::max(former.estimate + former.bound, later.estimate + later.bound);
+    const Duration bound = (latest - earliest + 1ns) / 2;
+    return {earliest + bound, bound, later.era, former.certified && later.certified, branch};
+  }
+};
+
+class ProbingClock final : public ClusterClock {
+ public:
+  ProbingClock(Host& host, const ClockOptions& options)
+      : host_(host),
+        options_(options),
+        picker_(host, options.own_node, options.coarse),
+        probe_timer_(host.make_timer([this] { probe(); })),
+        second_ticker_(host, 1s, [this] { end_second(); }) {}
+
+  Result<> open() {
+    auto socket = host_.open_datagrams(options_.probes, [this](const Datagram& datagram) { receive(datagram); });
+    if (!socket) return failure("cannot open the socket for clock probes: {}", socket.error());
+    socket_ = std::move(*socket);
+    return {};
+  }
+
+  void follow(const View& view) override {
+    picker_.follow(view);
+    if (view.era != view_era_ || view.epoch != view_epoch_) view_epoch_since_ = host_.now();
+    view_era_ = view.era;
+    view_epoch_ = view.epoch;
+    if (view.era > used_.era) used_ = {view.era, newest_used().time};
+    view_allowance_ = out_of_touch_allowance_of(view);
+    if (view.era == lineage_.era) era_allowance_ = view_allowance_;
+    if (!std::exchange(probing_, true)) probe_timer_->set(host_.now());
+  }
+
+  std::optional<ClockReading> at(MachineTime time) const override {
+    if (!estimator_ || has_slept()) return {};
+    const timing::Estimate estimate = estimator_->at(time);
+    // An output uses any reading, and the first answer may have come through a long queue.
+    if (options_.coarse && !estimate.certified && host_.now() < first_answer_ + kSecondOpinion) return {};
+    Duration allowance = lineage_.allowance;
+    if (time <= out_of_touch_until_ || time > last_usual_answer_ + kOutOfTouchAfter) {
+      allowance = std::max(allowance, era_allowance_);
+    }
+    ClockReading reading = reading_of(estimate, lineage_.era, allowance);
+    if (former_) reading = former_->amend(reading, time);
+    reading.certified &= time > woke_;
+    return reading;
+  }
+
+  void note_used(uint32_t era, ClusterTime time) override { used_ = std::max(used_, UsedTime{era, time}); }
+
+  std::optional<Timebase> timebase(MachineTime now) const override {
+    if (!is_certified(now)) return {};
+    Timebase line = estimator_->line_at(now);
+    line.lineage = lineage_;
+    return line;
+  }
+
+  void resume_from(const Timebase& own) override {
+    if (own.lineage.era != lineage_.era) former_.reset();
+    enter(own.lineage);
+    estimator_ = Estimator::following(assumptions(), own);
+    counted_ = {};
+    last_answer_ = last_usual_answer_ = own.machine;
+  }
+
+  ClockReport report() const override {
+    const MachineTime now = host_.now();
+    ClockReport report{.round_trip = round_trip_};
+    if (const auto reading = at(now)) {
+      report.certified = reading->certified;
+      report.bound = reading->bound;
+      const double rate = estimator_->line_at(now).rate;
+      report.drift_ppm = -rate / (1 + rate) / timing::kPpm;
+    }
+    if (!report.certified) report.problem = problem(now);
+    return report;
+  }
+
+ private:
+  timing::Assumptions assumptions() const { return {options_.declared_asymmetry, options_.trust_quiet_paths}; }
+  bool is_certified(MachineTime now) const { return estimator_ && !has_slept() && estimator_->at(now).certified; }
+
+  void enter(const Lineage& lineage) {
+    if (lineage.era != lineage_.era) era_allowance_ = lineage.era == view_era_ ? view_allowance_ : kMostOutOfTouch;
+    lineage_ = lineage;
+  }
+
+  // The machine's clock stands still while it is suspended, so nothing that was known of it holds afterwards.
+  bool has_slept() const { return host_.time_suspended() > suspended_ + kShortestSleep; }
+  void notice_sleep() {
+    if (!has_slept()) return;
+    host_.count("clock_machine_slept");
+    suspended_ = host_.time_suspended();
+    woke_ = host_.now();
+    sent_.clear();
+    forget_the_time();
+  }
+
+  void forget_the_time() {
+    used_ = newest_used();
+    if (estimator_) idle_round_trip_ = estimator_->idle_round_trip();
+    estimator_.reset();
+    former_.reset();
+    counted_ = {};
+    has_locked_ = false;
+  }
+
+  void probe() {
+    notice_sleep();
+    std::optional<Address> node = picker_.next();
+    probing_ = node.has_value();
+    if (!node) return;
+
+    const UsedTime used = newest_used();
+    std::vector<std::byte> bytes = wire::encode(TimeProbe{.nonce = ++nonce_, .era = used.era, .used = used.time});
+    bytes.resize(wire::encoded_size(TimeReply{}));
+    const MachineTime now = host_.now();
+    socket_->send(*node, bytes);
+    sent_.push_back({nonce_, now, std::move(*node)});
+    while (sent_.front().time < now - kLongestRoundTrip) sent_.pop_front();
+
+    // Random instants cannot fall into step with the frames' bursts.
+    const Duration interval = probe_interval(now);
+    probe_timer_->set(now + interval / 2 + Duration(host_.random() % static_cast<uint64_t>(interval.count())));
+  }
+
+  Duration probe_interval(MachineTime now) const {
+    // Haste helps to find the gaps in a queue, but not when nothing comes back at all.
+    const bool unanswered = now - last_answer_ > kOverdue;
+    const Duration interval = timing::probe_interval(unanswered || (estimator_ && estimator_->calm()));
+    return options_.coarse ? 2 * interval : interval;
+  }
+
+  UsedTime newest_used() const {
+    const auto reading = at(host_.now());
+    UsedTime used = used_;
+    if (reading) used = {std::max(used.era, reading->era), std::max(used.time, reading->estimate)};
+    used.time = std::clamp(used.time, ClusterTime{}, kLatestClusterTime);
+    return used;
+  }
+
+  void receive(const Datagram& datagram) {
+    notice_sleep();
+    const auto reply = wire::decode<TimeReply>(datagram.bytes);
+    if (!reply || sent_.empty()) return;
+    const uint64_t index = reply->nonce - sent_.front().nonce;
+    if (index >= sent_.size() || std::exchange(sent_[index].answered, true) || !is_plausible(*reply)) return;
+    if (host_.now() - sent_[index].time > kLongestRoundTrip) return;  // it waited through a pause of ours
+
+    // Only a conductor with no memory of this era's start can be behind a view for so long. Its era must end.
+    const bool behind_view = reply->lineage.era == view_era_ && reply->lineage.epoch < view_epoch_;
+    if (behind_view && reply->bound == 0ns && sent_[index].time > view_epoch_since_ + kOverdue) {
+      note_used(view_era_ + 1, newest_used().time);
+    }
+
+    RoundTrip trip{sent_[index].time, reply->received, reply->sent, datagram.received, reply->bound};
+    if (awaits_new_conductor(reply->lineage, trip)) return;
+    if (trip.returned < trip.sent || trip.delay() < -kStampError || !adopt(reply->lineage, trip)) return;
+    trip.on_usual_path = picker_.on_answer(sent_[index].node, trip.delay() + 2 * trip.node_bound);
+    // A node that is out of touch says so by its allowance.
+    trip.in_touch =
+        reply->bound == 0ns || reply->lineage.allowance < std::max(view_allowance_, kHandoverAllowance + 1ns);
+    last_answer_ = host_.now();
+    if (trip.on_usual_path) note_touch(reply->lineage);
+    least_round_trip_ = std::min(least_round_trip_, trip.delay());
+    if (estimator_) return estimator_->add(trip);
+    estimator_.emplace(assumptions(), trip, idle_round_trip_);
+    if (first_answer_ == MachineTime::min()) first_answer_ = last_answer_;
+    round_trip_ = trip.delay();
+  }
+
+  // A distant site has no room for a handover's doubt on top of a follower's or a queue's, so it coasts until the
+  // conductor answers over a clear path.
+  bool awaits_new_conductor(const Lineage& offered, const RoundTrip& trip) {
+    if (!options_.declared_asymmetry || !estimator_ || offered.epoch <= lineage_.epoch) return false;
+    const std::optional<double> idle = estimator_->idle_round_trip();
+    const bool queued = idle && trip.delay() > from_seconds(*idle) + kShortQueue;
+    if (trip.node_bound == 0ns && !queued) return false;
+    const MachineTime now = host_.now();
+    if (std::exchange(awaited_epoch_, offered.epoch) != offered.epoch) awaited_since_ = now;
+    return now < awaited_since_ + kLongestAwait && is_certified(now);
+  }
+
+  void note_touch(const Lineage& offered) {
+    const MachineTime now = host_.now();
+    if (now > last_usual_answer_ + kOutOfTouchAfter) out_of_touch_until_ = now;
+    last_usual_answer_ = now;
+    lineage_.allowance = offered.allowance;
+  }
+
+  // Moves on to a newer timebase. An older one is refused for as long as the present one can be vouched for.
+  bool adopt(const Lineage& offered, const RoundTrip& trip) {
+    const auto order = std::tie(offered.era, offered.epoch) <=> std::tie(lineage_.era, lineage_.epoch);
+    if (std::is_eq(order)) return true;
+    if (std::is_lt(order) && (is_certified(host_.now()) || host_.now() - last_answer_ < kOverdue)) return false;
+    // Only a branch is announced ahead, and it skips no number if this era's line is the one that it continues.
+    const bool descends = offered.era == lineage_.era + 1 && trip.answered < time_of_epoch(offered.epoch);
+    if (estimator_ && ((offered.era == lineage_.era && std::is_gt(order)) || descends)) {
+      if (descends) follow_elected_branch(offered, trip);
+      host_.count("clock_handover");
+      const Duration announced = offered.jumps - lineage_.jumps;
+      estimator_->allow_for_handover(announced < Duration::zero() ? offered.allowance - announced : announced,
+                                     std::min(std::abs(offered.rate_jumps - lineage_.rate_jumps), timing::kMaxRate));
+    } else if (estimator_) {
+      host_.count("clock_new_era");
+      std::optional<FormerEra> former = as_former_era(offered, trip);
+      forget_the_time();
+      former_ = std::move(former);
+    }
+    enter(offered);
+    return true;
+  }
+
+  // The lease has passed to the branch, so a clock that was in touch will miss no handover of the former era.
+  void follow_elected_branch(const Lineage& offered, const RoundTrip& trip) {
+    const bool in_touch = trip.returned <= last_usual_answer_ + kOutOfTouchAfter;
+    former_ = as_former_era(offered, trip);
+    if (former_ && in_touch && former_->branch.former_era == lineage_.era)
+      former_->out_of_touch_until = out_of_touch_until_;
+  }
+
+  // The former era is timed by its own answers alone, so taking one for a branch by mistake makes no reading wrong.
+  std::optional<FormerEra> as_former_era(const Lineage& offered, const RoundTrip& trip) const {
+    // An era that is replaced before it has begun has no frames, so the one before it goes on.
+    const bool has_begun = !former_ || trip.returned > former_->ends;
+    FormerEra former =
+        has_begun ? FormerEra{*estimator_, lineage_.allowance, era_allowance_, {lineage_.era}} : *former_;
+    const timing::Estimate present = former.estimator.at(trip.returned);
+    const bool branches = offered.era > lineage_.era && present.certified &&
+                          std::chrono::abs(present.time - trip.answered) < trip.delay() + kNearBranch;
+    if (!branches) return {};
+    former.branch.from = time_of_epoch(offered.epoch);
+    former.ends = trip.returned + (former.branch.from - present.time);
+    return former;
+  }
+
+  void end_second() {
+    has_locked_ |= is_certified(host_.now());
+    if (estimator_) estimator_->end_second(host_.now());
+    picker_.end_second(has_locked_, estimator_ && estimator_->held_up());
+    if (least_round_trip_ != Duration::max()) round_trip_ = std::exchange(least_round_trip_, Duration::max());
+    if (!estimator_) return;
+    count_rare_paths();
+    if (probing_) log_changes();
+  }
+
+  void count_rare_paths() {
+    const Estimator::Counts before = std::exchange(counted_, estimator_->counts());
+    if (counted_.clock_steps > before.clock_steps) host_.count("clock_step");
+    if (counted_.sudden_rate_changes > before.sudden_rate_changes) host_.count("clock_sudden_rate_change");
+    const Estimator::Support support = estimator_->support();
+    if (support == std::exchange(support_, support)) return;
+    if (support == Estimator::Support::quiet_direction) host_.count("clock_on_quiet_direction");
+    if (support == Estimator::Support::steady_floors) host_.count("clock_on_steady_floors");
+  }
+
+  void log_changes() {
+    constexpr int kSecondsBeforeWarning = 5;
+    const MachineTime now = host_.now();
+    if (is_certified(now)) {
+      if (uncertified_seconds_ >= kSecondsBeforeWarning) host_.log(Severity::info, "the clock is locked again");
+      uncertified_seconds_ = 0;
+    } else if (++uncertified_seconds_ == kSecondsBeforeWarning) {
+      host_.count("clock_unsynced");
+      host_.log(options_.coarse ? Severity::info : Severity::warning, "the clock is not locked: " + problem(now));
+    }
+  }
+
+  std::string problem(MachineTime now) const {
+    if (!estimator_ || now - last_answer_ > kOverdue) {
+      return "no node answers clock probes with a time; check that the cluster has a conductor and that UDP reaches "
+             "the nodes' ports";
+    }
+    const double round_trip = to_ms(round_trip_);
+    if (to_seconds(round_trip_) < 2 * timing::kWidestBound) {
+      return "the nodes that answer are unsure of the time themselves; check their links to the conductor";
+    }
+    if (!options_.declared_asymmetry) {
+      return fmt::format(
+          "the round trip of {:.1f} ms is too long to vouch for; if that is distance, set declared_asymmetry_ms to the "
+          "most that its two directions can differ; if it is congestion, give probes a clear path",
+          round_trip);
+    }
+    return fmt::format(
+        "the round trip of {:.1f} ms is too congested to vouch for, or declared_asymmetry_ms is over about 4; give "
+        "probes a clear path",
+        round_trip);
+  }
+
+  Host& host_;
+  ClockOptions options_;
+  timing::NodePicker picker_;
+  std::unique_ptr<DatagramSocket> socket_;
+  std::unique_ptr<Timer> probe_timer_;
+  Ticker second_ticker_;
+  bool probing_ = false;
+  uint64_t nonce_ = host_.random();
+  std::deque<SentProbe> sent_;
+
+  Lineage lineage_;
+  std::optional<Estimator> estimator_;
+  std::optional<FormerEra> former_;
+  Duration era_allowance_ = kMostOutOfTouch;  // for being out of touch
+  std::optional<double> idle_round_trip_;     // as the last estimator knew it
+  bool has_locked_ = false;
+  UsedTime used_;
+
+  uint32_t view_era_ = 0;
+  uint64_t view_epoch_ = 0;
+  MachineTime view_epoch_since_{};
+  Duration view_allowance_{};
+  uint64_t awaited_epoch_ = 0;
+  MachineTime awaited_since_{};
+  MachineTime last_usual_answer_ = host_.now();
+  MachineTime out_of_touch_until_ = MachineTime::min();
+  Duration suspended_ = host_.time_suspended();
+  MachineTime woke_ = MachineTime::min();
+
+  MachineTime first_answer_ = MachineTime::min();
+  MachineTime last_answer_ = host_.now();
+  Duration round_trip_{};
+  Duration least_round_trip_ = Duration::max();  // in this second
+  Estimator::Counts counted_;
+  Estimator::Support support_ = Estimator::Support::round_trips;
+  int64_t uncertified_seconds_ = 0;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<ClusterClock>> ClusterClock::start(Host& host, const ClockOptions& options) {
+  auto clock = std::make_unique<ProbingClock>(host, options);
+  if (auto opened = clock->open(); !opened) return tl::unexpected(opened.error());
+  return clock;
+}
+
+}  // namespace framealign

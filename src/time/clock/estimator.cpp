@@ -1,0 +1,318 @@
+#include "time/clock/estimator.h"
+
+#include <limits>
+#include <utility>
+
+namespace framealign::timing {
+namespace {
+
+using Outcome = OffsetRange::Outcome;
+
+constexpr double kCleanRoundTrip = 2 * kMs;
+
+constexpr int kLeastIdleSeconds = 3;
+constexpr double kIdleJitter = 500 * kUs;
+constexpr double kIdleSlack = 100 * kUs;
+
+constexpr double kLongestSilence = to_seconds(kLongestCoast);
+constexpr double kStaleAnchor = 3;
+constexpr double kLargestBound = 1e6;
+
+constexpr double kNearlyTooWide = 1.8 * kMs;
+constexpr double kWorthwhileGain = 100 * kUs;
+constexpr double kLongestBridge = 15;
+constexpr double kUnprovenDisagreement = 2 * kMs;
+
+Cone cone_around(const OffsetRange& range, double offset, double rate) {
+  return {.error = range.offset().reach_from(offset), .growth = range.rate().reach_from(rate)};
+}
+
+}  // namespace
+
+Estimator::Estimator(const Assumptions& assumptions, const RoundTrip& first, std::optional<double> idle_round_trip)
+    : assumptions_(assumptions),
+      origin_(first.sent),
+      cluster_origin_(first.received),
+      idle_round_trip_(idle_round_trip) {
+  add(first);
+}
+
+Estimator Estimator::following(const Assumptions& assumptions, const Timebase& line) {
+  constexpr Duration kReplayed = 30s;
+  constexpr Duration kRounding = 20us;
+  const auto exact_at = [&](MachineTime time) {
+    return RoundTrip{time, line.at(time), line.at(time), time, line.bound + kRounding, false};
+  };
+  Estimator estimator(assumptions, exact_at(line.machine - kReplayed));
+  for (MachineTime time = line.machine - kReplayed + 1s; time <= line.machine; time += 1s) {
+    estimator.add(exact_at(time));
+  }
+  return estimator;
+}
+
+void Estimator::add(const RoundTrip& trip) {
+  const double sent = seconds_at(trip.sent);
+  const double returned = seconds_at(trip.returned);
+  const Sample sample{
+      .leg = {Point{sent, to_seconds((trip.received - cluster_origin_) - (trip.sent - origin_))},
+              Point{returned, to_seconds((trip.returned - origin_) - (trip.answered - cluster_origin_))}},
+      .node_bound = to_seconds(trip.node_bound)};
+  advance(returned);
+  least_round_trip_ = std::min(least_round_trip_, sample.round_trip());
+  if (idle_round_trip_) idle_round_trip_ = std::min(*idle_round_trip_, sample.round_trip());
+  if (!measure(sample)) {
+    restart_after_step(std::min(last_heard_, sent) - kStaleAnchor);
+    measure(sample);
+  }
+  if (trip.on_usual_path) path_.add(sample);
+  last_heard_ = returned;
+  if (trip.in_touch) last_in_touch_ = returned;
+  if (sample.round_trip() / 2 - least_delay() > kWidestBound) {
+    // Answers that come only through queues are not silence.
+    silent_until_ = returned + (history_.current().witnessed.error < kWidestBound ? kLongestSilence : 0);
+  }
+  publish();
+}
+
+void Estimator::advance(double now) {
+  measured_.advance(now);
+  witnessed_.advance(now);
+}
+
+// Every packet is a hard limit, since none arrives before it was sent. False if the limits contradict earlier ones.
+bool Estimator::measure(const Sample& sample) {
+  const auto is_wide = [](const OffsetRange& range) { return range.offset().half_width() >= kWidestBound; };
+  const bool had_lapsed = is_wide(witnessed_) && !history_.current().at(witnessed_.now()).certified;
+  for (const Direction direction : kDirections) {
+    Point limit = sample.leg[direction];
+    limit.value += sample.node_bound - least_delay();
+    if (measured_.narrow(direction, limit) == Outcome::contradiction) return false;
+    narrow_witnessed(direction, limit);
+  }
+  // A limit squeezes a range that witnesses led astray before it empties it, so that alone must not bring back the
+  // lock.
+  if (had_lapsed && !is_wide(witnessed_) && is_wide(measured_)) drop_witnesses();
+  return true;
+}
+
+// What a declared asymmetry says that each direction takes at least.
+double Estimator::least_delay() const {
+  if (!idle_round_trip_ || !assumptions_.declared_asymmetry) return 0;
+  return std::max(0.0, (*idle_round_trip_ - to_seconds(*assumptions_.declared_asymmetry)) / 2 - kIdleSlack);
+}
+
+// The least round trip seen is the idle one only once round trips have shown no queue for a while. A full
+// link can be as steady as an idle one, but the first probes left before the machine's own frames filled it.
+void Estimator::learn_idle_round_trip(const Second& second) {
+  if (idle_round_trip_) return;
+  const bool steady = second.round_trip - second.least_round_trip < kIdleJitter;
+  held_up_ = !steady && std::isfinite(second.round_trip) && assumptions_.declared_asymmetry;
+  steady_round_trip_seconds_ = steady ? steady_round_trip_seconds_ + 1 : 0;
+  if (steady_round_trip_seconds_ >= kLeastIdleSeconds)
+    idle_round_trip_ = std::min(least_round_trip_, second.least_round_trip);
+}
+
+void Estimator::restart_after_step(double since) {
+  ++counts_.clock_steps;
+  history_.withdraw_since(since, measured_.now());
+  measured_ = OffsetRange(measured_.now());
+  idle_round_trip_.reset();
+  least_round_trip_ = std::numeric_limits<double>::infinity();
+  steady_round_trip_seconds_ = 0;
+  drop_witnesses();
+}
+
+void Estimator::drop_witnesses() {
+  witnessed_ = measured_;
+  holdover_.distrust();
+  path_ = {};
+  reset_witnesses();
+}
+
+void Estimator::reset_witnesses() {
+  quiet_ = {QuietWitness(up), QuietWitness(down)};
+  floors_ = FloorWitness(measured_.now() + 1.5);  // the second to come may still have a clean part
+  leaning_on_quiet_ = leaning_on_floors_ = false;
+  doubt_ = 0;
+}
+
+// What a witness may start from. It needs a few seconds to form, and those are covered by coasting.
+Known Estimator::known() const {
+  const double now = witnessed_.now();
+  Known known{now, witnessed_.offset(), witnessed_.rate(), history_.current().rate, history_.current().rate_bound()};
+  if (now < holdover_.anchored_at() + kLongestBridge) known.offset = holdover_.within_reach(known.offset, now);
+  return known;
+}
+
+void Estimator::end_second(MachineTime now) {
+  advance(seconds_at(now));
+  support_ = Support::none;
+  held_up_ = false;
+  if (const Second* ended = path_.end_second(known())) {
+    const Second second = *ended;
+    const bool clean = second.round_trip + 2 * second.node_bound < kCleanRoundTrip;
+    learn_idle_round_trip(second);
+    // Among ten probes, a keyframe's burst can pass for a queue, and the idle round trip takes three seconds more.
+    const bool learning = assumptions_.declared_asymmetry && !idle_round_trip_;
+    calm_ = clean || (second.quiet[up] && second.quiet[down] && !learning);
+    if (clean) {
+      reset_witnesses();
+      support_ = Support::round_trips;
+    } else if (path_.shows_clock_step(history_.current().rate)) {
+      restart_after_step(second.known.time - kStepDetectionSeconds);
+      measure({.leg = second.lowest, .node_bound = second.node_bound});
+    } else {
+      support_ = hear_witnesses(second);
+    }
+  }
+  publish();
+}
+
+Estimator::Support Estimator::hear_witnesses(const Second& second) {
+  const std::optional<Floors> floors = path_.floors();
+  const bool quiet_spoke = assumptions_.trust_quiet_paths && hear_quiet_directions(second, floors);
+  if (!floors) return quiet_spoke ? Support::quiet_direction : Support::none;
+
+  if (const auto change = floors_.change_in(*floors); change != FloorWitness::Change::none) {
+    floors_ = FloorWitness(floors->time);
+    // Floors that turn out to wander may have been cancelling each other all along.
+    if (std::exchange(leaning_on_floors_, false) && change == FloorWitness::Change::wandered) {
+      witnessed_ = measured_;
+      holdover_.distrust();
+      floors_ = FloorWitness(second.known.time + 0.5);  // what was known until now rested on them
+      return Support::none;
+    }
+  }
+  const std::optional<Testimony> testimony = floors_.observe(*floors, second.known.time);
+  if (quiet_spoke) {
+    leaning_on_floors_ = false;
+    if (testimony && floors_.proven()) believe(*testimony);
+    return Support::quiet_direction;
+  }
+  if (!testimony) return Support::none;
+
+  believe(*testimony);
+  leaning_on_floors_ = true;
+  if (!floors_.proven()) {
+    narrowed_since_anchor_ = {};
+    if (witnessed_.rate().clamp(holdover_.rate()) != holdover_.rate()) holdover_.distrust();
+  }
+  return Support::steady_floors;
+}
+
+// A quiet direction is watched all along, but believed only while it knows the offset better than round trips do.
+bool Estimator::hear_quiet_directions(const Second& second, const std::optional<Floors>& floors) {
+  std::array<std::optional<Testimony>, 2> testimonies;
+  for (const Direction direction : kDirections) {
+    testimonies[direction] = quiet_[direction].observe(second, floors, measured_.offset());
+  }
+  const double doubt = std::max(quiet_[up].doubt(), quiet_[down].doubt());
+  const double by_round_trips = measured_.offset().reach_from(best_line().offset);
+  if (leaning_on_quiet_ && by_round_trips < witnessed_.offset().half_width() + doubt_ - kWorthwhileGain) {
+    witnessed_ = measured_;
+    holdover_.widen(doubt_);
+    floors_ = FloorWitness(second.known.time + 0.5);
+    leaning_on_quiet_ = leaning_on_floors_ = false;
+  }
+  double narrowest = by_round_trips;
+  for (const auto& testimony : testimonies) {
+    if (testimony) narrowest = std::min(narrowest, testimony->offset.half_width());
+  }
+  const bool welcome = by_round_trips > kNearlyTooWide || quiet_[up].seasoned() || quiet_[down].seasoned();
+  leaning_on_quiet_ |= welcome && narrowest + doubt < by_round_trips;
+  const bool spoke = testimonies[up] || testimonies[down];
+  if (!leaning_on_quiet_) doubt_ = 0;
+  if (!leaning_on_quiet_ || !spoke) return spoke;
+  for (const auto& testimony : testimonies) {
+    if (testimony && leaning_on_quiet_) believe(*testimony);
+  }
+  // Two directions that creep apart squeeze the range between them, and that is no evidence.
+  if (leaning_on_quiet_) doubt_ = doubt + std::max(0.0, narrowest - witnessed_.offset().half_width());
+  return true;
+}
+
+void Estimator::believe(const Testimony& testimony) {
+  witnessed_.narrow_rate(testimony.rate);
+  for (const Direction direction : kDirections) {
+    if (!narrow_witnessed(direction, {testimony.time, testimony.offset.most[direction]})) return;
+  }
+}
+
+bool Estimator::narrow_witnessed(Direction direction, Point limit) {
+  const Outcome outcome = witnessed_.narrow(direction, limit);
+  if (outcome == Outcome::rate_changed || outcome == Outcome::contradiction) {
+    ++counts_.sudden_rate_changes;
+    measured_.allow_for_sudden_rate_change();
+  }
+  if (outcome != Outcome::nothing_new) narrowed_since_anchor_[direction] = true;
+  if (outcome == Outcome::contradiction) drop_witnesses();
+  return outcome != Outcome::contradiction;
+}
+
+void Estimator::allow_for_handover(Duration jump, double rate_jump) {
+  const double since_then = to_seconds(jump) + rate_jump * (measured_.now() - last_heard_);
+  measured_.loosen(since_then, rate_jump);
+  witnessed_.loosen(since_then, rate_jump);
+  holdover_.allow_for_handover(to_seconds(jump), rate_jump);
+  path_.allow_for_jump(to_seconds(jump));
+}
+
+void Estimator::publish() {
+  if (narrowed_since_anchor_[up] && narrowed_since_anchor_[down] && witnessed_.offset().half_width() < kWidestBound) {
+    holdover_.anchor(witnessed_);
+    silent_until_ = witnessed_.now() + kLongestSilence;
+    narrowed_since_anchor_ = {};
+  }
+  Fix fix = best_line();
+  fix.measured = fix.witnessed = cone_around(measured_, fix.offset, fix.rate);
+  if (holdover_.started()) {
+    // Until floors have proved themselves they may confirm the coasting line, but not overrule it.
+    const double departure = std::abs(fix.offset - holdover_.offset_at(fix.time));
+    if (leaning_on_floors_ && !floors_.proven() && departure > kUnprovenDisagreement) return history_.update(fix);
+    fix.coasting = holdover_.error_at(fix.time);
+    fix.coasting.error += departure + doubt_;
+    fix.silent_until = std::min(silent_until_, last_in_touch_ + kLongestSilence);
+  }
+  fix.witnessed = cone_around(witnessed_, fix.offset, fix.rate);
+  // Doubt of a witness cannot undo what round trips have shown.
+  fix.witnessed.error = std::min(fix.witnessed.error + doubt_, std::max(fix.measured.error, fix.witnessed.error));
+  history_.update(fix);
+}
+
+// The middle of a range drifts aside while only one direction narrows it, so the holdover is the better guess.
+Fix Estimator::best_line() const {
+  const double now = witnessed_.now();
+  const bool floors_are_newer = support_ == Support::steady_floors && holdover_.anchored_at() < now - kStaleAnchor;
+  if (!holdover_.started() || floors_are_newer) {
+    return {.time = now, .offset = witnessed_.offset().middle(), .rate = witnessed_.rate().middle()};
+  }
+  return {.time = now,
+          .offset = measured_.offset().clamp(holdover_.offset_at(now)),
+          .rate = measured_.rate().clamp(holdover_.rate())};
+}
+
+ClusterTime Estimator::cluster_time(MachineTime time, double offset) const {
+  return cluster_origin_ + (time - origin_) + from_seconds(offset);
+}
+
+Estimate Estimator::at(MachineTime time) const {
+  const Fix::Value value = history_.at(seconds_at(time));
+  return {.time = cluster_time(time, value.offset),
+          .bound = from_seconds(std::min(value.bound, kLargestBound)),
+          .steady_bound = from_seconds(std::min(value.steady_bound, kLargestBound)),
+          .certified = value.certified};
+}
+
+Timebase Estimator::line_at(MachineTime now) const {
+  const Fix& fix = history_.current();
+  const double moment = seconds_at(now);
+  const Fix::Value value = fix.at(moment);
+  return {.machine = now,
+          .cluster = cluster_time(now, value.offset),
+          .rate = fix.rate,
+          .bound = from_seconds(std::min(fix.witnessed_bound_at(moment), kLargestBound)),
+          .steady_bound = from_seconds(std::min(value.steady_bound, kLargestBound)),
+          .rate_bound = fix.rate_bound() + kMaxRateChange * std::abs(moment - fix.time)};
+}
+
+}  // namespace framealign::timing

@@ -1,0 +1,117 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "base/core/time.h"
+#include "time/clock/fix.h"
+#include "time/clock/holdover.h"
+#include "time/clock/path.h"
+#include "time/clock/timebase.h"
+#include "time/clock/witnesses.h"
+
+namespace framealign::timing {
+
+struct RoundTrip {
+  MachineTime sent{};
+  ClusterTime received{};
+  ClusterTime answered{};
+  MachineTime returned{};
+  Duration node_bound{};
+  bool on_usual_path = true;  // witnesses must not mix paths, but any round trip is a hard limit
+  bool in_touch = true;       // the node hears a conductor
+
+  Duration delay() const { return (returned - sent) - (answered - received); }
+};
+
+struct Assumptions {
+  std::optional<Duration> declared_asymmetry;
+  bool trust_quiet_paths = true;
+};
+
+struct Estimate {
+  ClusterTime time{};
+  Duration bound{};
+  Duration steady_bound{};  // if the rate has held steady; at most `bound`
+  bool certified = false;
+};
+
+constexpr Duration probe_interval(bool calm) { return calm ? 100ms : 10ms; }
+
+// Turns the round trips of one era into cluster time with a bound. It knows nothing of packets or nodes.
+class Estimator {
+ public:
+  enum class Support : uint8_t { round_trips, quiet_direction, steady_floors, none };
+  struct Counts {
+    uint64_t clock_steps = 0;
+    uint64_t sudden_rate_changes = 0;
+  };
+
+  // An earlier estimator may have learned the idle round trip.
+  Estimator(const Assumptions& assumptions, const RoundTrip& first, std::optional<double> idle_round_trip = {});
+  // As if it had been following a line that is known exactly, until `line.machine`.
+  static Estimator following(const Assumptions& assumptions, const Timebase& line);
+
+  void add(const RoundTrip& trip);
+  void end_second(MachineTime now);  // call about once a second
+  void allow_for_handover(Duration jump, double rate_jump);
+
+  Estimate at(MachineTime time) const;
+  // The line for others to follow. Its bound never rests on coasting, so passing it on cannot make it look fresher.
+  Timebase line_at(MachineTime now) const;
+  // Whether the last second's probes met so little queueing that more of them would tell nothing new.
+  bool calm() const { return calm_; }
+  // Whether a queue in the last second put off learning the idle round trip, which a distant site needs to lock.
+  bool held_up() const { return held_up_; }
+  std::optional<double> idle_round_trip() const { return idle_round_trip_; }
+  Support support() const { return support_; }
+  const Counts& counts() const { return counts_; }
+
+ private:
+  double seconds_at(MachineTime time) const { return to_seconds(time - origin_); }
+  ClusterTime cluster_time(MachineTime time, double offset) const;
+  void advance(double now);
+  Known known() const;
+  double least_delay() const;
+  void learn_idle_round_trip(const Second& second);
+  bool measure(const Sample& sample);
+  void restart_after_step(double since);
+  Support hear_witnesses(const Second& second);
+  bool hear_quiet_directions(const Second& second, const std::optional<Floors>& floors);
+  void believe(const Testimony& testimony);
+  bool narrow_witnessed(Direction direction, Point limit);
+  void reset_witnesses();
+  void drop_witnesses();
+  void publish();
+  Fix best_line() const;
+
+  Assumptions assumptions_;
+  MachineTime origin_;
+  ClusterTime cluster_origin_;
+
+  OffsetRange measured_{0};
+  OffsetRange witnessed_{0};
+  std::array<bool, 2> narrowed_since_anchor_{};
+  Holdover holdover_;
+  double last_heard_ = 0;
+  double last_in_touch_ = 0;
+  double silent_until_ = 0;
+  FixHistory history_{{}};
+
+  Path path_;
+  std::array<QuietWitness, 2> quiet_{QuietWitness(up), QuietWitness(down)};
+  FloorWitness floors_;
+  bool leaning_on_quiet_ = false;
+  bool leaning_on_floors_ = false;
+  double doubt_ = 0;
+  std::optional<double> idle_round_trip_;
+  double least_round_trip_ = std::numeric_limits<double>::infinity();
+  int steady_round_trip_seconds_ = 0;
+
+  bool calm_ = false;
+  bool held_up_ = false;
+  Support support_ = Support::round_trips;
+  Counts counts_;
+};
+
+}  // namespace framealign::timing

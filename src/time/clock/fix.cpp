@@ -1,0 +1,78 @@
+#include "time/clock/fix.h"
+
+namespace framealign::timing {
+namespace {
+
+// Coasting may not vouch for a time that a changing rate could have put this far out. It stops short of 4 ms,
+// since a witness may itself have started from a short coast.
+constexpr double kWorstCoastingError = 3.4 * kMs;
+constexpr double kLeastBound = 150 * kUs;
+constexpr double kHistorySeconds = 300;
+constexpr double kHindsightSeconds = 60;
+constexpr double kKeepEvery = 1;
+constexpr double kLeastNews = 50 * kUs;
+
+double with_rate_change(const Cone& cone, double distance) {
+  return cone.error + std::min(cone.growth + kMaxRateChange * distance / 2, 2 * kMaxRate) * distance;
+}
+
+}  // namespace
+
+double Fix::witnessed_bound_at(double moment) const { return with_rate_change(witnessed, std::abs(moment - time)); }
+
+double Fix::rate_bound() const {
+  return std::isfinite(coasting.error) ? std::min(witnessed.growth, coasting.growth) : witnessed.growth;
+}
+
+Fix::Value Fix::at(double moment) const {
+  const double distance = std::abs(moment - time);
+  const double estimate = offset + rate * (moment - time);
+  const double bound = witnessed_bound_at(moment);
+  const double coasted = coasting.error + coasting.growth * distance;
+  const bool may_coast =
+      coasted < kWidestBound && (bound < kWorstCoastingError || (moment < silent_until && moment > time - 2));
+  if (!withdrawn && (bound < kWidestBound || may_coast)) {
+    return {.offset = estimate,
+            .bound = std::clamp(bound, kLeastBound, kWidestBound),
+            .steady_bound = std::min(bound, coasted),
+            .certified = true};
+  }
+  const double hard_bound = with_rate_change(measured, distance);
+  return {.offset = estimate, .bound = hard_bound, .steady_bound = hard_bound};
+}
+
+// A moment is timed by the next fix that was kept. While the rate is little known, one from a second later would widen
+// its bound by up to a millisecond, and so would one that is itself stale.
+void FixHistory::update(const Fix& fix) {
+  current_ = fix;
+  if (!past_.empty()) {
+    const Fix& last = past_.back();
+    const bool is_news = fix.witnessed.error < std::min(last.witnessed_bound_at(fix.time) - kLeastNews, kWidestBound);
+    if (fix.time - last.time < kKeepEvery && !is_news) return;
+  }
+  past_.push_back(fix);
+  while (past_.front().time < fix.time - kHistorySeconds) past_.pop_front();
+}
+
+void FixHistory::withdraw_since(double time, double now) {
+  // Repeated steps share one marker, so that the history stays bounded.
+  if (!past_.empty() && past_.back().withdrawn) past_.pop_back();
+  Fix marker = current_;
+  marker.offset += marker.rate * (now - marker.time);
+  marker.time = now;
+  past_.push_back(marker);
+  for (auto fix = past_.rbegin(); fix != past_.rend() && fix->time > time; ++fix) fix->withdrawn = true;
+}
+
+Fix::Value FixHistory::at(double moment) const {
+  if (past_.empty() || moment > past_.back().time) return current_.at(moment);
+  const auto next = std::ranges::lower_bound(past_, moment, {}, &Fix::time);
+  for (auto fix = next; fix != past_.end(); ++fix) {
+    if (fix->withdrawn || fix->time > moment + kHindsightSeconds) return next->at(moment);
+    if (const Fix::Value value = fix->at(moment); value.certified) return value;
+  }
+  const Fix::Value latest = current_.at(moment);
+  return latest.certified ? latest : next->at(moment);
+}
+
+}  // namespace framealign::timing

@@ -1,0 +1,112 @@
+#include "time/clock/node_picker.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace framealign::timing {
+namespace {
+
+// In a cluster this small the conductor can answer everybody, and its answers are the tightest.
+constexpr size_t kSmallCluster = 5;
+// For each node that shares the clients. With 20 agents a node, that is at most 3,000 probes a second in all.
+constexpr Duration kRationInterval = 7ms;
+constexpr Duration kSilence = 600ms;
+constexpr uint64_t kScoutEvery = 8;
+constexpr uint64_t kScoutEveryInSilence = 2;
+constexpr uint64_t kFirstProbes = 6;
+constexpr Duration kGoodWidth = 1500us;
+constexpr Duration kAboutAsGood = 300us;
+constexpr int kSecondsToLock = 5;  // a distant site needs four
+
+}  // namespace
+
+void NodePicker::follow(const View& view) {
+  const bool wants_conductor = !own_node_.empty() || view.members.size() <= kSmallCluster;
+  std::vector<Address> candidates;
+  nodes_.clear();
+  rationed_.reset();
+  if (!own_node_.empty() && view.conductor == own_node_) return;
+  for (const Member& member : view.members) {
+    if (!own_node_.empty() && member.name == own_node_) continue;
+    if (!wants_conductor && member.name == view.conductor) {
+      rationed_ = member.address;
+      continue;
+    }
+    nodes_.push_back(member.address);
+    if (wants_conductor ? member.name == view.conductor : member.state == MemberState::up) {
+      candidates.push_back(member.address);
+    }
+  }
+  if (view.conductor != conductor_ && !conductor_.empty() && !coarse_ && own_node_.empty()) {
+    const auto conductor = std::ranges::find(view.members, view.conductor, &Member::name);
+    if (conductor != view.members.end()) first_asked_ = conductor->address;
+  }
+  conductor_ = view.conductor;
+  if (!favourite_ || std::ranges::count(candidates, *favourite_) == 0) {
+    favourite_.reset();
+    if (!candidates.empty()) favourite_ = candidates[host_.random() % candidates.size()];
+    next_scouted_ = host_.random() % std::max<size_t>(nodes_.size(), 1);
+  }
+  if (!usual_ || std::ranges::count(nodes_, *usual_) == 0) {
+    usual_ = favourite_;
+    usual_heard_ = host_.now();
+    best_width_ = best_width_before_ = Duration::max();
+  }
+}
+
+bool NodePicker::usual_is_silent() const { return !usual_ || host_.now() - usual_heard_ > kSilence; }
+
+std::optional<Address> NodePicker::next() {
+  if (nodes_.empty()) return {};
+  if (first_asked_) return std::exchange(first_asked_, std::nullopt);
+  const bool silent = usual_is_silent();
+  const bool wants_conductor = silent || (!coarse_ && usual_width() > kGoodWidth);
+  if (rationed_ && wants_conductor && host_.now() >= next_ration_ && probes_ != probes_at_ration_) {
+    next_ration_ = host_.now() + kRationInterval * std::ssize(nodes_);
+    probes_at_ration_ = probes_;  // never twice in a row, or a client that probes slowly would ask nobody else
+    return rationed_;
+  }
+  const bool starting = probes_ < kFirstProbes;
+  const uint64_t period = silent || starting ? kScoutEveryInSilence : kScoutEvery;
+  if (++probes_ % period != 0 && usual_) return usual_;
+  if (!silent && usual_width() < kGoodWidth) return favourite_ ? favourite_ : usual_;
+  return nodes_[next_scouted_++ % nodes_.size()];
+}
+
+bool NodePicker::on_answer(const Address& node, Duration width) {
+  if (node == usual_) {
+    usual_heard_ = host_.now();
+    best_width_ = std::min(best_width_, width);
+    return true;
+  }
+  if (node == rationed_) return false;
+  if (!usual_is_silent() && !is_better(node, width)) return false;
+  move_to(node, width);
+  return true;
+}
+
+bool NodePicker::is_better(const Address& node, Duration width) const {
+  // Nodes that left a congested conductor for each other would learn nothing more.
+  if (!own_node_.empty()) return node == favourite_;
+  if (seconds_in_vain_ >= kSecondsToLock) return true;
+  if (node == favourite_ && (has_locked_ || width < kGoodWidth)) return width - kAboutAsGood < usual_width();
+  // On a long path a queue is a small part of the round trip, but still keeps a clock from its first lock.
+  if (!has_locked_ && width < usual_width() - kGoodWidth) return true;
+  return usual_width() > kGoodWidth && width < usual_width() / 2;
+}
+
+void NodePicker::move_to(const Address& node, Duration width) {
+  if (usual_) host_.count("clock_changed_node");
+  usual_ = node;
+  seconds_in_vain_ = 0;
+  usual_heard_ = host_.now();
+  best_width_ = best_width_before_ = width;
+}
+
+void NodePicker::end_second(bool has_locked, bool held_up) {
+  best_width_before_ = std::exchange(best_width_, Duration::max());
+  has_locked_ = has_locked;
+  seconds_in_vain_ = has_locked ? 0 : std::min(seconds_in_vain_ + (held_up ? kSecondsToLock : 1), kSecondsToLock);
+}
+
+}  // namespace framealign::timing

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/core/host.h"
+#include "base/wire/view.h"
+
+namespace framealign::timing {
+
+// Chooses which node each probe goes to. Most go to one *usual* node, since witnesses need one path. Some scout the
+// others while the usual one is silent or slow, or is not the one that this client should be using.
+//
+// In a large cluster the conductor cannot answer everybody. A client then takes its time from another node, and if two
+// hops are wide it also asks the conductor, at a rate that all clients together may keep up.
+class NodePicker {
+ public:
+  NodePicker(Host& host, std::string own_node, bool coarse)
+      : host_(host), own_node_(std::move(own_node)), coarse_(coarse) {}
+
+  void follow(const View& view);
+  // Empty if there is nobody to ask.
+  std::optional<Address> next();
+  // `width` is how much room the answer left for the offset. Returns whether the node is the usual one.
+  bool on_answer(const Address& node, Duration width);
+  // A clock that has yet to lock has no witness to lose, and tries the other nodes in turn, at once if a queue
+  // holds it up.
+  void end_second(bool has_locked, bool held_up);
+
+ private:
+  bool usual_is_silent() const;
+  Duration usual_width() const { return std::min(best_width_, best_width_before_); }
+  bool is_better(const Address& node, Duration width) const;
+  void move_to(const Address& node, Duration width);
+
+  Host& host_;
+  std::string own_node_;
+  bool coarse_;
+  std::vector<Address> nodes_;
+  std::optional<Address> rationed_;  // the conductor of a large cluster, which is not among `nodes_`
+  MachineTime next_ration_ = MachineTime::min();
+  std::string conductor_;
+  std::optional<Address> first_asked_;  // a new conductor: its followers' bounds are at their widest just then
+  std::optional<Address> favourite_;
+  std::optional<Address> usual_;
+  MachineTime usual_heard_{};
+  Duration best_width_ = Duration::max();  // of the usual node, in this second and the last
+  Duration best_width_before_ = Duration::max();
+  bool has_locked_ = false;
+  int seconds_in_vain_ = 0;
+  uint64_t probes_ = 0;
+  uint64_t probes_at_ration_ = 0;
+  uint64_t next_scouted_ = 0;
+};
+
+}  // namespace framealign::timing

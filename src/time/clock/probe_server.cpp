@@ -1,0 +1,36 @@
+#include "time/clock/probe_server.h"
+
+#include <algorithm>
+
+namespace framealign {
+namespace {
+
+// A follower's line is not good for long. A probe that waited longer, as in a paused node, is stamped late instead.
+constexpr Duration kOldestStamp = 100ms;
+
+bool is_valid(const TimeProbe& probe) {
+  return probe.type == TimeMessageType::probe && probe.used >= ClusterTime{} && probe.used <= kLatestClusterTime;
+}
+
+}  // namespace
+
+std::optional<UsedTime> answer_probe(const Host& host, const Datagram& datagram,
+                                     const std::optional<Timebase>& timebase) {
+  TimeReply reply;
+  if (datagram.bytes.size() < wire::encoded_size(reply) || !datagram.sender.may(Action::read_time)) return {};
+  const auto probe = wire::decode<TimeProbe>(datagram.bytes);
+  if (!probe || !is_valid(*probe)) return {};
+
+  reply.nonce = probe->nonce;
+  if (timebase) {
+    const MachineTime now = host.now();
+    reply.lineage = timebase->lineage;
+    reply.received = timebase->at(std::clamp(datagram.received, now - kOldestStamp, now));
+    reply.sent = timebase->at(now);
+    reply.bound = timebase->bound;
+  }
+  datagram.reply(wire::encode(reply));
+  return UsedTime{.era = probe->era, .time = probe->used};
+}
+
+}  // namespace framealign

@@ -1,0 +1,99 @@
+#include "testbed/check/checker.h"
+
+#include "base/core/limits.h"
+
+namespace framealign {
+namespace {
+
+using checking::kNever;
+
+constexpr Duration kRowLag = 300ms;       // groups wait this long for news of the frames and faults before them
+constexpr Duration kLongestRowLag = 30s;  // after this, a released frame that no generator knows was never captured
+constexpr Duration kSettleInterval = 500ms;
+constexpr Duration kKeptBehindOutputs = 4s;
+constexpr Duration kLongestWait = 10min;  // past the history, for a frame's fate
+constexpr Duration kHopelessLimit = 10s;  // with no news from behind a fault that never ends
+constexpr Duration kDrainLimit = 90s;     // more than a recorder waits for a silent camera
+
+}  // namespace
+
+Checker::Checker(const RunInfo& run, Duration reference_error)
+    : run_(run), findings_(run, reference_error), machines_finished_(run.machines()), last_news_(run.end) {
+  for (uint32_t camera = 0; camera < run.cameras.size(); ++camera) ledgers_.emplace_back(findings_, camera);
+  for (uint32_t output = 0; output < run.outputs.size(); ++output) outputs_.emplace_back(findings_, ledgers_, output);
+  for (const OutputInfo& output : run.outputs) last_news_ = std::max(last_news_, run.start + output.start);
+}
+
+void Checker::take(CaptureBatch batch) {
+  for (const TakenRow& row : batch.taken) ledgers_.at(row.camera).add(row);
+  for (const SavedRow& row : batch.saved) ledgers_.at(row.camera).add(row);
+  if (!batch.taken.empty()) last_news_ = std::max(last_news_, batch.taken.back().handed);
+  if (!batch.saved.empty()) last_news_ = std::max(last_news_, batch.saved.back().heard);
+  machines_finished_.at(batch.machine) = batch.finished;
+}
+
+void Checker::take(OutputBatch batch) { outputs_.at(batch.output).take(std::move(batch)); }
+
+void Checker::note_event(size_t index) { findings_.faults.update(index); }
+
+void Checker::advance(TrueTime now) {
+  findings_.now = now;
+  for (checking::OutputJudge& output : outputs_) output.judge_queued(now - kRowLag, now - kLongestRowLag);
+  if (now < next_settle_) return;
+  next_settle_ = now + kSettleInterval;
+  settle();
+  drained_ = now > last_news_ + kMaxLiveAge + kRowLag && all_fates_known();
+}
+
+void Checker::settle() {
+  const TrueTime overdue = findings_.now - run_.history - kLongestWait;
+  std::vector<uint64_t> first_needed(ledgers_.size(), UINT64_MAX);
+  TrueTime unwanted = findings_.now;
+  for (checking::OutputJudge& output : outputs_) {
+    output.settle(overdue, first_needed);
+    unwanted = std::min(unwanted, output.may_subscribe_from());
+  }
+  for (checking::Ledger& ledger : ledgers_) {
+    ledger.retire(first_needed[ledger.camera()], unwanted - kKeptBehindOutputs, overdue);
+  }
+}
+
+bool Checker::all_fates_known() {
+  TrueTime calm = last_news_;
+  for (const EventInfo& event : run_.events) {
+    if (event.until != kNever && event.event.kind != EventKind::change_drift) calm = std::max(calm, event.until);
+  }
+  if (findings_.now > calm + kDrainLimit) return true;
+  // An output can name the frames that it missed only once it hears the cluster again.
+  const auto trouble = findings_.faults.cluster().trouble.first_overlap({findings_.now, findings_.now});
+  if (trouble && trouble->until != kNever) return false;
+  const auto saving_is_over = [&](const checking::Ledger& ledger) {
+    const uint32_t machine = ledger.info().machine;
+    if (machines_finished_[machine] && ledger.all_saving_decided()) return true;
+    const checking::Span for_good{kNever, kNever};
+    return findings_.now > calm + kHopelessLimit && (findings_.faults.machine(machine).outages.overlaps(for_good) ||
+                                                     findings_.faults.cluster().cannot_save.overlaps(for_good));
+  };
+  return std::ranges::all_of(ledgers_, saving_is_over) &&
+         std::ranges::all_of(outputs_, &checking::OutputJudge::drained);
+}
+
+Verdict Checker::finish(TrueTime now) {
+  findings_.now = now;
+  for (checking::OutputJudge& output : outputs_) output.finish();
+  for (checking::Ledger& ledger : ledgers_) ledger.finish();
+
+  Verdict verdict = findings_.verdict;
+  verdict.name = run_.name;
+  verdict.seed = run_.seed;
+  verdict.duration = run_.end - run_.start;
+  verdict.failures = run_.failures;
+  verdict.processes = run_.processes;
+  verdict.figures.lateness_p999 = findings_.lateness.quantile(0.999);
+  verdict.figures.worst_lateness = findings_.lateness.worst();
+  verdict.figures.ack_p99 = findings_.ack_latency.quantile(0.99);
+  std::ranges::stable_sort(verdict.violations, {}, &Violation::at);
+  return verdict;
+}
+
+}  // namespace framealign

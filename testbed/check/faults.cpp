@@ -1,0 +1,191 @@
+#include "testbed/check/faults.h"
+
+#include <map>
+
+#include "cluster/links/placement.h"
+
+namespace framealign::checking {
+namespace {
+
+constexpr Duration kRepairTime = 30s;
+constexpr uint32_t kNodesForFailover = 3;
+constexpr double kChokingDelayMs = 200;
+
+using SpansByNode = std::map<uint32_t, Spans>;
+
+bool is_death(EventKind kind) { return kind == EventKind::kill || kind == EventKind::power_loss; }
+bool is_bad_disk(EventKind kind) { return kind == EventKind::slow_disk || kind == EventKind::full_disk; }
+
+// A short queue delays packets, but still carries the show.
+bool stops_traffic(const Event& event) {
+  if (event.kind == EventKind::congest) return event.loss > 0 || event.floor_ms + event.queue_ms > kChokingDelayMs;
+  return is_death(event.kind) || event.kind == EventKind::pause || event.kind == EventKind::partition ||
+         event.kind == EventKind::throttle;
+}
+
+// Machines and outputs talk only to nodes.
+bool cuts_nothing(const Event& event) {
+  return event.kind == EventKind::partition && event.target.kind != TargetKind::node && event.from > Peers::nodes;
+}
+
+Span span_of(const EventInfo& info, Duration recovery) { return {info.from, later_by(info.until, recovery)}; }
+
+// While a node's copies are gone, or out of reach for longer than a recorder need wait.
+std::optional<Span> without_copies(const EventInfo& info) {
+  if (!stops_traffic(info.event)) return std::nullopt;
+  if (info.event.disk != DiskFate::kept || span_of(info, 0s).longer_than(kRepairTime))
+    return span_of(info, kRepairTime);
+  return std::nullopt;
+}
+
+// When two nodes were down at once, or one was during `fragile`.
+Spans too_many(const SpansByNode& nodes, const Spans& fragile, Duration recovery) {
+  std::vector<Span> all = fragile.all();
+  for (const auto& [node, spans] : nodes) all.insert(all.end(), spans.all().begin(), spans.all().end());
+  std::ranges::sort(all, {}, &Span::from);
+  Spans result;
+  TrueTime down_until = TrueTime::min();
+  for (const Span& span : all) {
+    if (span.from <= down_until) result.add({span.from, later_by(std::min(span.until, down_until), recovery)});
+    down_until = std::max(down_until, span.until);
+  }
+  return result;
+}
+
+Spans with_fewer_members(const RunInfo& run, uint32_t enough) {
+  std::multimap<TrueTime, int> changes{{TrueTime{}, 0}};
+  for (const EventInfo& info : run.events) {
+    if (info.event.kind == EventKind::add_node) changes.emplace(info.from + kNodeRecovery, 1);
+    if (info.event.kind == EventKind::drain_node) changes.emplace(later_by(info.until, 1ns), -1);
+  }
+  Spans result;
+  int64_t members = run.nodes;
+  for (auto change = changes.begin(); change != changes.end(); ++change) {
+    members += change->second;
+    const TrueTime next = std::next(change) == changes.end() ? kNever : std::next(change)->first;
+    if (members < enough && change->first != kNever) result.add({change->first, next});
+  }
+  return result;
+}
+
+// One node's fault can leave no conductor if there is a single seat, or if it began with too few members to fill them.
+Spans without_a_majority(const RunInfo& run, const SpansByNode& down) {
+  const uint32_t seats = seats_for(run.nodes);
+  const Spans short_of_voters = with_fewer_members(run, (seats / 2) + 2);
+  const auto first_seat_left_by = [&](TrueTime time) {
+    return std::ranges::any_of(run.events, [&](const EventInfo& info) {
+      return info.event.kind == EventKind::drain_node && info.event.target.first == 0 && info.from <= time;
+    });
+  };
+  Spans result = with_fewer_members(run, (seats / 2) + 1);
+  for (const auto& [node, spans] : down) {
+    for (const Span& span : spans.all()) {
+      const TrueTime recovered = later_by(span.until, kClusterRecovery);
+      if (seats == 1) {
+        if (node == 0 || first_seat_left_by(span.until)) result.add({span.from, recovered});
+      } else if (const auto fragile = short_of_voters.first_overlap(span)) {
+        result.add({std::max(span.from, fragile->from), recovered});
+      }
+    }
+  }
+  return result;
+}
+
+}  // namespace
+
+Faults::Faults(const RunInfo& run)
+    : run_(run), machines_(run.machines()), cameras_(run.cameras.size()), outputs_(run.outputs.size()) {
+  for (size_t event = 0; event < run.events.size(); ++event) update(event);
+  rebuild_cluster();
+}
+
+void Faults::update(size_t event) {
+  const EventInfo& info = run_.events[event];
+  const Target& target = info.event.target;
+  if (cuts_nothing(info.event)) return;
+  std::vector<size_t>& events = events_by_target_[{target.kind, target.first}];
+  if (events.empty() || events.back() < event) events.push_back(event);
+  if (target.kind == TargetKind::node) rebuild_cluster();
+  if (target.kind == TargetKind::machine) rebuild_machine(target.first);
+  if (target.kind == TargetKind::camera) rebuild_camera(target.first);
+  if (target.kind == TargetKind::output) rebuild_output(target.first);
+}
+
+template <class Visit>
+void Faults::for_events_on(TargetKind kind, uint32_t index, const Visit& visit) const {
+  const auto found = events_by_target_.find({kind, index});
+  if (found == events_by_target_.end()) return;
+  for (const size_t event : found->second) visit(run_.events[event]);
+}
+
+void Faults::rebuild_machine(uint32_t index) {
+  MachineFaults& faults = machines_[index] = {};
+  for_events_on(TargetKind::machine, index, [&](const EventInfo& info) {
+    const EventKind kind = info.event.kind;
+    if (kind != EventKind::stall && kind != EventKind::step_clock) faults.trouble.add(span_of(info, kMachineRecovery));
+    if (stops_traffic(info.event)) faults.outages.add(span_of(info, kMachineRecovery));
+    if (is_death(kind)) faults.deaths.add(span_of(info, 0s));
+  });
+  const auto cameras = std::ranges::equal_range(run_.cameras, index, {}, &CameraInfo::machine);
+  for (const CameraInfo& camera : cameras) rebuild_camera(static_cast<uint32_t>(&camera - run_.cameras.data()));
+}
+
+void Faults::rebuild_camera(uint32_t index) {
+  CameraFaults& faults = cameras_[index] = {};
+  const auto note = [&](const EventInfo& info) {
+    if (info.event.kind == EventKind::stall)
+      (info.until == kNever ? faults.silences : faults.stalls).add(span_of(info, 0s));
+    if (info.event.kind == EventKind::restart_encoder) faults.silences.add(span_of(info, 0s));
+  };
+  for_events_on(TargetKind::machine, run_.cameras[index].machine, note);
+  for_events_on(TargetKind::camera, index, note);
+}
+
+void Faults::rebuild_output(uint32_t index) {
+  OutputFaults& faults = outputs_[index] = {};
+  for_events_on(TargetKind::output, index, [&](const EventInfo& info) {
+    faults.trouble.add(span_of(info, kOutputRecovery));
+    if (info.event.kind == EventKind::pause) faults.pause_starts.add({info.from, info.from});
+    if (is_death(info.event.kind) && info.until == kNever) faults.dead_from = std::min(faults.dead_from, info.from);
+  });
+}
+
+void Faults::rebuild_cluster() {
+  SpansByNode down;
+  SpansByNode not_saving;
+  SpansByNode emptied;
+  cluster_ = {};
+  for (const EventInfo& info : run_.events) {
+    const Event& event = info.event;
+    if (event.target.kind != TargetKind::node) continue;
+    const bool drains = event.kind == EventKind::drain_node;
+    const bool disturbs = drains || stops_traffic(event) || event.kind == EventKind::congest;
+    const Span span = span_of(info, drains ? 0s : kNodeRecovery);
+    if (disturbs) down[event.target.first].add(span);
+    if (drains || stops_traffic(event) || is_bad_disk(event.kind)) not_saving[event.target.first].add(span);
+    if (disturbs || is_bad_disk(event.kind)) cluster_.one_node.add(span);
+    if (const auto gone = without_copies(info)) emptied[event.target.first].add(*gone);
+  }
+  const Spans fragile = with_fewer_members(run_, kNodesForFailover);
+  cluster_.trouble = too_many(down, fragile, kClusterRecovery);
+  cluster_.cannot_save = too_many(not_saving, fragile, kClusterRecovery);
+  const Spans leaderless = without_a_majority(run_, down);
+  for (const Span& span : leaderless.all()) {
+    cluster_.trouble.add(span);
+    cluster_.cannot_save.add(span);
+  }
+  cluster_.copies_lost = too_many(emptied, {}, 0s);
+  if (run_.nodes < kCopies) cluster_.cannot_save.add(fragile.all().front());
+}
+
+bool Faults::cut_off_too_long(uint32_t camera, Span span, Duration limit) const {
+  Spans outages = machines_[run_.cameras[camera].machine].outages;
+  for (const Span& stall : cameras_[camera].stalls.all()) outages.add(stall);
+  for (const Span& outage : cluster_.cannot_save.all()) outages.add(outage);
+  return std::ranges::any_of(outages.all(), [&](const Span& outage) {
+    return outage.from <= span.until && outage.until >= span.from &&
+           outage.longer_than(limit + kMachineRecovery + 100ms);
+  });
+}
+
+}  // namespace framealign::checking

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <vector>
+
+#include "testbed/check/run_info.h"
+#include "testbed/check/spans.h"
+
+// When each part of a show was at fault. These spans are the only excuses that the checker accepts.
+namespace framealign::checking {
+
+// How long a fault's effects may outlast it.
+inline constexpr Duration kMachineRecovery = 5s;   // to reconnect, and to lock a clock again
+inline constexpr Duration kOutputRecovery = 2s;    // the promise for resuming
+inline constexpr Duration kNodeRecovery = 3s;      // until a node that has returned can stand in for another
+inline constexpr Duration kClusterRecovery = 10s;  // to elect, start an era, and lock every clock and beat again
+// A machine that has not heard of a new era goes on in the old one, so outputs get the two out of true order.
+inline constexpr Duration kEraOverlap = 2min;
+
+struct MachineFaults {
+  Spans trouble;  // its agent, link or clock: frames may be late or unsynced
+  Spans outages;  // its frames may be unable to reach the cluster
+  Spans deaths;   // its agent was not running; no time is added for recovery
+};
+
+struct CameraFaults {
+  Spans stalls;
+  Spans silences;  // its encoder was not running
+};
+
+struct OutputFaults {
+  Spans trouble;
+  Spans pause_starts;
+  TrueTime dead_from = kNever;  // killed, with no restart
+};
+
+struct ClusterFaults {
+  Spans one_node;     // excuses nothing; it is when failover is measured
+  Spans trouble;      // more than one node was down, or one of fewer than three
+  Spans cannot_save;  // the same, with bad disks counted too
+  Spans copies_lost;  // two nodes lost their disks with no time for repair in between
+};
+
+class Faults {
+ public:
+  explicit Faults(const RunInfo& run);
+  void update(size_t event);  // after RunInfo::events[event] was added or changed
+
+  const MachineFaults& machine(uint32_t index) const { return machines_[index]; }
+  const CameraFaults& camera(uint32_t index) const { return cameras_[index]; }
+  const OutputFaults& output(uint32_t index) const { return outputs_[index]; }
+  const ClusterFaults& cluster() const { return cluster_; }
+
+  // Whether, at some point of `span`, this camera's frames had been unable to be saved for longer than `limit`.
+  bool cut_off_too_long(uint32_t camera, Span span, Duration limit) const;
+
+ private:
+  template <class Visit>
+  void for_events_on(TargetKind kind, uint32_t index, const Visit& visit) const;
+  void rebuild_machine(uint32_t index);
+  void rebuild_camera(uint32_t index);
+  void rebuild_output(uint32_t index);
+  void rebuild_cluster();
+
+  const RunInfo& run_;
+  std::map<std::pair<TargetKind, uint32_t>, std::vector<size_t>> events_by_target_;
+  std::vector<MachineFaults> machines_;
+  std::vector<CameraFaults> cameras_;
+  std::vector<OutputFaults> outputs_;
+  ClusterFaults cluster_;
+};
+
+}  // namespace framealign::checking

@@ -1,0 +1,64 @@
+#include "testbed/check/grouping.h"
+
+#include <ranges>
+
+namespace framealign::checking {
+namespace {
+
+constexpr Duration kGenlockSpread = 50us;
+constexpr size_t kExposuresKept = 16;
+constexpr size_t kGroupsPerPeriod = 4;
+// Four windows of 8.3 ms cannot cover a long period, so a slow camera's counts as several of at most this.
+constexpr Duration kLongestPeriod = 21ms;
+constexpr Duration kTickSlack = 1ms;  // a tick may move to join another family's
+
+}  // namespace
+
+void GroupingJudge::on_frame(const OutputBatch& group, const Ledger& ledger, const Fact& fact) {
+  const CameraInfo& camera = ledger.info();
+  const bool locked = !ledger.clock_in_doubt({fact.captured, std::max(fact.handed, group.received)});
+  if (camera.phase == Phase::genlock) check_together(group, ledger, fact, locked);
+  if (locked && camera.well_locked) check_few_groups(group, camera.rate);
+}
+
+void GroupingJudge::check_together(const OutputBatch& group, const Ledger& ledger, const Fact& fact, bool locked) {
+  const Duration tolerance = kGenlockSpread + findings_.reference_error;
+  auto newest_first = std::views::reverse(exposures_);
+  const auto found = std::ranges::find_if(newest_first, [&](const Exposure& known) {
+    return std::chrono::abs(known.captured - fact.captured) <= tolerance;
+  });
+  const bool is_new = found == newest_first.end();
+  if (is_new) {
+    if (exposures_.size() == kExposuresKept) exposures_.pop_front();
+    exposures_.push_back({.captured = fact.captured, .group = group.group});
+    tally(findings_.figures().together, true);
+  }
+  Exposure& exposure = is_new ? exposures_.back() : *found;
+  if (exposure.group != group.group && !std::exchange(exposure.split, true)) --findings_.figures().together.part;
+  if (!locked) return;
+  if (exposure.locked && exposure.locked->first != group.group) {
+    findings_.report(Breach::split, fact.captured,
+                     "output {}: one exposure has camera {} in group {} and camera {} in {}", output_,
+                     exposure.locked->second, exposure.locked->first, ledger.camera(), group.group);
+  }
+  exposure.locked = {group.group, ledger.camera()};
+}
+
+void GroupingJudge::check_few_groups(const OutputBatch& group, FrameRate rate) {
+  auto recent = std::ranges::find(by_rate_, rate, &RecentGroups::rate);
+  if (recent == by_rate_.end()) recent = by_rate_.insert(recent, {.rate = rate});
+  std::deque<ClusterTime>& instants = recent->instants;
+  if (!instants.empty() && instants.back() == group.instant) return;
+  instants.push_back(group.instant);
+  if (instants.size() <= kGroupsPerPeriod) return;
+
+  const Duration period = rate.period() / (((rate.period() - 1ns) / kLongestPeriod) + 1);
+  const Duration taken = group.instant - instants.front();
+  instants.pop_front();
+  if (taken >= period - kTickSlack) return;
+  findings_.report(Breach::scattered, group.received,
+                   "output {}: cameras at {} fps fill five groups in {:.2f} ms, up to {}", output_, text_of(rate),
+                   to_ms(taken), group.group);
+}
+
+}  // namespace framealign::checking

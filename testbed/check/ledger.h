@@ -1,0 +1,94 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "testbed/check/findings.h"
+#include "testbed/check/rows.h"
+
+namespace framealign::checking {
+
+// An agent has this long to get a frame saved before it is killed, also while one node is down.
+inline constexpr Duration kTimeToSave = 3s;
+// A machine that is cut off for this long loses nothing.
+inline constexpr Duration kSurvivableCut = 60s;
+
+struct FrameName {
+  RunId run = 0;
+  uint64_t seq = 0;
+  auto operator<=>(const FrameName&) const = default;
+};
+
+// What is known of one captured frame. Its references are the frames before it in decode order, back to a keyframe.
+struct Fact {
+  FrameName name;  // run 0: the agent skipped this number
+  uint64_t index = 0;
+  uint64_t hash = 0;
+  TrueTime captured{};
+  TrueTime handed{};
+  TrueTime saved_at{};
+  TrueTime gop_start{};
+  TrueTime needs_until{};  // the latest capture time of it and its references
+  Duration worst_lag{};    // the longest that it or a reference spent in the encoder
+  ClusterTime instant{};   // as first released
+  bool key = false;
+  bool saved = false;
+
+  bool taken() const { return name.run != 0; }
+};
+
+// One camera's recent frames in capture order, across runs. Each has a place, which counts from 0 and never changes.
+// As frames retire, it checks that all were taken and saved.
+class Ledger {
+ public:
+  Ledger(Findings& findings, uint32_t camera);
+
+  void add(const TakenRow& row);
+  void add(const SavedRow& row);
+  // Forgets frames before `place` that were captured before `time` and whose saving is decided, or are `overdue`.
+  void retire(uint64_t place, TrueTime time, TrueTime overdue);
+  void finish();
+
+  uint64_t begin() const { return begin_; }
+  uint64_t end() const { return whole_end_; }  // a bundle that is only partly here does not count yet
+  Fact& at(uint64_t place) { return facts_[place - begin_]; }
+  std::optional<uint64_t> place_of(FrameName name) const;  // may be before begin()
+  uint64_t first_place_from(TrueTime time) const;
+
+  uint32_t camera() const { return camera_; }
+  const CameraInfo& info() const { return info_; }
+  Duration period() const { return period_; }
+  bool may_yet_be_saved(const Fact& fact) const;
+  bool all_saving_decided() const;
+  bool agent_died_soon_after(const Fact& fact) const;
+  bool bundle_may_be_broken(uint64_t place) const;  // a frame that is reordered with this one was not saved
+  bool clock_in_doubt(Span span) const;
+
+ private:
+  struct Run {
+    RunId id = 0;
+    uint64_t first_place = 0;
+    uint64_t places = 0;
+    uint64_t taken = 0;
+  };
+
+  const Run* find_run(RunId id) const;
+  bool begins_or_continues_run(const TakenRow& row);
+  void check_saved(const Fact& fact);
+  void check_nothing_skipped(TrueTime next_captured, TrueTime next_handed);
+
+  Findings& findings_;
+  uint32_t camera_;
+  const CameraInfo& info_;
+  const MachineFaults& machine_;
+  Duration period_;
+  std::deque<Run> runs_;
+  std::deque<Fact> facts_;
+  uint64_t begin_ = 0;
+  uint64_t whole_end_ = 0;
+  Fact last_taken_;
+  TrueTime last_retired_;
+  bool last_was_unsaved_ = false;
+};
+
+}  // namespace framealign::checking

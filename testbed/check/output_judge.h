@@ -1,0 +1,67 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "testbed/check/grouping.h"
+#include "testbed/check/track.h"
+
+namespace framealign::checking {
+
+// Checks one output's groups as wholes, and hands each row to its camera's track.
+class OutputJudge {
+ public:
+  OutputJudge(Findings& findings, std::deque<Ledger>& ledgers, uint32_t index);
+
+  void take(OutputBatch batch) { queue_.push_back(std::move(batch)); }
+  // Judges the batches received before `before`. One that names an unknown frame waits for it, until `give_up`.
+  void judge_queued(TrueTime before, TrueTime give_up);
+  // Lowers each camera's `first_needed` to what this output still needs.
+  void settle(TrueTime overdue, std::vector<uint64_t>& first_needed);
+  void finish();
+
+  TrueTime may_subscribe_from() const;  // the earliest capture time that a new subscription could cover
+  bool drained();
+
+ private:
+  struct Landmark {  // a released frame, which ties cluster time to true time
+    ClusterTime instant{};
+    TrueTime captured{};
+  };
+
+  bool knows_frames(const OutputBatch& batch);
+  Track& track_of(uint32_t camera);
+  void judge_requests(const OutputBatch& batch);
+  void judge_group(const OutputBatch& group);
+  void check_order(const OutputBatch& group);
+  std::optional<Span> check_frames(const OutputBatch& group);
+  void check_hand_over(const OutputBatch& group, Span captured);
+  void check_delay(const OutputBatch& group);
+  void check_timebase(const OutputBatch& group, TrueTime captured);
+  void check_recorder_pause(const OutputBatch& group);
+  void judge_row(const OutputRow& row, Span instant);
+  void check_add_was_prompt(uint32_t camera, TrueTime from);
+  Span true_time_of(const OutputBatch& group) const;
+  bool troubled(Span span) const;
+  bool long_dead() const;
+
+  Findings& findings_;
+  std::deque<Ledger>& ledgers_;
+  OutputState state_;
+  GroupingJudge grouping_;
+  std::deque<OutputBatch> queue_;
+  std::map<uint32_t, Track> tracks_;
+  std::vector<Track*> track_by_camera_;
+  std::vector<std::optional<uint64_t>> places_;  // of the current group's rows, in their ledgers
+
+  std::optional<ClusterTime> last_instant_;
+  std::optional<Landmark> landmark_;
+  Duration checked_delay_{};  // an automatic one, at the landmark
+  TrueTime last_frames_received_{};
+  TrueTime passed_ = TrueTime::min();  // no frame captured before this can still be released
+  std::vector<uint32_t> last_dropped_;
+  bool hears_requests_ = false;
+};
+
+}  // namespace framealign::checking

@@ -1,0 +1,69 @@
+#include "testbed/check/run_info.h"
+
+#include <algorithm>
+
+#include "base/core/limits.h"
+#include "cluster/links/placement.h"
+
+namespace framealign {
+namespace {
+
+constexpr Duration kUsualTransit = 10ms;  // this much is already in the margin of a timely frame
+constexpr Duration kTightRoundTrip = 2ms;
+constexpr double kLinkHeadroom = 1.25;
+
+void describe_machine(const Plan& plan, const MachinePlan& machine, std::vector<CameraInfo>& cameras) {
+  double mbps = 0;
+  double burst_megabits = 0;  // a keyframe from each camera at once
+  for (const CameraPlan& camera : plan.cameras_of(machine)) {
+    const double gop_megabits = camera.mbps * to_seconds(camera.rate.period()) * camera.gop_frames;
+    mbps += camera.mbps;
+    burst_megabits += gop_megabits * camera.keyframe_ratio / (camera.gop_frames - 1 + camera.keyframe_ratio);
+  }
+  const double usable_mbps = machine.link_mbps.value_or(std::numeric_limits<double>::max()) / kCopies / kLinkHeadroom;
+  const Duration transit = machine.uplink_delay + from_seconds(burst_megabits / usable_mbps);
+  for (const CameraPlan& camera : plan.cameras_of(machine)) {
+    cameras.push_back({.machine = machine.index,
+                       .rate = camera.rate,
+                       .phase = camera.phase,
+                       .gop_frames = camera.gop_frames,
+                       .b_frames = camera.b_frames,
+                       .transit = std::max(transit - kUsualTransit, 0ns),
+                       .burst_transit = from_seconds(to_seconds(kMaxLiveAge) * mbps / usable_mbps),
+                       .slow_link = mbps > usable_mbps,
+                       .can_lock = machine.can_lock,
+                       .well_locked = machine.uplink_delay + machine.downlink_delay <= kTightRoundTrip});
+  }
+}
+
+}  // namespace
+
+RunInfo describe_run(const Plan& plan, TrueTime capture_start) {
+  RunInfo run{.name = plan.scenario.name,
+              .seed = plan.scenario.seed,
+              .start = capture_start,
+              .end = capture_start + plan.duration,
+              .nodes = plan.first_nodes,
+              .history = from_seconds(plan.scenario.cluster.history_s)};
+  for (const MachinePlan& machine : plan.machines) describe_machine(plan, machine, run.cameras);
+  for (const OutputPlan& output : plan.outputs) {
+    const bool fixed = output.mode == OutputMode::live && !output.auto_delay;
+    run.outputs.push_back(
+        {output.name, output.mode, fixed ? std::optional(output.delay) : std::nullopt, output.start, output.rewind});
+  }
+  return run;
+}
+
+EventInfo describe_event(const PlannedEvent& planned, uint32_t target, TrueTime now) {
+  EventInfo info{.event = planned.event, .from = now};
+  info.event.target = {planned.event.target.kind, Selection::numbers, target, target};
+  const EventKind kind = planned.event.kind;
+  if (kind == EventKind::step_clock || kind == EventKind::add_node) {
+    info.until = now;
+  } else if (kind == EventKind::change_drift || (planned.length && kind != EventKind::drain_node)) {
+    info.until = now + planned.length.value_or(0s);
+  }
+  return info;
+}
+
+}  // namespace framealign

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "testbed/check/verdict.h"
+#include "testbed/scenario/plan.h"
+
+// What happened around the clients: the content of run.json, and all that the checker knows besides the rows.
+namespace framealign {
+
+struct CameraInfo {
+  uint32_t machine = 0;
+  FrameRate rate;
+  Phase phase = Phase::genlock;
+  uint32_t gop_frames = 1;
+  uint32_t b_frames = 0;
+  Duration transit{};        // what a long or capped link adds to the usual time from encoder to node
+  Duration burst_transit{};  // and what a capped link adds when a stall hands over 1.5 s of frames at once
+  bool slow_link = false;    // its machine's link cannot carry two copies of the machine's cameras
+  bool can_lock = true;      // round trips can vouch for its clock
+  bool well_locked = true;   // and tightly so
+};
+
+struct OutputInfo {
+  std::string name;
+  OutputMode mode = OutputMode::live;
+  std::optional<Duration> delay;  // empty where it is not fixed
+  Duration start{};
+  Duration rewind{};
+};
+
+struct EventInfo {
+  Event event;  // its target is one number
+  TrueTime from{};
+  TrueTime until = TrueTime::max();
+};
+
+struct RunInfo {
+  std::string name;
+  uint64_t seed = 0;
+  TrueTime start{};
+  TrueTime end{};
+  uint32_t nodes = 3;
+  Duration history = 60s;
+  std::vector<CameraInfo> cameras;
+  std::vector<OutputInfo> outputs;
+  std::vector<EventInfo> events;
+  std::vector<ProcessUse> processes;
+  std::vector<std::string> failures;
+  std::optional<TrueTime> finished;  // when the clients stopped
+
+  uint32_t machines() const { return cameras.empty() ? 0 : cameras.back().machine + 1; }
+};
+
+RunInfo describe_run(const Plan& plan, TrueTime capture_start);
+EventInfo describe_event(const PlannedEvent& planned, uint32_t target, TrueTime now);
+
+std::string to_json(const RunInfo& run);
+Result<RunInfo> parse_run_json(std::string_view text);
+
+}  // namespace framealign

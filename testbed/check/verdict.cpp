@@ -1,0 +1,167 @@
+#include "testbed/check/verdict.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <nlohmann/json.hpp>
+#include <numeric>
+
+namespace framealign {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr Duration kFreezeGoal = 16700us;
+
+struct PromiseLine {
+  std::string_view name;
+  std::vector<Breach> breaches;
+  std::string figures;
+};
+
+struct RoleUse {
+  size_t processes = 0;
+  double cores = 0;
+  double busiest_cores = 0;
+  double peak_rss_mb = 0;
+};
+
+// Rounds down, so that only a whole share reads 100%.
+std::string percent(const Share& share) {
+  if (share.whole == 0) return "none";
+  return fmt::format("{:g}%", share.part == share.whole ? 100 : std::floor(share.fraction() * 1e5) / 1e3);
+}
+
+std::string share_of(const Share& share, std::string_view what, std::string_view fate) {
+  if (share.whole == 0) return fmt::format("no {}", what);
+  return fmt::format("{} of {} {} {}", percent(share), share.whole, what, fate);
+}
+
+std::vector<PromiseLine> promise_lines(const Figures& figures) {
+  using enum Breach;
+  return {
+      {"aligned", {misaligned, altered}, fmt::format("worst spread {:.2f} ms of 8.3", to_ms(figures.worst_spread))},
+      {"saved",
+       {repeated, missing, unsaved},
+       fmt::format("{}, ack p99 {:.1f} ms", share_of(figures.saved, "frames", "saved"), to_ms(figures.ack_p99))},
+      {"ordered",
+       {disordered, unheeded},
+       fmt::format("{} groups with {} frames", figures.groups, figures.frames_released)},
+      {"on time",
+       {overdue, mismarked},
+       fmt::format("worst age {:.1f} ms of 1500, hand-over late by {:.2f} ms at p99.9 and {:.2f} at worst",
+                   to_ms(figures.worst_age), to_ms(figures.lateness_p999), to_ms(figures.worst_lateness))},
+      {"failover",
+       {frozen, shifted, undecodable},
+       fmt::format("picture freeze {:.1f} ms, {} the goal of {:.1f}", to_ms(figures.picture_freeze),
+                   figures.picture_freeze <= kFreezeGoal ? "within" : "OVER", to_ms(kFreezeGoal))},
+      {"timely", {withheld}, share_of(figures.timely, "timely frames", "released")},
+      {"together", {split, scattered}, share_of(figures.together, "genlocked exposures", "in one group")},
+      {"recorded", {incomplete}, share_of(figures.recorded, "frames", "given to recorders")},
+  };
+}
+
+std::string breaches_in(const Verdict& verdict, const PromiseLine& line) {
+  std::vector<std::string> found;
+  for (const Breach breach : line.breaches) {
+    if (verdict.count(breach) > 0) found.push_back(fmt::format("{} {}", verdict.count(breach), name_of(breach)));
+  }
+  return fmt::format("{}", fmt::join(found, ", "));
+}
+
+std::map<std::string, RoleUse> use_by_role(const Verdict& verdict) {
+  std::map<std::string, RoleUse> roles;
+  for (const ProcessUse& process : verdict.processes) {
+    RoleUse& role = roles[process.role];
+    const double cores = process.cpu_s / to_seconds(verdict.duration);
+    ++role.processes;
+    role.cores += cores;
+    role.busiest_cores = std::max(role.busiest_cores, cores);
+    role.peak_rss_mb = std::max(role.peak_rss_mb, process.peak_rss_mb);
+  }
+  return roles;
+}
+
+Json json_of(const Share& share) { return {{"share", share.fraction()}, {"part", share.part}, {"whole", share.whole}}; }
+
+Json json_of(const Figures& figures) {
+  return {{"groups", figures.groups},
+          {"frames_released", figures.frames_released},
+          {"late_marks", figures.late_marks},
+          {"worst_spread_ms", to_ms(figures.worst_spread)},
+          {"worst_age_ms", to_ms(figures.worst_age)},
+          {"picture_freeze_ms", to_ms(figures.picture_freeze)},
+          {"lateness_p999_ms", to_ms(figures.lateness_p999)},
+          {"worst_lateness_ms", to_ms(figures.worst_lateness)},
+          {"ack_p99_ms", to_ms(figures.ack_p99)},
+          {"recorder_pause_ms", to_ms(figures.recorder_pause)},
+          {"saved", json_of(figures.saved)},
+          {"delivered", json_of(figures.delivered)},
+          {"timely", json_of(figures.timely)},
+          {"recorded", json_of(figures.recorded)},
+          {"together", json_of(figures.together)},
+          {"on_air", json_of(figures.on_air)},
+          {"gap_frames", figures.gap_frames}};
+}
+
+}  // namespace
+
+bool Verdict::held() const { return failures.empty() && breaches() == 0; }
+
+uint64_t Verdict::breaches() const { return std::accumulate(counts.begin(), counts.end(), uint64_t{0}); }
+
+std::string Verdict::text() const {
+  std::string text = fmt::format("{}, seed {}, {:g} s: {}\n", name, seed, to_seconds(duration),
+                                 held() ? "every promise held" : "FAILED");
+  for (const PromiseLine& line : promise_lines(figures)) {
+    const std::string broken = breaches_in(*this, line);
+    text += broken.empty() ? fmt::format("  ok      {:9} {}\n", line.name, line.figures)
+                           : fmt::format("  BROKEN  {:9} {} ({})\n", line.name, line.figures, broken);
+  }
+  std::vector<std::string> gaps;
+  gaps.reserve(figures.gap_frames.size());
+  for (const auto& [reason, frames] : figures.gap_frames) gaps.push_back(fmt::format("{} {}", frames, reason));
+  if (gaps.empty()) gaps.emplace_back("none");
+  text += fmt::format("  delivered: {}; on air: {}; frames in gaps: {}\n", percent(figures.delivered),
+                      percent(figures.on_air), fmt::join(gaps, ", "));
+  for (const auto& [role, use] : use_by_role(*this)) {
+    text += fmt::format("  {} {}s: {:.2f} cores in all; at most {:.2f} cores and {:.0f} MB each\n", use.processes, role,
+                        use.cores, use.busiest_cores, use.peak_rss_mb);
+  }
+  for (const std::string& failure : failures) text += fmt::format("  failure: {}\n", failure);
+  for (const Violation& violation : violations) {
+    text +=
+        fmt::format("  at {:.3f} s, {}: {}\n", to_seconds(violation.at), name_of(violation.breach), violation.detail);
+  }
+  return text;
+}
+
+std::string Verdict::json() const {
+  Json json{{"name", name},
+            {"seed", seed},
+            {"duration_s", to_seconds(duration)},
+            {"held", held()},
+            {"promises", Json::object()},
+            {"figures", json_of(figures)},
+            {"roles", Json::object()},
+            {"breaches", Json::object()},
+            {"violations", Json::array()},
+            {"failures", failures}};
+  for (const PromiseLine& line : promise_lines(figures)) json["promises"][line.name] = breaches_in(*this, line).empty();
+  for (const auto& [role, use] : use_by_role(*this)) {
+    json["roles"][role] = {{"processes", use.processes},
+                           {"cores", use.cores},
+                           {"busiest_cores", use.busiest_cores},
+                           {"peak_rss_mb", use.peak_rss_mb}};
+  }
+  for (size_t breach = 0; breach < counts.size(); ++breach)
+    json["breaches"][kBreachNames.at(breach)] = counts.at(breach);
+  for (const Violation& violation : violations) {
+    json["violations"].push_back(
+        {{"breach", name_of(violation.breach)}, {"at_s", to_seconds(violation.at)}, {"detail", violation.detail}});
+  }
+  return json.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+}  // namespace framealign

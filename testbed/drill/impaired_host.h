@@ -1,0 +1,35 @@
+#pragma once
+
+#include <list>
+
+#include "testbed/drill/impaired_stream.h"
+#include "testbed/drill/vantage.h"
+
+namespace framealign::drill {
+
+// A real host behind the scenario's network. A scenario with no network faults or conditions does without it.
+class ImpairedHost : public Host {
+ public:
+  explicit ImpairedHost(Vantage vantage) : vantage_(std::move(vantage)) {}
+
+  MachineTime now() const override { return vantage_.host.now(); }
+  WallTime wall_now() const override { return vantage_.host.wall_now(); }
+  uint64_t random() override { return vantage_.host.random(); }
+  void hurry() override { vantage_.host.hurry(); }
+  std::unique_ptr<Timer> make_timer(std::function<void()> fire) override {
+    return vantage_.host.make_timer(std::move(fire));
+  }
+  void log(Severity severity, std::string_view text) override { vantage_.host.log(severity, text); }
+  void count(std::string_view event) override { vantage_.host.count(event); }
+
+  std::unique_ptr<Link> connect(const Address& to, Link::Handler& handler) override;
+  Result<std::unique_ptr<Listener>> listen(const Address& at, Listener::Accept accept) override;
+  Result<std::unique_ptr<DatagramSocket>> open_datagrams(const DatagramOptions& options,
+                                                         DatagramSocket::Receive receive) override;
+
+ private:
+  Vantage vantage_;
+  std::list<ImpairedStream> streams_;  // they outlive their links for as long as they hold messages
+};
+
+}  // namespace framealign::drill

@@ -1,0 +1,79 @@
+#include "testbed/drill/network.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace framealign::drill {
+namespace {
+
+constexpr double kPacketBytes = 1448;
+
+double draw_share(std::mt19937_64& random) { return std::uniform_real_distribution<>()(random); }
+
+bool reaches(const Wiring& from, const Wiring& to) {
+  return !from.dark && !to.dark && (from.out.cut_from & to.kind) == 0 && (to.in.cut_from & from.kind) == 0;
+}
+
+Duration least_delay(const Lane& lane) { return lane.delay + lane.congestion.floor; }
+
+Duration draw_wait(std::mt19937_64& random, const Conditions::Queueing& congestion, bool probe) {
+  if (probe && draw_share(random) < congestion.clean_share) return {};
+  return congestion.floor + from_seconds(to_seconds(congestion.queue) * draw_share(random));
+}
+
+Duration enqueue(std::atomic<int64_t>& free_ns, double bits_per_second, Duration now, size_t bytes) {
+  if (bits_per_second == 0) return now;
+  const Duration busy = from_seconds(static_cast<double>(bytes) * 8 / bits_per_second);
+  int64_t before = free_ns.load();
+  Duration after{};
+  do {
+    after = std::max(now, Duration(before)) + busy;
+  } while (!free_ns.compare_exchange_weak(before, after.count()));
+  return after;
+}
+
+}  // namespace
+
+Path::Path(Station& from, Station& to)
+    : from_(from), to_(to), sender_(from.wiring.load()), receiver_(to.wiring.load()) {}
+
+bool Path::open() const { return reaches(sender_, receiver_); }
+bool Path::open_back() const { return reaches(receiver_, sender_); }
+
+bool Path::clear() const {
+  const auto idle = [](const Lane& lane) {
+    return least_delay(lane) + lane.congestion.queue == 0ns && lane.congestion.loss == 0;
+  };
+  return open() && open_back() && bits_per_second() == 0 && idle(sender_.out) && idle(receiver_.in);
+}
+
+double Path::bits_per_second() const {
+  const auto [low, high] = std::minmax(sender_.bits_per_second, receiver_.bits_per_second);
+  return low > 0 ? low : high;
+}
+
+Duration Path::round_trip() const {
+  return least_delay(sender_.out) + least_delay(receiver_.in) + least_delay(receiver_.out) + least_delay(sender_.in);
+}
+
+Duration Path::backlog(Duration now) const {
+  return std::max({now, Duration(from_.out_free_ns.load()), Duration(to_.in_free_ns.load())}) - now;
+}
+
+// Both queues are joined now. Booking the second for a later moment would block it for everyone until then.
+Duration Path::transmit(Duration now, size_t bytes) const {
+  return std::max(enqueue(from_.out_free_ns, sender_.bits_per_second, now, bytes),
+                  enqueue(to_.in_free_ns, receiver_.bits_per_second, now, bytes));
+}
+
+Duration Path::draw_delay(std::mt19937_64& random, bool probe) const {
+  return sender_.out.delay + draw_wait(random, sender_.out.congestion, probe) + receiver_.in.delay +
+         draw_wait(random, receiver_.in.congestion, probe);
+}
+
+bool Path::draw_loss(std::mt19937_64& random, size_t bytes) const {
+  const double kept = (1 - sender_.out.congestion.loss) * (1 - receiver_.in.congestion.loss);
+  return kept < 1 && draw_share(random) >= std::pow(kept, std::ceil(static_cast<double>(bytes) / kPacketBytes));
+}
+
+}  // namespace framealign::drill

@@ -1,0 +1,125 @@
+#include "testbed/explore/trials.h"
+
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <map>
+#include <system_error>
+
+#include "testbed/sim/recovery_check.h"
+#include "testbed/sim/simulation.h"
+
+namespace framealign::sim {
+namespace {
+
+constexpr double kLeastCpuSeconds = 30;
+constexpr double kCpuSecondsPerCameraSecond = 0.05;
+constexpr size_t kMostDetailBytes = 2000;
+
+Trial trial_of(const Outcome& outcome) {
+  const Verdict& verdict = outcome.verdict;
+  Trial trial{.picture_freeze = verdict.figures.picture_freeze,
+              .worst_spread = verdict.figures.worst_spread,
+              .simulated = outcome.simulated};
+  for (const auto& [name, count] : outcome.rare_paths) trial.rare_paths.push_back(name);
+  if (!verdict.violations.empty()) {
+    // Breaches are listed gravest first.
+    const Violation& gravest = *std::ranges::min_element(verdict.violations, {}, &Violation::breach);
+    trial.symptom = kBreachNames.at(static_cast<size_t>(gravest.breach));
+    trial.detail = fmt::format("at {:.3f} s, {}", to_seconds(gravest.at), gravest.detail);
+  } else if (!verdict.held()) {
+    trial.detail = verdict.failures.front();
+    trial.symptom = trial.detail.starts_with(kStuckPrefix) ? "stuck" : "failed";
+  }
+  return trial;
+}
+
+// The child's stderr is `file`. It ends with the trial, or holds the last words of a crash.
+[[noreturn]] void run_child(const Scenario& scenario, int file) {
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  dup2(file, STDERR_FILENO);
+  const auto seconds = static_cast<rlim_t>(kLeastCpuSeconds + kCpuSecondsPerCameraSecond * scenario.duration_s *
+                                                                  scenario.count_of(TargetKind::camera));
+  const rlimit cpu{seconds, seconds + 1};
+  const rlimit no_core{0, 0};
+  setrlimit(RLIMIT_CPU, &cpu);
+  setrlimit(RLIMIT_CORE, &no_core);
+  const std::vector<std::byte> encoded = wire::encode(trial_of(simulate(scenario).value()));
+  _exit(pwrite(file, encoded.data(), encoded.size(), 0) == static_cast<ssize_t>(encoded.size()) ? 0 : 1);
+}
+
+Trial collect(int file, int status) {
+  std::string written(static_cast<size_t>(lseek(file, 0, SEEK_END)), '\0');
+  written.resize(static_cast<size_t>(std::max<ssize_t>(pread(file, written.data(), written.size(), 0), 0)));
+  close(file);
+  if (WIFEXITED(status) && WEXITSTATUS(status) == 0) return wire::decode<Trial>(bytes_of(written)).value();
+  if (WIFSIGNALED(status) && WTERMSIG(status) == SIGXCPU) return {"endless", "the simulation ran out of CPU time"};
+  written.resize(std::min(written.find_last_not_of('\n') + 1, kMostDetailBytes));
+  return {"crash", written.empty() ? fmt::format("wait status {}", status) : written};
+}
+
+class Pool {
+ public:
+  Pool() = default;
+  Pool(const Pool&) = delete;
+  Pool& operator=(const Pool&) = delete;
+  ~Pool() {
+    for (const auto& [pid, child] : children_) {
+      kill(pid, SIGKILL);
+      waitpid(pid, nullptr, 0);
+      close(child.file);
+    }
+  }
+
+  size_t size() const { return children_.size(); }
+
+  Result<> start(uint64_t number, const Scenario& scenario) {
+    const int file = memfd_create("trial", 0);
+    const pid_t pid = file < 0 ? -1 : fork();
+    if (pid == 0) run_child(scenario, file);
+    if (pid < 0) return failure("cannot start a simulation: {}", std::generic_category().message(errno));
+    children_[pid] = {number, file};
+    return {};
+  }
+
+  std::pair<uint64_t, Trial> wait() {
+    int status = 0;
+    auto found = children_.end();
+    while (found == children_.end()) found = children_.find(::wait(&status));
+    const Child child = found->second;
+    children_.erase(found);
+    return {child.number, collect(child.file, status)};
+  }
+
+ private:
+  struct Child {
+    uint64_t number;
+    int file;
+  };
+  std::map<pid_t, Child> children_;
+};
+
+}  // namespace
+
+Result<> run_trials(uint64_t count, size_t jobs, const std::function<Scenario(uint64_t)>& scenario,
+                    const std::function<bool(uint64_t, const Trial&)>& report) {
+  Pool pool;
+  std::map<uint64_t, Trial> finished;
+  uint64_t started = 0;
+  for (uint64_t next = 0; next < count; ++next) {
+    while (!finished.contains(next)) {
+      for (; started < count && pool.size() < jobs; ++started) {
+        if (Result<> outcome = pool.start(started, scenario(started)); !outcome) return outcome;
+      }
+      finished.insert(pool.wait());
+    }
+    if (!report(next, finished.extract(next).mapped())) break;
+  }
+  return {};
+}
+
+}  // namespace framealign::sim

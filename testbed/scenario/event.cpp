@@ -1,0 +1,73 @@
+#include "testbed/scenario/event.h"
+
+#include <algorithm>
+
+#include "testbed/scenario/text_number.h"
+
+namespace framealign {
+namespace {
+
+constexpr auto kSelectionNames = std::to_array<std::string_view>({"", "any", "all", "timebase", "busiest"});
+
+}  // namespace
+
+Result<Target> Target::parse(std::string_view text) {
+  const auto [kind, which] = split_at(text, ':');
+  const auto* kind_name = std::ranges::find(kTargetKindNames, kind);
+  if (kind_name == kTargetKindNames.end() || which.empty()) {
+    return failure(R"(must be like "node:2", "machine:0-9", "camera:any" or "output:all")");
+  }
+  Target target{.kind = static_cast<TargetKind>(kind_name - kTargetKindNames.begin())};
+  if (const auto* word = std::ranges::find(kSelectionNames, which); word != kSelectionNames.end()) {
+    target.selection = static_cast<Selection>(word - kSelectionNames.begin());
+    if (target.selection > Selection::all && target.kind != TargetKind::node) {
+      return failure("only a node can be the {} one", which);
+    }
+    return target;
+  }
+  const auto [from, to] = split_at(which, '-', which);
+  const auto first = number_from<uint32_t>(from);
+  const auto last = number_from<uint32_t>(to);
+  if (!first || !last || *first > *last) {
+    return failure("after the colon comes a number, a rising range such as 0-9, any, all, timebase or busiest");
+  }
+  target.first = *first;
+  target.last = *last;
+  return target;
+}
+
+std::string Target::text() const {
+  if (selection != Selection::numbers) {
+    return fmt::format("{}:{}", name_of(kind), kSelectionNames.at(static_cast<size_t>(selection)));
+  }
+  return first == last ? fmt::format("{}:{}", name_of(kind), first)
+                       : fmt::format("{}:{}-{}", name_of(kind), first, last);
+}
+
+bool can_target(EventKind event, TargetKind target) {
+  switch (event) {
+    case EventKind::kill:
+    case EventKind::pause:
+    case EventKind::partition:
+    case EventKind::throttle:
+      return target != TargetKind::camera;
+    case EventKind::power_loss:
+    case EventKind::congest:
+    case EventKind::step_clock:
+    case EventKind::change_drift:
+      return target == TargetKind::node || target == TargetKind::machine;
+    case EventKind::slow_disk:
+    case EventKind::full_disk:
+    case EventKind::drain_node:
+      return target == TargetKind::node;
+    case EventKind::stall:
+      return target == TargetKind::machine || target == TargetKind::camera;
+    case EventKind::restart_encoder:
+      return target == TargetKind::camera;
+    case EventKind::add_node:
+      return false;
+  }
+  return false;
+}
+
+}  // namespace framealign

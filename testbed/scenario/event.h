@@ -1,0 +1,85 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/core/result.h"
+
+namespace framealign {
+
+enum class EventKind : uint8_t {
+  kill,
+  power_loss,
+  pause,
+  partition,
+  congest,
+  throttle,
+  slow_disk,
+  full_disk,
+  stall,
+  restart_encoder,
+  step_clock,
+  change_drift,
+  add_node,
+  drain_node,
+};
+inline constexpr auto kEventKindNames = std::to_array<std::string_view>(
+    {"kill", "power_loss", "pause", "partition", "congest", "throttle", "slow_disk", "full_disk", "stall",
+     "restart_encoder", "step_clock", "change_drift", "add_node", "drain_node"});
+
+enum class TargetKind : uint8_t { node, machine, camera, output };
+inline constexpr auto kTargetKindNames = std::to_array<std::string_view>({"node", "machine", "camera", "output"});
+
+enum class Selection : uint8_t { numbers, any, all, timebase, busiest };
+
+enum class DiskFate : uint8_t { kept, empty, old, corrupt };
+inline constexpr auto kDiskFateNames = std::to_array<std::string_view>({"kept", "empty", "old", "corrupt"});
+
+enum class Peers : uint8_t { all, nodes, machines, outputs };
+inline constexpr auto kPeersNames = std::to_array<std::string_view>({"all", "nodes", "machines", "outputs"});
+
+enum class Direction : uint8_t { up, down, both };  // up is toward the cluster
+inline constexpr auto kDirectionNames = std::to_array<std::string_view>({"up", "down", "both"});
+
+// "node:2", "machine:0-9", "output:any" and so on.
+struct Target {
+  TargetKind kind = TargetKind::node;
+  Selection selection = Selection::numbers;
+  uint32_t first = 0;
+  uint32_t last = 0;
+
+  static Result<Target> parse(std::string_view text);
+  std::string text() const;
+  bool operator==(const Target&) const = default;
+};
+
+// One [[events]] block. Each field is the key of that name in docs/scenarios.md.
+struct Event {
+  double at_s = 0;
+  EventKind kind = EventKind::kill;  // `do`
+  Target target;
+  std::optional<double> for_s;  // empty: it never ends
+  std::optional<double> every_s;
+  DiskFate disk = DiskFate::kept;  // kill, power_loss
+  double notice_s = 0;             // kill: the node starts to drain this long before, as on SIGTERM
+  Peers from = Peers::all;         // partition
+  bool one_way = false;
+  Direction direction = Direction::up;  // congest
+  double floor_ms = 0;
+  double queue_ms = 0;
+  double clean_share = 0;
+  double loss = 0;
+  double mbps = 0;  // throttle, slow_disk
+  double ms = 0;    // step_clock
+  double ppm = 0;   // change_drift
+  bool operator==(const Event&) const = default;
+};
+
+inline std::string_view name_of(EventKind kind) { return kEventKindNames.at(static_cast<size_t>(kind)); }
+inline std::string_view name_of(TargetKind kind) { return kTargetKindNames.at(static_cast<size_t>(kind)); }
+bool can_target(EventKind event, TargetKind target);
+
+}  // namespace framealign

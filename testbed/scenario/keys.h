@@ -1,0 +1,115 @@
+#pragma once
+
+#include <limits>
+
+#include "testbed/scenario/scenario.h"
+
+// Every plain key with its limits, listed once for both the reader and the writer of scenario files.
+namespace framealign::scenario_keys {
+
+inline constexpr double kMaxSeconds = 7 * 24 * 3600;
+inline constexpr double kLeastInterval = 0.01;
+inline constexpr double kMaxPpm = 10'000;
+inline constexpr double kMaxDelayMs = 600'000;
+inline constexpr double kLeastMbps = 0.001;
+inline constexpr double kMaxMbps = 1e6;
+inline constexpr int64_t kMaxNodes = 1000;
+inline constexpr int64_t kMaxCameras = 100'000;
+inline constexpr int64_t kMaxOutputs = 10'000;
+
+template <class Keys>
+void list(Keys& keys, Scenario& scenario) {
+  keys.read("name", scenario.name);
+  keys.read("seed", scenario.seed, 0, std::numeric_limits<int64_t>::max());
+  keys.read("duration_s", scenario.duration_s, kLeastInterval, kMaxSeconds);
+}
+
+template <class Keys>
+void list(Keys& keys, ClusterBlock& block) {
+  keys.read("nodes", block.nodes, 1, kMaxNodes);
+  keys.read("drift_ppm", block.drift_ppm, -kMaxPpm, kMaxPpm);
+  keys.read("link_mbps", block.link_mbps, kLeastMbps, kMaxMbps);
+  keys.read("history_s", block.history_s, 1, kMaxSeconds);
+  keys.read("tls", block.tls);
+  keys.read("cloud", block.cloud);
+}
+
+template <class Keys>
+void list(Keys& keys, MachineBlock& block) {
+  constexpr double kMaxCameraMbps = 10'000;
+  constexpr int64_t kMaxGopFrames = 100'000;
+  constexpr double kMaxKeyframeRatio = 1000;
+  keys.read("count", block.count, 0, kMaxCameras);
+  keys.read("cameras", block.cameras, 1, kMaxCamerasPerAgent);
+  keys.read("mbps", block.mbps, kLeastMbps, kMaxCameraMbps);
+  keys.read("gop_frames", block.gop_frames, 1, kMaxGopFrames);
+  keys.read("keyframe_ratio", block.keyframe_ratio, 1 / kMaxKeyframeRatio, kMaxKeyframeRatio);
+  keys.read("keyframes_together", block.keyframes_together);
+  keys.read("b_frames", block.b_frames, 0, kMaxBundleFrames - 1);
+  keys.read_choice("phase", block.phase, kPhaseNames);
+  keys.read("drift_ppm", block.drift_ppm, -kMaxPpm, kMaxPpm);
+  keys.read("wander_ppm", block.wander_ppm, -kMaxPpm, kMaxPpm);
+  keys.read("encoder_drift_ppm", block.encoder_drift_ppm, -kMaxPpm, kMaxPpm);
+  keys.read("buffer_ms", block.buffer_ms, 0, kMaxDelayMs);
+  keys.read("buffer_jitter_ms", block.buffer_jitter_ms, 0, kMaxDelayMs);
+  keys.read("rtt_ms", block.rtt_ms, 0, kMaxDelayMs);
+  keys.read("asymmetry_ms", block.asymmetry_ms, -kMaxDelayMs, kMaxDelayMs);
+  keys.read("declared_asymmetry_ms", block.declared_asymmetry_ms, 0, kMaxDelayMs);
+  keys.read("link_mbps", block.link_mbps, kLeastMbps, kMaxMbps);
+  keys.read("stamp_on_arrival", block.stamp_on_arrival);
+}
+
+template <class Keys>
+void list(Keys& keys, OutputBlock& block) {
+  keys.read("name", block.name);
+  keys.read("count", block.count, 0, kMaxOutputs);
+  keys.read_choice("pick", block.pick, kPickNames);
+  keys.read_choice("mode", block.mode, kOutputModeNames);
+  keys.read("start_s", block.start_s, 0, kMaxSeconds);
+  keys.read("rewind_s", block.rewind_s, 0, kMaxSeconds);
+  keys.read("repick_every_s", block.repick_every_s, kLeastInterval, kMaxSeconds);
+  keys.read("both_holders", block.both_holders);
+  keys.read("through_node", block.through_node);
+  keys.read("one_link", block.one_link);
+  keys.read("rehash", block.rehash);
+}
+
+// `event.kind` must be set: it decides which keys there are.
+template <class Keys>
+void list(Keys& keys, Event& event) {
+  constexpr double kMaxStepMs = 1e12;
+  keys.read("for_s", event.for_s, 0, kMaxSeconds);
+  keys.read("every_s", event.every_s, kLeastInterval, kMaxSeconds);
+  switch (event.kind) {
+    case EventKind::kill:
+    case EventKind::power_loss:
+      keys.read_choice("disk", event.disk, kDiskFateNames);
+      if (event.kind == EventKind::kill) keys.read("notice_s", event.notice_s, 0, 60);
+      break;
+    case EventKind::partition:
+      keys.read_choice("from", event.from, kPeersNames);
+      keys.read("one_way", event.one_way);
+      break;
+    case EventKind::congest:
+      keys.read_choice("direction", event.direction, kDirectionNames);
+      keys.read("floor_ms", event.floor_ms, 0, kMaxDelayMs);
+      keys.read("queue_ms", event.queue_ms, 0, kMaxDelayMs);
+      keys.read("clean_share", event.clean_share, 0, 1);
+      keys.read("loss", event.loss, 0, 1);
+      break;
+    case EventKind::throttle:
+    case EventKind::slow_disk:
+      keys.read("mbps", event.mbps, kLeastMbps, kMaxMbps);
+      break;
+    case EventKind::step_clock:
+      keys.read("ms", event.ms, -kMaxStepMs, kMaxStepMs);
+      break;
+    case EventKind::change_drift:
+      keys.read("ppm", event.ppm, -kMaxPpm, kMaxPpm);
+      break;
+    default:
+      break;
+  }
+}
+
+}  // namespace framealign::scenario_keys

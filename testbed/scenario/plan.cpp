@@ -1,0 +1,169 @@
+#include "testbed/scenario/plan.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "testbed/scenario/plan_parts.h"
+
+namespace framealign {
+namespace {
+
+constexpr Duration kSomeDay = 1'800'000'000s;  // every wall clock starts near this time of day
+constexpr double kHousePpm = 50;
+constexpr double kFreeRunningPpm = 100;
+constexpr Duration kGenlockError = 25us;
+constexpr uint32_t kCamerasPerWrap = 8;
+// Half of this, with the allowance for a handover, is about the widest bound that a clock may certify.
+constexpr Duration kLongestVouchedPath = 3200us;
+
+Duration draw_between(Random& random, Duration low, Duration high) {
+  return from_seconds(random.between(to_seconds(low), to_seconds(high)));
+}
+
+ClockPlan draw_clock(Random& random, NumberRange drift_ppm, NumberRange wander_ppm) {
+  return {.offset = draw_between(random, 10min, 6h),
+          .drift_ppm = random.within(drift_ppm),
+          .wander_ppm = random.within(wander_ppm),
+          .wander_period = draw_between(random, 5min, 20min),
+          .wander_phase = random.between(1, 2),
+          .wall_offset = kSomeDay + draw_between(random, -1h, 1h)};
+}
+
+// The signal that genlocked cameras follow.
+struct House {
+  Duration offset;
+  double ppm;
+};
+
+CameraPlan draw_camera(const Plan& plan, const MachineBlock& block, const House& house) {
+  const auto index = static_cast<uint32_t>(plan.cameras.size());
+  Random random(plan.scenario.seed, "camera", index);
+  CameraPlan camera{.index = index,
+                    .machine = static_cast<uint32_t>(plan.machines.size()),
+                    .name = fmt::format("camera-{}", index),
+                    .seed = random.next(),
+                    .rate = block.fps,
+                    .mbps = random.within(block.mbps),
+                    .gop_frames = block.gop_frames,
+                    .first_gop_frames = 1 + static_cast<uint32_t>(random.below(block.gop_frames)),
+                    .keyframe_ratio = block.keyframe_ratio,
+                    .b_frames = block.b_frames,
+                    .phase = block.phase,
+                    .exposure_offset = house.offset + draw_between(random, -kGenlockError, kGenlockError),
+                    .exposure_ppm = house.ppm,
+                    .encoder_drift_ppm = random.within(block.encoder_drift_ppm),
+                    .buffer = from_ms(random.within(block.buffer_ms)),
+                    .buffer_jitter = from_ms(random.within(block.buffer_jitter_ms))};
+  if (block.stamp_on_arrival) camera.stamp_delay = camera.buffer;
+  if (block.keyframes_together) camera.first_gop_frames = block.gop_frames;
+  // The first timeline opens a few seconds before capture starts.
+  if (index % kCamerasPerWrap == 0) camera.wrap_after = draw_between(random, 5s, 12s);
+  if (block.phase == Phase::free) {
+    camera.exposure_offset = draw_between(random, 0s, block.fps.period());
+    camera.exposure_ppm = random.between(-kFreeRunningPpm, kFreeRunningPpm);
+  }
+  return camera;
+}
+
+MachinePlan draw_machine(const Plan& plan, const MachineBlock& block) {
+  const auto index = static_cast<uint32_t>(plan.machines.size());
+  Random random(plan.scenario.seed, "machine", index);
+  const Duration round_trip = from_ms(random.within(block.rtt_ms));
+  const Duration asymmetry = std::clamp(from_ms(random.within(block.asymmetry_ms)), -round_trip, round_trip);
+  MachinePlan machine{.index = index,
+                      .name = fmt::format("machine-{}", index),
+                      .clock = draw_clock(random, block.drift_ppm, block.wander_ppm),
+                      .first_camera = static_cast<uint32_t>(plan.cameras.size()),
+                      .camera_count = block.cameras,
+                      .uplink_delay = (round_trip + asymmetry) / 2,
+                      .downlink_delay = (round_trip - asymmetry) / 2,
+                      .link_mbps = block.link_mbps};
+  if (block.declared_asymmetry_ms) machine.declared_asymmetry = from_ms(*block.declared_asymmetry_ms);
+  machine.can_lock = std::min(round_trip, machine.declared_asymmetry.value_or(round_trip)) <= kLongestVouchedPath;
+  return machine;
+}
+
+void draw_machines(Plan& plan) {
+  Random random(plan.scenario.seed, "house");
+  const House house{draw_between(random, 0s, 1s), random.between(-kHousePpm, kHousePpm)};
+  for (const MachineBlock& block : plan.scenario.machines) {
+    for (uint32_t place = 0; place < block.count; ++place) {
+      MachinePlan machine = draw_machine(plan, block);
+      for (uint32_t camera = 0; camera < block.cameras; ++camera) {
+        plan.cameras.push_back(draw_camera(plan, block, house));
+      }
+      plan.machines.push_back(std::move(machine));
+    }
+  }
+  plan.by_popularity = planning::shuffled_numbers(plan.cameras.size(), random);
+}
+
+OutputPlan draw_output(const Plan& plan, const OutputBlock& block, uint32_t place) {
+  const auto index = static_cast<uint32_t>(plan.outputs.size());
+  Random random(plan.scenario.seed, "output", index);
+  const MachineBlock usual;
+  OutputPlan output{.index = index,
+                    .name = block.name,
+                    .seed = random.next(),
+                    .clock = draw_clock(random, usual.drift_ppm, usual.wander_ppm),
+                    .cameras = planning::first_pick(plan, block, place, random),
+                    .pick = block.pick,
+                    .mode = block.mode,
+                    .delay = std::chrono::round<std::chrono::microseconds>(from_ms(block.delay_ms)),
+                    .auto_delay = block.auto_delay,
+                    .start = from_seconds(random.within(block.start_s)),
+                    .rewind = from_seconds(block.rewind_s),
+                    .both_holders = block.both_holders,
+                    .through_node = block.through_node || block.one_link,
+                    .one_link = block.one_link,
+                    .rehash = block.rehash};
+  if (block.repick_every_s) output.repick_every = from_seconds(random.within(*block.repick_every_s));
+  return output;
+}
+
+void draw_outputs(Plan& plan) {
+  for (const OutputBlock& block : plan.scenario.outputs) {
+    for (uint32_t place = 0; place < block.count; ++place) plan.outputs.push_back(draw_output(plan, block, place));
+  }
+  for (const auto& [at, length, event] : plan.events) {
+    if (event.kind == EventKind::kill && event.target.kind == TargetKind::output && length) {
+      plan.outputs[event.target.first].restarts = true;
+    }
+  }
+}
+
+void draw_nodes(Plan& plan) {
+  const ClusterBlock& cluster = plan.scenario.cluster;
+  const auto added = std::ranges::count(plan.events, EventKind::add_node,
+                                        [](const PlannedEvent& planned) { return planned.event.kind; });
+  for (uint32_t index = 0; index < cluster.nodes + added; ++index) {
+    Random random(plan.scenario.seed, "node", index);
+    plan.nodes.push_back({.index = index,
+                          .name = fmt::format("node-{}", index),
+                          .clock = draw_clock(random, cluster.drift_ppm, MachineBlock().wander_ppm),
+                          .link_mbps = cluster.link_mbps});
+  }
+  planning::size_rings(plan);
+}
+
+}  // namespace
+
+Plan make_plan(const Scenario& scenario) {
+  Plan plan{.scenario = scenario,
+            .duration = from_seconds(scenario.duration_s),
+            .first_nodes = scenario.cluster.nodes,
+            .events = planning::expand_events(scenario)};
+  draw_machines(plan);
+  draw_outputs(plan);
+  draw_nodes(plan);
+  return plan;
+}
+
+uint32_t seats_for(uint32_t nodes) {
+  for (const uint32_t seats : {5U, 3U}) {
+    if (nodes >= seats) return seats;
+  }
+  return 1;
+}
+
+}  // namespace framealign

@@ -1,0 +1,69 @@
+#include <algorithm>
+#include <cmath>
+
+#include "base/core/limits.h"
+#include "cluster/links/placement.h"
+#include "testbed/scenario/plan_parts.h"
+
+namespace framealign {
+namespace {
+
+constexpr double kBytesPerMegabit = 1e6 / 8;
+constexpr double kRecordOverheadBytes = 256;
+constexpr double kPaddingBytesPerSecond = 2e6;  // each group commit is padded to a block
+constexpr uint64_t kSegmentBytes = uint64_t{32} << 20;
+constexpr uint64_t kSpareSegments = 3;  // the one being written, the one being freed, and partly used ones
+
+double stored_bytes_per_second(const CameraPlan& camera) {
+  return (camera.mbps * kBytesPerMegabit) + (kRecordOverheadBytes / to_seconds(camera.rate.period()));
+}
+
+// The most that any of the first nodes stores each second, whichever other one is down.
+double heaviest_load(const Plan& plan) {
+  const size_t nodes = plan.first_nodes;
+  View view;
+  for (size_t node = 0; node < nodes; ++node) view.members.push_back({.name = plan.nodes[node].name});
+  std::vector<double> usual(nodes);
+  std::vector<std::vector<double>> taken_over(nodes, usual);
+  for (const CameraPlan& camera : plan.cameras) {
+    const auto ranking = rank_members(view, camera.name);
+    const auto node_at = [&](size_t rank) { return static_cast<size_t>(ranking[rank] - view.members.data()); };
+    for (size_t rank = 0; rank < std::min(kCopies, nodes); ++rank) {
+      usual[node_at(rank)] += stored_bytes_per_second(camera);
+      if (nodes > kCopies) taken_over[node_at(kCopies)][node_at(rank)] += stored_bytes_per_second(camera);
+    }
+  }
+  double heaviest = 0;
+  for (size_t node = 0; node < nodes; ++node) {
+    heaviest = std::max(heaviest, usual[node] + std::ranges::max(taken_over[node]));
+  }
+  return heaviest;
+}
+
+// Fewer nodes carry the same show once some have drained.
+double growth_from_drains(const Plan& plan) {
+  const auto working = [](double members) { return std::max<double>(members - 1, kCopies); };
+  double members = plan.first_nodes;
+  double fewest = members;
+  for (const PlannedEvent& planned : plan.events) {
+    if (planned.event.kind == EventKind::add_node) ++members;
+    if (planned.event.kind == EventKind::drain_node) fewest = std::min(fewest, --members);
+  }
+  return working(plan.first_nodes) / working(fewest);
+}
+
+}  // namespace
+
+void planning::size_rings(Plan& plan) {
+  const double seconds = std::min(plan.scenario.cluster.history_s, plan.scenario.duration_s) * kRingOverHistory;
+  const double bytes = seconds * ((heaviest_load(plan) * growth_from_drains(plan)) + kPaddingBytesPerSecond);
+  const uint64_t segments = static_cast<uint64_t>(std::ceil(bytes / kSegmentBytes)) + kSpareSegments;
+  const uint64_t size = std::max(kMinRingBytes, segments * kSegmentBytes);
+  for (NodePlan& node : plan.nodes) {
+    node.ring_bytes = size;
+    // Like a node with no setting, unless the scenario asks for more history than that one would keep.
+    node.first_ring_bytes = seconds <= to_seconds(kDefaultHistory) ? std::min(size, kFirstRingBytes) : size;
+  }
+}
+
+}  // namespace framealign

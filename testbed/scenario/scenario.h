@@ -1,0 +1,95 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/toml_reader/table_reader.h"
+#include "playout/barrier/output.h"
+#include "testbed/scenario/event.h"
+
+// A scenario file as written. Each field is the key of that name in docs/scenarios.md, with its default.
+namespace framealign {
+
+enum class Phase : uint8_t { genlock, free };
+inline constexpr auto kPhaseNames = std::to_array<std::string_view>({"genlock", "free"});
+
+enum class Pick : uint8_t { zipf, uniform, split };
+inline constexpr auto kPickNames = std::to_array<std::string_view>({"zipf", "uniform", "split"});
+inline constexpr auto kOutputModeNames = std::to_array<std::string_view>({"live", "complete"});
+
+struct ClusterBlock {
+  uint32_t nodes = 3;
+  NumberRange drift_ppm{-200, 200};
+  std::optional<double> link_mbps;
+  double history_s = 60;
+  bool tls = false;
+  bool cloud = false;
+  bool operator==(const ClusterBlock&) const = default;
+};
+
+struct MachineBlock {
+  uint32_t count = 1;
+  uint32_t cameras = 4;
+  FrameRate fps;
+  NumberRange mbps{8, 8};
+  uint32_t gop_frames = 60;
+  double keyframe_ratio = 8;
+  bool keyframes_together = false;
+  uint32_t b_frames = 0;
+  Phase phase = Phase::genlock;
+  NumberRange drift_ppm{-200, 200};
+  NumberRange wander_ppm{1, 1};
+  NumberRange encoder_drift_ppm;
+  NumberRange buffer_ms{20, 400};
+  NumberRange buffer_jitter_ms{10, 10};
+  NumberRange rtt_ms{0.2, 0.2};
+  NumberRange asymmetry_ms;
+  std::optional<double> declared_asymmetry_ms;
+  std::optional<double> link_mbps;
+  bool stamp_on_arrival = false;
+  bool operator==(const MachineBlock&) const = default;
+};
+
+struct OutputBlock {
+  std::string name = "output";
+  uint32_t count = 1;
+  std::optional<uint32_t> cameras;  // empty: "all"
+  Pick pick = Pick::zipf;
+  OutputMode mode = OutputMode::live;
+  double delay_ms = to_ms(kDefaultDelay);
+  bool auto_delay = false;  // delay_ms = "auto"
+  NumberRange start_s;
+  double rewind_s = 0;
+  std::optional<NumberRange> repick_every_s;
+  bool both_holders = false;
+  bool through_node = false;
+  bool one_link = false;
+  bool rehash = true;
+  bool operator==(const OutputBlock&) const = default;
+};
+
+struct Scenario {
+  std::string name = "scenario";
+  uint64_t seed = 1;  // below 2^63
+  double duration_s = 30;
+  ClusterBlock cluster;
+  std::vector<MachineBlock> machines;
+  std::vector<OutputBlock> outputs;
+  std::vector<Event> events;
+
+  uint32_t count_of(TargetKind kind) const;  // nodes: those at the start
+  bool operator==(const Scenario&) const = default;
+};
+
+// Errors name the file, the line and the key.
+Result<Scenario> load_scenario(const std::filesystem::path& path);
+Result<Scenario> parse_scenario(std::string_view text, std::string_view source);
+// Parsing this gives the same scenario. Keys at their defaults are left out.
+std::string to_toml(const Scenario& scenario);
+
+Result<FrameRate> parse_frame_rate(std::string_view text);  // "60" or "60000/1001"
+std::string text_of(FrameRate rate);
+
+}  // namespace framealign

@@ -1,0 +1,78 @@
+#include <algorithm>
+#include <numeric>
+
+#include "testbed/scenario/plan_parts.h"
+
+namespace framealign {
+namespace {
+
+// Each firing of each event, with its target still as written.
+std::vector<PlannedEvent> firings_in(const Scenario& scenario) {
+  std::vector<PlannedEvent> firings;
+  const Duration end = from_seconds(scenario.duration_s);
+  for (const Event& event : scenario.events) {
+    PlannedEvent firing{.at = from_seconds(event.at_s), .event = event};
+    if (event.for_s) firing.length = from_seconds(*event.for_s);
+    firings.push_back(firing);
+    while (event.every_s && (firing.at += from_seconds(*event.every_s)) < end) firings.push_back(firing);
+  }
+  std::ranges::stable_sort(firings, {}, &PlannedEvent::at);
+  return firings;
+}
+
+// Follows which nodes are members, so that `any` and `all` mean those.
+class TargetResolver {
+ public:
+  explicit TargetResolver(const Scenario& scenario)
+      : random_(scenario.seed, "targets"), next_node_(scenario.cluster.nodes) {
+    for (size_t kind = 0; kind < members_.size(); ++kind) {
+      members_.at(kind).resize(scenario.count_of(static_cast<TargetKind>(kind)));
+      std::iota(members_.at(kind).begin(), members_.at(kind).end(), 0U);
+    }
+  }
+
+  std::vector<uint32_t> resolve(const Event& event) {
+    if (event.kind == EventKind::add_node) return {members_of(TargetKind::node).emplace_back(next_node_++)};
+    std::vector<uint32_t>& members = members_of(event.target.kind);
+    std::vector<uint32_t> chosen;
+    if (event.target.selection == Selection::all) {
+      chosen = members;
+    } else if (event.target.selection == Selection::any) {
+      if (!members.empty()) chosen = {members[random_.below(members.size())]};
+    } else {
+      // A node that is named is hit even while it drains. Only the run can tell when it has left.
+      for (uint32_t number = event.target.first; number <= event.target.last; ++number) chosen.push_back(number);
+    }
+    if (event.kind == EventKind::drain_node) {
+      std::erase_if(members, [&](uint32_t node) { return std::ranges::binary_search(chosen, node); });
+    }
+    return chosen;
+  }
+
+ private:
+  std::vector<uint32_t>& members_of(TargetKind kind) { return members_.at(static_cast<size_t>(kind)); }
+
+  Random random_;
+  uint32_t next_node_;
+  std::array<std::vector<uint32_t>, kTargetKindNames.size()> members_;
+};
+
+}  // namespace
+
+std::vector<PlannedEvent> planning::expand_events(const Scenario& scenario) {
+  TargetResolver resolver(scenario);
+  std::vector<PlannedEvent> events;
+  for (const PlannedEvent& firing : firings_in(scenario)) {
+    const Target& target = firing.event.target;
+    if (target.selection == Selection::timebase || target.selection == Selection::busiest) {
+      events.push_back(firing);
+      continue;
+    }
+    for (const uint32_t number : resolver.resolve(firing.event)) {
+      events.emplace_back(firing).event.target = {target.kind, Selection::numbers, number, number};
+    }
+  }
+  return events;
+}
+
+}  // namespace framealign

@@ -1,0 +1,238 @@
+#include "testbed/sim/sim_stage.h"
+
+#include <algorithm>
+
+namespace framealign::sim {
+namespace {
+
+// Each way. A machine's own delay is what its round trip needs beyond the node's.
+constexpr Duration kNodeDelay = 25us;
+constexpr Duration kOutputDelay = 75us;
+constexpr Duration kJitter = 20us;
+constexpr Duration kLinuxRetransmitLimit = 120s;
+constexpr MachineTime kClockAfterBoot{5s};
+
+Address encoder_socket() { return {"/run/framealign/encoders"}; }
+
+Congestion congestion_of(const Conditions::Queueing& queueing) {
+  return {queueing.floor, queueing.queue, queueing.clean_share, queueing.loss};
+}
+
+}  // namespace
+
+SimStage::SimStage(World& world, const Plan& plan, RowSink& rows, Hooks hooks)
+    : world_(world),
+      plan_(plan),
+      rows_(rows),
+      hooks_(std::move(hooks)),
+      nodes_(plan.nodes.size()),
+      machines_(plan.machines.size()),
+      outputs_(plan.outputs.size()) {
+  world.longest_retransmit_wait = kLinuxRetransmitLimit;
+  for (const NodePlan& node : plan.nodes) {
+    NodeSite& site = nodes_[node.index];
+    build(site, Peers::nodes, node.name, node.clock);
+    site.computer->up.delay = site.computer->down.delay = kNodeDelay;
+    site.drive = &site.computer->add_drive(node.first_ring_bytes);
+    site.drive->size_limit = node.ring_bytes;
+    addresses_.push_back(site.computer->address());
+  }
+  for (const MachinePlan& machine : plan.machines) {
+    MachineSite& site = machines_[machine.index];
+    build(site, Peers::machines, machine.name, machine.clock);
+    site.computer->up.delay = std::max(machine.uplink_delay - kNodeDelay, 0ns);
+    site.computer->down.delay = std::max(machine.downlink_delay - kNodeDelay, 0ns);
+  }
+  for (const OutputPlan& output : plan.outputs) {
+    OutputSite& site = outputs_[output.index];
+    build(site, Peers::outputs, fmt::format("output-{}", output.index), output.clock);
+    site.computer->up.delay = site.computer->down.delay = kOutputDelay;
+  }
+  if (!plan.scenario.cluster.cloud) return;
+  move_to_cloud(TargetKind::node, nodes_.size());
+  move_to_cloud(TargetKind::machine, machines_.size());
+  move_to_cloud(TargetKind::output, outputs_.size());
+}
+
+// Destructors may log or report, and nobody is listening any more.
+SimStage::~SimStage() { world_.on_log = nullptr; }
+
+void SimStage::build(Site& site, Peers kind, const std::string& name, const ClockPlan& clock) {
+  site.computer = &world_.add_computer(name);
+  site.computer->up.jitter = site.computer->down.jitter = kJitter;
+  site.clock = std::make_unique<ClockModel>(clock, world_.now());
+  site.computer->clock.follow([model = site.clock.get()](TrueTime time) { return model->machine_time(time); });
+  kinds_.emplace(site.computer, kind);
+}
+
+void SimStage::move_to_cloud(TargetKind kind, size_t count) {
+  for (uint32_t index = 0; index < count; ++index) {
+    const Party party{kind, index};
+    cloud_.emplace_back(world_, *site(party).computer, Random(plan_.scenario.seed, "cloud", cloud_.size()),
+                        [this, party](double ppm) { change_drift(party, 0ns, ppm); });
+  }
+}
+
+const SimStage::Site& SimStage::site(Party party) const {
+  if (party.kind == TargetKind::node) return nodes_[party.index];
+  if (party.kind == TargetKind::machine) return machines_[party.index];
+  return outputs_[party.index];
+}
+
+const Node* SimStage::awake_node(uint32_t node) const {
+  return nodes_[node].awake() ? nodes_[node].node.get() : nullptr;
+}
+
+const Agent* SimStage::awake_agent(uint32_t machine) const {
+  return machines_[machine].awake() ? machines_[machine].agent.get() : nullptr;
+}
+
+void SimStage::start(Party party) {
+  Computer& computer = *site(party).computer;
+  // A generator's anchors follow its machine's clock model, so only a node's clock can start again.
+  if (!computer.powered() && party.kind == TargetKind::node)
+    computer.clock.jump(kClockAfterBoot - computer.clock.now());
+  computer.restore_power();
+  if (party.kind == TargetKind::node) start_node(party.index);
+  if (party.kind == TargetKind::machine) start_machine(party.index);
+  if (party.kind == TargetKind::output) start_output(party.index);
+}
+
+void SimStage::start_node(uint32_t index) {
+  NodeSite& site = nodes_[index];
+  site.process = &site.computer->start_process({}, {.key_name = "node", .role = Role::node});
+  site.left = false;
+  const auto on_stop = [this, &site](const Result<>& outcome) {
+    site.left = outcome.has_value();
+    if (!outcome) hooks_.fail(fmt::format("{} stopped: {}", site.computer->name(), outcome.error()));
+    site.process->kill();
+  };
+  auto node =
+      Node::start(*site.process, site.process->open(*site.drive), node_options(plan_, index, addresses_), on_stop);
+  if (!node) {
+    hooks_.fail(fmt::format("{} did not start: {}", site.computer->name(), node.error()));
+    return;
+  }
+  site.node = std::move(*node);
+}
+
+void SimStage::start_machine(uint32_t index) {
+  MachineSite& site = machines_[index];
+  site.process = &site.computer->start_process({}, {.key_name = "agent", .role = Role::agent});
+  auto agent = Agent::start(*site.process, agent_options(plan_, index, addresses_, encoder_socket()));
+  if (agent) {
+    site.agent = std::move(*agent);
+  } else {
+    hooks_.fail(fmt::format("{} did not start: {}", site.computer->name(), agent.error()));
+  }
+  if (site.generator) return;
+  const auto cameras = plan_.cameras_of(plan_.machines[index]);
+  site.encoders = &site.computer->start_process(site.computer->name() + " encoders");
+  site.generator = Generator::start(*site.encoders, *site.clock,
+                                    {.machine = index,
+                                     .cameras = {cameras.begin(), cameras.end()},
+                                     .agent = encoder_socket(),
+                                     .stand_in_payloads = true,
+                                     .true_now = [&world = world_] { return world.now(); },
+                                     .on_aligned = [&site] { site.aligned = true; }},
+                                    rows_);
+}
+
+void SimStage::start_output(uint32_t index) {
+  OutputSite& site = outputs_[index];
+  site.process = &site.computer->start_process({}, {.key_name = "output", .role = Role::output});
+  site.viewer = Viewer::start(*site.process, plan_,
+                              {.output = index,
+                               .subscription = output_options(plan_, index, addresses_),
+                               .true_now = [&world = world_] { return world.now(); },
+                               .capture_start = capture_start_,
+                               .cursor = hooks_.cursor_of(index)},
+                              rows_);
+}
+
+void SimStage::kill(Party party) {
+  site(party).process->kill();
+  destroy_logic(party);
+}
+
+void SimStage::cut_power(Party party) {
+  site(party).computer->lose_power(party.kind == TargetKind::machine ? machines_[party.index].encoders : nullptr);
+  destroy_logic(party);
+}
+
+void SimStage::destroy_logic(Party party) {
+  if (party.kind == TargetKind::node) nodes_[party.index].node.reset();
+  if (party.kind == TargetKind::machine) machines_[party.index].agent.reset();
+  if (party.kind == TargetKind::output) outputs_[party.index].viewer.reset();
+}
+
+void SimStage::set_conditions(Party party, const Conditions& conditions) {
+  const Site& site = this->site(party);
+  Computer& computer = *site.computer;
+  computer.up.mbps = computer.down.mbps = conditions.link_mbps.value_or(0);
+  computer.up.congestion = congestion_of(conditions.sending);
+  computer.down.congestion = congestion_of(conditions.receiving);
+  computer.heal();
+  for (const Conditions::Cut& cut : conditions.cuts) {
+    const auto picks = [this, from = cut.from](const Computer& other) {
+      return from == Peers::all || kinds_.at(&other) == from;
+    };
+    computer.cut_off({picks, cut.one_way});
+  }
+  if (party.kind == TargetKind::node) {
+    nodes_[party.index].drive->set_write_mbps(conditions.disk_mbps.value_or(Drive::kDefaultMbps));
+    nodes_[party.index].drive->full = conditions.disk_full;
+  }
+  if (site.process == nullptr) return;
+  if (conditions.paused) {
+    site.process->pause();
+  } else {
+    site.process->resume();
+  }
+}
+
+void SimStage::change_disk(uint32_t node, DiskFate fate) {
+  Drive& drive = *nodes_[node].drive;
+  if (fate == DiskFate::empty) drive.contents() = {};
+  if (fate == DiskFate::old) drive.contents() = nodes_[node].old_contents;
+  if (fate == DiskFate::corrupt) drive.corrupt();
+}
+
+// Through a timer, so that a paused node hears of it only when it wakes.
+void SimStage::drain(uint32_t node, Departure departure) {
+  NodeSite& site = nodes_[node];
+  if (!site.node) return;
+  site.drain_order = site.process->make_timer([&site, departure] { site.node->drain(departure); });
+  site.drain_order->set(site.process->now());
+}
+
+NodeStanding SimStage::standing(uint32_t node) const {
+  const NodeSite& site = nodes_[node];
+  if (!site.node || !site.process->alive()) return {.left = site.left};
+  return {.leading = site.node->leading(), .streams_served = site.node->streams_served()};
+}
+
+void SimStage::change_drift(Party party, Duration over, double ppm) {
+  const Site& site = this->site(party);
+  site.clock->change_drift(now(), over, ppm);
+  site.computer->clock.follow([model = site.clock.get()](TrueTime time) { return model->machine_time(time); });
+}
+
+void SimStage::capture(TrueTime start, TrueTime end) {
+  capture_start_ = start;
+  for (CloudHost& host : cloud_) host.load(start, end);
+  for (const MachineSite& machine : machines_) machine.generator->capture(start, end);
+}
+
+void SimStage::apply_to_encoders(uint32_t machine, const PlannedEvent& event) {
+  machines_[machine].generator->apply(event);
+}
+
+bool SimStage::close_viewers() {
+  for (const OutputSite& output : outputs_) {
+    if (output.viewer) output.viewer->close();
+  }
+  return true;
+}
+
+}  // namespace framealign::sim

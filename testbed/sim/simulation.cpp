@@ -1,0 +1,90 @@
+#include "testbed/sim/simulation.h"
+
+#include <ctime>
+
+#include "testbed/director/director.h"
+#include "testbed/sim/huge_pages.h"
+#include "testbed/sim/recovery_check.h"
+
+namespace framealign::sim {
+namespace {
+
+constexpr Duration kClockSampleEvery = 250ms;
+constexpr size_t kCamerasForHugePages = 32;
+
+class Simulation final : RowSink {
+ public:
+  Simulation(const Scenario& scenario, const SimOptions& options)
+      : plan_(make_plan(scenario)),
+        world_(scenario.seed),
+        stage_(world_, plan_, *this,
+               {.fail = [this](std::string what) { director_.fail(std::move(what)); },
+                .cursor_of = [this](uint32_t output) { return director_.audit()->cursor_of(output); }}),
+        director_(plan_, stage_, options.record) {
+    if (!options.log) return;
+    world_.print_logs(*options.log);
+    director_.narrate = [this](const std::string& text) {
+      fmt::print(stderr, "{:12.6f} = {}\n", to_seconds(world_.now().time_since_epoch()), text);
+    };
+  }
+
+  Result<Outcome> run() {
+    while (const auto next = director_.advance()) {
+      if (!recovery_ && director_.audit() != nullptr) watch_capture();
+      if (plan_.cameras.size() >= kCamerasForHugePages) prefer_huge_pages();
+      world_.run_until(*next);
+    }
+    if (!director_.verdict()) return tl::unexpected(director_.verdict().error());
+    outcome_.verdict = *director_.verdict();
+    if (recovery_) std::ranges::move(recovery_->failures(), std::back_inserter(outcome_.verdict.failures));
+    outcome_.rare_paths = world_.counts();
+    outcome_.simulated = world_.now().time_since_epoch();
+    outcome_.events = world_.scheduler().events_fired();
+    return std::move(outcome_);
+  }
+
+ private:
+  void take(CaptureBatch batch) override { pass_on(std::move(batch)); }
+  void take(OutputBatch batch) override { pass_on(std::move(batch)); }
+
+  template <class Batch>
+  void pass_on(Batch batch) {
+    if (recovery_) recovery_->take(batch);
+    director_.audit()->take(std::move(batch));
+  }
+
+  void watch_capture() {
+    const TrueTime start = director_.capture_start();
+    recovery_.emplace(plan_, start);
+    world_.at(start, [this] {
+      meter_.emplace(plan_, stage_);
+      sample_clocks();
+    });
+    world_.at(start + plan_.duration, [this] { outcome_.loads = meter_->loads(); });
+  }
+
+  void sample_clocks() {
+    sim::sample_clocks(outcome_.clocks, plan_, stage_);
+    const TrueTime next = world_.now() + kClockSampleEvery;
+    if (next < director_.capture_start() + plan_.duration) world_.at(next, [this] { sample_clocks(); });
+  }
+
+  Plan plan_;
+  World world_;
+  SimStage stage_;
+  Director director_;
+  std::optional<RecoveryCheck> recovery_;
+  std::optional<LoadMeter> meter_;
+  Outcome outcome_;
+};
+
+}  // namespace
+
+Result<Outcome> simulate(const Scenario& scenario, const SimOptions& options) {
+  const std::clock_t began = std::clock();
+  Result<Outcome> outcome = Simulation(scenario, options).run();
+  if (outcome) outcome->cpu_s = static_cast<double>(std::clock() - began) / CLOCKS_PER_SEC;
+  return outcome;
+}
+
+}  // namespace framealign::sim

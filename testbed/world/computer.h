@@ -1,0 +1,138 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/core/host.h"
+#include "testbed/world/crystal.h"
+#include "testbed/world/drive.h"
+#include "testbed/world/lane.h"
+
+namespace framealign::sim {
+
+class Computer;
+class Connection;
+class DatagramPort;
+class World;
+
+struct Traffic {
+  uint64_t messages = 0;
+  uint64_t datagrams = 0;
+  uint64_t bytes = 0;
+};
+
+// A running program: hand it to protocol logic as its Host.
+class Process final : public Host {
+ public:
+  Process(Computer& computer, std::string name, Identity identity);
+
+  MachineTime now() const override { return clock_.now(); }
+  WallTime wall_now() const override { return clock_.wall_now(); }
+  Duration time_suspended() const override { return suspended; }
+  uint64_t random() override;
+  std::unique_ptr<Timer> make_timer(std::function<void()> fire) override;
+  std::unique_ptr<Link> connect(const Address& to, Link::Handler& handler) override;
+  Result<std::unique_ptr<Listener>> listen(const Address& at, Listener::Accept accept) override;
+  Result<std::unique_ptr<DatagramSocket>> open_datagrams(const DatagramOptions& options,
+                                                         DatagramSocket::Receive receive) override;
+  void log(Severity severity, std::string_view text) override;
+  void count(std::string_view event) override;
+
+  Disk& open(Drive& drive);  // valid for as long as the world
+
+  Duration suspended{};
+
+  void pause();
+  void resume();
+  // No callback runs again, and peers are told. Destroy the logic afterwards: what it then sends goes nowhere.
+  void kill() { end(true); }
+
+  const std::string& name() const { return name_; }
+  const Identity& identity() const { return identity_; }  // what peers see
+  Computer& computer() const { return computer_; }
+  const RunState& state() const { return state_; }
+  bool alive() const { return state_ != RunState::dead; }
+
+ private:
+  friend class Computer;
+  void end(bool tell_peers);
+
+  Computer& computer_;
+  const Crystal& clock_;
+  RunState state_ = RunState::running;
+  std::string name_;
+  Identity identity_;
+  std::vector<std::pair<Drive*, std::unique_ptr<Disk>>> disks_;
+};
+
+struct ComputerOptions {
+  double drift_ppm = 0;
+  MachineTime clock_reads{1h};  // now
+};
+
+// Packets vanish silently between a computer and those that `from` picks.
+struct Partition {
+  std::function<bool(const Computer&)> from;  // empty: all others
+  bool one_way = false;                       // only what this computer sends is lost
+};
+
+// A clock, a network cable, drives and processes. Its name is its host name.
+class Computer {
+ public:
+  static constexpr uint16_t kDefaultPort = 7400;
+  Computer(World& world, std::string name, const ComputerOptions& options);
+
+  Process& start_process(std::string name = {}, Identity identity = {});
+  Drive& add_drive(uint64_t size);
+  Address address(uint16_t port = kDefaultPort) const { return {name_, port}; }
+
+  // Ends every process without a word to its peers, who get a reset if they send once the power is back.
+  // `spared` stands for equipment on another supply, such as an encoder.
+  void lose_power(const Process* spared = nullptr);
+  void restore_power() { powered_ = true; }
+
+  size_t cut_off(Partition partition = {});  // returns what heal() takes
+  size_t cut_off_from(const Computer& other, bool one_way = false);
+  void heal(size_t partition) { partitions_.erase(partition); }
+  void heal() { partitions_.clear(); }
+  bool reaches(const Computer& other) const {
+    if (&other == this) return true;
+    return powered_ && other.powered_ && ((partitions_.empty() && other.partitions_.empty()) || !is_cut_from(other));
+  }
+
+  const std::string& name() const { return name_; }
+  World& world() const { return world_; }
+  bool powered() const { return powered_; }
+
+  Crystal clock;
+  Lane up;
+  Lane down;
+  Traffic sent;  // these two leave out local sockets
+  Traffic received;
+
+ private:
+  friend class Connection;
+  friend class DatagramPort;
+  friend class Process;
+  struct Listening {
+    Process* process;
+    Listener::Accept accept;
+  };
+  bool is_cut_from(const Computer& other) const;
+  std::shared_ptr<Listening> listener_at(const Address& address) const;
+
+  World& world_;
+  std::string name_;
+  bool powered_ = true;
+  std::map<size_t, Partition> partitions_;
+  size_t next_partition_ = 0;
+  std::vector<std::unique_ptr<Drive>> drives_;
+  std::vector<std::unique_ptr<Process>> processes_;
+  std::map<Address, std::weak_ptr<Listening>> listeners_;
+  std::map<uint16_t, DatagramPort*> datagram_ports_;
+};
+
+}  // namespace framealign::sim

@@ -1,0 +1,178 @@
+#include "testbed/world/connection.h"
+
+#include "base/core/limits.h"
+#include "testbed/world/world.h"
+
+namespace framealign::sim {
+namespace {
+constexpr Duration kHandshakeTimeout = 1s;  // doubles each time, as Linux's does
+constexpr int kMostHandshakes = 7;
+}  // namespace
+
+class Connection::Handle final : public Link {
+ public:
+  explicit Handle(End& end) : connection_(end.connection.shared_from_this()), end_(end) {}
+  ~Handle() override { end_.shut(); }
+
+  void send(uint8_t type, ByteView body, Bytes payload) override {
+    invariant(body.size() <= kMaxBodyBytes);
+    if (!end_.gone) end_.peer->incoming.write(type, body, std::move(payload));
+  }
+  size_t queued_bytes() const override { return end_.peer->incoming.queued_bytes(); }
+  void read_every(Duration period) override { end_.read_period = period; }
+  const Identity& peer() const override {
+    static const Identity unknown;
+    return end_.peer->process != nullptr ? end_.peer->process->identity() : unknown;
+  }
+  std::string peer_address() const override {
+    return &end_ == &connection_->client_ ? connection_->to_.text() : end_.peer->process->computer().name();
+  }
+
+ private:
+  std::shared_ptr<Connection> connection_;
+  End& end_;
+};
+
+Connection::End::End(Connection& whole, Computer& here, Computer& there)
+    : connection(whole), incoming(there, here, *this), wake(here.world().scheduler(), *this) {}
+
+void Connection::End::on_readable() {
+  if (gone) {
+    incoming.discard();
+    peer->incoming.close();  // the reset
+  } else if (process->state() == RunState::paused) {
+    if (!wake.scheduled()) wake.schedule(connection.world_.now());
+  } else if (read_period > Duration::zero()) {
+    const TrueTime before_timers = process->computer().clock.when(next_multiple(process->now(), read_period)) - 1us;
+    if (!wake.scheduled()) wake.schedule(std::max(before_timers, connection.world_.now()));
+  } else {
+    deliver();
+  }
+}
+
+void Connection::End::deliver() {
+  if (handler == nullptr && !gone) connection.accept();
+  for (Message message; !gone && incoming.read(message);) handler->on_message(message);
+  if (gone || (!incoming.ended() && connection.failure_.empty())) return;
+  shut();
+  handler->on_closed(connection.failure_.empty() ? "closed by the peer" : connection.failure_);
+}
+
+void Connection::End::shut() {
+  if (gone) return;
+  gone = true;
+  wake.cancel();
+  peer->incoming.close();
+  connection.release_if_unused();
+}
+
+std::unique_ptr<Link> Connection::open(Process& client, const Address& to, Link::Handler& handler) {
+  World& world = client.computer().world();
+  auto connection = std::make_shared<Connection>(client, world.resolve(client.computer(), to), to, handler);
+  connection->place_ = world.connections_.insert(world.connections_.end(), connection);
+  auto link = std::make_unique<Handle>(connection->client_);
+  if (client.alive()) {
+    connection->send_handshake();
+  } else {
+    connection->client_.shut();
+  }
+  return link;
+}
+
+Connection::Connection(Process& client, Computer* server, Address to, Link::Handler& handler)
+    : world_(client.computer().world()),
+      server_computer_(server),
+      to_(std::move(to)),
+      client_(*this, client.computer(), server != nullptr ? *server : client.computer()),
+      server_(*this, server != nullptr ? *server : client.computer(), client.computer()),
+      send_handshake_(world_.scheduler(), *this),
+      finish_handshake_(world_.scheduler(), *this) {
+  client_.peer = &server_;
+  server_.peer = &client_;
+  client_.process = &client;
+  client_.handler = &handler;
+  client_.wake.set_owner(&client.state());
+}
+
+void Connection::send_handshake() {
+  if (server_computer_ == nullptr || handshakes_ == kMostHandshakes) {
+    fail(server_computer_ == nullptr ? "no such host" : "connection timed out");
+    return;
+  }
+  Scheduler& scheduler = world_.scheduler();
+  Computer& here = client_.process->computer();
+  Computer& there = *server_computer_;
+  bool lost = !here.reaches(there) || !there.reaches(here);
+  Duration round_trip{};
+  if (&here != &there) {
+    for (const Lane* lane : {&here.up, &there.down, &there.up, &here.down}) {
+      round_trip += lane->draw_delay(scheduler, false);
+      lost = lost || scheduler.chance(lane->congestion.loss);
+    }
+  }
+  if (lost) {
+    send_handshake_.schedule(scheduler.now() + kHandshakeTimeout * (1 << handshakes_++));
+  } else {
+    finish_handshake_.schedule(scheduler.now() + round_trip);
+  }
+}
+
+void Connection::finish_handshake() {
+  if (!client_.process->computer().reaches(*server_computer_)) {
+    send_handshake();
+    return;
+  }
+  const auto listening = server_computer_->listener_at(to_);
+  if (!listening) {
+    fail("connection refused");
+    return;
+  }
+  server_.process = listening->process;
+  server_.wake.set_owner(&server_.process->state());
+  server_.wake.schedule(world_.now());
+  server_.incoming.start();
+  client_.incoming.start();
+}
+
+void Connection::accept() {
+  const auto listening = server_computer_->listener_at(to_);
+  if (listening) server_.handler = listening->accept(std::make_unique<Handle>(server_));
+  if (server_.handler == nullptr) server_.shut();
+}
+
+void Connection::fail(std::string reason) {
+  failure_ = std::move(reason);
+  client_.wake.schedule(world_.now());
+  server_.shut();
+}
+
+void Connection::abandon(const Process& dead, bool tell_peer) {
+  tell_peer |= server_computer_ == &client_.process->computer();  // a local socket is never left half open
+  for (End* end : {&client_, &server_}) {
+    if (end->process != &dead || (end->gone && tell_peer)) continue;
+    end->gone = true;
+    end->peer->incoming.truncate(tell_peer);
+    end->incoming.discard();
+    if (tell_peer) end->peer->incoming.close();
+  }
+  release_if_unused();
+}
+
+void Connection::release_if_unused() {
+  // A client that closes during a handshake that will succeed still has its messages delivered.
+  const bool nobody_at_server =
+      server_.gone || (server_.process == nullptr && !(finish_handshake_.scheduled() && client_.process->alive()));
+  if (released_ || !client_.gone || !nobody_at_server) return;
+  released_ = true;
+  server_.gone = true;
+  for (End* end : {&client_, &server_}) {
+    end->incoming.stop();
+    end->wake.cancel();
+  }
+  send_handshake_.cancel();
+  finish_handshake_.cancel();
+  world_.release_after_turn(std::move(*place_));
+  world_.connections_.erase(place_);
+}
+
+}  // namespace framealign::sim

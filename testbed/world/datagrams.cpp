@@ -1,0 +1,116 @@
+#include "testbed/world/datagrams.h"
+
+#include "base/core/limits.h"
+#include "testbed/world/world.h"
+
+namespace framealign::sim {
+namespace {
+constexpr size_t kHeaderBytes = 42;
+constexpr size_t kMostWaiting = 256;
+constexpr uint16_t kFirstEphemeralPort = 32768;
+constexpr Duration kLocalDelay = 5us;
+}  // namespace
+
+Packet::Packet(World& world) : Event(world.scheduler()) {}
+
+void Packet::fire() { DatagramPort::arrive(*this); }
+
+Result<std::unique_ptr<DatagramSocket>> DatagramPort::open(Process& process, uint16_t port, Receive receive) {
+  const auto in_use = [&ports = process.computer().datagram_ports_](uint16_t number) {
+    const auto found = ports.find(number);
+    return found != ports.end() && found->second->process_.alive();
+  };
+  if (port != 0 && in_use(port)) return failure("cannot bind UDP port {}: the address is in use", port);
+  while (port == 0 || in_use(port)) port = static_cast<uint16_t>(kFirstEphemeralPort | process.random());
+  return std::make_unique<DatagramPort>(process, port, std::move(receive));
+}
+
+DatagramPort::DatagramPort(Process& process, uint16_t port, Receive receive)
+    : process_(process),
+      world_(process.computer().world()),
+      port_(port),
+      receive_(std::make_unique<Receive>(std::move(receive))),
+      wake_(world_.scheduler(), *this, &process.state()) {
+  process.computer().datagram_ports_[port] = this;
+}
+
+DatagramPort::~DatagramPort() {
+  auto& ports = process_.computer().datagram_ports_;
+  if (const auto found = ports.find(port_); found != ports.end() && found->second == this) ports.erase(found);
+  for (Packet* packet : waiting_) world_.recycle(*packet);
+  world_.release_after_turn(std::move(receive_));
+}
+
+void DatagramPort::send(const Address& to, ByteView bytes) {
+  Computer* computer = world_.resolve(process_.computer(), to);
+  if (computer != nullptr) launch(process_, port_, *computer, to.port, bytes);
+}
+
+void DatagramPort::launch(Process& sender, uint16_t from_port, Computer& to, uint16_t to_port, ByteView bytes) {
+  invariant(bytes.size() <= kMaxDatagramBytes);
+  Computer& from = sender.computer();
+  Scheduler& scheduler = from.world().scheduler();
+  if (!sender.alive() || !from.reaches(to)) return;
+  TrueTime arrives = scheduler.now() + kLocalDelay;
+  if (&from != &to) {
+    ++from.sent.datagrams;
+    from.sent.bytes += bytes.size();
+    arrives = from.up.pass(scheduler.now(), bytes.size() + kHeaderBytes);
+    if (scheduler.chance(from.up.congestion.loss) || scheduler.chance(to.down.congestion.loss)) return;
+    arrives += from.up.draw_delay(scheduler, true);
+    arrives += to.down.draw_delay(scheduler, true);
+  }
+  Packet& packet = from.world().new_packet();
+  packet.sender = &sender;
+  packet.from_port = from_port;
+  packet.to = &to;
+  packet.to_port = to_port;
+  packet.in_far_queue = &from == &to;
+  packet.bytes.assign(bytes.begin(), bytes.end());
+  packet.schedule(arrives);
+}
+
+void DatagramPort::arrive(Packet& packet) {
+  Computer& to = *packet.to;
+  World& world = to.world();
+  if (to.down.capped() && !packet.in_far_queue) {
+    packet.in_far_queue = true;
+    packet.schedule(to.down.pass(world.now(), packet.bytes.size() + kHeaderBytes));
+    return;
+  }
+  const auto found = to.datagram_ports_.find(packet.to_port);
+  DatagramPort* port = found == to.datagram_ports_.end() ? nullptr : found->second;
+  if (port == nullptr || !port->process_.alive() || port->waiting_.size() == kMostWaiting) {
+    world.recycle(packet);
+    return;
+  }
+  if (&packet.sender->computer() != &to) {
+    ++to.received.datagrams;
+    to.received.bytes += packet.bytes.size();
+  }
+  packet.received = to.clock.now();
+  if (port->process_.state() == RunState::running && port->waiting_.empty()) {
+    port->deliver(packet);
+    return;
+  }
+  port->waiting_.push_back(&packet);
+  if (!port->wake_.scheduled()) port->wake_.schedule(world.now());
+}
+
+void DatagramPort::deliver_waiting() {
+  Packet& packet = *waiting_.front();
+  waiting_.pop_front();
+  if (!waiting_.empty()) wake_.schedule(world_.now());
+  deliver(packet);
+}
+
+void DatagramPort::deliver(Packet& packet) {
+  World& world = world_;  // the callback may destroy this port
+  const std::function<void(ByteView)> reply = [&process = process_, &packet](ByteView bytes) {
+    launch(process, packet.to_port, packet.sender->computer(), packet.from_port, bytes);
+  };
+  (*receive_)({packet.bytes, packet.received, packet.sender->identity(), reply});
+  world.recycle(packet);
+}
+
+}  // namespace framealign::sim
