@@ -55,8 +55,8 @@ bool OutputJudge::knows_frames(const OutputBatch& batch) {
   return known;
 }
 
-Track& OutputJudge::track_of(uint32_t camera) {
-  Track*& track = track_by_camera_[camera];
+CameraAudit& OutputJudge::track_of(uint32_t camera) {
+  CameraAudit*& track = track_by_camera_[camera];
   if (track == nullptr) track = &tracks_.try_emplace(camera, findings_, state_, ledgers_[camera]).first->second;
   return *track;
 }
@@ -64,7 +64,7 @@ Track& OutputJudge::track_of(uint32_t camera) {
 void OutputJudge::judge_requests(const OutputBatch& batch) {
   const Duration rewind = std::exchange(hears_requests_, true) ? 0s : state_.info.rewind;
   for (const OutputRow& row : batch.rows) {
-    Track& track = track_of(row.camera);
+    CameraAudit& track = track_of(row.camera);
     if (row.kind == RowKind::asked_to_add) {
       if (!track.subscribed() && !track.asked_to_add) track.asked_to_add = batch.received - rewind;
       last_frames_received_ = std::max(last_frames_received_, batch.received + kMaxLiveAge);  // its encoder may be slow
@@ -229,7 +229,7 @@ void OutputJudge::check_recorder_pause(const OutputBatch& group) {
 
 void OutputJudge::judge_row(const OutputRow& row, Span instant) {
   if (row.kind == RowKind::frame) return;
-  Track& track = track_of(row.camera);
+  CameraAudit& track = track_of(row.camera);
   if (row.kind == RowKind::gap) {
     track.on_gap(row);
     // A recorder that is working through the frames before a new camera's keyframe is not standing still.

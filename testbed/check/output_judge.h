@@ -4,8 +4,8 @@
 #include <memory>
 #include <vector>
 
+#include "testbed/check/camera_audit.h"
 #include "testbed/check/grouping.h"
-#include "testbed/check/track.h"
 
 namespace framealign::checking {
 
@@ -31,7 +31,7 @@ class OutputJudge {
   };
 
   bool knows_frames(const OutputBatch& batch);
-  Track& track_of(uint32_t camera);
+  CameraAudit& track_of(uint32_t camera);
   void judge_requests(const OutputBatch& batch);
   void judge_group(const OutputBatch& group);
   void check_order(const OutputBatch& group);
@@ -51,8 +51,8 @@ class OutputJudge {
   OutputState state_;
   GroupingJudge grouping_;
   std::deque<OutputBatch> queue_;
-  std::map<uint32_t, Track> tracks_;
-  std::vector<Track*> track_by_camera_;
+  std::map<uint32_t, CameraAudit> tracks_;
+  std::vector<CameraAudit*> track_by_camera_;
   std::vector<std::optional<uint64_t>> places_;  // of the current group's rows, in their ledgers
 
   std::optional<ClusterTime> last_instant_;

@@ -1,20 +1,20 @@
 #include "testbed/drill/drill.h"
 
 #include "testbed/drill/clock_gauge.h"
+#include "testbed/drill/drill_context.h"
 #include "testbed/drill/needs.h"
 #include "testbed/drill/ports.h"
 #include "testbed/drill/strangers.h"
-#include "testbed/drill/venue.h"
 
 namespace framealign::drill {
 namespace {
 
-Result<std::unique_ptr<Venue>> open_venue(const Plan& plan, const DrillOptions& options) {
+Result<std::unique_ptr<DrillContext>> open_venue(const Plan& plan, const DrillOptions& options) {
   uint64_t disk_bytes = 0;
   for (const NodePlan& node : plan.nodes) disk_bytes += disk_bytes_for(plan, node);
   auto workspace = Workspace::create(options.folder, disk_bytes);
   if (!workspace) return tl::unexpected(workspace.error());
-  return Venue::open(plan, std::move(*workspace));
+  return DrillContext::open(plan, std::move(*workspace));
 }
 
 }  // namespace
@@ -22,7 +22,7 @@ Result<std::unique_ptr<Venue>> open_venue(const Plan& plan, const DrillOptions& 
 Result<std::optional<Verdict>> run_drill(const Plan& plan, const DrillOptions& options) {
   const auto opened = open_venue(plan, options);
   if (!opened) return tl::unexpected(opened.error());
-  Venue& venue = **opened;
+  DrillContext& venue = **opened;
 
   PortReservations ports;
   StageOptions stage{.keys = plan.scenario.cluster.tls ? DrillKeys::for_new_cluster() : DrillKeys()};

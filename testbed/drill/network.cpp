@@ -14,7 +14,7 @@ bool reaches(const Wiring& from, const Wiring& to) {
   return !from.dark && !to.dark && (from.out.cut_from & to.kind) == 0 && (to.in.cut_from & from.kind) == 0;
 }
 
-Duration least_delay(const Lane& lane) { return lane.delay + lane.congestion.floor; }
+Duration least_delay(const ImpairedPath& lane) { return lane.delay + lane.congestion.floor; }
 
 Duration draw_wait(std::mt19937_64& random, const Conditions::Queueing& congestion, bool probe) {
   if (probe && draw_share(random) < congestion.clean_share) return {};
@@ -41,7 +41,7 @@ bool Path::open() const { return reaches(sender_, receiver_); }
 bool Path::open_back() const { return reaches(receiver_, sender_); }
 
 bool Path::clear() const {
-  const auto idle = [](const Lane& lane) {
+  const auto idle = [](const ImpairedPath& lane) {
     return least_delay(lane) + lane.congestion.queue == 0ns && lane.congestion.loss == 0;
   };
   return open() && open_back() && bits_per_second() == 0 && idle(sender_.out) && idle(receiver_.in);

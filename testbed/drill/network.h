@@ -15,7 +15,7 @@ namespace framealign::drill {
 using StationId = uint32_t;
 
 // One direction of one station's link.
-struct Lane {
+struct ImpairedPath {
   Duration delay{};
   Conditions::Queueing congestion;
   uint8_t cut_from = 0;  // the `kind` bits of the stations that packets vanish to or from
@@ -23,8 +23,8 @@ struct Lane {
 
 struct Wiring {
   uint8_t kind = 0;  // one bit
-  Lane out;
-  Lane in;
+  ImpairedPath out;
+  ImpairedPath in;
   double bits_per_second = 0;  // each way; 0 for no cap
   bool dark = false;           // without power
   uint32_t power_losses = 0;

@@ -42,9 +42,9 @@ Result<> change_ring(const fs::path& ring, DiskFate fate, bool keep_copy, uint64
 Result<std::unique_ptr<RealStage>> RealStage::create(RealHost& host, const Plan& plan, const Workspace& workspace,
                                                      const SharedMemory& board, StageOptions options) {
   auto stage = std::make_unique<RealStage>(host, plan, workspace, board, std::move(options));
-  auto crew = Crew::create(host, stage->options_.program, workspace, *stage);
-  if (!crew) return tl::unexpected(crew.error());
-  stage->crew_ = std::move(*crew);
+  auto supervisor = Supervisor::create(host, stage->options_.program, workspace, *stage);
+  if (!supervisor) return tl::unexpected(supervisor.error());
+  stage->supervisor_ = std::move(*supervisor);
   return stage;
 }
 
@@ -89,9 +89,9 @@ void RealStage::start(Party party) {
     return;
   }
   if (party.kind == TargetKind::node) standings_.at(party.index) = {};
-  crew_->start(PartId::of(party));
+  supervisor_->start(PartId::of(party));
   const PartId generator{PartKind::generator, party.index};
-  if (party.kind == TargetKind::machine && !crew_->running(generator)) crew_->start(generator);
+  if (party.kind == TargetKind::machine && !supervisor_->running(generator)) supervisor_->start(generator);
 }
 
 // Killing the process would close its sockets, so it is only frozen until its successor starts.
@@ -101,9 +101,9 @@ void RealStage::cut_power(Party party) {
     ++wiring.power_losses;
   });
   if (!options_.runs_here(party)) return;
-  crew_->freeze(PartId::of(party));
+  supervisor_->freeze(PartId::of(party));
   if (party.kind != TargetKind::node) return;
-  crew_->add_chore_after_exit(
+  supervisor_->add_chore_after_exit(
       PartId::of(party), [ring = workspace_.path() / ring_file(party.index), &disk = board_.disks.at(party.index)] {
         return erase_writes(ring, disk.writes_under_way());
       });
@@ -126,7 +126,7 @@ void RealStage::set_conditions(Party party, const Conditions& conditions) {
     disk.bits_per_second = conditions.disk_mbps.value_or(0) * kMega;
     disk.full = conditions.disk_full;
   }
-  crew_->set_paused(PartId::of(party), conditions.paused);
+  supervisor_->set_paused(PartId::of(party), conditions.paused);
 }
 
 void RealStage::rewire(Party party, const std::function<void(Wiring&)>& change) {
@@ -141,14 +141,14 @@ void RealStage::rewire(Party party, const std::function<void(Wiring&)>& change) 
 
 void RealStage::copy_disk(uint32_t node) {
   if (!options_.runs_here({TargetKind::node, node})) return;
-  crew_->add_chore({PartKind::node, node},
-                   [ring = workspace_.path() / ring_file(node)] { return copy_ring(ring, copy_of(ring)); });
+  supervisor_->add_chore({PartKind::node, node},
+                         [ring = workspace_.path() / ring_file(node)] { return copy_ring(ring, copy_of(ring)); });
 }
 
 void RealStage::change_disk(uint32_t node, DiskFate fate) {
   if (fate == DiskFate::kept || !options_.runs_here({TargetKind::node, node})) return;
-  crew_->add_chore_after_exit({PartKind::node, node},
-                              [ring = workspace_.path() / ring_file(node), fate, keep_copy = old_disk_events(plan_) > 1,
+  supervisor_->add_chore_after_exit(
+      {PartKind::node, node}, [ring = workspace_.path() / ring_file(node), fate, keep_copy = old_disk_events(plan_) > 1,
                                seed = plan_.scenario.seed + node] { return change_ring(ring, fate, keep_copy, seed); });
 }
 
@@ -168,41 +168,41 @@ void RealStage::capture(TrueTime start, TrueTime end) {
   briefing_.capture_start = start;
   for (const MachinePlan& machine : plan_.machines) {
     const PartId generator{PartKind::generator, machine.index};
-    if (crew_->running(generator)) crew_->send(generator, BeginCapture{start, end});
+    if (supervisor_->running(generator)) supervisor_->send(generator, BeginCapture{start, end});
   }
   start_timer_ = measure_at(start, use_at_start_);
   end_timer_ = measure_at(end, use_at_end_);
 }
 
-std::unique_ptr<Timer> RealStage::measure_at(TrueTime time, std::optional<std::map<PartId, Crew::Use>>& use) {
-  auto timer = host_.make_timer([this, &use] { use = crew_->use(); });
+std::unique_ptr<Timer> RealStage::measure_at(TrueTime time, std::optional<std::map<PartId, Supervisor::Use>>& use) {
+  auto timer = host_.make_timer([this, &use] { use = supervisor_->use(); });
   timer->set(host_.now() + (time - now()));
   return timer;
 }
 
 void RealStage::apply_to_encoders(uint32_t machine, const PlannedEvent& event) {
   const PartId generator{PartKind::generator, machine};
-  if (crew_->running(generator))
-    crew_->send(generator, EncoderEvent{static_cast<uint64_t>(&event - plan_.events.data())});
+  if (supervisor_->running(generator))
+    supervisor_->send(generator, EncoderEvent{static_cast<uint64_t>(&event - plan_.events.data())});
 }
 
 bool RealStage::close_viewers() {
   bool all_closed = true;
   for (const OutputPlan& output : plan_.outputs) {
     const PartId part{PartKind::output, output.index};
-    if (!crew_->running(part) || closed_.contains(output.index)) continue;
+    if (!supervisor_->running(part) || closed_.contains(output.index)) continue;
     all_closed = false;
-    if (told_to_close_.insert(output.index).second) crew_->send(part, Close{});
+    if (told_to_close_.insert(output.index).second) supervisor_->send(part, Close{});
   }
   return all_closed;
 }
 
 std::vector<ProcessUse> RealStage::process_use() const {
   std::vector<ProcessUse> processes;
-  const std::map<PartId, Crew::Use> use_now = crew_->use();
+  const std::map<PartId, Supervisor::Use> use_now = supervisor_->use();
   for (const auto& [part, use] : use_now) {
     if (part.kind == PartKind::generator || !options_.runs_here(part.party())) continue;
-    const auto cpu_at = [&, id = part](const std::optional<std::map<PartId, Crew::Use>>& sample) {
+    const auto cpu_at = [&, id = part](const std::optional<std::map<PartId, Supervisor::Use>>& sample) {
       const auto& uses = sample ? *sample : use_now;
       return uses.contains(id) ? uses.at(id).cpu_time : 0ns;
     };

@@ -7,7 +7,7 @@
 
 #include "testbed/director/director.h"
 #include "testbed/drill/board.h"
-#include "testbed/drill/crew.h"
+#include "testbed/drill/supervisor.h"
 
 namespace framealign::drill {
 
@@ -22,7 +22,7 @@ struct StageOptions {
 };
 
 // A plan's parties as real processes on this machine.
-class RealStage : public Stage, private Crew::Observer {
+class RealStage : public Stage, private Supervisor::Observer {
  public:
   // All references outlive the stage.
   static Result<std::unique_ptr<RealStage>> create(RealHost& host, const Plan& plan, const Workspace& workspace,
@@ -35,12 +35,14 @@ class RealStage : public Stage, private Crew::Observer {
 
   TrueTime now() const override { return board_.true_now(); }
   void start(Party party) override;
-  void kill(Party party) override { crew_->kill(PartId::of(party)); }
+  void kill(Party party) override { supervisor_->kill(PartId::of(party)); }
   void cut_power(Party party) override;
   void set_conditions(Party party, const Conditions& conditions) override;
   void copy_disk(uint32_t node) override;
   void change_disk(uint32_t node, DiskFate fate) override;
-  void drain(uint32_t node, Departure departure) override { crew_->send({PartKind::node, node}, Drain{departure}); }
+  void drain(uint32_t node, Departure departure) override {
+    supervisor_->send({PartKind::node, node}, Drain{departure});
+  }
   NodeStanding standing(uint32_t node) const override { return standings_.at(node); }
   void step_wall(Party party, Duration by) override;
   void change_drift(Party party, Duration over, double ppm) override;
@@ -63,7 +65,7 @@ class RealStage : public Stage, private Crew::Observer {
   void hear(PartId part, const LogLine& message) const;
 
   void rewire(Party party, const std::function<void(Wiring&)>& change);
-  std::unique_ptr<Timer> measure_at(TrueTime time, std::optional<std::map<PartId, Crew::Use>>& use);
+  std::unique_ptr<Timer> measure_at(TrueTime time, std::optional<std::map<PartId, Supervisor::Use>>& use);
 
   RealHost& host_;
   const Plan& plan_;
@@ -79,11 +81,11 @@ class RealStage : public Stage, private Crew::Observer {
   std::set<uint32_t> told_to_close_;
   std::set<uint32_t> closed_;
 
-  std::optional<std::map<PartId, Crew::Use>> use_at_start_;
-  std::optional<std::map<PartId, Crew::Use>> use_at_end_;
+  std::optional<std::map<PartId, Supervisor::Use>> use_at_start_;
+  std::optional<std::map<PartId, Supervisor::Use>> use_at_end_;
   std::unique_ptr<Timer> start_timer_;
   std::unique_ptr<Timer> end_timer_;
-  std::unique_ptr<Crew> crew_;
+  std::unique_ptr<Supervisor> supervisor_;
 };
 
 }  // namespace framealign::drill

@@ -4,9 +4,9 @@
 #include <charconv>
 
 #include "testbed/drill/bare_timer.h"
+#include "testbed/drill/drill_context.h"
 #include "testbed/drill/needs.h"
 #include "testbed/drill/tape.h"
-#include "testbed/drill/venue.h"
 
 namespace framealign::drill {
 namespace {
@@ -128,7 +128,7 @@ Result<> check_share(const Plan& plan, const ShareOptions& options) {
   return {};
 }
 
-Result<std::unique_ptr<Venue>> open_venue(const Plan& plan, const ShareOptions& options) {
+Result<std::unique_ptr<DrillContext>> open_venue(const Plan& plan, const ShareOptions& options) {
   uint64_t disk_bytes = 0;
   for (const uint32_t node : options.own_nodes) disk_bytes += disk_bytes_for(plan, plan.nodes[node]);
   auto workspace =
@@ -137,11 +137,11 @@ Result<std::unique_ptr<Venue>> open_venue(const Plan& plan, const ShareOptions& 
           : Workspace::resume(options.folder, disk_bytes,
                               fmt::format("{}-{}", to_ns(options.capture_start), options.own_nodes.front()));
   if (!workspace) return tl::unexpected(workspace.error());
-  return Venue::open(plan, std::move(*workspace));
+  return DrillContext::open(plan, std::move(*workspace));
 }
 
 // Gives null if it was interrupted.
-Result<std::unique_ptr<ReferenceFollower>> find_reference(Venue& venue, const ShareOptions& options) {
+Result<std::unique_ptr<ReferenceFollower>> find_reference(DrillContext& venue, const ShareOptions& options) {
   auto follower = ReferenceFollower::start(*options.reference, options.keys, venue.board());
   if (!follower) return follower;
   for (const Duration limit = raw_now() + kReferenceLimit; !(*follower)->settled();) {
@@ -169,7 +169,7 @@ Result<Slice> Slice::parse(std::string_view text) {
 Result<std::optional<std::vector<std::string>>> run_share(const Plan& plan, const ShareOptions& options) {
   const auto opened = check_share(plan, options).and_then([&] { return open_venue(plan, options); });
   if (!opened) return tl::unexpected(opened.error());
-  Venue& venue = **opened;
+  DrillContext& venue = **opened;
   auto tape = TapeWriter::create(options.record);
   if (!tape) return tl::unexpected(tape.error());
 

@@ -16,7 +16,7 @@ constexpr NumberRange kSlewPpm{-50, 50};
 
 CloudHost::CloudHost(World& world, Computer& computer, Random random, std::function<void(double)> change_drift)
     : world_(world), computer_(computer), random_(random), change_drift_(std::move(change_drift)) {
-  for (Lane* lane : {&computer.up, &computer.down}) {
+  for (LinkDirection* lane : {&computer.up, &computer.down}) {
     lane->delay += kDelay;
     lane->jitter = kIdleJitter;
   }
@@ -24,12 +24,12 @@ CloudHost::CloudHost(World& world, Computer& computer, Random random, std::funct
 }
 
 void CloudHost::load(TrueTime from, TrueTime until) {
-  for (Lane* lane : {&computer_.up, &computer_.down}) {
+  for (LinkDirection* lane : {&computer_.up, &computer_.down}) {
     world_.at(from, [this, lane, until] { vary_queue(*lane, lane->delay, until); });
   }
 }
 
-void CloudHost::vary_queue(Lane& lane, Duration idle_delay, TrueTime until) {
+void CloudHost::vary_queue(LinkDirection& lane, Duration idle_delay, TrueTime until) {
   lane.delay = idle_delay;
   lane.jitter = kIdleJitter;
   if (world_.now() >= until) return;

@@ -18,7 +18,7 @@ class CloudHost {
   void load(TrueTime from, TrueTime until);
 
  private:
-  void vary_queue(Lane& lane, Duration idle_delay, TrueTime until);
+  void vary_queue(LinkDirection& lane, Duration idle_delay, TrueTime until);
   void vary_slew();
 
   World& world_;

@@ -9,7 +9,7 @@
 #include "base/core/host.h"
 #include "testbed/world/crystal.h"
 #include "testbed/world/drive.h"
-#include "testbed/world/lane.h"
+#include "testbed/world/link_direction.h"
 
 namespace framealign::sim {
 
@@ -108,8 +108,8 @@ class Computer {
   bool powered() const { return powered_; }
 
   Crystal clock;
-  Lane up;
-  Lane down;
+  LinkDirection up;
+  LinkDirection down;
   Traffic sent;  // these two leave out local sockets
   Traffic received;
 

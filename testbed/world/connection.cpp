@@ -105,7 +105,7 @@ void Connection::send_handshake() {
   bool lost = !here.reaches(there) || !there.reaches(here);
   Duration round_trip{};
   if (&here != &there) {
-    for (const Lane* lane : {&here.up, &there.down, &there.up, &here.down}) {
+    for (const LinkDirection* lane : {&here.up, &there.down, &there.up, &here.down}) {
       round_trip += lane->draw_delay(scheduler, false);
       lost = lost || scheduler.chance(lane->congestion.loss);
     }

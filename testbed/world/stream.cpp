@@ -21,7 +21,7 @@ constexpr Duration kRetransmitTimeout = 200ms;
 constexpr int kMostLossesInARow = 6;
 
 // A stream has one segment at a time in a lane's queue, so streams share a lane evenly.
-size_t segment_limit(const Lane& lane) {
+size_t segment_limit(const LinkDirection& lane) {
   if (!lane.capped()) return kWindowBytes;
   return std::clamp(static_cast<size_t>(lane.mbps * kSegmentBytesPerMbps), kPacketBytes, kSegmentBytes);
 }
@@ -139,7 +139,8 @@ Duration Stream::retransmission_delay(size_t bytes) {
   const size_t packets = bytes / kPacketBytes + 1;
   if (scheduler_.chance(std::pow(kept, static_cast<double>(packets)))) return 0ns;
   Duration delay = kLossProbe;
-  for (const Lane* lane : {&from_.up, &to_.down, &to_.up, &from_.down}) delay += lane->draw_delay(scheduler_, false);
+  for (const LinkDirection* lane : {&from_.up, &to_.down, &to_.up, &from_.down})
+    delay += lane->draw_delay(scheduler_, false);
   for (int losses = 0; losses < kMostLossesInARow && !scheduler_.chance(kept); ++losses) {
     delay += kRetransmitTimeout * (1 << losses);
   }

@@ -22,8 +22,8 @@ TEST(Vote, WaitsOutALeaseAndThenBacksOneCandidateAtATime) {
   EXPECT_TRUE(vote.grant(1, kBoot + 2 * kLease));
 }
 
-TEST(Claim, HoldsOnAMajorityAskedSinceItBeganAndEndsBeforeTheirVotes) {
-  conductor::Claim claim(3, kBoot);
+TEST(Candidacy, HoldsOnAMajorityAskedSinceItBeganAndEndsBeforeTheirVotes) {
+  conductor::Candidacy claim(3, kBoot);
   claim.count(0, kBoot + 500ms);
   claim.count(0, kBoot + 600ms);
   claim.count(1, kBoot - 1ns);

@@ -8,7 +8,7 @@
 #include "media/in/clock_history.h"
 #include "media/in/decode_clock.h"
 #include "media/in/frame_grid.h"
-#include "media/in/pacer.h"
+#include "media/in/stamp_smoother.h"
 #include "media/out/timecode.h"
 #include "media/out/track_clock.h"
 
@@ -19,13 +19,13 @@ constexpr Duration kPeriod = FrameRate().period();
 MachineTime exposure(int64_t frame) { return MachineTime(1h + frame * (kPeriod + 3us)); }
 
 std::deque<Captured> paced(const std::vector<MachineTime>& stamps) {
-  Pacer pacer(kPeriod);
+  StampSmoother pacer(kPeriod);
   std::deque<Captured> out;
   for (const MachineTime stamp : stamps) pacer.add({stamp}, out);
   return out;
 }
 
-TEST(Pacer, TakesOutJitterAndALongStall) {
+TEST(StampSmoother, TakesOutJitterAndALongStall) {
   std::mt19937_64 random(1);
   std::exponential_distribution<double> delay_ms(4);
   std::vector<MachineTime> stamps;
@@ -43,7 +43,7 @@ TEST(Pacer, TakesOutJitterAndALongStall) {
   }
 }
 
-TEST(Pacer, FollowsDroppedFramesAndDoubtsOnlyWhatItCannotPlace) {
+TEST(StampSmoother, FollowsDroppedFramesAndDoubtsOnlyWhatItCannotPlace) {
   std::vector<int> frames;
   std::vector<MachineTime> stamps;
   for (int frame = 0; frame < 200; ++frame) {
@@ -60,7 +60,7 @@ TEST(Pacer, FollowsDroppedFramesAndDoubtsOnlyWhatItCannotPlace) {
   }
 }
 
-TEST(Pacer, ABusySpellIsNoNewPhaseAndASlowerRateIsFollowed) {
+TEST(StampSmoother, ABusySpellIsNoNewPhaseAndASlowerRateIsFollowed) {
   const auto slow = [](int64_t frame) { return MachineTime(1h + frame * FrameRate{60000, 1001}.period()); };
   std::vector<MachineTime> stamps;
   stamps.reserve(2000);

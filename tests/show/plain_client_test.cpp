@@ -44,7 +44,7 @@ class PlainClientTest : public testing::Test {
 
   // A queue builds up, too slowly to pass for silence, stands, and drains. Returns how late groups were once it had
   // stood.
-  Duration queue_up(sim::Lane& lane, Duration most) {
+  Duration queue_up(sim::LinkDirection& lane, Duration most) {
     for (lane.delay = 0ms; lane.delay < most; lane.delay += 1ms) watch_for(5ms);
     watch_for(500ms);
     latest_ = Duration::min();

@@ -80,7 +80,7 @@ TEST_F(Network, KeepsOrderThroughJitterAndLoss) {
 }
 
 TEST_F(Network, ACapAtEitherEndSetsTheRateAndProbesQueueBehindIt) {
-  for (Lane* lane : {&a.up, &b.down}) {
+  for (LinkDirection* lane : {&a.up, &b.down}) {
     lane->mbps = 8;
     const TrueTime sent = world.now();
     client.send(1, kMegabyte);

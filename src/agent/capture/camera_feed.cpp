@@ -23,12 +23,12 @@ CameraFeed::CameraFeed(IntakeContext& context, std::string name)
 
 CameraFeed::~CameraFeed() {
   const MachineTime now = context_.host.now();
-  if (Take* take = open_take()) take->close();
+  if (EncoderSession* take = open_take()) take->close();
   pump(now);
   for (const auto& take : takes_) take->end_run(*log_, stamper_, now);
 }
 
-Result<Take*> CameraFeed::open_take(const OpenCamera& camera, Link& link) {
+Result<EncoderSession*> CameraFeed::open_take(const OpenCamera& camera, Link& link) {
   if (open_take() != nullptr) return failure("another encoder on this machine is sending this camera");
   if (takes_.size() >= kMaxTakes) return failure("{} earlier timelines are still waiting for the cluster", kMaxTakes);
   if (!log_) {
@@ -37,7 +37,7 @@ Result<Take*> CameraFeed::open_take(const OpenCamera& camera, Link& link) {
     log_ = std::move(*log);
     claim_ = ClaimState::pending;
   }
-  Take* take = takes_.emplace_back(std::make_unique<Take>(context_, camera, link)).get();
+  EncoderSession* take = takes_.emplace_back(std::make_unique<EncoderSession>(context_, camera, link)).get();
   pump(context_.host.now());
   return take;
 }
@@ -57,7 +57,7 @@ void CameraFeed::pump(MachineTime now) {
   }
   if (!context_.clock_answered) context_.clock_answered = context_.clock.at(now).has_value();
   while (!takes_.empty()) {
-    Take& take = *takes_.front();
+    EncoderSession& take = *takes_.front();
     if (claim_ == ClaimState::granted) take.write(*log_, stamper_, now);
     if (!take.finished()) break;
     if (written_.size() == kMaxTakes) written_.pop_front();
@@ -71,7 +71,7 @@ void CameraFeed::pump(MachineTime now) {
 }
 
 void CameraFeed::tick(MachineTime now) {
-  if (Take* take = open_take()) update_condition(*take, now);
+  if (EncoderSession* take = open_take()) update_condition(*take, now);
   std::erase_if(written_, [](const auto& take) { return !take->owes_acknowledgements(); });
   if (!log_) return;
   if (!takes_.empty()) {
@@ -91,11 +91,11 @@ void CameraFeed::on_claim(ClaimState state, const std::string& reason) {
 
 void CameraFeed::on_saved(RunId run, uint64_t first, uint64_t end) {
   if (!takes_.empty() && takes_.front()->run() == run) return takes_.front()->note_saved(first, end);
-  const auto take = std::ranges::find(written_, run, &Take::run);
+  const auto take = std::ranges::find(written_, run, &EncoderSession::run);
   if (take != written_.end()) (*take)->note_saved(first, end);
 }
 
-void CameraFeed::update_condition(Take& take, MachineTime now) {
+void CameraFeed::update_condition(EncoderSession& take, MachineTime now) {
   using enum CameraCondition;
   if (claim_ == ClaimState::refused) return take.announce(refused, refusal_);
   if (const auto problem = take.timing_problem(now); !problem.empty()) return take.announce(unanchored, problem);
@@ -113,7 +113,7 @@ void CameraFeed::update_condition(Take& take, MachineTime now) {
 }
 
 std::optional<CameraPhase> CameraFeed::phase(MachineTime now) const {
-  const Take* take = open_take();
+  const EncoderSession* take = open_take();
   if (take == nullptr || claim_ == ClaimState::refused) return std::nullopt;
   const std::optional<Moment> exposure = take->latest_exposure(now);
   const auto reading = exposure ? context_.clock.at(exposure->time) : std::nullopt;

@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-#include "agent/capture/take.h"
+#include "agent/capture/encoder_session.h"
 
 namespace framealign {
 
@@ -16,12 +16,12 @@ class CameraFeed final : CameraLog::Observer {
   ~CameraFeed() override;  // ends the open run
 
   // Fails while another take is open, or if the log cannot be opened. The take lives at least until it is closed.
-  Result<Take*> open_take(const OpenCamera& camera, Link& link);
+  Result<EncoderSession*> open_take(const OpenCamera& camera, Link& link);
   void forget(const Link& link);
   void pump(MachineTime now);  // after a take has been given frames, or closed
   void tick(MachineTime now);
 
-  Take* open_take() const { return !takes_.empty() && takes_.back()->open() ? takes_.back().get() : nullptr; }
+  EncoderSession* open_take() const { return !takes_.empty() && takes_.back()->open() ? takes_.back().get() : nullptr; }
   std::optional<CameraPhase> phase(MachineTime now) const;
   // How long nothing has used the name. Until then the feed remembers the last instant, for the next run to follow.
   Duration idle_for(MachineTime now) const { return log_ ? 0ns : now - last_busy_; }
@@ -29,13 +29,14 @@ class CameraFeed final : CameraLog::Observer {
  private:
   void on_claim(ClaimState state, const std::string& reason) override;
   void on_saved(RunId run, uint64_t first, uint64_t end) override;
-  void update_condition(Take& take, MachineTime now);
+  void update_condition(EncoderSession& take, MachineTime now);
 
   IntakeContext& context_;
   std::string name_;
   Stamper stamper_;
-  std::deque<std::unique_ptr<Take>> takes_;    // oldest first; only the last may be open
-  std::deque<std::unique_ptr<Take>> written_;  // finished, but their encoders still wait to hear that all is saved
+  std::deque<std::unique_ptr<EncoderSession>> takes_;  // oldest first; only the last may be open
+  std::deque<std::unique_ptr<EncoderSession>>
+      written_;  // finished, but their encoders still wait to hear that all is saved
   ClaimState claim_ = ClaimState::pending;
   bool revoked_ = false;
   std::string refusal_;

@@ -121,7 +121,7 @@ Result<EncoderLink::Slot*> EncoderLink::find_slot(uint32_t number) {
 
 bool EncoderLink::attach(Slot& slot) {
   if (slot.take != nullptr) return true;
-  const Result<Take*> take = find_feed_(slot.camera.name).and_then([&](CameraFeed* feed) {
+  const Result<EncoderSession*> take = find_feed_(slot.camera.name).and_then([&](CameraFeed* feed) {
     slot.feed = feed;
     return feed->open_take(slot.camera, *link_);
   });

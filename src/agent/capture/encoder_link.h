@@ -26,7 +26,8 @@ class EncoderLink final : public Link::Handler {
   struct Slot {
     OpenCamera camera;
     CameraFeed* feed = nullptr;
-    Take* take = nullptr;  // null while the name is busy here, as when a restarted encoder overtakes its old link
+    EncoderSession* take =
+        nullptr;  // null while the name is busy here, as when a restarted encoder overtakes its old link
     std::string refusal;
     std::string doubt;
   };

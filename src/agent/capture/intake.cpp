@@ -49,7 +49,7 @@ class IntakeImpl final : public Intake {
   std::vector<CameraReport> take_reports() override {
     std::vector<CameraReport> reports;
     for (const auto& [name, feed] : feeds_) {
-      if (Take* take = feed.open_take()) reports.push_back(take->take_report());
+      if (EncoderSession* take = feed.open_take()) reports.push_back(take->take_report());
     }
     return reports;
   }

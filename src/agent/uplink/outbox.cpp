@@ -40,7 +40,7 @@ void Outbox::append(Entry entry, MachineTime now) {
   // The burst after a stall is not the show's rate.
   if (counted_until_ < now + kInputBurst && entry.header.rate.valid()) {
     counted_until_ = std::max(counted_until_, now) + entry.header.rate.period();
-    pacer_.note_input(entry.payload.size());
+    backlog_budget_.note_input(entry.payload.size());
   }
   Waiting& waiting = waiting_.emplace_back(Waiting{std::move(entry), live_until});
   bytes_ += weight_of(waiting);
@@ -86,7 +86,7 @@ bool Outbox::send_missing_copies(Waiting& waiting, MachineTime now) {
       return std::tuple(copy.store != &store, counts(copy), serves(copy), copy.valid());
     }) = {&store, store.connection()};
     store.put(slot_, waiting.entry, live, now);
-    pacer_.spend(waiting.entry.payload.size());
+    backlog_budget_.spend(waiting.entry.payload.size());
     sent = true;
   };
   const auto enough = static_cast<ptrdiff_t>(kCopies);

@@ -4,7 +4,7 @@
 #include <deque>
 #include <vector>
 
-#include "agent/uplink/pacer.h"
+#include "agent/uplink/backlog_budget.h"
 #include "agent/uplink/store_link.h"
 
 namespace framealign {
@@ -12,7 +12,7 @@ namespace framealign {
 // One camera's entries, from when they are made until they are saved twice and past due.
 class Outbox {
  public:
-  Outbox(uint32_t slot, Pacer& pacer) : slot_(slot), pacer_(pacer) {}
+  Outbox(uint32_t slot, BacklogBudget& pacer) : slot_(slot), backlog_budget_(pacer) {}
 
   // The stores that may be written to, in the camera's order of preference.
   void route_to(std::vector<StoreLink*> stores, MachineTime now);
@@ -59,7 +59,7 @@ class Outbox {
   void note_settled(const Waiting& waiting);
 
   uint32_t slot_;
-  Pacer& pacer_;
+  BacklogBudget& backlog_budget_;
   std::vector<StoreLink*> stores_;   // best first
   std::vector<StoreLink*> watched_;  // those that outputs subscribe at
   MachineTime counted_until_;

@@ -24,7 +24,7 @@ class Uplink::Log : public CameraLog {
   Log& operator=(const Log&) = delete;
   ~Log() override { camera_.observer = nullptr; }
 
-  RunId begin_run() override { return camera_.tenure.begin_run(); }
+  RunId begin_run() override { return camera_.lease.begin_run(); }
   void append(Entry entry) override { uplink_.append(camera_, std::move(entry)); }
 
  private:
@@ -38,7 +38,7 @@ Uplink::Uplink(Host& host, Hello hello, const View& view, const ClusterClock& cl
       view_(view),
       clock_(clock),
       backlog_limit_(backlog),
-      pacer_(host.now()),
+      backlog_budget_(host.now()),
       stores_([this, observer = static_cast<StoreLink::Observer*>(this)](const Address& address) {
         return std::make_unique<StoreLink>(host_, address, hello_, *observer);
       }),
@@ -54,13 +54,13 @@ Result<std::unique_ptr<CameraLog>> Uplink::open(const std::string& name, CameraL
   if (found == cameras_.end()) {
     if (cameras_.size() >= kMaxCamerasPerAgent) return failure("an agent has at most {} cameras", kMaxCamerasPerAgent);
     const uint32_t slot = ++last_slot_;
-    found = cameras_.emplace(slot, CameraUplink{name, nullptr, {host_, slot, name}, {slot, pacer_}}).first;
+    found = cameras_.emplace(slot, CameraUplink{name, nullptr, {host_, slot, name}, {slot, backlog_budget_}}).first;
     route(slot, found->second, host_.now());
   }
   CameraUplink& camera = found->second;
   if (camera.observer != nullptr) return failure("another encoder on this machine has the camera \"{}\"", name);
   camera.observer = &observer;
-  camera.must_tell_state = camera.tenure.state() != ClaimState::pending;
+  camera.must_tell_state = camera.lease.state() != ClaimState::pending;
   return std::make_unique<Log>(*this, camera);
 }
 
@@ -87,14 +87,14 @@ void Uplink::route(uint32_t slot, CameraUplink& camera, MachineTime now) {
   for (const Member* member : rank_members(view_, camera.name)) {
     if (promising == kCandidates) break;
     StoreLink& store = stores_.to(*member);
-    if (camera.tenure.introduce_to(store)) {
+    if (camera.lease.introduce_to(store)) {
       for (const Range& range : camera.dropped.ranges()) store.send(Dropped{{slot, range}});
     }
-    if (camera.tenure.may_write_to(store)) route.push_back(&store);
+    if (camera.lease.may_write_to(store)) route.push_back(&store);
     const bool connecting = store.connection() == 0 && now - store.changed_at() < 1s;
     promising += connecting || store.health() == StoreHealth::good ? 1 : 0;
   }
-  camera.tenure.note_route(route);
+  camera.lease.note_route(route);
   camera.outbox.route_to(std::move(route), now);
 }
 
@@ -103,7 +103,7 @@ void Uplink::on_connection_change(StoreLink& /*store*/) { route_all(); }
 void Uplink::on_answer(StoreLink& store, const ClaimAnswer& answer) {
   const auto found = cameras_.find(answer.slot);
   if (found == cameras_.end()) return;
-  found->second.tenure.on_answer(store, answer);
+  found->second.lease.on_answer(store, answer);
   if (answer.verdict == ClaimVerdict::forbidden) route(answer.slot, found->second, host_.now());
   // The observer must hear of a refusal before it can begin another run.
   if (answer.verdict > ClaimVerdict::too_soon) tick();
@@ -169,24 +169,24 @@ void Uplink::tick() {
   const auto reading = clock_.at(now);
   for (auto next = cameras_.begin(); next != cameras_.end();) {
     CameraUplink& camera = next->second;
-    camera.must_tell_state |= camera.tenure.update(now, reading ? std::optional(reading->estimate) : std::nullopt);
+    camera.must_tell_state |= camera.lease.update(now, reading ? std::optional(reading->estimate) : std::nullopt);
     if (std::exchange(camera.must_tell_state, false) && camera.observer != nullptr) {
-      camera.observer->on_claim(camera.tenure.state(), camera.tenure.reason());
+      camera.observer->on_claim(camera.lease.state(), camera.lease.reason());
     }
     camera.outbox.discard_finished(now);
     const bool finished = camera.observer == nullptr && camera.outbox.bytes() == 0;
-    if (finished) camera.tenure.release();
+    if (finished) camera.lease.release();
     next = finished ? cameras_.erase(next) : std::next(next);
   }
   enforce_backlog_limit(now);
-  pacer_.refill(now, std::max(lag_of_best_stores(now) - distance(now), 0ns));
+  backlog_budget_.refill(now, std::max(lag_of_best_stores(now) - distance(now), 0ns));
   timer_->set(now + (send_backlog(now) ? kBacklogTick : kIdleTick));
 }
 
 // Returns whether any is left.
 bool Uplink::send_backlog(MachineTime now) {
   for (bool sent = true; sent;) {
-    if (!pacer_.allows_backlog()) {
+    if (!backlog_budget_.allows_backlog()) {
       return std::ranges::any_of(cameras_, [](const auto& item) { return item.second.outbox.has_backlog(); });
     }
     sent = false;
@@ -211,14 +211,14 @@ void Uplink::enforce_backlog_limit(MachineTime now) {
     dropped_frames_ += dropped->size();
     camera.dropped.add(*dropped);
     for (const auto& [name, store] : stores_) {
-      if (!camera.tenure.may_write_to(*store)) continue;
+      if (!camera.lease.may_write_to(*store)) continue;
       for (const Range& range : dropped->ranges()) store->send(Dropped{{slot, range}});
     }
   }
 }
 
 std::string Uplink::backlog_shortfall() const {
-  const double needed = pacer_.input_rate() * to_seconds(kLeastHistory);
+  const double needed = backlog_budget_.input_rate() * to_seconds(kLeastHistory);
   if (cameras_.empty() || needed <= static_cast<double>(backlog_limit_.most)) return {};
   return fmt::format(
       "it would lose frames if it were cut off for a minute: its backlog holds {} MB of the {:.0f} that its cameras "

@@ -5,8 +5,8 @@
 
 #include "agent/capture/backlog_limit.h"
 #include "agent/capture/camera_log.h"
+#include "agent/uplink/camera_name_lease.h"
 #include "agent/uplink/outbox.h"
-#include "agent/uplink/tenure.h"
 #include "cluster/links/member_links.h"
 #include "time/clock/cluster_clock.h"
 
@@ -29,7 +29,7 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   struct CameraUplink {
     std::string name;
     CameraLog::Observer* observer = nullptr;  // null once the log is closed
-    Tenure tenure;
+    CameraNameLease lease;
     Outbox outbox;
     RangeSet dropped;
     bool must_tell_state = false;
@@ -55,7 +55,7 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   const View& view_;
   const ClusterClock& clock_;
   BacklogLimit backlog_limit_;
-  Pacer pacer_;
+  BacklogBudget backlog_budget_;
   MemberLinks<StoreLink> stores_;
   std::map<uint32_t, CameraUplink> cameras_;  // by slot
   uint32_t last_slot_ = 0;

@@ -4,7 +4,7 @@
 
 #include "apps/cli/cluster_options.h"
 #include "media/common/endpoint.h"
-#include "media/out/reels.h"
+#include "media/out/recording_folder.h"
 
 // Options that several media subcommands share.
 namespace framealign::cli {

@@ -52,7 +52,7 @@ class Election {
   Seats seats_;
   std::optional<size_t> own_seat_;
   Vote vote_;
-  std::optional<Claim> claim_;
+  std::optional<Candidacy> claim_;
   Office office_ = Office::none;
   bool promoted_ = false;  // leads by order, until a majority backs it
   MachineTime rest_until_ = MachineTime::min();

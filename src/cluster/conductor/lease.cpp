@@ -21,7 +21,7 @@ void Vote::release(uint64_t candidate) {
   if (candidate == holder_) expires_ = MachineTime::min();
 }
 
-void Claim::count(size_t seat, MachineTime asked) {
+void Candidacy::count(size_t seat, MachineTime asked) {
   if (asked < started_ || asked <= asked_[seat]) return;
   asked_[seat] = asked;
   std::vector<MachineTime> newest_first = asked_;

@@ -27,9 +27,9 @@ class Vote {
 };
 
 // One attempt to win the lease and keep it. Once it is given up, its votes are never counted again.
-class Claim {
+class Candidacy {
  public:
-  Claim(size_t seats, MachineTime started) : started_(started), asked_(seats, MachineTime::min()) {}
+  Candidacy(size_t seats, MachineTime started) : started_(started), asked_(seats, MachineTime::min()) {}
 
   // A vote runs from when it was asked for, so it ends here before it ends at the voter.
   void count(size_t seat, MachineTime asked);

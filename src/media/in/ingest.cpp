@@ -4,8 +4,8 @@
 #include <utility>
 
 #include "base/core/limits.h"
+#include "media/in/camera_run.h"
 #include "media/in/input.h"
-#include "media/in/lane.h"
 
 namespace framealign::media {
 namespace {
@@ -98,7 +98,7 @@ class Ingest {
     const int depth =
         std::max(reorder_depth(keyframe.codec, keyframe.payload.view()),
                  static_cast<int>(std::min((keyframe.decode_lead + period / 2) / period, kMaxReorderDepth)));
-    auto lane = Lane::open(publisher_, camera_for(options_.camera, options_.rate, keyframe.codec), depth);
+    auto lane = CameraRun::open(publisher_, camera_for(options_.camera, options_.rate, keyframe.codec), depth);
     if (!lane) return tl::unexpected(lane.error());
     pictures_ = std::move(*lane);
     stamps_.start_timeline();
@@ -135,7 +135,7 @@ class Ingest {
       rest = rest.subspan(frame->whole.size());
       if (!sound_ || sound_->camera().rate != frame->rate()) {
         sound_.reset();
-        auto lane = Lane::open(publisher_, camera_for(audio_name(options_.camera), frame->rate(), Codec::aac), 0);
+        auto lane = CameraRun::open(publisher_, camera_for(audio_name(options_.camera), frame->rate(), Codec::aac), 0);
         if (!lane) return tl::unexpected(lane.error());
         sound_ = std::move(*lane);
       }
@@ -183,8 +183,8 @@ class Ingest {
   TimelineTime last_pts_{};
   int64_t pictures_seen_ = 0;
   std::optional<Retimer> retimer_;
-  std::unique_ptr<Lane> pictures_;
-  std::unique_ptr<Lane> sound_;
+  std::unique_ptr<CameraRun> pictures_;
+  std::unique_ptr<CameraRun> sound_;
 
   MachineTime last_picture_;
   MachineTime last_open_ = last_picture_;

@@ -14,7 +14,7 @@ void Retimer::add(Packet picture) {
 void Retimer::flush() {
   bundler_.flush(settled_);
   pace_settled();
-  pacer_.flush(paced_);
+  smoother_.flush(paced_);
 }
 
 void Retimer::pace_settled() {
@@ -29,7 +29,7 @@ void Retimer::pace_settled() {
       settled_.pop_front();
       unbundled_.pop_front();
     }
-    for (const size_t i : by_rank) pacer_.add(stamps_.read(bundle.pictures[i]), paced_);
+    for (const size_t i : by_rank) smoother_.add(stamps_.read(bundle.pictures[i]), paced_);
   }
 }
 

@@ -21,7 +21,7 @@ struct TimedBundle {
 class Retimer {
  public:
   Retimer(StampReader& stamps, Duration period, int reorder_depth)
-      : stamps_(stamps), decode_clock_(reorder_depth, period), pacer_(period) {}
+      : stamps_(stamps), decode_clock_(reorder_depth, period), smoother_(period) {}
 
   void add(Packet picture);
   void flush();
@@ -33,7 +33,7 @@ class Retimer {
   StampReader& stamps_;
   DecodeClock decode_clock_;
   Bundler bundler_{0ns};  // by DTS alone: a late stamp can make a bundle look complete
-  Pacer pacer_;
+  StampSmoother smoother_;
   std::deque<Packet> unbundled_;
   std::deque<RawFrame> settled_;
   std::deque<TimedBundle> unpaced_;

@@ -7,7 +7,7 @@
 #include "media/in/clock_history.h"
 #include "media/in/frame_grid.h"
 #include "media/in/input.h"
-#include "media/in/pacer.h"
+#include "media/in/stamp_smoother.h"
 
 namespace framealign::media {
 

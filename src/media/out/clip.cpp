@@ -16,7 +16,7 @@ constexpr Duration kMaxWaitForEnd = 1h;
 constexpr Duration kCutInterval = 250ms;
 constexpr Duration kLongestBundle = 3s;
 
-Result<Reel::Bounds> find_bounds(const Selection& selection, const ClipTimes& times) {
+Result<CameraFileWriter::Bounds> find_bounds(const Selection& selection, const ClipTimes& times) {
   const auto subscriber = Subscriber::open(selection.output, selection.host);
   if (!subscriber) return tl::unexpected(subscriber.error());
   const Output& output = (*subscriber)->output();
@@ -26,7 +26,7 @@ Result<Reel::Bounds> find_bounds(const Selection& selection, const ClipTimes& ti
   }
   const ClusterTime now = output.now()->estimate;
   const auto on_cluster = [&](WallTime time) { return *cluster_time_of(output.view(), time); };
-  Reel::Bounds bounds{now - times.last, now};
+  CameraFileWriter::Bounds bounds{now - times.last, now};
   if (times.between) bounds = {on_cluster(times.between->first), on_cluster(times.between->second)};
   if (bounds.start >= bounds.end) return failure("the clip must start before it ends");
   if (bounds.end > now + kMaxWaitForEnd) return failure("the clip ends more than an hour from now");
@@ -34,8 +34,8 @@ Result<Reel::Bounds> find_bounds(const Selection& selection, const ClipTimes& ti
   return bounds;
 }
 
-std::vector<Reel::State> fresh_states(const Selection& selection) {
-  std::vector<Reel::State> states;
+std::vector<CameraFileWriter::State> fresh_states(const Selection& selection) {
+  std::vector<CameraFileWriter::State> states;
   states.reserve(selection.cameras.size());
   for (const std::string& camera : selection.cameras) states.push_back({.camera = camera});
   return states;
@@ -43,7 +43,7 @@ std::vector<Reel::State> fresh_states(const Selection& selection) {
 
 class Clipper {
  public:
-  Clipper(const Selection& selection, Feed& feed, const Destination& to, Reel::Bounds bounds)
+  Clipper(const Selection& selection, Feed& feed, const Destination& to, CameraFileWriter::Bounds bounds)
       : feed_(feed),
         to_(to),
         bounds_(bounds),
@@ -81,22 +81,22 @@ class Clipper {
 
   // B-frames before the end need the frame after it.
   bool complete() {
-    const auto unfinished = [&](const Reel& reel) { return reel.within_bundle(bounds_.end); };
+    const auto unfinished = [&](const CameraFileWriter& reel) { return reel.within_bundle(bounds_.end); };
     return instant_ > bounds_.end + kLongestBundle ||
            (instant_ > bounds_.end && std::ranges::none_of(reels_.all(), unfinished));
   }
 
   Result<> write(bool last) {
     for (size_t camera = 0; camera < files_.size(); ++camera) {
-      Reel& reel = reels_.all()[camera];
-      for (const Reel::Passage& passage : reel.cut(instant_, last)) {
+      CameraFileWriter& reel = reels_.all()[camera];
+      for (const CameraFileWriter::Passage& passage : reel.cut(instant_, last)) {
         if (auto written = write(reel.state().camera, passage, files_[camera]); !written) return written;
       }
     }
     return {};
   }
 
-  Result<> write(const std::string& camera, const Reel::Passage& passage, File& file) {
+  Result<> write(const std::string& camera, const CameraFileWriter::Passage& passage, File& file) {
     if (passage.part != file.part) {
       if (auto finished = file.movie ? file.movie->finish() : Result<>(); !finished) return finished;
       auto movie = Movie::create(to_.file_of(camera, passage.part), to_.container, passage.layout);
@@ -127,8 +127,8 @@ class Clipper {
 
   Feed& feed_;
   const Destination& to_;
-  Reel::Bounds bounds_;
-  Reels reels_;
+  CameraFileWriter::Bounds bounds_;
+  RecordingFolder reels_;
   std::vector<File> files_;
   ClusterTime instant_{};
 };
@@ -137,9 +137,10 @@ class Clipper {
 
 Result<> clip(const Selection& selection, const Destination& to, const ClipTimes& times) {
   if (auto named = selection.places(); !named) return tl::unexpected(named.error());
-  const Result<Reel::Bounds> bounds = to.create_empty().and_then([&] { return find_bounds(selection, times); });
+  const Result<CameraFileWriter::Bounds> bounds =
+      to.create_empty().and_then([&] { return find_bounds(selection, times); });
   if (!bounds) return tl::unexpected(bounds.error());
-  OutputOptions options = Reels::options_for(selection);
+  OutputOptions options = RecordingFolder::options_for(selection);
   options.start = bounds->start;
   options.patience = times.patience;
   return Feed::open(selection, options).and_then([&](const std::unique_ptr<Feed>& feed) {

@@ -3,7 +3,7 @@
 #include <optional>
 #include <utility>
 
-#include "media/out/reels.h"
+#include "media/out/recording_folder.h"
 
 namespace framealign::media {
 

@@ -20,7 +20,7 @@ constexpr Duration kCatchUpWithin = 15s;
 constexpr Duration kPicturesWithin = 15s;
 
 struct FileState {
-  Reel::State reel;
+  CameraFileWriter::State reel;
   Fragments fragments;
   uint64_t bytes = 0;  // of its current part; anything beyond is from after the checkpoint, and will be written again
   FRAMEALIGN_FIELDS(reel, fragments, bytes)
@@ -128,8 +128,8 @@ class Recorder {
     }
   }
 
-  std::vector<Reel::State> states() const {
-    std::vector<Reel::State> states;
+  std::vector<CameraFileWriter::State> states() const {
+    std::vector<CameraFileWriter::State> states;
     states.reserve(state_.files.size());
     for (const FileState& file : state_.files) states.push_back(file.reel);
     return states;
@@ -148,7 +148,7 @@ class Recorder {
     if (!last_group_) return {};
     uint64_t oldest_unwritten = *last_group_ + 1;
     for (size_t camera = 0; camera < state_.files.size(); ++camera) {
-      Reel& reel = reels_.all()[camera];
+      CameraFileWriter& reel = reels_.all()[camera];
       if (auto written = write(reel, state_.files[camera], last); !written) return written;
       oldest_unwritten = std::min(oldest_unwritten, reel.oldest_group().value_or(oldest_unwritten));
     }
@@ -167,8 +167,8 @@ class Recorder {
     return save();
   }
 
-  Result<> write(Reel& reel, FileState& file, bool last) {
-    for (const Reel::Passage& passage : reel.cut(instant_, last)) {
+  Result<> write(CameraFileWriter& reel, FileState& file, bool last) {
+    for (const CameraFileWriter::Passage& passage : reel.cut(instant_, last)) {
       if (std::exchange(file.reel.part, passage.part) != passage.part) {
         file.fragments = {};
         file.bytes = 0;
@@ -196,7 +196,7 @@ class Recorder {
   Feed& feed_;
   const Destination& to_;
   Checkpoint state_;
-  Reels reels_;
+  RecordingFolder reels_;
   std::map<uint64_t, std::vector<std::byte>> cursors_;  // by the group that each follows
   std::optional<uint64_t> last_group_;
   ClusterTime instant_{};
@@ -215,7 +215,7 @@ Result<> record(const Selection& selection, const Destination& to, Duration rewi
   Result<Checkpoint> checkpoint = load_or_begin(selection, to);
   if (!checkpoint) return tl::unexpected(checkpoint.error());
 
-  OutputOptions options = Reels::options_for(selection);
+  OutputOptions options = RecordingFolder::options_for(selection);
   options.cursor = checkpoint->cursor;
   if (checkpoint->start == ClusterTime{}) {
     options.rewind = rewind;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "media/out/reels.h"
+#include "media/out/recording_folder.h"
 
 namespace framealign::media {
 

@@ -46,7 +46,7 @@ class Feed {
  private:
   std::map<std::string, Selection::Place> places_;
   std::unique_ptr<Subscriber> subscriber_;
-  std::unique_ptr<Lookout> signals_;
+  std::unique_ptr<WatchHandle> signals_;
   std::set<std::string, std::less<>> unheard_;
   int signals_caught_ = 0;
 };

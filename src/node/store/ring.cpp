@@ -82,22 +82,22 @@ void Ring::finish_recovery(Result<> result) {
 }
 
 bool Ring::has_room_for(const Entry& entry, Origin origin) const {
-  const Lane& lane = lane_of(origin);
+  const WriteQueue& lane = lane_of(origin);
   return lane.queued_bytes + cost_of(entry) <= lane.max_queued_bytes;
 }
 
 bool Ring::has_room_to_spare(Origin origin) const {
-  const Lane& lane = lane_of(origin);
+  const WriteQueue& lane = lane_of(origin);
   return lane.queued_bytes <= lane.max_queued_bytes / 2;
 }
 
 void Ring::append(Write write, Origin origin) {
-  Lane& lane = lane_of(origin);
+  WriteQueue& lane = lane_of(origin);
   lane.queued_bytes += cost_of(write.entry);
   lane.queue.push_back(std::move(write));
 }
 
-size_t Ring::count_that_fit(const Lane& lane, uint64_t room) {
+size_t Ring::count_that_fit(const WriteQueue& lane, uint64_t room) {
   uint64_t total = kBatchHeaderBytes + sizeof(uint32_t);
   size_t count = 0;
   for (; count < lane.queue.size(); ++count) {
@@ -109,18 +109,18 @@ size_t Ring::count_that_fit(const Lane& lane, uint64_t room) {
 
 void Ring::commit() {
   if (!recovered_) return;
-  for (Lane* lane : {&from_agents_, &from_repair_}) lane->due = lane->writing.empty();
+  for (WriteQueue* lane : {&from_agents_, &from_repair_}) lane->due = lane->writing.empty();
   write_next();
 }
 
 void Ring::write_next() {
   if (!from_agents_.writing.empty() || !from_repair_.writing.empty()) return;
-  for (Lane* lane : {&from_agents_, &from_repair_}) {
+  for (WriteQueue* lane : {&from_agents_, &from_repair_}) {
     if (std::exchange(lane->due, false) && !lane->queue.empty()) return write_batch(*lane);
   }
 }
 
-void Ring::write_batch(Lane& lane) {
+void Ring::write_batch(WriteQueue& lane) {
   size_t count = lane.segment ? count_that_fit(lane, kSegmentBytes - segments_[*lane.segment].used) : 0;
   if (count == 0) {
     open_segment(lane);
@@ -143,7 +143,7 @@ void Ring::write_batch(Lane& lane) {
   disk_.write(offset, std::move(pieces), lifetime_.guard(std::move(finish)));
 }
 
-std::vector<Bytes> Ring::lay_out(Lane& lane, BatchIndex& index, uint64_t offset, uint64_t previous_checksum) {
+std::vector<Bytes> Ring::lay_out(WriteQueue& lane, BatchIndex& index, uint64_t offset, uint64_t previous_checksum) {
   const auto headers = std::make_shared<std::vector<std::byte>>();
   headers->reserve(lane.writing.size() * kRecordHeaderBytes);
   index.records.reserve(lane.writing.size());
@@ -176,7 +176,7 @@ std::vector<Bytes> Ring::lay_out(Lane& lane, BatchIndex& index, uint64_t offset,
   return pieces;
 }
 
-void Ring::finish_commit(Lane& lane, Segment& segment, const BatchHeader& header, const Result<>& result) {
+void Ring::finish_commit(WriteQueue& lane, Segment& segment, const BatchHeader& header, const Result<>& result) {
   commit_time_ = host_.now() - commit_started_;
   for (const Write& write : lane.writing) {
     lane.queued_bytes -= cost_of(write.entry);
@@ -195,13 +195,13 @@ void Ring::finish_commit(Lane& lane, Segment& segment, const BatchHeader& header
   write_next();
 }
 
-void Ring::open_segment(Lane& lane) {
+void Ring::open_segment(WriteQueue& lane) {
   for (; segments_.size() < disk_.size() / kSegmentBytes; segments_.emplace_back()) unused_.push_back(segments_.size());
   if (lane.segment) segments_[*lane.segment].stretches.shrink_to_fit();
   std::deque<uint64_t>& pool = unused_.empty() ? order_ : unused_;
   const uint64_t number = pool.front();
   pool.pop_front();
-  for (Lane* each : {&from_agents_, &from_repair_}) {
+  for (WriteQueue* each : {&from_agents_, &from_repair_}) {
     if (each->segment == number) each->segment.reset();
   }
   lane.segment = number;
@@ -241,7 +241,7 @@ void Ring::assess_risk() {
 }
 
 Duration Ring::oldest_wait(MachineTime now, Origin origin) const {
-  const Lane& lane = lane_of(origin);
+  const WriteQueue& lane = lane_of(origin);
   if (!lane.writing.empty()) return now - lane.writing.front().queued_at;
   return lane.queue.empty() ? Duration{} : now - lane.queue.front().queued_at;
 }

@@ -76,7 +76,7 @@ class Ring {
     ClusterTime rank{};  // the highest `newest` in its batches' headers
     std::vector<Stretch> stretches;
   };
-  struct Lane {
+  struct WriteQueue {
     uint64_t max_queued_bytes = 0;
     uint64_t max_batch_bytes = 0;  // unless one frame is larger
     std::vector<Write> queue;
@@ -86,22 +86,22 @@ class Ring {
     bool due = false;
   };
 
-  Lane& lane_of(Origin origin) { return origin == Origin::agent ? from_agents_ : from_repair_; }
-  const Lane& lane_of(Origin origin) const { return origin == Origin::agent ? from_agents_ : from_repair_; }
+  WriteQueue& lane_of(Origin origin) { return origin == Origin::agent ? from_agents_ : from_repair_; }
+  const WriteQueue& lane_of(Origin origin) const { return origin == Origin::agent ? from_agents_ : from_repair_; }
 
   void adopt(const RingScan::Batch& batch);
   void note_entry(Segment& segment, uint32_t camera_id, Position position, ClusterTime time);
   void finish_recovery(Result<> result);
   void write_next();
-  void write_batch(Lane& lane);
-  void open_segment(Lane& lane);
+  void write_batch(WriteQueue& lane);
+  void open_segment(WriteQueue& lane);
   bool is_reused_before(uint64_t segment, uint64_t other) const;
   void raise_rank(uint64_t segment, ClusterTime rank);
   ClusterTime newest_within(size_t segments) const;
   void assess_risk();
-  static size_t count_that_fit(const Lane& lane, uint64_t room);
-  std::vector<Bytes> lay_out(Lane& lane, BatchIndex& index, uint64_t offset, uint64_t previous_checksum);
-  void finish_commit(Lane& lane, Segment& segment, const BatchHeader& header, const Result<>& result);
+  static size_t count_that_fit(const WriteQueue& lane, uint64_t room);
+  std::vector<Bytes> lay_out(WriteQueue& lane, BatchIndex& index, uint64_t offset, uint64_t previous_checksum);
+  void finish_commit(WriteQueue& lane, Segment& segment, const BatchHeader& header, const Result<>& result);
 
   Host& host_;
   Disk& disk_;
@@ -110,8 +110,8 @@ class Ring {
   std::deque<uint64_t> order_;  // the used segments, in the order of their reuse
   std::deque<uint64_t> unused_;
   std::vector<uint32_t> last_stretch_;  // by camera id: where its segment probably has it
-  Lane from_agents_;
-  Lane from_repair_;
+  WriteQueue from_agents_;
+  WriteQueue from_repair_;
   uint64_t last_sequence_ = 0;
   uint64_t written_ = 0;
   MachineTime commit_started_;

@@ -4,8 +4,8 @@
 #include <climits>
 
 #include "base/wire/session.h"
+#include "platform/io/connection_table.h"
 #include "platform/io/dialer.h"
-#include "platform/io/switchboard.h"
 
 namespace framealign::io {
 namespace {
@@ -28,7 +28,7 @@ std::span<std::byte> scratch() {
 
 }  // namespace
 
-Connection::Connection(Switchboard& board) : board_(board), socket_(board.loop().context()) {}
+Connection::Connection(ConnectionTable& board) : board_(board), socket_(board.loop().context()) {}
 
 Connection::~Connection() = default;
 

@@ -12,12 +12,12 @@
 namespace framealign::io {
 
 class Dialer;
-class Switchboard;
+class ConnectionTable;
 
 // What is behind a Link. It outlives the Link for as long as it takes to send what was queued.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  explicit Connection(Switchboard& board);
+  explicit Connection(ConnectionTable& board);
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;
   ~Connection();
@@ -63,7 +63,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void unpin_later();
   void deliver(Message& message);
 
-  Switchboard& board_;
+  ConnectionTable& board_;
   Link::Handler* handler_ = nullptr;
   std::unique_ptr<Dialer> dialer_;
   WatchedSocket socket_;
@@ -87,7 +87,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool writing_ = false;
   bool read_put_off_ = false;
   std::optional<std::string> close_put_off_;
-  bool write_wanted_ = false;  // it is in the switchboard's list, or waits for room in the socket
+  bool write_wanted_ = false;  // it is in the table's list, or waits for room in the socket
 
   std::unique_ptr<Timer> unpin_;   // so that a peer that does not read cannot pin the inbox
   std::unique_ptr<Timer> linger_;  // set once released

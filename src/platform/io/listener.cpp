@@ -39,7 +39,7 @@ void remove_if_stale(Loop& loop, const std::string& path, const Endpoint& endpoi
 
 class SocketListener final : public Listener {
  public:
-  SocketListener(Switchboard& board, Address at, Accept accept)
+  SocketListener(ConnectionTable& board, Address at, Accept accept)
       : board_(board),
         loop_(board.loop()),
         at_(std::move(at)),
@@ -136,7 +136,7 @@ class SocketListener final : public Listener {
         std::make_unique<Handshake>(loop_, *board_.tls(), Side::accepting, std::move(channel), std::move(done));
   }
 
-  Switchboard& board_;
+  ConnectionTable& board_;
   Loop& loop_;
   Address at_;
   Accept accept_;
@@ -148,7 +148,7 @@ class SocketListener final : public Listener {
   Lifetime lifetime_;
 };
 
-Result<Endpoint> endpoint_for(Switchboard& board, const Address& at) {
+Result<Endpoint> endpoint_for(ConnectionTable& board, const Address& at) {
   if (at.is_local_socket()) return local_endpoint(at.host);
   return address_to_bind(at, board.tls() != nullptr).map([&](const asio::ip::address& address) {
     return Endpoint(asio::ip::tcp::endpoint(address, at.port));
@@ -157,7 +157,7 @@ Result<Endpoint> endpoint_for(Switchboard& board, const Address& at) {
 
 }  // namespace
 
-Result<std::unique_ptr<Listener>> open_listener(Switchboard& board, const Address& at, Listener::Accept accept) {
+Result<std::unique_ptr<Listener>> open_listener(ConnectionTable& board, const Address& at, Listener::Accept accept) {
   raise_open_file_limit();
   if (board.tls() == nullptr && !at.is_local_socket() && !can_tell_local_users()) {
     board.loop().log(Severity::warning, fmt::format("any user of this machine can connect to {}, since the kernel does "

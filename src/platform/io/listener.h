@@ -2,10 +2,10 @@
 
 #include <memory>
 
-#include "platform/io/switchboard.h"
+#include "platform/io/connection_table.h"
 
 namespace framealign::io {
 
-Result<std::unique_ptr<Listener>> open_listener(Switchboard& board, const Address& at, Listener::Accept accept);
+Result<std::unique_ptr<Listener>> open_listener(ConnectionTable& board, const Address& at, Listener::Accept accept);
 
 }  // namespace framealign::io

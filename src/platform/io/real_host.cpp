@@ -5,8 +5,8 @@
 #include <random>
 #include <thread>
 
+#include "platform/io/authorizer.h"
 #include "platform/io/file_disk.h"
-#include "platform/io/gate.h"
 #include "platform/io/heap_warmer.h"
 #include "platform/io/listener.h"
 #include "platform/io/process_tuning.h"
@@ -29,8 +29,9 @@ class Driver final : public RealHost {
  public:
   Driver(const HostOptions& options, RevokedKeys revoked)
       : loop_(options),
-        gate_(options.key ? std::make_unique<Gate>(loop_, *options.key, options, std::move(revoked)) : nullptr),
-        board_(loop_, gate_.get(), options),
+        authorizer_(options.key ? std::make_unique<Authorizer>(loop_, *options.key, options, std::move(revoked))
+                                : nullptr),
+        board_(loop_, authorizer_.get(), options),
         punctual_(options.punctual) {}
   Driver(const Driver&) = delete;
   Driver& operator=(const Driver&) = delete;
@@ -52,7 +53,7 @@ class Driver final : public RealHost {
   void hurry() override { loop_.hurry(); }
   void log(Severity severity, std::string_view text) override { loop_.log(severity, text); }
   void count(std::string_view event) override { loop_.count(event); }
-  bool is_revoked(const KeyId& key) const override { return gate_ && gate_->is_revoked(key); }
+  bool is_revoked(const KeyId& key) const override { return authorizer_ && authorizer_->is_revoked(key); }
   const Counters& counters() const override { return loop_.counters(); }
 
   std::unique_ptr<Timer> make_timer(std::function<void()> fire) override { return loop_.make_timer(std::move(fire)); }
@@ -62,7 +63,7 @@ class Driver final : public RealHost {
   }
 
   Result<std::unique_ptr<Listener>> listen(const Address& at, Listener::Accept accept) override {
-    if (gate_ && !gate_->is_node() && !at.is_local_socket()) {
+    if (authorizer_ && !authorizer_->is_node() && !at.is_local_socket()) {
       return failure("listening on {} needs a key with the role \"node\"", at.text());
     }
     return open_listener(board_, at, std::move(accept));
@@ -70,18 +71,19 @@ class Driver final : public RealHost {
 
   Result<std::unique_ptr<DatagramSocket>> open_datagrams(const DatagramOptions& options,
                                                          DatagramSocket::Receive receive) override {
-    return open_udp_socket(loop_, gate_.get(), options, std::move(receive));
+    return open_udp_socket(loop_, authorizer_.get(), options, std::move(receive));
   }
 
   Result<std::unique_ptr<Disk>> open_disk(const std::filesystem::path& file, DiskSize size) override {
     return open_file_disk(loop_, file, size);
   }
 
-  std::unique_ptr<Lookout> watch_signals(const std::vector<int>& signals, std::function<void(int)> caught) override {
+  std::unique_ptr<WatchHandle> watch_signals(const std::vector<int>& signals,
+                                             std::function<void(int)> caught) override {
     return make_signal_watch(loop_, signals, std::move(caught));
   }
 
-  Result<std::unique_ptr<Lookout>> watch_readable(int descriptor, std::function<void()> ready) override {
+  Result<std::unique_ptr<WatchHandle>> watch_readable(int descriptor, std::function<void()> ready) override {
     return make_readable_watch(loop_, descriptor, std::move(ready));
   }
 
@@ -118,8 +120,8 @@ class Driver final : public RealHost {
   }
 
   Loop loop_;
-  std::unique_ptr<Gate> gate_;
-  Switchboard board_;
+  std::unique_ptr<Authorizer> authorizer_;
+  ConnectionTable board_;
   bool punctual_;
   std::thread::id last_thread_;
   std::mt19937_64 random_ = seeded_by_the_system();

@@ -48,8 +48,8 @@ struct HostOptions {
 };
 
 // Destroying it ends the callbacks.
-struct Lookout {
-  virtual ~Lookout() = default;
+struct WatchHandle {
+  virtual ~WatchHandle() = default;
 };
 
 // The real driver. One thread at a time uses it, except where noted. It must outlive everything that it made.
@@ -70,9 +70,10 @@ class RealHost : public Host {
   virtual void stop() = 0;  // ends the current run, or else the next one
   virtual void post(std::function<void()> work) = 0;
 
-  virtual std::unique_ptr<Lookout> watch_signals(const std::vector<int>& signals, std::function<void(int)> caught) = 0;
+  virtual std::unique_ptr<WatchHandle> watch_signals(const std::vector<int>& signals,
+                                                     std::function<void(int)> caught) = 0;
   // Calls `ready` each turn while `descriptor` can be read, and makes it non-blocking. It must outlive the watch.
-  virtual Result<std::unique_ptr<Lookout>> watch_readable(int descriptor, std::function<void()> ready) = 0;
+  virtual Result<std::unique_ptr<WatchHandle>> watch_readable(int descriptor, std::function<void()> ready) = 0;
 
   // Creates the file, or grows it, with all its space reserved. A larger file is never cut: its own size is used.
   // Fails if another process has it open.

@@ -50,14 +50,17 @@ class StampReader {
 
 class UdpSocket final : public DatagramSocket {
  public:
-  UdpSocket(Loop& loop, const Gate* gate, Receive receive)
-      : loop_(loop), gate_(gate), receive_(std::make_shared<Receive>(std::move(receive))), socket_(loop.context()) {}
+  UdpSocket(Loop& loop, const Authorizer* authorizer, Receive receive)
+      : loop_(loop),
+        authorizer_(authorizer),
+        receive_(std::make_shared<Receive>(std::move(receive))),
+        socket_(loop.context()) {}
 
   Result<> open(const DatagramOptions& options) {
     asio::error_code error;
     Udp::endpoint local(Udp::v6(), options.bind.port);
     if (!options.bind.host.empty() || options.bind.port != 0) {
-      const auto address = address_to_bind(options.bind, gate_ != nullptr);
+      const auto address = address_to_bind(options.bind, authorizer_ != nullptr);
       if (!address) return tl::unexpected(address.error());
       local.address(*address);
     } else if (Udp::socket(loop_.context()).open(Udp::v6(), error)) {
@@ -69,7 +72,7 @@ class UdpSocket final : public DatagramSocket {
     }
     if (error)
       return failure("cannot open a UDP socket on {}:{}: {}", options.bind.host, local.port(), error.message());
-    if (gate_ == nullptr && options.bind.port != 0) keyless_service_ = local;
+    if (authorizer_ == nullptr && options.bind.port != 0) keyless_service_ = local;
     wait();
     return {};
   }
@@ -98,9 +101,9 @@ class UdpSocket final : public DatagramSocket {
 
   void transmit(Udp::endpoint to, ByteView bytes, const DatagramSeal::Opened* answered) {
     DatagramSeal::Trailer trailer{};
-    if (gate_ != nullptr) trailer = gate_->seal().seal(bytes, answered);
+    if (authorizer_ != nullptr) trailer = authorizer_->seal().seal(bytes, answered);
     std::array<iovec, 2> slots{{{const_cast<std::byte*>(bytes.data()), bytes.size()},
-                                {trailer.data(), gate_ != nullptr ? trailer.size() : 0}}};
+                                {trailer.data(), authorizer_ != nullptr ? trailer.size() : 0}}};
     const msghdr message{.msg_name = to.data(),
                          .msg_namelen = static_cast<socklen_t>(to.size()),
                          .msg_iov = slots.data(),
@@ -122,7 +125,7 @@ class UdpSocket final : public DatagramSocket {
     std::array<std::byte, kMaxDatagramBytes + sizeof(DatagramSeal::Trailer)> buffer;  // NOLINT(*-member-init)
     alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(scm_timestamping))> control{};
     Udp::endpoint from;
-    iovec slot{buffer.data(), gate_ != nullptr ? buffer.size() : kMaxDatagramBytes};
+    iovec slot{buffer.data(), authorizer_ != nullptr ? buffer.size() : kMaxDatagramBytes};
     msghdr message{from.data(), static_cast<socklen_t>(from.capacity()), &slot, 1, control.data(), control.size()};
     const Duration offset_before = StampReader::offset();
     const ssize_t size = recvmsg(socket_.native_handle(), &message, MSG_DONTWAIT);
@@ -150,9 +153,9 @@ class UdpSocket final : public DatagramSocket {
 
   void deliver(ByteView bytes, const Udp::endpoint& from, MachineTime received) {
     std::optional<DatagramSeal::Opened> opened;
-    if (gate_ != nullptr) {
-      opened = gate_->seal().open(bytes);
-      if (!opened || gate_->is_revoked(opened->key)) {
+    if (authorizer_ != nullptr) {
+      opened = authorizer_->seal().open(bytes);
+      if (!opened || authorizer_->is_revoked(opened->key)) {
         loop_.count("datagram_refused");
         return;
       }
@@ -167,7 +170,7 @@ class UdpSocket final : public DatagramSocket {
   }
 
   Loop& loop_;
-  const Gate* gate_;
+  const Authorizer* authorizer_;
   std::shared_ptr<Receive> receive_;
   StampReader stamps_;
   Udp::socket socket_;
@@ -180,9 +183,10 @@ class UdpSocket final : public DatagramSocket {
 
 }  // namespace
 
-Result<std::unique_ptr<DatagramSocket>> open_udp_socket(Loop& loop, const Gate* gate, const DatagramOptions& options,
+Result<std::unique_ptr<DatagramSocket>> open_udp_socket(Loop& loop, const Authorizer* authorizer,
+                                                        const DatagramOptions& options,
                                                         DatagramSocket::Receive receive) {
-  auto socket = std::make_unique<UdpSocket>(loop, gate, std::move(receive));
+  auto socket = std::make_unique<UdpSocket>(loop, authorizer, std::move(receive));
   return socket->open(options).map([&]() -> std::unique_ptr<DatagramSocket> { return std::move(socket); });
 }
 

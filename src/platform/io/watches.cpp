@@ -6,7 +6,7 @@
 namespace framealign::io {
 namespace {
 
-class SignalWatch final : public Lookout {
+class SignalWatch final : public WatchHandle {
  public:
   SignalWatch(Loop& loop, const std::vector<int>& signals, std::function<void(int)> caught)
       : loop_(loop), signals_(loop.context()), caught_(std::move(caught)) {
@@ -29,7 +29,7 @@ class SignalWatch final : public Lookout {
   Lifetime lifetime_;
 };
 
-class ReadableWatch final : public Lookout {
+class ReadableWatch final : public WatchHandle {
  public:
   ReadableWatch(Loop& loop, Loop::Work ready)
       : loop_(loop), descriptor_(loop.context()), ready_(std::make_shared<Loop::Work>(std::move(ready))) {}
@@ -67,14 +67,14 @@ class ReadableWatch final : public Lookout {
 
 }  // namespace
 
-std::unique_ptr<Lookout> make_signal_watch(Loop& loop, const std::vector<int>& signals,
-                                           std::function<void(int)> caught) {
+std::unique_ptr<WatchHandle> make_signal_watch(Loop& loop, const std::vector<int>& signals,
+                                               std::function<void(int)> caught) {
   return std::make_unique<SignalWatch>(loop, signals, std::move(caught));
 }
 
-Result<std::unique_ptr<Lookout>> make_readable_watch(Loop& loop, int descriptor, Loop::Work ready) {
+Result<std::unique_ptr<WatchHandle>> make_readable_watch(Loop& loop, int descriptor, Loop::Work ready) {
   auto watch = std::make_unique<ReadableWatch>(loop, std::move(ready));
-  return watch->start(descriptor).map([&]() -> std::unique_ptr<Lookout> { return std::move(watch); });
+  return watch->start(descriptor).map([&]() -> std::unique_ptr<WatchHandle> { return std::move(watch); });
 }
 
 }  // namespace framealign::io

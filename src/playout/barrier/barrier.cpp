@@ -123,7 +123,7 @@ class Barrier final : public Output, private Feeds::Observer {
     cursor_ = {next_group_, rules_.sealed, era_, delay_, std::move(cursor_.tracks)};
     cursor_.tracks.resize(feeds_.all().size());
     for (const Feed& feed : feeds_.all()) {
-      const Track& track = feed.track;
+      const CameraRelease& track = feed.track;
       cursor_.tracks[track.camera().number] = track.state();
       if (track.owes_nothing() || track.own_fault() <= track.state().progress.last_time) continue;
       cursor_.own_faults.items.resize(cursor_.tracks.size());
@@ -290,7 +290,7 @@ class Barrier final : public Output, private Feeds::Observer {
     }
   }
 
-  void on_entry(Track& track, const Entry& entry) override {
+  void on_entry(CameraRelease& track, const Entry& entry) override {
     // Reading the clock for each frame is costly, and a recent reading tells due times just as well.
     if (!recent_) return;
     const auto ready = schedule_->ready_time(entry.header, *recent_);

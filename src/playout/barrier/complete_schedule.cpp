@@ -41,7 +41,7 @@ class CompleteSchedule final : public Schedule {
                     ClusterTime(1ns));
   }
 
-  void prepare(Track& /*track*/) override {}
+  void prepare(CameraRelease& /*track*/) override {}
 
   Credit credit(const Now& now) override {
     asked_until_ = std::max(asked_until_, wanted_until(now));
@@ -69,7 +69,7 @@ class CompleteSchedule final : public Schedule {
     Duration least_step = kHeartbeatInterval;
     for (Feed* feed : parts_.feeds.active()) {
       if (!feed->track.subscribed()) continue;
-      const Track::Outlook& outlook = feed->track.outlook();
+      const CameraRelease::Outlook& outlook = feed->track.outlook();
       const bool sweep = feed->track.holds_overtaken_entries();
       if (sweep) least_step = kSweepStep;
       watermark = std::min(watermark, sweep ? std::max(outlook.watermark, sealed + kSweepStep) : outlook.watermark);
@@ -103,11 +103,11 @@ class CompleteSchedule final : public Schedule {
     bool gave_up = false;
     for (Feed* feed : parts_.feeds.active()) {
       if (!feed->track.subscribed() || (holes_only && !feed->track.outlook().hole)) continue;
-      const Patience::Moment moment{now.machine, now.cluster.estimate, asked_until_, parts_.options.patience,
-                                    parts_.feeds.at_every_member(*feed)};
-      const Patience::Outcome outcome = feed->patience.review(feed->track, feed->supply, moment);
-      if (outcome == Patience::Outcome::ask_everyone) parts_.feeds.widen(*feed, now.machine);
-      gave_up |= outcome == Patience::Outcome::gave_up;
+      const GiveUpPolicy::Moment moment{now.machine, now.cluster.estimate, asked_until_, parts_.options.patience,
+                                        parts_.feeds.at_every_member(*feed)};
+      const GiveUpPolicy::Outcome outcome = feed->patience.review(feed->track, feed->supply, moment);
+      if (outcome == GiveUpPolicy::Outcome::ask_everyone) parts_.feeds.widen(*feed, now.machine);
+      gave_up |= outcome == GiveUpPolicy::Outcome::gave_up;
     }
     return gave_up;
   }

@@ -22,10 +22,10 @@ Feeds::Feeds(Host& host, Hello hello, const View& view, const ReleaseRules& rule
       rules_(rules),
       both_holders_(options.both_holders),
       observer_(observer),
-      lanes_(view, options.mode == OutputMode::live,
-             [this, listener = static_cast<ReaderLink::Observer*>(this)](const Address& address) {
-               return std::make_unique<ReaderLink>(host_, address, hello_, *listener);
-             }),
+      sets_(view, options.mode == OutputMode::live,
+            [this, listener = static_cast<ReaderLink::Observer*>(this)](const Address& address) {
+              return std::make_unique<ReaderLink>(host_, address, hello_, *listener);
+            }),
       search_timer_(host.make_timer([this] { pursue_searches(); })) {
   hello_.purpose = Purpose::read;
 }
@@ -53,15 +53,15 @@ void Feeds::retire_finished() {
   std::erase_if(active_, [](Feed* feed) {
     if (!feed->track.owes_nothing()) return false;
     feed->supply.place({});
-    if (Lanes::Lane* lane = std::exchange(feed->lane, nullptr)) --lane->cameras;
+    if (ConnectionSets::ConnectionSet* lane = std::exchange(feed->lane, nullptr)) --lane->cameras;
     return true;
   });
 }
 
 bool Feeds::still_needed(const Feed& feed, const ReaderLink& store) const {
-  const std::vector<Supply::Holder>& holders = feed.supply.holders();
+  const std::vector<CameraFetcher::Holder>& holders = feed.supply.holders();
   return &store == feed.supply.source() ||
-         (keep_holders_until_ && std::ranges::find(holders, &store, &Supply::Holder::store) != holders.end());
+         (keep_holders_until_ && std::ranges::find(holders, &store, &CameraFetcher::Holder::store) != holders.end());
 }
 
 // Each output adds just one of a hot camera's mirrors to its usual stores.
@@ -76,7 +76,7 @@ const Member* Feeds::mirror_for(const Feed& feed) const {
 // An output that has just started saw nobody join, but the stores say how long they have listened.
 size_t Feeds::newcomers_for(const Feed& feed) const {
   const MachineTime lately = host_.now() - kOldHolderTime;
-  const auto is_new = [&](const Supply::Holder& holder) { return holder.listening_since > lately; };
+  const auto is_new = [&](const CameraFetcher::Holder& holder) { return holder.listening_since > lately; };
   const auto new_holders = static_cast<size_t>(std::ranges::count_if(feed.supply.holders(), is_new));
   return std::min(std::max(newcomers_, new_holders), kCandidates);
 }
@@ -85,7 +85,7 @@ void Feeds::place(Feed& feed) {
   if (view_.members.empty()) return;
   if (feed.lane == nullptr) {
     // In a node, all links to a peer share one connection anyway.
-    feed.lane = distance_to_ ? &lanes_.first() : &lanes_.with_room();
+    feed.lane = distance_to_ ? &sets_.first() : &sets_.with_room();
     ++feed.lane->cameras;
   }
   const std::string& camera = feed.track.camera().name;
@@ -110,8 +110,8 @@ void Feeds::place(Feed& feed) {
 }
 
 void Feeds::on_view() {
-  const size_t before = lanes_.first().members().size();
-  if (!lanes_.follow_view()) return;
+  const size_t before = sets_.first().members().size();
+  if (!sets_.follow_view()) return;
   if (before > 0 && view_.members.size() > before) {
     newcomers_ = std::min(newcomers_ + view_.members.size() - before, kCandidates);
   }
@@ -132,7 +132,7 @@ void Feeds::review_placement(MachineTime now) {
     for (Feed* feed : active_) place(*feed);
   }
   for (Feed* feed : active_) {
-    Supply& supply = feed->supply;
+    CameraFetcher& supply = feed->supply;
     if (!supply.blind(now)) feed->track.note_second_in_touch();
     const bool starved = std::exchange(feed->deliveries_a_second_ago, supply.deliveries()) == supply.deliveries();
     // Its agent may be able to reach only stores far down the ranking.
@@ -145,14 +145,14 @@ void Feeds::review_placement(MachineTime now) {
 }
 
 void Feeds::advance(ClusterTime since, ClusterTime until, MachineTime now) {
-  for (const auto& store : lanes_.links()) store->advance(since, until, now);
+  for (const auto& store : sets_.links()) store->advance(since, until, now);
 }
 
 void Feeds::maintain_links(MachineTime now) {
-  lanes_.maintain(now);
+  sets_.maintain(now);
   for (Feed* feed : active_) {
     if (std::exchange(feed->spread, feed->supply.spread()) != feed->supply.spread()) place(*feed);
-    Supply& supply = feed->supply;
+    CameraFetcher& supply = feed->supply;
     if (!distance_to_) {
       feed->balance.review(supply, host_, now);
     } else if (!supply.holders().empty() && supply.could_take_over(supply.holders().front(), now)) {
@@ -172,7 +172,7 @@ void Feeds::pursue_searches() {
   if (!finder_.busy()) return;
   std::vector<NodeLink*> stores;
   stores.reserve(view_.members.size());
-  for (const Member& member : view_.members) stores.push_back(&lanes_.first().to(member));
+  for (const Member& member : view_.members) stores.push_back(&sets_.first().to(member));
   finder_.maintain(stores, host_.now());
 }
 
@@ -239,7 +239,7 @@ Result<> Feeds::on_received(ReaderLink& /*store*/, const Found& found, Bytes& pa
 
 Duration Feeds::least_lag(MachineTime now) const {
   Duration least = Duration::max();
-  for (const auto& store : lanes_.links()) {
+  for (const auto& store : sets_.links()) {
     if (store->up() && store->subscriptions > 0) least = std::min(least, store->lag(now));
   }
   return least;
@@ -252,9 +252,9 @@ std::string Feeds::problem() const {
     }
   }
   std::string problem;
-  for (const auto& [name, store] : lanes_.first()) {
+  for (const auto& [name, store] : sets_.first()) {
     if (store->up()) return {};
-    if (problem.empty() && !lanes_.first().departed(name)) problem = store->problem();
+    if (problem.empty() && !sets_.first().departed(name)) problem = store->problem();
   }
   return problem;
 }

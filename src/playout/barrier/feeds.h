@@ -6,12 +6,12 @@
 #include <string>
 
 #include "playout/barrier/auto_delay.h"
+#include "playout/barrier/camera_fetcher.h"
+#include "playout/barrier/connection_sets.h"
 #include "playout/barrier/frame_finder.h"
-#include "playout/barrier/lanes.h"
+#include "playout/barrier/give_up_policy.h"
 #include "playout/barrier/load_balance.h"
 #include "playout/barrier/output.h"
-#include "playout/barrier/patience.h"
-#include "playout/barrier/supply.h"
 
 namespace framealign {
 
@@ -20,11 +20,11 @@ struct Feed {
   Feed(Host& host, TrackState state, uint32_t number, const ReleaseRules& rules, bool both_holders)
       : track(std::move(state), number, rules), supply(host, track, both_holders, rules.instant_picture) {}
 
-  Track track;
-  Supply supply;
-  Lanes::Lane* lane = nullptr;  // while it is placed
+  CameraRelease track;
+  CameraFetcher supply;
+  ConnectionSets::ConnectionSet* lane = nullptr;  // while it is placed
   LoadBalance balance;
-  Patience patience;
+  GiveUpPolicy patience;
   SteadyAge age;
   std::array<uint64_t, kGapReasons> gapped_frames{};
   std::optional<MachineTime> wide_until;  // subscribed at every member, not only the likely ones
@@ -37,7 +37,7 @@ class Feeds : private ReaderLink::Observer {
  public:
   struct Observer {
     virtual ~Observer() = default;
-    virtual void on_entry(Track& track, const Entry& entry) = 0;  // just before the track takes it
+    virtual void on_entry(CameraRelease& track, const Entry& entry) = 0;  // just before the track takes it
     virtual void on_notices() = 0;
     virtual void on_store_up(ReaderLink& store) = 0;
   };
@@ -87,7 +87,7 @@ class Feeds : private ReaderLink::Observer {
   std::function<uint64_t(const Member&)> distance_to_;
   std::optional<MachineTime> keep_holders_until_;
   size_t newcomers_ = 0;  // until then, a camera that is added looks this much further down its ranking
-  Lanes lanes_;
+  ConnectionSets sets_;
   std::deque<Feed> feeds_;  // by Camera::number, which is also the slot
   std::map<std::string, Feed*> by_name_;
   std::vector<Feed*> active_;

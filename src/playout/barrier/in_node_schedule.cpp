@@ -82,7 +82,7 @@ class InNodeSchedule final : public Schedule {
     return blind(feed, now.machine) || live_->out_of_touch(feed, seal, now);
   }
 
-  void prepare(Track& track) override { live_->prepare(track); }
+  void prepare(CameraRelease& track) override { live_->prepare(track); }
   bool wants_more_credit(const Now& now) override { return live_->wants_more_credit(now); }
   MachineTime needed_by(ClusterTime instant, const Now& now) const override { return live_->needed_by(instant, now); }
   size_t fetch_limit() const override { return live_->fetch_limit(); }
@@ -95,7 +95,7 @@ class InNodeSchedule final : public Schedule {
   }
 
   static bool both_holders_among(const Feed& feed, const std::vector<Address>& nodes) {
-    const auto among = [&](const Supply::Holder& holder) {
+    const auto among = [&](const CameraFetcher::Holder& holder) {
       return std::ranges::find(nodes, holder.store->address()) != nodes.end();
     };
     return nodes.size() >= kCopies &&
@@ -141,11 +141,13 @@ class InNodeSchedule final : public Schedule {
   }
 
   static bool credit_is_answered(const Feed* feed) {
-    const auto owes_answer = [](const Supply::Holder& holder) {
+    const auto owes_answer = [](const CameraFetcher::Holder& holder) {
       return !holder.presence || holder.store->answered() < holder.store->asked();
     };
     const auto& holders = feed->supply.holders();
-    const auto is_awaited = [&](const Supply::Holder& holder) { return holder.store->up() && owes_answer(holder); };
+    const auto is_awaited = [&](const CameraFetcher::Holder& holder) {
+      return holder.store->up() && owes_answer(holder);
+    };
     const auto owing = static_cast<size_t>(std::ranges::count_if(holders, owes_answer));
     return owing < holders.size() && (owing < kCopies || std::ranges::none_of(holders, is_awaited));
   }

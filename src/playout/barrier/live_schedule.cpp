@@ -31,7 +31,7 @@ class LiveSchedule final : public Schedule {
     return next_tick(parts_.view, pace(), std::max(earliest, parts_.rules.sealed));
   }
 
-  void prepare(Track& track) override { track.give_up_through(ClusterTime::max()); }
+  void prepare(CameraRelease& track) override { track.give_up_through(ClusterTime::max()); }
 
   Credit credit(const Now& now) override {
     return {std::max(parts_.rules.sealed, now.cluster.estimate - kMaxLiveAge),

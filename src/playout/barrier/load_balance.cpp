@@ -29,14 +29,14 @@ double share_for_load(const ReaderLink& source, const ReaderLink& other, double 
 
 }  // namespace
 
-void LoadBalance::review(Supply& supply, Host& host, MachineTime now) {
+void LoadBalance::review(CameraFetcher& supply, Host& host, MachineTime now) {
   const Duration elapsed = std::min(now - std::exchange(last_review_, now), kEveningTime / 2);
   const auto bytes = static_cast<double>(std::exchange(new_bytes_, 0));
   rate_ += (bytes - rate_ * to_seconds(elapsed)) / to_seconds(kAveragingTime);
   if (bytes == 0 || supply.source() == nullptr) return;
 
   ReaderLink* quietest = nullptr;
-  for (const Supply::Holder& holder : supply.holders()) {
+  for (const CameraFetcher::Holder& holder : supply.holders()) {
     if (supply.could_take_over(holder, now) && (quietest == nullptr || holder.store->load() < quietest->load())) {
       quietest = holder.store;
     }

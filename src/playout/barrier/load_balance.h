@@ -1,6 +1,6 @@
 #pragma once
 
-#include "playout/barrier/supply.h"
+#include "playout/barrier/camera_fetcher.h"
 
 namespace framealign {
 
@@ -10,7 +10,7 @@ class LoadBalance {
  public:
   void note_delivered(size_t bytes) { new_bytes_ += bytes; }
   // Call it a few times a second.
-  void review(Supply& supply, Host& host, MachineTime now);
+  void review(CameraFetcher& supply, Host& host, MachineTime now);
 
  private:
   size_t new_bytes_ = 0;

@@ -52,7 +52,7 @@ class Schedule {
 
   // The first instant of a camera that is added now. `first`: the output is starting, with no cursor.
   virtual ClusterTime start_for_camera(const Now& now, bool first) = 0;
-  virtual void prepare(Track& track) = 0;
+  virtual void prepare(CameraRelease& track) = 0;
   virtual Credit credit(const Now& now) = 0;
   virtual bool wants_more_credit(const Now& now) = 0;  // before the next regular Advance
   virtual MachineTime needed_by(ClusterTime instant, const Now& now) const = 0;

@@ -4,8 +4,8 @@
 #include <deque>
 #include <map>
 
+#include "playout/barrier/camera_release.h"
 #include "playout/barrier/frame_finder.h"
-#include "playout/barrier/track.h"
 #include "playout/plain/plain_route.h"
 #include "playout/plain/seal_clock.h"
 
@@ -52,7 +52,7 @@ class PlainClient final : public Output, private PlainLink::Observer {
     group_ = {cursor->next_group++, instant, instant + cursor->delay, cursor->era};
     last_rules_.sealed = cursor->last_instant;
     for (TrackState& state : cursor->tracks) {
-      Track& track = closed_tracks_.emplace_back(state, camera(state.camera)->number, last_rules_);
+      CameraRelease& track = closed_tracks_.emplace_back(state, camera(state.camera)->number, last_rules_);
       track.excuse_through(cursor->own_fault_of(closed_tracks_.size() - 1));
       if (track.has_just_fallen_behind()) track.excuse_through(instant);
       track.close(group_, state.progress.run);
@@ -176,7 +176,7 @@ class PlainClient final : public Output, private PlainLink::Observer {
   SealClock clock_;
   bool closed_ = false;
   ReleaseRules last_rules_;
-  std::deque<Track> closed_tracks_;
+  std::deque<CameraRelease> closed_tracks_;
   FrameFinder finder_;
   std::unique_ptr<Timer> ready_timer_;
   std::unique_ptr<Timer> search_timer_;

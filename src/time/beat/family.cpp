@@ -81,7 +81,7 @@ bool Family::is_ripe(bool rate_is_known) const {
   return settling_ || 8 * ripe >= 7 * std::ssize(tracks_);
 }
 
-const Camera& Family::choose_head(const Crowd& crowd) {
+const Camera& Family::choose_head(const GenlockClassifier& crowd) {
   const auto cameras = crowd.cameras();
   const Camera* head = &crowd.unless_discredited(followed_ ? crowd.closest_to(*followed_) : cameras.front());
   const double incumbent = crowd.support(*head);
@@ -99,14 +99,15 @@ const Camera& Family::choose_head(const Crowd& crowd) {
 
 // While all of a genlocked party is away, its beat runs on. One that went to a free-running camera would split the
 // party's exposures for seconds after its return.
-bool Family::awaits_party(const Crowd& crowd, const Camera& best, double best_support, ClusterTime now) const {
+bool Family::awaits_party(const GenlockClassifier& crowd, const Camera& best, double best_support,
+                          ClusterTime now) const {
   if (!followed_ || now >= missing_until_ || now - followed_at_ >= kLongestAbsence) return false;
   if (surely_keep_step(*followed_, best)) return false;
   const bool was_larger = settled_ && support_ >= kLeastPartySupport && best_support < support_ * 3 / 4;
   return was_larger || (best_support < kMostChanceSupport && crowd.may_follow_house(*followed_));
 }
 
-std::optional<Fit> Family::fit(const Crowd& crowd, const Beat* published, ClusterTime now) {
+std::optional<Fit> Family::fit(const GenlockClassifier& crowd, const Beat* published, ClusterTime now) {
   if (now - first_heard_ < kFirstWait) return std::nullopt;
   if (!settled_) followed_.reset();
   const bool inherits = !settled_ && published != nullptr && is_settled(*published);

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "time/beat/crowd.h"
+#include "time/beat/genlock_classifier.h"
 #include "time/beat/phase_sample.h"
 
 namespace framealign::beat {
@@ -30,14 +30,14 @@ class Family {
   void settle() { settling_ = true; }
   // `published` says which party an earlier conductor followed. Empty while too little has been heard, or the party is
   // away.
-  std::optional<Fit> fit(const Crowd& crowd, const Beat* published, ClusterTime now);
+  std::optional<Fit> fit(const GenlockClassifier& crowd, const Beat* published, ClusterTime now);
 
  private:
-  const Camera& choose_head(const Crowd& crowd);
-  bool awaits_party(const Crowd& crowd, const Camera& best, double best_support, ClusterTime now) const;
+  const Camera& choose_head(const GenlockClassifier& crowd);
+  bool awaits_party(const GenlockClassifier& crowd, const Camera& best, double best_support, ClusterTime now) const;
 
   ClusterTime first_heard_;
-  std::map<uint64_t, Track> tracks_;
+  std::map<uint64_t, PhaseFit> tracks_;
   std::optional<Camera> followed_;
   double support_ = 0;  // of that camera, when it was last followed
   ClusterTime followed_at_{};

@@ -101,7 +101,7 @@ std::map<uint64_t, Fit> Fitter::fit_families(std::vector<Beat>& beats, ClusterTi
     if (all_ripe || (any_overdue && family.could_settle(now))) family.settle();
     const auto published = std::ranges::find(beats, id, &Beat::family);
     const bool is_new = published == beats.end();
-    const auto fit = family.fit(Crowd(cameras[id], strangers), is_new ? nullptr : &*published, now);
+    const auto fit = family.fit(GenlockClassifier(cameras[id], strangers), is_new ? nullptr : &*published, now);
     if (!fit || (is_new && !make_room(beats, now))) continue;
     if (is_new) beats.push_back({.family = id});
     fits.emplace(id, *fit);

@@ -4,7 +4,7 @@
 #include <utility>
 #include <vector>
 
-#include "time/beat/crowd.h"
+#include "time/beat/genlock_classifier.h"
 
 namespace framealign::beat {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "time/beat/crowd.h"
+#include "time/beat/genlock_classifier.h"
 
 // Turns fits into published segments.
 //

@@ -16,7 +16,7 @@ constexpr double kAverageIsCloseEnough = 50e-6;
 double Truth::most_claimed() const {
   std::vector<std::pair<double, int>> edges;
   edges.reserve(2 * claims_.size());
-  for (const Claim& claim : claims_) {
+  for (const PhaseInterval& claim : claims_) {
     edges.emplace_back(claim.earliest - kNoise, 1);
     edges.emplace_back(claim.latest + kNoise, -1);
   }
@@ -34,8 +34,8 @@ double Truth::most_claimed() const {
 
 Truth::Estimate Truth::estimate(double average) const {
   const double agreed = most_claimed();
-  Claim common{-std::numeric_limits<double>::infinity(), std::numeric_limits<double>::infinity()};
-  for (const Claim& claim : claims_) {
+  PhaseInterval common{-std::numeric_limits<double>::infinity(), std::numeric_limits<double>::infinity()};
+  for (const PhaseInterval& claim : claims_) {
     if (agreed < claim.earliest - kNoise || agreed > claim.latest + kNoise) continue;
     common = {std::max(common.earliest, claim.earliest), std::min(common.latest, claim.latest)};
   }

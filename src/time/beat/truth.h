@@ -18,14 +18,14 @@ class Truth {
   Estimate estimate(double average) const;
 
  private:
-  struct Claim {
+  struct PhaseInterval {
     double earliest = 0;
     double latest = 0;
   };
 
   double most_claimed() const;
 
-  std::vector<Claim> claims_;
+  std::vector<PhaseInterval> claims_;
 };
 
 }  // namespace framealign::beat

@@ -1,0 +1,248 @@
+#include "agent/capture/encoder_session.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "base/core/limits.h"
+#include "time/beat/instants.h"
+
+namespace framealign {
+namespace {
+
+constexpr Duration kLongestWait = kDefaultDelay - 200ms;  // for a first anchor or a first clock lock
+constexpr Duration kFirstAnchorWithin = 3s;
+constexpr Duration kMaxDecodeLead = 10s;
+constexpr std::string_view kDoubted = "a frame's stamps are not to be believed";
+
+size_t weight_of(const RawFrame& frame) { return sizeof frame + frame.payload.size(); }
+
+}  // namespace
+
+EncoderSession::EncoderSession(IntakeContext& context, const OpenCamera& camera, Link& link)
+    : context_(context),
+      camera_(camera),
+      link_(&link),
+      period_(camera.rate.period()),
+      timeline_(camera),
+      bundler_(period_),
+      opened_(context.host.now()),
+      report_{.name = camera.name, .rate = camera.rate} {}
+
+EncoderSession::~EncoderSession() {
+  while (!ready_.empty()) pop_ready();
+}
+
+void EncoderSession::add_frame(const EncodedFrame& frame, Bytes payload, MachineTime now) {
+  RawFrame raw{.tag = frame.tag,
+               .hash = frame.hash,
+               .payload = std::move(payload),
+               .pts = timeline_.unwrap(frame.pts),
+               .dts = timeline_.unwrap(frame.dts),
+               .arrival = now,
+               .key = frame.key,
+               .doubted = !doubt_.empty()};
+  tame(raw);
+  if (!raw.doubted) timeline_.note_arrival(raw.pts, now);
+  if (!accepts(raw)) return;
+  const size_t before = ready_.size();
+  bundler_.add(std::move(raw), ready_);
+  count_waiting(before);
+}
+
+// A run starts at a keyframe. In an open GOP, the frames shown just before that one need an earlier GOP.
+bool EncoderSession::accepts(const RawFrame& frame) {
+  if (awaiting_key_) {
+    if (!frame.key) return false;
+    awaiting_key_ = false;
+    first_key_ = frame.pts;
+  } else if (first_key_) {
+    const Duration ahead = *first_key_ - frame.pts;
+    if (!frame.key && ahead > 0ns && ahead < period_ * static_cast<int64_t>(kMaxBundleFrames)) return false;
+    first_key_.reset();
+  }
+  return true;
+}
+
+// One stray stamp must neither hold up its neighbours nor renumber them, so it is put where it arrived.
+void EncoderSession::tame(RawFrame& frame) {
+  frame.dts = std::min(frame.dts, frame.pts);
+  const bool stray = frame.pts - frame.dts > kMaxDecodeLead ||
+                     (last_dts_ && std::chrono::abs(frame.dts - *last_dts_) > period_ * 8 && timeline_.tied() &&
+                      !timeline_.capture_of(frame.pts, frame.arrival).known());
+  // A second in a row is no stray: the timeline has moved.
+  if (stray && last_dts_ && !last_strayed_) {
+    frame.pts = frame.dts = *last_dts_;
+    frame.doubted = true;
+    context_.host.count("intake_stray_stamp");
+  }
+  last_strayed_ = stray;
+  last_dts_ = frame.dts;
+}
+
+void EncoderSession::close() {
+  const size_t before = ready_.size();
+  bundler_.flush(ready_);
+  count_waiting(before);
+  open_ = false;
+}
+
+void EncoderSession::forget(const Link& link) {
+  if (link_ == &link) link_ = nullptr;
+}
+
+void EncoderSession::write(CameraLog& log, Stamper& stamper, MachineTime now) {
+  if (finished()) return;
+  if (!run_open_) {
+    run_ = log.begin_run();
+    run_open_ = true;
+    written_ = saved_ = 0;
+    stamper.start_run();
+  }
+  while (!ready_.empty() && context_.clock_answered && !worth_waiting(ready_.front(), now)) {
+    write_bundle(log, stamper, now);
+  }
+  if (!open_ && ready_.empty()) end_run(log, stamper, now);
+}
+
+// A new era has no beats at first, and the nominal grid would split genlocked exposures.
+bool EncoderSession::expects_beat(const ClockReading& reading, MachineTime now) const {
+  if (reading.era <= context_.era && now >= context_.expect_beats_until) return false;
+  return context_.view.era != reading.era || !has_beat(context_.view, camera_.rate);
+}
+
+// Sent now, the frame would be unsynced or misplaced for good. It waits until it would be late, or as long again if it
+// came late.
+bool EncoderSession::worth_waiting(const RawFrame& frame, MachineTime now) const {
+  const bool expect_anchor = open_ && !timeline_.tied() && now - opened_ < kFirstAnchorWithin;
+  const ClockReading reading = context_.clock.at(now).value_or(ClockReading{});
+  const bool expect_lock = context_.expect_lock && !reading.certified;
+  if (!expect_anchor && !expect_lock && !expects_beat(reading, now)) return false;
+  if (frame.doubted || context_.waiting_limit.exceeded_by(context_.waiting_bytes, now - frame.arrival)) return false;
+  const CaptureTime capture = timeline_.capture_of(frame.pts, frame.arrival);
+  const bool came_in_time = capture.known() && frame.arrival - capture.moment.time < kLongestWait;
+  return now < (came_in_time ? capture.moment.time : frame.arrival) + kLongestWait;
+}
+
+CaptureTime EncoderSession::capture_of(const RawFrame& frame) const {
+  const CaptureTime stated = timeline_.capture_of(frame.pts, frame.arrival);
+  if (!frame.doubted || !stated.known()) return stated;
+  return {.problem = kDoubted, .hint = stated.moment.time};
+}
+
+void EncoderSession::write_bundle(CameraLog& log, Stamper& stamper, MachineTime now) {
+  const uint8_t size = ready_.front().bundle_size;
+  std::array<uint8_t, kMaxBundleFrames> by_rank{};
+  for (uint8_t i = 0; i < size; ++i) by_rank[ready_[i].rank] = i;
+
+  headers_.resize(size);
+  for (uint8_t rank = 0; rank < size; ++rank) {
+    const uint8_t offset = by_rank[rank];
+    const RawFrame& frame = ready_[offset];
+    EntryHeader& header = headers_[offset];
+    header = {.run = run_,
+              .index = written_ + offset,
+              .seq = written_ + rank,
+              .hash = frame.hash,
+              .decode_lead_us = static_cast<uint32_t>(std::min(frame.pts - frame.dts, kMaxDecodeLead) / 1us),
+              .rate = camera_.rate,
+              .format = camera_.format,
+              .key = frame.key,
+              .bundle_offset = offset,
+              .bundle_size = size};
+    const CaptureTime capture = capture_of(frame);
+    stamper.stamp(header, capture, frame.arrival, now);
+    header.bundle_time = headers_[by_rank[0]].instant;
+    frame_problem_ = frame.doubted ? "" : capture.problem;
+    if ((capture.known() || capture.hint) && frame.key) timeline_.forget_before(frame.pts);
+  }
+
+  for (const EntryHeader& header : headers_) {
+    const RawFrame& frame = ready_.front();
+    ++report_.frames;
+    report_.bytes += frame.payload.size();
+    report_.worst_age = std::max<Duration>(report_.worst_age, std::chrono::microseconds(header.age_us));
+    if (link_ != nullptr) wire::send(*link_, FrameTaken{camera_.slot, frame.tag, run_, header.seq, header.index});
+    log.append({header, frame.payload});
+    pop_ready();
+  }
+  written_ += size;
+}
+
+void EncoderSession::end_run(CameraLog& log, const Stamper& stamper, MachineTime now) {
+  if (!std::exchange(run_open_, false)) return;
+  EntryHeader header{.run = run_,
+                     .index = written_,
+                     .seq = written_,
+                     .hash = hash_of({}),
+                     .rate = camera_.rate,
+                     .format = camera_.format};
+  stamper.stamp_end(header, opened_, now);
+  log.append({header, {}});
+}
+
+// Drops the oldest whole GOPs. They have no numbers yet, so the encoder never hears of them.
+void EncoderSession::shed_overflow(MachineTime now) {
+  while (!ready_.empty() && context_.waiting_limit.exceeded_by(context_.waiting_bytes, now - ready_.front().arrival)) {
+    do {
+      for (size_t left = ready_.front().bundle_size; left > 0; --left) pop_ready();
+    } while (!ready_.empty() && !ready_.front().key);
+    if (ready_.empty()) discard();
+    context_.host.count("intake_overflow");
+  }
+}
+
+void EncoderSession::discard() {
+  while (!ready_.empty()) pop_ready();
+  bundler_ = Bundler(period_);
+  awaiting_key_ = true;
+}
+
+void EncoderSession::count_waiting(size_t from) {
+  for (size_t i = from; i < ready_.size(); ++i) context_.waiting_bytes += weight_of(ready_[i]);
+}
+
+void EncoderSession::pop_ready() {
+  context_.waiting_bytes -= weight_of(ready_.front());
+  ready_.pop_front();
+}
+
+void EncoderSession::note_saved(uint64_t first, uint64_t end) {
+  end = std::min(end, written_);  // the `end` entry is no frame
+  if (first >= end) return;
+  saved_ += end - first;
+  if (link_ != nullptr) wire::send(*link_, FramesSaved{camera_.slot, run_, first, end});
+}
+
+void EncoderSession::announce(CameraCondition condition, std::string_view reason) {
+  if (announced_ && condition == report_.condition && reason == report_.reason) return;
+  announced_ = true;
+  report_.condition = condition;
+  report_.reason = reason;
+  if (link_ != nullptr) wire::send(*link_, CameraState{camera_.slot, condition, report_.reason});
+  if (condition != CameraCondition::starting && condition != CameraCondition::aligned) {
+    context_.host.log(Severity::warning, fmt::format("camera {}: {}", camera_.name, reason));
+  }
+}
+
+std::string_view EncoderSession::timing_problem(MachineTime now) const {
+  if (!doubt_.empty()) return doubt_;
+  if (!timeline_.tied() && now - opened_ < kFirstAnchorWithin) return {};
+  return frame_problem_.empty() ? timeline_.latest_exposure(now).problem : frame_problem_;
+}
+
+std::optional<Moment> EncoderSession::latest_exposure(MachineTime now) const {
+  const CaptureTime exposure = timeline_.latest_exposure(now);
+  if (!exposure.known() || !doubt_.empty()) return std::nullopt;
+  return exposure.moment;
+}
+
+CameraReport EncoderSession::take_report() {
+  CameraReport report = report_;
+  report_.frames = 0;
+  report_.bytes = 0;
+  report_.worst_age = {};
+  return report;
+}
+
+}  // namespace framealign

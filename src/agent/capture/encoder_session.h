@@ -1,0 +1,87 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "agent/capture/bundler.h"
+#include "agent/capture/intake_context.h"
+#include "agent/capture/stamper.h"
+#include "agent/capture/timeline.h"
+
+namespace framealign {
+
+// What a camera's encoder sends from one OpenCamera to its close, and the run that it becomes. It outlives the
+// encoder's link for as long as its frames wait.
+class EncoderSession {
+ public:
+  EncoderSession(IntakeContext& context, const OpenCamera& camera, Link& link);
+  ~EncoderSession();
+  EncoderSession(const EncoderSession&) = delete;
+  EncoderSession& operator=(const EncoderSession&) = delete;
+
+  // From the encoder.
+  void add_anchor(const Anchor& anchor) { timeline_.add_anchor(anchor, context_.host.now()); }
+  void add_frame(const EncodedFrame& frame, Bytes payload, MachineTime now);
+  void set_doubt(std::string reason) { doubt_ = std::move(reason); }
+  void close();
+  void forget(const Link& link);
+
+  // Toward the log, while the camera's name is granted.
+  void write(CameraLog& log, Stamper& stamper, MachineTime now);
+  void end_run(CameraLog& log, const Stamper& stamper, MachineTime now);
+  void shed_overflow(MachineTime now);
+  void discard();  // everything held; the next run starts at a keyframe
+  void note_saved(uint64_t first, uint64_t end);
+
+  // Tells the encoder, if it is news.
+  void announce(CameraCondition condition, std::string_view reason);
+  std::string_view timing_problem(MachineTime now) const;
+  std::optional<Moment> latest_exposure(MachineTime now) const;
+  CameraReport take_report();
+
+  const OpenCamera& camera() const { return camera_; }
+  RunId run() const { return run_; }
+  bool open() const { return open_; }
+  bool has_waiting_frames() const { return !ready_.empty(); }
+  bool finished() const { return !open_ && ready_.empty() && !run_open_; }
+  bool owes_acknowledgements() const { return link_ != nullptr && saved_ < written_; }
+
+ private:
+  bool accepts(const RawFrame& frame);
+  void tame(RawFrame& frame);
+  bool expects_beat(const ClockReading& reading, MachineTime now) const;
+  bool worth_waiting(const RawFrame& frame, MachineTime now) const;
+  CaptureTime capture_of(const RawFrame& frame) const;
+  void write_bundle(CameraLog& log, Stamper& stamper, MachineTime now);
+  void count_waiting(size_t from);
+  void pop_ready();
+
+  IntakeContext& context_;
+  OpenCamera camera_;
+  Link* link_;
+  Duration period_;
+  Timeline timeline_;
+  Bundler bundler_;
+  std::deque<RawFrame> ready_;  // whole bundles
+  std::vector<EntryHeader> headers_;
+
+  bool open_ = true;
+  MachineTime opened_;
+  std::string doubt_;
+  std::string_view frame_problem_;  // the last frame's
+  bool awaiting_key_ = true;
+  std::optional<TimelineTime> first_key_;  // until a frame after it has come
+  std::optional<TimelineTime> last_dts_;
+  bool last_strayed_ = false;
+
+  RunId run_ = 0;
+  bool run_open_ = false;
+  uint64_t written_ = 0;
+  uint64_t saved_ = 0;
+  bool announced_ = false;
+  CameraReport report_;
+};
+
+}  // namespace framealign

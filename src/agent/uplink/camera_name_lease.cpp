@@ -1,0 +1,121 @@
+#include "agent/uplink/camera_name_lease.h"
+
+#include <algorithm>
+
+namespace framealign {
+namespace {
+
+constexpr Duration kAskAgain = 250ms;  // and up to as much again, so that two rivals do not tie forever
+constexpr Duration kWaitForOthers = 700ms;
+constexpr int kRandomBits = 10;  // so that two agents that cannot hear of each other pick different tenures
+
+}  // namespace
+
+bool CameraNameLease::introduce_to(StoreLink& store) {
+  auto standing = std::ranges::find(standings_, &store, &Standing::store);
+  if (!store.up() || (standing != standings_.end() && standing->current())) return false;
+  if (standing == standings_.end()) standing = standings_.emplace(standing);
+  *standing = {&store, store.connection()};
+  claim_at(store);
+  return true;
+}
+
+void CameraNameLease::note_route(const std::vector<StoreLink*>& route) {
+  const bool one_answers = std::ranges::count_if(route, &StoreLink::answers) == 1;
+  StoreLink* const sole = one_answers ? *std::ranges::find_if(route, &StoreLink::answers) : nullptr;
+  StoreLink* const former = std::exchange(sole_store_, sole);
+  if (sole == former || state_ != ClaimState::granted) return;
+  for (StoreLink* store : {former, sole}) {
+    if (store != nullptr && may_write_to(*store)) claim_at(*store);
+  }
+}
+
+void CameraNameLease::claim_at(StoreLink& store) const {
+  store.send(Claim{slot_, camera_, run_, {&store == sole_store_ ? 1U : 0U}});
+}
+
+bool CameraNameLease::may_write_to(const StoreLink& store) const {
+  const auto standing = std::ranges::find(standings_, &store, &Standing::store);
+  return standing != standings_.end() && standing->current() && standing->verdict != ClaimVerdict::forbidden;
+}
+
+void CameraNameLease::on_answer(StoreLink& store, const ClaimAnswer& answer) {
+  const auto standing = std::ranges::find(standings_, &store, &Standing::store);
+  if (standing == standings_.end() || tenure_of(answer.run) != tenure_of(run_)) return;
+  standing->verdict = answer.verdict;
+  newest_known_ = std::max(newest_known_, answer.newest_run);
+  const MachineTime now = host_.now();
+  if (answer.verdict == ClaimVerdict::granted) {
+    if (!first_grant_) first_grant_ = now;
+    return;
+  }
+  if (answer.verdict != ClaimVerdict::too_soon) refuse(answer.reason);
+  if (!ask_again_at_) ask_again_at_ = now + kAskAgain + Duration(host_.random() % kAskAgain.count());
+}
+
+void CameraNameLease::refuse(const std::string& reason) {
+  if (run_ != 0) {
+    host_.count("camera_superseded");
+    for (Standing& standing : standings_) standing.verdict.reset();
+  }
+  run_ = 0;
+  changed_ |= std::exchange(state_, ClaimState::refused) != ClaimState::refused || reason_ != reason;
+  reason_ = reason;
+}
+
+bool CameraNameLease::all_agree(MachineTime now) const {
+  if (!first_grant_) return false;
+  size_t grants = 0;
+  bool someone_is_quiet = false;
+  for (const Standing& standing : standings_) {
+    if (!standing.current()) continue;
+    if (standing.verdict && standing.verdict > ClaimVerdict::too_soon) return false;
+    grants += standing.verdict == ClaimVerdict::granted ? 1 : 0;
+    someone_is_quiet |= standing.verdict != ClaimVerdict::granted;
+  }
+  return grants > 0 && ((!someone_is_quiet && grants > 1) || now - *first_grant_ > kWaitForOthers);
+}
+
+bool CameraNameLease::update(MachineTime now, std::optional<ClusterTime> cluster_now) {
+  if (run_ == 0 && cluster_now && all_agree(now)) {
+    const auto milliseconds = static_cast<uint64_t>(to_ns(*cluster_now) / 1'000'000);
+    const uint64_t moment = std::max(milliseconds, (tenure_of(newest_known_) >> kRandomBits) + 1);
+    run_ = first_run_of((moment << kRandomBits) | (host_.random() % (1U << kRandomBits))) - 1;
+    state_ = ClaimState::granted;
+    reason_.clear();
+    changed_ = true;
+    ask_again_at_.reset();
+    claim_everywhere();
+  } else if (ask_again_at_ && now >= *ask_again_at_) {
+    ask_again_at_.reset();
+    // Two rivals may each hold some stores, so a refused one lets go before it asks again.
+    if (state_ == ClaimState::refused) release();
+    claim_everywhere();
+  }
+  return std::exchange(changed_, false);
+}
+
+RunId CameraNameLease::begin_run() {
+  invariant(state_ == ClaimState::granted);
+  ++run_;
+  if (run_ < first_run_of(tenure_of(run_))) ++run_;
+  claim_everywhere();
+  return run_;
+}
+
+void CameraNameLease::claim_everywhere() {
+  for (const Standing& standing : standings_) {
+    if (standing.current()) claim_at(*standing.store);
+  }
+}
+
+void CameraNameLease::release() {
+  first_grant_.reset();
+  for (Standing& standing : standings_) {
+    if (standing.current()) standing.store->send(Release{slot_});
+    // A store that refused and has since stopped must not keep the name from us. One that still works refuses again.
+    if (standing.verdict == ClaimVerdict::taken) standing.verdict.reset();
+  }
+}
+
+}  // namespace framealign

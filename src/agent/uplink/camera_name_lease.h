@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "agent/capture/camera_log.h"
+#include "agent/uplink/store_link.h"
+
+namespace framealign {
+
+// An agent's hold on one camera's name: asks the stores for it, numbers its runs, and gives it up.
+class CameraNameLease {
+ public:
+  CameraNameLease(Host& host, uint32_t slot, std::string camera)
+      : host_(host), slot_(slot), camera_(std::move(camera)) {}
+
+  // Binds the slot at this store, if its present connection does not have it yet. True if it did so.
+  bool introduce_to(StoreLink& store);
+  // Tells a store when it becomes the only one that answers, and when it no longer is.
+  void note_route(const std::vector<StoreLink*>& route);
+  bool may_write_to(const StoreLink& store) const;
+  void on_answer(StoreLink& store, const ClaimAnswer& answer);
+  // Returns whether the state or its reason changed.
+  bool update(MachineTime now, std::optional<ClusterTime> cluster_now);
+  RunId begin_run();
+  void release();
+
+  ClaimState state() const { return state_; }
+  const std::string& reason() const { return reason_; }
+
+ private:
+  struct Standing {
+    StoreLink* store = nullptr;
+    uint32_t connection = 0;
+    std::optional<ClaimVerdict> verdict;
+    bool current() const { return store->up() && store->connection() == connection; }
+  };
+
+  void claim_at(StoreLink& store) const;
+  void claim_everywhere();
+  void refuse(const std::string& reason);
+  bool all_agree(MachineTime now) const;
+
+  Host& host_;
+  uint32_t slot_;
+  std::string camera_;
+  std::vector<Standing> standings_;
+  StoreLink* sole_store_ = nullptr;
+  ClaimState state_ = ClaimState::pending;
+  std::string reason_;
+  bool changed_ = false;
+  RunId run_ = 0;  // as in Claim
+  RunId newest_known_ = 0;
+  std::optional<MachineTime> first_grant_;
+  std::optional<MachineTime> ask_again_at_;
+};
+
+}  // namespace framealign

@@ -1,0 +1,64 @@
+#include "media/in/camera_run.h"
+
+#include <algorithm>
+
+namespace framealign::media {
+namespace {
+
+constexpr Duration kAnchorSpacing = 250ms;
+constexpr Duration kStampError = 300us;
+constexpr Duration kMaxLag = 8s;
+constexpr int kFallBehind = 500;  // by one part in this many
+constexpr Duration kMaxDecodeLead = 5s;
+constexpr std::string_view kOutOfOrder = "the timestamps ran backwards";
+
+uint64_t ticks_of(auto time) { return static_cast<uint64_t>(to_ns(time)); }
+
+}  // namespace
+
+Result<std::unique_ptr<CameraRun>> CameraRun::open(Publisher& publisher, OpenCamera camera, int reorder_depth) {
+  camera.ticks_per_second = 1s / 1ns;
+  return Timeline::check(camera).and_then([&] { return publisher.add_camera(camera); }).map([&](Publisher::Slot slot) {
+    return std::make_unique<CameraRun>(publisher, slot, camera, reorder_depth);
+  });
+}
+
+CameraRun::CameraRun(Publisher& publisher, Publisher::Slot slot, const OpenCamera& camera, int reorder_depth)
+    : publisher_(publisher), slot_(slot), camera_(camera), decode_clock_(reorder_depth, camera.rate.period()) {}
+
+CameraRun::~CameraRun() { invariant(publisher_.close_camera(slot_).has_value()); }
+
+// A frame with no time still needs a PTS, for its order. Those fall a little behind, so the true times can take over
+// again.
+void CameraRun::place(Captured& captured, MachineTime arrival) {
+  const MachineTime last = last_.value_or(MachineTime{});
+  if (captured.time <= last) {
+    if (captured.doubt.empty()) captured.doubt = kOutOfOrder;
+    const Duration step = camera_.rate.period() - camera_.rate.period() / kFallBehind;
+    captured.time = std::max(std::clamp(last + step, arrival - kMaxLag, arrival), last + 1ns);
+  }
+  last_ = captured.time;
+}
+
+Result<> CameraRun::send(TimedBundle bundle) {
+  for (Captured& captured : bundle.times) place(captured, bundle.pictures.front().arrival);
+  delay_ = bundle.pictures.front().arrival - bundle.times.back().time;
+  for (size_t i = 0; i < bundle.pictures.size(); ++i) {
+    const Captured& captured = bundle.times[bundle.ranks[i]];
+    doubt_ = captured.doubt;
+    Result<> told = publisher_.doubt(slot_, doubt_);
+    if (told && captured.time >= next_anchor_) {
+      next_anchor_ = captured.time + kAnchorSpacing;
+      told = publisher_.anchor(slot_, ticks_of(captured.time), captured.time, kStampError);
+    }
+    const TimelineTime pts(captured.time.time_since_epoch());
+    const TimelineTime dts = std::max(decode_clock_.next(pts), pts - kMaxDecodeLead);
+    Packet& packet = bundle.pictures[i];
+    const Result<bool> sent = told.and_then(
+        [&] { return publisher_.send(slot_, {ticks_of(pts), ticks_of(dts), packet.key}, std::move(packet.payload)); });
+    if (!sent) return tl::unexpected(sent.error());
+  }
+  return {};
+}
+
+}  // namespace framealign::media

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "apps/client/publisher.h"
+#include "media/in/decode_clock.h"
+#include "media/in/retimer.h"
+
+namespace framealign::media {
+
+// One run of a camera, or of its sound, toward the agent. Its timeline is this machine's clock itself.
+class CameraRun {
+ public:
+  // `camera` needs its name, rate, format and offset.
+  static Result<std::unique_ptr<CameraRun>> open(Publisher& publisher, OpenCamera camera, int reorder_depth);
+  CameraRun(Publisher& publisher, Publisher::Slot slot, const OpenCamera& camera, int reorder_depth);
+  ~CameraRun();
+  CameraRun(const CameraRun&) = delete;
+  CameraRun& operator=(const CameraRun&) = delete;
+
+  Result<> send(TimedBundle bundle);
+
+  const OpenCamera& camera() const { return camera_; }
+  CameraState state() const { return publisher_.state(slot_).value(); }
+  std::string_view doubt() const { return doubt_; }  // of the last frame
+  Duration delay() const { return delay_; }          // the last bundle's quickest frame's, from capture to us
+
+ private:
+  void place(Captured& captured, MachineTime arrival);
+
+  Publisher& publisher_;
+  Publisher::Slot slot_;
+  OpenCamera camera_;
+  DecodeClock decode_clock_;
+  std::optional<MachineTime> last_;
+  MachineTime next_anchor_{};
+  std::string_view doubt_;
+  Duration delay_{};
+};
+
+}  // namespace framealign::media

@@ -1,0 +1,185 @@
+#include "platform/io/connection_table.h"
+
+#include <algorithm>
+
+#include "base/core/limits.h"
+#include "platform/io/authorizer.h"
+
+namespace framealign::io {
+namespace {
+
+// Weights are in plain bytes, and a megabyte takes about half a millisecond. Waking a thread for little costs more than
+// it saves.
+constexpr size_t kHeavyWrite = size_t{2} << 20;
+constexpr size_t kLightWrite = size_t{64} << 10;
+
+// What the loop takes on itself. Past either limit on writes it keeps only light ones.
+struct Share {
+  size_t read_weight;  // each helper gets as much
+  double write_burst;
+  double writes_per_second;
+};
+constexpr Share kThriftyShare{size_t{8} << 20, 32e6, 1.1e9};  // it must have time left to read and acknowledge
+constexpr Share kHurriedShare{size_t{1500} << 10, 2e6, 0.1e9};
+
+const Share& share_of(const Loop& loop) { return loop.in_a_hurry() ? kHurriedShare : kThriftyShare; }
+
+constexpr Duration kPromptTime = 100ms;  // covers a heavy encoder's next frames
+// Past this, even a refusal is not worth its descriptor.
+constexpr size_t kMaxConnectionsWithRefused = kMaxConnectionsPerNode + 1024;
+
+class ConnectionLink final : public Link {
+ public:
+  ConnectionLink(Loop& loop, std::shared_ptr<Connection> connection)
+      : loop_(loop), connection_(std::move(connection)) {}
+  ConnectionLink(const ConnectionLink&) = delete;
+  ConnectionLink& operator=(const ConnectionLink&) = delete;
+  ~ConnectionLink() override { connection_->release(); }
+
+  void send(uint8_t type, ByteView body, Bytes payload) override { connection_->send(type, body, std::move(payload)); }
+  size_t queued_bytes() const override { return connection_->queued_bytes(); }
+  const Identity& peer() const override { return connection_->peer(); }
+  std::string peer_address() const override { return connection_->peer_address(); }
+  void read_promptly() override { no_gathering_ = loop_.forbid_gathering(); }
+  void read_every(Duration period) override { connection_->read_every(period); }
+
+ private:
+  Loop& loop_;
+  std::shared_ptr<Connection> connection_;
+  std::shared_ptr<const void> no_gathering_;
+};
+
+}  // namespace
+
+ConnectionTable::ConnectionTable(Loop& loop, Authorizer* authorizer, const HostOptions& options)
+    : loop_(loop),
+      authorizer_(authorizer),
+      punctual_(options.punctual),
+      workers_(options.worker_threads),
+      last_written_(loop.turn_began()) {}
+
+ConnectionTable::~ConnectionTable() {
+  workers_.finish();
+  for (const Shared& connection : std::exchange(connections_, {})) connection->abandon();
+}
+
+const TlsContext* ConnectionTable::tls() const { return authorizer_ != nullptr ? &authorizer_->tls() : nullptr; }
+
+ConnectionTable::Shared ConnectionTable::add() {
+  return *connections_.insert(std::make_shared<Connection>(*this)).first;
+}
+
+std::unique_ptr<Link> ConnectionTable::connect(const Address& to, Link::Handler& handler) {
+  const Shared connection = add();
+  connection->set_handler(&handler);
+  connection->dial(to);
+  return std::make_unique<ConnectionLink>(loop_, connection);
+}
+
+std::optional<std::string> ConnectionTable::reason_to_refuse(const Channel& channel) const {
+  if (connections_.size() >= kMaxConnectionsPerNode) {
+    return fmt::format("this process already has {} connections, which is the limit", kMaxConnectionsPerNode);
+  }
+  return channel.peer_key ? authorizer_->reason_to_refuse(*channel.peer_key, channel.peer.key_name) : std::nullopt;
+}
+
+void ConnectionTable::admit(Channel channel, const Listener::Accept& accept) {
+  if (const auto reason = reason_to_refuse(channel)) {
+    refuse(std::move(channel), *reason);
+    return;
+  }
+  const Shared connection = add();
+  connection->open(std::move(channel));
+  auto link = std::make_unique<ConnectionLink>(loop_, connection);
+  const Listener::Accept hand_over = accept;  // it may destroy its own listener
+  connection->set_handler(hand_over(std::move(link)));
+}
+
+void ConnectionTable::refuse(Channel channel, const std::string& reason) {
+  loop_.count("connection_refused");
+  loop_.log(Severity::debug, fmt::format("refused {}: {}", channel.peer_address, reason));
+  if (connections_.size() >= kMaxConnectionsWithRefused) return;
+  channel.peer = {};  // so that the authorizer tells it nothing
+  channel.peer_key.reset();
+  const Shared connection = add();
+  connection->open(std::move(channel));
+  connection->refuse(reason);
+}
+
+MachineTime ConnectionTable::next_work() const {
+  if (!to_read_.empty() || !to_write_.empty()) return MachineTime::min();
+  return to_read_later_.empty() ? MachineTime::max() : to_read_later_.begin()->first;
+}
+
+void ConnectionTable::read_all() {
+  in_step_.swap(to_read_);
+  while (!to_read_later_.empty() && to_read_later_.begin()->first <= loop_.turn_began()) {
+    std::ranges::move(to_read_later_.extract(to_read_later_.begin()).mapped(), std::back_inserter(in_step_));
+  }
+  std::erase_if(in_step_, [](const Shared& connection) { return !connection->begin_reading(); });
+  if (in_step_.empty()) return;
+  const bool by_the_clock = std::ranges::all_of(in_step_, &Connection::read_by_the_clock);
+  size_t weight = 0;
+  for (const Shared& connection : in_step_) weight += connection->read_weight();
+  const size_t helpers = std::min({weight / share_of(loop_).read_weight, size_t{workers_.size()}, in_step_.size() - 1});
+  if (helpers > 0) workers_.share(in_step_.size(), helpers, [this](size_t index) { in_step_[index]->read(nullptr); });
+  for (const Shared& connection : in_step_) {
+    if (punctual_ && &connection != &in_step_.front() && loop_.timer_fell_due()) {
+      to_read_.push_back(connection);
+      continue;
+    }
+    if (helpers == 0) connection->read(punctual_ || connection->read_by_the_clock() ? &inbox_ : nullptr);
+    connection->finish_reading();
+  }
+  // A pause would hold up a sender that has little room, as on a local socket.
+  const bool heavy = !punctual_ && std::ranges::any_of(in_step_, &Connection::read_much);
+  if (std::ranges::any_of(in_step_, &Connection::held_up_its_sender)) prompt_until_ = loop_.turn_began() + kPromptTime;
+  if (!by_the_clock && !heavy && loop_.turn_began() >= prompt_until_) loop_.note_traffic();
+  in_step_.clear();
+}
+
+void ConnectionTable::write_all() {
+  in_step_.swap(to_write_);
+  const Duration elapsed = loop_.turn_began() - std::exchange(last_written_, loop_.turn_began());
+  const Share& share = share_of(loop_);
+  own_writes_ = std::clamp(own_writes_ - to_seconds(elapsed) * share.writes_per_second, 0.0, 2 * share.write_burst);
+  for (const Shared& connection : in_step_) {
+    if (!connection->begin_writing()) continue;
+    if (punctual_) loop_.note_traffic();
+    const size_t weight = connection->write_weight();
+    if (workers_.size() > 0 && weight >= (own_writes_ < share.write_burst ? kHeavyWrite : kLightWrite)) {
+      write_elsewhere(connection);
+      continue;
+    }
+    own_writes_ += static_cast<double>(weight);
+    connection->write();
+    connection->finish_writing();
+  }
+  in_step_.clear();
+}
+
+void ConnectionTable::write_elsewhere(Shared connection) {
+  workers_.hand_off([&loop = loop_, connection = std::move(connection)]() mutable {
+    connection->write();
+    loop.post([connection = std::move(connection)] { connection->finish_writing(); });
+  });
+}
+
+bool ConnectionTable::has_unsent() const {
+  return std::ranges::any_of(connections_, [](const Shared& connection) { return connection->queued_bytes() > 0; });
+}
+
+void ConnectionTable::on_opened(Connection& connection) {
+  if (authorizer_ != nullptr) authorizer_->on_opened(connection);
+}
+
+void ConnectionTable::on_closed(const Shared& connection) {
+  if (authorizer_ != nullptr) authorizer_->on_closed(*connection);
+  connections_.erase(connection);
+}
+
+bool ConnectionTable::intercept(Connection& connection, const Message& message) {
+  return authorizer_ != nullptr && authorizer_->intercept(connection, message);
+}
+
+}  // namespace framealign::io

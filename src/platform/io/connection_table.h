@@ -1,0 +1,69 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <unordered_set>
+#include <vector>
+
+#include "platform/io/connection.h"
+#include "platform/io/worker_pool.h"
+
+namespace framealign::io {
+
+class Authorizer;
+class TlsContext;
+
+// All of a host's connections, and which of them have work in the next turn.
+class ConnectionTable {
+ public:
+  using Shared = std::shared_ptr<Connection>;
+
+  // `authorizer` is null for a host with no key.
+  ConnectionTable(Loop& loop, Authorizer* authorizer, const HostOptions& options);
+  ConnectionTable(const ConnectionTable&) = delete;
+  ConnectionTable& operator=(const ConnectionTable&) = delete;
+  ~ConnectionTable();
+
+  Loop& loop() { return loop_; }
+  const TlsContext* tls() const;
+
+  std::unique_ptr<Link> connect(const Address& to, Link::Handler& handler);
+  // Hands the channel to `accept`, unless its key is revoked or a limit is reached.
+  void admit(Channel channel, const Listener::Accept& accept);
+  void refuse(Channel channel, const std::string& reason);
+
+  void read_all();
+  void write_all();
+  MachineTime next_work() const;  // unless a socket becomes ready first
+  bool has_unsent() const;
+
+  // For connections.
+  void read_next(Shared connection) { to_read_.push_back(std::move(connection)); }
+  void read_at(MachineTime time, Shared connection) { to_read_later_[time].push_back(std::move(connection)); }
+  void write_next(Shared connection) { to_write_.push_back(std::move(connection)); }
+  bool shares_input() const { return inbox_.in_use(); }
+  void on_opened(Connection& connection);
+  void on_closed(const Shared& connection);
+  bool intercept(Connection& connection, const Message& message);  // true if it was for the driver
+
+ private:
+  Shared add();
+  std::optional<std::string> reason_to_refuse(const Channel& channel) const;
+  void write_elsewhere(Shared connection);
+
+  Loop& loop_;
+  Authorizer* authorizer_;
+  bool punctual_;
+  Inbox inbox_;
+  WorkerPool workers_;
+  std::unordered_set<Shared> connections_;
+  std::vector<Shared> to_read_;
+  std::map<MachineTime, std::vector<Shared>> to_read_later_;
+  std::vector<Shared> to_write_;
+  std::vector<Shared> in_step_;
+  double own_writes_ = 0;  // the weight that the loop has written itself lately
+  MachineTime last_written_;
+  MachineTime prompt_until_ = MachineTime::min();
+};
+
+}  // namespace framealign::io

@@ -1,0 +1,313 @@
+#include "playout/barrier/camera_fetcher.h"
+
+#include <algorithm>
+
+#include "base/core/limits.h"
+#include "cluster/links/placement.h"
+
+namespace framealign {
+namespace {
+
+constexpr Duration kLeastGrace = 8ms;  // two stores never hear of a frame at quite the same moment
+constexpr Duration kUsualGrace = 100ms;
+// Stores that stall and recover, as overloaded ones do, get longer, until about one entry in twenty comes twice.
+constexpr Duration kWastePerDuplicate = 10ms;
+constexpr Duration kWasteForgivenPerEntry = kWastePerDuplicate / 20;
+constexpr Duration kFreeWaste = 200ms;  // what one pause of a store causes
+constexpr Duration kMostExtraGrace = 300ms;
+constexpr Duration kFetchTimeout = 30ms;
+constexpr Duration kPromptLag = 40ms;
+constexpr Duration kBlindLag = 500ms;
+constexpr Duration kHopelessQueue = 1s;
+constexpr Duration kLeastShun = 2s;
+constexpr Duration kMostShun = 30s;
+constexpr Duration kLongAgo = 24h;
+
+bool is_sole(const CameraFetcher::Holder& holder) { return holder.presence && holder.presence->sole.value != 0; }
+
+bool lags(const CameraFetcher::Holder& holder, ClusterTime instant, MachineTime now) {
+  // One that has just restarted may have lost the frame, so its word counts for nothing.
+  if (holder.listening_since && now - *holder.listening_since < kMaxLiveAge) return true;
+  return !holder.presence || holder.store->answered_until() < instant || holder.store->extra_lag(now) > kPromptLag;
+}
+
+}  // namespace
+
+CameraFetcher::Holder* CameraFetcher::holder_at(const ReaderLink* store) {
+  const auto found = std::ranges::find(holders_, store, &Holder::store);
+  return found == holders_.end() ? nullptr : &*found;
+}
+
+void CameraFetcher::place(const std::vector<ReaderLink*>& stores) {
+  if (std::ranges::find(stores, source_) == stores.end()) source_ = nullptr;
+  std::vector<Holder> placed;
+  for (ReaderLink* store : stores) {
+    Holder* known = holder_at(store);
+    placed.push_back(known != nullptr ? std::exchange(*known, {}) : Holder{store});
+    if (known == nullptr) ++store->subscriptions;
+  }
+  for (const Holder& left : holders_) {
+    if (left.store == nullptr) continue;
+    left.store->send(Unsubscribe{slot()});
+    --left.store->subscriptions;
+  }
+  holders_ = std::move(placed);
+  if (holders_.empty()) received_.clear();
+  if (source_ == nullptr && !holders_.empty()) choose_source(holders_.front().store);
+  for (Holder& holder : holders_) {
+    if (!holder.subscribed) subscribe(holder);
+  }
+  merge_presence();
+}
+
+void CameraFetcher::subscribe(Holder& holder) {
+  holder = {holder.store};
+  const TrackState& state = track_.state();
+  if (!holder.store->up() || state.windows.empty()) return;
+  // Between windows there is nothing to account for, so the store may skip ahead.
+  const ClusterTime from = state.windows.front().from;
+  const bool skip_ahead = state.progress.last_time < from;
+  holder.store->send(Subscribe{slot(), state.camera, state.progress.next(), from, skip_ahead && from_keyframe_,
+                               everyone_sends_ || holder.store == source_});
+  holder.subscribed = true;
+}
+
+void CameraFetcher::on_connection_change(ReaderLink& store) {
+  if (Holder* holder = holder_at(&store)) {
+    subscribe(*holder);
+    merge_presence();
+  }
+}
+
+void CameraFetcher::choose_source(ReaderLink* store) {
+  for (const Holder& holder : holders_) {
+    if (!everyone_sends_ && holder.subscribed && (holder.store == store || holder.store == source_)) {
+      holder.store->send(ChooseSource{slot(), holder.store == store});
+    }
+  }
+  source_ = store;
+}
+
+bool CameraFetcher::on_delivered(const ReaderLink& store, Position position) {
+  const Range range = Range::of(position);
+  if (Holder* holder = holder_at(&store)) {
+    holder->reached = std::max(holder->reached, range.limit());
+    if (!holder->asked.empty() && holder->asked.contains(range)) {
+      holder->asked.remove(range);
+      // A disk that makes progress gets more time. A queue's length is counted already.
+      if (const MachineTime now = host_.now(); store.lag(now) < kPromptLag) holder->waiting_since = now;
+    }
+  }
+  if (holders_.empty()) return false;
+  if (received_.contains(range)) {
+    if (everyone_sends_) return false;
+    host_.count("delivered_twice");
+    waste_ = std::min(waste_ + kWastePerDuplicate, kFreeWaste + kMostExtraGrace);
+    return false;
+  }
+  waste_ = std::max(waste_ - kWasteForgivenPerEntry, 0ns);
+  received_.add(range);
+  if (received_.ranges().size() > 1) received_.remove_before(track_.state().progress.next());
+  ++deliveries_;
+  return true;
+}
+
+void CameraFetcher::on_held(const ReaderLink& store, Range range, MachineTime now) {
+  Holder* holder = holder_at(&store);
+  if (holder == nullptr) return;
+  holder->reached = std::max(holder->reached, range.limit());
+  if (received_.contains(range)) return;
+  track_.note_run(range.run);
+  holder->offered.add(range);
+  if (!std::exchange(has_offers_, true)) offers_since_ = now;
+  last_notice_ = now;
+}
+
+void CameraFetcher::on_withheld(const ReaderLink& store, Position position) {
+  const Range range = Range::of(position);
+  if (Holder* holder = holder_at(&store)) holder->reached = std::max(holder->reached, range.limit());
+  on_gone(store, range);
+}
+
+void CameraFetcher::on_gone(const ReaderLink& store, Range range) {
+  if (Holder* holder = holder_at(&store)) {
+    holder->offered.remove(range);
+    holder->asked.remove(range);
+  }
+}
+
+void CameraFetcher::on_presence(const ReaderLink& store, const Presence& presence) {
+  if (Holder* holder = holder_at(&store)) {
+    holder->presence = presence;
+    if (const Duration listening(presence.listening_ns.value); listening > 0ns && listening < kLongAgo)
+      holder->listening_since = host_.now() - listening;
+  }
+  merge_presence();
+}
+
+void CameraFetcher::merge_presence() {
+  agent_ = AgentState::unknown;
+  spread_ = 0;
+  for (const Holder& holder : holders_) {
+    if (!holder.presence) continue;
+    agent_ = std::max(agent_, holder.presence->agent);
+    newest_run_ = std::max(newest_run_, holder.presence->newest_run);
+    spread_ = std::max(spread_, holder.presence->spread.value);
+  }
+}
+
+std::optional<Position> CameraFetcher::first_on_offer() {
+  if (!has_offers_) return std::nullopt;
+  std::optional<Position> first;
+  for (Holder& holder : holders_) {
+    if (holder.offered.empty()) continue;
+    holder.offered.remove_before(track_.state().progress.next());
+    holder.offered.remove(received_);
+    if (holder.offered.empty()) continue;
+    const Position start = holder.offered.ranges().front().start();
+    first = std::min(first.value_or(start), start);
+  }
+  has_offers_ = first.has_value();
+  return first;
+}
+
+bool CameraFetcher::has_offer_due_at(ClusterTime instant) {
+  const Progress& progress = track_.state().progress;
+  if (instant < progress.last_time || !first_on_offer()) return false;
+  const auto skipped = static_cast<uint64_t>((instant - progress.last_time) / progress.rate.period());
+  const Range due = Range::of({progress.run, progress.seq + skipped});
+  return std::ranges::any_of(holders_, [&](const Holder& holder) { return holder.offered.contains(due); });
+}
+
+Duration CameraFetcher::sources_grace() const { return kUsualGrace + std::max(waste_ - kFreeWaste, 0ns); }
+
+// The one rule for whatever a store owes: it gets its grace and its link's queue, but not past `needed_by`. After that
+// a link that still delivers is passed over only for a much quicker one, or second copies would keep all queues full.
+MachineTime CameraFetcher::chance_ends(const Holder& holder, MachineTime since, Duration grace, MachineTime needed_by,
+                                       MachineTime now) const {
+  const Duration queued = holder.store->queue_time(now);
+  const MachineTime end = std::clamp(needed_by, since + kLeastGrace, since + grace + std::min(queued, kHopelessQueue));
+  const auto much_quicker = [&](const Holder& other) {
+    return !other.offered.empty() && other.store->lag(now) < queued / 4;
+  };
+  return queued > kUsualGrace && std::ranges::none_of(holders_, much_quicker) ? std::max(end, now + kFetchTimeout)
+                                                                              : end;
+}
+
+std::optional<MachineTime> CameraFetcher::fetch_missing(MachineTime now, MachineTime needed_by, size_t limit) {
+  const auto first = first_on_offer();
+  if (!first) return std::nullopt;
+  if (std::exchange(first_missing_, *first) != *first) missing_since_ = last_notice_;
+  // The source does not owe what it only noticed, or what lies behind its own place in the log.
+  const Holder& source = *holder_at(source_);
+  bool source_failed = source.reached <= *first;
+  if (source_failed && source.subscribed) {
+    const MachineTime end = chance_ends(source, missing_since_, sources_grace(), needed_by, now);
+    if (now < end) return std::min(end, now + kUsualGrace);
+  }
+
+  RangeSet wanted = on_offer_from(*first, limit);
+  for (const Holder& holder : holders_) {
+    if (!holder.asked.empty() && now < chance_ends(holder, holder.waiting_since, kFetchTimeout, needed_by, now)) {
+      wanted.remove(holder.asked);
+    }
+  }
+  for (Holder* holder : best_first(now)) {
+    if (!ask(*holder, wanted, now) || holder == &source) continue;
+    host_.count("fetched_from_other_holder");
+    if (std::exchange(source_failed, false)) replace_source(*holder, now);
+  }
+  return now + kFetchTimeout;
+}
+
+RangeSet CameraFetcher::on_offer_from(Position first, size_t limit) const {
+  RangeSet offered;
+  for (const Holder& holder : holders_) offered.add(holder.offered);
+  RangeSet wanted;
+  uint64_t room = limit - std::min(limit, track_.in_hand_before(first));
+  for (Range range : offered.ranges()) {
+    range.end = range.first + std::min(range.size(), room);
+    room -= range.size();
+    wanted.add(range);
+  }
+  return wanted;
+}
+
+std::vector<CameraFetcher::Holder*> CameraFetcher::best_first(MachineTime now) {
+  std::vector<Holder*> holders;
+  holders.reserve(holders_.size());
+  for (Holder& holder : holders_) holders.push_back(&holder);
+  std::ranges::stable_sort(holders, {}, [&](const Holder* holder) {
+    return std::tuple(std::max(holder->store->lag(now), kPromptLag), holder->store != source_, holder->store->load());
+  });
+  return holders;
+}
+
+bool CameraFetcher::ask(Holder& holder, RangeSet& wanted, MachineTime now) {
+  if (wanted.empty() || holder.offered.empty()) return false;
+  const RangeSet share = wanted.shared_with(holder.offered).without(holder.asked);
+  if (share.empty()) return false;
+  if (holder.asked.empty()) holder.waiting_since = now;
+  for (const Range& range : share.ranges()) holder.store->send(Fetch{{slot(), range}});
+  holder.asked.add(share);
+  wanted.remove(share);
+  return true;
+}
+
+bool CameraFetcher::no_slower_than_source(const Holder& holder, MachineTime now) const {
+  return !source_->up() || holder.store->lag(now) <= std::max(source_->lag(now), kPromptLag);
+}
+
+void CameraFetcher::replace_source(const Holder& holder, MachineTime now) {
+  if (!no_slower_than_source(holder, now)) return;
+  // A source that is only queued keeps the camera. Otherwise outputs move together, and fill the next node's link.
+  if (const Duration queued = source_->queue_time(now); queued > kPromptLag && queued < kHopelessQueue) return;
+  shun_time_ = now > shunned_until_ + kMostShun ? kLeastShun : std::clamp(2 * shun_time_, kLeastShun, kMostShun);
+  shunned_until_ = now + shun_time_;
+  shunned_ = source_;
+  host_.count("source_changed");
+  choose_source(holder.store);
+}
+
+bool CameraFetcher::could_take_over(const Holder& holder, MachineTime now) const {
+  const auto source = std::ranges::find(holders_, source_, &Holder::store);
+  if (everyone_sends_ || holder.store == source_ || (holder.store == shunned_ && now < shunned_until_)) return false;
+  return holder.subscribed && !holder.store->draining() && no_slower_than_source(holder, now) &&
+         holder.reached >= source->reached;
+}
+
+// Any two stores may be the camera's holders.
+bool CameraFetcher::blind(MachineTime now) const {
+  const auto heard = static_cast<size_t>(std::ranges::count_if(
+      holders_, [&](const Holder& holder) { return holder.presence && holder.store->lag(now) < kBlindLag; }));
+  return heard == 0 || (heard < kCopies && holders_.size() - heard >= kCopies);
+}
+
+bool CameraFetcher::hears_sole_store(MachineTime now) const {
+  return std::ranges::any_of(
+      holders_, [&](const Holder& holder) { return is_sole(holder) && holder.store->lag(now) < kBlindLag; });
+}
+
+bool CameraFetcher::sole_store_keeps_up(ClusterTime instant, MachineTime now) const {
+  const auto sole = std::ranges::find_if(holders_, is_sole);
+  return sole != holders_.end() && !lags(*sole, instant, now);
+}
+
+bool CameraFetcher::unheard_at(ClusterTime instant, MachineTime now, bool view_is_current) const {
+  const auto lagging = std::ranges::count_if(holders_, [&](const Holder& each) { return lags(each, instant, now); });
+  const size_t enough = std::min(view_is_current ? kCopies : kCopies - 1, holders_.size());
+  return std::cmp_greater_equal(lagging, enough) && !sole_store_keeps_up(instant, now);
+}
+
+bool CameraFetcher::lags_at(ClusterTime instant, MachineTime now) const {
+  const bool source_lags = source_ != nullptr && source_->up() && source_->extra_lag(now) > kPromptLag;
+  return source_lags ? !sole_store_keeps_up(instant, now) : unheard_at(instant, now);
+}
+
+bool CameraFetcher::heard_enough() const {
+  const auto answered = static_cast<size_t>(std::ranges::count_if(
+      holders_, [](const Holder& holder) { return holder.presence && holder.store->answered() > 0; }));
+  return answered > 0 && holders_.size() - answered < kCopies;
+}
+
+}  // namespace framealign

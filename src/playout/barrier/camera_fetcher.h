@@ -1,0 +1,101 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "playout/barrier/camera_release.h"
+#include "playout/barrier/reader_link.h"
+
+namespace framealign {
+
+// Gets one camera's entries to its track. One store is the source and sends them; the others only say what they have,
+// and whatever the source does not bring in time is fetched there. That covers dead, paused and slow stores alike.
+class CameraFetcher {
+ public:
+  struct Holder {
+    ReaderLink* store = nullptr;
+    std::optional<Presence> presence;            // once it has confirmed the subscription
+    std::optional<MachineTime> listening_since;  // earlier releases do not say
+    bool subscribed = false;
+    Position reached;  // it has delivered or noticed up to here
+    RangeSet offered;
+    RangeSet asked;
+    MachineTime waiting_since;  // for something that we asked it for
+  };
+
+  CameraFetcher(Host& host, CameraRelease& track, bool everyone_sends, bool from_keyframe)
+      : host_(host), track_(track), everyone_sends_(everyone_sends), from_keyframe_(from_keyframe) {}
+
+  // Subscribes at these stores and leaves the others. The first is the source, unless one of them already is.
+  void place(const std::vector<ReaderLink*>& stores);
+  void on_connection_change(ReaderLink& store);
+
+  bool on_delivered(const ReaderLink& store, Position position);  // whether it is news
+  void on_held(const ReaderLink& store, Range range, MachineTime now);
+  // The store's queue was too long for this frame to make it. Another store's may not be.
+  void on_withheld(const ReaderLink& store, Position position);
+  void on_gone(const ReaderLink& store, Range range);
+  void on_presence(const ReaderLink& store, const Presence& presence);
+
+  // Fetches what is overdue, up to `limit` entries ahead. `needed_by`: when the source's chance is over.
+  // Returns when to look again, if anything is missing.
+  std::optional<MachineTime> fetch_missing(MachineTime now, MachineTime needed_by, size_t limit);
+  // Whether it could become the source now without a frame coming later for that.
+  bool could_take_over(const Holder& holder, MachineTime now) const;
+  void choose_source(ReaderLink* store);
+  std::optional<Position> first_on_offer();
+
+  const std::vector<Holder>& holders() const { return holders_; }
+  const ReaderLink* source() const { return source_; }
+  AgentState agent() const { return agent_; }
+  RunId newest_run() const { return newest_run_; }
+  uint64_t spread() const { return spread_; }
+  uint64_t deliveries() const { return deliveries_; }
+  bool has_offer_from_before(MachineTime time) { return first_on_offer() && offers_since_ <= time; }
+  bool blind(MachineTime now) const;
+  bool hears_sole_store(MachineTime now) const;  // so it misses no new frame, whatever else is silent
+  // Whether a frame at `instant` that reached the stores in time may be neither here nor on offer.
+  bool lags_at(ClusterTime instant, MachineTime now) const;
+  // So many stores lag that both its holders may. Unless the view is current, one may be a member that it lacks.
+  bool unheard_at(ClusterTime instant, MachineTime now, bool view_is_current = true) const;
+  bool has_offer_due_at(ClusterTime instant);  // going by the camera's rate
+  bool heard_enough() const;                   // so many stores have answered that one of them must hold the camera
+
+ private:
+  Holder* holder_at(const ReaderLink* store);
+  void subscribe(Holder& holder);
+  void merge_presence();
+  bool sole_store_keeps_up(ClusterTime instant, MachineTime now) const;
+  Duration sources_grace() const;
+  MachineTime chance_ends(const Holder& holder, MachineTime since, Duration grace, MachineTime needed_by,
+                          MachineTime now) const;
+  RangeSet on_offer_from(Position first, size_t limit) const;
+  std::vector<Holder*> best_first(MachineTime now);
+  bool ask(Holder& holder, RangeSet& wanted, MachineTime now);  // false if it has none of them
+  bool no_slower_than_source(const Holder& holder, MachineTime now) const;
+  void replace_source(const Holder& holder, MachineTime now);
+  uint32_t slot() const { return track_.camera().number; }
+
+  Host& host_;
+  CameraRelease& track_;
+  bool everyone_sends_;
+  bool from_keyframe_;
+  std::vector<Holder> holders_;
+  ReaderLink* source_ = nullptr;
+  RangeSet received_;
+  uint64_t deliveries_ = 0;
+  Duration waste_{};  // rises with each entry that comes twice, and falls with each that is new
+  bool has_offers_ = false;
+  MachineTime offers_since_;
+  Position first_missing_;
+  MachineTime missing_since_;
+  MachineTime last_notice_;
+  const ReaderLink* shunned_ = nullptr;  // the last source that failed
+  MachineTime shunned_until_;
+  Duration shun_time_{};
+  AgentState agent_ = AgentState::unknown;
+  RunId newest_run_ = 0;
+  uint64_t spread_ = 0;
+};
+
+}  // namespace framealign

@@ -1,0 +1,279 @@
+#include "playout/barrier/camera_release.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/core/limits.h"
+#include "playout/barrier/timing.h"
+
+// Walking the log and judging its frames. track_accounts.cpp turns those decisions into a group's records.
+namespace framealign {
+namespace {
+
+constexpr size_t kMaxEntriesInHand = 65536;
+constexpr size_t kPileOfEntries = 64;
+constexpr size_t kMaxWindows = 256;
+
+Duration longest_step(const Progress& progress) { return progress.rate.period() * 3 / 2; }
+
+}  // namespace
+
+CameraRelease::CameraRelease(TrackState state, uint32_t number, const ReleaseRules& rules)
+    : state_(std::move(state)), camera_{state_.camera, number}, rules_(rules) {}
+
+void CameraRelease::subscribe(ClusterTime from) {
+  state_.drop_wanted = false;
+  if (subscribed()) return;
+  // The decoder of a camera that was dropped is gone, so its picture starts from a keyframe again.
+  if (Progress& progress = state_.progress; rules_.instant_picture && owes_nothing() && !progress.ended) {
+    state_.wound_back_from = std::max(state_.wound_back_from, {progress.run, progress.seq});
+    progress = {.run = progress.run, .rate = progress.rate};
+  }
+  if (state_.windows.size() == kMaxWindows) {
+    state_.windows[1].from = state_.windows[0].from;  // so it names a few frames that it need not
+    state_.windows.erase(state_.windows.begin());
+  }
+  state_.windows.push_back({from});
+  state_.announced = false;
+  outlook_.reset();
+}
+
+void CameraRelease::unsubscribe() {
+  if (!subscribed()) return;
+  state_.drop_wanted = state_.announced;
+  if (!std::exchange(state_.announced, true)) state_.windows.pop_back();
+  outlook_.reset();
+}
+
+std::optional<ClusterTime> CameraRelease::unannounced_start() const {
+  return state_.announced ? std::nullopt : std::optional(state_.windows.back().from);
+}
+
+void CameraRelease::accept(Entry entry, bool has_payload) {
+  const Position position = entry.header.position();
+  const bool came_late = !has_payload || entry.header.instant <= rules_.sealed;
+  if (position < state_.progress.next()) {
+    note_run(position.run);
+  } else if (hand_.empty() || hand_.back().entry.header.position() < position) {
+    if (hand_.size() < kMaxEntriesInHand) hand_.push_back({std::move(entry), has_payload, came_late});
+    if (outlook_ && !outlook_->release) outlook_.reset();
+  } else if (const size_t place = in_hand_before(position); hand_[place].entry.header.position() != position) {
+    hand_.insert(hand_.begin() + static_cast<ptrdiff_t>(place), {std::move(entry), has_payload, came_late});
+    outlook_.reset();
+  }
+}
+
+size_t CameraRelease::in_hand_before(Position position) const {
+  const auto found =
+      std::ranges::lower_bound(hand_, position, {}, [](const InHand& item) { return item.entry.header.position(); });
+  return static_cast<size_t>(found - hand_.begin());
+}
+
+ClusterTime CameraRelease::time_before(Position position) const {
+  const bool is_newest = hand_.empty() || hand_.back().entry.header.position() < position;
+  const size_t before = is_newest ? hand_.size() : in_hand_before(position);
+  return before == 0 ? state_.progress.last_time : hand_[before - 1].entry.header.bundle_time;
+}
+
+void CameraRelease::give_up_before(Position position, GapReason reason) {
+  given_up_before_ = position;
+  given_up_reason_ = reason;
+  outlook_.reset();
+}
+
+void CameraRelease::give_up_through(ClusterTime time) {
+  given_up_through_ = std::max(given_up_through_, time);
+  outlook_.reset();
+}
+
+// A machine may have entered the era before we did, so frames from before the last drop can have any instant up to now.
+void CameraRelease::enter_era(ClusterTime present) {
+  if (!owes_nothing() && !subscribed()) state_.windows.back().to = std::max(state_.windows.back().to, present);
+  entered_era_at_ = present;
+  outlook_.reset();
+}
+
+// A machine that has not heard of a new era stamps its frames before every subscription that began in it.
+bool CameraRelease::may_be_subscribed_in(uint32_t era) const { return era < rules_.subscribing_era && !owes_nothing(); }
+
+const CameraRelease::InHand* CameraRelease::next_entry(const Walk& walk, std::optional<Hole>& hole) const {
+  hole.reset();
+  if (walk.at == hand_.size()) return nullptr;
+  const EntryHeader& head = hand_[walk.at].entry.header;
+  const Position start{head.run, head.bundle_first()};
+  if (start > walk.progress.next()) {
+    // The end of a run has the instant of its last frame.
+    ClusterTime reach = head.bundle_time + (head.kind == EntryKind::end ? head.rate.period() : 0ns);
+    // A new agent's guessed times can be earlier than the frames that the old run still had to come.
+    const Progress& progress = walk.progress;
+    if (head.kind != EntryKind::aligned && start == Position{first_run_of(tenure_of(head.run)), 0})
+      reach += kEncoderAllowance;
+    if (progress.run != 0 && progress.run != head.run && !progress.ended)
+      reach = std::max(reach, progress.last_time + progress.rate.period());
+    hole = {start, head.bundle_time, reach, head.rate, start.index, head.era};
+    return nullptr;
+  }
+  const size_t end = walk.at + head.bundle_size;
+  if (start == walk.progress.next() && head.bundle_offset == 0 && end <= hand_.size() &&
+      hand_[end - 1].entry.header.position() == Position{head.run, head.bundle_end() - 1}) {
+    const uint64_t seq = walk.progress.ended ? 0 : walk.progress.seq;
+    for (size_t at = walk.at; at < end; ++at) {
+      const EntryHeader& header = hand_[at].entry.header;
+      if (header.seq == seq && header.bundle_end() == head.bundle_end() && header.bundle_size == head.bundle_size) {
+        return &hand_[at];
+      }
+    }
+  }
+  // A bundle that is not whole is of no use, but it may become whole in time for a frame that is shown later.
+  hole = {{head.run, head.bundle_end()},
+          head.instant,
+          head.bundle_time + head.bundle_size * head.rate.period(),
+          head.rate,
+          start.index,
+          head.era};
+  return nullptr;
+}
+
+const Window* CameraRelease::first_window_in(ClusterTime after, ClusterTime before) const {
+  const auto found = std::ranges::find_if(
+      state_.windows, [&](const Window& window) { return after < window.to - 1ns && window.from < before; });
+  return found == state_.windows.end() ? nullptr : &*found;
+}
+
+bool CameraRelease::may_pass(const Progress& progress, const Hole& hole) const {
+  return hole.due <= given_up_through_ || hole.resume <= given_up_before_ ||
+         first_window_in(progress.last_time, hole.reach) == nullptr;
+}
+
+void CameraRelease::pass(Walk& walk, const Hole& hole) const {
+  Progress& progress = walk.progress;
+  const bool same_run = hole.resume.run == progress.run;
+  progress = {.run = hole.resume.run,
+              .bundle = hole.resume.index,
+              .seq = hole.resume.index,
+              .broken_from = same_run ? std::min(progress.broken_from, progress.bundle) : 0,
+              .last_time = std::max(progress.last_time, hole.due - 1ns),
+              .rate = hole.rate};
+  while (walk.at < hand_.size() && hand_[walk.at].entry.header.position() < hole.resume) ++walk.at;
+}
+
+// B-frames that have left need the rest of their bundle, though the output may have changed era since.
+bool CameraRelease::admits_era(const Walk& walk, const EntryHeader& header) const {
+  const Progress& progress = walk.progress;
+  return rules_.admit_era_of(header) ||
+         (progress.inside_bundle() && progress.broken_from >= header.bundle_first() + header.bundle_size);
+}
+
+bool CameraRelease::references_are_given(const Walk& walk, const EntryHeader& header, bool unaligned_too) const {
+  if (header.key) return true;
+  if (walk.progress.ended || header.index >= walk.progress.broken_from) return false;
+  // References that are shown later have not been judged yet.
+  for (size_t at = walk.at; at < walk.at + header.bundle_offset; ++at) {
+    const EntryHeader& reference = hand_[at].entry.header;
+    const bool aligned = reference.kind == EntryKind::aligned && admits_era(walk, reference);
+    const bool given = (unaligned_too || aligned) && hand_[at].has_payload;
+    if (reference.seq > header.seq && !given) return false;
+  }
+  return true;
+}
+
+GapReason CameraRelease::lateness_at(ClusterTime time) const {
+  if (time <= expired_through_) return GapReason::expired;
+  return time <= own_fault() ? GapReason::slow_output : GapReason::late;
+}
+
+GapReason CameraRelease::excused_by_lapse(GapReason reason, ClusterTime from, ClusterTime through) const {
+  const bool overlaps = state_.lapse.from <= through && from < state_.lapse.through;
+  return reason == GapReason::late && overlaps ? GapReason::slow_output : reason;
+}
+
+void CameraRelease::note_lapse(Lapse lapse) {
+  if (state_.has_lapse_ahead()) lapse.from = std::min(lapse.from, state_.lapse.from);
+  state_.lapse = lapse;
+}
+
+bool CameraRelease::misses_next_frame() {
+  return outlook().release.value_or(ClusterTime::max()) > state_.progress.last_time + longest_step(state_.progress);
+}
+
+bool CameraRelease::has_just_fallen_behind() {
+  if (!misses_next_frame()) return false;
+  const Progress& progress = state_.progress;
+  const ClusterTime since =
+      owes_nothing() ? progress.last_time : std::max(progress.last_time, state_.windows.back().from);
+  return since + longest_step(progress) > rules_.sealed || since <= own_fault() || progress.ended;
+}
+
+CameraRelease::Verdict CameraRelease::judge(const Walk& walk, const InHand& item) const {
+  const EntryHeader& header = item.entry.header;
+  if (header.kind == EntryKind::end) return {Fate::ignore};
+  // A guessed instant errs early.
+  const bool guessed = header.kind == EntryKind::unsynced;
+  const ClusterTime latest = guessed ? header.capture + std::chrono::microseconds(header.bound_us) : header.instant;
+  const Window* window = first_window_in(header.instant - 1ns, std::max(latest, header.instant) + 1ns);
+  if (window == nullptr) {
+    if (may_be_subscribed_in(header.era)) return {Fate::gap, GapReason::unsynced};
+    const bool leads_in = rules_.instant_picture && subscribed() && header.instant < state_.windows.back().from;
+    return {leads_in && item.has_payload && references_are_given(walk, header, rules_.keep_unaligned)
+                ? Fate::decode_only
+                : Fate::ignore};
+  }
+  if (header.kind == EntryKind::unsynced) return {Fate::gap, GapReason::unsynced};
+  const bool sent_late = std::chrono::microseconds(header.age_us) > rules_.oldest_in_time;
+  if (item.came_late || !window->open()) {
+    const GapReason reason = excused_by_lapse(lateness_at(header.instant), header.instant, header.instant);
+    return {Fate::gap, sent_late ? GapReason::late : reason};
+  }
+  if (!admits_era(walk, header)) return {Fate::gap, GapReason::unsynced};
+  if (!references_are_given(walk, header))
+    return {Fate::gap, sent_late ? GapReason::late : GapReason::awaiting_keyframe};
+  if (header.instant <= std::max(rules_.sealed, walk.progress.last_time)) {
+    return {Fate::gap, excused_by_lapse(lateness_at(header.instant), header.instant, header.instant)};
+  }
+  return {Fate::release};
+}
+
+void CameraRelease::step_over(Walk& walk, const EntryHeader& header, Fate fate) {
+  Progress& progress = walk.progress;
+  if (progress.ended) progress = {.run = header.run, .last_time = progress.last_time};
+  if (header.key) progress.broken_from = Progress::kIntact;
+  if (fate != Fate::release && fate != Fate::decode_only) {
+    progress.broken_from = std::min(progress.broken_from, header.index);
+  }
+  progress.ended = header.kind == EntryKind::end;
+  progress.rate = header.rate;
+  // A guessed instant does not rule out a later frame at that very instant.
+  progress.last_time = std::max(progress.last_time, header.instant - (header.kind == EntryKind::aligned ? 0ns : 1ns));
+  if (++progress.seq == header.bundle_end()) {
+    progress.bundle = progress.seq;
+    walk.at += header.bundle_size;
+  }
+}
+
+bool CameraRelease::holds_overtaken_entries() {
+  const Outlook& ahead = outlook();
+  if (ahead.release || ahead.stop.next() == state_.progress.next()) return false;
+  // Guessed instants can pile up on one moment.
+  return ahead.stop.last_time < rules_.sealed || in_hand_before(ahead.stop.next()) >= kPileOfEntries;
+}
+
+const CameraRelease::Outlook& CameraRelease::outlook() {
+  if (outlook_) return *outlook_;
+  Walk walk{state_.progress};
+  std::optional<Hole> hole;
+  for (;;) {
+    if (const InHand* item = next_entry(walk, hole)) {
+      const EntryHeader& header = item->entry.header;
+      const Fate fate = judge(walk, *item).fate;
+      if (fate == Fate::release) return outlook_.emplace(Outlook{header.instant, header.instant});
+      step_over(walk, header, fate);
+    } else if (hole && may_pass(walk.progress, *hole)) {
+      pass(walk, *hole);
+    } else {
+      const ClusterTime watermark = std::max(walk.progress.last_time, given_up_through_);
+      return outlook_.emplace(Outlook{std::nullopt, watermark, walk.progress, hole});
+    }
+  }
+}
+
+}  // namespace framealign

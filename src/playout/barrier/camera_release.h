@@ -1,0 +1,155 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "base/wire/range_set.h"
+#include "playout/barrier/cursor.h"
+#include "playout/barrier/group.h"
+#include "time/clock/timebase.h"
+
+namespace framealign {
+
+// What is the same for all of an output's cameras.
+struct ReleaseRules {
+  ClusterTime sealed{};                       // nothing at or before this instant can be released any more
+  ClusterTime own_fault{};                    // frames missed up to here were missed because the output itself was slow
+  Duration oldest_in_time = Duration::max();  // a frame that its agent sent at a greater age was late
+  uint32_t era = 0;                           // the only era that may be released, or 0 for any
+  Branch branch;                              // and what it leaves to the era before
+  uint32_t subscribing_era = 0;  // whose present the subscriptions start from, or 0 if they start at a given instant
+  bool decode_order = false;
+  bool instant_picture = false;
+  bool keep_unaligned = false;
+
+  bool admit_era_of(const EntryHeader& frame) const {
+    return era == 0 || frame.era == era || branch.leaves_to(frame.era, frame.instant);
+  }
+};
+
+// One camera at one output: the entries in hand, and the decision for each frame, in capture order.
+class CameraRelease {
+ public:
+  // Entries that are not in hand, with later ones that are.
+  struct Hole {
+    Position resume;      // where the log goes on
+    ClusterTime due{};    // the time of the first entry in hand after it
+    ClusterTime reach{};  // its frames are earlier than this
+    FrameRate rate;
+    uint64_t first_in_hand = 0;  // where the bundle of that entry starts
+    uint32_t era = 0;            // of that entry
+  };
+  struct Outlook {
+    std::optional<ClusterTime> release;  // the instant of the next frame that will be released
+    ClusterTime watermark{};             // no other frame will be released at or before this
+    // Without a `release`: where the entries in hand run out, and the hole there, if there is one.
+    Progress stop;
+    std::optional<Hole> hole;
+  };
+
+  CameraRelease(TrackState state, uint32_t number, const ReleaseRules& rules);
+
+  void subscribe(ClusterTime from);
+  void unsubscribe();
+  bool subscribed() const { return !state_.windows.empty() && state_.windows.back().open(); }
+  bool has_closed_window() const { return !state_.windows.empty() && !state_.windows.front().open(); }
+  bool owes_nothing() const { return state_.windows.empty(); }
+  std::optional<ClusterTime> unannounced_start() const;
+
+  void accept(Entry entry, bool has_payload);
+  // Some store holds entries of it. It is `owed` if they are known to reach into the subscription.
+  void note_run(RunId run, bool owed = false);
+  // Call for each second in which enough stores are heard. Runs that were passed long before are then forgotten.
+  void note_second_in_touch();
+  void note_dropped(Range range) { dropped_.add(range); }
+  // Stops waiting for missing entries: those before a place, or those up to a time.
+  void give_up_before(Position position, GapReason reason);
+  void give_up_through(ClusterTime time);
+  void note_expired_through(ClusterTime time) { expired_through_ = time; }
+  void enter_era(ClusterTime present);
+
+  bool misses_next_frame();
+  bool has_just_fallen_behind();  // it misses its next frame, and had kept up so far
+  // Frames that it misses up to this time are not the camera's fault.
+  void excuse_through(ClusterTime time) { excused_through_ = std::max(excused_through_, time); }
+  // The same for these instants alone, whoever is to blame for earlier ones.
+  void note_lapse(Lapse lapse);
+  ClusterTime own_fault() const { return std::max(rules_.own_fault, excused_through_); }
+
+  const Outlook& outlook();
+  // The output has gone past all that it can judge here, so the next group would name those frames and make room.
+  bool holds_overtaken_entries();
+  // Adds this camera's part to the group. Returns whether the group leaves without it because it is behind.
+  // While `blind`, no store is heard, so `newest_run` may be out of date.
+  bool seal(Group& group, RunId newest_run, bool blind = false);
+  // Ends the subscription with this group, and names whatever may still be unaccounted for.
+  void close(Group& group, RunId newest_run);
+
+  const Camera& camera() const { return camera_; }
+  const TrackState& state() const { return state_; }
+  const RangeSet& dropped() const { return dropped_; }
+  size_t in_hand_before(Position position) const;
+  ClusterTime time_before(Position position) const;  // of the last entry in hand before it
+
+ private:
+  struct InHand {
+    Entry entry;
+    bool has_payload = true;
+    bool came_late = false;
+  };
+  struct Walk {
+    Progress progress;
+    size_t at = 0;  // the current bundle's place in `hand_`
+  };
+  enum class Fate : uint8_t { ignore, decode_only, gap, release };
+  struct Verdict {
+    Fate fate = Fate::ignore;
+    GapReason reason = GapReason::late;
+  };
+
+  // The next entry in capture order, or else the hole in its way, or else nothing.
+  const InHand* next_entry(const Walk& walk, std::optional<Hole>& hole) const;
+  bool may_pass(const Progress& progress, const Hole& hole) const;
+  void pass(Walk& walk, const Hole& hole) const;
+  Verdict judge(const Walk& walk, const InHand& item) const;
+  bool admits_era(const Walk& walk, const EntryHeader& header) const;
+  bool references_are_given(const Walk& walk, const EntryHeader& header, bool unaligned_too = false) const;
+  static void step_over(Walk& walk, const EntryHeader& header, Fate fate);
+
+  void account_through(ClusterTime time, Group& group);
+  void carry_out(Walk& walk, const InHand& item, Verdict verdict, Group& group);
+  void name_hole(const Progress& progress, const Hole& hole, Group& group);
+  void name_late_part(const Hole& hole, uint64_t first, uint64_t end, Group& group) const;
+  void name_runs_before(RunId end, RunId after, GapReason reason, Group& group);
+  void name_the_rest(Group& group, RunId newest_run);
+  void name_unseen(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const;
+  void add_gap(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const;
+  void remember_run(RunId run);
+  void forget_runs_before(RunId run);
+  const Window* first_window_in(ClusterTime after, ClusterTime before) const;
+  bool may_be_subscribed_in(uint32_t era) const;
+  GapReason lateness_at(ClusterTime time) const;
+  GapReason excused_by_lapse(GapReason reason, ClusterTime from, ClusterTime through) const;
+  bool knows_next_frame(RunId newest_run) const;
+  void retire_windows(ClusterTime instant, RunId newest_run, bool blind);
+
+  TrackState state_;
+  Camera camera_;
+  const ReleaseRules& rules_;
+  std::deque<InHand> hand_;        // by position, from the current bundle on
+  std::vector<RunId> runs_ahead_;  // that some store holds entries of, in order
+  RangeSet dropped_;
+  Position given_up_before_;
+  GapReason given_up_reason_ = GapReason::late;
+  ClusterTime given_up_through_{};
+  ClusterTime expired_through_{};
+  ClusterTime excused_through_{};
+  ClusterTime entered_era_at_{};
+  uint32_t seconds_in_touch_ = 0;
+  RunId next_forgetting_ = 0;
+  ClusterTime marked_late_at_{};
+  ClusterTime latest_missed_{};  // of the frames that the present group names as late
+  std::optional<Outlook> outlook_;
+};
+
+}  // namespace framealign

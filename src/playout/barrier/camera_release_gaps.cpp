@@ -1,0 +1,296 @@
+#include <algorithm>
+
+#include "base/core/limits.h"
+#include "playout/barrier/camera_release.h"
+#include "playout/barrier/timing.h"
+
+// Turns a track's decisions into a group's frames, gaps and marks, so that each frame is named exactly once.
+namespace framealign {
+namespace {
+
+constexpr int kRateTolerance = 1000;  // a camera may run fast against cluster time, by less than one part in this
+// Groups can be one and a half periods apart, so the last one before a missing frame may have to bear its mark.
+constexpr Duration kEarliestMark = 25ms;
+constexpr size_t kMaxRuns = 1024;  // remembered, or known to lie ahead
+// A run can turn up after its successors, from a store that answers later or in a displaced agent's backlog.
+constexpr uint32_t kSecondsToTurnUp = kDefaultHistory / 1s;
+
+// At least as many as a camera at this rate captures in `span`.
+uint64_t most_frames_in(Duration span, FrameRate rate) {
+  return static_cast<uint64_t>(std::max(span + span / kRateTolerance + 2 * kHalfWindow, Duration{}) / rate.period());
+}
+
+}  // namespace
+
+bool CameraRelease::seal(Group& group, RunId newest_run, bool blind) {
+  const ClusterTime instant = group.instant;
+  if (const auto start = unannounced_start()) {
+    if (instant < *start && state_.windows.size() == 1) return false;
+    if (instant >= *start) {
+      state_.windows.back().from = instant;
+      state_.announced = true;
+      group.added.push_back(&camera_);
+      outlook_.reset();
+    }
+  }
+  for (const RunId run : std::exchange(state_.strays, {})) add_gap(group, run, 0, Gap::kToEndOfRun, GapReason::late);
+  latest_missed_ = {};
+  if (state_.drop_wanted) {
+    account_through(instant - 1ns, group);
+    // Inside a bundle, frames already released still need their references.
+    if (!state_.progress.inside_bundle() || hand_.empty()) {
+      state_.windows.back().to = instant;
+      state_.drop_wanted = false;
+      group.dropped.push_back(&camera_);
+      outlook_.reset();
+    }
+  }
+  const size_t frames_before = group.frames.size();
+  account_through(instant, group);
+  retire_windows(instant, newest_run, blind);
+
+  if (!subscribed() || !state_.announced || group.frames.size() > frames_before) return false;
+  const Progress& progress = state_.progress;
+  const Duration period = progress.rate.period();
+  // Behind a hole that will never be filled, as after an agent's restart, the camera has nothing to be late with.
+  const bool behind = progress.last_time + period - std::min(period / 2, kEarliestMark) <= instant &&
+                      progress.next() >= given_up_before_ && !knows_next_frame(newest_run);
+  // A frame can miss its instant and still arrive before the next group. That group must then bear the mark.
+  const bool unmarked = marked_late_at_ < latest_missed_;
+  if (behind || unmarked) marked_late_at_ = instant;
+  return behind || unmarked;
+}
+
+void CameraRelease::close(Group& group, RunId newest_run) {
+  unsubscribe();
+  account_through(group.instant - 1ns, group);
+  if (subscribed()) group.dropped.push_back(&camera_);
+  name_the_rest(group, newest_run);
+}
+
+bool CameraRelease::knows_next_frame(RunId newest_run) const {
+  const Progress& progress = state_.progress;
+  if (rules_.era != 0 && !hand_.empty() && hand_.front().entry.header.era > rules_.era) return false;
+  const bool between_runs = progress.run == 0 || progress.ended;
+  std::optional<Hole> hole;
+  if (next_entry({progress}, hole) != nullptr) return true;
+  return between_runs && (hole ? hole->resume.index == 0 : newest_run <= progress.run);
+}
+
+// A window that cannot be accounted for stays until the output closes. A gap to the end of the run would settle it, but
+// would also name frames that a later subscription releases.
+void CameraRelease::retire_windows(ClusterTime instant, RunId newest_run, bool blind) {
+  while (has_closed_window()) {
+    const ClusterTime to = state_.windows.front().to;
+    const bool accounted_for =
+        state_.progress.last_time >= to - 1ns ||
+        (instant > std::max(to, entered_era_at_) + kEncoderAllowance && !blind && knows_next_frame(newest_run));
+    if (!accounted_for) return;
+    state_.windows.erase(state_.windows.begin());
+  }
+  if (owes_nothing()) {
+    hand_.clear();
+    runs_ahead_.clear();
+  }
+}
+
+void CameraRelease::name_the_rest(Group& group, RunId newest_run) {
+  Progress& progress = state_.progress;
+  if (!owes_nothing() && !knows_next_frame(newest_run)) {
+    const GapReason reason = lateness_at(std::max(progress.last_time, state_.windows.front().from));
+    if (progress.run != 0 && !progress.ended) add_gap(group, progress.run, progress.seq, Gap::kToEndOfRun, reason);
+    if (newest_run > progress.run) note_run(newest_run);
+    if (!runs_ahead_.empty())
+      name_runs_before(runs_ahead_.back() + 1, progress.run,
+                       excused_by_lapse(reason, progress.last_time, group.instant), group);
+  }
+  state_.windows.clear();
+  runs_ahead_.clear();
+  state_.drop_wanted = false;
+  outlook_.reset();
+}
+
+void CameraRelease::account_through(ClusterTime time, Group& group) {
+  Walk walk{state_.progress};
+  std::optional<Hole> hole;
+  for (;;) {
+    if (const InHand* item = next_entry(walk, hole)) {
+      if (item->entry.header.instant > time) break;
+      carry_out(walk, *item, judge(walk, *item), group);
+    } else if (hole && hole->due <= time && may_pass(walk.progress, *hole)) {
+      name_hole(walk.progress, *hole, group);
+      pass(walk, *hole);
+    } else {
+      break;
+    }
+    outlook_.reset();
+    if (walk.progress.run != state_.progress.run) remember_run(walk.progress.run);
+  }
+  if (walk.progress.run != state_.progress.run) {
+    std::erase_if(runs_ahead_, [&](RunId run) { return run <= walk.progress.run; });
+  }
+  state_.progress = walk.progress;
+  for (; walk.at > 0; --walk.at) hand_.pop_front();
+  if (!dropped_.empty()) dropped_.remove_before(state_.progress.next());
+}
+
+void CameraRelease::carry_out(Walk& walk, const InHand& item, Verdict verdict, Group& group) {
+  const EntryHeader& header = item.entry.header;
+  const size_t bundle_at = walk.at;
+  if (verdict.fate == Fate::release && header.instant != group.instant) verdict = {Fate::gap, GapReason::late};
+  // Two eras could meet at one instant only by chance, but a group never mixes them.
+  if (verdict.fate == Fate::release && !group.frames.empty() && header.era != group.era) {
+    verdict = {Fate::gap, GapReason::unsynced};
+  }
+  step_over(walk, header, verdict.fate);
+  if (verdict.fate == Fate::ignore) return;
+  if (verdict.fate == Fate::gap) {
+    if (Position{header.run, header.seq} < state_.wound_back_from) return;
+    add_gap(group, header.run, header.seq, header.seq, verdict.reason);
+    if (verdict.reason == GapReason::late) latest_missed_ = header.instant;
+    if (rules_.keep_unaligned && item.has_payload) group.unaligned.push_back({&camera_, header, item.entry.payload});
+    return;
+  }
+  if (verdict.fate == Fate::release) {
+    group.era = header.era;
+    group.frames.push_back({&camera_, header, item.entry.payload});
+  }
+  if (!rules_.decode_order) return;
+  uint64_t& decoded = walk.progress.decoded;
+  for (decoded = std::max(decoded, header.key ? header.index : header.bundle_first()); decoded <= header.index;
+       ++decoded) {
+    const Entry& entry = hand_[bundle_at + (decoded - header.bundle_first())].entry;
+    group.to_decode.push_back({&camera_, entry.header, entry.payload});
+  }
+}
+
+void CameraRelease::name_hole(const Progress& progress, const Hole& hole, Group& group) {
+  const Window* window = first_window_in(progress.last_time, hole.reach);
+  const bool same_run = hole.resume.run == progress.run;
+  if (window == nullptr) {
+    if (same_run && may_be_subscribed_in(hole.era) && progress.seq < hole.resume.index) {
+      add_gap(group, progress.run, progress.seq, hole.resume.index - 1, GapReason::unsynced);
+    }
+    return;
+  }
+  const GapReason reason =
+      hole.resume <= given_up_before_ ? given_up_reason_ : lateness_at(std::max(progress.last_time, window->from));
+
+  if (!same_run && progress.run != 0 && !progress.ended) {
+    name_unseen(group, progress.run, progress.seq, Gap::kToEndOfRun,
+                tenure_of(progress.run) < tenure_of(hole.resume.run) ? GapReason::source_ended : reason);
+  }
+  if (!same_run)
+    name_runs_before(hole.resume.run, progress.run, excused_by_lapse(reason, progress.last_time, hole.reach), group);
+
+  // We have not seen these frames' instants, so the camera's rate tells which of them the subscription covers.
+  uint64_t first = same_run ? progress.seq : 0;
+  uint64_t end = hole.resume.index;
+  if (progress.last_time < window->from && !may_be_subscribed_in(hole.era))
+    first = std::max(first, end - std::min(end, most_frames_in(hole.reach - window->from, hole.rate)));
+  if (const ClusterTime to = state_.windows.back().to; same_run && to < hole.reach) {
+    // After passing a hole to reach this bundle, `last_time` is its first frame's own.
+    const uint64_t at_last_time = hole.first_in_hand == progress.seq ? 1 : 0;
+    end = std::min(end, progress.seq + at_last_time + most_frames_in(to - progress.last_time, hole.rate));
+  }
+  if (first >= end) return;
+  if (reason != GapReason::late) return name_unseen(group, hole.resume.run, first, end - 1, reason);
+  name_late_part(hole, first, end, group);
+  latest_missed_ = hole.due - hole.rate.period();
+}
+
+// The frames [first, end) of a hole are late, apart from those that fell due in a lapse.
+void CameraRelease::name_late_part(const Hole& hole, uint64_t first, uint64_t end, Group& group) const {
+  const auto name_until = [&](uint64_t until, GapReason reason) {
+    until = std::min(until, end);
+    if (first < until) name_unseen(group, hole.resume.run, std::exchange(first, until), until - 1, reason);
+  };
+  const auto first_since = [&](ClusterTime time) {
+    if (time >= hole.due) return end;
+    return hole.first_in_hand - std::min(hole.first_in_hand, most_frames_in(hole.due - time, hole.rate));
+  };
+  if (state_.has_lapse_ahead()) {
+    name_until(first_since(state_.lapse.from), GapReason::late);
+    name_until(first_since(state_.lapse.through), GapReason::slow_output);
+  }
+  name_until(end, GapReason::late);
+}
+
+// A tenure numbers its runs without holes, so each run that we have heard of vouches for those before it.
+void CameraRelease::name_runs_before(RunId end, RunId after, GapReason reason, Group& group) {
+  const auto name = [&](RunId known, RunId known_end) {
+    // Runs before the first that we saw were over before the subscription began, unless its start has expired.
+    const bool first_seen = after == 0 && reason != GapReason::expired;
+    for (RunId run = first_seen ? known : std::max(after + 1, first_run_of(tenure_of(known))); run < known_end; ++run) {
+      name_unseen(group, run, 0, Gap::kToEndOfRun, reason);
+      remember_run(run);
+      after = run;
+    }
+  };
+  for (const RunId run : runs_ahead_) {
+    if (run < end) name(run, run + 1);
+  }
+  name(end, end);
+}
+
+// Frames that the agent dropped get their own reason. It drops by GOP, so its indexes serve as seqs.
+void CameraRelease::name_unseen(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const {
+  while (const auto dropped = dropped_.first_from({run, first})) {
+    if (dropped->run != run || dropped->first > last) break;
+    if (dropped->first > first) add_gap(group, run, first, dropped->first - 1, reason);
+    add_gap(group, run, dropped->first, std::min(dropped->end - 1, last), GapReason::agent_overflow);
+    if (dropped->end > last) return;
+    first = dropped->end;
+  }
+  add_gap(group, run, first, last, reason);
+}
+
+void CameraRelease::add_gap(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const {
+  if (run == state_.wound_back_from.run) first = std::max(first, state_.wound_back_from.index);
+  if (first > last) return;
+  if (!group.gaps.empty()) {
+    Gap& previous = group.gaps.back();
+    if (previous.camera == &camera_ && previous.run == run && previous.reason == reason &&
+        previous.last_seq + 1 == first) {
+      previous.last_seq = last;
+      return;
+    }
+  }
+  group.gaps.push_back({&camera_, run, first, last, reason});
+}
+
+void CameraRelease::remember_run(RunId run) {
+  std::vector<RunId>& runs = state_.runs;
+  const auto place = std::ranges::lower_bound(runs, run);
+  if (place == runs.end() || *place != run) runs.insert(place, run);
+  if (runs.size() > kMaxRuns) forget_runs_before(runs[1]);
+}
+
+void CameraRelease::forget_runs_before(RunId run) {
+  std::erase_if(state_.runs, [&](RunId each) { return each < run; });
+  state_.forgotten_before = std::max(state_.forgotten_before, run);
+}
+
+void CameraRelease::note_second_in_touch() {
+  if (++seconds_in_touch_ % kSecondsToTurnUp != 0) return;
+  const std::vector<RunId>& runs = state_.runs;
+  forget_runs_before(std::exchange(next_forgetting_, runs.size() > kKeptRuns ? runs[runs.size() - kKeptRuns] : 0));
+}
+
+void CameraRelease::note_run(RunId run, bool owed) {
+  if (run > state_.progress.run) {
+    const auto place = std::ranges::lower_bound(runs_ahead_, run);
+    if ((place == runs_ahead_.end() || *place != run) && runs_ahead_.size() < kMaxRuns) runs_ahead_.insert(place, run);
+    return;
+  }
+  // A displaced agent can come back with runs that began while it was cut off.
+  const std::vector<RunId>& runs = state_.runs;
+  if (run == state_.progress.run || runs.empty() || std::ranges::binary_search(runs, run)) return;
+  // So can the backlog of a run before the first that we saw. Any other run that old is not ours.
+  const bool ours = owed || tenure_of(run) == tenure_of(runs.front());
+  if (run < state_.forgotten_before || (run < runs.front() && !ours)) return;
+  remember_run(run);
+  state_.strays.push_back(run);
+}
+
+}  // namespace framealign

@@ -1,0 +1,338 @@
+#include "testbed/check/camera_audit.h"
+
+#include "base/core/limits.h"
+
+namespace framealign::checking {
+namespace {
+
+constexpr Duration kTimelyMargin = 120ms;
+constexpr Duration kHandOverSlack = 100ms;  // a fault this soon after a due time may still catch the hand-over
+constexpr Duration kGuessError = 1s;        // of an unsynced frame's instant
+constexpr Duration kLookBack = 2s;          // from where a subscription certainly began to where it may have
+constexpr Duration kTimeToName = 90s;       // a fault that begins later than this does not excuse a missing gap
+constexpr Duration kForGood = Duration::max();
+constexpr uint64_t kNoHole = UINT64_MAX;
+
+}  // namespace
+
+void OutputState::note_delay(Duration in_force) {
+  constexpr Duration kRemembered = 10min;
+  delay = in_force;
+  delays.emplace_hint(delays.end(), received - delay, delay);
+  delays.erase(delays.begin(), std::prev(delays.upper_bound(std::max(received - kRemembered, delays.begin()->first))));
+}
+
+Duration OutputState::delay_for(TrueTime captured) const {
+  const auto after = delays.upper_bound(captured + kHalfWindow);
+  return delays.empty() ? delay : (after == delays.begin() ? after : std::prev(after))->second;
+}
+
+void CameraAudit::subscribe(Span start) {
+  if (subscriptions_.empty()) {
+    const bool eras_may_overlap =
+        !output_.live() && faults_.cluster().trouble.overlaps({start.from - kEraOverlap, start.from});
+    const TrueTime from = std::min(start.from, output_.received - output_.delay);
+    next_ = std::max(next_, ledger_.first_place_from(from - (eras_may_overlap ? kEraOverlap : kLookBack)));
+    first_hole_ = 0;
+    last_released_.reset();
+  }
+  subscriptions_.push_back({start.until, kNever});
+}
+
+void CameraAudit::unsubscribe(TrueTime until) { subscriptions_.back().until = until; }
+
+void CameraAudit::resubscribe() {
+  if (!subscriptions_.empty()) subscriptions_.back().until = kNever;
+}
+
+void CameraAudit::on_frame(uint64_t place) {
+  const Fact& fact = ledger_.at(place);
+  const TrueTime received = output_.received;
+  if (released_.find(fact.name) != nullptr) {
+    findings_.report(Breach::repeated, received, "{} was released twice", describe(fact));
+    return;
+  }
+  released_.add({fact.name, fact.name});
+  if (gaps_.find(fact.name) != nullptr) {
+    findings_.report(Breach::repeated, received, "{} was released after {}", describe(fact), describe_gap(fact));
+  }
+  if (!subscribed()) {
+    findings_.report(Breach::unheeded, received, "{} was released with no subscription", describe(fact));
+    return;
+  }
+  if (place < next_ || std::exchange(last_frame_group_, output_.group) == output_.group) {
+    findings_.report(Breach::disordered, received, "{} was released out of capture order", describe(fact));
+    return;
+  }
+  for (next_ = std::max(next_, ledger_.begin()); next_ <= place; ++next_) pass(ledger_.at(next_), next_ == place);
+}
+
+void CameraAudit::on_gap(const OutputRow& row) {
+  const FrameRanges::Range gap{{row.run, row.seq}, {row.run, row.last_seq}, row.reason};
+  const auto complain = [&](Breach breach, std::string_view what, const FrameRanges::Range& other) {
+    findings_.report(breach, output_.received, "output {} camera {}: the {} gap of run {} seq {} to {} {} {}",
+                     output_.index, ledger_.camera(), name_of(row.reason), row.run, row.seq,
+                     static_cast<int64_t>(row.last_seq), what, std::max(row.seq, other.first.seq));
+  };
+  if (row.last_seq < row.seq) {
+    complain(Breach::disordered, "runs backwards from seq", gap);
+    return;
+  }
+  if (const auto* both = released_.first_overlap(gap.first, gap.last)) {
+    complain(Breach::repeated, "names a released frame, seq", *both);
+  }
+  if (const auto* twice = gaps_.first_overlap(gap.first, gap.last)) {
+    complain(Breach::repeated, "repeats an earlier gap from seq", *twice);
+  }
+  gaps_.add(gap);
+}
+
+void CameraAudit::on_late(Span instant) {
+  if (last_frame_group_ == output_.group) {
+    findings_.report(Breach::mismarked, output_.received, "output {} camera {}: marked late in group {}, which has it",
+                     output_.index, ledger_.camera(), output_.group);
+  }
+  late_marks_.add({instant.from - ledger_.period(), instant.until + ledger_.period()});
+}
+
+void CameraAudit::settle(TrueTime passed, TrueTime overdue) {
+  const TrueTime until = std::max(passed, overdue);
+  next_ = std::max(next_, ledger_.begin());
+  for (; !subscriptions_.empty() && next_ < ledger_.end() && ledger_.at(next_).captured < until; ++next_) {
+    pass(ledger_.at(next_), false);
+  }
+  while (!debts_.empty() && close_debt(debts_.front(), ledger_.at(debts_.front().place).captured < overdue)) {
+    debts_.pop_front();
+  }
+  if (ledger_.begin() == ledger_.end() || !ledger_.at(ledger_.begin()).taken()) return;
+  const Fact& oldest = ledger_.at(ledger_.begin());
+  released_.forget_before(oldest.name);
+  gaps_.forget_before(oldest.name);
+  late_marks_.forget_before(oldest.captured);
+}
+
+uint64_t CameraAudit::first_needed() const {
+  if (!debts_.empty()) return debts_.front().place;
+  return subscriptions_.empty() ? UINT64_MAX : next_;
+}
+
+bool CameraAudit::all_accounted_for() {
+  for (uint64_t place = std::max(next_, ledger_.begin()); place < ledger_.end(); ++place) {
+    const Fact& fact = ledger_.at(place);
+    // Closing now would part B-frames from their reference, which need not have been acknowledged.
+    const bool awaited =
+        place <= next_ + ledger_.info().b_frames && fact.name.seq > fact.index && last_released_ > fact.index;
+    const bool owed = (awaited && subscribed()) || (fact.saved && subscription_of(fact) != nullptr);
+    if (owed && gaps_.find(fact.name) == nullptr) return false;
+  }
+  return !asked_to_add;
+}
+
+const Span* CameraAudit::subscription_of(const Fact& fact) const {
+  for (const Span& span : subscriptions_) {
+    if (fact.captured < span.from || fact.captured > span.until) continue;
+    const bool at_an_edge = fact.captured - kGuessError < span.from || fact.captured + kGuessError > span.until;
+    return at_an_edge && ledger_.clock_in_doubt({fact.captured, fact.handed}) ? nullptr : &span;
+  }
+  return nullptr;
+}
+
+void CameraAudit::pass(const Fact& fact, bool released) {
+  if (!fact.taken()) return;
+  const bool after_hole = follow_gop(fact, released);
+  const bool was_frozen = frozen_since_.has_value();
+  const Span* subscription = subscription_of(fact);
+  const bool releasable =
+      subscription != nullptr && fact.gop_start >= subscription->from && fact.needs_until <= subscription->until;
+  if (released || subscription != nullptr) tally(findings_.figures().delivered, released);
+  if (output_.live()) {
+    judge_live(fact, releasable, released);
+    // The mark may be in the next group, and there is none after a subscription's last frame.
+    if (subscription != nullptr && !released && fact.captured + ledger_.period() <= subscription->until)
+      check_late_mark(fact);
+  } else if (released) {
+    tally(findings_.figures().recorded, true);
+  }
+  if (subscription != nullptr && !released) {
+    debts_.push_back(
+        {next_, findings_.now, !output_.live() && releasable && !after_hole, frozen_since_ && !was_frozen});
+  }
+  while (!subscriptions_.empty() && subscriptions_.front().until < fact.captured - kLookBack) {
+    subscriptions_.erase(subscriptions_.begin());
+  }
+}
+
+// Says whether a frame before this one in its GOP's decode order was not released.
+bool CameraAudit::follow_gop(const Fact& fact, bool released) {
+  if (fact.key) {
+    first_hole_ = kNoHole;
+    last_released_.reset();
+  }
+  const bool was_whole = !last_released_ || *last_released_ < first_hole_;
+  if (released) {
+    last_released_ = std::max(last_released_.value_or(0), fact.index);
+  } else {
+    first_hole_ = std::min(first_hole_, fact.index);
+  }
+  // A B-frame leaves before its reference does, and the output's own fault can come between them.
+  // So can the close of a recorder that is waiting for a cluster or a machine that never comes back.
+  const bool stranded = !output_.live() && findings_.now >= findings_.run.end &&
+                        (output_.closed_waiting || faults_.cluster().trouble.overlaps({kNever, kNever}));
+  const bool interrupted = !released && (stranded || output_.faults.trouble.overlaps({fact.captured, findings_.now}));
+  if (was_whole && last_released_ && *last_released_ >= first_hole_ && !interrupted) {
+    findings_.report(Breach::undecodable, output_.received, "{}: decode index {} was released, but not one before it",
+                     describe(fact), *last_released_);
+  }
+  return first_hole_ < fact.index;
+}
+
+void CameraAudit::judge_live(const Fact& fact, bool releasable, bool released) {
+  const TrueTime due = due_time(fact);
+  // An automatic delay that is too short must not make its own figure look good.
+  const Duration allowed = output_.info.delay.value_or(kDefaultDelay);
+  if (releasable && fact.worst_lag + kTimelyMargin <= allowed) tally(findings_.figures().on_air, released);
+
+  if (releasable && is_timely(fact)) {
+    tally(findings_.figures().timely, released);
+    if (!released) findings_.count(Breach::withheld);
+    if (!frozen_since_) frozen_since_ = due;
+  }
+  if (!frozen_since_) return;
+  note_freeze(released ? output_.received : due + ledger_.period());
+  if (released || subscription_of(fact) == nullptr) {
+    frozen_since_.reset();
+    freeze_reported_ = false;
+  }
+}
+
+bool CameraAudit::is_timely(const Fact& fact) const {
+  const CameraInfo& camera = ledger_.info();
+  const Duration delay = output_.delay_for(fact.captured);
+  const Span at_source{fact.gop_start, fact.needs_until + delay};
+  const Span at_output{fact.gop_start + delay, at_source.until + kHandOverSlack};
+  if (ledger_.clock_in_doubt(at_source) || output_.faults.trouble.overlaps(at_output)) return false;
+  // B-frames cannot be numbered until the next frame is out, and a capped link is slow to clear a stall's burst.
+  const CameraFaults& encoder = faults_.camera(ledger_.camera());
+  if (camera.b_frames > 0 && (encoder.stalls.overlaps(at_source) || encoder.silences.overlaps(at_source))) return false;
+  Duration burst{};
+  for (const Span& stall : encoder.stalls.all()) {
+    if (stall.from <= at_source.until && stall.until >= at_source.from - kMachineRecovery)
+      burst += stall.until - stall.from;
+  }
+  const double share = std::min(to_seconds(burst) / to_seconds(kMaxLiveAge), 1.0);
+  const Duration transit = camera.transit + from_seconds(to_seconds(camera.burst_transit) * share);
+  return fact.worst_lag + kTimelyMargin + transit + findings_.reference_error <= delay;
+}
+
+void CameraAudit::check_late_mark(const Fact& fact) {
+  const TrueTime due = due_time(fact);
+  const Span waiting{fact.captured - ledger_.period(), fact.handed};
+  if (fact.handed < due + kHalfWindow + findings_.reference_error ||
+      late_marks_.overlaps({fact.captured, fact.captured}))
+    return;
+  // The next group cannot bear the mark if it has the camera's next frame.
+  if (fact.handed < due + kHalfWindow + ledger_.period() &&
+      released_.find({fact.name.run, fact.name.seq + 1}) != nullptr)
+    return;
+  if (ledger_.clock_in_doubt(waiting) || output_.faults.trouble.overlaps({due, due + kHandOverSlack})) return;
+  findings_.report(Breach::mismarked, due, "{} left its encoder after it was due, but no group marked the camera late",
+                   describe(fact));
+}
+
+// An early acknowledgement proves that the frame reached a node in time, whatever befell the output.
+void CameraAudit::check_blame(const Fact& fact, const Debt& debt) {
+  const TrueTime due = due_time(fact);
+  const Duration bundle = ledger_.info().b_frames * ledger_.period();
+  if (fact.saved_at + bundle + kTimelyMargin + findings_.reference_error > due ||
+      ledger_.clock_in_doubt({fact.captured, due + kHalfWindow}))
+    return;
+  const bool counted_as_withheld = output_.live() && is_timely(fact);
+  if (counted_as_withheld || faults_.cluster().trouble.overlaps({due, debt.passed})) return;
+  findings_.report(Breach::mismarked, due, "{} was saved {:.0f} ms before it was due, but got a gap (late)",
+                   describe(fact), to_ms(due - fact.saved_at));
+}
+
+void CameraAudit::note_freeze(TrueTime until) {
+  const Duration freeze = until - *frozen_since_;
+  raise_to(findings_.figures().picture_freeze, freeze);
+  if (freeze <= kMaxFreeze || std::exchange(freeze_reported_, true)) return;
+  findings_.report(Breach::frozen, *frozen_since_, "output {} camera {}: the picture stood still for more than 2 s",
+                   output_.index, ledger_.camera());
+}
+
+// Says whether the account is closed.
+bool CameraAudit::close_debt(const Debt& debt, bool overdue) {
+  const Fact& fact = ledger_.at(debt.place);
+  const FrameRanges::Range* gap = gaps_.find(fact.name);
+  const bool undecided = ledger_.may_yet_be_saved(fact);
+  if (!overdue && (gap == nullptr ? fact.saved || undecided : debt.owed_to_recorder && undecided)) return false;
+
+  if (gap != nullptr) ++findings_.figures().gap_frames[std::string(name_of(gap->reason))];
+  if (debt.began_freeze) {
+    const TrueTime due = due_time(fact);
+    findings_.explain(Breach::withheld, due, "{} left its encoder {:.0f} ms before it was due, but got {}",
+                      describe(fact), to_ms(due - fact.handed), describe_gap(fact));
+  }
+  if (!fact.saved || released_.find(fact.name) != nullptr) return true;
+  if (gap != nullptr && gap->reason == GapReason::late) check_blame(fact, debt);
+  const TrueTime name_by = std::min(findings_.now, std::max(debt.passed, fact.saved_at) + kTimeToName);
+  if (gap == nullptr && !beyond_reach(fact, name_by, kForGood)) {
+    if (std::exchange(last_missing_, debt.place) + 1 == debt.place) {
+      findings_.count(Breach::missing);
+    } else {
+      findings_.report(Breach::missing, fact.captured, "{} was saved, but neither released nor named in a gap",
+                       describe(fact));
+    }
+  }
+  if (!debt.owed_to_recorder) return true;
+  tally(findings_.figures().recorded, false);
+  if (!recorder_excused(fact, debt, gap)) {
+    findings_.report(Breach::incomplete, fact.captured, "{} was saved, but got {}", describe(fact), describe_gap(fact));
+  }
+  return true;
+}
+
+// Whether, by `until`, the frame's copies were lost, or the output or the cluster was out for longer than `outage`.
+bool CameraAudit::beyond_reach(const Fact& fact, TrueTime until, Duration outage) const {
+  const Span waiting{fact.captured, until};
+  const auto lasts = [&](const Spans& trouble) {
+    return std::ranges::any_of(trouble.all(), [&](const Span& span) {
+      return span.from <= until && span.until >= waiting.from && span.longer_than(outage);
+    });
+  };
+  return lasts(output_.faults.trouble) || lasts(faults_.cluster().trouble) ||
+         faults_.cluster().copies_lost.overlaps(waiting);
+}
+
+bool CameraAudit::recorder_excused(const Fact& fact, const Debt& debt, const FrameRanges::Range* gap) const {
+  const CameraInfo& camera = ledger_.info();
+  const Duration patience = std::min(kSurvivableCut, findings_.run.history);
+  const Span at_source{fact.captured, fact.handed + kTimeToSave};
+  if (beyond_reach(fact, debt.passed, findings_.run.history) || camera.slow_link || fact.worst_lag > patience ||
+      faults_.cut_off_too_long(ledger_.camera(), at_source, patience)) {
+    return true;
+  }
+  if (ledger_.bundle_may_be_broken(debt.place)) return true;
+  if (gap == nullptr) return false;
+  if (gap->reason == GapReason::expired) {
+    const Span waiting{fact.captured, debt.passed};
+    const bool fell_behind = output_.info.rewind > 0s || output_.faults.trouble.overlaps(waiting) ||
+                             faults_.cluster().cannot_save.overlaps(waiting);
+    return fell_behind && debt.passed - fact.captured > findings_.run.history;
+  }
+  const bool unsynced = gap->reason == GapReason::unsynced || gap->reason == GapReason::awaiting_keyframe;
+  return unsynced && ledger_.clock_in_doubt(at_source);
+}
+
+std::string CameraAudit::describe(const Fact& fact) const {
+  return fmt::format("output {} camera {} (machine {}): run {} seq {}, captured at {:.4f} s,", output_.index,
+                     ledger_.camera(), ledger_.info().machine, fact.name.run, fact.name.seq,
+                     findings_.seconds(fact.captured));
+}
+
+std::string CameraAudit::describe_gap(const Fact& fact) const {
+  const FrameRanges::Range* gap = gaps_.find(fact.name);
+  return gap != nullptr ? fmt::format("a gap ({})", name_of(gap->reason)) : "no gap";
+}
+
+}  // namespace framealign::checking

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "testbed/check/frame_ranges.h"
+#include "testbed/check/ledger.h"
+
+namespace framealign::checking {
+
+inline constexpr Duration kMaxFreeze = 2s;
+
+// What an output's tracks need to know of it.
+struct OutputState {
+  uint32_t index = 0;
+  const OutputInfo& info;
+  const OutputFaults& faults;
+  Duration delay{};     // live: the one in force
+  TrueTime received{};  // the latest group's
+  uint64_t group = 0;
+  bool closed_waiting = false;          // for a machine whose fault never ends
+  std::map<TrueTime, Duration> delays;  // an automatic delay, by the capture time from which it applied
+
+  void note_delay(Duration in_force);
+  Duration delay_for(TrueTime captured) const;
+  bool live() const { return info.mode == OutputMode::live; }
+};
+
+// One camera at one output. It walks the camera's frames in capture order, and judges each one's fate.
+class CameraAudit {
+ public:
+  CameraAudit(Findings& findings, const OutputState& output, Ledger& ledger)
+      : findings_(findings), output_(output), ledger_(ledger), faults_(findings.faults) {}
+
+  // Frames captured from `from` until `until` are certainly inside the subscription.
+  void subscribe(Span start);  // it began at some time in `start`
+  void unsubscribe(TrueTime until);
+  void resubscribe();  // takes back the last unsubscribe()
+  bool subscribed() const { return !subscriptions_.empty() && subscriptions_.back().until == kNever; }
+
+  void on_frame(uint64_t place);
+  void on_gap(const OutputRow& row);
+  void on_late(Span instant);
+
+  // Judges the frames captured before `passed`, which can no longer be released, and closes the accounts that it can.
+  // Those of frames captured before `overdue` are closed in any case.
+  void settle(TrueTime passed, TrueTime overdue);
+  uint64_t first_needed() const;  // the ledger may retire what is before this place
+  bool all_accounted_for();
+
+  std::optional<TrueTime> asked_to_add;  // and not yet added
+  bool may_drop = false;
+
+ private:
+  // A frame that was not released, and so needs a gap if it is saved.
+  struct Debt {
+    uint64_t place = 0;
+    TrueTime passed{};
+    bool owed_to_recorder = false;
+    bool began_freeze = false;
+  };
+
+  const Span* subscription_of(const Fact& fact) const;
+  TrueTime due_time(const Fact& fact) const { return fact.captured + output_.delay_for(fact.captured); }
+  void pass(const Fact& fact, bool released);
+  bool follow_gop(const Fact& fact, bool released);
+  void judge_live(const Fact& fact, bool releasable, bool released);
+  bool is_timely(const Fact& fact) const;
+  void check_late_mark(const Fact& fact);
+  void check_blame(const Fact& fact, const Debt& debt);
+  void note_freeze(TrueTime until);
+  bool close_debt(const Debt& debt, bool overdue);
+  bool beyond_reach(const Fact& fact, TrueTime until, Duration outage) const;
+  bool recorder_excused(const Fact& fact, const Debt& debt, const FrameRanges::Range* gap) const;
+  std::string describe(const Fact& fact) const;
+  std::string describe_gap(const Fact& fact) const;
+
+  Findings& findings_;
+  const OutputState& output_;
+  Ledger& ledger_;
+  const Faults& faults_;
+
+  std::vector<Span> subscriptions_;
+  uint64_t next_ = 0;  // the first place not yet judged
+  FrameRanges released_;
+  FrameRanges gaps_;
+  std::deque<Debt> debts_;
+  uint64_t last_missing_ = UINT64_MAX - 1;
+  Spans late_marks_;
+  std::optional<uint64_t> last_frame_group_;
+
+  // In the current GOP, by decode index.
+  uint64_t first_hole_ = 0;
+  std::optional<uint64_t> last_released_;
+
+  std::optional<TrueTime> frozen_since_;
+  bool freeze_reported_ = false;
+};
+
+}  // namespace framealign::checking

@@ -1,0 +1,425 @@
+#include "playout/barrier/camera_release.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <map>
+#include <random>
+
+namespace framealign {
+namespace {
+
+constexpr RunId kRun = first_run_of(9);
+constexpr FrameRate kRate{100, 1};
+constexpr uint64_t kGop = 10;
+
+ClusterTime instant_of(uint64_t frame) { return ClusterTime(1s) + kRate.period() * frame; }
+
+// GOPs of ten, in decode order: I, then three times P B B.
+EntryHeader header_at(uint64_t index, RunId run = kRun, uint64_t first_frame = 0) {
+  const uint64_t place = index % kGop;
+  const uint64_t offset = place == 0 ? 0 : (place - 1) % 3;
+  const uint64_t first = index - offset;
+  const uint64_t seq = place == 0 ? index : first + (offset + 2) % 3;
+  EntryHeader header{run, index, seq, instant_of(first_frame + first), instant_of(first_frame + seq)};
+  header.rate = kRate;
+  header.key = place == 0;
+  header.bundle_offset = static_cast<uint8_t>(offset);
+  header.bundle_size = place == 0 ? 1 : 3;
+  return header;
+}
+
+// A live output of one camera, which seals one instant for each frame period.
+class LiveTrack {
+ public:
+  explicit LiveTrack(uint64_t first_frame = 0, bool instant_picture = false) : next_frame_(first_frame) {
+    rules_.instant_picture = instant_picture;
+    rules_.sealed = instant_of(first_frame) - 1ns;
+    start({.camera = "camera"});
+    track_->subscribe(instant_of(first_frame));
+  }
+
+  void give(uint64_t first, uint64_t end, RunId run = kRun, uint64_t first_frame = 0) {
+    for (uint64_t index = first; index < end; ++index) give(header_at(index, run, first_frame));
+  }
+  void give(const EntryHeader& header) { track_->accept({header}, true); }
+
+  void seal_before(uint64_t frame) {
+    for (; next_frame_ < frame; ++next_frame_) {
+      Group group{.instant = instant_of(next_frame_)};
+      const bool promised = track_->outlook().release == group.instant;
+      if (track_->seal(group, kRun)) late.push_back(next_frame_);
+      rules_.sealed = group.instant;
+      EXPECT_EQ(group.frames.size(), promised && group.dropped.empty() ? 1 : 0);
+      note(group);
+    }
+  }
+
+  void enter_era(uint32_t era, uint64_t frame, Branch branch = {}) {
+    rules_.branch = branch;
+    rules_.era = era;
+    next_frame_ = frame;
+    track_->enter_era(instant_of(frame));
+  }
+
+  void close() {
+    Group group{.instant = rules_.sealed + 1ns};
+    track_->close(group, kRun);
+    note(group);
+  }
+
+  void restart_from_cursor() {
+    start(decode_cursor(encode_cursor({.delay = 1s, .tracks = {track_->state()}})).value().tracks.front());
+  }
+
+  CameraRelease& track() { return *track_; }
+
+  std::string story;  // released frames by seq, and gaps as [first-last reason]
+  std::vector<uint64_t> released;
+  std::vector<Gap> gaps;
+  std::vector<uint64_t> decoded;
+  std::vector<uint64_t> late;
+
+ private:
+  void start(TrackState state) {
+    track_ = std::make_unique<CameraRelease>(std::move(state), 0, rules_);
+    track_->give_up_through(ClusterTime::max());
+  }
+
+  void note(const Group& group) {
+    for (const Gap& gap : group.gaps) {
+      gaps.push_back(gap);
+      story +=
+          fmt::format("[{}-{} {}] ", gap.first_seq,
+                      gap.last_seq == Gap::kToEndOfRun ? "end" : std::to_string(gap.last_seq), name_of(gap.reason));
+    }
+    for (const Frame& frame : group.frames) {
+      released.push_back(frame.header.seq);
+      story += fmt::format("{} ", frame.header.seq);
+    }
+    for (const Frame& frame : group.to_decode) decoded.push_back(frame.header.index);
+  }
+
+  ReleaseRules rules_{.decode_order = true};
+  std::unique_ptr<CameraRelease> track_;
+  uint64_t next_frame_;
+};
+
+TEST(CameraRelease, ReleasesInCaptureOrderAndOffersReferencesFirst) {
+  LiveTrack live;
+  live.give(0, 7);
+  live.seal_before(2);
+  EXPECT_EQ(live.story, "0 1 ");
+  EXPECT_EQ(live.decoded, (std::vector<uint64_t>{0, 1, 2}));
+  EXPECT_TRUE(live.late.empty());
+}
+
+TEST(CameraRelease, ALateBFrameCostsTheRestOfItsGopButNotItsReference) {
+  LiveTrack live;
+  live.give(0, 1);
+  live.seal_before(2);
+  live.give(1, 11);
+  live.seal_before(5);
+  EXPECT_EQ(live.story, "0 [1-1 late] [2-2 awaiting_keyframe] 3 [4-4 awaiting_keyframe] ");
+  EXPECT_EQ(live.late, std::vector<uint64_t>{1});
+  live.seal_before(11);
+  EXPECT_EQ(live.released, (std::vector<uint64_t>{0, 3, 10}));
+}
+
+TEST(CameraRelease, AnUnsyncedReferenceHoldsBackTheFramesShownBeforeIt) {
+  LiveTrack live;
+  EntryHeader reference = header_at(1);
+  reference.kind = EntryKind::unsynced;
+  live.give(reference);
+  live.give(0, 4);
+  live.seal_before(4);
+  EXPECT_EQ(live.story, "0 [1-1 awaiting_keyframe] [2-2 awaiting_keyframe] [3-3 unsynced] ");
+}
+
+TEST(CameraRelease, AReferenceThatStaysInTheOldEraPastABranchHoldsBackTheFramesShownBeforeIt) {
+  LiveTrack live;
+  live.enter_era(16, 0, {.former_era = 1, .from = instant_of(3)});
+  for (uint64_t index = 0; index < 4; ++index) {
+    EntryHeader header = header_at(index);
+    header.era = 1;
+    live.give(header);
+  }
+  live.seal_before(4);
+  EXPECT_EQ(live.story, "0 [1-1 awaiting_keyframe] [2-2 awaiting_keyframe] [3-3 unsynced] ");
+}
+
+TEST(CameraRelease, NamesAHoleOnceWhatFollowsItIsDue) {
+  LiveTrack live;
+  live.give(0, 4);
+  live.give(10, 11);
+  live.seal_before(11);
+  live.give(4, 10);
+  live.seal_before(12);
+  EXPECT_EQ(live.story, "0 1 2 3 [4-9 late] 10 ");
+}
+
+TEST(CameraRelease, OnlyThePartOfAHoleThatFellDueInALapseIsTheOutputsFault) {
+  LiveTrack live;
+  live.give(0, 4);
+  live.seal_before(20);
+  live.track().note_lapse({instant_of(12), instant_of(15)});
+  live.track().note_lapse({instant_of(14), instant_of(20)});
+  live.restart_from_cursor();
+  live.give(30, 31);
+  live.seal_before(31);
+  EXPECT_EQ(live.story, "0 1 2 3 [4-11 late] [12-19 slow_output] [20-29 late] 30 ");
+}
+
+TEST(CameraRelease, OnlyThePartOfAHoleThatTheAgentDroppedIsAnOverflow) {
+  LiveTrack live;
+  live.give(0, 4);
+  live.track().note_dropped({kRun, 10, 20});
+  live.give(30, 31);
+  live.seal_before(31);
+  EXPECT_EQ(live.story, "0 1 2 3 [4-9 late] [10-19 agent_overflow] [20-29 late] 30 ");
+}
+
+TEST(CameraRelease, ASubscriptionWhoseStartHasExpiredNamesTheRunsBeforeTheFirstThatItSees) {
+  LiveTrack live;
+  live.track().give_up_before({kRun + 2, 10}, GapReason::expired);
+  live.give(10, 11, kRun + 2, 50);
+  live.seal_before(61);
+  EXPECT_EQ(live.story, "[0-end expired] [0-end expired] [0-9 expired] 10 ");
+}
+
+TEST(CameraRelease, AGuessedFrameIsNamedIfItMayBeInsideTheSubscription) {
+  LiveTrack live(10);
+  EntryHeader guessed = header_at(10);
+  guessed.kind = EntryKind::unsynced;
+  guessed.capture = guessed.instant;
+  guessed.bound_us = 8000;
+  guessed.bundle_time = guessed.instant -= 8ms;
+  live.give(guessed);
+  live.seal_before(11);
+  EXPECT_EQ(live.story, "[10-10 unsynced] ");
+}
+
+TEST(CameraRelease, ANewerRunEndsTheOlderOne) {
+  LiveTrack live;
+  live.give(0, 1);
+  live.give(0, 1, first_run_of(10), 5);
+  live.seal_before(6);
+  EXPECT_EQ(live.story, "0 [1-end source_ended] 0 ");
+}
+
+TEST(CameraRelease, ANewerRunWithEarlierTimesStillEndsTheOlderOneWithAGap) {
+  LiveTrack live(50);
+  live.give(0, 1, kRun, 50);
+  live.seal_before(51);
+  live.give(0, 1, first_run_of(10), 5);
+  live.seal_before(52);
+  EXPECT_EQ(live.story, "0 [1-end source_ended] ");
+}
+
+TEST(CameraRelease, NamesARunThatTurnsUpAfterItsSuccessor) {
+  LiveTrack live;
+  live.give(0, 1);
+  live.give(0, 1, first_run_of(10), 5);
+  live.seal_before(6);
+  live.give(0, 4, kRun + 1, 2);
+  live.seal_before(8);
+  ASSERT_EQ(live.gaps.size(), 2);
+  EXPECT_EQ(std::tuple(live.gaps[1].run, live.gaps[1].first_seq, live.gaps[1].last_seq),
+            std::tuple(kRun + 1, 0, Gap::kToEndOfRun));
+}
+
+// One frame of each of these agents' runs, a frame period apart.
+void pass_runs(LiveTrack& live, uint64_t first, uint64_t end) {
+  for (uint64_t agent = first; agent < end; ++agent) {
+    live.give(0, 1, first_run_of(100 + agent), agent);
+    live.seal_before(agent + 1);
+  }
+}
+
+size_t gaps_of(const LiveTrack& live, uint64_t agent) {
+  return static_cast<size_t>(std::ranges::count(live.gaps, first_run_of(100 + agent), &Gap::run));
+}
+
+TEST(CameraRelease, NamesARunThatTurnsUpAfterManySuccessors) {
+  LiveTrack live;
+  pass_runs(live, 1, 200);
+  live.restart_from_cursor();
+  for (uint64_t agent = 0; agent < 200; ++agent) live.track().note_run(first_run_of(100 + agent), true);
+  live.seal_before(201);
+  for (uint64_t agent = 0; agent < 199; ++agent) EXPECT_EQ(gaps_of(live, agent), 1) << agent;
+}
+
+TEST(CameraRelease, ForgetsOldRunsInTimeAndDoesNotNameThemAgain) {
+  LiveTrack live;
+  pass_runs(live, 0, 200);
+  for (int second = 0; second < 600; ++second) live.track().note_second_in_touch();
+  EXPECT_EQ(live.track().state().runs.size(), kKeptRuns);
+  pass_runs(live, 200, 210);
+  live.restart_from_cursor();
+  for (uint64_t agent = 0; agent < 210; ++agent) live.track().note_run(first_run_of(100 + agent), true);
+  live.seal_before(211);
+  for (uint64_t agent = 0; agent < 209; ++agent) EXPECT_EQ(gaps_of(live, agent), 1) << agent;
+}
+
+TEST(CameraRelease, ACursorOfTheFirstReleaseHasForgottenWhatIsBeforeItsSixteenRuns) {
+  TrackState state{.camera = "camera", .progress = {.run = first_run_of(116)}, .windows = {{instant_of(0)}}};
+  for (uint64_t agent = 101; agent <= 116; ++agent) state.runs.push_back(first_run_of(agent));
+  const std::vector<std::byte> body = wire::encode(Cursor{.delay = 1s, .tracks = {state}});
+  std::vector<std::byte> stored = wire::encode(uint32_t{0x55434146});
+  wire::append(stored, uint32_t{1});
+  wire::append(stored, hash_of(body));
+  stored.insert(stored.end(), body.begin(), body.end());
+
+  const ReleaseRules rules;
+  CameraRelease track(decode_cursor(stored).value().tracks.front(), 0, rules);
+  track.note_run(first_run_of(100), true);
+  EXPECT_TRUE(track.state().strays.empty());
+}
+
+TEST(CameraRelease, AnInstantPictureNamesNoFrameAgainAfterARestartFromItsCursor) {
+  LiveTrack live(0, true);
+  live.give(0, 11);
+  live.seal_before(10);
+  live.track().unsubscribe();
+  live.seal_before(30);
+  live.track().subscribe(instant_of(35));
+  live.restart_from_cursor();
+  live.seal_before(40);
+  live.close();
+  EXPECT_EQ(live.story, "0 1 2 3 4 5 6 7 8 9 [11-end late] ");
+}
+
+TEST(CameraRelease, AnInstantPictureIgnoresAStoreThatOffersAnEarlierRun) {
+  LiveTrack live(0, true);
+  live.give(0, 1, first_run_of(8));
+  live.seal_before(1);
+  live.give(0, 11, kRun, 1);
+  live.seal_before(11);
+  live.track().unsubscribe();
+  live.seal_before(30);
+  live.track().subscribe(instant_of(35));
+  live.give(0, 1, first_run_of(8));
+  live.give(40, 41, kRun, 1);
+  live.seal_before(42);
+  EXPECT_EQ(std::ranges::count(live.gaps, first_run_of(8), &Gap::run), 1);
+}
+
+TEST(CameraRelease, JoiningMidGopNamesOnlyTheSubscribedFrames) {
+  LiveTrack live(8);
+  live.give(10, 11);
+  live.seal_before(11);
+  EXPECT_EQ(live.story, "[8-9 late] 10 ");
+}
+
+TEST(CameraRelease, ADropWaitsForTheBundleAndStillNamesLateFrames) {
+  LiveTrack whole;
+  whole.give(0, 10);
+  whole.seal_before(2);
+  whole.track().unsubscribe();
+  whole.seal_before(10);
+  EXPECT_EQ(whole.story, "0 1 2 3 ");
+  EXPECT_TRUE(whole.track().owes_nothing());
+
+  LiveTrack behind;
+  behind.give(0, 1);
+  behind.seal_before(3);
+  behind.track().unsubscribe();
+  behind.seal_before(6);
+  EXPECT_FALSE(behind.track().owes_nothing());
+  behind.give(1, 7);
+  behind.seal_before(8);
+  EXPECT_EQ(behind.story, "0 [1-2 late] ");
+  EXPECT_TRUE(behind.track().owes_nothing());
+}
+
+TEST(CameraRelease, FramesFromBeforeADropAreNamedThoughTheirAgentWasInALaterEra) {
+  constexpr uint64_t kJump = 2000;
+  for (const bool output_follows : {true, false}) {
+    LiveTrack live;
+    live.enter_era(1, 0);
+    for (uint64_t index = 0; index < 10; ++index) {
+      EntryHeader header = header_at(index, kRun, index == 0 ? 0 : kJump);
+      header.era = index == 0 ? 1 : 2;
+      live.give(header);
+    }
+    live.seal_before(4);
+    live.track().unsubscribe();
+    live.seal_before(600);
+    if (output_follows) {
+      live.enter_era(2, kJump + 4);
+      live.seal_before(kJump + 20);
+    }
+    live.close();
+    EXPECT_EQ(live.story, output_follows ? "0 [1-3 late] " : "0 [1-end late] ");
+  }
+}
+
+TEST(CameraRelease, FinishesABundleWhoseEraItLeavesHalfwayThrough) {
+  LiveTrack live;
+  live.enter_era(1, 0);
+  for (uint64_t index = 0; index < 7; ++index) {
+    EntryHeader header = header_at(index);
+    header.era = 1;
+    live.give(header);
+  }
+  live.seal_before(2);
+  live.enter_era(49, 2, {.former_era = 48, .from = instant_of(100)});
+  live.seal_before(7);
+  EXPECT_EQ(live.released, (std::vector<uint64_t>{0, 1, 2, 3}));
+}
+
+TEST(CameraRelease, ReleasesNoPartOfABundleFromAnotherEra) {
+  LiveTrack live;
+  live.enter_era(1, 0);
+  for (uint64_t index = 0; index < 4; ++index) {
+    EntryHeader header = header_at(index);
+    header.era = index == 0 ? 1 : 2;
+    live.give(header);
+  }
+  live.seal_before(4);
+  EXPECT_EQ(live.released, std::vector<uint64_t>{0});
+}
+
+void assert_each_named_once(const LiveTrack& live, uint64_t frames) {
+  std::map<uint64_t, int> named;
+  for (const uint64_t seq : live.released) ++named[seq];
+  for (const Gap& gap : live.gaps) {
+    for (uint64_t seq = gap.first_seq; seq <= std::min(gap.last_seq, frames - 1); ++seq) ++named[seq];
+  }
+  for (uint64_t seq = 0; seq < frames; ++seq) ASSERT_EQ(named[seq], 1) << "frame " << seq;
+}
+
+void assert_decodable(const LiveTrack& live) {
+  ASSERT_EQ(live.decoded.size(), live.released.size());
+  for (size_t at = 0; at < live.decoded.size(); ++at) {
+    const uint64_t index = live.decoded[at];
+    ASSERT_TRUE(std::ranges::binary_search(live.released, header_at(index).seq));
+    ASSERT_TRUE(index % kGop == 0 || (at > 0 && live.decoded[at - 1] == index - 1)) << "index " << index;
+  }
+}
+
+TEST(CameraRelease, EveryFrameIsNamedOnceAndIsDecodableThroughLossesAndRestarts) {
+  constexpr uint64_t kFrames = 200;
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    std::vector<uint64_t> arrival(kFrames);
+    for (uint64_t index = 0; index < kFrames; ++index)
+      arrival[index] = index + (random() % 12 == 0 ? random() % 30 : 0);
+    LiveTrack live;
+    for (uint64_t now = 0; now < kFrames + 6; ++now) {
+      if (random() % 10 == 0) live.restart_from_cursor();
+      for (uint64_t index = 0; index < kFrames; ++index) {
+        if (arrival[index] <= now) live.give(index, index + 1);
+      }
+      if (now >= 6) live.seal_before(now - 5);
+    }
+    live.close();
+
+    ASSERT_NO_FATAL_FAILURE(assert_each_named_once(live, kFrames));
+    ASSERT_NO_FATAL_FAILURE(assert_decodable(live));
+  }
+}
+
+}  // namespace
+}  // namespace framealign
