@@ -15,7 +15,6 @@ class ImpairedHost : public Host {
   MachineTime now() const override { return vantage_.host.now(); }
   WallTime wall_now() const override { return vantage_.host.wall_now(); }
   uint64_t random() override { return vantage_.host.random(); }
-  void hurry() override { vantage_.host.hurry(); }
   std::unique_ptr<Timer> make_timer(std::function<void()> fire) override {
     return vantage_.host.make_timer(std::move(fire));
   }

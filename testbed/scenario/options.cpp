@@ -42,11 +42,7 @@ OutputOptions output_options(const Plan& plan, uint32_t output, std::span<const 
                         .delay = planned.delay,
                         .auto_delay = planned.auto_delay,
                         .rewind = planned.rewind,
-                        .both_holders = planned.both_holders,
-                        .through_node = planned.through_node,
-                        .standby = !planned.one_link,
-                        .lead = planned.one_link ? 0ms : kMaxGroupLead};
-  if (planned.through_node) options.nodes.assign(nodes.begin(), nodes.end());  // it uses only those that it is told of
+                        .both_holders = planned.both_holders};
   for (const uint32_t camera : planned.cameras) options.cameras.push_back(plan.cameras[camera].name);
   const Duration history = from_seconds(plan.scenario.cluster.history_s);
   if (history < plan.duration) {

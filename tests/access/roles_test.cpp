@@ -83,7 +83,6 @@ class RolesTest : public ::testing::TestWithParam<Role> {
         {"look up", ask<Found>(client, Purpose::read, Lookup{.camera = camera}).has_value()},
         {"report as an output", ask<Heartbeat>(client, Purpose::control, OutputReport{.name = "o"}).has_value()},
         {"repair", ask<Holdings>(client, Purpose::repair, Survey{{camera}}).has_value()},
-        {"trunk", ask<Heartbeat>(client, Purpose::trunk, Heartbeat{}).has_value()},
         {"conduct", ask<View>(client, Purpose::conduct, Heartbeat{}).has_value()},
         {"status", ask<NodeReport>(client, Purpose::control, StatusRequest{}).has_value()},
         {"command", ask<CommandDone>(client, Purpose::control, Command{kHarmlessCommand}).has_value()},
@@ -107,8 +106,7 @@ class RolesTest : public ::testing::TestWithParam<Role> {
 
 TEST_P(RolesTest, AValidKeyDoesWhatItsRoleAllowsAndNoMore) {
   const std::map<Role, Deeds> expected{
-      {Role::node,
-       {"time", "watch", "look up", "report as an output", "repair", "trunk", "conduct", "status", "revoke"}},
+      {Role::node, {"time", "watch", "look up", "report as an output", "repair", "conduct", "status", "revoke"}},
       {Role::agent, {"time", "publish", "report as an agent"}},
       {Role::output, {"time", "watch", "look up", "report as an output"}},
       {Role::viewer, {"time", "status"}},
@@ -141,26 +139,6 @@ TEST_F(RolesTest, AKeyReachesOnlyTheCamerasThatItsPatternsCover) {
   const Key output = key_for(Role::output, {"red-?"});
   EXPECT_THAT(allowed_to(output, "red-1"), ::testing::IsSupersetOf({"watch", "look up"}));
   EXPECT_EQ(allowed_to(output, "red-10"), (Deeds{"time", "report as an output"}));
-}
-
-// The node reads for such a client with its own key, which covers every camera.
-TEST_F(RolesTest, APlainClientReachesOnlyItsKeysCamerasWhicheverWayItNamesThem) {
-  const auto client = must(RealHost::create({.key = key_for(Role::output, {"red-*"})}));
-  const auto allowed = [&](const auto&... requests) {
-    return ask<Heartbeat>(*client, Purpose::watch, requests..., Heartbeat{}).has_value();
-  };
-  const Watch own{.cameras = {"red-2"}, .delay = kDefaultDelay, .patience = 10s};
-  for (const std::string camera : {"red-1", "blue-1"}) {
-    Watch named = own;
-    named.cameras.push_back(camera);
-    Watch resumed = own;
-    resumed.cursor = text_of(encode_cursor({.delay = kDefaultDelay, .tracks = {{.camera = camera, .windows = {{}}}}}));
-    EXPECT_EQ(allowed(named), camera == "red-1");
-    EXPECT_EQ(allowed(resumed), camera == "red-1");
-    EXPECT_EQ(allowed(own, ChangeCameras{.add = {camera}}), camera == "red-1");
-  }
-  const auto agent = must(RealHost::create({.key = key_for(Role::agent)}));
-  EXPECT_FALSE(ask<Heartbeat>(*agent, Purpose::watch, own, Heartbeat{}));
 }
 
 }  // namespace

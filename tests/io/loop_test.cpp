@@ -48,7 +48,7 @@ TEST(Timers, OneThatIsAlwaysDueDoesNotStarveAnother) {
   EXPECT_TRUE(host->run_until([&] { return fired; }, host->now() + kPatience));
 }
 
-TEST(Timers, InAHurryAChainOfThemTakesOneTurnButCannotKeepTheLoop) {
+TEST(Timers, AChainOfThemCannotKeepTheLoop) {
   const auto host = must(RealHost::create());
   int fired = 0;
   std::unique_ptr<Timer> timer = host->make_timer([&] {
@@ -58,9 +58,8 @@ TEST(Timers, InAHurryAChainOfThemTakesOneTurnButCannotKeepTheLoop) {
   timer->set(host->now() - 1s);
   host->run_until(host->now());
   EXPECT_EQ(fired, 1);
-  host->hurry();
   host->run_until(host->now());
-  EXPECT_EQ(fired, 7);
+  EXPECT_EQ(fired, 2);
 }
 
 TEST(Timers, FollowAnInjectedClockThroughAStep) {

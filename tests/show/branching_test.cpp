@@ -43,7 +43,7 @@ class Branching : public testing::Test {
 };
 
 TEST_F(Branching, ARightfulPromotionCostsNoFrame) {
-  const std::array viewers{&watch({}), &watch({.through_node = true})};
+  const std::array viewers{&watch({})};
   for (const size_t index : {0, 1}) {
     rig_.world.run_for(4s);
     seats_[index]->computer->lose_power();
@@ -107,26 +107,6 @@ TEST_F(Branching, HandoversThatUseUpTheAllowanceCostNoFrameEvenBehindAStandingQu
     (*leader)->computer->heal();
   }
   expect_no_gap_across_eras(viewer);
-}
-
-TEST_F(Branching, APlainClientGoesBackToAnEarlierEraOnlyOnceTheLaterIsOverdue) {
-  sim::Computer& apart = *seats_.back()->computer;
-  for (const size_t index : {0, 1}) apart.cut_off_from(*seats_[index]->computer);
-  left_.computer.cut_off_from(apart);
-  right_.computer.cut_off_from(apart);
-  rig_.world.run_for(3s);
-  promote_the_last();
-  const Viewer& first = watch({.nodes = {apart.address()}, .through_node = true});
-  rig_.world.run_for(5s);
-  ASSERT_GT(first.groups.back().era, 1U);
-
-  const Viewer& moved =
-      watch({.nodes = {seats_[0]->computer->address()}, .through_node = true, .cursor = first.output->cursor()});
-  rig_.world.run_for(2500ms);
-  EXPECT_TRUE(moved.groups.empty());
-  rig_.world.run_for(4s);
-  EXPECT_GT(moved.frames(), 200U);
-  for (const Group& group : moved.groups) ASSERT_EQ(group.era, 1U);
 }
 
 }  // namespace

@@ -8,13 +8,9 @@
 namespace framealign::rig {
 namespace {
 
-// Each test runs with the barrier in the library, and with it in a node.
 class OutputTest : public testing::TestWithParam<bool> {
  protected:
-  Viewer& watch(OutputOptions options) {
-    options.through_node = GetParam();
-    return rig_.add_viewer(std::move(options));
-  }
+  Viewer& watch(OutputOptions options) { return rig_.add_viewer(std::move(options)); }
   void expect_all_of_history(const std::vector<Position>& frames) {
     const Viewer& replay = watch({.mode = OutputMode::complete, .start = ClusterTime(1ns), .keep_unaligned = true});
     rig_.world.run_for(10s);
@@ -32,7 +28,7 @@ class OutputTest : public testing::TestWithParam<bool> {
   Machine& machine_ = rig_.on_air(rig_.add_machine());
 };
 
-INSTANTIATE_TEST_SUITE_P(ThroughNode, OutputTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(ThroughGateway, OutputTest, testing::Values(false));
 
 TEST_P(OutputTest, AnInstantPictureStartsFromTheLastKeyframe) {
   rig_.world.run_for(2200ms);

@@ -114,8 +114,6 @@ class Host {
   // How long the machine has been suspended in all, which `now` does not count.
   virtual Duration time_suspended() const { return {}; }
   virtual uint64_t random() = 0;
-  // Some of the traffic has no time in hand. For the next second, the driver spends CPU to keep its turns short.
-  virtual void hurry() {}
 
   virtual std::unique_ptr<Timer> make_timer(std::function<void()> fire) = 0;
   virtual std::unique_ptr<Link> connect(const Address& to, Link::Handler& handler) = 0;

@@ -37,14 +37,12 @@ enum class MessageType : uint8_t {
   presence = 39,
   lookup = 40,
   found = 41,
-  // A plain client and the barrier in a node (group_messages.h).
+  // A plain client and its gateway (group_messages.h).
   watch = 48,
   change_cameras = 49,
   group_frame = 50,
   group_seal = 51,
   ready = 52,
-  rest = 53,
-  early_frame = 54,
   // An encoder and its agent (encoder_messages.h).
   open_camera = 64,
   anchor = 65,
@@ -63,10 +61,6 @@ enum class MessageType : uint8_t {
   command = 85,
   command_done = 86,
   // 96 to 111 are for links between conductors.
-  // Many links over one (trunk_messages.h).
-  carried = 112,
-  channel_closed = 113,
-  pulse = 114,
 };
 
 enum class Purpose : uint8_t {
@@ -77,7 +71,6 @@ enum class Purpose : uint8_t {
   control = 5,
   encode = 6,
   conduct = 7,
-  trunk = 8
 };
 
 // The first message on every link.

@@ -57,9 +57,7 @@ void NodeLink::on_message(Message& message) {
   Result<> result;
   if (!up_ || message.type == static_cast<uint8_t>(Goodbye::kType)) {
     result = greet(message);
-  } else if (message.type == static_cast<uint8_t>(Heartbeat::kType)) {
-    on_heartbeat();
-  } else {
+  } else if (message.type != static_cast<uint8_t>(Heartbeat::kType)) {
     result = handle(message);
   }
   if (!result) on_closed(result.error());

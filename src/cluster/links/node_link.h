@@ -44,7 +44,6 @@ class NodeLink : private Link::Handler {
   // None of these may destroy the link.
   virtual void on_up() = 0;
   virtual void on_down() {}
-  virtual void on_heartbeat() {}
   virtual Result<> handle(Message& message) = 0;
 
   void time_out();  // and connects again at once

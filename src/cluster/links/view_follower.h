@@ -19,7 +19,6 @@ class ViewFollower {
   ViewFollower(Host& host, std::vector<Address> seeds, Hello hello, std::function<void()> on_view);
 
   void maintain(MachineTime now);
-  void take(View view);  // if it is newer
   const View& view() const { return view_; }
   bool in_touch() const;        // otherwise the view may be old
   std::string problem() const;  // empty while some node answers
@@ -41,6 +40,7 @@ class ViewFollower {
     ViewFollower& owner_;
   };
 
+  void take(View view);  // if it is newer
   void note_problem(const Source& source, MachineTime now);
   std::unique_ptr<Source> try_another();
 

@@ -8,8 +8,6 @@
 #include "node/server/conduct_session.h"
 #include "node/server/connection.h"
 #include "node/server/control_session.h"
-#include "node/server/trunk_session.h"
-#include "node/server/watch_session.h"
 #include "node/store/mirrors.h"
 #include "node/store/reader_session.h"
 #include "node/store/repair.h"
@@ -40,7 +38,7 @@ class ClusterNode final : public Node, private Connection::Owner {
         .and_then([this](std::unique_ptr<Conductor> conductor) {
           conductor_ = std::move(conductor);
           on_view(conductor_->view());
-          return host_.listen(options_.listen, accept_);
+          return host_.listen(options_.listen, [this](std::unique_ptr<Link> link) { return accept(std::move(link)); });
         })
         .map([this](std::unique_ptr<Listener> listener) { listener_ = std::move(listener); });
   }
@@ -99,7 +97,6 @@ class ClusterNode final : public Node, private Connection::Owner {
 
   void on_view(const View& view) {
     view_ = view;
-    routes_.follow(view);
     offer_view();
   }
 
@@ -125,16 +122,17 @@ class ClusterNode final : public Node, private Connection::Owner {
         return {};
       case Purpose::conduct:
       case Purpose::repair:
-      case Purpose::trunk:
         if (!peer.may(Action::act_as_node)) return failure("this key may not act as a node");
         break;
       case Purpose::publish:
         if (!peer.may(Action::publish)) return failure("this key may not publish");
         break;
       case Purpose::read:
-      case Purpose::watch:
         if (!peer.may(Action::watch)) return failure("this key may not watch");
         break;
+      case Purpose::watch:
+        return failure(
+            "nodes no longer assemble groups: run `framealign gateway` beside this client, and connect to that");
       default:
         return failure("a node does not serve links of purpose {}", static_cast<int>(purpose));
     }
@@ -148,8 +146,6 @@ class ClusterNode final : public Node, private Connection::Owner {
       if (hello.purpose == Purpose::conduct) return std::make_unique<ConductSession>(*conductor_, link, hello);
       wire::send(link, Welcome{options_.name});
       if (hello.purpose == Purpose::read) return std::make_unique<ReaderSession>(host_, store_, link);
-      if (hello.purpose == Purpose::watch) return std::make_unique<WatchSession>(host_, link, hello, watching_);
-      if (hello.purpose == Purpose::trunk) return std::make_unique<TrunkSession>(host_, link, accept_);
       if (hello.purpose == Purpose::control) {
         auto session = std::make_unique<ControlSession>(*this, *conductor_, board_, link, hello.instance);
         control_sessions_[connection.id()] = session.get();
@@ -213,9 +209,6 @@ class ClusterNode final : public Node, private Connection::Owner {
   std::optional<Repair> repair_;  // once the store has recovered
   ReportBoard board_{host_};
   std::map<uint64_t, ControlSession*> control_sessions_;
-  Listener::Accept accept_ = [this](std::unique_ptr<Link> link) { return accept(std::move(link)); };
-  Routes routes_{host_, options_.name, accept_};
-  WatchSession::Shared watching_{view_, [this] { return conductor_->now(); }, routes_};
   std::unique_ptr<Conductor> conductor_;
   uint64_t last_connection_ = 0;
   std::map<uint64_t, Connection> connections_;

@@ -29,7 +29,7 @@ enum class Departure : uint8_t {
   for_good,  // also waits until its history has two copies elsewhere, then leaves the member list
 };
 
-// One process of the cluster: a store, a conductor, and a barrier for plain clients.
+// One process of the cluster: a store and a conductor.
 class Node {
  public:
   // `on_stop` is called once a drain is over, or with the error that makes the node unable to go on.

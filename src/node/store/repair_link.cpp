@@ -11,7 +11,7 @@ constexpr size_t kLeastWindow = size_t{128} << 10;
 constexpr size_t kMaxWindow = size_t{4} << 20;
 constexpr double kMostBytesPerSecond = 300e6;  // more would cost the other store memory
 constexpr Duration kPaceBurst = 5ms;
-// A plain client's groups share the queue that we make, and have little time to spare.
+// Live frames share the queue that we make.
 constexpr Duration kQueueingLag = 12ms;
 
 }  // namespace

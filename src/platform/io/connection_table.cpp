@@ -14,15 +14,9 @@ constexpr size_t kHeavyWrite = size_t{2} << 20;
 constexpr size_t kLightWrite = size_t{64} << 10;
 
 // What the loop takes on itself. Past either limit on writes it keeps only light ones.
-struct Share {
-  size_t read_weight;  // each helper gets as much
-  double write_burst;
-  double writes_per_second;
-};
-constexpr Share kThriftyShare{size_t{8} << 20, 32e6, 1.1e9};  // it must have time left to read and acknowledge
-constexpr Share kHurriedShare{size_t{1500} << 10, 2e6, 0.1e9};
-
-const Share& share_of(const Loop& loop) { return loop.in_a_hurry() ? kHurriedShare : kThriftyShare; }
+constexpr size_t kReadWeight = size_t{8} << 20;  // each helper gets as much
+constexpr double kWriteBurst = 32e6;
+constexpr double kWritesPerSecond = 1.1e9;  // it must have time left to read and acknowledge
 
 constexpr Duration kPromptTime = 100ms;  // covers a heavy encoder's next frames
 // Past this, even a refusal is not worth its descriptor.
@@ -121,7 +115,7 @@ void ConnectionTable::read_all() {
   const bool by_the_clock = std::ranges::all_of(in_step_, &Connection::read_by_the_clock);
   size_t weight = 0;
   for (const Shared& connection : in_step_) weight += connection->read_weight();
-  const size_t helpers = std::min({weight / share_of(loop_).read_weight, size_t{workers_.size()}, in_step_.size() - 1});
+  const size_t helpers = std::min({weight / kReadWeight, size_t{workers_.size()}, in_step_.size() - 1});
   if (helpers > 0) workers_.share(in_step_.size(), helpers, [this](size_t index) { in_step_[index]->read(nullptr); });
   for (const Shared& connection : in_step_) {
     if (punctual_ && &connection != &in_step_.front() && loop_.timer_fell_due()) {
@@ -141,13 +135,12 @@ void ConnectionTable::read_all() {
 void ConnectionTable::write_all() {
   in_step_.swap(to_write_);
   const Duration elapsed = loop_.turn_began() - std::exchange(last_written_, loop_.turn_began());
-  const Share& share = share_of(loop_);
-  own_writes_ = std::clamp(own_writes_ - to_seconds(elapsed) * share.writes_per_second, 0.0, 2 * share.write_burst);
+  own_writes_ = std::clamp(own_writes_ - to_seconds(elapsed) * kWritesPerSecond, 0.0, 2 * kWriteBurst);
   for (const Shared& connection : in_step_) {
     if (!connection->begin_writing()) continue;
     if (punctual_) loop_.note_traffic();
     const size_t weight = connection->write_weight();
-    if (workers_.size() > 0 && weight >= (own_writes_ < share.write_burst ? kHeavyWrite : kLightWrite)) {
+    if (workers_.size() > 0 && weight >= (own_writes_ < kWriteBurst ? kHeavyWrite : kLightWrite)) {
       write_elsewhere(connection);
       continue;
     }

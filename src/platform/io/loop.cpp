@@ -26,13 +26,11 @@ Duration time_suspended() {
 namespace io {
 namespace {
 
-constexpr Duration kRation = 2ms;  // a failed node's plain clients all shake hands at once, and have 90 ms
+constexpr Duration kRation = 2ms;
 constexpr Duration kLargestRation = 8ms;
 constexpr size_t kMaxRationed =
     8192;  // more than there can be handshakes, so the oldest are cancelled and cost nothing
 constexpr Duration kHeldUp = 5ms;
-constexpr Duration kHurryTime = 1s;
-constexpr int kTimerPassesInAHurry = 6;  // a message's hops inside a node
 // The kernel sleeps by a clock that a time daemon may slew. A long sleep stops short, and the rest is measured afresh.
 constexpr Duration kLongSleep = 100ms;
 constexpr Duration kLongestSleep = 1h;
@@ -166,15 +164,7 @@ void Loop::drop_deferred() {
   rationed_.clear();
 }
 
-void Loop::hurry() { hurry_until_ = turn_began_ + kHurryTime; }
-
-// A link inside the process delivers by a timer, so with one pass each of its hops takes a whole turn.
 void Loop::fire_timers() {
-  const int passes = in_a_hurry() ? kTimerPassesInAHurry : 1;
-  for (int pass = 0; pass < passes; ++pass) fire_due_timers_once();
-}
-
-void Loop::fire_due_timers_once() {
   due_.clear();
   for (auto entry = timers_.begin(); entry != timers_.end() && entry->first.first <= turn_began_; ++entry) {
     due_.push_back(entry->first);

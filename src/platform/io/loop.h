@@ -55,9 +55,6 @@ class Loop {
   void note_traffic() { busy_ = true; }
   std::shared_ptr<const void> forbid_gathering() const { return prompt_readers_; }  // for as long as it is held
 
-  void hurry();
-  bool in_a_hurry() const { return turn_began_ < hurry_until_; }
-
   void log(Severity severity, std::string_view text) const { logger_(severity, text); }
   void count(std::string_view event);
   const RealHost::Counters& counters() const { return counters_; }
@@ -70,7 +67,6 @@ class Loop {
   MachineTime next_timer() const;
   void sleep_until_event(MachineTime deadline);
   Work take_rationed();
-  void fire_due_timers_once();
   void set_alarm(MachineTime deadline);
 
   asio::io_context context_{1};
@@ -86,7 +82,6 @@ class Loop {
   std::shared_ptr<const void> prompt_readers_ = std::make_shared<char>();
   Duration last_poll_{};  // on the raw clock
   MachineTime turn_began_;
-  MachineTime hurry_until_ = MachineTime::min();
   asio::steady_timer alarm_{context_};
   std::optional<MachineTime> alarm_set_for_;
   bool alarm_was_replaced_ = false;

@@ -50,7 +50,6 @@ class Driver final : public RealHost {
   WallTime wall_now() const override { return loop_.wall_now(); }
   Duration time_suspended() const override { return framealign::time_suspended(); }
   uint64_t random() override { return random_(); }
-  void hurry() override { loop_.hurry(); }
   void log(Severity severity, std::string_view text) override { loop_.log(severity, text); }
   void count(std::string_view event) override { loop_.count(event); }
   bool is_revoked(const KeyId& key) const override { return authorizer_ && authorizer_->is_revoked(key); }

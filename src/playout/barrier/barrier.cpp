@@ -15,7 +15,6 @@ constexpr uint64_t kTicksPerSparseCredit = 3;
 static_assert(2 * kTicksPerSparseCredit * kAdvanceInterval + kFetchBeforeDue < kLead);
 // A link is seen to lag only once the next credit has gone unanswered.
 constexpr Duration kTimeToNoticeALapse = (kTicksPerSparseCredit + 1) * kAdvanceInterval;
-constexpr Duration kEraOverdue = 3s;  // by then a later era is gone, and the picture matters more
 constexpr size_t kMaxReportedGaps = 4096;
 constexpr uint64_t kTicksPerSecond = 1s / kAdvanceInterval;
 
@@ -37,35 +36,29 @@ class Alarm {
   MachineTime when_ = MachineTime::max();
 };
 
-std::unique_ptr<Schedule> make_schedule(const Schedule::Parts& parts, const Neighbours* neighbours) {
-  if (parts.options.mode == OutputMode::complete) return Schedule::complete(parts);
-  return neighbours != nullptr ? Schedule::live_in_node(parts, *neighbours) : Schedule::live(parts);
+std::unique_ptr<Schedule> make_schedule(const Schedule::Parts& parts) {
+  return parts.options.mode == OutputMode::complete ? Schedule::complete(parts) : Schedule::live(parts);
 }
 
 class Barrier final : public Output, private Feeds::Observer {
  public:
-  Barrier(Host& host, OutputOptions options, std::unique_ptr<ClusterClock> clock, NodeTime node_time,
-          const Neighbours* neighbours, std::function<void()> on_ready)
+  Barrier(Host& host, OutputOptions options, std::unique_ptr<ClusterClock> clock, std::function<void()> on_ready)
       : host_(host),
         options_(std::move(options)),
         hello_{.name = options_.name, .instance = host.random()},
         clock_(std::move(clock)),
-        node_time_(std::move(node_time)),
         follower_(host, options_.nodes, hello_, [this] { on_view(); }),
         rules_{.decode_order = options_.decode_order || options_.instant_picture,
                .instant_picture = options_.instant_picture,
                .keep_unaligned = options_.keep_unaligned},
         delay_(options_.delay),
         feeds_(host, hello_, follower_.view(), rules_, options_, *this),
-        schedule_(make_schedule({options_, follower_.view(), feeds_, rules_, delay_}, neighbours)),
+        schedule_(make_schedule({options_, follower_.view(), feeds_, rules_, delay_})),
         ready_(host, std::move(on_ready)),
         fetch_(host, [this] { with_time([this](const Now& now) { fetch_missing(now); }); }),
         tick_(host, [this] { tick(); }) {
     tick_.set_no_later_than(host.now());
   }
-
-  void start_from(const View& view) { follower_.take(view); }
-  void tell_of_coming_frames(OnComing on_coming) { on_coming_ = std::move(on_coming); }
 
   Result<> open() {
     if (options_.cursor.empty()) {
@@ -157,7 +150,7 @@ class Barrier final : public Output, private Feeds::Observer {
     feeds_.find_frame(camera, run, seq, std::move(done));
   }
 
-  std::optional<ClockReading> now() const override { return clock_ ? clock_->at(host_.now()) : usable_node_time(); }
+  std::optional<ClockReading> now() const override { return clock_->at(host_.now()); }
   const View& view() const override { return follower_.view(); }
 
   std::string problem() const override {
@@ -166,20 +159,8 @@ class Barrier final : public Output, private Feeds::Observer {
     return problem.empty() && !now() ? "the cluster has no timebase yet; a majority of its seats must be up" : problem;
   }
 
-  bool blind() const override {
-    const MachineTime now = host_.now();
-    return std::ranges::any_of(feeds_.active(), [&](const Feed* feed) { return schedule_->blind(*feed, now); });
-  }
-
  private:
   bool live() const { return options_.mode == OutputMode::live; }
-
-  // A node that has not heard of the cursor's era would take its client back to an old one.
-  std::optional<ClockReading> usable_node_time() const {
-    const auto time = node_time_();
-    const bool behind = live() && time && time->era < era_ && time->estimate < rules_.sealed + delay_ + kEraOverdue;
-    return behind ? std::nullopt : time;
-  }
 
   Result<> resume(Cursor cursor) {
     next_group_ = cursor.next_group;
@@ -187,7 +168,7 @@ class Barrier final : public Output, private Feeds::Observer {
     era_ = cursor.era;
     if (live()) rules_.era = era_;
     delay_ = options_.auto_delay ? std::min(cursor.delay, options_.delay) : cursor.delay;
-    if (clock_) clock_->note_used(era_, rules_.sealed);
+    clock_->note_used(era_, rules_.sealed);
     for (TrackState& state : cursor.tracks) {
       if (feeds_.find(state.camera) != nullptr) return failure("the cursor is damaged");
       Feed& feed = feeds_.add(std::move(state));
@@ -201,7 +182,7 @@ class Barrier final : public Output, private Feeds::Observer {
 
   std::optional<Now> read_time() const {
     const MachineTime machine = host_.now();
-    const auto cluster = clock_ ? clock_->at(machine) : usable_node_time();
+    const auto cluster = clock_->at(machine);
     return cluster ? std::optional(Now{machine, *cluster}) : std::nullopt;
   }
 
@@ -211,7 +192,7 @@ class Barrier final : public Output, private Feeds::Observer {
   }
 
   void on_view() {
-    if (clock_) clock_->follow(follower_.view());
+    clock_->follow(follower_.view());
     feeds_.on_view();
   }
 
@@ -252,7 +233,7 @@ class Barrier final : public Output, private Feeds::Observer {
     if (started_ && ticks_ % kTicksPerSecond == 0) {
       feeds_.review_placement(machine);
       follower_.report(report());
-      if (clock_) clock_->note_used(era_, rules_.sealed);
+      clock_->note_used(era_, rules_.sealed);
     }
   }
 
@@ -290,13 +271,10 @@ class Barrier final : public Output, private Feeds::Observer {
     }
   }
 
-  void on_entry(CameraRelease& track, const Entry& entry) override {
+  void on_entry(const Entry& entry) override {
     // Reading the clock for each frame is costly, and a recent reading tells due times just as well.
     if (!recent_) return;
-    const auto ready = schedule_->ready_time(entry.header, *recent_);
-    if (!ready) return;
-    ready_.set_no_later_than(*ready);
-    if (on_coming_ && (entry.header.key || track.outlook().release)) on_coming_(track.camera(), entry, *ready);
+    if (const auto ready = schedule_->ready_time(entry.header, *recent_)) ready_.set_no_later_than(*ready);
   }
 
   void on_notices() override {
@@ -367,9 +345,7 @@ class Barrier final : public Output, private Feeds::Observer {
   Host& host_;
   OutputOptions options_;
   Hello hello_;
-  std::unique_ptr<ClusterClock> clock_;  // or else:
-  NodeTime node_time_;
-  OnComing on_coming_;
+  std::unique_ptr<ClusterClock> clock_;
   ViewFollower follower_;
   ReleaseRules rules_;
   Duration delay_;
@@ -378,7 +354,7 @@ class Barrier final : public Output, private Feeds::Observer {
   std::vector<Feed*> to_add_;
   std::optional<Now> recent_;
   Group group_;
-  mutable Cursor cursor_;  // kept only for its memory: a node asks for a cursor with every group
+  mutable Cursor cursor_;  // kept only for its memory: a gateway asks for a cursor with every group
   uint64_t next_group_ = 0;
   uint32_t era_ = 0;
   uint64_t frames_released_ = 0;
@@ -391,28 +367,16 @@ class Barrier final : public Output, private Feeds::Observer {
   Alarm tick_;
 };
 
-Result<std::unique_ptr<Output>> opened(std::unique_ptr<Barrier> barrier) {
-  return barrier->open().map([&]() -> std::unique_ptr<Output> { return std::move(barrier); });
-}
-
 }  // namespace
 
 Result<std::unique_ptr<Output>> start_barrier(Host& host, const OutputOptions& options,
                                               std::function<void()> on_ready) {
-  return ClusterClock::start(host, options.clock).and_then([&](std::unique_ptr<ClusterClock> clock) {
-    return opened(std::make_unique<Barrier>(host, options, std::move(clock), nullptr, nullptr, std::move(on_ready)));
-  });
-}
-
-Result<std::unique_ptr<Output>> start_barrier_in_node(Host& host, const OutputOptions& options, const View& view,
-                                                      NodeTime time, const Neighbours& neighbours,
-                                                      std::function<void()> on_ready, OnComing on_coming) {
-  return check_options(options).and_then([&] {
-    auto barrier = std::make_unique<Barrier>(host, options, nullptr, std::move(time), &neighbours, std::move(on_ready));
-    barrier->start_from(view);
-    barrier->tell_of_coming_frames(std::move(on_coming));
-    return opened(std::move(barrier));
-  });
+  return check_options(options)
+      .and_then([&] { return ClusterClock::start(host, options.clock); })
+      .and_then([&](std::unique_ptr<ClusterClock> clock) {
+        auto barrier = std::make_unique<Barrier>(host, options, std::move(clock), std::move(on_ready));
+        return barrier->open().map([&]() -> std::unique_ptr<Output> { return std::move(barrier); });
+      });
 }
 
 }  // namespace framealign

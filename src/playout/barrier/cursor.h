@@ -60,7 +60,7 @@ struct TrackState {
   bool has_lapse_ahead() const { return lapse.through > progress.last_time; }
 };
 
-// All the state that an output needs to carry on, in another process or through another node.
+// All the state that an output needs to carry on, in another process or at another gateway.
 struct Cursor {
   uint64_t next_group = 0;
   ClusterTime last_instant{};

@@ -84,8 +84,7 @@ size_t Feeds::newcomers_for(const Feed& feed) const {
 void Feeds::place(Feed& feed) {
   if (view_.members.empty()) return;
   if (feed.lane == nullptr) {
-    // In a node, all links to a peer share one connection anyway.
-    feed.lane = distance_to_ ? &sets_.first() : &sets_.with_room();
+    feed.lane = &sets_.with_room();
     ++feed.lane->cameras;
   }
   const std::string& camera = feed.track.camera().name;
@@ -93,7 +92,7 @@ void Feeds::place(Feed& feed) {
   const size_t wanted = feed.wide_until ? ranked.size() : candidates_for(view_, camera).size() + newcomers_for(feed);
   const Member* mirror = mirror_for(feed);
   std::vector<ReaderLink*> stores;
-  std::vector<std::pair<uint64_t, size_t>> usual_holders;  // the distance to each, and its place in `stores`
+  std::vector<std::pair<uint64_t, size_t>> usual_holders;  // the turn of each, and its place in `stores`
   for (size_t rank = 0; rank < ranked.size(); ++rank) {
     const Member& member = *ranked[rank];
     const ReaderLink* known = feed.lane->find(member.name);
@@ -101,7 +100,7 @@ void Feeds::place(Feed& feed) {
     if (member.state == MemberState::up && usual_holders.size() < kCopies) {
       // Outputs take turns between a camera's two holders, so a popular camera does not fill one node's link.
       const uint64_t turn = (hash_of(bytes_of(camera), hello_.instance) + usual_holders.size()) % kCopies;
-      usual_holders.emplace_back(distance_to_ ? distance_to_(member) : turn, stores.size());
+      usual_holders.emplace_back(turn, stores.size());
     }
     stores.push_back(&feed.lane->to(member));
   }
@@ -152,12 +151,7 @@ void Feeds::maintain_links(MachineTime now) {
   sets_.maintain(now);
   for (Feed* feed : active_) {
     if (std::exchange(feed->spread, feed->supply.spread()) != feed->supply.spread()) place(*feed);
-    CameraFetcher& supply = feed->supply;
-    if (!distance_to_) {
-      feed->balance.review(supply, host_, now);
-    } else if (!supply.holders().empty() && supply.could_take_over(supply.holders().front(), now)) {
-      supply.choose_source(supply.holders().front().store);
-    }
+    feed->balance.review(feed->supply, host_, now);
   }
   pursue_searches();
 }
@@ -184,8 +178,7 @@ void Feeds::on_connection_change(ReaderLink& store) {
 
 Result<> Feeds::on_received(ReaderLink& store, const Delivery& delivery, Bytes& payload) {
   Entry entry{delivery.header, std::move(payload)};
-  const bool unchecked = delivery.with_payload && !distance_to_;  // a node checks a frame once, for all its barriers
-  if (delivery.slot >= feeds_.size() || !entry.header.well_formed() || (unchecked && !entry.intact())) {
+  if (delivery.slot >= feeds_.size() || !entry.header.well_formed() || (delivery.with_payload && !entry.intact())) {
     return failure("it sent a damaged frame");
   }
   Feed& feed = feeds_[delivery.slot];
@@ -197,7 +190,7 @@ Result<> Feeds::on_received(ReaderLink& store, const Delivery& delivery, Bytes& 
   if (!feed.supply.on_delivered(store, entry.header.position())) return {};
   feed.balance.note_delivered(entry.payload.size());
   feed.age.observe(entry.header);
-  observer_.on_entry(feed.track, entry);
+  observer_.on_entry(entry);
   feed.track.accept(std::move(entry), delivery.with_payload);
   return {};
 }

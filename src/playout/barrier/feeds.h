@@ -37,7 +37,7 @@ class Feeds : private ReaderLink::Observer {
  public:
   struct Observer {
     virtual ~Observer() = default;
-    virtual void on_entry(CameraRelease& track, const Entry& entry) = 0;  // just before the track takes it
+    virtual void on_entry(const Entry& entry) = 0;  // just before the track takes it
     virtual void on_notices() = 0;
     virtual void on_store_up(ReaderLink& store) = 0;
   };
@@ -45,7 +45,6 @@ class Feeds : private ReaderLink::Observer {
   Feeds(Host& host, Hello hello, const View& view, const ReleaseRules& rules, const OutputOptions& options,
         Observer& observer);
 
-  void prefer_nearest(std::function<uint64_t(const Member&)> distance_to) { distance_to_ = std::move(distance_to); }
   Feed* find(const std::string& camera);
   Feed& add(TrackState state);
   void activate(Feed& feed);  // after its track is subscribed
@@ -84,7 +83,6 @@ class Feeds : private ReaderLink::Observer {
   const ReleaseRules& rules_;
   bool both_holders_;
   Observer& observer_;
-  std::function<uint64_t(const Member&)> distance_to_;
   std::optional<MachineTime> keep_holders_until_;
   size_t newcomers_ = 0;  // until then, a camera that is added looks this much further down its ranking
   ConnectionSets sets_;

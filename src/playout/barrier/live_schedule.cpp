@@ -11,6 +11,7 @@ constexpr Duration kJoinTime = 150ms;        // for a new camera's first frames 
 constexpr Duration kAutoListenTime = 400ms;  // before the first group, to learn how old the cameras' frames are
 constexpr Duration kSweepSlack = 50ms;
 constexpr Duration kFirstFetchTime = 25ms;
+constexpr Duration kConnectingTime = 400ms;  // the longest that the first group waits for the stores to answer
 constexpr Duration kConnectingPoll = 1ms;
 constexpr Duration kOverdue = 20ms;
 constexpr Duration kSettlingTime = 400ms;
@@ -20,8 +21,7 @@ constexpr size_t kFetchLimit = 4096;
 // Seals each instant at its due time, whatever has arrived.
 class LiveSchedule final : public Schedule {
  public:
-  LiveSchedule(const Parts& parts, Duration connecting_time)
-      : parts_(parts), connecting_time_(connecting_time), target_delay_(parts.delay) {}
+  explicit LiveSchedule(const Parts& parts) : parts_(parts), target_delay_(parts.delay) {}
 
   ClusterTime start_for_camera(const Now& now, bool first) override {
     const bool listen_first = first && parts_.options.auto_delay;
@@ -64,7 +64,7 @@ class LiveSchedule final : public Schedule {
     if (still_connecting(present.machine)) return {.retry = present.machine + kConnectingPoll};
     parts_.rules.oldest_in_time = parts_.delay;
     const Now& now = time_to_seal_by(present);
-    const ClusterTime latest_due = now.cluster.estimate - parts_.delay + present.lead;
+    const ClusterTime latest_due = now.cluster.estimate - parts_.delay;
     parts_.rules.branch = now.cluster.branch;
     if (std::exchange(parts_.rules.era, now.cluster.era) != now.cluster.era) {
       for (Feed* feed : parts_.feeds.active()) feed->track.enter_era(now.cluster.estimate - parts_.delay);
@@ -72,7 +72,7 @@ class LiveSchedule final : public Schedule {
       parts_.rules.own_fault = std::max(parts_.rules.own_fault, latest_due);
     }
     const ClusterTime instant = next_instant(latest_due);
-    if (instant > latest_due) return {.retry = now.when(instant + parts_.delay - present.lead)};
+    if (instant > latest_due) return {.retry = now.when(instant + parts_.delay)};
 
     const ClusterTime too_old = too_old_at(now.cluster);
     if (instant > too_old) {
@@ -104,7 +104,7 @@ class LiveSchedule final : public Schedule {
   // An output that resumes from a cursor has overdue groups at once. Sealing them before their frames could get here
   // would cost every camera its GOP.
   bool still_connecting(MachineTime now) {
-    if (!connecting_until_) connecting_until_ = now + connecting_time_;
+    if (!connecting_until_) connecting_until_ = now + kConnectingTime;
     const std::vector<Feed*>& feeds = parts_.feeds.active();
     if (now < *connecting_until_ &&
         std::ranges::all_of(feeds, [](Feed* feed) { return feed->supply.heard_enough(); })) {
@@ -197,7 +197,6 @@ class LiveSchedule final : public Schedule {
   }
 
   Parts parts_;
-  Duration connecting_time_;
   Duration target_delay_;
   std::optional<Now> sealing_time_;
   std::optional<MachineTime> listening_until_;
@@ -208,8 +207,6 @@ class LiveSchedule final : public Schedule {
 
 }  // namespace
 
-std::unique_ptr<Schedule> Schedule::live(const Parts& parts, Duration connecting_time) {
-  return std::make_unique<LiveSchedule>(parts, connecting_time);
-}
+std::unique_ptr<Schedule> Schedule::live(const Parts& parts) { return std::make_unique<LiveSchedule>(parts); }
 
 }  // namespace framealign

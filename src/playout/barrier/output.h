@@ -14,10 +14,6 @@
 
 namespace framealign {
 
-// A node may seal a group this early, and still has time to fetch a frame that the source does not bring.
-inline constexpr Duration kMaxGroupLead = 50ms;
-static_assert(kMaxGroupLead < kFetchBeforeDue);
-
 enum class OutputMode : uint8_t {
   live = 0,      // the deadline wins
   complete = 1,  // waits for every saved frame
@@ -37,17 +33,14 @@ struct OutputOptions {
   bool instant_picture = false;  // implies decode_order
   bool keep_unaligned = false;   // complete only
   bool both_holders = false;     // have both holders send every frame, at twice the traffic
-  // Have a node assemble the groups, for a machine that cannot keep a link to every node.
-  bool through_node = false;
-  bool standby = true;            // through_node: keep an idle link to a second node
-  Duration lead = kMaxGroupLead;  // through_node: get groups this long before they are due, and hold them
-  bool early_frames = true;       // through_node: have frames sent ahead of their groups
+  // If there are any, one of these assembles the groups, and `nodes` is not used.
+  std::vector<Address> gateways;
   // From Output::cursor(). It replaces `cameras`, `delay` and the starting point.
   std::vector<std::byte> cursor;
   ClockOptions clock{.coarse = true};
 };
 
-// A subscription to some cameras: the barrier and its cursor. It reads from the stores directly, unless `through_node`.
+// A subscription to some cameras: the barrier and its cursor. It reads from the stores directly, or from a gateway.
 class Output {
  public:
   virtual ~Output() = default;
@@ -67,7 +60,6 @@ class Output {
   virtual std::optional<ClockReading> now() const = 0;
   virtual const View& view() const = 0;
   virtual std::string problem() const = 0;  // empty, or why no node can be used, such as a refused key
-  virtual bool blind() const = 0;           // to some camera: its stores cannot be heard
 };
 
 }  // namespace framealign

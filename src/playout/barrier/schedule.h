@@ -4,7 +4,6 @@
 #include <optional>
 
 #include "playout/barrier/feeds.h"
-#include "playout/barrier/neighbours.h"
 #include "playout/barrier/output.h"
 
 namespace framealign {
@@ -13,7 +12,6 @@ namespace framealign {
 struct Now {
   MachineTime machine;
   ClockReading cluster;
-  Duration lead{};  // a live group may be sealed this long before it is due
 
   MachineTime when(ClusterTime time) const { return machine + (time - cluster.estimate); }
 };
@@ -44,9 +42,7 @@ class Schedule {
     std::optional<MachineTime> retry;
   };
 
-  // `connecting_time`: the longest that its first group waits for the stores to answer.
-  static std::unique_ptr<Schedule> live(const Parts& parts, Duration connecting_time = 400ms);
-  static std::unique_ptr<Schedule> live_in_node(const Parts& parts, const Neighbours& neighbours);
+  static std::unique_ptr<Schedule> live(const Parts& parts);
   static std::unique_ptr<Schedule> complete(const Parts& parts);
   virtual ~Schedule() = default;
 

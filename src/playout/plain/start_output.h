@@ -4,7 +4,6 @@
 
 namespace framealign {
 
-// A barrier of its own, or with `through_node` a plain client.
 // `on_ready` is called whenever next() may have become able to give a group, at each due time too.
 Result<std::unique_ptr<Output>> start_output(Host& host, const OutputOptions& options, std::function<void()> on_ready);
 
