@@ -68,6 +68,13 @@ void ImpairedStream::send(uint8_t type, ByteView body, Bytes payload) {
 
 size_t ImpairedStream::queued_bytes() const { return waiting_bytes_ + (socket_ ? socket_->queued_bytes() : 0); }
 
+LinkFacts ImpairedStream::facts() const {
+  LinkFacts facts = socket_ ? socket_->facts() : LinkFacts{};
+  facts.unsent_bytes += waiting_bytes_;
+  if (peer_) facts.round_trip = facts.least_round_trip = vantage_.path_to(*peer_).round_trip();
+  return facts;
+}
+
 const Identity& ImpairedStream::peer() const { return socket_ ? socket_->peer() : kNobody; }
 
 std::string ImpairedStream::peer_address() const { return socket_ ? socket_->peer_address() : to_.text(); }

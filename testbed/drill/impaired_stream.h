@@ -21,6 +21,7 @@ class ImpairedStream : public Link::Handler {
   void report_to(Link::Handler* handler) { handler_ = handler; }
   void send(uint8_t type, ByteView body, Bytes payload);
   size_t queued_bytes() const;
+  LinkFacts facts() const;
   void read_every(Duration period) {
     if (socket_) socket_->read_every(period);
   }

@@ -19,6 +19,7 @@ class Connection::Handle final : public Link {
     if (!end_.gone) end_.peer->incoming.write(type, body, std::move(payload));
   }
   size_t queued_bytes() const override { return end_.peer->incoming.queued_bytes(); }
+  LinkFacts facts() const override { return end_.peer->incoming.facts(); }
   void read_every(Duration period) override { end_.read_period = period; }
   const Identity& peer() const override {
     static const Identity unknown;

@@ -56,6 +56,16 @@ size_t Stream::queued_bytes() const {
   return written_ - std::min(flushed_, transmitted_ + (started_ ? kSendBufferBytes : 0));
 }
 
+LinkFacts Stream::facts() const {
+  const Duration round_trip = local_ ? 0ns : from_.up.delay + to_.down.delay + to_.up.delay + from_.down.delay;
+  return {.unsent_bytes = written_ - transmitted_,
+          .in_flight_bytes = transmitted_ - arrived_,
+          .delivered_bytes = arrived_,
+          .packets_sent = transmitted_ / kPacketBytes,
+          .round_trip = round_trip,
+          .least_round_trip = round_trip};
+}
+
 void Stream::start() {
   started_ = true;
   transmit();

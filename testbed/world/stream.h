@@ -43,6 +43,7 @@ class Stream {
   void write(uint8_t type, ByteView body, Bytes payload);
   void flush();  // at the end of the turn that wrote
   size_t queued_bytes() const;
+  LinkFacts facts() const;
   void start();  // once connected
   void close();  // after what was written
   // The writer died: what it had not handed to the kernel is lost, and after a power loss so is what the kernel had.

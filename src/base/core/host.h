@@ -27,6 +27,17 @@ struct Message {
 };
 inline constexpr size_t kEnvelopeBytes = 8;
 
+// What the sending side of a link knows of its path. A link that crosses no network knows only what is unsent.
+struct LinkFacts {
+  size_t unsent_bytes = 0;       // in this process and in the kernel: the queue that a new message joins
+  size_t in_flight_bytes = 0;    // on their way, or lost and to be sent again
+  uint64_t delivered_bytes = 0;  // acknowledged since the link opened
+  uint64_t packets_sent = 0;
+  uint64_t packets_resent = 0;
+  Duration round_trip{};  // smoothed
+  Duration least_round_trip{};
+};
+
 // A reliable, ordered stream of messages. Destroying it sends what is queued, if it soon can, and closes it.
 class Link {
  public:
@@ -40,7 +51,9 @@ class Link {
   // Copies the body and shares the payload. What one turn of the loop sends leaves together, after that turn, link
   // by link in the order of their first send. Sending before the link is up queues; after it closed, does nothing.
   virtual void send(uint8_t type, ByteView body, Bytes payload) = 0;
-  virtual size_t queued_bytes() const = 0;   // sent, but not yet taken by the network
+  virtual size_t queued_bytes() const = 0;  // sent, but not yet taken by the network
+  // Costs a system call, so it is for each link's tick and not for each message.
+  virtual LinkFacts facts() const { return {.unsent_bytes = queued_bytes()}; }
   virtual const Identity& peer() const = 0;  // on an accepted link
   virtual std::string peer_address() const = 0;
   // Arrival times on this link matter, so while it is open the driver must not let input gather.

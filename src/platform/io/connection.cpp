@@ -6,6 +6,7 @@
 #include "base/wire/session.h"
 #include "platform/io/connection_table.h"
 #include "platform/io/dialer.h"
+#include "platform/io/tcp_facts.h"
 
 namespace framealign::io {
 namespace {
@@ -60,6 +61,12 @@ void Connection::send(uint8_t type, ByteView body, Bytes payload) {
   if (closed_ || linger_ || cannot_write_) return;
   queue_.push(type, body, std::move(payload));
   want_write();
+}
+
+LinkFacts Connection::facts() {
+  LinkFacts facts = transport_ && !local_ ? read_tcp_facts(socket_.handle()) : LinkFacts{};
+  facts.unsent_bytes += queued_bytes();
+  return facts;
 }
 
 void Connection::want_write() {

@@ -36,6 +36,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void close(const std::string& reason);
 
   size_t queued_bytes() const { return queue_.size() + held_bytes_; }
+  LinkFacts facts();
   const Identity& peer() const { return peer_; }
   const std::optional<KeyId>& peer_key() const { return peer_key_; }
   const std::string& peer_address() const { return peer_address_; }

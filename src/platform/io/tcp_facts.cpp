@@ -1,0 +1,24 @@
+#include "platform/io/tcp_facts.h"
+
+// The C library's tcp_info is shorter than the kernel's, and the two headers cannot meet in one file.
+#include <linux/tcp.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+namespace framealign::io {
+
+LinkFacts read_tcp_facts(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  const uint64_t sent_once = info.tcpi_bytes_sent - info.tcpi_bytes_retrans;
+  return {.unsent_bytes = info.tcpi_notsent_bytes,
+          .in_flight_bytes = sent_once - std::min<uint64_t>(sent_once, info.tcpi_bytes_acked),
+          .delivered_bytes = info.tcpi_bytes_acked,
+          .packets_sent = info.tcpi_data_segs_out,
+          .packets_resent = info.tcpi_total_retrans,
+          .round_trip = std::chrono::microseconds(info.tcpi_rtt),
+          .least_round_trip = std::chrono::microseconds(std::min(info.tcpi_min_rtt, info.tcpi_rtt))};
+}
+
+}  // namespace framealign::io
