@@ -135,9 +135,16 @@ typedef struct {
   int64_t declared_delay_ns; /* only for an encoder that cannot anchor: from capture to fa_send() */
 } fa_camera_options;
 
+/* Whether a camera exposes in step with the house signal. Of an undeclared one, the cluster guesses. */
+// NOLINTNEXTLINE(performance-enum-size): C cannot give an enum a base type
+typedef enum { FA_UNDECLARED = 0, FA_GENLOCKED = 1, FA_FREE_RUNNING = 2 } fa_genlock;
+
 /* It succeeds while the agent is not running too, and reconnects by itself. */
 fa_publisher* fa_publish(const fa_publisher_options* options);
 fa_result fa_open_camera(fa_publisher* publisher, const fa_camera_options* options, uint32_t* camera);
+/* The same, for a camera that is known to be genlocked or free-running. */
+fa_result fa_open_camera_as(fa_publisher* publisher, const fa_camera_options* options, fa_genlock genlock,
+                            uint32_t* camera);
 /* `time_ns` is fa_now() at the exposure whose PTS is `ticks`, taken before the encoder. One a second is enough. */
 fa_result fa_anchor(fa_publisher* publisher, uint32_t camera, uint64_t ticks, int64_t time_ns);
 /* In decode order. The data is copied. FA_NO if it was left out, for want of an agent or a first keyframe. */

@@ -97,9 +97,9 @@ class Publisher {
   explicit Publisher(const fa_publisher_options& options = {})
       : handle_(detail::checked(fa_publish(&options)), fa_publisher_free) {}
 
-  Camera open_camera(const fa_camera_options& options) {
+  Camera open_camera(const fa_camera_options& options, fa_genlock genlock = FA_UNDECLARED) {
     uint32_t number = 0;
-    detail::checked(fa_open_camera(handle_.get(), &options, &number));
+    detail::checked(fa_open_camera_as(handle_.get(), &options, genlock, &number));
     return {handle_.get(), number};
   }
   bool finish(std::chrono::nanoseconds timeout) { return detail::checked(fa_finish(handle_.get(), timeout.count())); }

@@ -114,7 +114,8 @@ void CameraPlayer::open(TrueTime now) {
                   .rate = camera_.rate,
                   .format = kGeneratedFormat,
                   .ticks_per_second = EncoderModel::kTicksPerSecond,
-                  .wrap_bits = EncoderModel::kWrapBits});
+                  .wrap_bits = EncoderModel::kWrapBits,
+                  .genlock = camera_.declared});
   awaits_keyframe_ = true;
   for (const Anchor& anchor : recent_anchors_) send(anchor);
   if (recent_anchors_.empty()) send_anchor(now);

@@ -49,6 +49,7 @@ CameraPlan draw_camera(const Plan& plan, const MachineBlock& block, const House&
                     .keyframe_ratio = block.keyframe_ratio,
                     .b_frames = block.b_frames,
                     .phase = block.phase,
+                    .declared = block.declared,
                     .exposure_offset = house.offset + draw_between(random, -kGenlockError, kGenlockError),
                     .exposure_ppm = house.ppm,
                     .encoder_drift_ppm = random.within(block.encoder_drift_ppm),

@@ -34,6 +34,7 @@ struct CameraPlan {
   double keyframe_ratio = 1;
   uint32_t b_frames = 0;
   Phase phase = Phase::genlock;
+  Genlock declared = Genlock::undeclared;
   // Exposures are at true times `exposure_offset + n * period * (1 + exposure_ppm / 1e6)`.
   Duration exposure_offset{};
   double exposure_ppm = 0;

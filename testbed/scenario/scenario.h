@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/toml_reader/table_reader.h"
+#include "base/wire/genlock.h"
 #include "playout/barrier/output.h"
 #include "testbed/scenario/event.h"
 
@@ -14,6 +15,7 @@ namespace framealign {
 
 enum class Phase : uint8_t { genlock, free };
 inline constexpr auto kPhaseNames = std::to_array<std::string_view>({"genlock", "free"});
+inline constexpr auto kDeclaredNames = std::to_array<std::string_view>({"nothing", "genlock", "free"});
 
 enum class Pick : uint8_t { zipf, uniform, split };
 inline constexpr auto kPickNames = std::to_array<std::string_view>({"zipf", "uniform", "split"});
@@ -39,6 +41,7 @@ struct MachineBlock {
   bool keyframes_together = false;
   uint32_t b_frames = 0;
   Phase phase = Phase::genlock;
+  Genlock declared = Genlock::undeclared;
   NumberRange drift_ppm{-200, 200};
   NumberRange wander_ppm{1, 1};
   NumberRange encoder_drift_ppm;

@@ -36,6 +36,7 @@ keyframe_ratio = 4.5
 keyframes_together = true
 b_frames = 2
 phase = "free"
+declared = "genlock"
 drift_ppm = [-1, 1]
 wander_ppm = 2
 encoder_drift_ppm = [-50, 50]
@@ -68,25 +69,11 @@ TEST(Scenario, ReadsEveryKey) {
   ASSERT_TRUE(scenario) << scenario.error();
   EXPECT_EQ(scenario->seed, 9007199254740993U);
   EXPECT_EQ(scenario->cluster, (ClusterBlock{5, {7, 7}, 900, 20, true}));
-  EXPECT_EQ(scenario->machines.at(0), (MachineBlock{2,
-                                                    3,
-                                                    {60000, 1001},
-                                                    {1, 2},
-                                                    30,
-                                                    4.5,
-                                                    true,
-                                                    2,
-                                                    Phase::free,
-                                                    {-1, 1},
-                                                    {2, 2},
-                                                    {-50, 50},
-                                                    {100, 100},
-                                                    {0, 5},
-                                                    {30, 40},
-                                                    {-2, 2},
-                                                    3,
-                                                    100,
-                                                    true}));
+  EXPECT_EQ(
+      scenario->machines.at(0),
+      (MachineBlock{
+          2,       3,      {60000, 1001}, {1, 2},     30,     4.5,      true,    2, Phase::free, Genlock::genlocked,
+          {-1, 1}, {2, 2}, {-50, 50},     {100, 100}, {0, 5}, {30, 40}, {-2, 2}, 3, 100,         true}));
   EXPECT_EQ(scenario->outputs.at(0),
             (OutputBlock{"wall", 2, 4, Pick::uniform, OutputMode::live, 1400, true, {1, 2}, 0, {{2, 3}}, true}));
   EXPECT_EQ(scenario->outputs.at(1).delay_ms, 150.5);

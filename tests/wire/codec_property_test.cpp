@@ -73,6 +73,7 @@ TYPED_TEST(Codec, RefusesEveryShortenedMessage) {
         of_an_earlier_release = size == without_skips || size == without_sharing ||
                                 size + wire::encoded_size(view.handovers) == without_sharing;
       }
+      if constexpr (std::is_same_v<TypeParam, OpenCamera>) of_an_earlier_release = size + 1 == encoded.size();
       if constexpr (std::is_same_v<TypeParam, Cursor>) {
         of_an_earlier_release = size + wire::encoded_size(wire::decode<Cursor>(encoded)->own_faults) == encoded.size();
       }
@@ -86,7 +87,9 @@ TYPED_TEST(Codec, AChangedByteIsRefusedOrMeansExactlyWhatItSays) {
     auto bytes = draw_encoded<TypeParam>();
     bytes[draw_place(bytes.size())] = std::byte{*rc::gen::arbitrary<uint8_t>()};
     if (const auto decoded = wire::decode<TypeParam>(bytes)) {
-      const auto again = wire::encode(*decoded);
+      auto again = wire::encode(*decoded);
+      // A longer name can take the place of the last field, which may be left off.
+      if (std::is_same_v<TypeParam, OpenCamera> && again.size() == bytes.size() + 1) again.pop_back();
       RC_ASSERT(again.size() <= bytes.size());
       RC_ASSERT(std::ranges::equal(again, ByteView(bytes).first(again.size())));
     }

@@ -6,6 +6,7 @@ from . import _c
 from ._c import decode, encode, library, to_ns
 
 MOST_SECONDS_IN_A_RATE = 1001
+GENLOCK = {None: 0, True: 1, False: 2}  # fa_genlock
 
 
 def exact_rate(fps: float | Fraction) -> Fraction:
@@ -25,14 +26,18 @@ class Publisher(_c.Owner):
         super().__init__(library.fa_publish(options), library.fa_publisher_free)
 
     def open_camera(self, name: str, fps: float | Fraction = 60, *, ticks_per_second: int = 90000, wrap_bits: int = 64,
-                    format: int = 0, offset: float = 0, declared_delay: float = 0) -> "Camera":
+                    format: int = 0, offset: float = 0, declared_delay: float = 0,
+                    genlocked: bool | None = None) -> "Camera":
+        """`genlocked` is True on the house signal, and False if free-running. With None, the cluster guesses."""
+        if genlocked not in GENLOCK:
+            raise _c.Error("genlocked must be True, False or None")
         rate = exact_rate(fps)
         if not (0 < rate.numerator < 2**32 and 0 < ticks_per_second < 2**32):
             raise _c.Error("fps and ticks_per_second must be above zero, and fit 32 bits")
         options = _c.CameraOptions(encode(name), rate.numerator, rate.denominator, ticks_per_second, wrap_bits, format,
                                    to_ns(offset), to_ns(declared_delay))
         number = c_uint32()
-        self._call(library.fa_open_camera, options, byref(number))
+        self._call(library.fa_open_camera_as, options, GENLOCK[genlocked], byref(number))
         return Camera(self, number.value)
 
     def finish(self, timeout: float = 10) -> bool:

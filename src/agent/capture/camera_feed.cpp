@@ -118,7 +118,7 @@ std::optional<CameraPhase> CameraFeed::phase(MachineTime now) const {
   const std::optional<Moment> exposure = take->latest_exposure(now);
   const auto reading = exposure ? context_.clock.at(exposure->time) : std::nullopt;
   if (!reading || !reading->certified) return std::nullopt;
-  return CameraPhase{take->camera().rate, reading->estimate, reading->bound + exposure->error};
+  return CameraPhase{take->camera().rate, reading->estimate, reading->bound + exposure->error, take->camera().genlock};
 }
 
 }  // namespace framealign

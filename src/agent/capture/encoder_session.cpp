@@ -27,7 +27,7 @@ EncoderSession::EncoderSession(IntakeContext& context, const OpenCamera& camera,
       timeline_(camera),
       bundler_(period_),
       opened_(context.host.now()),
-      report_{.name = camera.name, .rate = camera.rate} {}
+      report_{.name = camera.name, .rate = camera.rate, .genlock = camera.genlock} {}
 
 EncoderSession::~EncoderSession() {
   while (!ready_.empty()) pop_ready();

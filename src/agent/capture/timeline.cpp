@@ -51,6 +51,7 @@ Result<> Timeline::check(const OpenCamera& camera) {
   if (camera.declared_delay > kMaxDeclaredDelay) {
     return failure("a declared delay can be at most {} s", to_seconds(kMaxDeclaredDelay));
   }
+  if (camera.genlock > Genlock::free_running) return failure("genlock is 0 (undeclared), 1 (genlocked) or 2 (free)");
   return {};
 }
 

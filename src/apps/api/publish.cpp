@@ -14,14 +14,17 @@ struct fa_publisher {
 namespace {
 
 constexpr uint32_t kMostWrapBits = 64;
+static_assert(Genlock{FA_GENLOCKED} == Genlock::genlocked && Genlock{FA_FREE_RUNNING} == Genlock::free_running);
 
-Result<OpenCamera> camera_from(const fa_camera_options& options) {
+Result<OpenCamera> camera_from(const fa_camera_options& options, uint32_t genlock) {
+  if (genlock > FA_FREE_RUNNING) return failure("genlock must be FA_UNDECLARED, FA_GENLOCKED or FA_FREE_RUNNING");
   if (options.wrap_bits > kMostWrapBits) return failure("timestamps have at most {} bits", kMostWrapBits);
   OpenCamera camera{.name = text_of(options.name), .format = options.format, .offset = Duration(options.offset_ns)};
   if (options.rate_frames != 0) camera.rate = {options.rate_frames, std::max(options.rate_seconds, 1U)};
   if (options.ticks_per_second != 0) camera.ticks_per_second = options.ticks_per_second;
   if (options.wrap_bits != 0) camera.wrap_bits = static_cast<uint8_t>(options.wrap_bits);
   if (options.declared_delay_ns > 0) camera.declared_delay = Duration(options.declared_delay_ns);
+  camera.genlock = static_cast<Genlock>(genlock);
   return camera;
 }
 
@@ -42,8 +45,13 @@ fa_publisher* fa_publish(const fa_publisher_options* options) {
 }
 
 fa_result fa_open_camera(fa_publisher* publisher, const fa_camera_options* options, uint32_t* camera) {
+  return fa_open_camera_as(publisher, options, FA_UNDECLARED, camera);
+}
+
+fa_result fa_open_camera_as(fa_publisher* publisher, const fa_camera_options* options, fa_genlock genlock,
+                            uint32_t* camera) {
   return guarded(FA_ERROR, [&] {
-    return camera_from(*options)
+    return camera_from(*options, genlock)
         .and_then([&](const OpenCamera& setup) { return publisher->inner->add_camera(setup); })
         .map([&](Publisher::Slot slot) {
           *camera = slot;

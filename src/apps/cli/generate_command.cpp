@@ -17,6 +17,7 @@ struct GenerateOptions {
   std::string socket;
   std::string prefix = "camera";
   std::string fps = "60";
+  bool genlocked = false;
   bool free_running = false;
   std::vector<double> buffer_ms{20, 400};
   double mbps = 8;
@@ -45,6 +46,8 @@ Result<std::vector<CameraPlan>> plan_cameras(const GenerateOptions& options) {
   MachineBlock block = options.block;
   block.fps = *rate;
   block.phase = options.free_running ? Phase::free : Phase::genlock;
+  if (options.genlocked) block.declared = Genlock::genlocked;
+  if (options.free_running) block.declared = Genlock::free_running;
   block.mbps = {options.mbps, options.mbps};
   block.buffer_ms = {options.buffer_ms.front(), options.buffer_ms.back()};
   block.encoder_drift_ppm = {options.drift_ppm, options.drift_ppm};
@@ -118,7 +121,9 @@ const Subcommand kGenerate("generate", "Feed an agent with made-up cameras", [](
       ->check(CLI::Range(0.0, 60'000.0));
   add("--drift-ppm", options->drift_ppm, "The encoders' timelines against this machine's clock")
       ->check(CLI::Range(-10'000.0, 10'000.0));
-  app.add_flag("--free-running", options->free_running, "Give each camera its own phase, with no genlock");
+  auto* genlocked = app.add_flag("--genlocked", options->genlocked, "Declare that the cameras are genlocked");
+  app.add_flag("--free-running", options->free_running, "Give each camera its own phase, and declare that")
+      ->excludes(genlocked);
   app.add_option("--duration-s", options->duration_s, "Default: until interrupted")
       ->check(CLI::Range(0.01, to_seconds(kForever)));
   add("--seed", options->seed, "For buffering, frame sizes and phases");

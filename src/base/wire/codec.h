@@ -42,6 +42,10 @@ struct AppendedList {
   FRAMEALIGN_FIELDS(items)
 };
 
+// A type that an encoder may leave off a message's end. The field then keeps its default.
+template <class T>
+inline constexpr bool kMayBeLeftOff = false;
+
 template <class T>
 auto fields_of(T& value) {
   if constexpr (std::is_same_v<std::remove_const_t<T>, FrameRate>) {
@@ -113,7 +117,7 @@ template <class T>
   } else if constexpr (requires { []<class Item>(AppendedList<Item>&) {}(value); }) {
     return in.empty() || take(in, value.items);
   } else if constexpr (Scalar<T>) {
-    if (in.size() < sizeof value) return false;
+    if (in.size() < sizeof value) return kMayBeLeftOff<T> && in.empty();
     std::memcpy(static_cast<void*>(&value), in.data(), sizeof value);
     in = in.subspan(sizeof value);
     return true;

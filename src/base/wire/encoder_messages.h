@@ -3,6 +3,7 @@
 #include <string>
 
 #include "base/wire/entry.h"
+#include "base/wire/genlock.h"
 #include "base/wire/session.h"
 
 // An encoder talks to its agent over a local socket, after Hello{Purpose::encode}. It picks a `slot` for each camera.
@@ -19,7 +20,8 @@ struct OpenCamera {
   uint8_t wrap_bits = 64;
   Duration offset{};            // from the sensor to the anchor's stamp
   Duration declared_delay{-1};  // for an encoder that cannot anchor: from capture to hand-over
-  FRAMEALIGN_FIELDS(slot, name, rate, format, ticks_per_second, wrap_bits, offset, declared_delay)
+  Genlock genlock = Genlock::undeclared;
+  FRAMEALIGN_FIELDS(slot, name, rate, format, ticks_per_second, wrap_bits, offset, declared_delay, genlock)
 };
 
 // One exposure's PTS and the machine's clock at that exposure, taken before the encoder. May precede the first frame.

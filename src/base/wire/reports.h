@@ -31,7 +31,9 @@ struct CameraReport {
   uint32_t frames = 0;  // this and the next two: since the last report
   uint64_t bytes = 0;
   Duration worst_age{};  // from capture until the agent could send it
-  FRAMEALIGN_FIELDS(name, rate, condition, reason, frames, bytes, worst_age)
+  Genlock genlock = Genlock::undeclared;
+  GenlockFinding genlock_finding = GenlockFinding::none;
+  FRAMEALIGN_FIELDS(name, rate, condition, reason, frames, bytes, worst_age, genlock, genlock_finding)
 };
 
 struct UplinkReport {

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "base/wire/genlock.h"
 #include "base/wire/session.h"
 
 namespace framealign {
@@ -41,15 +42,28 @@ struct Beat {
   bool operator==(const Beat&) const = default;
 };
 
+// What the conductor makes of a family's cameras, for their agents to report. No instant depends on it.
+struct BeatFindings {
+  bool in_doubt = false;      // the beat rests on a guess that may be wrong
+  bool disputed = false;      // it follows one declared camera, which keeps step with no other genlocked one
+  bool free_in_step = false;  // more declared free-running cameras keep to it than chance explains
+  FRAMEALIGN_FIELDS(in_doubt, disputed, free_in_step)
+  bool operator==(const BeatFindings&) const = default;
+};
+
 // From `start` until its family's next such entry, how a beat's ticks join those of other beats.
 struct Sharing {
   uint64_t family = 0;
   ClusterTime start{};
-  uint8_t level = 0;    // its fastest cameras expose 2^level times in each period
-  Duration doubt{};     // how far lopsided paths may have moved its ticks from the true exposures
-  Duration earliest{};  // how far a tick can move and still suit every camera
-  Duration latest{};    // both are zero if the beat may be following free-running cameras alone
-  FRAMEALIGN_FIELDS(family, start, level, doubt, earliest, latest)
+  uint8_t level = 0;                    // its fastest cameras expose 2^level times in each period
+  Duration doubt{};                     // how far lopsided paths may have moved its ticks from the true exposures
+  Duration earliest{};                  // how far a tick can move and still suit every camera
+  Duration latest{};                    // both are zero if the beat may be following free-running cameras alone
+  Genlock basis = Genlock::undeclared;  // of the cameras that the beat follows
+  Duration utmost_earliest{};           // how far a tick can move and still suit those declared genlocked
+  Duration utmost_latest{};
+  BeatFindings findings;
+  FRAMEALIGN_FIELDS(family, start, level, doubt, earliest, latest, basis, utmost_earliest, utmost_latest, findings)
   bool operator==(const Sharing&) const = default;
 };
 
@@ -101,7 +115,8 @@ struct CameraPhase {
   FrameRate rate;
   ClusterTime exposure{};  // a recent capture time
   Duration bound{};
-  FRAMEALIGN_FIELDS(rate, exposure, bound)
+  Genlock genlock = Genlock::undeclared;
+  FRAMEALIGN_FIELDS(rate, exposure, bound, genlock)
 };
 
 // From an agent to any one node, a few times a second, for the conductor to fit the beats to.
