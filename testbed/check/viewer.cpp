@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <iterator>
 
-#include "playout/plain/start_output.h"
+#include "playout/barrier/barrier.h"
 #include "testbed/scenario/text_number.h"
 
 namespace framealign {
@@ -65,7 +65,7 @@ class OutputViewer final : public Viewer {
     subscription.cameras.clear();
     for (const uint32_t camera : cameras_) subscription.cameras.push_back(plan_.cameras[camera].name);
     ask(RowKind::asked_to_add, cameras_);
-    auto output = start_output(host_, subscription, [this] { take_groups(); });
+    auto output = start_barrier(host_, subscription, [this] { take_groups(); });
     if (!output) return failure("{} cannot subscribe: {}", subscription.name, output.error());
     output_ = std::move(*output);
     if (!options_.cursor.empty() && repicks_ > 0) {

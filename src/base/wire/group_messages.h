@@ -4,19 +4,10 @@
 #include <vector>
 
 #include "base/wire/entry.h"
-#include "base/wire/range_set.h"
 #include "base/wire/reports.h"
 
-// A plain client has one link (Purpose::watch), and the node runs the barrier for it. It may also send Lookup, and is
-// sent each new View.
+// A plain client has one link (Purpose::watch), to a gateway. It may also send Lookup, and is sent each new View.
 namespace framealign {
-
-struct HeldFrames {
-  std::string camera;
-  Range range;
-  FRAMEALIGN_FIELDS(camera, range)
-};
-inline constexpr size_t kMaxHeldRanges = 65536;  // a node ignores the rest
 
 // Starts the subscription, or starts it over. The fields are those of OutputOptions.
 struct Watch {
@@ -33,17 +24,8 @@ struct Watch {
   bool instant_picture = false;
   bool keep_unaligned = false;
   std::string cursor;
-  wire::Appended lead_ns;
-  wire::Appended early_room;            // the bytes of EarlyFrames that a live client will keep; zero for none
-  wire::AppendedList<HeldFrames> held;  // those that it has already
   FRAMEALIGN_FIELDS(attempt, cameras, complete, delay, auto_delay, rewind, start, patience, decode_order,
-                    instant_picture, keep_unaligned, cursor, lead_ns, early_room, held)
-};
-
-// Ends the subscription, and keeps the link.
-struct Rest {
-  static constexpr auto kType = MessageType::rest;
-  FRAMEALIGN_FIELDS()
+                    instant_picture, keep_unaligned, cursor)
 };
 
 struct ChangeCameras {
@@ -53,26 +35,23 @@ struct ChangeCameras {
   FRAMEALIGN_FIELDS(add, drop)
 };
 
-// Allows one more group since the Watch. Groups that a slow client has not asked for turn into gaps at the node.
+// Allows one more group since the Watch. Groups that a slow client has not asked for turn into gaps at the gateway.
 struct Ready {
   static constexpr auto kType = MessageType::ready;
   FRAMEALIGN_FIELDS()
 };
 inline constexpr size_t kMaxReady = 64;
-// A live client that is owed a group hears something this often, so it can soon tell that its node has died.
-inline constexpr Duration kWatchHeartbeatInterval = 10ms;
+
+// Why the gateway cannot serve this subscription just now, whenever that changes. Empty once it can.
+struct Trouble {
+  static constexpr auto kType = MessageType::trouble;
+  std::string text;
+  FRAMEALIGN_FIELDS(text)
+};
 
 enum class FrameUse : uint8_t { member = 0, to_decode = 1, unaligned = 2 };
 
-// With the frame as its payload. The client keeps it until it accepts a group of that instant or a later one.
-struct EarlyFrame {
-  static constexpr auto kType = MessageType::early_frame;
-  std::string camera;
-  EntryHeader header;
-  FRAMEALIGN_FIELDS(camera, header)
-};
-
-// With the frame as its payload, unless the client holds that. It belongs to the next seal.
+// With the frame as its payload. It belongs to the next seal.
 struct GroupFrame {
   static constexpr auto kType = MessageType::group_frame;
   std::string camera;
@@ -107,8 +86,8 @@ struct GroupSeal {
   std::vector<std::string> blind;
   std::vector<std::string> added;
   std::vector<std::string> dropped;
-  std::string cursor;            // opaque; any node carries on from it
-  wire::Appended since_last_ns;  // since the link's previous seal, on the node's own clock
+  std::string cursor;            // opaque; any gateway carries on from it
+  wire::Appended since_last_ns;  // since the link's previous seal, on the gateway's own clock
   FRAMEALIGN_FIELDS(attempt, number, instant, due, era, waited, shelf_life, sent, gaps, late, blind, added, dropped,
                     cursor, since_last_ns)
 };

@@ -43,6 +43,7 @@ enum class MessageType : uint8_t {
   group_frame = 50,
   group_seal = 51,
   ready = 52,
+  trouble = 55,
   // An encoder and its agent (encoder_messages.h).
   open_camera = 64,
   anchor = 65,

@@ -5,6 +5,7 @@
 namespace framealign {
 
 // An output that reads from the stores and assembles its own groups.
+// `on_ready` is called whenever next() may have become able to give a group, at each due time too.
 Result<std::unique_ptr<Output>> start_barrier(Host& host, const OutputOptions& options, std::function<void()> on_ready);
 
 Result<> check_options(const OutputOptions& options);

@@ -5,8 +5,7 @@
 namespace framealign {
 
 Result<> check_options(const OutputOptions& options) {
-  if (options.nodes.empty() && options.gateways.empty())
-    return failure("an output needs the address of at least one node");
+  if (options.nodes.empty()) return failure("an output needs the address of at least one node");
   if (auto valid = check_name(options.name); !valid) return failure("the output's name: {}", valid.error());
   if (options.delay < kMinDelay || options.delay > kMaxDelay) {
     return failure("the delay must be from {:.0f} to {:.0f} ms", to_ms(kMinDelay), to_ms(kMaxDelay));

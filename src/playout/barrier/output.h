@@ -33,14 +33,12 @@ struct OutputOptions {
   bool instant_picture = false;  // implies decode_order
   bool keep_unaligned = false;   // complete only
   bool both_holders = false;     // have both holders send every frame, at twice the traffic
-  // If there are any, one of these assembles the groups, and `nodes` is not used.
-  std::vector<Address> gateways;
   // From Output::cursor(). It replaces `cameras`, `delay` and the starting point.
   std::vector<std::byte> cursor;
   ClockOptions clock{.coarse = true};
 };
 
-// A subscription to some cameras: the barrier and its cursor. It reads from the stores directly, or from a gateway.
+// A subscription to some cameras: the barrier and its cursor.
 class Output {
  public:
   virtual ~Output() = default;

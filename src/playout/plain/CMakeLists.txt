@@ -1,1 +1,0 @@
-framealign_part(plain fa_barrier)
