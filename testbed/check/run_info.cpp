@@ -25,7 +25,7 @@ void describe_machine(const Plan& plan, const MachinePlan& machine, std::vector<
   for (const CameraPlan& camera : plan.cameras_of(machine)) {
     cameras.push_back({.machine = machine.index,
                        .rate = camera.rate,
-                       .phase = camera.phase,
+                       .phase = camera.declared == Genlock::free_running ? Phase::free : camera.phase,
                        .gop_frames = camera.gop_frames,
                        .b_frames = camera.b_frames,
                        .transit = std::max(transit - kUsualTransit, 0ns),

@@ -59,6 +59,17 @@ MachineBlock draw_machines(Dice& dice) {
   return block;
 }
 
+// A show's engineer declares nothing, or everything, or some cameras and some of those wrongly.
+void draw_declarations(Dice dice, std::vector<MachineBlock>& blocks) {
+  const double share_declared = dice.one_of({0.0, 1.0, 0.7});
+  const double share_wrong = share_declared < 1 ? 0.3 : 0;
+  for (MachineBlock& block : blocks) {
+    if (!dice.chance(share_declared)) continue;
+    const bool says_genlocked = (block.phase == Phase::genlock) != dice.chance(share_wrong);
+    block.declared = says_genlocked ? Genlock::genlocked : Genlock::free_running;
+  }
+}
+
 OutputBlock draw_outputs(Dice& dice, uint32_t cameras) {
   OutputBlock block;
   if (dice.chance(0.2)) block.count = 2;
@@ -91,6 +102,7 @@ Scenario draw_scenario(uint64_t seed) {
   scenario.seed = seed;
   scenario.cluster = draw_cluster(dice);
   for (uint32_t blocks = dice.whole(1, 3); blocks > 0; --blocks) scenario.machines.push_back(draw_machines(dice));
+  draw_declarations(Dice(seed, "declarations"), scenario.machines);
   for (uint32_t blocks = dice.whole(1, 3); blocks > 0; --blocks) {
     scenario.outputs.push_back(draw_outputs(dice, scenario.count_of(TargetKind::camera)));
   }

@@ -2,6 +2,7 @@
 
 #include "conductor/cluster.h"
 #include "time/beat/instants.h"
+#include "time/clock/time_of_day.h"
 
 namespace framealign::test {
 namespace {

@@ -109,6 +109,7 @@ void CameraFeed::update_condition(EncoderSession& take, MachineTime now) {
     return take.announce(unsynced, "this machine's clock is not known closely enough for a group's window");
   }
   if (!beat_settled(context_.view, seen->rate, seen->exposure)) return take.announce(starting, "waiting for the beat");
+  take.watch_genlock(*seen, now);
   take.announce(aligned, {});
 }
 

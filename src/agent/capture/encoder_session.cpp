@@ -225,6 +225,18 @@ void EncoderSession::announce(CameraCondition condition, std::string_view reason
   }
 }
 
+void EncoderSession::watch_genlock(const CameraPhase& phase, MachineTime now) {
+  const GenlockFinding finding = genlock_watch_.look(context_.view, phase, now);
+  const GenlockFinding before = std::exchange(report_.genlock_finding, finding);
+  if (finding == before) return;
+  if (finding == GenlockFinding::contradicted) {
+    context_.host.count("genlock_contradicted");
+    context_.host.log(Severity::warning, fmt::format("camera {} {}", camera_.name, contradiction_of(camera_.genlock)));
+  } else if (before == GenlockFinding::contradicted) {
+    context_.host.log(Severity::info, fmt::format("camera {} behaves as declared again", camera_.name));
+  }
+}
+
 std::string_view EncoderSession::timing_problem(MachineTime now) const {
   if (!doubt_.empty()) return doubt_;
   if (!timeline_.tied() && now - opened_ < kFirstAnchorWithin) return {};

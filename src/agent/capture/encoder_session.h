@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "agent/capture/bundler.h"
+#include "agent/capture/genlock_watch.h"
 #include "agent/capture/intake_context.h"
 #include "agent/capture/stamper.h"
 #include "agent/capture/timeline.h"
@@ -37,6 +38,7 @@ class EncoderSession {
 
   // Tells the encoder, if it is news.
   void announce(CameraCondition condition, std::string_view reason);
+  void watch_genlock(const CameraPhase& phase, MachineTime now);
   std::string_view timing_problem(MachineTime now) const;
   std::optional<Moment> latest_exposure(MachineTime now) const;
   CameraReport take_report();
@@ -81,6 +83,7 @@ class EncoderSession {
   uint64_t written_ = 0;
   uint64_t saved_ = 0;
   bool announced_ = false;
+  GenlockWatch genlock_watch_;
   CameraReport report_;
 };
 

@@ -3,7 +3,7 @@
 #include "apps/api/failure.h"
 #include "apps/client/subscriber.h"
 #include "apps/settings/resolve.h"
-#include "time/beat/instants.h"
+#include "time/clock/time_of_day.h"
 
 using namespace framealign;
 using namespace framealign::api;

@@ -5,7 +5,7 @@
 #include <array>
 #include <nlohmann/json.hpp>
 
-#include "time/beat/instants.h"
+#include "time/clock/time_of_day.h"
 
 namespace framealign {
 namespace {

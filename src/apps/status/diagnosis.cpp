@@ -131,6 +131,9 @@ class Diagnosis {
   void examine(const CameraStatus& camera) {
     about(Subject::camera, camera.name);
     if (silent_machines_.contains(camera.machine)) return;
+    if (camera.genlock_finding == GenlockFinding::contradicted) {
+      add(Severity::warning, "{} {}", camera.name, contradiction_of(camera.genlock));
+    }
     switch (camera.state) {
       case CameraAirState::on_air:
       case CameraAirState::late:

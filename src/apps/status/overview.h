@@ -49,6 +49,8 @@ struct CameraStatus {
   std::string machine;
   CameraAirState state = CameraAirState::offline;
   std::string reason;
+  Genlock genlock = Genlock::undeclared;
+  GenlockFinding genlock_finding = GenlockFinding::none;
   FrameRate rate;
   double bytes_per_second = 0;
   std::optional<Duration> age;  // the worst lately, from capture to a node

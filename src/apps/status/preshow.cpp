@@ -53,6 +53,30 @@ Finding check_cameras(const Overview& overview, size_t wanted) {
   return finding;
 }
 
+// Only here, and not among the problems of a running show: the guess is mostly right.
+Finding check_genlock(const Overview& overview) {
+  constexpr size_t kMostNamed = 8;
+  const auto count = [&](Genlock genlock) {
+    return std::ranges::count(overview.cameras, genlock, &CameraStatus::genlock);
+  };
+  Finding finding{"genlock",
+                  fmt::format("{} declared genlocked, {} free-running, {} undeclared", count(Genlock::genlocked),
+                              count(Genlock::free_running), count(Genlock::undeclared))};
+  std::string names;
+  size_t in_doubt = 0;
+  for (const CameraStatus& camera : overview.cameras) {
+    if (camera.genlock_finding != GenlockFinding::in_doubt || ++in_doubt > kMostNamed) continue;
+    names += (names.empty() ? "" : ", ") + camera.name;
+  }
+  if (in_doubt > kMostNamed) names += fmt::format(" and {} more", in_doubt - kMostNamed);
+  if (in_doubt > 0) {
+    finding.reasons.push_back(fmt::format(
+        "the stamps leave genlock in doubt for {}; declare each, as with `ingest --genlocked` or `--free-running`",
+        names));
+  }
+  return finding;
+}
+
 Finding check_outputs(const Overview& overview) {
   Finding finding{"outputs",
                   fmt::format("{} connected", std::ranges::count(overview.outputs, true, &OutputStatus::online))};
@@ -137,6 +161,7 @@ std::vector<Finding> check_preshow(const Overview& overview, const PreshowOption
   return {check_nodes(overview),
           check_machines(overview),
           check_cameras(overview, options.cameras),
+          check_genlock(overview),
           check_outputs(overview),
           check_links(overview),
           check_disks(overview),

@@ -66,11 +66,17 @@ Json list_of(const std::vector<Item>& items) {
   return list;
 }
 
+std::string_view word_for(Genlock genlock) {
+  if (genlock == Genlock::genlocked) return "genlocked";
+  return genlock == Genlock::free_running ? "free_running" : "undeclared";
+}
+
 Json json_of(const CameraStatus& camera) {
   return {{"name", camera.name},
           {"machine", camera.machine},
           {"state", name_of(camera.state)},
           {"reason", camera.reason},
+          {"genlock", word_for(camera.genlock)},
           {"fps", camera.rate.valid() ? rounded(static_cast<double>(camera.rate.frames) / camera.rate.seconds) : 0},
           {"mbps", rounded(to_mbps(camera.bytes_per_second))},
           {"age_ms", json_of(camera.age)},

@@ -214,6 +214,8 @@ void Tracker::add_cameras(MachineTime now, Overview& overview) const {
     if (!memory.closed && now - memory.listed < kOfflineAfter) {
       camera.state = state_of(memory.report.condition, sending, camera.age.value_or(0ns));
       camera.reason = memory.report.reason;
+      camera.genlock = memory.report.genlock;
+      camera.genlock_finding = memory.report.genlock_finding;
     }
     const int64_t last = std::max(step_of(now - kOfflineAfter), step_of(memory.listed));
     const int64_t first = memory.margins.empty() ? last + 1 : memory.margins.begin()->first;

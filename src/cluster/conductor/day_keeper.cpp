@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "time/beat/instants.h"
+#include "time/clock/time_of_day.h"
 
 namespace framealign::conductor {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "media/out/selection.h"
 #include "media/out/timecode.h"
-#include "time/beat/instants.h"
+#include "time/clock/time_of_day.h"
 
 namespace framealign::media {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "base/files/descriptor.h"
 #include "base/files/durable.h"
-#include "time/beat/instants.h"
+#include "time/clock/time_of_day.h"
 
 namespace framealign::media {
 namespace {

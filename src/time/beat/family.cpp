@@ -1,6 +1,9 @@
 #include "time/beat/family.h"
 
 #include <algorithm>
+#include <ranges>
+
+#include "base/core/limits.h"
 
 namespace framealign::beat {
 namespace {
@@ -58,15 +61,15 @@ void Family::forget_the_silent(ClusterTime now) {
   std::erase_if(tracks_, [&](const auto& entry) { return now - entry.second.latest().phase.exposure > kSilence; });
 }
 
-std::vector<Camera> Family::cameras() const {
-  std::vector<Camera> cameras;
-  cameras.reserve(tracks_.size());
+Family::Cameras Family::cameras() const {
+  Cameras cameras;
   for (const auto& [key, track] : tracks_) {
     const PhaseSample& latest = track.latest();
-    cameras.push_back({track.line(), tempo_of(latest.phase.rate), latest.phase.bound, latest.phase.rate, latest.agent,
-                       track.usual_bound()});
+    (latest.phase.genlock == Genlock::free_running ? cameras.free : cameras.candidates)
+        .push_back({track.line(), tempo_of(latest.phase.rate), latest.phase.bound, latest.phase.rate, latest.agent,
+                    track.usual_bound(), latest.phase.genlock});
   }
-  weigh_by_machine(cameras);
+  weigh_by_machine(cameras.candidates);
   return cameras;
 }
 
@@ -87,27 +90,42 @@ const Camera& Family::choose_head(const GenlockClassifier& crowd) {
   const double incumbent = crowd.support(*head);
   if (crowd.is_unbeatable(incumbent)) return *head;
   double best = incumbent;
-  for (size_t left = followed_ ? std::min(cameras.size(), kChallengersPerFit) : cameras.size(); left > 0; --left) {
-    const Camera& challenger = cameras[next_challenger_++ % cameras.size()];
+  const auto try_challenger = [&](const Camera& challenger) {
     const double support = crowd.support(challenger);
-    if (support <= best || (followed_ && !crowd.clearly_beats(support, incumbent))) continue;
+    if (support <= best || (followed_ && !crowd.clearly_beats(support, incumbent))) return;
     best = support;
     head = &challenger;
+  };
+  for (size_t left = followed_ ? std::min(cameras.size(), kChallengersPerFit) : cameras.size(); left > 0; --left) {
+    try_challenger(cameras[next_challenger_++ % cameras.size()]);
   }
+  // Declared cameras do not wait for their turn.
+  std::ranges::for_each(cameras | std::views::filter(is_declared_genlocked) | std::views::take(kChallengersPerFit),
+                        try_challenger);
   return *head;
 }
 
 // While all of a genlocked party is away, its beat runs on. One that went to a free-running camera would split the
 // party's exposures for seconds after its return.
-bool Family::awaits_party(const GenlockClassifier& crowd, const Camera& best, double best_support,
+bool Family::awaits_party(const GenlockClassifier& crowd, const Camera& best, double best_support, Genlock basis,
                           ClusterTime now) const {
   if (!followed_ || now >= missing_until_ || now - followed_at_ >= kLongestAbsence) return false;
+  if (crowd.all_run_free()) return basis != Genlock::free_running;
   if (surely_keep_step(*followed_, best)) return false;
+  if (basis == Genlock::genlocked) {
+    Camera beat = *followed_;
+    beat.bound = kHalfWindow;  // it may have run on for a while
+    const auto is_back = [&](const Camera& camera) {
+      return is_declared_genlocked(camera) && may_be_in_step(beat, camera);
+    };
+    if (std::ranges::any_of(crowd.cameras(), is_back)) return false;
+    if (best_support < kMostChanceSupport) return true;
+  }
   const bool was_larger = settled_ && support_ >= kLeastPartySupport && best_support < support_ * 3 / 4;
   return was_larger || (best_support < kMostChanceSupport && crowd.may_follow_house(*followed_));
 }
 
-std::optional<Fit> Family::fit(const GenlockClassifier& crowd, const Beat* published, ClusterTime now) {
+std::optional<Fit> Family::fit(const GenlockClassifier& crowd, const Beat* published, Genlock basis, ClusterTime now) {
   if (now - first_heard_ < kFirstWait) return std::nullopt;
   if (!settled_) followed_.reset();
   const bool inherits = !settled_ && published != nullptr && is_settled(*published);
@@ -119,7 +137,7 @@ std::optional<Fit> Family::fit(const GenlockClassifier& crowd, const Beat* publi
   }
   const Camera& head = choose_head(crowd);
   const double support = crowd.support(head);
-  if (awaits_party(crowd, head, support, now)) return std::nullopt;
+  if (awaits_party(crowd, head, support, basis, now)) return std::nullopt;
   followed_ = head;
   support_ = support;
   followed_at_ = now;
@@ -128,7 +146,8 @@ std::optional<Fit> Family::fit(const GenlockClassifier& crowd, const Beat* publi
   for (int pass = 0; pass < (settled_ ? 1 : 3); ++pass) fit = crowd.party_of(stand_in(fit));
   settled_ = settling_;
   has_majority_ = fit.majority && !needs_house_to_tell(crowd.cameras());
-  has_left_beat_ = inherits && has_majority_ && differs_in_rate(fit, *published, now);
+  has_left_beat_ =
+      inherits && (has_majority_ || fit.basis == Genlock::genlocked) && differs_in_rate(fit, *published, now);
   knows_rate_ = fit.line.drift_error <= kKnownDriftError;
   fit.on_house = head.meets_house;
   fit.settled = settled_;

@@ -13,12 +13,17 @@ namespace framealign::beat {
 // show with no genlock keeps a steady beat too.
 class Family {
  public:
+  struct Cameras {
+    std::vector<Camera> candidates;
+    std::vector<Camera> free;  // by declaration
+  };
+
   explicit Family(ClusterTime now) : first_heard_(now) {}
 
   void hear(const PhaseSample& sample, ClusterTime now);
   void forget_the_silent(ClusterTime now);
   bool empty() const { return tracks_.empty(); }
-  std::vector<Camera> cameras() const;
+  Cameras cameras() const;
 
   bool knows_rate() const { return knows_rate_; }  // well enough to last through an agent's minute of absence
   // Whether enough has been heard to choose a party. It takes longer unless some family knows the rate.
@@ -28,13 +33,14 @@ class Family {
   // Its majority runs at another rate than the beat that an earlier conductor settled.
   bool has_left_beat() const { return has_left_beat_; }
   void settle() { settling_ = true; }
-  // `published` says which party an earlier conductor followed. Empty while too little has been heard, or the party is
-  // away.
-  std::optional<Fit> fit(const GenlockClassifier& crowd, const Beat* published, ClusterTime now);
+  // `published` and its `basis` say which party an earlier conductor followed. Empty while too little has been heard,
+  // or the party is away.
+  std::optional<Fit> fit(const GenlockClassifier& crowd, const Beat* published, Genlock basis, ClusterTime now);
 
  private:
   const Camera& choose_head(const GenlockClassifier& crowd);
-  bool awaits_party(const GenlockClassifier& crowd, const Camera& best, double best_support, ClusterTime now) const;
+  bool awaits_party(const GenlockClassifier& crowd, const Camera& best, double best_support, Genlock basis,
+                    ClusterTime now) const;
 
   ClusterTime first_heard_;
   std::map<uint64_t, PhaseFit> tracks_;

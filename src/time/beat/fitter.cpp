@@ -21,7 +21,7 @@ constexpr Duration kLeastRollCall = 10s;
 
 bool plausible(const CameraPhase& phase, ClusterTime now) {
   return phase.rate.valid() && phase.exposure > now - kOldestSample && phase.exposure < now + kFurthestAhead &&
-         phase.bound >= 0ns && phase.bound <= kHalfWindow;
+         phase.bound >= 0ns && phase.bound <= kHalfWindow && phase.genlock <= Genlock::free_running;
 }
 
 // Those of a family that may support another's cameras. A party shares one vote, since one chance matches all of it.
@@ -74,7 +74,8 @@ bool Fitter::make_room(std::vector<Beat>& beats, ClusterTime now) const {
   return true;
 }
 
-std::map<uint64_t, Fit> Fitter::fit_families(std::vector<Beat>& beats, ClusterTime now) {
+std::map<uint64_t, Fit> Fitter::fit_families(View& view, ClusterTime now) {
+  std::vector<Beat>& beats = view.beats;
   // Families that start together settle together, so that those on one house signal start with one rate.
   const bool knows_rate = std::ranges::any_of(families_, [](const auto& entry) { return entry.second.knows_rate(); });
   const bool all_ripe = now >= expecting_more_until_ && std::ranges::all_of(families_, [&](const auto& entry) {
@@ -84,11 +85,11 @@ std::map<uint64_t, Fit> Fitter::fit_families(std::vector<Beat>& beats, ClusterTi
   const bool any_overdue = std::ranges::any_of(families_, [&](const auto& entry) {
     return entry.second.is_overdue(now) || (entry.second.has_left_beat() && entry.second.could_settle(now));
   });
-  std::map<uint64_t, std::vector<Camera>> cameras;
+  std::map<uint64_t, Family::Cameras> cameras;
   std::map<uint64_t, std::vector<Camera>> envoys;
   for (const auto& [id, family] : families_) {
     cameras[id] = family.cameras();
-    envoys[id] = envoys_of(cameras[id]);
+    envoys[id] = envoys_of(cameras[id].candidates);
   }
 
   std::map<uint64_t, Fit> fits;
@@ -97,11 +98,13 @@ std::map<uint64_t, Fit> Fitter::fit_families(std::vector<Beat>& beats, ClusterTi
     for (const auto& [other, theirs] : envoys) {
       if (other != id) strangers.insert(strangers.end(), theirs.begin(), theirs.end());
     }
-    weigh_by_house(cameras[id], strangers);
+    weigh_by_house(cameras[id].candidates, strangers);
     if (all_ripe || (any_overdue && family.could_settle(now))) family.settle();
     const auto published = std::ranges::find(beats, id, &Beat::family);
     const bool is_new = published == beats.end();
-    const auto fit = family.fit(GenlockClassifier(cameras[id], strangers), is_new ? nullptr : &*published, now);
+    const GenlockClassifier crowd(cameras[id].candidates, cameras[id].free, strangers);
+    const auto fit =
+        family.fit(crowd, is_new ? nullptr : &*published, sharing_at(view, id, ClusterTime::max()).basis, now);
     if (!fit || (is_new && !make_room(beats, now))) continue;
     if (is_new) beats.push_back({.family = id});
     fits.emplace(id, *fit);
@@ -123,7 +126,7 @@ void Fitter::revise(View& view, ClusterTime now) {
 
   for (auto& [id, family] : families_) family.forget_the_silent(now);
   std::erase_if(families_, [](const auto& entry) { return entry.second.empty(); });
-  const std::map<uint64_t, Fit> fits = fit_families(beats, now);
+  const std::map<uint64_t, Fit> fits = fit_families(view, now);
   order_unsettled(beats, fits);
   std::vector<Party> parties;
   for (Beat& beat : beats) {

@@ -18,7 +18,7 @@ class Fitter {
   void revise(View& view, ClusterTime now);
 
  private:
-  std::map<uint64_t, Fit> fit_families(std::vector<Beat>& beats, ClusterTime now);
+  std::map<uint64_t, Fit> fit_families(View& view, ClusterTime now);
   bool make_room(std::vector<Beat>& beats, ClusterTime now) const;
 
   std::map<uint64_t, Family> families_;

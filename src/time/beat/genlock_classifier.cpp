@@ -4,7 +4,6 @@
 #include <cmath>
 #include <limits>
 #include <numbers>
-#include <numeric>
 #include <tuple>
 
 #include "base/core/limits.h"
@@ -35,6 +34,11 @@ constexpr Duration kTieSlack = 100us;
 constexpr double kOutOfStepCredence = 0.1;
 // As a supporter it needs odds of this much for each camera present, since chance pairs grow with the crowd.
 constexpr double kHalfSupporterOdds = 4;
+// Two declared cameras in step outvote any party that chance makes. One alone only breaks a tie, so that a wrong
+// declaration cannot take the beat from a true pair.
+constexpr double kDeclaredVote = 2;
+constexpr double kLoneDeclaredVote = 0.25;
+constexpr size_t kLeastSureParty = 5;   // among other undeclared cameras; chance has matched parties of four
 constexpr double kYoungFitSeconds = 4;  // turns a young fit's doubt about the rate into one about the phase
 
 // How far a camera is from a line, and how much likelier that is for a genlocked camera than for a free one.
@@ -42,8 +46,6 @@ struct Kinship {
   double lateness = 0;
   double odds = 0;
 };
-
-Duration path_doubt_of(Duration bound) { return std::max(bound - kShortPathBound, 0ns); }
 
 // At about the party's rate, and no further from it than the errors of two distant clocks can explain.
 bool is_stray_member(const Kinship& kin, const Camera& head, const Camera& camera) {
@@ -84,15 +86,6 @@ struct Room {
   }
 };
 
-// Genlocked exposures of these two are a whole number of this many nominal seconds apart.
-double common_period(const Camera& a, const Camera& b) {
-  if (a.tempo.family == b.tempo.family) {
-    return period_in_seconds(a.tempo.family, std::max({0, a.tempo.level, b.tempo.level}));
-  }
-  const uint64_t common = std::gcd(uint64_t{a.rate.seconds} * b.rate.frames, uint64_t{b.rate.seconds} * a.rate.frames);
-  return static_cast<double>(common) / a.rate.frames / b.rate.frames;
-}
-
 // A Cauchy density wrapped around the period, over the uniform one.
 double phase_odds(double lateness, double scatter, double period) {
   const double turn = 2 * std::numbers::pi / period;
@@ -111,7 +104,7 @@ double drift_odds(const Line& a, const Line& b) {
 Kinship kinship(const Camera& head, const Camera& other) {
   const double period = common_period(head, other) * (1 + head.line.drift);
   const double apart = to_seconds(other.line.origin - head.line.origin);
-  const double lateness = apart - period * std::round(apart / period);
+  const double lateness = lateness_of(head, other);
   const Duration stray = std::max({head.bound, other.bound, kBestBound}) - kBestBound;
   const double usual = head.agent == other.agent ? kOneClockScatter : kPhaseScatter + to_seconds(stray);
   const double scatter = usual + head.line.drift_error * std::abs(apart);
@@ -212,6 +205,7 @@ bool GenlockClassifier::may_follow_house(const Camera& camera) const {
 }
 
 const Camera& GenlockClassifier::unless_discredited(const Camera& head) const {
+  if (declared_in_step(head) > 1) return head;
   const Camera& likeliest = *std::ranges::max_element(cameras_, {}, &Camera::house_odds);
   return likeliest.house_odds >= kStrongOdds && head.credence < kOutOfStepCredence ? likeliest : head;
 }
@@ -241,8 +235,43 @@ void weigh_by_machine(std::vector<Camera>& cameras) {
   for (size_t index = 0; index < cameras.size(); ++index) cameras[index].credence = credences[index];
 }
 
+// Zero unless one of them is of this family. Over one, they bear each other out.
+double GenlockClassifier::declared_in_step(const Camera& head) const {
+  const auto count = [&](std::span<const Camera> group) {
+    double total = 0;
+    for (const Camera& other : group)
+      total += is_declared_genlocked(other) && are_in_step(head, other) ? other.weight : 0;
+    return total;
+  };
+  const double own = count(cameras_);
+  return own > 0 ? own + count(strangers_) : 0;
+}
+
+// For a party of one. Another family may be locked to the house in rate alone.
+bool GenlockClassifier::is_disputed(const Camera& head) const {
+  const auto shows_house = [](const Camera& other) { return is_declared_genlocked(other) || is_witness(other); };
+  const auto agrees = [&](const Camera& other) { return shows_house(other) && agree_in_rate(head.line, other.line); };
+  return declared_in_step(head) > 0 && std::ranges::none_of(strangers_, agrees) &&
+         (std::ranges::any_of(strangers_, shows_house) || std::ranges::count_if(cameras_, is_declared_genlocked) > 1);
+}
+
+// About one free-running camera in 200 matches a given line by chance.
+bool GenlockClassifier::free_keep_step(const Camera& head) const {
+  constexpr size_t kFreePerMatch = 20;
+  const auto matches = static_cast<size_t>(
+      std::ranges::count_if(free_, [&](const Camera& other) { return surely_keep_step(head, other); }));
+  return matches >= (all_run_free() ? 3 : 2) + free_.size() / kFreePerMatch;
+}
+
+bool GenlockClassifier::is_unbeatable(double incumbent) const {
+  const auto declared =
+      std::ranges::count_if(cameras_, is_declared_genlocked) + std::ranges::count_if(strangers_, is_declared_genlocked);
+  return !clearly_beats(size() + kDeclaredVote * static_cast<double>(declared) - incumbent, incumbent);
+}
+
 double GenlockClassifier::support(const Camera& head) const {
-  double total = 0;
+  const double declared = declared_in_step(head);
+  double total = declared > 0 ? kLoneDeclaredVote + kDeclaredVote * (declared - 1) : 0;
   for (const auto group : {cameras_, strangers_}) {
     for (const Camera& other : group) {
       if (&other == &head) continue;
@@ -270,7 +299,9 @@ const Camera& GenlockClassifier::closest_to(const Camera& head) const {
 
 Fit GenlockClassifier::party_of(const Camera& head) const {
   Fit fit{.family = head.tempo.family, .line = head.line, .slowest = head.tempo.level, .fastest = head.tempo.level};
+  const bool by_declaration = declared_in_step(head) > 1;
   size_t members = 0;
+  size_t undeclared_outsiders = 0;
   size_t fitted = 0;
   double slowest_odds = 0;
   double phase_weight = 0;
@@ -281,26 +312,42 @@ Fit GenlockClassifier::party_of(const Camera& head) const {
   Room usual_room;
   Room ample_for_all;
   Room ample_for_vouched;
+  Room declared_room;
+  Room declared_usual_room;
+  Truth by_declared;
   Truth by_all;
   Truth by_vouched;
   HouseTie tie;
   for (const Camera& other : cameras_) {
-    const Kinship kin = kinship(head, other);
-    const double share = kin.odds * kin.odds / (kin.odds * kin.odds + kHalfMemberOdds * kHalfMemberOdds);
+    Kinship kin = kinship(head, other);
+    const bool is_declared = by_declaration && is_declared_genlocked(other) && may_be_in_step(head, other);
+    if (is_declared) kin.odds = std::max(kin.odds, are_in_step(head, other) ? kSureOdds : kHalfMemberOdds);
+    if (by_declaration && !is_declared && is_declared_genlocked(other)) kin.odds = 0;
+    const bool is_fitted = kin.odds >= kHalfMemberOdds || is_stray_member(kin, head, other);
+    const bool is_vouched = is_declared || (is_fitted && is_vouched_for(other, cameras_));
+    const double share = by_declaration && !is_vouched
+                             ? 0
+                             : kin.odds * kin.odds / (kin.odds * kin.odds + kHalfMemberOdds * kHalfMemberOdds);
     const double precision = share / (other.line.drift_error * other.line.drift_error);
     phase_weight += share;
     lateness += share * kin.lateness;
     drift_weight += precision;
     drift += precision * other.line.drift;
     fit.fastest_to_share = std::max(fit.fastest_to_share, other.tempo.level);
-    if (kin.odds >= kHalfMemberOdds || is_stray_member(kin, head, other)) {
+    undeclared_outsiders += !is_fitted && other.declared == Genlock::undeclared ? 1 : 0;
+    if (is_fitted) {
       room.leave_for(kin.lateness, other.bound + kBoundsGrowth);
       usual_room.leave_for(kin.lateness, other.usual_bound + kBoundsGrowth);
       const double doubt = to_seconds(path_doubt_of(other.usual_bound));
       const Duration ample_bound = std::min(other.usual_bound + 2 * kBoundsGrowth, kWidestLikelyBound);
       by_all.add(kin.lateness, doubt);
       ample_for_all.leave_for(kin.lateness, ample_bound);
-      if (is_vouched_for(other, cameras_)) {
+      if (is_declared) {
+        by_declared.add(kin.lateness, doubt);
+        declared_room.leave_for(kin.lateness, other.bound + kBoundsGrowth);
+        declared_usual_room.leave_for(kin.lateness, other.usual_bound + kBoundsGrowth);
+      }
+      if (is_vouched) {
         by_vouched.add(kin.lateness, doubt);
         ample_for_vouched.leave_for(kin.lateness, ample_bound);
       }
@@ -319,26 +366,39 @@ Fit GenlockClassifier::party_of(const Camera& head) const {
   }
   // A free-running camera that passes for a member must not say where the truth is.
   const bool all_are_members = fitted == cameras_.size();
-  const Room& ample_room = all_are_members ? ample_for_all : ample_for_vouched;
-  const Truth& truth = by_vouched.is_known() || !all_are_members ? by_vouched : by_all;
+  const Room& ample_room = all_are_members && !by_declaration ? ample_for_all : ample_for_vouched;
+  const Truth& guessed = by_vouched.is_known() || !all_are_members ? by_vouched : by_all;
+  const Truth& truth = by_declaration ? by_declared : guessed;
   const Duration favour = strangers_.empty() ? kLongestFavour : 0ns;  // it would part the tick from other families'
   const double average = lateness / phase_weight;
   const auto [own_phase, doubt] =
       truth.is_known() ? ample_room.nearest_within(room.nearest_within(truth.estimate(average)), favour)
                        : Truth::Estimate{room.nearest_to(average), to_seconds(path_doubt_of(fit.widest_bound))};
   // A sure party knows its own phase best: a lopsided path can make one of its cameras meet the house by chance.
-  const double phase = by_vouched.is_known() ? own_phase : tie.nearest_to(own_phase);
-  fit.credible = truth.is_known() && cameras_.size() > 1;
+  const double phase = declared_room.fitting(by_vouched.is_known() ? own_phase : tie.nearest_to(own_phase));
+  fit.credible = by_declaration || (truth.is_known() && cameras_.size() > 1 && !all_run_free());
   fit.line.origin += from_seconds(phase);
-  fit.path_doubt = from_seconds(doubt);
-  if (all_are_members) {
+  fit.path_doubt = from_seconds(doubt + (by_declaration ? std::abs(phase - own_phase) : 0));
+  if (by_declaration) {
+    fit.basis = Genlock::genlocked;
+    fit.utmost_earliest = from_seconds(declared_usual_room.earliest - phase);
+    fit.utmost_latest = from_seconds(declared_usual_room.latest - phase);
+  } else if (all_run_free()) {
+    fit.basis = Genlock::free_running;
+  } else {
+    const bool is_plain = members > 1 ? undeclared_outsiders == 0 || members >= kLeastSureParty
+                                      : cameras_.size() == 1 && (strangers_.empty() || cameras_.front().meets_house);
+    fit.findings = {.in_doubt = !is_plain, .disputed = members == 1 && is_disputed(head)};
+  }
+  fit.findings.free_in_step = free_keep_step(head);
+  if (all_are_members && free_.empty()) {
     fit.earliest = from_seconds(usual_room.earliest - phase);
     fit.latest = from_seconds(usual_room.latest - phase);
   }
   fit.line.drift = drift / drift_weight;
   fit.line.drift_error = std::min(head.line.drift_error, 1 / std::sqrt(drift_weight));
   fit.phase_doubt = from_seconds(fit.line.drift_error * kYoungFitSeconds);
-  fit.majority = 2 * members > cameras_.size();
+  fit.majority = 2 * members > cameras_.size() || all_run_free();
   fit.fastest_in_house = fit.fastest;
   return fit;
 }

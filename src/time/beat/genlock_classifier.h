@@ -2,26 +2,10 @@
 
 #include <span>
 
-#include "time/beat/phase_fit.h"
+#include "time/beat/camera.h"
 #include "time/beat/sharing.h"
 
 namespace framealign::beat {
-
-// This much of a bound is allowances, and no doubt about the path.
-inline constexpr Duration kShortPathBound = 650us;
-
-struct Camera {
-  Line line;
-  Tempo tempo;
-  Duration bound{};
-  FrameRate rate;      // needed only against other families
-  uint64_t agent = 0;  // 0: none
-  Duration usual_bound{};
-  double credence = 1;       // how its machine's other cameras change the odds that it is genlocked
-  double house_odds = 0;     // that it follows the house signal, if other families show one
-  bool meets_house = false;  // it probably does, and its exposures are seen to coincide with that signal's
-  double weight = 1;         // as a supporter
-};
 
 void weigh_by_machine(std::vector<Camera>& cameras);
 // Strangers that keep step among themselves show the house signal. It tells which of a few cameras are genlocked.
@@ -42,6 +26,10 @@ struct Fit {
   // How far its ticks can move and still fit. Not at all if free-running cameras need them evenly spaced.
   Duration earliest{};
   Duration latest{};
+  Duration utmost_earliest{};  // the same for those declared genlocked, whatever it does to the others
+  Duration utmost_latest{};
+  Genlock basis = Genlock::undeclared;
+  BeatFindings findings;
   bool majority = false;         // the party is most of its family
   bool credible = false;         // it is not just free-running cameras that keep step by chance
   bool on_house = false;         // its exposures coincide with those of another family's party
@@ -52,27 +40,34 @@ struct Fit {
   bool can_move() const { return earliest < latest; }
 };
 
-// One family's cameras at one moment. Nobody says which are genlocked, so it weighs how likely each pair is to keep
-// step by design and not by chance. `strangers`, from other families, count too: one house signal drives them all.
+// One family's cameras at one moment. Declarations that bear each other out say which are genlocked. Without them, it
+// weighs how likely each pair is to keep step by design and not by chance. `strangers`, from other families, count too:
+// one house signal drives them all.
 class GenlockClassifier {
  public:
-  GenlockClassifier(std::span<const Camera> cameras, std::span<const Camera> strangers)
-      : cameras_(cameras), strangers_(strangers) {}
+  // Those declared `free` have no say, unless the family has no others.
+  GenlockClassifier(std::span<const Camera> cameras, std::span<const Camera> free, std::span<const Camera> strangers)
+      : cameras_(cameras.empty() ? free : cameras), free_(free), strangers_(cameras.empty() ? cameras : strangers) {}
 
   std::span<const Camera> cameras() const { return cameras_; }
   // About how many others keep step with this camera.
   double support(const Camera& head) const;
   bool clearly_beats(double challenger, double incumbent) const;
-  bool is_unbeatable(double incumbent) const { return !clearly_beats(size() - incumbent, incumbent); }
+  bool is_unbeatable(double incumbent) const;
+  bool all_run_free() const { return cameras_.front().declared == Genlock::free_running; }
   bool may_follow_house(const Camera& camera) const;
   const Camera& unless_discredited(const Camera& head) const;  // or else the likeliest to follow the house signal
   const Camera& closest_to(const Camera& head) const;
   Fit party_of(const Camera& head) const;
 
  private:
+  double declared_in_step(const Camera& head) const;
+  bool is_disputed(const Camera& head) const;
+  bool free_keep_step(const Camera& head) const;
   double size() const { return static_cast<double>(cameras_.size() + strangers_.size()); }
 
   std::span<const Camera> cameras_;
+  std::span<const Camera> free_;
   std::span<const Camera> strangers_;
 };
 

@@ -6,15 +6,8 @@
 namespace framealign::beat {
 namespace {
 
-constexpr double kSameHouseDrift = 3e-6;
-constexpr double kSameHouseDeviations = 4;
 // While the timebase changes rate, families notice at different speeds. They stay together through that.
 constexpr Duration kMemory = 20s;
-
-bool agree_in_rate(const Line& a, const Line& b) {
-  return std::abs(a.drift - b.drift) <=
-         kSameHouseDrift + kSameHouseDeviations * std::hypot(a.drift_error, b.drift_error);
-}
 
 void pool_rates(Line& pooled, const Line& other) {
   const double both = std::hypot(pooled.drift_error, other.drift_error);
@@ -25,6 +18,7 @@ void pool_rates(Line& pooled, const Line& other) {
 }  // namespace
 
 bool Houses::admit(Party& leader, const Party& party, ClusterTime now) {
+  if (leader.fit.basis == Genlock::free_running || party.fit.basis == Genlock::free_running) return false;
   const std::pair pair(leader.fit.family, party.fit.family);
   if (agree_in_rate(leader.fit.line, party.fit.line)) {
     pool_rates(leader.fit.line, party.fit.line);

@@ -27,8 +27,4 @@ bool has_beat(const View& view, FrameRate rate);
 // Whether a fitted beat for this rate is in force at `time`, so that genlocked exposures will stay together.
 bool beat_settled(const View& view, FrameRate rate, ClusterTime time);
 
-// Empty while there is no timebase. A past time's answer is the same under every later view.
-std::optional<WallTime> time_of_day(const View& view, ClusterTime time);
-std::optional<ClusterTime> cluster_time_of(const View& view, WallTime time_of_day);
-
 }  // namespace framealign

@@ -7,12 +7,14 @@
 namespace framealign::beat {
 
 PhaseBatch samples_of(uint64_t agent_instance, const PhaseReport& report) {
+  constexpr uint64_t kDeclaredFavour = 64;  // so that a few declared cameras among thousands are in the sample
   std::vector<PhaseSample> samples;
   samples.reserve(report.cameras.size());
   for (const CameraPhase& phase : report.cameras) {
     // When an agent's list changes, a place passes to another camera. The track sees the jump and starts again.
     const uint64_t place[] = {samples.size(), phase.rate.frames, phase.rate.seconds};
-    samples.push_back({hash_of(std::as_bytes(std::span(place)), agent_instance), agent_instance | 1, phase});
+    const uint64_t hash = hash_of(std::as_bytes(std::span(place)), agent_instance);
+    samples.push_back({phase.genlock == Genlock::genlocked ? hash / kDeclaredFavour : hash, agent_instance | 1, phase});
   }
   return {std::move(samples), report.untimed > 0};
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <tuple>
 
 #include "base/core/limits.h"
 
@@ -161,6 +162,8 @@ bool has_strayed(const Beat& beat, const Fit& fit, const Leader* leader, Cluster
   return std::chrono::abs(error_of(beat, fit, soon) - error_of(leader->beat, leader->fit, soon)) > kLeaderTolerance;
 }
 
+int standing_of(Genlock basis) { return basis == Genlock::genlocked ? 2 : basis == Genlock::undeclared ? 1 : 0; }
+
 // Drops segments that no waiting frame can need.
 void trim(Beat& beat, ClusterTime now) {
   auto& segments = beat.segments;
@@ -207,19 +210,34 @@ void revise_sharing(View& view, const Fit& fit, bool beat_is_settled, ClusterTim
                  .level = static_cast<uint8_t>(level),
                  .doubt = fit.path_doubt,
                  .earliest = std::clamp(fit.earliest, -kMostRoom, -kLeastRoom),
-                 .latest = std::clamp(fit.latest, kLeastRoom, kMostRoom)};
+                 .latest = std::clamp(fit.latest, kLeastRoom, kMostRoom),
+                 .basis = fit.basis,
+                 .utmost_earliest = std::clamp(fit.utmost_earliest, -kMostRoom, 0ns),
+                 .utmost_latest = std::clamp(fit.utmost_latest, 0ns, kMostRoom),
+                 .findings = fit.settled ? fit.findings : last.findings};
   // The evidence may be with a camera that is cut off, or with the last conductor.
   const bool keeps_standing = fit.someone_missing && beat_is_settled && !is_new && last.earliest < last.latest;
   if (!fit.credible && !fit.on_house && !fit.can_move() && !keeps_standing) wanted.earliest = wanted.latest = 0ns;
-  const Duration change =
-      std::max({std::chrono::abs(wanted.doubt - last.doubt), std::chrono::abs(wanted.earliest - last.earliest),
-                std::chrono::abs(wanted.latest - last.latest)});
+  if (fit.someone_missing && beat_is_settled && standing_of(last.basis) > standing_of(wanted.basis)) {
+    std::tie(wanted.basis, wanted.utmost_earliest, wanted.utmost_latest) =
+        std::tie(last.basis, last.utmost_earliest, last.utmost_latest);
+  }
+  for (Sharing& entry : entries) {
+    if (entry.family == fit.family) entry.findings = wanted.findings;
+  }
+  const Duration change = std::max(
+      {std::chrono::abs(wanted.doubt - last.doubt), std::chrono::abs(wanted.earliest - last.earliest),
+       std::chrono::abs(wanted.latest - last.latest), std::chrono::abs(wanted.utmost_earliest - last.utmost_earliest),
+       std::chrono::abs(wanted.utmost_latest - last.utmost_latest)});
+  const bool differs = change > kLeaderTolerance || wanted.basis != last.basis;
+  const bool is_surer = standing_of(wanted.basis) > standing_of(sharing_at(view, fit.family, now + kShortNotice).basis);
   const Duration least_doubt = std::min(last.doubt, sharing_at(view, fit.family, now + kShortNotice).doubt);
-  if (!beat_is_settled && (is_new || fit.settled || wanted.level != last.level || change > kLeaderTolerance)) {
+  if (!beat_is_settled && (is_new || fit.settled || wanted.level != last.level || differs)) {
     wanted.start = now + kFirstNotice;
-  } else if (fit.settled && (is_new || wanted.level > last.level || wanted.doubt > least_doubt + kLeaderTolerance)) {
+  } else if (fit.settled &&
+             (is_new || is_surer || wanted.level > last.level || wanted.doubt > least_doubt + kLeaderTolerance)) {
     wanted.start = now + kShortNotice;
-  } else if (fit.settled && change > kLeaderTolerance && last.start < now) {
+  } else if (fit.settled && differs && last.start < now) {
     wanted.start = now + kFullNotice;
   } else {
     return;

@@ -23,6 +23,21 @@ struct Room {
   }
 };
 
+// Where an instant can be, and where it had better be.
+struct Leeway {
+  Room room;
+  Room comfortable;
+
+  static Leeway around(ClusterTime time, Duration back, Duration ahead) {
+    return {{time - back + 1ns, time + ahead - 1ns},
+            {time - std::max(back - kComfort, kSharingReach), time + std::max(ahead - kComfort, kSharingReach)}};
+  }
+  Leeway overlap(const Leeway& other) const {
+    return {room.overlap(other.room), comfortable.overlap(other.comfortable)};
+  }
+  ClusterTime nearest_to(ClusterTime time) const { return room.nearest_to(comfortable.nearest_to(time)); }
+};
+
 struct Tick {
   size_t beat = 0;  // its place in the view
   ClusterTime time;
@@ -30,6 +45,9 @@ struct Tick {
   Duration half_spacing{};
   Duration back{};  // how far it can move
   Duration ahead{};
+  Duration utmost_back{};  // the same, for the sake of another declared tick
+  Duration utmost_ahead{};
+  bool declared = false;
   bool may_be_chance = false;
 
   Tick() = default;
@@ -40,12 +58,10 @@ struct Tick {
         half_spacing(spacing_at(sharing.family, sharing.level + 1)),  // further, and two ticks could pass each other
         back(std::max(std::min(-sharing.earliest, half_spacing), kLeastRoom)),
         ahead(std::max(std::min(sharing.latest, half_spacing), kLeastRoom)),
+        utmost_back(std::max(std::min(-sharing.utmost_earliest, half_spacing), kLeastRoom)),
+        utmost_ahead(std::max(std::min(sharing.utmost_latest, half_spacing), kLeastRoom)),
+        declared(sharing.basis == Genlock::genlocked),
         may_be_chance(sharing.earliest == sharing.latest) {}
-
-  Room room() const { return {time - back + 1ns, time + ahead - 1ns}; }
-  Room comfortable_room() const {
-    return {time - std::max(back - kComfort, kSharingReach), time + std::max(ahead - kComfort, kSharingReach)};
-  }
 };
 
 Duration reach_of(const Tick& a, const Tick& b) { return kSharingReach + a.doubt + b.doubt; }
@@ -56,9 +72,13 @@ bool are_twins(const Tick& a, const Tick& b) {
   return a.beat != b.beat && distance_of(a, b) < std::min({reach_of(a, b), a.half_spacing, b.half_spacing});
 }
 
+enum class Evidence : uint8_t { declared, guessed, chance };
+using Rank = std::pair<Evidence, Duration>;
+
 // The lower, the likelier that twins are truly one exposure.
-std::pair<bool, Duration> rank_of(const Tick& a, const Tick& b) {
-  return {a.may_be_chance || b.may_be_chance, reach_of(a, b) + distance_of(a, b)};
+Rank rank_of(const Tick& a, const Tick& b) {
+  const Evidence guess = a.may_be_chance || b.may_be_chance ? Evidence::chance : Evidence::guessed;
+  return {a.declared && b.declared ? Evidence::declared : guess, reach_of(a, b) + distance_of(a, b)};
 }
 
 std::optional<Tick> twin_of(const Tick& tick, const View& view, size_t place) {
@@ -66,6 +86,7 @@ std::optional<Tick> twin_of(const Tick& tick, const View& view, size_t place) {
   const Stretch stretch = stretch_at(&beat, beat.family, tick.time);
   if (!stretch.fitted) return {};
   const Sharing sharing = sharing_at(view, beat.family, tick.time);
+  if (sharing.basis == Genlock::free_running) return {};
   const Tick nearest(place, time_at(stretch.segment, nearest_step(stretch.segment, tick.time, sharing.level)), sharing);
   return are_twins(tick, nearest) ? std::optional(nearest) : std::nullopt;
 }
@@ -81,7 +102,8 @@ class Meeting {
     std::ranges::sort(ticks(), {}, [](const Tick& tick) { return std::pair(tick.beat, tick.time); });
     for (size_t index = 0; index < count_; ++index) {
       const Tick& tick = ticks_[index];
-      parties_[index] = {index, uint64_t{1} << (tick.beat % 64), tick.room(), tick.comfortable_room()};
+      parties_[index] = {index, uint64_t{1} << (tick.beat % 64), Leeway::around(tick.time, tick.back, tick.ahead),
+                         Leeway::around(tick.time, tick.utmost_back, tick.utmost_ahead)};
       if (tick.beat == own.beat && tick.time == own.time) own_ = index;
     }
     while (const auto party = likeliest_union()) {
@@ -93,15 +115,15 @@ class Meeting {
 
   ClusterTime instant() const {
     const Party& party = parties_[own_];
-    return party.room.nearest_to(party.comfortable_room.nearest_to(ticks_[party.oldest].time));
+    return party.leeway.nearest_to(ticks_[party.oldest].time);
   }
 
  private:
   struct Party {
     size_t oldest = 0;
     uint64_t beats = 0;  // a bit for each
-    Room room;
-    Room comfortable_room;
+    Leeway leeway;
+    Leeway utmost;
   };
 
   std::span<Tick> ticks() { return std::span(ticks_).first(count_); }
@@ -117,17 +139,20 @@ class Meeting {
   // The joined party, and the oldest tick of the party that ends.
   std::optional<std::pair<Party, size_t>> likeliest_union() const {
     std::optional<std::pair<Party, size_t>> best;
-    std::pair<bool, Duration> best_rank;
+    Rank best_rank;
     for (size_t second = 1; second < count_; ++second) {
       for (size_t first = 0; first < second; ++first) {
         const Party& a = parties_[first];
         const Party& b = parties_[second];
         if ((a.beats & b.beats) != 0 || !are_twins(ticks_[first], ticks_[second])) continue;
         const auto rank = rank_of(ticks_[first], ticks_[second]);
-        const Party both{std::min(a.oldest, b.oldest), a.beats | b.beats, a.room.overlap(b.room),
-                         a.comfortable_room.overlap(b.comfortable_room)};
+        Party both{std::min(a.oldest, b.oldest), a.beats | b.beats, a.leeway.overlap(b.leeway),
+                   a.utmost.overlap(b.utmost)};
+        // One exposure in one group comes before evenly spaced groups for free-running cameras.
+        if (rank.first == Evidence::declared && both.leeway.room.empty()) both.leeway = both.utmost;
         // A beat that may follow no genlocked camera is not worth another's comfort.
-        const bool fits = !both.room.empty() && !(rank.first && both.comfortable_room.empty());
+        const bool fits =
+            !both.leeway.room.empty() && !(rank.first == Evidence::chance && both.leeway.comfortable.empty());
         if (!fits || (best && rank >= best_rank)) continue;
         best.emplace(both, std::max(a.oldest, b.oldest));
         best_rank = rank;
@@ -154,6 +179,8 @@ Sharing sharing_at(const View& view, uint64_t family, ClusterTime time) {
   sharing.doubt = std::clamp(sharing.doubt, 0ns, kMostRoom);
   sharing.earliest = std::clamp(sharing.earliest, -kMostRoom, 0ns);
   sharing.latest = std::clamp(sharing.latest, 0ns, kMostRoom);
+  sharing.utmost_earliest = std::clamp(sharing.utmost_earliest, -kMostRoom, 0ns);
+  sharing.utmost_latest = std::clamp(sharing.utmost_latest, 0ns, kMostRoom);
   return sharing;
 }
 
@@ -161,7 +188,7 @@ ClusterTime shared_time(const View& view, const Beat& beat, const BeatSegment& s
   const ClusterTime time = time_at(segment, step);
   if (view.beats.size() == 1) return time;
   const Sharing sharing = sharing_at(view, beat.family, time);
-  if (step != round_down(step, sharing.level)) return time;
+  if (step != round_down(step, sharing.level) || sharing.basis == Genlock::free_running) return time;
   const Tick own(static_cast<size_t>(&beat - view.beats.data()), time, sharing);
   for (size_t other = 0; other < view.beats.size(); ++other) {
     if (other == own.beat) continue;

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <optional>
+
+#include "base/wire/view.h"
+
+namespace framealign {
+
+// Empty while there is no timebase. A past time's answer is the same under every later view.
+std::optional<WallTime> time_of_day(const View& view, ClusterTime time);
+std::optional<ClusterTime> cluster_time_of(const View& view, WallTime time_of_day);
+
+}  // namespace framealign
