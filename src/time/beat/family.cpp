@@ -29,7 +29,9 @@ Camera stand_in(const Beat& beat, ClusterTime now) {
           {beat.family, 0}};
 }
 
-Camera stand_in(const Fit& fit) { return {fit.line, {fit.family, fit.slowest}, kShortPathBound + fit.path_doubt}; }
+Camera stand_in(const Fit& fit) {
+  return {fit.line, {fit.family, fit.slowest}, kShortPathBound + fit.path_doubt, fit.slowest_rate};
+}
 
 bool differs_in_rate(const Fit& fit, const Beat& beat, ClusterTime now) {
   constexpr double kSureDeviations = 4;

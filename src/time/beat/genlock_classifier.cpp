@@ -191,12 +191,12 @@ void weigh_by_house(std::vector<Camera>& cameras, std::span<const Camera> strang
     best = std::max(best, camera.house_odds);
   }
   if (best < kTellingOdds) return;
-  // A pair may have a signal of its own.
+  // Chance makes pairs. One with a signal of its own has to be declared.
   std::vector<Camera*> loners;
-  for (Camera& camera : cameras) {
-    if (!is_vouched_for(camera, cameras)) loners.push_back(&camera);
-  }
-  if (cameras.size() - loners.size() >= kPlainParty && best < kStrongOdds) return;
+  std::vector<Camera*> vouched;
+  for (Camera& camera : cameras) (is_vouched_for(camera, cameras) ? vouched : loners).push_back(&camera);
+  if (vouched.size() >= kPlainParty && best < kStrongOdds) return;
+  if (vouched.size() <= 2) loners.insert(loners.end(), vouched.begin(), vouched.end());
   for (Camera* camera : loners) camera->credence = std::pow(camera->house_odds / best, 2);
 }
 
@@ -298,7 +298,11 @@ const Camera& GenlockClassifier::closest_to(const Camera& head) const {
 }
 
 Fit GenlockClassifier::party_of(const Camera& head) const {
-  Fit fit{.family = head.tempo.family, .line = head.line, .slowest = head.tempo.level, .fastest = head.tempo.level};
+  Fit fit{.family = head.tempo.family,
+          .line = head.line,
+          .slowest_rate = head.rate,
+          .slowest = head.tempo.level,
+          .fastest = head.tempo.level};
   const bool by_declaration = declared_in_step(head) > 1;
   size_t members = 0;
   size_t undeclared_outsiders = 0;
@@ -362,6 +366,7 @@ Fit GenlockClassifier::party_of(const Camera& head) const {
     if (std::pair(-other.tempo.level, kin.odds) <= std::pair(-fit.slowest, slowest_odds)) continue;
     slowest_odds = kin.odds;
     fit.slowest = other.tempo.level;
+    fit.slowest_rate = other.rate;
     fit.line.origin = other.line.origin - from_seconds(kin.lateness);
   }
   // A free-running camera that passes for a member must not say where the truth is.

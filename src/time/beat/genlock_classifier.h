@@ -15,7 +15,8 @@ bool surely_keep_step(const Camera& head, const Camera& other);
 // The line that a party of cameras shares.
 struct Fit {
   uint64_t family = 0;
-  Line line;        // through an exposure of its slowest camera
+  Line line;  // through an exposure of its slowest camera
+  FrameRate slowest_rate;
   int slowest = 0;  // levels
   int fastest = 0;
   int fastest_in_house = 0;

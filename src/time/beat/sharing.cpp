@@ -10,6 +10,7 @@ namespace {
 
 // Left free at each end of a room where that can be done, since bounds grow while a conductor is replaced.
 constexpr Duration kComfort = 500us;
+constexpr Duration kLeastDeclaredRoom = 100us;  // in place of kLeastRoom, which could cost a distant camera its tick
 constexpr size_t kMostTicks = 20;
 
 struct Room {
@@ -28,10 +29,6 @@ struct Leeway {
   Room room;
   Room comfortable;
 
-  static Leeway around(ClusterTime time, Duration back, Duration ahead) {
-    return {{time - back + 1ns, time + ahead - 1ns},
-            {time - std::max(back - kComfort, kSharingReach), time + std::max(ahead - kComfort, kSharingReach)}};
-  }
   Leeway overlap(const Leeway& other) const {
     return {room.overlap(other.room), comfortable.overlap(other.comfortable)};
   }
@@ -43,10 +40,8 @@ struct Tick {
   ClusterTime time;
   Duration doubt{};
   Duration half_spacing{};
-  Duration back{};  // how far it can move
-  Duration ahead{};
-  Duration utmost_back{};  // the same, for the sake of another declared tick
-  Duration utmost_ahead{};
+  Leeway leeway;
+  Leeway utmost;  // for the sake of another declared tick
   bool declared = false;
   bool may_be_chance = false;
 
@@ -56,12 +51,23 @@ struct Tick {
         time(own_time),
         doubt(sharing.doubt),
         half_spacing(spacing_at(sharing.family, sharing.level + 1)),  // further, and two ticks could pass each other
-        back(std::max(std::min(-sharing.earliest, half_spacing), kLeastRoom)),
-        ahead(std::max(std::min(sharing.latest, half_spacing), kLeastRoom)),
-        utmost_back(std::max(std::min(-sharing.utmost_earliest, half_spacing), kLeastRoom)),
-        utmost_ahead(std::max(std::min(sharing.utmost_latest, half_spacing), kLeastRoom)),
         declared(sharing.basis == Genlock::genlocked),
-        may_be_chance(sharing.earliest == sharing.latest) {}
+        may_be_chance(sharing.earliest == sharing.latest) {
+    const auto around = [&](Duration back, Duration ahead, Duration least) {
+      return Room{time - std::max(back, least), time + std::max(ahead, least)};
+    };
+    const Duration back = std::min(-sharing.earliest, half_spacing);
+    const Duration ahead = std::min(sharing.latest, half_spacing);
+    leeway = {around(back - 1ns, ahead - 1ns, kLeastRoom - 1ns),
+              around(back - kComfort, ahead - kComfort, kSharingReach)};
+    utmost = leeway;
+    if (!declared) return;
+    const Duration most_back = std::min(-sharing.utmost_earliest, half_spacing);
+    const Duration most_ahead = std::min(sharing.utmost_latest, half_spacing);
+    const Room comfortable = around(most_back - kComfort, most_ahead - kComfort, 0ns);
+    leeway = leeway.overlap({around(most_back, most_ahead, kLeastDeclaredRoom), comfortable});
+    utmost = {around(most_back - 1ns, most_ahead - 1ns, kLeastRoom - 1ns), comfortable};
+  }
 };
 
 Duration reach_of(const Tick& a, const Tick& b) { return kSharingReach + a.doubt + b.doubt; }
@@ -102,8 +108,7 @@ class Meeting {
     std::ranges::sort(ticks(), {}, [](const Tick& tick) { return std::pair(tick.beat, tick.time); });
     for (size_t index = 0; index < count_; ++index) {
       const Tick& tick = ticks_[index];
-      parties_[index] = {index, uint64_t{1} << (tick.beat % 64), Leeway::around(tick.time, tick.back, tick.ahead),
-                         Leeway::around(tick.time, tick.utmost_back, tick.utmost_ahead)};
+      parties_[index] = {index, uint64_t{1} << (tick.beat % 64), tick.leeway, tick.utmost};
       if (tick.beat == own.beat && tick.time == own.time) own_ = index;
     }
     while (const auto party = likeliest_union()) {
@@ -136,6 +141,16 @@ class Meeting {
     if (const auto twin = twin_of(tick, view, beat)) ticks_[count_++] = *twin;
   }
 
+  bool could_all_coincide(const Party& a, const Party& b) const {
+    for (size_t first = 0; first < count_; ++first) {
+      for (size_t second = 0; second < count_; ++second) {
+        const bool is_across = parties_[first].oldest == a.oldest && parties_[second].oldest == b.oldest;
+        if (is_across && !are_twins(ticks_[first], ticks_[second])) return false;
+      }
+    }
+    return true;
+  }
+
   // The joined party, and the oldest tick of the party that ends.
   std::optional<std::pair<Party, size_t>> likeliest_union() const {
     std::optional<std::pair<Party, size_t>> best;
@@ -149,7 +164,8 @@ class Meeting {
         Party both{std::min(a.oldest, b.oldest), a.beats | b.beats, a.leeway.overlap(b.leeway),
                    a.utmost.overlap(b.utmost)};
         // One exposure in one group comes before evenly spaced groups for free-running cameras.
-        if (rank.first == Evidence::declared && both.leeway.room.empty()) both.leeway = both.utmost;
+        if (rank.first == Evidence::declared && both.leeway.room.empty() && could_all_coincide(a, b))
+          both.leeway = both.utmost;
         // A beat that may follow no genlocked camera is not worth another's comfort.
         const bool fits =
             !both.leeway.room.empty() && !(rank.first == Evidence::chance && both.leeway.comfortable.empty());
