@@ -1,0 +1,211 @@
+#include "playout/gateway/client_session.h"
+
+#include "playout/barrier/barrier.h"
+#include "playout/barrier/cursor.h"
+#include "playout/gateway/timing.h"
+
+namespace framealign {
+namespace {
+
+constexpr size_t kMaxQueuedBytes = size_t{32} << 20;
+
+std::vector<std::string> names_of(const std::vector<const Camera*>& cameras) {
+  std::vector<std::string> names;
+  names.reserve(cameras.size());
+  for (const Camera* camera : cameras) names.push_back(camera->name);
+  return names;
+}
+
+Result<std::vector<std::string>> cameras_of(const Watch& request) {
+  if (request.cursor.empty()) return request.cameras;
+  return decode_cursor(bytes_of(request.cursor)).map([](const Cursor& cursor) {
+    std::vector<std::string> names;
+    names.reserve(cursor.tracks.size());
+    for (const TrackState& track : cursor.tracks) names.push_back(track.camera);
+    return names;
+  });
+}
+
+}  // namespace
+
+Result<> ClientSession::on_message(Message& message) {
+  return wire::dispatch<Ready, Heartbeat, Watch, ChangeCameras, Lookup>(
+      message, [this]<class T>(const T& request) -> Result<> {
+        if (!attempt_ && !std::is_same_v<T, Watch> && !std::is_same_v<T, Heartbeat>) {
+          return failure("send a Watch first");
+        }
+        return handle(request);
+      });
+}
+
+Result<> ClientSession::check() {
+  started_since_check_ = false;
+  if (link_.queued_bytes() == 0) {
+    wire::send(link_, Heartbeat{});
+    const std::string trouble = output_ ? output_->problem() : trouble_;
+    if (trouble != std::exchange(trouble_, trouble)) wire::send(link_, Trouble{trouble});
+  }
+  if (output_) {
+    send_groups();
+    rest_if_stalled();
+  }
+  return start_if_wanted();
+}
+
+bool ClientSession::can_send() const { return !ready_times_.empty() && link_.queued_bytes() < kMaxQueuedBytes; }
+
+// A live output goes on pulling frames whether or not its groups are taken, and would hold them all.
+void ClientSession::rest_if_stalled() {
+  const MachineTime now = host_.now();
+  if (can_send()) last_needed_ = now;
+  if (now - std::max(last_needed_, last_sent_at_) < kLongestClientStall) return;
+  std::vector<std::byte> cursor = output_->cursor();
+  if (cursor.empty()) return;  // it has yet to reach the cluster, so it holds nothing
+  host_.count("plain_client_stalled");
+  options_.cursor = std::move(cursor);
+  output_.reset();
+  resting_ = true;
+}
+
+Result<> ClientSession::start_if_wanted() {
+  if (output_ || !attempt_ || (resting_ && !can_send()) || std::exchange(started_since_check_, true)) return {};
+  auto output = pull_.open_output(options_, [this] { send_groups(); });
+  if (!output) return tl::unexpected(output.error());
+  output_ = std::move(*output);
+  resting_ = false;
+  last_needed_ = host_.now();
+  for (const auto& [camera, wanted] : changes_) {
+    if (auto changed = change_camera(camera, wanted); !changed) return changed;
+  }
+  return {};
+}
+
+// The output reads with the gateway's key, so the client's own limits are checked here.
+Result<> ClientSession::check_access(const std::vector<std::string>& cameras) const {
+  for (const std::string& camera : cameras) {
+    if (auto valid = check_name(camera); !valid) return failure("the camera's name: {}", valid.error());
+    if (!link_.peer().may(Action::watch, camera)) return failure("this key may not watch the camera \"{}\"", camera);
+  }
+  return {};
+}
+
+Result<> ClientSession::handle(const Watch& request) {
+  const ByteView cursor = bytes_of(request.cursor);
+  options_.cameras = request.cursor.empty() ? request.cameras : std::vector<std::string>();
+  options_.mode = request.complete ? OutputMode::complete : OutputMode::live;
+  options_.delay = request.delay;
+  options_.auto_delay = request.auto_delay;
+  options_.rewind = request.rewind;
+  options_.start = request.start == ClusterTime{} ? std::nullopt : std::optional(request.start);
+  options_.patience = request.patience;
+  options_.decode_order = request.decode_order;
+  options_.instant_picture = request.instant_picture;
+  options_.keep_unaligned = request.keep_unaligned;
+  options_.cursor.assign(cursor.begin(), cursor.end());
+  attempt_ = request.attempt;
+  output_.reset();
+  resting_ = false;
+  changes_.clear();
+  ready_times_.clear();
+  return cameras_of(request)
+      .and_then([this](const std::vector<std::string>& cameras) { return check_access(cameras); })
+      .and_then([this] { return start_if_wanted(); });
+}
+
+Result<> ClientSession::handle(const ChangeCameras& request) {
+  Result<> result = check_access(request.add);
+  for (const auto& [cameras, wanted] : {std::pair(&request.drop, false), std::pair(&request.add, true)}) {
+    for (const std::string& camera : *cameras) {
+      if (!result) return result;
+      if (!check_name(camera)) continue;
+      changes_[camera] = wanted;
+      if (changes_.size() > kMaxCamerasPerOutput) return failure("an output has at most {} cameras", kMaxCamerasPerOutput);
+      if (output_) result = change_camera(camera, wanted);
+    }
+  }
+  return result;
+}
+
+Result<> ClientSession::change_camera(const std::string& camera, bool wanted) {
+  if (wanted) return output_->add_camera(camera);
+  output_->drop_camera(camera);
+  return {};
+}
+
+Result<> ClientSession::handle(const Ready& /*ready*/) {
+  if (ready_times_.size() >= kMaxReady) return failure("a client may ask for at most {} groups ahead", kMaxReady);
+  ready_times_.push_back(host_.now());
+  if (!output_) return start_if_wanted();
+  if (ready_times_.size() == 1) send_groups();
+  return {};
+}
+
+Result<> ClientSession::handle(const Lookup& request) {
+  if (open_lookups_.size() >= kMaxOpenLookups) return failure("a link has at most {} open lookups", kMaxOpenLookups);
+  return check_access({request.camera}).and_then([&] {
+    return look_up(open_lookups_.insert(open_lookups_.end(), request));
+  });
+}
+
+Result<> ClientSession::look_up(std::list<Lookup>::iterator request) {
+  if (!finder_) {
+    auto finder = pull_.open_output({.name = options_.name, .nodes = options_.nodes, .clock = options_.clock}, [] {});
+    if (!finder) return tl::unexpected(finder.error());
+    finder_ = std::move(*finder);
+  }
+  return finder_->add_camera(request->camera).map([&] {
+    finder_->drop_camera(request->camera);
+    finder_->fetch(request->camera, request->run, request->seq, [this, request](Result<Frame> frame) {
+      wire::send(link_, Found{request->ticket, frame.has_value(), frame ? frame->header : EntryHeader{}},
+                 frame ? frame->payload : Bytes());
+      open_lookups_.erase(request);
+    });
+  });
+}
+
+Result<> ClientSession::handle(const Heartbeat& heartbeat) {
+  if (link_.queued_bytes() == 0) wire::send(link_, heartbeat);
+  return {};
+}
+
+void ClientSession::send_groups() {
+  while (can_send()) {
+    const auto now = output_->now();
+    const Group* group = now ? output_->next() : nullptr;
+    if (!now || group == nullptr) return;
+    if (output_->view().newer_than(passed_on_)) wire::send(link_, passed_on_ = output_->view());
+    send(*group, *now);
+  }
+}
+
+void ClientSession::send(const Group& group, const ClockReading& now) {
+  constexpr Duration kForever = 24h;
+  for (const auto& [frames, use] :
+       {std::pair(&group.to_decode, FrameUse::to_decode), std::pair(&group.unaligned, FrameUse::unaligned),
+        std::pair(&group.frames, FrameUse::member)}) {
+    for (const Frame& frame : *frames) wire::send(link_, GroupFrame{frame.camera->name, use, frame.header}, frame.payload);
+  }
+  const MachineTime sent_at = host_.now();
+  GroupSeal seal{
+      .attempt = attempt_.value_or(0),
+      .number = group.number,
+      .instant = group.instant,
+      .due = group.due,
+      .era = group.era,
+      .waited = sent_at - ready_times_.front(),
+      .shelf_life = group.frames.empty() ? kForever : group.instant - too_old_at(output_->now().value_or(now)),
+      .sent = now.estimate,
+      .late = names_of(group.late),
+      .blind = names_of(group.blind),
+      .added = names_of(group.added),
+      .dropped = names_of(group.dropped),
+      .cursor = std::string(text_of(output_->cursor())),
+      .since_last_ns = {static_cast<uint64_t>((sent_at - std::exchange(last_sent_at_, sent_at)).count())}};
+  for (const Gap& gap : group.gaps) {
+    seal.gaps.push_back({gap.camera->name, gap.run, gap.first_seq, gap.last_seq, gap.reason});
+  }
+  ready_times_.pop_front();
+  wire::send(link_, seal);
+}
+
+}  // namespace framealign

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <deque>
+#include <list>
+#include <map>
+#include <memory>
+
+#include "base/wire/group_messages.h"
+#include "base/wire/store_messages.h"
+#include "cluster/links/session.h"
+#include "playout/gateway/shared_pull.h"
+
+namespace framealign {
+
+// Runs an output for a plain client, and sends it a group for each Ready. A client that stops asking is put to rest:
+// its output closes, and starts again from its cursor at the next Ready.
+class ClientSession final : public Session {
+ public:
+  // `options` has the output's name and how to reach the cluster.
+  ClientSession(Host& host, Link& link, SharedPull& pull, OutputOptions options)
+      : host_(host), link_(link), pull_(pull), options_(std::move(options)) {}
+
+  Result<> on_message(Message& message) override;
+  Result<> check() override;
+  bool needs_heartbeats() const override { return false; }
+
+ private:
+  Result<> handle(const Watch& request);
+  Result<> handle(const ChangeCameras& request);
+  Result<> handle(const Ready& ready);
+  Result<> handle(const Lookup& request);
+  Result<> handle(const Heartbeat& heartbeat);
+
+  Result<> check_access(const std::vector<std::string>& cameras) const;
+  bool can_send() const;
+  Result<> start_if_wanted();
+  Result<> change_camera(const std::string& camera, bool wanted);
+  void rest_if_stalled();
+  Result<> look_up(std::list<Lookup>::iterator request);
+  void send_groups();
+  void send(const Group& group, const ClockReading& now);
+
+  Host& host_;
+  Link& link_;
+  SharedPull& pull_;
+  OutputOptions options_;                 // while there is no output, its cursor is the client's place
+  std::optional<uint32_t> attempt_;       // of the last Watch
+  std::map<std::string, bool> changes_;   // since then: whether each camera is wanted
+  std::deque<MachineTime> ready_times_;
+  MachineTime last_sent_at_ = host_.now();
+  MachineTime last_needed_;
+  bool resting_ = false;
+  bool started_since_check_ = false;  // each start costs the nodes some handshakes
+  View passed_on_;
+  std::string trouble_;
+  std::list<Lookup> open_lookups_;
+  std::unique_ptr<Output> output_;
+  std::unique_ptr<Output> finder_;  // has no cameras, and makes the lookups, which outlast a rest
+};
+
+}  // namespace framealign

@@ -1,0 +1,106 @@
+#include "playout/gateway/shared_camera.h"
+
+#include <algorithm>
+
+#include "playout/gateway/timing.h"
+
+namespace framealign {
+
+void SharedCamera::add(Tap& tap) {
+  taps_.push_back(&tap);
+  review_sharing();
+}
+
+void SharedCamera::remove(Tap& tap) {
+  std::erase(taps_, &tap);
+  withdraw(tap, {}, {UINT64_MAX, UINT64_MAX});
+  review_sharing();
+}
+
+void SharedCamera::review_sharing() {
+  shared_ = std::ranges::any_of(taps_, [this](const Tap* tap) { return tap->output() != taps_.front()->output(); });
+  for (Tap* tap : taps_) tap->allow_pushing(!shared_);
+}
+
+void SharedCamera::fetch(Tap& tap, const Fetch& request, MachineTime now) {
+  if (!shared_) return tap.ask_store(request);
+  Fetch part = request;
+  std::vector<SlotRange> to_send;
+  const auto& [slot, range] = request.entries;
+  for (Position position = range.start(); position < range.limit(); ++position.index) {
+    if (const auto kept = kept_.find(position); kept != kept_.end()) {
+      tap.give_output(kept->second.entry);
+      continue;
+    }
+    Asks& asks = open_[position];
+    part.entries = {slot, Range::of(position)};
+    const bool sent = must_send(asks, tap);
+    asks.push_back({&tap, part, now, sent});
+    if (sent) append_range(to_send, slot, part.entries.range);
+    // An output may have nowhere else to turn, so the store that it chose first gets its chance too.
+    for (Ask& ask : asks) {
+      if (ask.tap->output() == tap.output() && !ask.sent && must_send(asks, *ask.tap)) send(ask);
+    }
+  }
+  for (const SlotRange& entries : to_send) {
+    part.entries = entries;
+    tap.ask_store(part);
+  }
+}
+
+// An output asks a second store when it has lost faith in the first. That counts against another output's request only
+// if that one's link has brought nothing since, because a queue there is invisible from here.
+bool SharedCamera::must_send(const Asks& earlier, const Tap& tap) {
+  const auto own = std::ranges::find_if(
+      earlier, [&](const Ask& ask) { return ask.tap != &tap && ask.tap->output() == tap.output(); });
+  return std::ranges::none_of(earlier, [&](const Ask& ask) {
+    if (!ask.sent || (tap.live() && !ask.tap->live())) return false;  // a recorder's request may wait behind history
+    if (own == earlier.end()) return true;
+    return ask.tap->output() != tap.output() && ask.tap->last_delivery() > own->time;
+  });
+}
+
+void SharedCamera::send(Ask& ask) {
+  ask.sent = true;
+  ask.tap->ask_store(ask.request);
+}
+
+void SharedCamera::on_delivered(const Tap& from, const Entry& entry, MachineTime now) {
+  const Position position = entry.header.position();
+  if (const auto open = open_.extract(position)) {
+    for (const Ask& ask : open.mapped()) {
+      if (ask.tap->output() != from.output()) ask.tap->give_output(entry);
+    }
+  }
+  kept_.try_emplace(kept_.end(), position, Kept{entry, now});
+  // A replay reads much faster than time passes.
+  const ClusterTime oldest = kept_.rbegin()->second.entry.header.instant - kSharedFrameLife;
+  while (kept_.begin()->second.entry.header.instant < oldest) kept_.erase(kept_.begin());
+}
+
+void SharedCamera::on_refused(const Tap& from, Range range) { withdraw(from, range.start(), range.limit()); }
+
+void SharedCamera::withdraw(const Tap& tap, Position from, Position to) {
+  for (auto open = open_.lower_bound(from); open != open_.end() && open->first < to;) {
+    Asks& asks = open->second;
+    std::erase_if(asks, [&](const Ask& ask) { return ask.tap == &tap; });
+    for (Ask& ask : asks) {
+      if (!ask.sent && must_send(asks, *ask.tap)) send(ask);
+    }
+    open = asks.empty() ? open_.erase(open) : std::next(open);
+  }
+}
+
+void SharedCamera::forget_old(MachineTime now) {
+  std::erase_if(kept_, [&](const auto& kept) { return now - kept.second.arrived > kSharedFrameLife; });
+  for (auto open = open_.begin(); open != open_.end();) {
+    Asks& asks = open->second;
+    const bool overdue = now - asks.front().time > kSharedFrameLife;
+    for (Ask& ask : asks) {
+      if (overdue && !ask.sent) send(ask);
+    }
+    open = overdue ? open_.erase(open) : std::next(open);
+  }
+}
+
+}  // namespace framealign

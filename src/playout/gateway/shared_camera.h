@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "base/wire/store_messages.h"
+
+namespace framealign {
+
+// One output's subscription to a camera at one store.
+class Tap {
+ public:
+  virtual ~Tap() = default;
+  virtual uint64_t output() const = 0;
+  virtual bool live() const = 0;
+  virtual MachineTime last_delivery() const = 0;  // of any frame on its link
+
+  virtual void allow_pushing(bool allowed) = 0;  // whether its store may be the output's source
+  virtual void ask_store(const Fetch& request) = 0;
+  virtual void give_output(const Entry& entry) = 0;
+};
+
+// Makes each frame of one camera cross the network once, however many outputs want it.
+//
+// While one output has the camera, nothing is changed. With more, the stores only say what they have. Each output then
+// fetches every frame, as it would from a congested store, and all but the first request are answered here.
+class SharedCamera {
+ public:
+  void add(Tap& tap);
+  void remove(Tap& tap);
+  bool unused() const { return taps_.empty(); }
+
+  void fetch(Tap& tap, const Fetch& request, MachineTime now);
+  void on_delivered(const Tap& from, const Entry& entry, MachineTime now);
+  void on_refused(const Tap& from, Range range);  // its store will not send these payloads
+  void forget_old(MachineTime now);
+
+ private:
+  struct Ask {
+    Tap* tap = nullptr;
+    Fetch request;  // for this one frame
+    MachineTime time;
+    bool sent = false;
+  };
+  using Asks = std::vector<Ask>;
+  struct Kept {
+    Entry entry;
+    MachineTime arrived;
+  };
+
+  void review_sharing();
+  static bool must_send(const Asks& earlier, const Tap& tap);
+  static void send(Ask& ask);
+  void withdraw(const Tap& tap, Position from, Position to);
+
+  std::vector<Tap*> taps_;
+  bool shared_ = false;
+  std::map<Position, Kept> kept_;
+  std::map<Position, Asks> open_;
+};
+
+}  // namespace framealign

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "playout/barrier/output.h"
+#include "playout/gateway/shared_camera.h"
+
+namespace framealign {
+
+// Opens outputs that pull each camera once between them. Each is an ordinary barrier with its own options, cursor and
+// links, so one that stalls or leaves costs the others nothing. It must outlive them.
+class SharedPull {
+ public:
+  explicit SharedPull(Host& host);
+  ~SharedPull();
+
+  Result<std::unique_ptr<Output>> open_output(const OutputOptions& options, std::function<void()> on_ready);
+
+ private:
+  class TappedHost;
+  class TappedLink;
+
+  std::map<std::string, SharedCamera> cameras_;
+  std::unique_ptr<Host> live_host_;
+  std::unique_ptr<Host> complete_host_;
+  Ticker upkeep_;
+};
+
+}  // namespace framealign

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "base/core/limits.h"
+#include "node/server/connection.h"
+#include "playout/barrier/timing.h"
+
+namespace framealign {
+
+// A client that takes no group for this long has missed the age limit anyway, so only its cursor is kept.
+inline constexpr Duration kLongestClientStall = 1s;
+// Frames stay at hand for as long as some live output could still ask for them.
+inline constexpr Duration kSharedFrameLife = kMaxLiveAge;
+// A gateway says something at every check, so a client takes this much silence for its death.
+inline constexpr Duration kGatewaySilenceLimit = 3 * Connection::kCheckInterval;
+static_assert(kGatewaySilenceLimit + kLead < 2s, "a client must resume at another gateway within the promised time");
+
+}  // namespace framealign

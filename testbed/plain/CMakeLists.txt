@@ -1,0 +1,1 @@
+framealign_part(plain fa_gateway)
