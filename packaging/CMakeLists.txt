@@ -18,7 +18,8 @@ file(RELATIVE_PATH library /${python_folder} /${CMAKE_INSTALL_LIBDIR}/libframeal
 file(CREATE_LINK ${library} ${CMAKE_CURRENT_BINARY_DIR}/libframealign.so SYMBOLIC)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/libframealign.so DESTINATION ${python_folder})
 
-install(FILES systemd/framealign-agent.service systemd/framealign-node@.service DESTINATION lib/systemd/system)
+install(FILES systemd/framealign-agent.service systemd/framealign-gateway.service systemd/framealign-node@.service
+  DESTINATION lib/systemd/system)
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME framealign.conf)
 install(FILES systemd/tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME framealign.conf)
 install(FILES systemd/sysctl.conf DESTINATION lib/sysctl.d RENAME 10-framealign.conf)

@@ -1,2 +1,2 @@
 find_package(nlohmann_json REQUIRED GLOBAL)
-framealign_part(check fa_scenario fa_barrier nlohmann_json::nlohmann_json)
+framealign_part(check fa_scenario fa_plain nlohmann_json::nlohmann_json)

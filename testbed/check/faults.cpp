@@ -145,7 +145,7 @@ void Faults::rebuild_output(uint32_t index) {
   OutputFaults& faults = outputs_[index] = {};
   for_events_on(TargetKind::output, index, [&](const EventInfo& info) {
     faults.trouble.add(span_of(info, kOutputRecovery));
-    if (info.event.kind == EventKind::pause) faults.pause_starts.add({info.from, info.from});
+    if (info.event.kind == EventKind::pause && !info.event.gateway) faults.pause_starts.add({info.from, info.from});
     if (is_death(info.event.kind) && info.until == kNever) faults.dead_from = std::min(faults.dead_from, info.from);
   });
 }

@@ -92,6 +92,7 @@ Json json_of(const EventInfo& info, size_t /*index*/) {
             {"from_ns", to_ns(info.from)},
             {"until_ns", info.until == TrueTime::max() ? kUnused : to_ns(info.until)}};
   if (event.disk != DiskFate::kept) json["disk"] = word_for(event.disk, kDiskFateNames);
+  if (event.gateway) json["gateway"] = true;
   if (event.kind == EventKind::partition)
     json.update({{"from", word_for(event.from, kPeersNames)}, {"one_way", event.one_way}});
   if (event.kind == EventKind::congest) {
@@ -107,7 +108,8 @@ EventInfo event_in(const Json& json) {
                     .from = named<Peers>(json.value("from", "all"), kPeersNames),
                     .floor_ms = json.value("floor_ms", 0.0),
                     .queue_ms = json.value("queue_ms", 0.0),
-                    .loss = json.value("loss", 0.0)},
+                    .loss = json.value("loss", 0.0),
+                    .gateway = json.value("gateway", false)},
           .from = time_in(json.at("from_ns")),
           .until = json.at("until_ns") == kUnused ? TrueTime::max() : time_in(json.at("until_ns"))};
 }

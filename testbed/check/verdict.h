@@ -46,7 +46,7 @@ struct Violation {
 };
 
 struct ProcessUse {
-  std::string role;  // "node", "agent" or "output"
+  std::string role;  // "node", "agent", "output" or "gateway"
   uint32_t index = 0;
   double cpu_s = 0;  // during the capture
   double peak_rss_mb = 0;

@@ -4,6 +4,8 @@
 #include <iterator>
 
 #include "playout/barrier/barrier.h"
+#include "testbed/plain/output_gateway.h"
+#include "testbed/plain/plain_client.h"
 #include "testbed/scenario/text_number.h"
 
 namespace framealign {
@@ -65,7 +67,10 @@ class OutputViewer final : public Viewer {
     subscription.cameras.clear();
     for (const uint32_t camera : cameras_) subscription.cameras.push_back(plan_.cameras[camera].name);
     ask(RowKind::asked_to_add, cameras_);
-    auto output = start_barrier(host_, subscription, [this] { take_groups(); });
+    const auto on_ready = [this] { take_groups(); };
+    auto output = planned_.through_gateway
+                      ? start_plain_client(host_, subscription, {OutputGateway::socket_of(planned_.index)}, on_ready)
+                      : start_barrier(host_, subscription, on_ready);
     if (!output) return failure("{} cannot subscribe: {}", subscription.name, output.error());
     output_ = std::move(*output);
     if (!options_.cursor.empty() && repicks_ > 0) {

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kCheckEvery = 100ms;
 constexpr Duration kCloseLimit = 10s;
 
+std::string_view role_of(Party party) { return party.gateway ? "gateway" : name_of(party.kind); }
+
 std::optional<double> least_of(std::optional<double> cap, double other) { return std::min(cap.value_or(other), other); }
 
 // Two queues in a row: the waits add up, and a packet must be lucky in both.
@@ -98,6 +100,9 @@ void Director::open() {
   act_began_ = stage_.now();
   for (uint32_t node = 0; node < plan_.first_nodes; ++node) start({TargetKind::node, node});
   for (const MachinePlan& machine : plan_.machines) start({TargetKind::machine, machine.index});
+  for (const OutputPlan& output : plan_.outputs) {
+    if (output.through_gateway) start({TargetKind::output, output.index, true});
+  }
 }
 
 bool Director::locked() const {
@@ -157,12 +162,12 @@ void Director::run_cues() {
 void Director::fire(const PlannedEvent& planned) {
   const Event& event = planned.event;
   const std::optional<uint32_t> index = resolve(event.target);
-  if (!index) {
-    tell(fmt::format("{} finds no {}", name_of(event.kind), event.target.text()));
+  if (!index || (event.gateway && !plan_.outputs[*index].through_gateway)) {
+    tell(fmt::format("{} finds no {}{}", name_of(event.kind), event.gateway ? "gateway at " : "", event.target.text()));
     return;
   }
-  const Party party{event.target.kind, *index};
-  tell(fmt::format("{} {}:{}{}", name_of(event.kind), name_of(party.kind), party.index,
+  const Party party{event.target.kind, *index, event.gateway};
+  tell(fmt::format("{} {}:{}{}", name_of(event.kind), role_of(party), party.index,
                    planned.length ? fmt::format(" for {:g} s", to_seconds(*planned.length)) : ""));
   const size_t id = audit_->event_began(planned, party.index, stage_.now());
   switch (event.kind) {
@@ -229,7 +234,7 @@ void Director::begin_outage(Party party, const PlannedEvent& planned) {
   cues_.emplace(stage_.now() + *planned.length, [this, party, &state] {
     if (--state.outages > 0) return;
     for (const DiskFate fate : std::exchange(state.disk_fates, {})) stage_.change_disk(party.index, fate);
-    tell(fmt::format("restart {}:{}", name_of(party.kind), party.index));
+    tell(fmt::format("restart {}:{}", role_of(party), party.index));
     start(party);
   });
 }

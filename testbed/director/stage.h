@@ -14,6 +14,8 @@ namespace framealign {
 struct Party {
   TargetKind kind = TargetKind::node;
   uint32_t index = 0;
+  bool gateway =
+      false;  // the one beside that output. It shares the output's machine, so of its conditions only `paused` counts
   auto operator<=>(const Party&) const = default;
 };
 

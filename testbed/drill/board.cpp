@@ -8,7 +8,7 @@ void Board::announce(const ClockChange& change) {
 }
 
 StationId station_of(const Plan& plan, Party party) {
-  const auto [kind, index] = party;
+  const auto [kind, index, gateway] = party;
   invariant(kind != TargetKind::camera);
   if (kind == TargetKind::node) return index;
   if (kind == TargetKind::machine) return static_cast<StationId>(plan.nodes.size()) + index;

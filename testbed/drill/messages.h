@@ -11,8 +11,9 @@
 // Between the drill and the processes that it starts, on a local socket. Both ends are the same program.
 namespace framealign::drill {
 
-enum class PartKind : uint8_t { node, agent, generator, output };
-inline constexpr auto kPartKindNames = std::to_array<std::string_view>({"node", "agent", "generator", "output"});
+enum class PartKind : uint8_t { node, agent, generator, output, gateway };
+inline constexpr auto kPartKindNames =
+    std::to_array<std::string_view>({"node", "agent", "generator", "output", "gateway"});
 
 struct PartId {
   PartKind kind = PartKind::node;
@@ -23,10 +24,12 @@ struct PartId {
   std::string text() const { return fmt::format("{} {}", role(), index); }
   Party party() const {
     if (kind == PartKind::node) return {TargetKind::node, index};
+    if (kind == PartKind::gateway) return {TargetKind::output, index, true};
     return {kind == PartKind::output ? TargetKind::output : TargetKind::machine, index};
   }
   static PartId of(Party party) {
     if (party.kind == TargetKind::node) return {PartKind::node, party.index};
+    if (party.gateway) return {PartKind::gateway, party.index};
     return {party.kind == TargetKind::output ? PartKind::output : PartKind::agent, party.index};
   }
   auto operator<=>(const PartId&) const = default;

@@ -14,6 +14,7 @@
 #include "testbed/drill/impaired_host.h"
 #include "testbed/drill/keys.h"
 #include "testbed/drill/messages.h"
+#include "testbed/plain/output_gateway.h"
 
 namespace framealign::drill {
 namespace {
@@ -26,13 +27,13 @@ Address encoder_socket(uint32_t machine) { return {fmt::format("machine-{}.socke
 
 const ClockPlan& clock_plan(const Plan& plan, PartId part) {
   if (part.kind == PartKind::node) return plan.nodes.at(part.index).clock;
-  if (part.kind == PartKind::output) return plan.outputs.at(part.index).clock;
+  if (part.party().kind == TargetKind::output) return plan.outputs.at(part.index).clock;
   return plan.machines.at(part.index).clock;
 }
 
 Role role_of(PartKind kind) {
   if (kind == PartKind::node) return Role::node;
-  return kind == PartKind::output ? Role::output : Role::agent;
+  return kind == PartKind::output || kind == PartKind::gateway ? Role::output : Role::agent;
 }
 
 class Part : public Link::Handler, public RowSink {
@@ -106,6 +107,10 @@ class Part : public Link::Handler, public RowSink {
               reporter_.emplace(*real_host_, kClockInterval,
                                 [this] { score_agents_clock(board_, station_, clocks_->model(), *agent_); });
             });
+      case PartKind::gateway:
+        return OutputGateway::start(host(), plan_, index_, briefing_.nodes).map([&](auto gateway) {
+          gateway_ = std::move(gateway);
+        });
       case PartKind::generator:
         start_generator();
         break;
@@ -184,6 +189,7 @@ class Part : public Link::Handler, public RowSink {
   std::unique_ptr<Agent> agent_;
   std::unique_ptr<Generator> generator_;
   std::unique_ptr<Viewer> viewer_;
+  std::unique_ptr<OutputGateway> gateway_;
   std::optional<Ticker> reporter_;
 };
 

@@ -110,6 +110,10 @@ void RealStage::cut_power(Party party) {
 }
 
 void RealStage::set_conditions(Party party, const Conditions& conditions) {
+  if (party.gateway) {
+    if (options_.runs_here(party)) supervisor_->set_paused(PartId::of(party), conditions.paused);
+    return;
+  }
   rewire(party, [&](Wiring& wiring) {
     wiring.bits_per_second = conditions.link_mbps.value_or(0) * kMega;
     wiring.out.congestion = conditions.sending;

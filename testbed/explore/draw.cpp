@@ -93,6 +93,20 @@ OutputBlock draw_outputs(Dice& dice, uint32_t cameras) {
   return block;
 }
 
+void draw_gateways(Scenario& scenario) {
+  Dice dice(scenario.seed, "gateways");
+  if (!dice.chance(0.3)) return;
+  const bool everywhere = dice.chance(0.6);
+  for (OutputBlock& block : scenario.outputs) {
+    block.through_gateway = everywhere || dice.chance(0.5);
+    if (block.through_gateway) block.other_clients = dice.whole(0, 3);
+  }
+  for (Event& event : scenario.events) {
+    const bool stops = event.kind == EventKind::kill || event.kind == EventKind::pause;
+    event.gateway = everywhere && stops && event.target.kind == TargetKind::output && dice.chance(0.5);
+  }
+}
+
 }  // namespace
 
 Scenario draw_scenario(uint64_t seed) {
@@ -107,6 +121,7 @@ Scenario draw_scenario(uint64_t seed) {
     scenario.outputs.push_back(draw_outputs(dice, scenario.count_of(TargetKind::camera)));
   }
   draw_faults(dice, scenario);
+  draw_gateways(scenario);
   return scenario;
 }
 

@@ -1,1 +1,1 @@
-framealign_part(plain fa_gateway)
+framealign_part(plain fa_gateway fa_scenario)

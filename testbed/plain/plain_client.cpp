@@ -179,7 +179,8 @@ class PlainClient final : public Output, private Link::Handler {
     Group group = std::exchange(building_, {});
     if (seal.attempt != attempt_) return {};
     if (ready_times_.empty()) return failure("it sent a group that was not asked for");
-    std::tie(group.number, group.instant, group.due, group.era) = std::tie(seal.number, seal.instant, seal.due, seal.era);
+    std::tie(group.number, group.instant, group.due, group.era) =
+        std::tie(seal.number, seal.instant, seal.due, seal.era);
     for (const NamedGap& gap : seal.gaps) {
       group.gaps.push_back({camera(gap.camera), gap.run, gap.first_seq, gap.last_seq, gap.reason});
     }
@@ -197,7 +198,8 @@ class PlainClient final : public Output, private Link::Handler {
   }
 
   Result<> take(const Found& found, Bytes& payload) {
-    const auto open = std::ranges::find(searches_, found.ticket, [](const Search& each) { return each.request.ticket; });
+    const auto open =
+        std::ranges::find(searches_, found.ticket, [](const Search& each) { return each.request.ticket; });
     if (open == searches_.end()) return failure("it answered a lookup that was not made");
     const Search search = std::move(*open);
     searches_.erase(open);

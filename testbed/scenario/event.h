@@ -72,9 +72,10 @@ struct Event {
   double queue_ms = 0;
   double clean_share = 0;
   double loss = 0;
-  double mbps = 0;  // throttle, slow_disk
-  double ms = 0;    // step_clock
-  double ppm = 0;   // change_drift
+  double mbps = 0;       // throttle, slow_disk
+  double ms = 0;         // step_clock
+  double ppm = 0;        // change_drift
+  bool gateway = false;  // kill, pause: the gateway beside the output, and not the output itself
   bool operator==(const Event&) const = default;
 };
 

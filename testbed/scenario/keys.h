@@ -70,8 +70,8 @@ void list(Keys& keys, OutputBlock& block) {
   keys.read("rewind_s", block.rewind_s, 0, kMaxSeconds);
   keys.read("repick_every_s", block.repick_every_s, kLeastInterval, kMaxSeconds);
   keys.read("both_holders", block.both_holders);
-  keys.read("through_node", block.through_node);
-  keys.read("one_link", block.one_link);
+  keys.read("through_gateway", block.through_gateway);
+  keys.read("other_clients", block.other_clients, 0, kMaxOutputs);
   keys.read("rehash", block.rehash);
 }
 
@@ -81,6 +81,7 @@ void list(Keys& keys, Event& event) {
   constexpr double kMaxStepMs = 1e12;
   keys.read("for_s", event.for_s, 0, kMaxSeconds);
   keys.read("every_s", event.every_s, kLeastInterval, kMaxSeconds);
+  if (event.kind == EventKind::kill || event.kind == EventKind::pause) keys.read("gateway", event.gateway);
   switch (event.kind) {
     case EventKind::kill:
     case EventKind::power_loss:

@@ -115,8 +115,8 @@ OutputPlan draw_output(const Plan& plan, const OutputBlock& block, uint32_t plac
                     .start = from_seconds(random.within(block.start_s)),
                     .rewind = from_seconds(block.rewind_s),
                     .both_holders = block.both_holders,
-                    .through_node = block.through_node || block.one_link,
-                    .one_link = block.one_link,
+                    .through_gateway = block.through_gateway,
+                    .other_clients = block.other_clients,
                     .rehash = block.rehash};
   if (block.repick_every_s) output.repick_every = from_seconds(random.within(*block.repick_every_s));
   return output;

@@ -72,8 +72,8 @@ struct OutputPlan {
   Duration rewind{};
   std::optional<Duration> repick_every;
   bool both_holders = false;
-  bool through_node = false;
-  bool one_link = false;
+  bool through_gateway = false;
+  uint32_t other_clients = 0;
   bool rehash = true;
   bool restarts = false;  // an event kills it and starts it again, so it must report its cursor
 };

@@ -57,6 +57,12 @@ void read_outputs(TableReader& table, Scenario& scenario) {
   scenario_keys::list(table, block);
   check_name_key(table, block.name);
   read_number_or_word(table, "cameras", "all", block.cameras, int64_t{1}, int64_t{kMaxCamerasPerOutput});
+  for (const char* former_name : {"through_node", "one_link"}) {
+    bool plain = false;
+    table.read(former_name, plain);
+    block.through_gateway |= plain;
+  }
+  if (block.other_clients > 0 && !block.through_gateway) table.reject("other_clients", "needs through_gateway = true");
   block.auto_delay = read_number_or_word(table, "delay_ms", "auto", block.delay_ms, to_ms(kMinDelay), to_ms(kMaxDelay));
 
   const uint32_t cameras = scenario.count_of(TargetKind::camera);
@@ -102,6 +108,7 @@ void read_event(TableReader& table, Scenario& scenario) {
   if (event.kind == EventKind::change_drift) table.require("ppm");
   if (event.disk != DiskFate::kept && event.target.kind != TargetKind::node)
     table.reject("disk", "only nodes have one");
+  if (event.gateway && event.target.kind != TargetKind::output) table.reject("gateway", "only outputs have one");
   if (event.notice_s > 0 && (event.target.kind != TargetKind::node || event.target.selection > Selection::all)) {
     table.reject("notice_s", "needs nodes that are chosen by number, `any` or `all`");
   }

@@ -67,8 +67,8 @@ struct OutputBlock {
   double rewind_s = 0;
   std::optional<NumberRange> repick_every_s;
   bool both_holders = false;
-  bool through_node = false;
-  bool one_link = false;
+  bool through_gateway = false;
+  uint32_t other_clients = 0;
   bool rehash = true;
   bool operator==(const OutputBlock&) const = default;
 };

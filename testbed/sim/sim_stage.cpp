@@ -18,6 +18,15 @@ Congestion congestion_of(const Conditions::Queueing& queueing) {
   return {queueing.floor, queueing.queue, queueing.clean_share, queueing.loss};
 }
 
+void set_paused(Process* process, bool paused) {
+  if (process == nullptr) return;
+  if (paused) {
+    process->pause();
+  } else {
+    process->resume();
+  }
+}
+
 }  // namespace
 
 SimStage::SimStage(World& world, const Plan& plan, RowSink& rows, Hooks hooks)
@@ -88,6 +97,7 @@ const Agent* SimStage::awake_agent(uint32_t machine) const {
 }
 
 void SimStage::start(Party party) {
+  if (party.gateway) return start_gateway(party.index);
   Computer& computer = *site(party).computer;
   // A generator's anchors follow its machine's clock model, so only a node's clock can start again.
   if (!computer.powered() && party.kind == TargetKind::node)
@@ -150,7 +160,20 @@ void SimStage::start_output(uint32_t index) {
                               rows_);
 }
 
+void SimStage::start_gateway(uint32_t index) {
+  OutputSite& site = outputs_[index];
+  site.gateway_process =
+      &site.computer->start_process(site.computer->name() + " gateway", {.key_name = "output", .role = Role::output});
+  auto gateway = OutputGateway::start(*site.gateway_process, plan_, index, addresses_);
+  if (!gateway) return hooks_.fail(fmt::format("gateway {} did not start: {}", index, gateway.error()));
+  site.gateway = std::move(*gateway);
+}
+
 void SimStage::kill(Party party) {
+  if (party.gateway) {
+    outputs_[party.index].gateway_process->kill();
+    return outputs_[party.index].gateway.reset();
+  }
   site(party).process->kill();
   destroy_logic(party);
 }
@@ -167,6 +190,7 @@ void SimStage::destroy_logic(Party party) {
 }
 
 void SimStage::set_conditions(Party party, const Conditions& conditions) {
+  if (party.gateway) return set_paused(outputs_[party.index].gateway_process, conditions.paused);
   const Site& site = this->site(party);
   Computer& computer = *site.computer;
   computer.up.mbps = computer.down.mbps = conditions.link_mbps.value_or(0);
@@ -183,12 +207,7 @@ void SimStage::set_conditions(Party party, const Conditions& conditions) {
     nodes_[party.index].drive->set_write_mbps(conditions.disk_mbps.value_or(Drive::kDefaultMbps));
     nodes_[party.index].drive->full = conditions.disk_full;
   }
-  if (site.process == nullptr) return;
-  if (conditions.paused) {
-    site.process->pause();
-  } else {
-    site.process->resume();
-  }
+  set_paused(site.process, conditions.paused);
 }
 
 void SimStage::change_disk(uint32_t node, DiskFate fate) {

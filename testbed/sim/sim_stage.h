@@ -10,6 +10,7 @@
 #include "testbed/check/generator.h"
 #include "testbed/check/viewer.h"
 #include "testbed/director/stage.h"
+#include "testbed/plain/output_gateway.h"
 #include "testbed/sim/cloud_host.h"
 #include "testbed/world/world.h"
 
@@ -70,6 +71,8 @@ class SimStage final : public Stage {
   };
   struct OutputSite : Site {
     std::unique_ptr<Viewer> viewer;
+    Process* gateway_process = nullptr;
+    std::unique_ptr<OutputGateway> gateway;
   };
 
   void build(Site& site, Peers kind, const std::string& name, const ClockPlan& clock);
@@ -79,6 +82,7 @@ class SimStage final : public Stage {
   void start_node(uint32_t index);
   void start_machine(uint32_t index);
   void start_output(uint32_t index);
+  void start_gateway(uint32_t index);
   void destroy_logic(Party party);
 
   World& world_;

@@ -1,1 +1,1 @@
-framealign_tests(show fa_node fa_agent fa_barrier fa_world)
+framealign_tests(show fa_node fa_agent fa_plain fa_world)

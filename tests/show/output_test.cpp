@@ -3,14 +3,18 @@
 #include <algorithm>
 #include <set>
 
-#include "show/rig.h"
+#include "show/gateways.h"
 
 namespace framealign::rig {
 namespace {
 
+// Each test runs with the library, and with a plain client of a gateway.
 class OutputTest : public testing::TestWithParam<bool> {
  protected:
-  Viewer& watch(OutputOptions options) { return rig_.add_viewer(std::move(options)); }
+  Viewer& watch(OutputOptions options) {
+    return GetParam() ? add_plain_viewer(rig_, std::move(options), {gateway_.address()})
+                      : rig_.add_viewer(std::move(options));
+  }
   void expect_all_of_history(const std::vector<Position>& frames) {
     const Viewer& replay = watch({.mode = OutputMode::complete, .start = ClusterTime(1ns), .keep_unaligned = true});
     rig_.world.run_for(10s);
@@ -26,9 +30,10 @@ class OutputTest : public testing::TestWithParam<bool> {
 
   Rig rig_;
   Machine& machine_ = rig_.on_air(rig_.add_machine());
+  GatewaySite gateway_{rig_, "gateway"};
 };
 
-INSTANTIATE_TEST_SUITE_P(ThroughGateway, OutputTest, testing::Values(false));
+INSTANTIATE_TEST_SUITE_P(ThroughGateway, OutputTest, testing::Bool());
 
 TEST_P(OutputTest, AnInstantPictureStartsFromTheLastKeyframe) {
   rig_.world.run_for(2200ms);

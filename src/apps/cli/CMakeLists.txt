@@ -13,6 +13,7 @@ target_link_libraries(framealign PRIVATE
   fa_cli
   fa_agent
   fa_client
+  fa_gateway
   fa_node
   fa_drill
   fa_explore

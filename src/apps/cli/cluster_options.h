@@ -16,6 +16,7 @@ class ClusterOptions {
 
   void add_to(CLI::App& app, Role role);
   Result<Resolved> resolve() const;
+  bool key_is_given() const { return !key_.empty(); }
 
  private:
   Role role_ = Role::anyone;

@@ -145,6 +145,10 @@ Address agent_socket(const Settings& settings) {
   return {(folder / "agent.sock").string()};
 }
 
+Address gateway_address(const Settings& settings) {
+  return settings.gateway.listen.value_or(Address{fs::path(agent_socket({}).host).replace_filename("gateway.sock")});
+}
+
 std::vector<Address> node_addresses(const Settings& settings) {
   std::vector<Address> addresses(settings.seats.size());
   std::ranges::transform(settings.seats, addresses.begin(), &Seat::address);

@@ -18,6 +18,7 @@ struct NodeSetup {
 Result<NodeSetup> plan_node(const Settings& settings);
 AgentOptions agent_options(const Settings& settings);
 Address agent_socket(const Settings& settings);
+Address gateway_address(const Settings& settings);
 std::vector<Address> node_addresses(const Settings& settings);
 
 // With the key for this role, if there is one. The logger is left empty.

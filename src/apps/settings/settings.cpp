@@ -37,6 +37,7 @@ class SettingsReader {
     top.table("keys", [&](TableReader& table) { read(table, settings.keys); });
     top.table("node", [&](TableReader& table) { read(table, settings.node); });
     top.table("agent", [&](TableReader& table) { read(table, settings.agent); });
+    top.table("gateway", [&](TableReader& table) { read(table, settings.gateway); });
     top.table("clock", [&](TableReader& table) { read(table, settings.clock); });
   }
 
@@ -97,6 +98,15 @@ class SettingsReader {
     table.read("trust_quiet_paths", clock.trust_quiet_paths);
     table.read("probe_dscp", clock.probe_dscp, 0, 63);
     table.read("probe_from", clock.probe_from);
+  }
+
+  void read(TableReader& table, GatewaySettings& gateway) const {
+    table.read_parsed("listen", gateway.listen, [this](const std::string& text) -> Result<std::optional<Address>> {
+      if (text.empty()) return std::nullopt;
+      return Address::parse(text).map([this](const Address& address) {
+        return std::optional(address.is_local_socket() ? Address{(folder_ / address.host).string()} : address);
+      });
+    });
   }
 
   void read_path(TableReader& table, std::string_view key, fs::path& path) const {

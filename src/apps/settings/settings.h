@@ -48,6 +48,11 @@ struct AgentSettings {
   bool operator==(const AgentSettings&) const = default;
 };
 
+struct GatewaySettings {
+  std::optional<Address> listen;
+  bool operator==(const GatewaySettings&) const = default;
+};
+
 struct ClockSettings {
   std::optional<double> declared_asymmetry_ms;
   bool trust_quiet_paths = true;
@@ -62,6 +67,7 @@ struct Settings {
   KeySettings keys;
   NodeSettings node;
   AgentSettings agent;
+  GatewaySettings gateway;
   ClockSettings clock;
   bool operator==(const Settings&) const = default;
 };

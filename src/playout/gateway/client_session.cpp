@@ -119,7 +119,8 @@ Result<> ClientSession::handle(const ChangeCameras& request) {
       if (!result) return result;
       if (!check_name(camera)) continue;
       changes_[camera] = wanted;
-      if (changes_.size() > kMaxCamerasPerOutput) return failure("an output has at most {} cameras", kMaxCamerasPerOutput);
+      if (changes_.size() > kMaxCamerasPerOutput)
+        return failure("an output has at most {} cameras", kMaxCamerasPerOutput);
       if (output_) result = change_camera(camera, wanted);
     }
   }
@@ -183,7 +184,8 @@ void ClientSession::send(const Group& group, const ClockReading& now) {
   for (const auto& [frames, use] :
        {std::pair(&group.to_decode, FrameUse::to_decode), std::pair(&group.unaligned, FrameUse::unaligned),
         std::pair(&group.frames, FrameUse::member)}) {
-    for (const Frame& frame : *frames) wire::send(link_, GroupFrame{frame.camera->name, use, frame.header}, frame.payload);
+    for (const Frame& frame : *frames)
+      wire::send(link_, GroupFrame{frame.camera->name, use, frame.header}, frame.payload);
   }
   const MachineTime sent_at = host_.now();
   GroupSeal seal{

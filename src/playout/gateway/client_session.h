@@ -43,9 +43,9 @@ class ClientSession final : public Session {
   Host& host_;
   Link& link_;
   SharedPull& pull_;
-  OutputOptions options_;                 // while there is no output, its cursor is the client's place
-  std::optional<uint32_t> attempt_;       // of the last Watch
-  std::map<std::string, bool> changes_;   // since then: whether each camera is wanted
+  OutputOptions options_;                // while there is no output, its cursor is the client's place
+  std::optional<uint32_t> attempt_;      // of the last Watch
+  std::map<std::string, bool> changes_;  // since then: whether each camera is wanted
   std::deque<MachineTime> ready_times_;
   MachineTime last_sent_at_ = host_.now();
   MachineTime last_needed_;

@@ -42,7 +42,8 @@ Result<std::unique_ptr<Session>> Gateway::open_session(Connection& connection, c
   if (hello.purpose != Purpose::watch) return failure("this is a gateway, which serves only plain clients");
   if (!link.peer().may(Action::watch)) return failure("this key may not watch");
   wire::send(link, Welcome{"gateway"});
-  return std::make_unique<ClientSession>(host_, link, pull_, OutputOptions{.name = hello.name, .nodes = options_.nodes});
+  return std::make_unique<ClientSession>(host_, link, pull_,
+                                         OutputOptions{.name = hello.name, .nodes = options_.nodes});
 }
 
 void Gateway::remove(Connection& connection) {
