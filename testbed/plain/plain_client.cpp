@@ -126,8 +126,9 @@ class PlainClient final : public Output, private Link::Handler {
     ask_for_groups();
   }
 
+  // A Ready that waited for the link to open would make the first groups look old.
   void ask_for_groups() {
-    while (ready_times_.size() + held_.size() < kMaxReady) {
+    while (welcomed_ && ready_times_.size() + held_.size() < kMaxReady) {
       ready_times_.push_back(host_.now());
       send(Ready{});
     }
@@ -145,17 +146,24 @@ class PlainClient final : public Output, private Link::Handler {
           if constexpr (std::is_same_v<T, GroupSeal>) return take(body);
           if constexpr (std::is_same_v<T, View>) view_ = std::move(body);
           if constexpr (std::is_same_v<T, Trouble>) problem_ = body.text;
-          if constexpr (std::is_same_v<T, Welcome>) problem_.clear();
+          if constexpr (std::is_same_v<T, Welcome>) on_welcome();
           if constexpr (std::is_same_v<T, Goodbye>) return failure("{}", body.reason);
           return {};
         });
     if (!taken) on_closed(taken.error());
   }
 
+  void on_welcome() {
+    welcomed_ = true;
+    problem_.clear();
+    ask_for_groups();
+  }
+
   void on_closed(const std::string& reason) override {
     problem_ = fmt::format("gateway at {}: {}", gateways_[turn_].text(), reason);
     turn_ = (turn_ + 1) % gateways_.size();
     building_ = {};
+    welcomed_ = false;
     link_.reset();
   }
 
@@ -215,6 +223,7 @@ class PlainClient final : public Output, private Link::Handler {
   MachineTime began_ = host_.now();
   size_t turn_ = 0;
   std::unique_ptr<Link> link_;
+  bool welcomed_ = false;
   int silent_ticks_ = 0;
   std::string problem_;
   uint32_t attempt_ = 0;

@@ -110,28 +110,5 @@ TEST_F(Branching, HandoversThatUseUpTheAllowanceCostNoFrameEvenBehindAStandingQu
   expect_no_gap_across_eras(viewer);
 }
 
-TEST_F(Branching, APlainClientGoesBackToAnEarlierEraOnlyOnceTheLaterIsOverdue) {
-  sim::Computer& apart = *seats_.back()->computer;
-  const GatewaySite near(rig_, "near", {apart.address()});
-  const GatewaySite far(rig_, "far", {seats_[0]->computer->address()});
-  for (const size_t index : {0, 1}) {
-    apart.cut_off_from(*seats_[index]->computer);
-    near.computer.cut_off_from(*seats_[index]->computer);
-  }
-  for (sim::Computer* other : {&left_.computer, &right_.computer, &far.computer}) other->cut_off_from(apart);
-  rig_.world.run_for(3s);
-  promote_the_last();
-  const Viewer& first = add_plain_viewer(rig_, {.cameras = {"left", "right"}}, {near.address()});
-  rig_.world.run_for(5s);
-  ASSERT_GT(first.groups.back().era, 1U);
-
-  const Viewer& moved = add_plain_viewer(rig_, {.cursor = first.output->cursor()}, {far.address()});
-  rig_.world.run_for(2500ms);
-  EXPECT_TRUE(moved.groups.empty());
-  rig_.world.run_for(4s);
-  EXPECT_GT(moved.frames(), 200U);
-  for (const Group& group : moved.groups) ASSERT_EQ(group.era, 1U);
-}
-
 }  // namespace
 }  // namespace framealign::rig

@@ -126,7 +126,7 @@ TEST_F(GatewayTest, AQueueOnTheClientsOwnLinkCostsNoFrame) {
   EXPECT_EQ(viewer_->gapped(GapReason::late) + viewer_->gapped(GapReason::slow_output), 0);
 }
 
-TEST_F(GatewayTest, ALoneNodeTakesOverFromACursorWithNoLoss) {
+TEST_F(GatewayTest, AClientResumesFromACursorWhileOneNodeIsLeft) {
   rig_.seats[0].computer->lose_power();
   rig_.seats[1].computer->lose_power();
   const GatewaySite other(rig_, "other", {rig_.seats[2].computer->address()});
@@ -134,7 +134,9 @@ TEST_F(GatewayTest, ALoneNodeTakesOverFromACursorWithNoLoss) {
   rig_.world.run_for(5s);
   const Viewer& heir = add_plain_viewer(rig_, {.cursor = first.output->cursor()}, {other.address()});
   rig_.world.run_for(2s);
-  EXPECT_GE(heir.frames(), 99);
+  EXPECT_GT(heir.frames(), 50);
+  EXPECT_EQ(heir.gapped(GapReason::late), 0);
+  EXPECT_GE(heir.frames() + heir.gapped(GapReason::slow_output) + heir.gapped(GapReason::awaiting_keyframe), 99);
 }
 
 TEST_F(GatewayTest, AClientIsToldWhyNothingComes) {

@@ -28,7 +28,8 @@ void SharedCamera::fetch(Tap& tap, const Fetch& request, MachineTime now) {
   std::vector<SlotRange> to_send;
   const auto& [slot, range] = request.entries;
   for (Position position = range.start(); position < range.limit(); ++position.index) {
-    if (const auto kept = kept_.find(position); kept != kept_.end()) {
+    if (const auto kept = kept_.find(position);
+        kept != kept_.end() && kept->second.entry.header.instant >= tap.useful_from()) {
       tap.give_output(kept->second.entry);
       continue;
     }

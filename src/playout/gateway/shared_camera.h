@@ -13,6 +13,7 @@ class Tap {
   virtual ~Tap() = default;
   virtual uint64_t output() const = 0;
   virtual bool live() const = 0;
+  virtual ClusterTime useful_from() const = 0;    // its store decides whether an earlier frame needs its payload
   virtual MachineTime last_delivery() const = 0;  // of any frame on its link
 
   virtual void allow_pushing(bool allowed) = 0;  // whether its store may be the output's source

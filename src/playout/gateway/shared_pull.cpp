@@ -34,6 +34,8 @@ class SharedPull::TappedLink final : public Link, private Link::Handler {
       return open_slot(*subscribe);
     } else if (const auto unsubscribe = decode_if<Unsubscribe>(type, body)) {
       slots_.erase(unsubscribe->slot);
+    } else if (const auto advance = decode_if<Advance>(type, body)) {
+      useful_from_ = advance->since;
     } else if (const auto hello = decode_if<Hello>(type, body)) {
       instance_ = hello->instance;
     }
@@ -67,6 +69,7 @@ class SharedPull::TappedLink final : public Link, private Link::Handler {
 
     uint64_t output() const override { return link_.instance_; }
     bool live() const override { return link_.live_; }
+    ClusterTime useful_from() const override { return link_.useful_from_; }
     MachineTime last_delivery() const override { return link_.last_delivery_; }
     void ask_store(const Fetch& request) override { wire::send(*link_.link_, request); }
 
@@ -145,6 +148,7 @@ class SharedPull::TappedLink final : public Link, private Link::Handler {
   bool live_;
   Link::Handler& output_;
   uint64_t instance_ = 0;
+  ClusterTime useful_from_{};
   MachineTime last_delivery_ = MachineTime::min();
   std::unique_ptr<Link> link_;
   std::vector<std::pair<uint32_t, Entry>> waiting_;  // came by another link, for this one's slots
