@@ -1,8 +1,8 @@
 find_package(nlohmann_json REQUIRED GLOBAL)
-pkg_check_modules(HTTPLIB REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
+find_library(HTTP_PARSER http_parser REQUIRED)
 pkg_check_modules(PROMETHEUS REQUIRED IMPORTED_TARGET GLOBAL prometheus-cpp-core)
 framealign_part(status fa_io fa_cluster)
-target_link_libraries(fa_status PRIVATE nlohmann_json::nlohmann_json PkgConfig::HTTPLIB PkgConfig::PROMETHEUS)
+target_link_libraries(fa_status PRIVATE nlohmann_json::nlohmann_json ${HTTP_PARSER} PkgConfig::PROMETHEUS)
 
 # The page's files are compiled in, so a node needs nothing beside its program.
 file(READ page/index.html PAGE_HTML)

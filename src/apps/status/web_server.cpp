@@ -1,13 +1,12 @@
 #include "apps/status/web_server.h"
 
-#include <httplib.h>
-#include <openssl/evp.h>
 #include <sys/resource.h>
 
 #include <asio/ip/tcp.hpp>
+#include <csignal>
 #include <thread>
 
-#include "apps/status/web_stream.h"
+#include "apps/status/web_exchange.h"
 #include "base/core/time.h"
 #include "base/files/descriptor.h"
 #include "platform/io/local_user.h"
@@ -28,60 +27,12 @@ bool is_from_this_machine(int socket) {
          near.address() == far.address();
 }
 
-std::string password_in(const std::string& authorization) {
-  const size_t space = authorization.find(' ');
-  std::string given = authorization.substr(space + 1);
-  if (!authorization.starts_with("Basic ")) return given;
-  std::string pair(given.size(), '\0');
-  EVP_DecodeBlock(reinterpret_cast<unsigned char*>(pair.data()), reinterpret_cast<const unsigned char*>(given.data()),
-                  static_cast<int>(given.size()));
-  const size_t start = pair.find(':') + 1;
-  return pair.substr(start, pair.find('\0') - start);
-}
-
-void fill(httplib::Response& response, WebResponse answer) {
-  response.status = answer.status;
-  if (answer.status == 401) response.set_header("WWW-Authenticate", "Basic realm=\"framealign\"");
-  if (!answer.location.empty()) response.set_header("Location", answer.location);
-  // Through a provider, because the library would spend a second of CPU on compressing a large body with Brotli.
-  const size_t size = answer.body.size();
-  response.set_content_provider(size, answer.type,
-                                [body = std::move(answer.body)](size_t offset, size_t length, httplib::DataSink& sink) {
-                                  return sink.write(body.data() + offset, length);
-                                });
-}
-
-// The library parses and answers one request, on a stream that we give it.
-class Exchange final : private httplib::Server {
- public:
-  Exchange(int socket, const WebServer::Answer& answer, WebRequest origin) {
-    svr_sock_ = socket;  // with none, the library takes itself to be stopping
-    set_default_headers({{"Cache-Control", "no-store"},
-                         {"Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'"},
-                         {"X-Content-Type-Options", "nosniff"}});
-    set_pre_routing_handler(
-        [&answer, asked = std::move(origin)](const httplib::Request& request, httplib::Response& response) mutable {
-          asked.path = request.path;
-          asked.host = request.get_header_value("Host");
-          asked.password = password_in(request.get_header_value("Authorization"));
-          const bool reads = request.method == "GET" || request.method == "HEAD";
-          fill(response, reads ? answer(asked) : WebResponse{405, "only GET is served\n"});
-          return HandlerResponse::Handled;
-        });
-  }
-
-  void run(WebStream& stream) {
-    bool closed = false;
-    // Ranges are dropped: this version of the library does not check them against a provider's length.
-    process_request(stream, true, closed, [](httplib::Request& request) { request.ranges.clear(); });
-  }
-};
-
-// The library's own loop queues connections without limit, and ends for good when one accept() fails.
+// A connection waits in the kernel's queue until a thread is free, so a flood takes none of the node's descriptors.
 class HttpServer final : public WebServer {
  public:
   HttpServer(const asio::ip::tcp::endpoint& at, Answer answer, std::shared_ptr<SSL_CTX> tls)
       : answer_(std::move(answer)), tls_(std::move(tls)), acceptor_(context_, at) {
+    std::signal(SIGPIPE, SIG_IGN);  // OpenSSL writes to its socket without MSG_NOSIGNAL
     for (size_t count = 0; count < kThreads; ++count) threads_.emplace_back([this] { accept_until_stopped(); });
   }
 
@@ -109,7 +60,7 @@ class HttpServer final : public WebServer {
     WebStream stream(socket, tls_.get(), stopping_);
     const WebRequest origin{.from_own_user = io::is_from_own_user(socket),
                             .could_be_overheard = tls_ && !stream.encrypted() && !is_from_this_machine(socket)};
-    Exchange(socket, answer_, origin).run(stream);
+    answer_one_request(stream, origin, answer_);
   }
 
   Answer answer_;

@@ -3,6 +3,9 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <poll.h>
+#include <sys/socket.h>
+
+#include <algorithm>
 
 #include "base/core/result.h"
 #include "base/core/time.h"
@@ -10,14 +13,13 @@
 namespace framealign {
 namespace {
 
-constexpr size_t kMaxRequestBytes = size_t{32} << 10;
 constexpr Duration kReadWithin = 1s;
 constexpr Duration kWriteWithin = 5s;
 
 }  // namespace
 
 WebStream::WebStream(int socket, SSL_CTX* tls, const std::atomic<bool>& stopping)
-    : socket_(socket), stopping_(stopping), ssl_(nullptr, SSL_free), request_(kMaxRequestBytes, '\0') {
+    : socket_(socket), stopping_(stopping), ssl_(nullptr, SSL_free) {
   uint8_t first = 0;
   if (tls == nullptr || !wait_for(POLLIN, start_ + kReadWithin) || recv(socket, &first, 1, MSG_PEEK) != 1 ||
       first != SSL3_RT_HANDSHAKE)
@@ -30,9 +32,6 @@ WebStream::WebStream(int socket, SSL_CTX* tls, const std::atomic<bool>& stopping
 WebStream::~WebStream() {
   if (ssl_ && SSL_is_init_finished(ssl_.get()) == 1) SSL_shutdown(ssl_.get());
 }
-
-bool WebStream::is_readable() const { return wait_for(POLLIN, start_ + kReadWithin); }
-bool WebStream::is_writable() const { return wait_for(POLLOUT, start_ + kWriteWithin); }
 
 bool WebStream::wait_for(short event, SteadyTime deadline) const {
   constexpr int kSliceMs = 100;
@@ -58,28 +57,33 @@ ssize_t WebStream::through_tls(SteadyTime deadline, const Call& call) {
   return -1;
 }
 
-ssize_t WebStream::receive(char* into, size_t size) {
-  if (!ssl_) return is_readable() ? recv(socket_, into, size, 0) : -1;
-  return through_tls(start_ + kReadWithin, [&](size_t* moved) { return SSL_read_ex(ssl_.get(), into, size, moved); });
-}
-
-ssize_t WebStream::read(char* into, size_t size) {
-  if (taken_ == filled_) {
-    if (filled_ == request_.size()) return -1;
-    const ssize_t got = receive(&request_[filled_], request_.size() - filled_);
-    if (got <= 0) return got;
-    filled_ += static_cast<size_t>(got);
+size_t WebStream::read(std::span<char> into) {
+  const SteadyTime deadline = start_ + kReadWithin;
+  ssize_t got = 0;
+  if (ssl_) {
+    got =
+        through_tls(deadline, [&](size_t* moved) { return SSL_read_ex(ssl_.get(), into.data(), into.size(), moved); });
+  } else if (wait_for(POLLIN, deadline)) {
+    got = recv(socket_, into.data(), into.size(), 0);
   }
-  const size_t count = request_.copy(into, std::min(size, filled_ - taken_), taken_);
-  taken_ += count;
-  return static_cast<ssize_t>(count);
+  return static_cast<size_t>(std::max<ssize_t>(got, 0));
 }
 
-ssize_t WebStream::write(const char* from, size_t size) {
-  if (!is_writable()) return -1;
-  if (!ssl_) return send(socket_, from, size, MSG_NOSIGNAL);
-  // httplib::Server has the process ignore SIGPIPE.
-  return through_tls(start_ + kWriteWithin, [&](size_t* moved) { return SSL_write_ex(ssl_.get(), from, size, moved); });
+bool WebStream::write(std::string_view text) {
+  while (!text.empty()) {
+    const ssize_t sent = write_some(text);
+    if (sent <= 0) return false;
+    text.remove_prefix(static_cast<size_t>(sent));
+  }
+  return true;
+}
+
+ssize_t WebStream::write_some(std::string_view text) {
+  const SteadyTime deadline = start_ + kWriteWithin;
+  if (!wait_for(POLLOUT, deadline)) return -1;
+  if (!ssl_) return send(socket_, text.data(), text.size(), MSG_NOSIGNAL);
+  return through_tls(deadline,
+                     [&](size_t* moved) { return SSL_write_ex(ssl_.get(), text.data(), text.size(), moved); });
 }
 
 }  // namespace framealign

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "apps/status/web_server.h"
+#include "apps/status/web_stream.h"
+
+namespace framealign {
+
+// Reads the head of an HTTP request, completes `request` from it, and writes the answer.
+void answer_one_request(WebStream& stream, WebRequest request, const WebServer::Answer& answer);
+
+}  // namespace framealign
