@@ -1,6 +1,6 @@
 #include "testbed/check/csv_reader.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <cerrno>
 #include <fstream>

@@ -1,6 +1,6 @@
 #include "testbed/check/verdict.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <cmath>

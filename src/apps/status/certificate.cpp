@@ -1,6 +1,6 @@
 #include "apps/status/certificate.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/ssl.h>

@@ -1,6 +1,6 @@
 #include "platform/access/crypto.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <openssl/core_names.h>
 #include <openssl/err.h>
 #include <openssl/evp.h>
