@@ -1,5 +1,7 @@
 #include "platform/io/dialer.h"
 
+#include "platform/io/occasional_warning.h"
+
 namespace framealign::io {
 namespace {
 
@@ -47,6 +49,8 @@ void Dialer::try_next(const std::string& last_error) {
   const auto protocol = untried_.front().protocol();
   Result<Socket> opened = adopt_socket(loop_, protocol, socket(protocol.family(), SOCK_STREAM | SOCK_CLOEXEC, 0));
   if (!opened) {
+    thread_local OccasionalWarning shortage;
+    shortage.log(loop_, fmt::format("cannot open a socket to {}: {}", to_.text(), opened.error()));
     untried_.pop_front();
     loop_.defer(lifetime_.guard([this, error = opened.error()] { try_next(error); }));
     return;

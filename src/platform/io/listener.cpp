@@ -8,6 +8,7 @@
 
 #include "platform/io/handshake.h"
 #include "platform/io/local_user.h"
+#include "platform/io/occasional_warning.h"
 #include "platform/io/process_tuning.h"
 
 namespace framealign::io {
@@ -86,7 +87,7 @@ class SocketListener final : public Listener {
       if (handle < 0 && !is_out_of_resources(errno)) continue;
       Result<Socket> socket = adopt_socket(loop_, peer.protocol(), handle);
       if (!socket) {
-        back_off();
+        back_off(socket.error());
         return;
       }
       peer.resize(size);
@@ -98,8 +99,11 @@ class SocketListener final : public Listener {
   }
 
   // Unproven peers give up their descriptors first.
-  void back_off() {
+  void back_off(const std::string& error) {
     loop_.count("accept_failed");
+    shortage_.log(loop_, fmt::format("cannot accept connections on {}: {}. The process may have {} files open; raise "
+                                     "that with `ulimit -n`, or LimitNOFILE under systemd",
+                                     at_.text(), error, sysconf(_SC_OPEN_MAX)));
     for (int count = 0; count < kAcceptsPerTurn && !handshakes_.empty(); ++count) push_out_oldest_handshake();
     pause_->set(loop_.now() + kPauseWithoutDescriptors);
   }
@@ -143,6 +147,7 @@ class SocketListener final : public Listener {
   Acceptor acceptor_;
   bool owns_file_ = false;
   std::unique_ptr<Timer> pause_;
+  OccasionalWarning shortage_;
   std::map<uint64_t, std::unique_ptr<Handshake>> handshakes_;  // oldest first
   uint64_t handshakes_started_ = 0;
   Lifetime lifetime_;
