@@ -67,6 +67,16 @@ TEST(KeyFolder, KeepsOneValidKeyForEachNameAndNeverReplacesACluster) {
   EXPECT_TRUE(records[1].revoked);
 }
 
+TEST(KeyFile, PaddedLinesAreTrimmedAndANamesOwnSpaceIsNot) {
+  const Issuer issuer = Issuer::for_new_cluster();
+  const Key key = must(issuer.issue({"red coach", Role::output, {"red-*"}}));
+  std::string padded;
+  for (const char letter : key.text()) padded += letter == '\n' ? " \t\r\n" : std::string(1, letter);
+  EXPECT_EQ(Key::parse(padded).value().text(), key.text());
+  const Key spaced = must(issuer.issue({"red ", Role::output, {"red "}}));
+  EXPECT_EQ(Key::parse(spaced.text()).value().text(), spaced.text());
+}
+
 class SealTest : public ::testing::Test {
  protected:
   static std::vector<std::byte> sealed(const DatagramSeal& seal, const DatagramSeal::Opened* answered = nullptr) {

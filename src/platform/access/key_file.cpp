@@ -19,6 +19,12 @@ Fields fields_in(const std::string& text) {
     const size_t space = line.find(' ');
     if (space != std::string::npos) fields.emplace(line.substr(0, space), line.substr(space + 1));
   }
+  // A name or a pattern may end with a space, but no role does: then it was mail or a terminal that padded the lines.
+  constexpr auto kPadding = " \t";
+  const auto role = fields.find("role");
+  if (role != fields.end() && role->second.find_first_of(kPadding) != std::string::npos) {
+    for (auto& [name, value] : fields) value.erase(value.find_last_not_of(kPadding) + 1);
+  }
   return fields;
 }
 
