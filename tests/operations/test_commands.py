@@ -1,7 +1,9 @@
 """What an engineer types, against real processes."""
 import re
 import subprocess
+import tempfile
 import unittest
+from pathlib import Path
 
 from cluster import BUILD, PATIENCE, free_node_port, wait_until
 from small_show import ShowTest, groups_in, numbers_in
@@ -28,6 +30,15 @@ class UsageTest(unittest.TestCase):
                 result = framealign(*command, *nowhere)
                 self.assertNotEqual(result.returncode, 0)
                 self.assertIn("no node", result.stdout + result.stderr)
+
+    def test_init_makes_a_key_for_each_machine(self) -> None:
+        with tempfile.TemporaryDirectory() as folder:
+            printed = framealign("init", folder, "--nodes", "a=h:1,b=h:2,../c=h:3", "--agents", "stage,booth",
+                                 "--outputs", "truck").stdout
+            files = {machine: file for file, machine in re.findall(r"(\S+) goes to (\S+),", printed)}
+            self.assertEqual(set(files), {"a", "b", "../c", "stage", "booth", "truck"})
+            self.assertEqual({Path(file).parent for file in files.values()}, {Path(folder) / "keys"})
+            self.assertEqual(len({Path(file).read_text().split("\nsecret ")[1] for file in files.values()}), 6)
 
 
 class WholeShowTest(ShowTest):

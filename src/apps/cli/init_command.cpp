@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <array>
 
 #include "apps/cli/subcommand.h"
 #include "apps/settings/settings.h"
@@ -17,6 +18,8 @@ constexpr auto kKeyFolder = "keys";
 struct InitOptions {
   std::string folder = ".";
   std::vector<std::string> seats{"127.0.0.1:7400", "127.0.0.1:7401", "127.0.0.1:7402"};
+  std::vector<std::string> agents;
+  std::vector<std::string> outputs;
   bool unencrypted_media = false;
 };
 
@@ -43,37 +46,91 @@ std::string settings_text(const std::vector<Seat>& seats, bool encrypt) {
     text +=
         fmt::format("\n[[seats]]\nname = {}\naddress = {}\n", toml_string(seat.name), toml_string(seat.address.text()));
   }
-  text += "\n[keys]\n";
+  text += "\n# Each machine keeps a key of its own under its role's name here.\n[keys]\n";
   for (const Role role : kRoles) text += fmt::format("{0} = \"{1}/{0}.key\"\n", name_of(role), kKeyFolder);
   return text + fmt::format("encrypt = {}\n", encrypt);
 }
 
-Result<> make_keys(const fs::path& folder) {
-  return KeyFolder::create(folder).and_then([](const KeyFolder& keys) -> Result<> {
+struct MachineKey {
+  std::string machine;
+  Role role;
+
+  std::string name() const { return fmt::format("{}-{}", name_of(role), machine); }
+  fs::path file_in(const fs::path& folder) const {
+    std::string stem;
+    for (const char letter : name()) {
+      stem += letter == '/' || letter == '%' ? fmt::format("%{:02X}", int{letter}) : std::string(1, letter);
+    }
+    return folder / (stem + ".key");
+  }
+};
+
+Result<std::vector<MachineKey>> plan_keys(const std::vector<Seat>& seats, const InitOptions& options) {
+  std::vector<MachineKey> keys;
+  keys.reserve(seats.size() + options.agents.size() + options.outputs.size());
+  for (const Seat& seat : seats) keys.push_back({seat.name, Role::node});
+  for (const std::string& machine : options.agents) keys.push_back({machine, Role::agent});
+  for (const std::string& machine : options.outputs) keys.push_back({machine, Role::output});
+  for (const MachineKey& key : keys) {
+    if (auto valid = check_name(key.machine).and_then([&] { return check_name(key.name()); }); !valid) {
+      return failure("cannot name a key \"{}\": {}", key.name(), valid.error());
+    }
+    if (std::ranges::count(keys, key.name(), &MachineKey::name) > 1) return failure("{} is given twice", key.machine);
+  }
+  return keys;
+}
+
+// The keys that are named after the roles are for the machine that this runs on.
+Result<> make_keys(const fs::path& folder, const std::vector<MachineKey>& machines) {
+  return KeyFolder::create(folder).and_then([&](const KeyFolder& keys) -> Result<> {
     for (const Role role : kRoles) {
       if (const auto file = keys.issue({std::string(name_of(role)), role}); !file) return tl::unexpected(file.error());
+    }
+    for (const MachineKey& key : machines) {
+      if (const auto file = keys.issue({key.name(), key.role}, key.file_in(folder)); !file) {
+        return tl::unexpected(file.error());
+      }
     }
     return {};
   });
 }
 
+void explain(const fs::path& settings, const fs::path& keys, const std::vector<MachineKey>& machines) {
+  fmt::print("Wrote {}, and keys in {}. This machine can run every command with them.\n\n", settings.string(),
+             keys.string());
+  fmt::print(
+      "Give every other machine the settings and a key of its own. A shared key cannot be revoked for one\n"
+      "machine, and lets each forge the others' clock replies. cluster.secret stays here.\n\n");
+  for (const MachineKey& key : machines) {
+    fmt::print("  {} goes to {}, as {}/{}.key\n", key.file_in(keys).string(), key.machine, kKeyFolder,
+               name_of(key.role));
+  }
+  fmt::print("\nFor each further capture or output machine:\n\n");
+  fmt::print("  framealign key issue NAME --role agent|output --settings {}\n\nThen start the nodes:\n\n",
+             settings.string());
+  for (const MachineKey& key : machines) {
+    if (key.role == Role::node)
+      fmt::print("  framealign node --settings {} --name {}\n", settings.string(), key.machine);
+  }
+}
+
 Result<int> init(const InitOptions& options) {
   const auto seats = parse_seats(options.seats);
   if (!seats) return failure("--nodes: {}", seats.error());
+  const auto machines = plan_keys(*seats, options);
+  if (!machines) return tl::unexpected(machines.error());
   const fs::path file = fs::path(options.folder) / "framealign.toml";
   const fs::path keys = fs::path(options.folder) / kKeyFolder;
   std::error_code error;
   if (fs::exists(file, error))
     return failure("{} already exists; choose another folder, or move it away", file.string());
-  const Result<> written = make_keys(keys).and_then(
-      [&] { return write_private_file(file, settings_text(*seats, !options.unencrypted_media), IfExists::fail); });
+  const Result<> written = make_keys(keys, *machines).and_then([&] {
+    return write_private_file(file, settings_text(*seats, !options.unencrypted_media), IfExists::fail);
+  });
   if (!written) return tl::unexpected(written.error());
   fs::permissions(file, fs::perms::group_read | fs::perms::others_read, fs::perm_options::add, error);
 
-  fmt::print("Wrote {}, and one key for each role in {}.\n", file.string(), keys.string());
-  fmt::print("Copy the settings to each machine with only the key that it needs; cluster.secret stays here. Then:\n\n");
-  for (const Seat& seat : *seats) fmt::print("  framealign node --settings {} --name {}\n", file.string(), seat.name);
-  fmt::print("\n`framealign key issue` makes keys that are limited to some cameras.\n");
+  explain(file, keys, *machines);
   return kSuccess;
 }
 
@@ -84,6 +141,11 @@ const Subcommand kInit("init", "Write a new cluster's settings and keys", [](CLI
       ->type_name("[NAME=]HOST:PORT,...")
       ->delimiter(',')
       ->allow_extra_args(false);
+  const auto add_machines = [&](const char* option, std::vector<std::string>& names, const char* help) {
+    app.add_option(option, names, help)->type_name("NAME,...")->delimiter(',')->allow_extra_args(false);
+  };
+  add_machines("--agents", options->agents, "The capture machines, which each get a key");
+  add_machines("--outputs", options->outputs, "The machines that watch or record, which each get a key");
   app.add_flag("--unencrypted-media", options->unencrypted_media,
                "For a closed network: peers prove who they are, and then talk in the clear");
   return [options] { return init(*options); };
