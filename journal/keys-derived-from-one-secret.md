@@ -13,7 +13,7 @@ place to live.
 | Secret = HMAC(cluster secret, hash of the grant) | Chosen. The client presents its grant as the TLS identity and the node derives the secret. Issuing is offline, and nodes hold no table. |
 
 The price is that a node's key contains the cluster's secret, so revoking it does not stop a thief. A list of secrets on
-each node has the same weakness. The manual says so, and so does `key revoke`.
+each node has the same weakness. The manual says so, and so does `key revoke`. See [revoking a node](revoking-a-node.md).
 
 **Revocation** is the only state left, and it only grows, so it needs no order and no leader. Every node already keeps a
 link toward the conductor; the driver sends the whole set on any link between nodes when it opens and when the set grows.
@@ -30,7 +30,7 @@ own key, with a byte that says which side wrote it, so a probe cannot be reflect
   hours, so the driver asks for an update every 2^22 records.
 - "Unencrypted, but authenticated" would best be TLS's integrity-only suites, which OpenSSL 3.0 lacks. The link drops TLS after
   the handshake instead. Read-ahead must stay off until then, or OpenSSL swallows the first plain bytes. The node announces
-  the mode inside the handshake, so it is one setting and cannot be downgraded from outside.
+  the mode inside the handshake, so it cannot be downgraded from outside, and a client that wants encryption hangs up.
 
 **Fuzzing.** Random bytes never pass a frame's checksum or match a probe's nonce, so the message fuzzers run a small show in the
 simulator and hand its parts edited copies of real traffic. That makes only about 20 runs a second, each with many forgeries. Every

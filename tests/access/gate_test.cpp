@@ -142,7 +142,7 @@ TEST_P(GateTest, ARevocationSurvivesARestartAndReachesANodeThatWasAway) {
 
   RealHost& away = host_with(key_for(Role::node));
   const Peer between_nodes(away, restarted_server.address);
-  EXPECT_TRUE(run([&] { return away.is_revoked(key.grant.id()); }));
+  EXPECT_TRUE(run([&] { return away.revoked_keys().contains(key.grant.id()); }));
 }
 
 TEST_P(GateTest, OnlyAdminsAndNodesCanRevoke) {
@@ -153,7 +153,7 @@ TEST_P(GateTest, OnlyAdminsAndNodesCanRevoke) {
     ASSERT_TRUE(run([&] { return peer.closed.has_value(); }));
     EXPECT_THAT(last_words(peer), HasSubstr("only an admin"));
   }
-  EXPECT_FALSE(node.is_revoked(victim.grant.id()));
+  EXPECT_FALSE(node.revoked_keys().contains(victim.grant.id()));
 }
 
 TEST_P(GateTest, OnlyValidKeysGetTheirDatagramsAnswered) {

@@ -48,7 +48,7 @@ class RolesTest : public ::testing::TestWithParam<Role> {
     const Peer peer(client, address);
     wire::send(*peer.link, Hello{.name = "client"});
     wire::send(*peer.link, Revoke{{victim.grant.id()}});
-    const auto revoked = [&] { return node_host->is_revoked(victim.grant.id()); };
+    const auto revoked = [&] { return node_host->revoked_keys().contains(victim.grant.id()); };
     EXPECT_TRUE(run_until({node_host.get(), &client}, [&] { return peer.closed || revoked(); }));
     return revoked();
   }

@@ -111,7 +111,8 @@ Run configure_share(CLI::App& app) {
   add_parsed<Address>(app, "--reference", "The HOST:PORT of drill-reference; needed with --clients",
                       [given](Address reference) { given->reference = std::move(reference); });
   app.add_option("--key", given->key, kKeyHelp);
-  app.add_flag("--unencrypted", given->unencrypted, "With --key: these nodes check keys, but carry media in the clear");
+  app.add_flag("--unencrypted", given->unencrypted,
+               "With --key, on every share: check keys, but carry media in the clear");
   app.add_option("--drain", given->drain_s, "Seconds to run on after capture")
       ->check(CLI::Range(2, 3600))
       ->capture_default_str();

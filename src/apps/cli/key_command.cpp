@@ -1,4 +1,4 @@
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 
@@ -77,11 +77,12 @@ Result<RevokedKeys> mark_revoked(const std::string& name, const KeyFolder& keys,
     if (!marked) return tl::unexpected(marked.error());
     if (grant.identity.role == Role::node) {
       fmt::print(
-          "A node's key holds the cluster's secret. If it was stolen, make a new cluster with `framealign init`.\n");
+          "A node's key holds the cluster's secret, from which a thief can make other keys. If it was stolen, replace "
+          "every key with `framealign key rotate`.\n");
     }
   }
   if (!found) return failure("no key is named \"{}\"; see `framealign key list`", name);
-  return all;
+  return RevocationStore{.folder = keys.path() / kRevokedFolder}.add(all).map([&] { return all; });
 }
 
 // The settings may name a seat that has left, and lack nodes that have joined. They count only if no node answers.
@@ -99,16 +100,44 @@ Result<int> revoke(const KeyOptions& options, const KeyFolder& keys, const Resol
   if (!revoked) return tl::unexpected(revoked.error());
 
   const std::vector<Address> nodes = members_of(**host, cluster);
-  const std::vector<Result<>> outcomes = revoke_at(**host, nodes, *revoked);
+  const std::vector<RevokeOutcome> outcomes = revoke_at(**host, nodes, *revoked);
+  size_t confirmed = 0;
+  size_t shut_out = 0;
   for (size_t index = 0; index < outcomes.size(); ++index) {
-    fmt::print("{}: {}\n", nodes[index].text(), outcomes[index] ? "revoked" : outcomes[index].error());
+    const RevokeOutcome& outcome = outcomes[index];
+    fmt::print("{}: {}\n", nodes[index].text(), outcome.kept ? "revoked" : outcome.kept.error());
+    confirmed += outcome.kept ? 1 : 0;
+    shut_out += outcome.shut_out ? 1 : 0;
   }
-  const auto confirmed = std::ranges::count_if(outcomes, &Result<>::has_value);
-  if (confirmed == std::ssize(outcomes)) return kSuccess;
+  if (confirmed > 0 && confirmed + shut_out == outcomes.size()) return kSuccess;
   fmt::print("{}\n", confirmed == 0
-                         ? "No node knows yet, so the key still works. Run this again once a node is up."
+                         ? "No node has confirmed, so the key may still work. Run this again once a node can."
                          : "The others will learn it when they reach a node that knows. Run this again to check.");
   return kFailure;
+}
+
+// The old folder is left whole, so the show can go on with it until every machine has its new key.
+Result<int> rotate(const KeyOptions& options, const KeyFolder& keys, const Resolved& /*cluster*/) {
+  const Result<Records> records = keys.list();
+  if (!records) return tl::unexpected(records.error());
+  const Result<KeyFolder> fresh = KeyFolder::create(options.output);
+  if (!fresh) return tl::unexpected(fresh.error());
+  for (auto [grant, revoked] : *records) {
+    if (revoked) continue;
+    std::string stem = grant.identity.key_name;
+    const bool has_slash = stem.find('/') != std::string::npos;
+    std::ranges::replace(stem, '/', '_');
+    const auto file =
+        fresh->issue(grant.identity, has_slash ? fresh->path() / fmt::format("{}-{:x}.key", stem, grant.serial)
+                                               : std::filesystem::path());
+    if (!file) return tl::unexpected(file.error());
+    fmt::print("{}\n", file->string());
+  }
+  fmt::print(
+      "Stop every process, give each machine its new key, put {} in place of {}, and start them again. Nodes need "
+      "--adopt-ring once, to keep their history.\n",
+      options.output, keys.path().string());
+  return kSuccess;
 }
 
 template <class Action>
@@ -122,14 +151,17 @@ Result<int> with_keys(const KeyOptions& options, Action action) {
   });
 }
 
-const Subcommand kKey("key", "Issue, list and revoke keys", [](CLI::App& app) -> Run {
+const Subcommand kKey("key", "Issue, list, revoke and rotate keys", [](CLI::App& app) -> Run {
   const auto options = std::make_shared<KeyOptions>();
   app.require_subcommand(1);
   CLI::App* issuing = app.add_subcommand("issue", "Make a key, and print its file's path");
   CLI::App* listing = app.add_subcommand("list", "Show every key that was issued");
   CLI::App* revoking = app.add_subcommand("revoke", "End a key's connections, and refuse it from now on");
-  for (CLI::App* each : {issuing, listing, revoking}) {
-    if (each != listing) each->add_option("name", options->name, "The key's name")->type_name("NAME")->required();
+  CLI::App* rotating = app.add_subcommand("rotate", "Make every valid key again, from a new cluster secret");
+  rotating->add_option("new", options->output, "Where to write them")->type_name("FOLDER")->required();
+  for (CLI::App* each : {issuing, listing, revoking, rotating}) {
+    if (each == issuing || each == revoking)
+      each->add_option("name", options->name, "The key's name")->type_name("NAME")->required();
     options->cluster.add_to(*each, Role::admin);
     each->add_option("--folder", options->folder, "The keys' folder. Default: that of the settings' admin key")
         ->type_name("FOLDER");
@@ -140,7 +172,8 @@ const Subcommand kKey("key", "Issue, list and revoke keys", [](CLI::App& app) ->
       ->delimiter(',')
       ->allow_extra_args(false);
   issuing->add_option("--output", options->output, "Where to write it. Default: the keys' folder")->type_name("FILE");
-  return [options, issuing, listing] {
+  return [options, issuing, listing, rotating] {
+    if (rotating->parsed()) return with_keys(*options, rotate);
     if (issuing->parsed()) return with_keys(*options, issue);
     return with_keys(*options, listing->parsed() ? list : revoke);
   };

@@ -77,7 +77,8 @@ Result<std::unique_ptr<StatusServer>> StatusServer::start(RealHost& node_host, c
   const Result<Certificate> certificate =
       on_loopback ? Certificate() : Certificate::load_or_make(folder, {node.advertise.host, listen.host});
   if (!certificate) return tl::unexpected(certificate.error());
-  auto own_host = RealHost::create({.key = *key, .logger = [](Severity, std::string_view) {}});
+  auto own_host =
+      RealHost::create({.key = *key, .encrypt = host_options.encrypt, .logger = [](Severity, std::string_view) {}});
   if (!own_host) return tl::unexpected(own_host.error());
   auto server = std::make_unique<RunningServer>(node_host, std::move(*own_host), node, std::move(lock));
   return server->listen(listen, *certificate).map([&]() -> std::unique_ptr<StatusServer> { return std::move(server); });

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <optional>
+#include <vector>
 
 #include "platform/access/keys.h"
 
@@ -12,8 +13,17 @@ namespace framealign {
 class DatagramSeal {
  public:
   static constexpr size_t kTagBytes = 16;
-  using Trailer = std::array<std::byte, sizeof(KeyId) + 1 + kTagBytes>;
+  static constexpr size_t kTrailerBytes = sizeof(KeyId) + 1 + kTagBytes;
+  static constexpr size_t kMostRevokedKeys = 8;
+  static constexpr size_t kMostAddedBytes = (kMostRevokedKeys + 1) * sizeof(KeyId) + 2 + kTrailerBytes;
   enum class Writer : uint8_t { holder, node };
+
+  // What a node adds to the content of each datagram.
+  struct NodeNote {
+    KeyId key{};
+    bool encrypts = true;
+    std::vector<KeyId> revoked;
+  };
 
   struct Opened {
     ByteView content;
@@ -21,17 +31,19 @@ class DatagramSeal {
     KeyId key;
     Writer writer;
     Secret mac_key;
+    std::optional<NodeNote> node;  // if the sender is one
   };
 
-  explicit DatagramSeal(const Key& key);
+  explicit DatagramSeal(const Key& key, bool encrypts = true);
 
-  // `answered` is the datagram that this one replies to, or null.
-  Trailer seal(ByteView content, const Opened* answered) const;
+  // Gives what follows the content. `answered` is the datagram that this one replies to, or null.
+  std::vector<std::byte> seal(ByteView content, const Opened* answered, std::span<const KeyId> revoked = {}) const;
   std::optional<Opened> open(ByteView datagram) const;
 
  private:
   KeyId own_id_;
   Secret own_mac_key_;
+  bool encrypts_;
   std::optional<Issuer> issuer_;
 };
 

@@ -24,6 +24,7 @@ class KeyFolder {
   Result<std::filesystem::path> issue(const Identity& identity, std::filesystem::path file = {}) const;
   Result<std::vector<Record>> list() const;  // by name
   Result<> mark_revoked(const KeyId& id) const;
+  const std::filesystem::path& path() const { return folder_; }
 
  private:
   KeyFolder(std::filesystem::path folder, const Issuer& issuer) : folder_(std::move(folder)), issuer_(issuer) {}

@@ -19,22 +19,29 @@ void send(Connection& connection, const T& message) {
 
 }  // namespace
 
-Authorizer::Authorizer(Loop& loop, const Key& key, const HostOptions& options, RevokedKeys revoked)
+Authorizer::Authorizer(Loop& loop, const Key& key, const HostOptions& options, const RevokedKeys& revoked)
     : loop_(loop),
+      own_id_(key.grant.id()),
       is_node_(key.cluster_secret.has_value()),
+      encrypts_(options.encrypt),
       tls_(key, options.encrypt),
-      seal_(key),
-      revoked_(std::move(revoked)),
-      revoked_file_(options.revoked_file) {}
+      seal_(key, options.encrypt),
+      store_{options.revoked_file, options.revoked_folder} {
+  for (const KeyId& id : revoked) add(id);
+  // Either place may have been cleared.
+  if (const Result<> saved = is_node_ ? store_.add(revoked_) : Result<>(); !saved) {
+    loop_.log(Severity::error, saved.error());
+  }
+}
 
 Authorizer::~Authorizer() {
   if (saver_) saver_->join();
 }
 
-std::optional<std::string> Authorizer::reason_to_refuse(const KeyId& key, const std::string& key_name) const {
-  if (is_revoked(key)) return revoked_text(key_name);
-  if (const auto found = accepted_.find(key);
-      found != accepted_.end() && found->second.size() >= kMaxConnectionsPerKey) {
+std::optional<std::string> Authorizer::reason_to_refuse(const PeerKey& key, const std::string& key_name) const {
+  if (is_revoked(key.id)) return key.dialed ? std::string(kRevokedNode) : revoked_text(key_name);
+  if (const auto found = connections_.find(key.id);
+      !key.dialed && found != connections_.end() && found->second.size() >= kMaxConnectionsPerKey) {
     return fmt::format("the key \"{}\" already has {} connections, which is the limit", key_name,
                        kMaxConnectionsPerKey);
   }
@@ -42,32 +49,62 @@ std::optional<std::string> Authorizer::reason_to_refuse(const KeyId& key, const 
 }
 
 void Authorizer::on_opened(Connection& connection) {
-  if (const auto& key = connection.peer_key()) accepted_[*key].insert(&connection);
-  if (is_node_ && connection.peer().role == Role::node) {
-    nodes_.insert(&connection);
-    if (!revoked_.empty()) tell(connection);
+  if (const auto& key = connection.peer_key()) {
+    connections_[key->id].insert(&connection);
+    tell(connection);
   }
 }
 
 void Authorizer::on_closed(Connection& connection) {
-  nodes_.erase(&connection);
   if (const auto& key = connection.peer_key()) {
-    accepted_[*key].erase(&connection);
-    if (accepted_[*key].empty()) accepted_.erase(*key);
+    connections_[key->id].erase(&connection);
+    if (connections_[key->id].empty()) connections_.erase(key->id);
   }
 }
 
 bool Authorizer::intercept(Connection& connection, const Message& message) {
-  if (message.type != Revoke::kType || !is_node_) return false;
-  const Role role = connection.peer().role;
+  if (message.type != Revoke::kType || !connection.peer_key()) return false;
+  const Identity& peer = connection.peer();
   const auto revoke = wire::decode<Revoke>(message.body);
-  if (role != Role::admin && role != Role::node) {
-    connection.refuse("only an admin's key can revoke keys");
-  } else if (!revoke || revoke->keys.size() > kMaxRevokedKeys) {
+  if (!revoke || revoke->keys.size() > kMaxRevokedKeys) {
     connection.refuse("the list of revoked keys is malformed or too long");
+  } else if (peer.role == Role::node) {
+    learn(revoke->keys, {});
+  } else if (peer.may(revoke->keys.empty() ? Action::view_status : Action::administer)) {
+    learn(revoke->keys, connection.weak_from_this());
   } else {
-    learn(revoke->keys, role == Role::admin ? connection.weak_from_this() : std::weak_ptr<Connection>());
+    connection.refuse("only an admin's key can revoke keys");
   }
+  return true;
+}
+
+// Only replies name revoked nodes, a few at a time and in turn. Whoever needs to know them keeps asking.
+std::vector<std::byte> Authorizer::seal(ByteView content, const DatagramSeal::Opened* answered) {
+  if (answered == nullptr) return seal_.seal(content, nullptr);
+  if (next_to_announce_ >= revoked_nodes_.size()) next_to_announce_ = 0;
+  const size_t count = std::min(revoked_nodes_.size() - next_to_announce_, DatagramSeal::kMostRevokedKeys);
+  return seal_.seal(
+      content, answered,
+      std::span(revoked_nodes_).subspan(std::exchange(next_to_announce_, next_to_announce_ + count), count));
+}
+
+std::optional<DatagramSeal::Opened> Authorizer::open(ByteView datagram) {
+  auto opened = seal_.open(datagram);
+  if (!opened || is_revoked(opened->key) || is_revoked(own_id_)) return std::nullopt;
+  if (!opened->node) return opened;
+  if (is_revoked(opened->node->key)) return std::nullopt;
+  // Nobody here could link to it, so it must not come to conduct.
+  if (encrypts_ && !opened->node->encrypts) {
+    unencrypted_node_.log(loop_, fmt::format("a node is ignored: {}", kNoEncryption));
+    return std::nullopt;
+  }
+  learn(opened->node->revoked, {});
+  return is_revoked(opened->node->key) ? std::nullopt : opened;
+}
+
+bool Authorizer::add(const KeyId& key) {
+  if (!revoked_.insert(key).second) return false;
+  if (role_of(key) == Role::node) revoked_nodes_.push_back(key);
   return true;
 }
 
@@ -75,9 +112,10 @@ void Authorizer::learn(const std::vector<KeyId>& keys, std::weak_ptr<Connection>
   std::vector<std::shared_ptr<Connection>> to_end;
   const size_t known = revoked_.size();
   for (const KeyId& key : keys) {
-    if (!revoked_.insert(key).second) continue;
+    if (!add(key)) continue;
     loop_.count("key_revoked");
-    if (const auto found = accepted_.find(key); found != accepted_.end()) {
+    if (key == own_id_) loop_.log(Severity::error, "this process's own key is revoked; restart it with a new one");
+    if (const auto found = connections_.find(key); found != connections_.end()) {
       for (Connection* connection : found->second) to_end.push_back(connection->shared_from_this());
     }
   }
@@ -85,24 +123,44 @@ void Authorizer::learn(const std::vector<KeyId>& keys, std::weak_ptr<Connection>
   if (grew) {
     loop_.log(Severity::info, fmt::format("{} more keys are revoked, which ends {} connections",
                                           revoked_.size() - known, to_end.size()));
-    for (Connection* node : nodes_) tell(*node);
+    for (const auto& [key, connections] : connections_) {
+      for (Connection* connection : connections) tell(*connection);
+    }
   }
-  for (const auto& connection : to_end) connection->refuse(revoked_text(connection->peer().key_name));
+  for (const auto& connection : to_end) end(*connection);
   if (grew || !asker.expired()) save_and_confirm(std::move(asker));
 }
 
-void Authorizer::tell(Connection& node) const { send(node, Revoke{{revoked_.begin(), revoked_.end()}}); }
+// A client that did not ask for the node's key would not know this message.
+void Authorizer::tell(Connection& peer) const {
+  if (!is_node_) return;
+  if (peer.peer().role == Role::node) {
+    if (!revoked_.empty()) send(peer, Revoke{{revoked_.begin(), revoked_.end()}});
+  } else if (peer.peer_key().value_or(PeerKey()).checks_nodes && !revoked_nodes_.empty()) {
+    send(peer, Revoke{revoked_nodes_});
+  }
+}
+
+// A revoked node is not sent the frames that were queued for it.
+void Authorizer::end(Connection& connection) {
+  if (connection.peer_key().value_or(PeerKey()).dialed) {
+    connection.close(std::string(kRevokedNode));
+  } else {
+    connection.refuse(revoked_text(connection.peer().key_name));
+  }
+}
 
 // Syncing a file can take longer than a frame may wait, so another thread does it.
 void Authorizer::save_and_confirm(std::weak_ptr<Connection> asker) {
   auto confirm = lifetime_.guard([this, asker = std::move(asker)](const Result<>& saved) {
-    if (!saved) loop_.log(Severity::error, saved.error());
-    if (const auto connection = asker.lock()) send(*connection, RevokeDone{saved ? "" : saved.error()});
+    if (!saved) loop_.log(is_node_ ? Severity::error : Severity::warning, saved.error());
+    if (const auto connection = asker.lock()) {
+      send(*connection, RevokeDone{saved ? "" : saved.error(), {revoked_.begin(), revoked_.end()}});
+    }
   });
   if (!saver_) saver_ = std::make_unique<asio::thread_pool>(1);
-  asio::post(*saver_, [&loop = loop_, file = revoked_file_, keys = revoked_, confirm] {
-    const Result<> saved = file.empty() ? Result<>() : save_revoked_keys(file, keys);
-    loop.post([confirm = confirm, saved]() mutable { confirm(saved); });
+  asio::post(*saver_, [&loop = loop_, store = store_, keys = revoked_, confirm] {
+    loop.post([confirm = confirm, saved = store.add(keys)]() mutable { confirm(saved); });
   });
 }
 

@@ -36,10 +36,10 @@ Connection::~Connection() = default;
 void Connection::dial(const Address& to) {
   peer_address_ = to.text();
   dialer_ = std::make_unique<Dialer>(board_.loop(), board_.tls(), to, [this](Result<Channel> channel) {
-    if (channel) {
-      open(std::move(*channel));
+    if (const auto refusal = channel ? board_.reason_to_distrust(*channel) : channel.error()) {
+      close(fmt::format("cannot connect to {}: {}", peer_address_, *refusal));
     } else {
-      close(fmt::format("cannot connect to {}: {}", peer_address_, channel.error()));
+      open(std::move(*channel));
     }
   });
 }

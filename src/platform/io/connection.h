@@ -38,7 +38,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   size_t queued_bytes() const { return queue_.size() + held_bytes_; }
   LinkFacts facts();
   const Identity& peer() const { return peer_; }
-  const std::optional<KeyId>& peer_key() const { return peer_key_; }
+  const std::optional<PeerKey>& peer_key() const { return peer_key_; }
   const std::string& peer_address() const { return peer_address_; }
 
   // Any thread may take the middle steps, read() and write(). During a write the loop may go on: the connection
@@ -71,7 +71,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::unique_ptr<Transport> transport_;  // only while open
   std::string peer_address_;
   Identity peer_;
-  std::optional<KeyId> peer_key_;
+  std::optional<PeerKey> peer_key_;
 
   MessageReader reader_;
   Transfer last_read_;

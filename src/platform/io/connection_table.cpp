@@ -75,6 +75,10 @@ std::optional<std::string> ConnectionTable::reason_to_refuse(const Channel& chan
   if (connections_.size() >= kMaxConnectionsPerNode) {
     return fmt::format("this process already has {} connections, which is the limit", kMaxConnectionsPerNode);
   }
+  return reason_to_distrust(channel);
+}
+
+std::optional<std::string> ConnectionTable::reason_to_distrust(const Channel& channel) const {
   return channel.peer_key ? authorizer_->reason_to_refuse(*channel.peer_key, channel.peer.key_name) : std::nullopt;
 }
 

@@ -41,6 +41,7 @@ class ConnectionTable {
   void read_next(Shared connection) { to_read_.push_back(std::move(connection)); }
   void read_at(MachineTime time, Shared connection) { to_read_later_[time].push_back(std::move(connection)); }
   void write_next(Shared connection) { to_write_.push_back(std::move(connection)); }
+  std::optional<std::string> reason_to_distrust(const Channel& channel) const;  // by its peer's key
   bool shares_input() const { return inbox_.in_use(); }
   void on_opened(Connection& connection);
   void on_closed(const Shared& connection);

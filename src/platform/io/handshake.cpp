@@ -82,12 +82,10 @@ bool Handshake::turn_away_keyless_peer() {
 }
 
 void Handshake::succeed() {
-  if (const auto& grant = tls_->peer_grant()) {
-    channel_.peer = grant->identity;
-    channel_.peer_key = grant->id();
-  } else {
-    channel_.peer = {.role = Role::node};  // only a node could know this side's secret
-  }
+  const std::optional<Grant>& grant = tls_->peer_grant();
+  invariant(grant.has_value());
+  channel_.peer = grant->identity;
+  channel_.peer_key = {grant->id(), side_ == Side::dialing, tls_->peer_checks_nodes()};
   if (tls_->stays_encrypted()) channel_.transport = std::move(tls_);
   finish(std::move(channel_));
 }

@@ -27,10 +27,9 @@ std::mt19937_64 seeded_by_the_system() {
 
 class Driver final : public RealHost {
  public:
-  Driver(const HostOptions& options, RevokedKeys revoked)
+  Driver(const HostOptions& options, const RevokedKeys& revoked)
       : loop_(options),
-        authorizer_(options.key ? std::make_unique<Authorizer>(loop_, *options.key, options, std::move(revoked))
-                                : nullptr),
+        authorizer_(options.key ? std::make_unique<Authorizer>(loop_, *options.key, options, revoked) : nullptr),
         board_(loop_, authorizer_.get(), options),
         punctual_(options.punctual) {}
   Driver(const Driver&) = delete;
@@ -52,7 +51,7 @@ class Driver final : public RealHost {
   uint64_t random() override { return random_(); }
   void log(Severity severity, std::string_view text) override { loop_.log(severity, text); }
   void count(std::string_view event) override { loop_.count(event); }
-  bool is_revoked(const KeyId& key) const override { return authorizer_ && authorizer_->is_revoked(key); }
+  RevokedKeys revoked_keys() const override { return authorizer_ ? authorizer_->revoked() : RevokedKeys(); }
   const Counters& counters() const override { return loop_.counters(); }
 
   std::unique_ptr<Timer> make_timer(std::function<void()> fire) override { return loop_.make_timer(std::move(fire)); }
@@ -157,10 +156,17 @@ Result<std::unique_ptr<RealHost>> RealHost::create(HostOptions options) {
     if (!key) return tl::unexpected(key.error());
     options.key = std::move(*key);
   }
-  auto revoked = options.revoked_file.empty() ? RevokedKeys() : load_revoked_keys(options.revoked_file);
+  if (options.revoked_folder.empty() && !options.key_file.empty()) {
+    options.revoked_folder = options.key_file.parent_path() / kRevokedFolder;
+  }
+  const Result<RevokedKeys> revoked = RevocationStore{options.revoked_file, options.revoked_folder}.load();
   if (!revoked) return tl::unexpected(revoked.error());
+  if (options.key && options.key->cluster_secret && revoked->contains(options.key->grant.id())) {
+    return failure("the key \"{}\" is revoked; make a new one with `framealign key issue`",
+                   options.key->grant.identity.key_name);
+  }
   if (options.huge_heap_bytes > 0) io::grow_heap_on_huge_pages(options.huge_heap_bytes);
-  return std::make_unique<io::Driver>(options, std::move(*revoked));
+  return std::make_unique<io::Driver>(options, *revoked);
 }
 
 }  // namespace framealign

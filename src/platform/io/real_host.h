@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/core/host.h"
-#include "platform/access/keys.h"
+#include "platform/access/revocations.h"
 #include "platform/io/disk_size.h"
 
 namespace framealign {
@@ -30,9 +30,11 @@ struct HostOptions {
   // With no key, peers are not checked and the host listens on loopback only. With one, every TCP link and datagram
   // is authenticated; only a node's key can listen for TCP.
   std::optional<Key> key;
-  std::filesystem::path key_file;      // loaded if `key` is empty
-  std::filesystem::path revoked_file;  // where a node keeps the revocations that it learns; empty: only in memory
-  bool encrypt = true;                 // decided by the listening side; if false, links go plain after the handshake
+  std::filesystem::path key_file;        // loaded if `key` is empty
+  std::filesystem::path revoked_file;    // a node's list of revocations; empty: none
+  std::filesystem::path revoked_folder;  // where any process keeps them too; empty: beside `key_file`, if there is one
+  // If false at both ends, links go plain after the handshake. If true, a node that has it false is refused.
+  bool encrypt = true;
   // A busy loop looks at its sockets only this often, or when a timer is due. Timers stay precise.
   Duration coalesce{};
   bool timers_gather = false;  // a busy loop's timers wait for that look too
@@ -79,7 +81,7 @@ class RealHost : public Host {
   // Fails if another process has it open.
   virtual Result<std::unique_ptr<Disk>> open_disk(const std::filesystem::path& file, DiskSize size) = 0;
 
-  virtual bool is_revoked(const KeyId& key) const = 0;  // as far as this node has heard
+  virtual RevokedKeys revoked_keys() const = 0;  // as far as this process has heard
 
   using Counters = std::map<std::string, uint64_t, std::less<>>;
   virtual const Counters& counters() const = 0;  // from count()

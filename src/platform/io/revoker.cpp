@@ -4,6 +4,7 @@
 #include <list>
 
 #include "base/wire/session.h"
+#include "platform/io/authorizer.h"
 
 namespace framealign {
 namespace {
@@ -16,39 +17,40 @@ class Request final : Link::Handler {
   }
 
   bool over() const { return !link_; }
-  const Result<>& outcome() const { return outcome_; }
+  const RevokeOutcome& outcome() const { return outcome_; }
 
  private:
   void on_message(Message& message) override {
     if (message.type == static_cast<uint8_t>(Welcome::kType)) return;
-    finish(wire::dispatch<RevokeDone, Goodbye>(message, []<class T>(const T& answer) -> Result<> {
+    const Result<> done = wire::dispatch<RevokeDone, Goodbye>(message, [this]<class T>(const T& answer) -> Result<> {
       if constexpr (std::is_same_v<T, Goodbye>) {
         return tl::unexpected(answer.reason);
       } else {
+        outcome_.kept = RevokedKeys(answer.keys.begin(), answer.keys.end());
         return answer.error.empty() ? Result<>() : tl::unexpected(answer.error);
       }
-    }));
+    });
+    if (!done) outcome_.kept = tl::unexpected(done.error());
+    link_.reset();
   }
 
-  void on_closed(const std::string& reason) override { finish(tl::unexpected(reason)); }
-
-  void finish(Result<> outcome) {
-    outcome_ = std::move(outcome);
+  void on_closed(const std::string& reason) override {
+    outcome_ = {tl::unexpected(reason), reason.ends_with(io::kRevokedNode)};
     link_.reset();
   }
 
   std::unique_ptr<Link> link_;
-  Result<> outcome_ = failure("it does not answer");
+  RevokeOutcome outcome_{failure("it does not answer")};
 };
 
 }  // namespace
 
-std::vector<Result<>> revoke_at(RealHost& host, const std::vector<Address>& nodes, const RevokedKeys& keys,
-                                Duration patience) {
+std::vector<RevokeOutcome> revoke_at(RealHost& host, const std::vector<Address>& nodes, const RevokedKeys& keys,
+                                     Duration patience) {
   std::list<Request> requests;
   for (const Address& node : nodes) requests.emplace_back(host, node, keys);
   host.run_until([&] { return std::ranges::all_of(requests, &Request::over); }, host.now() + patience);
-  std::vector<Result<>> outcomes(requests.size());
+  std::vector<RevokeOutcome> outcomes(requests.size());
   std::ranges::transform(requests, outcomes.begin(), &Request::outcome);
   return outcomes;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <string>
 #include <vector>
 
 #include "platform/access/revocations.h"
@@ -7,9 +8,14 @@
 
 namespace framealign {
 
-// Runs the host, which needs an admin's key, until each node has confirmed or `patience` is over. Gives one result for
-// each node.
-std::vector<Result<>> revoke_at(RealHost& host, const std::vector<Address>& nodes, const RevokedKeys& keys,
-                                Duration patience = 5s);
+struct RevokeOutcome {
+  Result<RevokedKeys> kept;  // every revocation that the node has on its disk
+  bool shut_out = false;     // the node's own key is revoked, so what it keeps does not matter
+};
+
+// Runs the host until each node has confirmed or `patience` is over. Gives one outcome for each node. It needs an
+// admin's key, or a viewer's to ask with no `keys`.
+std::vector<RevokeOutcome> revoke_at(RealHost& host, const std::vector<Address>& nodes, const RevokedKeys& keys,
+                                     Duration patience = 5s);
 
 }  // namespace framealign

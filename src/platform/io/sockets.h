@@ -18,13 +18,19 @@ namespace framealign::io {
 using Socket = asio::generic::stream_protocol::socket;
 using Endpoint = asio::generic::stream_protocol::endpoint;
 
+struct PeerKey {
+  KeyId id{};
+  bool dialed = false;        // by this side
+  bool checks_nodes = false;  // it wants to hear which nodes are revoked
+};
+
 // A connected socket, and who has proved to be at its other end.
 struct Channel {
   Socket socket;
   std::string peer_address;
   std::unique_ptr<Transport> transport;
   Identity peer;
-  std::optional<KeyId> peer_key;  // on the accepting side
+  std::optional<PeerKey> peer_key;
 
   static Channel plain(Socket socket, std::string peer_address);
 };

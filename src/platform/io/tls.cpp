@@ -21,6 +21,8 @@ constexpr const char* kQuickestGroupsFirst = "P-256:X25519:P-384:P-521";
 constexpr std::string_view kEncrypted = "framealign";
 constexpr std::string_view kPlain = "framealign-plain";
 constexpr std::string_view kBothOffered = "\012framealign\020framealign-plain";
+// Empty from the dialing side, and answered with the node's grant. The number is from the range for private use.
+constexpr unsigned kNodeGrantExtension = 0xfffa;
 
 const uint8_t* as_octets(const void* data) { return static_cast<const uint8_t*>(data); }
 
@@ -54,6 +56,24 @@ struct TlsTransport::Callbacks {
     self.peer_grant_ = Grant::decode(std::as_bytes(std::span(identity, size)));
     if (!self.peer_grant_ || !cluster_secret) return 0;
     *session = session_for(ssl, Issuer(*cluster_secret).secret_of(self.peer_grant_->id()));
+    return 1;
+  }
+
+  static int write_grant(SSL* ssl, unsigned /*type*/, unsigned message, const uint8_t** grant, size_t* size,
+                         X509* /*certificate*/, size_t /*index*/, int* /*alert*/, void* /*argument*/) {
+    const std::vector<std::byte>& own = owner(ssl).context_.encoded_grant_;
+    *grant = as_octets(own.data());
+    *size = message == SSL_EXT_CLIENT_HELLO ? 0 : own.size();
+    return 1;
+  }
+
+  static int read_grant(SSL* ssl, unsigned /*type*/, unsigned message, const uint8_t* grant, size_t size,
+                        X509* /*certificate*/, size_t /*index*/, int* /*alert*/, void* /*argument*/) {
+    if (message == SSL_EXT_CLIENT_HELLO) {
+      owner(ssl).peer_checks_nodes_ = true;
+    } else {
+      owner(ssl).peer_grant_ = Grant::decode(std::as_bytes(std::span(grant, size)));
+    }
     return 1;
   }
 
@@ -114,6 +134,10 @@ TlsContext::TlsContext(Key key, bool encrypt, uint64_t records_per_key)
   invariant(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
             SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 &&
             SSL_CTX_set_alpn_protos(context, as_octets(kBothOffered.data()), kBothOffered.size()) == 0);
+  invariant(SSL_CTX_add_custom_ext(context, kNodeGrantExtension,
+                                   SSL_EXT_CLIENT_HELLO | SSL_EXT_TLS1_3_ENCRYPTED_EXTENSIONS,
+                                   TlsTransport::Callbacks::write_grant, nullptr, nullptr,
+                                   TlsTransport::Callbacks::read_grant, nullptr) == 1);
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
@@ -148,11 +172,21 @@ Result<bool> TlsTransport::shake_hands() {
   if (status != 1 && !waiting) return tl::unexpected(explain_failure());
   if (sent.flow == Flow::ended) return tl::unexpected(sent.why_ended);
   if (waiting) return false;
-  // A server that ignores the key and shows some certificate would otherwise get this far.
-  if (SSL_session_reused(ssl_.get()) != 1) return failure("the peer did not prove that it belongs to this cluster");
+  if (auto fit = check_peer(); !fit) return tl::unexpected(fit.error());
   SSL_set_read_ahead(ssl_.get(), 1);
   last_receive_ = {};
   return true;
+}
+
+Result<> TlsTransport::check_peer() const {
+  // A server that ignores the key and shows some certificate would otherwise get this far.
+  if (SSL_session_reused(ssl_.get()) != 1) return failure("the peer did not prove that it belongs to this cluster");
+  if (SSL_is_server(ssl_.get()) == 1) return {};
+  if (!peer_grant_ || peer_grant_->identity.role != Role::node) {
+    return failure("the node does not say which key it holds, so it is of an older version; upgrade it");
+  }
+  if (context_.encrypt_ && !stays_encrypted()) return failure("{}", kNoEncryption);
+  return {};
 }
 
 std::string TlsTransport::explain_failure() const {

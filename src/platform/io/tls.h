@@ -11,10 +11,13 @@
 
 namespace framealign::io {
 
+inline constexpr std::string_view kNoEncryption =
+    "the node offers no encryption; set encrypt = true there, or on a closed network encrypt = false everywhere";
+
 enum class Side : uint8_t { dialing, accepting };
 
 // TLS 1.3 with a pre-shared key and a fresh key exchange. The dialing side presents its grant as the key's identity,
-// and the accepting side derives the same secret from it.
+// and the accepting side derives the same secret from it. The accepting side names its own grant in an extension.
 class TlsContext {
  public:
   // RFC 8446 allows about 2^24.5 records under one AES-GCM key, which a busy link reaches within hours.
@@ -40,7 +43,8 @@ class TlsTransport final : public Transport {
 
   // Call until it gives true. It reads nothing past the handshake, so the socket can go on in plain text.
   Result<bool> shake_hands();
-  const std::optional<Grant>& peer_grant() const { return peer_grant_; }  // on the accepting side
+  const std::optional<Grant>& peer_grant() const { return peer_grant_; }  // once the handshake is over
+  bool peer_checks_nodes() const { return peer_checks_nodes_; }           // it asked for this side's grant
   bool stays_encrypted() const;
 
   Transfer read(std::span<iovec> into) override;
@@ -52,6 +56,7 @@ class TlsTransport final : public Transport {
   friend class TlsContext;
   struct Callbacks;
 
+  Result<> check_peer() const;
   std::string explain_failure() const;
   size_t encrypt(std::span<const iovec> from);
   void seal_record(ByteView plain);
@@ -61,6 +66,7 @@ class TlsTransport final : public Transport {
   PlainTransport socket_;
   std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
   std::optional<Grant> peer_grant_;
+  bool peer_checks_nodes_ = false;
   std::vector<std::byte> held_;  // whole records, gathered for one system call
   Transfer last_receive_;
   uint64_t records_under_key_ = 0;

@@ -50,7 +50,7 @@ class StampReader {
 
 class UdpSocket final : public DatagramSocket {
  public:
-  UdpSocket(Loop& loop, const Authorizer* authorizer, Receive receive)
+  UdpSocket(Loop& loop, Authorizer* authorizer, Receive receive)
       : loop_(loop),
         authorizer_(authorizer),
         receive_(std::make_shared<Receive>(std::move(receive))),
@@ -100,10 +100,9 @@ class UdpSocket final : public DatagramSocket {
   }
 
   void transmit(Udp::endpoint to, ByteView bytes, const DatagramSeal::Opened* answered) {
-    DatagramSeal::Trailer trailer{};
-    if (authorizer_ != nullptr) trailer = authorizer_->seal().seal(bytes, answered);
-    std::array<iovec, 2> slots{{{const_cast<std::byte*>(bytes.data()), bytes.size()},
-                                {trailer.data(), authorizer_ != nullptr ? trailer.size() : 0}}};
+    std::vector<std::byte> seal;
+    if (authorizer_ != nullptr) seal = authorizer_->seal(bytes, answered);
+    std::array<iovec, 2> slots{{{const_cast<std::byte*>(bytes.data()), bytes.size()}, {seal.data(), seal.size()}}};
     const msghdr message{.msg_name = to.data(),
                          .msg_namelen = static_cast<socklen_t>(to.size()),
                          .msg_iov = slots.data(),
@@ -122,7 +121,7 @@ class UdpSocket final : public DatagramSocket {
   }
 
   bool receive_one() {
-    std::array<std::byte, kMaxDatagramBytes + sizeof(DatagramSeal::Trailer)> buffer;  // NOLINT(*-member-init)
+    std::array<std::byte, kMaxDatagramBytes + DatagramSeal::kMostAddedBytes> buffer;  // NOLINT(*-member-init)
     alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(scm_timestamping))> control{};
     Udp::endpoint from;
     iovec slot{buffer.data(), authorizer_ != nullptr ? buffer.size() : kMaxDatagramBytes};
@@ -154,8 +153,10 @@ class UdpSocket final : public DatagramSocket {
   void deliver(ByteView bytes, const Udp::endpoint& from, MachineTime received) {
     std::optional<DatagramSeal::Opened> opened;
     if (authorizer_ != nullptr) {
-      opened = authorizer_->seal().open(bytes);
-      if (!opened || authorizer_->is_revoked(opened->key)) {
+      const auto alive = lifetime_.token();
+      opened = authorizer_->open(bytes);
+      if (alive.expired()) return;
+      if (!opened || opened->content.size() > kMaxDatagramBytes) {
         loop_.count("datagram_refused");
         return;
       }
@@ -170,7 +171,7 @@ class UdpSocket final : public DatagramSocket {
   }
 
   Loop& loop_;
-  const Authorizer* authorizer_;
+  Authorizer* authorizer_;
   std::shared_ptr<Receive> receive_;
   StampReader stamps_;
   Udp::socket socket_;
@@ -183,7 +184,7 @@ class UdpSocket final : public DatagramSocket {
 
 }  // namespace
 
-Result<std::unique_ptr<DatagramSocket>> open_udp_socket(Loop& loop, const Authorizer* authorizer,
+Result<std::unique_ptr<DatagramSocket>> open_udp_socket(Loop& loop, Authorizer* authorizer,
                                                         const DatagramOptions& options,
                                                         DatagramSocket::Receive receive) {
   auto socket = std::make_unique<UdpSocket>(loop, authorizer, std::move(receive));

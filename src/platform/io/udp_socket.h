@@ -8,7 +8,7 @@
 namespace framealign::io {
 
 // `authorizer` is null for a host with no key.
-Result<std::unique_ptr<DatagramSocket>> open_udp_socket(Loop& loop, const Authorizer* authorizer,
+Result<std::unique_ptr<DatagramSocket>> open_udp_socket(Loop& loop, Authorizer* authorizer,
                                                         const DatagramOptions& options,
                                                         DatagramSocket::Receive receive);
 
