@@ -20,6 +20,17 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Node {{ $labels.node }} cannot write its ring. Check its disk.
+      - alert: NodeLostItsRing
+        expr: max by (node) (framealign_node_ring_lost) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The ring of node {{ $labels.node }} was deleted or truncated. Restart it once no frame lacks a second copy.
+      - alert: SingleCopies
+        expr: max(framealign_single_copy_frames) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} saved frames are on only one disk. Stop no node, and bring absent ones back."
       - alert: CameraOffAir
         expr: max by (camera) (framealign_camera_on_air) == 0
         for: 15s

@@ -5,6 +5,7 @@ tests:
     interval: 15s
     input_series:
       - {series: 'framealign_conductor_present{instance="a"}', values: 1x20}
+      - {series: 'framealign_single_copy_frames{instance="a"}', values: 0x14 900 0x5}
       - {series: 'framealign_node_up{instance="a", node="c"}', values: 0x20}
       - {series: 'framealign_node_up{instance="b", node="c"}', values: 1x20}
       - {series: 'framealign_output_gap_frames_total{output="desk", reason="late"}', values: 0+60x20}
@@ -15,10 +16,12 @@ tests:
     input_series:
       - {series: 'framealign_node_up{node="c"}', values: 0x20}
       - {series: 'framealign_node_saving{node="b"}', values: 0x20}
+      - {series: 'framealign_node_ring_lost{node="b"}', values: 1x20}
+      - {series: 'framealign_single_copy_frames{instance="a"}', values: 1800x20}
       - {series: 'framealign_camera_on_air{camera="stage-3"}', values: 0x20}
       - {series: 'framealign_camera_margin_seconds{camera="stage-4"}', values: 0.05x20}
       - {series: 'framealign_output_gap_frames_total{output="desk", reason="slow_output"}', values: 0+60x20}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 4m
-        exp_samples: [{labels: '{}', value: 6}]
+        exp_samples: [{labels: '{}', value: 8}]

@@ -129,15 +129,16 @@ Rig::Rig() {
     seats.push_back({&computer, &computer.add_drive(kMinRingBytes)});
     start_node(seats.size() - 1);
   }
-  invariant(world.run_until([this] { return seats.back().node->report().ready; }, 20s));
+  invariant(world.run_until([this] { return seats.back().node->cluster_now().has_value(); }, 20s));
 }
 
-void Rig::start_node(size_t index) {
+void Rig::start_node(size_t index, const std::string& name) {
   Seat& seat = seats[index];
   seat.node.reset();
   seat.computer->restore_power();
   sim::Process& process = seat.computer->start_process();
-  const NodeOptions options{seat.computer->name(), seat.computer->address(), seat.computer->address(), members()};
+  const NodeOptions options{name.empty() ? seat.computer->name() : name, seat.computer->address(),
+                            seat.computer->address(), members()};
   seat.node = Node::start(process, process.open(*seat.drive), options, [](const Result<>& /*why*/) {}).value();
 }
 

@@ -70,7 +70,7 @@ class Viewer {
 class Rig {
  public:
   Rig();
-  void start_node(size_t index);
+  void start_node(size_t index, const std::string& name = {});  // by default, its seat's
   Machine& add_machine(const std::string& camera = "camera", BacklogLimit backlog = {});
   Viewer& add_viewer(OutputOptions options);
   Caller& call_node(const Hello& hello, const std::optional<Address>& node = {});

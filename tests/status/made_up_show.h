@@ -64,6 +64,10 @@ struct MadeUpShow {
     return step();
   }
 
+  void count_copies() {
+    for (NodeReport& node : nodes) node.store.all_copied_at = cluster_now();
+  }
+
   ClusterTime cluster_now() const { return ClusterTime(now.time_since_epoch()); }
 
   template <class Report>

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "apps/status/render.h"
 #include "apps/status/wind_down.h"
 #include "status/made_up_show.h"
 
@@ -87,7 +88,38 @@ TEST(WindDown, WaitsForEncodersThenBacklogsThenRecordersThenCopies) {
   EXPECT_THAT(wind_down.awaited(show.step()), ElementsAre(HasSubstr("second copies")));
 
   show.nodes[1].store.single_copy_frames = 0;
+  show.count_copies();
   EXPECT_THAT(wind_down.awaited(show.step()), IsEmpty());
+}
+
+TEST(WindDown, GoesOnlyByACountOfCopiesFromAfterTheLastChange) {
+  MadeUpShow show(0);
+  show.count_copies();
+  WindDown wind_down;
+  EXPECT_THAT(wind_down.awaited(show.step()), ElementsAre(WindDown::kCounting));
+  show.count_copies();
+  EXPECT_THAT(wind_down.awaited(show.step()), IsEmpty());
+  show.dead_node = "node2";
+  EXPECT_THAT(wind_down.awaited(show.step()), ElementsAre(WindDown::kCounting));
+  show.count_copies();
+  EXPECT_THAT(wind_down.awaited(show.step()), IsEmpty());
+
+  show.nodes[2].ready = false;
+  show.nodes[2].store.catching_up_with = {"node2"};
+  EXPECT_THAT(wind_down.awaited(show.step()), ElementsAre(HasSubstr("node2 may hold only copies")));
+}
+
+TEST(WindDown, ListsWhatOutputsLackAndNothingThatTheyKept) {
+  MadeUpShow show(0);
+  show.outputs.push_back({.name = "iso", .instance = 1, .complete = true});
+  show.outputs[0].gaps = {{"left", GapReason::unsynced, 40, 40}};
+  EXPECT_THAT(render_gaps(show.step()), HasSubstr("No output reports a gap"));
+  show.outputs[0].gaps = {{"left", GapReason::late, 40, 33}, {"right", GapReason::source_ended, 0, 0, 1}};
+  show.outputs[0].holes = {{"right", 169}};
+  const std::string text = render_gaps(show.step());
+  EXPECT_THAT(text, testing::ContainsRegex("left +late +7\n"));
+  EXPECT_THAT(text, testing::ContainsRegex("source_ended +unknown: the rest of a run\n"));
+  EXPECT_THAT(text, testing::ContainsRegex("iso +right +169\n"));
 }
 
 TEST(WindDown, NamesARecorderThatDiedUnlessAnotherRunWentOn) {

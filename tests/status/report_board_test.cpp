@@ -40,7 +40,8 @@ TEST_F(ReportBoardTest, AMachineThatWentSilentHoursAgoIsStillAwaited) {
   board.post(agent);
   world.run_for(5h);
   Overview overview = first_look();
-  overview.now = ClusterTime(5h);
+  overview.nodes.resize(1);  // the one that was asked
+  overview.now = overview.nodes[0].store.all_copied_at = ClusterTime(5h);
   EXPECT_THAT(WindDown().awaited(overview), testing::ElementsAre(testing::HasSubstr("pc-0 went silent")));
   EXPECT_THAT(WindDown({"pc-0"}).awaited(overview), testing::IsEmpty());
 

@@ -1,1 +1,2 @@
-framealign_tests(store fa_store fa_world)
+framealign_tests(store fa_store fa_world fa_files)
+target_compile_definitions(store_tests PRIVATE OLD_RING="${CMAKE_CURRENT_SOURCE_DIR}/ring-0.1.0")

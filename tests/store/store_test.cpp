@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "base/core/limits.h"
+#include "base/files/descriptor.h"
 #include "node/store/scrub.h"
 #include "testbed/world/world.h"
 
@@ -28,14 +29,15 @@ class StoreTest : public testing::Test, private Store::Writer {
  protected:
   StoreTest() { restart(); }
 
-  void restart() {
+  void restart(RingOwner owner = {}) {
     computer_.lose_power();
     store_.reset();
     computer_.restore_power();
     process_ = &computer_.start_process();
     recovery_.reset();
-    store_ = std::make_unique<Store>(*process_, process_->open(drive_), size_t{64} << 20,
-                                     [this](Result<> result) { recovery_ = std::move(result); });
+    store_ = std::make_unique<Store>(
+        *process_, process_->open(drive_), size_t{64} << 20, [this](Result<> result) { recovery_ = std::move(result); },
+        owner);
     ASSERT_TRUE(world_.run_until([this] { return recovery_.has_value(); }, 5s));
     camera_ = store_->open_camera("camera", Store::Use::writing).value();
     writer_ = store_->add_writer(*this);
@@ -231,6 +233,38 @@ TEST_F(StoreTest, RefusesARingFromALaterRelease) {
   EXPECT_THAT(recovery_.value_or(Result<>()).error(), HasSubstr("format version 2"));
 }
 
+TEST_F(StoreTest, KeepsItsIdentityAndRefusesAnotherClusterUnlessAdopted) {
+  restart({.cluster = 1});
+  put(10);
+  world_.run_for(1s);
+  const uint64_t identity = store_->ring().identity();
+  restart({.cluster = 2});
+  EXPECT_THAT(recovery_.value_or(Result<>()).error(), HasSubstr("another cluster"));
+
+  restart({.cluster = 2, .adopts = true});
+  put(10);
+  world_.run_for(1s);
+  restart({.cluster = 2});
+  EXPECT_TRUE(recovery_.value_or(failure("none")));
+  EXPECT_EQ(readable().size(), 20);
+  EXPECT_EQ(store_->ring().identity(), identity);
+
+  drive_.contents() = {};
+  restart({.cluster = 2});
+  EXPECT_NE(store_->ring().identity(), identity);
+}
+
+// The first 16 blocks of a ring that a node of release 0.1.0 wrote, in a show of two cameras.
+TEST_F(StoreTest, OpensARealRingWithNoLabelWhole) {
+  const std::string ring = read_file(OLD_RING).value();
+  overwrite_start_of_disk({bytes_of(ring).begin(), bytes_of(ring).end()});
+  restart({.cluster = 1});
+  const Scrub scrub(*process_, *store_);
+  world_.run_for(1s);
+  EXPECT_EQ(store_->find_camera("camera-0")->saved.size(), 15);
+  EXPECT_EQ(store_->find_camera("camera-1")->saved.size(), 19);
+}
+
 // Written by release 0.1.0. Every later release must read it.
 TEST_F(StoreTest, ReadsFormatVersion1) {
   constexpr std::string_view kHex =
@@ -243,8 +277,17 @@ TEST_F(StoreTest, ReadsFormatVersion1) {
     bytes.push_back(static_cast<std::byte>(std::stoi(std::string(kHex.substr(at, 2)), nullptr, 16)));
   }
   overwrite_start_of_disk(bytes);
-  restart();
+  restart({.cluster = 1});
   EXPECT_EQ(readable().ranges(), (std::vector<Range>{{kRun, 5, 6}}));
+
+  // It has no label, and takes that of the first cluster to write to it.
+  next_index_ = 6;
+  put(1);
+  world_.run_for(1s);
+  restart({.cluster = 1});
+  EXPECT_EQ(readable().ranges(), (std::vector<Range>{{kRun, 5, 7}}));
+  restart({.cluster = 2});
+  EXPECT_FALSE(recovery_.value_or(Result<>()));
 }
 
 }  // namespace

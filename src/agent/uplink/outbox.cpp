@@ -147,8 +147,11 @@ RangeSet Outbox::on_saved(const StoreLink& store, Range range) {
     if (copy == nullptr) continue;
     copy->saved = true;
     copy->refused = false;
-    const auto saved = std::ranges::count_if(it->copies, [](const Copy& each) { return each.saved && each.valid(); });
-    if (it->acknowledged || saved < static_cast<ptrdiff_t>(kCopies)) continue;
+    static_assert(kCopies == 2);
+    const auto on_another_disk = [&](const Copy& other) {
+      return other.saved && other.valid() && other.store->disk() != store.disk();
+    };
+    if (it->acknowledged || std::ranges::none_of(it->copies, on_another_disk)) continue;
     it->acknowledged = true;
     note_settled(*it);
     if (it->entry.header.kind != EntryKind::end) acknowledged.add(Range::of(it->entry.header.position()));

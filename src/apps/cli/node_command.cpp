@@ -3,6 +3,7 @@
 #include "apps/cli/cluster_options.h"
 #include "apps/status/capacity.h"
 #include "apps/status/status_server.h"
+#include "platform/access/crypto.h"
 #include "platform/access/files.h"
 #include "platform/io/heap_warmer.h"
 
@@ -17,6 +18,7 @@ struct NodeArguments {
   std::string data;
   std::string status;
   double ring_gb = 0;
+  bool adopt_ring = false;
 
   Result<NodeSetup> apply_to(Settings settings) const {
     NodeSettings& node = settings.node;
@@ -38,6 +40,19 @@ Capacity capacity_of(const NodeSettings& settings, const NodeSetup& plan) {
   const auto link = static_cast<uint64_t>(settings.link_mbps * 1e6 / 8);
   const auto disk = static_cast<uint64_t>(settings.disk_mb_per_s * 1e6);
   return {link > 0 ? link : link_speed(plan.options.advertise), disk > 0 ? disk : disk_speed(plan.folder)};
+}
+
+// A cluster is its secret, which outlasts any change of nodes. Without keys, it has only its seats to be known by.
+Result<uint64_t> cluster_identity(const HostOptions& host, const std::vector<Member>& seats) {
+  if (host.key_file.empty()) {
+    uint64_t sum = 0;
+    for (const Member& seat : seats) sum += hash_of(wire::encode(seat));
+    return sum;
+  }
+  return Key::load(host.key_file).and_then([&](const Key& key) -> Result<uint64_t> {
+    if (!key.cluster_secret) return failure("{} is not a node's key", host.key_file.string());
+    return hash_of(hmac_sha256(*key.cluster_secret, {bytes_of("ring label")}));
+  });
 }
 
 Result<int> serve(RealHost& host, const HostOptions& host_options, Disk& ring, const NodeSetup& plan) {
@@ -71,6 +86,9 @@ Result<int> run_node(const NodeArguments& arguments) {
   setup->host.revoked_file = plan->folder / "revoked";
   const auto host = RealHost::create(setup->host);
   if (!host) return tl::unexpected(host.error());
+  const Result<uint64_t> cluster = cluster_identity(setup->host, plan->options.seats);
+  if (!cluster) return tl::unexpected(cluster.error());
+  plan->options.ring_owner = {*cluster, arguments.adopt_ring};
   io::warm_heap_for_ring(plan->ring.at_first);
   const auto ring = (*host)->open_disk(plan->folder / "ring", plan->ring);
   if (!ring) return tl::unexpected(ring.error());
@@ -88,6 +106,8 @@ Run configure_node(CLI::App& app) {
   app.add_option("--ring-gb", arguments->ring_gb,
                  "The size of its history on disk. Default: it grows to hold 2 minutes")
       ->check(CLI::Range(kMinRingGb, kMaxRingGb).description(""));
+  app.add_flag("--adopt-ring", arguments->adopt_ring,
+               "Keep a ring that was written with other keys, after a new `init`");
   app.add_option("--status", arguments->status, "Where to serve the status page. Default: 1000 ports above --listen")
       ->type_name("HOST:PORT|off");
   arguments->cluster.add_to(app, Role::node);

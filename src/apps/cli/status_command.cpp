@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kGlance = 500ms;  // two looks, which is enough for rates
 constexpr Duration kCloseLook = 3s;
+constexpr Duration kLongestCount = 6s;  // of copies, which even the shortest timeout waits for
 
 Result<int> with_monitor(const ClusterOptions& cluster, const std::function<int(Monitor&)>& use) {
   const auto setup = cluster.resolve();
@@ -101,7 +102,7 @@ int finish(Monitor& monitor, Duration timeout, const std::set<std::string>& give
   std::set<std::string> told;
   Overview overview = monitor.look_for(kGlance);
   std::vector<std::string> awaited = wind_down.awaited(overview);
-  while (!awaited.empty() && raw_now() < deadline) {
+  while (!awaited.empty() && raw_now() < deadline + (awaited.front() == WindDown::kCounting ? kLongestCount : 0s)) {
     for (const std::string& reason : awaited) {
       if (told.insert(reason).second) fmt::print(stderr, "waiting: {}\n", reason);
     }
@@ -124,7 +125,7 @@ Run configure_finish(CLI::App& app) {
       ->capture_default_str()
       ->check(CLI::Range(0.0, kLongestSeconds).description(""));
   auto given_up = std::make_shared<std::set<std::string>>();
-  app.add_option("--without", *given_up, "Do not wait for these silent machines")->type_name("NAME");
+  app.add_option("--without", *given_up, "Do not wait for these silent machines or nodes")->type_name("NAME");
   cluster->add_to(app, Role::viewer);
   app.footer("Stop the encoders first, and leave agents and recorders running.");
   return [cluster, seconds, given_up] {

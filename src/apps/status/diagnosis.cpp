@@ -1,5 +1,7 @@
 #include "apps/status/diagnosis.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <cmath>
 #include <set>
@@ -56,7 +58,7 @@ class Diagnosis {
       add(overview_.nodes.size() < kCopies ? Severity::warning : Severity::error,
           "only one node is running, so nothing has two copies and its failure ends the show; run three");
     } else if (const uint64_t frames = overview_.single_copy_frames(); frames > 0) {
-      add(Severity::warning, "{} frames have one copy and are being repaired; keep the remaining nodes running",
+      add(Severity::warning, "{} frames have no second copy yet, and are being repaired; keep the nodes running",
           frames);
     }
     if (const auto history = overview_.history_capacity(1); history && *history < kLeastHistory) {
@@ -84,10 +86,18 @@ class Diagnosis {
       return add(Severity::error, "node {} is down ({}); start it again, or a new one with its name", node.name,
                  node.error);
     }
+    if (node.state == NodeState::ring_lost) {
+      return add(Severity::error, "node {} has lost its ring: {}; restart it once no frame lacks a second copy",
+                 node.name, node.store.ring_loss);
+    }
     if (node.state == NodeState::draining) return add(Severity::warning, "node {} is draining; let it end", node.name);
     if (node.state == NodeState::starting) {
       return add(Severity::warning, "node {} is starting; it is {}", node.name,
                  node.store.recovering ? "reading its ring" : "waiting for the cluster's time");
+    }
+    if (node.state == NodeState::catching_up) {
+      add(Severity::warning, "node {} is catching up with {}, which may hold only copies; stop no other node meanwhile",
+          node.name, fmt::join(node.store.catching_up_with, ", "));
     }
     if (node.cut_off)
       add(Severity::error, "the conductor cannot hear node {}; check the network between them", node.name);

@@ -9,8 +9,6 @@
 namespace framealign {
 namespace {
 constexpr double kLongestHistorySeconds = 1e8;
-
-bool is_serving(const NodeStatus& node) { return node.state == NodeState::up; }
 }  // namespace
 
 size_t Overview::nodes_answering() const {
@@ -28,7 +26,7 @@ uint64_t Overview::single_copy_frames() const {
 }
 
 double Overview::share_per_node(size_t nodes_down) const {
-  const auto serving = static_cast<size_t>(std::ranges::count_if(nodes, is_serving));
+  const auto serving = static_cast<size_t>(std::ranges::count_if(nodes, &NodeStatus::serving));
   const size_t holders = std::max(serving - std::min(serving, nodes_down), kCopies);
   return bytes_per_second * kCopies / static_cast<double>(holders);
 }
@@ -41,13 +39,13 @@ std::optional<Duration> Overview::history_capacity(size_t nodes_down) const {
   std::optional<Duration> least;
   for (const NodeStatus& node : nodes) {
     const Duration held = std::max(held_by(node.store.ring_bytes), std::min(held_by(node.ring_limit), kDefaultHistory));
-    if (is_serving(node)) least = std::min(least.value_or(held), held);
+    if (node.serving()) least = std::min(least.value_or(held), held);
   }
   return least;
 }
 
 std::string_view name_of(NodeState state) {
-  constexpr std::array<std::string_view, 4> kNames{"up", "starting", "draining", "down"};
+  constexpr std::array<std::string_view, 6> kNames{"up", "catching_up", "ring_lost", "starting", "draining", "down"};
   return kNames.at(static_cast<size_t>(state));
 }
 

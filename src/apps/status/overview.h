@@ -18,7 +18,7 @@ inline constexpr Duration kCutoffAge = kDefaultDelay;  // and if nothing fails
 inline constexpr Duration kMarginStep = 5s;
 inline constexpr size_t kMarginSteps = 60;
 
-enum class NodeState : uint8_t { up, starting, draining, down };
+enum class NodeState : uint8_t { up, catching_up, ring_lost, starting, draining, down };
 
 // In bytes a second.
 struct Traffic {
@@ -39,6 +39,8 @@ struct NodeStatus {
   Capacity capacity;
   uint64_t ring_limit = 0;  // the bytes that its ring could grow to
   Traffic traffic;
+
+  bool serving() const { return state == NodeState::up || state == NodeState::catching_up; }
 };
 
 enum class CameraAirState : uint8_t { on_air, late, unsynced, unanchored, refused, starting, offline };

@@ -15,6 +15,7 @@ void make_printable(std::string& text) {
 }
 
 void make_printable(NodeReport& report) {
+  make_printable(report.store.ring_loss);
   for (AgentReport& agent : report.agents) {
     for (std::string* text : {&agent.name, &agent.clock.problem, &agent.uplink.problem}) make_printable(*text);
     for (CameraReport& camera : agent.cameras) {
@@ -26,6 +27,7 @@ void make_printable(NodeReport& report) {
   for (OutputReport& output : report.outputs) {
     make_printable(output.name);
     for (GapTotal& gap : output.gaps) make_printable(gap.camera);
+    for (HoleTotal& hole : output.holes) make_printable(hole.camera);
   }
 }
 

@@ -53,8 +53,14 @@ Json json_of(const MachineStatus& machine) {
 }
 
 Json json_of(const GapTotal& gap) {
-  return {{"camera", gap.camera}, {"reason", name_of(gap.reason)}, {"frames", gap.frames}};
+  return {{"camera", gap.camera},
+          {"reason", name_of(gap.reason)},
+          {"frames", gap.frames},
+          {"kept", gap.kept},
+          {"open_ends", gap.open_ends}};
 }
+
+Json json_of(const HoleTotal& hole) { return {{"camera", hole.camera}, {"frames", hole.frames}}; }
 
 Json json_of(const CameraStatus& camera);
 Json json_of(const OutputStatus& output);
@@ -92,7 +98,8 @@ Json json_of(const OutputStatus& output) {
           {"behind_ms", output.behind / 1ms},
           {"frames", output.report.frames},
           {"gap_frames", output.gap_frames},
-          {"gaps", list_of(output.report.gaps)}};
+          {"gaps", list_of(output.report.gaps)},
+          {"holes", list_of(output.report.holes)}};
 }
 
 }  // namespace

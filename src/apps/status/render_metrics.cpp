@@ -51,7 +51,7 @@ void add_cluster(Metrics& metrics, const Overview& overview) {
   if (const auto capacity = overview.history_capacity(0)) {
     metrics.add("history_capacity_seconds", "How much of this show the rings can hold.", to_seconds(*capacity));
   }
-  metrics.add("single_copy_frames", "Saved frames that await a second copy.", overview.single_copy_frames());
+  metrics.add("single_copy_frames", "Saved frames with no confirmed second copy.", overview.single_copy_frames());
   for (size_t number = 0; number < kCameraAirStates; ++number) {
     const auto state = static_cast<CameraAirState>(number);
     metrics.label({{"state", std::string(name_of(state))}});
@@ -61,8 +61,10 @@ void add_cluster(Metrics& metrics, const Overview& overview) {
 
 void add_node(Metrics& metrics, const NodeStatus& node) {
   metrics.label({{"node", node.name}});
-  metrics.add("node_up", "1 while the node answers and is ready.", node.state == NodeState::up);
+  metrics.add("node_up", "1 while the node answers and can save frames.", node.serving());
   if (node.state == NodeState::down) return;
+  metrics.add("node_catching_up", "1 while the node waits for its history.", node.state == NodeState::catching_up);
+  metrics.add("node_ring_lost", "1 once the node's ring was deleted or truncated.", node.state == NodeState::ring_lost);
   metrics.add("node_saving", "1 while the node can write its ring.", node.store.saving);
   metrics.add("node_commit_seconds", "The latest write and sync.", to_seconds(node.store.commit_time));
   metrics.add("node_ring_bytes", "The size of the ring.", node.store.ring_bytes);

@@ -79,6 +79,13 @@ Row output_row(const OutputStatus& output) {
           std::to_string(output.gap_frames)};
 }
 
+std::string frames_missed(const GapTotal& gap) {
+  const uint64_t counted = gap.frames - std::min(gap.frames, gap.kept);
+  if (gap.open_ends == 0) return std::to_string(counted);
+  const std::string rest = gap.open_ends == 1 ? "the rest of a run" : fmt::format("the rest of {} runs", gap.open_ends);
+  return counted == 0 ? fmt::format("unknown: {}", rest) : fmt::format("{}, and {}", counted, rest);
+}
+
 std::string summary_of(const Overview& overview) {
   std::string text =
       fmt::format("{} of {} cameras on air", overview.count(CameraAirState::on_air), overview.cameras.size());
@@ -114,14 +121,26 @@ std::string render_text(const Overview& overview, bool every_row) {
 }
 
 std::string render_gaps(const Overview& overview) {
-  std::vector<Row> rows{{"OUTPUT", "MODE", "CAMERA", "REASON", "FRAMES"}};
+  std::vector<Row> gaps{{"OUTPUT", "MODE", "CAMERA", "REASON", "FRAMES"}};
+  std::vector<Row> holes{{"OUTPUT", "CAMERA", "FRAMES"}};
+  std::string unaligned;
   for (const OutputStatus& output : overview.outputs) {
+    uint64_t kept = 0;
     for (const GapTotal& gap : output.report.gaps) {
-      rows.push_back({output.label, output.report.complete ? "complete" : "live", gap.camera,
-                      std::string(name_of(gap.reason)), std::to_string(gap.frames)});
+      kept += gap.kept;
+      if (gap.frames <= gap.kept && gap.open_ends == 0) continue;
+      gaps.push_back({output.label, output.report.complete ? "complete" : "live", gap.camera,
+                      std::string(name_of(gap.reason)), frames_missed(gap)});
     }
+    for (const HoleTotal& hole : output.report.holes)
+      holes.push_back({output.label, hole.camera, std::to_string(hole.frames)});
+    if (kept > 0)
+      unaligned += fmt::format("{} has {} frames that it kept, though they were not aligned.\n", output.label, kept);
   }
-  return rows.size() == 1 ? "No output reports a gap.\n" : "Gaps:" + lay_out(rows);
+  if (gaps.size() == 1 && holes.size() == 1) return "No output reports a gap.\n" + unaligned;
+  return (gaps.size() > 1 ? "Gaps:" + lay_out(gaps) : "") +
+         (holes.size() > 1 ? "Holes in recordings, which their gaps.csv lists by timecode:" + lay_out(holes) : "") +
+         unaligned;
 }
 
 }  // namespace framealign

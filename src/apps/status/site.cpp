@@ -40,7 +40,8 @@ void Site::note_alive(const EventCounts& events) {
 WebResponse Site::answer(const WebRequest& request) const {
   const std::string& path = request.path;
   if (path == "/healthz") return verdict(alive(), "the node's loop is stuck\n");
-  if (path == "/readyz") return verdict(alive() && ready(), "the node is starting or draining\n");
+  if (path == "/readyz")
+    return verdict(alive() && ready(), "the node is starting, catching up or draining, or has lost its ring\n");
   if (auto refusal = refusal_of(request)) return std::move(*refusal);
 
   if (path == "/") return {200, std::string(page_html()), "text/html; charset=utf-8"};

@@ -16,8 +16,11 @@ constexpr double kBitRateSmoothing = 0.5;
 int64_t step_of(MachineTime time) { return time.time_since_epoch() / kMarginStep; }
 
 NodeState state_of(const NodeReport& report) {
+  if (!report.store.ring_loss.empty()) return NodeState::ring_lost;
   if (report.draining) return NodeState::draining;
-  return report.ready ? NodeState::up : NodeState::starting;
+  if (report.ready) return NodeState::up;
+  const bool serves = !report.store.recovering && report.now != ClusterTime{};
+  return serves && !report.store.catching_up_with.empty() ? NodeState::catching_up : NodeState::starting;
 }
 
 CameraAirState state_of(CameraCondition condition, bool sending, Duration age) {
@@ -255,7 +258,7 @@ void Tracker::add_machines(MachineTime now, Overview& overview) const {
 void Tracker::add_outputs(MachineTime now, Overview& overview) const {
   std::map<std::string, int> uses;
   for (const auto& [instance, memory] : outputs_) {
-    if (memory.report.gaps.empty() && is_replaced(outputs_, memory, now)) continue;
+    if (memory.report.gaps.empty() && memory.report.holes.empty() && is_replaced(outputs_, memory, now)) continue;
     OutputStatus output{.report = memory.report,
                         .label = numbered(uses, memory.report.name),
                         .online = now - memory.at < kOfflineAfter};

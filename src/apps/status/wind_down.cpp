@@ -1,6 +1,11 @@
 #include "apps/status/wind_down.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
+#include <utility>
+
+#include "cluster/links/placement.h"
 
 namespace framealign {
 
@@ -18,8 +23,39 @@ std::vector<std::string> WindDown::awaited(const Overview& overview) {
       awaited.push_back(fmt::format("recorder {} is reading to the end", output.label));
     }
   }
-  if (overview.nodes_answering() > 1 && overview.single_copy_frames() > 0) {
-    awaited.emplace_back("the nodes are making second copies");
+  std::ranges::move(awaited_nodes(overview), std::back_inserter(awaited));
+
+  std::vector<NodeState> states;
+  states.reserve(overview.nodes.size());
+  for (const NodeStatus& node : overview.nodes) states.push_back(node.state);
+  if (std::exchange(node_states_, states) != states || !awaited.empty()) count_from_ = overview.now;
+  const auto has_counted = [this](const NodeStatus& node) {
+    return node.state == NodeState::down || node.store.all_copied_at >= count_from_;
+  };
+  if (awaited.empty() && !std::ranges::all_of(overview.nodes, has_counted)) awaited.emplace_back(kCounting);
+  return awaited;
+}
+
+std::vector<std::string> WindDown::awaited_nodes(const Overview& overview) const {
+  std::vector<std::string> awaited;
+  std::vector<std::string> silent;
+  bool may_have_lost_a_disk = false;
+  for (const NodeStatus& node : overview.nodes) {
+    if (node.state == NodeState::down && !given_up_.contains(node.name)) silent.push_back(node.name);
+    if (node.state == NodeState::starting) awaited.push_back(fmt::format("node {} is starting", node.name));
+    may_have_lost_a_disk |= node.state == NodeState::catching_up || node.state == NodeState::ring_lost;
+  }
+  // A saved frame had two disks, so one that is out of sight hides nothing.
+  if (silent.size() >= kCopies || (may_have_lost_a_disk && !silent.empty())) {
+    awaited.push_back(fmt::format("{} may hold only copies; start each again, or give it up with --without",
+                                  fmt::join(silent, ", ")));
+  }
+  if (overview.single_copy_frames() > 0) {
+    const auto can_save =
+        std::ranges::count_if(overview.nodes, [](const NodeStatus& node) { return node.store.saving; });
+    awaited.emplace_back(std::cmp_less(can_save, kCopies)
+                             ? "frames have only one copy, and no other node can take a second; start one"
+                             : "the nodes are making second copies");
   }
   return awaited;
 }

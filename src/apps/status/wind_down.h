@@ -9,10 +9,14 @@
 
 namespace framealign {
 
-// Decides when the power may go: nothing is being captured, all of it is saved, and recorders have read to the end.
+// Decides when the power may go: nothing is being captured, all of it is saved twice, and recorders have read to the
+// end.
 class WindDown {
  public:
-  // It does not wait for the machines in `given_up` if they are silent.
+  // The last thing awaited, once nothing is known to be amiss.
+  static constexpr std::string_view kCounting = "the nodes are counting their copies";
+
+  // It does not wait for the machines and nodes in `given_up` if they are silent.
   explicit WindDown(std::set<std::string> given_up = {}) : given_up_(std::move(given_up)) {}
 
   // What is still awaited after this look. Empty once it is safe.
@@ -20,9 +24,12 @@ class WindDown {
 
  private:
   std::vector<std::string> awaited_machines(const Overview& overview) const;
+  std::vector<std::string> awaited_nodes(const Overview& overview) const;
 
   std::set<std::string> given_up_;
   std::optional<ClusterTime> show_end_;  // no frame is later than this
+  std::vector<NodeState> node_states_;
+  ClusterTime count_from_{};  // a count of copies from before this may be out of date
 };
 
 // Those that went without closing. They hold nothing up, since the rings keep their frames through a power cut.

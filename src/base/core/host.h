@@ -108,7 +108,10 @@ class Disk {
 
   virtual ~Disk() = default;
   virtual uint64_t size() const = 0;
-  virtual uint64_t size_limit() const = 0;  // what it could grow to just now
+  virtual uint64_t size_limit() const = 0;              // what it could grow to just now
+  virtual uint64_t file_identity() const { return 0; }  // a copy of the file has another
+  // Fails, from then on, once the file has been deleted or cut short. One that cannot be need never answer.
+  virtual void verify(std::function<void(Result<>)> /*done*/) {}  // NOLINT(performance-unnecessary-value-param)
   // Reserves more in the background, as far as the limit allows. size() shows it once that is done.
   virtual void grow_by(uint64_t bytes) = 0;
   // Writes the pieces end to end from a block boundary, pads the last block, and reports once they are durable.

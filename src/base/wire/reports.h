@@ -81,7 +81,16 @@ struct GapTotal {
   std::string camera;
   GapReason reason = GapReason::late;
   uint64_t frames = 0;
-  FRAMEALIGN_FIELDS(camera, reason, frames)
+  uint64_t kept = 0;       // of `frames`: those that the application got all the same, unaligned
+  uint64_t open_ends = 0;  // gaps to the end of a run, whose frames nobody could count
+  FRAMEALIGN_FIELDS(camera, reason, frames, kept, open_ends)
+};
+
+// Frame periods in which a recording has no picture, whatever the cause.
+struct HoleTotal {
+  std::string camera;
+  uint64_t frames = 0;
+  FRAMEALIGN_FIELDS(camera, frames)
 };
 
 struct OutputReport {
@@ -96,7 +105,8 @@ struct OutputReport {
   uint64_t frames = 0;  // this and `gaps`: since the output started
   std::vector<GapTotal> gaps;
   Duration silence{};  // in a NodeReport: since that node heard this
-  FRAMEALIGN_FIELDS(name, instance, number, complete, delay, last_instant, cameras, frames, gaps, silence)
+  std::vector<HoleTotal> holes;
+  FRAMEALIGN_FIELDS(name, instance, number, complete, delay, last_instant, cameras, frames, gaps, silence, holes)
 };
 
 struct StoreReport {
@@ -111,10 +121,14 @@ struct StoreReport {
   Duration commit_time{};           // the latest write and sync
   ClusterTime oldest{};             // zero while the ring is empty
   ClusterTime horizon{};            // the newest capture time that the ring has overwritten
-  uint64_t single_copy_frames = 0;  // held here and nowhere else, and waiting for repair
+  uint64_t single_copy_frames = 0;  // held here, with no copy confirmed elsewhere
   uint32_t cameras = 0;
+  ClusterTime all_copied_at{};  // when everything here was last seen to have its copies; zero if it has not now
+  std::vector<std::string> catching_up_with;  // the members that it waits for, before it is ready
+  std::string ring_loss;                      // empty, or how its file was lost
   FRAMEALIGN_FIELDS(recovering, saving, ring_bytes, used_bytes, memory_bytes, received_bytes, sent_bytes, written_bytes,
-                    commit_time, oldest, horizon, single_copy_frames, cameras)
+                    commit_time, oldest, horizon, single_copy_frames, cameras, all_copied_at, catching_up_with,
+                    ring_loss)
 };
 
 // What a node's machine can carry, in bytes a second. Zero is unknown.

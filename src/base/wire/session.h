@@ -26,6 +26,8 @@ enum class MessageType : uint8_t {
   receipt = 21,
   survey = 22,
   holdings = 23,
+  catch_up_request = 24,
+  catch_up_answer = 25,
   // Reading from a store (store_messages.h).
   subscribe = 32,
   unsubscribe = 33,
@@ -88,7 +90,9 @@ struct Hello {
 struct Welcome {
   static constexpr auto kType = MessageType::welcome;
   std::string name;
-  FRAMEALIGN_FIELDS(name)
+  wire::Appended instance;  // from a node: random, for each process
+  wire::Appended disk;      // and the identity of its ring
+  FRAMEALIGN_FIELDS(name, instance, disk)
 };
 
 // The last message before a refusal closes the link.

@@ -95,7 +95,21 @@ struct Holdings {
   static constexpr auto kType = MessageType::holdings;
   ClusterTime horizon{};
   std::vector<CameraHoldings> cameras;
-  FRAMEALIGN_FIELDS(horizon, cameras)
+  ClusterTime saved_until{};  // the newest frame that it has had on disk
+  FRAMEALIGN_FIELDS(horizon, cameras, saved_until)
+};
+
+// From a node that has started to each other member, on a link opened with Purpose::control.
+struct CatchUpRequest {
+  static constexpr auto kType = MessageType::catch_up_request;
+  FRAMEALIGN_FIELDS()
+};
+
+struct CatchUpAnswer {
+  static constexpr auto kType = MessageType::catch_up_answer;
+  bool all_copied = false;        // all that this store held at that process's first request has a second copy
+  ClusterTime had_saved_until{};  // the newest frame that earlier processes of that name had on disk
+  FRAMEALIGN_FIELDS(all_copied, had_saved_until)
 };
 
 // Reading: barriers (Purpose::read). A store goes through each subscribed log in order, as far as the link's `until`
@@ -175,7 +189,8 @@ struct Presence {
   wire::Appended spread;        // how many stores serve it, if it is too hot for two
   wire::Appended sole;          // as in the agent's last Claim
   wire::Appended listening_ns;  // since the store started or was last paused; at least 1
-  FRAMEALIGN_FIELDS(slot, agent, newest_run, spread, sole, listening_ns)
+  wire::Appended catching_up;   // 1 while a frame that the store lacks may be one that it has lost
+  FRAMEALIGN_FIELDS(slot, agent, newest_run, spread, sole, listening_ns, catching_up)
 };
 
 inline constexpr size_t kMaxOpenLookups = 16;

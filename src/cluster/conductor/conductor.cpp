@@ -32,6 +32,8 @@ constexpr Duration kSlowLinkPatience = 8s;  // far longer than a busy spell, and
 constexpr Duration kRestAfterAbdicating = 5s;
 // A node stops voting as it leaves, so the conductor must be there to pass its seat on.
 constexpr Duration kJustHeard = 120ms;
+// A seat whose clock cannot lock must vote in the end, or its link would cost the cluster its majority.
+constexpr Duration kLongestWaitForTime = 3s;
 constexpr Duration kLongestFarewell = 10s;
 constexpr Duration kMostBeatShift = 4093ns;  // a prime, so that eras' shifts differ
 
@@ -125,6 +127,10 @@ class NodeConductor final : public Conductor {
     }
     return holders;
   }
+  bool could_take_over() const override {
+    if (view_.era == 0 || member_index() == view_.members.size() || !now()) return false;
+    return !election_.is_seat() || (status().may_vote && time_.grade() > 0);
+  }
   bool leading() const override { return in_office() && election_.won(); }
   std::optional<ClockReading> now() const override { return time_.now(leading()); }
   ClockReport clock_report() const override { return time_.report(leading()); }
@@ -161,11 +167,20 @@ class NodeConductor final : public Conductor {
     const bool resting = host_.now() < rest_until_;
     own.time_grade = resting ? 0 : time_.grade();
     if (!own.has_time() && time_.awaits_confirmation()) own.may_vote = false;
+    if (!has_voted_ && knows_less_than_its_peers()) own.may_vote = false;
     if (own.may_vote && !resting && election_.hears_majority(own) && better_informed_peer() == nullptr) {
       own.fitness = would_rather_follow() ? Fitness::departing : Fitness::fit;
       if (!own.has_time()) own.fitness = Fitness::timeless;
     }
     return own;
+  }
+
+  // With no view, it would vote for a candidate whose own is too old to list every member.
+  bool knows_less_than_its_peers() const {
+    const bool wants_time = host_.now() < started_ + kLongestWaitForTime && !now();
+    return std::ranges::any_of(peers_.live(), [&](const Peer& peer) {
+      return (view_.era == 0 && peer.status.edition.era > 0) || (wants_time && peer.status.has_time());
+    });
   }
 
   const Peer* better_informed_peer() const {
@@ -192,6 +207,7 @@ class NodeConductor final : public Conductor {
 
     const Status own = status();
     const bool granted = election_.hear(*heard, own);
+    has_voted_ |= granted;
     if (heard->beacon.type == BeaconType::call) peers_.answer(datagram, heard->beacon, own, granted);
     if (election_.office() == Office::standing && election_.won()) tick_soon();
   }
@@ -406,6 +422,8 @@ class NodeConductor final : public Conductor {
   bool leads_by_order_ = false;  // in this epoch
   MachineTime rest_until_ = MachineTime::min();
   bool disk_read_ = false;
+  bool has_voted_ = false;
+  MachineTime started_ = host_.now();
   uint64_t ticks_ = 0;
   MachineTime last_tick_ = host_.now();
   MachineTime judge_silence_from_ = MachineTime::min();

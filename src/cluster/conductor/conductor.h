@@ -41,6 +41,8 @@ class Conductor {
   virtual const View& view() const = 0;
   virtual bool view_is_current() const = 0;       // the conductor is heard, and has no newer one
   virtual std::vector<Member> seats() const = 0;  // those who hold them now
+  // It is a member, with the view and the time. If it has a seat, it can also vote, and continue that time.
+  virtual bool could_take_over() const = 0;
   virtual bool leading() const = 0;
   virtual std::optional<ClockReading> now() const = 0;
   virtual ClockReport clock_report() const = 0;

@@ -21,7 +21,10 @@ class MemberLinks {
 
   MemberLink& to(const Member& member) {
     std::unique_ptr<MemberLink>& link = links_[member.name];
-    if (!link) link = open_(member.address);
+    if (!link) {
+      link = open_(member.address);
+      link->expect(member.name);
+    }
     return *link;
   }
 

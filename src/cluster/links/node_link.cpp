@@ -68,6 +68,11 @@ Result<> NodeLink::greet(const Message& message) {
     if constexpr (std::is_same_v<T, Goodbye>) {
       return failure("{}", answer.reason);
     } else {
+      if (!expected_name_.empty() && answer.name != expected_name_) {
+        host_.count("link_reached_another_node");
+        return failure("it is not {}, but {}; check their --name and --advertise", expected_name_, answer.name);
+      }
+      welcome_ = answer;
       up_ = true;
       ++connection_;
       sent_ = 0;

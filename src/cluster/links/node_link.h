@@ -23,10 +23,14 @@ class NodeLink : private Link::Handler {
   // Call it a few times a second.
   void maintain(MachineTime now);
   void move_to(const Address& address);
+  // Any other node that answers at its address is hung up on.
+  void expect(std::string name) { expected_name_ = std::move(name); }
 
   bool up() const { return up_; }
   // Differs for each connection. Nothing that was said on an earlier one still holds.
   uint32_t connection() const { return connection_; }
+  uint64_t instance() const { return welcome_.instance.value; }  // this and `disk`: of the node's latest Welcome
+  uint64_t disk() const { return welcome_.disk.value; }
   MachineTime changed_at() const { return changed_at_; }  // when it last came up or went down
   MachineTime last_heard() const { return last_heard_; }  // as of the last call to maintain()
   const Address& address() const { return address_; }
@@ -58,6 +62,8 @@ class NodeLink : private Link::Handler {
   Host& host_;
   Address address_;
   Hello hello_;
+  std::string expected_name_;
+  Welcome welcome_;
   std::unique_ptr<Link> link_;
   bool up_ = false;
   bool heard_ = false;  // since the last call to maintain()

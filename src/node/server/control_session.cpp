@@ -10,13 +10,20 @@ constexpr size_t kMaxQueuedViewBytes = size_t{1} << 20;
 
 }  // namespace
 
-ControlSession::ControlSession(Node& node, Conductor& conductor, ReportBoard& board, Link& link, uint64_t instance)
-    : node_(node), conductor_(conductor), board_(board), link_(link), instance_(instance) {}
+ControlSession::ControlSession(Node& node, Conductor& conductor, std::optional<Repair>& repair, ReportBoard& board,
+                               Link& link, const Hello& hello)
+    : node_(node),
+      conductor_(conductor),
+      repair_(repair),
+      board_(board),
+      link_(link),
+      name_(hello.name),
+      instance_(hello.instance) {}
 
 Result<> ControlSession::on_message(Message& message) {
   if (message.body.size() > kMaxRequestBytes) return failure("a report has at most {} bytes", kMaxRequestBytes);
-  return wire::dispatch<Heartbeat, FollowView, PhaseReport, AgentReport, OutputReport, StatusRequest, Command>(
-      message, [this](auto& body) { return handle(body); });
+  return wire::dispatch<Heartbeat, FollowView, PhaseReport, AgentReport, OutputReport, StatusRequest, Command,
+                        CatchUpRequest>(message, [this](auto& body) { return handle(body); });
 }
 
 void ControlSession::offer_view(ByteView encoded_view) {
@@ -68,6 +75,12 @@ Result<> ControlSession::handle(const StatusRequest& /*request*/) {
     if (wire::encoded_size(report) > kMaxBodyBytes) return failure("the status is too large to send");
     wire::send(link_, report);
     return {};
+  });
+}
+
+Result<> ControlSession::handle(const CatchUpRequest& /*request*/) {
+  return require(Action::act_as_node, "act as a node").map([&] {
+    wire::send(link_, repair_ ? repair_->answer_newcomer(name_, instance_) : CatchUpAnswer{});
   });
 }
 

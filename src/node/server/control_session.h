@@ -4,13 +4,15 @@
 #include "cluster/links/session.h"
 #include "node/server/node.h"
 #include "node/server/report_board.h"
+#include "node/store/repair.h"
 
 namespace framealign {
 
 // A node's side of a link for views, reports, status and commands.
 class ControlSession : public Session {
  public:
-  ControlSession(Node& node, Conductor& conductor, ReportBoard& board, Link& link, uint64_t instance);
+  ControlSession(Node& node, Conductor& conductor, std::optional<Repair>& repair, ReportBoard& board, Link& link,
+                 const Hello& hello);
 
   Result<> on_message(Message& message) override;
   void offer_view(ByteView encoded_view);
@@ -23,12 +25,15 @@ class ControlSession : public Session {
   Result<> handle(OutputReport& report);
   Result<> handle(const StatusRequest& request);
   Result<> handle(const Command& command);
+  Result<> handle(const CatchUpRequest& request);
   Result<> require(Action action, std::string_view what) const;
 
   Node& node_;
   Conductor& conductor_;
+  std::optional<Repair>& repair_;  // empty while the node reads its ring
   ReportBoard& board_;
   Link& link_;
+  std::string name_;
   uint64_t instance_;
   bool following_ = false;
 };

@@ -8,6 +8,7 @@
 #include "node/server/conduct_session.h"
 #include "node/server/connection.h"
 #include "node/server/control_session.h"
+#include "node/store/catch_up.h"
 #include "node/store/mirrors.h"
 #include "node/store/reader_session.h"
 #include "node/store/repair.h"
@@ -28,7 +29,9 @@ class ClusterNode final : public Node, private Connection::Owner {
       : host_(host),
         options_(std::move(options)),
         on_stop_(std::move(on_stop)),
-        store_(host, disk, options_.memory_bytes, [this](Result<> result) { on_recovered(std::move(result)); }),
+        store_(
+            host, disk, options_.memory_bytes, [this](Result<> result) { on_recovered(std::move(result)); },
+            options_.ring_owner),
         upkeep_(host, Connection::kCheckInterval, [this] { maintain(); }) {}
 
   Result<> open() {
@@ -69,13 +72,19 @@ class ClusterNode final : public Node, private Connection::Owner {
     const auto now = conductor_->now();
     NodeReport report;
     report.name = options_.name;
-    report.ready = repair_ && now && !departure_;
+    report.ready = store_.caught_up() && now && !departure_ && !store_.ring_is_lost();
     report.draining = departure_.has_value();
     report.now = now ? now->estimate : ClusterTime{};
     report.view = view_;
     report.clock = conductor_->clock_report();
     report.store = store_.report();
-    report.store.single_copy_frames = repair_ ? repair_->entries_short_of_copies().value_or(0) : 0;
+    if (repair_) {
+      const Repair::Census& census = repair_->census();
+      report.store.single_copy_frames = census.short_of_copies;
+      if (now && census.all_copied_at)
+        report.store.all_copied_at = now->estimate - (host_.now() - *census.all_copied_at);
+    }
+    if (catch_up_) report.store.catching_up_with = catch_up_->awaited();
     report.seats = conductor_->seats();
     report.capacity = options_.capacity;
     report.ring_limit.value = store_.ring_limit();
@@ -86,12 +95,13 @@ class ClusterNode final : public Node, private Connection::Owner {
  private:
   void on_recovered(Result<> result) {
     if (!result) {
-      stop(std::move(result));
+      stop(failure("node {} cannot start: {}", options_.name, result.error()));
       return;
     }
     conductor_->note_stored(store_.ring().era(), store_.ring().newest());
     scrub_.emplace(host_, store_);
     repair_.emplace(host_, store_, view_, options_.name);
+    catch_up_.emplace(host_, store_, view_, Hello{.name = options_.name, .instance = instance_});
     if (departure_ == Departure::for_good) repair_->begin_leaving();
   }
 
@@ -144,10 +154,10 @@ class ClusterNode final : public Node, private Connection::Owner {
     Link& link = connection.link();
     return admit(link.peer(), hello.purpose).map([&]() -> std::unique_ptr<Session> {
       if (hello.purpose == Purpose::conduct) return std::make_unique<ConductSession>(*conductor_, link, hello);
-      wire::send(link, Welcome{options_.name});
+      wire::send(link, Welcome{options_.name, {instance_}, {store_.ring().identity()}});
       if (hello.purpose == Purpose::read) return std::make_unique<ReaderSession>(host_, store_, link);
       if (hello.purpose == Purpose::control) {
-        auto session = std::make_unique<ControlSession>(*this, *conductor_, board_, link, hello.instance);
+        auto session = std::make_unique<ControlSession>(*this, *conductor_, repair_, board_, link, hello);
         control_sessions_[connection.id()] = session.get();
         return session;
       }
@@ -175,6 +185,10 @@ class ClusterNode final : public Node, private Connection::Owner {
       if (const Result<> health = connection.check(); !health) connection.refuse(health.error());
     }
     if (repair_) conductor_->note_stored(store_.ring().era(), store_.ring().newest());
+    if (catch_up_ && conductor_->could_take_over() && catch_up_->awaited().empty()) {
+      catch_up_.reset();
+      store_.note_caught_up();
+    }
     board_.forget_old();
     if (host_.now() - view_offered_at_ > kViewRenewal && conductor_->view_is_current()) offer_view();
     if (departure_) continue_draining(host_.now());
@@ -184,7 +198,7 @@ class ClusterNode final : public Node, private Connection::Owner {
     if (now - draining_since_ < kHandOverTime) return;
     if (departure_ == Departure::restart || (left_at_ && now - *left_at_ >= kFarewellTime)) {
       stop({});
-    } else if (!left_at_ && repair_ && repair_->entries_short_of_copies() == 0) {
+    } else if (!left_at_ && repair_ && repair_->census().all_copied_at) {
       conductor_->leave();
       if (conductor_->has_left()) left_at_ = now;
     }
@@ -197,6 +211,7 @@ class ClusterNode final : public Node, private Connection::Owner {
   Host& host_;
   NodeOptions options_;
   std::function<void(Result<>)> on_stop_;
+  uint64_t instance_ = host_.random();
   View view_;
   MachineTime view_offered_at_;
   std::optional<ClockReading> latest_;
@@ -206,7 +221,8 @@ class ClusterNode final : public Node, private Connection::Owner {
   Store store_;
   Mirrors mirrors_{host_, store_, view_, options_.name};
   std::optional<Scrub> scrub_;
-  std::optional<Repair> repair_;  // once the store has recovered
+  std::optional<Repair> repair_;     // once the store has recovered
+  std::optional<CatchUp> catch_up_;  // from then until it has caught up
   ReportBoard board_{host_};
   std::map<uint64_t, ControlSession*> control_sessions_;
   std::unique_ptr<Conductor> conductor_;

@@ -7,6 +7,7 @@
 
 #include "base/core/host.h"
 #include "base/wire/reports.h"
+#include "node/store/ring_owner.h"
 #include "time/clock/cluster_clock.h"
 
 namespace framealign {
@@ -21,6 +22,7 @@ struct NodeOptions {
   std::vector<Member> seats;  // the voters, the same on every node; a node that is not among them just joins
   size_t memory_bytes = size_t{448} << 20;  // for recent frames; older ones are read from disk
   uint8_t probe_dscp = 0;
+  RingOwner ring_owner;
   Capacity capacity;  // only reported
 };
 

@@ -1,6 +1,7 @@
 #include "node/store/repair.h"
 
 #include <algorithm>
+#include <set>
 
 #include "cluster/links/placement.h"
 
@@ -11,61 +12,10 @@ constexpr Duration kRoundInterval = 1s;
 constexpr Duration kUpkeepInterval = 200ms;
 constexpr size_t kSettlingRounds = 3;  // until then the agent sees to the second copy
 
-}  // namespace
-
-Repair::Repair(Host& host, Store& store, const View& view, std::string name)
-    : host_(host),
-      store_(store),
-      view_(view),
-      hello_{.purpose = Purpose::repair, .name = std::move(name), .instance = host.random()},
-      links_([this](const Address& address) { return std::make_unique<RepairLink>(host_, store_, address, hello_); }),
-      rounds_(host, kRoundInterval, [this] { round(); }),
-      upkeep_(host, kUpkeepInterval, [this] { links_.maintain(host_.now()); }) {}
-
-void Repair::begin_leaving() {
-  leaving_ = true;
-  short_of_copies_.reset();
-}
-
-std::vector<Repair::Peer> Repair::peers_for(const StoredCamera& camera) {
-  std::vector<Peer> peers;
-  for (const Member* member : candidates_for(view_, camera.name)) {
-    if (member->name != hello_.name) peers.push_back({member, &links_.to(*member)});
-  }
-  return peers;
-}
-
-void Repair::round() {
-  links_.follow(view_);
-  ClusterTime horizon = store_.ring().horizon();
-  for (const auto& [name, link] : links_) {
-    link->clear_jobs();
-    if (link->answering(host_.now())) horizon = std::max(horizon, link->horizon());
-  }
-
-  std::map<std::string, std::vector<std::string>> surveys;
-  short_of_copies_ = 0;
-  for (StoredCamera& camera : store_.cameras()) {
-    if (camera.saved.empty()) continue;
-    const std::vector<Peer> peers = peers_for(camera);
-    for (const Peer& peer : peers) surveys[peer.member->name].push_back(camera.name);
-    const auto lacking = plan(camera, settled_entries(camera, horizon), peers);
-    short_of_copies_ = lacking && short_of_copies_ ? std::optional(*short_of_copies_ + *lacking) : std::nullopt;
-  }
-  for (const auto& [name, link] : links_) {
-    link->survey(std::move(surveys[name]));
-    link->send_more();
-  }
-}
-
 // Copying what is past the horizon would only push newer frames out.
-RangeSet Repair::settled_entries(const StoredCamera& camera, ClusterTime horizon) {
-  std::deque<RangeSet>& past = saved_in_past_rounds_.try_emplace(camera.id, kSettlingRounds).first->second;
-  RangeSet entries = leaving_ ? camera.saved : camera.saved.shared_with(past.front());
-  past.pop_front();
-  past.push_back(camera.saved);
+RangeSet entries_within(ClusterTime horizon, const StoredCamera& camera) {
+  RangeSet entries = camera.saved;
   if (horizon == ClusterTime{}) return entries;
-
   const Position last_expired = camera.index.last_before(horizon + 1ns, false);
   entries.remove_before(last_expired);
   for (auto item = camera.index.first_from(last_expired); item && item->held->time <= horizon;
@@ -75,28 +25,149 @@ RangeSet Repair::settled_entries(const StoredCamera& camera, ClusterTime horizon
   return entries;
 }
 
-std::optional<uint64_t> Repair::plan(StoredCamera& camera, RangeSet mine, const std::vector<Peer>& peers) {
-  const MachineTime now = host_.now();
-  RangeSet held_once;
-  RangeSet held_twice;
-  std::vector<std::pair<Peer, RangeSet>> homes;
+}  // namespace
+
+Repair::Repair(Host& host, Store& store, const View& view, std::string name)
+    : host_(host),
+      store_(store),
+      view_(view),
+      hello_{.purpose = Purpose::repair, .name = std::move(name), .instance = host.random()},
+      links_([this](const Address& address) { return std::make_unique<RepairLink>(host_, store_, address, hello_); }),
+      rounds_(host, kRoundInterval, [this] { round(); }),
+      upkeep_(host, kUpkeepInterval, [this] { links_.maintain(host_.now()); }) {
+  for (const StoredCamera& camera : store.cameras())
+    saved_in_past_rounds_[camera.id].assign(kSettlingRounds, camera.saved);
+  round();
+}
+
+void Repair::begin_leaving() {
+  leaving_ = true;
+  census_.all_copied_at.reset();
+}
+
+CatchUpAnswer Repair::answer_newcomer(const std::string& name, uint64_t instance) {
+  RepairLink* link = links_.find(name);
+  const auto [place, is_new] = newcomers_.try_emplace(name);
+  Newcomer& newcomer = place->second;
+  if (is_new || newcomer.instance != instance) {
+    if (link != nullptr) link->forget_any_process_but(instance);
+    Entries owed;
+    for (const StoredCamera& camera : store_.cameras()) {
+      if (!camera.saved.empty()) owed[camera.id] = camera.saved;
+    }
+    newcomer = {instance, owed.empty() ? std::nullopt : std::optional(std::move(owed))};
+  }
+  return {.all_copied = !newcomer.owed,
+          .had_saved_until = link != nullptr ? link->saved_until_before(instance) : ClusterTime{}};
+}
+
+std::vector<Repair::Peer> Repair::peers_for(const StoredCamera& camera) {
+  std::vector<Peer> peers;
+  for (const Member* member : candidates_for(view_, camera.name)) {
+    if (member->name == hello_.name || (leaving_ && member->state == MemberState::draining)) continue;
+    peers.push_back({member, &links_.to(*member)});
+  }
+  return peers;
+}
+
+void Repair::round() {
+  links_.follow(view_);
+  // Also to those that share no camera, so that someone can tell a node what it had before it lost its disk.
+  for (const Member& member : view_.members) {
+    if (member.name != hello_.name) links_.to(member);
+  }
+  MachineTime as_of = host_.now();
+  ClusterTime horizon = store_.ring().horizon();
+  for (const auto& [name, link] : links_) {
+    link->clear_jobs();
+    if (link->answering(as_of)) horizon = std::max(horizon, link->horizon());
+  }
+
+  std::map<std::string, std::vector<std::string>> surveys;
+  Entries short_of_copies;
+  census_ = {};
+  for (StoredCamera& camera : store_.cameras()) {
+    if (camera.saved.empty()) continue;
+    const std::vector<Peer> peers = peers_for(camera);
+    for (const Peer& peer : peers) surveys[peer.member->name].push_back(camera.name);
+    const RangeSet settled = settled_entries(camera);
+    RangeSet lacking = entries_within(horizon, camera).without(confirmed_elsewhere(camera, peers, as_of));
+    if (lacking.empty()) continue;
+    RangeSet overdue = lacking.shared_with(settled);
+    census_.short_of_copies += overdue.size();
+    plan(camera, std::move(overdue), peers);
+    short_of_copies[camera.id] = std::move(lacking);
+  }
+  if (short_of_copies.empty()) census_.all_copied_at = as_of;
+  release_newcomers(short_of_copies);
+  for (const auto& [name, link] : links_) {
+    link->survey(std::move(surveys[name]));
+    link->send_more();
+  }
+}
+
+RangeSet Repair::settled_entries(const StoredCamera& camera) {
+  std::deque<RangeSet>& past = saved_in_past_rounds_.try_emplace(camera.id, kSettlingRounds).first->second;
+  RangeSet entries = counts_for_nothing() ? camera.saved : past.front();
+  past.pop_front();
+  past.push_back(camera.saved);
+  return entries;
+}
+
+RangeSet Repair::held_elsewhere(const std::vector<const RangeSet*>& holdings, size_t peers) const {
+  RangeSet once;
+  RangeSet twice;
+  for (const RangeSet* held : holdings) {
+    twice.add(held->shared_with(once));
+    once.add(*held);
+  }
+  return store_.ring_is_lost() || (leaving_ && peers >= kCopies) ? twice : once;
+}
+
+// Lowers `as_of` to when the holders that it goes by were asked.
+RangeSet Repair::confirmed_elsewhere(const StoredCamera& camera, const std::vector<Peer>& peers,
+                                     MachineTime& as_of) const {
+  std::set<uint64_t> disks{store_.ring().identity()};
+  std::vector<const RangeSet*> holdings;
   for (const Peer& peer : peers) {
-    if (leaving_ && peer.member->state == MemberState::draining) continue;
-    auto held = peer.link->holdings(camera, now);
-    if (!held) return std::nullopt;
-    held_twice.add(held->shared_with(held_once));
-    held_once.add(*held);
-    homes.emplace_back(peer, std::move(*held));
+    const RangeSet* held = peer.link->holdings(camera, host_.now());
+    const std::optional<MachineTime> asked = peer.link->confirmed_as_of();
+    if (held == nullptr || !asked || !disks.insert(peer.link->disk()).second) continue;
+    holdings.push_back(held);
+    as_of = std::min(as_of, *asked);
   }
-  mine.remove(leaving_ && homes.size() >= kCopies ? held_twice : held_once);
-  const uint64_t lacking = mine.size();
-  for (const auto& [peer, held] : homes) {
-    if (!peer.link->answering(now) || !peer.link->saving() || peer.link->draining()) continue;
-    RangeSet share = mine.without(held);
+  return held_elsewhere(holdings, peers.size());
+}
+
+// This goes by what a peer that has just fallen silent last had, since it will most likely be back with it.
+void Repair::plan(StoredCamera& camera, RangeSet mine, const std::vector<Peer>& peers) {
+  const MachineTime now = host_.now();
+  std::vector<const RangeSet*> holdings;
+  for (const Peer& peer : peers) {
+    holdings.push_back(peer.link->holdings(camera, now));
+    if (holdings.back() == nullptr) return;
+  }
+  mine.remove(held_elsewhere(holdings, peers.size()));
+  for (size_t place = 0; place < peers.size(); ++place) {
+    RepairLink& link = *peers[place].link;
+    if (!link.answering(now) || !link.saving() || link.draining()) continue;
+    RangeSet share = mine.without(*holdings[place]);
     mine.remove(share);
-    peer.link->copy(camera, std::move(share));
+    link.copy(camera, std::move(share));
   }
-  return lacking;
+}
+
+void Repair::release_newcomers(const Entries& short_of_copies) {
+  std::erase_if(newcomers_,
+                [this](const auto& item) { return std::ranges::count(view_.members, item.first, &Member::name) == 0; });
+  for (auto& [name, newcomer] : newcomers_) {
+    if (!newcomer.owed) continue;
+    const auto still_short = [&](const Entries::value_type& owed) {
+      const auto lacking = short_of_copies.find(owed.first);
+      return lacking != short_of_copies.end() && !lacking->second.shared_with(owed.second).empty();
+    };
+    if (std::ranges::none_of(*newcomer.owed, still_short)) newcomer.owed.reset();
+  }
 }
 
 }  // namespace framealign

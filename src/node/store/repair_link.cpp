@@ -27,9 +27,23 @@ RepairLink::RepairLink(Host& host, Store& store, const Address& address, const H
 void RepairLink::on_up() {
   start_afresh();
   window_ = kLeastWindow;
+  saved_until_earlier_ = saved_until_before(instance());
+  if (std::exchange(instance_, instance()) != instance()) holdings_.clear();
+}
+
+void RepairLink::forget_any_process_but(uint64_t instance) {
+  if (instance_ == instance) return;
+  holdings_.clear();
+  if (up()) time_out();
+}
+
+ClusterTime RepairLink::saved_until_before(uint64_t instance) const {
+  return instance == instance_ ? saved_until_earlier_ : std::max(saved_until_earlier_, saved_until_);
 }
 
 void RepairLink::on_down() {
+  confirmed_as_of_.reset();
+  open_surveys_.clear();
   for (const Sent& sent : unconfirmed_) open_bytes_ -= sent.bytes;
   unconfirmed_.clear();
   bound_.clear();
@@ -37,14 +51,18 @@ void RepairLink::on_down() {
   jobs_.clear();
 }
 
-void RepairLink::survey(std::vector<std::string> cameras) { send(Survey{std::move(cameras)}); }
+void RepairLink::survey(std::vector<std::string> cameras) {
+  if (up()) open_surveys_.push_back(host().now());
+  send(Survey{std::move(cameras)});
+}
 
 bool RepairLink::answering(MachineTime now) const { return up() && now - last_answer_ < kAbsenceGrace; }
 
-std::optional<RangeSet> RepairLink::holdings(const StoredCamera& camera, MachineTime now) const {
-  if (now - last_answer_ > kAbsenceGrace) return RangeSet();
+const RangeSet* RepairLink::holdings(const StoredCamera& camera, MachineTime now) const {
+  static const RangeSet kNothing;
+  if (now - last_answer_ > kAbsenceGrace) return &kNothing;
   const auto found = holdings_.find(camera.id);
-  return found == holdings_.end() ? std::nullopt : std::optional(found->second);
+  return found == holdings_.end() ? nullptr : &found->second;
 }
 
 Result<> RepairLink::handle(Message& message) {
@@ -55,7 +73,11 @@ Result<> RepairLink::handle(Message& message) {
 }
 
 void RepairLink::take(const Holdings& holdings) {
+  if (open_surveys_.empty()) return;
+  confirmed_as_of_ = open_surveys_.front();
+  open_surveys_.pop_front();
   last_answer_ = host().now();
+  saved_until_ = holdings.saved_until;
   horizon_ = holdings.horizon;
   holdings_.clear();
   for (const CameraHoldings& item : holdings.cameras) {

@@ -16,8 +16,13 @@ class RepairLink : public WriterLink {
   RepairLink(Host& host, Store& store, const Address& address, const Hello& hello);
 
   void survey(std::vector<std::string> cameras);
-  // What it holds, as far as we go by that. Empty if we have yet to hear.
-  std::optional<RangeSet> holdings(const StoredCamera& camera, MachineTime now) const;
+  // What it last said that it holds, or nothing once it has long been silent. Null if we have yet to hear.
+  const RangeSet* holdings(const StoredCamera& camera, MachineTime now) const;
+  // When it was asked for that. Empty unless it answered on this connection.
+  std::optional<MachineTime> confirmed_as_of() const { return confirmed_as_of_; }
+  // The node runs as this process now. One that lost power leaves its link open for a while.
+  void forget_any_process_but(uint64_t instance);
+  ClusterTime saved_until_before(uint64_t instance) const;  // as its earlier processes said
   bool answering(MachineTime now) const;
   ClusterTime horizon() const { return horizon_; }
 
@@ -43,6 +48,11 @@ class RepairLink : public WriterLink {
   std::map<uint32_t, RangeSet> copying_;
   std::set<uint32_t> bound_;
   ClusterTime horizon_{};
+  uint64_t instance_ = 0;  // of the process that `holdings_` and `saved_until_` came from
+  ClusterTime saved_until_{};
+  ClusterTime saved_until_earlier_{};
+  std::deque<MachineTime> open_surveys_;
+  std::optional<MachineTime> confirmed_as_of_;
   MachineTime last_answer_;
   Sweep jobs_;
   std::deque<Sent> unconfirmed_;

@@ -26,10 +26,12 @@ uint64_t cost_of(const Entry& entry) {
 
 }  // namespace
 
-Ring::Ring(Host& host, Disk& disk, Observer& observer)
+Ring::Ring(Host& host, Disk& disk, RingOwner owner, Observer& observer)
     : host_(host),
       disk_(disk),
       observer_(observer),
+      label_{{owner.cluster}, {host.random() | 1}},
+      accepted_(owner.adopts),
       segments_(disk.size() / kSegmentBytes),
       from_agents_{.max_queued_bytes = kMaxQueuedBytes, .max_batch_bytes = kMaxBatchBytes},
       from_repair_{.max_queued_bytes = kMaxQueuedRepairBytes, .max_batch_bytes = kMaxRepairBatchBytes},
@@ -48,12 +50,23 @@ void Ring::adopt(const RingScan::Batch& batch) {
   era_ = std::max(era_, header.era);
   newest_ = std::max(newest_, header.newest);
   horizon_ = std::max(horizon_, header.horizon);
+  note_label(batch.index.label);
   uint64_t offset = batch.offset + header.index_bytes;
   for (const RecordSummary& record : batch.index.records) {
     note_entry(segment, observer_.on_found(record, offset), record.position, record.bundle_time);
     offset += kRecordHeaderBytes + record.payload_bytes;
   }
 }
+
+// A ring that was adopted has the labels of both clusters, until it has gone round.
+void Ring::note_label(const RingLabel& label) {
+  if (label.ring.value == 0) return;
+  label_.ring = label.ring;
+  (label.cluster == label_.cluster ? accepted_ : has_foreign_label_) = true;
+}
+
+// A copy of the file has the same label, and is another disk all the same.
+uint64_t Ring::identity() const { return hash_of(wire::encode(label_.ring), disk_.file_identity()); }
 
 void Ring::note_entry(Segment& segment, uint32_t camera_id, Position position, ClusterTime time) {
   segment.oldest = std::min(segment.oldest, time);
@@ -71,6 +84,11 @@ void Ring::note_entry(Segment& segment, uint32_t camera_id, Position position, C
 }
 
 void Ring::finish_recovery(Result<> result) {
+  if (result && has_foreign_label_ && !accepted_) {
+    result = failure(
+        "its ring holds another cluster's frames, and is left as it is; give --data another folder, or remove the "
+        "ring. If this is the same cluster with new keys, give --adopt-ring");
+  }
   for (uint64_t number = 0; number < segments_.size(); ++number) {
     (segments_[number].used > 0 ? order_ : unused_).push_back(number);
   }
@@ -98,7 +116,8 @@ void Ring::append(Write write, Origin origin) {
 }
 
 size_t Ring::count_that_fit(const WriteQueue& lane, uint64_t room) {
-  uint64_t total = kBatchHeaderBytes + sizeof(uint32_t);
+  static const size_t kEmptyIndexBytes = wire::encoded_size(BatchIndex{});
+  uint64_t total = kEmptyIndexBytes;
   size_t count = 0;
   for (; count < lane.queue.size(); ++count) {
     total += cost_of(lane.queue[count].entry);
@@ -133,7 +152,7 @@ void Ring::write_batch(WriteQueue& lane) {
   const uint64_t number = lane.segment.value_or(0);
   const Segment& segment = segments_[number];
   const uint64_t offset = number * kSegmentBytes + segment.used;
-  BatchIndex index{.header{.sequence = segment.sequence, .salt = host_.random(), .horizon = horizon_}};
+  BatchIndex index{.header{.sequence = segment.sequence, .salt = host_.random(), .horizon = horizon_}, .label = label_};
   std::vector<Bytes> pieces = lay_out(lane, index, offset, segment.last_checksum);
   raise_rank(number, index.header.newest);
   commit_started_ = host_.now();

@@ -9,6 +9,7 @@
 
 #include "base/core/lifetime.h"
 #include "base/wire/range_set.h"
+#include "node/store/ring_owner.h"
 #include "node/store/ring_scan.h"
 
 namespace framealign {
@@ -39,7 +40,7 @@ class Ring {
     virtual void on_overwriting(uint32_t camera_id, Range entries, uint64_t segment) = 0;
   };
 
-  Ring(Host& host, Disk& disk, Observer& observer);
+  Ring(Host& host, Disk& disk, RingOwner owner, Observer& observer);
 
   bool has_room_for(const Entry& entry, Origin origin) const;
   bool has_room_to_spare(Origin origin) const;
@@ -47,6 +48,8 @@ class Ring {
   void commit();  // has what is queued written, agents' entries first
 
   bool recovered() const { return recovered_; }
+  // Copies count as two only if this differs. Known once it has recovered.
+  uint64_t identity() const;
   Duration oldest_wait(MachineTime now, Origin origin) const;
   Duration commit_time() const { return commit_time_; }
   uint64_t capacity() const { return segments_.size() * kSegmentBytes; }
@@ -90,6 +93,7 @@ class Ring {
   const WriteQueue& lane_of(Origin origin) const { return origin == Origin::agent ? from_agents_ : from_repair_; }
 
   void adopt(const RingScan::Batch& batch);
+  void note_label(const RingLabel& label);
   void note_entry(Segment& segment, uint32_t camera_id, Position position, ClusterTime time);
   void finish_recovery(Result<> result);
   void write_next();
@@ -106,6 +110,9 @@ class Ring {
   Host& host_;
   Disk& disk_;
   Observer& observer_;
+  RingLabel label_;
+  bool accepted_;  // as this cluster's, whatever other labels it has
+  bool has_foreign_label_ = false;
   std::vector<Segment> segments_;
   std::deque<uint64_t> order_;  // the used segments, in the order of their reuse
   std::deque<uint64_t> unused_;

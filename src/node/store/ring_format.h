@@ -8,7 +8,7 @@
 // The ring is a file of segments, reused by the age of their frames. A segment holds batches, each from a block
 // boundary:
 //
-//   BatchHeader, a list of RecordSummary, then for each record: EntryHeader, its checksum, the payload.
+//   BatchHeader, a list of RecordSummary, RingLabel, then for each record: EntryHeader, its checksum, the payload.
 //
 // A batch's checksum is seeded with the one before it, so nothing left from an earlier lap can pass as its successor.
 namespace framealign {
@@ -41,10 +41,18 @@ struct RecordSummary {
   FRAMEALIGN_FIELDS(camera, position, bundle_time, payload_bytes, key)
 };
 
+// Every batch repeats it, so no one bad block can lose it. Release 0.1.0 wrote none, which reads as zeros.
+struct RingLabel {
+  wire::Appended cluster;
+  wire::Appended ring;  // random
+  FRAMEALIGN_FIELDS(cluster, ring)
+};
+
 struct BatchIndex {
   BatchHeader header;
   std::vector<RecordSummary> records;
-  FRAMEALIGN_FIELDS(header, records)
+  RingLabel label;
+  FRAMEALIGN_FIELDS(header, records, label)
 };
 
 inline const size_t kBatchHeaderBytes = wire::encoded_size(BatchHeader{});

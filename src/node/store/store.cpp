@@ -35,7 +35,7 @@ void forget_copy(StoredCamera& camera, Position position, Held& held) {
 
 }  // namespace
 
-Store::Store(Host& host, Disk& disk, size_t memory_bytes, std::function<void(Result<>)> on_recovered)
+Store::Store(Host& host, Disk& disk, size_t memory_bytes, std::function<void(Result<>)> on_recovered, RingOwner owner)
     : host_(host),
       disk_(disk),
       memory_limit_(memory_bytes),
@@ -43,7 +43,7 @@ Store::Store(Host& host, Disk& disk, size_t memory_bytes, std::function<void(Res
       last_tick_(host.now()),
       last_measured_(last_tick_),
       listening_since_(last_tick_),
-      ring_(host, disk, *this),
+      ring_(host, disk, owner, *this),
       tick_timer_(host.make_timer([this] { tick(); })) {
   tick_timer_->set(next_multiple(last_tick_, kCommitInterval));
 }
@@ -111,7 +111,9 @@ void Store::save(StoredCamera& camera, const Entry& entry, Ring::Origin origin, 
   const Position position = entry.header.position();
   const Held* held = camera.index.find(position);
   const bool is_new = held == nullptr;
-  if (!is_new && held->saved() && !held->recovered) {
+  if (ring_is_lost()) {
+    tell_writer(writer, slot, position, false);
+  } else if (!is_new && held->saved() && !held->recovered) {
     tell_writer(writer, slot, position, true);
   } else if (ring_.has_room_for(entry, origin)) {
     ring_.append({&camera.name, camera.id, entry, writer, slot, host_.now()}, origin);
@@ -167,10 +169,30 @@ void Store::tick() {
   if (ring_.oldest_wait(now, Ring::Origin::agent) > kSlowDisk && now - listening_since_ > kSlowDisk) {
     note_disk_problem("the disk is too slow for the show");
   }
+  if (ring_is_lost()) note_disk_problem(ring_loss_);
   if (now - last_disk_problem_ > kDiskRest) saving_ = true;
   if (now - last_disk_problem_ > kDiskWellAgain) disk_problem_.clear();
   for (const auto& [id, writer] : writers_) writer->on_tick(now);
-  if (now - last_measured_ >= kDemandInterval) measure_demand(now);
+  if (now - last_measured_ < kDemandInterval) return;
+  measure_demand(now);
+  verify_ring();
+}
+
+// A write would find out too, but after a show there is none.
+void Store::verify_ring() {
+  if (ring_is_lost() || std::exchange(verifying_, true)) return;
+  disk_.verify(lifetime_.guard([this](const Result<>& whole) {
+    verifying_ = false;
+    if (whole) return;
+    ring_loss_ = whole.error();
+    host_.count("store_ring_lost");
+    host_.log(Severity::error, fmt::format("{}; this node saves nothing until it is restarted", ring_loss_));
+  }));
+}
+
+void Store::note_caught_up() {
+  caught_up_ = true;
+  for (const StoredCamera& camera : cameras_) camera.tell_presence();
 }
 
 void Store::measure_demand(MachineTime now) {
@@ -186,7 +208,7 @@ void Store::measure_demand(MachineTime now) {
 }
 
 void Store::note_disk_problem(std::string problem) {
-  if (disk_problem_.empty()) host_.log(Severity::warning, problem);
+  if (disk_problem_.empty() && !ring_is_lost()) host_.log(Severity::warning, problem);
   if (saving_) host_.count("store_stopped_saving");
   saving_ = false;
   disk_problem_ = std::move(problem);
@@ -209,6 +231,7 @@ uint32_t Store::on_found(const RecordSummary& record, uint64_t offset) {
   StoredCamera* known = find_camera(record.camera);
   StoredCamera& camera = known != nullptr ? *known : add_camera(record.camera);
   camera.written = true;
+  saved_until_ = std::max(saved_until_, record.bundle_time);
   if (camera.index.find(record.position) == nullptr) {
     camera.index.insert(record.position, {record.bundle_time, offset, nullptr, record.payload_bytes, record.key, true});
     camera.saved.add(Range::of(record.position));
@@ -233,6 +256,7 @@ void Store::on_committed(std::span<const Ring::Write> writes, const Result<>& re
     if (!result) continue;
     StoredCamera& camera = cameras_[write.camera_id];
     camera.saved.add(Range::of(position));
+    saved_until_ = std::max(saved_until_, write.entry.header.bundle_time);
     Held* held = camera.index.find(position);
     const bool was_evicted = held == nullptr;
     if (was_evicted) held = &camera.index.insert(position, describe(write.entry));
@@ -301,6 +325,7 @@ StoreReport Store::report() const {
   StoreReport report;
   report.recovering = !ring_.recovered();
   report.saving = ring_.recovered() && disk_problem_.empty();
+  report.ring_loss = ring_loss_;
   report.ring_bytes = ring_.capacity();
   report.used_bytes = ring_.used();
   report.memory_bytes = memory_bytes_;

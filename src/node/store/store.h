@@ -32,7 +32,7 @@ class Store : private Ring::Observer {
   enum class Use : uint8_t { reading, writing };
   using ReadDone = std::function<void(std::vector<std::optional<Entry>>)>;
 
-  Store(Host& host, Disk& disk, size_t memory_bytes, std::function<void(Result<>)> on_recovered);
+  Store(Host& host, Disk& disk, size_t memory_bytes, std::function<void(Result<>)> on_recovered, RingOwner owner = {});
 
   // Fails for a bad name, or past the limit. A camera stays in place once it is opened for writing, or while watched.
   Result<StoredCamera*> open_camera(const std::string& name, Use use);
@@ -54,6 +54,12 @@ class Store : private Ring::Observer {
   bool saving() const { return saving_; }
   bool disk_has_room_for_repair() const;  // so that repair never pushes live frames' commits into a backlog
   const std::string& disk_problem() const { return disk_problem_; }
+  // Its file was deleted or cut short. It still serves what it can read, but none of that counts as a copy.
+  bool ring_is_lost() const { return !ring_loss_.empty(); }
+  ClusterTime saved_until() const { return saved_until_; }  // the newest frame that it has had on disk
+  // Until then, a frame that it lacks may be one that it has lost.
+  bool caught_up() const { return caught_up_; }
+  void note_caught_up();
   Duration listening_for() const;
   uint64_t ring_limit() const { return disk_.size_limit(); }
   const Ring& ring() const { return ring_; }
@@ -81,6 +87,7 @@ class Store : private Ring::Observer {
   void measure_demand(MachineTime now);
   void evict_before(MachineTime time, std::deque<InMemory>& queue);
   void evict_oldest(std::deque<InMemory>& queue);
+  void verify_ring();
   void note_disk_problem(std::string problem);
   void tell_writer(uint64_t writer, uint32_t slot, Position position, bool saved);
 
@@ -101,6 +108,10 @@ class Store : private Ring::Observer {
   uint64_t load_ = 0;
   bool draining_ = false;
   bool saving_ = true;
+  bool caught_up_ = false;
+  bool verifying_ = false;
+  ClusterTime saved_until_{};
+  std::string ring_loss_;
   std::string disk_problem_;
   MachineTime last_disk_problem_;
   MachineTime last_tick_;

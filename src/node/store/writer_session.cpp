@@ -108,9 +108,9 @@ Result<> WriterSession::handle(const Dropped& dropped, Bytes& /*payload*/) {
 
 Result<> WriterSession::handle(const Survey& survey, Bytes& /*payload*/) {
   if (from_agent_) return failure("only a node may survey a store");
-  Holdings holdings{.horizon = store_.ring().horizon()};
+  Holdings holdings{.horizon = store_.ring().horizon(), .saved_until = store_.saved_until()};
   for (const std::string& name : survey.cameras) {
-    const StoredCamera* camera = store_.find_camera(name);
+    const StoredCamera* camera = store_.ring_is_lost() ? nullptr : store_.find_camera(name);
     holdings.cameras.push_back({name, camera != nullptr ? camera->saved.ranges() : std::vector<Range>()});
   }
   if (wire::encoded_size(holdings) > kMaxBodyBytes) return failure("the survey's answer is too large");

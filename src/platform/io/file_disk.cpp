@@ -7,6 +7,7 @@
 #include <sys/statvfs.h>
 
 #include <algorithm>
+#include <array>
 #include <asio/post.hpp>
 #include <asio/thread_pool.hpp>
 #include <cstring>
@@ -152,10 +153,36 @@ Result<uint64_t> reserve(int file, const std::filesystem::path& path, uint64_t f
   return sync_folder_of(path).map([&] { return size; });
 }
 
+// A process can go on writing to a file that has been deleted, or grow one again that was cut, and hear of no error.
+Result<> check_whole(int file, const std::string& path, uint64_t size) {
+  struct stat opened{};
+  struct stat named{};
+  if (fstat(file, &opened) != 0) return {};  // a failing disk shows in its writes, and may recover
+  const bool has_name = stat(path.c_str(), &named) == 0;
+  if (opened.st_nlink == 0 || (has_name ? named.st_ino != opened.st_ino : errno == ENOENT)) {
+    return failure("{} was deleted or replaced", path);
+  }
+  if (std::cmp_less(opened.st_size, size)) return failure("{} was truncated", path);
+  return {};
+}
+
+uint64_t identity_of(int file) {
+  struct statx facts{};
+  if (statx(file, "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &facts) != 0) return 0;
+  const std::array<uint64_t, 3> marks{facts.stx_ino, static_cast<uint64_t>(facts.stx_btime.tv_sec),
+                                      facts.stx_btime.tv_nsec};
+  return hash_of(std::as_bytes(std::span(marks)));
+}
+
 class FileDisk final : public Disk {
  public:
   FileDisk(Loop& loop, std::string path, Descriptor file, uint64_t size, DiskSize allowed)
-      : loop_(loop), path_(std::move(path)), file_(std::move(file)), size_(size), allowed_(allowed) {}
+      : loop_(loop),
+        path_(std::move(path)),
+        file_(std::move(file)),
+        size_(size),
+        allowed_(allowed),
+        identity_(identity_of(file_.get())) {}
   FileDisk(const FileDisk&) = delete;
   FileDisk& operator=(const FileDisk&) = delete;
 
@@ -166,6 +193,12 @@ class FileDisk final : public Disk {
   }
 
   uint64_t size() const override { return size_; }
+
+  uint64_t file_identity() const override { return identity_; }
+
+  void verify(std::function<void(Result<>)> done) override {
+    run(writer_, std::move(done), [this, size = size_] { return still_whole(size); });
+  }
 
   uint64_t size_limit() const override {
     struct statvfs system{};
@@ -192,10 +225,10 @@ class FileDisk final : public Disk {
     const uint64_t end = std::accumulate(pieces.begin(), pieces.end(), offset,
                                          [](uint64_t sum, const Bytes& piece) { return sum + piece.size(); });
     invariant(offset % kBlockBytes == 0 && end <= size_);
-    run(writer_, std::move(done), [this, offset, pieces = std::move(pieces)] {
-      return write_durably(file_.get(), offset, pieces).map_error([&](const std::string& error) {
-        return fmt::format("cannot write to {}: {}", path_, error);
-      });
+    run(writer_, std::move(done), [this, offset, size = size_, pieces = std::move(pieces)] {
+      return still_whole(size)
+          .and_then([&] { return write_durably(file_.get(), offset, pieces); })
+          .map_error([&](const std::string& error) { return fmt::format("cannot write to {}: {}", path_, error); });
     });
   }
 
@@ -206,6 +239,12 @@ class FileDisk final : public Disk {
   }
 
  private:
+  // On the writing thread. What was lost stays lost, even if the file regains its size.
+  Result<> still_whole(uint64_t size) {
+    if (whole_) whole_ = check_whole(file_.get(), path_, size);
+    return whole_;
+  }
+
   // The callback stays on the loop's thread, so that what it captured is never copied or destroyed on another.
   template <class Outcome, class Job>
   void run(asio::thread_pool& threads, std::function<void(Outcome)> done, Job job) {
@@ -224,6 +263,8 @@ class FileDisk final : public Disk {
   Descriptor file_;
   uint64_t size_;
   DiskSize allowed_;
+  uint64_t identity_;
+  Result<> whole_;
   bool growing_ = false;
   std::map<uint64_t, Loop::Work> callbacks_;
   uint64_t jobs_started_ = 0;

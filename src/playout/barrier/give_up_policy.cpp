@@ -66,6 +66,7 @@ GiveUpPolicy::Answers GiveUpPolicy::collect_answers(const CameraFetcher& supply,
     }
     if (holder.presence && store.answered() >= question->advance) {
       ++answers.given;
+      answers.catching_up += holder.presence->catching_up.value != 0 ? 1 : 0;
       answers.horizon = std::max(answers.horizon, store.horizon());
       answers.at_risk = std::max(answers.at_risk, store.at_risk());
       const Duration uptime = holder.listening_since ? now - *holder.listening_since : Duration::max();
@@ -135,9 +136,10 @@ GiveUpPolicy::Outcome GiveUpPolicy::review(CameraRelease& track, CameraFetcher& 
   }
   const Answers answers = collect_answers(supply, moment.now);
 
-  // A saved frame has two copies, so one silent store hides nothing.
+  // A saved frame has two copies, so one silent store hides nothing, unless another may have lost its own.
   const bool between_runs = outlook.stop.run == 0 || outlook.stop.ended;
-  const bool heard_enough = answers.given > 0 && answers.missing <= 1 && answers.missing_for > kAdvanceInterval;
+  const bool heard_enough = answers.given > 0 && answers.missing <= (answers.catching_up > 0 ? 0 : 1) &&
+                            answers.missing_for > kAdvanceInterval;
   if (between_runs && heard_enough && outlook.hole && no_run_between(outlook.stop.run, outlook.hole->resume)) {
     track.give_up_before(outlook.hole->resume, GapReason::lost);
     return Outcome::gave_up;

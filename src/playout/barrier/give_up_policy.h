@@ -30,6 +30,7 @@ class GiveUpPolicy {
   struct Answers {
     size_t given = 0;
     size_t missing = 0;
+    size_t catching_up = 0;  // of those given: their lack of a frame says nothing
     Duration missing_for{};  // the least time that a store has failed to answer
     Duration absent_for{};   // the same, but a store that connects and fails again does not start afresh
     Duration settled_for{};  // since the stores came back

@@ -65,7 +65,7 @@ function drawHeader(status) {
   const share = (list, test) => `${count(list.filter(test).length)} of ${count(list.length)}`;
   const up = status.nodes.filter((node) => node.state !== 'down').length;
   const capacity = status.history_capacity_ms === null ? '' : ` of ${span(status.history_capacity_ms)}`;
-  let copies = up < status.nodes.length ? 'none in repair' : 'two';
+  let copies = status.nodes.every((node) => node.state === 'up') ? 'two' : 'none in repair';
   if (status.single_copy_frames > 0) copies = `repairing ${count(status.single_copy_frames)}`;
   const figures = {
     'On air': share(status.cameras, (camera) => camera.state === 'on_air'),
