@@ -28,11 +28,23 @@ std::string file_name_of(std::string_view camera, uint32_t part, std::string_vie
   return part <= 1 ? fmt::format("{}.{}", stem, extension) : fmt::format("{}.{}.{}", stem, part, extension);
 }
 
-void GapIndex::add_gap(const Gap& gap, std::string_view timecode) {
-  const bool exists = gap.reason == GapReason::late || gap.reason == GapReason::unsynced;
+void GapIndex::add_gap(const Gap& gap, std::span<const uint64_t> kept, std::string_view timecode) {
+  uint64_t next = gap.first_seq;
+  const auto add_through = [&](uint64_t last, bool in_file) {
+    add_part({gap.camera, gap.run, std::exchange(next, last + 1), last, gap.reason}, in_file, timecode);
+  };
+  for (size_t place = 0; place < kept.size(); ++place) {
+    if (next < kept[place]) add_through(kept[place] - 1, false);
+    while (place + 1 < kept.size() && kept[place + 1] == kept[place] + 1) ++place;
+    add_through(kept[place], true);
+  }
+  if (next <= gap.last_seq) add_through(gap.last_seq, false);
+}
+
+void GapIndex::add_part(const Gap& gap, bool in_file, std::string_view timecode) {
   const bool endless = gap.last_seq == Gap::kToEndOfRun;
   rows_ += fmt::format("{},{},{},{},{},{},{},{}\n", cell_of(gap.camera->name), timecode,
-                       endless ? "" : std::to_string(gap.last_seq - gap.first_seq + 1), exists ? "yes" : "no",
+                       endless ? "" : std::to_string(gap.last_seq - gap.first_seq + 1), in_file ? "yes" : "no",
                        name_of(gap.reason), gap.run, gap.first_seq, endless ? "" : std::to_string(gap.last_seq));
 }
 
@@ -44,6 +56,7 @@ void GapIndex::add_left_out(std::string_view camera, const EntryHeader& header, 
 
 void GapIndex::add_hole(std::string_view camera, std::string_view timecode, int64_t frames) {
   rows_ += fmt::format("{},{},{},no,hole,,,\n", cell_of(camera), timecode, frames);
+  if (on_hole) on_hole(std::string(camera), static_cast<uint64_t>(frames));
 }
 
 }  // namespace framealign::media

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -18,14 +20,18 @@ class GapIndex {
   static constexpr std::string_view kFileName = "gaps.csv";
   static constexpr std::string_view kHeader = "camera,timecode,frames,in_file,reason,run,first_seq,last_seq\n";
 
-  // `timecode` is when the output was told, which is at or soon after the frames.
-  void add_gap(const Gap& gap, std::string_view timecode);
+  std::function<void(const std::string& camera, uint64_t frames)> on_hole;
+
+  // `kept` has the seqs that came all the same. `timecode` is when the output was told, at or soon after the frames.
+  void add_gap(const Gap& gap, std::span<const uint64_t> kept, std::string_view timecode);
   void add_left_out(std::string_view camera, const EntryHeader& header, std::string_view timecode,
                     std::string_view reason);
   void add_hole(std::string_view camera, std::string_view timecode, int64_t frames);
   std::string take() { return std::exchange(rows_, {}); }
 
  private:
+  void add_part(const Gap& gap, bool in_file, std::string_view timecode);
+
   std::string rows_;
 };
 

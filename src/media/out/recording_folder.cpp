@@ -27,6 +27,7 @@ OutputOptions RecordingFolder::options_for(const Selection& selection) {
 RecordingFolder::RecordingFolder(Feed& feed, const std::vector<CameraFileWriter::State>& states,
                                  std::optional<CameraFileWriter::Bounds> bounds, ClusterTime noted_until)
     : feed_(feed), noted_until_(noted_until) {
+  gaps_.on_hole = std::bind_front(&Output::note_hole, &feed.output());
   for (const CameraFileWriter::State& state : states) reels_.emplace_back(state, bounds, feed.output().view(), gaps_);
 }
 
@@ -45,7 +46,7 @@ void RecordingFolder::take(const Group& group) {
   for (const Gap& gap : group.gaps) {
     // Such frames are in the file, unless the reel itself lists them as undecodable.
     if (gap.reason == GapReason::awaiting_keyframe) continue;
-    gaps_.add_gap(gap, reels_[feed_.place_of(*gap.camera).camera].timecode_at(group.instant));
+    gaps_.add_gap(gap, group.kept_of(gap), reels_[feed_.place_of(*gap.camera).camera].timecode_at(group.instant));
   }
 }
 

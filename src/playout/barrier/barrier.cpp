@@ -1,6 +1,7 @@
 #include "playout/barrier/barrier.h"
 
 #include <algorithm>
+#include <map>
 
 #include "cluster/links/view_follower.h"
 #include "playout/barrier/schedule.h"
@@ -110,6 +111,8 @@ class Barrier final : public Output, private Feeds::Observer {
     follower_.report(report());
     return &group_;
   }
+
+  void note_hole(const std::string& camera, uint64_t frames) override { holes_[camera] += frames; }
 
   std::vector<std::byte> cursor() const override {
     if (!started_) return {};
@@ -318,8 +321,12 @@ class Barrier final : public Output, private Feeds::Observer {
     era_ = live() ? group_.era : std::max(era_, group_.era);
     frames_released_ += group_.frames.size();
     for (const Gap& gap : group_.gaps) {
-      const uint64_t frames = gap.last_seq == Gap::kToEndOfRun ? 1 : gap.last_seq - gap.first_seq + 1;
-      feeds_.all()[gap.camera->number].gapped_frames[static_cast<size_t>(gap.reason)] += frames;
+      GapCount& count = feeds_.all()[gap.camera->number].gapped[static_cast<size_t>(gap.reason)];
+      const size_t kept = group_.kept_of(gap).size();
+      const bool open_ended = gap.last_seq == Gap::kToEndOfRun;
+      count.frames += open_ended ? kept : gap.last_seq - gap.first_seq + 1;
+      count.kept += kept;
+      count.open_ends += open_ended ? 1 : 0;
     }
     feeds_.retire_finished();
   }
@@ -335,10 +342,12 @@ class Barrier final : public Output, private Feeds::Observer {
                         frames_released_};
     for (const Feed& feed : feeds_.all()) {
       for (size_t reason = 0; reason < kGapReasons && report.gaps.size() < kMaxReportedGaps; ++reason) {
-        const uint64_t frames = feed.gapped_frames[reason];
-        if (frames > 0) report.gaps.push_back({feed.track.camera().name, static_cast<GapReason>(reason), frames});
+        const auto [frames, kept, open_ends] = feed.gapped[reason];
+        if (frames + open_ends == 0) continue;
+        report.gaps.push_back({feed.track.camera().name, static_cast<GapReason>(reason), frames, kept, open_ends});
       }
     }
+    for (const auto& [camera, frames] : holes_) report.holes.push_back({camera, frames});
     return report;
   }
 
@@ -357,6 +366,7 @@ class Barrier final : public Output, private Feeds::Observer {
   mutable Cursor cursor_;  // kept only for its memory: a gateway asks for a cursor with every group
   uint64_t next_group_ = 0;
   uint32_t era_ = 0;
+  std::map<std::string, uint64_t> holes_;
   uint64_t frames_released_ = 0;
   uint64_t ticks_ = 0;
   bool started_ = false;

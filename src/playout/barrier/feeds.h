@@ -16,6 +16,12 @@
 namespace framealign {
 
 // All that an output keeps for one camera.
+struct GapCount {  // as in GapTotal
+  uint64_t frames = 0;
+  uint64_t kept = 0;
+  uint64_t open_ends = 0;
+};
+
 struct Feed {
   Feed(Host& host, TrackState state, uint32_t number, const ReleaseRules& rules, bool both_holders)
       : track(std::move(state), number, rules), supply(host, track, both_holders, rules.instant_picture) {}
@@ -26,7 +32,7 @@ struct Feed {
   LoadBalance balance;
   GiveUpPolicy patience;
   SteadyAge age;
-  std::array<uint64_t, kGapReasons> gapped_frames{};
+  std::array<GapCount, kGapReasons> gapped{};
   std::optional<MachineTime> wide_until;  // subscribed at every member, not only the likely ones
   uint64_t deliveries_a_second_ago = 0;
   uint64_t spread = 0;  // as of its last placing

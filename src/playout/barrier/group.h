@@ -51,6 +51,17 @@ struct Group {
   std::vector<Frame> to_decode;
   // With OutputOptions::keep_unaligned: the frames that `gaps` names and that exist, in each camera's capture order.
   std::vector<Frame> unaligned;
+
+  // The seqs of a gap's frames that are in `unaligned`, in order.
+  std::vector<uint64_t> kept_of(const Gap& gap) const {
+    std::vector<uint64_t> seqs;
+    for (const Frame& frame : unaligned) {
+      const uint64_t seq = frame.header.seq;
+      if (frame.camera == gap.camera && frame.header.run == gap.run && gap.first_seq <= seq && seq <= gap.last_seq)
+        seqs.push_back(seq);
+    }
+    return seqs;
+  }
 };
 
 }  // namespace framealign

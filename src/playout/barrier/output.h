@@ -55,6 +55,10 @@ class Output {
   // One saved frame of a subscribed camera, by number, whatever its kind.
   virtual void fetch(const std::string& camera, RunId run, uint64_t seq, std::function<void(Result<Frame>)> done) = 0;
 
+  // For a recorder: its file has no picture for so many periods. The cluster cannot know of frames that were never
+  // made.
+  virtual void note_hole(const std::string& /*camera*/, uint64_t /*frames*/) {}
+
   virtual std::optional<ClockReading> now() const = 0;
   virtual const View& view() const = 0;
   virtual std::string problem() const = 0;  // empty, or why no node can be used, such as a refused key
