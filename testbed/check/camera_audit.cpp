@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kTimelyMargin = 120ms;
 constexpr Duration kHandOverSlack = 100ms;  // a fault this soon after a due time may still catch the hand-over
+constexpr Duration kLapseDoubt = 200ms;     // an output cannot tell more closely when its link stopped
 constexpr Duration kGuessError = 1s;        // of an unsynced frame's instant
 constexpr Duration kLookBack = 2s;          // from where a subscription certainly began to where it may have
 constexpr Duration kTimeToName = 90s;       // a fault that begins later than this does not excuse a missing gap
@@ -155,7 +156,7 @@ void CameraAudit::pass(const Fact& fact, bool released) {
   }
   if (subscription != nullptr && !released) {
     debts_.push_back(
-        {next_, findings_.now, !output_.live() && releasable && !after_hole, frozen_since_ && !was_frozen});
+        {next_, findings_.now, !output_.live() && releasable && !after_hole, frozen_since_ && !was_frozen, after_hole});
   }
   while (!subscriptions_.empty() && subscriptions_.front().until < fact.captured - kLookBack) {
     subscriptions_.erase(subscriptions_.begin());
@@ -239,17 +240,54 @@ void CameraAudit::check_late_mark(const Fact& fact) {
                    describe(fact));
 }
 
-// An early acknowledgement proves that the frame reached a node in time, whatever befell the output.
-void CameraAudit::check_blame(const Fact& fact, const Debt& debt) {
-  const TrueTime due = due_time(fact);
-  const Duration bundle = ledger_.info().b_frames * ledger_.period();
-  if (fact.saved_at + bundle + kTimelyMargin + findings_.reference_error > due ||
-      ledger_.clock_in_doubt({fact.captured, due + kHalfWindow}))
-    return;
+void CameraAudit::check_reason(const Fact& fact, const Debt& debt, GapReason reason) {
+  const std::string_view objection = objection_to(reason, fact, debt);
   const bool counted_as_withheld = output_.live() && is_timely(fact);
-  if (counted_as_withheld || faults_.cluster().trouble.overlaps({due, debt.passed})) return;
-  findings_.report(Breach::mismarked, due, "{} was saved {:.0f} ms before it was due, but got a gap (late)",
-                   describe(fact), to_ms(due - fact.saved_at));
+  if (objection.empty() || counted_as_withheld) return;
+  findings_.report(Breach::mismarked, due_time(fact), "{} got {}, but {}", describe(fact), describe_gap(fact),
+                   objection);
+}
+
+// What shows a gap's reason to be false, if anything does.
+std::string_view CameraAudit::objection_to(GapReason reason, const Fact& fact, const Debt& debt) const {
+  const CameraInfo& camera = ledger_.info();
+  const TrueTime due = due_time(fact);
+  const Span until_named{fact.captured, std::max({debt.passed, due, output_.received})};
+  const Span until_missed{fact.captured, output_.live() ? due + kLapseDoubt : until_named.until};
+  switch (reason) {
+    case GapReason::late:
+    case GapReason::source_ended: {
+      // An early acknowledgement proves that the frame reached a node in time, whatever befell the output.
+      const Duration margin = camera.b_frames * ledger_.period() + kTimelyMargin + findings_.reference_error;
+      if (!fact.saved || fact.saved_at + margin > due || !camera.can_lock) break;
+      if (faults_.cluster().trouble.overlaps(until_named) || ledger_.bundle_may_be_broken(debt.place)) break;
+      return "it was saved well before it was due";
+    }
+    case GapReason::slow_output:
+      // With two nodes out of reach, an output cannot tell their fault from its own link's.
+      if (output_.faults.trouble.overlaps(until_missed) || faults_.cluster().trouble.overlaps(until_named)) break;
+      return "nothing was wrong with the output";
+    case GapReason::awaiting_keyframe:
+      if (debt.after_hole || fact.index != fact.name.seq || (camera.b_frames > 1 && !fact.key)) break;
+      return "it lacked no reference";
+    case GapReason::unsynced:
+      if (ledger_.clock_in_doubt(until_named)) break;
+      // An output that was out of touch may not yet have heard of a new era.
+      if (output_.faults.trouble.overlaps(until_named) && faults_.cluster().trouble.overlaps({{}, due})) break;
+      return "nothing was wrong with its clock";
+    case GapReason::agent_overflow:
+      if (!fact.saved) break;
+      return "it was saved";
+    case GapReason::expired:
+      if (findings_.now - fact.captured > findings_.run.history) break;
+      return "it was still within the history";
+    case GapReason::lost:
+      if (!fact.saved || fact.saved_at > due || output_.faults.trouble.overlaps(until_named)) break;
+      if (faults_.cluster().trouble.overlaps(until_named) || faults_.cluster().copies_lost.overlaps(until_named)) break;
+      if (ledger_.bundle_may_be_broken(debt.place)) break;
+      return "a node that could be reached had it";
+  }
+  return {};
 }
 
 void CameraAudit::note_freeze(TrueTime until) {
@@ -273,8 +311,9 @@ bool CameraAudit::close_debt(const Debt& debt, bool overdue) {
     findings_.explain(Breach::withheld, due, "{} left its encoder {:.0f} ms before it was due, but got {}",
                       describe(fact), to_ms(due - fact.handed), describe_gap(fact));
   }
-  if (!fact.saved || released_.find(fact.name) != nullptr) return true;
-  if (gap != nullptr && gap->reason == GapReason::late) check_blame(fact, debt);
+  if (released_.find(fact.name) != nullptr) return true;
+  if (gap != nullptr) check_reason(fact, debt, gap->reason);
+  if (!fact.saved) return true;
   const TrueTime name_by = std::min(findings_.now, std::max(debt.passed, fact.saved_at) + kTimeToName);
   if (gap == nullptr && !beyond_reach(fact, name_by, kForGood)) {
     if (std::exchange(last_missing_, debt.place) + 1 == debt.place) {

@@ -58,6 +58,7 @@ class CameraAudit {
     TrueTime passed{};
     bool owed_to_recorder = false;
     bool began_freeze = false;
+    bool after_hole = false;
   };
 
   const Span* subscription_of(const Fact& fact) const;
@@ -67,7 +68,8 @@ class CameraAudit {
   void judge_live(const Fact& fact, bool releasable, bool released);
   bool is_timely(const Fact& fact) const;
   void check_late_mark(const Fact& fact);
-  void check_blame(const Fact& fact, const Debt& debt);
+  void check_reason(const Fact& fact, const Debt& debt, GapReason reason);
+  std::string_view objection_to(GapReason reason, const Fact& fact, const Debt& debt) const;
   void note_freeze(TrueTime until);
   bool close_debt(const Debt& debt, bool overdue);
   bool beyond_reach(const Fact& fact, TrueTime until, Duration outage) const;

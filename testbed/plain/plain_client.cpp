@@ -49,8 +49,7 @@ class PlainClient final : public Output, private Link::Handler {
     last_rules_.sealed = cursor->last_instant;
     for (TrackState& state : cursor->tracks) {
       CameraRelease& track = closed_tracks_.emplace_back(state, camera(state.camera)->number, last_rules_);
-      track.excuse_through(cursor->own_fault_of(closed_tracks_.size() - 1));
-      if (track.has_just_fallen_behind()) track.excuse_through(instant);
+      track.begin_lapse(cursor->last_instant);
       track.close(group_, state.progress.run);
       state = track.state();
     }

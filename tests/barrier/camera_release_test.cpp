@@ -158,16 +158,49 @@ TEST(CameraRelease, NamesAHoleOnceWhatFollowsItIsDue) {
   EXPECT_EQ(live.story, "0 1 2 3 [4-9 late] 10 ");
 }
 
-TEST(CameraRelease, OnlyThePartOfAHoleThatFellDueInALapseIsTheOutputsFault) {
+TEST(CameraRelease, OnlyThePartOfAHoleThatAStoreHadInTimeIsTheOutputsFault) {
   LiveTrack live;
   live.give(0, 4);
   live.seal_before(20);
-  live.track().note_lapse({instant_of(12), instant_of(15)});
-  live.track().note_lapse({instant_of(14), instant_of(20)});
+  live.track().note_in_time({kRun, 10, 17});
+  live.give(30, 31);
+  live.seal_before(31);
+  EXPECT_EQ(live.story, "0 1 2 3 [4-9 late] [10-16 slow_output] [17-29 late] 30 ");
+}
+
+TEST(CameraRelease, ALapseIsForgottenOnceTheStoresAreHeardAgain) {
+  LiveTrack live;
+  live.give(0, 4);
+  live.seal_before(20);
+  live.track().begin_lapse(instant_of(4));
+  live.track().end_lapse(instant_of(0));
+  live.give(30, 31);
+  live.seal_before(31);
+  EXPECT_EQ(live.story, "0 1 2 3 [4-29 late] 30 ");
+}
+
+TEST(CameraRelease, AHoleIsTheOutputsFaultFromWhereItStoppedHearingTheStores) {
+  LiveTrack live;
+  live.give(0, 4);
+  live.seal_before(20);
+  live.track().begin_lapse(instant_of(12));
   live.restart_from_cursor();
   live.give(30, 31);
   live.seal_before(31);
-  EXPECT_EQ(live.story, "0 1 2 3 [4-11 late] [12-19 slow_output] [20-29 late] 30 ");
+  EXPECT_EQ(live.story, "0 1 2 3 [4-11 late] [12-29 slow_output] 30 ");
+}
+
+TEST(CameraRelease, ALapseStandsForWhatTheStoresHaveOverwritten) {
+  LiveTrack live;
+  live.give(0, 4);
+  live.seal_before(20);
+  live.track().begin_lapse(instant_of(12));
+  live.track().begin_lapse(instant_of(14));
+  live.track().end_lapse(instant_of(20));
+  live.restart_from_cursor();
+  live.give(30, 31);
+  live.seal_before(31);
+  EXPECT_EQ(live.story, "0 1 2 3 [4-11 late] [12-20 slow_output] [21-29 late] 30 ");
 }
 
 TEST(CameraRelease, OnlyThePartOfAHoleThatTheAgentDroppedIsAnOverflow) {

@@ -212,7 +212,7 @@ TEST(Checker, ALateCameraMustBeMarked) {
 TEST(Checker, CatchesAFrameReleasedWithoutItsReference) {
   const auto without = [](uint64_t first, uint64_t last) {
     IdealShow show = show_with(event("congest", "machine:0", 9), ", b_frames = 2");
-    show.replace_with_gap(kLive, 0, first, last, GapReason::late);
+    show.replace_with_gap(kLive, 0, first, last, GapReason::unsynced);
     return breaches_of(show);
   };
   EXPECT_THAT(without(604, 659), IsEmpty());  // frame 600 is a keyframe, and 603 and 606 are P-frames

@@ -75,7 +75,7 @@ TYPED_TEST(Codec, RefusesEveryShortenedMessage) {
       }
       if constexpr (std::is_same_v<TypeParam, OpenCamera>) of_an_earlier_release = size + 1 == encoded.size();
       if constexpr (std::is_same_v<TypeParam, Cursor>) {
-        of_an_earlier_release = size + wire::encoded_size(wire::decode<Cursor>(encoded)->own_faults) == encoded.size();
+        of_an_earlier_release = size + wire::encoded_size(wire::decode<Cursor>(encoded)->unused) == encoded.size();
       }
       RC_ASSERT(wire::decode<TypeParam>(ByteView(encoded).first(size)).has_value() == of_an_earlier_release);
     }

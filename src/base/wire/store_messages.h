@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -116,6 +117,13 @@ struct CatchUpAnswer {
 // and one bundle more. It delivers an entry if it is that camera's source and has it in memory, and otherwise notices
 // it. Entries that turn up behind that place are noticed too.
 
+// How old a bundle was, in milliseconds, once the last of it had reached a store. It tells whose fault a gap is.
+using ArrivalAge = uint16_t;
+inline constexpr ArrivalAge kNoAge = UINT16_MAX;  // too old, not whole, or from a disk or a repair
+constexpr ArrivalAge arrival_age(Duration age) {
+  return static_cast<ArrivalAge>(std::clamp<int64_t>(age / 1ms, 0, kNoAge));
+}
+
 struct Subscribe {
   static constexpr auto kType = MessageType::subscribe;
   uint32_t slot = 0;
@@ -146,7 +154,8 @@ struct Advance {
   uint64_t number = 0;
   ClusterTime since{};  // earlier frames are of no use: their headers will do
   ClusterTime until{};
-  FRAMEALIGN_FIELDS(number, since, until)
+  ArrivalAge in_time_below = 0;
+  FRAMEALIGN_FIELDS(number, since, until, in_time_below)
 };
 
 // Each entry is delivered, or noticed as `gone`.
@@ -161,7 +170,8 @@ struct Delivery {
   uint32_t slot = 0;
   bool with_payload = true;
   EntryHeader header;
-  FRAMEALIGN_FIELDS(slot, with_payload, header)
+  ArrivalAge age = kNoAge;
+  FRAMEALIGN_FIELDS(slot, with_payload, header, age)
 };
 
 struct Notices {
@@ -173,8 +183,9 @@ struct Notices {
   std::vector<SlotRange> held;
   std::vector<SlotRange> gone;     // not here after all; another store may have them
   std::vector<SlotRange> dropped;  // by the agent
+  std::vector<SlotRange> in_time;  // of those held, the bundles that arrived in time for this reader
   wire::Appended load;             // bytes a second that the store's readers have it send
-  FRAMEALIGN_FIELDS(answered, horizon, at_risk, draining, held, gone, dropped, load)
+  FRAMEALIGN_FIELDS(answered, horizon, at_risk, draining, held, gone, dropped, in_time, load)
 };
 
 // In the order in which one store's word outweighs another's.

@@ -19,6 +19,7 @@ namespace framealign {
 namespace {
 
 constexpr Duration kFutureAllowance = 2s;
+constexpr Duration kReadingLasts = 1ms;
 // Long enough for agents to move away, and for the last frame that came here to fall due.
 constexpr Duration kHandOverTime = kMaxLiveAge + 1s;
 constexpr Duration kFarewellTime = 500ms;
@@ -162,7 +163,7 @@ class ClusterNode final : public Node, private Connection::Owner {
         return session;
       }
       return std::make_unique<WriterSession>(host_, store_, link, hello,
-                                             [this](const EntryHeader& header) { return plausible(header); });
+                                             [this](const EntryHeader& header) { return age_of(header); });
     });
   }
 
@@ -172,11 +173,16 @@ class ClusterNode final : public Node, private Connection::Owner {
     connections_.erase(id);
   }
 
-  bool plausible(const EntryHeader& header) {
-    auto within = [&] { return header.era <= latest_->era && header.instant <= latest_->estimate + kFutureAllowance; };
-    if (latest_ && within()) return true;
-    latest_ = conductor_->now();
-    return !latest_ || within();
+  std::optional<Duration> age_of(const EntryHeader& header) {
+    // Reading the conductor's clock for each frame is costly.
+    const MachineTime now = host_.now();
+    if (now - latest_read_at_ > kReadingLasts || !latest_ || header.era > latest_->era) {
+      latest_ = conductor_->now();
+      latest_read_at_ = now;
+    }
+    if (!latest_) return std::chrono::microseconds(header.age_us);
+    if (header.era > latest_->era || header.instant > latest_->estimate + kFutureAllowance) return std::nullopt;
+    return latest_->estimate - header.bundle_time;
   }
 
   void maintain() {
@@ -215,6 +221,7 @@ class ClusterNode final : public Node, private Connection::Owner {
   View view_;
   MachineTime view_offered_at_;
   std::optional<ClockReading> latest_;
+  MachineTime latest_read_at_;
   std::optional<Departure> departure_;
   MachineTime draining_since_;
   std::optional<MachineTime> left_at_;

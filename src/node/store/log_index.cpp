@@ -46,6 +46,14 @@ Held& LogIndex::insert(Position position, const Held& held) {
   return spans_.insert(at(spans_, next), Span{position, {held}})->entries.front();
 }
 
+void LogIndex::note_arrival(const EntryHeader& header, Duration age) {
+  const Position first{header.run, header.bundle_first()};
+  Span& span = spans_[span_reaching(header.position())];
+  if (first < span.start || span.limit().index < header.bundle_end()) return;
+  const auto bundle = std::views::counted(at(span.entries, first.index - span.start.index), header.bundle_size);
+  for (Held& held : bundle) held.age = arrival_age(age);
+}
+
 // Repair fills holes in any order, and each span costs as much as twenty entries. The shorter one moves.
 void LogIndex::join_with_previous(size_t number) {
   std::deque<Held>& first = spans_[number - 1].entries;

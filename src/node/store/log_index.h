@@ -5,7 +5,7 @@
 #include <ranges>
 #include <vector>
 
-#include "base/wire/range_set.h"
+#include "base/wire/store_messages.h"
 
 namespace framealign {
 
@@ -18,6 +18,7 @@ struct Held {
   uint32_t payload_bytes = 0;
   bool key = false;
   bool recovered = false;  // its copy on disk is from before this process, and may be torn
+  ArrivalAge age = kNoAge;
 
   bool saved() const { return offset != kUnsaved; }
 };
@@ -38,6 +39,7 @@ class LogIndex {
   Held* find(Position position);
   Held& insert(Position position, const Held& held);  // it must be new
   void erase(Position position);
+  void note_arrival(const EntryHeader& header, Duration age);  // of an entry that was just inserted
 
   std::optional<Item> first_from(Position position) const;
   // The entries that follow each other from the first at or after `position`. Valid until the index changes.

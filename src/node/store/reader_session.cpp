@@ -34,10 +34,6 @@ ReaderSession::Subscription::Subscription(ReaderSession& session, StoredCamera& 
   set_at_end(true);
   set_source(request.source);
   for (const Range& range : camera.dropped.ranges()) Subscription::on_dropped(range);
-  // A whole run can pass, or be overwritten, while a reader cannot hear its holders. It is owed a gap all the same.
-  for (const auto& [run, end] : camera.run_ends) {
-    if (run != from_.run && end >= from_time_) tell_of_run(run);
-  }
   Subscription::on_presence();
 }
 
@@ -52,6 +48,7 @@ ReaderSession::Subscription::~Subscription() {
 void ReaderSession::Subscription::tell_of_run(RunId run) {
   told_run_ = run;
   session_.notices_.gone.push_back({slot_, {run, 0, 0}});
+  if (run < from_.run) tell_of_arrivals({run, 0, UINT64_MAX});
 }
 
 void ReaderSession::Subscription::set_source(bool is_source) {
@@ -79,6 +76,12 @@ void ReaderSession::Subscription::prefetch_entries() const {
 void ReaderSession::Subscription::catch_up() {
   const ClusterTime until = session_.credit_.until;
   if (until == ClusterTime{}) return;
+  if (!std::exchange(began_, true)) {
+    // A whole run can pass, or be overwritten, while a reader cannot hear its holders. It is owed a gap all the same.
+    for (const auto& [run, end] : camera.run_ends) {
+      if (run != from_.run && end >= from_time_) tell_of_run(run);
+    }
+  }
   if (last_time_ < from_time_) next_ = std::max(next_, camera.index.last_before(from_time_, from_keyframe_));
   for (auto stretch = camera.index.stretch_from(next_); !stretch.entries.empty();
        stretch = camera.index.stretch_from(next_)) {
@@ -90,9 +93,9 @@ void ReaderSession::Subscription::catch_up() {
         break;
       }
       if (source && !session_.congested()) {
-        deliver(*held.in_memory);
+        deliver(*held.in_memory, held.age);
       } else {
-        append_range(session_.notices_.held, slot_, Range::of(position));
+        notice(position, held);
       }
       ++position.index;
       next_ = position;
@@ -102,10 +105,34 @@ void ReaderSession::Subscription::catch_up() {
   set_at_end(true);
 }
 
+void ReaderSession::Subscription::notice(Position position, const Held& held) {
+  Range range = Range::of(position);
+  append_range(session_.notices_.held, slot_, range);
+  if (held.age >= session_.credit_.in_time_below) return;
+  // The rest of its bundle may have been noticed before it was whole.
+  if (const Entry* entry = held.in_memory)
+    range = {range.run, entry->header.bundle_first(), entry->header.bundle_end()};
+  if (range.end == position.index + 1) append_range(session_.notices_.in_time, slot_, range);
+}
+
 void ReaderSession::Subscription::notice_cold_stretch(Position start) {
   next_ = camera.index.end_of_cold_stretch(start, session_.credit_.until);
   last_time_ = camera.index.find({next_.run, next_.index - 1})->time;
   append_range(session_.notices_.held, slot_, {next_.run, start.index, next_.index});
+  tell_of_arrivals({next_.run, start.index, next_.index});
+}
+
+void ReaderSession::Subscription::tell_of_arrivals(Range range) {
+  for (Position next = range.start(); next < range.limit();) {
+    const auto [start, entries] = camera.index.stretch_from(next);
+    if (entries.empty() || start >= range.limit()) return;
+    next = start;
+    for (const Held& held : entries) {
+      if (next == range.limit()) return;
+      if (held.age < session_.credit_.in_time_below) append_range(session_.notices_.in_time, slot_, Range::of(next));
+      ++next.index;
+    }
+  }
 }
 
 void ReaderSession::Subscription::set_at_end(bool at_end) {
@@ -119,10 +146,10 @@ bool ReaderSession::Subscription::wants_payload_at(ClusterTime time) const {
   return time >= session_.credit_.since || (from_keyframe_ && time < from_time_);
 }
 
-void ReaderSession::Subscription::deliver(const Entry& entry) {
+void ReaderSession::Subscription::deliver(const Entry& entry, ArrivalAge age) {
   const bool with_payload = wants_payload_at(entry.header.instant);
   if (with_payload) session_.store_.note_sent(entry.payload.size());
-  wire::send(session_.link_, Delivery{slot_, with_payload, entry.header}, with_payload ? entry.payload : Bytes());
+  wire::send(session_.link_, Delivery{slot_, with_payload, entry.header, age}, with_payload ? entry.payload : Bytes());
 }
 
 void ReaderSession::Subscription::on_entry(Position position, ClusterTime time) {
@@ -130,7 +157,7 @@ void ReaderSession::Subscription::on_entry(Position position, ClusterTime time) 
     if (last_time_ > session_.credit_.until && time != last_time_) return;
     catch_up();
   } else if (position >= from_ || time >= from_time_) {
-    append_range(session_.notices_.held, slot_, Range::of(position));
+    notice(position, *camera.index.find(position));
     // An older run can turn up after the reader has subscribed, from the disk or by repair.
     if (position.run < next_.run && time >= from_time_ && position.run != told_run_) tell_of_run(position.run);
   }
@@ -256,7 +283,7 @@ uint64_t ReaderSession::serve_start_of(Range range, uint32_t slot, Subscription&
   if (item && item->position != range.start()) {
     next = std::min(next, item->position);
   } else if (item && item->held->in_memory != nullptr) {
-    subscription.deliver(*item->held->in_memory);
+    subscription.deliver(*item->held->in_memory, item->held->age);
     return range.first + 1;
   } else if (item && (subscription.wants_payload_at(item->held->time) || is_last(range.start()))) {
     from_disk.push_back({&subscription.camera, item->position});
@@ -278,7 +305,8 @@ void ReaderSession::read_for(uint32_t slot, std::vector<Store::Wanted> wanted) {
     for (size_t i = 0; found != subscriptions_.end() && &found->second.camera == wanted[0].camera && i < wanted.size();
          ++i) {
       if (const std::optional<Entry>& entry = entries[i]) {
-        found->second.deliver(*entry);
+        const Held* held = found->second.camera.index.find(wanted[i].position);
+        found->second.deliver(*entry, held != nullptr ? held->age : kNoAge);
       } else {
         append_range(notices_.gone, slot, Range::of(wanted[i].position));
         send_notices_soon();
@@ -341,6 +369,7 @@ void ReaderSession::send_notices() {
   notices_.held.clear();
   notices_.gone.clear();
   notices_.dropped.clear();
+  notices_.in_time.clear();
 }
 
 }  // namespace framealign

@@ -33,7 +33,7 @@ class ReaderSession : public Session {
     void prefetch_entries() const;
     void catch_up();
     bool wants_payload_at(ClusterTime time) const;
-    void deliver(const Entry& entry);
+    void deliver(const Entry& entry, ArrivalAge age);
 
     StoredCamera& camera;
     bool source = false;
@@ -44,6 +44,8 @@ class ReaderSession : public Session {
     void on_presence() override;
     bool in_a_hurry() const override;
     void tell_of_run(RunId run);
+    void tell_of_arrivals(Range range);
+    void notice(Position position, const Held& held);
     void notice_cold_stretch(Position start);
     void set_at_end(bool at_end);
 
@@ -52,6 +54,7 @@ class ReaderSession : public Session {
     Position from_;
     ClusterTime from_time_;
     bool from_keyframe_;
+    bool began_ = false;  // with the first credit
     bool at_end_ = false;
     Position next_;
     ClusterTime last_time_{};  // of the entry before `next_`

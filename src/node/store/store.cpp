@@ -96,15 +96,15 @@ void Store::tell_writer(uint64_t writer, uint32_t slot, Position position, bool 
     found->second->on_outcome(slot, position, saved);
 }
 
-void Store::put(StoredCamera& camera, Entry entry, bool live, uint64_t writer, uint32_t slot) {
+void Store::put(StoredCamera& camera, Entry entry, bool live, uint64_t writer, uint32_t slot, Duration age) {
   save(camera, entry, Ring::Origin::agent, writer, slot);
   if (live && camera.mirror) camera.mirror(entry);
-  hold(camera, std::move(entry), live);
+  hold(camera, std::move(entry), live, age);
 }
 
 void Store::put_copy(StoredCamera& camera, Entry entry, uint64_t writer, uint32_t slot) {
   save(camera, entry, Ring::Origin::repair, writer, slot);
-  hold(camera, std::move(entry), false);
+  hold(camera, std::move(entry), false, Duration::max());
 }
 
 void Store::save(StoredCamera& camera, const Entry& entry, Ring::Origin origin, uint64_t writer, uint32_t slot) {
@@ -124,12 +124,15 @@ void Store::save(StoredCamera& camera, const Entry& entry, Ring::Origin origin, 
   if (!is_new) host_.count("store_duplicate");
 }
 
-void Store::hold(StoredCamera& camera, Entry entry, bool live) {
+void Store::hold(StoredCamera& camera, Entry entry, bool live, Duration age) {
   const Position position = entry.header.position();
   received_bytes_ += entry.payload.size();
   Held* held = camera.index.find(position);
   const bool is_new = held == nullptr;
-  if (is_new) held = &camera.index.insert(position, describe(entry));
+  if (is_new) {
+    held = &camera.index.insert(position, describe(entry));
+    camera.index.note_arrival(entry.header, age);
+  }
   if (is_new && live) camera.demand.note_frame(entry.payload.size());
   if (held->in_memory != nullptr) return;
 

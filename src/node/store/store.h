@@ -43,9 +43,10 @@ class Store : private Ring::Observer {
   uint64_t add_writer(Writer& writer);
   Duration intake_interval() const;  // how often it reads an agent whose frames nobody waits for
   void remove_writer(uint64_t id) { writers_.erase(id); }
-  void put(StoredCamera& camera, Entry entry, bool live, uint64_t writer, uint32_t slot);
+  // `age`: of the entry's bundle, now.
+  void put(StoredCamera& camera, Entry entry, bool live, uint64_t writer, uint32_t slot, Duration age = {});
   void put_copy(StoredCamera& camera, Entry entry, uint64_t writer, uint32_t slot);  // from a repairing store
-  void hold(StoredCamera& camera, Entry entry, bool live);                           // in memory only
+  void hold(StoredCamera& camera, Entry entry, bool live, Duration age);             // in memory only
   // Reads saved entries from disk. One with no intact copy is forgotten, so that repair replaces it.
   void read(std::vector<Wanted> wanted, ReadDone done);
 

@@ -16,12 +16,12 @@ constexpr size_t kMaxDroppedRanges = 1024;
 
 }  // namespace
 
-WriterSession::WriterSession(Host& host, Store& store, Link& link, const Hello& hello, Plausible plausible)
+WriterSession::WriterSession(Host& host, Store& store, Link& link, const Hello& hello, AgeOf age_of)
     : host_(host),
       store_(store),
       link_(link),
       from_agent_(hello.purpose == Purpose::publish),
-      plausible_(std::move(plausible)),
+      age_of_(std::move(age_of)),
       claimant_{hello.instance, hello.name, store.add_writer(*this)},
       last_heard_(host.now()) {}
 
@@ -83,14 +83,15 @@ Result<> WriterSession::handle(const Put& put, Bytes& payload) {
   Entry entry{put.header, std::move(payload)};
   if (!entry.header.well_formed()) return failure("a frame's header is malformed");
   if (!entry.intact()) return failure("a frame's payload does not match its checksum");
-  if (!plausible_(entry.header)) {
+  if (const std::optional<Duration> age = age_of_(entry.header); !age) {
     host_.count("frame_from_the_future");
     receipt_.problem = "a frame is stamped in the future";
     on_outcome(put.slot, entry.header.position(), false);
   } else if (from_agent_) {
-    store_.put(*(*slot)->camera, std::move(entry), put.live, claimant_.writer, put.slot);
+    store_.put(*(*slot)->camera, std::move(entry), put.live, claimant_.writer, put.slot,
+               put.live ? *age : std::max(*age, kMaxLiveAge));
   } else if (put.live) {
-    store_.hold(*(*slot)->camera, std::move(entry), true);
+    store_.hold(*(*slot)->camera, std::move(entry), true, *age);
   } else {
     store_.put_copy(*(*slot)->camera, std::move(entry), claimant_.writer, put.slot);
   }

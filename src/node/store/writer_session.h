@@ -11,10 +11,11 @@ namespace framealign {
 // A store's side of a link from an agent or a repairing store.
 class WriterSession : public Session, private Store::Writer {
  public:
-  // Says whether an entry's time could be real, so that a wild stamp cannot drag the horizon or the next era along.
-  using Plausible = std::function<bool(const EntryHeader&)>;
+  // How old an entry's bundle is now. Empty if its time cannot be real, so that a wild stamp cannot drag the horizon or
+  // the next era along.
+  using AgeOf = std::function<std::optional<Duration>(const EntryHeader&)>;
 
-  WriterSession(Host& host, Store& store, Link& link, const Hello& hello, Plausible plausible);
+  WriterSession(Host& host, Store& store, Link& link, const Hello& hello, AgeOf age_of);
   WriterSession(const WriterSession&) = delete;
   WriterSession& operator=(const WriterSession&) = delete;
   ~WriterSession() override;
@@ -50,7 +51,7 @@ class WriterSession : public Session, private Store::Writer {
   Store& store_;
   Link& link_;
   bool from_agent_;
-  Plausible plausible_;
+  AgeOf age_of_;
   NameClaim::Claimant claimant_;
   std::vector<Slot> slots_;  // by number
   Receipt receipt_;

@@ -16,6 +16,8 @@ constexpr uint64_t kTicksPerSparseCredit = 3;
 static_assert(2 * kTicksPerSparseCredit * kAdvanceInterval + kFetchBeforeDue < kLead);
 // A link is seen to lag only once the next credit has gone unanswered.
 constexpr Duration kTimeToNoticeALapse = (kTicksPerSparseCredit + 1) * kAdvanceInterval;
+// Late marks are promised, so only a lapse that is surely no passing queue withholds them.
+constexpr Duration kSureLapse = kTimeToNoticeALapse + 200ms;
 constexpr size_t kMaxReportedGaps = 4096;
 constexpr uint64_t kTicksPerSecond = 1s / kAdvanceInterval;
 
@@ -79,9 +81,8 @@ class Barrier final : public Output, private Feeds::Observer {
     if (!next.seal) return nullptr;
 
     begin_group(next.seal->instant, next.seal->due, live() ? next.seal->era : std::max(era_, next.seal->era));
-    for (Feed* feed : feeds_.active()) {
-      if (feed->track.misses_next_frame()) share_blame(*feed, *next.seal, *now);
-    }
+    const bool was_away = live() && group_.instant > rules_.sealed + kTimeToNoticeALapse;
+    for (Feed* feed : feeds_.active()) follow_lapse(*feed, was_away, now->machine);
     if (next.seal->too_old) rules_.sealed = group_.instant;
     for (Feed* feed : feeds_.active()) {
       const bool blind_to_its_debts =
@@ -89,7 +90,7 @@ class Barrier final : public Output, private Feeds::Observer {
       if (!feed->track.seal(group_, feed->supply.newest_run(), blind_to_its_debts)) continue;
       if (schedule_->blind(*feed, now->machine)) {
         group_.blind.push_back(&feed->track.camera());
-      } else if (group_.instant > rules_.own_fault || !feed->supply.lags_at(group_.instant, now->machine)) {
+      } else if (!feed->track.may_be_in_time(group_.instant, now->cluster.estimate - delay_ - kSureLapse)) {
         group_.late.push_back(&feed->track.camera());
       }
     }
@@ -102,8 +103,7 @@ class Barrier final : public Output, private Feeds::Observer {
     if (std::exchange(closed_, true) || !started_) return nullptr;
     begin_group(rules_.sealed + 1ns, rules_.sealed + 1ns + delay_, era_);
     for (Feed* feed : feeds_.active()) {
-      const bool kept_up = feed->track.has_just_fallen_behind() && feed->supply.agent() != AgentState::silent;
-      if (kept_up || feed->supply.unheard_at(ClusterTime{}, host_.now())) feed->track.excuse_through(group_.instant);
+      follow_lapse(*feed, false, host_.now());
       feed->track.close(group_, feed->supply.newest_run());
     }
     finish_group();
@@ -118,13 +118,7 @@ class Barrier final : public Output, private Feeds::Observer {
     if (!started_) return {};
     cursor_ = {next_group_, rules_.sealed, era_, delay_, std::move(cursor_.tracks)};
     cursor_.tracks.resize(feeds_.all().size());
-    for (const Feed& feed : feeds_.all()) {
-      const CameraRelease& track = feed.track;
-      cursor_.tracks[track.camera().number] = track.state();
-      if (track.owes_nothing() || track.own_fault() <= track.state().progress.last_time) continue;
-      cursor_.own_faults.items.resize(cursor_.tracks.size());
-      cursor_.own_faults.items[track.camera().number] = track.own_fault();
-    }
+    for (const Feed& feed : feeds_.all()) cursor_.tracks[feed.track.camera().number] = feed.track.state();
     return encode_cursor(cursor_);
   }
 
@@ -175,7 +169,6 @@ class Barrier final : public Output, private Feeds::Observer {
     for (TrackState& state : cursor.tracks) {
       if (feeds_.find(state.camera) != nullptr) return failure("the cursor is damaged");
       Feed& feed = feeds_.add(std::move(state));
-      feed.track.excuse_through(cursor.own_fault_of(feed.track.camera().number));
       schedule_->prepare(feed.track);
       if (!feed.track.owes_nothing()) feeds_.activate(feed);
     }
@@ -259,8 +252,13 @@ class Barrier final : public Output, private Feeds::Observer {
 
   void advance(const Now& now) {
     fetch_missing(now);
-    const Schedule::Credit credit = schedule_->credit(now);
-    feeds_.advance(credit.since, credit.until, now.machine);
+    feeds_.advance(credit(now), now.machine);
+  }
+
+  Advance credit(const Now& now) {
+    rules_.oldest_in_time = live() ? oldest_in_time(delay_) : kEncoderAllowance;
+    const auto [since, until] = schedule_->credit(now);
+    return {.since = since, .until = until, .in_time_below = arrival_age(rules_.oldest_in_time)};
   }
 
   void fetch_missing(const Now& now) {
@@ -290,23 +288,25 @@ class Barrier final : public Output, private Feeds::Observer {
 
   void on_store_up(ReaderLink& store) override {
     if (!started_) return;
-    with_time([&](const Now& now) {
-      const Schedule::Credit credit = schedule_->credit(now);
-      store.advance(credit.since, credit.until, now.machine);
-    });
+    with_time([&](const Now& now) { store.advance(credit(now), now.machine); });
   }
 
-  void share_blame(Feed& feed, const Schedule::Seal& seal, const Now& now) const {
-    const ClusterTime through = seal.instant + kAdvanceInterval;  // what it asked for too late is still to come
-    if (feed.track.has_just_fallen_behind() && schedule_->out_of_touch(feed, seal, now)) {
-      feed.track.excuse_through(through);
-    } else if (live() && (feed.supply.unheard_at(seal.instant, now.machine, follower_.in_touch()) ||
-                          feed.supply.has_offer_due_at(seal.instant))) {
-      feed.track.note_lapse({std::max(seal.instant - kTimeToNoticeALapse, ClusterTime{}), through});
+  void follow_lapse(Feed& feed, bool was_away, MachineTime now) const {
+    CameraRelease& track = feed.track;
+    const ClusterTime instant = live() ? group_.instant : ClusterTime{};
+    if (was_away) {
+      track.begin_lapse(rules_.sealed);
+    } else if (track.misses_next_frame() && feed.supply.seems_cut_off(instant, now)) {
+      // The stores had spoken of the frames that fell due a little after they were last heard.
+      const Duration unnoticed = kTimeToNoticeALapse - (live() ? delay_ - rules_.oldest_in_time : 0ns);
+      track.begin_lapse(std::max(rules_.sealed - unnoticed, ClusterTime{}));
     }
+    if (track.in_lapse() && !feed.supply.unheard_at(instant, now, follower_.in_touch()))
+      track.end_lapse(feed.supply.horizon());
   }
 
   void begin_group(ClusterTime instant, ClusterTime due, uint32_t era) {
+    invariant(instant > rules_.sealed);
     group_.number = next_group_++;
     group_.instant = instant;
     group_.due = due;
@@ -321,6 +321,7 @@ class Barrier final : public Output, private Feeds::Observer {
     era_ = live() ? group_.era : std::max(era_, group_.era);
     frames_released_ += group_.frames.size();
     for (const Gap& gap : group_.gaps) {
+      invariant(gap.first_seq <= gap.last_seq);
       GapCount& count = feeds_.all()[gap.camera->number].gapped[static_cast<size_t>(gap.reason)];
       const size_t kept = group_.kept_of(gap).size();
       const bool open_ended = gap.last_seq == Gap::kToEndOfRun;

@@ -25,10 +25,13 @@ constexpr Duration kLongAgo = 24h;
 
 bool is_sole(const CameraFetcher::Holder& holder) { return holder.presence && holder.presence->sole.value != 0; }
 
+bool is_heard(const CameraFetcher::Holder& holder, ClusterTime instant, MachineTime now) {
+  return holder.presence && holder.store->answered_until() >= instant && holder.store->extra_lag(now) <= kPromptLag;
+}
+
+// One that has just restarted may have lost the frame, so its word counts for nothing.
 bool lags(const CameraFetcher::Holder& holder, ClusterTime instant, MachineTime now) {
-  // One that has just restarted may have lost the frame, so its word counts for nothing.
-  if (holder.listening_since && now - *holder.listening_since < kMaxLiveAge) return true;
-  return !holder.presence || holder.store->answered_until() < instant || holder.store->extra_lag(now) > kPromptLag;
+  return !is_heard(holder, instant, now) || (holder.listening_since && now - *holder.listening_since < kMaxLiveAge);
 }
 
 }  // namespace
@@ -119,7 +122,7 @@ void CameraFetcher::on_held(const ReaderLink& store, Range range, MachineTime no
   if (received_.contains(range)) return;
   track_.note_run(range.run);
   holder->offered.add(range);
-  if (!std::exchange(has_offers_, true)) offers_since_ = now;
+  has_offers_ = true;
   last_notice_ = now;
 }
 
@@ -169,14 +172,6 @@ std::optional<Position> CameraFetcher::first_on_offer() {
   }
   has_offers_ = first.has_value();
   return first;
-}
-
-bool CameraFetcher::has_offer_due_at(ClusterTime instant) {
-  const Progress& progress = track_.state().progress;
-  if (instant < progress.last_time || !first_on_offer()) return false;
-  const auto skipped = static_cast<uint64_t>((instant - progress.last_time) / progress.rate.period());
-  const Range due = Range::of({progress.run, progress.seq + skipped});
-  return std::ranges::any_of(holders_, [&](const Holder& holder) { return holder.offered.contains(due); });
 }
 
 Duration CameraFetcher::sources_grace() const { return kUsualGrace + std::max(waste_ - kFreeWaste, 0ns); }
@@ -299,9 +294,19 @@ bool CameraFetcher::unheard_at(ClusterTime instant, MachineTime now, bool view_i
   return std::cmp_greater_equal(lagging, enough) && !sole_store_keeps_up(instant, now);
 }
 
-bool CameraFetcher::lags_at(ClusterTime instant, MachineTime now) const {
-  const bool source_lags = source_ != nullptr && source_->up() && source_->extra_lag(now) > kPromptLag;
-  return source_lags ? !sole_store_keeps_up(instant, now) : unheard_at(instant, now);
+bool CameraFetcher::seems_cut_off(ClusterTime instant, MachineTime now) const {
+  size_t absent = 0;
+  size_t behind = 0;
+  for (const Holder& holder : holders_) {
+    if (!is_heard(holder, instant, now)) ++(holder.presence ? behind : absent);
+  }
+  return absent + behind == holders_.size() || behind >= kCopies;
+}
+
+ClusterTime CameraFetcher::horizon() const {
+  ClusterTime horizon{};
+  for (const Holder& holder : holders_) horizon = std::max(horizon, holder.store->horizon());
+  return horizon;
 }
 
 bool CameraFetcher::heard_enough() const {

@@ -51,15 +51,15 @@ class CameraFetcher {
   RunId newest_run() const { return newest_run_; }
   uint64_t spread() const { return spread_; }
   uint64_t deliveries() const { return deliveries_; }
-  bool has_offer_from_before(MachineTime time) { return first_on_offer() && offers_since_ <= time; }
+  ClusterTime horizon() const;  // some store has overwritten frames up to here
   bool blind(MachineTime now) const;
   bool hears_sole_store(MachineTime now) const;  // so it misses no new frame, whatever else is silent
-  // Whether a frame at `instant` that reached the stores in time may be neither here nor on offer.
-  bool lags_at(ClusterTime instant, MachineTime now) const;
+  // No store is heard, or two fall behind together. That points to this output, which a node's death or joining does
+  // not.
+  bool seems_cut_off(ClusterTime instant, MachineTime now) const;
   // So many stores lag that both its holders may. Unless the view is current, one may be a member that it lacks.
   bool unheard_at(ClusterTime instant, MachineTime now, bool view_is_current = true) const;
-  bool has_offer_due_at(ClusterTime instant);  // going by the camera's rate
-  bool heard_enough() const;                   // so many stores have answered that one of them must hold the camera
+  bool heard_enough() const;  // so many stores have answered that one of them must hold the camera
 
  private:
   Holder* holder_at(const ReaderLink* store);
@@ -86,7 +86,6 @@ class CameraFetcher {
   uint64_t deliveries_ = 0;
   Duration waste_{};  // rises with each entry that comes twice, and falls with each that is new
   bool has_offers_ = false;
-  MachineTime offers_since_;
   Position first_missing_;
   MachineTime missing_since_;
   MachineTime last_notice_;

@@ -6,7 +6,7 @@
 #include "base/core/limits.h"
 #include "playout/barrier/timing.h"
 
-// Walking the log and judging its frames. track_accounts.cpp turns those decisions into a group's records.
+// Walking the log and judging its frames. camera_release_gaps.cpp turns those decisions into a group's records.
 namespace framealign {
 namespace {
 
@@ -24,6 +24,7 @@ CameraRelease::CameraRelease(TrackState state, uint32_t number, const ReleaseRul
 void CameraRelease::subscribe(ClusterTime from) {
   state_.drop_wanted = false;
   if (subscribed()) return;
+  if (owes_nothing()) state_.lapse = {};
   // The decoder of a camera that was dropped is gone, so its picture starts from a keyframe again.
   if (Progress& progress = state_.progress; rules_.instant_picture && owes_nothing() && !progress.ended) {
     state_.wound_back_from = std::max(state_.wound_back_from, {progress.run, progress.seq});
@@ -177,31 +178,8 @@ bool CameraRelease::references_are_given(const Walk& walk, const EntryHeader& he
   return true;
 }
 
-GapReason CameraRelease::lateness_at(ClusterTime time) const {
-  if (time <= expired_through_) return GapReason::expired;
-  return time <= own_fault() ? GapReason::slow_output : GapReason::late;
-}
-
-GapReason CameraRelease::excused_by_lapse(GapReason reason, ClusterTime from, ClusterTime through) const {
-  const bool overlaps = state_.lapse.from <= through && from < state_.lapse.through;
-  return reason == GapReason::late && overlaps ? GapReason::slow_output : reason;
-}
-
-void CameraRelease::note_lapse(Lapse lapse) {
-  if (state_.has_lapse_ahead()) lapse.from = std::min(lapse.from, state_.lapse.from);
-  state_.lapse = lapse;
-}
-
 bool CameraRelease::misses_next_frame() {
   return outlook().release.value_or(ClusterTime::max()) > state_.progress.last_time + longest_step(state_.progress);
-}
-
-bool CameraRelease::has_just_fallen_behind() {
-  if (!misses_next_frame()) return false;
-  const Progress& progress = state_.progress;
-  const ClusterTime since =
-      owes_nothing() ? progress.last_time : std::max(progress.last_time, state_.windows.back().from);
-  return since + longest_step(progress) > rules_.sealed || since <= own_fault() || progress.ended;
 }
 
 CameraRelease::Verdict CameraRelease::judge(const Walk& walk, const InHand& item) const {
@@ -219,17 +197,15 @@ CameraRelease::Verdict CameraRelease::judge(const Walk& walk, const InHand& item
                 : Fate::ignore};
   }
   if (header.kind == EntryKind::unsynced) return {Fate::gap, GapReason::unsynced};
-  const bool sent_late = std::chrono::microseconds(header.age_us) > rules_.oldest_in_time;
-  if (item.came_late || !window->open()) {
-    const GapReason reason = excused_by_lapse(lateness_at(header.instant), header.instant, header.instant);
-    return {Fate::gap, sent_late ? GapReason::late : reason};
-  }
+  if (item.came_late || !window->open()) return {Fate::gap, reason_for_missing(header)};
   if (!admits_era(walk, header)) return {Fate::gap, GapReason::unsynced};
-  if (!references_are_given(walk, header))
+  if (header.instant <= rules_.sealed) return {Fate::gap, reason_for_missing(header)};
+  if (!references_are_given(walk, header)) {
+    // A frame can come after it is due and still before the next group.
+    const bool sent_late = std::chrono::microseconds(header.age_us) > rules_.due_at_age;
     return {Fate::gap, sent_late ? GapReason::late : GapReason::awaiting_keyframe};
-  if (header.instant <= std::max(rules_.sealed, walk.progress.last_time)) {
-    return {Fate::gap, excused_by_lapse(lateness_at(header.instant), header.instant, header.instant)};
   }
+  if (header.instant <= walk.progress.last_time) return {Fate::gap, GapReason::unsynced};  // it would break the order
   return {Fate::release};
 }
 

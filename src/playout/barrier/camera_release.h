@@ -3,7 +3,7 @@
 #include <deque>
 #include <optional>
 
-#include "base/wire/range_set.h"
+#include "base/wire/store_messages.h"
 #include "playout/barrier/cursor.h"
 #include "playout/barrier/group.h"
 #include "time/clock/timebase.h"
@@ -13,8 +13,8 @@ namespace framealign {
 // What is the same for all of an output's cameras.
 struct ReleaseRules {
   ClusterTime sealed{};                       // nothing at or before this instant can be released any more
-  ClusterTime own_fault{};                    // frames missed up to here were missed because the output itself was slow
-  Duration oldest_in_time = Duration::max();  // a frame that its agent sent at a greater age was late
+  Duration due_at_age = Duration::max();      // a live output's delay
+  Duration oldest_in_time = Duration::max();  // a frame that reached no store younger than this was late
   uint32_t era = 0;                           // the only era that may be released, or 0 for any
   Branch branch;                              // and what it leaves to the era before
   uint32_t subscribing_era = 0;  // whose present the subscriptions start from, or 0 if they start at a given instant
@@ -69,12 +69,15 @@ class CameraRelease {
   void enter_era(ClusterTime present);
 
   bool misses_next_frame();
-  bool has_just_fallen_behind();  // it misses its next frame, and had kept up so far
-  // Frames that it misses up to this time are not the camera's fault.
-  void excuse_through(ClusterTime time) { excused_through_ = std::max(excused_through_, time); }
-  // The same for these instants alone, whoever is to blame for earlier ones.
-  void note_lapse(Lapse lapse);
-  ClusterTime own_fault() const { return std::max(rules_.own_fault, excused_through_); }
+
+  // A frame that is missed is late, unless a store says that it came in time, or the stores could not be heard.
+  void note_arrival(const EntryHeader& header, ArrivalAge age);
+  void note_in_time(Range range) { in_time_.add(range); }
+  void begin_lapse(ClusterTime from);
+  void end_lapse(ClusterTime horizon);  // the stores have now spoken of all that they have not overwritten
+  bool in_lapse() const { return state_.lapse.open(); }
+  // Whether the frame of this instant came in time, or a lapse has been open since `long_ago`.
+  bool may_be_in_time(ClusterTime instant, ClusterTime long_ago) const;
 
   const Outlook& outlook();
   // The output has gone past all that it can judge here, so the next group would name those frames and make room.
@@ -120,16 +123,19 @@ class CameraRelease {
   void carry_out(Walk& walk, const InHand& item, Verdict verdict, Group& group);
   void name_hole(const Progress& progress, const Hole& hole, Group& group);
   void name_late_part(const Hole& hole, uint64_t first, uint64_t end, Group& group) const;
+  void name_rest_of_run(const Progress& progress, GapReason reason, Group& group) const;
   void name_runs_before(RunId end, RunId after, GapReason reason, Group& group);
   void name_the_rest(Group& group, RunId newest_run);
   void name_unseen(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const;
+  void name_by_arrival(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const;
   void add_gap(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const;
   void remember_run(RunId run);
   void forget_runs_before(RunId run);
   const Window* first_window_in(ClusterTime after, ClusterTime before) const;
   bool may_be_subscribed_in(uint32_t era) const;
   GapReason lateness_at(ClusterTime time) const;
-  GapReason excused_by_lapse(GapReason reason, ClusterTime from, ClusterTime through) const;
+  GapReason reason_for_missing(const EntryHeader& header) const;
+  GapReason reason_for_unseen(GapReason reason, ClusterTime from, ClusterTime through) const;
   bool knows_next_frame(RunId newest_run) const;
   void retire_windows(ClusterTime instant, RunId newest_run, bool blind);
 
@@ -139,11 +145,11 @@ class CameraRelease {
   std::deque<InHand> hand_;        // by position, from the current bundle on
   std::vector<RunId> runs_ahead_;  // that some store holds entries of, in order
   RangeSet dropped_;
+  RangeSet in_time_;  // whole bundles, by some store's word
   Position given_up_before_;
   GapReason given_up_reason_ = GapReason::late;
   ClusterTime given_up_through_{};
   ClusterTime expired_through_{};
-  ClusterTime excused_through_{};
   ClusterTime entered_era_at_{};
   uint32_t seconds_in_touch_ = 0;
   RunId next_forgetting_ = 0;

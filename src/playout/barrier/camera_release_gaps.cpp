@@ -11,7 +11,8 @@ namespace {
 constexpr int kRateTolerance = 1000;  // a camera may run fast against cluster time, by less than one part in this
 // Groups can be one and a half periods apart, so the last one before a missing frame may have to bear its mark.
 constexpr Duration kEarliestMark = 25ms;
-constexpr size_t kMaxRuns = 1024;  // remembered, or known to lie ahead
+constexpr uint64_t kMostOverestimated = 8;  // frames, at the start of a subscription
+constexpr size_t kMaxRuns = 1024;           // remembered, or known to lie ahead
 // A run can turn up after its successors, from a store that answers later or in a displaced agent's backlog.
 constexpr uint32_t kSecondsToTurnUp = kDefaultHistory / 1s;
 
@@ -20,10 +21,15 @@ uint64_t most_frames_in(Duration span, FrameRate rate) {
   return static_cast<uint64_t>(std::max(span + span / kRateTolerance + 2 * kHalfWindow, Duration{}) / rate.period());
 }
 
+uint64_t least_frames_in(Duration span, FrameRate rate) {
+  return static_cast<uint64_t>(std::max(span - span / kRateTolerance - 2 * kHalfWindow, Duration{}) / rate.period());
+}
+
 }  // namespace
 
 bool CameraRelease::seal(Group& group, RunId newest_run, bool blind) {
   const ClusterTime instant = group.instant;
+  invariant(instant >= rules_.sealed);
   if (const auto start = unannounced_start()) {
     if (instant < *start && state_.windows.size() == 1) return false;
     if (instant >= *start) {
@@ -33,7 +39,8 @@ bool CameraRelease::seal(Group& group, RunId newest_run, bool blind) {
       outlook_.reset();
     }
   }
-  for (const RunId run : std::exchange(state_.strays, {})) add_gap(group, run, 0, Gap::kToEndOfRun, GapReason::late);
+  for (const RunId run : std::exchange(state_.strays, {}))
+    name_by_arrival(group, run, 0, Gap::kToEndOfRun, GapReason::late);
   latest_missed_ = {};
   if (state_.drop_wanted) {
     account_through(instant - 1ns, group);
@@ -90,6 +97,7 @@ void CameraRelease::retire_windows(ClusterTime instant, RunId newest_run, bool b
   }
   if (owes_nothing()) {
     hand_.clear();
+    in_time_.clear();
     runs_ahead_.clear();
   }
 }
@@ -97,12 +105,11 @@ void CameraRelease::retire_windows(ClusterTime instant, RunId newest_run, bool b
 void CameraRelease::name_the_rest(Group& group, RunId newest_run) {
   Progress& progress = state_.progress;
   if (!owes_nothing() && !knows_next_frame(newest_run)) {
-    const GapReason reason = lateness_at(std::max(progress.last_time, state_.windows.front().from));
-    if (progress.run != 0 && !progress.ended) add_gap(group, progress.run, progress.seq, Gap::kToEndOfRun, reason);
+    const ClusterTime from = std::max(progress.last_time, state_.windows.front().from);
+    const GapReason reason = reason_for_unseen(lateness_at(from), from, group.instant);
+    name_rest_of_run(progress, lateness_at(from), group);
     if (newest_run > progress.run) note_run(newest_run);
-    if (!runs_ahead_.empty())
-      name_runs_before(runs_ahead_.back() + 1, progress.run,
-                       excused_by_lapse(reason, progress.last_time, group.instant), group);
+    if (!runs_ahead_.empty()) name_runs_before(runs_ahead_.back() + 1, progress.run, reason, group);
   }
   state_.windows.clear();
   runs_ahead_.clear();
@@ -129,15 +136,18 @@ void CameraRelease::account_through(ClusterTime time, Group& group) {
   if (walk.progress.run != state_.progress.run) {
     std::erase_if(runs_ahead_, [&](RunId run) { return run <= walk.progress.run; });
   }
+  invariant(walk.progress.next() >= state_.progress.next() && walk.at <= hand_.size());
   state_.progress = walk.progress;
   for (; walk.at > 0; --walk.at) hand_.pop_front();
   if (!dropped_.empty()) dropped_.remove_before(state_.progress.next());
+  in_time_.remove_before(state_.progress.next());
 }
 
 void CameraRelease::carry_out(Walk& walk, const InHand& item, Verdict verdict, Group& group) {
   const EntryHeader& header = item.entry.header;
   const size_t bundle_at = walk.at;
-  if (verdict.fate == Fate::release && header.instant != group.instant) verdict = {Fate::gap, GapReason::late};
+  if (verdict.fate == Fate::release && header.instant != group.instant)
+    verdict = {Fate::gap, reason_for_missing(header)};
   // Two eras could meet at one instant only by chance, but a group never mixes them.
   if (verdict.fate == Fate::release && !group.frames.empty() && header.era != group.era) {
     verdict = {Fate::gap, GapReason::unsynced};
@@ -152,6 +162,8 @@ void CameraRelease::carry_out(Walk& walk, const InHand& item, Verdict verdict, G
     return;
   }
   if (verdict.fate == Fate::release) {
+    invariant(header.kind == EntryKind::aligned && item.has_payload && header.instant > rules_.sealed);
+    invariant(group.frames.empty() || group.frames.back().camera != &camera_);
     group.era = header.era;
     group.frames.push_back({&camera_, header, item.entry.payload});
   }
@@ -176,18 +188,22 @@ void CameraRelease::name_hole(const Progress& progress, const Hole& hole, Group&
   const GapReason reason =
       hole.resume <= given_up_before_ ? given_up_reason_ : lateness_at(std::max(progress.last_time, window->from));
 
-  if (!same_run && progress.run != 0 && !progress.ended) {
-    name_unseen(group, progress.run, progress.seq, Gap::kToEndOfRun,
-                tenure_of(progress.run) < tenure_of(hole.resume.run) ? GapReason::source_ended : reason);
+  if (!same_run) {
+    const bool displaced = tenure_of(progress.run) < tenure_of(hole.resume.run);
+    name_rest_of_run(progress, displaced && reason != GapReason::expired ? GapReason::source_ended : reason, group);
+    name_runs_before(hole.resume.run, progress.run, reason_for_unseen(reason, progress.last_time, hole.reach), group);
   }
-  if (!same_run)
-    name_runs_before(hole.resume.run, progress.run, excused_by_lapse(reason, progress.last_time, hole.reach), group);
 
   // We have not seen these frames' instants, so the camera's rate tells which of them the subscription covers.
   uint64_t first = same_run ? progress.seq : 0;
   uint64_t end = hole.resume.index;
-  if (progress.last_time < window->from && !may_be_subscribed_in(hole.era))
+  if (progress.last_time < window->from && !may_be_subscribed_in(hole.era)) {
     first = std::max(first, end - std::min(end, most_frames_in(hole.reach - window->from, hole.rate)));
+    // That errs early, and no store speaks of frames from before a subscription.
+    const auto told = in_time_.first_from({hole.resume.run, first});
+    if (told && told->start() <= Position{hole.resume.run, first + kMostOverestimated})
+      in_time_.add({told->run, first, told->first});
+  }
   if (const ClusterTime to = state_.windows.back().to; same_run && to < hole.reach) {
     // After passing a hole to reach this bundle, `last_time` is its first frame's own.
     const uint64_t at_last_time = hole.first_in_hand == progress.seq ? 1 : 0;
@@ -196,7 +212,8 @@ void CameraRelease::name_hole(const Progress& progress, const Hole& hole, Group&
   if (first >= end) return;
   if (reason != GapReason::late) return name_unseen(group, hole.resume.run, first, end - 1, reason);
   name_late_part(hole, first, end, group);
-  latest_missed_ = hole.due - hole.rate.period();
+  const bool ends_late = !group.gaps.empty() && group.gaps.back().reason != GapReason::slow_output;
+  if (ends_late) latest_missed_ = hole.due - hole.rate.period();
 }
 
 // The frames [first, end) of a hole are late, apart from those that fell due in a lapse.
@@ -205,15 +222,26 @@ void CameraRelease::name_late_part(const Hole& hole, uint64_t first, uint64_t en
     until = std::min(until, end);
     if (first < until) name_unseen(group, hole.resume.run, std::exchange(first, until), until - 1, reason);
   };
-  const auto first_since = [&](ClusterTime time) {
+  const auto first_since = [&](ClusterTime time, const auto& frames_in) {
     if (time >= hole.due) return end;
-    return hole.first_in_hand - std::min(hole.first_in_hand, most_frames_in(hole.due - time, hole.rate));
+    return hole.first_in_hand - std::min(hole.first_in_hand, frames_in(hole.due - time, hole.rate));
   };
   if (state_.has_lapse_ahead()) {
-    name_until(first_since(state_.lapse.from), GapReason::late);
-    name_until(first_since(state_.lapse.through), GapReason::slow_output);
+    name_until(first_since(state_.lapse.from, most_frames_in), GapReason::late);
+    name_until(first_since(state_.lapse.through, least_frames_in), GapReason::slow_output);
   }
   name_until(end, GapReason::late);
+}
+
+void CameraRelease::name_rest_of_run(const Progress& progress, GapReason reason, Group& group) const {
+  if (progress.run == 0 || progress.ended) return;
+  uint64_t first = progress.seq;
+  if (reason != GapReason::expired && state_.lapse.through > progress.last_time) {
+    first += least_frames_in(state_.lapse.from - progress.last_time, progress.rate);
+    if (first > progress.seq) name_unseen(group, progress.run, progress.seq, first - 1, reason);
+    reason = GapReason::slow_output;
+  }
+  name_unseen(group, progress.run, first, Gap::kToEndOfRun, reason);
 }
 
 // A tenure numbers its runs without holes, so each run that we have heard of vouches for those before it.
@@ -237,12 +265,12 @@ void CameraRelease::name_runs_before(RunId end, RunId after, GapReason reason, G
 void CameraRelease::name_unseen(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const {
   while (const auto dropped = dropped_.first_from({run, first})) {
     if (dropped->run != run || dropped->first > last) break;
-    if (dropped->first > first) add_gap(group, run, first, dropped->first - 1, reason);
+    if (dropped->first > first) name_by_arrival(group, run, first, dropped->first - 1, reason);
     add_gap(group, run, dropped->first, std::min(dropped->end - 1, last), GapReason::agent_overflow);
     if (dropped->end > last) return;
     first = dropped->end;
   }
-  add_gap(group, run, first, last, reason);
+  name_by_arrival(group, run, first, last, reason);
 }
 
 void CameraRelease::add_gap(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const {

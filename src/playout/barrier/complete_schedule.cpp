@@ -82,10 +82,6 @@ class CompleteSchedule final : public Schedule {
     return {};
   }
 
-  bool out_of_touch(Feed& feed, const Seal& /*seal*/, const Now& now) const override {
-    return feed.supply.lags_at({}, now.machine) || feed.supply.first_on_offer();
-  }
-
  private:
   Duration read_ahead() const {
     const auto cameras = static_cast<int64_t>(std::max<size_t>(parts_.feeds.active().size(), 1));

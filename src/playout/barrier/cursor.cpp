@@ -63,7 +63,7 @@ bool sound(const TrackState& track) {
     return plausible_time(window.from) && (window.open() || plausible_time(window.to));
   };
   return check_name(track.camera) && plausible_rate(progress.rate) && plausible_time(progress.last_time) &&
-         plausible_time(track.lapse.from) && plausible_time(track.lapse.through) &&
+         plausible_time(track.lapse.from) && (track.lapse.open() || plausible_time(track.lapse.through)) &&
          progress.seq - progress.bundle < kMaxBundleFrames && std::ranges::all_of(track.windows, window_is_sound) &&
          (!track.windows.empty() || (track.announced && !track.drop_wanted));
 }

@@ -33,11 +33,13 @@ struct Window {
   bool open() const { return to == ClusterTime::max(); }
 };
 
-// The output did not hear the stores while these instants fell due, or was still fetching their frames.
+// The output did not hear the stores while these instants fell due, and they have not spoken of them since.
 struct Lapse {
   ClusterTime from{};
   ClusterTime through{};
   FRAMEALIGN_FIELDS(from, through)
+
+  bool open() const { return through == ClusterTime::max(); }
 };
 
 inline constexpr size_t kKeptRuns = 16;  // of a camera, however long ago they were passed
@@ -67,13 +69,8 @@ struct Cursor {
   uint32_t era = 0;
   Duration delay{};
   std::vector<TrackState> tracks;
-  // Empty, or for each track: frames that it missed up to here, and has yet to name, were the output's own fault.
-  wire::AppendedList<ClusterTime> own_faults;
-  FRAMEALIGN_FIELDS(next_group, last_instant, era, delay, tracks, own_faults)
-
-  ClusterTime own_fault_of(size_t track) const {
-    return track < own_faults.items.size() ? own_faults.items[track] : ClusterTime{};
-  }
+  wire::AppendedList<ClusterTime> unused;  // version 1 has a place for it
+  FRAMEALIGN_FIELDS(next_group, last_instant, era, delay, tracks, unused)
 };
 
 std::vector<std::byte> encode_cursor(const Cursor& cursor);

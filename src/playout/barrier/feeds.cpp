@@ -143,8 +143,8 @@ void Feeds::review_placement(MachineTime now) {
   }
 }
 
-void Feeds::advance(ClusterTime since, ClusterTime until, MachineTime now) {
-  for (const auto& store : sets_.links()) store->advance(since, until, now);
+void Feeds::advance(const Advance& credit, MachineTime now) {
+  for (const auto& store : sets_.links()) store->advance(credit, now);
 }
 
 void Feeds::maintain_links(MachineTime now) {
@@ -182,9 +182,9 @@ Result<> Feeds::on_received(ReaderLink& store, const Delivery& delivery, Bytes& 
     return failure("it sent a damaged frame");
   }
   Feed& feed = feeds_[delivery.slot];
+  feed.track.note_arrival(entry.header, delivery.age);
   if (!delivery.with_payload && entry.header.instant > std::max(rules_.sealed, store.useful_from())) {
     feed.supply.on_withheld(store, entry.header.position());
-    feed.track.excuse_through(entry.header.instant);
     return {};
   }
   if (!feed.supply.on_delivered(store, entry.header.position())) return {};
@@ -196,7 +196,7 @@ Result<> Feeds::on_received(ReaderLink& store, const Delivery& delivery, Bytes& 
 }
 
 Result<> Feeds::on_received(ReaderLink& store, const Notices& notices, Bytes& /*payload*/) {
-  for (const auto* list : {&notices.held, &notices.gone, &notices.dropped}) {
+  for (const auto* list : {&notices.held, &notices.gone, &notices.dropped, &notices.in_time}) {
     if (std::ranges::any_of(*list, [&](const SlotRange& item) { return item.slot >= feeds_.size(); })) {
       return failure("its notices are malformed");
     }
@@ -208,6 +208,7 @@ Result<> Feeds::on_received(ReaderLink& store, const Notices& notices, Bytes& /*
   }
   for (const auto& [slot, range] : notices.held) feeds_[slot].supply.on_held(store, range, now);
   for (const auto& [slot, range] : notices.dropped) feeds_[slot].track.note_dropped(range);
+  for (const auto& [slot, range] : notices.in_time) feeds_[slot].track.note_in_time(range);
   observer_.on_notices();
   return {};
 }
@@ -228,14 +229,6 @@ Result<> Feeds::on_received(ReaderLink& store, const Presence& presence, Bytes& 
 Result<> Feeds::on_received(ReaderLink& /*store*/, const Found& found, Bytes& payload) {
   search_timer_->set(host_.now());
   return finder_.on_found(found, payload);
-}
-
-Duration Feeds::least_lag(MachineTime now) const {
-  Duration least = Duration::max();
-  for (const auto& store : sets_.links()) {
-    if (store->up() && store->subscriptions > 0) least = std::min(least, store->lag(now));
-  }
-  return least;
 }
 
 std::string Feeds::problem() const {

@@ -62,12 +62,11 @@ class Feeds : private ReaderLink::Observer {
   void on_view();
   void widen(Feed& feed, MachineTime now);
   bool at_every_member(const Feed& feed) const { return feed.supply.holders().size() >= view_.members.size(); }
-  void advance(ClusterTime since, ClusterTime until, MachineTime now);
+  void advance(const Advance& credit, MachineTime now);
   void maintain_links(MachineTime now);
   void review_placement(MachineTime now);  // once a second
   void find_frame(const std::string& camera, RunId run, uint64_t seq, FrameFinder::Done done);
 
-  Duration least_lag(MachineTime now) const;
   std::string problem() const;
 
  private:

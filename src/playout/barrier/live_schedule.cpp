@@ -13,9 +13,6 @@ constexpr Duration kSweepSlack = 50ms;
 constexpr Duration kFirstFetchTime = 25ms;
 constexpr Duration kConnectingTime = 400ms;  // the longest that the first group waits for the stores to answer
 constexpr Duration kConnectingPoll = 1ms;
-constexpr Duration kOverdue = 20ms;
-constexpr Duration kSettlingTime = 400ms;
-constexpr Duration kTimeToFetch = 40ms;
 constexpr size_t kFetchLimit = 4096;
 
 // Seals each instant at its due time, whatever has arrived.
@@ -45,10 +42,7 @@ class LiveSchedule final : public Schedule {
   size_t fetch_limit() const override { return kFetchLimit; }
 
   void tick(const Now& now) override {
-    const Duration away = now.machine - std::exchange(last_tick_, now.machine).value_or(now.machine);
-    if (!still_connecting(now.machine) && std::max(away, parts_.feeds.least_lag(now.machine)) > kOwnFaultLag) {
-      parts_.rules.own_fault = now.cluster.estimate - parts_.delay + kAdvanceInterval;
-    }
+    still_connecting(now.machine);
     if (parts_.options.auto_delay) follow_cameras(now);
   }
 
@@ -62,14 +56,12 @@ class LiveSchedule final : public Schedule {
   Next next(const Now& present) override {
     if (listening_until_) return {.retry = *listening_until_ + kAdvanceInterval};
     if (still_connecting(present.machine)) return {.retry = present.machine + kConnectingPoll};
-    parts_.rules.oldest_in_time = parts_.delay;
+    parts_.rules.due_at_age = parts_.delay;
     const Now& now = time_to_seal_by(present);
     const ClusterTime latest_due = now.cluster.estimate - parts_.delay;
     parts_.rules.branch = now.cluster.branch;
     if (std::exchange(parts_.rules.era, now.cluster.era) != now.cluster.era) {
       for (Feed* feed : parts_.feeds.active()) feed->track.enter_era(now.cluster.estimate - parts_.delay);
-    } else if (latest_due - parts_.rules.sealed > kOwnFaultLag) {
-      parts_.rules.own_fault = std::max(parts_.rules.own_fault, latest_due);
     }
     const ClusterTime instant = next_instant(latest_due);
     if (instant > latest_due) return {.retry = now.when(instant + parts_.delay)};
@@ -83,21 +75,11 @@ class LiveSchedule final : public Schedule {
     // Sweeping only to the limit would leave the next group no time to get to an application that is already slow.
     const ClusterTime swept =
         std::min(too_old + std::clamp<Duration>((latest_due - too_old) / 2, 0ms, kSweepSlack), latest_due);
-    parts_.rules.own_fault = std::max(parts_.rules.own_fault, swept);
     return {Seal{swept, swept + parts_.delay, true, now.cluster.era_at(swept)}};
   }
 
   bool blind(const Feed& feed, MachineTime now) const override {
     return feed.supply.blind(now) && !feed.supply.hears_sole_store(now);
-  }
-
-  bool out_of_touch(Feed& feed, const Seal& seal, const Now& now) const override {
-    if (seal.instant < parts_.rules.own_fault + kSettlingTime || now.cluster.estimate > seal.due + kOverdue)
-      return true;
-    const bool just_began = now.machine < connecting_until_.value_or(now.machine) + kSettlingTime;
-    const bool asked_too_late = just_began && parts_.rules.sealed < too_old_at(now.cluster);
-    return asked_too_late || feed.supply.lags_at(seal.instant, now.machine) ||
-           feed.supply.has_offer_from_before(now.machine - (just_began ? 0ms : kTimeToFetch));
   }
 
  private:
@@ -201,7 +183,6 @@ class LiveSchedule final : public Schedule {
   std::optional<Now> sealing_time_;
   std::optional<MachineTime> listening_until_;
   std::optional<MachineTime> connecting_until_;
-  std::optional<MachineTime> last_tick_;
   MachineTime next_second_;
 };
 

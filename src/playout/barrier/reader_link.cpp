@@ -16,14 +16,15 @@ void ReaderLink::maintain(MachineTime now) {
   if (up() && heard_lately && std::min(lag_.waiting(now), now - last_progress_) > kUnheardLimit) time_out();
 }
 
-void ReaderLink::advance(ClusterTime since, ClusterTime until, MachineTime now) {
+void ReaderLink::advance(Advance credit, MachineTime now) {
   if (!up() || subscriptions == 0 || asked_ - answered_ >= kMaxUnanswered) return;
-  useful_from_ = since;
+  useful_from_ = credit.since;
   // A live frame that would fall due while it waits in a standing queue only lengthens the queue.
   const Duration queued = queue_time(now);
-  if (since != ClusterTime{} && std::min(queued, lag_.waiting(now)) > kStandingQueue) since += queued;
-  send(Advance{++asked_, since, until});
-  asked_until_[asked_ % kMaxUnanswered] = until;
+  if (credit.since != ClusterTime{} && std::min(queued, lag_.waiting(now)) > kStandingQueue) credit.since += queued;
+  credit.number = ++asked_;
+  send(credit);
+  asked_until_[asked_ % kMaxUnanswered] = credit.until;
   lag_.asked(asked_, now);
 }
 

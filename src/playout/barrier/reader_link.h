@@ -24,7 +24,7 @@ class ReaderLink : public NodeLink {
 
   void maintain(MachineTime now);
   // Does nothing while too many are unanswered, so a slow link bounds its own queue.
-  void advance(ClusterTime since, ClusterTime until, MachineTime now);
+  void advance(Advance credit, MachineTime now);
 
   Duration lag(MachineTime now) const { return lag_.current(now); }
   Duration extra_lag(MachineTime now) const { return lag(now) - lag_.distance(); }

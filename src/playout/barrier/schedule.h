@@ -59,8 +59,6 @@ class Schedule {
   // When next() could first give a group because of this entry.
   virtual std::optional<MachineTime> ready_time(const EntryHeader& header, const Now& now) const = 0;
   virtual Next next(const Now& now) = 0;
-  // Whether the camera's next frame may have reached a node in time, though it is not in hand at this seal.
-  virtual bool out_of_touch(Feed& feed, const Seal& seal, const Now& now) const = 0;
   virtual bool blind(const Feed& feed, MachineTime now) const { return feed.supply.blind(now); }
 };
 

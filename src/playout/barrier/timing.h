@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/core/limits.h"
 #include "time/clock/cluster_clock.h"
 
@@ -8,12 +10,16 @@ namespace framealign {
 // A live output asks for frames this long before they are due. The lead hides keyframe bursts, and a store's death
 // together with a retransmission timeout on the link to the other holder.
 inline constexpr Duration kLead = 750ms;
-// An output that has been away this long, or whose every link is this far behind, has only itself to blame for a gap.
-inline constexpr Duration kOwnFaultLag = 200ms;
 inline constexpr Duration kAdvanceInterval = 50ms;
 // A frame that one store has noticed and the source has not delivered is fetched by this long before it is due.
 inline constexpr Duration kFetchBeforeDue = 90ms;
 static_assert(kFetchBeforeDue + kAdvanceInterval < kLead);
+
+// A frame that reaches a node this long before it is due is promised, so it is never called late.
+inline constexpr Duration kPromisedMargin = 100ms;
+static_assert(kFetchBeforeDue < kPromisedMargin);
+// A very short delay leaves no frame that much time.
+constexpr Duration oldest_in_time(Duration delay) { return delay - std::min(kPromisedMargin, delay / 3); }
 
 // A camera with no open run may still produce frames this old: 2 s in an encoder, and 2 s until a cut is noticed.
 inline constexpr Duration kEncoderAllowance = 4500ms;

@@ -1,0 +1,57 @@
+#include <algorithm>
+
+#include "playout/barrier/camera_release.h"
+
+// Whose fault it is that a frame was missed: its source's, or this output's.
+namespace framealign {
+
+void CameraRelease::note_arrival(const EntryHeader& header, ArrivalAge age) {
+  if (age < arrival_age(rules_.oldest_in_time)) in_time_.add({header.run, header.bundle_first(), header.bundle_end()});
+}
+
+void CameraRelease::begin_lapse(ClusterTime from) {
+  state_.lapse = {state_.has_lapse_ahead() ? std::min(from, state_.lapse.from) : from, ClusterTime::max()};
+}
+
+void CameraRelease::end_lapse(ClusterTime horizon) {
+  state_.lapse = horizon > state_.lapse.from ? Lapse{state_.lapse.from, horizon} : Lapse{};
+}
+
+bool CameraRelease::may_be_in_time(ClusterTime instant, ClusterTime long_ago) const {
+  if (latest_missed_ != ClusterTime{}) return false;
+  if (in_lapse() && state_.lapse.from < long_ago) return true;
+  const Progress& progress = state_.progress;
+  const Duration period = progress.rate.period();
+  if (instant < progress.last_time + period / 2) return false;
+  const auto skipped = static_cast<uint64_t>((instant - progress.last_time - period / 2) / period);
+  return in_time_.contains(Range::of({progress.run, progress.seq + skipped}));
+}
+
+GapReason CameraRelease::lateness_at(ClusterTime time) const {
+  return time <= expired_through_ ? GapReason::expired : GapReason::late;
+}
+
+GapReason CameraRelease::reason_for_missing(const EntryHeader& header) const {
+  const GapReason reason = lateness_at(header.instant);
+  const bool in_time = in_time_.contains(Range::of(header.position()));
+  return reason == GapReason::late && in_time ? GapReason::slow_output : reason;
+}
+
+GapReason CameraRelease::reason_for_unseen(GapReason reason, ClusterTime from, ClusterTime through) const {
+  const bool in_a_lapse = state_.lapse.from <= through && from < state_.lapse.through;
+  return reason == GapReason::late && in_a_lapse ? GapReason::slow_output : reason;
+}
+
+void CameraRelease::name_by_arrival(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const {
+  while (reason == GapReason::late || reason == GapReason::source_ended) {
+    const auto in_time = in_time_.first_from({run, first});
+    if (!in_time || in_time->run != run || in_time->first > last) break;
+    if (in_time->first > first) add_gap(group, run, first, in_time->first - 1, reason);
+    add_gap(group, run, in_time->first, std::min(in_time->end - 1, last), GapReason::slow_output);
+    if (in_time->end > last) return;
+    first = in_time->end;
+  }
+  add_gap(group, run, first, last, reason);
+}
+
+}  // namespace framealign
