@@ -90,7 +90,7 @@ def check_decodable(ledger: Ledger, view: View, excuses: Excuses, verdict: Verdi
                 if frame not in view.released:
                     hole = hole or frame
                 elif hole and hole.sent.capture > frame.sent.capture and (
-                        excuses.output_or_its_link(view, view.released[frame].at, view.lost_at(hole))
+                        excuses.output(view, view.released[frame].at, view.lost_at(hole))
                         or any(name == camera and frame.instant < end <= hole.instant + hole.doubt
                                for name, end in ends)):
                     continue
@@ -136,7 +136,7 @@ def owed_live(frame: Frame, view: View, excuses: Excuses) -> str | None:
     if margin >= TIMELY_BY:
         return "timely"
     fixed_and_calm = not view.output.auto_delay and not excuses.any_node(capture, latest_due)
-    return "nothing fails" if margin >= IF_NOTHING_FAILS + view.output.lead and fixed_and_calm else None
+    return "nothing fails" if margin >= IF_NOTHING_FAILS and fixed_and_calm else None
 
 
 def check_timely(view: View, excuses: Excuses, verdict: Verdict) -> None:
@@ -153,7 +153,7 @@ def check_timely(view: View, excuses: Excuses, verdict: Verdict) -> None:
         pictures = shown[frame.camera.name]
         place = bisect.bisect(pictures, (frame.instant, 0))
         freeze = (pictures[place][1] if place < len(pictures) else view.groups[-1].at) - due
-        promise = "one link" if view.output.plain and not view.output.lead else "failover"
+        promise = "plain" if view.output.plain else "failover"
         verdict.measure(promise, freeze)
         verdict.expect(promise, freeze <= LONGEST_FREEZE, name, "froze at", frame)
 

@@ -66,7 +66,7 @@ def check_age(view: View, excuses: Excuses, verdict: Verdict) -> None:
 
 def check_moves(view: View, excuses: Excuses, verdict: Verdict) -> None:
     for move in of_kind(Moved, view.rows)[1:]:
-        if not excuses.output(view, move.since, move.at) and not excuses.outage(move.since, move.at):
+        if not excuses.own_process(view, move.since, move.at) and not excuses.outage(move.since, move.at):
             verdict.measure("moves", move.at - move.since)
             verdict.expect("moves", move.at - move.since <= RESUME_WITHIN, view.output.name, move)
 

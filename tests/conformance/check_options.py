@@ -56,11 +56,6 @@ def check_instant_picture(view: View, excuses: Excuses, verdict: Verdict) -> Non
             verdict.expect("instant picture", first in view.released, view.output.name, "did not start with", first)
 
 
-def count_early_frames(view: View, verdict: Verdict) -> None:
-    """The client records any that break a rule, and `exact` covers the payloads that it put in."""
-    verdict.checked["early frames"] += sum(group.early > 0 for group in view.groups)
-
-
 def check_unaligned(ledger: Ledger, view: View, verdict: Verdict) -> None:
     name = view.output.name
     kept: set[Frame] = set()

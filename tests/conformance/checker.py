@@ -4,8 +4,7 @@ from .check_frames import (check_acknowledged, check_decodable, check_exactly_on
                            check_recorded, check_taken_at_once, check_timely, check_two_disks)
 from .check_groups import (check_age, check_contents, check_grouping, check_moves, check_order, check_recorder_pace,
                            check_subscriptions, one_group_for_each_frame)
-from .check_options import (check_auto_delay, check_decode_order, check_instant_picture, check_lookups, check_unaligned,
-                            count_early_frames)
+from .check_options import check_auto_delay, check_decode_order, check_instant_picture, check_lookups, check_unaligned
 from .excuses import Excuses
 from .ledger import Ledger, View
 from .record import Record
@@ -36,8 +35,6 @@ def judge_output(ledger: Ledger, view: View, excuses: Excuses, verdict: Verdict)
         check_auto_delay(ledger, view, excuses, verdict)
     if output.instant_picture:
         check_instant_picture(view, excuses, verdict)
-    if output.early_room:
-        count_early_frames(view, verdict)
     if output.keep_unaligned:
         check_unaligned(ledger, view, verdict)
     if output.looks_up:

@@ -26,9 +26,9 @@ def main(role: str, path: str, name: str, *arguments: str) -> None:
     elif role == "repair":
         store_reader.await_repair(folder, plan, name, list(arguments))
     elif role == "revocation":
-        revocation.use_and_revoke(folder, plan, arguments[0].split(","), list(arguments[1:]))
+        revocation.use_and_revoke(folder, plan, arguments[0].split(","), arguments[1].split(","), list(arguments[2:]))
     else:
-        refusals.send_bad_input(folder, arguments[0])
+        refusals.send_bad_input(folder, *arguments)
 
 
 if __name__ == "__main__":

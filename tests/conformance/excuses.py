@@ -4,8 +4,9 @@ import itertools
 from collections import defaultdict
 
 from .cue import NEVER
-from .ledger import Frame, Ledger, View, of_kind
-from .record import Fault, Moved
+from .ledger import Frame, Ledger, View
+from .plan import GATEWAYS, LOCAL_GATEWAY, TCP_GATEWAYS, Output
+from .record import Fault
 from .starvation import EVERYTHING
 from .wire import MS, SECOND
 
@@ -46,19 +47,25 @@ class Excuses:
                 self._faults[fault.target].append(fault._replace(end=NEVER) if fault.kind == "destroy" else fault)
         plan = ledger.plan
         clients = {machine.name for machine in plan.machines} | {output.name for output in plan.outputs}
-        nodes = [name for name in self._faults if name not in clients and name != EVERYTHING]
+        nodes = [name for name in self._faults if name not in {*clients, *GATEWAYS, EVERYTHING}]
         self._outages = Spans(self._find_outages(nodes))
         self._node_faults = Spans([span for node in nodes for span in self._spans(node, NODE_RECOVERS)])
         self._lone_spans = self._find_lone_spans(nodes)
         self._machines = {machine.name: Spans(self._spans(machine.name, MACHINE_RECOVERS)) for machine in plan.machines}
-        self._outputs = {output.name: Spans([(0, NEVER)] if output.nap else self._spans(output.name, OUTPUT_RECOVERS))
-                         for output in plan.outputs}
-        self._moves = {view.output.name: Spans([(move.since, move.at) for move in of_kind(Moved, view.rows)])
-                       for view in ledger.views}
+        self._processes = {output.name: Spans(self._spans(output.name, OUTPUT_RECOVERS)) for output in plan.outputs}
+        self._outputs = {output.name: Spans([(0, NEVER)] if output.nap else self._spans(output.name, OUTPUT_RECOVERS)
+                                            + self._gateway_spans(output)) for output in plan.outputs}
         self._stopped = {output.name: Spans(self._spans(output.name, 0)) for output in plan.outputs}
         self._cameras = Spans(self._find_silences(ledger) + [
             span for machine in plan.machines for span in self._spans(machine.name, MACHINE_RECOVERS)])
         self._ledger = ledger
+
+    def _gateway_spans(self, output: Output) -> list[Span]:
+        """A client with one gateway shares its faults. One that can move has only the time to resume."""
+        if not output.remote:
+            return self._spans(LOCAL_GATEWAY, OUTPUT_RECOVERS) if output.plain else []
+        return [(fault.start, fault.end if fault.kind == "starved" else fault.start + OUTPUT_RECOVERS)
+                for name in TCP_GATEWAYS for fault in self._faults[name]]
 
     @staticmethod
     def _find_silences(ledger: Ledger) -> list[Span]:
@@ -156,10 +163,9 @@ class Excuses:
         return any(fault.kind != "starved" and due <= fault.start <= min(due + SHELF_LIFE, view.reached_at(frame))
                    for fault in self._faults[view.output.name])
 
-    def output_or_its_link(self, view: View, start: int, end: int) -> bool:
-        """A plain client holds nothing in reserve, and with two nodes down may have nowhere to move to."""
-        return self.output(view, start, end) or (
-            self.outage(start, end) and self._moves[view.output.name].touch(start - LEAD, end))
+    def own_process(self, view: View, start: int, end: int) -> bool:
+        """Its gateway's faults do not count."""
+        return self._processes[view.output.name].touch(start - LEAD, end)
 
     def held_up(self, view: View, start: int, end: int) -> bool:
         """The output's own process stood still, so the time at which it got a group cannot be told."""

@@ -6,7 +6,7 @@ import subprocess
 from collections.abc import Callable, Generator, Iterator
 from dataclasses import replace
 
-from .plan import SEATS, Event, nanoseconds
+from .plan import SEATS, TCP_GATEWAYS, Event, nanoseconds
 from .record import Fault, Trial
 from .stage import STUDIO, Process, Stage
 from .wire import SECOND, now
@@ -152,7 +152,8 @@ class Faults:
         yield from finished(subprocess.Popen(["cp", "--sparse=always", ring, ring.with_suffix(".old")]))
 
     def bad_input(self, target: str, _event: Event) -> Steps:
-        return self._succeed(self._stage.client(STUDIO, "refusals", target, self._stage.addresses[target]), "refusals")
+        addresses = self._stage.addresses[target], self._stage.gateways[TCP_GATEWAYS[0]]
+        return self._succeed(self._stage.client(STUDIO, "refusals", target, *addresses), "refusals")
 
     def crash_and_audit(self) -> Steps:
         """Each node is then read alone, so that nothing can be repaired or served from memory."""

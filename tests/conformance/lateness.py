@@ -8,19 +8,19 @@ from .record import Record, Timed
 from .wire import MS, SECOND
 
 LATE = 15 * MS
-CAUSES = ("unasked", "node", "way", "client")
+CAUSES = ("unasked", "gateway", "way", "client")
 
 
 class Shares(NamedTuple):
-    """`unasked` and `node` make up `sent` minus `due`. The first is the time until the client's Ready, as in a move."""
+    """`unasked` and `gateway` make up `sent` minus `due`. The first is the time until the client's Ready."""
     unasked: int
-    node: int
-    way: int  # It includes the node's send queue, and leaves out the least time that the way took just then.
+    gateway: int
+    way: int  # It includes the gateway's send queue, and leaves out the least time that the way took just then.
     client: int
 
 
 def shares(timed: Timed, offset: int) -> Shares:
-    """`offset` turns the node's cluster time into true time. The seal reached the socket after it was last empty."""
+    """`offset` turns the gateway's cluster time into true time. The seal reached the socket after it was last empty."""
     due, sent = timed.due + offset, timed.sent + offset
     asked, left, arrived = (max(due, time) for time in (min(timed.asked_at, sent), sent, max(sent, timed.empty_at)))
     return Shares(asked - due, left - asked, arrived - left, max(0, timed.at - arrived))
@@ -47,7 +47,7 @@ def report(record: Record, start: int) -> list[str]:
         for timed, split in late_groups(timings):
             largest[CAUSES[split.index(max(split))]] += 1
             parts = ", ".join(f"{cause} {share / MS:.0f}" for cause, share in zip(CAUSES, split))
-            lines.append(f"{(timed.at - start) / SECOND:8.3f} s {output.name} from {timed.node}:"
+            lines.append(f"{(timed.at - start) / SECOND:8.3f} s {output.name} from {timed.gateway}:"
                          f" {sum(split) / MS:.0f} ms late: {parts} (it ran for {timed.ran_for / MS:.0f})"
                          f"{', expired' * timed.expired}")
         if timings:

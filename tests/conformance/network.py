@@ -26,7 +26,7 @@ class Network:
     def add_host(self, host: str, round_trip: int = 0) -> None:
         pass
 
-    def node_address(self, host: str) -> str:
+    def node_address(self, host: str, place: int = 0) -> str:
         with socket.socket() as probe:
             probe.bind(("127.0.0.1", 0))
             return f"127.0.0.1:{probe.getsockname()[1]}"
@@ -72,8 +72,8 @@ class Namespaces(Network):
         shell(f"ip link set dev lo up; ip address add {address}/24 dev cable;"
               f"ip link set dev cable {DEVICE_SETTINGS}", self.enter(host))
 
-    def node_address(self, host: str) -> str:
-        return f"{self._addresses[host]}:{NODE_PORT}"
+    def node_address(self, host: str, place: int = 0) -> str:
+        return f"{self._addresses[host]}:{NODE_PORT + place}"
 
     def enter(self, host: str) -> list[str]:
         return ["nsenter", "--net", "--target", str(self._holders[host].pid)]

@@ -24,8 +24,8 @@ def show(name: str, seed: int, duration_s: float, events: list[Event], machines:
     workload = Workload(seed, duration_s)
     sources = workload.machines(machines, cameras_each, mbps, namespaces)
     outputs = workload.outputs(sources, switchers)
-    outputs += workload.outputs_with_options(sources) if options else [workload.hiding_output(sources)]
-    outputs += workload.newer_clients(sources) + [workload.early_decoder(sources)] * options
+    outputs += workload.outputs_with_options(sources) if options else []
+    outputs += workload.more_plain_clients(sources)
     ring_gb = SMALLEST_RING_GB + mbps / 8000 * duration_s * RING_SLACK
     return Plan(name, seed, duration_s, sources, outputs, events, namespaces, ring_gb)
 
@@ -93,23 +93,25 @@ def wipes(seed: int) -> Plan:
             output.cameras = [name for name in output.cameras if name != nearly_late.name]
     plan.outputs.append(Output("whole-replay", plan.outputs[0].cameras, False, complete=True, start_s=44, rewind_s=44))
     return replace(plan, aims=("repaired", "keys", "nothing fails", "auto delay", "decode order", "instant picture",
-                               "unaligned", "by number", "recorders go on", "moves", "early frames"))
+                               "unaligned", "by number", "recorders go on"))
 
 
 def links(seed: int) -> Plan:
     """Each node in turn loses only its peers. Then each one's link slows to a trickle."""
     faults = itertools.product(["isolate", "throttle"], SEATS)
-    plan = show("links", seed, 42, [Event(kind, seat, 2 + 7 * turn, 3) for turn, (kind, seat) in enumerate(faults)],
+    return show("links", seed, 42, [Event(kind, seat, 2 + 7 * turn, 3) for turn, (kind, seat) in enumerate(faults)],
                 machines=4, cameras_each=6, mbps=60, switchers=0)
-    for output in plan.outputs:
-        output.patient = False  # Only the page's own rules promise to survive a trickle.
+
+
+def gateways(seed: int) -> Plan:
+    """A client stalls for a minute. Meanwhile each gateway dies or falls silent in turn, and a node fails too."""
+    plan = show("gateways", seed, 70, [
+        Event("pause", "stalled", 3, 60), Event("kill", "gateway1", 6, 3), Event("pause", "gateway2", 14, 4),
+        Event("power_loss", CONDUCTOR, 22, 3), Event("pause", "gateway1", 32, 4), Event("kill", "gateway2", 40, 3),
+        Event("bad_input", "a", 46), Event("kill", "gateway", 66, 0.2),
+    ], machines=4, cameras_each=6, mbps=60, switchers=0)
+    plan.outputs.append(Output("stalled", plan.outputs[0].cameras, plain=True))
     return replace(plan, aims=("moves",))
-
-
-def peers(seed: int) -> Plan:
-    """Each node in turn loses only its peers, which the clients that wait for 40 ms of silence must survive too."""
-    return replace(show("peers", seed, 23, [Event("isolate", seat, 2 + 7 * turn, 3) for turn, seat in enumerate(SEATS)],
-                        machines=4, cameras_each=6, mbps=60, switchers=0), aims=("moves",))
 
 
 def handovers(seed: int) -> Plan:
@@ -197,16 +199,12 @@ def load(seed: int) -> Plan:
 
 def across(seed: int) -> Plan:
     """Nodes on other machines, whose faults come from outside. The clients want eight cores, and fail too."""
-    plan = show("across", seed, 150, [
+    return show("across", seed, 150, [
         Event("kill", "recorder", 8, 3), Event("kill", "m2", 32, 3), Event("kill", "resumer", 44, 3),
         Event("pause", "m3", 68, 3), Event("pause", "plain-recorder", 80, 3), Event("restart", "m4", 104, 2),
     ], namespaces=False, options=True)
-    for output in plan.outputs:
-        output.patient = output.name == "plain0"  # A real network falls behind, which needs all the rules for moving.
-    return replace(plan, outputs=[output for output in plan.outputs if output.name != "current"],
-                   aims=("moves", "early frames"))
 
 
 LONG: list[Callable[[int], Plan]] = [
-    clients, disks, full, handovers, nodes, outage, halves, majority, overlap, wipes, limits, links, peers, ending]
+    clients, disks, full, handovers, nodes, outage, halves, majority, overlap, wipes, limits, links, gateways, ending]
 PARTS = {part.__name__: part for part in (*LONG, load, short, across)}

@@ -4,6 +4,9 @@ from dataclasses import dataclass, field
 from .wire import MS, SECOND
 
 DEFAULT_DELAY = 1400 * MS
+LOCAL_GATEWAY = "gateway"
+TCP_GATEWAYS = ("gateway1", "gateway2")
+GATEWAYS = (LOCAL_GATEWAY, *TCP_GATEWAYS)
 SEATS = ("a", "b", "c")
 
 
@@ -72,9 +75,7 @@ class Output:
     instant_picture: bool = False
     keep_unaligned: bool = False
     looks_up: bool = False
-    lead: int = 0
-    early_room: int = 0
-    patient: bool = False  # It moves only after 40 ms of silence, or 40 ms inside a group.
+    remote: bool = False  # It reaches the TCP gateways, and not the local one.
     nap: int = 0  # After each group.
     changes: list[tuple[float, list[str], list[str]]] = field(default_factory=list)  # when, add, drop
 

@@ -66,12 +66,11 @@ class Group(NamedTuple):
     blind: Sequence[str] = ()
     fed: Sequence[Released] = ()
     unaligned: Sequence[Released] = ()
-    early: int = 0  # How many of its payloads had come ahead.
 
 
 class Timed(NamedTuple):
     """The steps of one group to a live plain client. `due` and `sent` are cluster time, and the rest true time."""
-    node: str
+    gateway: str
     era: int
     due: int
     sent: int
@@ -101,7 +100,7 @@ class Moved(NamedTuple):
     """A plain client accepted its first group from a link. The one before that came at `since`."""
     since: int
     at: int
-    node: str
+    gateway: str
     why: str
 
 

@@ -1,4 +1,4 @@
-"""Bad input, sent to the run's own nodes while the show goes on. Each must get a Goodbye, and harm nobody."""
+"""Bad input, sent to the run's own nodes and gateways in mid-show. Each must get a Goodbye, and harm nobody."""
 from pathlib import Path
 
 from .plan import Output
@@ -12,12 +12,12 @@ MOST_PAYLOAD = 30 << 20
 MOST_CAMERAS = 16_384
 
 
-def watch(cameras: list[str], delay: int = 1400 * MS, cursor: bytes = b"", lead: int = 0) -> bytes:
-    output = Output("bad", cameras, plain=True, delay=delay, lead=lead)
+def watch(cameras: list[str], delay: int = 1400 * MS, cursor: bytes = b"") -> bytes:
+    output = Output("bad", cameras, plain=True, delay=delay)
     return hello(Purpose.WATCH, "bad") + message(Type.WATCH, watch_body(output, 1, cursor))
 
 
-BAD_INPUT = {
+BAD_AT_A_NODE = {
     "a later version": hello(Purpose.WATCH, "bad", version=2),
     "an unknown purpose": hello(99, "bad"),
     "no Hello": message(Type.READY),
@@ -25,13 +25,19 @@ BAD_INPUT = {
     "a write on a reader's link": hello(Purpose.READ, "bad") + message(Type.PUT, bytes(101)),
     "a body cut short": hello(Purpose.READ, "bad") + message(Type.LOOKUP, b"\1"),
     "a payload over 30 MiB": hello(Purpose.READ, "bad") + ENVELOPE.pack(Type.PUT, MOST_PAYLOAD + 1),
+    "a plain client at a node": watch(["x"]),
+}
+BAD_AT_A_GATEWAY = {
+    "a later version at a gateway": hello(Purpose.WATCH, "bad", version=2),
+    "a reader at a gateway": hello(Purpose.READ, "bad"),
+    "a Ready before a Watch": hello(Purpose.WATCH, "bad") + message(Type.READY),
+    "65 Readies": watch(["x"]) + message(Type.READY) * 65,
     "a name of 129 bytes": watch(["x" * 129]),
     "a name with a control character": watch(["a\nb"]),
     "an empty name": watch([""]),
     "too many cameras": watch([f"c{number}" for number in range(MOST_CAMERAS + 1)]),
     "a delay over 1,480 ms": watch(["x"], delay=1481 * MS),
     "a delay under 20 ms": watch(["x"], delay=19 * MS),
-    "a lead over 50 ms": watch(["x"], lead=51 * MS),
     "a damaged cursor": watch(["x"], cursor=pack("IIQ", 0x55434146, 1, 0) + bytes(40)),
 }
 
@@ -51,15 +57,21 @@ def is_refused(address: str, key: Key | None, data: bytes, proven: bool = True) 
     return False
 
 
-def send_bad_input(folder: Path, address: str) -> None:
+def send_bad_input(folder: Path, node: str, gateway: str) -> None:
     rows, key = Writer(folder, "refusals"), Key.of_run(folder, "output")
-    for what, data in BAD_INPUT.items():
-        rows.write(Trial(what, is_refused(address, key, data)))
+    for address, inputs in (node, BAD_AT_A_NODE), (gateway, BAD_AT_A_GATEWAY):
+        for what, data in inputs.items():
+            rows.write(Trial(what, is_refused(address, key, data)))
     if key is None:
         return
+    rows.write(Trial("repairing as output", is_refused(node, key, hello(Purpose.REPAIR, "bad"))))
+    try_bad_keys(folder, key, node, hello(Purpose.READ, "bad"), rows)
+    try_bad_keys(folder, key, gateway, watch(["x"]), rows)
+
+
+def try_bad_keys(folder: Path, key: Key, address: str, data: bytes, rows: Writer) -> None:
     for role in "agent", "viewer", "admin":
-        rows.write(Trial(f"watching as {role}", is_refused(address, Key.of_run(folder, role), watch(["x"]))))
-    rows.write(Trial("repairing as output", is_refused(address, key, hello(Purpose.REPAIR, "bad"))))
+        rows.write(Trial(f"watching as {role}", is_refused(address, Key.of_run(folder, role), data)))
     for what, bad_key in {"no key": None, "a wrong secret": key._replace(secret=bytes(len(key.secret))),
                           "an edited role": key._replace(role=ROLES.index("node") + 1)}.items():
-        rows.write(Trial(what, is_refused(address, bad_key, watch(["x"]), proven=False)))
+        rows.write(Trial(what, is_refused(address, bad_key, data, proven=False)))

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from .cue import Cue, Progress
 from .faults import Faults, Steps, until
-from .plan import SEATS, nanoseconds
+from .plan import GATEWAYS, SEATS, nanoseconds
 from .record import Fault, load_plan
 from .stage import Stage
 from .starvation import StarvationMeter
@@ -48,7 +48,7 @@ class Runner:
     def _set_up(self) -> Steps:
         clients = [machine.name for machine in self._plan.machines if not machine.cameras[0].spare]
         clients += [output.name for output in self._plan.outputs if output.start_s is None]
-        for name in [*(SEATS if self._own_nodes else ()), *clients]:
+        for name in [*(SEATS if self._own_nodes else ()), *GATEWAYS, *clients]:
             self._stage.start(name)
         # A recorder waits for cameras that are open, so it has no group until they have frames.
         never_ready = {output.name for output in self._plan.outputs if output.complete}

@@ -1,4 +1,4 @@
-"""Starts and stops a run's processes: real nodes and agents, and this suite's clients."""
+"""Starts and stops a run's processes: real nodes, agents and gateways, and this suite's clients."""
 import random
 import re
 import signal
@@ -8,7 +8,7 @@ from typing import IO
 
 from .library_client import watch_arguments
 from .network import DIES_WITH_PARENT, Namespaces, Network, python_module
-from .plan import SEATS, Machine, Output, Plan
+from .plan import LOCAL_GATEWAY, SEATS, TCP_GATEWAYS, Machine, Output, Plan
 from .record import RUNNER, Asked, Peak, Writer
 from .tls import ROLES
 from .wire import now
@@ -36,6 +36,9 @@ class Stage:
         self.processes: dict[str, Process] = {}
         self.helpers: dict[str, Process] = {}  # A machine's encoders, or the reader of an output's printout.
         self.network.add_host(STUDIO)
+        self.gateways = {LOCAL_GATEWAY: str(folder / "gateway.sock")}
+        for number, gateway in enumerate(TCP_GATEWAYS):
+            self.gateways[gateway] = self.network.node_address(STUDIO, number)
         for machine in plan.machines:
             self.network.add_host(machine.name, machine.round_trip)
         for seat in SEATS[len(remote_nodes):]:
@@ -51,6 +54,8 @@ class Stage:
         return self.folder / "disks" / node / "ring"
 
     def start(self, name: str) -> None:
+        if name in self.gateways:
+            return self._start_gateway(name)
         for machine in self.plan.machines:
             if machine.name == name:
                 return self._start_machine(machine)
@@ -61,7 +66,7 @@ class Stage:
 
     def stop(self, name: str, how: signal.Signals = signal.SIGKILL) -> Process:
         process = self.processes.pop(name)
-        if name in self.addresses:
+        if name in self.addresses or name in self.gateways:
             self.rows.write(Peak(name, peak_memory(process)))
         process.send_signal(how)
         return process
@@ -79,7 +84,7 @@ class Stage:
 
     def revocation_client(self) -> Process:
         return self.client(STUDIO, "revocation", "guest", ",".join(self.addresses.values()),
-                           *self._product(STUDIO, "key"))
+                           ",".join(self.gateways[name] for name in TCP_GATEWAYS), *self._product(STUDIO, "key"))
 
     def client(self, host: str, role: str, name: str, *arguments: str, stdin: int | None = None) -> Process:
         command = [*python_module("client"), role, str(self.folder), name, *arguments]
@@ -116,6 +121,10 @@ class Stage:
             command += ["--status", "off"]  # Its default port may be taken.
         self.processes[node] = self._spawn(node, node, self._own_clock(self.random.randrange(10**6)) + command)
 
+    def _start_gateway(self, name: str) -> None:
+        listen = "unix:" * (name == LOCAL_GATEWAY) + self.gateways[name]
+        self.processes[name] = self._spawn(STUDIO, name, self._product(STUDIO, "gateway", "--listen", listen))
+
     def _start_machine(self, machine: Machine) -> None:
         name, socket = machine.name, str(self.folder / f"{machine.name}.sock")
         settings = f"[agent]\nbacklog_mb = {machine.backlog_mb}\n" if machine.backlog_mb else ""
@@ -129,8 +138,8 @@ class Stage:
     def _start_output(self, output: Output) -> None:
         name = output.name
         if output.plain:
-            nodes = self.random.sample([self.addresses[seat] for seat in SEATS], len(SEATS))
-            self.processes[name] = self.client(STUDIO, "plain", name, *nodes)
+            gateways = TCP_GATEWAYS if output.remote else [LOCAL_GATEWAY]
+            self.processes[name] = self.client(STUDIO, "plain", name, *(self.gateways[each] for each in gateways))
             return
         if name not in self.helpers:  # The reader outlives a restart, so that its own start is not timed.
             Writer(self.folder, name).write(Asked(now(), output.cameras, []))

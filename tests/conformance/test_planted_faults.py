@@ -151,7 +151,14 @@ class PlantedFaults(unittest.TestCase):
         self.fault("power_loss", "a", 0, 6)
         self.expect("timely")
 
-    def test_a_slow_move_to_another_node_excuses_nothing(self) -> None:
+    def test_a_dead_gateway_does_not_excuse_a_move_of_over_two_seconds(self) -> None:
+        self.plan.outputs[0].plain = self.plan.outputs[0].remote = True
+        self.fault("kill", "gateway1", 1, 6)
+        self.rows["live"] += [Moved(0, START, "gateway1", "start"),
+                              Moved(START + 1000 * MS, START + 3100 * MS, "gateway2", "closed")]
+        self.expect("moves")
+
+    def test_a_slow_move_to_another_gateway_excuses_nothing(self) -> None:
         self.withhold("live", LAST_OF_GOP, "slow_output")
         self.fault("power_loss", "a", 3.4, 6)
         self.rows["live"].append(Moved(START + 3400 * MS, START + 3700 * MS, "b", "silent"))

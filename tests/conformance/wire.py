@@ -50,8 +50,6 @@ class Type(IntEnum):
     GROUP_FRAME = 50
     GROUP_SEAL = 51
     READY = 52
-    REST = 53
-    EARLY_FRAME = 54
     OPEN_CAMERA = 64
     ANCHOR = 65
     ENCODED_FRAME = 66
@@ -142,7 +140,7 @@ class Message(NamedTuple):
 
 
 class Link:
-    """To HOST:PORT, or to the path of an agent's socket. Raises OSError once the peer has gone."""
+    """To HOST:PORT, or to the path of a local socket. Raises OSError once the peer has gone."""
 
     def __init__(self, address: str, key: Key | None = None, timeout_s: float = 5) -> None:
         self._unread = bytearray()

@@ -15,9 +15,6 @@ NEVER_LIVE_BUFFER = 2 * SECOND
 # With 1.4 s of delay, this leaves 100 ms for a failure and 30 ms to reach a node.
 EDGE_BUFFER = 1270 * MS
 SLOWEST_FOR_AUTO = 900 * MS
-LEAD = 50 * MS
-AMPLE_ROOM = 1 << 28
-TIGHT_ROOM = 1 << 17
 
 
 class Workload:
@@ -76,8 +73,7 @@ class Workload:
         ]
         outputs += [Output(f"switcher{number}", self._some(names), plain=False) for number in range(switchers)]
         outputs += [Output("plain-recorder", self._some(names), plain=True, complete=True)]
-        outputs += [replace(self._plain_switcher(f"plain{number}", names), patient=True)
-                    for number in range(max(1, switchers))]
+        outputs += [self._plain_switcher(f"plain{number}", names) for number in range(max(1, switchers))]
         return outputs
 
     def outputs_with_options(self, machines: list[Machine]) -> list[Output]:
@@ -86,32 +82,27 @@ class Workload:
             camera.latency < SLOWEST_FOR_AUTO or camera.buffer == NEVER_LIVE_BUFFER)]
         return [
             Output("auto", quick, plain=False, auto_delay=True, keeps_cursor=True),
-            Output("plain-auto", quick[1:], plain=True, auto_delay=True, patient=True),
-            replace(self._plain_switcher("decoder", names), decode_order=True, instant_picture=True, patient=True),
-            self.hiding_output(machines), self.archive(machines),
+            Output("plain-auto", quick[1:], plain=True, auto_delay=True),
+            replace(self._plain_switcher("decoder", names), decode_order=True, instant_picture=True),
+            self._readding_decoder(names), self.archive(machines),
         ]
 
-    def hiding_output(self, machines: list[Machine]) -> Output:
-        """A plain client with a lead and a standby."""
+    def more_plain_clients(self, machines: list[Machine]) -> list[Output]:
+        """Some share the local gateway's cameras at another delay, and some come over TCP."""
         names = [camera.name for machine in machines for camera in machine.cameras]
-        return replace(self._plain_switcher("hiding", names), lead=LEAD)
+        return [replace(self._plain_switcher("plain-quick", names), delay=LOW_DELAY),
+                replace(self._plain_switcher("remote0", names), remote=True),
+                replace(self._plain_switcher("remote1", names), remote=True),
+                Output("remote-recorder", self._some(names), plain=True, complete=True, remote=True)]
 
-    def newer_clients(self, machines: list[Machine]) -> list[Output]:
-        """Plain clients that follow all of the protocol page's rules for moving, and some that take early frames."""
-        names = [camera.name for machine in machines for camera in machine.cameras]
-        return [self._plain_switcher("current", names),
-                replace(self._plain_switcher("early", names), early_room=AMPLE_ROOM),
-                replace(self._plain_switcher("early-hiding", names), early_room=AMPLE_ROOM, lead=LEAD)]
-
-    def early_decoder(self, machines: list[Machine]) -> Output:
-        """It has little room for early frames, and adds each camera that it drops again at once."""
-        names = [camera.name for machine in machines for camera in machine.cameras]
-        output = self._plain_switcher("early-decoder", names)
+    def _readding_decoder(self, names: list[str]) -> Output:
+        """It adds each camera that it drops again at once."""
+        output = self._plain_switcher("readder", names)
         changes: list[tuple[float, list[str], list[str]]] = []
         for when_s, _add, _drop in output.changes:
             camera = self.random.choice(output.cameras)
             changes += [(when_s, [], [camera]), (when_s + self.random.uniform(0.3, 1), [camera], [])]
-        return replace(output, changes=changes, decode_order=True, instant_picture=True, early_room=TIGHT_ROOM)
+        return replace(output, changes=changes, decode_order=True, instant_picture=True)
 
     @staticmethod
     def archive(machines: list[Machine]) -> Output:

@@ -62,7 +62,8 @@ class PackageTest(unittest.TestCase):
         for target in Path("/lib/systemd/system").glob("*.target"):
             shutil.copy(target, machine / UNITS)
         self.assertEqual(output_of("systemd-analyze", "verify", f"--root={machine}", "--recursive-errors=no",
-                                   "framealign-agent.service", "framealign-node@a.service"), "")
+                                   "framealign-agent.service", "framealign-gateway.service",
+                                   "framealign-node@a.service"), "")
         for unit in (self.root / UNITS).iterdir():
             program, *arguments = re.findall(r"^ExecStart=(.*)", unit.read_text(), re.MULTILINE)[0].split()
             accepted = output_of(self.root / "usr/bin" / program, arguments[0], "--help")

@@ -110,5 +110,29 @@ TEST_F(Branching, HandoversThatUseUpTheAllowanceCostNoFrameEvenBehindAStandingQu
   expect_no_gap_across_eras(viewer);
 }
 
+TEST_F(Branching, APlainClientThatMovesToTheOtherHalfKeepsItsOrder) {
+  sim::Computer& apart = *seats_.back()->computer;
+  const GatewaySite near(rig_, "near", {apart.address()});
+  const GatewaySite far(rig_, "far", {seats_[0]->computer->address()});
+  for (const size_t index : {0, 1}) {
+    apart.cut_off_from(*seats_[index]->computer);
+    near.computer.cut_off_from(*seats_[index]->computer);
+  }
+  for (sim::Computer* other : {&left_.computer, &right_.computer, &far.computer}) other->cut_off_from(apart);
+  rig_.world.run_for(3s);
+  promote_the_last();
+  const Viewer& first = add_plain_viewer(rig_, {.cameras = {"left", "right"}}, {near.address()});
+  rig_.world.run_for(5s);
+  ASSERT_GT(first.groups.back().era, 1U);
+
+  const Viewer& moved = add_plain_viewer(rig_, {.cursor = first.output->cursor()}, {far.address()});
+  const ClusterTime last_before_moving = first.groups.back().instant;
+  rig_.world.run_for(6500ms);
+  ASSERT_GT(moved.frames(), 200U);
+  EXPECT_GT(moved.groups.front().instant, last_before_moving);
+  EXPECT_EQ(std::ranges::adjacent_find(moved.groups, std::greater_equal(), &Group::instant), moved.groups.end());
+  EXPECT_GT(moved.groups.back().era, first.groups.back().era);
+}
+
 }  // namespace
 }  // namespace framealign::rig
