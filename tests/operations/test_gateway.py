@@ -32,7 +32,7 @@ class GatewayTest(ShowTest):
         gateway.kill()
         gateway.wait()
         gateway = cluster.start(*command)
-        cluster.run("watch", "cam-0", "--groups", "60").check_returncode()  # Meanwhile its frames expire.
+        cluster.run("watch", "cam-0", "--count", "60").check_returncode()  # Meanwhile its frames expire.
         gaps_before = printout.read_text().count("gap: cam-0")
         client.send_signal(signal.SIGCONT)
         await_groups()

@@ -175,8 +175,17 @@ void ClientSession::send_groups() {
     const Group* group = now ? output_->next() : nullptr;
     if (!now || group == nullptr) return;
     if (output_->view().newer_than(passed_on_)) wire::send(link_, passed_on_ = output_->view());
-    send(*group, *now);
+    send(*group, time_for(*group, output_->now().value_or(*now)));
   }
+}
+
+// An era's last groups leave after the next one's time has jumped ahead, and their age is still by the old time.
+ClockReading ClientSession::time_for(const Group& group, const ClockReading& present) {
+  if (group.era != present.era && group.era == last_time_.era) {
+    last_time_.estimate += host_.now() - last_sent_at_;
+    return last_time_;
+  }
+  return last_time_ = present;
 }
 
 void ClientSession::send(const Group& group, const ClockReading& now) {
@@ -195,7 +204,7 @@ void ClientSession::send(const Group& group, const ClockReading& now) {
       .due = group.due,
       .era = group.era,
       .waited = sent_at - ready_times_.front(),
-      .shelf_life = group.frames.empty() ? kForever : group.instant - too_old_at(output_->now().value_or(now)),
+      .shelf_life = group.frames.empty() ? kForever : group.instant - too_old_at(now),
       .sent = now.estimate,
       .late = names_of(group.late),
       .blind = names_of(group.blind),
