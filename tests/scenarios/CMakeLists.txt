@@ -5,6 +5,8 @@ foreach(scenario IN LISTS scenarios)
   add_test(NAME scenario.${name} COMMAND framealign sim ${scenario})
   set_tests_properties(scenario.${name} PROPERTIES LABELS scenarios)
 endforeach()
+add_test(NAME scenario.gateways COMMAND framealign sim ${PROJECT_SOURCE_DIR}/scenarios/failures/gateways.toml)
+set_tests_properties(scenario.gateways PROPERTIES LABELS scenarios)
 
 foreach(first 1 101 201)
   add_test(NAME explore.from_seed_${first} COMMAND framealign sim --explore 100 --seed ${first} --jobs 2 --no-shrink)

@@ -197,21 +197,20 @@ void ClientSession::send(const Group& group, const ClockReading& now) {
       wire::send(link_, GroupFrame{frame.camera->name, use, frame.header}, frame.payload);
   }
   const MachineTime sent_at = host_.now();
-  GroupSeal seal{
-      .attempt = attempt_.value_or(0),
-      .number = group.number,
-      .instant = group.instant,
-      .due = group.due,
-      .era = group.era,
-      .waited = sent_at - ready_times_.front(),
-      .shelf_life = group.frames.empty() ? kForever : group.instant - too_old_at(now),
-      .sent = now.estimate,
-      .late = names_of(group.late),
-      .blind = names_of(group.blind),
-      .added = names_of(group.added),
-      .dropped = names_of(group.dropped),
-      .cursor = std::string(text_of(output_->cursor())),
-      .since_last_ns = {static_cast<uint64_t>((sent_at - std::exchange(last_sent_at_, sent_at)).count())}};
+  GroupSeal seal{.attempt = attempt_.value_or(0),
+                 .number = group.number,
+                 .instant = group.instant,
+                 .due = group.due,
+                 .era = group.era,
+                 .waited = sent_at - ready_times_.front(),
+                 .shelf_life = group.frames.empty() ? kForever : group.instant - too_old_at(now),
+                 .sent = now.estimate,
+                 .late = names_of(group.late),
+                 .blind = names_of(group.blind),
+                 .added = names_of(group.added),
+                 .dropped = names_of(group.dropped),
+                 .cursor = std::string(text_of(output_->cursor())),
+                 .since_last_ns = {static_cast<uint64_t>((sent_at - std::exchange(last_sent_at_, sent_at)).count())}};
   for (const Gap& gap : group.gaps) {
     seal.gaps.push_back({gap.camera->name, gap.run, gap.first_seq, gap.last_seq, gap.reason});
   }

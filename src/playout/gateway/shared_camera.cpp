@@ -6,23 +6,24 @@
 
 namespace framealign {
 
-void SharedCamera::add(Tap& tap) {
+void SharedCamera::add(CameraTap& tap) {
   taps_.push_back(&tap);
   review_sharing();
 }
 
-void SharedCamera::remove(Tap& tap) {
+void SharedCamera::remove(CameraTap& tap) {
   std::erase(taps_, &tap);
   withdraw(tap, {}, {UINT64_MAX, UINT64_MAX});
   review_sharing();
 }
 
 void SharedCamera::review_sharing() {
-  shared_ = std::ranges::any_of(taps_, [this](const Tap* tap) { return tap->output() != taps_.front()->output(); });
-  for (Tap* tap : taps_) tap->allow_pushing(!shared_);
+  shared_ =
+      std::ranges::any_of(taps_, [this](const CameraTap* tap) { return tap->output() != taps_.front()->output(); });
+  for (CameraTap* tap : taps_) tap->allow_pushing(!shared_);
 }
 
-void SharedCamera::fetch(Tap& tap, const Fetch& request, MachineTime now) {
+void SharedCamera::fetch(CameraTap& tap, const Fetch& request, MachineTime now) {
   if (!shared_) return tap.ask_store(request);
   Fetch part = request;
   std::vector<SlotRange> to_send;
@@ -51,7 +52,7 @@ void SharedCamera::fetch(Tap& tap, const Fetch& request, MachineTime now) {
 
 // An output asks a second store when it has lost faith in the first. That counts against another output's request only
 // if that one's link has brought nothing since, because a queue there is invisible from here.
-bool SharedCamera::must_send(const Asks& earlier, const Tap& tap) {
+bool SharedCamera::must_send(const Asks& earlier, const CameraTap& tap) {
   const auto own = std::ranges::find_if(
       earlier, [&](const Ask& ask) { return ask.tap != &tap && ask.tap->output() == tap.output(); });
   return std::ranges::none_of(earlier, [&](const Ask& ask) {
@@ -66,7 +67,7 @@ void SharedCamera::send(Ask& ask) {
   ask.tap->ask_store(ask.request);
 }
 
-void SharedCamera::on_delivered(const Tap& from, const Entry& entry, MachineTime now) {
+void SharedCamera::on_delivered(const CameraTap& from, const Entry& entry, MachineTime now) {
   const Position position = entry.header.position();
   if (const auto open = open_.extract(position)) {
     for (const Ask& ask : open.mapped()) {
@@ -79,9 +80,9 @@ void SharedCamera::on_delivered(const Tap& from, const Entry& entry, MachineTime
   while (kept_.begin()->second.entry.header.instant < oldest) kept_.erase(kept_.begin());
 }
 
-void SharedCamera::on_refused(const Tap& from, Range range) { withdraw(from, range.start(), range.limit()); }
+void SharedCamera::on_refused(const CameraTap& from, Range range) { withdraw(from, range.start(), range.limit()); }
 
-void SharedCamera::withdraw(const Tap& tap, Position from, Position to) {
+void SharedCamera::withdraw(const CameraTap& tap, Position from, Position to) {
   for (auto open = open_.lower_bound(from); open != open_.end() && open->first < to;) {
     Asks& asks = open->second;
     std::erase_if(asks, [&](const Ask& ask) { return ask.tap == &tap; });

@@ -8,9 +8,9 @@
 namespace framealign {
 
 // One output's subscription to a camera at one store.
-class Tap {
+class CameraTap {
  public:
-  virtual ~Tap() = default;
+  virtual ~CameraTap() = default;
   virtual uint64_t output() const = 0;
   virtual bool live() const = 0;
   virtual ClusterTime useful_from() const = 0;    // its store decides whether an earlier frame needs its payload
@@ -27,18 +27,18 @@ class Tap {
 // fetches every frame, as it would from a congested store, and all but the first request are answered here.
 class SharedCamera {
  public:
-  void add(Tap& tap);
-  void remove(Tap& tap);
+  void add(CameraTap& tap);
+  void remove(CameraTap& tap);
   bool unused() const { return taps_.empty(); }
 
-  void fetch(Tap& tap, const Fetch& request, MachineTime now);
-  void on_delivered(const Tap& from, const Entry& entry, MachineTime now);
-  void on_refused(const Tap& from, Range range);  // its store will not send these payloads
+  void fetch(CameraTap& tap, const Fetch& request, MachineTime now);
+  void on_delivered(const CameraTap& from, const Entry& entry, MachineTime now);
+  void on_refused(const CameraTap& from, Range range);  // its store will not send these payloads
   void forget_old(MachineTime now);
 
  private:
   struct Ask {
-    Tap* tap = nullptr;
+    CameraTap* tap = nullptr;
     Fetch request;  // for this one frame
     MachineTime time;
     bool sent = false;
@@ -50,11 +50,11 @@ class SharedCamera {
   };
 
   void review_sharing();
-  static bool must_send(const Asks& earlier, const Tap& tap);
+  static bool must_send(const Asks& earlier, const CameraTap& tap);
   static void send(Ask& ask);
-  void withdraw(const Tap& tap, Position from, Position to);
+  void withdraw(const CameraTap& tap, Position from, Position to);
 
-  std::vector<Tap*> taps_;
+  std::vector<CameraTap*> taps_;
   bool shared_ = false;
   std::map<Position, Kept> kept_;
   std::map<Position, Asks> open_;

@@ -50,7 +50,7 @@ class SharedPull::TappedLink final : public Link, private Link::Handler {
   void read_every(Duration period) override { link_->read_every(period); }
 
  private:
-  class Slot final : public Tap {
+  class Slot final : public CameraTap {
    public:
     Slot(TappedLink& link, Subscribe request)
         : camera(link.pull_.cameras_[request.camera]), link_(link), wish_{request.slot, request.source} {
