@@ -13,7 +13,7 @@ using ::testing::HasSubstr;
 class TrustingNodes : public ::testing::Test {
  protected:
   struct Node {
-    Node(RealHost& on, std::string name)
+    Node(RealHost& on, const std::string& name)
         : host(on), server(on), port(must(on.open_datagrams({server.address}, [this, name](const Datagram& datagram) {
             heard.push_back(text_of(datagram.bytes));
             datagram.reply(bytes_of(name));

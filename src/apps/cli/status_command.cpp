@@ -6,6 +6,7 @@
 #include "apps/status/password.h"
 #include "apps/status/preshow.h"
 #include "apps/status/render.h"
+#include "apps/status/revocation_check.h"
 #include "apps/status/wind_down.h"
 
 namespace framealign::cli {
@@ -67,10 +68,16 @@ struct CheckArguments {
   double minutes = to_seconds(PreshowOptions().history) / 60;
 };
 
-int check(Monitor& monitor, const CheckArguments& arguments) {
-  const Overview overview = monitor.look_for(kCloseLook);
+Result<int> check(const ClusterOptions::Resolved& setup, const CheckArguments& arguments) {
+  const auto host = RealHost::create(setup.host);
+  if (!host) return tl::unexpected(host.error());
+  const Overview overview = Monitor(**host, setup.nodes).look_for(kCloseLook);
+  std::vector<Finding> findings = check_preshow(overview, {from_seconds(arguments.minutes * 60), arguments.cameras});
+  if (!setup.host.key_file.empty() && overview.nodes_answering() > 0) {
+    findings.push_back(check_revocations(**host, overview, setup.settings.keys.admin.parent_path()));
+  }
   bool fit = true;
-  for (const Finding& finding : check_preshow(overview, {from_seconds(arguments.minutes * 60), arguments.cameras})) {
+  for (const Finding& finding : findings) {
     fmt::print("{:6}{:17}{}\n", finding.reasons.empty() ? "ok" : "FAIL", finding.topic, finding.summary);
     for (const std::string& reason : finding.reasons) fmt::print("        {}\n", reason);
     fit = fit && finding.reasons.empty();
@@ -89,7 +96,7 @@ Run configure_check(CLI::App& app) {
   arguments->cluster.add_to(app, Role::viewer);
   app.footer("Run it with every encoder and output connected. It exits 1, with the reasons, if anything is unfit.");
   return [arguments] {
-    return with_monitor(arguments->cluster, [&](Monitor& monitor) { return check(monitor, *arguments); });
+    return arguments->cluster.resolve().and_then([&](const auto& setup) { return check(setup, *arguments); });
   };
 }
 
