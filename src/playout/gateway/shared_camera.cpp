@@ -29,9 +29,8 @@ void SharedCamera::fetch(CameraTap& tap, const Fetch& request, MachineTime now) 
   std::vector<SlotRange> to_send;
   const auto& [slot, range] = request.entries;
   for (Position position = range.start(); position < range.limit(); ++position.index) {
-    if (const auto kept = kept_.find(position);
-        kept != kept_.end() && kept->second.entry.header.instant >= tap.useful_from()) {
-      tap.give_output(kept->second.entry);
+    if (const auto kept = kept_.find(position); kept != kept_.end() && kept->second.instant() >= tap.useful_from()) {
+      tap.give_output(kept->second.frame);
       continue;
     }
     Asks& asks = open_[position];
@@ -67,17 +66,17 @@ void SharedCamera::send(Ask& ask) {
   ask.tap->ask_store(ask.request);
 }
 
-void SharedCamera::on_delivered(const CameraTap& from, const Entry& entry, MachineTime now) {
-  const Position position = entry.header.position();
+void SharedCamera::on_delivered(const CameraTap& from, const DeliveredFrame& frame, MachineTime now) {
+  const Position position = frame.message.header.position();
   if (const auto open = open_.extract(position)) {
     for (const Ask& ask : open.mapped()) {
-      if (ask.tap->output() != from.output()) ask.tap->give_output(entry);
+      if (ask.tap->output() != from.output()) ask.tap->give_output(frame);
     }
   }
-  kept_.try_emplace(kept_.end(), position, Kept{entry, now});
+  kept_.try_emplace(kept_.end(), position, Kept{frame, now});
   // A replay reads much faster than time passes.
-  const ClusterTime oldest = kept_.rbegin()->second.entry.header.instant - kSharedFrameLife;
-  while (kept_.begin()->second.entry.header.instant < oldest) kept_.erase(kept_.begin());
+  const ClusterTime oldest = kept_.rbegin()->second.instant() - kSharedFrameLife;
+  while (kept_.begin()->second.instant() < oldest) kept_.erase(kept_.begin());
 }
 
 void SharedCamera::on_refused(const CameraTap& from, Range range) { withdraw(from, range.start(), range.limit()); }

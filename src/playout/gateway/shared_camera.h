@@ -7,6 +7,11 @@
 
 namespace framealign {
 
+struct DeliveredFrame {
+  Delivery message;
+  Bytes payload;
+};
+
 // One output's subscription to a camera at one store.
 class CameraTap {
  public:
@@ -18,7 +23,7 @@ class CameraTap {
 
   virtual void allow_pushing(bool allowed) = 0;  // whether its store may be the output's source
   virtual void ask_store(const Fetch& request) = 0;
-  virtual void give_output(const Entry& entry) = 0;
+  virtual void give_output(const DeliveredFrame& frame) = 0;
 };
 
 // Makes each frame of one camera cross the network once, however many outputs want it.
@@ -32,7 +37,7 @@ class SharedCamera {
   bool unused() const { return taps_.empty(); }
 
   void fetch(CameraTap& tap, const Fetch& request, MachineTime now);
-  void on_delivered(const CameraTap& from, const Entry& entry, MachineTime now);
+  void on_delivered(const CameraTap& from, const DeliveredFrame& frame, MachineTime now);
   void on_refused(const CameraTap& from, Range range);  // its store will not send these payloads
   void forget_old(MachineTime now);
 
@@ -45,8 +50,9 @@ class SharedCamera {
   };
   using Asks = std::vector<Ask>;
   struct Kept {
-    Entry entry;
+    DeliveredFrame frame;
     MachineTime arrived;
+    ClusterTime instant() const { return frame.message.header.instant; }
   };
 
   void review_sharing();

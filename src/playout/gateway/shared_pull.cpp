@@ -80,9 +80,9 @@ class SharedPull::TappedLink final : public Link, private Link::Handler {
       if (pushing_ && std::exchange(*pushing_, choice.source) != choice.source) wire::send(*link_.link_, choice);
     }
 
-    void give_output(const Entry& entry) override {
+    void give_output(const DeliveredFrame& frame) override {
       if (link_.waiting_.empty()) link_.hand_over_->set(link_.host_.now());
-      link_.waiting_.emplace_back(wish_.slot, entry);
+      link_.waiting_.emplace_back(frame).message.slot = wish_.slot;
     }
 
     SharedCamera& camera;
@@ -121,7 +121,7 @@ class SharedPull::TappedLink final : public Link, private Link::Handler {
     const Entry entry{delivery.header, payload};
     if (delivery.with_payload && entry.header.well_formed() && entry.intact()) {
       last_delivery_ = host_.now();
-      slot->camera.on_delivered(*slot, entry, last_delivery_);
+      slot->camera.on_delivered(*slot, {delivery, payload}, last_delivery_);
     } else {
       slot->camera.on_refused(*slot, Range::of(entry.header.position()));
     }
@@ -135,9 +135,9 @@ class SharedPull::TappedLink final : public Link, private Link::Handler {
 
   void hand_over() {
     const auto alive = lifetime_.token();
-    for (auto& [slot, entry] : std::exchange(waiting_, {})) {
-      const std::vector<std::byte> body = wire::encode(Delivery{.slot = slot, .header = entry.header});
-      Message message{static_cast<uint8_t>(Delivery::kType), body, std::move(entry.payload)};
+    for (DeliveredFrame& frame : std::exchange(waiting_, {})) {
+      const std::vector<std::byte> body = wire::encode(frame.message);
+      Message message{static_cast<uint8_t>(Delivery::kType), body, std::move(frame.payload)};
       output_.on_message(message);
       if (alive.expired()) return;
     }
@@ -151,7 +151,7 @@ class SharedPull::TappedLink final : public Link, private Link::Handler {
   ClusterTime useful_from_{};
   MachineTime last_delivery_ = MachineTime::min();
   std::unique_ptr<Link> link_;
-  std::vector<std::pair<uint32_t, Entry>> waiting_;  // came by another link, for this one's slots
+  std::vector<DeliveredFrame> waiting_;  // came by another link, for this one's slots
   std::unique_ptr<Timer> hand_over_;
   std::map<uint32_t, Slot> slots_;
   Lifetime lifetime_;
