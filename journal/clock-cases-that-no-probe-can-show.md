@@ -43,8 +43,21 @@ stays within 1.3 ms there, or the witness would be dropped. A tighter limit woul
 queue leaves little room for one, and it was not tried. Refusing young floors altogether would close that row, and put a gap
 in every congested minute.
 
-The second row is why `trust_quiet_paths` remains. Two crystals' ordinary wander is 2 ppm, so an hour on air under a stepping floor
-and safety from that creep exclude each other: the default certifies 7.1 ms there, and with the option off it is on air 3% of the time.
+**The second row ended the quiet direction.** Two crystals' ordinary wander is 2 ppm, so an hour on air under a stepping floor and safety from
+that creep exclude each other. It was first a setting, on by default, which certified up to 7.1 ms under a stated bound of 2.4 on 24 of 30 new seeds.
+A default must be right, so the witness and its 200 lines are deleted, and the first three entries above are history. Steady floors now carry
+a queue in one direction too. The price, on 30 seeds:
+
+| Uplink congested | Error before, ms | After | On air before | After |
+| --- | --- | --- | --- | --- |
+| Steady floor | 0.13 | 0.91 | 100% | 100% |
+| The same at a distant site | 1.63 | 1.71 | 100% | 96.7% |
+| The rate changes by 100 ppm | 0.17 | 0.61 | 100% | 99.2% |
+| The floor steps | 0.13 | 2.24 | 100% | 3.4% |
+| The floor steps, and the downlink creeps by 2 us a second | 7.14 | 1.91 | 65.3% | 3.4% |
+
+The error under a steady floor grew because the floors' noise is shared between both directions, though only one has any.
+A queue that stands through several handovers now ends in gaps, since the floors need 18 s of one path to speak.
 
 *A step of the machine's clock* is certified until a probe has shown it. On a clear path that is the next probe, since each is
 checked as it arrives. Under standing queues a step looks like one floor falling, until the other has been seen to rise, which

@@ -30,10 +30,8 @@ Duration OutputState::delay_for(TrueTime captured) const {
 
 void CameraAudit::subscribe(Span start) {
   if (subscriptions_.empty()) {
-    const bool eras_may_overlap =
-        !output_.live() && faults_.cluster().trouble.overlaps({start.from - kEraOverlap, start.from});
     const TrueTime from = std::min(start.from, output_.received - output_.delay);
-    next_ = std::max(next_, ledger_.first_place_from(from - (eras_may_overlap ? kEraOverlap : kLookBack)));
+    next_ = std::max(next_, ledger_.first_place_from(from - kLookBack));
     first_hole_ = 0;
     last_released_.reset();
   }

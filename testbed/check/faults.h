@@ -13,8 +13,6 @@ inline constexpr Duration kMachineRecovery = 5s;   // to reconnect, and to lock 
 inline constexpr Duration kOutputRecovery = 2s;    // the promise for resuming
 inline constexpr Duration kNodeRecovery = 3s;      // until a node that has returned can stand in for another
 inline constexpr Duration kClusterRecovery = 10s;  // to elect, start an era, and lock every clock and beat again
-// A machine that has not heard of a new era goes on in the old one, so outputs get the two out of true order.
-inline constexpr Duration kEraOverlap = 2min;
 
 struct MachineFaults {
   Spans trouble;  // its agent, link or clock: frames may be late or unsynced

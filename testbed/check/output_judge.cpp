@@ -87,10 +87,9 @@ void OutputJudge::judge_group(const OutputBatch& group) {
       check_hand_over(group, *captured);
     } else {
       check_recorder_pause(group);
-      const bool eras_may_overlap =
-          findings_.faults.cluster().trouble.overlaps({captured->from - kEraOverlap, group.received});
-      passed_ = std::max(passed_, captured->from - (eras_may_overlap ? kEraOverlap : kHandOverSlack));
+      passed_ = std::max(passed_, captured->from - kHandOverSlack);
     }
+    check_true_order(group, *captured);
     check_timebase(group, captured->from);
     last_frames_received_ = group.received;
   }
@@ -111,6 +110,16 @@ void OutputJudge::check_order(const OutputBatch& group) {
   last_instant_ = group.instant;
   state_.group = group.group;
   state_.received = group.received;
+}
+
+// Two windows may overlap, so true time can go back by as much as a group spans, and no fault excuses more.
+void OutputJudge::check_true_order(const OutputBatch& group, Span captured) {
+  const Duration back = latest_captured_ - captured.from;
+  if (back > kMaxSpread + findings_.reference_error) {
+    findings_.report(Breach::disordered, group.received, "output {}: group {} goes back {:.1f} ms in true capture time",
+                     state_.index, group.group, to_ms(back));
+  }
+  latest_captured_ = captured.until;
 }
 
 // Gives the span of the frames' capture times, if there are any.
@@ -193,8 +202,6 @@ void OutputJudge::check_timebase(const OutputBatch& group, TrueTime captured) {
   if (!last ||
       findings_.faults.cluster().trouble.overlaps({last->captured, std::max(group.received, captured + kMaxLiveAge)}))
     return;
-  const Span lately{std::min(captured, last->captured) - kEraOverlap, group.received};
-  if (!state_.live() && findings_.faults.cluster().trouble.overlaps(lately)) return;
   const Duration elapsed = captured - last->captured;
   const Duration jump = (group.instant - last->instant) - elapsed;
   if (std::chrono::abs(jump) <= kInstantError + scaled(elapsed, kMaxTimebaseError) + findings_.reference_error) return;

@@ -35,6 +35,7 @@ class OutputJudge {
   void judge_requests(const OutputBatch& batch);
   void judge_group(const OutputBatch& group);
   void check_order(const OutputBatch& group);
+  void check_true_order(const OutputBatch& group, Span captured);
   std::optional<Span> check_frames(const OutputBatch& group);
   void check_hand_over(const OutputBatch& group, Span captured);
   void check_delay(const OutputBatch& group);
@@ -56,6 +57,7 @@ class OutputJudge {
   std::vector<std::optional<uint64_t>> places_;  // of the current group's rows, in their ledgers
 
   std::optional<ClusterTime> last_instant_;
+  TrueTime latest_captured_{};  // in the last group with frames
   std::optional<Landmark> landmark_;
   Duration checked_delay_{};  // an automatic one, at the landmark
   TrueTime last_frames_received_{};

@@ -55,8 +55,8 @@ class LiveTrack {
     }
   }
 
-  void enter_era(uint32_t era, uint64_t frame, Branch branch = {}) {
-    rules_.branch = branch;
+  void enter_era(uint32_t era, uint64_t frame, EraChange change = {}) {
+    rules_.change = change;
     rules_.era = era;
     next_frame_ = frame;
     track_->enter_era(instant_of(frame));

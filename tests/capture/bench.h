@@ -72,6 +72,8 @@ struct ScriptedClock final : ClusterClock {
     if (!answered) return std::nullopt;
     return ClockReading{truth(time) + error, bound, 1, certified};
   }
+  std::optional<ClockReading> before_jump(uint32_t /*era*/, MachineTime /*time*/) const override { return {}; }
+  std::optional<Skip> measure_skip() const override { return {}; }
   void follow(const View& /*view*/) override {}
   void note_used(uint32_t /*era*/, ClusterTime /*time*/) override {}
   std::optional<Timebase> timebase(MachineTime /*now*/) const override { return {}; }

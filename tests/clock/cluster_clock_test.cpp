@@ -23,7 +23,7 @@ struct TimeNode {
         clock(*ClusterClock::start(process, {.own_node = name})),
         socket(*process.open_datagrams({.bind = computer.address()}, [this](const Datagram& datagram) {
           const auto told = answer_probe(process, datagram, own ? own : clock->timebase(process.now()));
-          if (told) used = std::max(used, *told);
+          if (told) used = std::max(used, UsedTime{told->era, told->used});
         })) {}
 
   sim::Computer& computer;
@@ -219,6 +219,45 @@ TEST_F(Clocks, NodesWithoutAConductorCannotKeepEachOtherLocked) {
   EXPECT_FALSE(nodes[1].clock->timebase(nodes[1].process.now()));
 }
 
+TEST_F(Clocks, SaysHowLongItCanCoastWithNoConductor) {
+  start();
+  world.run_for(60s);
+  nodes[0].computer.cut_off();
+  world.run_for(20s);
+  const Duration left = clock->report().coasts_for;
+  EXPECT_NEAR(to_seconds(left), 56, 2);
+  expect_locked_for(left - 100ms);
+  world.run_for(2s);
+  EXPECT_FALSE(certified());
+}
+
+struct OrdinaryNetwork : Clocks, testing::WithParamInterface<std::tuple<int, int>> {};
+
+TEST_P(OrdinaryNetwork, KeepsAClockLockedThroughLossOutagesAndHandovers) {
+  const auto [round_trip_ms, loss_percent] = GetParam();
+  ClockOptions options;
+  if (round_trip_ms > 0) {
+    machine.up.delay = round_trip_ms * 500us + 1ms;
+    machine.down.delay = round_trip_ms * 500us - 1ms;
+    options.declared_asymmetry = 3ms;
+  }
+  machine.up.congestion = machine.down.congestion = {.queue = 1ms, .clean_share = 0.5, .loss = loss_percent / 100.0};
+  start(options);
+  ASSERT_TRUE(world.run_until([&] { return certified(); }, 6s));
+  for (size_t outage = 1; outage <= 60; ++outage) {
+    machine.cut_off();
+    expect_locked_for(500ms);
+    if (outage % 20 == 0) {
+      nodes[leader].own.reset();
+      hand_over_to((leader + 1) % nodes.size());
+    }
+    machine.heal();
+    expect_locked_for(2500ms);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, OrdinaryNetwork, testing::Combine(testing::Values(0, 100), testing::Values(5, 10)));
+
 TEST_F(Clocks, NamesTheSettingForALongRoundTrip) {
   machine.up.delay = machine.down.delay = 20ms;
   start();
@@ -297,7 +336,7 @@ TEST_F(Clocks, AQueueBeforeTheFirstAnswerDoesNotTiltTheRate) {
 }
 
 TEST_F(Clocks, AnUncertifiedEstimateCoastsInsteadOfSplittingTheRoundTrip) {
-  start({.trust_quiet_paths = false, .coarse = true});
+  start({.coarse = true});
   world.run_for(60s);
   for (int second = 0; second < 600; ++second) {
     machine.up.congestion = {.floor = 40ms + second % 7 * 9ms + second / 20 % 2 * 9ms, .queue = 50ms};

@@ -66,7 +66,7 @@ TEST(ShortQuietSpell, LeavesNoFalseRateBehind) {
   }
 }
 
-// Where the estimator certifies a wrong time, a condition in which it must stay on air gives the very same stamps.
+// The two conditions give the very same stamps, so no estimator can stay on air in one and be right in the other.
 void expect_twins(const Condition& broken, Condition healthy, double change_ppm) {
   constexpr uint64_t kSeedWithFallingRate = 1;
   healthy.change_ppm = change_ppm;

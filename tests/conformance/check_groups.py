@@ -42,6 +42,12 @@ def check_order(ledger: Ledger, view: View, excuses: Excuses, verdict: Verdict) 
         in_era = after.era >= before.era or excuses.two_halves(capture)
         verdict.expect("ordered", after.instant > before.instant and after.number == before.number + 1 and in_era,
                        name, before[:4], "then", after[:4])
+    reached = 0
+    for group in view.groups:
+        if captures := [frame.sent.capture for frame in ledger.frames_of(group.frames)]:
+            if (back := reached - min(captures)) > WINDOW:
+                verdict.expect("ordered", False, name, "group", group.number, "goes back", back, "in true time")
+            reached = max(captures)
     latest: dict[str, Frame] = {}
     for frame in view.released:
         previous = latest.get(frame.camera.name)

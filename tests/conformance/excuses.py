@@ -145,7 +145,7 @@ class Excuses:
         return self._outages.touch(start, end)
 
     def two_halves(self, capture: int) -> bool:
-        """Two halves conducted then, so their eras' groups may take turns."""
+        """Two halves conducted then, so their eras' groups may take turns, though still in true order."""
         return any(fault.start <= capture <= fault.end + NODE_RECOVERS
                    for fault in self._ledger.faults if fault.kind == "usurp")
 

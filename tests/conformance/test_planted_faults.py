@@ -401,6 +401,16 @@ class PlantedFaults(unittest.TestCase):
         self.put("recorder", self.group("recorder", 100)._replace(era=2))
         self.expect("ordered")
 
+    def test_a_blackout_excuses_no_era_that_goes_back_in_true_time(self) -> None:
+        self.fault("blackout", "cluster", 3, 4)
+        last = self.group("recorder", FRAMES - 1)
+        jumped = last._replace(number=FRAMES, era=2, instant=last.instant + 10 * SECOND, frames=[])
+        self.rows["recorder"].insert(FRAMES + 1, jumped)
+        self.assertNotIn("ordered", check(Record(self.plan, self.rows)).breaches)
+        jumped.frames.append(self.group("recorder", FRAMES - 2).frames.pop())
+        last.frames.pop()
+        self.assertIn("ordered", check(Record(self.plan, self.rows)).breaches)
+
     def test_a_late_group_is_blamed_on_the_step_that_held_it(self) -> None:
         def timed(asked_ms: int, sent_ms: int, empty_ms: int, read_ms: int) -> Timed:
             asked, sent, empty, read = (START + ms * MS for ms in (asked_ms, sent_ms, empty_ms, read_ms))

@@ -69,6 +69,11 @@ TEST(Settings, MistakesNameTheirLine) {
   EXPECT_THAT(complaint_about("log_level = \"loud\""), HasSubstr(":1: log_level:"));
 }
 
+TEST(Settings, TheKeyThatTrustedQuietPathsIsRefusedWithItsReason) {
+  EXPECT_THAT(complaint_about("[clock]\ntrust_quiet_paths = true"),
+              HasSubstr(":2: clock.trust_quiet_paths: is gone, since trusting a quiet path certified wrong times"));
+}
+
 TEST(Settings, SeatsAreDistinctAndOddInNumber) {
   const std::string first = "[[seats]]\nname = \"a\"\naddress = \"h:1\"\n[[seats]]\n";
   EXPECT_THAT(complaint_about(first + "name = \"a\"\naddress = \"h:2\""), HasSubstr(":5: seats.name: another seat"));

@@ -95,17 +95,35 @@ TEST_F(Branching, AMistakenPromotionMixesNoGroupAndCostsARecorderNothing) {
   }
 }
 
-TEST_F(Branching, HandoversThatUseUpTheAllowanceCostNoFrameEvenBehindAStandingQueue) {
+TEST_F(Branching, TwoErasNeverMeetAtOneInstant) {
+  const Viewer& recorder = watch({.mode = OutputMode::complete});
+  rig_.world.run_for(4s);
+  for (const size_t index : {0, 1}) seats_.back()->computer->cut_off_from(*seats_[index]->computer);
+  right_.computer.cut_off();
+  rig_.world.run_for(3s);
+  promote_the_last();
+  rig_.world.run_for(10s);
+  right_.computer.heal();
+  rig_.world.run_for(30s);
+  expect_no_gap_across_eras(recorder);
+  for (const Group& group : recorder.groups) {
+    ASSERT_TRUE(group.frames.empty() || group.instant == instant_in_era(group.instant, group.era));
+  }
+}
+
+TEST_F(Branching, HandoversThatUseUpTheAllowanceCostNoFrameEvenIfAQueueStandsThroughEach) {
   for (Rig::Seat* seat : seats_) seat->computer->up.delay = seat->computer->down.delay = 300us;
   const Viewer& viewer = watch({});
   rig_.world.run_for(60s);
-  right_.computer.up.congestion = {.floor = 10ms, .queue = 20ms};
   for (int handover = 0; handover < 6; ++handover) {
-    rig_.world.run_for(7s);
+    rig_.world.run_for(5s);
+    right_.computer.up.congestion = {.floor = 10ms, .queue = 20ms};
+    rig_.world.run_for(2s);
     const auto leader = std::ranges::find_if(seats_, [](const Rig::Seat* seat) { return seat->node->leading(); });
     (*leader)->computer->cut_off();
     rig_.world.run_for(5s);
     (*leader)->computer->heal();
+    right_.computer.up.congestion = {};
   }
   expect_no_gap_across_eras(viewer);
 }

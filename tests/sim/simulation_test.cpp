@@ -40,6 +40,25 @@ TEST(Simulation, OneSeedGivesOneRecord) {
   EXPECT_NE(other.at("output-0.csv"), first.at("output-0.csv"));
 }
 
+// The checker excuses splits and gaps around a blackout, but a machine that hears of the new era in time has neither.
+TEST(Simulation, ABlackoutSplitsNoExposureAndCostsARecorderNothing) {
+  Scenario scenario = parse_scenario(R"(
+duration_s = 14
+machines = [{count = 3, cameras = 2, mbps = 1, buffer_ms = [20, 2000]}, {cameras = 2, mbps = 1, fps = "30", b_frames = 2}]
+outputs = [{}, {mode = "complete"}]
+events = [{at_s = 3, do = "kill", target = "node:all", for_s = 3}]
+)",
+                                     "blackout")
+                          .value();
+  for (scenario.seed = 1; scenario.seed <= 5; ++scenario.seed) {
+    const Outcome outcome = simulate(scenario).value();
+    const auto& figures = outcome.verdict.figures;
+    EXPECT_TRUE(outcome.verdict.held() && !figures.gap_frames.contains("unsynced")) << outcome.text();
+    EXPECT_EQ(figures.together.fraction(), 1) << outcome.text();
+    EXPECT_EQ(figures.recorded.fraction(), 1) << outcome.text();
+  }
+}
+
 TEST(Simulation, MeasuresClocksAndTraffic) {
   const Outcome outcome = simulate(parse_scenario("duration_s = 5\n[[machines]]\n[[outputs]]", "calm").value()).value();
   EXPECT_TRUE(outcome.verdict.held()) << outcome.text();

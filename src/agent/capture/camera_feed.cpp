@@ -17,7 +17,7 @@ constexpr size_t kMaxTakes = 256;
 CameraFeed::CameraFeed(IntakeContext& context, std::string name)
     : context_(context),
       name_(std::move(name)),
-      stamper_(context.clock, context.view),
+      stamper_(context.clock, context.era_views),
       last_busy_(context.host.now()),
       retry_(context.host.make_timer([this] { pump(context_.host.now()); })) {}
 

@@ -78,6 +78,7 @@ class IntakeImpl final : public Intake {
     const MachineTime now = context_.host.now();
     if (context_.expect_lock) watch_for_lock(now);
     watch_for_era(now);
+    context_.era_views.keep_newest();
     for (const auto& encoder : encoders_) encoder->tick(now);
     for (auto& [name, feed] : feeds_) feed.tick(now);
     std::erase_if(feeds_, [&](const auto& entry) { return entry.second.idle_for(now) > kRememberIdleFeeds; });

@@ -4,6 +4,7 @@
 
 #include "agent/capture/backlog_limit.h"
 #include "agent/capture/camera_log.h"
+#include "agent/capture/era_views.h"
 #include "base/core/host.h"
 #include "time/clock/cluster_clock.h"
 
@@ -21,6 +22,7 @@ struct IntakeContext {
   bool expect_lock = true;  // the clock has never been certified, and is young enough that it soon may be
   uint32_t era = 1;         // the clock's, when it was last looked at
   MachineTime expect_beats_until{};
+  EraViews era_views{view};
 };
 
 }  // namespace framealign

@@ -16,21 +16,6 @@ constexpr Duration kLongestBuffering = 2100ms;
 constexpr Duration kMaxCaution = 1s;
 constexpr int kBriefDoubt = 64;  // frames; so few are placed by their neighbours alone, even in a stall's burst
 
-// A branch moves every beat by a few microseconds and changes nothing else, which no correction does.
-ClusterTime last_branch_in(const View& view) {
-  constexpr Duration kSlightShift = 5us;
-  ClusterTime last{};
-  for (const Beat& beat : view.beats) {
-    for (size_t at = 1; at < beat.segments.size(); ++at) {
-      const BeatSegment& before = beat.segments[at - 1];
-      const BeatSegment& after = beat.segments[at];
-      const Duration shift = after.origin - before.origin;
-      if (after.period == before.period && shift > 0ns && shift < kSlightShift) last = std::max(last, after.start);
-    }
-  }
-  return last;
-}
-
 uint32_t to_us(Duration span) {
   const int64_t us = std::chrono::ceil<std::chrono::microseconds>(span).count();
   return static_cast<uint32_t>(std::clamp<int64_t>(us, 0, std::numeric_limits<uint32_t>::max()));
@@ -49,10 +34,32 @@ MachineTime Stamper::guess_capture(std::optional<MachineTime> hint, Duration per
   return next;
 }
 
-// A clock that locked near a branch never knew the former era, so it times even earlier frames by the later one.
-bool Stamper::precedes_its_era(const EntryHeader& header) {
-  if (std::exchange(view_era_, view_.era) != view_.era) branched_at_ = last_branch_in(view_);
-  return header.instant < branched_at_ && header.era == view_era_;
+void Stamper::stamp_by(const ClockReading& reading, EntryHeader& header, const CaptureTime& capture) const {
+  const Duration bound = reading.bound + (capture.known() ? capture.moment.error : kLongestBuffering);
+  header.era = reading.era;
+  header.capture = std::max({reading.estimate, capture.known() ? ClusterTime{} : last_instant_, ClusterTime(1ns)});
+  header.bound_us = to_us(bound);
+
+  std::optional<ChosenInstant> chosen;
+  const Duration reach = bound + kInstantGrain;
+  if (capture.known() && reading.certified && reading.estimate - reach > ClusterTime(kHalfWindow)) {
+    const ClusterTime after = instant_in_era(last_instant_, 0) + kInstantGrain;
+    chosen =
+        choose_instant(views_.of(reading.era), header.rate, reading.estimate - reach, reading.estimate + reach, after);
+  }
+  if (chosen) {
+    header.kind = EntryKind::aligned;
+    header.era = reading.era_at(chosen->instant + kInstantGrain);
+    header.instant = instant_in_era(chosen->instant, header.era);
+    header.tick = instant_in_era(std::max(chosen->tick, ClusterTime{}), header.era);
+    invariant(header.instant > last_instant_ &&
+              std::chrono::abs(header.instant - reading.estimate) + bound <= kHalfWindow);
+  } else {
+    const Duration caution = capture.known() ? bound : reading.bound + header.rate.period();
+    header.kind = EntryKind::unsynced;
+    header.instant = std::max({reading.estimate - std::min(caution, kMaxCaution), last_instant_, ClusterTime(1ns)});
+    header.tick = header.instant;
+  }
 }
 
 void Stamper::stamp(EntryHeader& header, const CaptureTime& capture, MachineTime arrival, MachineTime now) {
@@ -63,30 +70,16 @@ void Stamper::stamp(EntryHeader& header, const CaptureTime& capture, MachineTime
   MachineTime captured =
       capture.known() ? capture.moment.time : guess_capture(capture.hint, header.rate.period(), arrival);
   captured = std::min(captured, capture.roughly.value_or(captured));
-  const ClockReading reading = clock_.at(captured).value_or(ClockReading{last_instant_, kMaxCaution, last_era_});
-  const Duration bound = reading.bound + (capture.known() ? capture.moment.error : kLongestBuffering);
-  header.era = reading.era;
-  header.capture = std::max({reading.estimate, capture.known() ? ClusterTime{} : last_instant_, ClusterTime(1ns)});
-  header.bound_us = to_us(bound);
+  ClockReading reading = clock_.at(captured).value_or(ClockReading{last_instant_, kMaxCaution, last_era_});
   header.age_us = to_us(now - captured);
-
-  std::optional<ChosenInstant> chosen;
-  if (capture.known() && reading.certified && reading.estimate - bound > ClusterTime{}) {
-    chosen = choose_instant(view_, header.rate, reading.estimate - bound, reading.estimate + bound, last_instant_);
-  }
-  if (chosen) {
-    header.kind = EntryKind::aligned;
-    header.era = reading.era_at(chosen->instant);
-    header.instant = chosen->instant;
-    // Otherwise it would meet the former era's frames at their instants, and an output could release only one side.
-    if (precedes_its_era(header))
-      header.instant = std::min(header.instant + 1ns, reading.estimate - bound + kHalfWindow);
-    header.tick = std::max(chosen->tick, ClusterTime{});
-  } else {
-    const Duration caution = capture.known() ? bound : reading.bound + header.rate.period();
-    header.kind = EntryKind::unsynced;
-    header.instant = std::max({reading.estimate - std::min(caution, kMaxCaution), last_instant_, ClusterTime(1ns)});
-    header.tick = header.instant;
+  stamp_by(reading, header, capture);
+  // The instant decides the era, so one exposure changes era as a whole, however long each encoder held it.
+  while (reading.change.jumps && last_era_ < reading.era) {
+    const ClusterTime placed = header.kind == EntryKind::aligned ? header.instant : reading.estimate;
+    const auto former = placed < reading.change.from ? clock_.before_jump(reading.era, captured) : std::nullopt;
+    if (!former) break;
+    reading = *former;
+    stamp_by(reading, header, capture);
   }
   last_instant_ = header.instant;
   last_era_ = header.era;

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "agent/capture/era_views.h"
 #include "agent/capture/timeline.h"
 #include "base/wire/entry.h"
 #include "time/clock/cluster_clock.h"
@@ -11,7 +12,7 @@ namespace framealign {
 // Gives one camera's frames their cluster times, in capture order, and keeps those from running backwards.
 class Stamper {
  public:
-  Stamper(const ClusterClock& clock, const View& view) : clock_(clock), view_(view) {}
+  Stamper(const ClusterClock& clock, const EraViews& views) : clock_(clock), views_(views) {}
 
   void start_run() { last_capture_.reset(); }
   // Fills in the kind and the times, except `bundle_time`. The header has its rate, and the clock has a reading.
@@ -20,14 +21,12 @@ class Stamper {
 
  private:
   MachineTime guess_capture(std::optional<MachineTime> hint, Duration period, MachineTime arrival);
-  bool precedes_its_era(const EntryHeader& header);
+  void stamp_by(const ClockReading& reading, EntryHeader& header, const CaptureTime& capture) const;
 
   const ClusterClock& clock_;
-  const View& view_;
+  const EraViews& views_;
   ClusterTime last_instant_{};  // of any run
   uint32_t last_era_ = 0;
-  uint32_t view_era_ = 0;
-  ClusterTime branched_at_{};  // as of that view
   std::optional<MachineTime> last_capture_;
   Duration known_age_{};  // on arrival, of the last frame whose time was known
   int guesses_in_a_row_ = 0;

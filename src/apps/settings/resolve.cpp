@@ -134,7 +134,6 @@ AgentOptions agent_options(const Settings& settings) {
                        .encoders = agent_socket(settings),
                        .backlog = backlog_limit(settings.agent)};
   if (const auto declared = settings.clock.declared_asymmetry_ms) options.clock.declared_asymmetry = from_ms(*declared);
-  options.clock.trust_quiet_paths = settings.clock.trust_quiet_paths;
   options.clock.probes = {.bind = {settings.clock.probe_from, 0}, .dscp = settings.clock.probe_dscp};
   return options;
 }

@@ -55,7 +55,6 @@ struct GatewaySettings {
 
 struct ClockSettings {
   std::optional<double> declared_asymmetry_ms;
-  bool trust_quiet_paths = true;
   uint8_t probe_dscp = 0;
   std::string probe_from;
   bool operator==(const ClockSettings&) const = default;

@@ -86,6 +86,10 @@ void TableReader::require(std::string_view key) {
   if (!has(key)) reject(key, "is missing");
 }
 
+void TableReader::retire(std::string_view key, std::string_view why) {
+  if (state_.table.contains(key)) reject(key, why);
+}
+
 void TableReader::reject(std::string_view key, std::string_view why) {
   state_.known.emplace(key);
   if (state_.complaints.bad_value.empty()) state_.complaints.bad_value = state_.complaint(key, why);

@@ -69,6 +69,7 @@ class TableReader {
   bool has_text(std::string_view key) const;
   void ignore_other_keys();  // after a mistake that leaves it unclear which keys there should be
   void require(std::string_view key);
+  void retire(std::string_view key, std::string_view why);  // refuses the key, and never lists it as one to use
   void reject(std::string_view key, std::string_view why);  // at the key's line, or the table's if it is absent
 
  private:

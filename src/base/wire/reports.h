@@ -19,8 +19,9 @@ struct ClockReport {
   Duration bound{};
   Duration round_trip{};
   double drift_ppm = 0;
-  std::string problem;  // empty, or what is wrong and what to do
-  FRAMEALIGN_FIELDS(certified, bound, round_trip, drift_ppm, problem)
+  std::string problem;    // empty, or what is wrong and what to do
+  Duration coasts_for{};  // how much longer it would stay certified with no conductor
+  FRAMEALIGN_FIELDS(certified, bound, round_trip, drift_ppm, problem, coasts_for)
 };
 
 struct CameraReport {

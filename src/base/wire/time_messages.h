@@ -32,13 +32,21 @@ struct TimeReply {
   FRAMEALIGN_FIELDS(type, nonce, lineage, received, sent, bound)
 };
 
+// How far an era's time lies above the time before it, by a clock that knows both. Era 0: nothing to tell.
+struct MeasuredSkip {
+  uint32_t era = 0;
+  Duration length{};
+  FRAMEALIGN_FIELDS(era, length)
+};
+
 // Padded with zeros to the size of a reply, so that a forged sender gains nothing from a node.
 struct TimeProbe {
   TimeMessageType type = TimeMessageType::probe;
   uint64_t nonce = 0;
   uint32_t era = 0;  // with `used`: the newest time that the prober has used, which a new era must start above
   ClusterTime used{};
-  FRAMEALIGN_FIELDS(type, nonce, era, used)
+  MeasuredSkip skip;
+  FRAMEALIGN_FIELDS(type, nonce, era, used, skip)
 };
 
 }  // namespace framealign

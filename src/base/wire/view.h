@@ -80,14 +80,18 @@ struct Handover {
   ClusterTime at{};
   Duration jumps_before{};  // of the lineage
   Duration jumps_after{};
-  FRAMEALIGN_FIELDS(at, jumps_before, jumps_after)
+  Duration unsteady{};  // the part of this jump that only a change of rate could have used
+  FRAMEALIGN_FIELDS(at, jumps_before, jumps_after, unsteady)
 };
 
 // Cluster time that never passed: a new era began at `to`, this far above the time before.
 struct Skip {
   ClusterTime to{};
   Duration length{};
-  FRAMEALIGN_FIELDS(to, length)
+  uint32_t era = 0;
+  bool measured = false;  // by a clock that knew both times; until then `length` is a guess
+  FRAMEALIGN_FIELDS(to, length, era, measured)
+  bool operator==(const Skip&) const = default;
 };
 
 // What the conductor publishes. Any node passes it on, and the newest wins.

@@ -12,10 +12,14 @@ constexpr Duration kLongestUnaware = 2 * kOutOfTouchAfter + 2s;
 constexpr Duration kLongestOldTime = kLongestUnaware + kLongestCoast;
 constexpr size_t kMaxHandovers = 64;
 
+// The allowance is for clocks that coast on a steady rate, so it assumes one too.
 Duration jumps_since(const View& view, ClusterTime since) {
   const auto& handovers = view.handovers.items;
-  const auto first = std::ranges::find_if(handovers, [&](const Handover& handover) { return handover.at > since; });
-  return first == handovers.end() ? 0ns : handovers.back().jumps_after - first->jumps_before;
+  auto first = std::ranges::find_if(handovers, [&](const Handover& handover) { return handover.at > since; });
+  if (first == handovers.end()) return 0ns;
+  Duration jumps = handovers.back().jumps_after - first->jumps_before;
+  for (; first != handovers.end(); ++first) jumps -= first->unsteady;
+  return jumps;
 }
 
 }  // namespace
@@ -31,6 +35,7 @@ Duration allowance_in_touch(const View& view, ClusterTime now) {
 }
 
 Duration note_handover(View& view, const Timebase& estimate) {
+  invariant(estimate.steady_bound <= estimate.bound);
   auto& handovers = view.handovers.items;
   const Duration before = handovers.empty() ? estimate.lineage.jumps : handovers.back().jumps_after;
   const Duration after = std::max(before, estimate.lineage.jumps) + estimate.bound;
@@ -39,7 +44,7 @@ Duration note_handover(View& view, const Timebase& estimate) {
     handovers[1].jumps_before = handovers[0].jumps_before;
     handovers.erase(handovers.begin());
   }
-  handovers.push_back({estimate.cluster, before, after});
+  handovers.push_back({estimate.cluster, before, after, estimate.bound - estimate.steady_bound});
   return after;
 }
 

@@ -12,7 +12,6 @@
 #include "cluster/conductor/view_links.h"
 #include "time/beat/fitter.h"
 #include "time/beat/instants.h"
-#include "time/beat/schedule.h"
 #include "time/clock/probe_server.h"
 
 namespace framealign::conductor {
@@ -35,7 +34,6 @@ constexpr Duration kJustHeard = 120ms;
 // A seat whose clock cannot lock must vote in the end, or its link would cost the cluster its majority.
 constexpr Duration kLongestWaitForTime = 3s;
 constexpr Duration kLongestFarewell = 10s;
-constexpr Duration kMostBeatShift = 4093ns;  // a prime, so that eras' shifts differ
 
 Result<> check(const ConductorOptions& options) {
   const size_t seats = options.seats.size();
@@ -163,7 +161,8 @@ class NodeConductor final : public Conductor {
         .intent = intent_,
         .disk_read = disk_read_,
         .may_vote = election_.is_seat() && disk_read_ && election_.waited_out_a_lease() && intent_ != Intent::leave,
-        .heirs = election_.seats().heirs()};
+        .heirs = election_.seats().heirs(),
+        .skip = time_.skip()};
     const bool resting = host_.now() < rest_until_;
     own.time_grade = resting ? 0 : time_.grade();
     if (!own.has_time() && time_.awaits_confirmation()) own.may_vote = false;
@@ -197,7 +196,10 @@ class NodeConductor final : public Conductor {
     const auto heard = peers_.hear(datagram);
     if (!heard) return;
     const Status& theirs = heard->beacon.status;
-    if (heard->believed) time_.note_used(theirs.high_water);
+    if (heard->believed) {
+      time_.note_used(theirs.high_water);
+      time_.note_skip(theirs.skip);
+    }
     if (heard->believed && heard->beacon.type == BeaconType::answer) {
       note_round_trip(datagram.received - heard->beacon.echo.time);
     }
@@ -219,9 +221,11 @@ class NodeConductor final : public Conductor {
 
   void on_probe(const Datagram& datagram) {
     const auto timebase = time_.timebase();
-    const auto used = answer_probe(host_, datagram, timebase);
+    const auto probe = answer_probe(host_, datagram, timebase);
     // A later era would interrupt a running show, so only those who write frames can call for one.
-    if (used && (!timebase || datagram.sender.may(Action::publish))) time_.note_hearsay({used->era, used->time});
+    if (!probe || (timebase && !datagram.sender.may(Action::publish))) return;
+    time_.note_hearsay({probe->era, probe->used});
+    if (timebase) time_.note_skip(probe->skip);
   }
 
   void tick() {
@@ -232,6 +236,7 @@ class NodeConductor final : public Conductor {
     ++ticks_;
 
     resign_if_lapsed();
+    invariant(in_office() == time_.defines_the_time());
     time_.note_present(election_.live_leader() != nullptr);
     peers_.forget_the_long_silent();
     if (!election_.won() || in_office()) election_.campaign(status());
@@ -307,15 +312,19 @@ class NodeConductor final : public Conductor {
   }
 
   void conduct() {
+    invariant(election_.office() != Office::none);
     View next = view_;
     if (!in_office() || !time_.timebase() || leads_by_order_ != election_.promoted()) open_epoch(next);
-    const ClusterTime cluster_now = time_.now(true)->estimate;
+    const ClockReading present = *time_.now(true);
+    invariant(present.era == next.era && next.conductor == options_.name);
+    const ClusterTime cluster_now = present.estimate;
     day_.revise(next, cluster_now, host_.wall_now());
     next.members = revise_members(next.members, status(), peers_, host_.now(), host_.now() >= judge_silence_from_);
     fitter_.revise(next, cluster_now);
+    time_.revise_skips(next);
 
     if (next.epoch == view_.epoch && next.members == view_.members && next.beats == view_.beats &&
-        next.sharing.items == view_.sharing.items && next.day == view_.day) {
+        next.sharing.items == view_.sharing.items && next.day == view_.day && next.skips.items == view_.skips.items) {
       return;
     }
     ++next.version;
@@ -335,7 +344,9 @@ class NodeConductor final : public Conductor {
     if (!continued) begin_era(next, new_era);
     unfollowed_since_ = continued ? std::nullopt : std::optional(host_.now());
 
-    const Timebase line = *time_.timebase();
+    const auto own_line = time_.timebase();
+    invariant(own_line && own_line->bound == 0ns);
+    const Timebase& line = *own_line;
     fitter_ = {};
     if (!continued || era_before != next.era) start_beats_and_day(next, line);
     next.era = line.lineage.era;
@@ -346,11 +357,8 @@ class NodeConductor final : public Conductor {
   }
 
   bool branch_era(View& next, uint32_t era) {
-    const auto branch = time_.branch_era(next, era);
-    if (!branch) return false;
+    if (!time_.branch_era(next, era)) return false;
     next.handovers = {};
-    // A machine that does not hear of it goes on in the old era. With the same instants, its frames would get gaps.
-    beat::shift_beats(next, branch->from, era % kMostBeatShift.count() * 1ns);
     return true;
   }
 

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "base/wire/time_messages.h"
 #include "base/wire/view.h"
 #include "time/beat/phase_sample.h"
 
@@ -63,8 +64,9 @@ struct Status {
   bool may_vote = false;
   uint8_t time_grade = 0;  // 0: it could not continue the time. Each grade above that halves the doubt.
   std::vector<Heir> heirs;
+  MeasuredSkip skip;  // that a prober told this node of
   FRAMEALIGN_FIELDS(name, address, seats_hash, edition, high_water, office, fitness, intent, disk_read, may_vote,
-                    time_grade, heirs)
+                    time_grade, heirs, skip)
 
   bool has_time() const { return time_grade > 0; }
 };

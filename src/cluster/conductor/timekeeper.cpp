@@ -11,10 +11,9 @@ namespace framealign::conductor {
 namespace {
 
 constexpr Duration kEraGap = 10s;
-constexpr size_t kMaxSkips = 16;
 // A time this far ahead of ours is no clock error: it comes from an era that nobody mentioned when ours began.
 constexpr Duration kForeignLead = 5s;
-constexpr Duration kBranchNotice = 2s;  // for every clock and view to hear of it; less than kForeignLead
+static_assert(kEraNotice < kForeignLead && kForeignLead < kEraGap);
 constexpr Duration kConfirmationGap = 100ms;
 constexpr Duration kConfirmationPatience = 2s;  // a client that gets no answers probes each node about once a second
 constexpr size_t kMaxUnconfirmed = 64;
@@ -73,6 +72,20 @@ bool Timekeeper::awaits_confirmation() const {
                                           });
 }
 
+void Timekeeper::note_skip(const MeasuredSkip& skip) {
+  const bool plausible = skip.length > -kFurthestWitness && skip.length < kLatestStart.time_since_epoch();
+  if (plausible && skip.era == unmeasured_era_ && skip.era > skip_.era) skip_ = skip;
+}
+
+void Timekeeper::revise_skips(View& view) const {
+  auto& skips = view.skips.items;
+  if (skips.empty() || skips.back().measured || skips.back().era != skip_.era) return;
+  skips.back() = {skips.back().to, skip_.length, skip_.era, true};
+  // The measurement spans any era that was replaced before it took over.
+  const ClusterTime began_in_former_time = skips.back().to - skip_.length;
+  std::erase_if(skips, [&](const Skip& skip) { return !skip.measured && skip.to > began_in_former_time; });
+}
+
 void Timekeeper::note_present(bool conductor_is_heard) {
   const MachineTime now = host_.now();
   if (own_ || conductor_is_heard) conductor_heard_ = now;
@@ -86,6 +99,7 @@ void Timekeeper::note_present(bool conductor_is_heard) {
 void Timekeeper::follow(const View& view) {
   note_used({view.era, std::min(time_of_epoch(view.epoch), kLatestStart)});
   view_ = {.allowance = view.allowance, .handovers = view.handovers};
+  unmeasured_era_ = view.skips.items.empty() || view.skips.items.back().measured ? 0 : view.skips.items.back().era;
   clock_->follow(view);
 }
 
@@ -109,32 +123,29 @@ std::optional<Timebase> Timekeeper::timebase() const {
 
 std::optional<Timebase> Timekeeper::continuable() const {
   // A node that was promoted by mistake takes a higher era, but leaves this line as good as it was.
-  if (own_ && is_promoted_era(high_water_.era) && high_water_.time < own_->at(host_.now()) + kBranchNotice) return own_;
+  if (own_ && is_promoted_era(high_water_.era) && high_water_.time < own_->at(host_.now()) + kEraNotice) return own_;
   auto line = timebase();
-  if (own_ || !line) return line;
-  if (line->rate_bound > kWidestRateBound) return std::nullopt;
-  line->bound = line->steady_bound;  // like an agent that is cut off, it coasts while there is nobody to follow
-  return line;
+  return line && line->steady_rate_bound <= kWidestRateBound ? line : std::nullopt;
 }
 
 bool Timekeeper::leaves_frames_a_window(const Timebase& line) const {
   View next = view_;
   note_handover(next, line);
   // An agent's bound is about a node's, or under load what the view allows for a seat's doubt.
-  const Duration agents_bound = std::max(line.bound, out_of_touch_allowance_of(view_));
+  const Duration agents_bound = std::max(line.steady_bound, out_of_touch_allowance_of(view_));
   return allowance_in_touch(next, line.cluster) + agents_bound <= kWidestBoundWithAllowance;
 }
 
 uint8_t Timekeeper::grade() const {
   const auto line = continuable();
   if (!line) return 0;
-  const Duration doubt = line->bound + from_seconds(line->rate_bound * kDoubtSeconds);
+  const Duration doubt = line->steady_bound + from_seconds(line->steady_rate_bound * kDoubtSeconds);
   return static_cast<uint8_t>(kBestTimeGrade - std::bit_width(static_cast<uint64_t>(doubt / kHandoverAllowance)));
 }
 
 std::optional<ClockReading> Timekeeper::now(bool lease_holds) const {
   if (!own_) return clock_->at(host_.now());
-  return ClockReading{own_->at(host_.now()), allowance(*own_), own_->lineage.era, lease_holds, branch_};
+  return ClockReading{own_->at(host_.now()), allowance(*own_), own_->lineage.era, lease_holds, change_};
 }
 
 ClockReport Timekeeper::report(bool lease_holds) const {
@@ -158,25 +169,27 @@ bool Timekeeper::continue_era(View& view) {
   if (!line || is_overtaken(*line) || (!own_ && !leaves_frames_a_window(*line))) return false;
   host_.log(Severity::info, fmt::format("conducting era {}, continued within {:.3f} ms and {:.1f} ppm",
                                         line->lineage.era, to_ms(line->bound), line->rate_bound * 1e6));
-  host_.count(line->bound <= kHandoverAllowance ? "conductor_handover" : "conductor_rough_handover");
-  branch_ = now(true).value_or(ClockReading{}).branch;
+  host_.count(line->steady_bound <= kHandoverAllowance ? "conductor_handover" : "conductor_rough_handover");
+  change_ = now(true).value_or(ClockReading{}).change;
   own_ = line->taken_over(epoch_at(line->cluster, view.epoch));
   own_->lineage.jumps = note_handover(view, *line);
   return true;
 }
 
-std::optional<Branch> Timekeeper::branch_era(const View& view, uint32_t era) {
+bool Timekeeper::branch_era(const View& view, uint32_t era) {
   const auto line = line_to_lead();
-  if (!line) return std::nullopt;
+  if (!line) return false;
   host_.count("conductor_branched_era");
   host_.log(Severity::info, fmt::format("conducting era {}, which continues era {}", era, line->lineage.era));
-  const uint64_t epoch = epoch_at(line->cluster + kBranchNotice, view.epoch);
+  const uint64_t epoch = epoch_at(line->cluster + kEraNotice, view.epoch);
   own_ = line->taken_over(epoch);
   own_->lineage.era = era;
-  return branch_ = {line->lineage.era, time_of_epoch(epoch)};
+  change_ = {line->lineage.era, time_of_epoch(epoch)};
+  return true;
 }
 
 void Timekeeper::begin_era(View& view, uint32_t era) {
+  invariant(era > high_water_.era);
   conductor_heard_ = host_.now();
   const ClusterTime wall(host_.wall_now().time_since_epoch());
   const ClusterTime start = std::max(std::min(wall, kLatestStart), high_water_.time + kEraGap);
@@ -185,9 +198,9 @@ void Timekeeper::begin_era(View& view, uint32_t era) {
     const auto before = now(false);
     auto& skips = view.skips.items;
     if (skips.size() >= kMaxSkips) skips.erase(skips.begin());
-    skips.push_back({start, before ? std::max(start - before->estimate, kEraGap) : kEraGap});
+    skips.push_back({start, before ? std::max(start - before->estimate, kEraGap) : kEraGap, era});
   }
-  branch_ = {};
+  change_ = {};
   host_.count("conductor_new_era");
   host_.log(Severity::info, fmt::format("conducting the new era {}", era));
   own_ = Timebase::begin_era(era, epoch_at(start, view.epoch), conductor_heard_, start);

@@ -19,6 +19,10 @@ class Timekeeper {
   // For what a probe says. One stray datagram must not move the cluster, so it counts once a later probe agrees.
   void note_hearsay(HighWater used);
   bool awaits_confirmation() const;  // of a probe that would put a new era higher
+  // The first measurement of the view's last skip stands, so that every output draws the line in one place.
+  void note_skip(const MeasuredSkip& skip);
+  const MeasuredSkip& skip() const { return skip_; }
+  void revise_skips(View& view) const;
   // Call often, while the lease still holds if there is one.
   void note_present(bool conductor_is_heard);
   void follow(const View& view);
@@ -31,12 +35,13 @@ class Timekeeper {
 
   // Continues the timebase if it can, and notes that in `view`.
   bool continue_era(View& view);
-  // Continues the line as another era, which owes nothing to the old one's other lines. Empty if it cannot.
-  std::optional<Branch> branch_era(const View& view, uint32_t era);
+  // Continues the line as another era, which owes nothing to the old one's other lines. False if it cannot.
+  bool branch_era(const View& view, uint32_t era);
   // Its epoch is above the view's. Notes in `view` how much time it skips.
   void begin_era(View& view, uint32_t era);
   uint32_t era_of_line() const { return continuable().value_or(Timebase{}).lineage.era; }
   bool has_heard_of_a_later_era() const { return own_ && high_water_.era > own_->lineage.era; }
+  bool defines_the_time() const { return own_.has_value(); }
   void stop_leading();
 
  private:
@@ -49,10 +54,12 @@ class Timekeeper {
   Host& host_;
   std::unique_ptr<ClusterClock> clock_;
   std::optional<Timebase> own_;
-  Branch branch_;  // of `own_`
+  EraChange change_;  // of `own_`
   MachineTime conductor_heard_ = host_.now();
   View view_;  // its allowance and handovers alone
   HighWater high_water_;
+  uint32_t unmeasured_era_ = 0;
+  MeasuredSkip skip_;
   std::deque<std::pair<MachineTime, HighWater>> unconfirmed_;
   MachineTime confirm_by_ = MachineTime::min();
 };

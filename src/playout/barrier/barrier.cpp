@@ -147,7 +147,10 @@ class Barrier final : public Output, private Feeds::Observer {
     feeds_.find_frame(camera, run, seq, std::move(done));
   }
 
-  std::optional<ClockReading> now() const override { return clock_->at(host_.now()); }
+  std::optional<ClockReading> now() const override {
+    const auto behind = schedule_->time_behind(host_.now());
+    return behind ? behind : clock_->at(host_.now());
+  }
   const View& view() const override { return follower_.view(); }
 
   std::string problem() const override {
@@ -179,7 +182,7 @@ class Barrier final : public Output, private Feeds::Observer {
   std::optional<Now> read_time() const {
     const MachineTime machine = host_.now();
     const auto cluster = clock_->at(machine);
-    return cluster ? std::optional(Now{machine, *cluster}) : std::nullopt;
+    return cluster ? std::optional(schedule_->follow({machine, *cluster})) : std::nullopt;
   }
 
   template <class Work>
@@ -190,6 +193,15 @@ class Barrier final : public Output, private Feeds::Observer {
   void on_view() {
     clock_->follow(follower_.view());
     feeds_.on_view();
+    for (const Skip& skip : view().skips.items) learn(skip);
+  }
+
+  // Skips are kept here, and measured here too, since the view loses them if every node restarts again.
+  void learn(const Skip& skip) {
+    if (!is_usable(skip) || (!rules_.skips.empty() && skip.era <= rules_.skips.back().era)) return;
+    if (rules_.skips.size() == kMaxSkips) rules_.skips.erase(rules_.skips.begin());
+    rules_.skips.push_back(skip);
+    for (Feed* feed : feeds_.active()) feed->track.judge_again();
   }
 
   // Outputs ask in step, so a store sends a frame to all of them while it is in its cache. They ask just after a
@@ -215,6 +227,7 @@ class Barrier final : public Output, private Feeds::Observer {
     }
     with_time([this](const Now& now) {
       if (closed_) return;
+      if (const auto skip = clock_->measure_skip()) learn(*skip);
       const bool renew_credit = !to_add_.empty() || ticks_ % ticks_per_credit() == 0;
       if (!options_.start) rules_.subscribing_era = now.cluster.era;
       add_waiting_cameras(now);

@@ -6,7 +6,7 @@
 #include "base/wire/store_messages.h"
 #include "playout/barrier/cursor.h"
 #include "playout/barrier/group.h"
-#include "time/clock/timebase.h"
+#include "time/clock/era_change.h"
 
 namespace framealign {
 
@@ -16,14 +16,18 @@ struct ReleaseRules {
   Duration due_at_age = Duration::max();      // a live output's delay
   Duration oldest_in_time = Duration::max();  // a frame that reached no store younger than this was late
   uint32_t era = 0;                           // the only era that may be released, or 0 for any
-  Branch branch;                              // and what it leaves to the era before
+  EraChange change;                           // and what it leaves to the era before
+  uint32_t coming_era = 0;                    // and the one that the time is about to jump to
+  std::vector<Skip> skips;                    // those that have been measured
   uint32_t subscribing_era = 0;  // whose present the subscriptions start from, or 0 if they start at a given instant
   bool decode_order = false;
   bool instant_picture = false;
   bool keep_unaligned = false;
 
   bool admit_era_of(const EntryHeader& frame) const {
-    return era == 0 || frame.era == era || branch.leaves_to(frame.era, frame.instant);
+    const bool in_force =
+        era == 0 || frame.era == era || frame.era == coming_era || change.leaves_to(frame.era, frame.instant);
+    return in_force && keeps_true_order(frame, skips);
   }
 };
 
@@ -67,6 +71,7 @@ class CameraRelease {
   void give_up_through(ClusterTime time);
   void note_expired_through(ClusterTime time) { expired_through_ = time; }
   void enter_era(ClusterTime present);
+  void judge_again() { outlook_.reset(); }  // the rules have changed
 
   bool misses_next_frame();
 

@@ -77,7 +77,8 @@ void CameraRelease::close(Group& group, RunId newest_run) {
 
 bool CameraRelease::knows_next_frame(RunId newest_run) const {
   const Progress& progress = state_.progress;
-  if (rules_.era != 0 && !hand_.empty() && hand_.front().entry.header.era > rules_.era) return false;
+  if (rules_.era != 0 && !hand_.empty() && hand_.front().entry.header.era > std::max(rules_.era, rules_.coming_era))
+    return false;
   const bool between_runs = progress.run == 0 || progress.ended;
   std::optional<Hole> hole;
   if (next_entry({progress}, hole) != nullptr) return true;
@@ -148,7 +149,7 @@ void CameraRelease::carry_out(Walk& walk, const InHand& item, Verdict verdict, G
   const size_t bundle_at = walk.at;
   if (verdict.fate == Fate::release && header.instant != group.instant)
     verdict = {Fate::gap, reason_for_missing(header)};
-  // Two eras could meet at one instant only by chance, but a group never mixes them.
+  // Frames stored by 0.1.0 do not carry their era in their instants, and a group never mixes eras.
   if (verdict.fate == Fate::release && !group.frames.empty() && header.era != group.era) {
     verdict = {Fate::gap, GapReason::unsynced};
   }

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "playout/barrier/live_eras.h"
 #include "playout/barrier/schedule.h"
 #include "playout/barrier/timing.h"
 #include "time/beat/instants.h"
@@ -18,21 +19,24 @@ constexpr size_t kFetchLimit = 4096;
 // Seals each instant at its due time, whatever has arrived.
 class LiveSchedule final : public Schedule {
  public:
-  explicit LiveSchedule(const Parts& parts) : parts_(parts), target_delay_(parts.delay) {}
+  explicit LiveSchedule(const Parts& parts) : parts_(parts), eras_(parts), target_delay_(parts.delay) {}
+
+  Now follow(const Now& present) override { return eras_.follow(present); }
+  std::optional<ClockReading> time_behind(MachineTime now) const override { return eras_.time_behind(now); }
 
   ClusterTime start_for_camera(const Now& now, bool first) override {
     const bool listen_first = first && parts_.options.auto_delay;
     if (listen_first) listening_until_ = now.machine + kAutoListenTime;
     const ClusterTime earliest =
         now.cluster.estimate - parts_.delay + (listen_first ? kAutoListenTime : 0ms) + kJoinTime;
-    return next_tick(parts_.view, pace(), std::max(earliest, parts_.rules.sealed));
+    return tick_after(pace(), std::max(earliest, parts_.rules.sealed + kInstantGrain));
   }
 
   void prepare(CameraRelease& track) override { track.give_up_through(ClusterTime::max()); }
 
   Credit credit(const Now& now) override {
     return {std::max(parts_.rules.sealed, now.cluster.estimate - kMaxLiveAge),
-            now.cluster.estimate - parts_.delay + kLead};
+            now.cluster.estimate + now.skip - parts_.delay + kLead};
   }
   bool wants_more_credit(const Now& /*now*/) override { return false; }
 
@@ -53,16 +57,11 @@ class LiveSchedule final : public Schedule {
     return now.when(header.bundle_time + parts_.delay);
   }
 
-  Next next(const Now& present) override {
+  Next next(const Now& now) override {
     if (listening_until_) return {.retry = *listening_until_ + kAdvanceInterval};
-    if (still_connecting(present.machine)) return {.retry = present.machine + kConnectingPoll};
+    if (still_connecting(now.machine)) return {.retry = now.machine + kConnectingPoll};
     parts_.rules.due_at_age = parts_.delay;
-    const Now& now = time_to_seal_by(present);
     const ClusterTime latest_due = now.cluster.estimate - parts_.delay;
-    parts_.rules.branch = now.cluster.branch;
-    if (std::exchange(parts_.rules.era, now.cluster.era) != now.cluster.era) {
-      for (Feed* feed : parts_.feeds.active()) feed->track.enter_era(now.cluster.estimate - parts_.delay);
-    }
     const ClusterTime instant = next_instant(latest_due);
     if (instant > latest_due) return {.retry = now.when(instant + parts_.delay)};
 
@@ -97,19 +96,8 @@ class LiveSchedule final : public Schedule {
     return now < *connecting_until_;
   }
 
-  // A new era's time jumps ahead. B-frames that have left still need their references, so those leave on the old time.
-  const Now& time_to_seal_by(const Now& present) {
-    const auto owes_references = [](Feed* feed) {
-      return feed->track.state().progress.inside_bundle() && feed->track.outlook().release;
-    };
-    if (sealing_time_ && sealing_time_->cluster.era != present.cluster.era &&
-        sealing_time_->cluster.era != present.cluster.branch.former_era &&
-        std::ranges::any_of(parts_.feeds.active(), owes_references)) {
-      sealing_time_->cluster.estimate += present.machine - std::exchange(sealing_time_->machine, present.machine);
-    } else {
-      sealing_time_ = present;
-    }
-    return *sealing_time_;
+  ClusterTime tick_after(FrameRate rate, ClusterTime after) const {
+    return instant_in_era(next_tick(parts_.view, rate, after), parts_.rules.era);
   }
 
   // The fastest camera's rate, so that each frame that is missing has a group near it to be marked late in.
@@ -136,7 +124,7 @@ class LiveSchedule final : public Schedule {
     const Duration period = std::min(fastest.period(), kAdvanceInterval);
     if (release <= sealed + period * 3 / 2) return std::min(release, start);
     const FrameRate rate = period == fastest.period() ? fastest : FrameRate{};
-    const ClusterTime tick = next_tick(parts_.view, rate, std::max(sealed + period / 4, latest_due - period));
+    const ClusterTime tick = tick_after(rate, std::max(sealed + period / 4, latest_due - period));
     return std::min(release <= tick + period / 4 ? release : tick, start);
   }
 
@@ -179,8 +167,8 @@ class LiveSchedule final : public Schedule {
   }
 
   Parts parts_;
+  LiveEras eras_;
   Duration target_delay_;
-  std::optional<Now> sealing_time_;
   std::optional<MachineTime> listening_until_;
   std::optional<MachineTime> connecting_until_;
   MachineTime next_second_;

@@ -12,8 +12,12 @@ namespace framealign {
 struct Now {
   MachineTime machine;
   ClockReading cluster;
+  Duration skip{};  // while a live output stays behind a jump: how far ahead the next era's time is
 
-  MachineTime when(ClusterTime time) const { return machine + (time - cluster.estimate); }
+  MachineTime when(ClusterTime time) const {
+    const bool in_next_era = time > cluster.estimate + skip / 2;
+    return machine + (time - cluster.estimate) - (in_next_era ? skip : 0ns);
+  }
 };
 
 // What differs between a live output and a complete one: when to ask for frames, and when to seal an instant.
@@ -46,6 +50,10 @@ class Schedule {
   static std::unique_ptr<Schedule> complete(const Parts& parts);
   virtual ~Schedule() = default;
 
+  // The time that the other calls are to go by.
+  virtual Now follow(const Now& present) { return present; }
+  // Its time, if it has yet to leave an era that the clock has left.
+  virtual std::optional<ClockReading> time_behind(MachineTime /*now*/) const { return {}; }
   // The first instant of a camera that is added now. `first`: the output is starting, with no cursor.
   virtual ClusterTime start_for_camera(const Now& now, bool first) = 0;
   virtual void prepare(CameraRelease& track) = 0;

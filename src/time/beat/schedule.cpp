@@ -187,18 +187,6 @@ void revise_beat(Beat& beat, const Fit& fit, const Leader* leader, ClusterTime n
   trim(beat, now);
 }
 
-void shift_beats(View& view, ClusterTime from, Duration shift) {
-  for (Beat& beat : view.beats) {
-    auto later = std::ranges::lower_bound(beat.segments, from, {}, &BeatSegment::start);
-    if (later != beat.segments.begin() && (later == beat.segments.end() || later->start != from)) {
-      BeatSegment rest = *std::prev(later);
-      rest.start = from;
-      later = beat.segments.insert(later, rest);
-    }
-    for (; later != beat.segments.end(); ++later) later->origin += shift;
-  }
-}
-
 void revise_sharing(View& view, const Fit& fit, bool beat_is_settled, ClusterTime now) {
   std::vector<Sharing>& entries = view.sharing.items;
   const bool is_new = std::ranges::count(entries, fit.family, &Sharing::family) == 0;

@@ -18,7 +18,5 @@ struct Leader {
 
 void revise_beat(Beat& beat, const Fit& fit, const Leader* leader, ClusterTime now);
 void revise_sharing(View& view, const Fit& fit, bool beat_is_settled, ClusterTime now);
-// Moves every tick from `from` on.
-void shift_beats(View& view, ClusterTime from, Duration shift);
 
 }  // namespace framealign::beat

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "time/clock/estimator.h"
+#include "time/clock/former_era.h"
 #include "time/clock/node_picker.h"
 #include "time/clock/probe_server.h"
 
@@ -12,6 +13,7 @@ namespace framealign {
 namespace {
 
 using timing::Estimator;
+using timing::FormerEra;
 using timing::RoundTrip;
 
 constexpr Duration kLongestRoundTrip = 5s;
@@ -19,11 +21,12 @@ constexpr Duration kLongestNodeBound = 1s;
 constexpr Duration kStampError = 1ms;
 constexpr Duration kOverdue = 3s;
 constexpr Duration kSecondOpinion = 120ms;
-constexpr Duration kLongestAwait = 1s;  // less than a branch's notice
+constexpr Duration kLongestAwait = 1s;
+static_assert(kLongestAwait < kEraNotice);
 constexpr Duration kShortQueue = 1ms;
 constexpr Duration kShortestSleep = 10ms;
-// Far more than lies between a capture and its instant, and far less than an era jumps unless it is a branch.
-constexpr Duration kNearBranch = 100ms;
+// A skip is measured this near to the jump, where the two rates matter least, and still before any output gets there.
+constexpr Duration kMeasureAhead = 200ms;
 
 struct SentProbe {
   uint64_t nonce = 0;
@@ -41,34 +44,6 @@ bool is_plausible(const TimeReply& reply) {
          within(lineage.allowance, kLongestNodeBound) && within(lineage.jumps, kLatestClusterTime.time_since_epoch()) &&
          std::isfinite(lineage.rate_jumps) && lineage.rate_jumps >= 0;
 }
-
-ClockReading reading_of(const timing::Estimate& estimate, uint32_t era, Duration allowance) {
-  // The room that is kept for a change of rate counts toward an allowance that is larger than usual.
-  const Duration bound = std::max(estimate.bound + kHandoverAllowance, estimate.steady_bound + allowance);
-  return {estimate.time, bound, era, estimate.certified};
-}
-
-// The era that the present one branched off. It hears no more answers, and coasts up to the branch.
-struct FormerEra {
-  Estimator estimator;
-  Duration allowance{};
-  Duration out_of_touch_allowance{};
-  Branch branch;
-  MachineTime ends{};
-  MachineTime out_of_touch_until = MachineTime::max();
-
-  ClockReading amend(ClockReading later, MachineTime time) const {
-    later.branch = branch;
-    if (time > ends + kNearBranch) return later;
-    const Duration added = time > out_of_touch_until ? allowance : std::max(allowance, out_of_touch_allowance);
-    const ClockReading former = reading_of(estimator.at(time), branch.former_era, added);
-    if (time < ends - kNearBranch) return former;
-    const ClusterTime earliest = std::min(former.estimate - former.bound, later.estimate - later.bound);
-    const ClusterTime latest = std::max(former.estimate + former.bound, later.estimate + later.bound);
-    const Duration bound = (latest - earliest + 1ns) / 2;
-    return {earliest + bound, bound, later.era, former.certified && later.certified, branch};
-  }
-};
 
 class ProbingClock final : public ClusterClock {
  public:
@@ -94,6 +69,8 @@ class ProbingClock final : public ClusterClock {
     if (view.era > used_.era) used_ = {view.era, newest_used().time};
     view_allowance_ = out_of_touch_allowance_of(view);
     if (view.era == lineage_.era) era_allowance_ = view_allowance_;
+    if (!view.skips.items.empty()) last_skip_ = view.skips.items.back();
+    heed_last_skip();
     if (!std::exchange(probing_, true)) probe_timer_->set(host_.now());
   }
 
@@ -106,10 +83,29 @@ class ProbingClock final : public ClusterClock {
     if (time <= out_of_touch_until_ || time > last_usual_answer_ + kOutOfTouchAfter) {
       allowance = std::max(allowance, era_allowance_);
     }
-    ClockReading reading = reading_of(estimate, lineage_.era, allowance);
+    ClockReading reading = timing::reading_of(estimate, lineage_.era, allowance);
     if (former_) reading = former_->amend(reading, time);
     reading.certified &= time > woke_;
     return reading;
+  }
+
+  std::optional<ClockReading> before_jump(uint32_t era, MachineTime time) const override {
+    if (!former_ || has_slept() || time <= woke_) return {};
+    const FormerEra* former = era == lineage_.era ? &*former_ : former_->earlier.get();
+    if (former == nullptr || !former->change.jumps || former->change.former_era >= era) return {};
+    const ClockReading reading = former->at(time);
+    return reading.certified ? std::optional(reading) : std::nullopt;
+  }
+
+  // It errs long, by what the two rates may have done since the jump: that costs a gap, and never the order.
+  std::optional<Skip> measure_skip() const override {
+    const MachineTime now = host_.now();
+    if (!former_ || !before_jump(lineage_.era, former_->ends) || !is_certified(now)) return {};
+    const ClusterTime present = estimator_->at(now).time;
+    const Duration since = present - former_->change.from;
+    if (since < -kMeasureAhead) return {};
+    const Duration doubt = from_seconds(timing::kMaxRate * std::abs(to_seconds(since)));
+    return Skip{former_->change.from - kEraNotice, present - former_->at(now).estimate + doubt, lineage_.era, true};
   }
 
   void note_used(uint32_t era, ClusterTime time) override { used_ = std::max(used_, UsedTime{era, time}); }
@@ -124,7 +120,7 @@ class ProbingClock final : public ClusterClock {
   void resume_from(const Timebase& own) override {
     if (own.lineage.era != lineage_.era) former_.reset();
     enter(own.lineage);
-    estimator_ = Estimator::following(assumptions(), own);
+    estimator_ = Estimator::following(options_.declared_asymmetry, own);
     counted_ = {};
     last_answer_ = last_usual_answer_ = own.machine;
   }
@@ -138,17 +134,36 @@ class ProbingClock final : public ClusterClock {
       const double rate = estimator_->line_at(now).rate;
       report.drift_ppm = -rate / (1 + rate) / timing::kPpm;
     }
+    if (report.certified) report.coasts_for = time_left_to_coast(now);
     if (!report.certified) report.problem = problem(now);
     return report;
   }
 
  private:
-  timing::Assumptions assumptions() const { return {options_.declared_asymmetry, options_.trust_quiet_paths}; }
   bool is_certified(MachineTime now) const { return estimator_ && !has_slept() && estimator_->at(now).certified; }
+
+  Duration time_left_to_coast(MachineTime now) const {
+    Duration left{};
+    while (left < kLongestCoast && estimator_->at(now + left + 1s).certified) left += 1s;
+    return left;
+  }
+
+  // Answers only suggest what kind of change an era is, and where it takes over. The view says so.
+  void heed_last_skip() {
+    if (!former_ || last_skip_.era != lineage_.era || !plausible_time(last_skip_.to)) return;
+    former_->ends += takes_over_at(last_skip_) - former_->change.from;
+    former_->change = {former_->change.former_era, takes_over_at(last_skip_), true};
+  }
+
+  MeasuredSkip skip_to_tell() const {
+    const auto skip = last_skip_.era == lineage_.era && !last_skip_.measured ? measure_skip() : std::nullopt;
+    return skip ? MeasuredSkip{skip->era, skip->length} : MeasuredSkip{};
+  }
 
   void enter(const Lineage& lineage) {
     if (lineage.era != lineage_.era) era_allowance_ = lineage.era == view_era_ ? view_allowance_ : kMostOutOfTouch;
     lineage_ = lineage;
+    heed_last_skip();
   }
 
   // The machine's clock stands still while it is suspended, so nothing that was known of it holds afterwards.
@@ -178,7 +193,8 @@ class ProbingClock final : public ClusterClock {
     if (!node) return;
 
     const UsedTime used = newest_used();
-    std::vector<std::byte> bytes = wire::encode(TimeProbe{.nonce = ++nonce_, .era = used.era, .used = used.time});
+    std::vector<std::byte> bytes =
+        wire::encode(TimeProbe{.nonce = ++nonce_, .era = used.era, .used = used.time, .skip = skip_to_tell()});
     bytes.resize(wire::encoded_size(TimeReply{}));
     const MachineTime now = host_.now();
     socket_->send(*node, bytes);
@@ -230,7 +246,7 @@ class ProbingClock final : public ClusterClock {
     if (trip.on_usual_path) note_touch(reply->lineage);
     least_round_trip_ = std::min(least_round_trip_, trip.delay());
     if (estimator_) return estimator_->add(trip);
-    estimator_.emplace(assumptions(), trip, idle_round_trip_);
+    estimator_.emplace(options_.declared_asymmetry, trip, idle_round_trip_);
     if (first_answer_ == MachineTime::min()) first_answer_ = last_answer_;
     round_trip_ = trip.delay();
   }
@@ -281,7 +297,7 @@ class ProbingClock final : public ClusterClock {
   void follow_elected_branch(const Lineage& offered, const RoundTrip& trip) {
     const bool in_touch = trip.returned <= last_usual_answer_ + kOutOfTouchAfter;
     former_ = as_former_era(offered, trip);
-    if (former_ && in_touch && former_->branch.former_era == lineage_.era)
+    if (former_ && in_touch && former_->change.former_era == lineage_.era)
       former_->out_of_touch_until = out_of_touch_until_;
   }
 
@@ -291,12 +307,13 @@ class ProbingClock final : public ClusterClock {
     const bool has_begun = !former_ || trip.returned > former_->ends;
     FormerEra former =
         has_begun ? FormerEra{*estimator_, lineage_.allowance, era_allowance_, {lineage_.era}} : *former_;
+    if (offered.era <= lineage_.era) return {};
+    if (has_begun && former_) former.earlier = std::make_shared<FormerEra>(former_->without_earlier());
     const timing::Estimate present = former.estimator.at(trip.returned);
-    const bool branches = offered.era > lineage_.era && present.certified &&
-                          std::chrono::abs(present.time - trip.answered) < trip.delay() + kNearBranch;
-    if (!branches) return {};
-    former.branch.from = time_of_epoch(offered.epoch);
-    former.ends = trip.returned + (former.branch.from - present.time);
+    former.change.jumps = std::chrono::abs(present.time - trip.answered) >= trip.delay() + timing::kNearBranch;
+    if (!former.change.jumps && !present.certified) return {};
+    former.change.from = time_of_epoch(offered.epoch) + (former.change.jumps ? kEraNotice : 0s);
+    former.ends = trip.returned + (former.change.from - (former.change.jumps ? trip.answered : present.time));
     return former;
   }
 
@@ -316,7 +333,6 @@ class ProbingClock final : public ClusterClock {
     if (counted_.sudden_rate_changes > before.sudden_rate_changes) host_.count("clock_sudden_rate_change");
     const Estimator::Support support = estimator_->support();
     if (support == std::exchange(support_, support)) return;
-    if (support == Estimator::Support::quiet_direction) host_.count("clock_on_quiet_direction");
     if (support == Estimator::Support::steady_floors) host_.count("clock_on_steady_floors");
   }
 
@@ -375,6 +391,7 @@ class ProbingClock final : public ClusterClock {
   uint64_t view_epoch_ = 0;
   MachineTime view_epoch_since_{};
   Duration view_allowance_{};
+  Skip last_skip_;
   uint64_t awaited_epoch_ = 0;
   MachineTime awaited_since_{};
   MachineTime last_usual_answer_ = host_.now();

@@ -7,13 +7,13 @@
 #include "base/core/host.h"
 #include "base/wire/reports.h"
 #include "base/wire/view.h"
+#include "time/clock/era_change.h"
 #include "time/clock/timebase.h"
 
 namespace framealign {
 
 struct ClockOptions {
   std::optional<Duration> declared_asymmetry;
-  bool trust_quiet_paths = true;  // off for radio and satellite paths, whose delay can creep without jitter
   DatagramOptions probes;
   bool coarse = false;   // an output needs only a millisecond or so, and probes less
   std::string own_node;  // on a node, its name: it never probes itself, and takes its time from the conductor if it can
@@ -24,9 +24,11 @@ struct ClockReading {
   Duration bound{};  // the true cluster time is this close, with the allowance for handovers included
   uint32_t era = 0;
   bool certified = false;  // otherwise `bound` rests on hard limits alone, and no frame may be called aligned
-  Branch branch;           // near it, the reading holds in both eras
+  EraChange change;        // near a branch, the reading holds in both eras; near a jump, only in `era`
 
-  uint32_t era_at(ClusterTime instant) const { return instant < branch.from ? branch.former_era : era; }
+  uint32_t era_at(ClusterTime instant) const {
+    return !change.jumps && instant < change.from ? change.former_era : era;
+  }
 };
 
 // Follows the cluster's timebase by round trips.
@@ -38,6 +40,10 @@ class ClusterClock {
   virtual void follow(const View& view) = 0;
   // Cluster time at a moment from minutes ago to a few seconds ahead. Empty before the first answer. Cheap.
   virtual std::optional<ClockReading> at(MachineTime time) const = 0;
+  // The same by the era that `era` jumped from. Empty unless it is certified.
+  virtual std::optional<ClockReading> before_jump(uint32_t era, MachineTime time) const = 0;
+  // The jump into the present era, once it is at hand, if this clock knew the time before.
+  virtual std::optional<Skip> measure_skip() const = 0;
   // A time that this process has used, such as a cursor's. A new era starts above it, and above `at(now)`.
   virtual void note_used(uint32_t era, ClusterTime time) = 0;
   // For a node: the line to answer probes with, or to continue as conductor. Empty unless certified. Cheap.

@@ -18,8 +18,6 @@ constexpr double kLongestSilence = to_seconds(kLongestCoast);
 constexpr double kStaleAnchor = 3;
 constexpr double kLargestBound = 1e6;
 
-constexpr double kNearlyTooWide = 1.8 * kMs;
-constexpr double kWorthwhileGain = 100 * kUs;
 constexpr double kLongestBridge = 15;
 constexpr double kUnprovenDisagreement = 2 * kMs;
 
@@ -29,21 +27,22 @@ Cone cone_around(const OffsetRange& range, double offset, double rate) {
 
 }  // namespace
 
-Estimator::Estimator(const Assumptions& assumptions, const RoundTrip& first, std::optional<double> idle_round_trip)
-    : assumptions_(assumptions),
+Estimator::Estimator(std::optional<Duration> declared_asymmetry, const RoundTrip& first,
+                     std::optional<double> idle_round_trip)
+    : declared_asymmetry_(declared_asymmetry),
       origin_(first.sent),
       cluster_origin_(first.received),
       idle_round_trip_(idle_round_trip) {
   add(first);
 }
 
-Estimator Estimator::following(const Assumptions& assumptions, const Timebase& line) {
+Estimator Estimator::following(std::optional<Duration> declared_asymmetry, const Timebase& line) {
   constexpr Duration kReplayed = 30s;
   constexpr Duration kRounding = 20us;
   const auto exact_at = [&](MachineTime time) {
     return RoundTrip{time, line.at(time), line.at(time), time, line.bound + kRounding, false};
   };
-  Estimator estimator(assumptions, exact_at(line.machine - kReplayed));
+  Estimator estimator(declared_asymmetry, exact_at(line.machine - kReplayed));
   for (MachineTime time = line.machine - kReplayed + 1s; time <= line.machine; time += 1s) {
     estimator.add(exact_at(time));
   }
@@ -97,8 +96,8 @@ bool Estimator::measure(const Sample& sample) {
 
 // What a declared asymmetry says that each direction takes at least.
 double Estimator::least_delay() const {
-  if (!idle_round_trip_ || !assumptions_.declared_asymmetry) return 0;
-  return std::max(0.0, (*idle_round_trip_ - to_seconds(*assumptions_.declared_asymmetry)) / 2 - kIdleSlack);
+  if (!idle_round_trip_ || !declared_asymmetry_) return 0;
+  return std::max(0.0, (*idle_round_trip_ - to_seconds(*declared_asymmetry_)) / 2 - kIdleSlack);
 }
 
 // The least round trip seen is the idle one only once round trips have shown no queue for a while. A full
@@ -106,7 +105,7 @@ double Estimator::least_delay() const {
 void Estimator::learn_idle_round_trip(const Second& second) {
   if (idle_round_trip_) return;
   const bool steady = second.round_trip - second.least_round_trip < kIdleJitter;
-  held_up_ = !steady && std::isfinite(second.round_trip) && assumptions_.declared_asymmetry;
+  held_up_ = !steady && std::isfinite(second.round_trip) && declared_asymmetry_;
   steady_round_trip_seconds_ = steady ? steady_round_trip_seconds_ + 1 : 0;
   if (steady_round_trip_seconds_ >= kLeastIdleSeconds)
     idle_round_trip_ = std::min(least_round_trip_, second.least_round_trip);
@@ -130,16 +129,14 @@ void Estimator::drop_witnesses() {
 }
 
 void Estimator::reset_witnesses() {
-  quiet_ = {QuietWitness(up), QuietWitness(down)};
   floors_ = FloorWitness(measured_.now() + 1.5);  // the second to come may still have a clean part
-  leaning_on_quiet_ = leaning_on_floors_ = false;
-  doubt_ = 0;
+  leaning_on_floors_ = false;
 }
 
 // What a witness may start from. It needs a few seconds to form, and those are covered by coasting.
 Known Estimator::known() const {
   const double now = witnessed_.now();
-  Known known{now, witnessed_.offset(), witnessed_.rate(), history_.current().rate, history_.current().rate_bound()};
+  Known known{now, witnessed_.offset(), history_.current().rate};
   if (now < holdover_.anchored_at() + kLongestBridge) known.offset = holdover_.within_reach(known.offset, now);
   return known;
 }
@@ -153,7 +150,7 @@ void Estimator::end_second(MachineTime now) {
     const bool clean = second.round_trip + 2 * second.node_bound < kCleanRoundTrip;
     learn_idle_round_trip(second);
     // Among ten probes, a keyframe's burst can pass for a queue, and the idle round trip takes three seconds more.
-    const bool learning = assumptions_.declared_asymmetry && !idle_round_trip_;
+    const bool learning = declared_asymmetry_ && !idle_round_trip_;
     calm_ = clean || (second.quiet[up] && second.quiet[down] && !learning);
     if (clean) {
       reset_witnesses();
@@ -170,8 +167,7 @@ void Estimator::end_second(MachineTime now) {
 
 Estimator::Support Estimator::hear_witnesses(const Second& second) {
   const std::optional<Floors> floors = path_.floors();
-  const bool quiet_spoke = assumptions_.trust_quiet_paths && hear_quiet_directions(second, floors);
-  if (!floors) return quiet_spoke ? Support::quiet_direction : Support::none;
+  if (!floors) return Support::none;
 
   if (const auto change = floors_.change_in(*floors); change != FloorWitness::Change::none) {
     floors_ = FloorWitness(floors->time);
@@ -184,11 +180,6 @@ Estimator::Support Estimator::hear_witnesses(const Second& second) {
     }
   }
   const std::optional<Testimony> testimony = floors_.observe(*floors, second.known.time);
-  if (quiet_spoke) {
-    leaning_on_floors_ = false;
-    if (testimony && floors_.proven()) believe(*testimony);
-    return Support::quiet_direction;
-  }
   if (!testimony) return Support::none;
 
   believe(*testimony);
@@ -198,37 +189,6 @@ Estimator::Support Estimator::hear_witnesses(const Second& second) {
     if (witnessed_.rate().clamp(holdover_.rate()) != holdover_.rate()) holdover_.distrust();
   }
   return Support::steady_floors;
-}
-
-// A quiet direction is watched all along, but believed only while it knows the offset better than round trips do.
-bool Estimator::hear_quiet_directions(const Second& second, const std::optional<Floors>& floors) {
-  std::array<std::optional<Testimony>, 2> testimonies;
-  for (const Direction direction : kDirections) {
-    testimonies[direction] = quiet_[direction].observe(second, floors, measured_.offset());
-  }
-  const double doubt = std::max(quiet_[up].doubt(), quiet_[down].doubt());
-  const double by_round_trips = measured_.offset().reach_from(best_line().offset);
-  if (leaning_on_quiet_ && by_round_trips < witnessed_.offset().half_width() + doubt_ - kWorthwhileGain) {
-    witnessed_ = measured_;
-    holdover_.widen(doubt_);
-    floors_ = FloorWitness(second.known.time + 0.5);
-    leaning_on_quiet_ = leaning_on_floors_ = false;
-  }
-  double narrowest = by_round_trips;
-  for (const auto& testimony : testimonies) {
-    if (testimony) narrowest = std::min(narrowest, testimony->offset.half_width());
-  }
-  const bool welcome = by_round_trips > kNearlyTooWide || quiet_[up].seasoned() || quiet_[down].seasoned();
-  leaning_on_quiet_ |= welcome && narrowest + doubt < by_round_trips;
-  const bool spoke = testimonies[up] || testimonies[down];
-  if (!leaning_on_quiet_) doubt_ = 0;
-  if (!leaning_on_quiet_ || !spoke) return spoke;
-  for (const auto& testimony : testimonies) {
-    if (testimony && leaning_on_quiet_) believe(*testimony);
-  }
-  // Two directions that creep apart squeeze the range between them, and that is no evidence.
-  if (leaning_on_quiet_) doubt_ = doubt + std::max(0.0, narrowest - witnessed_.offset().half_width());
-  return true;
 }
 
 void Estimator::believe(const Testimony& testimony) {
@@ -270,12 +230,10 @@ void Estimator::publish() {
     const double departure = std::abs(fix.offset - holdover_.offset_at(fix.time));
     if (leaning_on_floors_ && !floors_.proven() && departure > kUnprovenDisagreement) return history_.update(fix);
     fix.coasting = holdover_.error_at(fix.time);
-    fix.coasting.error += departure + doubt_;
+    fix.coasting.error += departure;
     fix.silent_until = std::min(silent_until_, last_in_touch_ + kLongestSilence);
   }
   fix.witnessed = cone_around(witnessed_, fix.offset, fix.rate);
-  // Doubt of a witness cannot undo what round trips have shown.
-  fix.witnessed.error = std::min(fix.witnessed.error + doubt_, std::max(fix.measured.error, fix.witnessed.error));
   history_.update(fix);
 }
 
@@ -307,12 +265,15 @@ Timebase Estimator::line_at(MachineTime now) const {
   const Fix& fix = history_.current();
   const double moment = seconds_at(now);
   const Fix::Value value = fix.at(moment);
+  const double bound = fix.witnessed_bound_at(moment);
+  const double rate_change = kMaxRateChange * std::abs(moment - fix.time);
   return {.machine = now,
           .cluster = cluster_time(now, value.offset),
           .rate = fix.rate,
-          .bound = from_seconds(std::min(fix.witnessed_bound_at(moment), kLargestBound)),
-          .steady_bound = from_seconds(std::min(value.steady_bound, kLargestBound)),
-          .rate_bound = fix.rate_bound() + kMaxRateChange * std::abs(moment - fix.time)};
+          .bound = from_seconds(std::min(bound, kLargestBound)),
+          .rate_bound = fix.witnessed.growth + rate_change,
+          .steady_bound = from_seconds(std::min({value.steady_bound, bound, kLargestBound})),
+          .steady_rate_bound = fix.steady_rate_bound() + rate_change};
 }
 
 }  // namespace framealign::timing

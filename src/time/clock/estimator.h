@@ -24,11 +24,6 @@ struct RoundTrip {
   Duration delay() const { return (returned - sent) - (answered - received); }
 };
 
-struct Assumptions {
-  std::optional<Duration> declared_asymmetry;
-  bool trust_quiet_paths = true;
-};
-
 struct Estimate {
   ClusterTime time{};
   Duration bound{};
@@ -41,16 +36,17 @@ constexpr Duration probe_interval(bool calm) { return calm ? 100ms : 10ms; }
 // Turns the round trips of one era into cluster time with a bound. It knows nothing of packets or nodes.
 class Estimator {
  public:
-  enum class Support : uint8_t { round_trips, quiet_direction, steady_floors, none };
+  enum class Support : uint8_t { round_trips, steady_floors, none };
   struct Counts {
     uint64_t clock_steps = 0;
     uint64_t sudden_rate_changes = 0;
   };
 
   // An earlier estimator may have learned the idle round trip.
-  Estimator(const Assumptions& assumptions, const RoundTrip& first, std::optional<double> idle_round_trip = {});
+  Estimator(std::optional<Duration> declared_asymmetry, const RoundTrip& first,
+            std::optional<double> idle_round_trip = {});
   // As if it had been following a line that is known exactly, until `line.machine`.
-  static Estimator following(const Assumptions& assumptions, const Timebase& line);
+  static Estimator following(std::optional<Duration> declared_asymmetry, const Timebase& line);
 
   void add(const RoundTrip& trip);
   void end_second(MachineTime now);  // call about once a second
@@ -77,7 +73,6 @@ class Estimator {
   bool measure(const Sample& sample);
   void restart_after_step(double since);
   Support hear_witnesses(const Second& second);
-  bool hear_quiet_directions(const Second& second, const std::optional<Floors>& floors);
   void believe(const Testimony& testimony);
   bool narrow_witnessed(Direction direction, Point limit);
   void reset_witnesses();
@@ -85,7 +80,7 @@ class Estimator {
   void publish();
   Fix best_line() const;
 
-  Assumptions assumptions_;
+  std::optional<Duration> declared_asymmetry_;
   MachineTime origin_;
   ClusterTime cluster_origin_;
 
@@ -99,11 +94,8 @@ class Estimator {
   FixHistory history_{{}};
 
   Path path_;
-  std::array<QuietWitness, 2> quiet_{QuietWitness(up), QuietWitness(down)};
   FloorWitness floors_;
-  bool leaning_on_quiet_ = false;
   bool leaning_on_floors_ = false;
-  double doubt_ = 0;
   std::optional<double> idle_round_trip_;
   double least_round_trip_ = std::numeric_limits<double>::infinity();
   int steady_round_trip_seconds_ = 0;

@@ -20,7 +20,7 @@ double with_rate_change(const Cone& cone, double distance) {
 
 double Fix::witnessed_bound_at(double moment) const { return with_rate_change(witnessed, std::abs(moment - time)); }
 
-double Fix::rate_bound() const {
+double Fix::steady_rate_bound() const {
   return std::isfinite(coasting.error) ? std::min(witnessed.growth, coasting.growth) : witnessed.growth;
 }
 

@@ -37,7 +37,7 @@ struct Fix {
 
   Value at(double moment) const;
   double witnessed_bound_at(double moment) const;
-  double rate_bound() const;
+  double steady_rate_bound() const;
 };
 
 // Fixes of the last few minutes, so that a frame is timed with what was learned after its capture.

@@ -58,7 +58,7 @@ Holdover::Rate Holdover::measure_rate(const OffsetRange& range) {
 
 // A slope across the jump would mistake it for a rate.
 void Holdover::allow_for_handover(double jump, double rate_jump) {
-  widen(jump);
+  error_.error += jump;
   earlier_.clear();
   if (std::isfinite(error_.error)) inherited_ = {rate_, std::max(error_.growth - kRateWander, rate_jump)};
 }

@@ -13,7 +13,6 @@ class Holdover {
   // Moves the line into a range that fresh evidence has just narrowed from both sides.
   void anchor(const OffsetRange& range);
   void allow_for_handover(double jump, double rate_jump);
-  void widen(double doubt) { error_.error += doubt; }
   // The line stays as the best guess, but vouches for nothing until it is anchored again.
   void distrust();
 

@@ -21,9 +21,7 @@ struct Sample {
 struct Known {
   double time = 0;
   Span offset;
-  Span rate;
   double best_rate = 0;
-  double best_rate_bound = 0;
 };
 
 // What one second of probes to one node showed.

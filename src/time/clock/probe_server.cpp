@@ -14,8 +14,8 @@ bool is_valid(const TimeProbe& probe) {
 
 }  // namespace
 
-std::optional<UsedTime> answer_probe(const Host& host, const Datagram& datagram,
-                                     const std::optional<Timebase>& timebase) {
+std::optional<TimeProbe> answer_probe(const Host& host, const Datagram& datagram,
+                                      const std::optional<Timebase>& timebase) {
   TimeReply reply;
   if (datagram.bytes.size() < wire::encoded_size(reply) || !datagram.sender.may(Action::read_time)) return {};
   const auto probe = wire::decode<TimeProbe>(datagram.bytes);
@@ -30,7 +30,7 @@ std::optional<UsedTime> answer_probe(const Host& host, const Datagram& datagram,
     reply.bound = timebase->bound;
   }
   datagram.reply(wire::encode(reply));
-  return UsedTime{.era = probe->era, .time = probe->used};
+  return *probe;
 }
 
 }  // namespace framealign

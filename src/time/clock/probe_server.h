@@ -15,12 +15,12 @@ struct UsedTime {
   auto operator<=>(const UsedTime&) const = default;
 };
 
-// Answers a datagram for which `is_time_message` holds, and returns what the prober has used, so that a new era can
-// start above it. Without a timebase the reply says so, and the prober turns to another node. Returns nothing, and
-// sends nothing, for a malformed probe or a sender that may not read the time.
+// Answers a datagram for which `is_time_message` holds, and returns the probe, so that a new era can start above
+// what its sender has used. Without a timebase the reply says so, and the prober turns to another node. Returns
+// nothing, and sends nothing, for a malformed probe or a sender that may not read the time.
 //
 // The conductor passes its own line while its lease holds; any other node passes `ClusterClock::timebase(now)`.
-std::optional<UsedTime> answer_probe(const Host& host, const Datagram& datagram,
-                                     const std::optional<Timebase>& timebase);
+std::optional<TimeProbe> answer_probe(const Host& host, const Datagram& datagram,
+                                      const std::optional<Timebase>& timebase);
 
 }  // namespace framealign

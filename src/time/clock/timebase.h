@@ -28,24 +28,18 @@ constexpr ClusterTime time_of_epoch(uint64_t epoch) {
   return ClusterTime(std::chrono::milliseconds(std::min(epoch, epoch_of(kLatestClusterTime))));
 }
 
-// An era can branch off another's line, with notice and no jump. Instants before the branch are still the other's.
-struct Branch {
-  uint32_t former_era = 0;
-  ClusterTime from = ClusterTime::min();
-
-  bool leaves_to(uint32_t era, ClusterTime instant) const { return era == former_era && instant < from; }
-};
-
 // Cluster time as a line over this machine's clock. The conductor's line defines cluster time; a follower's is an
 // estimate (ClusterClock::timebase), good for a few seconds around `machine`.
 struct Timebase {
   Lineage lineage;
   MachineTime machine{};
-  ClusterTime cluster{};    // at `machine`
-  double rate = 0;          // cluster time runs at 1 + rate
-  Duration bound{};         // without the allowance; zero on the conductor
-  Duration steady_bound{};  // if the rate has held steady; at most `bound`
+  ClusterTime cluster{};  // at `machine`
+  double rate = 0;        // cluster time runs at 1 + rate
+  Duration bound{};       // without the allowance; zero on the conductor
   double rate_bound = 0;
+  // Estimates, if the rate has held steady. They rank the seats and size the allowance, but limit no other clock.
+  Duration steady_bound{};
+  double steady_rate_bound = 0;
 
   static Timebase begin_era(uint32_t era, uint64_t epoch, MachineTime now, ClusterTime start) {
     return {.lineage = {.era = era, .epoch = epoch, .allowance = kHandoverAllowance}, .machine = now, .cluster = start};

@@ -30,7 +30,7 @@ struct Condition {
   NumberRange round_trip_ms{0.2, 0.2};
   double asymmetry_ms = 0;  // drawn up to this, of either sign
   std::optional<double> declared_ms;
-  bool trust_quiet_paths = true;
+
   double noise_ms = 0.02;
 
   Congested congested = Congested::neither;

@@ -52,9 +52,9 @@ class Trial {
 
   void receive(const RoundTrip& trip) {
     if (!estimator_) {
-      Assumptions assumptions{.trust_quiet_paths = condition_.trust_quiet_paths};
-      if (condition_.declared_ms) assumptions.declared_asymmetry = from_ms(*condition_.declared_ms);
-      estimator_.emplace(assumptions, trip);
+      std::optional<Duration> declared_asymmetry;
+      if (condition_.declared_ms) declared_asymmetry = from_ms(*condition_.declared_ms);
+      estimator_.emplace(declared_asymmetry, trip);
       return;
     }
     if (condition_.handover && !heard_of_handover_ && trip.sent >= machine_time(kHandoverAt)) {

@@ -1,0 +1,59 @@
+#include "playout/barrier/live_eras.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace framealign {
+namespace {
+
+bool on_one_line(const ClockReading& earlier, const ClockReading& later) {
+  return earlier.era == later.era || (!later.change.jumps && earlier.era == later.change.former_era);
+}
+
+}  // namespace
+
+ClockReading LiveEras::last_time_at(MachineTime now) const {
+  ClockReading reading = last_->cluster;
+  reading.estimate += now - last_->machine;
+  return reading;
+}
+
+std::optional<ClockReading> LiveEras::time_behind(MachineTime now) const {
+  return parts_.rules.coming_era != 0 ? std::optional(last_time_at(now)) : std::nullopt;
+}
+
+bool LiveEras::stays_behind(const ClockReading& present, Duration skip) const {
+  const bool announced = present.change.jumps && skip > 0ns;
+  const ClusterTime from = present.change.from;
+  if (announced && present.estimate - parts_.delay < from) return true;
+  return std::ranges::any_of(parts_.feeds.active(), [&](Feed* feed) {
+    const auto release = feed->track.outlook().release;
+    if (!release || (announced && *release + kInstantGrain >= from)) return false;
+    return feed->track.state().progress.inside_bundle() || (announced && *release + skip < from + 2 * kHalfWindow);
+  });
+}
+
+Now LiveEras::follow(const Now& present) {
+  Now now = present;
+  uint32_t coming_era = 0;
+  if (last_ && !on_one_line(last_->cluster, present.cluster)) {
+    const ClockReading behind = last_time_at(present.machine);
+    if (const Duration skip = present.cluster.estimate - behind.estimate; stays_behind(present.cluster, skip)) {
+      now = {present.machine, behind, std::max(skip, 0ns)};
+      coming_era = present.cluster.era;
+    }
+  }
+  last_ = now;
+
+  ReleaseRules& rules = parts_.rules;
+  rules.change = now.cluster.change;
+  const bool is_announced = std::exchange(rules.coming_era, coming_era) != coming_era;
+  const bool is_entered = std::exchange(rules.era, now.cluster.era) != now.cluster.era;
+  if (!is_announced && !is_entered) return now;
+  for (Feed* feed : parts_.feeds.active()) {
+    is_entered ? feed->track.enter_era(now.cluster.estimate - parts_.delay) : feed->track.judge_again();
+  }
+  return now;
+}
+
+}  // namespace framealign

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <optional>
+
+#include "playout/barrier/schedule.h"
+
+namespace framealign {
+
+// Takes a live output from one era to the next, by one rule: it stays in its era until the next one's first instant is
+// due, and it has released what it holds from before that or owes as a reference.
+class LiveEras {
+ public:
+  explicit LiveEras(const Schedule::Parts& parts) : parts_(parts) {}
+
+  // The time to seal by. It also sets which eras the rules admit.
+  Now follow(const Now& present);
+  std::optional<ClockReading> time_behind(MachineTime now) const;
+
+ private:
+  ClockReading last_time_at(MachineTime now) const;
+  bool stays_behind(const ClockReading& present, Duration skip) const;
+
+  Schedule::Parts parts_;
+  std::optional<Now> last_;
+};
+
+}  // namespace framealign

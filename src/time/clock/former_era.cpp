@@ -1,0 +1,32 @@
+#include "time/clock/former_era.h"
+
+#include <algorithm>
+
+namespace framealign::timing {
+
+ClockReading reading_of(const Estimate& estimate, uint32_t era, Duration allowance) {
+  invariant(estimate.bound >= 0ns && (!estimate.certified || estimate.bound <= from_seconds(kWidestBound)));
+  // The room that is kept for a change of rate counts toward an allowance that is larger than usual.
+  const Duration bound = std::max(estimate.bound + kHandoverAllowance, estimate.steady_bound + allowance);
+  return {estimate.time, bound, era, estimate.certified};
+}
+
+ClockReading FormerEra::at(MachineTime time) const {
+  const Duration added = time > out_of_touch_until ? allowance : std::max(allowance, out_of_touch_allowance);
+  const ClockReading reading = reading_of(estimator.at(time), change.former_era, added);
+  return earlier ? earlier->amend(reading, time) : reading;
+}
+
+ClockReading FormerEra::amend(ClockReading later, MachineTime time) const {
+  invariant(change.former_era < later.era);
+  later.change = change;
+  if (change.jumps || time > ends + kNearBranch) return later;
+  const ClockReading former = at(time);
+  if (time < ends - kNearBranch) return former;
+  const ClusterTime earliest = std::min(former.estimate - former.bound, later.estimate - later.bound);
+  const ClusterTime latest = std::max(former.estimate + former.bound, later.estimate + later.bound);
+  const Duration bound = (latest - earliest + 1ns) / 2;
+  return {earliest + bound, bound, later.era, former.certified && later.certified, change};
+}
+
+}  // namespace framealign::timing
