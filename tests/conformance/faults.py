@@ -78,7 +78,10 @@ class Faults:
     def usurp(self, target: str, event: Event) -> Steps:
         """A promotion by mistake. It lasts until the halves meet."""
         halves_meet_at = now() + nanoseconds(event.for_s)
-        command = self._stage.command("promote", target)  # It may notice the mistake, and never succeed.
+        unforced = self._stage.command("promote", target)
+        yield from finished(unforced)
+        self._stage.rows.write(Trial("promote", unforced.returncode != 0, "promote was refused"))
+        command = self._stage.command("promote", "--force", target)  # It may notice the mistake, and never succeed.
         yield from until(halves_meet_at)
         command.kill()
 

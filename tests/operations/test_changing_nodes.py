@@ -62,6 +62,11 @@ class ChangingNodesTest(ShowTest):
         self.assertIn(f'framealign_node_up{{node="{dead}"}} 0', cluster.fetch(last, "metrics"))
         self.assertIn("FAIL  one node down", cluster.run("check").stdout)
 
+        follower = last if cluster.status()["conductor"] == second else second
+        refused = cluster.run("promote", follower)
+        self.assertRegex(refused.stderr, "is conducting, so a promotion would cut the show in two.*--force")
+        self.assertNotEqual(refused.returncode, 0)
+
         cluster.nodes[second].kill()
         wait_until(lambda: "framealign promote" in cluster.run("status").stdout, "status advises a promotion")
         self.assertEqual(cluster.run("promote", last).stdout, f"{last} is the conductor\n")

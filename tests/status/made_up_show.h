@@ -39,6 +39,7 @@ struct MadeUpShow {
                                .bytes = 1'000'000,
                                .worst_age = 100ms + 37ms * (camera % 11)});
     }
+    agent.clock.coasts_for = 75s;
     return agent;
   }
 

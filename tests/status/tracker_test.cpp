@@ -93,6 +93,16 @@ TEST(Tracker, TheShowIsStillSeenWhenTheConductorDies) {
   EXPECT_THAT(overview.problems, ElementsAre(says("node node1 is down (refused)"), says("choosing a conductor")));
 }
 
+TEST(Tracker, WithNoMajorityItCountsDownToTheFirstClockThatLapses) {
+  MadeUpShow show;
+  show.nodes.erase(show.nodes.begin(), show.nodes.begin() + 2);
+  show.nodes[0].view.conductor.clear();
+  show.agents[1].clock.coasts_for = 42s;
+  const Overview overview = show.step();
+  EXPECT_FALSE(overview.majority_answers());
+  EXPECT_THAT(overview.problems, testing::Contains(says("cameras go off air in 42 s: there is no conductor")));
+}
+
 TEST(Tracker, WithNoAnswerItSaysSoForEachAddress) {
   MadeUpShow show;
   show.dead_node = "all";

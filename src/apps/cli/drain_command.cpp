@@ -15,6 +15,7 @@ constexpr Duration kElectionWithin = 15s;
 struct OrderArguments {
   ClusterOptions cluster;
   std::string node;
+  bool force = false;
 };
 
 const NodeStatus* find_running(const Overview& overview, const std::string& name) {
@@ -41,6 +42,15 @@ Result<> insist_on_promotion(RealHost& host, const Address& node) {
     accepted = give_order(host, node, CommandKind::promote);
   }
   return accepted;
+}
+
+// The node cannot tell whether the others are off or only cut off from it, but from here they may be in sight.
+Result<> check_needs_promotion(const Overview& overview, const std::string& name) {
+  constexpr std::string_view kAdvice = "a promotion would cut the show in two; mend the network, or give --force";
+  if (overview.conductor == name) return {};
+  if (!overview.conductor.empty()) return failure("node {} is conducting, so {}", overview.conductor, kAdvice);
+  if (overview.majority_answers()) return failure("a majority of the seats answers, so {}", kAdvice);
+  return {};
 }
 
 // Draining could never end, for want of a place for the second copies.
@@ -87,8 +97,11 @@ Result<int> run_order(const OrderArguments& arguments, CommandKind kind) {
 
   const bool drains = kind == CommandKind::drain;
   const auto order_drain = [&] { return give_order(**host, node->address, CommandKind::drain); };
-  const Result<> accepted =
-      drains ? check_can_leave(overview, node->name).and_then(order_drain) : insist_on_promotion(**host, node->address);
+  const auto order_promotion = [&] { return insist_on_promotion(**host, node->address); };
+  const Result<> advisable =
+      drains ? check_can_leave(overview, node->name) : check_needs_promotion(overview, node->name);
+  const Result<> allowed = arguments.force ? Result<>() : advisable;
+  const Result<> accepted = drains ? allowed.and_then(order_drain) : allowed.and_then(order_promotion);
   if (!accepted) return failure("{}: {}", node->name, accepted.error());
   return drains ? await_departure(monitor, node->name) : await_promotion(monitor, node->name);
 }
@@ -96,6 +109,9 @@ Result<int> run_order(const OrderArguments& arguments, CommandKind kind) {
 Run configure_order(CLI::App& app, CommandKind kind, const std::string& footer) {
   auto arguments = std::make_shared<OrderArguments>();
   app.add_option("node", arguments->node, "The node's name")->type_name("NAME")->required();
+  if (kind == CommandKind::promote) {
+    app.add_flag("--force", arguments->force, "Go ahead though a conductor or a majority of the seats answers");
+  }
   arguments->cluster.add_to(app, Role::admin);
   app.footer(footer);
   return [arguments, kind] { return run_order(*arguments, kind); };

@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kSlowCommit = 500ms;
 constexpr Duration kSlowUplink = 100ms;
 constexpr Duration kLongBacklog = 3s;
+constexpr Duration kShortCoast = 1min;  // a clock that has only this left has missed a conductor for too long
 
 // Its margin fell at a stroke, so its encoder's settings are not the cause.
 bool has_stalled(const CameraStatus& camera) {
@@ -70,14 +71,19 @@ class Diagnosis {
   }
 
   void examine_election() {
-    const auto seats = std::ranges::count(overview_.nodes, true, &NodeStatus::seat);
-    const auto present = std::ranges::count_if(
-        overview_.nodes, [](const NodeStatus& node) { return node.seat && node.state != NodeState::down; });
-    if (2 * present > seats) return add(Severity::warning, "the nodes are choosing a conductor; this takes seconds");
-    add(Severity::error,
-        "there is no conductor, since only {} of {} seats answer; start the others, or if they are gone for good, run "
-        "`framealign promote` on a survivor",
-        present, seats);
+    const auto left = overview_.time_to_blackout();
+    const std::string countdown = left ? fmt::format("cameras go off air in {} s: ", *left / 1s) : "";
+    if (!overview_.majority_answers()) {
+      add(Severity::error,
+          "{}there is no conductor, since only {} of {} seats answer; start the others, or if they are gone for good, "
+          "run `framealign promote` on a survivor",
+          countdown, overview_.seats_answering(), overview_.seats());
+    } else if (left && *left < kShortCoast) {
+      add(Severity::error, "{}the seats answer, but have chosen no conductor; check the network between them",
+          countdown);
+    } else {
+      add(Severity::warning, "the nodes are choosing a conductor; this takes seconds");
+    }
   }
 
   void examine(const NodeStatus& node) {

@@ -15,6 +15,23 @@ size_t Overview::nodes_answering() const {
   return nodes.size() - static_cast<size_t>(std::ranges::count(nodes, NodeState::down, &NodeStatus::state));
 }
 
+size_t Overview::seats() const { return static_cast<size_t>(std::ranges::count(nodes, true, &NodeStatus::seat)); }
+
+size_t Overview::seats_answering() const {
+  return static_cast<size_t>(
+      std::ranges::count_if(nodes, [](const NodeStatus& node) { return node.seat && node.state != NodeState::down; }));
+}
+
+std::optional<Duration> Overview::time_to_blackout() const {
+  std::optional<Duration> least;
+  for (const MachineStatus& machine : machines) {
+    if (!machine.online || !machine.clock.certified || machine.cameras == 0) continue;
+    const Duration left = std::max(machine.clock.coasts_for - machine.silence, 0ns);
+    least = std::min(least.value_or(left), left);
+  }
+  return least;
+}
+
 size_t Overview::count(CameraAirState state) const {
   return static_cast<size_t>(std::ranges::count(cameras, state, &CameraStatus::state));
 }

@@ -102,6 +102,11 @@ struct Overview {
   std::vector<Problem> problems;  // errors first
 
   size_t nodes_answering() const;
+  size_t seats() const;
+  size_t seats_answering() const;
+  bool majority_answers() const { return 2 * seats_answering() > seats(); }
+  // With no conductor: until the first machine's cameras go off air. Empty if none is on air.
+  std::optional<Duration> time_to_blackout() const;
   size_t count(CameraAirState state) const;
   uint64_t single_copy_frames() const;
   // Bytes a second that each serving node stores of this show, with so many of them down.

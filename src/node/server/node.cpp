@@ -77,6 +77,7 @@ class ClusterNode final : public Node, private Connection::Owner {
     report.draining = departure_.has_value();
     report.now = now ? now->estimate : ClusterTime{};
     report.view = view_;
+    if (view_.conductor == options_.name && !conductor_->leading()) report.view.conductor.clear();
     report.clock = conductor_->clock_report();
     report.store = store_.report();
     if (repair_) {
