@@ -1,5 +1,7 @@
 # Moving a plain client
 
+A [gateway](one-way-to-deliver.md) has since replaced all of this.
+
 ## Problem
 
 A plain client gets finished groups from one node. When that node fails, the client has about 90 ms to notice, reach another and
@@ -23,8 +25,6 @@ Picture freeze in `sim scenarios/kestrel-failover.toml` with every output plain,
 | Before (`c78436b`) | Trunks, one link and no lead | Trunks, a lead and a standby |
 | --- | --- | --- |
 | 43 to 82 ms | 40 ms | 3.9 ms |
-
-[Failover](../docs/failover.md#plain-clients) has the drills.
 
 ## A node that is alive but of no use
 

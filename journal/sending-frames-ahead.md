@@ -1,5 +1,7 @@
 # Sending frames ahead
 
+A [gateway](one-way-to-deliver.md) has since replaced all of this.
+
 ## Problem
 
 A plain client got a group's frames with its seal, 0 to 50 ms before they were due, and the age limit is 90 ms after that. So a burst lost
@@ -13,7 +15,7 @@ were delivered. The checker still passed the run, since it excuses an output's o
 
 | Question | Kept | Passed over, on paper |
 | --- | --- | --- |
-| What is sent | Payloads, as [EarlyFrames](../docs/protocol.md#early-frames). Groups and seals are as they were. | Sealing earlier, which gives up frames that arrive 100 ms before they are due |
+| What is sent | Payloads, as EarlyFrames. Groups and seals are as they were. | Sealing earlier, which gives up frames that arrive 100 ms before they are due |
 | When a client forgets one | When it accepts a group of that instant or later | On use: `decode_order` uses a frame twice, and a gap never does |
 | How a frame is named | Camera, run and index | Its hash: a still picture repeats payloads. Its instant, which our client first used: two runs can share one. |
 | How the node learns of frames | The barrier tells of each as it arrives | Scanning the tracks at each step: 3.5 million entries a second for a whole show |

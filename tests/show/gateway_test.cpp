@@ -226,6 +226,9 @@ TEST_F(GatewayTest, AClientThatAsksAmissIsToldSoAndHarmsNoOther) {
   EXPECT_THAT(goodbye_to(Watch{.cameras = {"camera"}, .delay = 2s}), HasSubstr("the delay must be"));
   EXPECT_THAT(goodbye_to(Watch{.delay = kDefaultDelay, .cursor = "junk"}), HasSubstr("cursor"));
   EXPECT_THAT(goodbye_to(sound, ChangeCameras{.add = {""}}), HasSubstr("name"));
+  ChangeCameras many;
+  for (int camera = 0; camera < 4096; ++camera) many.add.push_back(std::to_string(camera));
+  EXPECT_THAT(goodbye_to(sound, many), HasSubstr("at most 4096 cameras"));
   EXPECT_THAT(goodbye_to(sound, FollowView{}), HasSubstr("unexpected"));
   expect_a_smooth_picture(5 * 50);
 }

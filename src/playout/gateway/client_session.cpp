@@ -8,6 +8,7 @@ namespace framealign {
 namespace {
 
 constexpr size_t kMaxQueuedBytes = size_t{32} << 20;
+constexpr size_t kMaxCameras = 4096;  // a larger group would hold up the other clients' for over half a frame
 
 std::vector<std::string> names_of(const std::vector<const Camera*>& cameras) {
   std::vector<std::string> names;
@@ -81,10 +82,12 @@ Result<> ClientSession::start_if_wanted() {
 }
 
 // The output reads with the gateway's key, so the client's own limits are checked here.
-Result<> ClientSession::check_access(const std::vector<std::string>& cameras) const {
+Result<> ClientSession::admit(const std::vector<std::string>& cameras) {
   for (const std::string& camera : cameras) {
     if (auto valid = check_name(camera); !valid) return failure("the camera's name: {}", valid.error());
     if (!link_.peer().may(Action::watch, camera)) return failure("this key may not watch the camera \"{}\"", camera);
+    admitted_.insert(camera);
+    if (admitted_.size() > kMaxCameras) return failure("a gateway's client has at most {} cameras", kMaxCameras);
   }
   return {};
 }
@@ -105,22 +108,21 @@ Result<> ClientSession::handle(const Watch& request) {
   attempt_ = request.attempt;
   output_.reset();
   resting_ = false;
+  admitted_.clear();
   changes_.clear();
   ready_times_.clear();
   return cameras_of(request)
-      .and_then([this](const std::vector<std::string>& cameras) { return check_access(cameras); })
+      .and_then([this](const std::vector<std::string>& cameras) { return admit(cameras); })
       .and_then([this] { return start_if_wanted(); });
 }
 
 Result<> ClientSession::handle(const ChangeCameras& request) {
-  Result<> result = check_access(request.add);
+  Result<> result = admit(request.add);
   for (const auto& [cameras, wanted] : {std::pair(&request.drop, false), std::pair(&request.add, true)}) {
     for (const std::string& camera : *cameras) {
       if (!result) return result;
-      if (!check_name(camera)) continue;
+      if (!admitted_.contains(camera)) continue;
       changes_[camera] = wanted;
-      if (changes_.size() > kMaxCamerasPerOutput)
-        return failure("an output has at most {} cameras", kMaxCamerasPerOutput);
       if (output_) result = change_camera(camera, wanted);
     }
   }
@@ -143,9 +145,7 @@ Result<> ClientSession::handle(const Ready& /*ready*/) {
 
 Result<> ClientSession::handle(const Lookup& request) {
   if (open_lookups_.size() >= kMaxOpenLookups) return failure("a link has at most {} open lookups", kMaxOpenLookups);
-  return check_access({request.camera}).and_then([&] {
-    return look_up(open_lookups_.insert(open_lookups_.end(), request));
-  });
+  return admit({request.camera}).and_then([&] { return look_up(open_lookups_.insert(open_lookups_.end(), request)); });
 }
 
 Result<> ClientSession::look_up(std::list<Lookup>::iterator request) {

@@ -4,6 +4,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "base/wire/group_messages.h"
 #include "base/wire/store_messages.h"
@@ -31,7 +32,7 @@ class ClientSession final : public Session {
   Result<> handle(const Lookup& request);
   Result<> handle(const Heartbeat& heartbeat);
 
-  Result<> check_access(const std::vector<std::string>& cameras) const;
+  Result<> admit(const std::vector<std::string>& cameras);
   bool can_send() const;
   Result<> start_if_wanted();
   Result<> change_camera(const std::string& camera, bool wanted);
@@ -46,7 +47,8 @@ class ClientSession final : public Session {
   SharedPull& pull_;
   OutputOptions options_;                // while there is no output, its cursor is the client's place
   std::optional<uint32_t> attempt_;      // of the last Watch
-  std::map<std::string, bool> changes_;  // since then: whether each camera is wanted
+  std::set<std::string> admitted_;       // since then
+  std::map<std::string, bool> changes_;  // whether each of those is wanted
   std::deque<MachineTime> ready_times_;
   MachineTime last_sent_at_ = host_.now();
   ClockReading last_time_;  // at that moment

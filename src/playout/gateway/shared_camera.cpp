@@ -28,7 +28,10 @@ void SharedCamera::fetch(CameraTap& tap, const Fetch& request, MachineTime now) 
   Fetch part = request;
   std::vector<SlotRange> to_send;
   const auto& [slot, range] = request.entries;
-  for (Position position = range.start(); position < range.limit(); ++position.index) {
+  // History passes in one piece. Going through a minute of it frame by frame would hold up the other outputs.
+  const Position recent = std::clamp(kept_.empty() ? Position{} : kept_.begin()->first, range.start(), range.limit());
+  if (recent > range.start()) to_send.push_back({slot, {range.run, range.first, recent.index}});
+  for (Position position = recent; position < range.limit(); ++position.index) {
     if (const auto kept = kept_.find(position); kept != kept_.end() && kept->second.instant() >= tap.useful_from()) {
       tap.give_output(kept->second.frame);
       continue;

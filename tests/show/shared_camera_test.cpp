@@ -1,0 +1,92 @@
+#include "playout/gateway/shared_camera.h"
+
+#include <gmock/gmock.h>
+
+namespace framealign {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr RunId kRun = 1;
+constexpr MachineTime kNow{10s};
+
+struct FakeTap final : CameraTap {
+  FakeTap(SharedCamera& camera, uint64_t output, bool live = true) : output_(output), live_(live) { camera.add(*this); }
+
+  uint64_t output() const override { return output_; }
+  bool live() const override { return live_; }
+  ClusterTime useful_from() const override { return {}; }
+  MachineTime last_delivery() const override { return delivered_at; }
+  void allow_pushing(bool allowed) override { may_push = allowed; }
+  void ask_store(const Fetch& request) override { asked.push_back(request.entries.range); }
+  void give_output(const DeliveredFrame& frame) override { given.push_back(frame.message.header.index); }
+
+  MachineTime delivered_at;
+  bool may_push = false;
+  std::vector<Range> asked;
+  std::vector<uint64_t> given;
+
+ private:
+  uint64_t output_;
+  bool live_;
+};
+
+class SharedCameraTest : public testing::Test {
+ protected:
+  static Range frames(uint64_t first, uint64_t end) { return {kRun, first, end}; }
+  void fetch(FakeTap& tap, Range range = frames(5, 6)) { camera_.fetch(tap, {.entries = {0, range}}, kNow); }
+  void deliver(const FakeTap& tap, uint64_t index) {
+    camera_.on_delivered(tap, {{.header = {.run = kRun, .index = index}}}, kNow);
+  }
+
+  SharedCamera camera_;
+  FakeTap first_{camera_, 1};
+  FakeTap second_{camera_, 2};
+};
+
+TEST_F(SharedCameraTest, StoresPushOnlyWhileOneOutputHasIt) {
+  EXPECT_FALSE(first_.may_push);
+  camera_.remove(second_);
+  EXPECT_TRUE(first_.may_push);
+}
+
+TEST_F(SharedCameraTest, ARequestWaitsForAnotherUntilThatFails) {
+  FakeTap third(camera_, 3);
+  for (FakeTap* tap : {&first_, &second_, &third}) fetch(*tap);
+  EXPECT_THAT(second_.asked, IsEmpty());
+  camera_.on_refused(first_, frames(0, 9));
+  EXPECT_THAT(second_.asked, ElementsAre(frames(5, 6)));
+  EXPECT_THAT(third.asked, IsEmpty());
+  camera_.remove(second_);
+  EXPECT_THAT(third.asked, ElementsAre(frames(5, 6)));
+}
+
+TEST_F(SharedCameraTest, ALiveRequestDoesNotWaitForARecorders) {
+  FakeTap recorder(camera_, 3, false);
+  fetch(recorder);
+  fetch(first_);
+  EXPECT_THAT(first_.asked, ElementsAre(frames(5, 6)));
+}
+
+TEST_F(SharedCameraTest, ASecondTryWaitsOnlyForALinkThatStillDelivers) {
+  FakeTap elsewhere(camera_, 2);
+  fetch(first_, frames(5, 7));
+  fetch(second_, frames(5, 7));
+  fetch(elsewhere, frames(5, 6));
+  EXPECT_THAT(elsewhere.asked, ElementsAre(frames(5, 6)));
+  first_.delivered_at = kNow + 1ms;
+  fetch(elsewhere, frames(6, 7));
+  EXPECT_THAT(elsewhere.asked, ElementsAre(frames(5, 6)));
+}
+
+TEST_F(SharedCameraTest, HistoryPassesInOnePieceAndRecentFramesComeFromMemory) {
+  deliver(first_, 4000);
+  fetch(first_, frames(0, 4000));
+  fetch(second_, frames(0, 4002));
+  EXPECT_THAT(second_.asked, ElementsAre(frames(0, 4000), frames(4001, 4002)));
+  EXPECT_THAT(second_.given, ElementsAre(4000));
+}
+
+}  // namespace
+}  // namespace framealign
