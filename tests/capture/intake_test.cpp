@@ -4,6 +4,7 @@
 
 #include "base/core/limits.h"
 #include "capture/bench.h"
+#include "time/beat/grid.h"
 
 namespace framealign::test {
 namespace {
@@ -281,6 +282,17 @@ TEST_F(IntakeTest, PhasesAndStateNeedOnlyAnchors) {
   EXPECT_EQ(state().condition, CameraCondition::unsynced);
 }
 
+TEST_F(IntakeTest, ADeclarationReachesTheConductorAndItsContradictionReachesStatus) {
+  camera.genlock = Genlock::genlocked;
+  const uint64_t family = beat::tempo_of(camera.rate).family;
+  view.beats = {{.family = family, .segments = {{.origin = ScriptedClock::truth(origin) + 6ms, .period = family}}}};
+  start_granted();
+  play(60 * 10 / kGop * kGop);
+  EXPECT_EQ(intake->phases().cameras.at(0).genlock, Genlock::genlocked);
+  EXPECT_EQ(intake->take_reports().at(0).genlock_finding, GenlockFinding::contradicted);
+  EXPECT_EQ(count(EntryKind::unsynced), 0);
+}
+
 TEST_F(IntakeTest, ALostNameEndsTheRunAndANewGrantStartsAnother) {
   start_granted();
   play(kGop + 5);
@@ -320,6 +332,7 @@ TEST_F(IntakeTest, BadInputClosesOnlyItsOwnLink) {
   EXPECT_THAT(refusal(OpenCamera{.name = "x", .rate = {0, 1}}), HasSubstr("frame rate"));
   EXPECT_THAT(refusal(OpenCamera{.name = "x", .wrap_bits = 16}), HasSubstr("wraps"));
   EXPECT_THAT(refusal(OpenCamera{.name = "x", .offset = 1h}), HasSubstr("offset"));
+  EXPECT_THAT(refusal(OpenCamera{.name = "x", .genlock = std::bit_cast<Genlock>(uint8_t{3})}), HasSubstr("genlock"));
   EXPECT_THAT(refusal(Heartbeat{}), HasSubstr("unexpected"));
 
   ScriptedEncoder& newer = encoders.emplace_back(host);

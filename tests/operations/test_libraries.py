@@ -92,6 +92,7 @@ class PythonTest(unittest.TestCase):
     def test_bad_input_raises(self) -> None:
         with framealign.Publisher(settings=os.devnull, socket="/nonexistent/agent.sock") as publisher:
             self.assertRaisesRegex(framealign.Error, "control characters", publisher.open_camera, "a\nb")
+            self.assertRaisesRegex(framealign.Error, "True, False or None", publisher.open_camera, "a", genlocked="no")
             camera = publisher.open_camera("cam")
             self.assertRaisesRegex(framealign.Error, "a frame needs", camera.send, bytes(31 << 20), 0, key=True)
             self.assertRaises(TypeError, camera.send, 1000, 0, key=True)

@@ -62,6 +62,22 @@ TEST(Preshow, TwoNodesDoNotSurviveAnotherFailure) {
   EXPECT_THAT(reasons, Contains(HasSubstr("no conductor could then be chosen")));
 }
 
+TEST(Preshow, AsksForADeclarationWhereTheGuessIsInDoubt) {
+  MadeUpShow show;
+  show.agents[0].cameras[1].genlock_finding = GenlockFinding::in_doubt;
+  show.agents[1].cameras[0].genlock_finding = GenlockFinding::in_doubt;
+  EXPECT_THAT(reasons_against(show), ElementsAre(HasSubstr("in doubt for stage-1, stage-4; declare each")));
+  EXPECT_THAT(show.step().problems, IsEmpty());
+}
+
+TEST(Preshow, AContradictedDeclarationFailsAndIsAProblem) {
+  MadeUpShow show;
+  show.agents[0].cameras[1].genlock = Genlock::genlocked;
+  show.agents[0].cameras[1].genlock_finding = GenlockFinding::contradicted;
+  EXPECT_THAT(reasons_against(show), ElementsAre(HasSubstr("stage-1 is declared genlocked, but")));
+  EXPECT_EQ(show.step().problems.size(), 1);
+}
+
 TEST(Preshow, AnUnanchoredCameraFails) {
   MadeUpShow show;
   show.agents[0].cameras[0].condition = CameraCondition::unanchored;

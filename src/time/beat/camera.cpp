@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <numeric>
+#include <ranges>
 
 namespace framealign::beat {
 namespace {
@@ -9,16 +10,17 @@ namespace {
 constexpr double kSameHouseDrift = 3e-6;
 constexpr double kTroubledClockDrift = 25e-6;
 constexpr double kSureDeviations = 4;
+constexpr double kLikelyDeviations = 3;
 constexpr Duration kStampNoise = 600us;  // between two cameras on short paths: their anchors, clocks and young fits
 
-bool drifts_are_within(const Line& a, const Line& b, double slack) {
-  return std::abs(a.drift - b.drift) <= slack + kSureDeviations * std::hypot(a.drift_error, b.drift_error);
+bool drifts_are_within(const Line& a, const Line& b, double slack, double deviations = kSureDeviations) {
+  return std::abs(a.drift - b.drift) <= slack + deviations * std::hypot(a.drift_error, b.drift_error);
 }
 
 bool agree_in_phase(const Camera& head, const Camera& other) {
   const double carried = head.line.drift_error * std::abs(to_seconds(other.line.origin - head.line.origin));
-  return std::abs(lateness_of(head, other)) <=
-         to_seconds(kStampNoise + path_doubt_of(head.bound) + path_doubt_of(other.bound)) + carried;
+  const Duration paths = head.agent == other.agent ? 0ns : path_doubt_of(head.bound) + path_doubt_of(other.bound);
+  return std::abs(lateness_of(head, other)) <= to_seconds(kStampNoise + paths) + carried;
 }
 
 }  // namespace
@@ -39,11 +41,22 @@ double lateness_of(const Camera& head, const Camera& other) {
 bool agree_in_rate(const Line& a, const Line& b) { return drifts_are_within(a, b, kSameHouseDrift); }
 
 bool are_in_step(const Camera& head, const Camera& other) {
-  return agree_in_rate(head.line, other.line) && agree_in_phase(head, other);
+  return drifts_are_within(head.line, other.line, kSameHouseDrift, kLikelyDeviations) && agree_in_phase(head, other);
 }
 
 bool may_be_in_step(const Camera& head, const Camera& other) {
   return drifts_are_within(head.line, other.line, kTroubledClockDrift) && agree_in_phase(head, other);
+}
+
+void believe_declarations(std::span<Camera> family) {
+  for (Camera& camera : family) {
+    if (!is_declared_genlocked(camera)) continue;
+    auto siblings = family | std::views::filter([&](const Camera& other) {
+                      return &other != &camera && other.agent == camera.agent && is_declared_genlocked(other);
+                    });
+    camera.believed = siblings.empty() ||
+                      std::ranges::any_of(siblings, [&](const Camera& other) { return may_be_in_step(camera, other); });
+  }
 }
 
 }  // namespace framealign::beat

@@ -71,6 +71,7 @@ Family::Cameras Family::cameras() const {
         .push_back({track.line(), tempo_of(latest.phase.rate), latest.phase.bound, latest.phase.rate, latest.agent,
                     track.usual_bound(), latest.phase.genlock});
   }
+  believe_declarations(cameras.candidates);
   weigh_by_machine(cameras.candidates);
   return cameras;
 }
@@ -92,9 +93,11 @@ const Camera& Family::choose_head(const GenlockClassifier& crowd) {
   const double incumbent = crowd.support(*head);
   if (crowd.is_unbeatable(incumbent)) return *head;
   double best = incumbent;
+  const bool is_guess = !crowd.is_declared_party(*head);
   const auto try_challenger = [&](const Camera& challenger) {
     const double support = crowd.support(challenger);
-    if (support <= best || (followed_ && !crowd.clearly_beats(support, incumbent))) return;
+    const bool needs_margin = followed_ && !(is_guess && crowd.is_declared_party(challenger));
+    if (support <= best || (needs_margin && !crowd.clearly_beats(support, incumbent))) return;
     best = support;
     head = &challenger;
   };
@@ -102,7 +105,7 @@ const Camera& Family::choose_head(const GenlockClassifier& crowd) {
     try_challenger(cameras[next_challenger_++ % cameras.size()]);
   }
   // Declared cameras do not wait for their turn.
-  std::ranges::for_each(cameras | std::views::filter(is_declared_genlocked) | std::views::take(kChallengersPerFit),
+  std::ranges::for_each(cameras | std::views::filter(is_believed) | std::views::take(kChallengersPerFit),
                         try_challenger);
   return *head;
 }

@@ -27,10 +27,15 @@ bool plausible(const CameraPhase& phase, ClusterTime now) {
 // Those of a family that may support another's cameras. A party shares one vote, since one chance matches all of it.
 std::vector<Camera> envoys_of(std::span<const Camera> cameras) {
   cameras = cameras.first(std::min(cameras.size(), kStrangersPerFamily));
+  const auto declared = std::ranges::count_if(cameras, is_declared_genlocked);
   std::vector<Camera> envoys;
   for (const Camera& camera : cameras) {
     const auto is_mate = [&](const Camera& other) { return &other == &camera || surely_keep_step(camera, other); };
-    envoys.emplace_back(camera).weight = 1.0 / static_cast<double>(std::ranges::count_if(cameras, is_mate));
+    const auto bears_out = [&](const Camera& other) { return other.believed && are_in_step(camera, other); };
+    Camera& envoy = envoys.emplace_back(camera);
+    envoy.weight = 1.0 / static_cast<double>(std::ranges::count_if(cameras, is_mate));
+    // One that most of its declared family contradicts speaks for nobody.
+    if (2 * std::ranges::count_if(cameras, bears_out) <= declared) envoy.believed = false;
   }
   return envoys;
 }

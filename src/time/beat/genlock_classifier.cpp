@@ -205,7 +205,7 @@ bool GenlockClassifier::may_follow_house(const Camera& camera) const {
 }
 
 const Camera& GenlockClassifier::unless_discredited(const Camera& head) const {
-  if (declared_in_step(head) > 1) return head;
+  if (is_declared_party(head)) return head;
   const Camera& likeliest = *std::ranges::max_element(cameras_, {}, &Camera::house_odds);
   return likeliest.house_odds >= kStrongOdds && head.credence < kOutOfStepCredence ? likeliest : head;
 }
@@ -235,24 +235,24 @@ void weigh_by_machine(std::vector<Camera>& cameras) {
   for (size_t index = 0; index < cameras.size(); ++index) cameras[index].credence = credences[index];
 }
 
-// Zero unless one of them is of this family. Over one, they bear each other out.
+// Zero unless they include most of this family's declared cameras. Over one, they bear each other out.
 double GenlockClassifier::declared_in_step(const Camera& head) const {
   const auto count = [&](std::span<const Camera> group) {
     double total = 0;
-    for (const Camera& other : group)
-      total += is_declared_genlocked(other) && are_in_step(head, other) ? other.weight : 0;
+    for (const Camera& other : group) total += other.believed && are_in_step(head, other) ? other.weight : 0;
     return total;
   };
+  // Many false declarations make pairs by chance. Where most are contradicted, only the guess is left.
   const double own = count(cameras_);
-  return own > 0 ? own + count(strangers_) : 0;
+  return 2 * own > static_cast<double>(declared_) ? own + count(strangers_) : 0;
 }
 
 // For a party of one. Another family may be locked to the house in rate alone.
 bool GenlockClassifier::is_disputed(const Camera& head) const {
-  const auto shows_house = [](const Camera& other) { return is_declared_genlocked(other) || is_witness(other); };
+  const auto shows_house = [](const Camera& other) { return other.believed || is_witness(other); };
   const auto agrees = [&](const Camera& other) { return shows_house(other) && agree_in_rate(head.line, other.line); };
-  return declared_in_step(head) > 0 && std::ranges::none_of(strangers_, agrees) &&
-         (std::ranges::any_of(strangers_, shows_house) || std::ranges::count_if(cameras_, is_declared_genlocked) > 1);
+  return is_declared_genlocked(closest_to(head)) && std::ranges::none_of(strangers_, agrees) &&
+         (declared_ > 1 || std::ranges::any_of(strangers_, shows_house));
 }
 
 // About one free-running camera in 200 matches a given line by chance.
@@ -264,8 +264,7 @@ bool GenlockClassifier::free_keep_step(const Camera& head) const {
 }
 
 bool GenlockClassifier::is_unbeatable(double incumbent) const {
-  const auto declared =
-      std::ranges::count_if(cameras_, is_declared_genlocked) + std::ranges::count_if(strangers_, is_declared_genlocked);
+  const auto declared = declared_ + std::ranges::count_if(strangers_, is_declared_genlocked);
   return !clearly_beats(size() + kDeclaredVote * static_cast<double>(declared) - incumbent, incumbent);
 }
 
@@ -303,7 +302,7 @@ Fit GenlockClassifier::party_of(const Camera& head) const {
           .slowest_rate = head.rate,
           .slowest = head.tempo.level,
           .fastest = head.tempo.level};
-  const bool by_declaration = declared_in_step(head) > 1;
+  const bool by_declaration = is_declared_party(head);
   size_t members = 0;
   size_t undeclared_outsiders = 0;
   size_t fitted = 0;
@@ -319,16 +318,18 @@ Fit GenlockClassifier::party_of(const Camera& head) const {
   Room declared_room;
   Room declared_usual_room;
   Truth by_declared;
+  Truth by_declared_mates;
   Truth by_all;
   Truth by_vouched;
   HouseTie tie;
   for (const Camera& other : cameras_) {
     Kinship kin = kinship(head, other);
-    const bool is_declared = by_declaration && is_declared_genlocked(other) && may_be_in_step(head, other);
+    const bool is_declared = by_declaration && other.believed && may_be_in_step(head, other);
     if (is_declared) kin.odds = std::max(kin.odds, are_in_step(head, other) ? kSureOdds : kHalfMemberOdds);
-    if (by_declaration && !is_declared && is_declared_genlocked(other)) kin.odds = 0;
+    if (by_declaration && !is_declared && other.believed) kin.odds = 0;
     const bool is_fitted = kin.odds >= kHalfMemberOdds || is_stray_member(kin, head, other);
-    const bool is_vouched = is_declared || (is_fitted && is_vouched_for(other, cameras_));
+    const bool has_mate = is_fitted && is_vouched_for(other, cameras_);
+    const bool is_vouched = is_declared || has_mate;
     const double share = by_declaration && !is_vouched
                              ? 0
                              : kin.odds * kin.odds / (kin.odds * kin.odds + kHalfMemberOdds * kHalfMemberOdds);
@@ -348,6 +349,7 @@ Fit GenlockClassifier::party_of(const Camera& head) const {
       ample_for_all.leave_for(kin.lateness, ample_bound);
       if (is_declared) {
         by_declared.add(kin.lateness, doubt);
+        if (has_mate) by_declared_mates.add(kin.lateness, doubt);
         declared_room.leave_for(kin.lateness, other.bound + kBoundsGrowth);
         declared_usual_room.leave_for(kin.lateness, other.usual_bound + kBoundsGrowth);
       }
@@ -373,7 +375,8 @@ Fit GenlockClassifier::party_of(const Camera& head) const {
   const bool all_are_members = fitted == cameras_.size();
   const Room& ample_room = all_are_members && !by_declaration ? ample_for_all : ample_for_vouched;
   const Truth& guessed = by_vouched.is_known() || !all_are_members ? by_vouched : by_all;
-  const Truth& truth = by_declaration ? by_declared : guessed;
+  const Truth& declared = by_declared_mates.is_known() ? by_declared_mates : by_declared;
+  const Truth& truth = by_declaration ? declared : guessed;
   const Duration favour = strangers_.empty() ? kLongestFavour : 0ns;  // it would part the tick from other families'
   const double average = lateness / phase_weight;
   const auto [own_phase, doubt] =
@@ -393,7 +396,8 @@ Fit GenlockClassifier::party_of(const Camera& head) const {
   } else {
     const bool is_plain = members > 1 ? undeclared_outsiders == 0 || members >= kLeastSureParty
                                       : cameras_.size() == 1 && (strangers_.empty() || cameras_.front().meets_house);
-    fit.findings = {.in_doubt = !is_plain, .disputed = members == 1 && is_disputed(head)};
+    fit.findings = {.in_doubt = !is_plain && std::ssize(cameras_) > declared_,
+                    .disputed = members == 1 && is_disputed(head)};
   }
   fit.findings.free_in_step = free_keep_step(head);
   if (all_are_members && free_.empty()) {

@@ -48,13 +48,17 @@ class GenlockClassifier {
  public:
   // Those declared `free` have no say, unless the family has no others.
   GenlockClassifier(std::span<const Camera> cameras, std::span<const Camera> free, std::span<const Camera> strangers)
-      : cameras_(cameras.empty() ? free : cameras), free_(free), strangers_(cameras.empty() ? cameras : strangers) {}
+      : cameras_(cameras.empty() ? free : cameras),
+        free_(free),
+        strangers_(cameras.empty() ? cameras : strangers),
+        declared_(std::ranges::count_if(cameras, is_declared_genlocked)) {}
 
   std::span<const Camera> cameras() const { return cameras_; }
   // About how many others keep step with this camera.
   double support(const Camera& head) const;
   bool clearly_beats(double challenger, double incumbent) const;
   bool is_unbeatable(double incumbent) const;
+  bool is_declared_party(const Camera& head) const { return declared_in_step(head) > 1; }
   bool all_run_free() const { return cameras_.front().declared == Genlock::free_running; }
   bool may_follow_house(const Camera& camera) const;
   const Camera& unless_discredited(const Camera& head) const;  // or else the likeliest to follow the house signal
@@ -70,6 +74,7 @@ class GenlockClassifier {
   std::span<const Camera> cameras_;
   std::span<const Camera> free_;
   std::span<const Camera> strangers_;
+  ptrdiff_t declared_;  // genlocked
 };
 
 }  // namespace framealign::beat

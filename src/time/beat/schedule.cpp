@@ -225,6 +225,8 @@ void revise_sharing(View& view, const Fit& fit, bool beat_is_settled, ClusterTim
   } else if (fit.settled &&
              (is_new || is_surer || wanted.level > last.level || wanted.doubt > least_doubt + kLeaderTolerance)) {
     wanted.start = now + kShortNotice;
+  } else if (fit.settled && standing_of(wanted.basis) > standing_of(last.basis)) {
+    wanted.start = last.start;  // a planned loss of standing is called off
   } else if (fit.settled && differs && last.start < now) {
     wanted.start = now + kFullNotice;
   } else {

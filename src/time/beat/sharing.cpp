@@ -66,7 +66,7 @@ struct Tick {
     const Duration most_ahead = std::min(sharing.utmost_latest, half_spacing);
     const Room comfortable = around(most_back - kComfort, most_ahead - kComfort, 0ns);
     leeway = leeway.overlap({around(most_back, most_ahead, kLeastDeclaredRoom), comfortable});
-    utmost = {around(most_back - 1ns, most_ahead - 1ns, kLeastRoom - 1ns), comfortable};
+    utmost = {around(most_back - 1ns, most_ahead - 1ns, kLeastRoom / 2), comfortable};
   }
 };
 

@@ -1,0 +1,98 @@
+#include "beat/exact_cameras.h"
+
+namespace framealign::beat {
+namespace {
+
+using enum Genlock;
+
+constexpr FrameRate k50{50, 1};
+constexpr FrameRate k60{60, 1};
+
+class Declared : public ExactCameras {
+ protected:
+  // Three that keep step by chance, where the window of their tick would part a near camera from a distant one.
+  void add_chance_party(Genlock declared) {
+    for (uint64_t machine = 5; machine <= 7; ++machine) add_free(k60, machine, 3ms, 12, declared);
+  }
+  void add_pair(Genlock declared) {
+    add_genlocked(k60, 1, declared);
+    add_genlocked(k60, kDistantMachine, declared);
+  }
+};
+
+TEST_F(Declared, TheGuessAloneFollowsALargerChancePartyAndSaysThatItIsInDoubt) {
+  add_chance_party(undeclared);
+  add_pair(undeclared);
+  add_free(k60, 8, 9ms, 60);
+  settle();
+  EXPECT_GT(splits_within(10s), 0);
+  EXPECT_TRUE(sharing_of(k60).findings.in_doubt);
+}
+
+TEST_F(Declared, APairOutvotesALargerChancePartyUnderEveryConductor) {
+  add_chance_party(undeclared);
+  add_pair(genlocked);
+  settle();
+  for (int change = 0; change < 6; ++change) {
+    EXPECT_EQ(splits_within(7s * (change + 1)), 0) << change;
+    change_conductor(1100us);
+  }
+  EXPECT_EQ(sharing_of(k60).basis, genlocked);
+  EXPECT_EQ(sharing_of(k60).findings, BeatFindings{});
+}
+
+TEST_F(Declared, APairThatJoinsInMidShowTakesTheBeat) {
+  add_chance_party(undeclared);
+  settle();
+  add_pair(genlocked);
+  settle();
+  EXPECT_EQ(splits_within(1min), 0);
+}
+
+TEST_F(Declared, FreeRunningCamerasHaveNoSay) {
+  add_chance_party(free_running);
+  add_pair(undeclared);
+  settle();
+  EXPECT_EQ(splits_within(1min), 0);
+  EXPECT_EQ(sharing_of(k60).findings, BeatFindings{});
+}
+
+TEST_F(Declared, ALoneCameraIsBorneOutByAnotherRate) {
+  add_chance_party(undeclared);
+  add_genlocked(k60, kDistantMachine, genlocked);
+  add_genlocked(k50, 1, genlocked);
+  settle();
+  EXPECT_EQ(splits_within(1min), 0);
+  EXPECT_EQ(sharing_of(k50).basis, genlocked);
+}
+
+TEST_F(Declared, FalseDeclarationsDoNotTakeTheBeatFromAnUndeclaredParty) {
+  add_pair(undeclared);
+  add_genlocked(k60, 2);
+  add_free(k60, 5, 3ms, 30, genlocked);
+  add_free(k60, 6, 9ms, -40, genlocked);
+  add_free(k60, 7, -1ms, 80, genlocked);
+  settle();
+  EXPECT_EQ(splits_within(4min), 0);
+}
+
+TEST_F(Declared, ACameraAloneAtItsRateIsDisputedByTheOthers) {
+  add_pair(genlocked);
+  add_free(k50, 2, 4ms, 60, genlocked);
+  settle();
+  EXPECT_TRUE(sharing_of(k50).findings.disputed);
+  EXPECT_FALSE(sharing_of(k60).findings.disputed);
+}
+
+TEST_F(Declared, CamerasSaidToRunFreeAreFoundToKeepStep) {
+  add_pair(genlocked);
+  add_genlocked(k60, 2, free_running);
+  settle();
+  EXPECT_FALSE(sharing_of(k60).findings.free_in_step) << "one may, by chance";
+  add_genlocked(k60, 3, free_running);
+  settle();
+  EXPECT_TRUE(sharing_of(k60).findings.free_in_step);
+}
+
+}  // namespace
+}  // namespace framealign::beat
