@@ -194,15 +194,17 @@ void revise_sharing(View& view, const Fit& fit, bool beat_is_settled, ClusterTim
   // Fast cameras that have left may return.
   const int level =
       std::clamp<int>(fit.fastest_to_share, beat_is_settled && !is_new ? last.level : 0, kFinestSharedLevel);
-  Sharing wanted{.family = fit.family,
-                 .level = static_cast<uint8_t>(level),
-                 .doubt = fit.path_doubt,
-                 .earliest = std::clamp(fit.earliest, -kMostRoom, -kLeastRoom),
-                 .latest = std::clamp(fit.latest, kLeastRoom, kMostRoom),
-                 .basis = fit.basis,
-                 .utmost_earliest = std::clamp(fit.utmost_earliest, -kMostRoom, 0ns),
-                 .utmost_latest = std::clamp(fit.utmost_latest, 0ns, kMostRoom),
-                 .findings = fit.settled ? fit.findings : last.findings};
+  Sharing wanted{
+      .family = fit.family,
+      .level = static_cast<uint8_t>(level),
+      .doubt = fit.path_doubt,
+      .earliest = std::clamp(fit.earliest, -kMostRoom, -kLeastRoom),
+      .latest = std::clamp(fit.latest, kLeastRoom, kMostRoom),
+      .basis = fit.basis,
+      .utmost_earliest = std::clamp(fit.utmost_earliest, -kMostRoom, 0ns),
+      .utmost_latest = std::clamp(fit.utmost_latest, 0ns, kMostRoom),
+      .is_sure = fit.credible || fit.on_house || (fit.someone_missing && beat_is_settled && !is_new && last.is_sure),
+      .findings = fit.settled ? fit.findings : last.findings};
   // The evidence may be with a camera that is cut off, or with the last conductor.
   const bool keeps_standing = fit.someone_missing && beat_is_settled && !is_new && last.earliest < last.latest;
   if (!fit.credible && !fit.on_house && !fit.can_move() && !keeps_standing) wanted.earliest = wanted.latest = 0ns;
@@ -217,7 +219,7 @@ void revise_sharing(View& view, const Fit& fit, bool beat_is_settled, ClusterTim
       {std::chrono::abs(wanted.doubt - last.doubt), std::chrono::abs(wanted.earliest - last.earliest),
        std::chrono::abs(wanted.latest - last.latest), std::chrono::abs(wanted.utmost_earliest - last.utmost_earliest),
        std::chrono::abs(wanted.utmost_latest - last.utmost_latest)});
-  const bool differs = change > kLeaderTolerance || wanted.basis != last.basis;
+  const bool differs = change > kLeaderTolerance || wanted.basis != last.basis || wanted.is_sure != last.is_sure;
   const bool is_surer = standing_of(wanted.basis) > standing_of(sharing_at(view, fit.family, now + kShortNotice).basis);
   const Duration least_doubt = std::min(last.doubt, sharing_at(view, fit.family, now + kShortNotice).doubt);
   if (!beat_is_settled && (is_new || fit.settled || wanted.level != last.level || differs)) {

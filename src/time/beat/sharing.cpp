@@ -11,6 +11,9 @@ namespace {
 // Left free at each end of a room where that can be done, since bounds grow while a conductor is replaced.
 constexpr Duration kComfort = 500us;
 constexpr Duration kLeastDeclaredRoom = 100us;  // in place of kLeastRoom, which could cost a distant camera its tick
+// What several such changes in a row can add. A sure beat does not risk it for one that may not be genlocked.
+constexpr Duration kHandoverReserve = 1500us;
+constexpr Duration kSureTicksReach = 200us;
 constexpr size_t kMostTicks = 20;
 
 struct Room {
@@ -42,7 +45,9 @@ struct Tick {
   Duration half_spacing{};
   Leeway leeway;
   Leeway utmost;  // for the sake of another declared tick
+  Room safe{ClusterTime::min(), ClusterTime::max()};
   bool declared = false;
+  bool is_sure = false;
   bool may_be_chance = false;
 
   Tick() = default;
@@ -52,6 +57,7 @@ struct Tick {
         doubt(sharing.doubt),
         half_spacing(spacing_at(sharing.family, sharing.level + 1)),  // further, and two ticks could pass each other
         declared(sharing.basis == Genlock::genlocked),
+        is_sure(sharing.is_sure),
         may_be_chance(sharing.earliest == sharing.latest) {
     const auto around = [&](Duration back, Duration ahead, Duration least) {
       return Room{time - std::max(back, least), time + std::max(ahead, least)};
@@ -61,6 +67,7 @@ struct Tick {
     leeway = {around(back - 1ns, ahead - 1ns, kLeastRoom - 1ns),
               around(back - kComfort, ahead - kComfort, kSharingReach)};
     utmost = leeway;
+    if (is_sure) safe = around(back - kHandoverReserve, ahead - kHandoverReserve, kSureTicksReach);
     if (!declared) return;
     const Duration most_back = std::min(-sharing.utmost_earliest, half_spacing);
     const Duration most_ahead = std::min(sharing.utmost_latest, half_spacing);
@@ -78,13 +85,15 @@ bool are_twins(const Tick& a, const Tick& b) {
   return a.beat != b.beat && distance_of(a, b) < std::min({reach_of(a, b), a.half_spacing, b.half_spacing});
 }
 
-enum class Evidence : uint8_t { declared, guessed, chance };
+enum class Evidence : uint8_t { declared, sure, lone, chance };
 using Rank = std::pair<Evidence, Duration>;
 
 // The lower, the likelier that twins are truly one exposure.
 Rank rank_of(const Tick& a, const Tick& b) {
-  const Evidence guess = a.may_be_chance || b.may_be_chance ? Evidence::chance : Evidence::guessed;
-  return {a.declared && b.declared ? Evidence::declared : guess, reach_of(a, b) + distance_of(a, b)};
+  Evidence evidence = a.is_sure && b.is_sure ? Evidence::sure : Evidence::lone;
+  if (a.may_be_chance || b.may_be_chance) evidence = Evidence::chance;
+  if (a.declared && b.declared) evidence = Evidence::declared;
+  return {evidence, reach_of(a, b) + distance_of(a, b)};
 }
 
 std::optional<Tick> twin_of(const Tick& tick, const View& view, size_t place) {
@@ -108,7 +117,7 @@ class Meeting {
     std::ranges::sort(ticks(), {}, [](const Tick& tick) { return std::pair(tick.beat, tick.time); });
     for (size_t index = 0; index < count_; ++index) {
       const Tick& tick = ticks_[index];
-      parties_[index] = {index, uint64_t{1} << (tick.beat % 64), tick.leeway, tick.utmost};
+      parties_[index] = {index, uint64_t{1} << (tick.beat % 64), tick.leeway, tick.utmost, tick.safe};
       if (tick.beat == own.beat && tick.time == own.time) own_ = index;
     }
     while (const auto party = likeliest_union()) {
@@ -129,6 +138,7 @@ class Meeting {
     uint64_t beats = 0;  // a bit for each
     Leeway leeway;
     Leeway utmost;
+    Room safe;
   };
 
   std::span<Tick> ticks() { return std::span(ticks_).first(count_); }
@@ -162,10 +172,11 @@ class Meeting {
         if ((a.beats & b.beats) != 0 || !are_twins(ticks_[first], ticks_[second])) continue;
         const auto rank = rank_of(ticks_[first], ticks_[second]);
         Party both{std::min(a.oldest, b.oldest), a.beats | b.beats, a.leeway.overlap(b.leeway),
-                   a.utmost.overlap(b.utmost)};
+                   a.utmost.overlap(b.utmost), a.safe.overlap(b.safe)};
         // One exposure in one group comes before evenly spaced groups for free-running cameras.
         if (rank.first == Evidence::declared && both.leeway.room.empty() && could_all_coincide(a, b))
           both.leeway = both.utmost;
+        if (rank.first >= Evidence::lone) both.leeway.room = both.leeway.room.overlap(both.safe);
         // A beat that may follow no genlocked camera is not worth another's comfort.
         const bool fits =
             !both.leeway.room.empty() && !(rank.first == Evidence::chance && both.leeway.comfortable.empty());
