@@ -92,7 +92,8 @@ using Rank = std::pair<Evidence, Duration>;
 Rank rank_of(const Tick& a, const Tick& b) {
   Evidence evidence = a.is_sure && b.is_sure ? Evidence::sure : Evidence::lone;
   if (a.may_be_chance || b.may_be_chance) evidence = Evidence::chance;
-  if (a.declared && b.declared) evidence = Evidence::declared;
+  // At the edge of their reach, even declared ticks are seldom one exposure.
+  if (a.declared && b.declared && distance_of(a, b) < reach_of(a, b) - kSharingReach / 2) evidence = Evidence::declared;
   return {evidence, reach_of(a, b) + distance_of(a, b)};
 }
 
@@ -151,16 +152,6 @@ class Meeting {
     if (const auto twin = twin_of(tick, view, beat)) ticks_[count_++] = *twin;
   }
 
-  bool could_all_coincide(const Party& a, const Party& b) const {
-    for (size_t first = 0; first < count_; ++first) {
-      for (size_t second = 0; second < count_; ++second) {
-        const bool is_across = parties_[first].oldest == a.oldest && parties_[second].oldest == b.oldest;
-        if (is_across && !are_twins(ticks_[first], ticks_[second])) return false;
-      }
-    }
-    return true;
-  }
-
   // The joined party, and the oldest tick of the party that ends.
   std::optional<std::pair<Party, size_t>> likeliest_union() const {
     std::optional<std::pair<Party, size_t>> best;
@@ -174,8 +165,7 @@ class Meeting {
         Party both{std::min(a.oldest, b.oldest), a.beats | b.beats, a.leeway.overlap(b.leeway),
                    a.utmost.overlap(b.utmost), a.safe.overlap(b.safe)};
         // One exposure in one group comes before evenly spaced groups for free-running cameras.
-        if (rank.first == Evidence::declared && both.leeway.room.empty() && could_all_coincide(a, b))
-          both.leeway = both.utmost;
+        if (rank.first == Evidence::declared && both.leeway.room.empty()) both.leeway = both.utmost;
         if (rank.first >= Evidence::lone) both.leeway.room = both.leeway.room.overlap(both.safe);
         // A beat that may follow no genlocked camera is not worth another's comfort.
         const bool fits =
