@@ -62,7 +62,7 @@ struct Sharing {
   Genlock basis = Genlock::undeclared;  // of the cameras that the beat follows
   Duration utmost_earliest{};           // how far a tick can move and still suit those declared genlocked
   Duration utmost_latest{};
-  bool is_sure = true;  // declarations, a party or the house signal show that the beat follows genlocked cameras
+  bool is_sure = false;  // declarations, a party or the house signal show that the beat follows genlocked cameras
   BeatFindings findings;
   FRAMEALIGN_FIELDS(family, start, level, doubt, earliest, latest, basis, utmost_earliest, utmost_latest, is_sure,
                     findings)

@@ -67,7 +67,7 @@ struct Tick {
     leeway = {around(back - 1ns, ahead - 1ns, kLeastRoom - 1ns),
               around(back - kComfort, ahead - kComfort, kSharingReach)};
     utmost = leeway;
-    if (is_sure) safe = around(back - kHandoverReserve, ahead - kHandoverReserve, kSureTicksReach);
+    if (is_sure) safe = around(back - kHandoverReserve, ahead - kHandoverReserve, 0ns);
     if (!declared) return;
     const Duration most_back = std::min(-sharing.utmost_earliest, half_spacing);
     const Duration most_ahead = std::min(sharing.utmost_latest, half_spacing);
@@ -128,10 +128,7 @@ class Meeting {
     }
   }
 
-  ClusterTime instant() const {
-    const Party& party = parties_[own_];
-    return party.leeway.nearest_to(ticks_[party.oldest].time);
-  }
+  ClusterTime instant() const { return instant_of(parties_[own_]); }
 
  private:
   struct Party {
@@ -143,6 +140,16 @@ class Meeting {
   };
 
   std::span<Tick> ticks() { return std::span(ticks_).first(count_); }
+
+  ClusterTime instant_of(const Party& party) const { return party.leeway.nearest_to(ticks_[party.oldest].time); }
+
+  // Staying about where it is risks nothing more.
+  Room safe_room_of(const Party& party) const {
+    const ClusterTime instant = instant_of(party);
+    const Room nearby{instant - kSureTicksReach, instant + kSureTicksReach};
+    if (party.safe.empty()) return nearby;
+    return {std::min(party.safe.first, nearby.first), std::max(party.safe.last, nearby.last)};
+  }
 
   void add_twin(const Tick& tick, const View& view, size_t beat) {
     const auto is_known = [&](const Tick& known) {
@@ -166,7 +173,8 @@ class Meeting {
                    a.utmost.overlap(b.utmost), a.safe.overlap(b.safe)};
         // One exposure in one group comes before evenly spaced groups for free-running cameras.
         if (rank.first == Evidence::declared && both.leeway.room.empty()) both.leeway = both.utmost;
-        if (rank.first >= Evidence::lone) both.leeway.room = both.leeway.room.overlap(both.safe);
+        if (rank.first >= Evidence::lone)
+          both.leeway.room = both.leeway.room.overlap(safe_room_of(a)).overlap(safe_room_of(b));
         // A beat that may follow no genlocked camera is not worth another's comfort.
         const bool fits =
             !both.leeway.room.empty() && !(rank.first == Evidence::chance && both.leeway.comfortable.empty());

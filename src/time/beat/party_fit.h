@@ -1,0 +1,46 @@
+#pragma once
+
+#include "time/beat/camera.h"
+
+namespace framealign::beat {
+
+// The line that a party of cameras shares.
+struct Fit {
+  uint64_t family = 0;
+  Line line;  // through an exposure of its slowest camera
+  FrameRate slowest_rate;
+  int slowest = 0;  // levels
+  int fastest = 0;
+  int fastest_in_house = 0;
+  int fastest_to_share = 0;  // of all its cameras: a fast one is hard to tell for a member
+  Duration widest_bound{};
+  Duration phase_doubt{};
+  Duration path_doubt{};  // how far lopsided paths may have moved the line
+  // How far its ticks can move and still fit. Not at all if free-running cameras need them evenly spaced.
+  Duration earliest{};
+  Duration latest{};
+  Duration utmost_earliest{};  // the same for those declared genlocked, whatever it does to the others
+  Duration utmost_latest{};
+  Genlock basis = Genlock::undeclared;
+  BeatFindings findings;
+  size_t members = 0;
+  size_t undeclared_outsiders = 0;
+  bool majority = false;         // the party is most of its family
+  bool credible = false;         // it is not just free-running cameras that keep step by chance
+  bool on_house = false;         // its exposures coincide with those of another family's party
+  bool settled = false;          // its rate has been measured
+  bool someone_missing = false;  // a camera fell silent lately, so its agent may be cut off
+
+  int64_t doubt_grade() const { return path_doubt / 200us; }  // so that noise does not decide between equals
+  bool can_move() const { return earliest < latest; }
+};
+
+struct PartyTerms {
+  bool by_declaration = false;  // declared cameras say where the truth is, and their room comes first
+  bool has_strangers = false;   // there are other families
+};
+
+// Of the family's cameras that keep step with `head`.
+Fit fit_party(const Camera& head, std::span<const Camera> family, PartyTerms terms);
+
+}  // namespace framealign::beat
