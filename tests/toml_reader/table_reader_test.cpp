@@ -88,5 +88,23 @@ TEST(TableReader, ReadsBackWhatItQuotes) {
   EXPECT_EQ(read("name = " + toml_string(name)).value().name, name);
 }
 
+TEST(TableReader, AKeyOfVeryManyPartsIsAnErrorWhereverItStands) {
+  for (const std::string part : {"a.", "1 . ", R"("=,#\"".)", R"('\'.)"}) {
+    std::string key;
+    for (int count = 0; count < 100'000; ++count) key += part;
+    key += "z";
+    for (const std::string& text : {key + " = 1", "[" + key + "]", "[[" + key + "]]", "x = { " + key + " = 1 }",
+                                    R"(x = ["""a"""", { )" + key + " = 1 }]"}) {
+      EXPECT_THAT(read("# it's\n" + text).error(), HasSubstr(":2: a key has at most 8 dotted parts"));
+    }
+  }
+}
+
+TEST(TableReader, DotsInTextAndCommentsAreNotPartsOfAKey) {
+  const std::string dots(50, '.');
+  EXPECT_EQ(read(fmt::format("#{0}\nname = \"\"\"\n\"{0}\"\"\"\nlist = ['{0}', \"\\\"{0}\"]", dots)).value().name,
+            '"' + dots);
+}
+
 }  // namespace
 }  // namespace framealign

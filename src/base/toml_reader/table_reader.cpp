@@ -1,6 +1,6 @@
 #include "base/toml_reader/table_reader.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <toml++/toml.h>
 
 #include <algorithm>
@@ -10,6 +10,8 @@
 #include <set>
 #include <sstream>
 #include <system_error>
+
+#include "base/toml_reader/key_depth.h"
 
 namespace framealign {
 namespace {
@@ -190,6 +192,9 @@ void TableReader::tables(std::string_view key, const Visit& visit) {
 Result<> read_toml(std::string_view text, std::string_view source, const TableReader::Visit& visit) {
   if (text.find('\0') != std::string_view::npos) {
     return failure("{}:1: this is not UTF-8 text; if it is UTF-16, save it again as UTF-8", source);
+  }
+  if (const auto line = line_of_too_deep_a_key(text)) {
+    return failure("{}:{}: a key has at most {} dotted parts", source, *line, kMaxKeyParts);
   }
   toml::table top;
   try {
