@@ -8,6 +8,8 @@ namespace framealign::checking {
 namespace {
 
 constexpr size_t kRunsKept = 64;  // beyond those that still have frames here
+constexpr Duration kLastRowsAfterDeath = 1s;
+static_assert(kLastRowsAfterDeath < kTimeToSave, "a spooled frame must not be taken for lost meanwhile");
 
 }  // namespace
 
@@ -56,8 +58,9 @@ void Ledger::add(const TakenRow& row) {
 }
 
 void Ledger::add(const SavedRow& row) {
-  const Run* run = find_run(row.run);
+  Run* run = find_run(row.run);
   if (run == nullptr) return;
+  run->first_saved_at = std::min(run->first_saved_at, row.heard);
   // Reordering moves a frame's seq no further from its index than this.
   const uint64_t reach = info_.b_frames;
   const uint64_t first = std::max(begin_, run->first_place + std::max(row.first, reach) - reach);
@@ -118,7 +121,36 @@ bool Ledger::clock_in_doubt(Span span) const {
          findings_.faults.cluster().trouble.overlaps(span);
 }
 
+// The encoder never hears that such a frame is saved, but outputs owe it all the same. The record does not say when a
+// frame was taken, so that is inferred: at once, by an agent that is awake and has had a frame of that run saved.
+void Ledger::count_on_spool(const Span& death) {
+  const Span for_good{kNever, kNever};
+  if (machine_.outages.overlaps(for_good) || findings_.faults.cluster().cannot_save.overlaps(for_good)) return;
+  Spans pauses;
+  for (const EventInfo& info : findings_.run.events) {
+    const Target& target = info.event.target;
+    if (info.event.kind == EventKind::pause && target.kind == TargetKind::machine && target.first == info_.machine)
+      pauses.add({info.from, info.until});
+  }
+  for (Fact& fact : facts_) {
+    const Run* run = fact.taken() && !fact.saved && fact.handed > last_death_ ? find_run(fact.name.run) : nullptr;
+    if (run == nullptr || agent_died_soon_after(fact)) continue;
+    const TrueTime taken = std::max(fact.handed, run->first_saved_at);
+    const auto pause = pauses.last_overlap({taken, death.from});
+    const bool had_time = later_by(taken, kTimeToSave) < death.from;
+    const bool slept = pause && later_by(pause->until, kTimeToSave) >= death.from;
+    if (!had_time || slept) continue;
+    fact.saved = true;
+    fact.saved_at = death.until;
+  }
+}
+
 void Ledger::retire(uint64_t place, TrueTime time, TrueTime overdue) {
+  for (const Span& death : machine_.deaths.all()) {
+    if (death.from <= last_death_ || later_by(death.from, kLastRowsAfterDeath) > findings_.now) continue;
+    count_on_spool(death);
+    last_death_ = death.from;
+  }
   for (; begin_ < std::min(place, whole_end_); ++begin_, facts_.pop_front()) {
     const Fact& fact = facts_.front();
     if (!fact.taken()) continue;

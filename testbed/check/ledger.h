@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <utility>
 #include <vector>
 
 #include "testbed/check/findings.h"
@@ -32,7 +33,7 @@ struct Fact {
   Duration worst_lag{};    // the longest that it or a reference spent in the encoder
   ClusterTime instant{};   // as first released
   bool key = false;
-  bool saved = false;
+  bool saved = false;  // acknowledged, or left in the spool of an agent that comes back
 
   bool taken() const { return name.run != 0; }
 };
@@ -70,10 +71,13 @@ class Ledger {
     uint64_t first_place = 0;
     uint64_t places = 0;
     uint64_t taken = 0;
+    TrueTime first_saved_at = kNever;
   };
 
   const Run* find_run(RunId id) const;
+  Run* find_run(RunId id) { return const_cast<Run*>(std::as_const(*this).find_run(id)); }
   bool begins_or_continues_run(const TakenRow& row);
+  void count_on_spool(const Span& death);
   void check_saved(const Fact& fact);
   void check_nothing_skipped(TrueTime next_captured, TrueTime next_handed);
 
@@ -88,6 +92,7 @@ class Ledger {
   uint64_t whole_end_ = 0;
   Fact last_taken_;
   TrueTime last_retired_;
+  TrueTime last_death_ = TrueTime::min();  // that count_on_spool() has had
   bool last_was_unsaved_ = false;
 };
 

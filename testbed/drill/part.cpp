@@ -101,12 +101,7 @@ class Part : public Link::Handler, public RowSink {
       case PartKind::node:
         return start_node();
       case PartKind::agent:
-        return Agent::start(host(), agent_options(plan_, index_, briefing_.nodes, encoder_socket(index_)))
-            .map([&](auto agent) {
-              agent_ = std::move(agent);
-              reporter_.emplace(*real_host_, kClockInterval,
-                                [this] { score_agents_clock(board_, station_, clocks_->model(), *agent_); });
-            });
+        return start_agent();
       case PartKind::gateway:
         return OutputGateway::start(host(), plan_, index_, briefing_.nodes).map([&](auto gateway) {
           gateway_ = std::move(gateway);
@@ -148,6 +143,19 @@ class Part : public Link::Handler, public RowSink {
     if (briefing_.status_pages.empty()) return {};
     return StatusServer::start(*real_host_, host_options_, options, briefing_.status_pages.at(index_))
         .map([&](auto page) { status_page_ = std::move(page); });
+  }
+
+  Result<> start_agent() {
+    AgentOptions options = agent_options(plan_, index_, briefing_.nodes, encoder_socket(index_));
+    auto disk = real_host_->open_disk(fmt::format("machine-{}.spool", index_), kSpoolSize);
+    if (!disk) return tl::unexpected(disk.error());
+    real_disk_ = std::move(*disk);
+    options.spool = real_disk_.get();
+    return Agent::start(host(), options).map([&](auto agent) {
+      agent_ = std::move(agent);
+      reporter_.emplace(*real_host_, kClockInterval,
+                        [this] { score_agents_clock(board_, station_, clocks_->model(), *agent_); });
+    });
   }
 
   void start_generator() {

@@ -119,6 +119,23 @@ void draw_storm(Dice& dice, Scenario& scenario) {
   }
 }
 
+// An agent dies while frames have long been waiting in it, so that only its spool can save them.
+void kill_waiting_agents(Scenario& scenario) {
+  Dice dice(scenario.seed, "spool");
+  for (const Event& cut : std::vector(scenario.events)) {
+    const bool holds_frames_up = cut.kind == partition || cut.kind == throttle;
+    if (!holds_frames_up || cut.target.kind != TargetKind::machine || !dice.chance(0.5)) continue;
+    const double waited = dice.decimal(3, 8);
+    Event longer = cut;
+    longer.for_s = Dice::to_thousandths(waited + dice.magnitude(0.02, 4));
+    scenario.events.push_back(longer);
+    scenario.events.push_back({.at_s = Dice::to_thousandths(cut.at_s + waited),
+                               .kind = dice.one_of({kill, power_loss}),
+                               .target = cut.target,
+                               .for_s = dice.magnitude(0.02, 5)});
+  }
+}
+
 // The show ends in the thick of it: some faults repeat, and some never end.
 void leave_unfinished(Dice& dice, Scenario& scenario) {
   for (Event& event : scenario.events) {
@@ -145,6 +162,7 @@ void draw_faults(Dice& dice, Scenario& scenario) {
   } else if (dice.chance(0.95)) {
     draw_storm(dice, scenario);
   }
+  kill_waiting_agents(scenario);
   std::ranges::sort(scenario.events, {}, &Event::at_s);
   double last = 0;
   for (const Event& event : scenario.events) last = std::max(last, end_of(event));

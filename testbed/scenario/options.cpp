@@ -44,10 +44,6 @@ OutputOptions output_options(const Plan& plan, uint32_t output, std::span<const 
                         .rewind = planned.rewind,
                         .both_holders = planned.both_holders};
   for (const uint32_t camera : planned.cameras) options.cameras.push_back(plan.cameras[camera].name);
-  const Duration history = from_seconds(plan.scenario.cluster.history_s);
-  if (history < plan.duration) {
-    options.patience = std::min(options.patience, from_seconds(to_seconds(history) * planning::kPatienceOverHistory));
-  }
   return options;
 }
 

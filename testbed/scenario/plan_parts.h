@@ -6,8 +6,7 @@
 // The steps of make_plan(), each in a file of its own.
 namespace framealign::planning {
 
-// A complete output stops waiting for a silent camera after this share of the history, and the rings keep more.
-inline constexpr double kPatienceOverHistory = 1.25;
+// A recorder leaves a ring's oldest part alone, and a backlog arrives on top of the show.
 inline constexpr double kRingOverHistory = 1.4;
 
 std::vector<uint32_t> shuffled_numbers(size_t count, Random& random);

@@ -11,6 +11,7 @@ constexpr Duration kOutputDelay = 75us;
 constexpr Duration kJitter = 20us;
 constexpr Duration kLinuxRetransmitLimit = 120s;
 constexpr MachineTime kClockAfterBoot{5s};
+constexpr uint64_t kSpoolRoom = 100'000'000'000;
 
 Address encoder_socket() { return {"/run/framealign/encoders"}; }
 
@@ -49,6 +50,8 @@ SimStage::SimStage(World& world, const Plan& plan, RowSink& rows, Hooks hooks)
   for (const MachinePlan& machine : plan.machines) {
     MachineSite& site = machines_[machine.index];
     build(site, Peers::machines, machine.name, machine.clock);
+    site.spool = &site.computer->add_drive(Disk::kBlockBytes);
+    site.spool->size_limit = kSpoolRoom;
     site.computer->up.delay = std::max(machine.uplink_delay - kNodeDelay, 0ns);
     site.computer->down.delay = std::max(machine.downlink_delay - kNodeDelay, 0ns);
   }
@@ -129,7 +132,9 @@ void SimStage::start_node(uint32_t index) {
 void SimStage::start_machine(uint32_t index) {
   MachineSite& site = machines_[index];
   site.process = &site.computer->start_process({}, {.key_name = "agent", .role = Role::agent});
-  auto agent = Agent::start(*site.process, agent_options(plan_, index, addresses_, encoder_socket()));
+  AgentOptions options = agent_options(plan_, index, addresses_, encoder_socket());
+  options.spool = &site.process->open(*site.spool);
+  auto agent = Agent::start(*site.process, options);
   if (agent) {
     site.agent = std::move(*agent);
   } else {

@@ -132,7 +132,7 @@ void Stream::launch(size_t bytes, bool closes) {
   TrueTime arrives = now + kLocalDelay;
   if (!local_) {
     const TrueTime departs = from_.up.pass(now, bytes);
-    if (departs > now && transmitted_ < flushed_) transmit_.schedule(departs);
+    if (departs > now) transmit_.schedule(departs);
     arrives = departs + from_.up.draw_delay(scheduler_, false) + to_.down.draw_delay(scheduler_, false) +
               retransmission_delay(bytes);
     from_.sent.bytes += bytes;

@@ -130,7 +130,8 @@ class Stage:
         settings = f"[agent]\nbacklog_mb = {machine.backlog_mb}\n" if machine.backlog_mb else ""
         if machine.round_trip and not machine.undeclared:
             settings += f"[clock]\ndeclared_asymmetry_ms = {DECLARED_ASYMMETRY_MS}\n"
-        command = self._product(name, "agent", "--name", name, "--socket", socket, settings=settings)
+        command = self._product(name, "agent", "--name", name, "--socket", socket, "--data", str(self.folder / name),
+                                settings=settings)
         self.processes[name] = self._spawn(name, name, self._own_clock(machine.clock_offset_s) + command)
         if name not in self.helpers:
             self.helpers[name] = self.client(name, "encoders", name, socket)

@@ -38,14 +38,32 @@ void Caller::on_message(Message& message) {
 
 Machine::Machine(sim::World& world, const std::string& name, const std::string& camera, BacklogLimit backlog)
     : computer(world.add_computer(name, {.drift_ppm = 120})),
-      agent(Agent::start(computer.start_process(), {name, addresses(), {"agent.sock"}, backlog}).value()),
+      spool(computer.add_drive(Disk::kBlockBytes)),
+      backlog_(backlog),
       host_(computer.start_process()),
-      link_(host_.connect({"agent.sock"}, *this)),
       start_(host_.now()),
       timer_(host_.make_timer([this] { hand_over(); })) {
+  start_agent();
+  link_ = host_.connect({"agent.sock"}, *this);
   wire::send(*link_, Hello{.purpose = Purpose::encode, .name = "encoder"});
   wire::send(*link_, OpenCamera{.name = camera, .rate = kRate});
   timer_->set(start_ + kBuffering);
+}
+
+void Machine::start_agent() {
+  process_ = &computer.start_process();
+  AgentOptions options{computer.name(), addresses(), {"agent.sock"}, backlog_};
+  options.spool = &process_->open(spool);
+  agent = Agent::start(*process_, options).value();
+}
+
+void Machine::add_camera(const std::string& camera) {
+  wire::send(*link_, OpenCamera{.slot = cameras_++, .name = camera, .rate = kRate});
+}
+
+void Machine::kill_agent() {
+  process_->kill();
+  agent.reset();
 }
 
 Bytes Machine::payload_of(uint64_t frame) const {
@@ -57,14 +75,19 @@ void Machine::hand_over() {
   const uint64_t ticks = frame * kTicksPerFrame;
   const MachineTime exposure = start_ + kRate.period() * frame;
   const Bytes payload = payload_of(frame);
-  if (frame % kGop == 0) wire::send(*link_, Anchor{.ticks = ticks, .time = exposure});
-  wire::send(*link_, EncodedFrame{0, frame, ticks, ticks, frame % kGop == 0, hash_of(payload.view())}, payload);
+  for (uint32_t slot = 0; slot < cameras_; ++slot) {
+    if (frame % kGop == 0) wire::send(*link_, Anchor{.slot = slot, .ticks = ticks, .time = exposure});
+    wire::send(*link_, EncodedFrame{slot, frame, ticks, ticks, frame % kGop == 0, hash_of(payload.view())}, payload);
+  }
   timer_->set(exposure + kRate.period() + kBuffering);
 }
 
 void Machine::on_message(Message& message) {
   const auto understood =
       wire::dispatch<Welcome, CameraState, FrameTaken, FramesSaved>(message, [this]<class T>(const T& body) {
+        if constexpr (!std::is_same_v<T, Welcome>) {
+          if (body.slot != 0) return Result<>();
+        }
         if constexpr (std::is_same_v<T, CameraState>) state = body;
         if constexpr (std::is_same_v<T, FrameTaken>) taken[{body.run, body.seq}] = hash_of(payload_of(body.tag).view());
         if constexpr (std::is_same_v<T, FramesSaved>) {

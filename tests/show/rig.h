@@ -32,7 +32,12 @@ class Machine : private Link::Handler {
   Machine(sim::World& world, const std::string& name, const std::string& camera, BacklogLimit backlog);
   void doubt(const std::string& reason) { wire::send(*link_, Doubt{0, reason}); }
 
+  void add_camera(const std::string& camera);  // with the same frames; only the first camera's are noted here
+  void kill_agent();
+  void start_agent();  // again; the camera stays silent
+
   sim::Computer& computer;
+  sim::Drive& spool;  // with no room, unless a test gives it some
   std::unique_ptr<Agent> agent;
   CameraState state;
   std::map<Position, uint64_t> taken;  // the hash of each
@@ -44,9 +49,12 @@ class Machine : private Link::Handler {
   void hand_over();
   Bytes payload_of(uint64_t frame) const;
 
+  BacklogLimit backlog_;
+  sim::Process* process_ = nullptr;
   Host& host_;
   std::unique_ptr<Link> link_;
   MachineTime start_;
+  uint32_t cameras_ = 1;
   uint64_t frames_ = 0;
   std::unique_ptr<Timer> timer_;
 };

@@ -64,7 +64,7 @@ class Cluster:
             self.run("init", str(self.folder), "--nodes", seats).check_returncode()
             with self.settings.open("a") as file:
                 file.write(f'[node]\ndata = "data"\nring_gb = {self.ring_gb}\ndisk_mb_per_s = 1000\n')
-                file.write('[agent]\nsocket = "agent.sock"\n')
+                file.write('[agent]\nsocket = "agent.sock"\ndata = "data"\n')
             for name in self.ports:
                 self.start_node(name)
             self.agent = self.start(self.program, "agent", "--name", "stage")

@@ -19,7 +19,8 @@ class CaptureAgent final : public Agent {
         hello_{.name = options.name, .instance = host.random()},
         clock_(std::move(clock)),
         follower_(host, options.nodes, hello_, [this] { on_view(); }),
-        uplink_(host, hello_, follower_.view(), *clock_, options.backlog),
+        spool_(options.spool != nullptr ? std::make_unique<Spool>(host, *options.spool, options.spool_name) : nullptr),
+        uplink_(host, hello_, follower_.view(), *clock_, options.backlog, spool_.get()),
         upkeep_(host, kAgentTick, [this] { maintain(); }) {}
 
   Result<> open(const AgentOptions& options) {
@@ -36,6 +37,10 @@ class CaptureAgent final : public Agent {
   bool finish_is_stuck() const override {
     return on_finished_ && host_.now() - std::max(finish_began_, uplink_.last_saved()) > kLeastHistory;
   }
+
+  void spool_at_once() override { uplink_.spool_at_once(); }
+  uint64_t unspooled_frames() const override { return uplink_.unspooled_frames(); }
+  bool spool_is_empty() const override { return !spool_ || spool_->empty(); }
 
   std::optional<ClockReading> clock_at(MachineTime time) const override { return clock_->at(time); }
 
@@ -63,11 +68,11 @@ class CaptureAgent final : public Agent {
   void report() {
     AgentReport report{hello_.name, hello_.instance, ticks_, clock_->report(), uplink_report()};
     if (intake_) report.cameras = intake_->take_reports();
-    const std::string shortfall = uplink_.backlog_shortfall();
+    const std::string shortfall = uplink_.warning();
     if (ticks_ >= kTicksBeforeComplaining) {
       log_change(uplink_problem_, report.uplink.problem, "frames are being saved again");
       log_change(clock_problem_, report.clock.problem, "the clock is locked again");
-      log_change(backlog_problem_, shortfall, "the backlog is large enough again");
+      log_change(backlog_problem_, shortfall, "the uplink and the backlog have room again");
     }
     if (report.uplink.problem.empty()) report.uplink.problem = shortfall;
     follower_.report(report);
@@ -85,6 +90,7 @@ class CaptureAgent final : public Agent {
   Hello hello_;
   std::unique_ptr<ClusterClock> clock_;
   ViewFollower follower_;
+  std::unique_ptr<Spool> spool_;
   Uplink uplink_;
   std::unique_ptr<Intake> intake_;
   std::function<void()> on_finished_;

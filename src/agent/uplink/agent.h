@@ -18,6 +18,8 @@ struct AgentOptions {
   Address encoders;            // the local socket that encoders connect to
   BacklogLimit backlog;
   ClockOptions clock;
+  Disk* spool = nullptr;  // of at least a block. Without one, waiting frames die with the agent.
+  std::string spool_name = "the spool";
 };
 
 // One capture machine's part: names and times its cameras' frames, and gets them saved.
@@ -30,6 +32,10 @@ class Agent {
   virtual void finish(std::function<void()> done) = 0;
   // Since finish(), nothing has been saved for longer than a machine may be cut off.
   virtual bool finish_is_stuck() const = 0;
+  // From now on, what is not saved goes to the spool without waiting.
+  virtual void spool_at_once() = 0;
+  virtual uint64_t unspooled_frames() const = 0;  // that are not saved either
+  virtual bool spool_is_empty() const = 0;
   virtual std::optional<ClockReading> clock_at(MachineTime time) const = 0;
   virtual UplinkReport uplink_report() const = 0;
 };

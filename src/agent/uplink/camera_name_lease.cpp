@@ -11,11 +11,29 @@ constexpr int kRandomBits = 10;  // so that two agents that cannot hear of each 
 
 }  // namespace
 
+void CameraNameLease::ask_for_name() {
+  if (!std::exchange(asks_, true)) claim_everywhere();
+}
+
+void CameraNameLease::inherit(RunId run) {
+  inherited_run_ = run;
+  newest_known_ = std::max(newest_known_, run);
+  for (const Standing& standing : standings_) {
+    if (standing.current()) tell_of_inherited_run(*standing.store);
+  }
+}
+
+// No store may have heard of that run, and recorders must wait for it.
+void CameraNameLease::tell_of_inherited_run(StoreLink& store) const {
+  if (inherited_run_ != 0 && !ever_granted_) store.send(Claim{slot_, camera_, inherited_run_});
+}
+
 bool CameraNameLease::introduce_to(StoreLink& store) {
   auto standing = std::ranges::find(standings_, &store, &Standing::store);
   if (!store.up() || (standing != standings_.end() && standing->current())) return false;
   if (standing == standings_.end()) standing = standings_.emplace(standing);
   *standing = {&store, store.connection()};
+  tell_of_inherited_run(store);
   claim_at(store);
   return true;
 }
@@ -31,17 +49,20 @@ void CameraNameLease::note_route(const std::vector<StoreLink*>& route) {
 }
 
 void CameraNameLease::claim_at(StoreLink& store) const {
-  store.send(Claim{slot_, camera_, run_, {&store == sole_store_ ? 1U : 0U}});
+  if (asks_) store.send(Claim{slot_, camera_, run_, {&store == sole_store_ ? 1U : 0U}});
 }
 
 bool CameraNameLease::may_write_to(const StoreLink& store) const {
   const auto standing = std::ranges::find(standings_, &store, &Standing::store);
-  return standing != standings_.end() && standing->current() && standing->verdict != ClaimVerdict::forbidden;
+  if (standing == standings_.end() || !standing->current()) return false;
+  return standing->verdict != ClaimVerdict::forbidden && (ever_granted_ || standing->may_publish);
 }
 
 void CameraNameLease::on_answer(StoreLink& store, const ClaimAnswer& answer) {
   const auto standing = std::ranges::find(standings_, &store, &Standing::store);
-  if (standing == standings_.end() || tenure_of(answer.run) != tenure_of(run_)) return;
+  if (standing == standings_.end()) return;
+  standing->may_publish = answer.verdict != ClaimVerdict::forbidden;
+  if (tenure_of(answer.run) != tenure_of(run_)) return;
   standing->verdict = answer.verdict;
   newest_known_ = std::max(newest_known_, answer.newest_run);
   const MachineTime now = host_.now();
@@ -58,7 +79,7 @@ void CameraNameLease::refuse(const std::string& reason) {
     host_.count("camera_superseded");
     for (Standing& standing : standings_) standing.verdict.reset();
   }
-  run_ = 0;
+  newest_known_ = std::max(newest_known_, std::exchange(run_, 0));
   changed_ |= std::exchange(state_, ClaimState::refused) != ClaimState::refused || reason_ != reason;
   reason_ = reason;
 }
@@ -82,6 +103,7 @@ bool CameraNameLease::update(MachineTime now, std::optional<ClusterTime> cluster
     const uint64_t moment = std::max(milliseconds, (tenure_of(newest_known_) >> kRandomBits) + 1);
     run_ = first_run_of((moment << kRandomBits) | (host_.random() % (1U << kRandomBits))) - 1;
     state_ = ClaimState::granted;
+    ever_granted_ = true;
     reason_.clear();
     changed_ = true;
     ask_again_at_.reset();

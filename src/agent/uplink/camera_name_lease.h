@@ -16,6 +16,9 @@ class CameraNameLease {
   CameraNameLease(Host& host, uint32_t slot, std::string camera)
       : host_(host), slot_(slot), camera_(std::move(camera)) {}
 
+  // Until then it only binds the slot, so that saving what an earlier agent left takes the name from nobody.
+  void ask_for_name();
+  void inherit(RunId run);  // the last run that an earlier agent left in the spool
   // Binds the slot at this store, if its present connection does not have it yet. True if it did so.
   bool introduce_to(StoreLink& store);
   // Tells a store when it becomes the only one that answers, and when it no longer is.
@@ -29,17 +32,20 @@ class CameraNameLease {
 
   ClaimState state() const { return state_; }
   const std::string& reason() const { return reason_; }
+  RunId run() const { return run_; }
 
  private:
   struct Standing {
     StoreLink* store = nullptr;
     uint32_t connection = 0;
     std::optional<ClaimVerdict> verdict;
+    bool may_publish = false;  // it has said so
     bool current() const { return store->up() && store->connection() == connection; }
   };
 
   void claim_at(StoreLink& store) const;
   void claim_everywhere();
+  void tell_of_inherited_run(StoreLink& store) const;
   void refuse(const std::string& reason);
   bool all_agree(MachineTime now) const;
 
@@ -53,6 +59,9 @@ class CameraNameLease {
   bool changed_ = false;
   RunId run_ = 0;  // as in Claim
   RunId newest_known_ = 0;
+  RunId inherited_run_ = 0;
+  bool asks_ = false;
+  bool ever_granted_ = false;
   std::optional<MachineTime> first_grant_;
   std::optional<MachineTime> ask_again_at_;
 };

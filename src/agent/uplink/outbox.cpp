@@ -2,201 +2,267 @@
 
 #include <algorithm>
 
-#include "base/core/limits.h"
-#include "cluster/links/placement.h"
+#include "agent/uplink/timing.h"
 
 namespace framealign {
 namespace {
 
-constexpr Duration kFullPipe = kMaxLiveAge;  // more frames would only be late, and could not be taken back
-constexpr Duration kInputBurst = 1s;
-constexpr Duration kRecentPastLive = 1s;
-constexpr Duration kLongBacklog = 5s;  // a shorter one goes in order, since recorders are waiting for its start
-constexpr size_t kMaxRecent = 256;
+constexpr uint32_t kFramesInRate = 240;  // a few GOPs, so that a keyframe barely moves it
+constexpr size_t kLoadBytes = size_t{2} << 20;
+constexpr size_t kLoadEntries = 256;
+
+Position after(Position position) { return {position.run, position.index + 1}; }
+bool is_end(const Outbox::Waiting& waiting) { return waiting.entry.header.kind == EntryKind::end; }
 
 }  // namespace
 
-void Outbox::route_to(std::vector<StoreLink*> stores, MachineTime now) {
-  watched_.assign(stores.begin(), stores.begin() + static_cast<ptrdiff_t>(std::min(stores.size(), kCandidates)));
-  const auto silent = [](const StoreLink* store) { return !store->answers(); };
-  std::erase_if(watched_, silent);
-  std::erase_if(stores, silent);
-  std::ranges::stable_sort(stores, {}, &StoreLink::health);
-  stores_ = std::move(stores);
-  scanned_ = 0;
-  // A frame that can still be on time, and that no working store has, does not wait for the backlog's budget.
+Outbox::Place Outbox::first_at(Position position) {
+  if (position >= end_) return waiting_.end();
+  // Most look-ups are of the last few entries, where counting back saves a search through cold memory.
+  if (!waiting_.empty()) {
+    const uint64_t back = waiting_.back().entry.header.index - position.index;
+    const auto guess = waiting_.end() - 1 - static_cast<ptrdiff_t>(back < waiting_.size() ? back : 0);
+    if (guess->position() == position) return guess;
+  }
+  return std::ranges::lower_bound(waiting_, position, {}, &Waiting::position);
+}
+
+Outbox::Waiting* Outbox::find(Position position) {
+  const auto found = first_at(position);
+  return found != waiting_.end() && found->position() == position ? &*found : nullptr;
+}
+
+void Outbox::route_to(Route route, MachineTime now) {
+  route_ = std::move(route);
   auto young = waiting_.end();
-  while (young != waiting_.begin() && std::prev(young)->live_until + kMaxLiveAge > now) --young;
-  for (; young != waiting_.end(); ++young) {
-    const bool stranded =
-        std::ranges::none_of(young->copies, [](const Copy& copy) { return copy.valid() && copy.store->answers(); });
-    if (stranded && young->live_until > now) send_missing_copies(*young, now);
+  while (young != waiting_.begin() && std::prev(young)->arrived + kMaxLiveAge > now) --young;
+  if (young != waiting_.end()) next_live_ = std::min(next_live_, young->position());
+  to_save_ = unsaved_.without(backlog_);
+  to_save_.remove_before(young != waiting_.end() ? young->position() : end_);
+  backlog_ = unsaved_.without(to_save_);
+}
+
+void Outbox::take_in(const Waiting& waiting) {
+  const Range range = Range::of(waiting.position());
+  unsaved_.add(range);
+  backlog_.add(range);
+  end_ = std::max(end_, range.limit());
+  bytes_ += weight_of(waiting);
+  unsaved_bytes_ += weight_of(waiting);
+  // By the camera's own rate, since the burst after a stall is not the show's.
+  if (const FrameRate rate = waiting.entry.header.rate; !is_end(waiting) && rate.valid()) {
+    frames_in_rate_ = std::min(frames_in_rate_ + 1, kFramesInRate);
+    input_rate_ += (waiting.payload_bytes / to_seconds(rate.period()) - input_rate_) / frames_in_rate_;
   }
 }
 
 void Outbox::append(Entry entry, MachineTime now) {
-  const bool had_backlog = has_backlog();
+  invariant(entry.header.position() >= end_);
   const MachineTime live_until = now + kMaxLiveAge - std::chrono::microseconds(entry.header.age_us);
-  // The burst after a stall is not the show's rate.
-  if (counted_until_ < now + kInputBurst && entry.header.rate.valid()) {
-    counted_until_ = std::max(counted_until_, now) + entry.header.rate.period();
-    backlog_budget_.note_input(entry.payload.size());
+  const auto payload_bytes = static_cast<uint32_t>(entry.payload.size());
+  unspooled_.add(Range::of(entry.header.position()));
+  take_in(waiting_.emplace_back(Waiting{std::move(entry), now, live_until, std::nullopt, payload_bytes}));
+  if (live_until > now) {
+    last_live_until_ = now + kMaxLiveAge;
+  } else if (live_until + uplink::kSlowEncoderGrace > now) {
+    const Range range = Range::of(waiting_.back().position());
+    backlog_.remove(range);
+    to_save_.add(range);
   }
-  Waiting& waiting = waiting_.emplace_back(Waiting{std::move(entry), live_until});
-  bytes_ += weight_of(waiting);
-  unsaved_bytes_ += weight_of(waiting);
-  ++unsaved_entries_;
-  const bool pipe_is_full = !stores_.empty() && stores_.front()->lag(now) > kFullPipe;
-  if (live_until <= now || pipe_is_full) {
-    const bool long_backlog = had_backlog && waiting_[scanned_].live_until + kLongBacklog < now;
-    if (long_backlog && live_until + kRecentPastLive > now) recent_.push_back(waiting.entry.header.position());
-    if (recent_.size() > kMaxRecent) recent_.pop_front();
-    return;
+}
+
+void Outbox::recover(std::vector<SpoolScan::Found> left_behind) {
+  std::ranges::sort(left_behind, {}, [](const SpoolScan::Found& found) { return found.record.header.position(); });
+  for (const auto& [record, offset, cluster] : left_behind) {
+    const Position position = record.header.position();
+    if (find(position) != nullptr) {
+      spool_->release(offset);
+      continue;
+    }
+    const Waiting waiting{
+        .entry{record.header}, .spooled_at = offset, .payload_bytes = record.payload_bytes, .in_memory = false};
+    take_in(*waiting_.insert(first_at(position), waiting));
   }
-  send_missing_copies(waiting, now);
-  if (!had_backlog) scanned_ = waiting_.size();
 }
 
-Outbox::Copy* Outbox::copy_at(Waiting& waiting, const StoreLink& store) {
-  auto* const found =
-      std::ranges::find_if(waiting.copies, [&](const Copy& copy) { return copy.store == &store && copy.valid(); });
-  return found == waiting.copies.end() ? nullptr : found;
+Outbox::Waiting* Outbox::next(Urgency urgency, MachineTime now) {
+  if (urgency == Urgency::live) return next_live(now);
+  if (urgency == Urgency::backlog) return next_of_backlog();
+  return to_save_.empty() ? nullptr : find(to_save_.ranges().front().start());
 }
 
-bool Outbox::Copy::counts(bool live) const {
-  if (!valid() || refused) return false;
-  return saved ? !live || store->answers() : store->health() == StoreHealth::good;
-}
-
-bool Outbox::worth_sending(Waiting& waiting, const StoreLink& store) {
-  const Copy* copy = copy_at(waiting, store);
-  return copy == nullptr || (copy->refused && store.health() == StoreHealth::good);
-}
-
-bool Outbox::send_missing_copies(Waiting& waiting, MachineTime now) {
-  const bool live = waiting.live_until > now;
-  auto serves = [&](const Copy& copy) { return copy.valid() && copy.store->answers(); };
-  // The stores repair a saved frame's lost copy. Resending would flood the survivors just as outputs turn to them.
-  if (waiting.acknowledged && (!live || std::ranges::any_of(waiting.copies, serves))) return false;
-  auto counts = [&](const Copy& copy) { return copy.counts(live); };
-  bool sent = false;
-  auto send_to = [&](StoreLink& store) {
-    // Take the place of the copy that is worth least.
-    *std::ranges::min_element(waiting.copies, {}, [&](const Copy& copy) {
-      return std::tuple(copy.store != &store, counts(copy), serves(copy), copy.valid());
-    }) = {&store, store.connection()};
-    store.put(slot_, waiting.entry, live, now);
-    backlog_budget_.spend(waiting.entry.payload.size());
-    sent = true;
-  };
-  const auto enough = static_cast<ptrdiff_t>(kCopies);
-  auto better_than_none = [&](const StoreLink& store) {
-    return live ? std::ranges::count_if(waiting.copies, serves) < enough : store.saves_as_it_drains();
-  };
-  for (StoreLink* store : stores_) {
-    if (std::ranges::count_if(waiting.copies, counts) >= enough) break;
-    if (store->health() != StoreHealth::good && !better_than_none(*store)) break;
-    if (worth_sending(waiting, *store)) send_to(*store);
+// The stores repair a saved frame's lost copy. Resending would flood the survivors just as outputs turn to them.
+Outbox::Waiting* Outbox::next_live(MachineTime now) {
+  for (auto it = first_at(next_live_); it != waiting_.end(); next_live_ = after(it->position()), ++it) {
+    if (it->entry.header.key) awaits_keyframe_ = false;
+    if (it->live_until <= it->arrived || !it->in_memory || it->copies.served()) continue;
+    if (it->live_until > now && !left_out_ && !awaits_keyframe_) return &*it;
+    awaits_keyframe_ |= it->copies.never_sent();
   }
-  // Bad disks can push copies so far down the ranking that no output is looking there.
-  auto has_it = [&](const StoreLink* store) { return copy_at(waiting, *store) != nullptr; };
-  for (StoreLink* store : watched_) {
-    if (!live || std::ranges::count_if(watched_, has_it) >= static_cast<ptrdiff_t>(kCopies)) break;
-    if (!has_it(store)) send_to(*store);
-  }
-  return sent;
+  return nullptr;
 }
 
-bool Outbox::send_backlog(MachineTime now) {
-  if (stores_.empty()) scanned_ = waiting_.size();
-  while (has_backlog()) {
-    if (send_missing_copies(waiting_[scanned_++], now)) return true;
+Outbox::Waiting* Outbox::next_of_backlog() {
+  for (const Position from : {backlog_from_, Position{}}) {
+    if (const auto range = backlog_.first_from(from); range && range->start() < next_live_) return find(range->start());
+  }
+  return nullptr;
+}
+
+void Outbox::note_sent(Waiting& waiting, bool relayed, MachineTime now) {
+  const Range range = Range::of(waiting.position());
+  backlog_.remove(range);
+  to_save_.remove(range);
+  if (next_live_ <= range.start()) next_live_ = range.limit();
+  if (relayed) relayed_.push_back({range.start(), now});
+  shed_payload(waiting, now);
+}
+
+void Outbox::load(const Waiting& first) {
+  if (std::exchange(loading_, true)) return;
+  std::vector<Position> positions;
+  std::vector<Disk::Extent> extents;
+  size_t bytes = 0;
+  for (auto it = first_at(first.position()); it != waiting_.end() && bytes < kLoadBytes; ++it) {
+    const Range range = Range::of(it->position());
+    if (it->in_memory || !it->spooled_at || !(backlog_.contains(range) || to_save_.contains(range))) break;
+    positions.push_back(range.start());
+    extents.push_back({*it->spooled_at, it->payload_bytes});
+    bytes += std::max<size_t>(it->payload_bytes, kLoadBytes / kLoadEntries);
+  }
+  invariant(!positions.empty());
+  spool_->read(std::move(extents), lifetime_.guard([this, positions](std::vector<Bytes> payloads) {
+    on_loaded(positions, std::move(payloads));
+  }));
+}
+
+void Outbox::on_loaded(const std::vector<Position>& positions, std::vector<Bytes> payloads) {
+  loading_ = false;
+  uint64_t damaged = 0;
+  for (size_t i = 0; i < positions.size(); ++i) {
+    Waiting* waiting = find(positions[i]);
+    if (waiting == nullptr || waiting->acknowledged) continue;
+    waiting->entry.payload = std::move(payloads[i]);
+    waiting->in_memory = true;
+    if (waiting->entry.intact()) continue;
+    ++damaged;
+    const auto place = first_at(positions[i]);
+    erase(place, std::next(place));
+  }
+  if (damaged > 0) spool_->note_damaged(damaged);
+  on_loaded_();
+}
+
+bool Outbox::offer_to_spool(const std::string& camera, MachineTime arrived_by, bool one_disk_is_all, size_t room,
+                            std::vector<Spool::Item>& items) {
+  Position from;
+  while (const auto range = unspooled_.first_from(from)) {
+    const Waiting& waiting = *first_at(range->start());
+    if (waiting.arrived > arrived_by) break;
+    if (room == 0) return true;
+    from = after(range->start());
+    if (one_disk_is_all && waiting.copies.saved_anywhere()) {
+      unspooled_.remove(Range::of(range->start()));
+    } else {
+      items.push_back({camera, waiting.entry});
+      room -= std::min(room, weight_of(waiting));
+    }
   }
   return false;
 }
 
-bool Outbox::send_recent(MachineTime now) {
-  while (!recent_.empty()) {
-    const auto waiting = first_at(recent_.front());
-    recent_.pop_front();
-    if (waiting != waiting_.end() && send_missing_copies(*waiting, now)) return true;
-  }
-  return false;
+bool Outbox::note_spooled(Position position, uint64_t offset, MachineTime now) {
+  Waiting* waiting = find(position);
+  if (waiting == nullptr || waiting->acknowledged) return false;
+  unspooled_.remove(Range::of(position));
+  waiting->spooled_at = offset;
+  shed_payload(*waiting, now);
+  return true;
 }
 
-std::deque<Outbox::Waiting>::iterator Outbox::first_at(Position position) {
-  // Receipts are nearly always about the last few entries, where counting back saves a search through cold memory.
-  if (!waiting_.empty()) {
-    const uint64_t back = waiting_.back().entry.header.index - position.index;
-    const auto guess = waiting_.end() - 1 - static_cast<ptrdiff_t>(back < waiting_.size() ? back : 0);
-    if (guess->entry.header.position() == position) return guess;
-  }
-  return std::ranges::lower_bound(waiting_, position, {},
-                                  [](const Waiting& waiting) { return waiting.entry.header.position(); });
-}
-
-void Outbox::note_settled(const Waiting& waiting) {
+void Outbox::settle(Waiting& waiting) {
+  const Range range = Range::of(waiting.position());
+  for (RangeSet* set : {&unsaved_, &backlog_, &to_save_, &unspooled_}) set->remove(range);
   unsaved_bytes_ -= weight_of(waiting);
-  --unsaved_entries_;
+  if (const auto offset = std::exchange(waiting.spooled_at, std::nullopt)) spool_->release(*offset);
 }
 
-RangeSet Outbox::on_saved(const StoreLink& store, Range range) {
+void Outbox::shed_payload(Waiting& waiting, MachineTime now) {
+  if (waiting.live_until > now || (!waiting.acknowledged && !waiting.spooled_at)) return;
+  if (waiting.acknowledged) bytes_ -= std::exchange(waiting.payload_bytes, 0);
+  waiting.entry.payload = {};
+  waiting.in_memory = false;
+}
+
+RangeSet Outbox::on_saved(const StoreLink& store, Range range, MachineTime now) {
   RangeSet acknowledged;
-  for (auto it = first_at(range.start()); it != waiting_.end() && it->entry.header.position() < range.limit(); ++it) {
-    Copy* copy = copy_at(*it, store);
-    if (copy == nullptr) continue;
-    copy->saved = true;
-    copy->refused = false;
-    static_assert(kCopies == 2);
-    const auto on_another_disk = [&](const Copy& other) {
-      return other.saved && other.valid() && other.store->disk() != store.disk();
-    };
-    if (it->acknowledged || std::ranges::none_of(it->copies, on_another_disk)) continue;
+  for (auto it = first_at(range.start()); it != waiting_.end() && it->position() < range.limit(); ++it) {
+    if (!it->copies.note_saved(store) || it->acknowledged) continue;
     it->acknowledged = true;
-    note_settled(*it);
-    if (it->entry.header.kind != EntryKind::end) acknowledged.add(Range::of(it->entry.header.position()));
+    settle(*it);
+    shed_payload(*it, now);
+    if (!is_end(*it)) acknowledged.add(Range::of(it->position()));
   }
   return acknowledged;
 }
 
 void Outbox::on_unsaved(const StoreLink& store, Range range) {
-  auto it = first_at(range.start());
-  scanned_ = std::min(scanned_, static_cast<size_t>(it - waiting_.begin()));
-  for (; it != waiting_.end() && it->entry.header.position() < range.limit(); ++it) {
-    if (Copy* copy = copy_at(*it, store); copy != nullptr && !copy->saved) copy->refused = true;
+  for (auto it = first_at(range.start()); it != waiting_.end() && it->position() < range.limit(); ++it) {
+    if (it->copies.note_refused(store) && !it->acknowledged) to_save_.add(Range::of(it->position()));
   }
 }
 
-void Outbox::discard_finished(MachineTime now) {
-  for (; !waiting_.empty() && waiting_.front().acknowledged && waiting_.front().live_until < now;
-       waiting_.pop_front()) {
-    bytes_ -= weight_of(waiting_.front());
-    scanned_ -= scanned_ > 0 ? 1 : 0;
+void Outbox::maintain(MachineTime now, ClusterTime at_risk) {
+  for (auto it = first_at(past_due_); it != waiting_.end() && it->live_until <= now; ++it) {
+    shed_payload(*it, now);
+    past_due_ = after(it->position());
   }
+  erase(waiting_.begin(), std::ranges::find_if(waiting_, [&](const Waiting& waiting) {
+          return !waiting.acknowledged || waiting.live_until > now;
+        }));
+  for (; !relayed_.empty() && relayed_.front().at + uplink::kRelayTimeout < now; relayed_.pop_front()) {
+    Waiting* waiting = find(relayed_.front().position);
+    if (waiting == nullptr || waiting->acknowledged || !waiting->copies.forget_unconfirmed_relays()) continue;
+    waiting->relay_failed = true;
+    to_save_.add(Range::of(waiting->position()));
+  }
+  skip_ahead_of_recorders(at_risk);
+}
+
+// Sent in order, a backlog that is longer than the history would reach recorders too late from end to end.
+void Outbox::skip_ahead_of_recorders(ClusterTime at_risk) {
+  const auto range = backlog_.first_from(backlog_from_);
+  if (!range || first_at(range->start())->entry.header.bundle_time > at_risk) return;
+  auto useful = std::ranges::partition_point(first_at(range->start()), waiting_.end(), [&](const Waiting& waiting) {
+    return waiting.entry.header.bundle_time <= at_risk + uplink::kHeadStart;
+  });
+  useful = std::find_if(useful, waiting_.end(), [](const Waiting& waiting) { return waiting.entry.header.key; });
+  if (useful != waiting_.end()) backlog_from_ = useful->position();
+}
+
+void Outbox::erase(const Place& first, const Place& last) {
+  for (auto it = first; it != last; ++it) {
+    if (!it->acknowledged) settle(*it);
+    bytes_ -= weight_of(*it);
+  }
+  waiting_.erase(first, last);
 }
 
 std::optional<MachineTime> Outbox::oldest_frame() const {
-  const auto first = std::ranges::find_if(
-      waiting_, [](const Waiting& waiting) { return waiting.entry.header.kind != EntryKind::end; });
+  const auto first = std::ranges::find_if_not(waiting_, is_end);
   return first == waiting_.end() ? std::nullopt : std::optional(first->live_until);
 }
 
 std::optional<RangeSet> Outbox::drop_oldest() {
-  auto is_end = [](const Waiting& waiting) { return waiting.entry.header.kind == EntryKind::end; };
   const auto first = std::ranges::find_if_not(waiting_, is_end);
   if (first == waiting_.end()) return std::nullopt;
   const auto last = std::find_if(std::next(first), waiting_.end(),
                                  [&](const Waiting& waiting) { return waiting.entry.header.key || is_end(waiting); });
   RangeSet dropped;
   for (auto it = first; it != last; ++it) {
-    bytes_ -= weight_of(*it);
-    if (it->acknowledged) continue;
-    note_settled(*it);
-    dropped.add(Range::of(it->entry.header.position()));
+    if (!it->acknowledged) dropped.add(Range::of(it->position()));
   }
-  const auto start = static_cast<size_t>(first - waiting_.begin());
-  if (scanned_ > start) scanned_ -= std::min(scanned_ - start, static_cast<size_t>(last - first));
-  waiting_.erase(first, last);
+  erase(first, last);
   return dropped;
 }
 

@@ -1,74 +1,125 @@
 #pragma once
 
-#include <array>
 #include <deque>
+#include <functional>
+#include <map>
 #include <vector>
 
-#include "agent/uplink/backlog_budget.h"
-#include "agent/uplink/store_link.h"
+#include "agent/uplink/copies.h"
+#include "agent/uplink/spool.h"
 
 namespace framealign {
+
+// In the order in which they are served.
+enum class Urgency : uint8_t {
+  live,    // it can still be on time, and no store that answers has it
+  saving,  // it was sent a moment ago but is short of copies, or has just come from a slow encoder
+  backlog,
+};
 
 // One camera's entries, from when they are made until they are saved twice and past due.
 class Outbox {
  public:
-  Outbox(uint32_t slot, BacklogBudget& pacer) : slot_(slot), backlog_budget_(pacer) {}
+  struct Waiting {
+    Entry entry;  // without its payload unless it is `in_memory`
+    MachineTime arrived;
+    MachineTime live_until;
+    std::optional<uint64_t> spooled_at;
+    uint32_t payload_bytes = 0;
+    Copies copies;
+    bool in_memory = true;
+    bool acknowledged = false;
+    bool relay_failed = false;
 
-  // The stores that may be written to, in the camera's order of preference.
-  void route_to(std::vector<StoreLink*> stores, MachineTime now);
+    Position position() const { return entry.header.position(); }
+  };
+
+  // `spool` may be null. `on_loaded` follows each load().
+  Outbox(uint32_t slot, Spool* spool, std::function<void()> on_loaded)
+      : slot_(slot), spool_(spool), on_loaded_(std::move(on_loaded)) {}
+
+  void route_to(Route route, MachineTime now);
   void append(Entry entry, MachineTime now);
-  // Sends one entry that is short of copies. False if there is none.
-  bool send_backlog(MachineTime now);
-  // The same, but only of a slow encoder's latest. Behind a long backlog, those would miss the recorders too.
-  bool send_recent(MachineTime now);
+  void recover(std::vector<SpoolScan::Found> left_behind);
   // Returns what now has two copies on disk for the first time.
-  RangeSet on_saved(const StoreLink& store, Range range);
+  RangeSet on_saved(const StoreLink& store, Range range, MachineTime now);
   void on_unsaved(const StoreLink& store, Range range);
-  void discard_finished(MachineTime now);
+  // `at_risk`: recorders stop waiting for frames before this.
+  void maintain(MachineTime now, ClusterTime at_risk);
   // Drops the oldest group of pictures, and returns what was not saved of it. Empty if there is nothing to drop.
   std::optional<RangeSet> drop_oldest();
 
-  bool has_backlog() const { return scanned_ < waiting_.size(); }
-  size_t bytes() const { return bytes_; }
+  // The entry of that urgency that should go next, or null. It is valid until the outbox changes.
+  Waiting* next(Urgency urgency, MachineTime now);
+  // It has gone to every store that it can go to for now.
+  void note_sent(Waiting& waiting, bool relayed, MachineTime now);
+  void load(const Waiting& first);  // reads it, and some that will follow it, back from the spool
+  // While it is left out, its frames wait as backlog. It is live again from a keyframe.
+  void leave_out(bool left_out) { left_out_ = left_out; }
+
+  // Adds the entries that arrived by that time and are not in the spool. True if `room` ran out first.
+  bool offer_to_spool(const std::string& camera, MachineTime arrived_by, bool one_disk_is_all, size_t room,
+                      std::vector<Spool::Item>& items);
+  bool note_spooled(Position position, uint64_t offset, MachineTime now);  // false if it is no longer needed
+
+  uint32_t slot() const { return slot_; }
+  const Route& route() const { return route_; }
+  bool left_out() const { return left_out_; }
+  bool empty() const { return waiting_.empty(); }
+  bool has_backlog() const { return !backlog_.empty(); }
+  double input_rate() const { return input_rate_; }  // bytes a second, as of its last frames
+  double live_rate(MachineTime now) const { return now < last_live_until_ ? input_rate_ : 0; }
+  size_t bytes() const { return bytes_; }  // in memory or in the spool
   size_t unsaved_bytes() const { return unsaved_bytes_; }
-  size_t unsaved_entries() const { return unsaved_entries_; }
+  const RangeSet& unsaved() const { return unsaved_; }
+  uint64_t unspooled_entries() const { return unspooled_.size(); }
+  Position end() const { return end_; }
   std::optional<MachineTime> oldest_frame() const;
 
  private:
-  struct Copy {
-    const StoreLink* store = nullptr;
-    uint32_t connection = 0;
-    bool saved = false;
-    bool refused = false;  // the store will not save it, but still offers it to live outputs
-    // After a reconnection the store may have lost its disk, so an older copy does not count.
-    bool valid() const { return store != nullptr && store->up() && store->connection() == connection; }
-    bool counts(bool live) const;  // toward the two that a frame needs
-  };
-  struct Waiting {
-    Entry entry;
-    MachineTime live_until;
-    std::array<Copy, 4> copies{};
-    bool acknowledged = false;
+  using Place = std::deque<Waiting>::iterator;
+  struct Relayed {
+    Position position;
+    MachineTime at;
   };
 
-  static Copy* copy_at(Waiting& waiting, const StoreLink& store);
-  static bool worth_sending(Waiting& waiting, const StoreLink& store);
-  static size_t weight_of(const Waiting& waiting) { return sizeof(Waiting) + waiting.entry.payload.size(); }
-  bool send_missing_copies(Waiting& waiting, MachineTime now);
-  std::deque<Waiting>::iterator first_at(Position position);
-  void note_settled(const Waiting& waiting);
+  static size_t weight_of(const Waiting& waiting) { return sizeof(Waiting) + waiting.payload_bytes; }
+  Place first_at(Position position);
+  Waiting* find(Position position);
+  void take_in(const Waiting& waiting);
+  Waiting* next_live(MachineTime now);
+  Waiting* next_of_backlog();
+  void skip_ahead_of_recorders(ClusterTime at_risk);
+  void on_loaded(const std::vector<Position>& positions, std::vector<Bytes> payloads);
+  void settle(Waiting& waiting);
+  void shed_payload(Waiting& waiting, MachineTime now);
+  void erase(const Place& first, const Place& last);
 
   uint32_t slot_;
-  BacklogBudget& backlog_budget_;
-  std::vector<StoreLink*> stores_;   // best first
-  std::vector<StoreLink*> watched_;  // those that outputs subscribe at
-  MachineTime counted_until_;
+  Spool* spool_;
+  std::function<void()> on_loaded_;
+  Route route_;
   std::deque<Waiting> waiting_;
-  size_t scanned_ = 0;           // entries before this have every copy that they can get for now
-  std::deque<Position> recent_;  // not live, but no older than an encoder may buffer
+  RangeSet unsaved_;  // the next three are parts of this one
+  RangeSet backlog_;
+  RangeSet to_save_;
+  RangeSet unspooled_;
+  Position end_;
+  Position next_live_;     // those before it have had their chance to go as live frames
+  Position past_due_;      // those before it are kept in memory only for want of a disk
+  Position backlog_from_;  // those before it go last
+  std::deque<Relayed> relayed_;
+  bool left_out_ = false;
+  bool awaits_keyframe_ = false;  // a live frame was not sent, so the rest of its GOP cannot be shown
+  bool loading_ = false;
+  double input_rate_ = 0;
+  uint32_t frames_in_rate_ = 0;
+  MachineTime last_live_until_;
   size_t bytes_ = 0;
   size_t unsaved_bytes_ = 0;
-  size_t unsaved_entries_ = 0;
+  Lifetime lifetime_;
 };
+
+using Outboxes = std::map<std::string, Outbox*>;  // by camera
 
 }  // namespace framealign

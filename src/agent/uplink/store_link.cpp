@@ -6,6 +6,7 @@ namespace {
 constexpr Duration kStallMargin = 250ms;
 constexpr int kStallRatio = 3;
 constexpr Duration kRestAfterRefusal = 300ms;
+constexpr Duration kMeasureInterval = 1ms;  // it costs a system call
 
 }  // namespace
 
@@ -23,6 +24,40 @@ bool StoreLink::assess(MachineTime now, Duration quickest_lag) {
   return std::exchange(health_, health) != health;
 }
 
+void StoreLink::put(uint32_t slot, const Entry& entry, bool live, MachineTime now) {
+  WriterLink::put(slot, entry, live, now);
+  note_queued(entry.payload.size());
+}
+
+void StoreLink::relay(uint32_t slot, const Entry& entry, bool live, StoreLink& other, MachineTime now) {
+  send_frame(Relay{{slot, live, entry.header}, other.member()}, entry.payload, now);
+  note_queued(entry.payload.size());
+  other.send(Expect{slot, entry.header.position()});
+}
+
+void StoreLink::note_queued(size_t bytes) {
+  unsent_ += bytes;
+  uncarried_ += bytes;
+}
+
+void StoreLink::measure_unsent(MachineTime now) {
+  if (now - measured_at_ < kMeasureInterval) return;
+  measured_at_ = now;
+  unsent_ = facts().unsent_bytes;
+}
+
+bool StoreLink::has_less_unsent_than(size_t bytes, MachineTime now) {
+  if (unsent_ >= bytes) measure_unsent(now);
+  return unsent_ < bytes;
+}
+
+StoreLink::Flow StoreLink::take_flow(MachineTime now) {
+  if (uncarried_ > 0) measure_unsent(now);
+  const size_t carried = uncarried_ - std::min(uncarried_, unsent_);
+  uncarried_ -= carried;
+  return {carried, std::exchange(left_over_, uncarried_) > carried};
+}
+
 void StoreLink::on_up() {
   start_afresh();
   health_ = StoreHealth::good;
@@ -32,6 +67,8 @@ void StoreLink::on_up() {
 
 void StoreLink::on_down() {
   health_ = StoreHealth::down;
+  unsent_ = uncarried_ = left_over_ = 0;
+  at_risk_ = {};
   observer_.on_connection_change(*this);
 }
 
@@ -40,6 +77,7 @@ Result<> StoreLink::handle(Message& message) {
     if constexpr (std::is_same_v<T, Receipt>) {
       note_receipt(answer);
       store_problem_ = answer.problem;
+      at_risk_ = plausible_time(answer.at_risk) ? answer.at_risk : ClusterTime{};
       if (!answer.unsaved.empty()) rest_until_ = host().now() + kRestAfterRefusal;
       observer_.on_receipt(*this, answer);
     } else {

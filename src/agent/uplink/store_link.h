@@ -23,6 +23,11 @@ class StoreLink : public WriterLink {
     virtual void on_receipt(StoreLink& store, const Receipt& receipt) = 0;
   };
 
+  struct Flow {
+    size_t carried = 0;   // bytes of frames that have left the socket
+    bool queued = false;  // some have been in it all the while
+  };
+
   StoreLink(Host& host, const Address& address, const Hello& hello, Observer& observer)
       : WriterLink(host, address, hello), observer_(observer) {}
 
@@ -33,16 +38,30 @@ class StoreLink : public WriterLink {
   bool saves_as_it_drains() const { return health_ == StoreHealth::live_only && draining() && saving(); }
   bool answers() const { return health_ < StoreHealth::stalled; }
   const std::string& store_problem() const { return store_problem_; }
+  ClusterTime at_risk() const { return at_risk_; }
+
+  void put(uint32_t slot, const Entry& entry, bool live, MachineTime now);
+  // The entry crosses our uplink once. This store passes it to the other, which confirms it to us itself.
+  void relay(uint32_t slot, const Entry& entry, bool live, StoreLink& other, MachineTime now);
+  bool has_less_unsent_than(size_t bytes, MachineTime now);
+  Flow take_flow(MachineTime now);  // since the last call
 
  private:
   void on_up() override;
   void on_down() override;
   Result<> handle(Message& message) override;
+  void note_queued(size_t bytes);
+  void measure_unsent(MachineTime now);
 
   Observer& observer_;
   StoreHealth health_ = StoreHealth::down;
   MachineTime rest_until_;
   std::string store_problem_;
+  ClusterTime at_risk_{};
+  size_t unsent_ = 0;  // as last measured, and what was put since
+  MachineTime measured_at_;
+  size_t uncarried_ = 0;
+  size_t left_over_ = 0;  // of those, at the last take_flow()
 };
 
 }  // namespace framealign

@@ -2,14 +2,14 @@
 
 #include <algorithm>
 
-#include "base/core/limits.h"
+#include "agent/uplink/timing.h"
 #include "cluster/links/placement.h"
 
 namespace framealign {
 namespace {
 
-constexpr Duration kIdleTick = 50ms;
-constexpr Duration kBacklogTick = 10ms;
+using uplink::kTick;
+
 constexpr Duration kUnsavedAlarm = 2s;
 constexpr Duration kNoLag = 1h;
 constexpr Duration kLongestOwnQueue = 500ms;
@@ -32,43 +32,78 @@ class Uplink::Log : public CameraLog {
   CameraUplink& camera_;
 };
 
-Uplink::Uplink(Host& host, Hello hello, const View& view, const ClusterClock& clock, BacklogLimit backlog)
+Uplink::Uplink(Host& host, Hello hello, const View& view, const ClusterClock& clock, BacklogLimit backlog, Spool* spool)
     : host_(host),
       hello_(std::move(hello)),
       view_(view),
       clock_(clock),
-      backlog_limit_(backlog),
-      backlog_budget_(host.now()),
+      spool_(spool),
+      spool_taken_over_(spool == nullptr),
       stores_([this, observer = static_cast<StoreLink::Observer*>(this)](const Address& address) {
         return std::make_unique<StoreLink>(host_, address, hello_, *observer);
       }),
+      keeper_(host, spool, backlog, outboxes_, std::bind_front(&Uplink::on_dropped, this)),
       last_saved_(host.now()),
       timer_(host.make_timer([this] { tick(); })) {
   hello_.purpose = Purpose::publish;
-  timer_->set(host.now() + kIdleTick);
+  timer_->set(host.now() + kTick);
+}
+
+Uplink::CameraUplink& Uplink::camera_named(const std::string& name) {
+  if (const auto known = outboxes_.find(name); known != outboxes_.end()) return cameras_.at(known->second->slot());
+  const uint32_t slot = ++last_slot_;
+  const auto on_loaded = [this] { sender_.send_all(); };
+  CameraUplink& camera =
+      cameras_.emplace(slot, CameraUplink{name, nullptr, {host_, slot, name}, {slot, spool_, on_loaded}}).first->second;
+  outboxes_[name] = &camera.outbox;
+  sender_.on_cameras();
+  route(slot, camera, host_.now());
+  return camera;
+}
+
+// A spool's frames go only to the cluster that they were taken for, and a store says which cluster this is.
+void Uplink::take_over_spool() {
+  if (spool_taken_over_ || !spool_->scanned()) return;
+  const auto up = std::ranges::find_if(stores_, [](const auto& item) { return item.second->up(); });
+  if (up == stores_.end()) {
+    if (spool_->left_behind().empty()) return;
+    for (const Member* member : candidates_for(view_, spool_->left_behind().front().record.camera)) stores_.to(*member);
+    return;
+  }
+  spool_taken_over_ = true;
+  std::map<std::string, std::vector<SpoolScan::Found>> by_camera;
+  for (SpoolScan::Found& found : spool_->join(up->second->cluster())) by_camera[found.record.camera].push_back(found);
+  for (auto& [name, entries] : by_camera) {
+    CameraUplink& camera = camera_named(name);
+    // Any that would not come before our own entries stay in the spool, for the next agent.
+    const RunId own = camera.lease.run() != 0 ? camera.lease.run() : camera.outbox.end().run;
+    std::erase_if(entries, [&](const SpoolScan::Found& found) { return own != 0 && found.record.header.run >= own; });
+    RunId last_run = 0;
+    for (const SpoolScan::Found& found : entries) last_run = std::max(last_run, found.record.header.run);
+    camera.lease.inherit(last_run);
+    camera.outbox.recover(std::move(entries));
+  }
+  last_saved_ = host_.now();
 }
 
 Result<std::unique_ptr<CameraLog>> Uplink::open(const std::string& name, CameraLog::Observer& observer) {
   if (auto valid = check_name(name); !valid) return failure("the camera's name: {}", valid.error());
-  auto found = std::ranges::find(cameras_, name, [](const auto& item) { return item.second.name; });
-  if (found == cameras_.end()) {
-    if (cameras_.size() >= kMaxCamerasPerAgent) return failure("an agent has at most {} cameras", kMaxCamerasPerAgent);
-    const uint32_t slot = ++last_slot_;
-    found = cameras_.emplace(slot, CameraUplink{name, nullptr, {host_, slot, name}, {slot, backlog_budget_}}).first;
-    route(slot, found->second, host_.now());
+  if (cameras_.size() >= kMaxCamerasPerAgent && !outboxes_.contains(name)) {
+    return failure("an agent has at most {} cameras", kMaxCamerasPerAgent);
   }
-  CameraUplink& camera = found->second;
+  CameraUplink& camera = camera_named(name);
   if (camera.observer != nullptr) return failure("another encoder on this machine has the camera \"{}\"", name);
   camera.observer = &observer;
+  camera.lease.ask_for_name();
   camera.must_tell_state = camera.lease.state() != ClaimState::pending;
   return std::make_unique<Log>(*this, camera);
 }
 
 void Uplink::append(CameraUplink& camera, Entry entry) {
   const MachineTime now = host_.now();
-  if (camera.outbox.unsaved_entries() == 0) last_saved_ = now;
+  if (camera.outbox.unsaved().empty()) last_saved_ = now;
   camera.outbox.append(std::move(entry), now);
-  if (camera.outbox.has_backlog()) send_backlog(now);
+  sender_.on_append(camera.outbox);
 }
 
 void Uplink::on_view() {
@@ -78,6 +113,7 @@ void Uplink::on_view() {
 void Uplink::route_all() {
   const MachineTime now = host_.now();
   for (auto& [slot, camera] : cameras_) route(slot, camera, now);
+  sender_.send_all();
 }
 
 // Goes down the ranking until it has a spare for the two that it will use, however many stores are out.
@@ -87,24 +123,33 @@ void Uplink::route(uint32_t slot, CameraUplink& camera, MachineTime now) {
   for (const Member* member : rank_members(view_, camera.name)) {
     if (promising == kCandidates) break;
     StoreLink& store = stores_.to(*member);
-    if (camera.lease.introduce_to(store)) {
+    if (camera.lease.introduce_to(store) && camera.lease.may_write_to(store)) {
       for (const Range& range : camera.dropped.ranges()) store.send(Dropped{{slot, range}});
+      camera.told = {};
     }
     if (camera.lease.may_write_to(store)) route.push_back(&store);
     const bool connecting = store.connection() == 0 && now - store.changed_at() < 1s;
     promising += connecting || store.health() == StoreHealth::good ? 1 : 0;
   }
   camera.lease.note_route(route);
-  camera.outbox.route_to(std::move(route), now);
+  camera.outbox.route_to(Route(std::move(route)), now);
 }
 
-void Uplink::on_connection_change(StoreLink& /*store*/) { route_all(); }
+void Uplink::on_connection_change(StoreLink& /*store*/) {
+  take_over_spool();
+  route_all();
+}
 
 void Uplink::on_answer(StoreLink& store, const ClaimAnswer& answer) {
   const auto found = cameras_.find(answer.slot);
   if (found == cameras_.end()) return;
-  found->second.lease.on_answer(store, answer);
-  if (answer.verdict == ClaimVerdict::forbidden) route(answer.slot, found->second, host_.now());
+  CameraUplink& camera = found->second;
+  const bool could_write = camera.lease.may_write_to(store);
+  camera.lease.on_answer(store, answer);
+  if (camera.lease.may_write_to(store) != could_write) {
+    camera.told = {};
+    route(answer.slot, camera, host_.now());
+  }
   // The observer must hear of a refusal before it can begin another run.
   if (answer.verdict > ClaimVerdict::too_soon) tick();
 }
@@ -114,7 +159,7 @@ void Uplink::on_receipt(StoreLink& store, const Receipt& receipt) {
     const auto found = cameras_.find(slot);
     if (found == cameras_.end()) continue;
     CameraUplink& camera = found->second;
-    const RangeSet acknowledged = camera.outbox.on_saved(store, range);
+    const RangeSet acknowledged = camera.outbox.on_saved(store, range, host_.now());
     for (const Range& saved : acknowledged.ranges()) {
       last_saved_ = host_.now();
       if (camera.observer != nullptr) camera.observer->on_saved(saved.run, saved.first, saved.end);
@@ -136,7 +181,7 @@ bool Uplink::assess_stores(MachineTime now) {
   for (const auto& [name, store] : stores_) {
     if (store->up() && (store->carries_frames(now) || !busy)) quickest = std::min(quickest, store->lag(now));
     // One that never came up makes room for the next in the ranking.
-    changed |= store->connection() == 0 && now - store->changed_at() < 1s + 2 * kIdleTick;
+    changed |= store->connection() == 0 && now - store->changed_at() < 1s + 2 * kTick;
   }
   // After a burst, the store with the fewest of our cameras catches up first. The others are no slower for that.
   own_queue_ = std::max(own_queue_ - (now - std::exchange(assessed_at_, now)) / kOwnQueueFading,
@@ -165,65 +210,78 @@ Duration Uplink::distance(MachineTime now) {
 
 void Uplink::tick() {
   const MachineTime now = host_.now();
+  timer_->set(now + kTick);
   if (assess_stores(now)) route_all();
+  take_over_spool();
+  maintain_cameras(now);
+  keeper_.maintain(view_.members.size() < kCopies);
+  sender_.review(std::max(lag_of_best_stores(now) - distance(now), 0ns));
+}
+
+void Uplink::maintain_cameras(MachineTime now) {
   const auto reading = clock_.at(now);
+  ClusterTime at_risk{};
+  for (const auto& [name, store] : stores_) at_risk = std::max(at_risk, store->at_risk());
   for (auto next = cameras_.begin(); next != cameras_.end();) {
     CameraUplink& camera = next->second;
     camera.must_tell_state |= camera.lease.update(now, reading ? std::optional(reading->estimate) : std::nullopt);
     if (std::exchange(camera.must_tell_state, false) && camera.observer != nullptr) {
       camera.observer->on_claim(camera.lease.state(), camera.lease.reason());
     }
-    camera.outbox.discard_finished(now);
-    const bool finished = camera.observer == nullptr && camera.outbox.bytes() == 0;
-    if (finished) camera.lease.release();
-    next = finished ? cameras_.erase(next) : std::next(next);
-  }
-  enforce_backlog_limit(now);
-  backlog_budget_.refill(now, std::max(lag_of_best_stores(now) - distance(now), 0ns));
-  timer_->set(now + (send_backlog(now) ? kBacklogTick : kIdleTick));
-}
-
-// Returns whether any is left.
-bool Uplink::send_backlog(MachineTime now) {
-  for (bool sent = true; sent;) {
-    if (!backlog_budget_.allows_backlog()) {
-      return std::ranges::any_of(cameras_, [](const auto& item) { return item.second.outbox.has_backlog(); });
+    camera.outbox.maintain(now, at_risk);
+    const bool finished = camera.observer == nullptr && camera.outbox.empty();
+    tell_outstanding(camera, now, finished);
+    if (!finished) {
+      ++next;
+      continue;
     }
-    sent = false;
-    for (auto& [slot, camera] : cameras_) sent |= camera.outbox.send_recent(now);
-    if (sent) continue;
-    for (auto& [slot, camera] : cameras_) sent |= camera.outbox.send_backlog(now);
-  }
-  return false;
-}
-
-void Uplink::enforce_backlog_limit(MachineTime now) {
-  for (;;) {
-    size_t total = 0;
-    for (const auto& [slot, camera] : cameras_) total += camera.outbox.bytes();
-    if (!backlog_limit_.exceeded_by(total, Duration::max())) return;
-    auto& [slot, camera] = *std::ranges::min_element(
-        cameras_, {}, [](const auto& item) { return item.second.outbox.oldest_frame().value_or(MachineTime::max()); });
-    if (!backlog_limit_.exceeded_by(total, now - camera.outbox.oldest_frame().value_or(now))) return;
-    const auto dropped = camera.outbox.drop_oldest();
-    if (!dropped) return;
-    host_.count("agent_overflow");
-    dropped_frames_ += dropped->size();
-    camera.dropped.add(*dropped);
-    for (const auto& [name, store] : stores_) {
-      if (!camera.lease.may_write_to(*store)) continue;
-      for (const Range& range : dropped->ranges()) store->send(Dropped{{slot, range}});
-    }
+    camera.lease.release();
+    outboxes_.erase(camera.name);
+    sender_.on_cameras();
+    next = cameras_.erase(next);
   }
 }
 
-std::string Uplink::backlog_shortfall() const {
-  const double needed = backlog_budget_.input_rate() * to_seconds(kLeastHistory);
-  if (cameras_.empty() || needed <= static_cast<double>(backlog_limit_.most)) return {};
-  return fmt::format(
-      "it would lose frames if it were cut off for a minute: its backlog holds {} MB of the {:.0f} that its cameras "
-      "need; give it more memory, or raise backlog_mb",
-      backlog_limit_.most >> 20, needed / (1 << 20));
+template <class T>
+void Uplink::tell_stores(const CameraUplink& camera, const T& message) {
+  for (const auto& [name, store] : stores_) {
+    if (camera.lease.may_write_to(*store)) store->send(message);
+  }
+}
+
+// An old word is still true, and only has recorders wait longer.
+void Uplink::tell_outstanding(CameraUplink& camera, MachineTime now, bool at_once) {
+  const Position before = std::max(camera.outbox.end(), Position{camera.lease.run(), 0});
+  const bool due = at_once || before.run != camera.told.before.run || now - camera.told_at >= uplink::kTellOutstanding;
+  if (!due || !spool_taken_over_) return;
+  Outstanding outstanding{before, camera.outbox.unsaved().ranges()};
+  if (outstanding.ranges.size() > Outstanding::kMostRanges) {
+    outstanding.before = outstanding.ranges[Outstanding::kMostRanges].start();
+    outstanding.ranges.resize(Outstanding::kMostRanges);
+  }
+  camera.told_at = now;
+  if (std::exchange(camera.told, outstanding) != outstanding)
+    tell_stores(camera, Account{camera.outbox.slot(), outstanding});
+}
+
+void Uplink::on_dropped(const Outbox& outbox, const RangeSet& dropped) {
+  CameraUplink& camera = cameras_.at(outbox.slot());
+  dropped_frames_ += dropped.size();
+  camera.dropped.add(dropped);
+  for (const Range& range : dropped.ranges()) tell_stores(camera, Dropped{{outbox.slot(), range}});
+}
+
+std::string Uplink::warning() const {
+  for (const std::string& warning : {sender_.problem(), spool_ != nullptr ? spool_->problem() : std::string()}) {
+    if (!warning.empty()) return warning;
+  }
+  return keeper_.shortfall(sender_.input_rate());
+}
+
+uint64_t Uplink::unspooled_frames() const {
+  uint64_t frames = 0;
+  for (const auto& [name, outbox] : outboxes_) frames += outbox->unspooled_entries();
+  return frames;
 }
 
 UplinkReport Uplink::report() const {
@@ -231,7 +289,7 @@ UplinkReport Uplink::report() const {
   UplinkReport report{.dropped_frames = dropped_frames_, .lag = lag_of_best_stores(now)};
   for (const auto& [slot, camera] : cameras_) {
     report.unsaved_bytes += camera.outbox.unsaved_bytes();
-    report.unsaved_frames += camera.outbox.unsaved_entries();
+    report.unsaved_frames += camera.outbox.unsaved().size();
   }
   if (report.unsaved_frames == 0 || now - last_saved_ < kUnsavedAlarm) return report;
   report.problem = "frames are not being saved: that takes two nodes with working disks";

@@ -3,10 +3,10 @@
 #include <map>
 #include <string>
 
-#include "agent/capture/backlog_limit.h"
 #include "agent/capture/camera_log.h"
+#include "agent/uplink/backlog_keeper.h"
 #include "agent/uplink/camera_name_lease.h"
-#include "agent/uplink/outbox.h"
+#include "agent/uplink/sender.h"
 #include "cluster/links/member_links.h"
 #include "time/clock/cluster_clock.h"
 
@@ -15,15 +15,17 @@ namespace framealign {
 // The stores' side of an agent: gets each camera's entries onto two of them.
 class Uplink : public CameraLogs, private StoreLink::Observer {
  public:
-  // `view` is kept current by the caller, who then calls on_view().
-  Uplink(Host& host, Hello hello, const View& view, const ClusterClock& clock, BacklogLimit backlog);
+  // `view` is kept current by the caller, who then calls on_view(). `spool` may be null.
+  Uplink(Host& host, Hello hello, const View& view, const ClusterClock& clock, BacklogLimit backlog, Spool* spool);
 
   Result<std::unique_ptr<CameraLog>> open(const std::string& name, CameraLog::Observer& observer) override;
   void on_view();
-  bool idle() const { return cameras_.empty(); }
+  bool idle() const { return cameras_.empty() && (spool_taken_over_ || spool_->empty()); }
   MachineTime last_saved() const { return last_saved_; }
   UplinkReport report() const;
-  std::string backlog_shortfall() const;  // empty if it would last through a cut of a minute
+  std::string warning() const;  // of what may cost frames, or is keeping them off the air
+  void spool_at_once() { keeper_.spool_at_once(); }
+  uint64_t unspooled_frames() const;
 
  private:
   struct CameraUplink {
@@ -32,6 +34,8 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
     CameraNameLease lease;
     Outbox outbox;
     RangeSet dropped;
+    Outstanding told;
+    MachineTime told_at;
     bool must_tell_state = false;
   };
   class Log;
@@ -40,6 +44,13 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   void on_answer(StoreLink& store, const ClaimAnswer& answer) override;
   void on_receipt(StoreLink& store, const Receipt& receipt) override;
 
+  CameraUplink& camera_named(const std::string& name);
+  void take_over_spool();
+  void tell_outstanding(CameraUplink& camera, MachineTime now, bool at_once);
+  template <class T>
+  void tell_stores(const CameraUplink& camera, const T& message);
+  void on_dropped(const Outbox& outbox, const RangeSet& dropped);
+  void maintain_cameras(MachineTime now);
   void append(CameraUplink& camera, Entry entry);
   Duration distance(MachineTime now);
   void tick();
@@ -47,17 +58,18 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   Duration lag_of_best_stores(MachineTime now) const;
   void route(uint32_t slot, CameraUplink& camera, MachineTime now);
   void route_all();
-  bool send_backlog(MachineTime now);
-  void enforce_backlog_limit(MachineTime now);
 
   Host& host_;
   Hello hello_;
   const View& view_;
   const ClusterClock& clock_;
-  BacklogLimit backlog_limit_;
-  BacklogBudget backlog_budget_;
+  Spool* spool_;
+  bool spool_taken_over_;
   MemberLinks<StoreLink> stores_;
   std::map<uint32_t, CameraUplink> cameras_;  // by slot
+  Outboxes outboxes_;
+  Sender sender_{host_, stores_, outboxes_};
+  BacklogKeeper keeper_;
   uint32_t last_slot_ = 0;
   uint64_t dropped_frames_ = 0;
   MachineTime last_saved_;

@@ -10,7 +10,10 @@ struct AgentArguments {
   ClusterOptions cluster;
   std::string name;
   std::string socket;
+  std::string data;
 };
+
+constexpr Duration kLastSpoolWait = 3s;
 
 int run_until_signalled(RealHost& host, Agent& agent, std::optional<double> limit_s) {
   int signals_caught = 0;
@@ -26,7 +29,12 @@ int run_until_signalled(RealHost& host, Agent& agent, std::optional<double> limi
   };
   host.run_until([&] { return saved || signals_caught > 1 || out_of_time(); });
   if (saved) return kSuccess;
-  host.log(Severity::error, fmt::format("stopping with {} frames not saved", agent.uplink_report().unsaved_frames));
+  agent.spool_at_once();
+  host.run_until([&] { return agent.unspooled_frames() == 0; }, host.now() + kLastSpoolWait);
+  const uint64_t unsaved = agent.uplink_report().unsaved_frames;
+  host.log(Severity::error,
+           fmt::format("stopping with {} frames not saved; {} of them are in the spool, for the next start", unsaved,
+                       unsaved - agent.unspooled_frames()));
   return kFailure;
 }
 
@@ -36,17 +44,26 @@ Result<int> run_agent(const AgentArguments& arguments) {
   AgentSettings& settings = setup->settings.agent;
   if (!arguments.name.empty()) settings.name = arguments.name;
   if (!arguments.socket.empty()) settings.socket = arguments.socket;
+  if (!arguments.data.empty()) settings.data = arguments.data;
   AgentOptions options = agent_options(setup->settings);
   options.nodes = setup->nodes;
+  const std::filesystem::path spool_file = agent_spool(setup->settings, options.name);
   const auto host =
       check_name(options.name)
           .and_then([&] { return make_private_folder(std::filesystem::path(options.encoders.host).parent_path()); })
+          .and_then([&] { return make_private_folder(spool_file.parent_path()); })
           .and_then([&] { return RealHost::create(setup->host); });
   if (!host) return tl::unexpected(host.error());
+  const auto spool = (*host)->open_disk(spool_file, kSpoolSize);
+  if (!spool) return failure("the agent's spool: {}; give another folder with --data", spool.error());
+  options.spool = spool->get();
+  options.spool_name = spool_file.string();
   const auto agent = Agent::start(**host, options);
   if (!agent) return tl::unexpected(agent.error());
   (*host)->log(Severity::info, fmt::format("agent {} takes encoders at {}", options.name, options.encoders.host));
-  return run_until_signalled(**host, **agent, settings.finish_s);
+  const int exit_code = run_until_signalled(**host, **agent, settings.finish_s);
+  if (std::error_code ignored; (*agent)->spool_is_empty()) std::filesystem::remove(spool_file, ignored);
+  return exit_code;
 }
 
 Run configure_agent(CLI::App& app) {
@@ -54,8 +71,12 @@ Run configure_agent(CLI::App& app) {
   app.add_option("--name", arguments->name, "What status calls this machine. Default: its host name")
       ->type_name("NAME");
   app.add_option("--socket", arguments->socket, "Where encoders connect")->type_name("PATH");
+  app.add_option("--data", arguments->data, "Where to keep its spool, of frames that wait long to be saved")
+      ->type_name("FOLDER");
   arguments->cluster.add_to(app, Role::agent);
-  app.footer("SIGTERM or Ctrl-C stops taking frames, and waits until the rest are saved. It exits 1 if some were not.");
+  app.footer(
+      "SIGTERM or Ctrl-C stops taking frames, and waits until the rest are saved. It exits 1 if some were not, and "
+      "leaves those in its spool for the next start.");
   return [arguments] { return run_agent(*arguments); };
 }
 

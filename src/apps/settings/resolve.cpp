@@ -85,8 +85,9 @@ DiskSize ring_size(const Settings& settings, const NodeOptions& node) {
 }
 
 BacklogLimit backlog_limit(const AgentSettings& agent) {
-  if (agent.backlog_mb) return {*agent.backlog_mb << kMegabyteBits, *agent.backlog_mb << kMegabyteBits};
-  return {.most = usable_memory_bytes() / 2};
+  if (!agent.backlog_mb) return {.most = usable_memory_bytes() / 2};
+  const size_t bytes = *agent.backlog_mb << kMegabyteBits;
+  return {bytes, bytes, bytes};
 }
 
 const fs::path& key_file(const KeySettings& keys, Role role) {
@@ -136,6 +137,14 @@ AgentOptions agent_options(const Settings& settings) {
   if (const auto declared = settings.clock.declared_asymmetry_ms) options.clock.declared_asymmetry = from_ms(*declared);
   options.clock.probes = {.bind = {settings.clock.probe_from, 0}, .dscp = settings.clock.probe_dscp};
   return options;
+}
+
+// Agents that share a machine have sockets of their own, and may share a name.
+fs::path agent_spool(const Settings& settings, const std::string& name) {
+  const fs::path folder = settings.agent.data.empty() ? state_folder() : settings.agent.data;
+  if (settings.agent.socket.empty()) return folder / (folder_name_for(name) + ".spool");
+  const uint64_t socket = hash_of(bytes_of(fs::absolute(settings.agent.socket).lexically_normal().string()));
+  return folder / fmt::format("{}.{:08x}.spool", folder_name_for(name), static_cast<uint32_t>(socket));
 }
 
 Address agent_socket(const Settings& settings) {

@@ -17,6 +17,7 @@ struct NodeSetup {
 
 Result<NodeSetup> plan_node(const Settings& settings);
 AgentOptions agent_options(const Settings& settings);
+std::filesystem::path agent_spool(const Settings& settings, const std::string& name);
 Address agent_socket(const Settings& settings);
 Address gateway_address(const Settings& settings);
 std::vector<Address> node_addresses(const Settings& settings);

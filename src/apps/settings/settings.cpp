@@ -89,6 +89,7 @@ class SettingsReader {
   void read(TableReader& table, AgentSettings& agent) const {
     table.read_parsed("name", agent.name, parse_optional_name);
     read_path(table, "socket", agent.socket);
+    read_path(table, "data", agent.data);
     table.read("backlog_mb", agent.backlog_mb, 32, kMaxMegabytes);
     table.read("finish_s", agent.finish_s, 0, 86400);
   }

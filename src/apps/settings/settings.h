@@ -43,6 +43,7 @@ struct NodeSettings {
 struct AgentSettings {
   std::string name;
   std::filesystem::path socket;
+  std::filesystem::path data;
   std::optional<size_t> backlog_mb;
   std::optional<double> finish_s;
   bool operator==(const AgentSettings&) const = default;

@@ -28,6 +28,9 @@ enum class MessageType : uint8_t {
   holdings = 23,
   catch_up_request = 24,
   catch_up_answer = 25,
+  relay = 26,
+  expect = 27,
+  account = 28,
   // Reading from a store (store_messages.h).
   subscribe = 32,
   unsubscribe = 33,
@@ -92,7 +95,8 @@ struct Welcome {
   std::string name;
   wire::Appended instance;  // from a node: random, for each process
   wire::Appended disk;      // and the identity of its ring
-  FRAMEALIGN_FIELDS(name, instance, disk)
+  wire::Appended cluster;   // and of its cluster
+  FRAMEALIGN_FIELDS(name, instance, disk, cluster)
 };
 
 // The last message before a refusal closes the link.

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "base/wire/range_set.h"
+#include "base/wire/outstanding.h"
 #include "base/wire/session.h"
 
 // The client picks a `slot` for each camera. It stands for the camera's name on that link.
@@ -62,6 +62,30 @@ struct Put {
   FRAMEALIGN_FIELDS(slot, live, header)
 };
 
+// A Put that an agent's store also passes to another, which saves it as if the agent had sent it.
+struct Relay {
+  static constexpr auto kType = MessageType::relay;
+  Put put;
+  std::string to;  // a member's name; empty between the two stores
+  FRAMEALIGN_FIELDS(put, to)
+};
+
+// To that other store, which then names the entry in a Receipt to the agent, once it is saved.
+struct Expect {
+  static constexpr auto kType = MessageType::expect;
+  uint32_t slot = 0;
+  Position position;
+  FRAMEALIGN_FIELDS(slot, position)
+};
+
+// About once a second.
+struct Account {
+  static constexpr auto kType = MessageType::account;
+  uint32_t slot = 0;
+  Outstanding outstanding;
+  FRAMEALIGN_FIELDS(slot, outstanding)
+};
+
 // The agent's backlog overflowed, and these will never come.
 struct Dropped {
   static constexpr auto kType = MessageType::dropped;
@@ -77,7 +101,8 @@ struct Receipt {
   std::vector<SlotRange> saved;
   std::vector<SlotRange> unsaved;  // to be sent again, here or elsewhere
   std::string problem;
-  FRAMEALIGN_FIELDS(received, saving, draining, saved, unsaved, problem)
+  ClusterTime at_risk{};  // as in Notices
+  FRAMEALIGN_FIELDS(received, saving, draining, saved, unsaved, problem, at_risk)
 };
 
 struct Survey {
@@ -201,7 +226,8 @@ struct Presence {
   wire::Appended sole;          // as in the agent's last Claim
   wire::Appended listening_ns;  // since the store started or was last paused; at least 1
   wire::Appended catching_up;   // 1 while a frame that the store lacks may be one that it has lost
-  FRAMEALIGN_FIELDS(slot, agent, newest_run, spread, sole, listening_ns, catching_up)
+  Outstanding outstanding;      // for complete readers
+  FRAMEALIGN_FIELDS(slot, agent, newest_run, spread, sole, listening_ns, catching_up, outstanding)
 };
 
 inline constexpr size_t kMaxOpenLookups = 16;

@@ -31,6 +31,8 @@ class NodeLink : private Link::Handler {
   uint32_t connection() const { return connection_; }
   uint64_t instance() const { return welcome_.instance.value; }  // this and `disk`: of the node's latest Welcome
   uint64_t disk() const { return welcome_.disk.value; }
+  uint64_t cluster() const { return welcome_.cluster.value; }
+  const std::string& member() const { return welcome_.name; }
   MachineTime changed_at() const { return changed_at_; }  // when it last came up or went down
   MachineTime last_heard() const { return last_heard_; }  // as of the last call to maintain()
   const Address& address() const { return address_; }
@@ -51,6 +53,7 @@ class NodeLink : private Link::Handler {
   virtual Result<> handle(Message& message) = 0;
 
   void time_out();  // and connects again at once
+  LinkFacts facts() const { return link_ ? link_->facts() : LinkFacts{}; }
   Host& host() const { return host_; }
   uint64_t sent() const { return sent_; }  // messages since the Hello
 

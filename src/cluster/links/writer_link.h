@@ -15,7 +15,11 @@ class WriterLink : public NodeLink {
     note_sent(now);
   }
   void put(uint32_t slot, const Entry& entry, bool live, MachineTime now) {
-    send(Put{slot, live, entry.header}, entry.payload);
+    send_frame(Put{slot, live, entry.header}, entry.payload, now);
+  }
+  template <class T>
+  void send_frame(const T& message, const Bytes& payload, MachineTime now) {
+    send(message, payload);
     last_put_ = now;
     note_sent(now);
   }

@@ -156,14 +156,14 @@ class ClusterNode final : public Node, private Connection::Owner {
     Link& link = connection.link();
     return admit(link.peer(), hello.purpose).map([&]() -> std::unique_ptr<Session> {
       if (hello.purpose == Purpose::conduct) return std::make_unique<ConductSession>(*conductor_, link, hello);
-      wire::send(link, Welcome{options_.name, {instance_}, {store_.ring().identity()}});
+      wire::send(link, Welcome{options_.name, {instance_}, {store_.ring().identity()}, {options_.ring_owner.cluster}});
       if (hello.purpose == Purpose::read) return std::make_unique<ReaderSession>(host_, store_, link);
       if (hello.purpose == Purpose::control) {
         auto session = std::make_unique<ControlSession>(*this, *conductor_, repair_, board_, link, hello);
         control_sessions_[connection.id()] = session.get();
         return session;
       }
-      return std::make_unique<WriterSession>(host_, store_, link, hello,
+      return std::make_unique<WriterSession>(host_, store_, relays_, link, hello,
                                              [this](const EntryHeader& header) { return age_of(header); });
     });
   }
@@ -228,6 +228,7 @@ class ClusterNode final : public Node, private Connection::Owner {
   std::optional<MachineTime> left_at_;
   Store store_;
   Mirrors mirrors_{host_, store_, view_, options_.name};
+  Relays relays_{host_, view_, options_.name};
   std::optional<Scrub> scrub_;
   std::optional<Repair> repair_;     // once the store has recovered
   std::optional<CatchUp> catch_up_;  // from then until it has caught up

@@ -179,6 +179,7 @@ void ReaderSession::Subscription::on_presence() {
                     {camera.demand.spread()},
                     {camera.claim.sole_store() ? 1U : 0U}};
   presence.catching_up.value = session_.store_.caught_up() ? 0 : 1;
+  if (session_.credit_.since == ClusterTime{}) presence.outstanding = camera.outstanding;
   if (told_ && told_->fields() == presence.fields()) return;
   told_ = presence;
   presence.listening_ns.value = static_cast<uint64_t>(std::max(session_.store_.listening_for(), 1ns).count());

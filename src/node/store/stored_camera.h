@@ -53,6 +53,7 @@ struct StoredCamera {
   // The offsets of entries that a start found more than once. Either may be the damaged one.
   std::multimap<Position, uint64_t> spare_copies;
   RangeSet dropped;
+  Outstanding outstanding;                // the word of the latest agent
   std::map<RunId, ClusterTime> run_ends;  // the last time of each of the latest runs, even once they are overwritten
   NameClaim claim;
   Demand demand;

@@ -13,12 +13,15 @@ constexpr Duration kLongestStall = 2 * kMaxLiveAge;
 constexpr size_t kMostBytesLeftWaiting = size_t{640} << 10;  // within a socket's first receive window
 constexpr Duration kHurryTime = 200ms;
 constexpr size_t kMaxDroppedRanges = 1024;
+constexpr Duration kExpectFor = 3s;  // by then the agent has sent it directly
+constexpr size_t kMostExpected = 16384;
 
 }  // namespace
 
-WriterSession::WriterSession(Host& host, Store& store, Link& link, const Hello& hello, AgeOf age_of)
+WriterSession::WriterSession(Host& host, Store& store, Relays& relays, Link& link, const Hello& hello, AgeOf age_of)
     : host_(host),
       store_(store),
+      relays_(relays),
       link_(link),
       from_agent_(hello.purpose == Purpose::publish),
       age_of_(std::move(age_of)),
@@ -33,7 +36,7 @@ WriterSession::~WriterSession() {
 Result<> WriterSession::on_message(Message& message) {
   ++receipt_.received;
   if (silent_) set_silent(false);
-  return wire::dispatch<Put, Heartbeat, Claim, Release, Dropped, Survey>(
+  return wire::dispatch<Put, Relay, Expect, Account, Heartbeat, Claim, Release, Dropped, Survey>(
       message, [&](const auto& body) { return handle(body, message.payload); });
 }
 
@@ -71,7 +74,11 @@ Result<> WriterSession::handle(const Release& release, Bytes& /*payload*/) {
   return {};
 }
 
-Result<> WriterSession::handle(const Put& put, Bytes& payload) {
+Result<> WriterSession::handle(const Put& put, Bytes& payload) { return take(put, payload, nullptr); }
+
+Result<> WriterSession::handle(const Relay& relay, Bytes& payload) { return take(relay.put, payload, &relay); }
+
+Result<> WriterSession::take(const Put& put, Bytes& payload, const Relay* relay) {
   const auto slot = find_slot(put.slot);
   if (!slot) return failure("{}", slot.error());
   (*slot)->flowing_until = last_heard_ + kLongestStall;
@@ -87,7 +94,8 @@ Result<> WriterSession::handle(const Put& put, Bytes& payload) {
     host_.count("frame_from_the_future");
     receipt_.problem = "a frame is stamped in the future";
     on_outcome(put.slot, entry.header.position(), false);
-  } else if (from_agent_) {
+  } else if (from_agent_ || relay != nullptr) {
+    if (from_agent_ && relay != nullptr) relays_.pass_on(*(*slot)->camera, entry, put.live, relay->to);
     store_.put(*(*slot)->camera, std::move(entry), put.live, claimant_.writer, put.slot,
                put.live ? *age : std::max(*age, kMaxLiveAge));
   } else if (put.live) {
@@ -96,6 +104,36 @@ Result<> WriterSession::handle(const Put& put, Bytes& payload) {
     store_.put_copy(*(*slot)->camera, std::move(entry), claimant_.writer, put.slot);
   }
   return {};
+}
+
+Result<> WriterSession::handle(const Expect& expect, Bytes& /*payload*/) {
+  if (expected_.size() == kMostExpected) expected_.pop_front();
+  return find_slot(expect.slot).map([&](const Slot* /*slot*/) {
+    expected_.push_back({expect, host_.now() + kExpectFor});
+  });
+}
+
+void WriterSession::confirm_expected() {
+  const MachineTime now = host_.now();
+  std::erase_if(expected_, [&](const Expected& expected) {
+    const auto [number, position] = expected.entry;
+    const Result<Slot*> slot = find_slot(number);
+    const Held* held = slot ? (*slot)->camera->index.find(position) : nullptr;
+    const bool saved = held != nullptr && held->saved() && !held->recovered && !store_.ring_is_lost();
+    if (saved) on_outcome(number, position, true);
+    return saved || expected.until < now;
+  });
+}
+
+// A displaced agent that comes back knows only of its own runs.
+Result<> WriterSession::handle(const Account& account, Bytes& /*payload*/) {
+  if (account.outstanding.ranges.size() > Outstanding::kMostRanges) return failure("an account has too many ranges");
+  return find_slot(account.slot).map([&](const Slot* slot) {
+    StoredCamera& camera = *slot->camera;
+    if (tenure_of(account.outstanding.before.run) < tenure_of(camera.outstanding.before.run)) return;
+    camera.outstanding = account.outstanding;
+    camera.tell_presence();
+  });
 }
 
 Result<> WriterSession::handle(const Dropped& dropped, Bytes& /*payload*/) {
@@ -141,12 +179,14 @@ void WriterSession::on_outcome(uint32_t slot, Position position, bool saved) {
 }
 
 void WriterSession::on_commit() {
+  if (!expected_.empty()) confirm_expected();
   if (!receipt_.saved.empty()) send_receipt();
 }
 
 void WriterSession::on_tick(MachineTime now) {
   if (std::exchange(received_at_last_tick_, receipt_.received) != receipt_.received) last_heard_ = now;
   if (!silent_ && std::min(now - last_heard_, store_.listening_for()) > kAgentSilence) set_silent(true);
+  if (!expected_.empty()) on_commit();
   const bool has_news = receipt_.received > confirmed_ || !receipt_.unsaved.empty() ||
                         receipt_.saving != wants_more() || receipt_.draining != store_.draining();
   if (has_news && now - last_receipt_ > store_.intake_interval() + kCommitAllowance) send_receipt();
@@ -172,6 +212,7 @@ bool WriterSession::wants_more() const { return from_agent_ ? store_.saving() : 
 void WriterSession::send_receipt() {
   receipt_.saving = wants_more();
   receipt_.draining = store_.draining();
+  receipt_.at_risk = store_.ring().at_risk();
   if (receipt_.problem.empty()) receipt_.problem = store_.disk_problem();
   wire::send(link_, receipt_);
   confirmed_ = receipt_.received;

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <vector>
 
 #include "cluster/links/session.h"
+#include "node/store/relays.h"
 #include "node/store/store.h"
 
 namespace framealign {
@@ -15,7 +17,7 @@ class WriterSession : public Session, private Store::Writer {
   // the next era along.
   using AgeOf = std::function<std::optional<Duration>(const EntryHeader&)>;
 
-  WriterSession(Host& host, Store& store, Link& link, const Hello& hello, AgeOf age_of);
+  WriterSession(Host& host, Store& store, Relays& relays, Link& link, const Hello& hello, AgeOf age_of);
   WriterSession(const WriterSession&) = delete;
   WriterSession& operator=(const WriterSession&) = delete;
   ~WriterSession() override;
@@ -28,6 +30,10 @@ class WriterSession : public Session, private Store::Writer {
     StoredCamera* camera = nullptr;
     MachineTime flowing_until;
   };
+  struct Expected {
+    Expect entry;
+    MachineTime until;
+  };
 
   void on_outcome(uint32_t slot, Position position, bool saved) override;
   void on_commit() override;
@@ -36,10 +42,15 @@ class WriterSession : public Session, private Store::Writer {
   Result<> handle(const Claim& claim, Bytes& payload);
   Result<> handle(const Release& release, Bytes& payload);
   Result<> handle(const Put& put, Bytes& payload);
+  Result<> handle(const Relay& relay, Bytes& payload);
+  Result<> handle(const Expect& expect, Bytes& payload);
+  Result<> handle(const Account& account, Bytes& payload);
   Result<> handle(const Dropped& dropped, Bytes& payload);
   Result<> handle(const Survey& survey, Bytes& payload);
   Result<> handle(const Heartbeat& heartbeat, Bytes& payload);
 
+  Result<> take(const Put& put, Bytes& payload, const Relay* relay);
+  void confirm_expected();
   Result<Slot*> find_slot(uint32_t number);
   bool can_wait_for_commit(MachineTime now) const;
   void set_state(StoredCamera& camera, AgentState state) const;
@@ -49,11 +60,13 @@ class WriterSession : public Session, private Store::Writer {
 
   Host& host_;
   Store& store_;
+  Relays& relays_;
   Link& link_;
   bool from_agent_;
   AgeOf age_of_;
   NameClaim::Claimant claimant_;
   std::vector<Slot> slots_;  // by number
+  std::deque<Expected> expected_;
   Receipt receipt_;
   uint64_t confirmed_ = 0;
   uint64_t received_at_last_tick_ = 0;

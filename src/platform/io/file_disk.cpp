@@ -22,7 +22,6 @@ namespace {
 constexpr size_t kHugePageBytes = size_t{2} << 20;
 constexpr size_t kWriteBytes = 2 * kHugePageBytes;
 constexpr size_t kReadBytes = size_t{1} << 20;  // each reading thread keeps this much
-constexpr size_t kReaderThreads = 12;  // one camera's frames are scattered, so repair and replay wait on latency
 // Reading through a gap this small is cheaper than a second request.
 constexpr uint64_t kMaxGapBytes = uint64_t{64} << 10;
 constexpr uint64_t kLeftFreeBytes = 4'000'000'000;  // a file that grows leaves this for the machine's other work
@@ -269,7 +268,7 @@ class FileDisk final : public Disk {
   std::map<uint64_t, Loop::Work> callbacks_;
   uint64_t jobs_started_ = 0;
   asio::thread_pool writer_{1};
-  asio::thread_pool readers_{kReaderThreads};
+  asio::thread_pool readers_{allowed_.readers};
   Lifetime lifetime_;
 };
 

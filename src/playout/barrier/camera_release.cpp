@@ -197,6 +197,8 @@ CameraRelease::Verdict CameraRelease::judge(const Walk& walk, const InHand& item
                 : Fate::ignore};
   }
   if (header.kind == EntryKind::unsynced) return {Fate::gap, GapReason::unsynced};
+  // By this era's clock, the frames of an earlier one look late even when they are not.
+  if (header.era < rules_.era && !admits_era(walk, header)) return {Fate::gap, GapReason::unsynced};
   if (item.came_late || !window->open()) return {Fate::gap, reason_for_missing(header)};
   if (!admits_era(walk, header)) return {Fate::gap, GapReason::unsynced};
   if (header.instant <= rules_.sealed) return {Fate::gap, reason_for_missing(header)};

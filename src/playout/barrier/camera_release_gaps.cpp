@@ -212,6 +212,9 @@ void CameraRelease::name_hole(const Progress& progress, const Hole& hole, Group&
   }
   if (first >= end) return;
   if (reason != GapReason::late) return name_unseen(group, hole.resume.run, first, end - 1, reason);
+  if (hole.era < rules_.era && !rules_.change.leaves_to(hole.era, hole.due)) {
+    return name_unseen(group, hole.resume.run, first, end - 1, GapReason::unsynced);
+  }
   name_late_part(hole, first, end, group);
   const bool ends_late = !group.gaps.empty() && group.gaps.back().reason != GapReason::slow_output;
   if (ends_late) latest_missed_ = hole.due - hole.rate.period();

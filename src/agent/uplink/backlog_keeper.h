@@ -1,0 +1,40 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "agent/capture/backlog_limit.h"
+#include "agent/uplink/outbox.h"
+
+namespace framealign {
+
+// Moves entries that have waited long to the spool, and drops the oldest when neither it nor memory has room.
+class BacklogKeeper {
+ public:
+  using Dropped = std::function<void(const Outbox&, const RangeSet&)>;
+
+  // `spool` may be null. `outboxes` is kept current by the caller.
+  BacklogKeeper(Host& host, Spool* spool, BacklogLimit limit, const Outboxes& outboxes, Dropped dropped)
+      : host_(host), spool_(spool), limit_(limit), outboxes_(outboxes), dropped_(std::move(dropped)) {}
+
+  // A cluster of one node acknowledges nothing, and what that node has saved would only fill the spool.
+  void maintain(bool one_disk_is_all);
+  void spool_at_once() { at_once_ = true; }
+  // Empty if it would last through a cut of a minute.
+  std::string shortfall(double input_rate) const;
+
+ private:
+  void fill_spool();
+  void enforce_limit();
+
+  Host& host_;
+  Spool* spool_;
+  BacklogLimit limit_;
+  const Outboxes& outboxes_;
+  Dropped dropped_;
+  bool one_disk_is_all_ = false;
+  bool at_once_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace framealign

@@ -1,0 +1,101 @@
+#include "agent/uplink/copies.h"
+
+#include <algorithm>
+
+#include "cluster/links/placement.h"
+
+namespace framealign {
+
+Route::Route(std::vector<StoreLink*> ranked)
+    : stores(std::move(ranked)),
+      watched(stores.begin(), stores.begin() + static_cast<ptrdiff_t>(std::min(stores.size(), kCandidates))) {
+  const auto silent = [](const StoreLink* store) { return !store->answers(); };
+  std::erase_if(watched, silent);
+  std::erase_if(stores, silent);
+  std::ranges::stable_sort(stores, {}, &StoreLink::health);
+}
+
+// After a reconnection the store may have lost its disk, so an older copy does not count.
+bool Copies::Copy::valid() const {
+  if (store == nullptr || !store->up() || store->connection() != connection) return false;
+  return via == nullptr || (via->answers() && via->connection() == via_connection);
+}
+
+bool Copies::Copy::counts(bool live) const {
+  if (!valid() || refused) return false;
+  return saved ? !live || store->answers() : store->health() == StoreHealth::good;
+}
+
+Copies::Copy* Copies::copy_at(const StoreLink& store) {
+  auto* const found =
+      std::ranges::find_if(copies_, [&](const Copy& copy) { return copy.store == &store && copy.valid(); });
+  return found == copies_.end() ? nullptr : found;
+}
+
+Copies::Targets Copies::missing(const Route& route, bool live) const {
+  Copies trial = *this;
+  Targets targets;
+  const auto add = [&](StoreLink* store) {
+    if (targets.count == kMost) return;
+    trial.note_sent(*store, live);
+    targets.all.at(targets.count++) = store;
+  };
+  const auto enough = static_cast<ptrdiff_t>(kCopies);
+  for (StoreLink* store : route.stores) {
+    if (std::ranges::count_if(trial.copies_, [&](const Copy& copy) { return copy.counts(live); }) >= enough) break;
+    const bool good = store->health() == StoreHealth::good;
+    if (!good && !(live ? std::ranges::count_if(trial.copies_, &Copy::serves) < enough : store->saves_as_it_drains()))
+      break;
+    if (const Copy* copy = trial.copy_at(*store); copy == nullptr || (copy->refused && good)) add(store);
+  }
+  // Bad disks can push copies so far down the ranking that no output is looking there.
+  const auto has_it = [&](const StoreLink* store) { return trial.copy_at(*store) != nullptr; };
+  for (StoreLink* store : route.watched) {
+    if (!live || std::ranges::count_if(route.watched, has_it) >= enough) break;
+    if (!has_it(store)) add(store);
+  }
+  return targets;
+}
+
+// It takes the place of the copy that is worth least.
+void Copies::note_sent(const StoreLink& store, bool live, const StoreLink* via) {
+  *std::ranges::min_element(copies_, {}, [&](const Copy& copy) {
+    return std::tuple(copy.store != &store, copy.counts(live), copy.serves(), copy.valid());
+  }) = {&store, via, store.connection(), via != nullptr ? via->connection() : 0};
+}
+
+bool Copies::note_saved(const StoreLink& store) {
+  auto* const copy = std::ranges::find(copies_, &store, &Copy::store);
+  if (copy == copies_.end()) return false;
+  *copy = {.store = &store, .connection = store.connection(), .saved = true};
+  static_assert(kCopies == 2);
+  const auto on_another_disk = [&](const Copy& other) {
+    return other.saved && other.valid() && other.store->disk() != store.disk();
+  };
+  return std::ranges::any_of(copies_, on_another_disk);
+}
+
+bool Copies::note_refused(const StoreLink& store) {
+  Copy* copy = copy_at(store);
+  if (copy == nullptr || copy->saved) return false;
+  copy->refused = true;
+  return true;
+}
+
+bool Copies::forget_unconfirmed_relays() {
+  bool found = false;
+  for (Copy& copy : copies_) {
+    if (copy.via == nullptr) continue;
+    copy = {.store = copy.store};  // of no connection
+    found = true;
+  }
+  return found;
+}
+
+bool Copies::served() const { return std::ranges::any_of(copies_, &Copy::serves); }
+
+bool Copies::saved_anywhere() const {
+  return std::ranges::any_of(copies_, [](const Copy& copy) { return copy.saved && copy.valid(); });
+}
+
+}  // namespace framealign

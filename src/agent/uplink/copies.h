@@ -1,0 +1,61 @@
+#pragma once
+
+#include <array>
+#include <span>
+#include <vector>
+
+#include "agent/uplink/store_link.h"
+
+namespace framealign {
+
+// The stores that answer for one camera.
+struct Route {
+  Route() = default;
+  explicit Route(std::vector<StoreLink*> ranked);  // in the camera's order of preference
+
+  std::vector<StoreLink*> stores;   // best first
+  std::vector<StoreLink*> watched;  // those that outputs subscribe at
+};
+
+// Where one entry has been sent, and what became of it there.
+class Copies {
+ public:
+  static constexpr size_t kMost = 4;
+  struct Targets {
+    std::array<StoreLink*, kMost> all{};
+    size_t count = 0;
+    std::span<StoreLink*> stores() { return {all.data(), count}; }
+  };
+
+  // Where it should go now, best first.
+  Targets missing(const Route& route, bool live) const;
+  // `via`: the store that is to pass it on, if it does not go directly.
+  void note_sent(const StoreLink& store, bool live, const StoreLink* via = nullptr);
+  bool note_saved(const StoreLink& store);  // whether another disk has it too
+  bool note_refused(const StoreLink& store);
+  bool forget_unconfirmed_relays();  // whether there were any
+
+  bool never_sent() const { return copies_.front().store == nullptr; }
+  bool served() const;  // some store that answers has it, or soon will
+  bool saved_anywhere() const;
+
+ private:
+  struct Copy {
+    const StoreLink* store = nullptr;
+    const StoreLink* via = nullptr;
+    uint32_t connection = 0;
+    uint32_t via_connection = 0;
+    bool saved = false;
+    bool refused = false;  // the store will not save it, but still offers it to live outputs
+
+    bool valid() const;
+    bool serves() const { return valid() && store->answers(); }
+    bool counts(bool live) const;  // toward the two that a frame needs
+  };
+
+  Copy* copy_at(const StoreLink& store);
+
+  std::array<Copy, kMost> copies_{};
+};
+
+}  // namespace framealign

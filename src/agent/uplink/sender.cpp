@@ -1,0 +1,189 @@
+#include "agent/uplink/sender.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "cluster/links/placement.h"
+
+namespace framealign {
+
+using namespace uplink;
+
+Sender::Sender(Host& host, const MemberLinks<StoreLink>& stores, const Outboxes& outboxes)
+    : host_(host),
+      stores_(stores),
+      by_name_(outboxes),
+      budget_(host.now()),
+      shortage_(host.now()),
+      poll_(host.make_timer([this] { send_all(); })) {}
+
+void Sender::on_cameras() {
+  outboxes_.clear();
+  for (const auto& [name, outbox] : by_name_) outboxes_.push_back(outbox);
+}
+
+// While nothing else waits, there is no other camera to look at.
+void Sender::on_append(Outbox& outbox) {
+  input_rate_ = std::max(input_rate_, outbox.input_rate());
+  if (!live_waits_) send(std::array{&outbox}, polling_);
+}
+
+void Sender::send_all() {
+  polling_ = false;
+  send(outboxes_, false);
+}
+
+void Sender::send(std::span<Outbox* const> outboxes, bool live_only) {
+  const MachineTime now = host_.now();
+  Outcome outcome = serve(Urgency::live, outboxes, now);
+  live_waits_ = outcome == Outcome::no_room;
+  if (!live_only) {
+    budget_.refill(now, input_rate_, lag_);
+    if (outcome == Outcome::done) outcome = serve(Urgency::saving, outboxes, now);
+    if (outcome == Outcome::done) outcome = serve(Urgency::backlog, outboxes, now);
+  }
+  had_room_ |= !live_only && outcome != Outcome::no_room;
+  if (outcome == Outcome::done) return;
+  polling_ = true;
+  poll_->set(now + (outcome == Outcome::no_room ? kRoomPoll : kBudgetPoll));
+}
+
+Sender::Outcome Sender::serve(Urgency urgency, std::span<Outbox* const> outboxes, MachineTime now) {
+  struct Head {
+    int64_t order;
+    Outbox* outbox;
+    Outbox::Waiting* waiting;
+  };
+  const auto later = [](const Head& one, const Head& other) {
+    return std::pair(one.order, one.outbox->slot()) > std::pair(other.order, other.outbox->slot());
+  };
+  std::vector<Head> heads;
+  const auto push_next = [&](Outbox* outbox) {
+    Outbox::Waiting* waiting = outbox->next(urgency, now);
+    if (waiting == nullptr) return;
+    const bool live = urgency == Urgency::live;
+    heads.push_back({live ? to_ns(waiting->live_until) : to_ns(waiting->entry.header.bundle_time), outbox, waiting});
+    std::ranges::push_heap(heads, later);
+  };
+  std::ranges::for_each(outboxes, push_next);
+
+  Outcome outcome = Outcome::done;
+  while (!heads.empty()) {
+    std::ranges::pop_heap(heads, later);
+    const Head head = heads.back();
+    heads.pop_back();
+    // One camera's stores may have room where another's have none.
+    switch (send_one(*head.outbox, *head.waiting, urgency, now)) {
+      case Outcome::done:
+        push_next(head.outbox);
+        break;
+      case Outcome::no_budget:
+        return Outcome::no_budget;
+      case Outcome::no_room:
+        outcome = Outcome::no_room;
+        break;
+      case Outcome::stuck:
+        break;
+    }
+  }
+  return outcome;
+}
+
+Sender::Outcome Sender::send_one(Outbox& outbox, Outbox::Waiting& waiting, Urgency urgency, MachineTime now) {
+  const bool live = waiting.live_until > now;
+  Copies::Targets missing = waiting.copies.missing(outbox.route(), live);
+  const std::span<StoreLink*> targets = missing.stores();
+  if (targets.empty()) {
+    if (urgency == Urgency::live || (urgency == Urgency::backlog && waiting.copies.never_sent())) return Outcome::stuck;
+    outbox.note_sent(waiting, false, now);
+    return Outcome::done;
+  }
+  const bool urgent = urgency == Urgency::live;
+  if (!urgent && (!budget_.allows_backlog() || shortage_.in_lull(now))) return Outcome::no_budget;
+
+  const auto queue =
+      std::max(static_cast<size_t>(input_rate_ * to_seconds(urgent ? kLiveQueue : kBacklogQueue)), kLeastQueueBytes);
+  const auto has_room = [&](StoreLink* store) { return store->has_less_unsent_than(queue, now); };
+  const auto first = std::ranges::find_if(targets, has_room);
+  if (first == targets.end()) return Outcome::no_room;
+  std::iter_swap(targets.begin(), first);
+  const bool relay = shortage_.one_copy() && targets.size() >= kCopies && !waiting.relay_failed;
+  const std::span<StoreLink*> direct = targets.subspan(relay ? kCopies : 0);
+  // A store that has just died has no room, and must not hold up a live frame's other copy.
+  if (!urgent && !std::ranges::all_of(direct, has_room)) return Outcome::no_room;
+  if (!waiting.in_memory) {
+    outbox.load(waiting);
+    return Outcome::stuck;
+  }
+
+  if (relay) {
+    targets[0]->relay(outbox.slot(), waiting.entry, live, *targets[1], now);
+    waiting.copies.note_sent(*targets[0], live);
+    waiting.copies.note_sent(*targets[1], live, targets[0]);
+  }
+  for (StoreLink* store : direct) {
+    store->put(outbox.slot(), waiting.entry, live, now);
+    waiting.copies.note_sent(*store, live);
+  }
+  budget_.spend(waiting.entry.payload.size() * (direct.size() + (relay ? 1 : 0)));
+  outbox.note_sent(waiting, relay, now);
+  return Outcome::done;
+}
+
+// One store that takes nothing is that store's fault. Two are our uplink's.
+Shortage::Sample Sender::sample(MachineTime now) {
+  Shortage::Sample sample{.live_waits = live_waits_};
+  size_t in_use = 0;
+  size_t queued = 0;
+  for (const auto& [name, store] : stores_) {
+    const StoreLink::Flow flow = store->take_flow(now);
+    sample.carried += flow.carried;
+    if (!store->answers() || !store->carries_frames(now)) continue;
+    ++in_use;
+    queued += flow.queued ? 1 : 0;
+  }
+  sample.full = !std::exchange(had_room_, false) || (queued > 0 && queued >= std::min(in_use, kCopies));
+  input_rate_ = 0;
+  for (const Outbox* outbox : outboxes_) {
+    input_rate_ += outbox->input_rate();
+    sample.behind |= outbox->has_backlog();
+    sample.live_rate += outbox->left_out() ? 0 : outbox->live_rate(now);
+  }
+  return sample;
+}
+
+void Sender::review(Duration lag) {
+  const MachineTime now = host_.now();
+  lag_ = lag;
+  const bool one_copy = shortage_.one_copy();
+  const std::optional<double> live_limit = shortage_.live_limit();
+  shortage_.update(sample(now), now);
+  if (shortage_.one_copy() && !one_copy) host_.count("uplink_one_copy");
+  if (shortage_.live_limit() != live_limit) choose_live_cameras(now);
+  send_all();
+}
+
+void Sender::choose_live_cameras(MachineTime now) {
+  const std::optional<double> limit = shortage_.live_limit();
+  double rate = 0;
+  for (Outbox* outbox : outboxes_) {
+    const double own = outbox->live_rate(now);
+    const bool fits = !limit || own == 0 || rate + own <= *limit;
+    if (!fits && !outbox->left_out()) host_.count("uplink_camera_left_out");
+    outbox->leave_out(!fits);
+    rate += fits ? own : 0;
+  }
+}
+
+std::string Sender::problem() const {
+  std::vector<std::string_view> left_out;
+  for (const auto& [name, outbox] : by_name_) {
+    if (outbox->left_out()) left_out.push_back(name);
+  }
+  if (left_out.empty()) return {};
+  return fmt::format("its uplink is too small for {:.0f} Mbps of cameras, so these are saved later and not live: {}",
+                     input_rate_ * 8e-6, fmt::join(left_out, ", "));
+}
+
+}  // namespace framealign

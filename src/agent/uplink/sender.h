@@ -1,0 +1,53 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "agent/uplink/backlog_budget.h"
+#include "agent/uplink/outbox.h"
+#include "agent/uplink/shortage.h"
+#include "cluster/links/member_links.h"
+
+namespace framealign {
+
+// Decides what an agent sends next, over all its cameras and links: live frames by deadline, then copies that are
+// missing, then the backlog, oldest first. It leaves little in the sockets, so that it can go on choosing.
+class Sender {
+ public:
+  // `outboxes` is kept current by the caller, who then calls on_cameras(). They stay live in that order.
+  Sender(Host& host, const MemberLinks<StoreLink>& stores, const Outboxes& outboxes);
+
+  void on_cameras();
+  void on_append(Outbox& outbox);
+  void send_all();
+  // Call it every tick. `lag`: how long the stores take to confirm what we send, beyond their distance.
+  void review(Duration lag);
+
+  double input_rate() const { return input_rate_; }
+  std::string problem() const;
+
+ private:
+  enum class Outcome : uint8_t { done, no_room, no_budget, stuck };
+
+  void send(std::span<Outbox* const> outboxes, bool live_only);
+  Outcome serve(Urgency urgency, std::span<Outbox* const> outboxes, MachineTime now);
+  Outcome send_one(Outbox& outbox, Outbox::Waiting& waiting, Urgency urgency, MachineTime now);
+  Shortage::Sample sample(MachineTime now);
+  void choose_live_cameras(MachineTime now);
+
+  Host& host_;
+  const MemberLinks<StoreLink>& stores_;
+  const Outboxes& by_name_;
+  std::vector<Outbox*> outboxes_;
+  BacklogBudget budget_;
+  Shortage shortage_;
+  double input_rate_ = 0;
+  Duration lag_{};
+  bool live_waits_ = false;
+  bool had_room_ = true;  // at some time since the last review, for all that it wanted to send
+  bool polling_ = false;
+  std::unique_ptr<Timer> poll_;
+};
+
+}  // namespace framealign

@@ -1,0 +1,56 @@
+#include "agent/uplink/shortage.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace framealign {
+
+using namespace uplink;
+
+void Shortage::update(const Sample& sample, MachineTime now) {
+  choose_copies(sample, now);
+  span_bytes_ += sample.carried;
+  live_waited_ &= sample.live_waits;
+  if (now - span_began_ < kRateSpan) return;
+  const double seconds = to_seconds(now - std::exchange(span_began_, now));
+  spans_.push_back({static_cast<double>(std::exchange(span_bytes_, 0)) / seconds, std::exchange(live_waited_, true)});
+  if (spans_.size() > kSpansToJudge) spans_.pop_front();
+  if (spans_.size() == kSpansToJudge) choose_live_limit(sample);
+}
+
+void Shortage::choose_copies(const Sample& sample, MachineTime now) {
+  full_since_ = sample.full ? std::optional(full_since_.value_or(now)) : std::nullopt;
+  const bool is_short = full_since_ && now - *full_since_ >= kFullAfter;
+  if (is_short && !one_copy_) {
+    const bool failed_again = two_copies_since_ && now - *two_copies_since_ < kLeastOneCopyHold;
+    hold_ = failed_again ? std::min(2 * hold_, kMostOneCopyHold) : kLeastOneCopyHold;
+    one_copy_ = true;
+  }
+  if (is_short || (sample.full && sample.behind) || live_limit_) last_short_ = now;
+  if (one_copy_ && now - last_short_ > hold_) {
+    one_copy_ = false;
+    two_copies_since_ = now;
+  }
+}
+
+// While cameras are left out, their backlog fills what the others leave, and so goes on measuring the uplink.
+void Shortage::choose_live_limit(const Sample& sample) {
+  double mean = 0;
+  for (const Span& span : spans_) mean += span.rate / static_cast<double>(spans_.size());
+  // A span that carried nothing is an outage, after which every camera may still be in time.
+  const bool too_small = std::ranges::all_of(spans_, [&](const Span& span) {
+    return span.live_waited && span.rate > 0 && span.rate * kShareToStay < sample.live_rate;
+  });
+  if (too_small) {
+    live_limit_ = kShareToStay * mean;
+    spans_.clear();
+  } else if (!sample.behind) {
+    live_limit_.reset();
+  } else if (live_limit_) {
+    live_limit_ = std::max(*live_limit_, kShareToReturn * mean);
+  }
+}
+
+bool Shortage::in_lull(MachineTime now) const { return one_copy_ && next_multiple(now, kLullPeriod) - now <= kLull; }
+
+}  // namespace framealign

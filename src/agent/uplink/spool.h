@@ -1,0 +1,74 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "agent/uplink/spool_scan.h"
+
+namespace framealign {
+
+// An agent's file of entries that have waited long for their acknowledgement. It is not written while there are none.
+class Spool {
+ public:
+  struct Item {
+    std::string camera;
+    Entry entry;
+  };
+  // Gets the payload's offset for each of the first items. There are none if the write failed.
+  using Written = std::function<void(const std::vector<uint64_t>&)>;
+
+  // `name`: the file's, for messages.
+  Spool(Host& host, Disk& disk, std::string name);
+
+  bool scanned() const { return scanned_; }
+  const std::vector<SpoolScan::Found>& left_behind() const { return left_behind_; }  // until join()
+  // Call it once, after the scan. Returns what earlier agents left for this cluster. Other clusters' entries stay.
+  std::vector<SpoolScan::Found> join(uint64_t cluster);
+
+  bool can_write() const { return cluster_ && !writing_ && unusable_.empty() && host_.now() >= retry_at_; }
+  // Writes as many as fit in one batch. If there is no room just now, `done` is not called.
+  void write(const std::vector<Item>& items, const Written& done);
+  void read(std::vector<Disk::Extent> payloads, std::function<void(std::vector<Bytes>)> done);
+  void release(uint64_t offset);  // that entry is no longer needed
+  void note_damaged(uint64_t frames);
+
+  bool empty() const;  // so that nothing would be lost with the file
+  uint64_t used_bytes() const;
+  uint64_t size_limit() const { return unusable_.empty() ? disk_.size_limit() : 0; }
+  std::string problem() const;
+
+ private:
+  struct Segment {
+    uint64_t used = 0;
+    uint64_t entries = 0;  // that are still needed
+    uint64_t lap = 0;
+    bool foreign = false;
+  };
+
+  void on_scanned(SpoolScan::Findings findings);
+  size_t count_that_fit(const std::vector<Item>& items) const;
+  bool open_segment();
+  void on_written(size_t segment, const SpoolIndex& index, const Result<>& result, const Written& done);
+  void free_if_finished(size_t segment);
+
+  Host& host_;
+  Disk& disk_;
+  std::string name_;
+  std::vector<Segment> segments_;
+  std::optional<size_t> current_;
+  std::vector<SpoolScan::Found> left_behind_;
+  std::optional<uint64_t> cluster_;
+  bool scanned_ = false;
+  bool writing_ = false;
+  MachineTime retry_at_;
+  uint64_t foreign_entries_ = 0;
+  std::string unusable_;       // why the file is left alone
+  std::string write_problem_;  // until a write works, or none has been needed for a while
+  MachineTime write_problem_at_;
+  SpoolScan scan_;
+  Lifetime lifetime_;
+};
+
+}  // namespace framealign

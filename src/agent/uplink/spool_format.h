@@ -1,0 +1,44 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/wire/entry.h"
+
+// A spool is a file of segments. A segment holds batches, each from a block boundary: a SpoolIndex, and then its
+// records' payloads. A segment that begins with a batch of no records is free.
+namespace framealign {
+
+inline constexpr uint64_t kSpoolSegmentBytes = uint64_t{32} << 20;
+inline constexpr uint32_t kSpoolMagic = 0x50534146;  // "FASP"
+inline constexpr uint32_t kSpoolVersion = 1;
+
+// The first four fields keep their meaning in every version.
+struct SpoolHead {
+  uint64_t checksum = 0;  // of the rest of the first `index_bytes`
+  uint32_t magic = kSpoolMagic;
+  uint32_t version = kSpoolVersion;
+  uint32_t index_bytes = 0;
+  uint32_t total_bytes = 0;
+  uint64_t lap = 0;  // random for each use of a segment, so that what an earlier use left is not read
+  uint64_t cluster = 0;
+  FRAMEALIGN_FIELDS(checksum, magic, version, index_bytes, total_bytes, lap, cluster)
+};
+
+struct SpoolRecord {
+  std::string camera;
+  EntryHeader header;
+  uint32_t payload_bytes = 0;
+  FRAMEALIGN_FIELDS(camera, header, payload_bytes)
+};
+
+struct SpoolIndex {
+  SpoolHead head;
+  std::vector<SpoolRecord> records;
+  FRAMEALIGN_FIELDS(head, records)
+
+  std::vector<std::byte> seal();       // fills in the sizes and the checksum
+  static bool intact(ByteView bytes);  // the first `index_bytes` of a batch
+};
+
+}  // namespace framealign

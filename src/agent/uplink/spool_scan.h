@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "agent/uplink/spool_format.h"
+#include "base/core/lifetime.h"
+
+namespace framealign {
+
+// Reads the indexes of what earlier agents left in a spool. Payloads are checked when they are read back.
+class SpoolScan {
+ public:
+  struct Found {
+    SpoolRecord record;
+    uint64_t offset = 0;
+    uint64_t cluster = 0;
+  };
+  struct Findings {
+    std::vector<Found> entries;
+    size_t damaged_batches = 0;
+    size_t own_segments = 0;  // these two: by how each begins
+    size_t strange_segments = 0;
+    std::optional<uint32_t> other_version;
+  };
+
+  SpoolScan(Disk& disk, std::function<void(Findings)> done);
+
+ private:
+  struct Cursor {
+    uint64_t offset = 0;
+    uint64_t end = 0;
+    std::optional<uint64_t> lap;
+  };
+
+  void read(uint64_t offset, uint32_t size, const std::function<void(ByteView)>& then);
+  void read_batch(Cursor cursor);
+  void on_head(Cursor cursor, ByteView block);
+  void on_index(Cursor cursor, const SpoolHead& head, ByteView bytes);
+
+  Disk& disk_;
+  std::function<void(Findings)> done_;
+  Findings findings_;
+  size_t open_reads_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace framealign

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "base/core/limits.h"
+
+// The figures that decide when an agent sends, spools and gives way.
+namespace framealign::uplink {
+
+inline constexpr Duration kTick = 50ms;
+inline constexpr Duration kRoomPoll = 2ms;     // while a frame waits for room in a socket
+inline constexpr Duration kBudgetPoll = 10ms;  // while the backlog waits for its budget
+
+// What a socket may hold unsent, in time of the machine's cameras. What is in a socket can no longer be overtaken.
+inline constexpr Duration kLiveQueue = 100ms;  // takes a burst of keyframes in one turn
+inline constexpr Duration kBacklogQueue = 10ms;
+inline constexpr size_t kLeastQueueBytes = size_t{16} << 10;
+static_assert(kBacklogQueue > 4 * kRoomPoll, "or polling would hold the backlog below its budget");
+
+// Longer than a node's failure or an ordinary outage delays an acknowledgement, so that neither costs a write.
+inline constexpr Duration kSpoolAfter = 1s;
+// A copy that one store was to pass to another is sent directly if it has not been confirmed by then.
+inline constexpr Duration kRelayTimeout = 2s;
+inline constexpr Duration kTellOutstanding = 1s;
+
+// Sockets that have a queue for this long mean a full uplink. A burst of keyframes is over sooner.
+inline constexpr Duration kFullAfter = 300ms;
+// Two copies are tried again after this long with room. The wait doubles each time that they do not fit.
+inline constexpr Duration kLeastOneCopyHold = 2s;
+inline constexpr Duration kMostOneCopyHold = 64s;
+// Cameras are left out once live frames have waited through several spans in a row, none of which carried them all.
+inline constexpr Duration kRateSpan = 250ms;
+inline constexpr size_t kSpansToJudge = 4;
+static_assert(kFullAfter < kRateSpan * kSpansToJudge, "one copy is tried before any camera is left out");
+inline constexpr double kShareToStay = 0.9;  // of what the uplink carried; the rest drains the queue
+inline constexpr double kShareToReturn = 0.8;
+
+// A backlog that fills the uplink pauses this long in each period, so that clock probes find the queue empty.
+inline constexpr Duration kLull = 120ms;
+inline constexpr Duration kLullPeriod = 1s;
+static_assert(kLull + kFullAfter + kTick < kLullPeriod, "or a lull would hide that the uplink is full");
+
+// Frames that leave a slow encoder this soon after they were due do not queue behind a backlog, or it would spread.
+inline constexpr Duration kSlowEncoderGrace = 1s;
+// A backlog that recorders are about to pass goes on from this far ahead of them.
+inline constexpr Duration kHeadStart = 3s;
+
+}  // namespace framealign::uplink

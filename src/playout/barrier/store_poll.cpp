@@ -1,0 +1,58 @@
+#include "playout/barrier/store_poll.h"
+
+#include <algorithm>
+
+#include "cluster/links/placement.h"
+
+namespace framealign {
+namespace {
+
+constexpr Duration kAbsenceWait = 10s;   // for one store, which seldom holds an only copy
+constexpr Duration kOnlyCopyWait = 30s;  // if another has restarted, and so may have lost its own
+
+}  // namespace
+
+bool StorePoll::Answers::absent_were_waited_for(Duration age) const {
+  // Once every node has restarted, those that joined are not even listed until they return.
+  if (given > 0 && longest_uptime < (given + missing < kCopies ? kOnlyCopyWait : kAbsenceWait)) return false;
+  return missing == 0 || absent_for > (shortest_uptime < age ? kOnlyCopyWait : kAbsenceWait);
+}
+
+StorePoll::Answers StorePoll::collect(const CameraFetcher& supply, MachineTime now) {
+  Answers answers{.missing_for = Duration::max(), .absent_for = Duration::max()};
+  std::vector<MachineTime> changes;
+  questions_.resize(supply.holders().size());
+  auto question = questions_.begin();
+  for (const CameraFetcher::Holder& holder : supply.holders()) {
+    const ReaderLink& store = *holder.store;
+    if (question->store != &store || question->connection != store.connection()) {
+      const MachineTime since = question->store == &store ? question->open_since.value_or(now) : now;
+      *question = {&store, store.connection(), store.asked() + 1, since};
+    }
+    if (holder.presence && store.answered() >= question->advance) {
+      ++answers.given;
+      answers.catching_up += holder.presence->catching_up.value != 0 ? 1 : 0;
+      answers.horizon = std::max(answers.horizon, store.horizon());
+      answers.at_risk = std::max(answers.at_risk, store.at_risk());
+      const Duration uptime = holder.listening_since ? now - *holder.listening_since : Duration::max();
+      answers.shortest_uptime = std::min(answers.shortest_uptime, uptime);
+      answers.longest_uptime = std::max(answers.longest_uptime, uptime);
+      changes.push_back(store.changed_at());
+      question->open_since.reset();
+    } else {
+      ++answers.missing;
+      const Duration missing_for = store.up() ? store.lag(now) : now - store.changed_at();
+      answers.missing_for = std::min(answers.missing_for, missing_for);
+      answers.absent_for =
+          std::min(answers.absent_for, std::max(missing_for, now - question->open_since.value_or(now)));
+    }
+    ++question;
+  }
+  // Agents need time to find stores that have just returned, but one that keeps returning must not hold us for good.
+  std::ranges::sort(changes);
+  if (changes.size() > kCopies) changes.pop_back();
+  answers.settled_for = changes.empty() ? Duration::max() : now - changes.back();
+  return answers;
+}
+
+}  // namespace framealign

@@ -1,0 +1,59 @@
+"""An agent's spool, with real processes and files."""
+import signal
+import time
+import unittest
+
+import framealign
+from cluster import PATIENCE, Cluster, wait_until
+
+FPS = 60
+
+
+class SpoolTest(unittest.TestCase):
+    def test_frames_that_waited_in_a_killed_agent_reach_a_recorder(self) -> None:
+        cluster = self.enterContext(Cluster())
+        cameras = cluster.start_cameras(1)
+        [spool] = (cluster.folder / "data").glob("stage.*spool")
+        recorder = self.enterContext(framealign.Subscriber(["cam-0"], settings=cluster.settings, complete=True))
+        numbers: list[int] = []
+
+        def record_until(count: int) -> None:
+            deadline = time.monotonic() + PATIENCE
+            while len(numbers) < count and time.monotonic() < deadline:
+                if group := recorder.next(1):
+                    numbers.extend(int.from_bytes(frame.data, "little") for frame in group.frames)
+
+        record_until(1)
+        # The agent hangs up on silent nodes after 3 s, so the frames after that are in no socket.
+        for node in cluster.nodes.values():
+            node.send_signal(signal.SIGSTOP)
+        time.sleep(10)
+        cluster.agent.kill()
+        cluster.agent.wait()
+        cameras.kill()
+        for node in cluster.nodes.values():
+            node.send_signal(signal.SIGCONT)
+
+        agent = cluster.start(cluster.program, "agent", "--name", "stage")
+        record_until(7 * FPS)
+        self.assertEqual(numbers[:7 * FPS], list(range(numbers[0], numbers[0] + 7 * FPS)))
+        agent.terminate()
+        self.assertEqual(agent.wait(PATIENCE), 0)
+        self.assertFalse(spool.exists())
+
+    def test_a_file_that_is_no_spool_is_reported_and_kept(self) -> None:
+        cluster = self.enterContext(Cluster())
+        [spool] = (cluster.folder / "data").glob("stage.*spool")
+        cluster.agent.kill()
+        cluster.agent.wait()
+        spool.write_bytes(b"notes\n" * 1000)
+        agent = cluster.start(cluster.program, "agent", "--name", "stage")
+        cluster.start_cameras(1).terminate()
+        wait_until(lambda: "is not a spool" in cluster.run("status").stdout, "status names the file")
+        agent.terminate()
+        agent.wait(PATIENCE)
+        self.assertEqual(spool.read_bytes(), b"notes\n" * 1000)
+
+
+if __name__ == "__main__":
+    unittest.main()

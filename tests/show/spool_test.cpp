@@ -1,0 +1,222 @@
+#include "agent/uplink/spool.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "show/rig.h"
+
+namespace framealign::rig {
+namespace {
+
+using testing::AllOf;
+using testing::Contains;
+using testing::HasSubstr;
+
+constexpr uint64_t kRoom = uint64_t{4} << 30;
+constexpr uint64_t kFramesPerSecond = 50;
+
+class SpoolTest : public testing::Test {
+ protected:
+  SpoolTest() {
+    rig.world.on_log = [this](const sim::Process& /*process*/, Severity severity, std::string_view text) {
+      if (severity == Severity::warning) warnings.emplace_back(text);
+    };
+  }
+  ~SpoolTest() override { rig.world.on_log = nullptr; }
+
+  Machine& start(BacklogLimit limit = {}, uint64_t room = kRoom) {
+    Machine& machine = rig.add_machine("camera", limit);
+    machine.spool.size_limit = room;
+    rig.on_air(machine);
+    recorder = &rig.add_viewer({.mode = OutputMode::complete});
+    rig.world.run_for(2s);
+    return machine;
+  }
+
+  void cut_off(Machine& machine, Duration length) {
+    first_waiting = machine.taken.rbegin()->first;
+    machine.computer.cut_off();
+    rig.world.run_for(length);
+  }
+
+  void come_back(Machine& machine) {
+    machine.computer.restore_power();
+    machine.computer.heal();
+    machine.start_agent();
+    rig.world.run_for(20s);
+  }
+
+  // Of those taken since the cut began.
+  uint64_t frames_not_recorded(const Machine& machine) const {
+    return std::count_if(machine.taken.find(first_waiting), machine.taken.end(),
+                         [&](const auto& frame) { return !recorder->got(frame.first, frame.second); });
+  }
+
+  static void overwrite(Machine& machine, uint64_t offset, std::vector<std::byte> bytes) {
+    const uint64_t end = offset + bytes.size();
+    const std::vector pieces{Bytes::adopt(std::move(bytes))};
+    machine.spool.contents().apply(std::make_shared<const sim::Platter::Writing>(offset, pieces), offset, end);
+  }
+
+  static std::string first_block(Machine& machine) {
+    return std::string(text_of(machine.spool.contents().read({0, Disk::kBlockBytes}).view()));
+  }
+
+  std::vector<std::string> warnings;
+  Rig rig;
+  const Viewer* recorder = nullptr;
+  Position first_waiting;
+};
+
+TEST_F(SpoolTest, ACalmShowAndANodesDeathWriteNothing) {
+  Machine& machine = start();
+  for (size_t node = 0; node < rig.seats.size(); ++node) {
+    rig.seats[node].computer->lose_power();
+    rig.world.run_for(5s);
+    rig.start_node(node);
+    rig.world.run_for(10s);
+  }
+  EXPECT_EQ(machine.spool.size(), Disk::kBlockBytes);
+  EXPECT_EQ(first_block(machine), std::string(Disk::kBlockBytes, '\0'));
+}
+
+TEST_F(SpoolTest, WhatWaitedOverASecondSurvivesAKillAndIsNotSentTwice) {
+  Machine& machine = start();
+  cut_off(machine, 15s);
+  machine.kill_agent();
+  come_back(machine);
+  EXPECT_LE(frames_not_recorded(machine), kFramesPerSecond * 11 / 10);
+  EXPECT_TRUE(machine.agent->spool_is_empty());
+
+  machine.kill_agent();
+  machine.computer.cut_off();
+  machine.start_agent();
+  rig.world.run_for(1s);
+  EXPECT_TRUE(machine.agent->spool_is_empty());
+}
+
+TEST_F(SpoolTest, ItSurvivesAPowerLossInTheMiddleOfAWriteAndAnotherWhileStillCutOff) {
+  Machine& machine = start();
+  machine.spool.write_latency = 200ms;
+  cut_off(machine, 15s);
+  for (int loss = 0; loss < 2; ++loss) {
+    machine.computer.lose_power();
+    machine.computer.restore_power();
+    if (loss == 0) machine.start_agent();
+    rig.world.run_for(2s);
+  }
+  come_back(machine);
+  EXPECT_LE(frames_not_recorded(machine), kFramesPerSecond * 3 / 2);
+}
+
+TEST_F(SpoolTest, AnAgentThatIsStoppedLeavesEveryFrameThere) {
+  Machine& machine = start();
+  cut_off(machine, 5s);
+  machine.agent->finish([] {});
+  machine.agent->spool_at_once();
+  ASSERT_TRUE(rig.world.run_until([&] { return machine.agent->unspooled_frames() == 0; }, 200ms));
+  machine.kill_agent();
+  come_back(machine);
+  EXPECT_EQ(frames_not_recorded(machine), 0);
+}
+
+TEST_F(SpoolTest, ItHoldsFarMoreThanMemoryMay) {
+  Machine& machine = start({.most = size_t{5} << 20});
+  cut_off(machine, 60s);
+  machine.computer.heal();
+  rig.world.run_for(60s);
+  EXPECT_EQ(machine.agent->uplink_report().dropped_frames, 0);
+  EXPECT_LT(frames_not_recorded(machine), kFramesPerSecond);  // those that are still on their way
+}
+
+TEST_F(SpoolTest, AFullOneSaysSoAndKeepsTheNewestFrames) {
+  Machine& machine = start({.most = size_t{5} << 20}, kSpoolSegmentBytes);
+  cut_off(machine, 60s);
+  const UplinkReport report = machine.agent->uplink_report();
+  EXPECT_THAT(warnings, Contains(AllOf(HasSubstr("is full at 32 MB"), HasSubstr("only in memory"))));
+  EXPECT_GT(report.dropped_frames, 0);
+  EXPECT_GT(report.unsaved_bytes, kSpoolSegmentBytes);
+  machine.computer.heal();
+  rig.world.run_for(60s);
+  EXPECT_GT(recorder->gapped(GapReason::agent_overflow), 0);
+  EXPECT_LT(frames_not_recorded(machine), machine.agent->uplink_report().dropped_frames + kFramesPerSecond);
+}
+
+TEST_F(SpoolTest, ADiskThatRefusesWritesCostsNothingWhileTheAgentLives) {
+  Machine& machine = start();
+  cut_off(machine, 5s);
+  machine.spool.full = true;
+  rig.world.run_for(5s);
+  EXPECT_THAT(warnings, Contains(HasSubstr("only in memory")));
+  machine.computer.heal();
+  rig.world.run_for(20s);
+  EXPECT_LT(frames_not_recorded(machine), kFramesPerSecond);
+}
+
+TEST_F(SpoolTest, DamageCostsOnlyTheFramesThatItTouches) {
+  Machine& machine = start();
+  cut_off(machine, 15s);
+  machine.kill_agent();
+  overwrite(machine, wire::encoded_size(SpoolHead{}) + 8, {std::byte{0xff}});  // in the first index
+  overwrite(machine, 1 << 20, std::vector(64, std::byte{0xff}));
+  come_back(machine);
+  EXPECT_THAT(warnings, Contains(HasSubstr("torn or damaged in 1 places")));
+  EXPECT_THAT(warnings, Contains(HasSubstr("frames in the spool are torn or damaged")));
+  EXPECT_LT(frames_not_recorded(machine), 3 * kFramesPerSecond);
+  for (auto frame = machine.taken.find(first_waiting); frame->first.index < first_waiting.index + 500; ++frame) {
+    ASSERT_EQ(recorder->mentions(frame->first), 1) << frame->first.index;
+  }
+}
+
+TEST_F(SpoolTest, AnotherKindOfFileIsLeftAlone) {
+  Machine& machine = rig.add_machine();
+  machine.spool.size_limit = kRoom;
+  overwrite(machine, 0, std::vector(100, std::byte{'x'}));
+  const std::string before = first_block(machine);
+  rig.on_air(machine).computer.cut_off();
+  rig.world.run_for(10s);
+  EXPECT_THAT(warnings, Contains(HasSubstr("the spool is not a spool; move it away")));
+  EXPECT_EQ(first_block(machine), before);
+  EXPECT_FALSE(machine.agent->spool_is_empty());
+}
+
+TEST_F(SpoolTest, ALaterReleasesSpoolIsLeftAlone) {
+  Machine& machine = rig.add_machine();
+  overwrite(machine, 0, SpoolIndex{{.version = kSpoolVersion + 1}}.seal());
+  rig.world.run_for(10s);
+  EXPECT_THAT(warnings, Contains(HasSubstr("has format version 2")));
+  EXPECT_FALSE(machine.agent->spool_is_empty());
+}
+
+TEST_F(SpoolTest, AnotherClustersFramesAreKeptAndNotSent) {
+  Machine& machine = rig.add_machine();
+  machine.spool.size_limit = kRoom;
+  const EntryHeader header{.run = first_run_of(1), .hash = hash_of({}), .key = true};
+  overwrite(machine, 0, SpoolIndex{{.cluster = 7}, {{"other", header}}}.seal());
+  const std::string before = first_block(machine);
+  rig.on_air(machine).computer.cut_off();
+  rig.world.run_for(5s);
+  machine.computer.heal();
+  rig.world.run_for(10s);
+  EXPECT_THAT(warnings, Contains(HasSubstr("holds 1 frames of another cluster")));
+  EXPECT_EQ(first_block(machine), before);
+  for (const Rig::Seat& seat : rig.seats) EXPECT_LE(seat.node->report().store.cameras, 1);
+}
+
+TEST_F(SpoolTest, SavingItDoesNotTakeTheNameFromASpare) {
+  Machine& old = start();
+  cut_off(old, 5s);
+  old.kill_agent();
+  Machine& spare = rig.on_air(rig.add_machine());
+  spare.computer.cut_off();
+  rig.world.run_for(4s);
+  come_back(old);
+  EXPECT_TRUE(old.agent->spool_is_empty());
+  spare.computer.heal();
+  rig.world.run_for(10s);
+  EXPECT_EQ(spare.state.condition, CameraCondition::aligned);
+  EXPECT_EQ(spare.taken.begin()->first.run, spare.taken.rbegin()->first.run);
+}
+
+}  // namespace
+}  // namespace framealign::rig
