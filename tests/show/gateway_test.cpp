@@ -230,7 +230,7 @@ TEST_F(GatewayTest, AClientThatAsksAmissIsToldSoAndHarmsNoOther) {
   for (int camera = 0; camera < 4096; ++camera) many.add.push_back(std::to_string(camera));
   EXPECT_THAT(goodbye_to(sound, many), HasSubstr("at most 4096 cameras"));
   EXPECT_THAT(goodbye_to(sound, FollowView{}), HasSubstr("unexpected"));
-  expect_a_smooth_picture(5 * 50);
+  expect_a_smooth_picture(250);
 }
 
 TEST_F(GatewayTest, AFloodOfWatchesDoesNotReachTheNodes) {

@@ -175,17 +175,8 @@ void ClientSession::send_groups() {
     const Group* group = now ? output_->next() : nullptr;
     if (!now || group == nullptr) return;
     if (output_->view().newer_than(passed_on_)) wire::send(link_, passed_on_ = output_->view());
-    send(*group, time_for(*group, output_->now().value_or(*now)));
+    send(*group, output_->now().value_or(*now));
   }
-}
-
-// An era's last groups leave after the next one's time has jumped ahead, and their age is still by the old time.
-ClockReading ClientSession::time_for(const Group& group, const ClockReading& present) {
-  if (group.era != present.era && group.era == last_time_.era) {
-    last_time_.estimate += host_.now() - last_sent_at_;
-    return last_time_;
-  }
-  return last_time_ = present;
 }
 
 void ClientSession::send(const Group& group, const ClockReading& now) {

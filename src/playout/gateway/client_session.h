@@ -39,7 +39,6 @@ class ClientSession final : public Session {
   void rest_if_stalled();
   Result<> look_up(std::list<Lookup>::iterator request);
   void send_groups();
-  ClockReading time_for(const Group& group, const ClockReading& present);
   void send(const Group& group, const ClockReading& now);
 
   Host& host_;
@@ -51,7 +50,6 @@ class ClientSession final : public Session {
   std::map<std::string, bool> changes_;  // whether each of those is wanted
   std::deque<MachineTime> ready_times_;
   MachineTime last_sent_at_ = host_.now();
-  ClockReading last_time_;  // at that moment
   MachineTime last_needed_;
   bool resting_ = false;
   bool started_since_check_ = false;  // each start costs the nodes some handshakes
