@@ -29,3 +29,20 @@ Messages are fixed little-endian fields, listed once for each struct (`src/base/
 control messages. But nearly all messages are frames, notices and receipts, which would have needed the fixed form anyway,
 and one format means that a client in another language needs only `struct.unpack`. Readers ignore trailing bytes, which gives
 the one kind of evolution that we expect.
+
+## How long a start takes
+
+A start took 8 to 13 s for 15 minutes of history, however few the bytes. Each batch says where the next is, so the scan made two reads
+for each commit, one after another. A light show puts 8,000 commits in one segment, so reading 128 segments at a time gained nothing. Those
+reads were also one request, which one thread serves.
+
+Now each of 32 segments has its own requests, reads through small batches up to 1 MB at a time, and gets a large batch's index in one read.
+
+| History of four cameras with small frames | Before | After |
+| --- | --- | --- |
+| 15 minutes, 184 MB | 12.8 and 8.2 s | 0.9 s, twice |
+| 12 hours, 8.8 GB | not run | 4.6 s, twice |
+
+These are from the start until the status page shows the ring as read, on a busy machine. The node takes no frames until then. A
+240-camera show of 12 hours has 400 million entries on each node, which no scan can index in seconds. That needs a summary in each
+segment, and an index that is loaded when it is read.

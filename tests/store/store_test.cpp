@@ -168,6 +168,15 @@ TEST_F(StoreTest, ARingThatMayGrowHoldsTheDefaultHistoryAndLittleMore) {
   EXPECT_EQ(readable().ranges(), held.ranges());
 }
 
+// With a request or two for each of its 5,000 commits, this start would take 10 s.
+TEST_F(StoreTest, AStartDoesNotWaitForTheDiskOnceForEachCommit) {
+  put(10'000);
+  world_.run_for(1s);
+  drive_.read_latency = 1ms;
+  restart();
+  EXPECT_EQ(readable().size(), 10'000);
+}
+
 TEST_F(StoreTest, ForgetsCorruptRecordsAfterARestart) {
   put(200, 20'000);
   world_.run_for(1s);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <vector>
 
@@ -9,7 +10,7 @@
 
 namespace framealign {
 
-// Finds the sound batches in a ring after a restart. It reads their indexes, not their payloads.
+// Finds the sound batches in a ring after a restart. It reads their indexes, and skips all but small payloads.
 class RingScan {
  public:
   struct Batch {
@@ -21,23 +22,24 @@ class RingScan {
 
  private:
   struct Walk {
-    uint64_t offset = 0;
+    uint64_t offset = 0;  // of the next batch
     uint64_t end = 0;
     uint64_t previous_checksum = 0;
-    uint32_t index_bytes = 0;  // of the batch at `offset`, once its header has been read
+    uint64_t needed = kBatchHeaderBytes;  // from `offset`, to get any further
+    uint64_t read_ahead = 0;
     std::vector<Batch> batches;
     bool finished = false;
   };
 
-  void start_next_segments();
-  void read_next();
+  void pass_on_and_start_more();
+  void read_next(Walk& walk);
   static Result<> advance(Walk& walk, ByteView bytes);
 
   Disk& disk_;
   std::function<void(const Batch&)> on_batch_;
-  std::function<void(Result<>)> on_done_;
+  std::function<void(Result<>)> on_done_;  // null once called
   uint64_t next_segment_ = 0;
-  std::vector<Walk> walks_;
+  std::deque<Walk> walks_;
   Lifetime lifetime_;
 };
 
