@@ -26,3 +26,8 @@ against the store's limit would evict live frames for the sake of a slow peer, a
 **What remains.** After a blackout, frames can wait for the new era's beat and then come in a burst. Each is held for 1.5 s from its arrival, among
 blocks that the backlog left half empty: that is the run of 684. `plain-clients` peaked at 651 and 658. There the payloads in use exceed the
 store's by about 100 MiB, most likely frames from other nodes that its barriers hold, and the blocks that those pin.
+
+**The limit itself was a fault.** It was 448 MB, which is 1.5 s of 2.4 Gbps. A node of a larger show dropped frames from memory before they were
+due, and served them from its disk. If the disk was behind, they were nowhere. With 5.8 Gbps of cameras on two disks that write 4.8, the simulator
+withheld 901 live frames, and none once the limit was lifted, nor with disks that write 1.5. Frames leave memory after 1.5 s anyway, so the
+show bounds the use, and the default limit is now half of the machine's memory.

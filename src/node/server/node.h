@@ -20,7 +20,8 @@ struct NodeOptions {
   Address listen;
   Address advertise;
   std::vector<Member> seats;  // the voters, the same on every node; a node that is not among them just joins
-  size_t memory_bytes = size_t{448} << 20;  // for recent frames; older ones are read from disk
+  // The most for frames that can still be live, which is all that it holds. Those that do not fit depend on the disk.
+  size_t memory_bytes = size_t{8} << 30;
   uint8_t probe_dscp = 0;
   RingOwner ring_owner;
   Capacity capacity;  // only reported
