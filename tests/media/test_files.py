@@ -92,6 +92,9 @@ class FilesTest(unittest.TestCase):
         wait_until(lambda: size() > before and time.time() > end, "the recorder has gone on")
         recorder.terminate()
         self.assertEqual(recorder.wait(PATIENCE), 0)
+        listed = sum(int(row["frames"]) for row in self.rows_of(recording / "gaps.csv", "hole")
+                     if row["camera"] == "restarted")
+        self.assertRegex(cluster.run("finish", "--timeout", "0").stdout, rf"Holes in(.|\n)* restarted +{listed}\n")
 
         start_text, end_text = (datetime.fromtimestamp(when).strftime("%H:%M:%S.%f") for when in (start, end))
         clipped = cluster.run("clip", *names, "--to", str(cut), "--format", "mov", "--start", start_text,
@@ -170,6 +173,7 @@ class FilesTest(unittest.TestCase):
         wait_until(lambda: file.exists() and studio.number_now() > goal, "the recording has begun")
         recorder.terminate()
         self.assertEqual(recorder.wait(PATIENCE), 0)
+        self.assertIn("No output reports a gap", cluster.run("finish", "--timeout", "0").stdout)
         clipped = cluster.run("clip", "--to", str(studio.folder / "clip"), "--last-s", "3", "adrift", "absent")
         self.assertIn("no pictures then from absent", clipped.stderr)
         for folder, least in (("recording", 5 * FPS), ("clip", 3 * FPS - 5)):

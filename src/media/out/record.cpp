@@ -37,7 +37,8 @@ struct Checkpoint {
   uint64_t index_bytes = 0;
   bool with_sound = true;
   std::vector<FileState> files;
-  FRAMEALIGN_FIELDS(version, container, start, cursor, noted_until, index_bytes, with_sound, files)
+  wire::AppendedList<HoleTotal> holes;  // so that a later run reports them too
+  FRAMEALIGN_FIELDS(version, container, start, cursor, noted_until, index_bytes, with_sound, files, holes)
 };
 
 Result<> write_at(const std::filesystem::path& file, uint64_t& length, ByteView bytes) {
@@ -76,7 +77,10 @@ Result<Checkpoint> load_or_begin(const Selection& selection, const Destination& 
 class Recorder {
  public:
   Recorder(Feed& feed, const Destination& to, Checkpoint checkpoint)
-      : feed_(feed), to_(to), state_(std::move(checkpoint)), reels_(feed, states(), {}, state_.noted_until) {}
+      : feed_(feed), to_(to), state_(std::move(checkpoint)), reels_(feed, states(), {}, state_.noted_until) {
+    for (const HoleTotal& hole : state_.holes.items) feed.output().note_hole(hole.camera, hole.frames);
+    reels_.gaps().on_hole = std::bind_front(&Recorder::note_hole, this);
+  }
 
   Result<> run() {
     MachineTime due = feed_.host().now() + kCheckpointInterval;
@@ -111,6 +115,13 @@ class Recorder {
       feed_.host().log(Severity::info, "recording up to this moment; a second signal stops it at once");
     }
     return instant_ >= *stopped_at_ || now->estimate > *stopped_at_ + kCatchUpWithin;
+  }
+
+  void note_hole(const std::string& camera, uint64_t frames) {
+    std::vector<HoleTotal>& holes = state_.holes.items;
+    const auto total = std::ranges::find(holes, camera, &HoleTotal::camera);
+    (total != holes.end() ? *total : holes.emplace_back(HoleTotal{camera})).frames += frames;
+    feed_.output().note_hole(camera, frames);
   }
 
   Result<> check_reached_the_end() const {
