@@ -34,7 +34,8 @@ void TestNode::start(const std::vector<Member>& seats, Identity identity) {
   listener_ =
       process
           ->listen(computer.address(),
-                   [this](std::unique_ptr<Link> link) {
+                   [this](std::unique_ptr<Link> link) -> Link::Handler* {
+                     if (refuses_links) return nullptr;
                      return greeters_.emplace_back(std::make_shared<Greeter>(*conductor, std::move(link))).get();
                    })
           .value();

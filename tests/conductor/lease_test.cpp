@@ -77,6 +77,24 @@ TEST_P(Lease, AColdClusterHasATimebaseWithinTwoSeconds) {
   }
 }
 
+TEST_P(Lease, ARestartedSeatDoesNotVoteUntilItHasTheView) {
+  start(3);
+  ASSERT_TRUE(await_leader(2s));
+  run_for(5s);
+  TestNode& informed = *leader();
+  TestNode& restarted = follower(0);
+  follower(1).lose_power();
+  restarted.lose_power();
+  run_for(2s);
+  informed.refuses_links = true;
+  restarted.start(seats);
+  EXPECT_FALSE(await_leader(5s));
+  EXPECT_FALSE(restarted->could_take_over());
+  informed.refuses_links = false;
+  EXPECT_TRUE(await_leader(5s));
+  EXPECT_TRUE(run_until([&] { return restarted->could_take_over(); }, 5s));
+}
+
 TEST_P(Lease, PassesOnSoonAfterASilentDeath) {
   TestNode& first = settle(GetParam() % 2 == 0 ? 3 : 5);
   first.lose_power();

@@ -37,6 +37,9 @@ class CopiesTest : public testing::Test, protected Rig {
   void expect_a_replay_has_every_saved_frame() {
     const Viewer& replay = add_viewer({.mode = OutputMode::complete, .start = began_});
     world.run_for(20s);
+    expect_every_saved_frame_in(replay);
+  }
+  void expect_every_saved_frame_in(const Viewer& replay) const {
     const auto is_missing = [&](Position frame) { return !replay.got(frame, machine_.taken.at(frame)); };
     EXPECT_EQ(std::ranges::count_if(saved_ | std::views::drop(on_air_at_), is_missing), 0);
   }
@@ -91,6 +94,22 @@ TEST_F(CopiesTest, AWipedNodeWaitsForAnAbsentOneThatMayHaveTheLastCopies) {
   ASSERT_TRUE(becomes_ready(order[1]));
   wipe(order[0]);
   expect_a_replay_has_every_saved_frame();
+}
+
+TEST_F(CopiesTest, AReplayDoesNotTakeAWipedNodesWordThatThereIsNothing) {
+  end_the_show(5s);
+  const std::vector<size_t> order = holders_first();
+  seats[order[2]].computer->lose_power();  // or it would remember the agent, which the replay would wait for
+  start_node(order[2]);
+  world.run_for(8s);
+  seats[order[0]].computer->lose_power();
+  wipe(order[1]);
+  world.run_for(5s);
+  const Viewer& replay = add_viewer({.mode = OutputMode::complete, .start = began_});
+  world.run_for(30s);
+  start_node(order[0]);
+  world.run_for(20s);
+  expect_every_saved_frame_in(replay);
 }
 
 TEST_F(CopiesTest, ANodeThatKeptItsDiskDoesNotWaitForADeadOne) {
