@@ -121,8 +121,19 @@ std::optional<Sample> CameraFileWriter::picture_sample(const Frame& frame, Clust
   return state_.picture_clock.next(header, frame.payload, (number - state_.layout.first_frame) * duration, duration);
 }
 
+// Then a skipped timecode is no hole: it comes from drift, or from a guessed time.
+bool CameraFileWriter::follows_last_picture(const EntryHeader& header) const {
+  if (!last_picture_ || last_picture_->run != header.run || last_picture_->seq + 1 != header.index) return false;
+  if (header.kind != EntryKind::aligned || last_picture_->kind != EntryKind::aligned) return true;
+  const Duration period = header.rate.period();
+  const auto periods = static_cast<int64_t>(header.seq - last_picture_->seq);
+  return header.capture - last_picture_->capture < (period * periods) + (period / 2);
+}
+
 void CameraFileWriter::note_hole(const EntryHeader& header, int64_t number) {
-  if (header.bundle_offset != 0 || state_.picture_clock.greatest_pts == TrackClock::kNever) return;
+  const bool follows_on = follows_last_picture(header);
+  if (!last_picture_ || last_picture_->run != header.run || last_picture_->seq < header.seq) last_picture_ = header;
+  if (follows_on || header.bundle_offset != 0 || state_.picture_clock.greatest_pts == TrackClock::kNever) return;
   const MovieLayout& layout = state_.layout;
   const int64_t expected = layout.first_frame + state_.picture_clock.greatest_pts / layout.ticks_per_frame() + 1;
   const int64_t missing = number - static_cast<int64_t>(header.seq - header.index) - expected;

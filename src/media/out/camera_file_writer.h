@@ -63,6 +63,7 @@ class CameraFileWriter {
   bool start_part_if_needed(const Frame& keyframe, ClusterTime slot);
   std::optional<Sample> picture_sample(const Frame& frame, ClusterTime slot);
   std::optional<Sample> sound_sample(const Frame& frame);
+  bool follows_last_picture(const EntryHeader& header) const;
   void note_hole(const EntryHeader& header, int64_t number);
 
   State state_;
@@ -73,6 +74,7 @@ class CameraFileWriter {
   DecodeOrder sounds_;
   std::deque<Pending> pending_;
   uint64_t pending_since_ = 0;
+  std::optional<EntryHeader> last_picture_;  // in capture order
 };
 
 }  // namespace framealign::media
