@@ -1,1 +1,1 @@
-framealign_tests(access fa_io fa_gateway)
+framealign_tests(access fa_io fa_node fa_gateway)

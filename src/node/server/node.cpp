@@ -1,12 +1,10 @@
 #include "node/server/node.h"
 
-#include <map>
-
 #include "base/core/limits.h"
 #include "cluster/conductor/conductor.h"
+#include "cluster/links/sessions.h"
 #include "cluster/links/view_follower.h"
 #include "node/server/conduct_session.h"
-#include "node/server/connection.h"
 #include "node/server/control_session.h"
 #include "node/store/catch_up.h"
 #include "node/store/mirrors.h"
@@ -24,7 +22,7 @@ constexpr Duration kReadingLasts = 1ms;
 constexpr Duration kHandOverTime = kMaxLiveAge + 1s;
 constexpr Duration kFarewellTime = 500ms;
 
-class ClusterNode final : public Node, private Connection::Owner {
+class ClusterNode final : public Node {
  public:
   ClusterNode(Host& host, Disk& disk, NodeOptions options, std::function<void(Result<>)> on_stop)
       : host_(host),
@@ -33,7 +31,7 @@ class ClusterNode final : public Node, private Connection::Owner {
         store_(
             host, disk, options_.memory_bytes, [this](Result<> result) { on_recovered(std::move(result)); },
             options_.ring_owner),
-        upkeep_(host, Connection::kCheckInterval, [this] { maintain(); }) {}
+        upkeep_(host, Sessions::kCheckInterval, [this] { maintain(); }) {}
 
   Result<> open() {
     const ConductorOptions conducting{options_.name, options_.listen, options_.advertise, options_.seats,
@@ -42,7 +40,7 @@ class ClusterNode final : public Node, private Connection::Owner {
         .and_then([this](std::unique_ptr<Conductor> conductor) {
           conductor_ = std::move(conductor);
           on_view(conductor_->view());
-          return host_.listen(options_.listen, [this](std::unique_ptr<Link> link) { return accept(std::move(link)); });
+          return sessions_.listen(options_.listen);
         })
         .map([this](std::unique_ptr<Listener> listener) { listener_ = std::move(listener); });
   }
@@ -63,9 +61,7 @@ class ClusterNode final : public Node, private Connection::Owner {
 
   size_t streams_served() const override {
     size_t streams = 0;
-    for (const auto& [id, connection] : connections_) {
-      if (connection.session() != nullptr) streams += connection.session()->streams_served();
-    }
+    sessions_.for_each<Session>([&](const Session& session) { streams += session.streams_served(); });
     return streams;
   }
 
@@ -115,17 +111,7 @@ class ClusterNode final : public Node, private Connection::Owner {
   void offer_view() {
     view_offered_at_ = host_.now();
     const std::vector<std::byte> encoded = wire::encode(view_);
-    for (const auto& [id, session] : control_sessions_) session->offer_view(encoded);
-  }
-
-  Link::Handler* accept(std::unique_ptr<Link> link) {
-    if (connections_.size() >= kMaxConnectionsPerNode) {
-      wire::send(*link, Goodbye{fmt::format("a node has at most {} connections", kMaxConnectionsPerNode)});
-      return nullptr;
-    }
-    ++last_connection_;
-    Connection::Owner& owner = *this;
-    return &connections_.try_emplace(last_connection_, host_, owner, last_connection_, std::move(link)).first->second;
+    sessions_.for_each<ControlSession>([&](ControlSession& session) { session.offer_view(encoded); });
   }
 
   Result<> admit(const Identity& peer, Purpose purpose) const {
@@ -152,26 +138,17 @@ class ClusterNode final : public Node, private Connection::Owner {
     return {};
   }
 
-  Result<std::unique_ptr<Session>> open_session(Connection& connection, const Hello& hello) override {
-    Link& link = connection.link();
+  Result<std::unique_ptr<Session>> open_session(Link& link, const Hello& hello) {
     return admit(link.peer(), hello.purpose).map([&]() -> std::unique_ptr<Session> {
       if (hello.purpose == Purpose::conduct) return std::make_unique<ConductSession>(*conductor_, link, hello);
       wire::send(link, Welcome{options_.name, {instance_}, {store_.ring().identity()}, {options_.ring_owner.cluster}});
       if (hello.purpose == Purpose::read) return std::make_unique<ReaderSession>(host_, store_, link);
       if (hello.purpose == Purpose::control) {
-        auto session = std::make_unique<ControlSession>(*this, *conductor_, repair_, board_, link, hello);
-        control_sessions_[connection.id()] = session.get();
-        return session;
+        return std::make_unique<ControlSession>(*this, *conductor_, repair_, board_, link, hello);
       }
       return std::make_unique<WriterSession>(host_, store_, relays_, link, hello,
                                              [this](const EntryHeader& header) { return age_of(header); });
     });
-  }
-
-  void remove(Connection& connection) override {
-    const uint64_t id = connection.id();
-    control_sessions_.erase(id);
-    connections_.erase(id);
   }
 
   std::optional<Duration> age_of(const EntryHeader& header) {
@@ -187,10 +164,7 @@ class ClusterNode final : public Node, private Connection::Owner {
   }
 
   void maintain() {
-    for (auto next = connections_.begin(); next != connections_.end();) {
-      Connection& connection = (next++)->second;
-      if (const Result<> health = connection.check(); !health) connection.refuse(health.error());
-    }
+    sessions_.check();
     if (repair_) conductor_->note_stored(store_.ring().era(), store_.ring().newest());
     if (catch_up_ && conductor_->could_take_over() && catch_up_->awaited().empty()) {
       catch_up_.reset();
@@ -233,10 +207,8 @@ class ClusterNode final : public Node, private Connection::Owner {
   std::optional<Repair> repair_;     // once the store has recovered
   std::optional<CatchUp> catch_up_;  // from then until it has caught up
   ReportBoard board_{host_};
-  std::map<uint64_t, ControlSession*> control_sessions_;
   std::unique_ptr<Conductor> conductor_;
-  uint64_t last_connection_ = 0;
-  std::map<uint64_t, Connection> connections_;
+  Sessions sessions_{host_, [this](Link& link, const Hello& hello) { return open_session(link, hello); }};
   std::unique_ptr<Listener> listener_;
   Ticker upkeep_;
 };

@@ -1,1 +1,1 @@
-framealign_part(gateway fa_barrier fa_node)
+framealign_part(gateway fa_barrier)

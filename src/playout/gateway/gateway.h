@@ -1,9 +1,8 @@
 #pragma once
 
-#include <map>
 #include <memory>
 
-#include "node/server/connection.h"
+#include "cluster/links/sessions.h"
 #include "playout/gateway/shared_pull.h"
 
 namespace framealign {
@@ -14,7 +13,7 @@ struct GatewayOptions {
 };
 
 // Serves groups over one socket to clients that cannot link the library.
-class Gateway final : private Connection::Owner {
+class Gateway {
  public:
   static Result<std::unique_ptr<Gateway>> start(Host& host, GatewayOptions options);
 
@@ -23,18 +22,15 @@ class Gateway final : private Connection::Owner {
   Result<std::unique_ptr<Output>> open_output(OutputOptions options, std::function<void()> on_ready);
 
  private:
-  Gateway(Host& host, GatewayOptions options);
-  Link::Handler* accept(std::unique_ptr<Link> link);
-  Result<std::unique_ptr<Session>> open_session(Connection& connection, const Hello& hello) override;
-  void remove(Connection& connection) override;
+  Gateway(Host& host, GatewayOptions options) : host_(host), options_(std::move(options)), pull_(host) {}
+  Result<std::unique_ptr<Session>> open_session(Link& link, const Hello& hello);
 
   Host& host_;
   GatewayOptions options_;
   SharedPull pull_;
-  uint64_t last_connection_ = 0;
-  std::map<uint64_t, Connection> connections_;
+  Sessions sessions_{host_, [this](Link& link, const Hello& hello) { return open_session(link, hello); }};
   std::unique_ptr<Listener> listener_;
-  Ticker upkeep_;
+  Ticker upkeep_{host_, Sessions::kCheckInterval, [this] { sessions_.check(); }};
 };
 
 }  // namespace framealign

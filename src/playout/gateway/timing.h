@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/core/limits.h"
-#include "node/server/connection.h"
+#include "cluster/links/sessions.h"
 #include "playout/barrier/timing.h"
 
 namespace framealign {
@@ -11,7 +11,7 @@ inline constexpr Duration kLongestClientStall = 1s;
 // Frames stay at hand for as long as some live output could still ask for them.
 inline constexpr Duration kSharedFrameLife = kMaxLiveAge;
 // A gateway says something at every check, so a client takes this much silence for its death.
-inline constexpr Duration kGatewaySilenceLimit = 3 * Connection::kCheckInterval;
+inline constexpr Duration kGatewaySilenceLimit = 3 * Sessions::kCheckInterval;
 static_assert(kGatewaySilenceLimit + kLead < 2s, "a client must resume at another gateway within the promised time");
 
 }  // namespace framealign

@@ -1,0 +1,68 @@
+#include "cluster/links/sessions.h"
+
+#include "base/core/limits.h"
+
+namespace framealign {
+namespace {
+
+constexpr Duration kHelloLimit = 5s;
+constexpr Duration kSilenceLimit = 15s;
+constexpr size_t kMaxQueuedBytes = size_t{192} << 20;
+
+}  // namespace
+
+Result<std::unique_ptr<Listener>> Sessions::listen(const Address& at) {
+  return host_.listen(at, [this](std::unique_ptr<Link> link) -> Link::Handler* {
+    if (accepted_.size() >= kMaxConnectionsPerNode) {
+      wire::send(*link, Goodbye{fmt::format("a node or gateway has at most {} connections", kMaxConnectionsPerNode)});
+      return nullptr;
+    }
+    const auto place = accepted_.emplace(accepted_.end(), *this, std::move(link));
+    place->place = place;
+    return &*place;
+  });
+}
+
+void Sessions::check() {
+  for (auto next = accepted_.begin(); next != accepted_.end();) {
+    Accepted& accepted = *next++;
+    if (const Result<> health = accepted.check(); !health) accepted.refuse(health.error());
+  }
+}
+
+void Sessions::Accepted::on_message(Message& message) {
+  silent_checks = 0;
+  Result<> result = session ? session->on_message(message) : greet(message);
+  if (result && link->queued_bytes() > kMaxQueuedBytes) result = failure("the peer asks for more than it reads");
+  if (!result) refuse(result.error());
+}
+
+Result<> Sessions::Accepted::greet(const Message& message) {
+  return read_hello(message)
+      .and_then([this](const Hello& hello) { return owner.open_(*link, hello); })
+      .map([this](std::unique_ptr<Session> opened) { session = std::move(opened); });
+}
+
+void Sessions::Accepted::on_closed(const std::string& reason) {
+  if (session) session->on_closed(reason);
+  owner.accepted_.erase(place);
+}
+
+Result<> Sessions::Accepted::check() {
+  const Duration silence = ++silent_checks * kCheckInterval;
+  if (!session) return silence > kHelloLimit ? failure("no Hello came") : Result<>();
+  if (silence > kSilenceLimit && session->needs_heartbeats()) {
+    return failure("nothing came for {:.0f} s", to_seconds(kSilenceLimit));
+  }
+  if (link->queued_bytes() > kMaxQueuedBytes) return failure("the peer does not read what it is sent");
+  return session->check();
+}
+
+void Sessions::Accepted::refuse(const std::string& reason) {
+  owner.host_.count("link_refused");
+  owner.host_.log(Severity::debug, fmt::format("closing the link from {}: {}", link->peer_address(), reason));
+  wire::send(*link, Goodbye{reason});
+  on_closed(reason);
+}
+
+}  // namespace framealign
