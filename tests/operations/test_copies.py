@@ -70,11 +70,13 @@ class CopiesTest(ShowTest):
     def test_a_ring_that_is_deleted_or_truncated_is_an_error_and_no_copy(self) -> None:
         self.end_the_show()
         cluster = self.cluster
-        for node, damage, word in (("node1", os.remove, "deleted"), ("node2", lambda ring: os.truncate(ring, 4096),
-                                                                     "truncated")):
-            damage(self.ring_of(node))
-            wait_until(lambda: f"ERROR    node {node} has lost its ring" in cluster.run("status").stdout, "status says so")
-            self.assertIn(word, cluster.run("status").stdout)
+        for node, word in (("node1", "deleted"), ("node2", "truncated")):
+            if word == "deleted":
+                self.ring_of(node).unlink()
+            else:
+                os.truncate(self.ring_of(node), 4096)
+            wait_until(lambda: "has lost its ring" in cluster.run("status").stdout, "status says so")
+            self.assertRegex(cluster.run("status").stdout, f"ERROR +node {node} has lost its ring: .* was {word}")
             wait_until(lambda: not cluster.fetch(node, "readyz"), "it is not ready")
             self.assertIn("safe to pull the power", cluster.run("finish").stdout)
             self.wipe(node)
