@@ -1,0 +1,54 @@
+# Declared genlock
+
+## Problem
+
+About 1,100 lines guessed which cameras are genlocked, and [each round of tuning](a-few-genlocked-cameras.md) left shows that split. In one, with no
+fault, two free cameras on one machine were 0.2 ms and 1 ppm apart. No stamp can tell that from genlock. The engineer knows, so an encoder can now say.
+
+## How far to believe it
+
+A declaration only chooses among windows that already hold the frame, so it cannot misalign anything. We rejected giving a declared
+frame its tick when its interval does not fit: that would cure every split at a distant site, and let one wrong flag break the 8.3 ms promise.
+
+A false declaration can still take the beat from honest cameras. `scripts/explore-venues --declared wrongly` gets three in ten declarations wrong.
+
+| Rule | Venues that failed |
+| --- | --- |
+| Any two declared cameras that agree within their bounds outvote the guess | 11 of about the first 500 |
+| A minority of a family's declared cameras needs another family's word | 9 of those 11 |
+| Cameras on one machine check each other, and only a majority is believed (kept) | 1 of those 11, which fails undeclared too; 2 of 600 new ones, both with an undeclared camera |
+
+The wrong guess was that agreement is rare. A young fit's rate agrees with nearly anything, and two distant cameras agree within 3.4 ms of
+16.7. Sixteen false declarations nearly always hold a pair. Where most are false, the family now falls back to the guess.
+
+## Who reports
+
+The conductor sees a nameless sample of at most 256 cameras a family, so each agent holds its own cameras against the published beat. The
+conductor adds three flags for what no agent can see: the guess is in doubt, the followed camera is disputed, or too many free ones keep step.
+One camera declared free-running cannot be contradicted. By our estimate one in 200 matches the beat by chance, so a large show would always have a false alarm.
+
+## Joining other rates
+
+A family with free cameras could move its tick only 0.5 ms, to keep four groups a period. That is too little for a twin at a distant site.
+Of 1,900 fully declared venues, these were the ones that any variant failed on:
+
+| Two declared ticks may move as far as their frames fit | Split | Five groups in a period |
+| --- | --- | --- |
+| Only if all the joined ticks could be one exposure | 1 | 0 |
+| The same, and otherwise up to 1 ms | 1 | at least 1 |
+| Always (kept) | 0 | 2 |
+
+A split exposure is wrong in the picture, and a fifth group is not, so the declaration wins. Giving a shortened period three groups would
+cure both, at the price of finding two more instants for each free frame. It was not built.
+
+One venue fails under every rule: 240 fps cameras whose paths put them 2.5 ms apart, in a period of 4.2 ms. Two readings of the stamps fit about equally well.
+
+## Undeclared shows
+
+The guess spared any close pair from the house signal's judgement, in case it had a signal of its own. Such a pair can now be declared, so
+that exemption went, and the show above holds. The rest of the guess stays, since undeclared shows need it.
+
+The conformance part `handovers` with seed 12 split 265 exposures. The docs blamed the distant machine's small room. The record showed more:
+a lone free-running 59.94 at that machine drew the 60s' ticks by up to 1.2 ms, just when changes of conductor had used that room. A sure beat now keeps 2 ms of its
+room from one that may be chance, and those ticks moved 0.2 ms. The first form of this rule split 3 of 700 undeclared venues, against none before, since it
+forgot that a party may already have moved to join another sure one.
