@@ -91,9 +91,10 @@ bool GenlockClassifier::may_follow_house(const Camera& camera) const {
 }
 
 const Camera& GenlockClassifier::unless_discredited(const Camera& head) const {
-  if (is_declared_party(head)) return head;
   const Camera& likeliest = *std::ranges::max_element(cameras_, {}, &Camera::house_odds);
-  return likeliest.house_odds >= kStrongOdds && head.credence < kOutOfStepCredence ? likeliest : head;
+  return likeliest.house_odds >= kStrongOdds && head.credence < kOutOfStepCredence && !is_declared_party(head)
+             ? likeliest
+             : head;
 }
 
 // A machine's cameras share a clock, so they are compared more sharply than any others. They also tend to be alike.

@@ -162,7 +162,33 @@ bool has_strayed(const Beat& beat, const Fit& fit, const Leader* leader, Cluster
   return std::chrono::abs(error_of(beat, fit, soon) - error_of(leader->beat, leader->fit, soon)) > kLeaderTolerance;
 }
 
-int standing_of(Genlock basis) { return basis == Genlock::genlocked ? 2 : basis == Genlock::undeclared ? 1 : 0; }
+int standing_of(Genlock basis) {
+  if (basis == Genlock::free_running) return 0;
+  return basis == Genlock::undeclared ? 1 : 2;
+}
+
+Sharing sharing_for(const Fit& fit, const Sharing& last, bool last_is_settled) {
+  // Fast cameras that have left may return.
+  const int level = std::clamp<int>(fit.fastest_to_share, last_is_settled ? last.level : 0, kFinestSharedLevel);
+  Sharing wanted{.family = fit.family,
+                 .level = static_cast<uint8_t>(level),
+                 .doubt = fit.path_doubt,
+                 .earliest = std::clamp(fit.earliest, -kMostRoom, -kLeastRoom),
+                 .latest = std::clamp(fit.latest, kLeastRoom, kMostRoom),
+                 .basis = fit.basis,
+                 .utmost_earliest = std::clamp(fit.utmost_earliest, -kMostRoom, 0ns),
+                 .utmost_latest = std::clamp(fit.utmost_latest, 0ns, kMostRoom),
+                 .is_sure = fit.credible || fit.on_house || (fit.someone_missing && last_is_settled && last.is_sure),
+                 .findings = fit.settled ? fit.findings : last.findings};
+  // The evidence may be with a camera that is cut off, or with the last conductor.
+  const bool keeps_standing = fit.someone_missing && last_is_settled && last.earliest < last.latest;
+  if (!fit.credible && !fit.on_house && !fit.can_move() && !keeps_standing) wanted.earliest = wanted.latest = 0ns;
+  if (fit.someone_missing && last_is_settled && standing_of(last.basis) > standing_of(wanted.basis)) {
+    std::tie(wanted.basis, wanted.utmost_earliest, wanted.utmost_latest) =
+        std::tie(last.basis, last.utmost_earliest, last.utmost_latest);
+  }
+  return wanted;
+}
 
 // Drops segments that no waiting frame can need.
 void trim(Beat& beat, ClusterTime now) {
@@ -191,27 +217,7 @@ void revise_sharing(View& view, const Fit& fit, bool beat_is_settled, ClusterTim
   std::vector<Sharing>& entries = view.sharing.items;
   const bool is_new = std::ranges::count(entries, fit.family, &Sharing::family) == 0;
   const Sharing last = sharing_at(view, fit.family, ClusterTime::max());
-  // Fast cameras that have left may return.
-  const int level =
-      std::clamp<int>(fit.fastest_to_share, beat_is_settled && !is_new ? last.level : 0, kFinestSharedLevel);
-  Sharing wanted{
-      .family = fit.family,
-      .level = static_cast<uint8_t>(level),
-      .doubt = fit.path_doubt,
-      .earliest = std::clamp(fit.earliest, -kMostRoom, -kLeastRoom),
-      .latest = std::clamp(fit.latest, kLeastRoom, kMostRoom),
-      .basis = fit.basis,
-      .utmost_earliest = std::clamp(fit.utmost_earliest, -kMostRoom, 0ns),
-      .utmost_latest = std::clamp(fit.utmost_latest, 0ns, kMostRoom),
-      .is_sure = fit.credible || fit.on_house || (fit.someone_missing && beat_is_settled && !is_new && last.is_sure),
-      .findings = fit.settled ? fit.findings : last.findings};
-  // The evidence may be with a camera that is cut off, or with the last conductor.
-  const bool keeps_standing = fit.someone_missing && beat_is_settled && !is_new && last.earliest < last.latest;
-  if (!fit.credible && !fit.on_house && !fit.can_move() && !keeps_standing) wanted.earliest = wanted.latest = 0ns;
-  if (fit.someone_missing && beat_is_settled && standing_of(last.basis) > standing_of(wanted.basis)) {
-    std::tie(wanted.basis, wanted.utmost_earliest, wanted.utmost_latest) =
-        std::tie(last.basis, last.utmost_earliest, last.utmost_latest);
-  }
+  Sharing wanted = sharing_for(fit, last, beat_is_settled && !is_new);
   for (Sharing& entry : entries) {
     if (entry.family == fit.family) entry.findings = wanted.findings;
   }
