@@ -52,3 +52,6 @@ The conformance part `handovers` with seed 12 split 265 exposures. The docs blam
 a lone free-running 59.94 at that machine drew the 60s' ticks by up to 1.2 ms, just when changes of conductor had used that room. A sure beat now keeps 2 ms of its
 room from one that may be chance, and those ticks moved 0.2 ms. The first form of this rule split 3 of 700 undeclared venues, against none before, since it
 forgot that a party may already have moved to join another sure one.
+
+That part then held once, and split 94 exposures on a saturated machine. All were in the 2 s between a fourth change of conductor and its branch, with the tick
+unmoved: the distant clock's bound alone fills the window, which no declaration can mend. Branching one change earlier in shows with such a site has not been tried.
