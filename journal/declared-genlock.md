@@ -55,3 +55,15 @@ forgot that a party may already have moved to join another sure one.
 
 That part then held once, and split 94 exposures on a saturated machine. All were in the 2 s between a fourth change of conductor and its branch, with the tick
 unmoved: the distant clock's bound alone fills the window, which no declaration can mend. Branching one change earlier in shows with such a site has not been tried.
+
+## On seeds that nothing was tuned to
+
+| `scripts/explore-venues 400 --seed 6300001 --declared` | Split | Five groups in a period |
+| --- | --- | --- |
+| `none` | 5 | 2 |
+| `wrongly` | 3 | 0 |
+| `all` | 1 | 0 |
+
+The declared split is of 5 exposures, at a site that uses 2.7 of its 3 ms, while its clock was young and a node congested. Leaning a declared
+tick toward such a site, as a family that is alone in its show does, may cure it. One of the `wrongly` venues holds undeclared. There, genlocked cameras that were declared free
+left a distant undeclared party with no near member, and a tick that cannot move. `framealign sim --explore 2000 --seed 6100001` split nothing.
