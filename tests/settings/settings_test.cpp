@@ -69,6 +69,11 @@ TEST(Settings, MistakesNameTheirLine) {
   EXPECT_THAT(complaint_about("log_level = \"loud\""), HasSubstr(":1: log_level:"));
 }
 
+TEST(Settings, ProbesAreMarkedAsExpeditedByDefault) {
+  EXPECT_EQ(agent_options({}).clock.probes.dscp, 46);
+  EXPECT_EQ(ClockOptions{}.probes.dscp, 46);
+}
+
 TEST(Settings, TheKeyThatTrustedQuietPathsIsRefusedWithItsReason) {
   EXPECT_THAT(complaint_about("[clock]\ntrust_quiet_paths = true"),
               HasSubstr(":2: clock.trust_quiet_paths: is gone, since trusting a quiet path certified wrong times"));

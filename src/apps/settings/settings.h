@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/core/host.h"
+#include "time/clock/cluster_clock.h"
 
 // packaging/framealign.toml explains each of these.
 namespace framealign {
@@ -56,7 +57,7 @@ struct GatewaySettings {
 
 struct ClockSettings {
   std::optional<double> declared_asymmetry_ms;
-  uint8_t probe_dscp = 0;
+  uint8_t probe_dscp = kProbeDscp;
   std::string probe_from;
   bool operator==(const ClockSettings&) const = default;
 };

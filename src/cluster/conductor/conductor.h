@@ -17,7 +17,7 @@ struct ConductorOptions {
   Address listen;             // it binds the UDP port here
   Address advertise;          // how others reach this node
   std::vector<Member> seats;  // the 1, 3 or 5 voters; a node that is not among them just joins
-  uint8_t probe_dscp = 0;
+  uint8_t probe_dscp = kProbeDscp;
 };
 
 // Every node's part in the lease, the timebase, the member list and the beats. It also answers clock probes.

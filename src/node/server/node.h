@@ -22,7 +22,7 @@ struct NodeOptions {
   std::vector<Member> seats;  // the voters, the same on every node; a node that is not among them just joins
   // The most for frames that can still be live, which is all that it holds. Those that do not fit depend on the disk.
   size_t memory_bytes = size_t{8} << 30;
-  uint8_t probe_dscp = 0;
+  uint8_t probe_dscp = kProbeDscp;
   RingOwner ring_owner;
   Capacity capacity;  // only reported
 };

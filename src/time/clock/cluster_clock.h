@@ -12,9 +12,12 @@
 
 namespace framealign {
 
+// Expedited forwarding, the class in which broadcast networks already carry their clocks.
+inline constexpr uint8_t kProbeDscp = 46;
+
 struct ClockOptions {
   std::optional<Duration> declared_asymmetry;
-  DatagramOptions probes;
+  DatagramOptions probes{.dscp = kProbeDscp};
   bool coarse = false;   // an output needs only a millisecond or so, and probes less
   std::string own_node;  // on a node, its name: it never probes itself, and takes its time from the conductor if it can
 };
