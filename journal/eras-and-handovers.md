@@ -42,8 +42,7 @@ precondition, left a wrong answer one mistaken command away. A *branch* gives bo
   changed: an era's first epoch already says when it begins. Carrying the estimator across would spare machines behind standing queues, but a promoted node's reply does not
   say which line it descends from.
 - The era goes by a frame's instant, not its capture, or one exposure could fall on both sides.
-- The beats move by under 5 us at the branch. Otherwise a machine that is cut off meets the others on the same instants in another era, and a
-  recorder must drop one side.
+- A machine that is cut off must not meet the others on the same instants in another era: see [true order](true-order-across-eras.md#two-eras-at-one-instant).
 - Writing the test found a second way to two lines: a seat carries the promoted era to a majority, which continues it. That majority now branches too.
 
 **Branching when the allowance runs out.** On separate machines with 1 ms paths, the fifth handover in 48 s began an era with a jump, and one node's
@@ -75,6 +74,24 @@ beyond chance: on 2,700 seeds, 401,837 withheld frames became 394,246, and runs 
 
 An outside check also found that a majority
 which heard of a mistaken promotion jumped above it, and that a B-frame could leave before the branch and lose its reference after it.
+
+**An estimate taken for a limit.** With six cuts in that cloud (`tests/scenarios/sweeps/conductor-cuts-in-a-cloud.toml`), some readings were still outside their
+bound. We had blamed the cloud's sudden slews. A trace showed a rate that moved by 240 ppm at a handover that announced 59. The new conductor announced
+the error of its *coasting* rate, which assumes that a path's asymmetry is steady, and followers widened their *hard* ranges by only that. Those ranges
+then closed in on a wrong time. On 600 seeds:
+
+| A handover announces | Runs outside a bound | On air | In one group |
+| --- | --- | --- | --- |
+| Estimates of its doubt in offset and rate | 5 | 99.6% | 98.7% |
+| The hard doubt in rate alone | 0 | 99.2% | 97.4% |
+| Both hard doubts, for the allowance too | 0 | 98.2% | 95.7% |
+| The same with no slews | 0 | 98.4% | 96.0% |
+| The same with slews, and a range narrower than the least round trip is widened | 0 | 98.3% | 95.9% |
+| Both hard doubts, for coasting too (1,200 seeds) | 0 | 96.8% | 93.6% |
+| Hard doubts for ranges; estimates for the allowance and the coasting rate (chosen) | 0 | 98.3% | 97.1% |
+
+The last two rows are on later code, and the three before them cap the coasting rate's doubt at 60 ppm. The second row is cheaper, but still passes an estimate off as
+a limit. The third made a LAN branch within a hundred handovers. A sudden change of rate can still break a bound, as the first assumption says.
 
 **A conductor that nobody can time** kept its lease, since beacons get through a queue that probes cannot use. A seat with no quick
 answer for 8 s now ranks like a draining one. If all are slow, none is better and nothing moves.

@@ -140,9 +140,6 @@ the shift in the view's beats. A field in the view would be plainer, but this ne
 - A store remembers 256 runs of a camera. If more pass while an output is cut off, the earliest get no gap.
 - The list of members and of skips lives in memory. After every node has restarted, a recorder waits only 10 s for one that is not a seat to
   be listed again, and a rewind falls short across an earlier era. It also does if the new conductor's wall clock is far ahead and it has lost the time.
-- An agent that starts near a branch still meets the former era's instants if its family has no beat yet.
-- While two halves both conduct, their beats drift past each other, and two eras can meet at one instant. A group cannot hold both, so a recorder gets a gap for one
-  frame, even a reference whose B-frames have left (conformance part `halves`, seed 801437). Instants whose last bits depend on the era could not meet.
 - A recorder waits 75 s at a hole in a working agent's run, though both copies are gone (seed 1104775). The agent could say what it no longer has.
 - Before a slow encoder's first frame, an output does not know its rate, and can give a 240 fps camera too few late marks (seed 1214344).
 - A machine on a capped link stays late for 8 s or more after a long throttle (seed 1201770, whose scenario fails with all of 100 seeds). Each link that
@@ -154,8 +151,6 @@ the shift in the view's beats. A field in the view would be plainer, but this ne
 
 In two cases we think that the checker is wrong, and have left it as it is:
 
-- Seeds 1001981 and 1311426 are `missing`. A recorder drops a slow camera just after a new era, and the frames have later instants than the drop. The checker
-  dates that drop by another camera's frame of the era before, which was captured about 1.5 s later.
 - Seeds 1111943 and 1200211 are `frozen`. As the show ends, a recorder stands still for 4 s during a node's slow disk. It seems to be trailing cameras that have closed.
 
 Three earlier ranges of 20,000 seeds, from 1000001, 1100001 and 1200001, failed 14, 12 and 14 while these fixes were being made.

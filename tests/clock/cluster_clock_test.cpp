@@ -149,6 +149,25 @@ TEST_F(Clocks, DoesNotMistakeAHandoversJumpForARate) {
   EXPECT_NEAR(clock->report().drift_ppm, drift_ppm, 5);
 }
 
+// Followers take the announcement for a hard limit, so an estimate of the doubt will not do.
+TEST_F(Clocks, AHandoverAnnouncesAllThatItCanMoveTheRate) {
+  sim::Computer& heir = nodes[1].computer;
+  heir.up.congestion.floor = 1500us;
+  world.run_for(10s);
+  std::swap(heir.up.congestion, heir.down.congestion);  // which tilts its estimate of the rate
+  world.run_for(10s);
+  const Timebase before = *nodes[0].own;
+  const double estimated_doubt = nodes[1].clock->timebase(nodes[1].process.now())->steady_rate_bound;
+  hand_over_to(1);
+  const auto lead = [&] { return truth() - before.at(nodes[0].process.now()); };
+  const Duration jump = lead();
+  world.run_for(100s);
+  const double rate_jump = std::abs(to_seconds(lead() - jump)) / 100;
+  EXPECT_GT(rate_jump, estimated_doubt);
+  EXPECT_LE(rate_jump, nodes[1].own->lineage.rate_jumps);
+  EXPECT_LE(abs(jump), nodes[1].own->lineage.jumps);
+}
+
 TEST_F(Clocks, FollowsAnotherNodeWhenCutOffFromTheConductor) {
   start();
   world.run_for(1s);

@@ -20,6 +20,8 @@ struct Lineage {
   Duration jumps{};       // the most that all of the era's handovers together have moved the time
   double rate_jumps = 0;  // and its rate, as a ratio
   FRAMEALIGN_FIELDS(era, epoch, allowance, jumps, rate_jumps)
+
+  double steady_rate_jumps = 0;  // an estimate of the same, for coasting; it goes at the end of a reply
 };
 
 struct TimeReply {
@@ -29,7 +31,7 @@ struct TimeReply {
   ClusterTime received{};  // may be late, never early
   ClusterTime sent{};      // may be early, never late
   Duration bound{};        // the answering node's own, on both stamps
-  FRAMEALIGN_FIELDS(type, nonce, lineage, received, sent, bound)
+  FRAMEALIGN_FIELDS(type, nonce, lineage, received, sent, bound, lineage.steady_rate_jumps)
 };
 
 // How far an era's time lies above the time before it, by a clock that knows both. Era 0: nothing to tell.

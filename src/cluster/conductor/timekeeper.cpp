@@ -161,6 +161,7 @@ std::optional<Timebase> Timekeeper::line_to_lead() {
   const double lean = std::clamp(line.rate, -kRateLean, kRateLean);
   line.rate -= lean;
   line.rate_bound += std::abs(lean);
+  line.steady_rate_bound += std::abs(lean);
   return line;
 }
 

@@ -42,7 +42,8 @@ bool is_plausible(const TimeReply& reply) {
   return reply.type == TimeMessageType::reply && lineage.era > 0 && reply.received >= ClusterTime{} &&
          reply.sent >= reply.received && reply.sent <= kLatestClusterTime && within(reply.bound, kLongestNodeBound) &&
          within(lineage.allowance, kLongestNodeBound) && within(lineage.jumps, kLatestClusterTime.time_since_epoch()) &&
-         std::isfinite(lineage.rate_jumps) && lineage.rate_jumps >= 0;
+         std::isfinite(lineage.rate_jumps) && lineage.steady_rate_jumps >= 0 &&
+         lineage.steady_rate_jumps <= lineage.rate_jumps;
 }
 
 class ProbingClock final : public ClusterClock {
@@ -280,9 +281,12 @@ class ProbingClock final : public ClusterClock {
     if (estimator_ && ((offered.era == lineage_.era && std::is_gt(order)) || descends)) {
       if (descends) follow_elected_branch(offered, trip);
       host_.count("clock_handover");
+      const auto rate_jump = [&](double Lineage::* sum) {
+        return std::min(std::abs(offered.*sum - lineage_.*sum), timing::kMaxRate);
+      };
       const Duration announced = offered.jumps - lineage_.jumps;
       estimator_->allow_for_handover(announced < Duration::zero() ? offered.allowance - announced : announced,
-                                     std::min(std::abs(offered.rate_jumps - lineage_.rate_jumps), timing::kMaxRate));
+                                     rate_jump(&Lineage::rate_jumps), rate_jump(&Lineage::steady_rate_jumps));
     } else if (estimator_) {
       host_.count("clock_new_era");
       std::optional<FormerEra> former = as_former_era(offered, trip);

@@ -209,11 +209,11 @@ bool Estimator::narrow_witnessed(Direction direction, Point limit) {
   return outcome != Outcome::contradiction;
 }
 
-void Estimator::allow_for_handover(Duration jump, double rate_jump) {
+void Estimator::allow_for_handover(Duration jump, double rate_jump, double steady_rate_jump) {
   const double since_then = to_seconds(jump) + rate_jump * (measured_.now() - last_heard_);
   measured_.loosen(since_then, rate_jump);
   witnessed_.loosen(since_then, rate_jump);
-  holdover_.allow_for_handover(to_seconds(jump), rate_jump);
+  holdover_.allow_for_handover(to_seconds(jump), steady_rate_jump);
   path_.allow_for_jump(to_seconds(jump));
 }
 

@@ -50,7 +50,7 @@ class Estimator {
 
   void add(const RoundTrip& trip);
   void end_second(MachineTime now);  // call about once a second
-  void allow_for_handover(Duration jump, double rate_jump);
+  void allow_for_handover(Duration jump, double rate_jump, double steady_rate_jump);
 
   Estimate at(MachineTime time) const;
   // The line for others to follow. Its bound never rests on coasting, so passing it on cannot make it look fresher.

@@ -17,8 +17,9 @@ bool is_valid(const TimeProbe& probe) {
 std::optional<TimeProbe> answer_probe(const Host& host, const Datagram& datagram,
                                       const std::optional<Timebase>& timebase) {
   TimeReply reply;
-  if (datagram.bytes.size() < wire::encoded_size(reply) || !datagram.sender.may(Action::read_time)) return {};
-  const auto probe = wire::decode<TimeProbe>(datagram.bytes);
+  const size_t least_size = wire::encoded_size(reply) - sizeof reply.lineage.steady_rate_jumps;
+  if (datagram.bytes.size() < least_size || !datagram.sender.may(Action::read_time)) return {};
+  auto probe = wire::decode<TimeProbe>(datagram.bytes);
   if (!probe || !is_valid(*probe)) return {};
 
   reply.nonce = probe->nonce;
@@ -29,8 +30,10 @@ std::optional<TimeProbe> answer_probe(const Host& host, const Datagram& datagram
     reply.sent = timebase->at(now);
     reply.bound = timebase->bound;
   }
-  datagram.reply(wire::encode(reply));
-  return *probe;
+  std::vector<std::byte> bytes = wire::encode(reply);
+  if (datagram.bytes.size() < bytes.size()) bytes.resize(least_size);
+  datagram.reply(bytes);
+  return probe;
 }
 
 }  // namespace framealign

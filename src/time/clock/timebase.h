@@ -52,6 +52,7 @@ struct Timebase {
     next.lineage.epoch = epoch;
     next.lineage.jumps += bound;
     next.lineage.rate_jumps += rate_bound;
+    next.lineage.steady_rate_jumps += steady_rate_bound;
     return next;
   }
 

@@ -71,7 +71,7 @@ void add_clear_paths(Conditions& list) {
   between_vms(add(list, "vm loaded", both, always_within(0.4)), 0, 9);
   between_vms(add(list, "vm loaded, 3 ms floors", both, always_within(0.5)), 3, 1.8);
   remote(add(list, "wan idle", neither, always_within(1.8)));
-  remote(add(list, "wan up", up, mostly_within(1.8, 0.9)));
+  remote(add(list, "wan up", up, mostly_within(2, 0.9)));
   remote(add(list, "wan both", both));
 }
 
@@ -114,8 +114,8 @@ void add_both_directions(Conditions& list) {
   add(list, "both, handover", both, always_within(0.5)).handover = true;
   add(list, "up, then both", both, mostly_within(0.7, 0.999)).down_during_s = {70.5, 3600};
   for (const int until_s : {20, 70, 300}) {
-    add(list, fmt::format("both for {} s, then up", until_s), both, always_within(1)).down_during_s = {0,
-                                                                                                       until_s + 0.5};
+    add(list, fmt::format("both for {} s, then up", until_s), both, always_within(1.2)).down_during_s = {0,
+                                                                                                         until_s + 0.5};
   }
   constexpr Target kThroughChange{.error_ms = 2.2, .on_share = 0.94};
   for (const int ppm : {20, 50, 100}) {

@@ -59,7 +59,7 @@ class Trial {
     }
     if (condition_.handover && !heard_of_handover_ && trip.sent >= machine_time(kHandoverAt)) {
       heard_of_handover_ = true;
-      estimator_->allow_for_handover(kHandoverAllowance, 30 * kPpm);
+      estimator_->allow_for_handover(kHandoverAllowance, 30 * kPpm, 30 * kPpm);
     }
     estimator_->add(trip);
   }
