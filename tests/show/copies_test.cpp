@@ -72,6 +72,7 @@ TEST_F(CopiesTest, NorDoesItInMidShowAndTheTimeGoesOn) {
 
 TEST_F(CopiesTest, NorDoesGivingEachNodeAnOldDisk) {
   std::vector<sim::Platter> old;
+  old.reserve(seats.size());
   for (const Seat& seat : seats) old.push_back(seat.drive->contents());
   end_the_show(10s);
   for (size_t index = 0; index < seats.size(); ++index) {
