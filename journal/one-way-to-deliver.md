@@ -25,6 +25,8 @@ quiet one, the old way had held in one run of three.
 | `drill`: cores of all 36 gateways, and one's memory | | 2.0; 113 MB | |
 | The conformance suite's client | 611 lines | 213 lines | |
 
+Three more seeds through gateways withheld nothing and froze for 14.7 to 20.4 ms. One of them failed, because a barrier gave 7 late frames the reason `slow_output`.
+
 The product lost about 1,450 lines and 41 named durations, net of the gateway. About 270 of those lines are the C++ plain client, which only tests use, and which is now in the test bed.
 
 What got worse: a plain client now needs a process beside it. And a gateway's death shows, where a standby could hide a node's. A client of a killed gateway had
