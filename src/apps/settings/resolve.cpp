@@ -1,6 +1,6 @@
 #include "apps/settings/resolve.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -166,6 +166,7 @@ std::vector<Address> node_addresses(const Settings& settings) {
 HostOptions host_options(const Settings& settings, Role role) {
   HostOptions options = HostOptions::tuned_for(role);
   options.key_file = key_file(settings.keys, role);
+  options.revoked_folder = settings.keys.revoked;
   options.encrypt = settings.keys.encrypt;
   return options;
 }

@@ -69,6 +69,7 @@ class SettingsReader {
     read_path(table, "output", keys.output);
     read_path(table, "viewer", keys.viewer);
     read_path(table, "admin", keys.admin);
+    read_path(table, "revoked", keys.revoked);
     table.read("encrypt", keys.encrypt);
   }
 

@@ -23,6 +23,7 @@ struct KeySettings {
   std::filesystem::path output;
   std::filesystem::path viewer;
   std::filesystem::path admin;
+  std::filesystem::path revoked;
   bool encrypt = true;
   bool operator==(const KeySettings&) const = default;
 };
