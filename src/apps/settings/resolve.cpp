@@ -118,7 +118,7 @@ Result<NodeSetup> plan_node(const Settings& settings) {
   options.advertise = *advertise;
   options.listen = node.listen.value_or(*advertise);
   for (const Seat& seat : settings.seats) options.seats.push_back({seat.name, seat.address});
-  options.memory_bytes = node.memory_mb << kMegabyteBits;
+  options.memory_bytes = node.memory_mb ? *node.memory_mb << kMegabyteBits : usable_memory_bytes() / 2;
   options.probe_dscp = settings.clock.probe_dscp;
 
   plan.folder = (node.data.empty() ? state_folder() : node.data) / folder_name_for(options.name);

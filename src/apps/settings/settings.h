@@ -34,7 +34,7 @@ struct NodeSettings {
   std::optional<Address> advertise;
   std::filesystem::path data;
   std::optional<double> ring_gb;
-  size_t memory_mb = 448;
+  std::optional<size_t> memory_mb;
   bool serves_status = true;
   std::optional<Address> status;
   double link_mbps = 0;
