@@ -64,7 +64,7 @@ typedef struct {
 /* These frames will not come. */
 typedef struct {
   const char* camera;
-  uint64_t run;
+  uint64_t run; /* 0 if the output closed while cut off: any later runs, of which it could not hear */
   uint64_t first_seq;
   uint64_t last_seq; /* or FA_TO_END_OF_RUN */
   const char* reason;

@@ -10,8 +10,6 @@ constexpr Duration kHandOverSlack = 100ms;  // a fault this soon after a due tim
 constexpr Duration kLapseDoubt = 200ms;     // an output cannot tell more closely when its link stopped
 constexpr Duration kGuessError = 1s;        // of an unsynced frame's instant
 constexpr Duration kLookBack = 2s;          // from where a subscription certainly began to where it may have
-constexpr Duration kTimeToName = 90s;       // a fault that begins later than this does not excuse a missing gap
-constexpr Duration kForGood = Duration::max();
 constexpr uint64_t kNoHole = UINT64_MAX;
 
 }  // namespace
@@ -52,6 +50,7 @@ void CameraAudit::on_frame(uint64_t place) {
     return;
   }
   released_.add({fact.name, fact.name});
+  last_run_ = std::max(last_run_, fact.name.run);
   if (gaps_.find(fact.name) != nullptr) {
     findings_.report(Breach::repeated, received, "{} was released after {}", describe(fact), describe_gap(fact));
   }
@@ -67,7 +66,10 @@ void CameraAudit::on_frame(uint64_t place) {
 }
 
 void CameraAudit::on_gap(const OutputRow& row) {
-  const FrameRanges::Range gap{{row.run, row.seq}, {row.run, row.last_seq}, row.reason};
+  const bool later_runs = row.run == OutputRow::kLaterRuns;
+  const FrameRanges::Range gap{
+      {later_runs ? last_run_ + 1 : row.run, row.seq}, {later_runs ? UINT64_MAX : row.run, row.last_seq}, row.reason};
+  last_run_ = std::max(last_run_, row.run);
   const auto complain = [&](Breach breach, std::string_view what, const FrameRanges::Range& other) {
     findings_.report(breach, output_.received, "output {} camera {}: the {} gap of run {} seq {} to {} {} {}",
                      output_.index, ledger_.camera(), name_of(row.reason), row.run, row.seq,
@@ -220,7 +222,9 @@ bool CameraAudit::is_timely(const Fact& fact) const {
   }
   const double share = std::min(to_seconds(burst) / to_seconds(kMaxLiveAge), 1.0);
   const Duration transit = camera.transit + from_seconds(to_seconds(camera.burst_transit) * share);
-  return fact.worst_lag + kTimelyMargin + transit + findings_.reference_error <= delay;
+  const Duration hold_up =
+      faults_.machine(camera.machine).link.hold_up(at_source) + output_.faults.link.hold_up(at_source);
+  return fact.worst_lag + kTimelyMargin + transit + hold_up + findings_.reference_error <= delay;
 }
 
 void CameraAudit::check_late_mark(const Fact& fact) {
@@ -263,6 +267,7 @@ std::string_view CameraAudit::objection_to(GapReason reason, const Fact& fact, c
     }
     case GapReason::slow_output:
       // With two nodes out of reach, an output cannot tell their fault from its own link's.
+      if (output_.faults.link.queues().overlaps(until_missed)) break;
       if (output_.faults.trouble.overlaps(until_missed) || faults_.cluster().trouble.overlaps(until_named)) break;
       return "nothing was wrong with the output";
     case GapReason::awaiting_keyframe:
@@ -312,8 +317,8 @@ bool CameraAudit::close_debt(const Debt& debt, bool overdue) {
   if (released_.find(fact.name) != nullptr) return true;
   if (gap != nullptr) check_reason(fact, debt, gap->reason);
   if (!fact.saved) return true;
-  const TrueTime name_by = std::min(findings_.now, std::max(debt.passed, fact.saved_at) + kTimeToName);
-  if (gap == nullptr && !beyond_reach(fact, name_by, kForGood)) {
+  // An output that is killed for good says nothing more, and its cursor tells how far it had got.
+  if (gap == nullptr && output_.faults.dead_from == kNever) {
     if (std::exchange(last_missing_, debt.place) + 1 == debt.place) {
       findings_.count(Breach::missing);
     } else {

@@ -83,7 +83,8 @@ class CameraAudit {
   const Faults& faults_;
 
   std::vector<Span> subscriptions_;
-  uint64_t next_ = 0;  // the first place not yet judged
+  uint64_t next_ = 0;   // the first place not yet judged
+  RunId last_run_ = 0;  // released or named
   FrameRanges released_;
   FrameRanges gaps_;
   std::deque<Debt> debts_;

@@ -10,6 +10,10 @@ namespace {
 constexpr Duration kRepairTime = 30s;
 constexpr uint32_t kNodesForFailover = 3;
 constexpr double kChokingDelayMs = 200;
+constexpr Duration kLongestCoast = 40s;
+// Round trips follow a drift that changes this slowly, or by this little.
+constexpr double kFollowedPpmPerSecond = 100.0 / 60;
+constexpr double kFollowedPpm = 50;
 
 using SpansByNode = std::map<uint32_t, Spans>;
 
@@ -21,6 +25,21 @@ bool stops_traffic(const Event& event) {
   if (event.kind == EventKind::congest) return event.loss > 0 || event.floor_ms + event.queue_ms > kChokingDelayMs;
   return is_death(event.kind) || event.kind == EventKind::pause || event.kind == EventKind::partition ||
          event.kind == EventKind::throttle;
+}
+
+bool outruns_probes(const EventInfo& info) {
+  const double ppm = std::abs(info.event.ppm);
+  return ppm > kFollowedPpm && ppm > kFollowedPpmPerSecond * to_seconds(info.until - info.from);
+}
+
+Traffic traffic_of(std::span<const CameraInfo> cameras, size_t copies) {
+  Traffic traffic;
+  for (const CameraInfo& camera : cameras) {
+    traffic.mbps += camera.mbps * static_cast<double>(copies);
+    traffic.keyframe_megabits += camera.keyframe_megabits * static_cast<double>(copies);
+    traffic.round_trip = camera.round_trip;
+  }
+  return traffic;
 }
 
 // Machines and outputs talk only to nodes.
@@ -120,13 +139,20 @@ void Faults::for_events_on(TargetKind kind, uint32_t index, const Visit& visit) 
 
 void Faults::rebuild_machine(uint32_t index) {
   MachineFaults& faults = machines_[index] = {};
+  const auto cameras = std::ranges::equal_range(run_.cameras, index, {}, &CameraInfo::machine);
   for_events_on(TargetKind::machine, index, [&](const EventInfo& info) {
     const EventKind kind = info.event.kind;
-    if (kind != EventKind::stall && kind != EventKind::step_clock) faults.trouble.add(span_of(info, kMachineRecovery));
-    if (stops_traffic(info.event)) faults.outages.add(span_of(info, kMachineRecovery));
+    const Span span = span_of(info, kMachineRecovery);
+    if (NarrowLink::narrows(kind)) {
+      if (!faults.link.add(info, traffic_of(cameras, kCopies), kMachineRecovery)) faults.outages.add(span);
+    } else if (kind == EventKind::change_drift) {
+      (outruns_probes(info) ? faults.trouble : faults.drifts).add(span);
+    } else if (stops_traffic(info.event)) {
+      faults.trouble.add(span);
+      faults.outages.add(span);
+    }
     if (is_death(kind)) faults.deaths.add(span_of(info, 0s));
   });
-  const auto cameras = std::ranges::equal_range(run_.cameras, index, {}, &CameraInfo::machine);
   for (const CameraInfo& camera : cameras) rebuild_camera(static_cast<uint32_t>(&camera - run_.cameras.data()));
 }
 
@@ -144,7 +170,10 @@ void Faults::rebuild_camera(uint32_t index) {
 void Faults::rebuild_output(uint32_t index) {
   OutputFaults& faults = outputs_[index] = {};
   for_events_on(TargetKind::output, index, [&](const EventInfo& info) {
-    faults.trouble.add(span_of(info, kOutputRecovery));
+    // It may be pulling from both holders.
+    const bool carries_on = NarrowLink::narrows(info.event.kind) &&
+                            faults.link.add(info, traffic_of(run_.cameras, kCopies), kOutputRecovery);
+    if (!carries_on) faults.trouble.add(span_of(info, kOutputRecovery));
     if (info.event.kind == EventKind::pause && !info.event.gateway) faults.pause_starts.add({info.from, info.from});
     if (is_death(info.event.kind) && info.until == kNever) faults.dead_from = std::min(faults.dead_from, info.from);
   });
@@ -152,6 +181,7 @@ void Faults::rebuild_output(uint32_t index) {
 
 void Faults::rebuild_cluster() {
   SpansByNode down;
+  SpansByNode unready;
   SpansByNode not_saving;
   SpansByNode emptied;
   cluster_ = {};
@@ -162,20 +192,49 @@ void Faults::rebuild_cluster() {
     const bool disturbs = drains || stops_traffic(event) || event.kind == EventKind::congest;
     const Span span = span_of(info, drains ? 0s : kNodeRecovery);
     if (disturbs) down[event.target.first].add(span);
+    if (disturbs) unready[event.target.first].add(is_death(event.kind) ? span : span_of(info, 0s));
     if (drains || stops_traffic(event) || is_bad_disk(event.kind)) not_saving[event.target.first].add(span);
     if (disturbs || is_bad_disk(event.kind)) cluster_.one_node.add(span);
     if (const auto gone = without_copies(info)) emptied[event.target.first].add(*gone);
   }
   const Spans fragile = with_fewer_members(run_, kNodesForFailover);
-  cluster_.trouble = too_many(down, fragile, kClusterRecovery);
+  cluster_.trouble = too_many(unready, fragile, kClusterRecovery);
+  // A node that fails just after another is ready again gets the time that is promised for resuming.
+  const Spans shaken = too_many(down, fragile, 0s);
+  for (const Span& span : shaken.all()) cluster_.unsettled.add({span.from, later_by(span.until, kBeatRecovery)});
+  for (const auto& [node, spans] : unready) {
+    for (const Span& span : spans.all()) {
+      if (shaken.overlaps({span.from, span.from})) cluster_.trouble.add({span.from, span.from + kClusterRecovery});
+    }
+  }
   cluster_.cannot_save = too_many(not_saving, fragile, kClusterRecovery);
   const Spans leaderless = without_a_majority(run_, down);
   for (const Span& span : leaderless.all()) {
     cluster_.trouble.add(span);
+    cluster_.unsettled.add({span.from, later_by(span.until, kBeatRecovery - kClusterRecovery)});
     cluster_.cannot_save.add(span);
   }
   cluster_.copies_lost = too_many(emptied, {}, 0s);
   if (run_.nodes < kCopies) cluster_.cannot_save.add(fragile.all().front());
+}
+
+// A clock coasts on what it has measured of its rate, so for no longer than it had been measuring undisturbed.
+bool Faults::coasted_too_long(uint32_t camera, Span span) const {
+  const CameraInfo& info = run_.cameras[camera];
+  const MachineFaults& machine = machines_[info.machine];
+  const std::optional<Span> queue = machine.link.queues().last_overlap({span.from - kMachineRecovery, span.until});
+  if (!queue) return false;
+  if (!info.well_locked) return true;
+  const TrueTime blind_until = std::min(span.until, queue->until);
+  TrueTime measuring_since = run_.start;
+  for (const Spans* disturbances : {&machine.trouble, &machine.drifts, &cluster_.trouble}) {
+    if (const auto last = disturbances->last_overlap({run_.start, blind_until}))
+      measuring_since = std::max(measuring_since, last->until);
+  }
+  if (const auto earlier = machine.link.queues().last_overlap({run_.start, queue->from - 1ns}))
+    measuring_since = std::max(measuring_since, earlier->until);
+  return measuring_since > queue->from ||
+         blind_until - queue->from > std::min(queue->from - measuring_since, kLongestCoast);
 }
 
 bool Faults::cut_off_too_long(uint32_t camera, Span span, Duration limit) const {

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "testbed/check/narrow_link.h"
 #include "testbed/check/run_info.h"
 #include "testbed/check/spans.h"
 
@@ -9,13 +10,16 @@
 namespace framealign::checking {
 
 // How long a fault's effects may outlast it.
-inline constexpr Duration kMachineRecovery = 5s;   // to reconnect, and to lock a clock again
-inline constexpr Duration kOutputRecovery = 2s;    // the promise for resuming
-inline constexpr Duration kNodeRecovery = 3s;      // until a node that has returned can stand in for another
-inline constexpr Duration kClusterRecovery = 10s;  // to elect, start an era, and lock every clock and beat again
+inline constexpr Duration kMachineRecovery = 5s;  // to reconnect, and to lock a clock again
+inline constexpr Duration kOutputRecovery = 2s;   // the promise for resuming
+inline constexpr Duration kNodeRecovery = 3s;     // until a node that has returned can stand in for another
+inline constexpr Duration kClusterRecovery = 2s;  // the promise for resuming, once enough nodes are ready again
+inline constexpr Duration kBeatRecovery = 10s;    // for a new era's beats to settle
 
 struct MachineFaults {
-  Spans trouble;  // its agent, link or clock: frames may be late or unsynced
+  Spans trouble;  // it was stopped or cut off, or its clock changed too fast to follow: frames may be late or unsynced
+  NarrowLink link;
+  Spans drifts;
   Spans outages;  // its frames may be unable to reach the cluster
   Spans deaths;   // its agent was not running; no time is added for recovery
 };
@@ -27,6 +31,7 @@ struct CameraFaults {
 
 struct OutputFaults {
   Spans trouble;
+  NarrowLink link;
   Spans pause_starts;
   TrueTime dead_from = kNever;  // killed, with no restart
 };
@@ -34,6 +39,7 @@ struct OutputFaults {
 struct ClusterFaults {
   Spans one_node;     // excuses nothing; it is when failover is measured
   Spans trouble;      // more than one node was down, or one of fewer than three
+  Spans unsettled;    // the same, until beats have settled
   Spans cannot_save;  // the same, with bad disks counted too
   Spans copies_lost;  // two nodes lost their disks with no time for repair in between
 };
@@ -50,6 +56,8 @@ class Faults {
 
   // Whether, at some point of `span`, this camera's frames had been unable to be saved for longer than `limit`.
   bool cut_off_too_long(uint32_t camera, Span span, Duration limit) const;
+  // Whether a queue on the camera's machine has hidden the time for longer than its clock could coast.
+  bool coasted_too_long(uint32_t camera, Span span) const;
 
  private:
   template <class Visit>

@@ -16,7 +16,8 @@ constexpr Duration kTickSlack = 1ms;  // a tick may move to join another family'
 
 void GroupingJudge::on_frame(const OutputBatch& group, const Ledger& ledger, const Fact& fact) {
   const CameraInfo& camera = ledger.info();
-  const bool locked = !ledger.clock_in_doubt({fact.captured, std::max(fact.handed, group.received)});
+  const Span span{fact.captured, std::max(fact.handed, group.received)};
+  const bool locked = !ledger.clock_in_doubt(span) && !findings_.faults.cluster().unsettled.overlaps(span);
   if (camera.phase == Phase::genlock) check_together(group, ledger, fact, locked);
   if (locked && camera.well_locked) check_few_groups(group, camera.rate);
 }

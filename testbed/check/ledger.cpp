@@ -118,7 +118,7 @@ bool Ledger::bundle_may_be_broken(uint64_t place) const {
 
 bool Ledger::clock_in_doubt(Span span) const {
   return !info_.can_lock || info_.slow_link || machine_.trouble.overlaps(span) ||
-         findings_.faults.cluster().trouble.overlaps(span);
+         findings_.faults.cluster().trouble.overlaps(span) || findings_.faults.coasted_too_long(camera_, span);
 }
 
 // The encoder never hears that such a frame is saved, but outputs owe it all the same. The record does not say when a

@@ -200,7 +200,7 @@ void OutputJudge::check_hand_over(const OutputBatch& group, Span captured) {
 void OutputJudge::check_timebase(const OutputBatch& group, TrueTime captured) {
   const std::optional<Landmark> last = std::exchange(landmark_, Landmark{group.instant, captured});
   if (!last ||
-      findings_.faults.cluster().trouble.overlaps({last->captured, std::max(group.received, captured + kMaxLiveAge)}))
+      findings_.faults.cluster().unsettled.overlaps({last->captured, std::max(group.received, captured + kMaxLiveAge)}))
     return;
   const Duration elapsed = captured - last->captured;
   const Duration jump = (group.instant - last->instant) - elapsed;
@@ -223,8 +223,10 @@ void OutputJudge::check_recorder_pause(const OutputBatch& group) {
     const CameraFaults& encoder = findings_.faults.camera(entry.first);
     // A camera that has closed is a silent one, and may have closed a period before the others.
     const bool had_closed = waited.from + 2 * ledger.period() >= findings_.run.end;
-    return had_closed || ledger.clock_in_doubt(waited) || encoder.stalls.overlaps(waited) ||
-           encoder.silences.overlaps(waited) || ledger.period() * (ledger.info().b_frames + 1) > kMaxFreeze / 2;
+    return had_closed || ledger.clock_in_doubt(waited) ||
+           findings_.faults.machine(ledger.info().machine).link.hold_up(waited) > kMaxFreeze / 2 ||
+           encoder.stalls.overlaps(waited) || encoder.silences.overlaps(waited) ||
+           ledger.period() * (ledger.info().b_frames + 1) > kMaxFreeze / 2;
   });
   if (waited_for_a_camera) return;
   raise_to(findings_.figures().recorder_pause, pause.until - pause.from);
@@ -285,7 +287,7 @@ Span OutputJudge::true_time_of(const OutputBatch& group) const {
     return {latest - kHandOverSlack - error, latest + error + (rough ? kHandOverSlack : 0s)};
   }
   const Duration since = group.instant - landmark_->instant;
-  if (since != 0s && findings_.faults.cluster().trouble.overlaps({landmark_->captured, group.received})) {
+  if (since != 0s && findings_.faults.cluster().unsettled.overlaps({landmark_->captured, group.received})) {
     return {landmark_->captured - error, group.received};
   }
   const Duration doubt = error + scaled(since, kMaxTimebaseError);
@@ -309,7 +311,7 @@ void OutputJudge::settle(TrueTime overdue, std::vector<uint64_t>& first_needed) 
 void OutputJudge::finish() {
   judge_queued(kNever, kNever);
   // Closing ends every subscription wherever the output had got to, which must not excuse what it never reached.
-  // A recorder may rightly still be waiting for a machine whose fault never ends.
+  // A recorder may rightly still be waiting for a machine, a link or a cluster whose fault never ends.
   state_.closed_waiting = !state_.live() && std::ranges::any_of(last_dropped_, [&](uint32_t camera) {
     return findings_.faults.machine(ledgers_[camera].info().machine).outages.overlaps({kNever, kNever}) &&
            !ledgers_[camera].all_saving_decided();
@@ -320,8 +322,9 @@ void OutputJudge::finish() {
     const std::optional<Span> endless = outages.first_overlap({kNever, kNever});
     return endless && endless->from < start + kMachineRecovery;
   });
+  const bool cannot_go_on = !state_.live() && troubled({kNever, kNever});
   for (const uint32_t camera : last_dropped_) {
-    if (state_.received >= findings_.run.end && !state_.closed_waiting) track_of(camera).resubscribe();
+    if (state_.received >= findings_.run.end && !state_.closed_waiting && !cannot_go_on) track_of(camera).resubscribe();
     // With no frame released, nothing ties its instants to true time, and it had got nowhere.
     if (state_.closed_waiting && !landmark_ && waited_from_the_start) track_of(camera).unsubscribe(findings_.run.start);
   }

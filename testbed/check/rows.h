@@ -47,6 +47,7 @@ enum class RowKind : uint8_t { frame, gap, late, add, drop, asked_to_add, asked_
 
 struct OutputRow {
   static constexpr uint64_t kToEndOfRun = UINT64_MAX;
+  static constexpr RunId kLaterRuns = 0;
   RowKind kind = RowKind::frame;
   GapReason reason = GapReason::late;
   uint32_t camera = 0;

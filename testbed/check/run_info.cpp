@@ -12,13 +12,17 @@ constexpr Duration kUsualTransit = 10ms;  // this much is already in the margin 
 constexpr Duration kTightRoundTrip = 2ms;
 constexpr double kLinkHeadroom = 1.25;
 
+double keyframe_megabits_of(const CameraPlan& camera) {
+  const double gop_megabits = camera.mbps * to_seconds(camera.rate.period()) * camera.gop_frames;
+  return gop_megabits * camera.keyframe_ratio / (camera.gop_frames - 1 + camera.keyframe_ratio);
+}
+
 void describe_machine(const Plan& plan, const MachinePlan& machine, std::vector<CameraInfo>& cameras) {
   double mbps = 0;
   double burst_megabits = 0;  // a keyframe from each camera at once
   for (const CameraPlan& camera : plan.cameras_of(machine)) {
-    const double gop_megabits = camera.mbps * to_seconds(camera.rate.period()) * camera.gop_frames;
     mbps += camera.mbps;
-    burst_megabits += gop_megabits * camera.keyframe_ratio / (camera.gop_frames - 1 + camera.keyframe_ratio);
+    burst_megabits += keyframe_megabits_of(camera);
   }
   const double usable_mbps = machine.link_mbps.value_or(std::numeric_limits<double>::max()) / kCopies / kLinkHeadroom;
   const Duration transit = machine.uplink_delay + from_seconds(burst_megabits / usable_mbps);
@@ -28,6 +32,9 @@ void describe_machine(const Plan& plan, const MachinePlan& machine, std::vector<
                        .phase = camera.declared == Genlock::free_running ? Phase::free : camera.phase,
                        .gop_frames = camera.gop_frames,
                        .b_frames = camera.b_frames,
+                       .mbps = camera.mbps,
+                       .keyframe_megabits = keyframe_megabits_of(camera),
+                       .round_trip = machine.uplink_delay + machine.downlink_delay,
                        .transit = std::max(transit - kUsualTransit, 0ns),
                        .burst_transit = from_seconds(to_seconds(kMaxLiveAge) * mbps / usable_mbps),
                        .slow_link = mbps > usable_mbps,

@@ -16,6 +16,9 @@ struct CameraInfo {
   Phase phase = Phase::genlock;
   uint32_t gop_frames = 1;
   uint32_t b_frames = 0;
+  double mbps = 0;
+  double keyframe_megabits = 0;
+  Duration round_trip{};
   Duration transit{};        // what a long or capped link adds to the usual time from encoder to node
   Duration burst_transit{};  // and what a capped link adds when a stall hands over 1.5 s of frames at once
   bool slow_link = false;    // its machine's link cannot carry two copies of the machine's cameras

@@ -43,6 +43,9 @@ Json json_of(const CameraInfo& camera, size_t index) {
           {"phase", word_for(camera.phase, kPhaseNames)},
           {"gop_frames", camera.gop_frames},
           {"b_frames", camera.b_frames},
+          {"mbps", camera.mbps},
+          {"keyframe_megabits", camera.keyframe_megabits},
+          {"round_trip_ns", camera.round_trip.count()},
           {"transit_ns", camera.transit.count()},
           {"burst_transit_ns", camera.burst_transit.count()},
           {"slow_link", camera.slow_link},
@@ -56,6 +59,9 @@ CameraInfo camera_in(const Json& json) {
           .phase = named<Phase>(json.at("phase"), kPhaseNames),
           .gop_frames = json.at("gop_frames"),
           .b_frames = json.value("b_frames", 0U),
+          .mbps = json.value("mbps", 0.0),
+          .keyframe_megabits = json.value("keyframe_megabits", 0.0),
+          .round_trip = Duration(json.value("round_trip_ns", int64_t{0})),
           .transit = Duration(json.value("transit_ns", int64_t{0})),
           .burst_transit = Duration(json.value("burst_transit_ns", int64_t{0})),
           .slow_link = json.value("slow_link", false),
@@ -95,6 +101,8 @@ Json json_of(const EventInfo& info, size_t /*index*/) {
   if (event.gateway) json["gateway"] = true;
   if (event.kind == EventKind::partition)
     json.update({{"from", word_for(event.from, kPeersNames)}, {"one_way", event.one_way}});
+  if (event.kind == EventKind::throttle) json["mbps"] = event.mbps;
+  if (event.kind == EventKind::change_drift) json["ppm"] = event.ppm;
   if (event.kind == EventKind::congest) {
     json.update({{"floor_ms", event.floor_ms}, {"queue_ms", event.queue_ms}, {"loss", event.loss}});
   }
@@ -109,6 +117,8 @@ EventInfo event_in(const Json& json) {
                     .floor_ms = json.value("floor_ms", 0.0),
                     .queue_ms = json.value("queue_ms", 0.0),
                     .loss = json.value("loss", 0.0),
+                    .mbps = json.value("mbps", 0.0),
+                    .ppm = json.value("ppm", 0.0),
                     .gateway = json.value("gateway", false)},
           .from = time_in(json.at("from_ns")),
           .until = json.at("until_ns") == kUnused ? TrueTime::max() : time_in(json.at("until_ns"))};

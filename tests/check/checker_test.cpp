@@ -138,7 +138,7 @@ TEST(Checker, CatchesASplitExposureUnlessAClockWasInDoubt) {
     return breaches_of(show);
   };
   EXPECT_THAT(split(""), ElementsAre("split"));
-  EXPECT_THAT(split(event("congest", "machine:all", 9)), IsEmpty());
+  EXPECT_THAT(split(event("partition", "machine:all", 9)), IsEmpty());
 }
 
 TEST(Checker, CatchesMoreThanFourGroupsInAPeriod) {
@@ -189,6 +189,36 @@ TEST(Checker, ExcusesWithholdingOnlyForOwnFaultsOrTwoNodes) {
   EXPECT_FALSE(excuses_withholding(event("kill", "node:0", 10) + event("full_disk", "node:1", 10)));
 }
 
+TEST(Checker, ANarrowLinkExcusesOnlyWhatCouldNotCrossIt) {
+  EXPECT_FALSE(excuses_withholding(event("congest", "machine:0", 10, "queue_ms = 20, loss = 0.05")));
+  EXPECT_FALSE(excuses_withholding(event("throttle", "machine:0", 10, "mbps = 100")));
+  EXPECT_FALSE(excuses_withholding(event("throttle", "output:0", 11, "mbps = 200")));
+  EXPECT_FALSE(excuses_withholding(event("change_drift", "machine:0", 10, "ppm = 20")));
+
+  EXPECT_TRUE(excuses_withholding(event("congest", "machine:0", 10, "loss = 0.1")));
+  EXPECT_TRUE(excuses_withholding(event("throttle", "machine:0", 10, "mbps = 10")));
+  EXPECT_TRUE(excuses_withholding(event("change_drift", "machine:0", 10, "ppm = 150")));
+}
+
+TEST(Checker, ASecondFailureGetsTwoSecondsOnceTheFirstNodeIsReady) {
+  EXPECT_TRUE(excuses_withholding(event("pause", "node:0", 8) + event("kill", "node:1", 9.5)));
+  EXPECT_FALSE(excuses_withholding(event("pause", "node:0", 5) + event("kill", "node:1", 6.5)));
+}
+
+TEST(Checker, AGapsReasonMustBeTrue) {
+  const auto breaches_with = [](const std::string& events, GapReason reason) {
+    IdealShow show = show_with(events, ", buffer_jitter_ms = 0, buffer_ms = 1300");
+    show.replace_with_gap(kLive, 0, 600, 659, reason);
+    return breaches_of(show);
+  };
+  EXPECT_THAT(breaches_with("", GapReason::late), IsEmpty());
+  EXPECT_THAT(breaches_with(event("pause", "output:0", 11), GapReason::slow_output), IsEmpty());
+  for (const GapReason reason : {GapReason::slow_output, GapReason::awaiting_keyframe, GapReason::unsynced,
+                                 GapReason::agent_overflow, GapReason::expired, GapReason::lost}) {
+    EXPECT_THAT(breaches_with("", reason), ElementsAre("mismarked")) << name_of(reason);
+  }
+}
+
 TEST(Checker, AFrameIsTimelyUpTo120MsBeforeItIsDue) {
   const auto withheld_with = [](const char* buffer) {
     IdealShow show = show_with("", fmt::format(", buffer_jitter_ms = 0, buffer_ms = {}", buffer));
@@ -211,7 +241,7 @@ TEST(Checker, ALateCameraMustBeMarked) {
 
 TEST(Checker, CatchesAFrameReleasedWithoutItsReference) {
   const auto without = [](uint64_t first, uint64_t last) {
-    IdealShow show = show_with(event("congest", "machine:0", 9), ", b_frames = 2");
+    IdealShow show = show_with(event("partition", "machine:0", 9), ", b_frames = 2");
     show.replace_with_gap(kLive, 0, first, last, GapReason::unsynced);
     return breaches_of(show);
   };

@@ -30,7 +30,7 @@ def check_eras(ledger: Ledger, view: View, excuses: Excuses, verdict: Verdict) -
             if released.stamps and (frame := ledger.frames.get(released.hash)):
                 era, instant, tick = released.stamps
                 # A new era's beat changes phase as it settles, which stretches one period.
-                reach = frame.camera.period * (2 if excuses.outage(frame.sent.capture, frame.sent.at) else 1)
+                reach = frame.camera.period * (2 if excuses.unsettled(frame.sent.capture, frame.sent.at) else 1)
                 verdict.expect("stamps", (era, instant) == (group.era, group.instant) and 0 <= instant - tick <= reach,
                                name, "has", released, "in", group[:4])
     if view.output.complete:

@@ -3,7 +3,7 @@ import bisect
 from collections import defaultdict
 
 from .cue import NEVER
-from .excuses import Excuses
+from .excuses import LAPSE_DOUBT, Excuses
 from .ledger import WINDOW, Frame, Ledger, View
 from .record import Audit
 from .store_reader import COPIES, lists
@@ -180,16 +180,35 @@ def check_marked_late(view: View, excuses: Excuses, verdict: Verdict) -> None:
                 verdict.expect("marked late", marked, view.output.name, "has no mark for", frame)
 
 
+def is_false(reason: str, frame: Frame, gop: list[Frame], view: View, excuses: Excuses) -> bool:
+    capture, due = frame.sent.capture, view.due(frame)
+    missed_at = max(due, view.lost_at(frame))
+    if reason in ("late", "source_ended"):
+        return acknowledged_in_time(frame, due) and not excuses.outage(capture, missed_at)
+    if reason == "slow_output":
+        if acknowledged_in_time(frame, due):
+            return False
+        # With two nodes out of reach, an output cannot tell their fault from its own link's.
+        return not excuses.output(view, capture, missed_at + LAPSE_DOUBT) and not excuses.outage(capture, missed_at)
+    if reason == "awaiting_keyframe":
+        return all(earlier in view.released for earlier in gop[:gop.index(frame)])
+    if reason == "unsynced":
+        return frame.aligned and not excuses.unsettled(capture, due)
+    return reason == "agent_overflow" and frame.saved_at != NEVER
+
+
 def check_reasons(view: View, excuses: Excuses, verdict: Verdict) -> None:
-    """A gap tells an engineer where to look, so it must not blame a source that was not at fault."""
-    for _gop, inside in view.subscribed_gops:
+    """A gap tells an engineer where to look, so it must not blame a party that was not at fault."""
+    for gop, inside in view.subscribed_gops:
         for frame in inside:
-            for gap in view.gaps_naming(frame):
-                due = view.due(frame)
-                wrong = {"agent_overflow": frame.saved_at != NEVER,
-                         "unsynced": frame.aligned and not excuses.outage(frame.sent.capture, due),
-                         "late": acknowledged_in_time(frame, due) and not excuses.source(frame, due + WINDOW)}
-                verdict.expect("true reasons", not wrong.get(gap.reason), view.output.name, gap, "names", frame)
+            gaps = view.gaps_naming(frame)
+            if not gaps or frame in view.released:
+                continue
+            if gaps[0].reason == "slow_output" and not view.output.complete and owed_live(frame, view, excuses):
+                continue  # Its loss is a breach already.
+            for gap in gaps:
+                verdict.expect("true reasons", not is_false(gap.reason, frame, gop, view, excuses),
+                               view.output.name, gap, "names", frame)
 
 
 def check_recorded(view: View, excuses: Excuses, verdict: Verdict) -> None:
@@ -197,5 +216,5 @@ def check_recorded(view: View, excuses: Excuses, verdict: Verdict) -> None:
         gaps = view.gaps_naming(frame)
         if [gap.reason for gap in gaps] == ["expired"]:
             verdict.expect("expired", excuses.past_history(frame, view.reached_at(frame)), view.output.name, frame)
-        elif frame.saved_at != NEVER and not (view.unsynced(frame) and excuses.source(frame, frame.sent.at)):
+        elif frame.saved_at != NEVER and not (view.unsynced(frame) and excuses.clock(frame, frame.sent.at)):
             verdict.expect("recorded", frame in view.released, view.output.name, "did not get", frame, *gaps)

@@ -133,7 +133,7 @@ def check_grouping(groups: dict[Frame, Group], excuses: Excuses, verdict: Verdic
     exposures: dict[int, dict[int, Frame]] = defaultdict(dict)
     instants: dict[tuple[int, int], set[int]] = defaultdict(set)
     for frame, group in groups.items():
-        if not excuses.source(frame, frame.sent.at):
+        if not excuses.clock(frame, frame.sent.at) and not excuses.unsettled(frame.sent.capture, frame.sent.at):
             if frame.camera.genlocked:
                 exposures[frame.sent.capture][group.instant] = frame
             if not frame.machine.round_trip:

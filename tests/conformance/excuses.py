@@ -13,7 +13,10 @@ from .wire import MS, SECOND
 MACHINE_RECOVERS = 5 * SECOND
 OUTPUT_RECOVERS = 2 * SECOND
 NODE_RECOVERS = 3 * SECOND
-CLUSTER_RECOVERS = 10 * SECOND
+CLUSTER_RECOVERS = 10 * SECOND  # Until a new era's beats have settled.
+RESUMES_WITHIN = 2 * SECOND
+# An output cannot tell more closely when its link stopped.
+LAPSE_DOUBT = 200 * MS
 UNSAVED_AT_A_CRASH = 3 * SECOND
 STALL = 500 * MS
 # Frames travel to an output this long before they are due.
@@ -22,7 +25,8 @@ LEAD = 250 * MS
 SHELF_LIFE = 90 * MS
 FORGETFUL = ("kill", "restart", "power_loss", "destroy")
 HARMLESS = ("bad_input", "copy_disk", "join", "crashed", "wipe", "promote", "revoke")
-OF_THE_CLUSTER = {"blackout": NODE_RECOVERS + CLUSTER_RECOVERS, "usurp": NODE_RECOVERS}
+OF_THE_CLUSTER = ("blackout", "usurp")
+STAYS_READY = ("pause", "cut", "deafen", "mute", "isolate", "throttle")
 Span = tuple[int, int]
 
 
@@ -48,11 +52,14 @@ class Excuses:
         plan = ledger.plan
         clients = {machine.name for machine in plan.machines} | {output.name for output in plan.outputs}
         nodes = [name for name in self._faults if name not in {*clients, *GATEWAYS, EVERYTHING}]
-        self._outages = Spans(self._find_outages(nodes))
+        self._outages = Spans(self._find_outages(nodes, settled=False))
+        self._unsettled = Spans(self._find_outages(nodes, settled=True))
         self._node_faults = Spans([span for node in nodes for span in self._spans(node, NODE_RECOVERS)])
         self._lone_spans = self._find_lone_spans(nodes)
         self._machines = {machine.name: Spans(self._spans(machine.name, MACHINE_RECOVERS)) for machine in plan.machines}
         self._processes = {output.name: Spans(self._spans(output.name, OUTPUT_RECOVERS)) for output in plan.outputs}
+        self._clocks = {machine.name: Spans(self._spans(machine.name, MACHINE_RECOVERS, but="throttle"))
+                        for machine in plan.machines}
         self._outputs = {output.name: Spans([(0, NEVER)] if output.nap else self._spans(output.name, OUTPUT_RECOVERS)
                                             + self._gateway_spans(output)) for output in plan.outputs}
         self._stopped = {output.name: Spans(self._spans(output.name, 0)) for output in plan.outputs}
@@ -79,20 +86,31 @@ class Excuses:
                       if after.at - before.at > STALL or after.life != before.life]
         return spans
 
-    def _spans(self, target: str, recovery: int) -> list[Span]:
+    def _spans(self, target: str, recovery: int, but: str = "") -> list[Span]:
         """A starved process has nothing to recover: it only waited."""
         return [(fault.start, fault.end + (0 if fault.kind == "starved" else recovery))
-                for fault in self._faults[target] + self._faults[EVERYTHING]]
+                for fault in self._faults[target] + self._faults[EVERYTHING] if fault.kind != but]
 
-    def _find_outages(self, nodes: list[str]) -> list[Span]:
-        outages = [(fault.start, fault.end + OF_THE_CLUSTER[fault.kind])
-                   for node in nodes for fault in self._faults[node] if fault.kind in OF_THE_CLUSTER]
-        down = [(fault, fault.end + (0 if fault.kind == "starved" else NODE_RECOVERS))
-                for node in nodes for fault in self._faults[node]]
-        for (one, one_end), (other, other_end) in itertools.combinations(down, 2):
-            start, end = max(one.start, other.start), min(one_end, other_end)
-            if one.target != other.target and start <= end:
-                outages.append((start, end + (0 if "starved" in (one.kind, other.kind) else CLUSTER_RECOVERS)))
+    def _find_outages(self, nodes: list[str], settled: bool) -> list[Span]:
+        """Frames must flow 2 s after enough nodes are ready again. Beats take longer to be `settled`."""
+        def down_until(fault: Fault) -> int:
+            return fault.end + (0 if fault.kind == "starved" else NODE_RECOVERS)
+
+        def ready_at(fault: Fault) -> int:
+            return fault.end if fault.kind in STAYS_READY else down_until(fault)
+
+        faults = [fault for node in nodes for fault in self._faults[node]]
+        recovery = CLUSTER_RECOVERS if settled else RESUMES_WITHIN
+        outages = [(fault.start, down_until(fault) + recovery * (fault.kind == "blackout"))
+                   for fault in faults if fault.kind in OF_THE_CLUSTER]
+        for pair in itertools.combinations(faults, 2):
+            start, end = max(fault.start for fault in pair), min(map(down_until, pair))
+            if pair[0].target == pair[1].target or start > end:
+                continue
+            if any(fault.kind == "starved" for fault in pair):
+                outages.append((start, end))
+            else:
+                outages.append((start, (end if settled else max(start, min(map(ready_at, pair)))) + recovery))
         return outages
 
     def _find_lone_spans(self, nodes: list[str]) -> list[Span]:
@@ -143,6 +161,14 @@ class Excuses:
 
     def outage(self, start: int, end: int) -> bool:
         return self._outages.touch(start, end)
+
+    def unsettled(self, start: int, end: int) -> bool:
+        return self._unsettled.touch(start, end)
+
+    def clock(self, frame: Frame, until: int) -> bool:
+        """A narrow link delays frames, but its machine's clock coasts for longer than any part throttles one."""
+        start = frame.sent.capture
+        return self._clocks[frame.machine.name].touch(start, until) or self.outage(start, until)
 
     def two_halves(self, capture: int) -> bool:
         """Two halves conducted then, so their eras' groups may take turns, though still in true order."""

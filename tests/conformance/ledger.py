@@ -18,6 +18,7 @@ WINDOW = 8_300_000
 # The instant of an unsynced frame is only a guess.
 WORST_GUESS = 50 * MS
 LONG_GAP = 10_000
+LATER_RUNS = 0
 DELAY_SAMPLE = 250 * MS
 
 
@@ -125,7 +126,11 @@ class View:
         self._gaps_by_frame: dict[tuple[str, int, int], list[Gap]] = defaultdict(list)
         self._long_gaps: dict[tuple[str, int], list[Gap]] = defaultdict(list)
         self._gops = ledger.gops
+        self._last_runs: dict[str, int] = defaultdict(int)
         for group in self.groups:
+            told: list[Gap | Released] = [*group.gaps, *group.frames]
+            for item in told:
+                self._last_runs[item.camera] = max(self._last_runs[item.camera], item.run)
             for gap in group.gaps:
                 self._add_gap(gap)
             for released in group.frames:
@@ -152,6 +157,8 @@ class View:
         if taken is None:
             return []
         camera = frame.camera.name
+        if taken.run > self._last_runs[camera]:
+            return self._long_gaps.get((camera, LATER_RUNS), [])
         return self._gaps_by_frame.get((camera, taken.run, taken.seq), []) + [
             gap for gap in self._long_gaps.get((camera, taken.run), []) if gap.first_seq <= taken.seq <= gap.last_seq]
 

@@ -203,6 +203,29 @@ class PlantedFaults(unittest.TestCase):
         self.withhold("live", LAST_OF_GOP + GOP, "late")
         self.expect("true reasons")
 
+    def test_a_healthy_output_that_is_blamed_for_a_slow_source(self) -> None:
+        self.group("live", 50).gaps[0] = Gap("slow", RUN, 50, 50, "slow_output")
+        self.expect("true reasons")
+
+    def test_a_keyframe_that_awaits_a_keyframe(self) -> None:
+        self.group("live", 50).gaps[0] = Gap("slow", RUN, 50, 50, "awaiting_keyframe")
+        self.expect("true reasons")
+
+    def test_a_second_failure_gets_two_seconds_once_the_first_node_is_ready(self) -> None:
+        self.withhold("live", LAST_OF_GOP, "unsynced")
+        self.fault("pause", "a", -5, -0.5)
+        self.fault("kill", "b", 0.5, 6)
+        self.expect()
+        self.rows["runner"].pop()
+        self.fault("kill", "b", 0, 6)
+        self.expect("timely")
+
+    def test_a_throttle_does_not_excuse_a_clock(self) -> None:
+        self.fault("throttle", "m", 1, 3)
+        for output in "live", "recorder":
+            self.withhold(output, LAST_OF_GOP, "unsynced")
+        self.expect("recorded")
+
     def test_a_pause_excuses_only_a_group_that_could_still_have_come(self) -> None:
         def pause_after(wait_ms: int, kind: str = "pause") -> None:
             self.rows["runner"] = [Fault(kind, "live", due + wait_ms * MS, due + 200 * MS)]

@@ -81,6 +81,10 @@ std::string as_text(const Group& group, const View& view) {
     text += '\n';
   }
   for (const Gap& gap : group.gaps) {
+    if (gap.run == Gap::kLaterRuns) {
+      text += fmt::format("{} gap: any later runs of {}, {}\n", start, gap.camera->name, name_of(gap.reason));
+      continue;
+    }
     text += fmt::format("{} gap: {}#{} to {}, {}\n", start, gap.camera->name, gap.first_seq,
                         gap.last_seq == Gap::kToEndOfRun ? "the end of its run" : std::to_string(gap.last_seq),
                         name_of(gap.reason));

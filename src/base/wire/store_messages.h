@@ -16,6 +16,13 @@ struct SlotRange {
   FRAMEALIGN_FIELDS(slot, range)
 };
 
+// How old a bundle was, in milliseconds, once the last of it had reached a store. It tells whose fault a gap is.
+using ArrivalAge = uint16_t;
+inline constexpr ArrivalAge kNoAge = UINT16_MAX;  // too old, not whole, or from before a restart
+constexpr ArrivalAge arrival_age(Duration age) {
+  return static_cast<ArrivalAge>(std::clamp<int64_t>(age / 1ms, 0, kNoAge));
+}
+
 // Writing: agents (Purpose::publish) and repairing stores (Purpose::repair).
 
 // Binds a slot. From an agent it also asks for the name, or says that it has it.
@@ -59,7 +66,8 @@ struct Put {
   uint32_t slot = 0;
   bool live = true;  // young enough for a live output, so worth keeping in memory; from a node, only there
   EntryHeader header;
-  FRAMEALIGN_FIELDS(slot, live, header)
+  ArrivalAge age = kNoAge;  // of a repaired copy, at the store that sends it
+  FRAMEALIGN_FIELDS(slot, live, header, age)
 };
 
 // A Put that an agent's store also passes to another, which saves it as if the agent had sent it.
@@ -141,13 +149,6 @@ struct CatchUpAnswer {
 // Reading: barriers (Purpose::read). A store goes through each subscribed log in order, as far as the link's `until`
 // and one bundle more. It delivers an entry if it is that camera's source and has it in memory, and otherwise notices
 // it. Entries that turn up behind that place are noticed too.
-
-// How old a bundle was, in milliseconds, once the last of it had reached a store. It tells whose fault a gap is.
-using ArrivalAge = uint16_t;
-inline constexpr ArrivalAge kNoAge = UINT16_MAX;  // too old, not whole, or from a disk or a repair
-constexpr ArrivalAge arrival_age(Duration age) {
-  return static_cast<ArrivalAge>(std::clamp<int64_t>(age / 1ms, 0, kNoAge));
-}
 
 struct Subscribe {
   static constexpr auto kType = MessageType::subscribe;

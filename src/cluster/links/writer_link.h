@@ -14,8 +14,8 @@ class WriterLink : public NodeLink {
     NodeLink::maintain(now);
     note_sent(now);
   }
-  void put(uint32_t slot, const Entry& entry, bool live, MachineTime now) {
-    send_frame(Put{slot, live, entry.header}, entry.payload, now);
+  void put(uint32_t slot, const Entry& entry, bool live, MachineTime now, ArrivalAge age = kNoAge) {
+    send_frame(Put{slot, live, entry.header, age}, entry.payload, now);
   }
   template <class T>
   void send_frame(const T& message, const Bytes& payload, MachineTime now) {

@@ -137,14 +137,15 @@ void RepairLink::send_more() {
 void RepairLink::send_read(const std::vector<Store::Wanted>& wanted, const std::vector<std::optional<Entry>>& entries) {
   const MachineTime now = host().now();
   for (size_t i = 0; i < wanted.size(); ++i) {
-    const StoredCamera& camera = *wanted[i].camera;
+    StoredCamera& camera = *wanted[i].camera;
     const std::optional<Entry>& entry = entries[i];
     if (!entry) {
       copying_[camera.id].remove(Range::of(wanted[i].position));
       continue;
     }
     if (bound_.insert(camera.id).second) send(Claim{camera.id, camera.name});
-    put(camera.id, *entry, false, now);
+    const Held* held = camera.index.find(wanted[i].position);
+    put(camera.id, *entry, false, now, held != nullptr ? held->age : kNoAge);
     store_.note_sent(entry->payload.size());
     host().count("frame_repaired");
   }

@@ -102,9 +102,9 @@ void Store::put(StoredCamera& camera, Entry entry, bool live, uint64_t writer, u
   hold(camera, std::move(entry), live, age);
 }
 
-void Store::put_copy(StoredCamera& camera, Entry entry, uint64_t writer, uint32_t slot) {
+void Store::put_copy(StoredCamera& camera, Entry entry, uint64_t writer, uint32_t slot, ArrivalAge age) {
   save(camera, entry, Ring::Origin::repair, writer, slot);
-  hold(camera, std::move(entry), false, Duration::max());
+  hold(camera, std::move(entry), false, std::chrono::milliseconds(age));
 }
 
 void Store::save(StoredCamera& camera, const Entry& entry, Ring::Origin origin, uint64_t writer, uint32_t slot) {

@@ -45,8 +45,9 @@ class Store : private Ring::Observer {
   void remove_writer(uint64_t id) { writers_.erase(id); }
   // `age`: of the entry's bundle, now.
   void put(StoredCamera& camera, Entry entry, bool live, uint64_t writer, uint32_t slot, Duration age = {});
-  void put_copy(StoredCamera& camera, Entry entry, uint64_t writer, uint32_t slot);  // from a repairing store
-  void hold(StoredCamera& camera, Entry entry, bool live, Duration age);             // in memory only
+  // From a repairing store, with the age at which that one got it.
+  void put_copy(StoredCamera& camera, Entry entry, uint64_t writer, uint32_t slot, ArrivalAge age = kNoAge);
+  void hold(StoredCamera& camera, Entry entry, bool live, Duration age);  // in memory only
   // Reads saved entries from disk. One with no intact copy is forgotten, so that repair replaces it.
   void read(std::vector<Wanted> wanted, ReadDone done);
 

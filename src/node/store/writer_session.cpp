@@ -101,7 +101,7 @@ Result<> WriterSession::take(const Put& put, Bytes& payload, const Relay* relay)
   } else if (put.live) {
     store_.hold(*(*slot)->camera, std::move(entry), true, *age);
   } else {
-    store_.put_copy(*(*slot)->camera, std::move(entry), claimant_.writer, put.slot);
+    store_.put_copy(*(*slot)->camera, std::move(entry), claimant_.writer, put.slot, put.age);
   }
   return {};
 }

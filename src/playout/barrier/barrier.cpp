@@ -218,7 +218,7 @@ class Barrier final : public Output, private Feeds::Observer {
   }
 
   void tick() {
-    const MachineTime machine = host_.now();
+    const MachineTime machine = last_tick_ = host_.now();
     // Until the clock answers, each millisecond of waiting would delay the first frame.
     tick_.set_no_later_than(started_ ? next_tick_time(machine) : machine + kAdvanceInterval / 10);
     if (++ticks_ % kTicksPerUpkeep == 0) {
@@ -307,14 +307,15 @@ class Barrier final : public Output, private Feeds::Observer {
   void follow_lapse(Feed& feed, bool was_away, MachineTime now) const {
     CameraRelease& track = feed.track;
     const ClusterTime instant = live() ? group_.instant : ClusterTime{};
-    if (was_away) {
+    const bool just_woke = now - last_tick_ > kTimeToNoticeALapse;  // so its links only seem to keep up
+    if (was_away || just_woke) {
       track.begin_lapse(rules_.sealed);
     } else if (track.misses_next_frame() && feed.supply.seems_cut_off(instant, now)) {
       // The stores had spoken of the frames that fell due a little after they were last heard.
       const Duration unnoticed = kTimeToNoticeALapse - (live() ? delay_ - rules_.oldest_in_time : 0ns);
       track.begin_lapse(std::max(rules_.sealed - unnoticed, ClusterTime{}));
     }
-    if (track.in_lapse() && !feed.supply.unheard_at(instant, now, follower_.in_touch()))
+    if (track.in_lapse() && !just_woke && !feed.supply.unheard_at(instant, now, follower_.in_touch()))
       track.end_lapse(feed.supply.horizon());
   }
 
@@ -383,6 +384,7 @@ class Barrier final : public Output, private Feeds::Observer {
   std::map<std::string, uint64_t> holes_;
   uint64_t frames_released_ = 0;
   uint64_t ticks_ = 0;
+  MachineTime last_tick_ = host_.now();
   bool started_ = false;
   bool woken_ = false;
   bool closed_ = false;

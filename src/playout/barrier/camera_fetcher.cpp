@@ -300,7 +300,7 @@ bool CameraFetcher::seems_cut_off(ClusterTime instant, MachineTime now) const {
   for (const Holder& holder : holders_) {
     if (!is_heard(holder, instant, now)) ++(holder.presence ? behind : absent);
   }
-  return absent + behind == holders_.size() || behind >= kCopies;
+  return absent + behind == holders_.size() || (behind > 0 && absent + behind >= kCopies);
 }
 
 ClusterTime CameraFetcher::horizon() const {

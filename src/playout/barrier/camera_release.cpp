@@ -89,7 +89,14 @@ void CameraRelease::give_up_through(ClusterTime time) {
 
 // A machine may have entered the era before we did, so frames from before the last drop can have any instant up to now.
 void CameraRelease::enter_era(ClusterTime present) {
-  if (!owes_nothing() && !subscribed()) state_.windows.back().to = std::max(state_.windows.back().to, present);
+  std::vector<Window>& windows = state_.windows;
+  if (!owes_nothing() && !subscribed()) {
+    windows.back().to = std::max(windows.back().to, present);
+  } else if (!state_.announced && windows.size() > 1) {
+    Window& dropped = windows[windows.size() - 2];
+    dropped.to = std::max(dropped.to, present);
+    windows.back().from = std::max(windows.back().from, dropped.to);
+  }
   entered_era_at_ = present;
   outlook_.reset();
 }

@@ -105,13 +105,16 @@ void CameraRelease::retire_windows(ClusterTime instant, RunId newest_run, bool b
 
 void CameraRelease::name_the_rest(Group& group, RunId newest_run) {
   Progress& progress = state_.progress;
-  if (!owes_nothing() && !knows_next_frame(newest_run)) {
+  const bool may_owe = !owes_nothing() && (progress.last_time < rules_.sealed || progress.inside_bundle());
+  if (may_owe && !knows_next_frame(newest_run)) {
     const ClusterTime from = std::max(progress.last_time, state_.windows.front().from);
     const GapReason reason = reason_for_unseen(lateness_at(from), from, group.instant);
     name_rest_of_run(progress, lateness_at(from), group);
     if (newest_run > progress.run) note_run(newest_run);
     if (!runs_ahead_.empty()) name_runs_before(runs_ahead_.back() + 1, progress.run, reason, group);
   }
+  if (may_owe && in_lapse())
+    group.gaps.push_back({&camera_, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::slow_output});
   state_.windows.clear();
   runs_ahead_.clear();
   state_.drop_wanted = false;
@@ -202,7 +205,8 @@ void CameraRelease::name_hole(const Progress& progress, const Hole& hole, Group&
     first = std::max(first, end - std::min(end, most_frames_in(hole.reach - window->from, hole.rate)));
     // That errs early, and no store speaks of frames from before a subscription.
     const auto told = in_time_.first_from({hole.resume.run, first});
-    if (told && told->start() <= Position{hole.resume.run, first + kMostOverestimated})
+    if (told && first < end &&
+        told->start() <= Position{hole.resume.run, std::min(first + kMostOverestimated, end - 1)})
       in_time_.add({told->run, first, told->first});
   }
   if (const ClusterTime to = state_.windows.back().to; same_run && to < hole.reach) {

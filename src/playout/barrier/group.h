@@ -25,6 +25,8 @@ struct Frame {
 // These frames will not be released at this output.
 struct Gap {
   static constexpr uint64_t kToEndOfRun = UINT64_MAX;
+  // In the last group of an output that cannot hear the cluster: any runs after those that it has released or named.
+  static constexpr RunId kLaterRuns = 0;
   const Camera* camera = nullptr;
   RunId run = 0;
   uint64_t first_seq = 0;

@@ -1,0 +1,45 @@
+#include "testbed/check/narrow_link.h"
+
+namespace framealign::checking {
+namespace {
+
+// An ordinary network loses up to this share, and has half as much again as its traffic needs.
+constexpr double kOrdinaryLoss = 0.05;
+constexpr double kOrdinaryHeadroom = 1.5;
+constexpr int kRoundTripsToResend = 4;
+constexpr Duration kResendTimeouts = 600ms;  // two in a row
+constexpr double kChokingDelayMs = 200;
+constexpr Duration kQueueDrains = 1s;
+constexpr Duration kForGood = 24h;
+
+std::optional<Duration> time_to_cross(const Event& event, const Traffic& traffic) {
+  if (event.kind == EventKind::throttle) {
+    if (traffic.mbps == 0 || event.mbps < kOrdinaryHeadroom * traffic.mbps) return std::nullopt;
+    return from_seconds(traffic.keyframe_megabits / (event.mbps - traffic.mbps));
+  }
+  const double delay_ms = event.floor_ms + event.queue_ms;
+  if (event.loss > kOrdinaryLoss || delay_ms > kChokingDelayMs) return std::nullopt;
+  const Duration delay = from_seconds(delay_ms / 1000);
+  return event.loss == 0 ? delay : kResendTimeouts + kRoundTripsToResend * (traffic.round_trip + 2 * delay);
+}
+
+}  // namespace
+
+bool NarrowLink::add(const EventInfo& info, const Traffic& traffic, Duration recovery) {
+  const std::optional<Duration> time = time_to_cross(info.event, traffic);
+  const Span span{info.from, later_by(info.until, time ? kQueueDrains : recovery)};
+  hold_ups_.push_back({span, time.value_or(kForGood)});
+  queues_.add(span);
+  return time.has_value();
+}
+
+Duration NarrowLink::hold_up(Span span) const {
+  Duration total{};
+  if (!queues_.overlaps(span)) return total;
+  for (const HoldUp& each : hold_ups_) {
+    if (each.span.from <= span.until && each.span.until >= span.from) total += each.length;
+  }
+  return total;
+}
+
+}  // namespace framealign::checking

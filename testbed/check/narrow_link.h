@@ -1,0 +1,37 @@
+#pragma once
+
+#include <vector>
+
+#include "testbed/check/run_info.h"
+#include "testbed/check/spans.h"
+
+namespace framealign::checking {
+
+// What a link has to carry.
+struct Traffic {
+  double mbps = 0;               // 0 in a record that does not say
+  double keyframe_megabits = 0;  // one from each camera
+  Duration round_trip{};
+};
+
+// The congestion and throttling of one link. They excuse only the time that a frame would really need to cross it.
+class NarrowLink {
+ public:
+  static bool narrows(EventKind kind) { return kind == EventKind::congest || kind == EventKind::throttle; }
+
+  // Says whether the link can still carry the traffic. If not, it holds frames up for good, until `recovery` after.
+  bool add(const EventInfo& info, const Traffic& traffic, Duration recovery);
+  Duration hold_up(Span span) const;
+  const Spans& queues() const { return queues_; }  // when round trips may say little about a clock
+
+ private:
+  struct HoldUp {
+    Span span;
+    Duration length{};
+  };
+
+  std::vector<HoldUp> hold_ups_;
+  Spans queues_;
+};
+
+}  // namespace framealign::checking
