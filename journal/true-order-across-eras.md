@@ -22,7 +22,10 @@ and by the new one behind a slow one. A machine that was cut off meanwhile put i
 
 **Wrong guesses.** With the checker's excuse gone, 2 of 1,500 drawn shows went back in time, both with a second blackout within 3 s. We had thought that one former
 era was enough, but slow encoders still held frames of the one before it. And the second blackout took the view, and the measurement with it, so outputs now
-measure the skip too. The next 2,000 had no such failure. A frame that was `missing` after a drop at a new era had the same cause: one true moment had two instants.
+measure the skip too. A frame that was `missing` after a drop at a new era had the same cause: one true moment had two instants.
+
+One more of the next 3,500 failed. An agent that had started during the blackout timed its waiting frames by the new era, which put them among the old era's
+last instants before anybody had measured the skip. An output now refuses such frames as soon as its own clock hears of the jump.
 
 **Still open.** A replay that starts after a *second* blackout has no measurement of the first jump, and nobody has one if no process outlived it.
 A cut-off machine's frames can then come early. Two halves that both conduct are in order only to within their lines' drift.

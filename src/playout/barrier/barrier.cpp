@@ -76,6 +76,7 @@ class Barrier final : public Output, private Feeds::Observer {
   const Group* next() override {
     const auto now = read_time();
     if (!now || !started_ || closed_) return nullptr;
+    if (now->cluster.change.jumps || rules_.coming_era != 0) heed_jump(now->machine);
     const Schedule::Next next = schedule_->next(*now);
     if (next.retry) ready_.set_no_later_than(*next.retry);
     if (!next.seal) return nullptr;
@@ -194,6 +195,18 @@ class Barrier final : public Output, private Feeds::Observer {
     clock_->follow(follower_.view());
     feeds_.on_view();
     for (const Skip& skip : view().skips.items) learn(skip);
+  }
+
+  // A recorder lets a new era reach back if the old one's time had lapsed, as between two shows.
+  void heed_jump(MachineTime machine) {
+    const ClockReading present = clock_->at(machine).value_or(ClockReading{});
+    if (!present.change.jumps ||
+        std::tie(present.era, present.change.from) == std::tie(rules_.jumped_era, rules_.jumped_at))
+      return;
+    if (!live() && !clock_->before_jump(present.era, machine)) return;
+    rules_.jumped_era = present.era;
+    rules_.jumped_at = present.change.from;
+    for (Feed* feed : feeds_.active()) feed->track.judge_again();
   }
 
   // Skips are kept here, and measured here too, since the view loses them if every node restarts again.
