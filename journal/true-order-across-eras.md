@@ -28,7 +28,8 @@ One more of the next 3,500 failed. An agent that had started during the blackout
 last instants before anybody had measured the skip. An output now refuses such frames as soon as its own clock hears of the jump.
 
 **Still open.** A replay that starts after a *second* blackout has no measurement of the first jump, and nobody has one if no process outlived it.
-A cut-off machine's frames can then come early. Two halves that both conduct are in order only to within their lines' drift.
+A cut-off machine's frames can then come early. Six jumps within 10 s sent a recorder back 0.4 s in one of 2,000 further shows, which we have not traced.
+If the old time has already lapsed, the notice only lengthens the blackout by 2 s. Two halves that both conduct are in order only to within their lines' drift.
 
 ## Two eras at one instant
 

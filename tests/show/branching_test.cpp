@@ -102,6 +102,8 @@ TEST_F(Branching, TwoErasNeverMeetAtOneInstant) {
   right_.computer.cut_off();
   rig_.world.run_for(3s);
   promote_the_last();
+  seats_.back()->computer->heal();
+  ASSERT_TRUE(rig_.world.run_until([&] { return seats_[0]->node->cluster_now()->era > 1; }, 5s));
   rig_.world.run_for(10s);
   right_.computer.heal();
   rig_.world.run_for(30s);
