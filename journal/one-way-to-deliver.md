@@ -27,7 +27,7 @@ quiet one, the old way had held in one run of three.
 
 Three more seeds through gateways withheld nothing and froze for 14.7 to 20.4 ms. One of them failed, because a barrier gave 7 late frames the reason `slow_output`.
 
-The product lost about 1,450 lines and 41 named durations, net of the gateway. About 270 of those lines are the C++ plain client, which only tests use, and which is now in the test bed.
+The product lost about 1,450 lines and 40 named durations, net of the gateway. About 270 of those lines are the C++ plain client, which only tests use, and which is now in the test bed.
 
 What got worse: a plain client now needs a process beside it. And a gateway's death shows, where a standby could hide a node's. A client of a killed gateway had
 groups from another after about 0.1 s, and one of a silent gateway after 0.9 s. Then it waits for keyframes. A new barrier must learn the view and the time, which a
@@ -62,4 +62,6 @@ Making the recorder wait would need a timer of its own for the case of one holde
 - The explorer broke 7 of its first 1,500 seeds, all one way. A barrier releases an old era's last references after the time has jumped, and the gateway worked out their shelf life by the new time.
 - One thread serves all clients, so bounding memory was not enough. A client that woke after a minute made the gateway list a minute of requests one by one, and others' groups came 27 ms late.
   History now passes as ranges. A client of 16,384 cameras delayed another by 57 ms, and one of 4,096 by 8 ms, so that is the limit. Several such clients would still add up.
+- We let a request wait for another's as long as that one's link brought frames. A node that cannot hear still pushes, and a live barrier does not ask twice for a frame that
+  is too late for it, so a recorder stood still for 2.2 s. Only answers count now, and a link that has given none for 150 ms is not waited for.
 - The old node let any message wake a stalled client's barrier, so ChangeCameras alone kept it pulling for good. Only a Ready does now, and lookups have an output with no cameras.

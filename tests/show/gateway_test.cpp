@@ -116,6 +116,27 @@ TEST_P(NodeTrouble, ASecondNodeThatFallsSilentForAMomentCostsNothing) {
   EXPECT_EQ(viewer_->gapped(GapReason::late) + viewer_->gapped(GapReason::slow_output), 0);
 }
 
+// Such a node goes on sending notices and the cameras that are not shared, and answers no request.
+TEST_F(GatewayTest, ANodeThatCannotHearTheGatewayDoesNotHoldUpARecorderThatShares) {
+  std::vector<std::string> cameras{"camera"};
+  for (int number = 0; number < 8; ++number) rig_.add_machine(cameras.emplace_back(fmt::format("camera-{}", number)));
+  rig_.world.run_for(10s);
+  const std::vector<std::string> some(cameras.begin(), cameras.begin() + 4);
+  watch({.cameras = cameras, .delay = 60ms});  // every frame is too late for it
+  watch({.cameras = some});
+  const Viewer& recorder = watch({.cameras = {cameras.begin(), cameras.begin() + 6}, .mode = OutputMode::complete});
+  for (size_t turn = 0; turn < 12; ++turn) {
+    rig_.world.run_for(5s + turn * 7ms);
+    site_.computer.cut_off_from(*rig_.seats[turn % 3].computer, true);
+    for (int step = 0; step < 6; ++step) {
+      const size_t before = recorder.frames();
+      rig_.world.run_for(500ms);
+      EXPECT_GT(recorder.frames(), before) << turn << " " << step;
+    }
+    site_.computer.heal();
+  }
+}
+
 TEST_F(GatewayTest, AQueueOnTheClientsOwnLinkCostsNoFrame) {
   viewer_ = &watch();
   watch_for(2s);

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "playout/gateway/timing.h"
+
 namespace framealign {
 namespace {
 
@@ -17,12 +19,12 @@ struct FakeTap final : CameraTap {
   uint64_t output() const override { return output_; }
   bool live() const override { return live_; }
   ClusterTime useful_from() const override { return {}; }
-  MachineTime last_delivery() const override { return delivered_at; }
+  MachineTime last_answer() const override { return answered_at; }
   void allow_pushing(bool allowed) override { may_push = allowed; }
   void ask_store(const Fetch& request) override { asked.push_back(request.entries.range); }
   void give_output(const DeliveredFrame& frame) override { given.push_back(frame.message.header.index); }
 
-  MachineTime delivered_at;
+  MachineTime answered_at;
   bool may_push = false;
   std::vector<Range> asked;
   std::vector<uint64_t> given;
@@ -69,15 +71,26 @@ TEST_F(SharedCameraTest, ALiveRequestDoesNotWaitForARecorders) {
   EXPECT_THAT(first_.asked, ElementsAre(frames(5, 6)));
 }
 
-TEST_F(SharedCameraTest, ASecondTryWaitsOnlyForALinkThatStillDelivers) {
+TEST_F(SharedCameraTest, ASecondTryWaitsOnlyForALinkThatStillAnswers) {
   FakeTap elsewhere(camera_, 2);
   fetch(first_, frames(5, 7));
   fetch(second_, frames(5, 7));
   fetch(elsewhere, frames(5, 6));
   EXPECT_THAT(elsewhere.asked, ElementsAre(frames(5, 6)));
-  first_.delivered_at = kNow + 1ms;
+  first_.answered_at = kNow + 1ms;
   fetch(elsewhere, frames(6, 7));
   EXPECT_THAT(elsewhere.asked, ElementsAre(frames(5, 6)));
+}
+
+// Its owner may have lost interest in the frame, and then never asks again.
+TEST_F(SharedCameraTest, NobodyWaitsLongForALinkThatHasStoppedAnswering) {
+  fetch(first_);
+  fetch(second_);
+  first_.answered_at = kNow + kLongestSharedWait;
+  camera_.maintain(kNow + kLongestSharedWait + 1ms);
+  EXPECT_THAT(second_.asked, IsEmpty());
+  camera_.maintain(kNow + 2 * kLongestSharedWait + 1ms);
+  EXPECT_THAT(second_.asked, ElementsAre(frames(5, 6)));
 }
 
 TEST_F(SharedCameraTest, HistoryPassesInOnePieceAndRecentFramesComeFromMemory) {

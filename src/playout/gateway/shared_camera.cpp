@@ -53,14 +53,14 @@ void SharedCamera::fetch(CameraTap& tap, const Fetch& request, MachineTime now) 
 }
 
 // An output asks a second store when it has lost faith in the first. That counts against another output's request only
-// if that one's link has brought nothing since, because a queue there is invisible from here.
+// if that one's link has answered nothing since, because a queue there is invisible from here.
 bool SharedCamera::must_send(const Asks& earlier, const CameraTap& tap) {
   const auto own = std::ranges::find_if(
       earlier, [&](const Ask& ask) { return ask.tap != &tap && ask.tap->output() == tap.output(); });
   return std::ranges::none_of(earlier, [&](const Ask& ask) {
     if (!ask.sent || (tap.live() && !ask.tap->live())) return false;  // a recorder's request may wait behind history
     if (own == earlier.end()) return true;
-    return ask.tap->output() != tap.output() && ask.tap->last_delivery() > own->time;
+    return ask.tap->output() != tap.output() && ask.tap->last_answer() > own->time;
   });
 }
 
@@ -69,9 +69,10 @@ void SharedCamera::send(Ask& ask) {
   ask.tap->ask_store(ask.request);
 }
 
-void SharedCamera::on_delivered(const CameraTap& from, const DeliveredFrame& frame, MachineTime now) {
+bool SharedCamera::on_delivered(const CameraTap& from, const DeliveredFrame& frame, MachineTime now) {
   const Position position = frame.message.header.position();
-  if (const auto open = open_.extract(position)) {
+  const auto open = open_.extract(position);
+  if (open) {
     for (const Ask& ask : open.mapped()) {
       if (ask.tap->output() != from.output()) ask.tap->give_output(frame);
     }
@@ -80,6 +81,7 @@ void SharedCamera::on_delivered(const CameraTap& from, const DeliveredFrame& fra
   // A replay reads much faster than time passes.
   const ClusterTime oldest = kept_.rbegin()->second.instant() - kSharedFrameLife;
   while (kept_.begin()->second.instant() < oldest) kept_.erase(kept_.begin());
+  return open && std::ranges::count(open.mapped(), &from, &Ask::tap) > 0;
 }
 
 void SharedCamera::on_refused(const CameraTap& from, Range range) { withdraw(from, range.start(), range.limit()); }
@@ -95,15 +97,19 @@ void SharedCamera::withdraw(const CameraTap& tap, Position from, Position to) {
   }
 }
 
-void SharedCamera::forget_old(MachineTime now) {
-  std::erase_if(kept_, [&](const auto& kept) { return now - kept.second.arrived > kSharedFrameLife; });
+void SharedCamera::maintain(MachineTime now) {
+  while (!kept_.empty() && now - kept_.begin()->second.arrived > kSharedFrameLife) kept_.erase(kept_.begin());
+  const auto is_promising = [&](const Ask& ask) {
+    return ask.sent && std::max(ask.time, ask.tap->last_answer()) > now - kLongestSharedWait;
+  };
   for (auto open = open_.begin(); open != open_.end();) {
     Asks& asks = open->second;
-    const bool overdue = now - asks.front().time > kSharedFrameLife;
+    const bool too_old = now - asks.front().time > kSharedFrameLife;
+    const bool stuck = too_old || std::ranges::none_of(asks, is_promising);
     for (Ask& ask : asks) {
-      if (overdue && !ask.sent) send(ask);
+      if (stuck && !ask.sent) send(ask);
     }
-    open = overdue ? open_.erase(open) : std::next(open);
+    open = too_old ? open_.erase(open) : std::next(open);
   }
 }
 

@@ -18,8 +18,8 @@ class CameraTap {
   virtual ~CameraTap() = default;
   virtual uint64_t output() const = 0;
   virtual bool live() const = 0;
-  virtual ClusterTime useful_from() const = 0;    // its store decides whether an earlier frame needs its payload
-  virtual MachineTime last_delivery() const = 0;  // of any frame on its link
+  virtual ClusterTime useful_from() const = 0;  // its store decides whether an earlier frame needs its payload
+  virtual MachineTime last_answer() const = 0;  // to a request on its link; a store that cannot hear still pushes
 
   virtual void allow_pushing(bool allowed) = 0;  // whether its store may be the output's source
   virtual void ask_store(const Fetch& request) = 0;
@@ -37,9 +37,10 @@ class SharedCamera {
   bool unused() const { return taps_.empty(); }
 
   void fetch(CameraTap& tap, const Fetch& request, MachineTime now);
-  void on_delivered(const CameraTap& from, const DeliveredFrame& frame, MachineTime now);
+  // Returns whether the frame answers a request.
+  bool on_delivered(const CameraTap& from, const DeliveredFrame& frame, MachineTime now);
   void on_refused(const CameraTap& from, Range range);  // its store will not send these payloads
-  void forget_old(MachineTime now);
+  void maintain(MachineTime now);
 
  private:
   struct Ask {

@@ -70,7 +70,7 @@ class SharedPull::TappedLink final : public Link, private Link::Handler {
     uint64_t output() const override { return link_.instance_; }
     bool live() const override { return link_.live_; }
     ClusterTime useful_from() const override { return link_.useful_from_; }
-    MachineTime last_delivery() const override { return link_.last_delivery_; }
+    MachineTime last_answer() const override { return link_.last_answer_; }
     void ask_store(const Fetch& request) override { wire::send(*link_.link_, request); }
 
     void allow_pushing(bool allowed) override {
@@ -120,8 +120,8 @@ class SharedPull::TappedLink final : public Link, private Link::Handler {
     if (slot == nullptr) return;
     const Entry entry{delivery.header, payload};
     if (delivery.with_payload && entry.header.well_formed() && entry.intact()) {
-      last_delivery_ = host_.now();
-      slot->camera.on_delivered(*slot, {delivery, payload}, last_delivery_);
+      const MachineTime now = host_.now();
+      if (slot->camera.on_delivered(*slot, {delivery, payload}, now)) last_answer_ = now;
     } else {
       slot->camera.on_refused(*slot, Range::of(entry.header.position()));
     }
@@ -149,7 +149,7 @@ class SharedPull::TappedLink final : public Link, private Link::Handler {
   Link::Handler& output_;
   uint64_t instance_ = 0;
   ClusterTime useful_from_{};
-  MachineTime last_delivery_ = MachineTime::min();
+  MachineTime last_answer_ = MachineTime::min();
   std::unique_ptr<Link> link_;
   std::vector<DeliveredFrame> waiting_;  // came by another link, for this one's slots
   std::unique_ptr<Timer> hand_over_;
@@ -189,9 +189,9 @@ class SharedPull::TappedHost final : public Host {
 SharedPull::SharedPull(Host& host)
     : live_host_(std::make_unique<TappedHost>(host, *this, true)),
       complete_host_(std::make_unique<TappedHost>(host, *this, false)),
-      upkeep_(host, kSharedFrameLife, [this, &host] {
+      upkeep_(host, kLongestSharedWait, [this, &host] {
         std::erase_if(cameras_, [](const auto& camera) { return camera.second.unused(); });
-        for (auto& [name, camera] : cameras_) camera.forget_old(host.now());
+        for (auto& [name, camera] : cameras_) camera.maintain(host.now());
       }) {}
 
 SharedPull::~SharedPull() = default;
