@@ -35,25 +35,54 @@ ClusterTime last_time_of(CameraRelease& track) {
   return std::max(track.outlook().stop.last_time, track.state().windows.front().from);
 }
 
+bool no_run_between(const CameraFetcher& supply, const Progress& stop, Position resume, bool never_coming) {
+  if (resume.index != 0) return false;
+  if (stop.run == 0) return !agent_has_said(supply, &Outstanding::lists_any, stop.next(), resume);
+  return never_coming && resume.run == first_run_of(tenure_of(resume.run));
+}
+
+// No further than the hole, if there is one: the stores have what follows it.
+void forfeit_through(ClusterTime time, bool expired, CameraRelease& track) {
+  if (expired) track.note_expired_through(time);
+  const std::optional<CameraRelease::Hole> hole = track.outlook().hole;
+  if (hole && hole->due <= time + (expired ? kHorizonSlack : 0s)) {
+    track.give_up_before(hole->resume, expired ? GapReason::expired : GapReason::late);
+  } else {
+    track.give_up_through(time);
+  }
+}
+
 }  // namespace
 
-// However old its last frame is, a camera gets the whole wait when a run begins, and when its agent falls silent: that
+// However old its last frame is, a camera gets the whole wait when a run begins, and while its agent is silent: that
 // one may be cut off with a backlog. An agent that comes and goes with nothing to show for it gets the wait only once.
 void GiveUpPolicy::watch_agent(const CameraFetcher& supply, ClusterTime watermark, MachineTime now) {
-  bool renew = newest_run_ && *newest_run_ < supply.newest_run();
-  if (newest_run_ || supply.heard_enough()) newest_run_ = supply.newest_run();
-  if (const AgentState agent = supply.agent(); agent != AgentState::unknown) {
-    const AgentState before = std::exchange(last_known_agent_, agent);
-    renew |= before == AgentState::alive && agent == AgentState::silent &&
-             std::exchange(watermark_when_lost_, watermark) != watermark;
+  if (newest_run_ && *newest_run_ < supply.newest_run()) {
+    run_began_at_ = now;
+    abandoned_ = false;
   }
-  if (!renew) return;
-  wait_renewed_at_ = now;
-  abandoned_ = false;
+  if (newest_run_ || supply.heard_enough()) newest_run_ = supply.newest_run();
+  const AgentState agent = supply.agent();
+  if (agent == AgentState::unknown) return;
+  const AgentState before = std::exchange(last_known_agent_, agent);
+  if (agent != AgentState::silent) {
+    if (std::exchange(fell_silent_at_, std::nullopt)) last_news_ = now;
+  } else if (before == AgentState::alive && std::exchange(watermark_when_lost_, watermark) != watermark) {
+    fell_silent_at_ = now;
+    abandoned_ = false;
+  }
 }
 
 Duration GiveUpPolicy::quiet_for(const StorePoll::Answers& answers, MachineTime now) const {
   return std::min(now - last_news_, answers.settled_for);
+}
+
+bool GiveUpPolicy::shows_no_life(const CameraFetcher& supply, const StorePoll::Answers& answers,
+                                 const Moment& moment) const {
+  const std::optional<MachineTime> renewed_at = std::max(run_began_at_, fell_silent_at_);
+  if (renewed_at && moment.now - *renewed_at <= moment.limit) return false;
+  // Reading a dead agent's last frames from history is no sign of life.
+  return (supply.agent() == AgentState::alive ? quiet_for(answers, moment.now) : answers.settled_for) > kQuietWait;
 }
 
 GiveUpPolicy::Outcome GiveUpPolicy::review(CameraRelease& track, CameraFetcher& supply, const Moment& moment) {
@@ -85,19 +114,21 @@ GiveUpPolicy::Outcome GiveUpPolicy::review(CameraRelease& track, CameraFetcher& 
     return Outcome::waiting;
   }
 
+  return judge_answers(track, supply, answers, moment, agent_may_call);
+}
+
+GiveUpPolicy::Outcome GiveUpPolicy::judge_answers(CameraRelease& track, const CameraFetcher& supply,
+                                                  const StorePoll::Answers& answers, const Moment& moment,
+                                                  bool agent_may_call) {
+  const CameraRelease::Outlook outlook = track.outlook();
   // A saved frame has two copies, so one silent store hides nothing, unless another may have lost its own.
   const bool between_runs = outlook.stop.run == 0 || outlook.stop.ended;
   const bool heard_enough = answers.given > 0 && answers.missing <= (answers.catching_up > 0 ? 0 : 1) &&
                             answers.missing_for > kAdvanceInterval;
-  if (between_runs && heard_enough && outlook.hole && outlook.hole->resume.index == 0) {
-    const Position resume = outlook.hole->resume;
-    const bool no_run_between = outlook.stop.run == 0
-                                    ? !agent_has_said(supply, &Outstanding::lists_any, next, resume)
-                                    : never_coming && resume.run == first_run_of(tenure_of(resume.run));
-    if (no_run_between) {
-      track.give_up_before(resume, GapReason::lost);
-      return Outcome::gave_up;
-    }
+  if (between_runs && heard_enough && outlook.hole &&
+      no_run_between(supply, outlook.stop, outlook.hole->resume, never_coming_)) {
+    track.give_up_before(outlook.hole->resume, GapReason::lost);
+    return Outcome::gave_up;
   }
   // With no member in reach, no other camera gains by giving this one up.
   if (answers.given == 0 && moment.everyone_is_asked) return Outcome::waiting;
@@ -129,10 +160,7 @@ GiveUpPolicy::Outcome GiveUpPolicy::judge_loss(CameraRelease& track, const Camer
   const bool is_lost = (hole ? never_coming_ : supply.agent() == AgentState::released) && nobody_has_it;
   // Waiting any longer would cost the other cameras their frames, even if this one is slowly getting on.
   const bool history_runs_out = outlook.watermark < answers.at_risk;
-  // Reading a dead agent's last frames from history is no sign of life.
-  const bool out_of_patience = age > moment.limit && nobody_has_it &&
-                               (!wait_renewed_at_ || moment.now - *wait_renewed_at_ > moment.limit) &&
-                               (supply.agent() == AgentState::alive ? quiet : answers.settled_for) > kQuietWait;
+  const bool out_of_patience = age > moment.limit && nobody_has_it && shows_no_life(supply, answers, moment);
   if (!moment.everyone_is_asked) {
     // An agent that our stores can hear, and that has left no hole, most likely just has a slow encoder.
     const Duration wait = !hole && supply.agent() == AgentState::alive ? kQuietWait : kWidenAfter;
@@ -146,13 +174,7 @@ GiveUpPolicy::Outcome GiveUpPolicy::judge_loss(CameraRelease& track, const Camer
   } else if (!hole && (is_lost || out_of_patience)) {
     abandoned_ = true;
   } else if (history_runs_out) {
-    // No further than the hole: the stores have what follows it.
-    if (expired) track.note_expired_through(answers.at_risk);
-    if (hole && hole->due <= answers.at_risk + (expired ? kHorizonSlack : 0s)) {
-      track.give_up_before(hole->resume, expired ? GapReason::expired : GapReason::late);
-    } else {
-      track.give_up_through(answers.at_risk);
-    }
+    forfeit_through(answers.at_risk, expired, track);
   } else if (out_of_patience) {
     track.give_up_through(too_old);  // the hole's later frames have not been waited for
   } else {

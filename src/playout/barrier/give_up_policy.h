@@ -21,6 +21,9 @@ class GiveUpPolicy {
 
  private:
   void watch_agent(const CameraFetcher& supply, ClusterTime watermark, MachineTime now);
+  Outcome judge_answers(CameraRelease& track, const CameraFetcher& supply, const StorePoll::Answers& answers,
+                        const Moment& moment, bool agent_may_call);
+  bool shows_no_life(const CameraFetcher& supply, const StorePoll::Answers& answers, const Moment& moment) const;
   Outcome judge_loss(CameraRelease& track, const CameraFetcher& supply, const StorePoll::Answers& answers,
                      const Moment& moment);
   Duration quiet_for(const StorePoll::Answers& answers, MachineTime now) const;
@@ -35,7 +38,8 @@ class GiveUpPolicy {
   std::optional<RunId> newest_run_;
   AgentState last_known_agent_ = AgentState::unknown;
   std::optional<ClusterTime> watermark_when_lost_;
-  std::optional<MachineTime> wait_renewed_at_;
+  std::optional<MachineTime> run_began_at_;
+  std::optional<MachineTime> fell_silent_at_;
   bool abandoned_ = false;
 };
 
