@@ -6,27 +6,12 @@ namespace framealign {
 namespace {
 
 constexpr Duration kReviewInterval = 100ms;
-constexpr Duration kMostLag = 1s;  // a mirror that is this far behind is left out, and its readers go to the holders
 
 }  // namespace
 
-void Mirrors::MirrorLink::on_up() {
-  start_afresh();
-  bound_.clear();
-}
-
-Result<> Mirrors::MirrorLink::handle(Message& message) {
-  return wire::dispatch<Receipt>(message, [this](const Receipt& receipt) -> Result<> {
-    note_receipt(receipt);
-    return {};
-  });
-}
-
 void Mirrors::MirrorLink::pass_on(const StoredCamera& camera, const Entry& entry) {
-  const MachineTime now = host().now();
-  if (!up() || lag(now) > kMostLag) return;
-  if (bound_.insert(camera.id).second) send(Claim{camera.id, camera.name});
-  put(camera.id, entry, true, now);
+  if (!ready_for(camera)) return;  // its readers then go to the holders
+  put(camera.id, entry, true, host().now());
   host().count("frame_mirrored");
 }
 

@@ -1,10 +1,9 @@
 #pragma once
 
-#include <set>
 #include <string>
 
 #include "cluster/links/member_links.h"
-#include "cluster/links/writer_link.h"
+#include "node/store/passing_link.h"
 #include "node/store/store.h"
 
 namespace framealign {
@@ -20,16 +19,10 @@ class Mirrors {
   ~Mirrors();
 
  private:
-  class MirrorLink : public WriterLink {
+  class MirrorLink : public PassingLink {
    public:
-    using WriterLink::WriterLink;
+    using PassingLink::PassingLink;
     void pass_on(const StoredCamera& camera, const Entry& entry);
-
-   private:
-    void on_up() override;
-    Result<> handle(Message& message) override;
-
-    std::set<uint32_t> bound_;  // our camera ids, which are also the slots
   };
 
   void review();

@@ -6,30 +6,19 @@ namespace framealign {
 namespace {
 
 constexpr Duration kUpkeepInterval = 100ms;
-constexpr Duration kMostLag = 1s;  // more would only lengthen the queue, until the agent sends it again anyway
 constexpr size_t kMostEarlyEntries = 256;
 
 }  // namespace
 
 void Relays::RelayLink::on_up() {
-  start_afresh();
-  bound_.clear();
+  PassingLink::on_up();
   for (const Early& early : std::exchange(early_, {})) pass_on(*early.camera, early.entry, early.live);
 }
 
-Result<> Relays::RelayLink::handle(Message& message) {
-  return wire::dispatch<Receipt>(message, [this](const Receipt& receipt) -> Result<> {
-    note_receipt(receipt);
-    return {};
-  });
-}
-
 void Relays::RelayLink::pass_on(const StoredCamera& camera, const Entry& entry, bool live) {
-  const MachineTime now = host().now();
   if (connection() == 0 && early_.size() < kMostEarlyEntries) early_.push_back({&camera, entry, live});
-  if (!up() || lag(now) > kMostLag) return;
-  if (bound_.insert(camera.id).second) send(Claim{camera.id, camera.name});
-  send_frame(Relay{{camera.id, live, entry.header}}, entry.payload, now);
+  if (!ready_for(camera)) return;
+  send_frame(Relay{{camera.id, live, entry.header}}, entry.payload, host().now());
   host().count("frame_relayed");
 }
 

@@ -1,11 +1,10 @@
 #pragma once
 
 #include <deque>
-#include <set>
 #include <string>
 
 #include "cluster/links/member_links.h"
-#include "cluster/links/writer_link.h"
+#include "node/store/passing_link.h"
 #include "node/store/store.h"
 
 namespace framealign {
@@ -20,9 +19,9 @@ class Relays {
   void pass_on(const StoredCamera& camera, const Entry& entry, bool live, const std::string& member);
 
  private:
-  class RelayLink : public WriterLink {
+  class RelayLink : public PassingLink {
    public:
-    using WriterLink::WriterLink;
+    using PassingLink::PassingLink;
     void pass_on(const StoredCamera& camera, const Entry& entry, bool live);
 
    private:
@@ -33,10 +32,8 @@ class Relays {
     };
 
     void on_up() override;
-    Result<> handle(Message& message) override;
 
-    std::set<uint32_t> bound_;  // our camera ids, which are also the slots
-    std::deque<Early> early_;   // what came while the link was first being opened
+    std::deque<Early> early_;  // what came while the link was first being opened
   };
 
   const View& view_;
