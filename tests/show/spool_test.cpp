@@ -180,6 +180,26 @@ TEST_F(SpoolTest, AnotherKindOfFileIsLeftAlone) {
   EXPECT_FALSE(machine.agent->spool_is_empty());
 }
 
+TEST_F(SpoolTest, AnotherKindOfFileDoesNotKeepAnIdleAgentFromStopping) {
+  Machine& machine = rig.add_machine();
+  machine.kill_agent();
+  overwrite(machine, 0, std::vector(100, std::byte{'x'}));
+  rig.world.run_for(1s);
+  machine.start_agent();
+  bool stopped = false;
+  machine.agent->finish([&] { stopped = true; });
+  EXPECT_TRUE(rig.world.run_until([&] { return stopped; }, 1s));
+}
+
+TEST_F(SpoolTest, AnAgentThatCannotReachTheClusterCountsWhatWasLeftThere) {
+  Machine& machine = start();
+  cut_off(machine, 5s);
+  machine.kill_agent();
+  machine.start_agent();
+  rig.world.run_for(1s);
+  EXPECT_NEAR(static_cast<double>(machine.agent->uplink_report().unsaved_frames), 4 * kFramesPerSecond, 10);
+}
+
 TEST_F(SpoolTest, ALaterReleasesSpoolIsLeftAlone) {
   Machine& machine = rig.add_machine();
   overwrite(machine, 0, SpoolIndex{{.version = kSpoolVersion + 1}}.seal());

@@ -291,6 +291,7 @@ UplinkReport Uplink::report() const {
     report.unsaved_bytes += camera.outbox.unsaved_bytes();
     report.unsaved_frames += camera.outbox.unsaved().size();
   }
+  if (spool_ != nullptr) report.unsaved_frames += spool_->left_behind().size();
   if (report.unsaved_frames == 0 || now - last_saved_ < kUnsavedAlarm) return report;
   report.problem = "frames are not being saved: that takes two nodes with working disks";
   for (const auto& [name, store] : stores_) {

@@ -20,7 +20,9 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
 
   Result<std::unique_ptr<CameraLog>> open(const std::string& name, CameraLog::Observer& observer) override;
   void on_view();
-  bool idle() const { return cameras_.empty() && (spool_taken_over_ || spool_->empty()); }
+  bool idle() const {
+    return cameras_.empty() && (spool_taken_over_ || (spool_->scanned() && spool_->left_behind().empty()));
+  }
   MachineTime last_saved() const { return last_saved_; }
   UplinkReport report() const;
   std::string warning() const;  // of what may cost frames, or is keeping them off the air
