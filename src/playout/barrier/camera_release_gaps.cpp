@@ -25,6 +25,15 @@ uint64_t least_frames_in(Duration span, FrameRate rate) {
   return static_cast<uint64_t>(std::max(span - span / kRateTolerance - 2 * kHalfWindow, Duration{}) / rate.period());
 }
 
+// A clock that is unsure can enter a new era early, with frames that were captured before the camera was dropped.
+bool reach_into_later_era(TrackState& state, const EntryHeader& next, uint32_t era) {
+  if (state.windows.size() != 1 || next.kind != EntryKind::unsynced || next.era <= era) return false;
+  ClusterTime& to = state.windows.front().to;
+  if (next.instant < to || state.progress.last_time >= to) return false;
+  to = next.instant + std::min(to - state.progress.last_time, kEncoderAllowance);
+  return true;
+}
+
 }  // namespace
 
 bool CameraRelease::seal(Group& group, RunId newest_run, bool blind) {
@@ -54,6 +63,7 @@ bool CameraRelease::seal(Group& group, RunId newest_run, bool blind) {
   }
   const size_t frames_before = group.frames.size();
   account_through(instant, group);
+  if (!hand_.empty() && reach_into_later_era(state_, hand_.front().entry.header, group.era)) outlook_.reset();
   retire_windows(instant, newest_run, blind);
 
   if (!subscribed() || !state_.announced || group.frames.size() > frames_before) return false;
@@ -78,6 +88,9 @@ void CameraRelease::close(Group& group, RunId newest_run) {
 bool CameraRelease::knows_next_frame(RunId newest_run) const {
   const Progress& progress = state_.progress;
   if (rules_.era != 0 && !hand_.empty() && hand_.front().entry.header.era > std::max(rules_.era, rules_.coming_era))
+    return false;
+  // A frame from beyond a jump that a live output has not made may have been captured before its present.
+  if (rules_.era != 0 && !hand_.empty() && hand_.front().entry.header.instant > rules_.sealed + 2 * kMaxLiveAge)
     return false;
   const bool between_runs = progress.run == 0 || progress.ended;
   std::optional<Hole> hole;
