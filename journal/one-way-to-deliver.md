@@ -27,7 +27,7 @@ quiet one, the old way had held in one run of three.
 
 Three more seeds through gateways withheld nothing and froze for 14.7 to 20.4 ms. One of them failed, because a barrier gave 7 late frames the reason `slow_output`.
 
-The product lost about 1,450 lines and 40 named durations, net of the gateway. About 270 of those lines are the C++ plain client, which only tests use, and which is now in the test bed.
+The product lost 1,436 lines and 40 named durations, net of the gateway. About 270 of those lines are the C++ plain client, which only tests use, and which is now in the test bed.
 
 What got worse: a plain client now needs a process beside it. And a gateway's death shows, where a standby could hide a node's. A client of a killed gateway had
 groups from another after about 0.1 s, and one of a silent gateway after 0.9 s. Then it waits for keyframes. A new barrier must learn the view and the time, which a
