@@ -119,15 +119,16 @@ void CameraRelease::retire_windows(ClusterTime instant, RunId newest_run, bool b
 void CameraRelease::name_the_rest(Group& group, RunId newest_run) {
   Progress& progress = state_.progress;
   const bool may_owe = !owes_nothing() && (progress.last_time < rules_.sealed || progress.inside_bundle());
-  if (may_owe && !knows_next_frame(newest_run)) {
+  // Frames went on falling due while it stood still or was cut off.
+  const bool lapsed = !owes_nothing() && in_lapse();
+  if (lapsed || (may_owe && !knows_next_frame(newest_run))) {
     const ClusterTime from = std::max(progress.last_time, state_.windows.front().from);
     const GapReason reason = reason_for_unseen(lateness_at(from), from, group.instant);
     name_rest_of_run(progress, lateness_at(from), group);
     if (newest_run > progress.run) note_run(newest_run);
     if (!runs_ahead_.empty()) name_runs_before(runs_ahead_.back() + 1, progress.run, reason, group);
   }
-  if (may_owe && in_lapse())
-    group.gaps.push_back({&camera_, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::slow_output});
+  if (lapsed) group.gaps.push_back({&camera_, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::slow_output});
   state_.windows.clear();
   runs_ahead_.clear();
   state_.drop_wanted = false;
