@@ -172,3 +172,15 @@ Exploring from seed 1 at c05af9e, each patch in `tests/planted/` was caught at t
 | `acknowledged-after-one-copy` | 125 | incomplete |
 | `acknowledged-before-the-disk` | 125 | incomplete |
 | `cursor-forgets-its-instant` | 622 | disordered |
+
+## With fewer excuses
+
+The checker then began to test every gap's reason, and stopped excusing `missing` frames. 62 of the next 20,000 seeds failed: 22 `mismarked`,
+18 `missing`, 15 `disordered`, 5 `split`, 1 `undecodable` and 1 `incomplete`. Nearly all the `missing` and `disordered` ones that we shrank
+have a new era. Three causes of `missing` have been fixed since:
+
+| Symptom | Cause |
+| --- | --- |
+| A recorder dropped a camera as an era began | An unsure clock gave frames from before the drop the new era's instants. The closed window now reaches after them. |
+| A live output closed before it had crossed into a new era | The next frame in hand seemed to lie after the close. |
+| A live output closed while paused | It named only what had been due when it stopped. |

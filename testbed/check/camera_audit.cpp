@@ -256,39 +256,41 @@ std::string_view CameraAudit::objection_to(GapReason reason, const Fact& fact, c
   const TrueTime due = due_time(fact);
   const Span until_named{fact.captured, std::max({debt.passed, due, output_.received})};
   const Span until_missed{fact.captured, output_.live() ? due + kLapseDoubt : until_named.until};
+  const bool nodes_were_out = faults_.cluster().trouble.overlaps(until_named);
+  const bool output_was_out = output_.faults.trouble.overlaps(until_named);
+  const bool saved_whole = fact.saved && !ledger_.bundle_may_be_broken(debt.place);
+  const auto unless = [](bool plausible, std::string_view objection) {
+    return plausible ? std::string_view() : objection;
+  };
   switch (reason) {
     case GapReason::late:
     case GapReason::source_ended: {
       // An early acknowledgement proves that the frame reached a node in time, whatever befell the output.
       const Duration margin = camera.b_frames * ledger_.period() + kTimelyMargin + findings_.reference_error;
-      if (!fact.saved || fact.saved_at + margin > due || !camera.can_lock) break;
-      if (faults_.cluster().trouble.overlaps(until_named) || ledger_.bundle_may_be_broken(debt.place)) break;
-      return "it was saved well before it was due";
+      return unless(!saved_whole || fact.saved_at + margin > due || !camera.can_lock || nodes_were_out,
+                    "it was saved well before it was due");
     }
     case GapReason::slow_output:
       // With two nodes out of reach, an output cannot tell their fault from its own link's.
-      if (output_.faults.link.queues().overlaps(until_missed)) break;
-      if (output_.faults.trouble.overlaps(until_missed) || faults_.cluster().trouble.overlaps(until_named)) break;
-      return "nothing was wrong with the output";
+      return unless(output_.faults.link.queues().overlaps(until_missed) ||
+                        output_.faults.trouble.overlaps(until_missed) || nodes_were_out,
+                    "nothing was wrong with the output");
     case GapReason::awaiting_keyframe:
-      if (debt.after_hole || fact.index != fact.name.seq || (camera.b_frames > 1 && !fact.key)) break;
-      return "it lacked no reference";
+      return unless(debt.after_hole || fact.index != fact.name.seq || (camera.b_frames > 1 && !fact.key),
+                    "it lacked no reference");
     case GapReason::unsynced:
-      if (ledger_.clock_in_doubt(until_named)) break;
       // An output that was out of touch may not yet have heard of a new era.
-      if (output_.faults.trouble.overlaps(until_named) && faults_.cluster().trouble.overlaps({{}, due})) break;
-      return "nothing was wrong with its clock";
+      return unless(
+          ledger_.clock_in_doubt(until_named) || (output_was_out && faults_.cluster().trouble.overlaps({{}, due})),
+          "nothing was wrong with its clock");
     case GapReason::agent_overflow:
-      if (!fact.saved) break;
-      return "it was saved";
+      return unless(!fact.saved, "it was saved");
     case GapReason::expired:
-      if (findings_.now - fact.captured > findings_.run.history) break;
-      return "it was still within the history";
+      return unless(findings_.now - fact.captured > findings_.run.history, "it was still within the history");
     case GapReason::lost:
-      if (!fact.saved || fact.saved_at > due || output_.faults.trouble.overlaps(until_named)) break;
-      if (faults_.cluster().trouble.overlaps(until_named) || faults_.cluster().copies_lost.overlaps(until_named)) break;
-      if (ledger_.bundle_may_be_broken(debt.place)) break;
-      return "a node that could be reached had it";
+      return unless(!saved_whole || fact.saved_at > due || output_was_out || nodes_were_out ||
+                        faults_.cluster().copies_lost.overlaps(until_named),
+                    "a node that could be reached had it");
   }
   return {};
 }

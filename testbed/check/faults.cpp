@@ -71,6 +71,15 @@ Spans too_many(const SpansByNode& nodes, const Spans& fragile, Duration recovery
   return result;
 }
 
+// A node that fails just after another is ready again gets the time that is promised for resuming.
+void allow_for_resuming(const SpansByNode& unready, const Spans& shaken, Spans& trouble) {
+  for (const auto& [node, spans] : unready) {
+    for (const Span& span : spans.all()) {
+      if (shaken.overlaps({span.from, span.from})) trouble.add({span.from, span.from + kClusterRecovery});
+    }
+  }
+}
+
 Spans with_fewer_members(const RunInfo& run, uint32_t enough) {
   std::multimap<TrueTime, int> changes{{TrueTime{}, 0}};
   for (const EventInfo& info : run.events) {
@@ -199,14 +208,9 @@ void Faults::rebuild_cluster() {
   }
   const Spans fragile = with_fewer_members(run_, kNodesForFailover);
   cluster_.trouble = too_many(unready, fragile, kClusterRecovery);
-  // A node that fails just after another is ready again gets the time that is promised for resuming.
   const Spans shaken = too_many(down, fragile, 0s);
   for (const Span& span : shaken.all()) cluster_.unsettled.add({span.from, later_by(span.until, kBeatRecovery)});
-  for (const auto& [node, spans] : unready) {
-    for (const Span& span : spans.all()) {
-      if (shaken.overlaps({span.from, span.from})) cluster_.trouble.add({span.from, span.from + kClusterRecovery});
-    }
-  }
+  allow_for_resuming(unready, shaken, cluster_.trouble);
   cluster_.cannot_save = too_many(not_saving, fragile, kClusterRecovery);
   const Spans leaderless = without_a_majority(run_, down);
   for (const Span& span : leaderless.all()) {
