@@ -1,0 +1,44 @@
+# Frames that wait go to the agent's disk
+
+## Problem
+
+A machine was cut off for 15 s, and its agent was killed. Every waiting frame was gone, and none can be captured again. The
+backlog was also limited by memory, and more tightly than we knew: acknowledged frames were freed only from the front of the
+queue, so behind an old backlog each new frame stayed in memory too.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| Write every frame before sending it | A calm show would write its whole rate to a capture machine's disk, for frames that have two copies 50 ms later. |
+| Reuse the store's ring | It overwrites by age, where a spool must keep exactly what is unacknowledged. It would also make the agent depend on the node. |
+| A file for each camera or GOP | Protocol logic has no files. The simulator's drive tears writes, and a spool on the same `Disk` gets that test for nothing. |
+| Segments on a `Disk`, for entries that have waited 1 s | Kept. |
+
+One second is longer than a node's failure or a 500 ms outage delays an acknowledgement. A test kills each node in turn and
+finds the file unwritten. A kill costs about the last 1.05 s.
+
+## Details that mattered
+
+- **The spool does not record acknowledgements.** A segment is marked free when its last entry is saved. After a crash the next
+  agent may send up to a segment again, and stores answer a duplicate from their index.
+- **Saving a spool must not take the name.** Asking for it in the usual way begins a new tenure, which would displace a spare
+  that was silent for 2 s. The agent claims with the spooled run instead, which also tells recorders that the run exists.
+- **Payloads are checked when read back,** not at the start, so a long spool does not keep cameras off the air.
+- **Each batch names its cluster,** as the first store's Welcome gave it. Another cluster's frames stay where they are. A file that is no
+  spool, or is from a later release, is not written at all. The agent runs from memory and says so, since refusing to start would cost the show.
+- **Memory and spool are one limit.** Dropping the oldest GOP, which is on disk, frees no memory. A loop that watched memory alone
+  would have emptied the whole spool.
+- **A cluster of one node acknowledges nothing,** so a demonstration would have filled the disk. What that node has saved is not spooled.
+
+## Checking it
+
+The encoder never hears that a spooled frame was saved, since its link died with the agent. So the checker counts as saved any frame
+that an agent had held for 3 s when it died, if an agent comes back. In `cut-off-agents-are-killed.toml` the recorder is owed 14,110
+frames, against 10,901 before. The explorer adds a kill or a power loss to half of the cuts and throttles that it draws for machines.
+
+## Left
+
+An agent that starts while cut off has no name, so it cannot number frames, and they wait in memory. The file does not shrink while the agent runs.

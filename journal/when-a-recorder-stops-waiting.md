@@ -1,0 +1,43 @@
+# When a recorder stops waiting
+
+## Problem
+
+A cut of 74 s cost a recorder nothing, and one of 80 s cost it all 80, though the cluster got those frames. After 75 s it took the machine
+for dead and jumped to the present. Seven predicates guessed whether a hole could still be filled. One of them, that a new agent never fills
+an old one's hole, became false with the spool.
+
+## Choice
+
+About once a second the agent says: of everything before this position, I have yet to save only these ranges. Stores pass that to complete
+readers. Three rules are left.
+
+1. The agent will not send it, and stores that were asked after that word do not have it: a gap at once.
+2. Waiting would cost other cameras their history: give up only as far as the rings' oldest eighth reaches.
+3. Nothing has come for 5 minutes: the machine is dead, so catch up.
+
+We first designed a single position, before which all is settled. But a cluster with one working disk acknowledges nothing, so that
+position would never pass a crash's hole.
+
+## How long to wait for silence
+
+| Option | Cost |
+| --- | --- |
+| 75 s, and then jump | The fault above. |
+| Never jump: trail at the history's edge | No cliff. But hours after a camera died, the recorder would still be minutes behind, with a few seconds' margin for every other camera. |
+| While the history lasts, with no other limit | A small show's ring holds hours, so one dead machine would stop the recording for that long. |
+| While the history lasts, up to 5 minutes | Kept. A cut of over 5 minutes is still lost whole to a recorder that was running, though a replay gets what the rings hold. |
+
+Scenarios used to shorten the recorder's patience to suit their history. They now run with the product's own.
+
+## A cut that is longer than the history
+
+The recorder is then moving along the history's edge when the machine returns, and a backlog sent from its start would arrive behind it from end to end. So
+receipts say where that edge is, and the agent starts from a keyframe 3 s ahead of it. The older part goes last.
+
+| Frames that the recorder got, in `sim` | Before | Now |
+| --- | --- | --- |
+| A cut of 80 s, with 120 s of history | 66% | 98%; the rest came after the clock had coasted for 75 s |
+| A cut of 70 s, with 25 s of history | 68% | 84% |
+
+The checker used to excuse any cut of over 60 s. It now excuses only one that is longer than the history. We tried excusing only the
+frames older than that. It failed a correct run: a backlog that is larger than a fixed ring pushes its own later part out of a recorder's reach.
