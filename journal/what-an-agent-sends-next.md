@@ -45,6 +45,9 @@ a second way to count disks. The relay promises nothing: after 2 s with no word,
   burst. One copy was turned on 39 times in a run at 72%. Asking whether the same bytes are still there a tick later made it 2.
 - **"Slow encoders need no rule of their own."** Behind a long backlog their new frames reached the recorder too late. Then, classed
   with missing copies, they queued behind 93 s of those after a full disk. Now only recent entries count as missing copies.
+- **"Polling every 2 ms is often enough."** With real processes on a busy machine, a small show's backlog drained at about half the rate that
+  `sim` gave, and the agent took its own lateness for a full uplink. The 10 ms now stretches to 80 while a socket keeps running empty. The next run
+  drained at the full rate, though the machine was less busy then.
 - **The simulator hid the queue.** A stream put each small write straight into its lane's queue, so nothing was ever unsent.
 - **The backlog swamped disks that had just recovered.** With 5.8 Gbps on two disks that were slow for 20 s, stores stopped saving
   71 times, and acknowledgements took 42 s. A receipt now says whether the disk has room to spare, and the backlog waits for that: 3 times, and 20 s.

@@ -116,6 +116,14 @@ void Outbox::note_sent(Waiting& waiting, bool relayed, MachineTime now) {
   if (next_live_ <= range.start()) next_live_ = range.limit();
   if (relayed) relayed_.push_back({range.start(), now});
   shed_payload(waiting, now);
+  // The next read overlaps the sending of this one.
+  if (range.start() != last_load_from_) return;
+  if (const auto next = first_at(last_load_end_); next != waiting_.end() && is_wanted_from_spool(*next)) load(*next);
+}
+
+bool Outbox::is_wanted_from_spool(const Waiting& waiting) const {
+  const Range range = Range::of(waiting.position());
+  return !waiting.in_memory && (backlog_.contains(range) || to_save_.contains(range));
 }
 
 void Outbox::load(const Waiting& first) {
@@ -124,13 +132,14 @@ void Outbox::load(const Waiting& first) {
   std::vector<Disk::Extent> extents;
   size_t bytes = 0;
   for (auto it = first_at(first.position()); it != waiting_.end() && bytes < kLoadBytes; ++it) {
-    const Range range = Range::of(it->position());
-    if (it->in_memory || !it->spooled_at || !(backlog_.contains(range) || to_save_.contains(range))) break;
-    positions.push_back(range.start());
+    if (!it->spooled_at || !is_wanted_from_spool(*it)) break;
+    positions.push_back(it->position());
     extents.push_back({*it->spooled_at, it->payload_bytes});
     bytes += std::max<size_t>(it->payload_bytes, kLoadBytes / kLoadEntries);
   }
   invariant(!positions.empty());
+  last_load_from_ = positions.front();
+  last_load_end_ = after(positions.back());
   spool_->read(std::move(extents), lifetime_.guard([this, positions](std::vector<Bytes> payloads) {
     on_loaded(positions, std::move(payloads));
   }));

@@ -90,6 +90,7 @@ class Outbox {
   Waiting* next_live(MachineTime now);
   Waiting* next_of_backlog();
   void skip_ahead_of_recorders(ClusterTime at_risk);
+  bool is_wanted_from_spool(const Waiting& waiting) const;
   void on_loaded(const std::vector<Position>& positions, std::vector<Bytes> payloads);
   void settle(Waiting& waiting);
   void shed_payload(Waiting& waiting, MachineTime now);
@@ -112,6 +113,8 @@ class Outbox {
   bool left_out_ = false;
   bool awaits_keyframe_ = false;  // a live frame was not sent, so the rest of its GOP cannot be shown
   bool loading_ = false;
+  Position last_load_from_;
+  Position last_load_end_;
   double input_rate_ = 0;
   uint32_t frames_in_rate_ = 0;
   MachineTime last_live_until_;

@@ -104,7 +104,9 @@ Sender::Outcome Sender::send_one(Outbox& outbox, Outbox::Waiting& waiting, Urgen
 
   const auto queue =
       std::max(static_cast<size_t>(input_rate_ * to_seconds(urgent ? kLiveQueue : kBacklogQueue)), kLeastQueueBytes);
-  const auto has_room = [&](StoreLink* store) { return store->has_less_unsent_than(queue, now); };
+  const auto has_room = [&](StoreLink* store) {
+    return urgent ? store->has_less_unsent_than(queue, now) : store->has_room_for_backlog(queue, now);
+  };
   const auto first = std::ranges::find_if(targets, has_room);
   if (first == targets.end()) return Outcome::no_room;
   std::iter_swap(targets.begin(), first);

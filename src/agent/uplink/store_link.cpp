@@ -1,5 +1,9 @@
 #include "agent/uplink/store_link.h"
 
+#include <algorithm>
+
+#include "agent/uplink/timing.h"
+
 namespace framealign {
 namespace {
 
@@ -49,6 +53,17 @@ void StoreLink::measure_unsent(MachineTime now) {
 bool StoreLink::has_less_unsent_than(size_t bytes, MachineTime now) {
   if (unsent_ >= bytes) measure_unsent(now);
   return unsent_ < bytes;
+}
+
+bool StoreLink::has_room_for_backlog(size_t bytes, MachineTime now) {
+  if (found_full_at_ != MachineTime{} && now - found_full_at_ >= kMeasureInterval) {
+    measure_unsent(now);
+    stretch_ = std::clamp<size_t>(unsent_ < bytes / 2 ? 2 * stretch_ : stretch_ / 2, 1, uplink::kMostStretch);
+    found_full_at_ = {};
+  }
+  const bool has_room = has_less_unsent_than(bytes * stretch_, now);
+  if (!has_room && found_full_at_ == MachineTime{}) found_full_at_ = now;
+  return has_room;
 }
 
 StoreLink::Flow StoreLink::take_flow(MachineTime now) {

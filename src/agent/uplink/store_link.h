@@ -44,6 +44,8 @@ class StoreLink : public WriterLink {
   // The entry crosses our uplink once. This store passes it to the other, which confirms it to us itself.
   void relay(uint32_t slot, const Entry& entry, bool live, StoreLink& other, MachineTime now);
   bool has_less_unsent_than(size_t bytes, MachineTime now);
+  // The same, but `bytes` is stretched while the socket keeps running empty, as when we are woken late.
+  bool has_room_for_backlog(size_t bytes, MachineTime now);
   Flow take_flow(MachineTime now);  // since the last call
 
  private:
@@ -60,6 +62,8 @@ class StoreLink : public WriterLink {
   ClusterTime at_risk_{};
   size_t unsent_ = 0;  // as last measured, and what was put since
   MachineTime measured_at_;
+  MachineTime found_full_at_;
+  size_t stretch_ = 1;
   size_t uncarried_ = 0;
   size_t left_over_ = 0;  // of those, at the last take_flow()
 };

@@ -13,6 +13,8 @@ inline constexpr Duration kBudgetPoll = 10ms;  // while the backlog waits for it
 inline constexpr Duration kLiveQueue = 100ms;  // takes a burst of keyframes in one turn
 inline constexpr Duration kBacklogQueue = 10ms;
 inline constexpr size_t kLeastQueueBytes = size_t{16} << 10;
+inline constexpr int kMostStretch = 8;  // of the latter, in a socket that keeps running empty
+static_assert(kMostStretch * kBacklogQueue < kLiveQueue, "a backlog must leave room for live frames");
 static_assert(kBacklogQueue > 4 * kRoomPoll, "or polling would hold the backlog below its budget");
 
 // Longer than a node's failure or an ordinary outage delays an acknowledgement, so that neither costs a write.
