@@ -2,140 +2,194 @@
 
 #include <random>
 
-#include "media/in/rtp.h"
-#include "media/in/ts_watcher.h"
-#include "media/out/decode_order.h"
-#include "media/out/gap_index.h"
+#include "made_streams.h"
+#include "media/common/sound_syntax.h"
+#include "media/framing/sound_framer.h"
 
 namespace framealign::media {
 namespace {
 
-using ::testing::ElementsAre;
+using namespace made;
+using made::Frame;
 
-std::vector<std::byte> bytes(std::initializer_list<int> values) {
-  std::vector<std::byte> all;
-  for (const int value : values) all.push_back(static_cast<std::byte>(value));
-  return all;
+Piece piece_of(ByteView bytes, std::optional<int64_t> ticks, Codec codec = Codec::h264) {
+  Piece piece{.format = static_cast<uint32_t>(codec), .bytes = bytes, .end = Piece::End::of_sending};
+  if (ticks) piece.timing = Timing{TimelineTime(Duration(*ticks * 1'000'000'000 / kVideoTicksPerSecond))};
+  return piece;
 }
 
-std::vector<std::byte> rtp_packet(int sequence, int ticks, bool marker, std::initializer_list<int> payload) {
-  std::vector<std::byte> packet = bytes({0x80, marker ? 0xe0 : 0x60, 0, sequence, 0, 0, 0, ticks, 0, 0, 0, 7});
-  std::ranges::copy(bytes(payload), std::back_inserter(packet));
-  return packet;
+unsigned type_of(ByteView unit) { return static_cast<unsigned>(unit[0]) & 0x1f; }
+
+Buffer only(const Frame& frame, const std::function<bool(unsigned)>& keeps_type) {
+  Buffer kept;
+  for (const ByteView unit : units_of(frame.bytes)) {
+    if (keeps_type(type_of(unit))) append_unit(kept, unit);
+  }
+  return kept;
 }
 
-TEST(Rtp, JoinsAggregatesAndFragmentsAtTheMarker) {
-  RtpAssembler assembler(Codec::h264);
-  EXPECT_TRUE(assembler.add(rtp_packet(1, 1, false, {24, 0, 2, 0x67, 1, 0, 2, 0x68, 2})).empty());
-  EXPECT_TRUE(assembler.add(rtp_packet(2, 1, false, {0x7c, 0x85, 3})).empty());
-  const RtpFrame frame = assembler.add(rtp_packet(3, 1, true, {0x7c, 0x45, 4})).at(0);
-  EXPECT_EQ(frame.bytes, bytes({0, 0, 0, 1, 0x67, 1, 0, 0, 0, 1, 0x68, 2, 0, 0, 0, 1, 0x65, 3, 4}));
-  const PictureHead head = read_picture_head(Codec::h264, frame.bytes);
-  EXPECT_TRUE(head.key);
-  EXPECT_EQ(head.parameter_sets, bytes({0, 0, 0, 1, 0x67, 1, 0, 0, 0, 1, 0x68, 2}));
+int decoded_pictures(const std::deque<Packet>& frames, size_t from) {
+  const AVCodec* decoder = avcodec_find_decoder(AV_CODEC_ID_H264);
+  const Owned<AVCodecContext> context(avcodec_alloc_context3(decoder));
+  invariant(avcodec_open2(context.get(), decoder, nullptr) == 0);
+  AVFrame* picture = av_frame_alloc();
+  int count = 0;
+  for (size_t i = from; i <= frames.size(); ++i) {
+    avcodec_send_packet(context.get(), i < frames.size() ? packet_of(frames[i].payload.view()).get() : nullptr);
+    while (avcodec_receive_frame(context.get(), picture) == 0) count += picture->decode_error_flags == 0 ? 1 : 0;
+  }
+  av_frame_free(&picture);
+  return count;
 }
 
-TEST(Rtp, AFrameThatLacksAPacketIsLeftOutAndTheNextSaysSo) {
-  RtpAssembler assembler(Codec::h264);
-  assembler.add(rtp_packet(1, 1, false, {0x7c, 0x81, 3}));
-  EXPECT_TRUE(assembler.add(rtp_packet(3, 1, true, {0x7c, 0x41, 5})).empty());
-  EXPECT_TRUE(assembler.add(rtp_packet(4, 2, true, {0x41, 6})).at(0).after_loss);
-  EXPECT_FALSE(assembler.add(rtp_packet(5, 3, true, {0x41, 7})).at(0).after_loss);
+TEST(Framing, EveryKeyframeGetsTheParameterSetsThatCameApartOrOnce) {
+  const std::vector<Frame> frames = video(Codec::h264, 40, "keyint=10:bframes=0");
+  for (const unsigned repeated : {0, 7, 8}) {
+    Collector out;
+    out.add(piece_of(only(frames[0], [](unsigned type) { return type == 7; }), 0));
+    out.add(piece_of(only(frames[0], [](unsigned type) { return type == 8; }), std::nullopt));
+    for (const Frame& frame : frames) {
+      out.add(piece_of(only(frame, [&](unsigned type) { return type == repeated || (type != 7 && type != 8); }),
+                       frame.pts));
+    }
+    out.end_of_stream();
+    ASSERT_EQ(out.pictures.size(), 40);
+    EXPECT_EQ(out.pictures[0].timing.pts, piece_of({}, frames[0].pts).timing.value_or(Timing{}).pts);
+    EXPECT_TRUE(out.pictures[20].key);
+    EXPECT_EQ(decoded_pictures(out.pictures, 20), 20) << repeated;
+  }
 }
 
-// The sanitizer build makes this a test of every bound.
-TEST(Parsers, GarbageGivesNothingLargerThanItself) {
-  std::mt19937 random(1);
-  for (const Codec codec : {Codec::h264, Codec::hevc}) {
-    RtpAssembler assembler(codec);
-    for (int round = 0; round < 50000; ++round) {
-      std::vector<std::byte> garbage = rtp_packet(round, round, true, {});
-      garbage[0] |= static_cast<std::byte>(random() % 4 == 0 ? random() % 64 : 0);
-      for (auto left = random() % 12; left > 0; --left) garbage.push_back(std::byte(random() >> (24 + random() % 8)));
-      for (const RtpFrame& frame : assembler.add(garbage)) ASSERT_LE(frame.bytes.size(), 3 * garbage.size());
-      ASSERT_LE(read_picture_head(codec, garbage).parameter_sets.size(), 2 * garbage.size());
-      ASSERT_FALSE(first_adts_frame(garbage) || SenderReport::parse(garbage));
+TEST(Framing, AnOpenGopWithNoIdrOrRecoveryPointStartsAtItsIntraFrames) {
+  const std::vector<Frame> frames = video(Codec::h264, 60, "keyint=12:bframes=2:b-adapt=0:open-gop=1");
+  Collector out;
+  for (const Frame& frame : std::span(frames).subspan(5)) {
+    out.add(piece_of(only(frame, [](unsigned type) { return type != 6; }), frame.pts));
+  }
+  out.end_of_stream();
+  ASSERT_EQ(out.pictures.size(), 55);
+  for (size_t i = 0; i < 55; ++i) EXPECT_EQ(out.pictures[i].key, frames[i + 5].key) << i;
+}
+
+TEST(Framing, IntraRefreshSaysHowLongItTakes) {
+  const std::vector<Frame> frames = video(Codec::h264, 30, "keyint=10:bframes=0:intra-refresh=1:ref=1");
+  EXPECT_GT(read_picture_head(Codec::h264, frames[10].bytes).recovers_after, 0);
+  EXPECT_FALSE(read_picture_head(Codec::h264, frames[0].bytes).recovers_after);
+}
+
+// Written bit by bit, since x264 does not code fields as pictures.
+Buffer unit_from(unsigned header, std::string bits) {
+  std::erase(bits, ' ');
+  bits += '1';
+  bits.resize((bits.size() + 7) / 8 * 8, '0');
+  Buffer unit{std::byte(header)};
+  for (size_t at = 0; at < bits.size(); at += 8) unit.push_back(std::byte(std::stoi(bits.substr(at, 8), nullptr, 2)));
+  Buffer out;
+  append_unit(out, unit);
+  return out;
+}
+
+TEST(Framing, TwoFieldsAreOneFrameWhicheverIsStamped) {
+  for (const bool both_stamped : {false, true}) {
+    Collector out;
+    for (int field = 1; field < 64; ++field) {
+      const int number = field / 2 % 8;
+      const bool idr = field % 16 == 0;
+      // Main profile, four bits of frame number, order as decoded, one reference, 32 by 32, and not frames only.
+      if (idr) out.add(piece_of(unit_from(0x67, "01001101 00000000 00011110 1 1 011 010 0 010 1 0 0 1 0 0"), {}));
+      if (idr) out.add(piece_of(unit_from(0x68, "1 1 0 0 1 1 1 0 00 1 1 1 0 0 0"), {}));
+      const Buffer slice =
+          unit_from(idr ? 0x65 : 0x61, fmt::format("1 {} 1 {:04b} 1 {} {} 00000 1111 1111", idr ? "0001000" : "00110",
+                                                   number, field % 2, idr ? "1" : ""));
+      out.add(piece_of(slice, both_stamped || field % 2 == 0 ? std::optional(1800 * field) : std::nullopt));
+    }
+    out.end_of_stream();
+    while (!out.pictures.empty() && !out.pictures.front().key) out.pictures.pop_front();
+    ASSERT_EQ(out.pictures.size(), 24);
+    for (size_t i = 0; i < 24; ++i) {
+      EXPECT_EQ(units_of(out.pictures[i].payload.view()).size(), i % 8 == 0 ? 4 : 2);
+      EXPECT_EQ(out.pictures[i].timing.pts, TimelineTime((8 + i) * 40ms));
     }
   }
 }
 
-TEST(TsWatcher, SeesALossBetweenTwoFrames) {
-  TsWatcher watcher;
-  for (const int counter : {0, 1, 3, 4}) {
-    std::vector<std::byte> packet = bytes({0x47, 0x41, 0x00, 0x10 | counter});
-    packet.resize(188);
-    watcher.feed(ByteView(packet).first(100));
-    watcher.feed(ByteView(packet).subspan(100));
+TEST(Framing, WithNoHoldAFrameLeavesAtOnceUntilItsSenderChangesHabit) {
+  const std::vector<Frame> frames = video(Codec::h264, 90, "keyint=10:bframes=0");
+  Collector held;
+  Collector prompt(true);
+  for (Collector* out : {&held, &prompt}) {
+    for (const Frame& frame : std::span(frames).first(75)) out->add(piece_of(frame.bytes, frame.pts));
+    EXPECT_EQ(out->pictures.size(), out == &held ? 74 : 75);
+    out->add(piece_of(ByteView(frames[75].bytes).first(100), frames[75].pts));
+    out->add(piece_of(ByteView(frames[75].bytes).subspan(100), frames[75].pts));
+    for (const Frame& frame : std::span(frames).subspan(76)) out->add(piece_of(frame.bytes, frame.pts));
+    ASSERT_EQ(out->pictures.size(), 89);
+    EXPECT_EQ(out->pictures[76].after_loss, out == &prompt);
   }
-  EXPECT_FALSE(watcher.take(0x100, 188).after_loss);
-  EXPECT_TRUE(watcher.take(0x100, 376).after_loss);
-  EXPECT_FALSE(watcher.take(0x100, 564).after_loss);
 }
 
-// Each GOP is a keyframe, then a P-frame with the two B-frames before it.
-Frame frame_with(uint64_t seq) {
-  constexpr std::array<uint64_t, 4> kIndexInGop{0, 2, 3, 1};
-  const uint64_t place = kIndexInGop[seq % 4];
-  return {.header = {.run = 1,
-                     .index = seq / 4 * 4 + place,
-                     .seq = seq,
-                     .key = place == 0,
-                     .bundle_offset = static_cast<uint8_t>(place == 0 ? 0 : place - 1),
-                     .bundle_size = static_cast<uint8_t>(place == 0 ? 1 : 3)}};
-}
-
-std::vector<uint64_t> decodable(DecodeOrder& order, std::initializer_list<uint64_t> given) {
-  DecodeOrder::Released released;
-  for (const uint64_t seq : given) order.add_in_capture_order(frame_with(seq), seq, released);
-  std::vector<uint64_t> seqs;
-  seqs.reserve(released.decodable.size());
-  for (const Frame& frame : released.decodable) seqs.push_back(frame.header.seq);
-  return seqs;
-}
-
-TEST(DecodeOrder, GivesEachFrameOnceAcrossARestart) {
-  DecodeOrder order({});
-  EXPECT_THAT(decodable(order, {0, 1, 2, 3, 4, 5}), ElementsAre(0, 3, 1, 2, 4));
-  EXPECT_EQ(order.oldest_group(), 5);
-  DecodeOrder restarted(order.progress());
-  EXPECT_THAT(decodable(restarted, {2, 3, 4, 5, 6, 7}), ElementsAre(7, 5, 6));
-}
-
-TEST(DecodeOrder, AMissingReferenceCostsTheRestOfItsGop) {
-  DecodeOrder order({});
-  EXPECT_THAT(decodable(order, {0, 1, 2, 4, 5, 6, 7}), ElementsAre(0, 4, 7, 5, 6));
-}
-
-TEST(DecodeOrder, AnOpenGopLosesOnlyItsLeadingFrames) {
-  DecodeOrder order({});
-  DecodeOrder::Released released;
-  for (const uint64_t seq : {2, 3, 4}) {
-    Frame frame = frame_with(seq);
-    frame.header.key = seq == 3;
-    order.add_in_capture_order(frame, seq, released);
+Buffer adts_frame(size_t size, unsigned fill) {
+  Buffer frame(size, std::byte(fill));
+  const auto length = static_cast<unsigned>(size);
+  size_t at = 0;
+  for (const unsigned byte : {0xffU, 0xf1U, 0x4cU, 0x80U | length >> 11, length >> 3, length << 5 | 0x1f, 0xfcU}) {
+    frame[at++] = static_cast<std::byte>(byte);
   }
-  ASSERT_EQ(released.decodable.size(), 2);
-  EXPECT_EQ(released.undecodable.at(0).seq, 2);
+  return frame;
 }
 
-TEST(Names, StayTextInPathsAndCsv) {
-  EXPECT_EQ(file_name_of("cam-1", 1, "mp4"), "cam-1.mp4");
-  EXPECT_EQ(file_name_of("-../a b", 2, "mov"), "%2D%2E%2E%2Fa%20b.2.mov");
-  EXPECT_NE(file_name_of("a.2", 1, "mp4"), file_name_of("a", 2, "mp4"));
-  const std::string dots(127, '.');
-  EXPECT_LT(file_name_of(dots + "a", 1, "mp4").size(), 255);
-  EXPECT_NE(file_name_of(dots + "a", 1, "mp4"), file_name_of(dots + "b", 1, "mp4"));
-
-  GapIndex index;
-  index.add_hole("=a,\"b\"", "10:00:00:00", 5);
-  EXPECT_EQ(index.take(), "\"'=a,\"\"b\"\"\",10:00:00:00,5,no,hole,,,\n");
+TEST(Framing, SoundThatCrossesAndSharesPacketsKeepsItsFramesAndTimes) {
+  constexpr int64_t kFrameTicks = 1920;
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    std::mt19937_64 random(seed);
+    Buffer all(random() % 50, std::byte{0x55});
+    std::vector<size_t> starts;
+    for (unsigned number = 0; number < 100; ++number) {
+      starts.push_back(all.size());
+      std::ranges::copy(adts_frame(10 + random() % 400, number), std::back_inserter(all));
+    }
+    SoundFramer framer(static_cast<uint32_t>(Codec::aac));
+    std::deque<Packet> frames;
+    for (size_t at = 0, size = 0; at < all.size(); at += size) {
+      size = std::min(1 + random() % 1000, all.size() - at);
+      const auto first = std::ranges::lower_bound(starts, at);
+      const bool stamped = first != starts.end() && *first < at + size;
+      framer.add(piece_of(ByteView(all).subspan(at, size),
+                          stamped ? std::optional((first - starts.begin()) * kFrameTicks) : std::nullopt),
+                 frames);
+    }
+    ASSERT_EQ(frames.size(), 100) << seed;
+    for (int64_t number = 0; number < 100; ++number) {
+      ASSERT_EQ(frames[number].payload.view().back(), std::byte(number));
+      ASSERT_EQ(to_ticks(frames[number].timing.pts.time_since_epoch(), {1, kVideoTicksPerSecond}),
+                number * kFrameTicks);
+    }
+  }
 }
 
-TEST(GapIndex, SaysThatAFrameIsInTheFileOnlyIfItCame) {
-  const Camera camera{"a"};
-  GapIndex index;
-  index.add_gap({&camera, 1, 10, Gap::kToEndOfRun, GapReason::late}, std::vector<uint64_t>{12, 13}, "T");
-  EXPECT_EQ(index.take(), "\"a\",T,2,no,late,1,10,11\n\"a\",T,2,yes,late,1,12,13\n\"a\",T,,no,late,1,14,\n");
+// The sanitizer build makes this a test of every bound.
+TEST(Framing, GarbageGivesNothingLargerThanItself) {
+  av_log_set_level(AV_LOG_FATAL);
+  std::mt19937 random(1);
+  for (int round = 0; round < 50000; ++round) {
+    constexpr std::array<std::array<unsigned, 3>, 4> kStarts{
+        {{0, 0, 1}, {0xff, 0xf1, 0x4c}, {0xff, 0xfd, 0x14}, {0x0b, 0x77, 0}}};
+    Buffer garbage;
+    for (const unsigned byte : kStarts[round % 4]) garbage.push_back(std::byte(byte));
+    for (auto left = random() % 24; left > 0; --left) garbage.push_back(std::byte(random() >> (24 + random() % 8)));
+    for (const Codec codec : {Codec::h264, Codec::hevc}) {
+      for (const ByteView set : read_picture_head(codec, garbage).parameter_sets) {
+        ASSERT_LT(set.size(), garbage.size());
+        ASSERT_LT(id_of_parameter_set(codec, set).second, 256);
+      }
+    }
+    for (const Codec codec : {Codec::aac, Codec::mpeg_audio, Codec::ac3, Codec::opus}) {
+      SoundFramer framer(codec == Codec::opus ? opus_format(2) : static_cast<uint32_t>(codec));
+      std::deque<Packet> frames;
+      framer.add(piece_of(garbage, 0), frames);
+      for (const Packet& frame : frames) ASSERT_LE(frame.payload.size(), garbage.size());
+    }
+  }
 }
 
 }  // namespace

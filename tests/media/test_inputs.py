@@ -105,6 +105,24 @@ class InputTest(unittest.TestCase):
                 self.assertGreater(len(errors), 4 * FPS)
                 self.assertLess(p99, 1)
 
+    def test_a_declared_delay_is_met_from_the_first_frame_whatever_the_transport_holds(self) -> None:
+        unstamped = {WALL_CLOCK_INPUT: f"-framerate {FPS}", KEEP_STAMPS: ""}
+        inputs = {"rtsp": ("rtsp", unstamped), "rtmp": ("rtmp", unstamped), "stamped": ("udp", {}),
+                  "no-lengths": ("udp", {**unstamped, "-omit_video_pes_length 0": ""})}
+        inputs |= {f"srt-{ms}": ("srt", {**unstamped, "latency=40000": f"latency={ms}000"}) for ms in (40, 120, 500)}
+        cameras = [Camera(name, via, lookahead=6, b_frames=0, phase=index / len(inputs), mistakes=mistakes,
+                          ingest_options=f"--declared-delay-ms {6 * 1000 / FPS + 1} --free-running")
+                   for index, (name, (via, mistakes)) in enumerate(inputs.items())]
+        self.studio.roll(cameras)
+        self.studio.wait_until_aligned(list(inputs))
+        rewind = self.studio.number_now() / FPS
+        for name, errors in zip(inputs, self.errors_ms(cameras, self.watch(list(inputs), rewind + 5, rewind))):
+            sizes = numpy.abs(list(errors.values()))
+            print(f"{name}: {len(errors)} frames, error median {numpy.median(sizes):.2f}, worst {max(sizes):.2f} ms")
+            with self.subTest(name):
+                self.assertGreater(len(errors), 4 * FPS)
+                self.assertLess(max(sizes), 4)
+
     def test_wrong_defaults_are_refused_with_their_cause(self) -> None:
         plain = {WALL_CLOCK_INPUT: f"-framerate {FPS}", KEEP_STAMPS: ""}
         cases = [
@@ -112,6 +130,12 @@ class InputTest(unittest.TestCase):
             ("pipe", 6, plain, "not this machine's time of day"),
             ("pipe", 6, {"-mpegts_copyts 1 -muxdelay 0": ""}, "-muxdelay 0"),
             ("pipe", 100, {"-mpegts_copyts 1 -muxdelay 0": ""}, "-muxdelay 0"),
+            ("pipe", 20, {"-mpegts_copyts 1 -muxdelay 0": "-muxdelay 0.1"}, "-muxdelay 0"),
+            ("udp", 6, {"-mpegts_copyts 1 -muxdelay 0": "-muxdelay 0.005"}, "-muxdelay 0"),
+            ("rtp", 20, {**plain, "-s 128x72": "-r 60000/1001 -s 128x72", "-start_time_realtime 1": ""},
+             "whole number of frames"),
+            ("rtmp", 6, plain, "--declared-delay-ms"),
+            ("rtsp", 6, {}, "--declared-delay-ms"),
             ("pipe", 6, {"-framerate 90000": f"-framerate {FPS}"}, "whole number of frames"),
             ("pipe", 6, {"-enc_time_base 1:90000": f"-enc_time_base 1:{FPS}"}, "whole number of frames"),
             ("rtp", 20, {**plain, "-start_time_realtime 1": ""}, "whole number of frames"),

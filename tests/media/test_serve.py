@@ -3,12 +3,13 @@ import subprocess
 import time
 import unittest
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import numpy
 
 from cluster import PATIENCE, Cluster, wait_until
-from studio import FPS, NUMBER_BITS, Camera, Studio, free_port, number_reader, read_numbers
+from studio import FFMPEG, FPS, NUMBER_BITS, Camera, Studio, free_port, number_reader, raw_now, read_numbers
 
 
 class ServeTest(unittest.TestCase):
@@ -38,7 +39,7 @@ class ServeTest(unittest.TestCase):
         self.assertEqual(log.read_text(), "")
         ticks = [int(line.split(",")[2]) for line in times.read_text().splitlines() if not line.startswith("#")]
         self.assertEqual(len(ticks), pictures)
-        self.assertLess(numpy.abs(numpy.diff(ticks) - 90000 / FPS).max(), 90)
+        self.assertLess(numpy.abs(numpy.diff(ticks) - 90000 / FPS).max(), 90, numpy.diff(ticks))
         return read_numbers(luma.read_bytes(), tiles)
 
     def assert_equal_and_unbroken(self, numbers: Any) -> None:
@@ -75,11 +76,50 @@ class ServeTest(unittest.TestCase):
             exposures = numbers[0] + [camera.phase for camera in cameras]
             self.assertLess(numpy.ptp(exposures), 1.06)
 
+    def test_cameras_served_apart_start_at_a_picture_with_or_without_sound(self) -> None:
+        cameras = [Camera("with-sound", audio=True, lookahead=20, gop=50), Camera("silent", "udp", b_frames=0, gop=37)]
+        self.go_on_air(cameras)
+
+        def read(name: str, start: int) -> tuple[float, float]:
+            """In frames, against the exposure: when stock ffmpeg shows a picture if it plays from the stream's start,
+            and the picture's own PTS."""
+            time.sleep(start * 0.37)
+            with subprocess.Popen([self.cluster.program, "serve", name], env=self.cluster.environment,
+                                  stdout=subprocess.PIPE) as serve:
+                assert serve.stdout
+                stream = serve.stdout.read(188)
+                while stream[-187:-185] != b"\x41\x00" and stream[-187:-185] != b"\x41\x01":
+                    stream += serve.stdout.read(188)
+                arrival = raw_now()
+                stream += serve.stdout.read(188 * 400)
+                serve.stdout.close()
+
+            def first_picture(*options: str) -> bytes:
+                return subprocess.run([*FFMPEG, "-v", "fatal", *options[1:], "-i", "-", "-vf", number_reader(),
+                                       "-fps_mode", "passthrough", "-enc_time_base", "1:90000", "-frames:v", "1",
+                                       "-map", "0" if options[0] == "framecrc" else "0:v", "-f", options[0], "-"],
+                                      input=stream, stdout=subprocess.PIPE, check=True).stdout
+
+            def pts(*options: str) -> float:
+                rows = first_picture("framecrc", *options).decode().splitlines()
+                return int(next(row for row in rows if row.startswith("0,")).split(",")[2]) * FPS / 90000
+
+            number = int(read_numbers(first_picture("rawvideo"))[0, 0])
+            self.assertEqual(pts(), 0)
+            return (arrival - self.studio.exposure_ns(number)) * FPS / 1e9, pts("-copyts") - number
+
+        with ThreadPoolExecutor(40) as pool:
+            starts = [[pool.submit(read, camera.name, start) for camera in cameras] for start in range(20)]
+        shown, stamped = numpy.abs([numpy.subtract(one.result(), other.result()) for one, other in starts]).T
+        print(f"out of step by {max(shown) * 1000 / FPS:.1f} ms at worst when played from their arrival")
+        self.assertLess(numpy.median(shown), 1)
+        self.assertLess(max(stamped), 0.1)
+
     def test_bad_destinations_and_delays_are_refused(self) -> None:
         cases = {"needs --passphrase-file": ["--to", f"srt://0.0.0.0:{free_port()}"],
                  "the delay must be from 110": ["--to", f"srt://127.0.0.1:{free_port()}", "--delay-ms", "100"],
                  "not a named pipe": ["--to", str(self.cluster.settings)],
-                 "not a udp, srt or rtp address": ["--to", "ftp://127.0.0.1:1"],
+                 "not a udp, srt, rtp, rtsp or rtmp address": ["--to", "ftp://127.0.0.1:1"],
                  "named twice": ["cam"]}
         for reason, options in cases.items():
             with self.subTest(reason):

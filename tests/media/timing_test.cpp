@@ -1,16 +1,17 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <functional>
 #include <random>
 #include <set>
 #include <utility>
 
-#include "media/in/clock_history.h"
-#include "media/in/decode_clock.h"
-#include "media/in/frame_grid.h"
-#include "media/in/stamp_smoother.h"
 #include "media/out/timecode.h"
 #include "media/out/track_clock.h"
+#include "media/timing/clock_evidence.h"
+#include "media/timing/clock_history.h"
+#include "media/timing/decode_clock.h"
+#include "media/timing/stamp_smoother.h"
 
 namespace framealign::media {
 namespace {
@@ -101,18 +102,29 @@ TEST(DecodeClock, LearnsADepthThatTheStreamUnderstated) {
   }
 }
 
-TEST(FrameGrid, RoundedStampsThatWereMovedApartAreStillRoundedAndASlowDriftIsNot) {
-  FrameGrid rounded({60, 1});
-  FrameGrid precise({60, 1});
-  for (int frame = 0; frame < 600; ++frame) {
-    const int into_burst = frame % 100 < 20 ? frame % 100 : 0;
-    const TimelineTime bunched(from_seconds((frame - into_burst) / 60.0 + into_burst / 90000.0));
-    rounded.add(bunched, bunched);
-    const TimelineTime drifting(from_seconds(std::round(frame * 1500 * (1 + 20e-6)) / 90000));
-    precise.add(drifting, drifting);
+bool reads_a_clock(const std::function<double(int)>& seconds_of, Duration period = kPeriod) {
+  ClockEvidence evidence;
+  for (int frame = 0; frame < 6000; ++frame) {
+    evidence.add(TimelineTime(from_seconds(std::round(seconds_of(frame) * 90000) / 90000)), period);
   }
-  EXPECT_FALSE(rounded.left());
-  EXPECT_TRUE(precise.left());
+  return evidence.found();
+}
+
+TEST(ClockEvidence, RoundedStampsThatWereMovedApartAreStillRoundedAndASlowDriftIsNot) {
+  EXPECT_FALSE(reads_a_clock([](int frame) {
+    const int into_burst = frame % 100 < 20 ? frame % 100 : 0;
+    return (frame - into_burst) / 60.0 + into_burst / 90000.0;
+  }));
+  EXPECT_TRUE(reads_a_clock([](int frame) { return frame / 60.0 * (1 + 20e-6); }));
+}
+
+TEST(ClockEvidence, CountedStampsAreNoEvidenceAtAnyRateOrRounding) {
+  for (const double rate : {60 / 1.001, 59.94, 59.9, 50.0, 30 / 1.001, 25.0, 23.98, 24 / 1.001, 21.0, 100 / 3.0}) {
+    const Duration period = from_seconds(1 / std::round(rate));
+    EXPECT_FALSE(reads_a_clock([&](int frame) { return frame / rate; }, period)) << rate;
+    EXPECT_FALSE(reads_a_clock([&](int frame) { return std::round(1000 * frame / rate) / 1000; }, period)) << rate;
+    EXPECT_TRUE(reads_a_clock([&](int frame) { return frame / rate + frame * frame % 7 * 10e-6; }, period)) << rate;
+  }
 }
 
 TEST(SlotPicker, AFreeRunningCameraSlipsOnceAndNeverFlaps) {

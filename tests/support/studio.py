@@ -15,6 +15,7 @@ from typing import Any
 import numpy
 
 from cluster import BUILD, Cluster, free_node_port, is_free, wait_until
+from rtsp_camera import RtspCamera
 
 FPS = 60
 FFMPEG = ["ffmpeg", "-filter_threads", "1", "-threads", "1"]  # on pictures this small, threads cost more than they save
@@ -79,7 +80,7 @@ class Machine:
 @dataclass
 class Camera:
     name: str
-    via: str = "pipe"  # or udp, srt, rtp or gstreamer
+    via: str = "pipe"  # or udp, srt, rtp, rtsp, rtmp or gstreamer
     codec: str = "h264"
     lookahead: int = 6  # frames of buffering
     b_frames: int = 3
@@ -153,15 +154,20 @@ class Studio:
                 sender.sendto(picture, ("127.0.0.1", camera.picture_port))
 
     def address_of(self, camera: Camera) -> str:
-        scheme = "rtp" if camera.via == "gstreamer" else camera.via
+        scheme = "rtp" if camera.via in ("gstreamer", "rtsp") else camera.via
         return f"{camera.stream_port}.fifo" if scheme == "pipe" else f"{scheme}://127.0.0.1:{camera.stream_port}"
 
     def start_ingest(self, camera: Camera) -> None:
         machine = camera.machine or self.machine
+        address = self.address_of(camera)
         if camera.via == "pipe":
-            os.mkfifo(self.folder / self.address_of(camera))
+            os.mkfifo(self.folder / address)
+        if camera.via == "rtsp":
+            server = RtspCamera([camera.stream_port], "v=0\nm=video 0 RTP/AVP 96\na=rtpmap:96 H264/90000\n", "a:b")
+            self.cluster.cleanup.callback(server.close)
+            address = f"rtsp://a:b@127.0.0.1:{server.port}/"
         self.ingests[camera.name] = self.shell(
-            f"exec framealign ingest {shlex.quote(camera.name)} --from {self.address_of(camera)} "
+            f"exec framealign ingest {shlex.quote(camera.name)} --from {address} "
             f"--codec {camera.codec} --socket {machine.socket} {camera.ingest_options} 2>{self.log_file(camera.name)}",
             machine.clocks)
 
@@ -181,7 +187,8 @@ class Studio:
         destination = {"pipe": f"{TS_MUXER} - | tee {camera.stream_port}.ts >{address}",
                        "udp": f"{TS_MUXER} {address}?pkt_size=1316",
                        "srt": f"{TS_MUXER} {address}?latency=40000",
-                       "rtp": f"{RTP_MUXER} {address} >/dev/null"}[camera.via]
+                       "rtmp": f"-f flv -tcp_nodelay 1 {address}/live",
+                       "rtp": f"{RTP_MUXER} {address} >/dev/null"}[camera.via.replace("rtsp", "rtp")]
         return (f"{shlex.join(FFMPEG)} -v fatal -nostdin -f rawvideo -pix_fmt yuv420p -s {self.width}x{self.height} "
                 f"-probesize 32 {WALL_CLOCK_INPUT} -thread_queue_size 512 "
                 f"-i 'udp://127.0.0.1:{camera.picture_port}?localaddr=127.0.0.1&fifo_size=0&buffer_size=4000000' "

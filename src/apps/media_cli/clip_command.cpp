@@ -1,6 +1,6 @@
 #include "apps/cli/media_subcommands.h"
 #include "apps/media_cli/options.h"
-#include "media/in/input.h"
+#include "media/framing/packet.h"
 #include "media/out/clip.h"
 #include "media/out/timecode.h"
 

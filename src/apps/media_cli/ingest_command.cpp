@@ -3,6 +3,7 @@
 #include "apps/cli/media_subcommands.h"
 #include "apps/media_cli/options.h"
 #include "apps/settings/logging.h"
+#include "media/in/encoder_commands.h"
 #include "media/in/ingest.h"
 #include "testbed/scenario/scenario.h"
 
@@ -16,7 +17,12 @@ constexpr double kMaxDeclaredDelayMs = 60'000;
 struct Arguments {
   std::string camera;
   EndpointOptions from;
-  std::string fps = "60";
+  std::string fps;
+  std::optional<int> program;
+  bool genlocked = false;
+  bool free_running = false;
+  bool no_audio = false;
+  bool no_hold = false;
   std::string codec = "h264";
   double offset_ms = 0;
   std::optional<double> declared_delay_ms;
@@ -27,17 +33,24 @@ struct Arguments {
 
 Result<media::IngestOptions> resolve(const Arguments& arguments) {
   if (auto named = check_name(arguments.camera); !named) return tl::unexpected(named.error());
-  const Result<FrameRate> rate = parse_frame_rate(arguments.fps);
-  if (!rate) return failure("--fps: {}", rate.error());
-  return arguments.from.resolve().map([&](const media::Endpoint& from) {
-    media::IngestOptions options{.camera = arguments.camera,
-                                 .from = from,
-                                 .rate = *rate,
-                                 .codec = arguments.codec == "hevc" ? media::Codec::hevc : media::Codec::h264,
-                                 .offset = from_ms(arguments.offset_ms)};
-    if (arguments.declared_delay_ms) options.declared_delay = from_ms(*arguments.declared_delay_ms);
-    return options;
-  });
+  const Result<media::Endpoint> from = arguments.from.resolve();
+  if (!from) return tl::unexpected(from.error());
+  media::IngestOptions options{.camera = arguments.camera,
+                               .input = {.from = *from,
+                                         .program = arguments.program,
+                                         .codec = arguments.codec == "hevc" ? media::Codec::hevc : media::Codec::h264},
+                               .offset = from_ms(arguments.offset_ms),
+                               .with_sound = !arguments.no_audio,
+                               .trust_habit = arguments.no_hold};
+  if (!arguments.fps.empty()) {
+    const Result<FrameRate> rate = parse_frame_rate(arguments.fps);
+    if (!rate) return failure("--fps: {}", rate.error());
+    options.timing.rate = *rate;
+  }
+  if (arguments.declared_delay_ms) options.timing.declared_delay = from_ms(*arguments.declared_delay_ms);
+  if (arguments.genlocked) options.genlock = Genlock::genlocked;
+  if (arguments.free_running) options.genlock = Genlock::free_running;
+  return options;
 }
 
 Result<int> print_command(const std::string& tool, const media::IngestOptions& options) {
@@ -62,7 +75,9 @@ Result<int> run(const Arguments& arguments) {
   Publisher& publisher = **opened;
   bool stopping = false;
   const auto signals = publisher.host().watch_signals({SIGINT, SIGTERM}, [&](int /*signal*/) { stopping = true; });
-  return ingest(*options, publisher, [&] { return !stopping; }).map([&] {
+  const auto ingest = media::Ingest::open(*options, publisher);
+  if (!ingest) return tl::unexpected(ingest.error());
+  return (*ingest)->run([&] { return !stopping; }).map([&] {
     const bool saved = publisher.finish(kFinishWithin);
     publisher.host().log(Severity::info, fmt::format("{}: {} of {} frames are saved", options->camera,
                                                      publisher.counts().saved, publisher.counts().offered));
@@ -73,10 +88,16 @@ Result<int> run(const Arguments& arguments) {
 const Subcommand kIngest(kIngestCommand.name, kIngestCommand.summary, [](CLI::App& app) -> Run {
   const auto arguments = std::make_shared<Arguments>();
   app.add_option("camera", arguments->camera, "The camera's name")->type_name("NAME")->required();
-  arguments->from.add_to(app, "--from",
-                         "MPEG-TS from -, a named pipe, udp://HOST:PORT or srt://HOST:PORT; or rtp://HOST:PORT");
-  app.add_option("--fps", arguments->fps, "The camera's frame rate, such as 50 or 60000/1001")->capture_default_str();
-  app.add_option("--codec", arguments->codec, "Of RTP, and of a printed command; MPEG-TS states its own")
+  arguments->from.add_to(app, "--from", "-, a named pipe, an SDP file, or udp, srt, rtp, rtsp or rtmp://HOST:PORT");
+  app.add_option("--fps", arguments->fps, "The camera's frame rate, such as 50 or 60000/1001. Default: it is measured");
+  app.add_option("--program", arguments->program, "Of an MPEG-TS that has several. Default: the first with a picture")
+      ->check(CLI::Range(1, UINT16_MAX));
+  app.add_flag("--no-audio", arguments->no_audio, "Leave out the sound");
+  auto* genlocked = app.add_flag("--genlocked", arguments->genlocked, "The camera is locked to the house reference");
+  app.add_flag("--free-running", arguments->free_running, "It is not")->excludes(genlocked);
+  app.add_flag("--no-hold", arguments->no_hold,
+               "Save a frame of delay, for an encoder that always starts a new packet for each frame");
+  app.add_option("--codec", arguments->codec, "Of a printed command; streams show their own")
       ->check(CLI::IsMember({"h264", "hevc"}))
       ->capture_default_str();
   app.add_option("--offset-ms", arguments->offset_ms, "From the exposure to the encoder's stamp")

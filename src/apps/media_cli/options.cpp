@@ -10,7 +10,8 @@ constexpr double kMaxSrtLatencyMs = 1000;
 
 void EndpointOptions::add_to(CLI::App& app, const std::string& name, const std::string& description) {
   app.add_option(name, text_, description)->type_name("WHERE")->capture_default_str();
-  app.add_option("--passphrase-file", passphrase_file_, "SRT: a file whose first line is the passphrase")
+  app.add_option("--passphrase-file", passphrase_file_,
+                 "A file whose first line is SRT's passphrase, or the RTSP user's password")
       ->type_name("FILE");
   app.add_flag("--srt-call", call_, "SRT: call that address, rather than listen at it");
   app.add_option("--srt-latency-ms", latency_ms_, "SRT: its buffer for resending")

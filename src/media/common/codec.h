@@ -9,60 +9,48 @@
 #include "base/core/bytes.h"
 #include "base/core/time.h"
 #include "base/wire/codec.h"
+#include "media/common/libav.h"
 
-struct AVCodecParameters;
-
-// The little that the edges need to know about what is inside a frame.
+// The formats that the edges carry, and how an entry's `format` names them.
 namespace framealign::media {
 
 constexpr uint32_t four_characters(std::string_view code) {
   return static_cast<uint32_t>(code[0] | code[1] << 8 | code[2] << 16 | code[3] << 24);
 }
 
-// An entry's `format`. Video is Annex B with its parameter sets in each keyframe; audio is one ADTS frame.
+// Video is Annex B, with its parameter sets in each keyframe. Sound is one frame, with its header.
 enum class Codec : uint32_t {
   h264 = four_characters("H264"),
   hevc = four_characters("HEVC"),
   aac = four_characters("ADTS"),
+  mpeg_audio = four_characters("MPGA"),  // MP2 and MP3
+  ac3 = four_characters("AC-3"),
+  opus = four_characters("OPS0"),  // an Opus packet does not count its channels, so the last character does
 };
+constexpr bool is_video(Codec codec) { return codec == Codec::h264 || codec == Codec::hevc; }
 std::optional<Codec> codec_of(uint32_t format);
+std::optional<Codec> codec_of(AVCodecID id);
+AVCodecID id_of(Codec codec);
+uint32_t opus_format(int channels);
 
-// A camera's sound travels as a camera of its own, under this name.
-inline std::string audio_name(const std::string& camera) { return camera + ".audio"; }
-
-struct PictureHead {
-  bool key = false;
-  std::vector<std::byte> parameter_sets;  // with their start codes
-};
-PictureHead read_picture_head(Codec codec, ByteView frame);
-// From the delimiter that starts each frame in MPEG-TS.
-std::optional<Codec> codec_by_delimiter(ByteView frame);
-// How many frames may precede a frame in decode order and follow it in capture order.
-int reorder_depth(Codec codec, ByteView keyframe);
-
-struct AdtsFrame {
-  static constexpr uint32_t kSamples = 1024;
-  ByteView whole;
-  ByteView raw;  // without its header
-  uint32_t sample_rate = 0;
-  uint16_t config = 0;  // the AudioSpecificConfig that an MP4 file wants
-
-  FrameRate rate() const { return {sample_rate, kSamples}; }
-};
-std::optional<AdtsFrame> first_adts_frame(ByteView bytes);
+// A camera's track 0 is its picture. Each track of sound travels as a camera of its own: NAME.audio, NAME.audio2...
+inline constexpr size_t kMaxSoundTracks = 8;
+inline constexpr size_t kMaxTracks = 1 + kMaxSoundTracks;
+std::string track_name(const std::string& camera, size_t track);
 
 // What a muxer must know of a track before its first frame.
 struct TrackFormat {
   Codec codec = Codec::h264;
-  FrameRate rate;
-  std::vector<std::byte> setup;  // parameter sets, or an AudioSpecificConfig
+  FrameRate rate;                // of sound: samples a second, and samples in a frame
+  std::vector<std::byte> setup;  // parameter sets, or as SoundHead has it
   int width = 0;
   int height = 0;
   FRAMEALIGN_FIELDS(codec, rate, setup, width, height)
 
   static std::optional<TrackFormat> of(uint32_t format, FrameRate rate, ByteView keyframe);
   void describe(AVCodecParameters& parameters) const;
-  bool operator==(const TrackFormat&) const = default;
+  // Whether one track of a file can hold both. Frames bring their own parameter sets and lengths.
+  bool continues(const TrackFormat& earlier) const;
 };
 
 }  // namespace framealign::media

@@ -4,19 +4,25 @@
 #include <asio/io_context.hpp>
 #include <asio/ip/multicast.hpp>
 #include <asio/ip/udp.hpp>
+#include <cctype>
 #include <utility>
 
 namespace framealign::media {
 namespace {
 
 using Kind = Endpoint::Kind;
-constexpr std::array<std::pair<std::string_view, Kind>, 3> kSchemes{
-    {{"udp://", Kind::udp}, {"srt://", Kind::srt}, {"rtp://", Kind::rtp}}};
+constexpr std::array<std::pair<std::string_view, Kind>, 5> kSchemes{{{"udp://", Kind::udp},
+                                                                     {"srt://", Kind::srt},
+                                                                     {"rtp://", Kind::rtp},
+                                                                     {"rtsp://", Kind::rtsp},
+                                                                     {"rtmp://", Kind::rtmp}}};
 constexpr size_t kMinPassphrase = 10;  // SRT's own limits
 constexpr size_t kMaxPassphrase = 79;
 constexpr int kDatagramBytes = 7 * 188;
 constexpr int kSocketBufferBytes = 8 << 20;  // a keyframe comes as one burst; the system caps this
 constexpr int kLeastReceiveBufferBytes = 2 << 20;
+
+std::string escaped(char letter) { return fmt::format("%{:02X}", static_cast<unsigned char>(letter)); }
 
 Result<> locate(Endpoint& endpoint, std::string_view host_and_port) {
   const Result<Address> address = Address::parse(host_and_port);
@@ -31,11 +37,40 @@ Result<> locate(Endpoint& endpoint, std::string_view host_and_port) {
   return {};
 }
 
+// What follows "rtsp://" or "rtmp://".
+Result<> locate_with_path(Endpoint& endpoint, std::string_view text) {
+  const bool rtsp = endpoint.kind == Kind::rtsp;
+  // A password may hold a slash, and a path hardly ever has an at sign unless there is a password too.
+  if (const size_t at = text.rfind('@'); rtsp && at != std::string_view::npos) {
+    for (const char letter : text.substr(0, at)) {
+      const bool plain = std::isalnum(static_cast<unsigned char>(letter)) != 0 || letter == ':' || letter == '%';
+      endpoint.login += plain ? std::string(1, letter) : escaped(letter);
+    }
+    text.remove_prefix(at + 1);
+  }
+  const size_t slash = std::min(text.find('/'), text.size());
+  endpoint.path = text.substr(slash);
+  std::string host(text.substr(0, slash));
+  if (host.find(':') == std::string::npos || host.ends_with(']')) host += rtsp ? ":554" : ":1935";
+  if (!rtsp) return locate(endpoint, host);
+  // A camera's name may not be found until it is switched on.
+  const Result<Address> address = Address::parse(host);
+  if (!address || address->is_local_socket()) return failure("'{}' is not HOST:PORT", host);
+  endpoint.address = *address;
+  if (endpoint.srt.passphrase.empty()) return {};
+  if (endpoint.login.empty() || endpoint.login.find(':') != std::string::npos) {
+    return failure("with a password in a file, give rtsp://USER@HOST");
+  }
+  endpoint.login += ':';
+  for (const char letter : std::exchange(endpoint.srt.passphrase, {})) endpoint.login += escaped(letter);
+  return {};
+}
+
 Result<> check_passphrase(const Endpoint& endpoint) {
   const size_t size = endpoint.srt.passphrase.size();
-  if (endpoint.kind != Kind::srt) return size == 0 ? Result<>() : failure("only SRT can use a passphrase");
+  if (endpoint.kind != Kind::srt) return size == 0 ? Result<>() : failure("only SRT and RTSP can use a passphrase");
   if (size == 0 && !endpoint.on_this_machine) return failure("SRT beyond loopback needs --passphrase-file");
-  // libav would cut it at a zero, and the other end would never guess a byte order mark.
+  // Other programs would cut it at a zero, and the other end would never guess a byte order mark.
   if (endpoint.srt.passphrase.find('\0') != std::string::npos || endpoint.srt.passphrase.starts_with("\uFEFF")) {
     return failure("save the passphrase as UTF-8 with no byte order mark");
   }
@@ -45,19 +80,6 @@ Result<> check_passphrase(const Endpoint& endpoint) {
   return {};
 }
 
-Dictionary::Entries options_for(const Endpoint& endpoint) {
-  if (endpoint.kind == Kind::pipe) return {};
-  Dictionary::Entries options{{"pkt_size", std::to_string(kDatagramBytes)}};
-  if (endpoint.kind == Kind::udp) {
-    options["buffer_size"] = std::to_string(kSocketBufferBytes);
-    return options;
-  }
-  options["mode"] = endpoint.srt.call ? "caller" : "listener";
-  options["latency"] = std::to_string(endpoint.srt.latency / 1us);
-  if (!endpoint.srt.passphrase.empty()) options["passphrase"] = endpoint.srt.passphrase;
-  return options;
-}
-
 }  // namespace
 
 Result<Endpoint> Endpoint::parse(std::string_view text, Srt srt) {
@@ -65,11 +87,15 @@ Result<Endpoint> Endpoint::parse(std::string_view text, Srt srt) {
   for (const auto& [scheme, kind] : kSchemes) {
     if (!text.starts_with(scheme)) continue;
     endpoint.kind = kind;
-    if (auto located = locate(endpoint, text.substr(scheme.size())); !located) return tl::unexpected(located.error());
+    const auto find = kind == Kind::rtsp || kind == Kind::rtmp ? locate_with_path : locate;
+    if (auto located = find(endpoint, text.substr(scheme.size())); !located) return tl::unexpected(located.error());
   }
   if (endpoint.kind == Kind::pipe && text != "-") {
-    if (text.find("://") != std::string_view::npos) return failure("'{}' is not a udp, srt or rtp address", text);
+    if (const size_t scheme_end = text.find("://"); scheme_end != std::string_view::npos) {
+      return failure("{}:// is not a udp, srt, rtp, rtsp or rtmp address", text.substr(0, scheme_end));
+    }
     endpoint.path = text;
+    if (text.ends_with(".sdp")) endpoint.kind = Kind::sdp;
   }
   return check_passphrase(endpoint).map([&] { return endpoint; });
 }
@@ -81,11 +107,12 @@ std::string Endpoint::url() const {
   return path.empty() ? "pipe:" : "file:" + path;
 }
 
-Result<Owned<AVIOContext>> Endpoint::open(int direction, const KeepWaiting& keep_waiting) const {
-  const AVIOInterruptCB interrupt{[](void* opaque) { return (*static_cast<KeepWaiting*>(opaque))() ? 0 : 1; },
-                                  const_cast<KeepWaiting*>(&keep_waiting)};
+Result<Owned<AVIOContext>> Endpoint::open_to_write(const KeepWaiting& keep_waiting) const {
+  const AVIOInterruptCB interrupt = interrupt_from(keep_waiting);
+  Dictionary options(
+      {{"pkt_size", std::to_string(kDatagramBytes)}, {"buffer_size", std::to_string(kSocketBufferBytes)}});
   AVIOContext* io = nullptr;
-  const int code = avio_open2(&io, url().c_str(), direction, &interrupt, Dictionary(options_for(*this)).get());
+  const int code = avio_open2(&io, url().c_str(), AVIO_FLAG_WRITE, &interrupt, options.get());
   return check(code, "open " + url()).map([&] { return Owned<AVIOContext>(io); });
 }
 

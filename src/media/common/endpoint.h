@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <string>
 #include <string_view>
 
@@ -12,12 +11,9 @@
 
 namespace framealign::media {
 
-// Called several times a second while something waits. False gives up the wait.
-using KeepWaiting = std::function<bool()>;
-
-// Where a stream comes from or goes to: "-", a path, udp://HOST:PORT, srt://HOST:PORT or rtp://HOST:PORT.
+// Where a stream comes from or goes to: "-", a path, or an address such as udp://HOST:PORT.
 struct Endpoint {
-  enum class Kind : uint8_t { pipe, udp, srt, rtp };
+  enum class Kind : uint8_t { pipe, udp, srt, rtp, sdp, rtsp, rtmp };
   struct Srt {
     bool call = false;  // otherwise it listens
     Duration latency = 40ms;
@@ -25,16 +21,17 @@ struct Endpoint {
   };
 
   Kind kind = Kind::pipe;
-  std::string path;  // of a pipe; empty for standard input or output
-  Address address;   // numeric
+  std::string path;   // of a pipe or an SDP file, or what follows the port; empty for standard input or output
+  Address address;    // numeric, except for RTSP
+  std::string login;  // RTSP's USER:PASSWORD, as a URL has it
   bool on_this_machine = true;
   Srt srt;
 
-  // Fails for SRT beyond loopback without a passphrase.
+  // Fails for SRT beyond loopback without a passphrase. For RTSP, the passphrase is the user's password.
   static Result<Endpoint> parse(std::string_view text, Srt srt);
-  std::string url() const;
-  // For SRT, this waits for the peer. `keep_waiting` must outlive what it returns.
-  Result<Owned<AVIOContext>> open(int direction, const KeepWaiting& keep_waiting) const;
+  std::string url() const;  // with no secret in it
+  // A pipe or UDP. `keep_waiting` must outlive what it returns.
+  Result<Owned<AVIOContext>> open_to_write(const KeepWaiting& keep_waiting) const;
 };
 
 // Joins the group, if it is a multicast address. It warns through `host` if a keyframe may not fit the socket.

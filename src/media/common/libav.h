@@ -2,13 +2,16 @@
 
 extern "C" {
 #include <libavcodec/avcodec.h>
+#include <libavcodec/bsf.h>
 #include <libavformat/avformat.h>
 }
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/core/bytes.h"
 #include "base/core/result.h"
@@ -17,9 +20,15 @@ extern "C" {
 // Ownership and errors for FFmpeg's libraries.
 namespace framealign::media {
 
+// Called several times a second while something waits. False gives up the wait.
+using KeepWaiting = std::function<bool()>;
+AVIOInterruptCB interrupt_from(const KeepWaiting& keep_waiting);  // which must outlive its use
+
 struct LibavFree {
+  void operator()(AVBSFContext* filter) const { av_bsf_free(&filter); }
   void operator()(AVPacket* packet) const { av_packet_free(&packet); }
   void operator()(AVCodecContext* codec) const { avcodec_free_context(&codec); }
+  void operator()(AVCodecParameters* parameters) const { avcodec_parameters_free(&parameters); }
   void operator()(AVCodecParserContext* parser) const { av_parser_close(parser); }
   void operator()(AVFormatContext* muxer) const { avformat_free_context(muxer); }
   void operator()(AVIOContext* io) const { avio_close(io); }
@@ -48,7 +57,31 @@ Owned<AVPacket> packet_of(ByteView bytes);  // a padded copy
 inline ByteView view_of(const AVPacket& packet) {
   return std::as_bytes(std::span(packet.data, static_cast<size_t>(packet.size)));
 }
+ByteView side_data_of(const AVPacket& packet, AVPacketSideDataType type);
+inline ByteView extradata_of(const AVCodecParameters& parameters) {
+  return std::as_bytes(std::span(parameters.extradata, static_cast<size_t>(parameters.extradata_size)));
+}
 void set_extradata(AVCodecParameters& parameters, ByteView bytes);
+
+// A bitstream filter that gives one packet for each. Both are null on failure.
+Owned<AVBSFContext> open_filter(const char* name, const AVCodecParameters& parameters);
+Owned<AVPacket> run_filter(AVBSFContext& filter, ByteView bytes);
+
+// Collects what a muxer writes.
+class MemoryFile {
+ public:
+  MemoryFile();
+  ~MemoryFile();
+  MemoryFile(const MemoryFile&) = delete;
+  MemoryFile& operator=(const MemoryFile&) = delete;
+
+  AVIOContext& io() { return *io_; }
+  std::vector<std::byte> take();  // all since the last call
+
+ private:
+  AVIOContext* io_;
+  std::vector<std::byte> written_;
+};
 
 inline constexpr AVRational kNanoseconds{1, 1'000'000'000};
 inline int64_t to_ticks(Duration span, AVRational unit) { return av_rescale_q(span.count(), kNanoseconds, unit); }

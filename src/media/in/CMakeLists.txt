@@ -1,1 +1,1 @@
-framealign_part(media_in fa_media_common fa_capture)
+framealign_part(media_in fa_media_transport fa_media_timing)

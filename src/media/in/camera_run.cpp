@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "agent/capture/timeline.h"
+
 namespace framealign::media {
 namespace {
 
@@ -34,16 +36,17 @@ void CameraRun::place(Captured& captured, MachineTime arrival) {
   const MachineTime last = last_.value_or(MachineTime{});
   if (captured.time <= last) {
     if (captured.doubt.empty()) captured.doubt = kOutOfOrder;
-    const Duration step = camera_.rate.period() - camera_.rate.period() / kFallBehind;
+    const Duration period = camera_.rate.period();
+    const Duration step = captured.time == MachineTime{} ? period - period / kFallBehind : period / 2;
     captured.time = std::max(std::clamp(last + step, arrival - kMaxLag, arrival), last + 1ns);
   }
   last_ = captured.time;
 }
 
 Result<> CameraRun::send(TimedBundle bundle) {
-  for (Captured& captured : bundle.times) place(captured, bundle.pictures.front().arrival);
-  delay_ = bundle.pictures.front().arrival - bundle.times.back().time;
-  for (size_t i = 0; i < bundle.pictures.size(); ++i) {
+  for (Captured& captured : bundle.times) place(captured, bundle.frames.front().arrival.time);
+  delay_ = bundle.frames.front().arrival.time - bundle.times.back().time;
+  for (size_t i = 0; i < bundle.frames.size(); ++i) {
     const Captured& captured = bundle.times[bundle.ranks[i]];
     doubt_ = captured.doubt;
     Result<> told = publisher_.doubt(slot_, doubt_);
@@ -53,7 +56,7 @@ Result<> CameraRun::send(TimedBundle bundle) {
     }
     const TimelineTime pts(captured.time.time_since_epoch());
     const TimelineTime dts = std::max(decode_clock_.next(pts), pts - kMaxDecodeLead);
-    Packet& packet = bundle.pictures[i];
+    Packet& packet = bundle.frames[i];
     const Result<bool> sent = told.and_then(
         [&] { return publisher_.send(slot_, {ticks_of(pts), ticks_of(dts), packet.key}, std::move(packet.payload)); });
     if (!sent) return tl::unexpected(sent.error());

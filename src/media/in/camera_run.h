@@ -5,8 +5,8 @@
 #include <string>
 
 #include "apps/client/publisher.h"
-#include "media/in/decode_clock.h"
-#include "media/in/retimer.h"
+#include "media/timing/decode_clock.h"
+#include "media/timing/retimer.h"
 
 namespace framealign::media {
 
@@ -21,6 +21,7 @@ class CameraRun {
   CameraRun& operator=(const CameraRun&) = delete;
 
   Result<> send(TimedBundle bundle);
+  Result<> refuse(std::string_view cause) { return publisher_.doubt(slot_, cause); }  // for a run with no frames
 
   const OpenCamera& camera() const { return camera_; }
   CameraState state() const { return publisher_.state(slot_).value(); }

@@ -1,6 +1,6 @@
-#include <algorithm>
+#include "media/in/encoder_commands.h"
 
-#include "media/in/ingest.h"
+#include <algorithm>
 
 namespace framealign::media {
 namespace {
@@ -27,9 +27,14 @@ std::string ffmpeg_destination(const Endpoint& from) {
 
 }  // namespace
 
-std::string ffmpeg_command(const IngestOptions& options) {
-  const std::string rate = fmt::format("{}/{}", options.rate.frames, options.rate.seconds);
-  const std::string encoder = options.codec == Codec::hevc
+Result<std::string> ffmpeg_command(const IngestOptions& options) {
+  const Kind kind = options.input.from.kind;
+  if (kind == Kind::rtsp || kind == Kind::rtmp || kind == Kind::sdp) {
+    return failure("there is a command only for a pipe, udp://, srt:// or rtp://");
+  }
+  const FrameRate stated = options.timing.rate.value_or(FrameRate{});
+  const std::string rate = fmt::format("{}/{}", stated.frames, stated.seconds);
+  const std::string encoder = options.input.codec == Codec::hevc
                                   ? fmt::format("libx265 -preset ultrafast -x265-params fps={}:open-gop=0", rate)
                                   : fmt::format("libx264 -preset veryfast -x264-params fps={}:force-cfr=1", rate);
   return fmt::format(
@@ -37,24 +42,25 @@ std::string ffmpeg_command(const IngestOptions& options) {
       "  -copyts -fps_mode passthrough -enc_time_base 1:90000 \\\n"
       "  -c:v {} -b:v 8M -g {} \\\n"
       "  {}",
-      rate, encoder, frames_a_second(options.rate), ffmpeg_destination(options.from));
+      rate, encoder, frames_a_second(stated), ffmpeg_destination(options.input.from));
 }
 
 Result<std::string> gstreamer_command(const IngestOptions& options) {
-  if (options.from.kind != Kind::rtp) return failure("GStreamer can state capture times only over rtp://");
-  const uint32_t gop = frames_a_second(options.rate);
+  if (options.input.from.kind != Kind::rtp) return failure("GStreamer can state capture times only over rtp://");
+  const FrameRate stated = options.timing.rate.value_or(FrameRate{});
+  const uint32_t gop = frames_a_second(stated);
   const std::string encoder =
-      options.codec == Codec::hevc
+      options.input.codec == Codec::hevc
           ? fmt::format("x265enc speed-preset=ultrafast bitrate=8000 key-int-max={} ! rtph265pay", gop)
           : fmt::format("x264enc speed-preset=veryfast bitrate=8000 key-int-max={} ! rtph264pay", gop);
-  const Address& to = options.from.address;
+  const Address& to = options.input.from.address;
   return fmt::format(
       "gst-launch-1.0 rtpbin name=r rtcp-sync-send-time=false ntp-time-source=clock-time \\\n"
       "  videotestsrc is-live=true ! video/x-raw,format=I420,width=640,height=360,framerate={}/{} ! queue \\\n"
       "  ! {} config-interval=-1 ! r.send_rtp_sink_0 \\\n"
       "  r.send_rtp_src_0 ! udpsink host={} port={} sync=false async=false \\\n"
       "  r.send_rtcp_src_0 ! udpsink host={} port={} sync=false async=false",
-      options.rate.frames, options.rate.seconds, encoder, to.host, to.port, to.host, to.port + 1);
+      stated.frames, stated.seconds, encoder, to.host, to.port, to.host, to.port + 1);
 }
 
 }  // namespace framealign::media

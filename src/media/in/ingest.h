@@ -1,28 +1,57 @@
 #pragma once
 
-#include <optional>
-#include <string>
+#include <deque>
+#include <set>
 
-#include "apps/client/publisher.h"
-#include "media/common/codec.h"
-#include "media/common/endpoint.h"
+#include "media/framing/sound_framer.h"
+#include "media/in/picture_track.h"
+#include "media/timing/sound_timer.h"
 
 namespace framealign::media {
 
-struct IngestOptions {
-  std::string camera;
-  Endpoint from;
-  FrameRate rate;
-  Codec codec = Codec::h264;  // of RTP, which does not say
-  Duration offset{};
-  std::optional<Duration> declared_delay;
+// Carries one stock encoder's stream to the agent. It shares nothing, so a process can run many, each on a thread with
+// a publisher of its own.
+class Ingest final : private PieceSink {
+ public:
+  // Fails if the input's address cannot be used. `publisher` must outlive it.
+  static Result<std::unique_ptr<Ingest>> open(IngestOptions options, Publisher& publisher);
+  Ingest(IngestOptions options, Publisher& publisher);
+
+  // Until the input ends, or `keep_going` says no. It then hands over all that it holds.
+  Result<> run(const KeepWaiting& keep_going);
+
+ private:
+  struct SoundTrack {
+    TrackOutlet outlet;
+    std::optional<SoundFramer> framer;
+  };
+
+  void add(const Piece& piece) override;
+  void refuse(size_t track, const std::string& cause) override;
+  void remark(const std::string& text) override;
+  void end_of_stream() override;
+
+  SoundTrack* sound_track(size_t track);
+  void add_sound(const Piece& piece, SoundTrack& track);
+  void send_sound(MachineTime now);
+  void tend();
+  void advise();
+  void note(Result<> result);
+
+  IngestOptions options_;
+  Publisher& publisher_;
+  Host& host_;
+  std::unique_ptr<Input> input_;
+  StampReader stamps_;
+  PictureTrack pictures_;
+  std::deque<SoundTrack> sounds_;
+  std::optional<SoundTimer> sound_timer_;
+  std::optional<MachineTime> sound_since_;  // with no piece of a picture
+  std::set<std::string> remarks_;
+  MachineTime next_tend_{};
+  MachineTime next_report_{};
+  bool advised_ = false;
+  Result<> outcome_;
 };
-
-// Carries one stock encoder's stream to the agent, until the input ends or `keep_going` says no.
-Result<> ingest(const IngestOptions& options, Publisher& publisher, const KeepWaiting& keep_going);
-
-// Shell commands whose stamps are right for these options, with a test picture as their source.
-std::string ffmpeg_command(const IngestOptions& options);
-Result<std::string> gstreamer_command(const IngestOptions& options);
 
 }  // namespace framealign::media

@@ -6,6 +6,7 @@
 
 #include "base/files/descriptor.h"
 #include "base/files/durable.h"
+#include "playout/barrier/timing.h"
 #include "time/clock/time_of_day.h"
 
 namespace framealign::media {
@@ -15,6 +16,9 @@ constexpr Duration kAnswerWithin = 10s;
 constexpr Duration kMaxWaitForEnd = 1h;
 constexpr Duration kCutInterval = 250ms;
 constexpr Duration kLongestBundle = 3s;
+constexpr Duration kLongestLead = 20s;
+// A file's tracks are fixed once it is begun, so samples wait in memory while they fit, in case sound starts late.
+constexpr size_t kMaxHeldBytes = size_t{256} << 20;
 
 Result<CameraFileWriter::Bounds> find_bounds(const Selection& selection, const ClipTimes& times) {
   const auto subscriber = Subscriber::open(selection.output, selection.host);
@@ -47,34 +51,39 @@ class Clipper {
       : feed_(feed),
         to_(to),
         bounds_(bounds),
-        reels_(feed, fresh_states(selection), bounds, {}),
+        reels_(feed, fresh_states(selection), bounds, bounds.start - 1ns),
         files_(selection.cameras.size()) {}
 
-  Result<> run(Duration patience) {
+  // If `may_ask_for_lead`, it stops before it writes anything once lead_needed() says that it began too late.
+  Result<> run(Duration patience, bool may_ask_for_lead) {
+    may_ask_for_lead_ = may_ask_for_lead;
     ClusterTime next_cut = bounds_.start;
     MachineTime last_heard = feed_.host().now();
     while (!complete()) {
-      if (feed_.stopping())
-        return finish().and_then([]() -> Result<> { return failure("stopped; the files are short"); });
+      if (feed_.stopping()) return finish_short("stopped");
       const Group* group = feed_.next();
       if (group == nullptr) {
         if (feed_.host().now() - last_heard < patience + kAnswerWithin) continue;
-        return finish().and_then(
-            []() -> Result<> { return failure("the cluster stopped answering; the files are short"); });
+        return finish_short("the cluster stopped answering");
       }
       last_heard = feed_.host().now();
       reels_.take(*group);
       instant_ = group->instant;
       if (instant_ < next_cut) continue;
       next_cut = instant_ + kCutInterval;
-      if (instant_ > bounds_.start + kSoundShowsWithin) feed_.drop_absent_sound();
-      if (auto written = write(false); !written) return written;
+      const std::optional<ClockReading> now = feed_.output().now();
+      const bool would_wait = now && instant_ + kEncoderAllowance + 2 * kCutInterval > now->estimate;
+      if (would_wait && instant_ > bounds_.start + kSoundShowsWithin) feed_.drop_absent_sound();
+      if (auto written = write(false); !written || lead_needed_ > 0ns) return written;
     }
     return finish();
   }
 
+  Duration lead_needed() const { return lead_needed_; }
+
  private:
   struct File {
+    std::vector<CameraFileWriter::Passage> held;
     uint32_t part = 0;
     std::unique_ptr<Movie> movie;
   };
@@ -89,11 +98,26 @@ class Clipper {
   Result<> write(bool last) {
     for (size_t camera = 0; camera < files_.size(); ++camera) {
       CameraFileWriter& reel = reels_.all()[camera];
-      for (const CameraFileWriter::Passage& passage : reel.cut(instant_, last)) {
+      for (CameraFileWriter::Passage& passage : reel.cut(instant_, last)) hold(std::move(passage), files_[camera]);
+      if (may_ask_for_lead_) lead_needed_ = std::max(lead_needed_, reel.lead_needed());
+    }
+    if (lead_needed_ > 0ns || (!last && bytes_ < kMaxHeldBytes)) return {};
+    may_ask_for_lead_ = false;
+    for (size_t camera = 0; camera < files_.size(); ++camera) {
+      CameraFileWriter& reel = reels_.all()[camera];
+      reel.fix_tracks();
+      for (const CameraFileWriter::Passage& passage : std::exchange(files_[camera].held, {})) {
         if (auto written = write(reel.state().camera, passage, files_[camera]); !written) return written;
       }
     }
     return {};
+  }
+
+  void hold(CameraFileWriter::Passage passage, File& file) {
+    for (const Sample& sample : passage.samples) bytes_ += sample.payload.size();
+    if (file.held.empty() || file.held.back().part != passage.part) file.held.push_back({passage.part});
+    file.held.back().layout = std::move(passage.layout);
+    std::ranges::move(passage.samples, std::back_inserter(file.held.back().samples));
   }
 
   Result<> write(const std::string& camera, const CameraFileWriter::Passage& passage, File& file) {
@@ -101,13 +125,19 @@ class Clipper {
       if (auto finished = file.movie ? file.movie->finish() : Result<>(); !finished) return finished;
       auto movie = Movie::create(to_.file_of(camera, passage.part), to_.container, passage.layout);
       if (!movie) return tl::unexpected(movie.error());
-      file = {passage.part, std::move(*movie)};
+      file.part = passage.part;
+      file.movie = std::move(*movie);
     }
     return file.movie->write(passage.samples);
   }
 
+  Result<> finish_short(std::string_view why) {
+    may_ask_for_lead_ = false;
+    return finish().and_then([&]() -> Result<> { return failure("{}; the files are short", why); });
+  }
+
   Result<> finish() {
-    if (auto written = write(true); !written) return written;
+    if (auto written = write(true); !written || lead_needed_ > 0ns) return written;
     std::string absent;
     for (size_t camera = 0; camera < files_.size(); ++camera) {
       if (!files_[camera].movie) {
@@ -131,6 +161,9 @@ class Clipper {
   RecordingFolder reels_;
   std::vector<File> files_;
   ClusterTime instant_{};
+  size_t bytes_ = 0;
+  bool may_ask_for_lead_ = false;
+  Duration lead_needed_{};
 };
 
 }  // namespace
@@ -143,11 +176,15 @@ Result<> clip(const Selection& selection, const Destination& to, const ClipTimes
   OutputOptions options = RecordingFolder::options_for(selection);
   options.start = bounds->start;
   options.patience = times.patience;
-  return Feed::open(selection, options).and_then([&](const std::unique_ptr<Feed>& feed) {
-    Result<> clipped = Clipper(selection, *feed, to, *bounds).run(times.patience);
-    feed->output().close();  // or `framealign finish` would take it for a recorder that stopped early
-    return clipped;
-  });
+  for (bool first_try = true;; first_try = false) {
+    const auto feed = Feed::open(selection, options);
+    if (!feed) return tl::unexpected(feed.error());
+    Clipper clipper(selection, **feed, to, *bounds);
+    Result<> clipped = clipper.run(times.patience, first_try);
+    (*feed)->output().close();  // or `framealign finish` would take it for a recorder that stopped early
+    if (clipper.lead_needed() == 0ns) return clipped;
+    options.start = std::max(bounds->start - std::min(clipper.lead_needed(), kLongestLead), ClusterTime(1ns));
+  }
 }
 
 }  // namespace framealign::media

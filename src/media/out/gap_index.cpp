@@ -54,6 +54,10 @@ void GapIndex::add_left_out(std::string_view camera, const EntryHeader& header, 
       fmt::format("{},{},1,no,{},{},{},{}\n", cell_of(camera), timecode, reason, header.run, header.seq, header.seq);
 }
 
+void GapIndex::add_refresh(std::string_view camera, std::string_view timecode, int64_t frames) {
+  rows_ += fmt::format("{},{},{},yes,refreshing,,,\n", cell_of(camera), timecode, frames);
+}
+
 void GapIndex::add_hole(std::string_view camera, std::string_view timecode, int64_t frames) {
   rows_ += fmt::format("{},{},{},no,hole,,,\n", cell_of(camera), timecode, frames);
   if (on_hole) on_hole(std::string(camera), static_cast<uint64_t>(frames));

@@ -26,6 +26,7 @@ class GapIndex {
   void add_gap(const Gap& gap, std::span<const uint64_t> kept, std::string_view timecode);
   void add_left_out(std::string_view camera, const EntryHeader& header, std::string_view timecode,
                     std::string_view reason);
+  void add_refresh(std::string_view camera, std::string_view timecode, int64_t frames);
   void add_hole(std::string_view camera, std::string_view timecode, int64_t frames);
   std::string take() { return std::exchange(rows_, {}); }
 

@@ -1,8 +1,8 @@
 #pragma once
 
+#include <array>
 #include <filesystem>
 #include <memory>
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -15,15 +15,37 @@ constexpr const char* name_of(Container container) { return container == Contain
 
 // What one file holds, and where on the time of day it starts.
 struct MovieLayout {
-  TrackFormat picture;
-  TrackFormat sound;
-  bool has_sound = false;
-  int64_t first_frame = 0;  // the number of the frame at PTS 0; see timecode.h
-  FRAMEALIGN_FIELDS(picture, sound, has_sound, first_frame)
+  struct Track {
+    uint32_t number = 0;  // of the camera's tracks
+    TrackFormat format;
+    FRAMEALIGN_FIELDS(number, format)
+  };
 
+  std::vector<Track> tracks;  // by number
+  int64_t first_frame = 0;    // the number of the frame at PTS 0; see timecode.h
+  FRAMEALIGN_FIELDS(tracks, first_frame)
+
+  const TrackFormat* format_of(size_t track) const;  // null if it has no such track
+  FrameRate rate() const;                            // that numbers its frames, even if it has only sound
   int64_t ticks_per_frame() const;
-  AVRational picture_tick() const;
-  AVRational sound_tick() const { return {1, static_cast<int>(sound.rate.frames)}; }
+  AVRational tick_of(size_t track) const;
+};
+
+// Writes a layout's tracks as MP4 or MOV.
+class MovieMuxer {
+ public:
+  using TrackIds = std::array<int, kMaxTracks>;  // a track whose id is zero is left out
+
+  MovieMuxer(Container container, const MovieLayout& layout, AVIOContext& into);
+
+  Result<> start(const TrackIds& ids, bool with_timecode, Dictionary::Entries options);
+  Result<> write(const Sample& sample);
+  Result<> finish() { return muxer_.finish(); }
+
+ private:
+  MovieLayout layout_;
+  Muxer muxer_;
+  std::array<int, kMaxTracks> indexes_{};
 };
 
 // An ordinary file, which plays only once it is finished. Samples before PTS 0 are decoded but not shown.
@@ -31,8 +53,8 @@ class Movie {
  public:
   static Result<std::unique_ptr<Movie>> create(const std::filesystem::path& file, Container container,
                                                const MovieLayout& layout);
-  Movie(std::filesystem::path path, Owned<AVIOContext> file, Container container)
-      : path_(std::move(path)), file_(std::move(file)), muxer_(name_of(container), *file_) {}
+  Movie(std::filesystem::path path, Owned<AVIOContext> file, Container container, const MovieLayout& layout)
+      : path_(std::move(path)), file_(std::move(file)), muxer_(container, layout, *file_) {}
 
   Result<> write(std::span<const Sample> samples);
   Result<> finish();  // once it is on the disk
@@ -40,18 +62,7 @@ class Movie {
  private:
   std::filesystem::path path_;
   Owned<AVIOContext> file_;
-  Muxer muxer_;
-};
-
-// A fragmented file, which plays at any length. This is all that is needed to continue one.
-struct Fragments {
-  // The bytes to append. The first fragment comes with the file's header, and must have samples of every track.
-  Result<Bytes> next(Container container, const MovieLayout& layout, std::span<const Sample> samples);
-
-  uint32_t count = 0;
-  int64_t first_picture_dts = 0;
-  int64_t first_sound_dts = 0;
-  FRAMEALIGN_FIELDS(count, first_picture_dts, first_sound_dts)
+  MovieMuxer muxer_;
 };
 
 }  // namespace framealign::media

@@ -8,6 +8,7 @@ Muxer::Muxer(const char* format, AVIOContext& into) : packet_(av_packet_alloc())
   context_.reset(context);
   context->pb = &into;
   context->flags &= ~AVFMT_FLAG_AUTO_BSF;
+  context->strict_std_compliance = FF_COMPLIANCE_UNOFFICIAL;  // MP3 at its lowest rates
   context->flush_packets = 0;
   context->avoid_negative_ts = AVFMT_AVOID_NEG_TS_DISABLED;
 }
@@ -17,7 +18,7 @@ AVStream& Muxer::add_track(const TrackFormat& format, AVRational tick) {
   invariant(stream != nullptr);
   format.describe(*stream->codecpar);
   stream->time_base = tick;
-  if (format.codec != Codec::aac) {
+  if (is_video(format.codec)) {
     stream->avg_frame_rate = {static_cast<int>(format.rate.frames), static_cast<int>(format.rate.seconds)};
   }
   return *stream;

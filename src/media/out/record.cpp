@@ -2,44 +2,23 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cmath>
 
 #include "base/files/descriptor.h"
 #include "base/files/durable.h"
+#include "media/out/record_state.h"
 
 namespace framealign::media {
 namespace {
 
 constexpr std::string_view kStateFile = "record.state";
 constexpr std::string_view kDraftFile = "record.state.new";
-constexpr uint32_t kStateVersion = 1;
 constexpr Duration kCheckpointInterval = 1s;
 constexpr Duration kCatchUpWithin = 15s;
 constexpr Duration kPicturesWithin = 15s;
-
-struct FileState {
-  CameraFileWriter::State reel;
-  Fragments fragments;
-  uint64_t bytes = 0;  // of its current part; anything beyond is from after the checkpoint, and will be written again
-  FRAMEALIGN_FIELDS(reel, fragments, bytes)
-};
-
-// The files' lengths and the cursor, replaced together. The cursor is from before every frame that is not in a file
-// yet.
-struct Checkpoint {
-  uint32_t version = kStateVersion;
-  Container container = Container::mp4;
-  ClusterTime start{};  // for as long as there is no cursor
-  std::vector<std::byte> cursor;
-  ClusterTime noted_until{};
-  uint64_t index_bytes = 0;
-  bool with_sound = true;
-  std::vector<FileState> files;
-  wire::AppendedList<HoleTotal> holes;  // so that a later run reports them too
-  FRAMEALIGN_FIELDS(version, container, start, cursor, noted_until, index_bytes, with_sound, files, holes)
-};
 
 Result<> write_at(const std::filesystem::path& file, uint64_t& length, ByteView bytes) {
   const Result<> written =
@@ -49,6 +28,17 @@ Result<> write_at(const std::filesystem::path& file, uint64_t& length, ByteView 
   if (!written) return failure("{}: {}", file.string(), written.error());
   // A new file's name must be on the disk before a checkpoint that counts on it.
   return std::exchange(length, length + bytes.size()) == 0 ? sync_folder_of(file) : Result<>();
+}
+
+Result<> write_fragment(const std::filesystem::path& file, uint64_t& length, const Fragments::Writes& writes) {
+  for (const Fragments::Patch& patch : writes.patches) {
+    const Result<> patched = Descriptor::open(file, O_WRONLY).and_then([&](const Descriptor& open) -> Result<> {
+      if (::lseek(open.get(), static_cast<off_t>(patch.offset), SEEK_SET) < 0) return failure("{}", errno_text());
+      return open.write(patch.bytes).and_then([&] { return open.sync(); });
+    });
+    if (!patched) return failure("{}: {}", file.string(), patched.error());
+  }
+  return write_at(file, length, writes.appended);
 }
 
 Result<Checkpoint> load_or_begin(const Selection& selection, const Destination& to) {
@@ -61,8 +51,8 @@ Result<Checkpoint> load_or_begin(const Selection& selection, const Destination& 
   }
   const Result<std::string> saved = read_file(to.folder / kStateFile);
   if (!saved) return tl::unexpected(saved.error());
-  const std::optional<Checkpoint> checkpoint = wire::decode<Checkpoint>(bytes_of(*saved));
-  if (!checkpoint || checkpoint->version != kStateVersion) {
+  const std::optional<Checkpoint> checkpoint = decode_checkpoint(bytes_of(*saved));
+  if (!checkpoint) {
     return failure("{} is damaged, or from another version", (to.folder / kStateFile).string());
   }
   const auto camera_of = [](const FileState& file) { return file.reel.camera; };
@@ -185,9 +175,10 @@ class Recorder {
         file.bytes = 0;
       }
       const Result<> written =
-          file.fragments.next(to_.container, passage.layout, passage.samples).and_then([&](const Bytes& fragment) {
-            return write_at(to_.file_of(file.reel.camera, passage.part), file.bytes, fragment.view());
-          });
+          file.fragments.next(to_.container, passage.layout, passage.samples)
+              .and_then([&](const Fragments::Writes& writes) {
+                return write_fragment(to_.file_of(file.reel.camera, passage.part), file.bytes, writes);
+              });
       if (!written) return written;
     }
     file.reel = reel.state();

@@ -34,12 +34,12 @@ RecordingFolder::RecordingFolder(Feed& feed, const std::vector<CameraFileWriter:
 void RecordingFolder::take(const Group& group) {
   for (const Frame& frame : group.to_decode) {
     const Selection::Place place = feed_.place_of(*frame.camera);
-    if (!place.sound) reels_[place.camera].add_early(frame, group.number);
+    if (place.track == 0) reels_[place.camera].add_early(frame, group.number);
   }
   for (const auto* frames : {&group.unaligned, &group.frames}) {
     for (const Frame& frame : *frames) {
       const Selection::Place place = feed_.place_of(*frame.camera);
-      reels_[place.camera].add(frame, place.sound, group.number);
+      reels_[place.camera].add(frame, place.track, group.number);
     }
   }
   if (group.instant <= noted_until_) return;

@@ -16,9 +16,15 @@ Result<std::map<std::string, Selection::Place>> Selection::places() const {
     if (auto named = check_name(cameras[index]); !named) return failure("camera {}: {}", index + 1, named.error());
     if (!places.emplace(cameras[index], Place{index}).second) return failure("{} is named twice", cameras[index]);
   }
+  const Result<Key> key = host.key ? *host.key : Key::load(host.key_file);
+  const Identity identity = key ? key->grant.identity : Identity{};
   for (size_t index = 0; with_sound && index < cameras.size(); ++index) {
-    const std::string name = audio_name(cameras[index]);
-    if (check_name(name)) places.emplace(name, Place{index, true});
+    for (size_t track = 1; track < kMaxTracks; ++track) {
+      const std::string name = track_name(cameras[index], track);
+      // A key that lists its cameras would otherwise be refused tracks that few of them have.
+      if (check_name(name) && (track == 1 || identity.may(Action::watch, name)))
+        places.emplace(name, Place{index, track});
+    }
   }
   return places;
 }
@@ -31,7 +37,7 @@ Result<std::unique_ptr<Feed>> Feed::open(const Selection& selection, OutputOptio
     auto feed = std::make_unique<Feed>();
     feed->places_ = std::move(*places);
     for (const auto& [name, place] : feed->places_) {
-      if (place.sound) feed->unheard_.insert(name);
+      if (place.track != 0) feed->unheard_.insert(name);
     }
     feed->subscriber_ = std::move(subscriber);
     feed->signals_ = feed->subscriber_->host().watch_signals({SIGINT, SIGTERM}, [self = feed.get()](int /*signal*/) {

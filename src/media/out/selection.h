@@ -20,7 +20,7 @@ struct Selection {
 
   struct Place {
     size_t camera = 0;
-    bool sound = false;
+    size_t track = 0;
   };
   // Of every name to subscribe to. Fails for a bad or repeated name.
   Result<std::map<std::string, Place>> places() const;

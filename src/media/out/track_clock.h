@@ -15,7 +15,7 @@ struct Sample {
   int64_t dts = 0;
   int64_t duration = 0;
   bool key = false;
-  bool sound = false;
+  size_t track = 0;
 };
 
 // Puts each of a camera's frames on a tick of its beat, so that cameras of one rate share their PTSs. A free-running

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/core/bytes.h"
+
+namespace framealign::media {
+
+inline unsigned byte_at(ByteView bytes, size_t index) { return index < bytes.size() ? unsigned(bytes[index]) : 0; }
+
+// Reads a header's fields, high bit first. Past the end, it reads zeros.
+class BitReader {
+ public:
+  explicit BitReader(ByteView bytes) : bytes_(bytes) {}
+
+  uint32_t bits(int count) {
+    uint32_t value = 0;
+    for (; count > 0; --count, ++position_)
+      value = value << 1 | (byte_at(bytes_, position_ / 8) >> (7 - position_ % 8) & 1);
+    return value;
+  }
+  uint32_t exp_golomb() {
+    constexpr int kLongest = 31;
+    int zeros = 0;
+    while (zeros < kLongest && bits(1) == 0) ++zeros;
+    return (1U << zeros) - 1 + bits(zeros);
+  }
+  BitReader& skip(size_t count) {
+    position_ += count;
+    return *this;
+  }
+  bool at_end() const { return position_ >= 8 * bytes_.size(); }
+
+ private:
+  ByteView bytes_;
+  size_t position_ = 0;
+};
+
+}  // namespace framealign::media

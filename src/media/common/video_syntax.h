@@ -1,0 +1,62 @@
+#pragma once
+
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "media/common/codec.h"
+
+// The little that the edges must know about the inside of an H.264 or HEVC frame. A unit is a NAL unit, without its
+// start code.
+namespace framealign::media {
+
+// The units before a frame's first slice, and that slice's first bits.
+struct PictureHead {
+  std::vector<ByteView> parameter_sets;
+  size_t sets_at = 0;              // where parameter sets belong: after any delimiter
+  std::optional<size_t> slice_at;  // of the first slice's start code
+  bool has_top = false;            // that slice starts the picture
+  bool has_sequence_set = false;   // an SPS
+  bool instant_refresh = false;    // an IDR, or in HEVC any random access picture
+  std::optional<int>
+      recovers_after;  // with a recovery point: how many frames later a decoder that starts here is right
+
+  bool marked_key() const { return has_top && (instant_refresh || recovers_after); }
+};
+PictureHead read_picture_head(Codec codec, ByteView frame);
+
+// From the next start code on; empty if there is none.
+ByteView from_start_code(ByteView bytes);
+void append_unit(std::vector<std::byte>& frame, ByteView unit);
+bool is_all_intra_h264(ByteView frame);
+
+// A parameter set's type and number. Their order is the one in which a decoder needs them.
+using ParameterSetId = std::pair<unsigned, unsigned>;
+ParameterSetId id_of_parameter_set(Codec codec, ByteView unit);
+bool is_picture_set(ParameterSetId id);  // a PPS
+
+// How many frames may precede a frame in decode order and follow it in capture order.
+int reorder_depth(Codec codec, ByteView keyframe);
+
+struct PictureFacts {
+  int width = 0;
+  int height = 0;
+  int order_count = 0;  // rises in capture order, from each IDR
+  bool is_field = false;
+  bool pairs_with_last = false;
+  std::optional<FrameRate> stated_rate;
+};
+
+// libavcodec's parser, given whole frames or fields in decode order. It remembers their parameter sets.
+class PictureParser {
+ public:
+  explicit PictureParser(Codec codec);
+  PictureFacts read(ByteView frame);
+
+ private:
+  Codec codec_;
+  Owned<AVCodecParserContext> parser_;
+  Owned<AVCodecContext> context_;
+};
+
+}  // namespace framealign::media

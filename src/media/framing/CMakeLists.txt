@@ -1,0 +1,1 @@
+framealign_part(media_framing fa_media_common fa_capture)

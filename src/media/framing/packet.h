@@ -1,0 +1,75 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "agent/capture/anchor_fit.h"
+#include "media/common/codec.h"
+
+namespace framealign::media {
+
+inline constexpr uint32_t kVideoTicksPerSecond = 90000;
+
+enum class SenderClock : uint8_t { wall, monotonic };
+inline Duration read_clock(SenderClock clock) {
+  return clock == SenderClock::wall ? std::chrono::system_clock::now().time_since_epoch()
+                                    : std::chrono::steady_clock::now().time_since_epoch();
+}
+
+// When the sender says that a frame was captured.
+struct Stamp {
+  SenderClock clock = SenderClock::wall;
+  Duration reading{};
+  std::string_view fault;  // a literal; if not empty, why the transport alone shows that there is no such time
+};
+
+struct Timing {
+  TimelineTime pts{};
+  Duration decode_lead{};
+  Stamp stamp;
+  bool has_dts = false;
+
+  TimelineTime dts() const { return pts - decode_lead; }
+  Timing later_by(Duration span) const {
+    return {pts + span, decode_lead, {stamp.clock, stamp.reading + span, stamp.fault}, has_dts};
+  }
+};
+
+struct Arrival {
+  MachineTime time{};
+  Duration buffered{};  // how long the transport kept it on this machine before that
+
+  MachineTime at_machine() const { return time - buffered; }
+};
+
+// Bytes of one track, as its transport cut them. They need not start or end with a frame.
+struct Piece {
+  enum class End : uint8_t {
+    unknown,
+    of_sending,  // the sender paused here, as most do only after a frame
+    of_frame,
+  };
+
+  size_t track = 0;
+  uint32_t format = 0;  // as an entry's
+  ByteView bytes;
+  ByteView parameter_sets;  // that came beside the stream, in Annex B
+  std::optional<Timing> timing;
+  Arrival arrival;
+  End end = End::unknown;
+  bool after_loss = false;     // something is missing between the track's last piece and this one
+  bool with_pictures = false;  // of sound: its program has a picture that can be carried
+};
+
+// One whole frame of picture or sound.
+struct Packet {
+  uint32_t format = 0;
+  Bytes payload;
+  Timing timing;
+  Arrival arrival;
+  std::optional<FrameRate> stated_rate;  // by the bitstream
+  bool after_loss = false;
+  bool key = false;
+};
+
+}  // namespace framealign::media

@@ -1,0 +1,140 @@
+#include "media/framing/picture_cutter.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/core/limits.h"
+#include "media/common/video_syntax.h"
+
+namespace framealign::media {
+namespace {
+
+constexpr int kHabit = 60;
+constexpr size_t kMaxPieces = 1 << 16;
+
+bool all_zero(ByteView bytes) {
+  return std::ranges::all_of(bytes, [](std::byte byte) { return byte == std::byte{0}; });
+}
+
+}  // namespace
+
+PictureCutter::PictureCutter(Codec codec, bool trust_habit)
+    : codec_(codec), trust_habit_(trust_habit), context_(avcodec_alloc_context3(avcodec_find_decoder(id_of(codec)))) {
+  start_afresh();
+}
+
+void PictureCutter::start_afresh() {
+  parser_.reset(av_parser_init(id_of(codec_)));
+  invariant(parser_ && context_);
+  held_.clear();
+  marks_.clear();
+  parsed_ = 0;
+}
+
+void PictureCutter::add(const Piece& piece, std::vector<CutPicture>& out) {
+  if (piece.after_loss) finish(out);
+  if (held_.size() + piece.bytes.size() > kMaxFrameBytes || marks_.size() == kMaxPieces) {
+    start_afresh();
+    lost_ = true;
+  }
+  if (piece.bytes.empty()) return;
+  const size_t start = held_.size();
+  held_.insert(held_.end(), piece.bytes.begin(), piece.bytes.end());
+  marks_.push_back({static_cast<ptrdiff_t>(start), std::ssize(held_), piece.timing, piece.arrival,
+                    piece.end != Piece::End::unknown});
+  parse_from(start, out);
+  if (piece.end == Piece::End::of_frame) return cut_rest(out);
+  if (trust_habit_ && pictures_ == kHabit) pause(out);
+}
+
+void PictureCutter::parse_from(size_t start, std::vector<CutPicture>& out) {
+  const size_t size = held_.size();
+  held_.resize(size + AV_INPUT_BUFFER_PADDING_SIZE);
+  std::vector<int> sizes;
+  while (start < size) {
+    uint8_t* picture = nullptr;
+    int picture_size = 0;
+    const int used = av_parser_parse2(parser_.get(), context_.get(), &picture, &picture_size,
+                                      reinterpret_cast<const uint8_t*>(held_.data() + start),
+                                      static_cast<int>(size - start), 0, 0, 0);
+    start += static_cast<size_t>(used);
+    if (picture_size > 0) sizes.push_back(picture_size);
+    if (used == 0 && picture_size == 0) break;
+  }
+  held_.resize(size);
+  for (const int picture_size : sizes) {
+    parsed_ += picture_size;
+    cut(snap_to_piece(std::clamp<ptrdiff_t>(parsed_, 0, std::ssize(held_))), out);
+  }
+}
+
+// The zeros before a start code could be either picture's. They stay with the one that they were sent with.
+ptrdiff_t PictureCutter::snap_to_piece(ptrdiff_t end) const {
+  const auto next = std::ranges::upper_bound(marks_, end, {}, &Mark::end);
+  if (next == marks_.end() || next->start <= 0) return end;
+  return all_zero(ByteView(held_).first(end).subspan(next->start)) ? next->start : end;
+}
+
+void PictureCutter::cut(ptrdiff_t end, std::vector<CutPicture>& out) {
+  const ByteView bytes = ByteView(held_).first(end);
+  const ptrdiff_t first = end - std::ssize(from_start_code(bytes));
+  const PictureHead head = read_picture_head(codec_, bytes);
+  // Anything before the first start code is the end of a picture whose start is gone.
+  const bool stray_bytes = !all_zero(bytes.first(first));
+  if (!lost_ && (stray_bytes || !head.has_top)) untidy_ = lost_ = true;
+  CutPicture& picture = out.emplace_back();
+  picture.bytes.assign(bytes.begin() + (stray_bytes ? first : 0), bytes.end());
+  if (head.has_top) {
+    const auto slice = static_cast<ptrdiff_t>(head.slice_at.value_or(0));
+    take_stamp(first, slice, end, picture);
+    const auto pause =
+        std::ranges::find_if(marks_, [&](const Mark& mark) { return mark.ends_sending && mark.end > slice; });
+    untidy_ = untidy_ || (pause != marks_.end() && pause->end != end);
+    pictures_ = std::min(pictures_ + 1, kHabit);
+    picture.after_loss = std::exchange(lost_, false);
+  }
+
+  held_.erase(held_.begin(), held_.begin() + end);
+  parsed_ -= end;
+  while (!marks_.empty() && marks_.front().end <= end) marks_.pop_front();
+  for (Mark& mark : marks_) {
+    mark.start -= end;
+    mark.end -= end;
+  }
+}
+
+// A stamp is for the first picture that starts in its piece. But parameter sets that were sent apart may have any
+// stamp, so a later piece of the same picture has the better claim, up to the first slice.
+void PictureCutter::take_stamp(ptrdiff_t first, ptrdiff_t slice, ptrdiff_t end, CutPicture& picture) {
+  const ptrdiff_t start = std::max<ptrdiff_t>(first - 1, 0);  // with the start code's fourth byte, if it has one
+  for (Mark& mark : marks_) {
+    if (mark.start >= end) break;
+    const bool holds_start = mark.start <= first && mark.end > start;
+    const bool within = mark.start > first && mark.end <= end;
+    const bool fresh = mark.timing && mark.timing->pts != last_pts_;
+    if (holds_start && !picture.timing) picture.arrival = mark.arrival;
+    if (fresh && (holds_start || (within && mark.start <= slice))) picture.timing = mark.timing;
+    if (fresh && picture.timing && mark.timing->pts == picture.timing->pts) picture.arrival = mark.arrival;
+    if (holds_start) mark.timing.reset();
+  }
+  if (picture.timing) last_pts_ = picture.timing->pts;
+}
+
+void PictureCutter::cut_rest(std::vector<CutPicture>& out) {
+  if (!read_picture_head(codec_, held_).slice_at) return;
+  cut(std::ssize(held_), out);
+  start_afresh();
+}
+
+void PictureCutter::pause(std::vector<CutPicture>& out) {
+  if (pictures_ > 0 && !untidy_ && !marks_.empty() && marks_.back().ends_sending) cut_rest(out);
+}
+
+void PictureCutter::finish(std::vector<CutPicture>& out) {
+  pause(out);
+  start_afresh();
+  last_pts_.reset();
+  lost_ = true;
+}
+
+}  // namespace framealign::media

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "media/framing/packet.h"
+
+namespace framealign::media {
+
+// A frame or a field, in decode order.
+struct CutPicture {
+  std::vector<std::byte> bytes;
+  std::optional<Timing> timing;  // MPEG-TS need not stamp every one
+  Arrival arrival;
+  bool after_loss = false;
+};
+
+// Finds where pictures end, with libavcodec's parser, and which stamp is whose. Only the start of the next picture
+// proves that one has ended, so it holds each until then.
+class PictureCutter {
+ public:
+  // With `trust_habit`, it does not hold a picture if the sender has long paused only between pictures.
+  PictureCutter(Codec codec, bool trust_habit);
+
+  void add(const Piece& piece, std::vector<CutPicture>& out);
+  // Nothing more comes for now. It gives up the picture that it holds, if that seems whole.
+  void pause(std::vector<CutPicture>& out);
+  void finish(std::vector<CutPicture>& out);  // the same, but otherwise that picture is lost
+
+ private:
+  // A piece, by its place in `held_`.
+  struct Mark {
+    ptrdiff_t start = 0;
+    ptrdiff_t end = 0;
+    std::optional<Timing> timing;
+    Arrival arrival;
+    bool ends_sending = false;
+  };
+
+  void parse_from(size_t start, std::vector<CutPicture>& out);
+  ptrdiff_t snap_to_piece(ptrdiff_t end) const;
+  void cut(ptrdiff_t end, std::vector<CutPicture>& out);
+  void take_stamp(ptrdiff_t first, ptrdiff_t slice, ptrdiff_t end, CutPicture& picture);
+  void cut_rest(std::vector<CutPicture>& out);
+  void start_afresh();
+
+  Codec codec_;
+  bool trust_habit_;
+  Owned<AVCodecContext> context_;
+  Owned<AVCodecParserContext> parser_;
+  std::vector<std::byte> held_;
+  std::deque<Mark> marks_;
+  ptrdiff_t parsed_ = 0;  // where in `held_` the parser's next picture starts
+  std::optional<TimelineTime> last_pts_;
+  int pictures_ = 0;     // up to what makes a habit
+  bool untidy_ = false;  // the sender has paused within a picture, or not at its end
+  bool lost_ = false;
+};
+
+}  // namespace framealign::media

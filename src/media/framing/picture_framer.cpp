@@ -1,0 +1,96 @@
+#include "media/framing/picture_framer.h"
+
+#include <utility>
+
+#include "base/core/limits.h"
+
+namespace framealign::media {
+namespace {
+
+// An encoder that marks its keyframes leaves an I-frame unmarked when later frames refer back past it, which happens
+// soon after a keyframe. One that has marked none for this many frames just does not mark them.
+constexpr int64_t kMarksKeysWithin = 120;
+
+Bytes joined(ByteView first, ByteView second) {
+  std::vector<std::byte> both(first.begin(), first.end());
+  both.insert(both.end(), second.begin(), second.end());
+  return Bytes::adopt(std::move(both));
+}
+
+}  // namespace
+
+PictureFramer::PictureFramer(Codec codec, bool trust_habit)
+    : codec_(codec),
+      cutter_(codec, trust_habit),
+      parser_(codec),
+      sets_(codec),
+      filler_(codec),
+      since_marked_key_(kMarksKeysWithin) {}
+
+void PictureFramer::add(const Piece& piece, std::deque<Packet>& out) {
+  if (!piece.parameter_sets.empty()) sets_.learn(read_picture_head(codec_, piece.parameter_sets));
+  std::vector<CutPicture> pictures;
+  cutter_.add(piece, pictures);
+  take(std::move(pictures), out);
+}
+
+void PictureFramer::pause(std::deque<Packet>& out) {
+  std::vector<CutPicture> pictures;
+  cutter_.pause(pictures);
+  take(std::move(pictures), out);
+}
+
+void PictureFramer::finish(std::deque<Packet>& out) {
+  std::vector<CutPicture> pictures;
+  cutter_.finish(pictures);
+  take(std::move(pictures), out);
+  first_field_.reset();
+  filler_.flush(out);
+}
+
+void PictureFramer::take(std::vector<CutPicture> pictures, std::deque<Packet>& out) {
+  for (CutPicture& picture : pictures) {
+    const PictureHead head = read_picture_head(codec_, picture.bytes);
+    sets_.learn(head);
+    if (!head.has_top) continue;
+    const bool key = is_key(head, picture.bytes);
+    if (key) sets_.complete(picture.bytes);
+    const PictureFacts facts = parser_.read(picture.bytes);
+    if (picture.after_loss || picture.bytes.size() > kMaxFrameBytes / (facts.is_field ? 2 : 1)) {
+      first_field_.reset();
+      lost_ = true;
+      if (!picture.after_loss || picture.bytes.size() > kMaxFrameBytes) continue;
+    }
+
+    if (first_field_ && facts.pairs_with_last && !head.instant_refresh && (!key || first_field_->packet.key)) {
+      first_field_->packet.payload = joined(first_field_->packet.payload.view(), picture.bytes);
+      release_first_field(out);
+      continue;
+    }
+    release_first_field(out);
+    first_field_ = {.packet = {.format = static_cast<uint32_t>(codec_),
+                               .payload = Bytes::adopt(std::move(picture.bytes)),
+                               .timing = picture.timing.value_or(Timing{}),
+                               .arrival = picture.arrival,
+                               .stated_rate = facts.stated_rate,
+                               .after_loss = std::exchange(lost_, false),
+                               .key = key},
+                    .stamped = picture.timing.has_value(),
+                    .restarts_order = head.instant_refresh && (codec_ == Codec::h264 || facts.order_count == 0),
+                    .order_count = facts.order_count};
+    if (!facts.is_field) release_first_field(out);
+  }
+}
+
+void PictureFramer::release_first_field(std::deque<Packet>& out) {
+  if (first_field_) filler_.add(std::move(*first_field_), out);
+  first_field_.reset();
+}
+
+bool PictureFramer::is_key(const PictureHead& head, ByteView picture) {
+  since_marked_key_ = head.marked_key() ? 0 : since_marked_key_ + 1;
+  const bool may_be_unmarked = codec_ == Codec::h264 && (head.has_sequence_set || since_marked_key_ > kMarksKeysWithin);
+  return (head.marked_key() || (may_be_unmarked && is_all_intra_h264(picture))) && sets_.usable();
+}
+
+}  // namespace framealign::media

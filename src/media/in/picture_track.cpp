@@ -1,0 +1,143 @@
+#include "media/in/picture_track.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "media/timing/sound_timer.h"
+
+namespace framealign::media {
+namespace {
+
+constexpr Duration kPausedAfter = 200ms;     // and no encoder restarts more quickly
+constexpr Duration kReorderSpan = 1s;        // RTP has no DTS, so its stamps may step back by this much
+constexpr Duration kDtsMayStepBack = 200ms;  // where a muxer leaves it out, and it is taken for the PTS
+constexpr int kUsualDepth = 2;
+constexpr Duration kLongGop = 2100ms;
+constexpr Duration kParameterSetsWithin = 12s;  // x264's default GOP is 10 s at 25 fps
+constexpr Duration kKeyframeWithin = 15s;
+
+}  // namespace
+
+PictureTrack::PictureTrack(Publisher& publisher, const IngestOptions& options, StampReader& stamps, Remark remark)
+    : options_(options),
+      host_(publisher.host()),
+      stamps_(stamps),
+      remark_(std::move(remark)),
+      outlet_(publisher, options, 0) {}
+
+Result<> PictureTrack::add(const Piece& piece) {
+  const auto codec = static_cast<Codec>(piece.format);
+  if (framer_ && framer_->codec() != codec) {
+    if (auto ended = end_of_stream(); !ended) return ended;
+  }
+  const MachineTime now = host_.now();
+  if (!framer_) {
+    framer_.emplace(codec, options_.trust_habit);
+    last_usable_ = now;
+  }
+  last_piece_ = now;
+  framer_->add(piece, framed_);
+  if (auto taken = take_framed(); !taken) return taken;
+  if (!framer_->has_parameter_sets() && now - last_usable_ > kParameterSetsWithin) {
+    return refuse(
+        "pictures come, but no parameter sets (SPS and PPS); have the encoder repeat them at each keyframe, or "
+        "for RTP give its SDP file as --from");
+  }
+  if (now - last_usable_ <= kKeyframeWithin) return {};
+  return refuse("pictures come, but no keyframe that is whole; have the encoder send one every second or two");
+}
+
+Result<> PictureTrack::refuse(const std::string& cause) {
+  return end_timeline().and_then([&] { return outlet_.refuse(cause); });
+}
+
+Result<> PictureTrack::tend(MachineTime now) {
+  if (!framer_ || now - last_piece_ < kPausedAfter) return {};
+  if (now - last_piece_ > kEncoderGoneAfter) return end_of_stream();
+  framer_->pause(framed_);
+  return take_framed();
+}
+
+Result<> PictureTrack::end_of_stream() {
+  if (framer_) framer_->finish(framed_);
+  framer_.reset();
+  return take_framed().and_then([this] { return end_timeline(); });
+}
+
+Result<> PictureTrack::take_framed() {
+  for (Packet& picture : std::exchange(framed_, {})) {
+    if (auto added = add_frame(std::move(picture)); !added) return added;
+  }
+  return {};
+}
+
+Result<> PictureTrack::add_frame(Packet picture) {
+  if (picture.after_loss && !std::exchange(broken_, true) && !picture.key) {
+    host_.log(Severity::warning, options_.camera + ": packets were lost; resuming at the next keyframe");
+  }
+  const bool has_dts = picture.timing.has_dts;
+  // A keyframe is shown after every frame before it. Any other may step back only as far as frames are reordered.
+  const bool jumped = stamps_jumped(last_, picture, has_dts ? kDtsMayStepBack : kReorderSpan) ||
+                      (picture.key && picture.timing.pts <= greatest_pts_);
+  // What was learnt of the last encoder's stamps may not hold for one that has restarted.
+  const bool restarted =
+      picture.after_loss && picture.arrival.time - last_.arrival.time > kPausedAfter && !options_.timing.declared_delay;
+  const bool misrated = picture.key && retimer_ && retimer_->needs_new_rate();
+  if (restarted || misrated || (jumped && (picture.key || broken_))) {
+    if (auto ended = end_timeline(); !ended) return ended;
+  }
+  last_ = {.timing = picture.timing, .arrival = picture.arrival};
+  if (picture.key || jumped) last_key_ = picture.timing.pts;
+  if (broken_ && !picture.key) return {};
+
+  if (!retimer_) {
+    retimer_.emplace(stamps_, options_.timing, last_rate_);
+    stamps_.start_timeline();
+  } else if (jumped) {
+    retimer_->note_jump();
+  }
+  if (std::exchange(broken_, false)) {
+    const int depth = reorder_depth(static_cast<Codec>(picture.format), picture.payload.view());
+    // Not every stream states its depth. Of one that does not, the transport's DTS may tell.
+    retimer_->start_run(depth == 0 && picture.timing.decode_lead > 0ns ? kUsualDepth : depth);
+  }
+  if (picture.timing.pts - last_key_ > kLongGop) {
+    remark_("keyframes are more than 2 s apart, and an output that joins or misses a frame waits that long");
+  }
+  greatest_pts_ = picture.key || jumped ? picture.timing.pts : std::max(greatest_pts_, picture.timing.pts);
+  last_usable_ = host_.now();
+  retimer_->add(std::move(picture));
+  if (retimer_->has_moved_earlier()) {
+    remark_(
+        "frames came more quickly than any before, so those were placed too late; a declared delay needs an encoder "
+        "with a steady delay and a fixed pattern of B-frames");
+  }
+  return send_timed();
+}
+
+Result<> PictureTrack::send_timed() {
+  while (std::optional<TimedBundle> bundle = retimer_ ? retimer_->take() : std::nullopt) {
+    if (bundle->starts_run) {
+      if (auto started = outlet_.start_run(bundle->frames.front().format, retimer_->rate(), *bundle->starts_run);
+          !started) {
+        return started;
+      }
+    }
+    tie_ = retimer_->tie();
+    if (auto sent = outlet_.send(std::move(*bundle)); !sent) return sent;
+  }
+  return {};
+}
+
+Result<> PictureTrack::end_timeline() {
+  broken_ = true;
+  if (!retimer_) return {};
+  retimer_->flush();
+  Result<> sent = send_timed();
+  last_rate_ = retimer_->best_rate();
+  retimer_.reset();
+  outlet_.end_run();
+  return sent;
+}
+
+}  // namespace framealign::media

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <functional>
+#include <utility>
+
+#include "media/framing/picture_framer.h"
+#include "media/in/track_outlet.h"
+
+namespace framealign::media {
+
+// A camera's pictures, from pieces to the agent. It decides where a run starts, and where a timeline does.
+class PictureTrack {
+ public:
+  using Remark = std::function<void(const std::string&)>;
+
+  PictureTrack(Publisher& publisher, const IngestOptions& options, StampReader& stamps, Remark remark);
+
+  Result<> add(const Piece& piece);
+  Result<> refuse(const std::string& cause);
+  Result<> tend(MachineTime now);
+  Result<> end_of_stream();
+
+  TrackOutlet& outlet() { return outlet_; }
+  bool has_started() const { return retimer_.has_value(); }
+  std::optional<Tie> take_tie() { return std::exchange(tie_, std::nullopt); }  // if it is new
+
+ private:
+  Result<> take_framed();
+  Result<> add_frame(Packet picture);
+  Result<> send_timed();
+  Result<> end_timeline();
+
+  const IngestOptions& options_;
+  Host& host_;
+  StampReader& stamps_;
+  Remark remark_;
+  TrackOutlet outlet_;
+
+  std::optional<PictureFramer> framer_;
+  std::deque<Packet> framed_;
+  std::optional<Retimer> retimer_;
+  std::optional<FrameRate> last_rate_;
+  std::optional<Tie> tie_;
+  Packet last_;  // without its payload
+  TimelineTime greatest_pts_{};
+  TimelineTime last_key_{};
+  bool broken_ = true;  // since the last keyframe
+  MachineTime last_piece_{};
+  MachineTime last_usable_{};
+};
+
+}  // namespace framealign::media

@@ -1,0 +1,71 @@
+#include "media/in/track_outlet.h"
+
+#include <utility>
+
+namespace framealign::media {
+namespace {
+constexpr Duration kSilentAfter = 3s;
+}  // namespace
+
+TrackOutlet::TrackOutlet(Publisher& publisher, const IngestOptions& options, size_t track)
+    : publisher_(publisher),
+      camera_{.name = track_name(options.camera, track), .offset = options.offset},
+      is_picture_(track == 0),
+      source_(options.input.from.url()) {
+  camera_.genlock = is_picture_ ? options.genlock : Genlock::free_running;
+}
+
+Result<> TrackOutlet::start_run(uint32_t format, FrameRate rate, int reorder_depth) {
+  end_run();
+  camera_.format = format;
+  camera_.rate = rate;
+  return CameraRun::open(publisher_, camera_, reorder_depth).map([&](std::unique_ptr<CameraRun>&& run) {
+    run_ = std::move(run);
+  });
+}
+
+Result<> TrackOutlet::send(TimedBundle bundle) {
+  invariant(run() != nullptr);
+  last_used_ = publisher_.now();
+  return run_->send(std::move(bundle));
+}
+
+void TrackOutlet::end_run() {
+  run_.reset();
+  refusal_.clear();
+}
+
+Result<> TrackOutlet::refuse(const std::string& cause) {
+  last_used_ = publisher_.now();
+  if (cause == refusal_) return {};
+  if (!refused()) {
+    if (auto started = start_run(0, camera_.rate, 0); !started) return started;
+  }
+  refusal_ = cause;
+  return run_->refuse(cause);
+}
+
+void TrackOutlet::tend(MachineTime now) {
+  if (now - last_used_ > kEncoderGoneAfter && (refused() || !is_picture_)) end_run();
+  const auto [severity, text] = describe(now);
+  if (text == std::exchange(reported_, text) || text.empty()) return;
+  std::string detail;
+  if (is_picture_ && text == "aligned") {
+    detail = fmt::format(" at {:.4g} fps; frames leave the encoder {:.0f} ms after capture",
+                         1 / to_seconds(camera_.rate.period()), to_ms(run_->delay()));
+  }
+  publisher_.host().log(severity, fmt::format("{}: {}{}", camera_.name, text, detail));
+}
+
+std::pair<Severity, std::string> TrackOutlet::describe(MachineTime now) const {
+  if (refused()) return {Severity::warning, "refused: " + refusal_};
+  if (!run_) return {Severity::info, is_picture_ ? "waiting for a keyframe from " + source_ : ""};
+  if (now - last_used_ > kSilentAfter + camera_.rate.period()) return {Severity::warning, "no frames come"};
+  if (!run_->doubt().empty()) return {Severity::warning, fmt::format("not aligned: {}", run_->doubt())};
+  const CameraState state = run_->state();
+  if (state.condition == CameraCondition::aligned) return {Severity::info, "aligned"};
+  if (state.condition == CameraCondition::starting) return {Severity::info, "starting: " + state.reason};
+  return {Severity::warning, "not aligned: " + state.reason};
+}
+
+}  // namespace framealign::media

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "media/in/camera_run.h"
+#include "media/in/ingest_options.h"
+
+namespace framealign::media {
+
+// One track's camera at the agent, run after run, and what the log says of it. A refusal is a run with no frames, so
+// that the status page has its cause.
+class TrackOutlet {
+ public:
+  TrackOutlet(Publisher& publisher, const IngestOptions& options, size_t track);
+
+  Result<> start_run(uint32_t format, FrameRate rate, int reorder_depth);
+  Result<> send(TimedBundle bundle);
+  void end_run();
+  Result<> refuse(const std::string& cause);  // ends any run
+  void tend(MachineTime now);                 // about once a second
+
+  const CameraRun* run() const { return refusal_.empty() ? run_.get() : nullptr; }
+  bool refused() const { return !refusal_.empty(); }
+
+ private:
+  std::pair<Severity, std::string> describe(MachineTime now) const;
+
+  Publisher& publisher_;
+  OpenCamera camera_;
+  bool is_picture_;
+  std::string source_;
+  std::unique_ptr<CameraRun> run_;
+  std::string refusal_;
+  MachineTime last_used_{};
+  std::string reported_;
+};
+
+}  // namespace framealign::media

@@ -1,0 +1,75 @@
+#include "media/out/ts_muxer.h"
+
+#include <utility>
+
+namespace framealign::media {
+namespace {
+
+constexpr size_t kServiceTableBytes = 1000;
+constexpr size_t kBytesPerService = 10;
+static_assert(kMaxPrograms * kBytesPerService <= kServiceTableBytes);
+constexpr int kTableVersions = 32;
+
+// Program N has the same PIDs whatever the others hold.
+constexpr int pid_of(size_t program, size_t track, bool other) {
+  const size_t usual = track < 2 ? 0x100 + 2 * program + track : 0x400 + kMaxSoundTracks * program + track - 2;
+  return static_cast<int>(usual + (other ? 0x800 : 0));
+}
+static_assert(pid_of(kMaxPrograms - 1, kMaxTracks - 1, true) < 0x1000);  // where the programs' maps start
+
+}  // namespace
+
+void TsMuxer::await_keyframes() {
+  for (Streams& streams : streams_) streams.start.reset();
+}
+
+Result<std::vector<std::byte>> TsMuxer::write(const TsBatch& batch) {
+  if (std::exchange(programs_, batch.programs) != batch.programs) {
+    if (auto started = start_tables(); !started) return tl::unexpected(started.error());
+  }
+  for (const auto& [program, sample] : batch.samples) {
+    const auto& tracks = (*programs_)[program].tracks;
+    Streams& streams = streams_[program];
+    const bool is_picture = sample.track == 0;
+    if (is_picture && sample.key && !streams.start) streams.start = sample.pts;
+    const bool started = !tracks[0].format || (streams.start && sample.pts >= *streams.start);
+    if (!started || !tracks[sample.track].format || !muxer_) continue;
+    // A frame that is not what its format says costs only its own GOP.
+    if (!muxer_->write(streams.indexes[sample.track], sample, sample.payload.view()) && is_picture)
+      streams.start.reset();
+  }
+  return memory_.take();
+}
+
+Result<> TsMuxer::start_tables() {
+  streams_.resize(programs_->size());
+  Muxer& muxer = muxer_.emplace("mpegts", memory_.io());
+  muxer.context().max_delay = static_cast<int>(kDecoderLead / 1us);
+  size_t table_bytes = 0;
+  for (const Program& program : *programs_) table_bytes += kBytesPerService + 1 + program.name.size();
+  for (size_t index = 0; index < programs_->size(); ++index)
+    add_program(muxer, index, table_bytes <= kServiceTableBytes);
+  return muxer.start({{"mpegts_copyts", "1"},
+                      {"omit_video_pes_length", "0"},
+                      {"pes_payload_size", "0"},
+                      {"mpegts_flags", "initial_discontinuity"},
+                      {"tables_version", std::to_string(version_++ % kTableVersions)}});
+}
+
+void TsMuxer::add_program(Muxer& muxer, size_t index, bool named) {
+  const Program& program = (*programs_)[index];
+  AVProgram* entry = av_new_program(&muxer.context(), static_cast<int>(index) + 1);
+  invariant(entry != nullptr);
+  av_dict_set(&entry->metadata, "service_provider", "", 0);
+  av_dict_set(&entry->metadata, "service_name", named ? program.name.c_str() : "", 0);
+  for (size_t track = 0; track < kMaxTracks; ++track) {
+    const auto& [format, other_pid] = program.tracks[track];
+    if (!format) continue;
+    AVStream& stream = muxer.add_track(*format, kTsTick);
+    stream.id = pid_of(index, track, other_pid);
+    streams_[index].indexes[track] = stream.index;
+    av_program_add_stream_index(&muxer.context(), entry->id, static_cast<unsigned>(stream.index));
+  }
+}
+
+}  // namespace framealign::media

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <vector>
+
+#include "media/out/muxer.h"
+
+namespace framealign::media {
+
+inline constexpr AVRational kTsTick{1, 90000};
+inline constexpr Duration kDecoderLead = 50ms;  // of each DTS over the PCR: B-frames make the stream this uneven
+inline constexpr size_t kMaxPrograms = 96;      // libavformat writes the table of services as a single section
+
+// A camera as a stream announces it. A track is left out until its format is known.
+struct Program {
+  struct Track {
+    std::optional<TrackFormat> format;
+    bool other_pid = false;  // readers do not expect a PID to change its codec
+  };
+
+  std::string name;
+  std::array<Track, kMaxTracks> tracks;
+};
+
+// The samples of one instant. They can go to any number of muxers.
+struct TsBatch {
+  std::shared_ptr<const std::vector<Program>> programs;
+  std::vector<std::pair<size_t, Sample>> samples;  // by program
+};
+
+// Makes one reader's multi-program MPEG-TS. Readers time a program by its first PTS, so each starts with a keyframe,
+// and nothing in it is earlier.
+class TsMuxer {
+ public:
+  Result<std::vector<std::byte>> write(const TsBatch& batch);
+  void await_keyframes();  // after batches were left out
+
+ private:
+  struct Streams {
+    std::array<int, kMaxTracks> indexes{};
+    std::optional<int64_t> start;  // the PTS of the keyframe
+  };
+
+  Result<> start_tables();
+  void add_program(Muxer& muxer, size_t index, bool named);
+
+  MemoryFile memory_;
+  std::shared_ptr<const std::vector<Program>> programs_;
+  std::optional<Muxer> muxer_;
+  std::vector<Streams> streams_;
+  int version_ = 0;
+};
+
+}  // namespace framealign::media

@@ -1,0 +1,1 @@
+framealign_part(media_timing fa_media_framing fa_capture)

@@ -1,0 +1,183 @@
+#include "media/timing/arrival_fit.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <vector>
+
+namespace framealign::media {
+namespace {
+
+constexpr Duration kWindow = 10s;
+constexpr double kMaxDrift = 1500e-6;  // 59.94 frames counted as 60, and two crystals
+// A line is proved by so many frames so near it, over so long.
+constexpr int kProof = 4;
+constexpr Duration kNear = 3ms;
+constexpr Duration kProofSpan = 400ms;
+constexpr Duration kOnLine = 2ms;
+constexpr Duration kTooEarly = 4ms;
+constexpr Duration kShortestDrop = 8ms;
+constexpr Duration kHoldWhileFollowing = 400ms;
+constexpr Duration kHoldWhileMeasuring = 1500ms;  // the agent takes no guess that is much older
+// Frames that stay late may be from a queue on the path, which passes, or from a dropped frame, which does not.
+constexpr Duration kLatenessPassesWithin = 10s;
+constexpr size_t kMaxFrames = 4096;
+
+constexpr std::string_view kMeasuring = "finding the encoder's quickest frames, which the declared delay describes";
+constexpr std::string_view kUneven =
+    "frames arrive too unevenly to show the encoder's quickest, which the declared delay describes";
+constexpr std::string_view kWrongRate =
+    "the timestamps count frames at another rate than they come; set the encoder to the camera's true frame rate";
+constexpr std::string_view kLater =
+    "frames come later than they did: the path is slower, or the camera dropped frames that its timestamps do not "
+    "show; the declared delay is measured afresh after 10 s";
+
+}  // namespace
+
+MachineTime ArrivalFit::Line::at(MachineTime stamp) const {
+  const Duration span = stamp - through.stamp;
+  return through.arrival + span + from_seconds(to_seconds(span) * drift);
+}
+
+void ArrivalFit::add(const Frame& frame, std::deque<Captured>& out) {
+  held_.push_back(frame);
+  if (held_.size() > kMaxFrames) release(guess(), kMeasuring, out);
+  if (!frame.arrival) return;
+  const Point point{frame.stamp.time, *frame.arrival};
+  if (following_ && line_) return follow(*line_, point, out);
+  measure(point, out);
+}
+
+void ArrivalFit::flush(std::deque<Captured>& out) {
+  while (!held_.empty()) release(line_ ? line_->at(held_.front().stamp.time) : guess(), kMeasuring, out);
+}
+
+void ArrivalFit::follow(const Line& line, const Point& point, std::deque<Captured>& out) {
+  const Duration lateness = line.lateness(point);
+  if (lateness < -kTooEarly) return measure_afresh();  // without this frame, whose stamp may be a stray
+  if (lateness <= tolerance_) {
+    // After a stall, the frames that were late say nothing of the usual lateness.
+    for (const Frame& frame : held_) {
+      if (frame.arrival && frame.stamp.time > point.stamp - kHoldWhileFollowing)
+        remember({frame.stamp.time, *frame.arrival});
+    }
+    const Line fitted = line_.emplace(fit());
+    tolerance_ = kOnLine + usual_lateness(fitted);
+    last_on_line_ = point.arrival;
+    while (!held_.empty()) release(fitted.at(held_.front().stamp.time), "", out);
+    return;
+  }
+  if (!has_waited(kHoldWhileFollowing, point.arrival)) return;
+  if (std::ranges::any_of(held_, &Frame::stamps_jumped) || point.arrival - last_on_line_ > kLatenessPassesWithin) {
+    return measure_afresh();
+  }
+  const std::string_view doubt = catching_up(line) ? "" : kLater;
+  while (has_waited(kHoldWhileFollowing, point.arrival)) release(line.at(held_.front().stamp.time), doubt, out);
+}
+
+void ArrivalFit::measure_afresh() {
+  following_ = false;
+  points_.clear();
+}
+
+void ArrivalFit::measure(const Point& point, std::deque<Captured>& out) {
+  remember(point);
+  const Line line = fit();
+  const auto is_near = [&](const Point& other) { return line.lateness(other) <= kNear; };
+  const MachineTime first_near = std::ranges::find_if(points_, is_near)->stamp;
+  if (!is_near(point) || std::ranges::count_if(points_, is_near) < kProof || point.stamp - first_near < kProofSpan) {
+    while (held_.size() >= kProof && has_waited(kHoldWhileMeasuring, point.arrival))
+      release(guess(), why_no_line(), out);
+    return;
+  }
+  moved_earlier_ = moved_earlier_ || (line_ && line.at(point.stamp) < line_->at(point.stamp) - kTooEarly);
+  line_ = line;
+  following_ = true;
+  last_on_line_ = point.arrival;
+  while (points_.front().stamp < first_near) points_.pop_front();
+  tolerance_ = kOnLine + usual_lateness(line);
+  // A drop among the frames held would have made those before it early, and not late.
+  while (!held_.empty()) {
+    const Frame& frame = held_.front();
+    const bool early = frame.arrival && line.lateness({frame.stamp.time, *frame.arrival}) < -kTooEarly;
+    release(line.at(frame.stamp.time), early ? kMeasuring : "", out);
+  }
+}
+
+void ArrivalFit::remember(const Point& point) {
+  if (!points_.empty() && point.stamp <= points_.back().stamp) return;
+  points_.push_back(point);
+  while (points_.front().stamp < point.stamp - kWindow || points_.size() > kMaxFrames) points_.pop_front();
+}
+
+// Of the lines under every point, the one nearest to them is the edge of their lower hull that is under their middle.
+ArrivalFit::Line ArrivalFit::fit() const {
+  const auto drift_between = [](const Point& from, const Point& to) {
+    return to_seconds(to.arrival - from.arrival) / to_seconds(to.stamp - from.stamp) - 1;
+  };
+  std::vector<Point> hull;
+  for (const Point& point : points_) {
+    while (hull.size() > 1 && drift_between(hull[hull.size() - 2], hull.back()) >= drift_between(hull.back(), point)) {
+      hull.pop_back();
+    }
+    hull.push_back(point);
+  }
+  Line line{hull.back()};
+  if (hull.size() == 1) return line;
+  const auto edge_end =
+      std::ranges::lower_bound(hull.begin() + 1, hull.end() - 1, points_[points_.size() / 2].stamp, {}, &Point::stamp);
+  line.drift = std::clamp(drift_between(*std::prev(edge_end), *edge_end), -kMaxDrift, kMaxDrift);
+  line.through = std::ranges::min(hull, {}, [&](const Point& point) { return line.lateness(point); });
+  return line;
+}
+
+Duration ArrivalFit::usual_lateness(const Line& line) const {
+  std::vector<Duration> all;
+  all.reserve(points_.size());
+  for (const Point& point : points_) all.push_back(line.lateness(point));
+  const auto middle = all.begin() + std::ssize(all) / 2;
+  std::ranges::nth_element(all, middle);
+  return *middle;
+}
+
+bool ArrivalFit::catching_up(const Line& line) const {
+  std::array least{Duration::max(), Duration::max()};  // in each half of the frames held
+  for (size_t i = 0; i < held_.size(); ++i) {
+    const Frame& frame = held_[i];
+    Duration& half = least[2 * i / held_.size()];
+    if (frame.arrival) half = std::min(half, line.lateness({frame.stamp.time, *frame.arrival}));
+  }
+  return least[0] != Duration::max() && least[1] < least[0] - std::max(tolerance_, kShortestDrop);
+}
+
+bool ArrivalFit::has_waited(Duration span, MachineTime now) const {
+  const auto first = std::ranges::find_if(held_, [](const Frame& frame) { return frame.arrival.has_value(); });
+  return first != held_.end() && now - first->arrival.value_or(now) > span;
+}
+
+// For the first frame held: by the quickest of them all.
+MachineTime ArrivalFit::guess() const {
+  std::optional<MachineTime> least;
+  for (const Frame& frame : held_) {
+    if (!frame.arrival) continue;
+    least =
+        std::min(least.value_or(MachineTime::max()), *frame.arrival - (frame.stamp.time - held_.front().stamp.time));
+  }
+  return least.value_or(MachineTime{});
+}
+
+std::string_view ArrivalFit::why_no_line() const {
+  constexpr Duration kShowsWithin = 4s;
+  constexpr int kMoreThanJitter = 200;  // one part in this many
+  const Duration arrivals = points_.back().arrival - points_.front().arrival;
+  if (arrivals < kShowsWithin) return kMeasuring;
+  const Duration stamps = points_.back().stamp - points_.front().stamp;
+  return std::chrono::abs(arrivals - stamps) > arrivals / kMoreThanJitter ? kWrongRate : kUneven;
+}
+
+void ArrivalFit::release(MachineTime time, std::string_view doubt, std::deque<Captured>& out) {
+  out.push_back({time, doubt.empty() ? held_.front().stamp.doubt : doubt});
+  held_.pop_front();
+}
+
+}  // namespace framealign::media

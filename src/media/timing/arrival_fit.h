@@ -1,0 +1,61 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "media/timing/stamp_smoother.h"
+
+namespace framealign::media {
+
+// Finds when each frame would have arrived had nothing delayed it, for an encoder whose stamps give only their spacing.
+//
+// Frames can be late but never early, so that is the line under the latest arrivals. A frame is vouched for only once
+// it, or a later one, has arrived on the line: stamps that count frames may be hiding one that the camera dropped.
+class ArrivalFit {
+ public:
+  struct Frame {
+    Captured stamp;                      // on the stream's own timeline
+    std::optional<MachineTime> arrival;  // if it says anything of the delay
+    bool stamps_jumped = false;          // since the last frame, so a new delay is no surprise
+  };
+
+  // In capture order. Each frame comes out once, in the same order.
+  void add(const Frame& frame, std::deque<Captured>& out);
+  void flush(std::deque<Captured>& out);
+  bool has_moved_earlier() const { return moved_earlier_; }  // so frames that it vouched for were placed late
+
+ private:
+  struct Point {
+    MachineTime stamp{};
+    MachineTime arrival{};
+  };
+  struct Line {
+    Point through;
+    double drift = 0;
+
+    MachineTime at(MachineTime stamp) const;
+    Duration lateness(const Point& point) const { return point.arrival - at(point.stamp); }
+  };
+
+  void follow(const Line& line, const Point& point, std::deque<Captured>& out);
+  void measure(const Point& point, std::deque<Captured>& out);
+  void measure_afresh();
+  void remember(const Point& point);
+  Line fit() const;
+  Duration usual_lateness(const Line& line) const;
+  bool catching_up(const Line& line) const;
+  bool has_waited(Duration span, MachineTime now) const;
+  MachineTime guess() const;
+  std::string_view why_no_line() const;
+  void release(MachineTime time, std::string_view doubt, std::deque<Captured>& out);
+
+  std::deque<Frame> held_;
+  std::deque<Point> points_;
+  std::optional<Line> line_;  // the last that was proved
+  bool following_ = false;
+  bool moved_earlier_ = false;
+  Duration tolerance_{};
+  MachineTime last_on_line_{};
+};
+
+}  // namespace framealign::media

@@ -1,0 +1,100 @@
+#include "media/timing/cadence.h"
+
+#include <algorithm>
+#include <cmath>
+#include <vector>
+
+namespace framealign::media {
+namespace {
+
+constexpr size_t kMaxStamps = 512;
+constexpr Duration kUsualDelay = 1500us;
+constexpr Duration kShortestPeriod = 2ms;  // closer stamps are from a burst
+constexpr Duration kLongestPeriod = 100s;
+constexpr size_t kBaselineFrames = 30;
+constexpr double kSameRate = 0.005;  // wider than the step from 60 to 59.94, and than a short measurement's error
+constexpr double kRoomInVariableRate = 1.15;
+
+Duration quantile(std::vector<Duration> values, size_t one_in) {
+  const auto chosen = values.begin() + static_cast<ptrdiff_t>(values.size() / one_in);
+  std::ranges::nth_element(values, chosen);
+  return *chosen;
+}
+
+// From frames far apart, so that the stamps' jitter and rounding count for little.
+Duration refine(Duration period, std::span<const TimelineTime> stamps) {
+  std::vector<int64_t> counts{0};
+  for (size_t i = 1; i < stamps.size(); ++i)
+    counts.push_back(counts.back() + nearest_periods(stamps[i] - stamps[i - 1], period));
+  std::vector<Duration> periods;
+  const size_t lag = std::min(stamps.size() / 2, kBaselineFrames);
+  for (size_t i = lag; i < stamps.size(); ++i) {
+    if (counts[i] > counts[i - lag]) periods.push_back((stamps[i] - stamps[i - lag]) / (counts[i] - counts[i - lag]));
+  }
+  return periods.empty() ? period : std::clamp(quantile(periods, 2), kShortestPeriod, kLongestPeriod);
+}
+
+double misfit(FrameRate rate, Duration period) { return std::abs(to_seconds(period) / to_seconds(rate.period()) - 1); }
+
+}  // namespace
+
+int64_t nearest_periods(Duration span, Duration period) { return std::llround(to_seconds(span) / to_seconds(period)); }
+
+bool is_whole_periods(Duration span, Duration period) {
+  const int64_t periods = nearest_periods(span, period);
+  return periods > 0 && std::chrono::abs(span - periods * period) < kUsualDelay;
+}
+
+void Cadence::add(TimelineTime pts) {
+  if (!stamps_.empty() && pts < stamps_.back()) stamps_.clear();
+  if (stamps_.size() == kMaxStamps) stamps_.pop_front();
+  stamps_.push_back(pts);
+}
+
+std::optional<Cadence::Reading> Cadence::read(size_t frames, Duration span) const {
+  std::vector<TimelineTime> stamps;
+  const auto full = [&] { return stamps.size() >= frames && stamps.front() - stamps.back() >= span; };
+  for (auto stamp = stamps_.rbegin(); stamp != stamps_.rend() && !full(); ++stamp) stamps.push_back(*stamp);
+  Reading reading{.full = full()};
+  std::ranges::reverse(stamps);
+  std::vector<Duration> intervals;
+  for (size_t i = 1; i < stamps.size(); ++i) {
+    const Duration interval = stamps[i] - stamps[i - 1];
+    if (interval >= kShortestPeriod && interval <= kLongestPeriod) intervals.push_back(interval);
+  }
+  if (intervals.empty()) return std::nullopt;
+
+  const auto is_steady_at = [&](Duration period) {
+    return 2 * std::ranges::count_if(intervals, [&](Duration interval) { return is_whole_periods(interval, period); }) >
+           std::ssize(intervals);
+  };
+  // A camera that leaves frames out shows its period in its short intervals. A busy machine makes those too short.
+  const Duration quick = quantile(intervals, 4);
+  const Duration usual = quantile(intervals, 2);
+  const Duration guess = usual < quick * 3 / 2 || !is_steady_at(quick) ? usual : quick;
+  reading.period = refine(guess, stamps);
+  if (!is_steady_at(reading.period)) reading.period = guess;
+  reading.steady = is_steady_at(reading.period);
+  if (!reading.steady) reading.period = quick;
+  return reading;
+}
+
+FrameRate nominal_rate(std::optional<Cadence::Reading> reading, std::span<const std::optional<FrameRate>> stated) {
+  for (const std::optional<FrameRate>& rate : stated) {
+    if (!rate || rate->period() < kShortestPeriod || rate->period() > kLongestPeriod) continue;
+    if (!reading) return *rate;
+    const bool has_room = to_seconds(rate->period()) < to_seconds(reading->period) * kRoomInVariableRate;
+    if (reading->steady ? misfit(*rate, reading->period) < kSameRate : has_room) return *rate;
+  }
+  if (!reading) return {};
+  const double measured = 1 / to_seconds(reading->period);
+  const auto whole = static_cast<uint32_t>(std::max(std::round(measured), 1.0));
+  const FrameRate plain{whole, 1};
+  const FrameRate ntsc{whole * 1000, 1001};
+  if (!reading->steady) return plain;
+  if (misfit(plain, reading->period) > kSameRate) return {static_cast<uint32_t>(std::ceil(measured * 100 - 0.5)), 100};
+  const bool has_ntsc_form = whole % 24 == 0 || whole % 30 == 0;
+  return has_ntsc_form && misfit(ntsc, reading->period) < misfit(plain, reading->period) ? ntsc : plain;
+}
+
+}  // namespace framealign::media

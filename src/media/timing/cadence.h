@@ -1,0 +1,35 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <span>
+
+#include "agent/capture/anchor_fit.h"
+
+namespace framealign::media {
+
+// Whether a span is a whole number of periods, give or take a stamp's usual delay.
+bool is_whole_periods(Duration span, Duration period);
+int64_t nearest_periods(Duration span, Duration period);
+
+// Measures a camera's frame rate from its stamps.
+class Cadence {
+ public:
+  struct Reading {
+    Duration period{};    // if it is not steady, a short one
+    bool steady = false;  // most frames come a whole number of periods after the last
+    bool full = false;    // it had as many stamps as were asked for
+  };
+
+  void add(TimelineTime pts);  // in capture order
+  // Over the latest stamps: at least so many, spanning at least so long.
+  std::optional<Reading> read(size_t frames, Duration span) const;
+
+ private:
+  std::deque<TimelineTime> stamps_;
+};
+
+// The rate that a camera is known by: the first of the stated ones that agrees with the reading, or else a usual one.
+FrameRate nominal_rate(std::optional<Cadence::Reading> reading, std::span<const std::optional<FrameRate>> stated);
+
+}  // namespace framealign::media

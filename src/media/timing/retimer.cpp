@@ -1,0 +1,234 @@
+#include "media/timing/retimer.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+namespace framealign::media {
+namespace {
+
+// The first frames wait until this much of the stream shows a steady rate, or else for so long.
+constexpr size_t kFirstFrames = 12;
+constexpr Duration kFirstSpan = 350ms;
+constexpr Duration kRateShowsWithin = 1s;
+constexpr size_t kLeastFrames = 4;
+constexpr size_t kMostFirstFrames = 512;
+// From then on, the rate is read this often, over this much.
+constexpr int64_t kFramesBetweenReadings = 16;
+constexpr size_t kLaterFrames = 32;
+constexpr Duration kLaterSpan = 1500ms;
+constexpr int kSmootherFollows = 850;  // a period that differs by one part in this many
+constexpr int kSameRate = 200;
+constexpr Duration kWrongRateFor = 5s;
+
+constexpr std::string_view kCounted =
+    "every timestamp is a whole number of frames, so they count frames and do not read a clock; ffmpeg needs "
+    "-use_wallclock_as_timestamps 1, -framerate 90000 for raw input, -fps_mode passthrough and -enc_time_base 1:90000";
+constexpr std::string_view kUnsteady =
+    "the timestamps keep no steady frame rate, so late or rounded ones cannot be told from true ones; if the rate does "
+    "vary, declare the encoder's delay";
+constexpr std::string_view kSlowerThanStated =
+    "frames come at a lower rate than --fps, so the encoder may be falling behind; if the camera is that slow, leave "
+    "--fps out";
+constexpr std::string_view kFallingBehind =
+    "the timestamps count frames, and have fallen behind their arrival; stamp each frame from a clock";
+
+}  // namespace
+
+void Retimer::start_run(int reorder_depth) {
+  bundler_.flush(settled_);
+  bundle_settled(false);
+  bundler_ = Bundler(0ns);
+  decode_clock_.reset();
+  starts_run_ = depth_ = reorder_depth;
+}
+
+void Retimer::note_jump() {
+  flush();
+  bundler_ = Bundler(0ns);
+  decode_clock_.reset();
+  fit_ = {};
+  cadence_ = {};
+  evidence_.skip();
+  last_pts_.reset();
+  wrong_rate_since_.reset();
+  since_.reset();
+}
+
+void Retimer::add(Packet picture) {
+  const Timing& timing = picture.timing;
+  if (!since_) since_ = picture.arrival.time;
+  last_arrival_ = picture.arrival.time;
+  clock_ = timing.stamp.clock;
+  if (!rate_) software_stamps_ = !options_.declared_delay || StampReader::reads_time_of_day(timing.stamp);
+  if (picture.stated_rate) stated_rate_ = picture.stated_rate;
+  // Only the order of these DTSs matters, so the period need not be known yet.
+  if (!decode_clock_) decode_clock_.emplace(depth_, 1ns);
+  bundler_.add({.pts = timing.pts, .dts = decode_clock_->next(timing.pts)}, settled_);
+  unbundled_.push_back(std::move(picture));
+  bundle_settled(true);
+  if (find_rate(false)) judge_turns();
+}
+
+void Retimer::flush() {
+  bundler_.flush(settled_);
+  bundle_settled(false);
+  if (bundles_.empty() || !find_rate(true)) return;
+  judge_turns();
+  if (smoother_) smoother_->flush(smoothed_);
+  pass_smoothed();
+  fit_.flush(fitted_);
+  pass_smoothed();
+}
+
+void Retimer::bundle_settled(bool whole) {
+  while (!settled_.empty()) {
+    TimedBundle& bundle = bundles_.emplace_back(TimedBundle{.starts_run = std::exchange(starts_run_, std::nullopt)});
+    const size_t size = settled_.front().bundle_size;
+    std::vector<size_t> by_rank(size);
+    for (size_t i = 0; i < size; ++i, settled_.pop_front(), unbundled_.pop_front()) {
+      by_rank[settled_.front().rank] = i;
+      bundle.ranks.push_back(settled_.front().rank);
+      bundle.frames.push_back(std::move(unbundled_.front()));
+      greatest_lead_ = std::max(greatest_lead_, int64_t{bundle.ranks.back()} - static_cast<int64_t>(i));
+    }
+    for (size_t turn = 0; turn < size; ++turn) {
+      const Packet& picture = bundle.frames[by_rank[turn]];
+      const TimelineTime pts = picture.timing.pts;
+      unjudged_.push_back({.pts = pts,
+                           .stamp = options_.declared_delay ? Captured{MachineTime(pts.time_since_epoch())}
+                                                            : stamps_.read(picture, true),
+                           .arrival = whole ? std::optional(bundle.frames[turn].arrival.at_machine()) : std::nullopt});
+      cadence_.add(pts);
+    }
+  }
+}
+
+bool Retimer::find_rate(bool must) {
+  if (rate_) return true;
+  const std::optional<Cadence::Reading> reading = cadence_.read(kFirstFrames, kFirstSpan);
+  const bool waited =
+      unjudged_.size() >= kLeastFrames && last_arrival_ - since_.value_or(last_arrival_) > kRateShowsWithin;
+  must = must || waited || unjudged_.size() >= kMostFirstFrames;
+  if (!must && !(reading && reading->full && reading->steady)) return false;
+  const FrameRate rate = nominal_rate(reading, std::array{options_.rate, stated_rate_, last_measured_});
+  ClockEvidence evidence;
+  for (const Turn& turn : unjudged_) evidence.add(turn.pts, rate.period());
+  const bool needs_evidence = !options_.declared_delay && clock_ == SenderClock::wall;
+  // An encoder that is starting can look steady at some other rate for a moment.
+  const bool as_stated = rate == options_.rate || rate == stated_rate_ || rate == last_measured_;
+  if (!must && ((needs_evidence && !evidence.found()) || (software_stamps_ && !as_stated))) return false;
+  rate_ = rate;
+  evidence_ = evidence;
+  evidence_.skip();
+  reading_ = {rate.period(), !reading || reading->steady};
+  return true;
+}
+
+void Retimer::judge_turns() {
+  for (; !unjudged_.empty(); unjudged_.pop_front()) {
+    Turn& turn = unjudged_.front();
+    follow_cadence(turn);
+    turn.stamps_jumped =
+        reading_.steady && last_pts_ && !is_whole_periods(turn.pts - *last_pts_, reading_.period) && !software_stamps_;
+    last_pts_ = turn.pts;
+    evidence_.add(turn.pts, reading_.period);
+    if (turn.arrival && turn.stamp.doubt.empty()) ages_.add(turn.stamp.time, *turn.arrival);
+    smoothing_.push_back(turn);
+    if (smoother_) {
+      smoother_->add(turn.stamp, smoothed_);
+    } else {
+      smoothed_.push_back(turn.stamp);
+    }
+    pass_smoothed();
+  }
+}
+
+void Retimer::follow_cadence(const Turn& turn) {
+  const auto reading = ++turns_ % kFramesBetweenReadings == 0 ? cadence_.read(kLaterFrames, kLaterSpan) : std::nullopt;
+  if (reading && reading->full) {
+    // A camera that leaves out frames keeps its period, and so does one that is nearly as it was.
+    const int64_t periods = std::max<int64_t>(nearest_periods(reading->period, reading_.period), 1);
+    const Duration error = reading->period / periods - reading_.period;
+    if (reading->steady && (error > reading_.period / kSmootherFollows || error < -reading_.period / kSameRate)) {
+      reading_.period = reading->period;
+    }
+    reading_.steady = reading->steady;
+    wrong_rate_since_ = contradicts_rate(*reading) ? std::optional(wrong_rate_since_.value_or(turn.pts)) : std::nullopt;
+  }
+  const bool smooths = software_stamps_ && reading_.steady;
+  if (smoother_ && (!smooths || smoother_->period() != reading_.period)) {
+    smoother_->flush(smoothed_);
+    smoother_.reset();
+  }
+  if (smooths && !smoother_) smoother_.emplace(reading_.period);
+}
+
+// A slower camera only leaves ticks empty. One that is faster would have two frames on a tick.
+bool Retimer::contradicts_rate(const Cadence::Reading& reading) const {
+  const Duration period = rate().period();
+  if (!reading.steady) return reading.period < period * 3 / 4;
+  if (reading.period < period * 19 / 20) return true;
+  // The first frames may have been too few to tell 60 from 59.94.
+  const bool is_near = std::chrono::abs(reading.period - period) < period / kSameRate;
+  return is_near && rate_ != options_.rate && rate_ != stated_rate_ && nominal_rate(reading, {}) != rate_;
+}
+
+bool Retimer::needs_new_rate() const {
+  return wrong_rate_since_ && last_pts_ && *last_pts_ - *wrong_rate_since_ > kWrongRateFor;
+}
+
+std::optional<FrameRate> Retimer::best_rate() const {
+  return needs_new_rate() ? nominal_rate(cadence_.read(kLaterFrames, kWrongRateFor), {}) : rate_;
+}
+
+bool Retimer::has_moved_earlier() const {
+  return fit_.has_moved_earlier() || first_lead_.value_or(greatest_lead_) < greatest_lead_;
+}
+
+void Retimer::pass_smoothed() {
+  for (; !smoothed_.empty(); smoothed_.pop_front(), smoothing_.pop_front()) {
+    Captured time = smoothed_.front();
+    const Turn& turn = smoothing_.front();
+    if (options_.declared_delay) {
+      fit_.add({time, turn.arrival, turn.stamps_jumped}, fitted_);
+      continue;
+    }
+    // Stamps that count would fail other tests too, but that is not what is wrong with them.
+    const std::string_view fault = timeline_fault();
+    if (!fault.empty() && turn.stamp.doubt.empty()) time.doubt = fault;
+    times_.push_back(time);
+  }
+  for (; !fitted_.empty(); fitted_.pop_front()) {
+    Captured& time = times_.emplace_back(fitted_.front());
+    if (!first_lead_ && time.doubt.empty()) first_lead_ = greatest_lead_;
+    if (time.time != MachineTime{})
+      time.time -= options_.declared_delay.value_or(0ns) + greatest_lead_ * reading_.period;
+  }
+}
+
+std::string_view Retimer::timeline_fault() const {
+  if (!reading_.steady) return kUnsteady;
+  // A live GStreamer source may expose exactly by its pipeline's clock. No camera does so by the time of day.
+  if (!evidence_.found() && clock_ == SenderClock::wall) return kCounted;
+  if (!evidence_.found() && ages_.falling_behind()) return kFallingBehind;
+  const Duration stated = options_.rate ? options_.rate->period() : reading_.period;
+  const Duration nearest = stated * std::max<int64_t>(nearest_periods(reading_.period, stated), 1);
+  const bool slower = reading_.period > stated && std::chrono::abs(reading_.period - nearest) > nearest / kSameRate;
+  return slower ? kSlowerThanStated : "";
+}
+
+std::optional<TimedBundle> Retimer::take() {
+  if (bundles_.empty() || times_.size() < bundles_.front().frames.size()) return std::nullopt;
+  TimedBundle bundle = std::move(bundles_.front());
+  bundles_.pop_front();
+  for (size_t i = 0; i < bundle.frames.size(); ++i, times_.pop_front()) bundle.times.push_back(times_.front());
+  const Captured& time = bundle.times[bundle.ranks.front()];
+  const Packet& picture = bundle.frames.front();
+  const MachineTime since = since_.value_or(MachineTime::max());
+  tie_ = {picture.timing.pts, time.time, options_.declared_delay ? time.doubt : timeline_fault(),
+          picture.arrival.time >= since ? since : tie_.value_or(Tie{}).since};
+  return bundle;
+}
+
+}  // namespace framealign::media

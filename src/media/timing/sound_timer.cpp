@@ -1,0 +1,103 @@
+#include "media/timing/sound_timer.h"
+
+#include <utility>
+
+namespace framealign::media {
+namespace {
+
+constexpr Duration kJump = 1s;
+constexpr Duration kSoundMayStepBack = 100ms;
+constexpr Duration kTracksJumpWithin = 2s;  // of each other
+constexpr Duration kWaitForPictures = 450ms;
+constexpr Duration kWaitForTie = 1800ms;
+constexpr Duration kMostMuxing = 10s;
+
+constexpr std::string_view kNoTie = "the sound's timestamps are not on the picture's timeline";
+constexpr std::string_view kFallingBehind =
+    "the timestamps count samples, and have fallen behind their arrival; have them follow the time of day, or declare "
+    "the encoder's delay";
+
+}  // namespace
+
+bool stamps_jumped(const Packet& earlier, const Packet& later, Duration may_step_back) {
+  const Duration step = later.timing.dts() - earlier.timing.dts();
+  return step < -may_step_back || step > later.arrival.time - earlier.arrival.time + kJump;
+}
+
+void SoundTimer::add(size_t track_number, Packet frame, bool alone) {
+  Track& track = tracks_[track_number];
+  const bool jumped = track.last && stamps_jumped(*track.last, frame, kSoundMayStepBack);
+  if (jumped) track.since = frame.arrival.time;
+  track.last = {.timing = frame.timing, .arrival = frame.arrival};
+  const Captured time = options_.declared_delay ? Captured{} : stamps_.read(frame, false);
+  track.waiting.push_back({{track_number, std::move(frame), time}, alone, track.since});
+  if (alone && leader_.value_or(track_number) == track_number) lead(track.waiting.back(), jumped);
+}
+
+void SoundTimer::lead(const Waiting& frame, bool jumped) {
+  const Packet& packet = frame.timed.frame;
+  leader_ = frame.timed.track;
+  if (jumped) {
+    fit_.flush(fitted_);
+    take_fitted();
+    fit_ = {};
+    ages_ = {};
+  }
+  const Tie tie{.pts = packet.timing.pts, .since = frame.since};
+  if (options_.declared_delay) {
+    fitting_.push_back(tie);
+    fit_.add({{MachineTime(packet.timing.pts.time_since_epoch())}, packet.arrival.at_machine()}, fitted_);
+    return take_fitted();
+  }
+  if (frame.timed.time.doubt.empty()) ages_.add(frame.timed.time.time, packet.arrival.time);
+  tie_ = tie;
+  tie_->doubt = ages_.falling_behind() ? kFallingBehind : "";
+}
+
+void SoundTimer::take_fitted() {
+  for (; !fitted_.empty(); fitted_.pop_front(), fitting_.pop_front()) {
+    Tie& tie = tie_.emplace(fitting_.front());
+    tie.time = fitted_.front().time - options_.declared_delay.value_or(0ns);
+    tie.doubt = fitted_.front().doubt;
+  }
+}
+
+bool SoundTimer::has_verdict(const Waiting& frame, MachineTime now) const {
+  const Packet& packet = frame.timed.frame;
+  if (now > packet.arrival.time + kWaitForTie) return true;
+  if (!tie_ || tie_->since + kTracksJumpWithin < frame.since) return false;
+  if (!options_.declared_delay || tie_->pts >= packet.timing.pts) return true;
+  // Pictures that wait for a keyframe must not hold up the sound.
+  return !frame.alone && tie_->doubt.empty() && now > packet.arrival.time + kWaitForPictures;
+}
+
+Captured SoundTimer::time_of(const Waiting& frame) const {
+  const Packet& packet = frame.timed.frame;
+  Captured time = frame.timed.time;
+  if (options_.declared_delay) {
+    if (!tie_) return {.doubt = kNoTie};
+    time.time = tie_->time + (packet.timing.pts - tie_->pts);
+    const Duration beyond_declared = packet.arrival.at_machine() - time.time - *options_.declared_delay;
+    if (std::chrono::abs(beyond_declared) > kMostMuxing || time.time > packet.arrival.time + kJump)
+      return {.doubt = kNoTie};
+  }
+  if (time.doubt.empty()) time.doubt = tie_ ? tie_->doubt : kNoTie;
+  return time;
+}
+
+std::vector<SoundTimer::Timed> SoundTimer::take(MachineTime now) {
+  if (now == MachineTime::max()) {
+    fit_.flush(fitted_);
+    take_fitted();
+  }
+  std::vector<Timed> ready;
+  for (Track& track : tracks_) {
+    for (; !track.waiting.empty() && has_verdict(track.waiting.front(), now); track.waiting.pop_front()) {
+      track.waiting.front().timed.time = time_of(track.waiting.front());
+      ready.push_back(std::move(track.waiting.front().timed));
+    }
+  }
+  return ready;
+}
+
+}  // namespace framealign::media

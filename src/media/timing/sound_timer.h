@@ -1,0 +1,59 @@
+#pragma once
+
+#include <array>
+#include <deque>
+
+#include "media/timing/retimer.h"
+
+namespace framealign::media {
+
+// Finds the capture times of a camera's sound. It shares the picture's timeline, and so the picture's verdict. Sound
+// alone is judged by its first track.
+class SoundTimer {
+ public:
+  struct Timed {
+    size_t track = 0;
+    Packet frame;
+    Captured time;
+  };
+
+  SoundTimer(StampReader& stamps, const TimingOptions& options) : stamps_(stamps), options_(options) {}
+
+  void add(size_t track, Packet frame, bool alone);
+  void follow(const Tie& pictures) { tie_ = pictures; }
+  // Whatever has a verdict, or has waited long enough for one. MachineTime::max() gives all.
+  std::vector<Timed> take(MachineTime now);
+
+ private:
+  struct Waiting {
+    Timed timed;
+    bool alone = false;
+    MachineTime since{};  // when its track's stamps last jumped
+  };
+  struct Track {
+    std::optional<Packet> last;  // without its payload
+    MachineTime since{};
+    std::deque<Waiting> waiting;
+  };
+
+  void lead(const Waiting& frame, bool jumped);
+  void take_fitted();
+  bool has_verdict(const Waiting& frame, MachineTime now) const;
+  Captured time_of(const Waiting& frame) const;
+
+  StampReader& stamps_;
+  TimingOptions options_;
+  std::array<Track, kMaxTracks> tracks_;
+  std::optional<Tie> tie_;
+
+  std::optional<size_t> leader_;
+  ArrivalFit fit_;
+  std::deque<Tie> fitting_;
+  std::deque<Captured> fitted_;
+  AgeWatch ages_;
+};
+
+// Whether two frames of one track, in decode order, are from different timelines.
+bool stamps_jumped(const Packet& earlier, const Packet& later, Duration may_step_back);
+
+}  // namespace framealign::media

@@ -1,0 +1,60 @@
+#include "media/timing/stamp_reader.h"
+
+namespace framealign::media {
+namespace {
+
+constexpr Duration kMaxAge = 10s;
+static_assert(kMaxAge < ClockHistory::kLength);
+constexpr Duration kDistrustFor = 3s;  // a stamp in the future shows a fault that its neighbours share
+constexpr Duration kLongestClockReading = 100us;
+
+constexpr std::string_view kOtherHost =
+    "the stream may come from another host, whose clock is not ours; use a pipe or loopback, or declare the delay";
+constexpr std::string_view kNotTimeOfDay =
+    "the timestamps are not this machine's time of day; ffmpeg needs -use_wallclock_as_timestamps 1 and -copyts, and "
+    "for RTP -start_time_realtime 1";
+constexpr std::string_view kInTheFuture =
+    "frames are stamped later than they arrive, so the sender adds its own delay; GStreamer's rtpbin needs "
+    "rtcp-sync-send-time=false, and ffmpeg's RTP needs -copyts and -start_time_realtime 1";
+constexpr std::string_view kClockStepped = "this machine's time of day stepped; this heals by itself";
+
+}  // namespace
+
+StampReader::StampReader(Host& host, bool on_this_machine) : host_(host), on_this_machine_(on_this_machine) {
+  watch_clocks();
+}
+
+void StampReader::watch_clocks() {
+  for (const SenderClock clock : {SenderClock::wall, SenderClock::monotonic}) {
+    MachineTime before{};
+    Duration reading{};
+    do {
+      before = host_.now();
+      reading = read_clock(clock);
+    } while (host_.now() - before > kLongestClockReading);
+    clocks_[static_cast<size_t>(clock)].add(before, reading);
+  }
+}
+
+bool StampReader::reads_time_of_day(const Stamp& stamp) {
+  return stamp.clock == SenderClock::wall && std::chrono::abs(read_clock(stamp.clock) - stamp.reading) < kMaxAge;
+}
+
+Captured StampReader::read(const Packet& packet, bool is_picture) {
+  const Stamp& stamp = packet.timing.stamp;
+  const MachineTime arrival = packet.arrival.time;
+  if (!on_this_machine_) return {.doubt = kOtherHost};
+  if (!stamp.fault.empty()) return {.doubt = stamp.fault};
+  const ClockHistory& clock = clocks_[static_cast<size_t>(stamp.clock)];
+  const std::optional<MachineTime> time = clock.when(stamp.reading, arrival - last_age_);
+  if (!time) return {.doubt = kClockStepped};
+  const Duration age = arrival - *time;
+  if (age < 0ns && clock.has_stepped()) return {.doubt = kClockStepped};
+  if (std::chrono::abs(age) > kMaxAge) return {.doubt = kNotTimeOfDay};
+  if (age < 0ns && is_picture) distrust_until_ = arrival + kDistrustFor;
+  if (arrival < distrust_until_) return {.doubt = kInTheFuture};
+  if (is_picture) last_age_ = age;
+  return {*time};
+}
+
+}  // namespace framealign::media

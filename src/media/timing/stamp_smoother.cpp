@@ -1,0 +1,126 @@
+#include "media/timing/stamp_smoother.h"
+
+#include <algorithm>
+
+#include "media/timing/cadence.h"
+
+namespace framealign::media {
+namespace {
+
+constexpr Duration kOnTime = 2ms;
+// One part in this many: how much longer than declared the period may be, and how much longer than measured.
+constexpr int kSlackOfDeclared = 700;
+constexpr int kSlackOfMeasured = 3500;
+constexpr int64_t kFramesToMeasure = 180;
+// How many frames must keep a new distance. A busy machine can stamp many in a row a little late, but hardly all of
+// them late by whole periods.
+constexpr size_t kProofOfDrop = 12;
+constexpr size_t kProofOfNewPhase = 36;
+constexpr size_t kMaxHeldFrames = 300;
+constexpr std::string_view kStampedLate =
+    "frames were stamped late, in a burst; the encoder is starting, stopping or overloaded";
+
+}  // namespace
+
+StampSmoother::StampSmoother(Duration period) : period_(period), longest_period_(period + period / kSlackOfDeclared) {}
+
+void StampSmoother::add(Captured frame, std::deque<Captured>& out) {
+  if (!frame.doubt.empty()) {
+    flush(out);
+    out.push_back(frame);
+    return;
+  }
+  held_.push_back(frame.time);
+  while (release_caught_up(out) || release_steady(out) || release_sparse(out)) {
+  }
+}
+
+// With no time to see whether late stamps catch up, they cannot be believed.
+void StampSmoother::flush(std::deque<Captured>& out) {
+  for (const MachineTime stamp : held_) {
+    out.push_back({last_ ? *last_ + (stamp + kOnTime - *last_) / period_ * period_ : stamp, kStampedLate});
+  }
+  held_.clear();
+  last_.reset();
+}
+
+bool StampSmoother::release_caught_up(std::deque<Captured>& out) {
+  if (!last_) return false;
+  MachineTime expected = *last_;
+  const auto on_time = std::ranges::find_if(held_, [&](MachineTime stamp) {
+    expected += longest_period_;
+    return stamp <= expected + kOnTime;
+  });
+  if (on_time == held_.end()) return false;
+  for (auto count = on_time - held_.begin(); count >= 0; --count) {
+    last_ = std::min(held_.front(), *last_ + longest_period_);
+    out.push_back({*last_});
+    held_.pop_front();
+    measure_period();
+  }
+  return true;
+}
+
+void StampSmoother::measure_period() {
+  if (++measured_frames_ < kFramesToMeasure) return;
+  const Duration slack = period_ / kSlackOfDeclared;
+  const Duration measured =
+      std::clamp((*last_ - measured_from_) / measured_frames_, period_ - period_ / kSlackOfMeasured, period_ + slack);
+  longest_period_ = measured + measured / kSlackOfMeasured;
+  measured_from_ = *last_;
+  measured_frames_ = 0;
+}
+
+size_t StampSmoother::proof_needed(MachineTime start) const {
+  if (held_.size() >= kMaxHeldFrames) return 1;
+  const bool dropped = !last_ || (start - *last_ + kOnTime / 2) % period_ < kOnTime;
+  return dropped ? kProofOfDrop : kProofOfNewPhase;
+}
+
+// Starts afresh at the first held frame that the ones after it do not show to be late. Those before it may be from
+// either side of a drop.
+bool StampSmoother::release_steady(std::deque<Captured>& out) {
+  if (held_.size() < kProofOfDrop) return false;
+  const auto start_by = [&](size_t frame) { return held_[frame] - period_ * static_cast<int64_t>(frame); };
+  MachineTime start = start_by(0);
+  for (size_t frame = 1; frame < held_.size(); ++frame) start = std::min(start, start_by(frame));
+  size_t first = 0;
+  while (start_by(first) > start + kOnTime) ++first;
+  if (held_.size() - first < proof_needed(start)) return false;
+
+  for (size_t frame = 0; frame <= first; ++frame) {
+    last_ = start + period_ * static_cast<int64_t>(frame);
+    out.push_back({*last_, frame < first ? kStampedLate : ""});
+    held_.pop_front();
+  }
+  measured_from_ = *last_;
+  measured_frames_ = 0;
+  return true;
+}
+
+// A camera that leaves out many frames never keeps one distance for long. But its stamps keep to its periods, as late
+// ones do not.
+bool StampSmoother::release_sparse(std::deque<Captured>& out) {
+  constexpr size_t kLeastFrames = 3;
+  if (held_.size() < kLeastFrames || held_.back() - held_.front() < period_ * int64_t{kProofOfDrop}) return false;
+  size_t whole = 0;
+  bool sparse = false;
+  for (size_t frame = 1; frame < held_.size(); ++frame) {
+    const Duration interval = held_[frame] - held_[frame - 1];
+    if (held_[frame] - period_ * static_cast<int64_t>(frame) < held_.front() - kOnTime) return false;
+    if (!is_whole_periods(interval, period_)) continue;
+    ++whole;
+    sparse = sparse || interval > period_ * 3 / 2;
+  }
+  if (!sparse || 2 * whole < held_.size()) return false;
+  // One late stamp puts two intervals off, so a frame needs either of its own to be whole.
+  const bool on_time =
+      (last_ && is_whole_periods(held_[0] - *last_, period_)) || is_whole_periods(held_[1] - held_[0], period_);
+  last_ = measured_from_ = held_.front();
+  measured_frames_ = 0;
+  out.push_back({*last_, on_time ? "" : kStampedLate});
+  held_.pop_front();
+  return true;
+}
+
+}  // namespace framealign::media

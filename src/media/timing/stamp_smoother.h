@@ -1,0 +1,46 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string_view>
+
+#include "base/core/time.h"
+
+namespace framealign::media {
+
+// A frame's capture time on this machine's clock. If there is a doubt, it is a guess, or zero for none.
+struct Captured {
+  MachineTime time{};
+  std::string_view doubt;  // a literal
+};
+
+// Takes the scheduling delay out of the stamps of a camera with a fixed rate. A stamp can be late but never early, so a
+// frame was captured at its stamp or a period after the frame before it, whichever is sooner.
+//
+// A late stamp and a dropped frame look alike at first. So a late frame is held until the stamps catch up, which means
+// that nothing was dropped, or until they have kept their new distance for a while.
+class StampSmoother {
+ public:
+  explicit StampSmoother(Duration period);
+
+  // In capture order. Each frame comes out once, in the same order.
+  void add(Captured frame, std::deque<Captured>& out);
+  void flush(std::deque<Captured>& out);
+  Duration period() const { return period_; }
+
+ private:
+  bool release_caught_up(std::deque<Captured>& out);
+  bool release_steady(std::deque<Captured>& out);
+  bool release_sparse(std::deque<Captured>& out);
+  size_t proof_needed(MachineTime start) const;
+  void measure_period();
+
+  Duration period_;
+  Duration longest_period_;  // a little more than the camera's own, so that the times keep up with it
+  std::optional<MachineTime> last_;
+  MachineTime measured_from_{};
+  int64_t measured_frames_ = 0;
+  std::deque<MachineTime> held_;
+};
+
+}  // namespace framealign::media

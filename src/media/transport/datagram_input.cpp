@@ -1,0 +1,158 @@
+#include <poll.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <sstream>
+#include <utility>
+
+#include "media/transport/inputs.h"
+#include "media/transport/rtp_stream.h"
+
+namespace framealign::media {
+namespace {
+
+constexpr int kDatagramsAtOnce = 64;
+
+// A port to listen at, and what the sender says comes there.
+struct Medium {
+  Address address;
+  std::string description;
+  bool is_picture = true;
+};
+
+// The picture comes first. libavformat reads the rest of each description.
+Result<std::vector<Medium>> read_sdp(const std::string& path) {
+  const Result<std::string> text = read_file(path);
+  if (!text) return tl::unexpected(text.error());
+  std::vector<Medium> media(1);  // the first holds what the session says of them all
+  std::istringstream lines(*text);
+  for (std::string line; std::getline(lines, line);) {
+    std::istringstream words(line);
+    std::string first;
+    words >> first;
+    if (first.starts_with("m=")) {
+      media.push_back({.address = media.front().address, .is_picture = first == "m=video"});
+      words >> media.back().address.port;
+    }
+    if (std::string& host = media.back().address.host; first == "c=IN" && words >> first >> host) {
+      host.resize(std::min(host.find('/'), host.size()));
+    } else {
+      media.back().description += line + '\n';
+    }
+  }
+  media.erase(media.begin());
+  std::erase_if(media,
+                [](const Medium& medium) { return !medium.is_picture && !medium.description.starts_with("m=audio"); });
+  const auto sounds = std::ranges::stable_partition(media, &Medium::is_picture);
+  if (sounds.begin() != media.begin()) media.erase(media.begin() + 1, sounds.begin());
+  if (media.empty()) return failure("{} describes no picture or sound", path);
+  media.resize(std::min(media.size(), media.front().is_picture ? kMaxTracks : kMaxSoundTracks));
+  return media;
+}
+
+// MPEG-TS, RTP, or one inside the other, whichever comes.
+class DatagramInput final : public Input {
+ public:
+  DatagramInput(const InputOptions& options, PieceSink& sink, Host& host)
+      : options_(options), sink_(sink), host_(host), transport_stream_(options.program, sink, host) {}
+
+  Result<> listen(const Medium& medium, bool with_pictures) {
+    const Result<Endpoint> at = Endpoint::parse("udp://" + medium.address.text(), {});
+    if (!at) return tl::unexpected(at.error());
+    const bool has_reports = options_.from.kind != Endpoint::Kind::udp;
+    if (has_reports && at->address.port == UINT16_MAX)
+      return failure("RTP needs the next port up for its sender reports");
+    if (!at->on_this_machine && options_.from.on_this_machine && options_.expect_reports) {
+      return failure("{} is beyond loopback, so its stream needs --declared-delay-ms", at->address.text());
+    }
+    RtpStream& stream =
+        streams_.emplace_back(RtpStream::Options{.track = streams_.size() + (with_pictures ? 0 : 1),
+                                                 .description = medium.description,
+                                                 .codec = options_.codec,
+                                                 .expect_reports = options_.expect_reports,
+                                                 .leader = streams_.empty() ? nullptr : &streams_.front(),
+                                                 .with_pictures = with_pictures && !medium.is_picture},
+                              sink_, transport_stream_);
+    // Reports are read first, since a sender's first comes just before its first frame.
+    for (int above = has_reports ? 1 : 0; above >= 0; --above) {
+      Result<Descriptor> socket =
+          listen_udp({at->address.host, static_cast<uint16_t>(at->address.port + above)}, host_);
+      if (!socket) return tl::unexpected(socket.error());
+      watched_.push_back({.fd = socket->get(), .events = POLLIN});
+      ports_.push_back({std::move(*socket), &stream, above == 1});
+    }
+    return {};
+  }
+
+  Result<> run(const KeepWaiting& keep_waiting) override {
+    transport_stream_.run([&] {
+      ::poll(watched_.data(), watched_.size(), kInputPollInterval / 1ms);
+      bool drained = true;
+      for (size_t index = 0; index < ports_.size(); ++index) {
+        if (watched_[index].revents != 0 && !receive(ports_[index])) drained = false;
+      }
+      const bool going_on = keep_waiting();
+      for (RtpStream& stream : streams_) {
+        if (drained || !going_on) stream.tend(going_on ? host_.now() : MachineTime::max());
+      }
+      return going_on;
+    });
+    return {};
+  }
+
+ private:
+  struct Port {
+    Descriptor socket;
+    RtpStream* stream = nullptr;
+    bool for_reports = false;
+  };
+
+  // False if more may be waiting.
+  bool receive(const Port& port) {
+    for (int count = 0; count < kDatagramsAtOnce; ++count) {
+      const ssize_t size = ::recv(port.socket.get(), buffer_.data(), buffer_.size(), MSG_DONTWAIT);
+      if (size < 0) return true;
+      const ByteView datagram = ByteView(buffer_).first(static_cast<size_t>(size));
+      if (is_bare_transport_stream(datagram)) {
+        if (!port.for_reports) transport_stream_.add_datagram(datagram, {host_.now()});
+      } else if (!port.for_reports || !RtpHeader::parse(datagram)) {
+        port.stream->add(datagram, host_.now());
+      }
+    }
+    return false;
+  }
+
+  // Bare MPEG-TS may be cut anywhere, so at udp:// a datagram is RTP only if it is unmistakably so.
+  bool is_bare_transport_stream(ByteView datagram) const {
+    if (options_.from.kind != Endpoint::Kind::udp) return !datagram.empty() && datagram[0] >> 6 != std::byte{2};
+    const std::optional<RtpHeader> header = RtpHeader::parse(datagram);
+    return !transport_stream_.between_packets() ||
+           !(header ? header->holds_transport_stream() : is_sender_report(datagram));
+  }
+
+  InputOptions options_;
+  PieceSink& sink_;
+  Host& host_;
+  TsReader transport_stream_;
+  std::deque<RtpStream> streams_;
+  std::vector<Port> ports_;
+  std::vector<pollfd> watched_;
+  std::vector<std::byte> buffer_ = std::vector<std::byte>(kLargestDatagram);
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Input>> open_datagrams(const InputOptions& options, PieceSink& sink, Host& host) {
+  const Result<std::vector<Medium>> media = options.from.kind == Endpoint::Kind::sdp
+                                                ? read_sdp(options.from.path)
+                                                : std::vector<Medium>{{.address = options.from.address}};
+  if (!media) return tl::unexpected(media.error());
+  auto input = std::make_unique<DatagramInput>(options, sink, host);
+  for (const Medium& medium : *media) {
+    if (auto listening = input->listen(medium, media->front().is_picture); !listening)
+      return tl::unexpected(listening.error());
+  }
+  return input;
+}
+
+}  // namespace framealign::media

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "media/transport/input.h"
+
+// The kinds of input behind open_input().
+namespace framealign::media {
+
+Result<std::unique_ptr<Input>> open_pipe(const InputOptions& options, PieceSink& sink, Host& host);
+Result<std::unique_ptr<Input>> open_srt(const InputOptions& options, PieceSink& sink, Host& host);
+Result<std::unique_ptr<Input>> open_datagrams(const InputOptions& options, PieceSink& sink, Host& host);
+Result<std::unique_ptr<Input>> open_session(const InputOptions& options, PieceSink& sink, Host& host);  // RTSP, RTMP
+
+}  // namespace framealign::media

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <memory>
+
+#include "media/transport/rtp_order.h"
+#include "media/transport/ts_reader.h"
+
+namespace framealign::media {
+
+// One port's RTP, from one source after another. libavformat unpacks it, and any MPEG-TS goes to `transport_stream`.
+class RtpStream {
+ public:
+  struct Options {
+    size_t track = 0;
+    std::string description;  // its part of an SDP file, if there is one
+    Codec codec = Codec::h264;
+    bool expect_reports = true;
+    const RtpStream* leader = nullptr;  // of the same sender, whose timeline this one takes
+    bool with_pictures = false;
+  };
+
+  RtpStream(Options options, PieceSink& sink, TsReader& transport_stream);
+  ~RtpStream();
+
+  void add(ByteView datagram, MachineTime now);  // RTP or RTCP
+  void tend(MachineTime now);                    // MachineTime::max() gives up all that waits
+
+ private:
+  struct Source;
+  struct Report {
+    uint32_t source = 0;
+    uint32_t ticks = 0;
+    Stamp stamp;
+  };
+
+  void add_report(ByteView datagram);
+  bool reported() const;
+  void pass(const RtpPacket& packet);
+  bool open_depacketiser(const RtpHeader& header);
+  Timing timing_of(uint32_t ticks, MachineTime arrival);
+
+  Options options_;
+  PieceSink& sink_;
+  TsReader& transport_stream_;
+  std::unique_ptr<Source> source_;
+  std::optional<Report> report_;
+};
+
+}  // namespace framealign::media

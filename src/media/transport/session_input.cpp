@@ -1,0 +1,125 @@
+#include <algorithm>
+#include <array>
+#include <cstdarg>
+#include <mutex>
+#include <thread>
+#include <utility>
+
+#include "media/transport/demuxer.h"
+#include "media/transport/inputs.h"
+#include "media/transport/track_reader.h"
+
+namespace framealign::media {
+namespace {
+
+constexpr Duration kSilentAfter = 5s;
+constexpr Duration kCallAgainAfter = 1s;
+constexpr std::string_view kNoCaptureTimes =
+    "RTSP and RTMP cannot show when a frame was captured; declare the encoder's delay with --declared-delay-ms";
+
+// libavformat's RTMP listener takes any stream key. Only its log tells that the key was wrong.
+thread_local bool heard_wrong_key = false;
+
+void watch_for_wrong_keys() {
+  static std::once_flag once;
+  std::call_once(once, av_log_set_callback, [](void* source, int level, const char* format, va_list arguments) {
+    if (std::string_view(format).starts_with("Unexpected stream %s")) {
+      heard_wrong_key = true;
+    } else {
+      av_log_default_callback(source, level, format, arguments);
+    }
+  });
+}
+
+// An RTSP camera that we call, or an RTMP encoder that calls us. libavformat has the connection.
+class SessionInput final : public Input {
+ public:
+  SessionInput(Endpoint from, PieceSink& sink, Host& host) : from_(std::move(from)), sink_(sink), host_(host) {
+    if (!is_rtsp()) watch_for_wrong_keys();
+  }
+
+  Result<> run(const KeepWaiting& keep_waiting) override {
+    while (keep_waiting()) {
+      Demuxer demuxer;
+      heard_wrong_key = false;
+      const int code = open(demuxer, keep_waiting);
+      if (!keep_waiting()) break;
+      if (code == AVERROR(EADDRINUSE) || code == AVERROR(EADDRNOTAVAIL) || code == AVERROR(EACCES)) {
+        if (!is_rtsp()) return check(code, "listen at " + from_.url());
+      }
+      if (heard_wrong_key && has_key()) {
+        sink_.remark("an encoder with the wrong stream key was turned away");
+      } else if (code >= 0) {
+        read(demuxer, keep_waiting);
+      } else if (is_rtsp()) {
+        sink_.refuse(0, check(code, "play " + from_.url()).error());
+      }
+      const MachineTime next_try = host_.now() + (is_rtsp() ? kCallAgainAfter : kInputPollInterval);
+      while (host_.now() < next_try && keep_waiting()) std::this_thread::sleep_for(kInputPollInterval);
+    }
+    return {};
+  }
+
+ private:
+  bool is_rtsp() const { return from_.kind == Endpoint::Kind::rtsp; }
+  bool has_key() const { return std::ranges::count(from_.path, '/') > 1 && !from_.path.ends_with('/'); }
+
+  int open(Demuxer& demuxer, const KeepWaiting& keep_waiting) const {
+    const std::string patience = std::to_string(kSilentAfter / 1us);
+    if (!is_rtsp()) {
+      return demuxer.open_url("flv", from_.url() + (from_.path.empty() ? "/live" : from_.path),
+                              {{"rtmp_listen", "1"}, {"rw_timeout", patience}, {"protocol_whitelist", "rtmp,tcp"}},
+                              keep_waiting);
+    }
+    // Over UDP, libavformat would keep losses to itself.
+    const std::string login = from_.login.empty() ? "" : from_.login + '@';
+    return demuxer.open_url("rtsp", "rtsp://" + login + from_.address.text() + from_.path,
+                            {{"rtsp_transport", "tcp"}, {"timeout", patience}, {"protocol_whitelist", "tcp"}},
+                            keep_waiting);
+  }
+
+  void read(Demuxer& demuxer, const KeepWaiting& keep_waiting) {
+    std::array<TrackReader, kMaxTracks> readers;
+    while (const AVPacket* packet = keep_waiting() ? demuxer.next() : nullptr) {
+      const std::span streams(demuxer.context().streams, demuxer.context().nb_streams);
+      const AVStream& stream = *streams[packet->stream_index];
+      const AVMediaType type = stream.codecpar->codec_type;
+      const auto earlier =
+          static_cast<size_t>(std::ranges::count(streams.first(packet->stream_index), type,
+                                                 [](const AVStream* other) { return other->codecpar->codec_type; }));
+      const bool wanted =
+          type == AVMEDIA_TYPE_AUDIO ? earlier < kMaxSoundTracks : type == AVMEDIA_TYPE_VIDEO && earlier == 0;
+      if (!wanted || (packet->flags & AV_PKT_FLAG_CORRUPT) != 0) continue;
+      Piece piece{
+          .track = type == AVMEDIA_TYPE_AUDIO ? 1 + earlier : 0,
+          .timing = timing_of(*packet, stream.time_base),
+          .arrival = {host_.now()},
+          .with_pictures = std::ranges::any_of(streams, [](const AVStream* any) { return can_carry_picture(*any); })};
+      readers[piece.track].pass(stream, *packet, piece, sink_);
+    }
+    sink_.end_of_stream();
+  }
+
+  static std::optional<Timing> timing_of(const AVPacket& packet, AVRational tick) {
+    if (packet.pts == AV_NOPTS_VALUE) return std::nullopt;
+    const auto span_of = [&](int64_t ticks) {
+      constexpr int64_t kMaxNs = int64_t{1} << 59;  // keeps sums of wild stamps from overflowing
+      return Duration(std::clamp(av_rescale_q(ticks, tick, kNanoseconds), -kMaxNs, kMaxNs));
+    };
+    return Timing{.pts = TimelineTime(span_of(packet.pts)),
+                  .decode_lead = packet.dts == AV_NOPTS_VALUE ? 0ns : span_of(packet.pts) - span_of(packet.dts),
+                  .stamp = {.fault = kNoCaptureTimes}};
+  }
+
+  Endpoint from_;
+  PieceSink& sink_;
+  Host& host_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Input>> open_session(const InputOptions& options, PieceSink& sink, Host& host) {
+  return std::make_unique<SessionInput>(options.from, sink, host);
+}
+
+}  // namespace framealign::media

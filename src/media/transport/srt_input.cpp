@@ -1,0 +1,97 @@
+#include <array>
+#include <thread>
+#include <utility>
+
+#include "media/common/srt_socket.h"
+#include "media/transport/inputs.h"
+#include "media/transport/ts_reader.h"
+
+namespace framealign::media {
+namespace {
+
+// SRT takes 5 s to notice a dead peer, which is longer than a restarted encoder keeps calling. So a new caller replaces
+// one that has fallen silent, and is turned away if the old one goes on.
+constexpr Duration kSilentAfter = 250ms;
+constexpr Duration kCallerWaits = 2s;
+constexpr int kMessagesAtOnce = 64;
+
+class SrtInput final : public Input {
+ public:
+  SrtInput(SrtSocket listener, const InputOptions& options, PieceSink& sink, Host& host)
+      : listener_(std::move(listener)),
+        from_(options.from),
+        sink_(sink),
+        host_(host),
+        reader_(options.program, sink, host) {}
+
+  Result<> run(const KeepWaiting& keep_waiting) override {
+    while (keep_waiting()) {
+      const SrtSocket connection = listener_ ? await_caller() : call(keep_waiting);
+      if (!connection) continue;
+      const Duration latency = connection.receive_latency();
+      last_heard_ = host_.now() + latency;
+      reader_.run([&] { return receive(connection, latency) && keep_waiting(); });
+    }
+    return {};
+  }
+
+ private:
+  SrtSocket await_caller() {
+    if (caller_) return std::exchange(caller_, {});
+    listener_.await_input(kInputPollInterval, {});
+    return listener_.accept();
+  }
+
+  SrtSocket call(const KeepWaiting& keep_waiting) {
+    Result<SrtSocket> connection = SrtSocket::call(from_, keep_waiting);
+    if (connection) return std::move(*connection);
+    if (keep_waiting()) sink_.refuse(0, connection.error());
+    std::this_thread::sleep_for(kReconnectInterval);
+    return {};
+  }
+
+  // False once this connection is over.
+  bool receive(const SrtSocket& connection, Duration latency) {
+    std::array<std::byte, SrtSocket::kLargestMessage> buffer{};
+    int messages = 0;
+    for (; messages < kMessagesAtOnce; ++messages) {
+      const Result<size_t> size = connection.receive(buffer);
+      if (!size) return false;
+      if (*size == 0) break;
+      last_heard_ = host_.now();
+      reader_.add(ByteView(buffer).first(*size), {last_heard_, latency});
+    }
+    if (messages > 0) return true;
+    if (caller_ && host_.now() - last_heard_ > kSilentAfter) return false;
+    if (connection.await_input(kInputPollInterval, listener_)) answer();
+    if (caller_ && host_.now() - called_at_ > kCallerWaits + latency) {
+      sink_.remark("a second encoder called while the first was sending, and was turned away");
+      caller_ = {};
+    }
+    return true;
+  }
+
+  void answer() {
+    caller_ = listener_.accept();
+    called_at_ = host_.now();
+  }
+
+  SrtSocket listener_;
+  Endpoint from_;
+  PieceSink& sink_;
+  Host& host_;
+  TsReader reader_;
+  SrtSocket caller_;
+  MachineTime called_at_{};
+  MachineTime last_heard_{};
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Input>> open_srt(const InputOptions& options, PieceSink& sink, Host& host) {
+  Result<SrtSocket> listener = options.from.srt.call ? Result<SrtSocket>() : SrtSocket::listen(options.from);
+  if (!listener) return tl::unexpected(listener.error());
+  return std::make_unique<SrtInput>(std::move(*listener), options, sink, host);
+}
+
+}  // namespace framealign::media

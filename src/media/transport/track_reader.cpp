@@ -1,0 +1,141 @@
+#include "media/transport/track_reader.h"
+
+#include <utility>
+
+#include "media/common/bit_reader.h"
+#include "media/common/sound_syntax.h"
+
+namespace framealign::media {
+namespace {
+
+std::string refusal_of(const AVCodecParameters& parameters) {
+  if (parameters.codec_id == AV_CODEC_ID_OPUS)
+    return "the sound is Opus with an unusual map of channels; use -mapping_family 1";
+  const AVCodecDescriptor* codec = avcodec_descriptor_get(parameters.codec_id);
+  std::string name = "in an unknown format";
+  if (codec != nullptr)
+    name = codec->long_name == nullptr ? codec->name : fmt::format("{} ({})", codec->long_name, codec->name);
+  return parameters.codec_type == AVMEDIA_TYPE_AUDIO
+             ? fmt::format(
+                   "the sound is {}; only AAC in ADTS, Opus, MP2, MP3 and AC-3 are carried; --no-audio ignores it",
+                   name)
+             : fmt::format("the picture is {}; only H.264 and HEVC are carried", name);
+}
+
+// In MPEG-TS, each Opus packet follows a header that has its length. Empty if there is no whole one.
+ByteView take_opus_packet(ByteView& rest) {
+  const unsigned flags = byte_at(rest, 1);
+  size_t at = 2;
+  size_t size = 0;
+  for (unsigned byte = 0xff; byte == 0xff; size += byte) byte = byte_at(rest, at++);
+  for (const unsigned trim : {0x10U, 0x08U}) at += (flags & trim) != 0 ? 2 : 0;
+  if ((flags & 0x04) != 0) at += 1 + byte_at(rest, at);
+  if (at + size > rest.size()) return rest = {};
+  return std::exchange(rest, rest.subspan(at + size)).subspan(at, size);
+}
+
+bool has_opus_control_header(ByteView bytes) { return BitReader(bytes).bits(11) == 0x3ff; }
+
+}  // namespace
+
+class TrackReader::AdtsWrapper {
+ public:
+  explicit AdtsWrapper(const AVCodecParameters& parameters) {
+    AVFormatContext* muxer = nullptr;
+    invariant(avformat_alloc_output_context2(&muxer, nullptr, "adts", nullptr) >= 0);
+    muxer_.reset(muxer);
+    muxer->pb = &memory_.io();
+    AVStream* stream = avformat_new_stream(muxer, nullptr);
+    invariant(stream != nullptr && avcodec_parameters_copy(stream->codecpar, &parameters) >= 0);
+    stream->codecpar->codec_tag = 0;
+    stream->codecpar->sample_rate = 1;  // the muxer reads the true one from the setup
+    started_ = avformat_write_header(muxer, nullptr) >= 0;
+  }
+
+  bool started() const { return started_; }
+  std::vector<std::byte> wrap(ByteView frame) {
+    const Owned<AVPacket> packet = packet_of(frame);
+    packet->pts = packet->dts = frames_++;
+    av_write_frame(muxer_.get(), packet.get());
+    return memory_.take();
+  }
+
+ private:
+  MemoryFile memory_;
+  Owned<AVFormatContext> muxer_;
+  int64_t frames_ = 0;
+  bool started_ = false;
+};
+
+TrackReader::TrackReader() = default;
+TrackReader::~TrackReader() = default;
+
+bool can_carry_picture(const AVStream& stream) {
+  const std::optional<Codec> codec = codec_of(stream.codecpar->codec_id);
+  return codec && is_video(*codec);
+}
+
+void TrackReader::set_up(const AVCodecParameters& parameters, ByteView setup) {
+  const Owned<AVCodecParameters> own(avcodec_parameters_alloc());
+  invariant(own && avcodec_parameters_copy(own.get(), &parameters) >= 0);
+  set_extradata(*own, setup);
+  codec_ = parameters.codec_id;
+  format_.reset();
+  to_annex_b_.reset();
+  to_adts_.reset();
+  const std::optional<Codec> codec = codec_of(codec_);
+  if (!codec) return;
+  format_ = codec == Codec::opus ? opus_format_of(*own) : static_cast<uint32_t>(*codec);
+  if (codec == Codec::aac && !setup.empty()) {
+    to_adts_ = std::make_unique<AdtsWrapper>(*own);
+    if (!to_adts_->started()) format_.reset();
+  }
+  if (!is_video(*codec)) return;
+  // A setup that is not Annex B means that each unit follows its length, as in MP4.
+  if (byte_at(setup, 0) != 0)
+    to_annex_b_ = open_filter(codec == Codec::hevc ? "hevc_mp4toannexb" : "h264_mp4toannexb", *own);
+  const ByteView sets = to_annex_b_ ? extradata_of(*to_annex_b_->par_out) : setup;
+  new_parameter_sets_.assign(sets.begin(), sets.end());
+}
+
+void TrackReader::pass(const AVStream& stream, const AVPacket& packet, Piece piece, PieceSink& sink) {
+  const AVCodecParameters& parameters = *stream.codecpar;
+  const ByteView new_setup = side_data_of(packet, AV_PKT_DATA_NEW_EXTRADATA);
+  if (codec_ != parameters.codec_id || !new_setup.empty()) {
+    set_up(parameters, new_setup.empty() ? extradata_of(parameters) : new_setup);
+  }
+  if (!format_) return sink.refuse(piece.track, refusal_of(parameters));
+  piece.format = *format_;
+  piece.bytes = view_of(packet);
+  if (std::exchange(lost_, false)) piece.after_loss = true;
+  if (can_carry_picture(stream)) return pass_picture(piece, sink);
+  if (codec_ == AV_CODEC_ID_OPUS) return pass_opus(piece, sink);
+  const std::vector<std::byte> wrapped = to_adts_ ? to_adts_->wrap(piece.bytes) : std::vector<std::byte>();
+  if (to_adts_) piece.bytes = wrapped;
+  sink.add(piece);
+}
+
+void TrackReader::pass_picture(Piece piece, PieceSink& sink) {
+  const Owned<AVPacket> converted = to_annex_b_ ? run_filter(*to_annex_b_, piece.bytes) : nullptr;
+  lost_ = to_annex_b_ && !converted;
+  if (lost_) return;
+  if (converted) {
+    piece.bytes = view_of(*converted);
+    piece.end = Piece::End::of_frame;
+  }
+  const std::vector<std::byte> sets = std::exchange(new_parameter_sets_, {});
+  piece.parameter_sets = sets;
+  sink.add(piece);
+}
+
+void TrackReader::pass_opus(Piece piece, PieceSink& sink) {
+  if (!has_opus_control_header(piece.bytes)) return sink.add(piece);
+  for (ByteView rest = piece.bytes; has_opus_control_header(rest);) {
+    piece.bytes = take_opus_packet(rest);
+    sink.add(piece);
+    piece.timing.reset();
+    piece.after_loss = false;
+  }
+}
+
+}  // namespace framealign::media

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "media/transport/input.h"
+
+namespace framealign::media {
+
+// Passes one of libavformat's streams to a sink in the form that entries have, or refuses it by name.
+class TrackReader {
+ public:
+  TrackReader();
+  ~TrackReader();
+  TrackReader(const TrackReader&) = delete;
+  TrackReader& operator=(const TrackReader&) = delete;
+
+  // `piece` has all that the transport knows: its track, timing, arrival and losses.
+  void pass(const AVStream& stream, const AVPacket& packet, Piece piece, PieceSink& sink);
+
+ private:
+  class AdtsWrapper;
+
+  void set_up(const AVCodecParameters& parameters, ByteView setup);
+  void pass_picture(Piece piece, PieceSink& sink);
+  void pass_opus(Piece piece, PieceSink& sink);
+
+  AVCodecID codec_ = AV_CODEC_ID_NONE;
+  std::optional<uint32_t> format_;
+  Owned<AVBSFContext> to_annex_b_;
+  std::unique_ptr<AdtsWrapper> to_adts_;
+  std::vector<std::byte> new_parameter_sets_;
+  bool lost_ = false;
+};
+
+bool can_carry_picture(const AVStream& stream);
+
+}  // namespace framealign::media

@@ -1,0 +1,194 @@
+#include "media/transport/ts_cleaner.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "media/common/bit_reader.h"
+
+namespace framealign::media {
+namespace {
+
+constexpr int kNullPid = 0x1fff;
+constexpr size_t kMaxNotes = 1024;
+constexpr std::array<size_t, 3> kSpacings{188, 192, 204};  // some senders add a time or a checksum to each packet
+
+// One packet's header.
+struct Header {
+  explicit Header(ByteView packet) {
+    BitReader bits(packet);
+    broken = bits.skip(8).bits(1) != 0;
+    starts = bits.bits(1) != 0;
+    pid = static_cast<int>(bits.skip(1).bits(13));
+    const bool adapted = bits.skip(2).bits(1) != 0;
+    const bool has_payload = bits.bits(1) != 0;
+    counter = bits.bits(4);
+    const size_t adaptation = adapted ? 1 + bits.bits(8) : 0;
+    const unsigned flags = adaptation > 1 ? bits.bits(8) : 0;
+    discontinuous = (flags & 0x80) != 0;
+    if ((flags & 0x10) != 0) {
+      const uint64_t high = bits.bits(32);
+      pcr = high << 1 | bits.bits(1);
+    }
+    // The field is longer than its contents need, unless it has other contents than a PCR.
+    padded = adapted && (flags & 0x0f) == 0 && (flags == 0 || adaptation > (pcr ? 8U : 2U));
+    if (has_payload && 4 + adaptation < packet.size()) payload = packet.subspan(4 + adaptation);
+  }
+
+  bool broken = false;
+  bool starts = false;
+  bool discontinuous = false;
+  bool padded = false;
+  int pid = 0;
+  unsigned counter = 0;
+  std::optional<uint64_t> pcr;
+  ByteView payload;
+};
+
+// Only such a datagram can rightly equal a recent one.
+bool is_filler(ByteView datagram) {
+  constexpr size_t kPattern = 3;
+  const ByteView payload = Header(datagram.first(std::min(datagram.size(), kTsPacketBytes))).payload;
+  return payload.size() > kPattern &&
+         std::ranges::equal(payload.subspan(kPattern), payload.first(payload.size() - kPattern));
+}
+
+unsigned counter_after(ByteView packet) { return (byte_at(packet, 3) + 1) & 0xf; }
+
+}  // namespace
+
+void TsCleaner::Stream::lose() {
+  if (!skipping && !notes.empty()) notes.back().cut_short = !notes.back().padded;
+  lost = skipping = true;
+}
+
+void TsCleaner::note_loss() {
+  unread_.clear();
+  for (auto& [pid, stream] : streams_) stream.lose();
+}
+
+bool TsCleaner::continues_its_stream(ByteView packet) const {
+  const Header header(packet);
+  const auto stream = streams_.find(header.pid);
+  return stream != streams_.end() && header.counter == counter_after(stream->second.last);
+}
+
+void TsCleaner::add_datagram(ByteView bytes, Arrival arrival) {
+  const uint64_t hash = hash_of(bytes);
+  const bool seen = std::ranges::find(recent_datagrams_, hash) != recent_datagrams_.end();
+  if (seen && !(between_packets() && continues_its_stream(bytes) && is_filler(bytes))) return;
+  recent_datagrams_[datagrams_++ % recent_datagrams_.size()] = hash;
+  add(bytes, arrival);
+}
+
+void TsCleaner::add(ByteView bytes, Arrival arrival) {
+  unread_.insert(unread_.end(), bytes.begin(), bytes.end());
+  ByteView rest = unread_;
+  while (rest.size() >= kTsPacketBytes) {
+    // A packet that the next does not follow may be parts of two.
+    const auto next_is_at = [&](size_t at) { return at == rest.size() || (at < rest.size() && rest[at] == kTsSync); };
+    const bool whole = rest[0] == kTsSync && std::ranges::any_of(kSpacings, next_is_at);
+    if (!whole && rest[0] == kTsSync && rest.size() < kSpacings.back()) break;
+    if (whole) add_packet(rest.first(kTsPacketBytes), arrival);
+    rest = rest.subspan(whole ? kTsPacketBytes : 1);
+  }
+  unread_.erase(unread_.begin(), unread_.end() - std::ssize(rest));
+}
+
+void TsCleaner::add_packet(ByteView packet, Arrival arrival) {
+  const Header header(packet);
+  if (header.broken || header.pid == kNullPid) return;
+  const bool starts_pes = header.starts && BitReader(header.payload).bits(24) == 1;
+  const auto [found, is_new] =
+      starts_pes ? streams_.try_emplace(header.pid) : std::pair(streams_.find(header.pid), false);
+  if (found == streams_.end() || (header.starts && !starts_pes)) {
+    if (found != streams_.end()) streams_.erase(found);
+    if (header.starts) add_table(packet, header.payload);
+    if (!header.payload.empty()) clean_.insert(clean_.end(), packet.begin(), packet.end());
+    return;
+  }
+  Stream& stream = found->second;
+  if (header.payload.empty()) {
+    if (!stream.notes.empty() && !stream.notes.back().pcr) stream.notes.back().pcr = header.pcr;
+    return;
+  }
+  if (header.counter != counter_after(stream.last) && !is_new) {
+    const Header last(stream.last);
+    if (header.counter == last.counter && std::ranges::equal(header.payload, last.payload)) return;
+    const bool announced = header.discontinuous && starts_pes && (stream.notes.empty() || last.padded);
+    if (!announced) stream.lose();
+  }
+  std::ranges::copy(packet, stream.last.begin());
+  if (starts_pes) {
+    if (stream.notes.size() == kMaxNotes) stream.notes.pop_front();
+    stream.notes.push_back({.position = end_position(),
+                            .after_loss = std::exchange(stream.lost, false),
+                            .has_length = BitReader(header.payload).skip(32).bits(16) != 0});
+    stream.skipping = false;
+  }
+  if (stream.skipping) return;
+  if (!stream.notes.empty()) {
+    PesNotes& notes = stream.notes.back();
+    notes.arrival = arrival;
+    notes.padded = header.padded;
+    if (!notes.pcr) notes.pcr = header.pcr;
+  }
+  clean_.insert(clean_.end(), packet.begin(), packet.end());
+  clean_[clean_.size() - kTsPacketBytes + 3] = (packet[3] & std::byte{0xf0}) | std::byte(stream.next_counter++ & 0xf);
+}
+
+// It reads only as much of a program's map as fits in one packet, which is some twenty streams.
+void TsCleaner::add_table(ByteView packet, ByteView payload) {
+  constexpr unsigned kProgramMap = 2;
+  constexpr unsigned kPrivateData = 6;  // its descriptors say what it is
+  constexpr size_t kChecksumBytes = 4;
+  if (Header(packet).pid == 0) association_table_.assign(packet.begin(), packet.end());
+  const ByteView table = payload.subspan(std::min<size_t>(1 + byte_at(payload, 0), payload.size()));
+  if (byte_at(table, 0) != kProgramMap) return;
+  const auto length_at = [&](size_t at) { return size_t{(byte_at(table, at) & 0xf) << 8 | byte_at(table, at + 1)}; };
+  const size_t end = std::min(table.size() + kChecksumBytes, 3 + length_at(1));
+  bool changed = false;
+  for (size_t at = 12 + length_at(10); at + 5 + length_at(at + 3) + kChecksumBytes <= end;
+       at += 5 + length_at(at + 3)) {
+    const unsigned type = byte_at(table, at);
+    const uint64_t kind = type == kPrivateData ? hash_of(table.subspan(at + 5, length_at(at + 3))) : type;
+    const auto pid = static_cast<int>((byte_at(table, at + 1) & 0x1f) << 8 | byte_at(table, at + 2));
+    if (std::exchange(kinds_.try_emplace(pid, kind).first->second, kind) != kind) changed = true;
+  }
+  if (!changed) return;
+  breaks_.push_back(end_position());
+  for (auto& [pid, stream] : streams_) stream.lose();
+  clean_.insert(clean_.end(), association_table_.begin(), association_table_.end());
+}
+
+size_t TsCleaner::read(std::span<std::byte> into) {
+  const int64_t until = breaks_.empty() ? end_position() : breaks_.front();
+  const size_t size = std::min(into.size(), static_cast<size_t>(until - read_position_));
+  std::ranges::copy(ByteView(clean_).subspan(read_, size), into.begin());
+  read_position_ += static_cast<int64_t>(size);
+  read_ += size;
+  if (read_ == clean_.size()) {
+    clean_.clear();
+    read_ = 0;
+  }
+  return size;
+}
+
+void TsCleaner::start_reading() {
+  if (at_break()) breaks_.pop_front();
+  origin_ = read_position_;
+}
+
+std::optional<TsCleaner::PesNotes> TsCleaner::take(int pid, int64_t position) {
+  const auto stream = streams_.find(pid);
+  if (stream == streams_.end()) return std::nullopt;
+  std::deque<PesNotes>& notes = stream->second.notes;
+  bool skipped = false;
+  for (; !notes.empty() && notes.front().position < origin_ + position; notes.pop_front()) skipped = true;
+  if (notes.empty() || notes.front().position != origin_ + position) return std::nullopt;
+  PesNotes found = notes.front();
+  notes.pop_front();
+  found.after_loss = found.after_loss || skipped;
+  return found;
+}
+
+}  // namespace framealign::media

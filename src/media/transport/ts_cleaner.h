@@ -1,0 +1,72 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "media/framing/packet.h"
+
+namespace framealign::media {
+
+inline constexpr size_t kTsPacketBytes = 188;
+inline constexpr std::byte kTsSync{0x47};
+
+// Stands before libavformat's demuxer. It takes out doubled packets and those of a PES packet whose start is lost, and
+// it notes what the demuxer does not pass on.
+class TsCleaner {
+ public:
+  struct PesNotes {
+    int64_t position = 0;
+    Arrival arrival;              // of its last packet
+    std::optional<uint64_t> pcr;  // at 90 kHz
+    bool after_loss = false;
+    bool has_length = false;
+    bool padded = false;     // so its sender ended it there
+    bool cut_short = false;  // or may be
+  };
+
+  void add(ByteView bytes, Arrival arrival);
+  void add_datagram(ByteView bytes, Arrival arrival);
+  void note_loss();  // of any number of packets, which counters of four bits may not show
+  bool between_packets() const { return unread_.empty(); }
+
+  size_t read(std::span<std::byte> into);  // up to any break
+  // The demuxer does not notice when a PID changes its codec, so a new one must take over here.
+  bool at_break() const { return !breaks_.empty() && breaks_.front() == read_position_; }
+  void start_reading();  // for a new demuxer
+  // About the PES packet that starts at this byte of what the demuxer has read. Call it in each PID's order.
+  std::optional<PesNotes> take(int pid, int64_t position);
+
+ private:
+  struct Stream {
+    std::array<std::byte, kTsPacketBytes> last{};
+    unsigned next_counter = 0;  // as we pass it on
+    bool lost = false;
+    bool skipping = false;
+    std::deque<PesNotes> notes;
+
+    void lose();
+  };
+
+  void add_packet(ByteView packet, Arrival arrival);
+  void add_table(ByteView packet, ByteView payload);
+  bool continues_its_stream(ByteView packet) const;
+  int64_t end_position() const { return read_position_ + static_cast<int64_t>(clean_.size() - read_); }
+
+  std::vector<std::byte> unread_;
+  std::vector<std::byte> clean_;
+  size_t read_ = 0;  // of `clean_`
+  int64_t read_position_ = 0;
+  int64_t origin_ = 0;
+  std::deque<int64_t> breaks_;
+  std::map<int, Stream> streams_;  // those of PES packets
+  std::map<int, uint64_t> kinds_;  // by PID
+  std::vector<std::byte> association_table_;
+  std::array<uint64_t, 8> recent_datagrams_{};
+  size_t datagrams_ = 0;
+};
+
+}  // namespace framealign::media

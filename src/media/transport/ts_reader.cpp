@@ -1,0 +1,170 @@
+#include "media/transport/ts_reader.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/core/limits.h"
+
+namespace framealign::media {
+namespace {
+
+constexpr Duration kTablesWithin = 1s;  // the standard has them at least twice a second
+constexpr Duration kProgramWithin = 3s;
+constexpr size_t kBytesToRecognise = 2048;
+// The demuxer holds the last PES packet until it is told that the stream has ended.
+constexpr Duration kStreamEndsAfter = kEncoderGoneAfter - 2s;
+// A muxer that runs each DTS ahead of the PCR may have added twice as much to every stamp, as ffmpeg does by default.
+constexpr Duration kHarmlessMuxDelay = 250us;
+constexpr Duration kMuxDelayShowsWithin = 3s;
+constexpr std::string_view kMuxDelay =
+    "the muxer has a delay, which may move every PTS by twice as much; give ffmpeg -mpegts_copyts 1 -muxdelay 0";
+
+std::span<const unsigned> streams_of(const AVProgram& program) {
+  return {program.stream_index, program.nb_stream_indexes};
+}
+
+bool has(const AVFormatContext& demuxer, const AVProgram& program, AVMediaType type) {
+  return std::ranges::any_of(streams_of(program),
+                             [&](unsigned index) { return demuxer.streams[index]->codecpar->codec_type == type; });
+}
+
+std::string not_a_transport_stream(std::vector<std::byte> start) {
+  const auto size = static_cast<int>(start.size());
+  start.resize(start.size() + AVPROBE_PADDING_SIZE);
+  const AVProbeData probe{.filename = "", .buf = reinterpret_cast<unsigned char*>(start.data()), .buf_size = size};
+  const AVInputFormat* format = av_probe_input_format(&probe, 1);
+  if (format == nullptr || format->long_name == nullptr || std::string_view(format->name).starts_with("mpegts")) {
+    return "bytes come, but they hold no MPEG-TS program with H.264, HEVC or sound; for RTP, use rtp://";
+  }
+  return fmt::format("the stream is {}, and only MPEG-TS is read here", format->long_name);
+}
+
+}  // namespace
+
+void TsReader::run(const Pump& pump) {
+  for (ended_ = false; !ended_;) {
+    cleaner_.start_reading();
+    Demuxer demuxer;
+    const auto opened = demuxer.open("mpegts", [&](std::span<std::byte> into) { return read(into, pump); },
+                                     {{"max_packet_size", std::to_string(kMaxFrameBytes)}, {"scan_all_pmts", "0"}});
+    while (const AVPacket* packet = opened ? demuxer.next() : nullptr) pass(demuxer.context(), *packet);
+    for (Track& track : tracks_) track.pid = 0;
+    if (std::exchange(first_heard_, std::nullopt)) sink_.end_of_stream();
+  }
+  cleaner_ = {};
+}
+
+int TsReader::read(std::span<std::byte> into, const Pump& pump) {
+  while (true) {
+    if (const size_t size = cleaner_.read(into); size > 0) return static_cast<int>(size);
+    if (ended_ || cleaner_.at_break()) return AVERROR_EOF;
+    const MachineTime heard = last_heard_;
+    ended_ = !pump();
+    if (first_heard_ && last_heard_ == heard && host_.now() - heard > kStreamEndsAfter) return AVERROR_EOF;
+  }
+}
+
+void TsReader::add(ByteView bytes, Arrival arrival) {
+  note_bytes(bytes, arrival.time);
+  cleaner_.add(bytes, arrival);
+}
+
+void TsReader::add_datagram(ByteView bytes, Arrival arrival) {
+  note_bytes(bytes, arrival.time);
+  cleaner_.add_datagram(bytes, arrival);
+}
+
+void TsReader::note_bytes(ByteView bytes, MachineTime now) {
+  if (!first_heard_) first_heard_ = now;
+  if (!puzzled_since_ || now - last_heard_ > kTablesWithin) {
+    puzzled_since_ = now;
+    first_bytes_.clear();
+  }
+  last_heard_ = now;
+  const ByteView wanted = bytes.first(std::min(bytes.size(), kBytesToRecognise - first_bytes_.size()));
+  first_bytes_.insert(first_bytes_.end(), wanted.begin(), wanted.end());
+  if (now - *puzzled_since_ < kProgramWithin) return;
+  puzzled_since_ = now;
+  sink_.refuse(0,
+               wanted_ ? fmt::format("the stream has no program {}", *wanted_) : not_a_transport_stream(first_bytes_));
+}
+
+// The first with a picture, or else the first with sound.
+const AVProgram* TsReader::choose_program(const AVFormatContext& demuxer) {
+  const std::span programs(demuxer.programs, demuxer.nb_programs);
+  if (wanted_) {
+    const auto found = std::ranges::find(programs, *wanted_, &AVProgram::id);
+    return found == programs.end() ? nullptr : *found;
+  }
+  const bool early = last_heard_ - first_heard_.value_or(last_heard_) < kTablesWithin;
+  for (const AVMediaType type : {AVMEDIA_TYPE_VIDEO, AVMEDIA_TYPE_AUDIO}) {
+    for (const AVProgram* program : programs) {
+      if (program->pmt_version < 0 && early) return nullptr;
+      if (!has(demuxer, *program, type)) continue;
+      if (std::ranges::count_if(programs, &AVProgram::nb_stream_indexes) > 1) {
+        sink_.remark(fmt::format("the stream has several programs; taking {}, unless given --program", program->id));
+      }
+      return program;
+    }
+  }
+  return nullptr;
+}
+
+void TsReader::pass(const AVFormatContext& demuxer, const AVPacket& packet) {
+  const AVStream& stream = *demuxer.streams[packet.stream_index];
+  const std::optional<TsCleaner::PesNotes> notes = cleaner_.take(stream.id, packet.pos);
+  const AVProgram* program = choose_program(demuxer);
+  if (program == nullptr) return;
+
+  std::optional<size_t> number;
+  const AVStream* picture = nullptr;
+  size_t sounds = 0;
+  for (const unsigned index : streams_of(*program)) {
+    const AVStream* other = demuxer.streams[index];
+    const AVMediaType type = other->codecpar->codec_type;
+    if (type == AVMEDIA_TYPE_VIDEO &&
+        (picture == nullptr || (!can_carry_picture(*picture) && can_carry_picture(*other)))) {
+      picture = other;
+    }
+    if (type == AVMEDIA_TYPE_AUDIO) ++sounds;
+    if (type == AVMEDIA_TYPE_AUDIO && other == &stream) number = sounds;
+  }
+  if (picture == &stream) number = 0;
+  if (!number) return;
+  if (*number >= kMaxTracks) return sink_.remark(fmt::format("only {} tracks of sound are carried", kMaxSoundTracks));
+  puzzled_since_.reset();
+
+  Track& track = tracks_[*number];
+  if (std::exchange(track.pid, stream.id) != stream.id) {
+    track.reader.emplace();
+    track.lost = true;
+  }
+  if (!notes || (notes->cut_short && !notes->has_length) || (packet.flags & AV_PKT_FLAG_CORRUPT) != 0) {
+    track.lost = true;
+    return;
+  }
+  Piece piece{.track = *number,
+              .arrival = notes->arrival,
+              .end = notes->has_length || notes->padded ? Piece::End::of_sending : Piece::End::unknown,
+              .after_loss = std::exchange(track.lost, false) || notes->after_loss,
+              .with_pictures = picture != nullptr && can_carry_picture(*picture)};
+  if (packet.pts != AV_NOPTS_VALUE) piece.timing = timing_of(packet, *notes);
+  if (track.reader) track.reader->pass(stream, packet, piece, sink_);
+}
+
+Timing TsReader::timing_of(const AVPacket& packet, const TsCleaner::PesNotes& notes) {
+  const auto pts = static_cast<uint64_t>(packet.pts);
+  const uint64_t dts = packet.dts == AV_NOPTS_VALUE ? pts : static_cast<uint64_t>(packet.dts);
+  if (notes.pcr && counter_.between(*notes.pcr, dts) > kHarmlessMuxDelay) {
+    mux_delay_until_ = notes.arrival.time + kMuxDelayShowsWithin;
+  }
+  const auto second = std::chrono::floor<std::chrono::seconds>(read_clock(SenderClock::wall));
+  const Duration time_of_day =
+      second + counter_.between(static_cast<uint64_t>(second.count()) * kVideoTicksPerSecond, pts);
+  return {.pts = counter_.unwrap(pts),
+          .decode_lead = counter_.between(dts, pts),
+          .stamp = {.reading = time_of_day, .fault = notes.arrival.time < mux_delay_until_ ? kMuxDelay : ""},
+          .has_dts = true};
+}
+
+}  // namespace framealign::media

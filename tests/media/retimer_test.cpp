@@ -1,0 +1,142 @@
+#include "media/timing/retimer.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "io/harness.h"
+
+namespace framealign::media {
+namespace {
+
+using namespace framealign::testing;
+using ::testing::HasSubstr;
+
+constexpr Duration kDelay = 200ms;
+
+// In seconds.
+struct Sent {
+  double capture = 0;
+  double stamp = 0;
+  double lateness = 0;  // beyond the declared delay
+};
+
+struct Verdict {
+  FrameRate rate;
+  double live_share = 0;
+  double worst_live_ms = 0;
+  double worst_guess_ms = 0;
+  double longest_hold_ms = 0;  // after the first two seconds
+  std::string last_doubt;
+};
+
+Verdict with_declared_delay(int frames, const std::function<Sent(int)>& sent_as) {
+  const auto host = must(RealHost::create());
+  StampReader stamps(*host, false);
+  Retimer retimer(stamps, {.declared_delay = kDelay});
+  retimer.start_run(0);
+  const MachineTime origin(1h);
+  Verdict verdict;
+  std::deque<MachineTime> captures;
+  MachineTime now{};
+  const auto judge = [&] {
+    for (; const std::optional<TimedBundle> bundle = retimer.take(); captures.pop_front()) {
+      const Captured& time = bundle->times.front();
+      double& worst = time.doubt.empty() ? verdict.worst_live_ms : verdict.worst_guess_ms;
+      worst = std::max(worst, std::abs(to_ms(time.time - captures.front())));
+      verdict.live_share += time.doubt.empty() ? 1.0 / frames : 0;
+      if (!time.doubt.empty() && captures.size() > 1) verdict.last_doubt = time.doubt;
+      const double hold = now > origin + 2s ? to_ms(now - bundle->frames.front().arrival.time) : 0;
+      verdict.longest_hold_ms = std::max(verdict.longest_hold_ms, hold);
+    }
+  };
+  for (int frame = 0; frame < frames; ++frame) {
+    const Sent sent = sent_as(frame);
+    now = std::max(now,
+                   captures.emplace_back(origin + from_seconds(sent.capture)) + kDelay + from_seconds(sent.lateness));
+    retimer.add({.timing = {TimelineTime(from_seconds(sent.stamp))}, .arrival = {now}, .key = frame == 0});
+    judge();
+  }
+  retimer.flush();
+  judge();
+  EXPECT_TRUE(captures.empty());
+  verdict.rate = retimer.rate();
+  return verdict;
+}
+
+TEST(DeclaredDelay, EveryFrameIsLiveFromTheFirstAtItsMeasuredRate) {
+  for (const FrameRate rate :
+       {FrameRate{60, 1}, {60000, 1001}, {25, 1}, {24000, 1001}, {21, 1}, {1250, 100}, {120, 1}, {1, 1}}) {
+    const double period = static_cast<double>(rate.seconds) / rate.frames;
+    const Verdict verdict = with_declared_delay(600, [&](int frame) { return Sent{frame * period, frame * period}; });
+    EXPECT_EQ(verdict.rate, rate) << rate.frames;
+    EXPECT_NEAR(verdict.live_share, 1, 1e-6) << rate.frames;
+    EXPECT_LT(verdict.worst_live_ms, 0.01) << rate.frames;
+  }
+}
+
+TEST(DeclaredDelay, StampsThatCountSixtyWhileNtscComesAreFollowed) {
+  const Verdict verdict =
+      with_declared_delay(6000, [](int frame) { return Sent{frame * 1.001 / 60, frame / 60.0, frame % 7 * 1e-4}; });
+  EXPECT_GT(verdict.live_share, 0.999);
+  EXPECT_LT(verdict.worst_live_ms, 1);
+}
+
+TEST(DeclaredDelay, StampsThatCountAnotherRateAreNeverLiveAndAreRecordedInTrueTime) {
+  const Verdict verdict = with_declared_delay(400, [](int frame) { return Sent{frame / 21.0, frame / 25.0}; });
+  EXPECT_EQ(verdict.live_share, 0);
+  EXPECT_LT(verdict.worst_guess_ms, 1);
+  for (const double true_rate : {24.0, 24.8, 24.9, 25.1, 25.3, 30.0}) {
+    EXPECT_LT(with_declared_delay(3000, [&](int frame) { return Sent{frame / true_rate, frame / 25.0}; }).worst_live_ms,
+              4)
+        << true_rate;
+  }
+}
+
+TEST(DeclaredDelay, ADropThatTheStampsHideAndAQueueOnThePathAreGapsAndHeal) {
+  const Verdict drop =
+      with_declared_delay(1800, [](int frame) { return Sent{(frame + (frame > 300 ? 1 : 0)) / 60.0, frame / 60.0}; });
+  const Verdict queue = with_declared_delay(
+      1800, [](int frame) { return Sent{frame / 60.0, frame / 60.0, frame / 300 == 1 ? 0.05 : 0}; });
+  for (const Verdict& verdict : {drop, queue}) {
+    EXPECT_LT(verdict.worst_live_ms, 1);
+    EXPECT_GT(verdict.live_share, 0.65);
+    EXPECT_THAT(verdict.last_doubt, HasSubstr("later than they did"));
+  }
+}
+
+TEST(DeclaredDelay, JitterStallsAndAVariableRateDoNoHarm) {
+  for (uint64_t seed = 0; seed < 50; ++seed) {
+    std::mt19937_64 random(seed);
+    std::exponential_distribution<double> jitter(1 / 0.004);
+    double capture = 0;
+    const Verdict verdict = with_declared_delay(1800, [&](int frame) {
+      capture += seed % 2 == 0 ? 1 / 60.0 : std::uniform_real_distribution(0.012, 0.05)(random);
+      const double stall = frame >= 900 ? std::max(0.5 - (frame - 900) * 0.006, 0.0) : 0;
+      return Sent{capture, capture * (1 + 100e-6), jitter(random) + stall};
+    });
+    ASSERT_LT(verdict.worst_live_ms, 4) << seed;
+    ASSERT_GT(verdict.live_share, 0.995) << seed;
+    ASSERT_LT(verdict.longest_hold_ms, 600) << seed;
+  }
+}
+
+TEST(StampSmoother, ACameraThatLeavesOutManyFramesIsFollowed) {
+  std::mt19937_64 random(1);
+  const Duration period = FrameRate().period();
+  StampSmoother smoother(period);
+  std::deque<Captured> out;
+  std::vector<MachineTime> captures{MachineTime(1h)};
+  for (int frame = 0; frame < 1000; ++frame) {
+    smoother.add({captures.back() + random() % 200 * 1us}, out);
+    captures.push_back(captures.back() + period * static_cast<int64_t>(1 + random() % 3));
+    ASSERT_LT(frame - std::ssize(out), 13);
+  }
+  for (size_t frame = 0; frame < out.size(); ++frame) {
+    ASSERT_EQ(out[frame].doubt, "") << frame;
+    ASSERT_LT(std::chrono::abs(out[frame].time - captures[frame]), 1ms) << frame;
+  }
+}
+
+}  // namespace
+}  // namespace framealign::media

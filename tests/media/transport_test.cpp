@@ -1,0 +1,307 @@
+#include <gmock/gmock.h>
+
+#include <random>
+#include <set>
+
+#include "io/harness.h"
+#include "made_streams.h"
+#include "media/transport/rtp_stream.h"
+
+namespace framealign::media {
+namespace {
+
+using namespace framealign::testing;
+using namespace made;
+using made::Frame;
+using ::testing::HasSubstr;
+
+int64_t ticks_of(Duration span) { return to_ticks(span, {1, kVideoTicksPerSecond}); }
+
+Buffer joined(const std::vector<ByteView>& units) {
+  Buffer frame;
+  for (const ByteView unit : units) append_unit(frame, unit);
+  return frame;
+}
+
+Buffer with_plain_start_codes(ByteView frame) { return joined(units_of(frame)); }
+
+// An input with no sockets.
+struct Rig {
+  void play(const std::vector<Buffer>& datagrams, bool as_rtp) {
+    auto next = datagrams.begin();
+    MachineTime now = host->now();
+    reader.run([&] {
+      if (next == datagrams.end()) {
+        rtp.tend(MachineTime::max());
+        return false;
+      }
+      now += 1ms;
+      as_rtp ? rtp.add(*next++, now) : reader.add_datagram(*next++, {now});
+      return true;
+    });
+    out.end_of_stream();
+  }
+
+  std::unique_ptr<RealHost> host = must(RealHost::create());
+  Collector out;
+  TsReader reader{{}, out, *host};
+  RtpStream rtp{{.expect_reports = false}, out, reader};
+};
+
+class Mangler {
+ public:
+  explicit Mangler(uint64_t seed) : random_(seed) {}
+  size_t below(size_t limit) { return random_() % limit; }
+
+  // Cut anywhere, with each stamp where the standard puts it: on the first picture that starts in a packet.
+  std::vector<Pes> recut(const std::vector<Frame>& frames) {
+    const size_t style = below(4);
+    Buffer all;
+    std::vector<size_t> starts;
+    std::set<size_t> cuts;
+    for (const Frame& frame : frames) {
+      starts.push_back(all.size());
+      if (style < 2 || frame.key || (style == 2 && below(3) == 0)) cuts.insert(all.size());
+      if (style == 1) cuts.insert(all.size() + 8 + below(frame.bytes.size() - 8));
+      if (style == 3 && below(2) == 0) cuts.insert(all.size() + 8 + below(frame.bytes.size() - 8));
+      all.insert(all.end(), frame.bytes.begin(), frame.bytes.end());
+    }
+    cuts.insert(all.size());
+    const bool has_length = below(2) == 0;
+    std::vector<Pes> packets;
+    for (auto cut = cuts.begin(); std::next(cut) != cuts.end(); ++cut) {
+      Pes& pes = packets.emplace_back(Pes{{all.data() + *cut, all.data() + *std::next(cut)}, {}, has_length});
+      const auto start = std::ranges::lower_bound(starts, *cut);
+      if (start == starts.end() || *start >= *std::next(cut)) continue;
+      pes.pts_and_dts = {frames[start - starts.begin()].pts, frames[start - starts.begin()].dts};
+    }
+    return packets;
+  }
+
+  std::vector<Buffer> in_datagrams(ByteView stream, bool as_rtp) {
+    const size_t size = as_rtp || below(2) == 0 ? kTsPacketBytes * (1 + below(7)) : 1472;
+    std::vector<Buffer> datagrams;
+    for (auto sequence = static_cast<uint16_t>(65500 + below(100)); !stream.empty(); ++sequence) {
+      const ByteView piece = stream.first(std::min(size, stream.size()));
+      datagrams.push_back(as_rtp ? rtp_packet(33, sequence, 0, false, piece) : Buffer(piece.begin(), piece.end()));
+      stream = stream.subspan(piece.size());
+    }
+    return datagrams;
+  }
+
+  std::vector<Buffer> as_rtp(Codec codec, const std::vector<Frame>& frames) {
+    const size_t most = 100 + below(1300);
+    const size_t header = codec == Codec::hevc ? 2 : 1;
+    const bool marks_every_unit = below(2) == 0;
+    const auto origin = static_cast<uint32_t>(-kPeriodTicks * static_cast<int64_t>(below(100)));
+    auto sequence = static_cast<uint16_t>(65500 + below(100));
+    std::vector<Buffer> datagrams;
+    for (const Frame& frame : frames) {
+      const std::vector<ByteView> units = units_of(frame.bytes);
+      for (const ByteView& unit : units) {
+        for (size_t at = header; at < unit.size(); at += most) {
+          const bool last = at + most >= unit.size();
+          Buffer payload(unit.begin(), unit.begin() + static_cast<ptrdiff_t>(header));
+          if (at > header || !last) make_fragment(codec, payload, (at == header ? 0x80 : 0) | (last ? 0x40 : 0));
+          std::ranges::copy(unit.subspan(at, std::min(most, unit.size() - at)), std::back_inserter(payload));
+          const bool marker = last && (marks_every_unit || &unit == &units.back());
+          datagrams.push_back(rtp_packet(96, sequence++, origin + static_cast<uint32_t>(frame.pts), marker, payload));
+        }
+      }
+    }
+    return datagrams;
+  }
+
+  void reorder(std::vector<Buffer>& datagrams) {
+    for (size_t at = 0; at + 5 < datagrams.size(); at += 5 + below(20))
+      std::swap(datagrams[at], datagrams[at + 1 + below(4)]);
+  }
+
+  void double_some(std::vector<Buffer>& datagrams) {
+    for (size_t at = below(20); at + 4 < datagrams.size(); at += 5 + below(30)) {
+      datagrams.insert(datagrams.begin() + static_cast<ptrdiff_t>(at + 1 + below(3)), Buffer(datagrams[at]));
+    }
+  }
+
+  void lose_some(std::vector<Buffer>& datagrams) {
+    for (size_t at = 20 + below(50); at + 3 < datagrams.size(); at += 1 + below(100)) {
+      datagrams.erase(datagrams.begin() + static_cast<ptrdiff_t>(at));
+    }
+  }
+
+ private:
+  static void make_fragment(Codec codec, Buffer& header, unsigned flags) {
+    const auto first = static_cast<unsigned>(header[0]);
+    header[0] = std::byte(codec == Codec::hevc ? 49 << 1 : (first & 0xe0) | 28);
+    header.push_back(std::byte(flags | (codec == Codec::hevc ? first >> 1 : first & 0x1f)));
+  }
+
+  std::mt19937_64 random_;
+};
+
+struct Source {
+  Codec codec;
+  std::vector<Frame> frames;
+};
+
+const std::vector<Source>& sources() {
+  static const std::vector<Source> all{
+      {Codec::h264, video(Codec::h264, 60, "keyint=15:bframes=0")},
+      {Codec::h264, video(Codec::h264, 60, "keyint=15:bframes=3:b-adapt=0:aud=1")},
+      {Codec::h264, video(Codec::h264, 60, "keyint=16:bframes=2:b-adapt=0:open-gop=1:slices=3")},
+      {Codec::h264, video(Codec::h264, 60, "keyint=15:bframes=0:intra-refresh=1:ref=1")},
+      {Codec::hevc, video(Codec::hevc, 60, "keyint=16:bframes=3:b-adapt=0")},
+      {Codec::hevc, video(Codec::hevc, 60, "keyint=15:bframes=0:open-gop=0:aud=1")}};
+  return all;
+}
+
+std::deque<Packet> mangled(const Source& source, uint64_t seed, bool with_loss) {
+  Mangler mangler(seed);
+  const size_t carrier = mangler.below(3);
+  const bool as_rtp = carrier > 0;
+  std::vector<Buffer> datagrams =
+      carrier == 2 ? mangler.as_rtp(source.codec, source.frames)
+                   : mangler.in_datagrams(transport_stream(source.codec, mangler.recut(source.frames)), as_rtp);
+  if (with_loss) mangler.lose_some(datagrams);
+  if (as_rtp) mangler.reorder(datagrams);
+  mangler.double_some(datagrams);
+  Rig rig;
+  rig.play(datagrams, as_rtp);
+  return std::move(rig.out.pictures);
+}
+
+TEST(Transport, RepacketisedReorderedAndDoubledStreamsComeThroughWhole) {
+  for (uint64_t seed = 0; seed < 600; ++seed) {
+    const Source& source = sources()[seed % sources().size()];
+    const std::deque<Packet> got = mangled(source, seed, false);
+    // Nothing may show that the last frame has ended.
+    ASSERT_GE(got.size() + 1, source.frames.size()) << "seed " << seed;
+    ASSERT_LE(got.size(), source.frames.size()) << "seed " << seed;
+    for (size_t i = 0; i < got.size(); ++i) {
+      const Frame& sent = source.frames[i];
+      ASSERT_TRUE(with_plain_start_codes(got[i].payload.view()) == with_plain_start_codes(sent.bytes))
+          << "seed " << seed << ", " << i;
+      ASSERT_EQ(ticks_of(got[i].timing.pts - got[0].timing.pts), sent.pts - source.frames[0].pts)
+          << "seed " << seed << ", " << i;
+      ASSERT_EQ(got[i].key, sent.key) << "seed " << seed << ", " << i;
+      ASSERT_TRUE(i == 0 || !got[i].after_loss) << "seed " << seed << ", " << i;
+    }
+  }
+}
+
+TEST(Transport, ALossDamagesNoFrameAndIsAlwaysTold) {
+  const auto slices_of = [](Codec codec, ByteView frame) {
+    return with_plain_start_codes(frame.subspan(read_picture_head(codec, frame).slice_at.value_or(0)));
+  };
+  size_t losses = 0;
+  for (uint64_t seed = 0; seed < 600; ++seed) {
+    const Source& source = sources()[seed % sources().size()];
+    size_t next = 0;
+    for (const Packet& got : mangled(source, seed, true)) {
+      const size_t expected = next;
+      const Buffer slices = slices_of(source.codec, got.payload.view());
+      while (next < source.frames.size() && slices_of(source.codec, source.frames[next].bytes) != slices) ++next;
+      ASSERT_LT(next, source.frames.size()) << "seed " << seed << ": a damaged frame after " << expected;
+      ASSERT_TRUE(next == expected || got.after_loss) << "seed " << seed << ", " << next;
+      losses += next++ == expected ? 0 : 1;
+    }
+  }
+  EXPECT_GT(losses, 300);
+}
+
+// The sanitizer build makes this a test of every bound.
+TEST(Transport, GarbageGivesNothingMuchLargerThanItself) {
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    const Source& source = sources()[seed % sources().size()];
+    Mangler mangler(seed);
+    const bool as_rtp = seed % 4 < 2;
+    std::vector<Buffer> datagrams =
+        as_rtp ? mangler.as_rtp(source.codec, source.frames)
+               : mangler.in_datagrams(transport_stream(source.codec, mangler.recut(source.frames)), false);
+    size_t sent = 0;
+    for (Buffer& datagram : datagrams) {
+      if (mangler.below(3) == 0)
+        datagram[mangler.below(std::min<size_t>(datagram.size(), 24))] = std::byte(mangler.below(256));
+      if (mangler.below(30) == 0) datagram.resize(mangler.below(datagram.size()));
+      sent += datagram.size();
+    }
+    Rig rig;
+    rig.play(datagrams, as_rtp);
+    size_t got = 0;
+    for (const Packet& picture : rig.out.pictures) got += picture.payload.size();
+    ASSERT_LE(got, 2 * sent) << seed;
+  }
+}
+
+TEST(Transport, MpegTsKeepsEveryByteThroughNewPidsAndCodecs) {
+  Rig rig;
+  std::vector<Buffer> datagrams;
+  std::vector<Frame> sent;
+  for (const auto& [index, pid] : {std::pair{1, 0x100}, {0, 0x101}, {4, 0x101}, {2, 0x100}}) {
+    const Source& source = sources()[index];
+    datagrams.push_back(transport_stream(source.codec, one_pes_each(source.frames), pid));
+    sent.insert(sent.end(), source.frames.begin(), source.frames.end());
+  }
+  rig.play(datagrams, false);
+  ASSERT_EQ(rig.out.pictures.size(), sent.size());
+  for (size_t i = 0; i < sent.size(); ++i)
+    ASSERT_TRUE(std::ranges::equal(rig.out.pictures[i].payload.view(), sent[i].bytes)) << i;
+  EXPECT_EQ(rig.out.pictures[150].format, static_cast<uint32_t>(Codec::hevc));
+}
+
+TEST(Transport, AnyMuxDelayIsAFault) {
+  for (const int64_t lead : {0, 900, 9000, 63000}) {
+    Rig rig;
+    rig.play({transport_stream(Codec::h264, one_pes_each(sources()[1].frames), 0x100, lead)}, false);
+    ASSERT_EQ(rig.out.pictures.size(), 60);
+    for (const Packet& picture : rig.out.pictures) ASSERT_EQ(picture.timing.stamp.fault.empty(), lead == 0) << lead;
+  }
+}
+
+TEST(Transport, LargeDatagramsAreReadWhole) {
+  constexpr int kFrames = 150;
+  constexpr size_t kFrameBytes = 50'000;
+  constexpr size_t kDatagramBytes = size_t{256} * 188;
+  std::vector<Frame> frames(kFrames, sources()[1].frames[0]);
+  for (int number = 0; number < kFrames; ++number) {
+    frames[number].bytes.resize(kFrameBytes, std::byte{'x'});
+    frames[number].pts = frames[number].dts = number * kPeriodTicks;
+  }
+  const Buffer stream = transport_stream(Codec::h264, one_pes_each(frames));
+  const Address at = free_address();
+  const sockaddr_in to = loopback_at(at.port);
+  const Descriptor sender = new_socket(SOCK_DGRAM);
+  ByteView rest = stream;
+  int idle_polls = 0;
+  const auto send_next = [&] {
+    const ByteView datagram = rest.first(std::min(kDatagramBytes, rest.size()));
+    rest = rest.subspan(datagram.size());
+    sendto(sender.get(), datagram.data(), datagram.size(), 0, reinterpret_cast<const sockaddr*>(&to), sizeof to);
+    return !datagram.empty() || ++idle_polls < 10;
+  };
+  const auto host = must(RealHost::create());
+  Collector out;
+  must(must(open_input({must(Endpoint::parse("udp://" + at.text(), {}))}, out, *host))->run(send_next));
+  EXPECT_EQ(std::ranges::count(out.pictures, kFrameBytes, [](const Packet& picture) { return picture.payload.size(); }),
+            kFrames);
+}
+
+TEST(Transport, AReadErrorIsNotTheEndOfTheInput) {
+  const auto host = must(RealHost::create());
+  Collector out;
+  const Result<> outcome = must(open_input({must(Endpoint::parse("/", {}))}, out, *host))->run([] { return true; });
+  ASSERT_FALSE(outcome);
+  EXPECT_THAT(outcome.error(), HasSubstr("directory"));
+}
+
+TEST(Endpoint, KeepsPasswordsAndKeysOutOfItsName) {
+  const Endpoint camera = must(Endpoint::parse("rtsp://admin:p@ss/word@camera.example/main?x=1", {}));
+  EXPECT_EQ(camera.url(), "rtsp://camera.example:554");
+  EXPECT_EQ(camera.login, "admin:p%40ss%2Fword");
+  EXPECT_EQ(camera.path, "/main?x=1");
+  EXPECT_EQ(must(Endpoint::parse("rtsp://admin@[::1]:8554", {.passphrase = "a:"})).login, "admin:%61%3A");
+  EXPECT_EQ(must(Endpoint::parse("rtmp://127.0.0.1/live/key", {})).url(), "rtmp://127.0.0.1:1935");
+}
+
+}  // namespace
+}  // namespace framealign::media

@@ -1,0 +1,52 @@
+"""As much of an RTSP camera as a client needs: it relays one ffmpeg's RTP to it, over TCP."""
+import base64
+import re
+import select
+import socket
+import threading
+from contextlib import suppress
+
+
+class RtspCamera:
+    """`ports` are where the encoder sends each track."""
+
+    def __init__(self, ports: list[int], description: str, login: str) -> None:
+        self.description, self.login = description, base64.b64encode(login.encode()).decode()
+        self.listener = socket.create_server(("127.0.0.1", 0))
+        self.port = self.listener.getsockname()[1]
+        self.channels = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(2 * len(ports))]
+        for number, channel in enumerate(self.channels):
+            channel.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 20)
+            channel.bind(("127.0.0.1", ports[number // 2] + number % 2))
+        threading.Thread(target=self.serve, daemon=True).start()
+
+    def close(self) -> None:
+        for one in (self.listener, *self.channels):
+            one.close()
+
+    def serve(self) -> None:
+        with suppress(OSError, ValueError):
+            while True:
+                with self.listener.accept()[0] as client:
+                    client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                    while request := client.recv(4096).decode():
+                        client.sendall(self.answer(request).encode())
+                        if request.startswith("PLAY"):
+                            self.relay(client)
+
+    def answer(self, request: str) -> str:
+        headers = dict(re.findall(r"(\S+): (.*)\r", request))
+        status, extra, body = "200 OK", "Session: 1\r\n", ""
+        if headers.get("Authorization") != f"Basic {self.login}":
+            status, extra = "401 Unauthorized", 'WWW-Authenticate: Basic realm="camera"\r\n'
+        elif request.startswith("DESCRIBE"):
+            body = self.description
+        elif request.startswith("SETUP"):
+            extra += f"Transport: {headers['Transport']}\r\n"
+        return f"RTSP/1.0 {status}\r\nCSeq: {headers['CSeq']}\r\n{extra}Content-Length: {len(body)}\r\n\r\n{body}"
+
+    def relay(self, client: socket.socket) -> None:
+        while True:
+            for channel in select.select(self.channels, [], [], 1)[0]:
+                packet = channel.recv(65536)
+                client.sendall(b"$" + bytes([self.channels.index(channel)]) + len(packet).to_bytes(2, "big") + packet)
