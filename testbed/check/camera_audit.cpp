@@ -275,6 +275,12 @@ std::string_view CameraAudit::objection_to(GapReason reason, const Fact& fact, c
       return unless(output_.faults.link.queues().overlaps(until_missed) ||
                         output_.faults.trouble.overlaps(until_missed) || nodes_were_out,
                     "nothing was wrong with the output");
+    case GapReason::shed: {
+      const Span shortage{fact.captured - kMaxFreeze, due};
+      return unless(output_.faults.link.queues().overlaps(shortage) || output_.faults.trouble.overlaps(shortage) ||
+                        faults_.cluster().trouble.overlaps(shortage),
+                    "no link was too small");
+    }
     case GapReason::awaiting_keyframe:
       return unless(debt.after_hole || fact.index != fact.name.seq || (camera.b_frames > 1 && !fact.key),
                     "it lacked no reference");

@@ -113,6 +113,14 @@ uint64_t Stream::window() const {
   return kWindowBytes + static_cast<uint64_t>(to_seconds(from_.up.delay + to_.down.delay) * mbps * 1e6 / 8);
 }
 
+// Like BBR, it keeps about one round trip's worth queued at a far lane that is capped.
+uint64_t Stream::congestion_window() const {
+  if (local_ || !to_.down.capped()) return window();
+  const Duration one_way = from_.up.delay + from_.up.congestion.floor + from_.up.congestion.queue + to_.down.delay +
+                           to_.down.congestion.floor + to_.down.congestion.queue;
+  return 3 * segment_limit(to_.down) + static_cast<uint64_t>(3 * to_seconds(one_way) * to_.down.mbps * 1e6 / 8);
+}
+
 size_t Stream::sendable_bytes() {
   uint64_t limit = std::clamp(consumed_ + window(), transmitted_, flushed_);  // the window may have shrunk
   if (to_.reaches(from_)) {
@@ -121,6 +129,7 @@ size_t Stream::sendable_bytes() {
     limit = std::max(transmitted_, acknowledged_ + kUnacknowledgedBytes);
     if (limit == transmitted_) retry_later();
   }
+  limit = std::max(transmitted_, std::min(limit, arrived_ + congestion_window()));
   const size_t bytes = limit - transmitted_;
   return local_ ? bytes : std::min({bytes, segment_limit(from_.up), segment_limit(to_.down)});
 }
@@ -176,6 +185,7 @@ void Stream::arrive() {
   arrived_ = segment.end;
   close_arrived_ = segment.closes;
   if (!local_) to_.received.bytes += bytes;
+  if (transmitted_ < flushed_) open_window();
   reader_.on_readable();
 }
 

@@ -74,6 +74,7 @@ class Stream {
 
   void transmit();
   uint64_t window() const;
+  uint64_t congestion_window() const;
   size_t sendable_bytes();
   void launch(size_t bytes, bool closes);
   Duration retransmission_delay(size_t bytes);

@@ -42,7 +42,7 @@ class LiveTrack {
   void give(uint64_t first, uint64_t end, RunId run = kRun, uint64_t first_frame = 0) {
     for (uint64_t index = first; index < end; ++index) give(header_at(index, run, first_frame));
   }
-  void give(const EntryHeader& header) { track_->accept({header}, true); }
+  void give(const EntryHeader& header) { track_->accept({header}, std::nullopt); }
 
   void seal_before(uint64_t frame) {
     for (; next_frame_ < frame; ++next_frame_) {

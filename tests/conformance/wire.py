@@ -23,7 +23,7 @@ MOST_OPEN_LOOKUPS = 16
 READ_BYTES = 1 << 20
 INSTANCE = int.from_bytes(os.urandom(8), "little")
 GAP_REASONS = ("late", "awaiting_keyframe", "unsynced", "slow_output", "agent_overflow", "expired", "source_ended",
-               "lost")
+               "lost", "shed")
 
 
 class Purpose(IntEnum):

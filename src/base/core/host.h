@@ -31,11 +31,13 @@ inline constexpr size_t kEnvelopeBytes = 8;
 struct LinkFacts {
   size_t unsent_bytes = 0;       // in this process and in the kernel: the queue that a new message joins
   size_t in_flight_bytes = 0;    // on their way, or lost and to be sent again
-  uint64_t delivered_bytes = 0;  // acknowledged since the link opened
+  uint64_t delivered_bytes = 0;  // that the peer's machine has, since the link opened
   uint64_t packets_sent = 0;
   uint64_t packets_resent = 0;
   Duration round_trip{};  // smoothed
   Duration least_round_trip{};
+  // Since any data came, even behind a lost packet or unread. It is the most possible where the link cannot tell.
+  Duration silence = Duration::max();
 };
 
 // A reliable, ordered stream of messages. Destroying it sends what is queued, if it soon can, and closes it.

@@ -42,9 +42,11 @@ struct AppendedList {
   FRAMEALIGN_FIELDS(items)
 };
 
-// A type that an encoder may leave off a message's end. The field then keeps its default.
-template <class T>
-inline constexpr bool kMayBeLeftOff = false;
+// Stands in a list of fields where a message may end. The fields after it then keep their defaults.
+struct MayEnd {
+  static std::tuple<> fields() { return {}; }
+};
+inline constexpr MayEnd kMayEnd;
 
 template <class T>
 auto fields_of(T& value) {
@@ -104,6 +106,9 @@ std::vector<std::byte> encode(const T& value) {
   return out;
 }
 
+template <class T>
+[[nodiscard]] bool take_fields(ByteView& in, T& value);
+
 // Takes one value off the front of `in`.
 template <class T>
 [[nodiscard]] inline bool take(ByteView& in, T& value) {
@@ -117,7 +122,7 @@ template <class T>
   } else if constexpr (requires { []<class Item>(AppendedList<Item>&) {}(value); }) {
     return in.empty() || take(in, value.items);
   } else if constexpr (Scalar<T>) {
-    if (in.size() < sizeof value) return kMayBeLeftOff<T> && in.empty();
+    if (in.size() < sizeof value) return false;
     std::memcpy(static_cast<void*>(&value), in.data(), sizeof value);
     in = in.subspan(sizeof value);
     return true;
@@ -137,8 +142,22 @@ template <class T>
     }
     return true;
   } else {
-    return std::apply([&](auto&... field) { return (take(in, field) && ...); }, fields_of(value));
+    return take_fields(in, value);
   }
+}
+
+template <class T>
+inline bool take_fields(ByteView& in, T& value) {
+  bool ended = false;
+  auto take_field = [&]<class Field>(Field& field) {
+    if constexpr (std::is_same_v<Field, const MayEnd>) {
+      ended = in.empty();
+      return true;
+    } else {
+      return ended || take(in, field);
+    }
+  };
+  return std::apply([&](auto&... field) { return (take_field(field) && ...); }, fields_of(value));
 }
 
 // Bytes left over are ignored, so that a later release can add fields at a message's end.

@@ -21,7 +21,8 @@ struct OpenCamera {
   Duration offset{};            // from the sensor to the anchor's stamp
   Duration declared_delay{-1};  // for an encoder that cannot anchor: from capture to hand-over
   Genlock genlock = Genlock::undeclared;
-  FRAMEALIGN_FIELDS(slot, name, rate, format, ticks_per_second, wrap_bits, offset, declared_delay, genlock)
+  FRAMEALIGN_FIELDS(slot, name, rate, format, ticks_per_second, wrap_bits, offset, declared_delay, wire::kMayEnd,
+                    genlock)
 };
 
 // One exposure's PTS and the machine's clock at that exposure, taken before the encoder. May precede the first frame.

@@ -10,9 +10,6 @@ namespace framealign {
 // What the engineer says of a camera. Of an undeclared one, the conductor guesses.
 enum class Genlock : uint8_t { undeclared = 0, genlocked = 1, free_running = 2 };
 
-template <>
-inline constexpr bool wire::kMayBeLeftOff<Genlock> = true;
-
 // What a camera's stamps say of that.
 enum class GenlockFinding : uint8_t {
   none = 0,

@@ -74,8 +74,9 @@ enum class GapReason : uint8_t {
   expired = 5,
   source_ended = 6,
   lost = 7,
+  shed = 8,
 };
-inline constexpr size_t kGapReasons = 8;
+inline constexpr size_t kGapReasons = 9;
 std::string_view name_of(GapReason reason);
 
 struct GapTotal {

@@ -42,6 +42,8 @@ enum class MessageType : uint8_t {
   presence = 39,
   lookup = 40,
   found = 41,
+  want = 42,
+  padding = 43,
   // A plain client and its gateway (group_messages.h).
   watch = 48,
   change_cameras = 49,

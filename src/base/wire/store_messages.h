@@ -174,14 +174,32 @@ struct ChooseSource {
   FRAMEALIGN_FIELDS(slot, source)
 };
 
-// The reader's credit. Notices answers it, after the deliveries that it allows.
+// The reader's credit. Notices answers it, after the deliveries that it allows and that the link has room for.
 struct Advance {
   static constexpr auto kType = MessageType::advance;
   uint64_t number = 0;
   ClusterTime since{};  // earlier frames are of no use: their headers will do
   ClusterTime until{};
   ArrivalAge in_time_below = 0;
-  FRAMEALIGN_FIELDS(number, since, until, in_time_below)
+  int8_t priority = 0;   // among live readers, where the node's wire is too small for them all
+  bool replay = false;   // of history, so it gives way to recorders
+  uint32_t padding = 0;  // bytes to send if there is room, in place of any asked for before
+  FRAMEALIGN_FIELDS(number, since, until, wire::kMayEnd, in_time_below, priority, replay, padding)
+};
+
+// With a payload of no meaning.
+struct Padding {
+  static constexpr auto kType = MessageType::padding;
+  FRAMEALIGN_FIELDS()
+};
+
+// Which of a camera's payloads a live reader has no use for.
+struct Want {
+  static constexpr auto kType = MessageType::want;
+  uint32_t slot = 0;
+  bool shed = false;     // none, since its link is too small
+  Position broken_from;  // nor those from here to the next keyframe
+  FRAMEALIGN_FIELDS(slot, shed, broken_from)
 };
 
 // Each entry is delivered, or noticed as `gone`.
@@ -191,13 +209,28 @@ struct Fetch {
   FRAMEALIGN_FIELDS(entries)
 };
 
+enum class LeftOut : uint8_t { too_late = 0, undecodable = 1, shed = 2 };
+
 struct Delivery {
   static constexpr auto kType = MessageType::delivery;
   uint32_t slot = 0;
   bool with_payload = true;
   EntryHeader header;
   ArrivalAge age = kNoAge;
-  FRAMEALIGN_FIELDS(slot, with_payload, header, age)
+  LeftOut left_out = LeftOut::too_late;  // why it comes without its payload
+  uint32_t payload_bytes = 0;            // even then
+  FRAMEALIGN_FIELDS(slot, with_payload, header, wire::kMayEnd, age, left_out, payload_bytes)
+};
+
+// What only the sending side of a link can know.
+struct SenderFigures {
+  Duration queue{};       // how long the oldest frame that it owes has waited, in the store or in the network
+  uint64_t carried = 0;   // bytes a second, lately
+  uint32_t loss_ppm = 0;  // of packets, lately
+  FRAMEALIGN_FIELDS(queue, carried, loss_ppm)
+
+  double loss() const { return loss_ppm * 1e-6; }
+  bool lossy() const { return loss_ppm >= 3000; }
 };
 
 struct Notices {
@@ -209,9 +242,10 @@ struct Notices {
   std::vector<SlotRange> held;
   std::vector<SlotRange> gone;     // not here after all; another store may have them
   std::vector<SlotRange> dropped;  // by the agent
-  std::vector<SlotRange> in_time;  // of those held, the bundles that arrived in time for this reader
+  std::vector<SlotRange> in_time;  // of those held or queued, the bundles that arrived in time for this reader
   wire::Appended load;             // bytes a second that the store's readers have it send
-  FRAMEALIGN_FIELDS(answered, horizon, at_risk, draining, held, gone, dropped, in_time, load)
+  SenderFigures link;
+  FRAMEALIGN_FIELDS(answered, horizon, at_risk, draining, held, gone, dropped, load, wire::kMayEnd, in_time, link)
 };
 
 // In the order in which one store's word outweighs another's.

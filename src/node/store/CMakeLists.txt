@@ -1,1 +1,1 @@
-framealign_part(store fa_cluster)
+framealign_part(store fa_cluster fa_sending)

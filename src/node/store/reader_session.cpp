@@ -8,262 +8,204 @@
 namespace framealign {
 namespace {
 
-constexpr size_t kMaxQueuedBytes = size_t{32} << 20;  // past this a reader gets notices, not frames
 constexpr size_t kMaxReadingBytes = size_t{4} << 20;
 constexpr size_t kFetchStepsPerTurn = 32;
 constexpr size_t kMaxFetchTurnsAtOnce = 128;
 constexpr size_t kMaxOpenFetches = 4 * kMaxCamerasPerOutput;
 constexpr size_t kPrefetchedSubscriptions = 16;
-constexpr size_t kPrefetchedEntries = 10;
-constexpr size_t kNoticesPerMessage = 4096;
+constexpr size_t kMaxQueuedEntries = size_t{1} << 18;
+constexpr size_t kPaddingBytes = size_t{32} << 10;
 constexpr Duration kNoticeDelay = 1ms;  // gathers the frames that arrive together
 constexpr Duration kFetchRetry = 5ms;
+// TCP notices a loss by the packets that follow it, or else only after a long timeout.
+constexpr Duration kPulseOnLossyLink = 15ms;
+constexpr Duration kExpiryWarning = 10s;
 
 }  // namespace
-
-ReaderSession::Subscription::Subscription(ReaderSession& session, StoredCamera& camera, const Subscribe& request)
-    : camera(camera),
-      session_(session),
-      slot_(request.slot),
-      from_(request.from),
-      from_time_(request.from_time),
-      from_keyframe_(request.from_keyframe),
-      next_(request.from) {
-  camera.watchers.push_back(this);
-  session.in_order_.push_back(this);
-  set_at_end(true);
-  set_source(request.source);
-  for (const Range& range : camera.dropped.ranges()) Subscription::on_dropped(range);
-  Subscription::on_presence();
-}
-
-ReaderSession::Subscription::~Subscription() {
-  set_at_end(false);
-  set_source(false);
-  std::erase(session_.in_order_, this);
-  std::erase(camera.watchers, static_cast<Watcher*>(this));
-  session_.store_.forget_if_unused(camera);
-}
-
-void ReaderSession::Subscription::tell_of_run(RunId run) {
-  told_run_ = run;
-  session_.notices_.gone.push_back({slot_, {run, 0, 0}});
-  if (run < from_.run) tell_of_arrivals({run, 0, UINT64_MAX});
-}
-
-void ReaderSession::Subscription::set_source(bool is_source) {
-  if (std::exchange(source, is_source) == is_source) return;
-  camera.demand.sources += is_source ? 1 : -1;
-  session_.sources_ += is_source ? 1 : -1;
-}
-
-void ReaderSession::Subscription::prefetch_index() const {
-  for (const Held& held : camera.index.stretch_from(next_).entries | std::views::take(kPrefetchedEntries)) {
-    __builtin_prefetch(&held);
-  }
-}
-
-void ReaderSession::Subscription::prefetch_entries() const {
-  if (!source) return;
-  for (const Held& held : camera.index.stretch_from(next_).entries | std::views::take(kPrefetchedEntries)) {
-    if (held.in_memory == nullptr || held.time > session_.credit_.until) break;
-    __builtin_prefetch(&held.in_memory->header);
-    __builtin_prefetch(&held.in_memory->header.era);
-    __builtin_prefetch(&held.in_memory->payload);
-  }
-}
-
-void ReaderSession::Subscription::catch_up() {
-  const ClusterTime until = session_.credit_.until;
-  if (until == ClusterTime{}) return;
-  if (!std::exchange(began_, true)) {
-    // A whole run can pass, or be overwritten, while a reader cannot hear its holders. It is owed a gap all the same.
-    for (const auto& [run, end] : camera.run_ends) {
-      if (run != from_.run && end >= from_time_) tell_of_run(run);
-    }
-  }
-  if (last_time_ < from_time_) next_ = std::max(next_, camera.index.last_before(from_time_, from_keyframe_));
-  for (auto stretch = camera.index.stretch_from(next_); !stretch.entries.empty();
-       stretch = camera.index.stretch_from(next_)) {
-    Position position = stretch.start;
-    for (const Held& held : stretch.entries) {
-      if (last_time_ > until && held.time != last_time_) return set_at_end(false);
-      if (held.in_memory == nullptr) {
-        notice_cold_stretch(position);
-        break;
-      }
-      if (source && !session_.congested()) {
-        deliver(*held.in_memory, held.age);
-      } else {
-        notice(position, held);
-      }
-      ++position.index;
-      next_ = position;
-      last_time_ = held.time;
-    }
-  }
-  set_at_end(true);
-}
-
-void ReaderSession::Subscription::notice(Position position, const Held& held) {
-  Range range = Range::of(position);
-  append_range(session_.notices_.held, slot_, range);
-  if (held.age >= session_.credit_.in_time_below) return;
-  // The rest of its bundle may have been noticed before it was whole.
-  if (const Entry* entry = held.in_memory)
-    range = {range.run, entry->header.bundle_first(), entry->header.bundle_end()};
-  if (range.end == position.index + 1) append_range(session_.notices_.in_time, slot_, range);
-}
-
-void ReaderSession::Subscription::notice_cold_stretch(Position start) {
-  next_ = camera.index.end_of_cold_stretch(start, session_.credit_.until);
-  last_time_ = camera.index.find({next_.run, next_.index - 1})->time;
-  append_range(session_.notices_.held, slot_, {next_.run, start.index, next_.index});
-  tell_of_arrivals({next_.run, start.index, next_.index});
-}
-
-void ReaderSession::Subscription::tell_of_arrivals(Range range) {
-  for (Position next = range.start(); next < range.limit();) {
-    const auto [start, entries] = camera.index.stretch_from(next);
-    if (entries.empty() || start >= range.limit()) return;
-    next = start;
-    for (const Held& held : entries) {
-      if (next == range.limit()) return;
-      if (held.age < session_.credit_.in_time_below) append_range(session_.notices_.in_time, slot_, Range::of(next));
-      ++next.index;
-    }
-  }
-}
-
-void ReaderSession::Subscription::set_at_end(bool at_end) {
-  if (std::exchange(at_end_, at_end) != at_end) camera.watchers_at_end += at_end ? 1 : -1;
-}
-
-// Only a live reader has frames that are too old for it.
-bool ReaderSession::Subscription::in_a_hurry() const { return at_end_ && session_.credit_.since != ClusterTime{}; }
-
-bool ReaderSession::Subscription::wants_payload_at(ClusterTime time) const {
-  return time >= session_.credit_.since || (from_keyframe_ && time < from_time_);
-}
-
-void ReaderSession::Subscription::deliver(const Entry& entry, ArrivalAge age) {
-  const bool with_payload = wants_payload_at(entry.header.instant);
-  if (with_payload) session_.store_.note_sent(entry.payload.size());
-  wire::send(session_.link_, Delivery{slot_, with_payload, entry.header, age}, with_payload ? entry.payload : Bytes());
-}
-
-void ReaderSession::Subscription::on_entry(Position position, ClusterTime time) {
-  if (position >= next_) {
-    if (last_time_ > session_.credit_.until && time != last_time_) return;
-    catch_up();
-  } else if (position >= from_ || time >= from_time_) {
-    notice(position, *camera.index.find(position));
-    // An older run can turn up after the reader has subscribed, from the disk or by repair.
-    if (position.run < next_.run && time >= from_time_ && position.run != told_run_) tell_of_run(position.run);
-  }
-  // News of frames that are too old for this reader can wait for its next Advance.
-  const size_t waiting = session_.notices_.held.size();
-  if ((waiting > 0 && time >= session_.credit_.since - 1s) || waiting > kNoticesPerMessage)
-    session_.send_notices_soon();
-}
-
-void ReaderSession::Subscription::on_dropped(Range range) {
-  append_range(session_.notices_.dropped, slot_, range);
-  session_.send_notices_soon();
-}
-
-void ReaderSession::Subscription::on_presence() {
-  Presence presence{slot_,
-                    camera.claim.state(),
-                    camera.claim.newest_run(),
-                    {camera.demand.spread()},
-                    {camera.claim.sole_store() ? 1U : 0U}};
-  presence.catching_up.value = session_.store_.caught_up() ? 0 : 1;
-  if (session_.credit_.since == ClusterTime{}) presence.outstanding = camera.outstanding;
-  if (told_ && told_->fields() == presence.fields()) return;
-  told_ = presence;
-  presence.listening_ns.value = static_cast<uint64_t>(std::max(session_.store_.listening_for(), 1ns).count());
-  wire::send(session_.link_, presence);
-}
 
 ReaderSession::ReaderSession(Host& host, Store& store, Link& link)
     : host_(host),
       store_(store),
       link_(link),
       notice_timer_(host.make_timer([this] { send_notices(); })),
-      fetch_timer_(host.make_timer([this] { serve_fetches(); })) {}
+      fetch_timer_(host.make_timer([this] { serve_fetches(); })),
+      catch_up_timer_(host.make_timer([this] { catch_up_all(); })),
+      flow_(store.scheduler(), [this] { return link_.facts(); }, [this] { send_more(); }) {}
 
 Result<> ReaderSession::on_message(Message& message) {
-  return wire::dispatch<Advance, Fetch, Subscribe, Unsubscribe, ChooseSource, Lookup, Heartbeat>(
+  return wire::dispatch<Advance, Fetch, Subscribe, Unsubscribe, ChooseSource, Want, Lookup, Heartbeat>(
       message, [this](const auto& request) { return handle(request); });
 }
 
 Result<> ReaderSession::handle(const Subscribe& request) {
-  subscriptions_.erase(request.slot);
+  std::ignore = handle(Unsubscribe{request.slot});
   if (subscriptions_.size() >= kMaxCamerasPerOutput) {
     return failure("an output has at most {} cameras", kMaxCamerasPerOutput);
   }
   if (!link_.peer().may(Action::watch, request.camera)) {
-    wire::send(link_, Presence{request.slot, AgentState::forbidden});
+    send(Presence{request.slot, AgentState::forbidden}, host_.now());
     return {};
   }
   return store_.open_camera(request.camera, Store::Use::reading).map([&](StoredCamera* camera) {
-    subscriptions_.try_emplace(request.slot, *this, *camera, request).first->second.catch_up();
+    subscriptions_.try_emplace(request.slot, *this, *camera, request).first->second.catch_up(host_.now());
     send_notices_soon();
   });
 }
 
 Result<> ReaderSession::handle(const Unsubscribe& request) {
-  subscriptions_.erase(request.slot);
+  if (subscriptions_.erase(request.slot) > 0) {
+    std::erase_if(queue_, [&](const Queued& item) { return item.slot == request.slot; });
+  }
   return {};
 }
 
 Result<> ReaderSession::handle(const ChooseSource& request) {
   if (const auto found = subscriptions_.find(request.slot); found != subscriptions_.end()) {
     found->second.set_source(request.source);
+    if (!request.source) withdraw_queued(request.slot, found->second);
   }
+  return {};
+}
+
+// The reader turns to another store, and should not get these twice.
+void ReaderSession::withdraw_queued(uint32_t slot, Subscription& subscription) {
+  std::erase_if(queue_, [&](const Queued& item) {
+    const Held* held = item.slot == slot ? subscription.camera.index.find(item.position) : nullptr;
+    if (held != nullptr) subscription.notice(item.position, *held);
+    return item.slot == slot;
+  });
+  if (!notices_.held.empty()) send_notices_soon();
+}
+
+Result<> ReaderSession::handle(const Want& request) {
+  if (const auto found = subscriptions_.find(request.slot); found != subscriptions_.end()) found->second.want(request);
   return {};
 }
 
 Result<> ReaderSession::handle(const Advance& request) {
-  if (request.since < ClusterTime{} || request.until < ClusterTime{}) return failure("cluster times are positive");
+  if (!plausible_time(request.since) || !plausible_time(request.until)) return failure("its credit is out of range");
   credit_ = request;
+  credit_time_ = host_.now();
+  catch_up_all();
+  return {};
+}
+
+void ReaderSession::catch_up_by(MachineTime time) {
+  if (time < catch_up_at_) catch_up_timer_->set(catch_up_at_ = time);
+}
+
+void ReaderSession::catch_up_all() {
+  const MachineTime now = host_.now();
+  if (std::exchange(catch_up_at_, MachineTime::max()) != MachineTime::max()) catch_up_timer_->cancel();
+  flow_.measure(now);
   for (size_t first = 0; first < in_order_.size(); first += kPrefetchedSubscriptions) {
     const auto some = in_order_ | std::views::drop(first) | std::views::take(kPrefetchedSubscriptions);
     for (const Subscription* subscription : some) subscription->prefetch_index();
     for (const Subscription* subscription : some) subscription->prefetch_entries();
-    for (Subscription* subscription : some) subscription->catch_up();
+    for (Subscription* subscription : some) subscription->catch_up(now);
   }
+  send_queued(now);
   send_notices();
-  return {};
+  send_padding(now);
+  if (live() && notices_.link.lossy() && now - credit_time_ < kMaxLiveAge) catch_up_by(now + kPulseOnLossyLink);
+}
+
+// On a link with a queue, a frame must also have time to get through it.
+ClusterTime ReaderSession::too_late_before(MachineTime now) const {
+  if (!live() || queue_.empty()) return credit_.since;
+  return falling_due(now) + std::min(flow_.meter().queue_time(), SendScheduler::kLongestQueue);
+}
+
+bool ReaderSession::may_send(MachineTime now) {
+  if (live()) return flow_.may_send(precedence_of_live(credit_.priority), now);
+  const ClusterTime at_risk = store_.ring().at_risk();
+  if (at_risk != ClusterTime{} && credit_.until < at_risk + kExpiryWarning) {
+    return flow_.may_send(Precedence::expiring, now);
+  }
+  return flow_.may_send(credit_.replay ? Precedence::replay : Precedence::recorder, now);
+}
+
+// A reader with no deadline is told of what does not fit, and fetches it where there is room.
+void ReaderSession::offer(Subscription& subscription, uint32_t slot, const Held& held, MachineTime now) {
+  if (queue_.empty() && try_to_deliver(subscription, held, now)) return;
+  const Position position = held.in_memory->header.position();
+  if (!live() || queue_.size() == kMaxQueuedEntries) return subscription.notice(position, held);
+  queue_.insert({held.time, slot, position, now});
+  subscription.tell_if_in_time(position, held);
+}
+
+bool ReaderSession::try_to_deliver(Subscription& subscription, const Held& held, MachineTime now) {
+  const auto left_out = subscription.reason_to_leave_out(held.in_memory->header, now);
+  if (!left_out && !may_send(now)) return false;
+  subscription.deliver(*held.in_memory, held.age, left_out, now);
+  return true;
+}
+
+void ReaderSession::send_more() {
+  const MachineTime now = host_.now();
+  send_queued(now);
+  serve_fetches();
+  send_padding(now);
+}
+
+void ReaderSession::send_queued(MachineTime now) {
+  for (; !queue_.empty(); queue_.erase(queue_.begin())) {
+    const Queued& first = *queue_.begin();
+    Subscription& subscription = subscriptions_.at(first.slot);
+    const Held* held = subscription.camera.index.find(first.position);
+    if (held != nullptr && held->in_memory != nullptr) {
+      if (!try_to_deliver(subscription, *held, now)) return;
+    } else {
+      append_range(held != nullptr ? notices_.held : notices_.gone, first.slot, Range::of(first.position));
+    }
+  }
+}
+
+void ReaderSession::send_padding(MachineTime now) {
+  static const Bytes zeros = Bytes::copy_of(std::vector<std::byte>(kPaddingBytes));
+  while (credit_.padding > 0 && live() && queue_.empty() &&
+         flow_.may_send(precedence_of_padding(credit_.priority), now)) {
+    const Bytes padding = credit_.padding < kPaddingBytes ? Bytes::copy_of(zeros.view().first(credit_.padding)) : zeros;
+    credit_.padding -= static_cast<uint32_t>(padding.size());
+    send(Padding{}, now, padding);
+  }
+}
+
+SenderFigures ReaderSession::figures(MachineTime now) {
+  const LinkMeter& meter = flow_.meter();
+  MachineTime oldest = fetches_.empty() ? now : fetches_.front().since;
+  for (const Queued& item : queue_) oldest = std::min(oldest, item.since);
+  return {std::max(now - oldest, meter.queue_time()), static_cast<uint64_t>(meter.rate()),
+          static_cast<uint32_t>(std::min(meter.loss(), 1.0) * 1e6)};
 }
 
 Result<> ReaderSession::handle(const Heartbeat& heartbeat) {
-  wire::send(link_, heartbeat);
+  send(heartbeat, host_.now());
   return {};
 }
 
 Result<> ReaderSession::handle(const Fetch& request) {
   if (fetches_.size() >= kMaxOpenFetches) return failure("a link has at most {} open fetches", kMaxOpenFetches);
-  fetches_.push_back(request.entries);
+  fetches_.push_back({request.entries, host_.now()});
   serve_fetches();
   return {};
 }
 
-bool ReaderSession::congested() const { return link_.queued_bytes() > kMaxQueuedBytes; }
-
 void ReaderSession::serve_fetches() {
-  for (size_t turn = 0; !fetches_.empty() && reading_bytes_ < kMaxReadingBytes; ++turn) {
-    if (congested() || turn == kMaxFetchTurnsAtOnce) {
-      fetch_timer_->set(host_.now() + kFetchRetry);
-      return;
-    }
-    auto& [slot, range] = fetches_.front();
+  const MachineTime now = host_.now();
+  // A live reader's frames join the queue, and so pass any that are due later.
+  const auto has_room = [&] {
+    return reading_bytes_ < std::min(flow_.window(), kMaxReadingBytes) &&
+           ((live() && reading_bytes_ == 0 && flow_.meter().queue_time() < SendScheduler::kLongestQueue) ||
+            may_send(now));
+  };
+  for (size_t turn = 0; !fetches_.empty() && has_room(); ++turn) {
+    if (turn == kMaxFetchTurnsAtOnce) return fetch_timer_->set(now + kFetchRetry);
+    auto& [slot, range] = fetches_.front().entries;
     const auto found = subscriptions_.find(slot);
     std::vector<Store::Wanted> from_disk;
-    for (size_t step = 0; found != subscriptions_.end() && range.first < range.end && step < kFetchStepsPerTurn &&
-                          reading_bytes_ < kMaxReadingBytes;
-         ++step) {
+    for (size_t step = 0;
+         found != subscriptions_.end() && range.first < range.end && step < kFetchStepsPerTurn && has_room(); ++step) {
       range.first = serve_start_of(range, slot, found->second, from_disk);
     }
     if (!from_disk.empty()) read_for(slot, std::move(from_disk));
@@ -284,7 +226,7 @@ uint64_t ReaderSession::serve_start_of(Range range, uint32_t slot, Subscription&
   if (item && item->position != range.start()) {
     next = std::min(next, item->position);
   } else if (item && item->held->in_memory != nullptr) {
-    subscription.deliver(*item->held->in_memory, item->held->age);
+    offer(subscription, slot, *item->held, host_.now());
     return range.first + 1;
   } else if (item && (subscription.wants_payload_at(item->held->time) || is_last(range.start()))) {
     from_disk.push_back({&subscription.camera, item->position});
@@ -302,12 +244,14 @@ uint64_t ReaderSession::serve_start_of(Range range, uint32_t slot, Subscription&
 void ReaderSession::read_for(uint32_t slot, std::vector<Store::Wanted> wanted) {
   auto deliver = [this, slot, wanted, bytes = size_on_disk(wanted)](const std::vector<std::optional<Entry>>& entries) {
     reading_bytes_ -= bytes;
+    const MachineTime now = host_.now();
     const auto found = subscriptions_.find(slot);
     for (size_t i = 0; found != subscriptions_.end() && &found->second.camera == wanted[0].camera && i < wanted.size();
          ++i) {
       if (const std::optional<Entry>& entry = entries[i]) {
         const Held* held = found->second.camera.index.find(wanted[i].position);
-        found->second.deliver(*entry, held != nullptr ? held->age : kNoAge);
+        found->second.deliver(*entry, held != nullptr ? held->age : kNoAge,
+                              found->second.reason_to_leave_out(entry->header, now), now);
       } else {
         append_range(notices_.gone, slot, Range::of(wanted[i].position));
         send_notices_soon();
@@ -333,7 +277,7 @@ void ReaderSession::look_through(const Lookup& request, std::vector<Position> pl
   const auto answer_with = [this, request](const Entry& entry) {
     if (entry.header.seq != request.seq || entry.header.kind == EntryKind::end) return false;
     --open_lookups_;
-    wire::send(link_, Found{request.ticket, true, entry.header}, entry.payload);
+    send(Found{request.ticket, true, entry.header}, host_.now(), entry.payload);
     return true;
   };
   while (camera != nullptr && !places.empty()) {
@@ -352,7 +296,7 @@ void ReaderSession::look_through(const Lookup& request, std::vector<Position> pl
     if (answer_with(*held->in_memory)) return;
   }
   --open_lookups_;
-  wire::send(link_, Found{request.ticket});
+  send(Found{request.ticket}, host_.now());
 }
 
 void ReaderSession::send_notices_soon() {
@@ -366,7 +310,9 @@ void ReaderSession::send_notices() {
   notices_.at_risk = store_.ring().at_risk();
   notices_.load.value = store_.load();
   notices_.draining = store_.draining();
-  wire::send(link_, notices_);
+  const MachineTime now = host_.now();
+  notices_.link = figures(now);
+  send(notices_, now);
   notices_.held.clear();
   notices_.gone.clear();
   notices_.dropped.clear();

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "base/core/lifetime.h"
 #include "cluster/links/session.h"
@@ -10,8 +11,8 @@
 
 namespace framealign {
 
-// A store's side of a link from a barrier. It sends only as far as the reader's credit, so it needs no clock, and a
-// reader that stops asking costs nothing.
+// A store's side of a link from a barrier. It sends only as far as the reader's credit, so a reader that stops asking
+// soon costs nothing. Live frames that the link has no room for wait here, and leave by their deadlines.
 class ReaderSession : public Session {
  public:
   ReaderSession(Host& host, Store& store, Link& link);
@@ -31,9 +32,13 @@ class ReaderSession : public Session {
     // These start loading what catch_up() will need, so that the cache misses of many subscriptions overlap.
     void prefetch_index() const;
     void prefetch_entries() const;
-    void catch_up();
+    void catch_up(MachineTime now);
     bool wants_payload_at(ClusterTime time) const;
-    void deliver(const Entry& entry, ArrivalAge age);
+    void want(const Want& request);
+    std::optional<LeftOut> reason_to_leave_out(const EntryHeader& header, MachineTime now);
+    void deliver(const Entry& entry, ArrivalAge age, std::optional<LeftOut> left_out, MachineTime now);
+    void notice(Position position, const Held& held);
+    void tell_if_in_time(Position position, const Held& held);
 
     StoredCamera& camera;
     bool source = false;
@@ -45,7 +50,8 @@ class ReaderSession : public Session {
     bool in_a_hurry() const override;
     void tell_of_run(RunId run);
     void tell_of_arrivals(Range range);
-    void notice(Position position, const Held& held);
+    ClusterTime limit(MachineTime now) const;
+    bool undecodable(Position position);
     void notice_cold_stretch(Position start);
     void set_at_end(bool at_end);
 
@@ -60,17 +66,54 @@ class ReaderSession : public Session {
     ClusterTime last_time_{};  // of the entry before `next_`
     std::optional<Presence> told_;
     RunId told_run_ = 0;
+    bool shed_ = false;
+    Position broken_from_;
+    Position broken_until_;
+    bool keyframe_found_ = true;  // at `broken_until_`
+  };
+
+  struct Queued {
+    ClusterTime time;
+    uint32_t slot = 0;
+    Position position;
+    MachineTime since;
+    bool operator<(const Queued& other) const {
+      return std::tie(time, slot, position) < std::tie(other.time, other.slot, other.position);
+    }
+  };
+  struct OpenFetch {
+    SlotRange entries;
+    MachineTime since;
   };
 
   Result<> handle(const Subscribe& request);
   Result<> handle(const Unsubscribe& request);
   Result<> handle(const ChooseSource& request);
+  Result<> handle(const Want& request);
   Result<> handle(const Advance& request);
   Result<> handle(const Fetch& request);
   Result<> handle(const Lookup& request);
   Result<> handle(const Heartbeat& heartbeat);
 
-  bool congested() const;
+  bool live() const { return credit_.since != ClusterTime{}; }  // only then are some frames too old
+  ClusterTime falling_due(MachineTime now) const { return credit_.since + (now - credit_time_); }
+  ClusterTime too_late_before(MachineTime now) const;
+  bool may_send(MachineTime now);
+  template <class T>
+  void send(const T& message, MachineTime now, Bytes payload = {}) {
+    flow_.note_sent(kEnvelopeBytes + wire::encoded_size(message) + payload.size(), now);
+    wire::send(link_, message, std::move(payload));
+  }
+
+  void catch_up_by(MachineTime time);
+  void catch_up_all();
+  void offer(Subscription& subscription, uint32_t slot, const Held& held, MachineTime now);
+  bool try_to_deliver(Subscription& subscription, const Held& held, MachineTime now);
+  void withdraw_queued(uint32_t slot, Subscription& subscription);
+  void send_more();
+  void send_queued(MachineTime now);
+  void send_padding(MachineTime now);
+  SenderFigures figures(MachineTime now);
   void serve_fetches();
   // Returns the first index that it has not dealt with.
   uint64_t serve_start_of(Range range, uint32_t slot, Subscription& subscription,
@@ -85,12 +128,17 @@ class ReaderSession : public Session {
   Link& link_;
   Advance credit_;
   Notices notices_;
-  std::deque<SlotRange> fetches_;
+  MachineTime credit_time_;
+  std::set<Queued> queue_;
+  std::deque<OpenFetch> fetches_;
   size_t reading_bytes_ = 0;
   size_t open_lookups_ = 0;
   bool notices_scheduled_ = false;
   std::unique_ptr<Timer> notice_timer_;
   std::unique_ptr<Timer> fetch_timer_;
+  std::unique_ptr<Timer> catch_up_timer_;
+  MachineTime catch_up_at_ = MachineTime::max();
+  SendScheduler::Flow flow_;
   size_t sources_ = 0;
   std::vector<Subscription*> in_order_;  // of subscribing; quicker to walk than the map
   std::map<uint32_t, Subscription> subscriptions_;

@@ -11,7 +11,7 @@ constexpr size_t kLeastWindow = size_t{128} << 10;
 constexpr size_t kMaxWindow = size_t{4} << 20;
 constexpr double kMostBytesPerSecond = 300e6;  // more would cost the other store memory
 constexpr Duration kPaceBurst = 5ms;
-// Live frames share the queue that we make.
+// Agents' frames share the queue that we make at the other store, which our own scheduler cannot see.
 constexpr Duration kQueueingLag = 12ms;
 
 }  // namespace
@@ -22,7 +22,8 @@ RepairLink::RepairLink(Host& host, Store& store, const Address& address, const H
       last_answer_(host.now()),
       jobs_(store.ring()),
       window_(kLeastWindow),
-      pace_timer_(host.make_timer([this] { send_more(); })) {}
+      pace_timer_(host.make_timer([this] { send_more(); })),
+      flow_(store.scheduler(), [this] { return facts(); }, [this] { send_more(); }) {}
 
 void RepairLink::on_up() {
   start_afresh();
@@ -116,6 +117,7 @@ void RepairLink::send_more() {
   while (up() && saving() && open_bytes_ < window_ && !jobs_.done()) {
     const MachineTime now = host().now();
     if (paced_until_ > now + kPaceBurst) return pace_timer_->set(paced_until_);
+    if (!flow_.may_send(Precedence::repair, now)) return;
     std::vector<Store::Wanted> wanted = jobs_.take(std::min(kChunkBytes, window_ / 2));
     for (const auto& [camera, position] : wanted) copying_[camera->id].add(Range::of(position));
     const size_t bytes = size_on_disk(wanted);
@@ -127,6 +129,7 @@ void RepairLink::send_more() {
         return;
       }
       send_read(wanted, entries);
+      flow_.note_sent(bytes, host().now());
       send(Heartbeat{});
       unconfirmed_.push_back({sent(), bytes});
     };

@@ -60,6 +60,7 @@ class RepairLink : public WriterLink {
   size_t window_;
   MachineTime paced_until_;
   std::unique_ptr<Timer> pace_timer_;
+  SendScheduler::Flow flow_;
   Lifetime lifetime_;
 };
 

@@ -8,6 +8,7 @@
 
 #include "base/core/lifetime.h"
 #include "base/wire/reports.h"
+#include "node/sending/send_scheduler.h"
 #include "node/store/ring.h"
 #include "node/store/stored_camera.h"
 
@@ -67,6 +68,7 @@ class Store : private Ring::Observer {
   const Ring& ring() const { return ring_; }
   uint64_t load() const { return load_; }  // bytes a second that readers have it send
   void note_sent(size_t bytes) { sent_bytes_ += bytes; }
+  SendScheduler& scheduler() { return scheduler_; }
   StoreReport report() const;
 
  private:
@@ -119,6 +121,7 @@ class Store : private Ring::Observer {
   MachineTime last_tick_;
   MachineTime last_measured_;
   MachineTime listening_since_;
+  SendScheduler scheduler_{host_};
   Ring ring_;
   std::unique_ptr<Timer> tick_timer_;
   Lifetime lifetime_;

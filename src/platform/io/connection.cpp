@@ -47,6 +47,7 @@ void Connection::dial(const Address& to) {
 void Connection::open(Channel channel) {
   asio::error_code ignored;
   local_ = channel.socket.local_endpoint(ignored).protocol().family() == AF_UNIX;
+  if (!stays_in_this_machine(channel.socket)) steering_.emplace();
   socket_.adopt(std::move(channel.socket));
   transport_ = std::move(channel.transport);
   peer_address_ = std::move(channel.peer_address);
@@ -204,6 +205,7 @@ void Connection::deliver(Message& message) {
 
 bool Connection::begin_writing() {
   writing_ = transport_ && !cannot_write_;
+  if (writing_ && steering_) steering_->review(socket_.handle(), board_.loop().turn_began());
   if (writing_) queue_.promote();
   return writing_;
 }

@@ -7,6 +7,7 @@
 #include "platform/io/inbox.h"
 #include "platform/io/message_reader.h"
 #include "platform/io/send_queue.h"
+#include "platform/io/tcp_steering.h"
 #include "platform/io/watched_socket.h"
 
 namespace framealign::io {
@@ -81,6 +82,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool local_ = false;
   std::optional<std::string> violation_;  // after one, the stream is read and thrown away
 
+  std::optional<TcpSteering> steering_;  // if it crosses a network
   SendQueue queue_;
   size_t held_bytes_ = 0;  // by the transport, after the last write
   Flow write_flow_ = Flow::open;

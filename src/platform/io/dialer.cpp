@@ -56,7 +56,7 @@ void Dialer::try_next(const std::string& last_error) {
     return;
   }
   socket_ = std::move(*opened);
-  choose_congestion_control(socket_.native_handle());
+  prepare_stream(socket_.native_handle());
   socket_.async_connect(untried_.front(), lifetime_.guard([this, on_result](asio::error_code error) {
     loop_.defer(lifetime_.guard([on_result, error] { on_result(error); }));
   }));

@@ -63,7 +63,7 @@ class SocketListener final : public Listener {
       return failed();
     }
     fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
-    choose_congestion_control(acceptor_.native_handle());
+    prepare_stream(acceptor_.native_handle());
     owns_file_ = at_.is_local_socket();
     if (owns_file_) std::filesystem::permissions(at_.host, std::filesystem::perms{kOwnerAndGroup}, error);
     if (error || acceptor_.listen(Acceptor::max_listen_connections, error)) return failed();

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <asio/local/stream_protocol.hpp>
+#include <cstring>
 
 #include "base/files/descriptor.h"
 
@@ -12,16 +13,26 @@ namespace framealign::io {
 namespace {
 
 constexpr int kLocalSendBufferBytes = 4 << 20;
-constexpr int kFirstReceiveWindowBytes = 1 << 20;
+// A stream holds all that follows a lost packet until it is repaired: half a second of it on a far, lossy path.
+constexpr int kWindowBytes = 8 << 20;
+constexpr int kLeastUsefulSendBuffer = 6 << 20;  // the kernel grows one to 4 MB by itself
 constexpr int kKeepAliveIdleSeconds = 10;
 constexpr int kKeepAliveGapSeconds = 5;
 constexpr int kKeepAliveProbes = 12;
-constexpr std::string_view kCongestionControl = "cubic";
-// Linux 6.15's TCP_RTO_MIN_US and TCP_DELACK_MAX_US, which older headers lack and older kernels refuse.
-constexpr int kLeastRetransmitOption = 45;
-constexpr int kLongestAckDelayOption = 46;
-constexpr int kLeastRetransmitMicroseconds = 24'000;
-constexpr int kLongestAckDelayMicroseconds = 8'000;
+
+bool use_congestion_control(int socket, std::string_view name) {
+  return setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), static_cast<socklen_t>(name.size())) == 0;
+}
+
+// Asking for a size ends the kernel's own tuning, so it is done only where the system's limit allows a larger one.
+bool allows_large_send_buffers() {
+  const Descriptor trial(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  set_option(trial.get(), SOL_SOCKET, SO_SNDBUF, kWindowBytes);
+  int granted = 0;
+  socklen_t size = sizeof granted;
+  getsockopt(trial.get(), SOL_SOCKET, SO_SNDBUF, &granted, &size);
+  return granted >= kLeastUsefulSendBuffer;
+}
 
 }  // namespace
 
@@ -40,11 +51,32 @@ Result<Socket> adopt_socket(Loop& loop, const Socket::protocol_type& protocol, i
   return socket;
 }
 
-// Where BBR is the default, it paces a link by the rate that it last carried, and is slow to take on a dead node's
-// share. A link that has begun with BBR stays paced whatever replaces it. Only root may ask for an algorithm that the
-// system does not list as allowed.
-void choose_congestion_control(int socket) {
-  setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(), kCongestionControl.size());
+void prepare_stream(int socket) {
+  // A link that has begun with BBR stays paced whatever replaces it, which inside one machine only costs CPU.
+  use_congestion_control(socket, "cubic");
+  // SO_RCVBUF would be cut to the system's small limit, and would end autotuning. Raising the low-water mark for a
+  // moment makes room without either.
+  set_option(socket, SOL_SOCKET, SO_RCVLOWAT, kWindowBytes);
+  set_option(socket, SOL_SOCKET, SO_RCVLOWAT, 1);
+}
+
+// Asking for the algorithm that is in use changes nothing. Reno is allowed everywhere.
+void restart_congestion_control(int socket) {
+  if (use_congestion_control(socket, "bbr") && use_congestion_control(socket, "reno")) {
+    use_congestion_control(socket, "bbr");
+  }
+}
+
+bool stays_in_this_machine(const Socket& socket) {
+  asio::error_code ignored;
+  const Endpoint here = socket.local_endpoint(ignored);
+  if (here.protocol().family() == AF_UNIX) return true;
+  const auto address_of = [](const Endpoint& end) {
+    asio::ip::tcp::endpoint ip;
+    std::memcpy(ip.data(), end.data(), std::min(end.size(), ip.capacity()));
+    return ip.address();
+  };
+  return address_of(here).is_loopback() || address_of(here) == address_of(socket.remote_endpoint(ignored));
 }
 
 void tune_stream(Socket& socket, bool local) {
@@ -54,17 +86,12 @@ void tune_stream(Socket& socket, bool local) {
     return;
   }
   set_option(handle, IPPROTO_TCP, TCP_NODELAY, 1);
-  // SO_RCVBUF would be cut to the system's small limit, and would end autotuning. Raising the low-water mark for a
-  // moment makes room for a burst of keyframes without either.
-  set_option(handle, SOL_SOCKET, SO_RCVLOWAT, kFirstReceiveWindowBytes);
-  set_option(handle, SOL_SOCKET, SO_RCVLOWAT, 1);
+  static const bool large_send_buffers = allows_large_send_buffers();
+  if (large_send_buffers) set_option(handle, SOL_SOCKET, SO_SNDBUF, kWindowBytes);
   set_option(handle, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(handle, IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdleSeconds);
   set_option(handle, IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveGapSeconds);
   set_option(handle, IPPROTO_TCP, TCP_KEEPCNT, kKeepAliveProbes);
-  // A burst's last packet, if lost, would otherwise be sent again only after 200 ms.
-  set_option(handle, IPPROTO_TCP, kLeastRetransmitOption, kLeastRetransmitMicroseconds);
-  set_option(handle, IPPROTO_TCP, kLongestAckDelayOption, kLongestAckDelayMicroseconds);
   // Most links have only a few packets in flight, and doubling the wait after each loss would soon outlast the lead.
   set_option(handle, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
 }

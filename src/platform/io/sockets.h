@@ -46,7 +46,9 @@ inline bool is_out_of_resources(int error) {
 
 // Takes what socket() or accept4() has just returned.
 Result<Socket> adopt_socket(Loop& loop, const Socket::protocol_type& protocol, int handle);
-void choose_congestion_control(int socket);  // before it connects or listens
+void prepare_stream(int socket);              // before it connects or listens
+void restart_congestion_control(int socket);  // with BBR, where the system allows it
+bool stays_in_this_machine(const Socket& socket);
 void tune_stream(Socket& socket, bool local);
 
 Result<Endpoint> local_endpoint(const std::string& path);

@@ -12,13 +12,16 @@ LinkFacts read_tcp_facts(int socket) {
   socklen_t size = sizeof info;
   getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
   const uint64_t sent_once = info.tcpi_bytes_sent - info.tcpi_bytes_retrans;
+  const uint64_t past_a_hole = uint64_t{info.tcpi_sacked} * info.tcpi_snd_mss;
+  const uint64_t delivered = std::min<uint64_t>(sent_once, info.tcpi_bytes_acked + past_a_hole);
   return {.unsent_bytes = info.tcpi_notsent_bytes,
-          .in_flight_bytes = sent_once - std::min<uint64_t>(sent_once, info.tcpi_bytes_acked),
-          .delivered_bytes = info.tcpi_bytes_acked,
+          .in_flight_bytes = sent_once - delivered,
+          .delivered_bytes = delivered,
           .packets_sent = info.tcpi_data_segs_out,
           .packets_resent = info.tcpi_total_retrans,
           .round_trip = std::chrono::microseconds(info.tcpi_rtt),
-          .least_round_trip = std::chrono::microseconds(std::min(info.tcpi_min_rtt, info.tcpi_rtt))};
+          .least_round_trip = std::chrono::microseconds(std::min(info.tcpi_min_rtt, info.tcpi_rtt)),
+          .silence = std::chrono::milliseconds(info.tcpi_last_data_recv)};
 }
 
 }  // namespace framealign::io

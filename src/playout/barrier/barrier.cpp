@@ -5,6 +5,7 @@
 
 #include "cluster/links/view_follower.h"
 #include "playout/barrier/schedule.h"
+#include "playout/barrier/shedding.h"
 #include "time/beat/instants.h"
 
 namespace framealign {
@@ -13,7 +14,7 @@ namespace {
 constexpr uint64_t kTicksPerUpkeep = 4;
 constexpr size_t kStreamsWorthACredit = 32;  // from one store, in one tick
 constexpr uint64_t kTicksPerSparseCredit = 3;
-static_assert(2 * kTicksPerSparseCredit * kAdvanceInterval + kFetchBeforeDue < kLead);
+static_assert(2 * kTicksPerSparseCredit * kAdvanceInterval + kFetchBeforeDue < kCreditAhead);
 // A link is seen to lag only once the next credit has gone unanswered.
 constexpr Duration kTimeToNoticeALapse = (kTicksPerSparseCredit + 1) * kAdvanceInterval;
 // Late marks are promised, so only a lapse that is surely no passing queue withholds them.
@@ -144,6 +145,10 @@ class Barrier final : public Output, private Feeds::Observer {
     feed->track.unsubscribe();
   }
 
+  void set_importance(const std::string& camera, int importance) override {
+    if (Feed* feed = feeds_.find(camera)) feed->importance = importance;
+  }
+
   void fetch(const std::string& camera, RunId run, uint64_t seq, std::function<void(Result<Frame>)> done) override {
     feeds_.find_frame(camera, run, seq, std::move(done));
   }
@@ -246,6 +251,7 @@ class Barrier final : public Output, private Feeds::Observer {
       add_waiting_cameras(now);
       schedule_->tick(now);
       if (renew_credit) {
+        if (live()) shedding_.review(host_, feeds_, delay_, now.machine);
         advance(now);
       } else {
         fetch_missing(now);
@@ -260,7 +266,10 @@ class Barrier final : public Output, private Feeds::Observer {
   }
 
   // Each credit costs every store a turn, so an output that gets little from each of them asks less often.
+  // On a lossy path, though, each credit is also what reveals that the last request was lost.
   uint64_t ticks_per_credit() const {
+    if (live() && std::ranges::any_of(feeds_.links(), [](const auto& link) { return link->figures().lossy(); }))
+      return 1;
     const size_t cameras = std::max<size_t>(feeds_.active().size(), 1);
     return std::clamp<uint64_t>(kStreamsWorthACredit * view().members.size() / cameras, 1, kTicksPerSparseCredit);
   }
@@ -284,7 +293,11 @@ class Barrier final : public Output, private Feeds::Observer {
   Advance credit(const Now& now) {
     rules_.oldest_in_time = live() ? oldest_in_time(delay_) : kEncoderAllowance;
     const auto [since, until] = schedule_->credit(now);
-    return {.since = since, .until = until, .in_time_below = arrival_age(rules_.oldest_in_time)};
+    return {.since = since,
+            .until = until,
+            .in_time_below = arrival_age(rules_.oldest_in_time),
+            .priority = options_.priority,
+            .replay = options_.start || options_.rewind > 0ns};
   }
 
   void fetch_missing(const Now& now) {
@@ -388,6 +401,7 @@ class Barrier final : public Output, private Feeds::Observer {
   Duration delay_;
   Feeds feeds_;
   std::unique_ptr<Schedule> schedule_;
+  Shedding shedding_;
   std::vector<Feed*> to_add_;
   std::optional<Now> recent_;
   Group group_;

@@ -16,6 +16,8 @@ constexpr Duration kWasteForgivenPerEntry = kWastePerDuplicate / 20;
 constexpr Duration kFreeWaste = 200ms;  // what one pause of a store causes
 constexpr Duration kMostExtraGrace = 300ms;
 constexpr Duration kFetchTimeout = 30ms;
+constexpr Duration kUnhurriedFetchTimeout = 400ms;  // long enough for a store to say that it has a queue
+constexpr int kRoundTripsToFetch = 3;               // and to repair a loss each way
 constexpr Duration kPromptLag = 40ms;
 constexpr Duration kBlindLag = 500ms;
 constexpr Duration kHopelessQueue = 1s;
@@ -73,6 +75,34 @@ void CameraFetcher::subscribe(Holder& holder) {
   holder.store->send(Subscribe{slot(), state.camera, state.progress.next(), from, skip_ahead && from_keyframe_,
                                everyone_sends_ || holder.store == source_});
   holder.subscribed = true;
+  if (want_.shed) holder.store->send(want_);
+}
+
+void CameraFetcher::want(bool shed, Position broken_from) {
+  if (shed == want_.shed && broken_from == want_.broken_from) return;
+  want_ = {slot(), shed, broken_from};
+  for (const Holder& holder : holders_) {
+    if (holder.subscribed) holder.store->send(want_);
+  }
+}
+
+void CameraFetcher::send_from_all(bool all) {
+  if (std::exchange(everyone_sends_, all) == all) return;
+  for (const Holder& holder : holders_) {
+    if (holder.subscribed && holder.store != source_) holder.store->send(ChooseSource{slot(), all});
+  }
+}
+
+bool CameraFetcher::another_has_room(const Holder& holder, MachineTime now) const {
+  return std::ranges::any_of(holders_, [&](const Holder& other) {
+    return &other != &holder && (!other.offered.empty() || other.reached >= holder.reached) &&
+           !other.store->silent(now) && other.store->has_room(now);
+  });
+}
+
+bool CameraFetcher::starved(Duration long_queue, MachineTime now) const {
+  const auto source = std::ranges::find(holders_, source_, &Holder::store);
+  return source != holders_.end() && source_->overloaded(long_queue, now) && !another_has_room(*source, now);
 }
 
 void CameraFetcher::on_connection_change(ReaderLink& store) {
@@ -103,7 +133,7 @@ bool CameraFetcher::on_delivered(const ReaderLink& store, Position position) {
   }
   if (holders_.empty()) return false;
   if (received_.contains(range)) {
-    if (everyone_sends_) return false;
+    if (everyone_sends_ || want_.shed) return false;
     host_.count("delivered_twice");
     waste_ = std::min(waste_ + kWastePerDuplicate, kFreeWaste + kMostExtraGrace);
     return false;
@@ -176,34 +206,36 @@ std::optional<Position> CameraFetcher::first_on_offer() {
 
 Duration CameraFetcher::sources_grace() const { return kUsualGrace + std::max(waste_ - kFreeWaste, 0ns); }
 
-// The one rule for whatever a store owes: it gets its grace and its link's queue, but not past `needed_by`. After that
-// a link that still delivers is passed over only for a much quicker one, or second copies would keep all queues full.
+// The one rule for whatever a store owes: it gets its grace and its link's delay, but not past `needed_by`. A full link
+// is passed over only for one with room, or second copies would keep all queues full.
 MachineTime CameraFetcher::chance_ends(const Holder& holder, MachineTime since, Duration grace, MachineTime needed_by,
                                        MachineTime now) const {
-  const Duration queued = holder.store->queue_time(now);
-  const MachineTime end = std::clamp(needed_by, since + kLeastGrace, since + grace + std::min(queued, kHopelessQueue));
-  const auto much_quicker = [&](const Holder& other) {
-    return !other.offered.empty() && other.store->lag(now) < queued / 4;
-  };
-  return queued > kUsualGrace && std::ranges::none_of(holders_, much_quicker) ? std::max(end, now + kFetchTimeout)
-                                                                              : end;
+  if (holder.store->silent(now)) return since + kLeastGrace;
+  const Duration delay = std::min(holder.store->wait(now), kHopelessQueue);
+  const MachineTime end = std::clamp(needed_by, since + kLeastGrace, since + grace + delay);
+  return holder.store->has_room(now) || another_has_room(holder, now) ? end : std::max(end, now + kFetchTimeout);
 }
 
 std::optional<MachineTime> CameraFetcher::fetch_missing(MachineTime now, MachineTime needed_by, size_t limit) {
   const auto first = first_on_offer();
   if (!first) return std::nullopt;
   if (std::exchange(first_missing_, *first) != *first) missing_since_ = last_notice_;
+  if (needed_by != MachineTime::max()) needed_by -= kRoundTripsToFetch * source_->distance();
+  if (want_.shed && now < needed_by) return std::nullopt;
   // The source does not owe what it only noticed, or what lies behind its own place in the log.
   const Holder& source = *holder_at(source_);
   bool source_failed = source.reached <= *first;
   if (source_failed && source.subscribed) {
-    const MachineTime end = chance_ends(source, missing_since_, sources_grace(), needed_by, now);
+    const Duration batching =
+        needed_by > now && needed_by != MachineTime::max() ? longest_batching(needed_by - missing_since_) : 0ns;
+    const MachineTime end = chance_ends(source, missing_since_, sources_grace() + batching, needed_by, now);
     if (now < end) return std::min(end, now + kUsualGrace);
   }
 
+  const Duration fetch_grace = needed_by == MachineTime::max() ? kUnhurriedFetchTimeout : kFetchTimeout;
   RangeSet wanted = on_offer_from(*first, limit);
   for (const Holder& holder : holders_) {
-    if (!holder.asked.empty() && now < chance_ends(holder, holder.waiting_since, kFetchTimeout, needed_by, now)) {
+    if (!holder.asked.empty() && now < chance_ends(holder, holder.waiting_since, fetch_grace, needed_by, now)) {
       wanted.remove(holder.asked);
     }
   }
@@ -233,7 +265,8 @@ std::vector<CameraFetcher::Holder*> CameraFetcher::best_first(MachineTime now) {
   holders.reserve(holders_.size());
   for (Holder& holder : holders_) holders.push_back(&holder);
   std::ranges::stable_sort(holders, {}, [&](const Holder* holder) {
-    return std::tuple(std::max(holder->store->lag(now), kPromptLag), holder->store != source_, holder->store->load());
+    return std::tuple(holder->store->silent(now), std::max(holder->store->wait(now), kPromptLag),
+                      holder->store != source_, holder->store->load());
   });
   return holders;
 }
@@ -250,13 +283,12 @@ bool CameraFetcher::ask(Holder& holder, RangeSet& wanted, MachineTime now) {
 }
 
 bool CameraFetcher::no_slower_than_source(const Holder& holder, MachineTime now) const {
-  return !source_->up() || holder.store->lag(now) <= std::max(source_->lag(now), kPromptLag);
+  if (holder.store->silent(now)) return false;
+  return source_->silent(now) || holder.store->wait(now) <= std::max(source_->wait(now), kPromptLag);
 }
 
 void CameraFetcher::replace_source(const Holder& holder, MachineTime now) {
   if (!no_slower_than_source(holder, now)) return;
-  // A source that is only queued keeps the camera. Otherwise outputs move together, and fill the next node's link.
-  if (const Duration queued = source_->queue_time(now); queued > kPromptLag && queued < kHopelessQueue) return;
   shun_time_ = now > shunned_until_ + kMostShun ? kLeastShun : std::clamp(2 * shun_time_, kLeastShun, kMostShun);
   shunned_until_ = now + shun_time_;
   shunned_ = source_;
@@ -267,8 +299,8 @@ void CameraFetcher::replace_source(const Holder& holder, MachineTime now) {
 bool CameraFetcher::could_take_over(const Holder& holder, MachineTime now) const {
   const auto source = std::ranges::find(holders_, source_, &Holder::store);
   if (everyone_sends_ || holder.store == source_ || (holder.store == shunned_ && now < shunned_until_)) return false;
-  return holder.subscribed && !holder.store->draining() && no_slower_than_source(holder, now) &&
-         holder.reached >= source->reached;
+  return holder.subscribed && !holder.store->draining() && holder.store->takes_another_camera(now) &&
+         no_slower_than_source(holder, now) && holder.reached >= source->reached;
 }
 
 // Any two stores may be the camera's holders.

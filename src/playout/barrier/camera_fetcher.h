@@ -44,9 +44,14 @@ class CameraFetcher {
   bool could_take_over(const Holder& holder, MachineTime now) const;
   void choose_source(ReaderLink* store);
   std::optional<Position> first_on_offer();
+  void want(bool shed, Position broken_from);
+  void send_from_all(bool all);
+  bool shed() const { return want_.shed; }
+  // Its source has a long queue, and no other holder has had room lately.
+  bool starved(Duration long_queue, MachineTime now) const;
 
   const std::vector<Holder>& holders() const { return holders_; }
-  const ReaderLink* source() const { return source_; }
+  ReaderLink* source() const { return source_; }
   AgentState agent() const { return agent_; }
   RunId newest_run() const { return newest_run_; }
   uint64_t spread() const { return spread_; }
@@ -66,6 +71,7 @@ class CameraFetcher {
   void subscribe(Holder& holder);
   void merge_presence();
   bool sole_store_keeps_up(ClusterTime instant, MachineTime now) const;
+  bool another_has_room(const Holder& holder, MachineTime now) const;
   Duration sources_grace() const;
   MachineTime chance_ends(const Holder& holder, MachineTime since, Duration grace, MachineTime needed_by,
                           MachineTime now) const;
@@ -82,6 +88,7 @@ class CameraFetcher {
   bool from_keyframe_;
   std::vector<Holder> holders_;
   ReaderLink* source_ = nullptr;
+  Want want_;
   RangeSet received_;
   uint64_t deliveries_ = 0;
   Duration waste_{};  // rises with each entry that comes twice, and falls with each that is new

@@ -50,16 +50,18 @@ std::optional<ClusterTime> CameraRelease::unannounced_start() const {
   return state_.announced ? std::nullopt : std::optional(state_.windows.back().from);
 }
 
-void CameraRelease::accept(Entry entry, bool has_payload) {
+void CameraRelease::accept(Entry entry, std::optional<LeftOut> left_out) {
   const Position position = entry.header.position();
-  const bool came_late = !has_payload || entry.header.instant <= rules_.sealed;
+  const bool has_payload = !left_out;
+  const bool shed = left_out == LeftOut::shed;
+  const bool came_late = left_out == LeftOut::too_late || entry.header.instant <= rules_.sealed;
   if (position < state_.progress.next()) {
     note_run(position.run);
   } else if (hand_.empty() || hand_.back().entry.header.position() < position) {
-    if (hand_.size() < kMaxEntriesInHand) hand_.push_back({std::move(entry), has_payload, came_late});
+    if (hand_.size() < kMaxEntriesInHand) hand_.push_back({std::move(entry), has_payload, came_late, shed});
     if (outlook_ && !outlook_->release) outlook_.reset();
   } else if (const size_t place = in_hand_before(position); hand_[place].entry.header.position() != position) {
-    hand_.insert(hand_.begin() + static_cast<ptrdiff_t>(place), {std::move(entry), has_payload, came_late});
+    hand_.insert(hand_.begin() + static_cast<ptrdiff_t>(place), {std::move(entry), has_payload, came_late, shed});
     outlook_.reset();
   }
 }
@@ -206,10 +208,14 @@ CameraRelease::Verdict CameraRelease::judge(const Walk& walk, const InHand& item
   if (header.kind == EntryKind::unsynced) return {Fate::gap, GapReason::unsynced};
   // By this era's clock, the frames of an earlier one look late even when they are not.
   if (header.era < rules_.era && !admits_era(walk, header)) return {Fate::gap, GapReason::unsynced};
+  if (item.shed) {
+    const GapReason reason = reason_for_missing(header);
+    return {Fate::gap, reason == GapReason::slow_output || !item.came_late ? GapReason::shed : reason};
+  }
   if (item.came_late || !window->open()) return {Fate::gap, reason_for_missing(header)};
   if (!admits_era(walk, header)) return {Fate::gap, GapReason::unsynced};
   if (header.instant <= rules_.sealed) return {Fate::gap, reason_for_missing(header)};
-  if (!references_are_given(walk, header)) {
+  if (!item.has_payload || !references_are_given(walk, header)) {
     // A frame can come after it is due and still before the next group.
     const bool sent_late = std::chrono::microseconds(header.age_us) > rules_.due_at_age;
     return {Fate::gap, sent_late ? GapReason::late : GapReason::awaiting_keyframe};

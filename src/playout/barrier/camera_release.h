@@ -63,7 +63,7 @@ class CameraRelease {
   bool owes_nothing() const { return state_.windows.empty(); }
   std::optional<ClusterTime> unannounced_start() const;
 
-  void accept(Entry entry, bool has_payload);
+  void accept(Entry entry, std::optional<LeftOut> left_out);
   // Some store holds entries of it. It is `owed` if they are known to reach into the subscription.
   void note_run(RunId run, bool owed = false);
   // Call for each second in which enough stores are heard. Runs that were passed long before are then forgotten.
@@ -107,6 +107,7 @@ class CameraRelease {
     Entry entry;
     bool has_payload = true;
     bool came_late = false;
+    bool shed = false;
   };
   struct Walk {
     Progress progress;

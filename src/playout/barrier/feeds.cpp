@@ -38,6 +38,7 @@ Feed* Feeds::find(const std::string& camera) {
 Feed& Feeds::add(TrackState state) {
   Feed& feed =
       feeds_.emplace_back(host_, std::move(state), static_cast<uint32_t>(feeds_.size()), rules_, both_holders_);
+  feed.added_at = host_.now();
   by_name_[feed.track.camera().name] = &feed;
   return feed;
 }
@@ -183,15 +184,18 @@ Result<> Feeds::on_received(ReaderLink& store, const Delivery& delivery, Bytes& 
   }
   Feed& feed = feeds_[delivery.slot];
   feed.track.note_arrival(entry.header, delivery.age);
-  if (!delivery.with_payload && entry.header.instant > std::max(rules_.sealed, store.useful_from())) {
+  const auto left_out = delivery.with_payload ? std::nullopt : std::optional(delivery.left_out);
+  if (left_out == LeftOut::too_late && entry.header.instant > std::max(rules_.sealed, store.useful_from())) {
     feed.supply.on_withheld(store, entry.header.position());
     return {};
   }
   if (!feed.supply.on_delivered(store, entry.header.position())) return {};
   feed.balance.note_delivered(entry.payload.size());
+  const bool could_be_live = std::chrono::microseconds(entry.header.age_us) < kMaxLiveAge;
+  feed.rate.note_frame(left_out && could_be_live ? delivery.payload_bytes : entry.payload.size(), entry.header.rate);
   feed.age.observe(entry.header);
   observer_.on_entry(entry);
-  feed.track.accept(std::move(entry), delivery.with_payload);
+  feed.track.accept(std::move(entry), left_out);
   return {};
 }
 

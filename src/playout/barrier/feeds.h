@@ -6,6 +6,7 @@
 #include <string>
 
 #include "playout/barrier/auto_delay.h"
+#include "playout/barrier/camera_budget.h"
 #include "playout/barrier/camera_fetcher.h"
 #include "playout/barrier/connection_sets.h"
 #include "playout/barrier/frame_finder.h"
@@ -30,6 +31,11 @@ struct Feed {
   CameraFetcher supply;
   ConnectionSets::ConnectionSet* lane = nullptr;  // while it is placed
   LoadBalance balance;
+  CameraRate rate;
+  MachineTime added_at;
+  MachineTime last_delivery = MachineTime::min();
+  uint64_t deliveries_then = 0;
+  int importance = 0;
   GiveUpPolicy patience;
   SteadyAge age;
   std::array<GapCount, kGapReasons> gapped{};
@@ -63,6 +69,8 @@ class Feeds : private ReaderLink::Observer {
   void widen(Feed& feed, MachineTime now);
   bool at_every_member(const Feed& feed) const { return feed.supply.holders().size() >= view_.members.size(); }
   void advance(const Advance& credit, MachineTime now);
+  bool both_holders() const { return both_holders_; }
+  auto links() const { return sets_.links(); }
   void maintain_links(MachineTime now);
   void review_placement(MachineTime now);  // once a second
   void find_frame(const std::string& camera, RunId run, uint64_t seq, FrameFinder::Done done);

@@ -36,7 +36,7 @@ class LiveSchedule final : public Schedule {
 
   Credit credit(const Now& now) override {
     return {std::max(parts_.rules.sealed, now.cluster.estimate - kMaxLiveAge),
-            now.cluster.estimate + now.skip - parts_.delay + kLead};
+            now.cluster.estimate + now.skip + kCreditAhead};
   }
   bool wants_more_credit(const Now& /*now*/) override { return false; }
 

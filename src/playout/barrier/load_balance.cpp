@@ -2,29 +2,29 @@
 
 #include <algorithm>
 
-#include "playout/barrier/timing.h"
-
 namespace framealign {
 namespace {
 
 constexpr Duration kAveragingTime = 1s;
 constexpr Duration kEveningTime = 800ms;  // several times the age of a store's figure, or outputs would overshoot
 constexpr double kEvenEnough = 0.05;
-constexpr Duration kLongQueue = 150ms;  // more than a burst of keyframes makes
+constexpr Duration kLongQueue = 100ms;     // more than a burst of keyframes makes
+constexpr Duration kQueueToLeave = 750ms;  // within the evening time
 
 double chance(Host& host) { return static_cast<double>(host.random() >> 11) * 0x1p-53; }
 
 // Each gives the part of the source's cameras that should go to `other`.
-double share_for_queue(const ReaderLink& source, const ReaderLink& other, MachineTime now) {
-  const Duration lag = source.lag(now);
-  if (lag < kLongQueue || other.lag(now) > lag / 2) return 0;
-  return to_seconds(lag - other.lag(now)) / to_seconds(kLead);
+double share_for_queue(const ReaderLink& source, const ReaderLink& other) {
+  const Duration longer = source.figures().queue - other.figures().queue;
+  return longer < kLongQueue ? 0 : to_seconds(longer) / to_seconds(kQueueToLeave);
 }
 
 double share_for_load(const ReaderLink& source, const ReaderLink& other, double camera_rate) {
   const auto load = static_cast<double>(source.load());
   const double difference = load - static_cast<double>(other.load());
-  return difference > std::max(kEvenEnough * load, 2 * camera_rate) ? difference / load : 0;
+  return other.figures().queue < kLongQueue && difference > std::max(kEvenEnough * load, 2 * camera_rate)
+             ? difference / load
+             : 0;
 }
 
 }  // namespace
@@ -43,9 +43,10 @@ void LoadBalance::review(CameraFetcher& supply, Host& host, MachineTime now) {
   }
   if (quietest == nullptr) return;
   const ReaderLink& source = *supply.source();
-  const double share = std::max(share_for_queue(source, *quietest, now), share_for_load(source, *quietest, rate_));
+  const double share = std::max(share_for_queue(source, *quietest), share_for_load(source, *quietest, rate_));
   if (share == 0 || chance(host) >= share * to_seconds(elapsed) / to_seconds(kEveningTime)) return;
   host.count("source_moved_for_load");
+  quietest->note_camera_moved_here(now);
   supply.choose_source(quietest);
 }
 

@@ -33,6 +33,7 @@ struct OutputOptions {
   bool instant_picture = false;  // implies decode_order
   bool keep_unaligned = false;   // complete only
   bool both_holders = false;     // have both holders send every frame, at twice the traffic
+  int8_t priority = 0;           // live: where a node's link is too small for all outputs, the higher go first
   // From Output::cursor(). It replaces `cameras`, `delay` and the starting point.
   std::vector<std::byte> cursor;
   ClockOptions clock{.coarse = true};
@@ -52,6 +53,8 @@ class Output {
 
   virtual Result<> add_camera(const std::string& name) = 0;
   virtual void drop_camera(const std::string& name) = 0;
+  // Where its links are too small, a live output sheds its least important cameras. Among equals, the later go first.
+  virtual void set_importance(const std::string& /*camera*/, int /*importance*/) {}
   // One saved frame of a subscribed camera, by number, whatever its kind.
   virtual void fetch(const std::string& camera, RunId run, uint64_t seq, std::function<void(Result<Frame>)> done) = 0;
 

@@ -3,8 +3,17 @@
 namespace framealign {
 namespace {
 
-constexpr Duration kLongestPause = 100ms;  // a link that waits to resend a lost packet has not failed
-constexpr Duration kStandingQueue = 250ms;
+constexpr Duration kLongestSilence = 100ms;
+constexpr Duration kLongestAnswer = 50ms;  // beyond the round trip
+constexpr Duration kLookInterval = 5ms;
+constexpr Duration kShortQueue = 20ms;
+constexpr Duration kPassingQueue = 100ms;   // as a burst of keyframes makes
+constexpr Duration kTimeToMeasure = 350ms;  // the time that a store's rate covers, and a credit's
+constexpr Duration kLastingQueue = 1s;
+constexpr int kRoundTripsToSpeedUp = 6;
+constexpr Duration kMostPadding = 200ms;
+// A live credit reaches far ahead, but its answer speaks only for the frames that are soon due.
+constexpr Duration kAnswerSpeaksFor = 750ms;
 constexpr Duration kUnheardLimit = 2s;
 
 }  // namespace
@@ -19,30 +28,68 @@ void ReaderLink::maintain(MachineTime now) {
 void ReaderLink::advance(Advance credit, MachineTime now) {
   if (!up() || subscriptions == 0 || asked_ - answered_ >= kMaxUnanswered) return;
   useful_from_ = credit.since;
-  // A live frame that would fall due while it waits in a standing queue only lengthens the queue.
-  const Duration queued = queue_time(now);
-  if (credit.since != ClusterTime{} && std::min(queued, lag_.waiting(now)) > kStandingQueue) credit.since += queued;
+  if (silent(now)) last_room_ = now;
+  const Duration elapsed = std::min(now - std::exchange(last_asked_, now), kMostPadding);
+  credit.padding = static_cast<uint32_t>(padding_rate * to_seconds(elapsed));
   credit.number = ++asked_;
   send(credit);
-  asked_until_[asked_ % kMaxUnanswered] = credit.until;
+  asked_until_[asked_ % kMaxUnanswered] =
+      credit.since == ClusterTime{} ? credit.until : credit.since + kAnswerSpeaksFor;
   lag_.asked(asked_, now);
 }
 
-Duration ReaderLink::queue_time(MachineTime now) const { return now - last_message_ < kLongestPause ? lag(now) : 0ns; }
+bool ReaderLink::silent(MachineTime now) const {
+  if (!up()) return true;
+  // A sender that is held by its window sends in clumps, a round trip apart.
+  const Duration longest = kLongestSilence + distance() * 3 / 2;
+  if (now - last_message_ < longest || lag_.waiting(now) < distance() + kLongestAnswer) return false;
+  if (now - last_looked_ > kLookInterval) {
+    last_looked_ = now;
+    last_packet_ = now - std::min(facts().silence, now - last_message_);
+  }
+  return now - last_packet_ >= longest;
+}
+
+// Bytes that wait for a lost packet arrive all at once, so on a lossy path only the store can tell. Elsewhere our own
+// count is better, since a gateway adds frames that came by other links.
+double ReaderLink::carried() const {
+  return figures_.lossy() ? static_cast<double>(figures_.carried) : received_.per_second();
+}
+
+bool ReaderLink::has_room(MachineTime now) const {
+  return figures_.queue < kPassingQueue && now - last_room_ < kTimeToMeasure + lag(now);
+}
+
+bool ReaderLink::overloaded(Duration long_queue, MachineTime now) const {
+  const Duration full_for = last_figures_ - last_room_;
+  return !silent(now) && full_for > kTimeToMeasure &&
+         figures_.queue > (full_for > kLastingQueue ? long_queue / 4 : long_queue);
+}
+
+bool ReaderLink::takes_another_camera(MachineTime now) const {
+  const Duration to_speed_up = kRoundTripsToSpeedUp * distance();
+  return !far() || now >= std::max(camera_moved_at_, changed_at() + 2 * to_speed_up) + to_speed_up;
+}
 
 void ReaderLink::on_up() {
   lag_.reset();
   answered_ = asked_;
   answered_until_ = {};
   draining_ = false;
+  figures_ = {};
+  handshake_round_trip_ = facts().least_round_trip;
+  last_room_ = last_asked_ = host().now();
   observer_.on_connection_change(*this);
 }
 
 Result<> ReaderLink::handle(Message& message) {
   last_message_ = host().now();
+  received_bytes_ += message.payload.size();
+  if (message.type == static_cast<uint8_t>(Padding::kType)) return {};
   return wire::dispatch<Delivery, Notices, Presence, Found>(message, [&]<class T>(const T& body) -> Result<> {
     if constexpr (std::is_same_v<T, Notices>) {
-      if (body.answered > asked_ || !plausible_time(body.horizon) || !plausible_time(body.at_risk)) {
+      if (body.answered > asked_ || !plausible_time(body.horizon) || !plausible_time(body.at_risk) ||
+          body.link.queue < 0ns || body.link.queue > 24h) {
         return failure("its notices are malformed");
       }
       if (body.answered > answered_) {
@@ -55,6 +102,10 @@ Result<> ReaderLink::handle(Message& message) {
       at_risk_ = body.at_risk;
       draining_ = body.draining;
       load_ = body.load.value;
+      figures_ = body.link;
+      last_figures_ = last_message_;
+      received_.note(received_bytes_, last_message_);
+      if (figures_.queue < kShortQueue) last_room_ = last_message_;
     }
     if (!message.payload.empty()) last_progress_ = last_message_;
     return observer_.on_received(*this, body, message.payload);

@@ -2,8 +2,10 @@
 
 #include <array>
 
+#include "base/core/recent_rate.h"
 #include "base/wire/store_messages.h"
 #include "cluster/links/node_link.h"
+#include "playout/barrier/timing.h"
 
 namespace framealign {
 
@@ -28,8 +30,23 @@ class ReaderLink : public NodeLink {
 
   Duration lag(MachineTime now) const { return lag_.current(now); }
   Duration extra_lag(MachineTime now) const { return lag(now) - lag_.distance(); }
-  // The lag of a link that is still delivering, which is a queue and not a fault. Zero for a silent one.
-  Duration queue_time(MachineTime now) const;
+  Duration distance() const {
+    return std::min(handshake_round_trip_, lag_.distance() > 0ns ? lag_.distance() : Duration::max());
+  }
+  bool far() const { return distance() > kFarPath; }
+  // How long a frame that is asked for now would take, behind those that the store already owes.
+  Duration wait(MachineTime now) const { return std::max(lag(now), distance() + figures_.queue); }
+  // It owes an answer, and not a packet has come. A link that waits for a lost packet to be resent is not silent.
+  bool silent(MachineTime now) const;
+  // As the store last said. Unlike lag, its queue shows only that too little is carried.
+  const SenderFigures& figures() const { return figures_; }
+  double carried() const;  // bytes a second, lately
+  bool has_room(MachineTime now) const;
+  // It has been full for all the time that its rate covers, and its queue is long or has lasted.
+  bool overloaded(Duration long_queue, MachineTime now) const;
+  // A far link needs some round trips to speed up, so cameras that could stay where they are come one at a time.
+  bool takes_another_camera(MachineTime now) const;
+  void note_camera_moved_here(MachineTime now) { camera_moved_at_ = now; }
   uint64_t asked() const { return asked_; }
   uint64_t answered() const { return answered_; }
   ClusterTime useful_from() const { return useful_from_; }        // `since`, had the link no queue
@@ -40,9 +57,10 @@ class ReaderLink : public NodeLink {
   uint64_t load() const { return load_; }
 
   size_t subscriptions = 0;
+  double padding_rate = 0;  // bytes a second to ask for
 
  private:
-  static constexpr uint64_t kMaxUnanswered = 8;
+  static constexpr uint64_t kMaxUnanswered = 32;
 
   void on_up() override;
   void on_down() override { observer_.on_connection_change(*this); }
@@ -52,6 +70,16 @@ class ReaderLink : public NodeLink {
   Lag lag_;
   MachineTime last_message_;
   MachineTime last_progress_;  // an answer, or a frame that answers may be queued behind
+  MachineTime last_asked_;
+  mutable MachineTime last_packet_;
+  mutable MachineTime last_looked_;
+  Duration handshake_round_trip_{};
+  MachineTime last_figures_;
+  MachineTime last_room_;
+  MachineTime camera_moved_at_ = MachineTime::min();
+  SenderFigures figures_;
+  uint64_t received_bytes_ = 0;
+  RecentRate received_;
   uint64_t asked_ = 0;
   uint64_t answered_ = 0;
   ClusterTime useful_from_{};

@@ -15,6 +15,7 @@ inline constexpr Duration kLongestSharedWait = 150ms;
 static_assert(2 * kLongestSharedWait + kFetchBeforeDue < kLead);
 // A gateway says something at every check, so a client takes this much silence for its death.
 inline constexpr Duration kGatewaySilenceLimit = 3 * Sessions::kCheckInterval;
-static_assert(kGatewaySilenceLimit + kLead < 2s, "a client must resume at another gateway within the promised time");
+static_assert(kGatewaySilenceLimit + kCreditAhead < 2s,
+              "a client must resume at another gateway within the promised time");
 
 }  // namespace framealign

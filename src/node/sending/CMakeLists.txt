@@ -1,0 +1,1 @@
+framealign_part(sending fa_wire)

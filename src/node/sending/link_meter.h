@@ -1,0 +1,43 @@
+#pragma once
+
+#include <algorithm>
+#include <deque>
+
+#include "base/core/host.h"
+#include "base/core/recent_rate.h"
+
+namespace framealign {
+
+// How fast one link delivers what it is given, and how long its queue is.
+class LinkMeter {
+ public:
+  void note_sent(size_t bytes, MachineTime now);
+  void measure(const LinkFacts& facts, MachineTime now);
+
+  // These are as of the last measurement.
+  MachineTime measured_at() const { return measured_at_; }
+  const LinkFacts& facts() const { return facts_; }
+  // How long the oldest undelivered byte has waited, here or in the network, beyond the trip and one repair.
+  Duration queue_time() const { return queue_time_; }
+  double rate() const { return deliveries_.per_second(); }  // bytes a second
+  double loss() const { return lately_resent_ / std::max(lately_sent_, kFewPackets); }
+
+ private:
+  static constexpr double kFewPackets = 300;
+
+  struct Mark {
+    MachineTime time;
+    uint64_t bytes = 0;  // since the link opened
+  };
+
+  uint64_t sent_ = 0;
+  std::deque<Mark> undelivered_;  // where each burst ends
+  RecentRate deliveries_;
+  MachineTime measured_at_ = MachineTime::min();
+  LinkFacts facts_;
+  Duration queue_time_{};
+  double lately_sent_ = 0;  // packets
+  double lately_resent_ = 0;
+};
+
+}  // namespace framealign

@@ -1,0 +1,145 @@
+#include "node/sending/send_scheduler.h"
+
+#include <algorithm>
+
+namespace framealign {
+namespace {
+
+constexpr Duration kPollInterval = 3ms;
+constexpr Duration kSlowestPoll = 20ms;  // of a link that has long been stuck
+
+// How much of a link's traffic may wait unsent. A whole answer to a credit fits, so a calm link makes one write of it.
+constexpr Duration kLiveWindow = 75ms;
+constexpr Duration kOtherWindow = 200ms;
+constexpr size_t kLeastWindow = size_t{128} << 10;
+constexpr size_t kLargestWindow = size_t{8} << 20;
+static_assert(kSlowestPoll < kLiveWindow && kLiveWindow < SendScheduler::kLongestQueue);
+
+constexpr Duration kWireBurst = 15ms;  // outlasts a busy turn of the loop
+constexpr Duration kMostDebt = 100ms;
+
+constexpr Duration kQueued = 30ms;
+constexpr Duration kMeasuredLately = 250ms;
+constexpr double kQueuedShareOfLive = 0.25;  // a fair wire squeezes only its widest links
+constexpr double kQueuedShareOfAll = 0.5;
+
+struct Share {
+  double all = 0;
+  double queued = 0;
+
+  void add(const LinkMeter& meter) {
+    all += meter.rate();
+    if (meter.queue_time() > kQueued) queued += meter.rate();
+  }
+};
+
+}  // namespace
+
+SendScheduler::Flow::Flow(SendScheduler& scheduler, std::function<LinkFacts()> read_facts,
+                          std::function<void()> send_more)
+    : scheduler_(scheduler), read_facts_(std::move(read_facts)), send_more_(std::move(send_more)) {
+  scheduler_.flows_.push_back(this);
+}
+
+SendScheduler::Flow::~Flow() {
+  std::erase(scheduler_.flows_, this);
+  std::erase(scheduler_.waiting_, this);
+  std::ranges::replace(scheduler_.serving_, this, nullptr);
+}
+
+size_t SendScheduler::Flow::window() const {
+  const double bytes = meter_.rate() * to_seconds(is_live(precedence_) ? kLiveWindow : kOtherWindow);
+  return std::clamp(static_cast<size_t>(bytes), kLeastWindow, kLargestWindow);
+}
+
+void SendScheduler::Flow::measure(MachineTime now) {
+  if (now < meter_.measured_at() + kPollInterval) return;
+  meter_.measure(read_facts_(), now);
+  unsent_ = meter_.facts().unsent_bytes;
+}
+
+bool SendScheduler::Flow::may_send(Precedence precedence, MachineTime now) {
+  precedence_ = is_live(precedence) ? std::max(precedence_, precedence) : precedence;
+  const auto link_is_full = [this] { return unsent_ >= window() || meter_.queue_time() > kLongestQueue; };
+  if (link_is_full() || now > meter_.measured_at() + kLiveWindow) measure(now);
+  if (link_is_full()) {
+    scheduler_.wait(*this, precedence, now + std::min(meter_.queue_time() / 32, kSlowestPoll));
+    return false;
+  }
+  if (!scheduler_.wire_takes(precedence, now)) {
+    scheduler_.wait(*this, precedence, now);
+    return false;
+  }
+  last_allowed_ = now;
+  return true;
+}
+
+void SendScheduler::Flow::note_sent(size_t bytes, MachineTime now) {
+  meter_.note_sent(bytes, now);
+  unsent_ += bytes;
+  const Duration on_the_wire = from_seconds(static_cast<double>(bytes) / scheduler_.wire_.rate());
+  scheduler_.wire_free_at_ =
+      std::min(std::max(scheduler_.wire_free_at_, now - kWireBurst) + on_the_wire, now + kMostDebt);
+}
+
+SendScheduler::SendScheduler(Host& host)
+    : host_(host),
+      wire_free_at_(host.now()),
+      serve_timer_(host.make_timer([this] { serve_waiting(); })),
+      reviewer_(host, WireEstimate::kReviewInterval, [this] { review(); }) {}
+
+bool SendScheduler::wire_takes(Precedence precedence, MachineTime now) {
+  if (precedence >= never_limited_ || (precedence > first_in_line_ && wire_free_at_ <= now)) return true;
+  first_in_line_ = std::max(first_in_line_, precedence);
+  limited_ = true;
+  return false;
+}
+
+void SendScheduler::wait(Flow& flow, Precedence precedence, MachineTime until) {
+  if (flow.waiting_as_ == Precedence::none) {
+    if (waiting_.empty()) serve_timer_->set(host_.now() + kPollInterval);
+    waiting_.push_back(&flow);
+  }
+  flow.waiting_as_ = std::max(flow.waiting_as_, precedence);
+  flow.next_try_ = until;
+}
+
+void SendScheduler::serve_waiting() {
+  const MachineTime now = host_.now();
+  first_in_line_ = Precedence::none;
+  serving_.swap(waiting_);
+  std::ranges::stable_sort(serving_, [](const Flow* one, const Flow* other) {
+    return std::pair(other->waiting_as_, one->last_allowed_) < std::pair(one->waiting_as_, other->last_allowed_);
+  });
+  for (Flow* flow : serving_) {
+    if (flow == nullptr) continue;
+    const Precedence precedence = std::exchange(flow->waiting_as_, Precedence::none);
+    if (now < flow->next_try_) {
+      wait(*flow, precedence, flow->next_try_);
+    } else {
+      flow->send_more_();
+    }
+  }
+  serving_.clear();
+}
+
+void SendScheduler::review() {
+  const MachineTime now = host_.now();
+  Share all;
+  Share live;
+  never_limited_ = Precedence::least_live;
+  for (const Flow* flow : flows_) {
+    if (now > flow->meter_.measured_at() + kMeasuredLately) continue;
+    all.add(flow->meter_);
+    if (!is_live(flow->precedence_)) continue;
+    live.add(flow->meter_);
+    never_limited_ = std::max(never_limited_, flow->precedence_);
+  }
+  const bool queued = live.queued > kQueuedShareOfLive * live.all || all.queued > kQueuedShareOfAll * all.all;
+  const double before = wire_.rate();
+  wire_.review({all.all, queued, std::exchange(limited_, false)}, now);
+  if (wire_.rate() < before) host_.count("wire_was_full");
+  if (waiting_.empty()) first_in_line_ = Precedence::none;
+}
+
+}  // namespace framealign

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/wire/codec.h"
+#include "node/sending/link_meter.h"
+#include "node/sending/precedence.h"
+#include "node/sending/wire_estimate.h"
+
+namespace framealign {
+
+// Decides which of a node's links may send. They share one wire, and little is queued on any of them, so what is more
+// urgent can always go next. The most important live outputs are never held back for anything but their own links.
+class SendScheduler {
+ public:
+  static constexpr Duration kLongestQueue = 150ms;  // that a link is given more for, in a network with deep buffers too
+
+  // One link's place in the schedule.
+  class Flow {
+   public:
+    // After may_send() has said no, `send_more` is called when it is worth asking again.
+    Flow(SendScheduler& scheduler, std::function<LinkFacts()> read_facts, std::function<void()> send_more);
+    Flow(const Flow&) = delete;
+    Flow& operator=(const Flow&) = delete;
+    ~Flow();
+
+    bool may_send(Precedence precedence, MachineTime now);
+    // Count everything that the link is given, whether or not it had to ask.
+    void note_sent(size_t bytes, MachineTime now);
+    void measure(MachineTime now);
+    const LinkMeter& meter() const { return meter_; }
+    size_t window() const;  // how much may wait unsent
+
+   private:
+    friend class SendScheduler;
+
+    SendScheduler& scheduler_;
+    std::function<LinkFacts()> read_facts_;
+    std::function<void()> send_more_;
+    LinkMeter meter_;
+    size_t unsent_ = 0;
+    Precedence precedence_ = Precedence::none;  // of its frames
+    Precedence waiting_as_ = Precedence::none;
+    MachineTime next_try_;
+    MachineTime last_allowed_ = MachineTime::min();
+  };
+
+  explicit SendScheduler(Host& host);
+
+  double allowance() const { return wire_.rate(); }  // bytes a second
+
+ private:
+  bool wire_takes(Precedence precedence, MachineTime now);
+  void wait(Flow& flow, Precedence precedence, MachineTime until);
+  void serve_waiting();
+  void review();
+
+  Host& host_;
+  WireEstimate wire_;
+  MachineTime wire_free_at_;  // if it carried just the allowance
+  Precedence never_limited_ = Precedence::least_live;
+  Precedence first_in_line_ = Precedence::none;  // the highest that waits for the wire
+  bool limited_ = false;
+  std::vector<Flow*> flows_;
+  std::vector<Flow*> waiting_;
+  std::vector<Flow*> serving_;
+  std::unique_ptr<Timer> serve_timer_;
+  Ticker reviewer_;
+};
+
+}  // namespace framealign

@@ -1,0 +1,235 @@
+#include <algorithm>
+#include <ranges>
+
+#include "base/core/limits.h"
+#include "node/store/reader_session.h"
+
+// One reader's walk through one camera's log.
+namespace framealign {
+namespace {
+
+constexpr size_t kPrefetchedEntries = 10;
+constexpr size_t kNoticesPerMessage = 4096;
+// A frame with less to spare is read and sent at once. That leaves time for the other holder to stand in.
+constexpr Duration kUrgent = 500ms;
+// A shed camera's headers go as late as they safely can, so that it can return with the frames that are not yet due.
+constexpr Duration kShedHeaderLead = 250ms;
+
+}  // namespace
+
+ReaderSession::Subscription::Subscription(ReaderSession& session, StoredCamera& camera, const Subscribe& request)
+    : camera(camera),
+      session_(session),
+      slot_(request.slot),
+      from_(request.from),
+      from_time_(request.from_time),
+      from_keyframe_(request.from_keyframe),
+      next_(request.from) {
+  camera.watchers.push_back(this);
+  session.in_order_.push_back(this);
+  set_at_end(true);
+  set_source(request.source);
+  for (const Range& range : camera.dropped.ranges()) Subscription::on_dropped(range);
+  Subscription::on_presence();
+}
+
+ReaderSession::Subscription::~Subscription() {
+  set_at_end(false);
+  set_source(false);
+  std::erase(session_.in_order_, this);
+  std::erase(camera.watchers, static_cast<Watcher*>(this));
+  session_.store_.forget_if_unused(camera);
+}
+
+void ReaderSession::Subscription::tell_of_run(RunId run) {
+  told_run_ = run;
+  session_.notices_.gone.push_back({slot_, {run, 0, 0}});
+  if (run < from_.run) tell_of_arrivals({run, 0, UINT64_MAX});
+}
+
+void ReaderSession::Subscription::set_source(bool is_source) {
+  if (std::exchange(source, is_source) == is_source) return;
+  camera.demand.sources += is_source ? 1 : -1;
+  session_.sources_ += is_source ? 1 : -1;
+}
+
+void ReaderSession::Subscription::prefetch_index() const {
+  for (const Held& held : camera.index.stretch_from(next_).entries | std::views::take(kPrefetchedEntries)) {
+    __builtin_prefetch(&held);
+  }
+}
+
+void ReaderSession::Subscription::prefetch_entries() const {
+  if (!source) return;
+  for (const Held& held : camera.index.stretch_from(next_).entries | std::views::take(kPrefetchedEntries)) {
+    if (held.in_memory == nullptr || held.time > session_.credit_.until) break;
+    __builtin_prefetch(&held.in_memory->header);
+    __builtin_prefetch(&held.in_memory->header.era);
+    __builtin_prefetch(&held.in_memory->payload);
+  }
+}
+
+void ReaderSession::Subscription::want(const Want& request) {
+  if (!std::exchange(shed_, request.shed) && shed_) {
+    std::erase_if(session_.queue_, [&](const Queued& item) {
+      if (item.slot == slot_ && item.position < next_) std::tie(next_, last_time_) = std::tie(item.position, item.time);
+      return item.slot == slot_;
+    });
+  }
+  if (request.broken_from < broken_until_) return;
+  broken_from_ = broken_until_ = request.broken_from;
+  keyframe_found_ = false;
+}
+
+ClusterTime ReaderSession::Subscription::limit(MachineTime now) const {
+  const ClusterTime until = session_.credit_.until;
+  if (!shed_) return until;
+  return std::min(until, session_.falling_due(now) + kShedHeaderLead + 3 * session_.flow_.meter().facts().round_trip);
+}
+
+void ReaderSession::Subscription::catch_up(MachineTime now) {
+  const ClusterTime until = limit(now);
+  if (until == ClusterTime{}) return;
+  if (!std::exchange(began_, true)) {
+    // A whole run can pass, or be overwritten, while a reader cannot hear its holders. It is owed a gap all the same.
+    for (const auto& [run, end] : camera.run_ends) {
+      if (run != from_.run && end >= from_time_) tell_of_run(run);
+    }
+  }
+  if (last_time_ < from_time_) next_ = std::max(next_, camera.index.last_before(from_time_, from_keyframe_));
+  for (auto stretch = camera.index.stretch_from(next_); !stretch.entries.empty();
+       stretch = camera.index.stretch_from(next_)) {
+    Position position = stretch.start;
+    for (const Held& held : stretch.entries) {
+      if (last_time_ > until && held.time != last_time_) return set_at_end(false);
+      if (held.in_memory == nullptr) {
+        notice_cold_stretch(position);
+        break;
+      }
+      if (source) {
+        session_.offer(*this, slot_, held, now);
+      } else {
+        notice(position, held);
+      }
+      ++position.index;
+      next_ = position;
+      last_time_ = held.time;
+    }
+  }
+  set_at_end(true);
+}
+
+void ReaderSession::Subscription::notice(Position position, const Held& held) {
+  append_range(session_.notices_.held, slot_, Range::of(position));
+  tell_if_in_time(position, held);
+}
+
+void ReaderSession::Subscription::tell_if_in_time(Position position, const Held& held) {
+  if (held.age >= session_.credit_.in_time_below) return;
+  Range range = Range::of(position);
+  // The rest of its bundle may have been noticed before it was whole.
+  if (const Entry* entry = held.in_memory)
+    range = {range.run, entry->header.bundle_first(), entry->header.bundle_end()};
+  if (range.end == position.index + 1) append_range(session_.notices_.in_time, slot_, range);
+}
+
+void ReaderSession::Subscription::notice_cold_stretch(Position start) {
+  next_ = camera.index.end_of_cold_stretch(start, session_.credit_.until);
+  last_time_ = camera.index.find({next_.run, next_.index - 1})->time;
+  append_range(session_.notices_.held, slot_, {next_.run, start.index, next_.index});
+  tell_of_arrivals({next_.run, start.index, next_.index});
+}
+
+void ReaderSession::Subscription::tell_of_arrivals(Range range) {
+  for (Position next = range.start(); next < range.limit();) {
+    const auto [start, entries] = camera.index.stretch_from(next);
+    if (entries.empty() || start >= range.limit()) return;
+    next = start;
+    for (const Held& held : entries) {
+      if (next == range.limit()) return;
+      if (held.age < session_.credit_.in_time_below) append_range(session_.notices_.in_time, slot_, Range::of(next));
+      ++next.index;
+    }
+  }
+}
+
+void ReaderSession::Subscription::set_at_end(bool at_end) {
+  if (std::exchange(at_end_, at_end) != at_end) camera.watchers_at_end += at_end ? 1 : -1;
+}
+
+bool ReaderSession::Subscription::in_a_hurry() const {
+  return at_end_ && session_.live() && last_time_ < session_.credit_.since + kUrgent;
+}
+
+bool ReaderSession::Subscription::wants_payload_at(ClusterTime time) const {
+  return time >= session_.credit_.since || (from_keyframe_ && time < from_time_);
+}
+
+// An entry that is not here may be a keyframe, which the reader can get elsewhere.
+bool ReaderSession::Subscription::undecodable(Position position) {
+  while (!keyframe_found_ && broken_until_ <= position) {
+    const Held* held = camera.index.find(broken_until_);
+    keyframe_found_ = held == nullptr || held->key;
+    if (!keyframe_found_) ++broken_until_.index;
+  }
+  return broken_from_ <= position && position < broken_until_;
+}
+
+std::optional<LeftOut> ReaderSession::Subscription::reason_to_leave_out(const EntryHeader& header, MachineTime now) {
+  if (shed_) return LeftOut::shed;
+  if (from_keyframe_ && header.instant < from_time_) return std::nullopt;
+  if (undecodable(header.position())) return LeftOut::undecodable;
+  return header.instant < session_.too_late_before(now) ? std::optional(LeftOut::too_late) : std::nullopt;
+}
+
+void ReaderSession::Subscription::deliver(const Entry& entry, ArrivalAge age, std::optional<LeftOut> left_out,
+                                          MachineTime now) {
+  const auto bytes = static_cast<uint32_t>(entry.payload.size());
+  if (!left_out) session_.store_.note_sent(bytes);
+  session_.send(Delivery{slot_, !left_out, entry.header, age, left_out.value_or(LeftOut::too_late), bytes}, now,
+                left_out ? Bytes() : entry.payload);
+  if (left_out != LeftOut::shed || entry.header.position() < broken_until_) return;
+  broken_from_ = broken_until_ = {entry.header.run, entry.header.index + 1};
+  keyframe_found_ = false;
+}
+
+void ReaderSession::Subscription::on_entry(Position position, ClusterTime time) {
+  if (position >= next_) {
+    if (last_time_ > session_.credit_.until && time != last_time_) return;
+    const MachineTime now = session_.host_.now();
+    if (const Duration to_spare = time - session_.falling_due(now); session_.live() && to_spare > kUrgent) {
+      set_at_end(false);
+      return session_.catch_up_by(now + longest_batching(to_spare));
+    }
+    catch_up(now);
+  } else if (position >= from_ || time >= from_time_) {
+    notice(position, *camera.index.find(position));
+    // An older run can turn up after the reader has subscribed, from the disk or by repair.
+    if (position.run < next_.run && time >= from_time_ && position.run != told_run_) tell_of_run(position.run);
+  }
+  // News of frames that are too old for this reader can wait for its next Advance.
+  const size_t waiting = session_.notices_.held.size();
+  if ((waiting > 0 && time >= session_.credit_.since - 1s) || waiting > kNoticesPerMessage)
+    session_.send_notices_soon();
+}
+
+void ReaderSession::Subscription::on_dropped(Range range) {
+  append_range(session_.notices_.dropped, slot_, range);
+  session_.send_notices_soon();
+}
+
+void ReaderSession::Subscription::on_presence() {
+  Presence presence{slot_,
+                    camera.claim.state(),
+                    camera.claim.newest_run(),
+                    {camera.demand.spread()},
+                    {camera.claim.sole_store() ? 1U : 0U}};
+  presence.catching_up.value = session_.store_.caught_up() ? 0 : 1;
+  if (session_.credit_.since == ClusterTime{}) presence.outstanding = camera.outstanding;
+  if (told_ && told_->fields() == presence.fields()) return;
+  told_ = presence;
+  presence.listening_ns.value = static_cast<uint64_t>(std::max(session_.store_.listening_for(), 1ns).count());
+  session_.send(presence, session_.host_.now());
+}
+
+}  // namespace framealign

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "base/core/time.h"
+
+namespace framealign {
+
+// A camera's bytes for each second of its own time, whenever they come.
+class CameraRate {
+ public:
+  void note_frame(size_t bytes, FrameRate rate);
+  double value() const { return seconds_ > 0 ? bytes_ / seconds_ : 0; }
+
+ private:
+  double bytes_ = 0;
+  double seconds_ = 0;
+};
+
+// Chooses the cameras that a live output goes without while its links cannot carry them all. The least important go
+// first and stay out, so that the rest play unbroken. They return once the links have been seen to carry enough.
+class CameraBudget {
+ public:
+  struct Camera {
+    double rate = 0;       // bytes a second; zero while it sends nothing
+    bool starved = false;  // every link that could bring it has had a long queue for some time
+    bool shed = false;
+  };
+
+  // `cameras`: the most important first. `carried`: bytes a second that the links have lately delivered.
+  void review(std::span<Camera> cameras, double carried, MachineTime now);
+  // To learn whether there is room again, the links should be filled with padding up to this much of what is wanted.
+  double probe_share(MachineTime now) const;
+  bool had_shortage_since(MachineTime time) const { return shed_at_ > time; }
+
+ private:
+  void shed_down_to(std::span<Camera> cameras, double room, MachineTime now);
+  void admit_up_to(std::span<Camera> cameras, double room, MachineTime now);
+
+  bool short_ = false;
+  MachineTime shed_at_ = MachineTime::min();
+  MachineTime admitted_at_ = MachineTime::min();
+  Duration probe_pause_{};
+  std::optional<MachineTime> room_since_;
+  double least_room_ = 0;  // since then
+};
+
+}  // namespace framealign

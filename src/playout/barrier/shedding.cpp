@@ -1,0 +1,91 @@
+#include "playout/barrier/shedding.h"
+
+#include <algorithm>
+#include <map>
+
+namespace framealign {
+namespace {
+
+// An outage or a failover makes a queue too, and costs nothing if it drains in time. So nothing is shed for a short
+// one.
+constexpr Duration kLongQueue = 400ms;
+constexpr Duration kStoppedCamera = 1s;
+constexpr Duration kTimeToBegin = 30s;
+constexpr double kOrdinaryCamera = 1e6;  // bytes a second
+
+Position first_undecodable(const CameraRelease& track) {
+  const Progress& progress = track.state().progress;
+  if (progress.run == 0 || progress.ended || progress.broken_from == Progress::kIntact) return {};
+  return {progress.run, std::max(progress.broken_from, progress.bundle)};
+}
+
+// A far link that carries half an even share can take on a failed store's within a few round trips. Before the first
+// frame, a camera is taken to be an ordinary one.
+void keep_far_links_warm(Feeds& feeds, MachineTime now) {
+  const auto is_far = [](const auto& link) { return link->far() && link->subscriptions > 0; };
+  if (std::ranges::none_of(feeds.links(), is_far)) return;
+  double demand = 0;
+  std::map<const ReaderLink*, double> sent_by;
+  for (const Feed* feed : feeds.active()) {
+    if (feed->supply.shed()) return;
+    const bool awaited = feed->supply.deliveries() == 0 && now < feed->added_at + kTimeToBegin;
+    const double rate = now < feed->last_delivery + kStoppedCamera ? feed->rate.value() : 0;
+    demand += awaited ? kOrdinaryCamera : rate;
+    sent_by[feed->supply.source()] += rate;
+  }
+  const auto links = std::ranges::count_if(feeds.links(), [](const auto& link) { return link->subscriptions > 0; });
+  for (const auto& link : feeds.links() | std::views::filter(is_far)) {
+    link->padding_rate = std::max(demand / 2 / static_cast<double>(links) - sent_by[link.get()], 0.0);
+  }
+}
+
+}  // namespace
+
+void Shedding::review(Host& host, Feeds& feeds, Duration delay, MachineTime now) {
+  const Duration long_queue = std::min(kLongQueue, delay / 3);
+  doubling_.review(host, feeds, delay, long_queue / 2, now);
+  double carried = 0;
+  for (const auto& link : feeds.links()) {
+    link->padding_rate = 0;
+    if (link->subscriptions > 0 && !link->silent(now)) carried += link->carried();
+  }
+  ranked_ = feeds.active();
+  const auto unimportance = [](const Feed* feed) { return -int64_t{feed->importance}; };
+  if (!std::ranges::is_sorted(ranked_, {}, unimportance)) std::ranges::stable_sort(ranked_, {}, unimportance);
+  cameras_.clear();
+  for (Feed* feed : ranked_) {
+    const CameraFetcher& supply = feed->supply;
+    if (std::exchange(feed->deliveries_then, supply.deliveries()) != supply.deliveries()) feed->last_delivery = now;
+    const bool starved = supply.starved(long_queue, now) && !doubling_.lately(now);
+    const bool sending = starved || now < feed->last_delivery + kStoppedCamera;
+    cameras_.push_back({sending ? feed->rate.value() : 0, starved, supply.shed()});
+  }
+
+  // A link with room carries only what it is given, so its cameras count as carried.
+  const auto starves = [](const CameraBudget::Camera& camera) { return camera.starved && !camera.shed; };
+  if (std::ranges::any_of(cameras_, starves)) {
+    for (const auto& link : feeds.links()) {
+      if (link->silent(now) || !link->has_room(now)) continue;
+      double given = 0;
+      for (size_t rank = 0; rank < ranked_.size(); ++rank) {
+        if (ranked_[rank]->supply.source() == link.get() && !cameras_[rank].shed) given += cameras_[rank].rate;
+      }
+      carried += std::max(given - link->carried(), 0.0);
+    }
+  }
+  budget_.review(cameras_, carried, now);
+
+  if (!doubling_.on()) keep_far_links_warm(feeds, now);
+  const double probe_share = budget_.probe_share(now);
+  for (size_t rank = 0; rank < ranked_.size(); ++rank) {
+    Feed& feed = *ranked_[rank];
+    const CameraBudget::Camera& camera = cameras_[rank];
+    if (camera.shed != feed.supply.shed()) host.count(camera.shed ? "camera_shed" : "camera_readmitted");
+    feed.supply.want(camera.shed, camera.shed ? Position{} : first_undecodable(feed.track));
+    if (ReaderLink* source = feed.supply.source(); source != nullptr && probe_share > 0) {
+      source->padding_rate += camera.rate * (camera.shed ? probe_share : probe_share - 1);
+    }
+  }
+}
+
+}  // namespace framealign

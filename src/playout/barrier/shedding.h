@@ -1,0 +1,23 @@
+#pragma once
+
+#include <vector>
+
+#include "playout/barrier/camera_budget.h"
+#include "playout/barrier/doubling.h"
+
+namespace framealign {
+
+// Tells the stores which payloads a live output does not want: those that it could not decode, and those of the cameras
+// that its links have no room for.
+class Shedding {
+ public:
+  void review(Host& host, Feeds& feeds, Duration delay, MachineTime now);
+
+ private:
+  Doubling doubling_;
+  CameraBudget budget_;
+  std::vector<Feed*> ranked_;
+  std::vector<CameraBudget::Camera> cameras_;
+};
+
+}  // namespace framealign
