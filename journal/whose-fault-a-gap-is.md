@@ -21,7 +21,7 @@ A store now keeps each bundle's age on arrival, in two spare bytes of its index.
 bundles that came in time with its notices, which covers holes. A missed frame is the output's fault if a store says that it came in time.
 
 Silence proves something only while stores are heard, so one span remains: the lapse that is open now. It is forgotten as soon as they
-answer, except for what they have overwritten. A passing queue therefore leaves no mark, where before it blamed the output for good.
+answer, except for what they have overwritten, or while the output knows that it stood still. A passing queue therefore leaves no mark, where before it blamed the output for good.
 
 | Tried | Result |
 | --- | --- |

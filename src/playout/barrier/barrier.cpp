@@ -84,6 +84,7 @@ class Barrier final : public Output, private Feeds::Observer {
 
     begin_group(next.seal->instant, next.seal->due, live() ? next.seal->era : std::max(era_, next.seal->era));
     const bool was_away = live() && group_.instant > rules_.sealed + kTimeToNoticeALapse;
+    if (was_away && group_.era == era_) away_until_ = now->cluster.estimate - delay_;
     for (Feed* feed : feeds_.active()) follow_lapse(*feed, was_away, now->machine);
     if (next.seal->too_old) rules_.sealed = group_.instant;
     for (Feed* feed : feeds_.active()) {
@@ -342,7 +343,7 @@ class Barrier final : public Output, private Feeds::Observer {
       track.begin_lapse(std::max(rules_.sealed - unnoticed, ClusterTime{}));
     }
     if (track.in_lapse() && !just_woke && !feed.supply.unheard_at(instant, now, follower_.in_touch()))
-      track.end_lapse(feed.supply.horizon());
+      track.end_lapse(std::max(feed.supply.horizon(), away_until_));
   }
 
   void begin_group(ClusterTime instant, ClusterTime due, uint32_t era) {
@@ -405,7 +406,8 @@ class Barrier final : public Output, private Feeds::Observer {
   std::vector<Feed*> to_add_;
   std::optional<Now> recent_;
   Group group_;
-  mutable Cursor cursor_;  // kept only for its memory: a gateway asks for a cursor with every group
+  mutable Cursor cursor_;     // kept only for its memory: a gateway asks for a cursor with every group
+  ClusterTime away_until_{};  // it took no group until then, so its lapses stand whatever the stores say
   uint64_t next_group_ = 0;
   uint32_t era_ = 0;
   std::map<std::string, uint64_t> holes_;

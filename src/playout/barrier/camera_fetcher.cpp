@@ -4,6 +4,7 @@
 
 #include "base/core/limits.h"
 #include "cluster/links/placement.h"
+#include "playout/barrier/timing.h"
 
 namespace framealign {
 namespace {
@@ -330,9 +331,13 @@ bool CameraFetcher::seems_cut_off(ClusterTime instant, MachineTime now) const {
   size_t absent = 0;
   size_t behind = 0;
   for (const Holder& holder : holders_) {
-    if (!is_heard(holder, instant, now)) ++(holder.presence ? behind : absent);
+    if (!holder.presence) {
+      ++absent;
+    } else if (holder.store->answered_until() < instant || holder.store->extra_lag(now) > kPromisedMargin) {
+      ++behind;
+    }
   }
-  return absent + behind == holders_.size() || (behind > 0 && absent + behind >= kCopies);
+  return absent + behind == holders_.size() || behind >= kCopies;
 }
 
 ClusterTime CameraFetcher::horizon() const {
