@@ -115,7 +115,7 @@ uint64_t Stream::window() const {
 
 // Like BBR, it keeps about one round trip's worth queued at a far lane that is capped.
 uint64_t Stream::congestion_window() const {
-  if (local_ || !to_.down.capped()) return window();
+  if (local_ || !to_.down.capped()) return UINT64_MAX;
   const Duration one_way = from_.up.delay + from_.up.congestion.floor + from_.up.congestion.queue + to_.down.delay +
                            to_.down.congestion.floor + to_.down.congestion.queue;
   return 3 * segment_limit(to_.down) + static_cast<uint64_t>(3 * to_seconds(one_way) * to_.down.mbps * 1e6 / 8);
@@ -129,7 +129,7 @@ size_t Stream::sendable_bytes() {
     limit = std::max(transmitted_, acknowledged_ + kUnacknowledgedBytes);
     if (limit == transmitted_) retry_later();
   }
-  limit = std::max(transmitted_, std::min(limit, arrived_ + congestion_window()));
+  if (transmitted_ - arrived_ >= congestion_window()) return 0;
   const size_t bytes = limit - transmitted_;
   return local_ ? bytes : std::min({bytes, segment_limit(from_.up), segment_limit(to_.down)});
 }

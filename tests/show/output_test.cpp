@@ -252,7 +252,7 @@ TEST_P(OutputTest, ACursorRemembersWhoseFaultItsUnnamedFramesAre) {
   Viewer& viewer = watch({});
   rig_.world.run_for(3s);
   viewer.computer.cut_off();
-  rig_.world.run_for(2s);
+  rig_.world.run_for(kDefaultDelay + 1250ms);  // it plays on from the frames in hand
   const Viewer& heir = watch({.cursor = viewer.output->cursor()});
   rig_.world.run_for(3s);
   EXPECT_GT(heir.gapped(GapReason::slow_output), 50);

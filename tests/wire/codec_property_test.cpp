@@ -64,7 +64,7 @@ TYPED_TEST(Codec, RefusesEveryShortenedMessage) {
   check([] {
     const auto encoded = draw_encoded<TypeParam>();
     for (size_t size = 0; size < encoded.size(); ++size) {
-      const bool has_grown = std::is_same_v<TypeParam, NodeReport> || std::is_same_v<TypeParam, Notices>;
+      const bool has_grown = std::is_same_v<TypeParam, NodeReport>;
       bool of_an_earlier_release = has_grown && size + sizeof(wire::Appended) == encoded.size();
       if constexpr (std::is_same_v<TypeParam, View>) {
         const View view = *wire::decode<View>(encoded);
@@ -72,6 +72,12 @@ TYPED_TEST(Codec, RefusesEveryShortenedMessage) {
         const size_t without_sharing = without_skips - wire::encoded_size(view.sharing);
         of_an_earlier_release = size == without_skips || size == without_sharing ||
                                 size + wire::encoded_size(view.handovers) == without_sharing;
+      }
+      if constexpr (std::is_same_v<TypeParam, Notices>) {
+        const Notices notices = *wire::decode<Notices>(encoded);
+        const size_t through_load =
+            encoded.size() - wire::encoded_size(notices.link) - wire::encoded_size(notices.in_time);
+        of_an_earlier_release = size == through_load || size + sizeof(wire::Appended) == through_load;
       }
       if constexpr (std::is_same_v<TypeParam, OpenCamera>) of_an_earlier_release = size + 1 == encoded.size();
       if constexpr (std::is_same_v<TypeParam, Cursor>) {

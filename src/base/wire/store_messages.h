@@ -224,7 +224,7 @@ struct Delivery {
 
 // What only the sending side of a link can know.
 struct SenderFigures {
-  Duration queue{};       // how long the oldest frame that it owes has waited, in the store or in the network
+  Duration queue{};       // how long the oldest frame that it owes has waited to leave
   uint64_t carried = 0;   // bytes a second, lately
   uint32_t loss_ppm = 0;  // of packets, lately
   FRAMEALIGN_FIELDS(queue, carried, loss_ppm)

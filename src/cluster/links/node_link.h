@@ -89,6 +89,7 @@ class Lag {
 
   Duration waiting(MachineTime now) const { return open_.empty() ? Duration{} : now - open_.front().time; }
   Duration current(MachineTime now) const { return std::max(waiting(now), last_round_trip_); }
+  Duration last_round_trip() const { return last_round_trip_; }
   Duration distance() const { return least_round_trip_.value_or(0ns); }  // the part of it that is no queue
 
  private:

@@ -12,8 +12,8 @@ constexpr double kPacketsRemembered = 3000;
 }  // namespace
 
 void LinkMeter::note_sent(size_t bytes, MachineTime now) {
-  if (undelivered_.empty() || now - undelivered_.back().time > kResolution) undelivered_.push_back({now});
-  undelivered_.back().bytes = sent_ += bytes;
+  if (unsent_.empty() || now - unsent_.back().time > kResolution) unsent_.push_back({now});
+  unsent_.back().bytes = sent_ += bytes;
 }
 
 void LinkMeter::measure(const LinkFacts& facts, MachineTime now) {
@@ -25,12 +25,10 @@ void LinkMeter::measure(const LinkFacts& facts, MachineTime now) {
   }
   facts_ = facts;
   measured_at_ = now;
-  const uint64_t delivered = sent_ - std::min<uint64_t>(sent_, facts.unsent_bytes + facts.in_flight_bytes);
-  while (!undelivered_.empty() && undelivered_.front().bytes <= delivered) undelivered_.pop_front();
-  queue_time_ =
-      undelivered_.empty() ? 0ns : std::max(now - undelivered_.front().time - 2 * facts.least_round_trip, 0ns);
-
-  deliveries_.note(delivered, now);
+  const uint64_t left = sent_ - std::min<uint64_t>(sent_, facts.unsent_bytes);
+  while (!unsent_.empty() && unsent_.front().bytes <= left) unsent_.pop_front();
+  queue_time_ = unsent_.empty() ? 0ns : now - unsent_.front().time;
+  deliveries_.note(left - std::min<uint64_t>(left, facts.in_flight_bytes), now);
 }
 
 }  // namespace framealign

@@ -17,7 +17,7 @@ class LinkMeter {
   // These are as of the last measurement.
   MachineTime measured_at() const { return measured_at_; }
   const LinkFacts& facts() const { return facts_; }
-  // How long the oldest undelivered byte has waited, here or in the network, beyond the trip and one repair.
+  // How long the oldest unsent byte has waited. Delay in the network does not count, since others may be its cause.
   Duration queue_time() const { return queue_time_; }
   double rate() const { return deliveries_.per_second(); }  // bytes a second
   double loss() const { return lately_resent_ / std::max(lately_sent_, kFewPackets); }
@@ -31,7 +31,7 @@ class LinkMeter {
   };
 
   uint64_t sent_ = 0;
-  std::deque<Mark> undelivered_;  // where each burst ends
+  std::deque<Mark> unsent_;  // where each burst ends
   RecentRate deliveries_;
   MachineTime measured_at_ = MachineTime::min();
   LinkFacts facts_;

@@ -13,7 +13,7 @@ constexpr Duration kLiveWindow = 75ms;
 constexpr Duration kOtherWindow = 200ms;
 constexpr size_t kLeastWindow = size_t{128} << 10;
 constexpr size_t kLargestWindow = size_t{8} << 20;
-static_assert(kSlowestPoll < kLiveWindow && kLiveWindow < SendScheduler::kLongestQueue);
+static_assert(kSlowestPoll < kLiveWindow);
 
 constexpr Duration kWireBurst = 15ms;  // outlasts a busy turn of the loop
 constexpr Duration kMostDebt = 100ms;
@@ -60,7 +60,7 @@ void SendScheduler::Flow::measure(MachineTime now) {
 
 bool SendScheduler::Flow::may_send(Precedence precedence, MachineTime now) {
   precedence_ = is_live(precedence) ? std::max(precedence_, precedence) : precedence;
-  const auto link_is_full = [this] { return unsent_ >= window() || meter_.queue_time() > kLongestQueue; };
+  const auto link_is_full = [this] { return unsent_ >= window(); };
   if (link_is_full() || now > meter_.measured_at() + kLiveWindow) measure(now);
   if (link_is_full()) {
     scheduler_.wait(*this, precedence, now + std::min(meter_.queue_time() / 32, kSlowestPoll));

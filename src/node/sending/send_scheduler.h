@@ -15,8 +15,6 @@ namespace framealign {
 // urgent can always go next. The most important live outputs are never held back for anything but their own links.
 class SendScheduler {
  public:
-  static constexpr Duration kLongestQueue = 150ms;  // that a link is given more for, in a network with deep buffers too
-
   // One link's place in the schedule.
   class Flow {
    public:

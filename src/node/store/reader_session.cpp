@@ -19,6 +19,7 @@ constexpr Duration kNoticeDelay = 1ms;  // gathers the frames that arrive togeth
 constexpr Duration kFetchRetry = 5ms;
 // TCP notices a loss by the packets that follow it, or else only after a long timeout.
 constexpr Duration kPulseOnLossyLink = 15ms;
+constexpr Duration kLongestQueue = 150ms;  // of a link that is still moving
 constexpr Duration kExpiryWarning = 10s;
 
 }  // namespace
@@ -113,7 +114,7 @@ void ReaderSession::catch_up_all() {
 // On a link with a queue, a frame must also have time to get through it.
 ClusterTime ReaderSession::too_late_before(MachineTime now) const {
   if (!live() || queue_.empty()) return credit_.since;
-  return falling_due(now) + std::min(flow_.meter().queue_time(), SendScheduler::kLongestQueue);
+  return falling_due(now) + std::min(flow_.meter().queue_time(), kLongestQueue);
 }
 
 bool ReaderSession::may_send(MachineTime now) {
@@ -196,8 +197,7 @@ void ReaderSession::serve_fetches() {
   // A live reader's frames join the queue, and so pass any that are due later.
   const auto has_room = [&] {
     return reading_bytes_ < std::min(flow_.window(), kMaxReadingBytes) &&
-           ((live() && reading_bytes_ == 0 && flow_.meter().queue_time() < SendScheduler::kLongestQueue) ||
-            may_send(now));
+           ((live() && reading_bytes_ == 0 && flow_.meter().queue_time() < kLongestQueue) || may_send(now));
   };
   for (size_t turn = 0; !fetches_.empty() && has_room(); ++turn) {
     if (turn == kMaxFetchTurnsAtOnce) return fetch_timer_->set(now + kFetchRetry);

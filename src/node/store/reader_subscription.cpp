@@ -188,9 +188,6 @@ void ReaderSession::Subscription::deliver(const Entry& entry, ArrivalAge age, st
   if (!left_out) session_.store_.note_sent(bytes);
   session_.send(Delivery{slot_, !left_out, entry.header, age, left_out.value_or(LeftOut::too_late), bytes}, now,
                 left_out ? Bytes() : entry.payload);
-  if (left_out != LeftOut::shed || entry.header.position() < broken_until_) return;
-  broken_from_ = broken_until_ = {entry.header.run, entry.header.index + 1};
-  keyframe_found_ = false;
 }
 
 void ReaderSession::Subscription::on_entry(Position position, ClusterTime time) {

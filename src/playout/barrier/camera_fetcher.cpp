@@ -17,7 +17,7 @@ constexpr Duration kWasteForgivenPerEntry = kWastePerDuplicate / 20;
 constexpr Duration kFreeWaste = 200ms;  // what one pause of a store causes
 constexpr Duration kMostExtraGrace = 300ms;
 constexpr Duration kFetchTimeout = 30ms;
-constexpr Duration kUnhurriedFetchTimeout = 400ms;  // long enough for a store to say that it has a queue
+constexpr Duration kUnhurriedFetchTimeout = 200ms;  // long enough for a store to say that it has a queue
 constexpr int kRoundTripsToFetch = 3;               // and to repair a loss each way
 constexpr Duration kPromptLag = 40ms;
 constexpr Duration kBlindLag = 500ms;
@@ -211,10 +211,13 @@ Duration CameraFetcher::sources_grace() const { return kUsualGrace + std::max(wa
 // is passed over only for one with room, or second copies would keep all queues full.
 MachineTime CameraFetcher::chance_ends(const Holder& holder, MachineTime since, Duration grace, MachineTime needed_by,
                                        MachineTime now) const {
-  if (holder.store->silent(now)) return since + kLeastGrace;
-  const Duration delay = std::min(holder.store->wait(now), kHopelessQueue);
+  const ReaderLink& store = *holder.store;
+  const bool silent = store.silent(now);
+  const bool live = needed_by != MachineTime::max();
+  const Duration batching = live && needed_by > since ? longest_batching(needed_by - since) : 0ns;
+  const Duration delay = silent ? 0ns : batching + std::min(store.usual_wait(), kHopelessQueue);
   const MachineTime end = std::clamp(needed_by, since + kLeastGrace, since + grace + delay);
-  return holder.store->has_room(now) || another_has_room(holder, now) ? end : std::max(end, now + kFetchTimeout);
+  return silent || store.has_room(now) || another_has_room(holder, now) ? end : std::max(end, now + kFetchTimeout);
 }
 
 std::optional<MachineTime> CameraFetcher::fetch_missing(MachineTime now, MachineTime needed_by, size_t limit) {
@@ -227,15 +230,15 @@ std::optional<MachineTime> CameraFetcher::fetch_missing(MachineTime now, Machine
   const Holder& source = *holder_at(source_);
   bool source_failed = source.reached <= *first;
   if (source_failed && source.subscribed) {
-    const Duration batching =
-        needed_by > now && needed_by != MachineTime::max() ? longest_batching(needed_by - missing_since_) : 0ns;
-    const MachineTime end = chance_ends(source, missing_since_, sources_grace() + batching, needed_by, now);
+    const MachineTime end = chance_ends(source, missing_since_, sources_grace(), needed_by, now);
     if (now < end) return std::min(end, now + kUsualGrace);
   }
 
-  const Duration fetch_grace = needed_by == MachineTime::max() ? kUnhurriedFetchTimeout : kFetchTimeout;
   RangeSet wanted = on_offer_from(*first, limit);
   for (const Holder& holder : holders_) {
+    const bool unhurried =
+        needed_by == MachineTime::max() && holder.store->lag(now) < holder.store->usual_wait() + kPromptLag;
+    const Duration fetch_grace = unhurried ? kUnhurriedFetchTimeout : kFetchTimeout;
     if (!holder.asked.empty() && now < chance_ends(holder, holder.waiting_since, fetch_grace, needed_by, now)) {
       wanted.remove(holder.asked);
     }
@@ -290,6 +293,9 @@ bool CameraFetcher::no_slower_than_source(const Holder& holder, MachineTime now)
 
 void CameraFetcher::replace_source(const Holder& holder, MachineTime now) {
   if (!no_slower_than_source(holder, now)) return;
+  // A source that is only queued keeps the camera. Otherwise outputs move together, and fill the next node's link.
+  const Duration queued = source_->silent(now) ? 0ns : source_->usual_wait() - 3 * source_->distance();
+  if (queued > kPromptLag && queued < kHopelessQueue) return;
   shun_time_ = now > shunned_until_ + kMostShun ? kLeastShun : std::clamp(2 * shun_time_, kLeastShun, kMostShun);
   shunned_until_ = now + shun_time_;
   shunned_ = source_;

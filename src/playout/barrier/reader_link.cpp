@@ -4,7 +4,6 @@ namespace framealign {
 namespace {
 
 constexpr Duration kLongestSilence = 100ms;
-constexpr Duration kLongestAnswer = 50ms;  // beyond the round trip
 constexpr Duration kLookInterval = 5ms;
 constexpr Duration kShortQueue = 20ms;
 constexpr Duration kPassingQueue = 100ms;   // as a burst of keyframes makes
@@ -42,7 +41,7 @@ bool ReaderLink::silent(MachineTime now) const {
   if (!up()) return true;
   // A sender that is held by its window sends in clumps, a round trip apart.
   const Duration longest = kLongestSilence + distance() * 3 / 2;
-  if (now - last_message_ < longest || lag_.waiting(now) < distance() + kLongestAnswer) return false;
+  if (now - last_message_ < longest || lag_.waiting(now) < distance() + kLongestSilence) return false;
   if (now - last_looked_ > kLookInterval) {
     last_looked_ = now;
     last_packet_ = now - std::min(facts().silence, now - last_message_);

@@ -36,6 +36,8 @@ class ReaderLink : public NodeLink {
   bool far() const { return distance() > kFarPath; }
   // How long a frame that is asked for now would take, behind those that the store already owes.
   Duration wait(MachineTime now) const { return std::max(lag(now), distance() + figures_.queue); }
+  // The same by past answers alone, with time to repair losses. It does not grow while a store fails to answer.
+  Duration usual_wait() const { return std::max(lag_.last_round_trip(), distance() + figures_.queue) + 2 * distance(); }
   // It owes an answer, and not a packet has come. A link that waits for a lost packet to be resent is not silent.
   bool silent(MachineTime now) const;
   // As the store last said. Unlike lag, its queue shows only that too little is carried.
