@@ -83,6 +83,9 @@ Sender::Outcome Sender::serve(Urgency urgency, std::span<Outbox* const> outboxes
       case Outcome::no_room:
         outcome = Outcome::no_room;
         break;
+      case Outcome::disk_busy:
+        if (outcome == Outcome::done) outcome = Outcome::no_budget;
+        break;
       case Outcome::stuck:
         break;
     }
@@ -101,6 +104,8 @@ Sender::Outcome Sender::send_one(Outbox& outbox, Outbox::Waiting& waiting, Urgen
   }
   const bool urgent = urgency == Urgency::live;
   if (!urgent && (!budget_.allows_backlog() || shortage_.in_lull(now))) return Outcome::no_budget;
+  if (urgency == Urgency::backlog && !std::ranges::all_of(targets, &StoreLink::room_to_spare))
+    return Outcome::disk_busy;
 
   const auto queue =
       std::max(static_cast<size_t>(input_rate_ * to_seconds(urgent ? kLiveQueue : kBacklogQueue)), kLeastQueueBytes);

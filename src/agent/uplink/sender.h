@@ -28,7 +28,7 @@ class Sender {
   std::string problem() const;
 
  private:
-  enum class Outcome : uint8_t { done, no_room, no_budget, stuck };
+  enum class Outcome : uint8_t { done, no_room, no_budget, disk_busy, stuck };
 
   void send(std::span<Outbox* const> outboxes, bool live_only);
   Outcome serve(Urgency urgency, std::span<Outbox* const> outboxes, MachineTime now);

@@ -77,6 +77,7 @@ void StoreLink::on_up() {
   start_afresh();
   health_ = StoreHealth::good;
   store_problem_.clear();
+  room_to_spare_ = true;
   observer_.on_connection_change(*this);
 }
 
@@ -92,6 +93,7 @@ Result<> StoreLink::handle(Message& message) {
     if constexpr (std::is_same_v<T, Receipt>) {
       note_receipt(answer);
       store_problem_ = answer.problem;
+      room_to_spare_ = answer.room_to_spare;
       at_risk_ = plausible_time(answer.at_risk) ? answer.at_risk : ClusterTime{};
       if (!answer.unsaved.empty()) rest_until_ = host().now() + kRestAfterRefusal;
       observer_.on_receipt(*this, answer);

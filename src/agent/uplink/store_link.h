@@ -38,6 +38,7 @@ class StoreLink : public WriterLink {
   bool saves_as_it_drains() const { return health_ == StoreHealth::live_only && draining() && saving(); }
   bool answers() const { return health_ < StoreHealth::stalled; }
   const std::string& store_problem() const { return store_problem_; }
+  bool room_to_spare() const { return room_to_spare_; }
   ClusterTime at_risk() const { return at_risk_; }
 
   void put(uint32_t slot, const Entry& entry, bool live, MachineTime now);
@@ -59,6 +60,7 @@ class StoreLink : public WriterLink {
   StoreHealth health_ = StoreHealth::down;
   MachineTime rest_until_;
   std::string store_problem_;
+  bool room_to_spare_ = true;
   ClusterTime at_risk_{};
   size_t unsent_ = 0;  // as last measured, and what was put since
   MachineTime measured_at_;

@@ -109,8 +109,9 @@ struct Receipt {
   std::vector<SlotRange> saved;
   std::vector<SlotRange> unsaved;  // to be sent again, here or elsewhere
   std::string problem;
-  ClusterTime at_risk{};  // as in Notices
-  FRAMEALIGN_FIELDS(received, saving, draining, saved, unsaved, problem, at_risk)
+  ClusterTime at_risk{};      // as in Notices
+  bool room_to_spare = true;  // the disk could take more than live frames
+  FRAMEALIGN_FIELDS(received, saving, draining, saved, unsaved, problem, at_risk, room_to_spare)
 };
 
 struct Survey {
