@@ -3,15 +3,18 @@ from .cue import NEVER
 from .excuses import HARMLESS, Excuses
 from .ledger import Ledger, View
 from .plan import SEATS
-from .record import Peak, Repaired, Trial
+from .record import Expelled, Peak, Ready, Repaired, Trial
+from .store_reader import lists
 from .verdict import Verdict
-from .wire import SECOND
+from .wire import MS, SECOND
 
 REPAIR_LIMIT = 30 * SECOND
 DOUBTS_LAST = 81 * SECOND
 HANDOVERS_TO_BRANCH = 4
 BRANCHES_WITHIN = 8 * SECOND
 BEGIN_AN_ERA = ("blackout", "promote", "usurp")
+REVOCATION_SPREADS = SECOND
+ENCODER_HEARS = 200 * MS
 MOST_NODE_BYTES = 600_000_000
 
 
@@ -49,7 +52,27 @@ def check_eras(ledger: Ledger, view: View, excuses: Excuses, verdict: Verdict) -
         verdict.expect("eras", not eras or later > eras[-1], name, "stayed in its era after a", fault.kind)
 
 
+def check_expelled(ledger: Ledger, verdict: Verdict) -> None:
+    for node in ledger.everywhere(Expelled):
+        for frame in ledger.frames.values():
+            if frame.taken and frame.sent.at > node.revoked_at + REVOCATION_SPREADS:
+                held = lists(node.held, frame.camera.name, frame.taken.run, frame.taken.position)
+                verdict.expect("shut out", not held, node.node, "got", frame, "after its key was revoked")
+
+
+def check_finish(ledger: Ledger, verdict: Verdict) -> None:
+    for finish in [fault for fault in ledger.faults if fault.kind == "finish"]:
+        for machine, acknowledgements in ledger.ack_times.items():
+            verdict.expect("safe", acknowledgements[-1] <= finish.end + ENCODER_HEARS,
+                           "finish returned before the frames of", machine, "were saved")
+
+
 def check_nodes(ledger: Ledger, verdict: Verdict) -> None:
+    check_expelled(ledger, verdict)
+    check_finish(ledger, verdict)
+    for ready in ledger.everywhere(Ready):
+        verdict.measure("ready", ready.at - ready.since)
+        verdict.expect("ready", ready.at - ready.since <= REPAIR_LIMIT, ready)
     for repair in ledger.everywhere(Repaired):
         verdict.measure("repaired", repair.at - repair.since)
         verdict.expect("repaired", repair.at - repair.since <= REPAIR_LIMIT, repair)

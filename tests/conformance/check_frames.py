@@ -5,6 +5,7 @@ from collections import defaultdict
 from .cue import NEVER
 from .excuses import LAPSE_DOUBT, Excuses
 from .ledger import WINDOW, Frame, Ledger, View
+from .paths import KEYFRAMES_CROSS, SHORTAGE_NOTICED
 from .record import Audit
 from .store_reader import COPIES, lists
 from .verdict import Verdict
@@ -25,12 +26,16 @@ def check_acknowledged(ledger: Ledger, excuses: Excuses, verdict: Verdict) -> No
             for frame in gop:
                 if frame.camera.spare and frame.sent.at < excuses.spare_may_start() - SECOND:
                     verdict.expect("one owner", frame.taken is None, frame, "was taken from a second agent")
+                elif frame.spooled:
+                    recorders = [view for view in ledger.views if view.output.complete]
+                    verdict.expect("spooled", any(frame in view.released or view.unsynced(frame) for view in recorders),
+                                   frame, "reached no recorder after its agent's death")
                 elif frame.saved_at != NEVER:
                     verdict.expect("acknowledged", True)
                     if excuses.lone_node(frame.sent.at, frame.sent.at):
                         verdict.expect("two disks", not excuses.lone_node(frame.sent.at, frame.saved_at),
                                        frame, "was acknowledged by a lone node")
-                    if not excuses.source(frame, frame.saved_at):
+                    if not excuses.source(frame, frame.saved_at) and frame.machine.name not in excuses.paths.shortages:
                         verdict.measure("acknowledged", frame.saved_at - frame.sent.at)
                 elif frame.taken and excuses.overflowed(frame):
                     verdict.expect("overflow", excuses.backlog_was_full(gop[0]), frame, "was dropped too soon")
@@ -126,13 +131,22 @@ def owed_live(frame: Frame, view: View, excuses: Excuses) -> str | None:
     # An automatic delay must leave time for every steady camera that the greatest delay would.
     if view.output.auto_delay and frame.ready_at - capture <= camera.latency + STEADY_WITHIN:
         earliest_due += capture + view.output.delay - due
-    margin = earliest_due - frame.ready_at - frame.machine.round_trip
-    if excuses.machine(frame.machine.name, capture, latest_due):
+    paths, output = excuses.paths, view.output
+    if paths.no_room(output.name, frame, latest_due):
+        return None
+    way_out = output.round_trip + paths.hold_up(output, capture, latest_due)
+    way_in = frame.machine.round_trip + paths.hold_up(frame.machine, capture, latest_due)
+    margin = earliest_due - frame.ready_at - way_in - way_out
+    if excuses.machine(frame.machine.name, capture, latest_due) or paths.no_room(frame.machine.name, frame, latest_due):
         # Whatever befell its machine, an early acknowledgement proves that it reached a node in time.
-        proven = acknowledged_in_time(frame, due) and not view.unsynced(frame)
+        proven = acknowledged_in_time(frame, due - way_out) and not view.unsynced(frame)
         return "timely" if proven and not excuses.outage(capture, latest_due) else None
     if excuses.outage(capture, latest_due):
         return "no majority" if margin >= TIMELY_BY and excuses.lone_node(capture, latest_due) else None
+    if any(paths.shortage(name, capture, latest_due) for name in (frame.machine.name, output.name)):
+        return "small links" if margin >= TIMELY_BY else None
+    if frame.machine.loss or output.own_host or way_in > frame.machine.round_trip:
+        return "ordinary paths" if margin >= TIMELY_BY else None
     if margin >= TIMELY_BY:
         return "timely"
     fixed_and_calm = not view.output.auto_delay and not excuses.any_node(capture, latest_due)
@@ -174,7 +188,8 @@ def check_marked_late(view: View, excuses: Excuses, verdict: Verdict) -> None:
             due, instants = frame.sent.capture + view.output.delay + WINDOW, marks[frame.camera.name]
             if frame.taken and frame.sent.at > due and not (
                     excuses.source(frame, due) or excuses.output(view, view.due(frame), due)
-                    or excuses.stopped_while_waiting(view, frame)):
+                    or excuses.stopped_while_waiting(view, frame)
+                    or excuses.paths.disturbed(view.output.name, view.due(frame), due)):
                 last = frame.instant + frame.camera.period + WINDOW
                 marked = bisect.bisect(instants, last) > bisect.bisect(instants, frame.instant - WINDOW)
                 verdict.expect("marked late", marked, view.output.name, "has no mark for", frame)
@@ -188,8 +203,21 @@ def is_false(reason: str, frame: Frame, gop: list[Frame], view: View, excuses: E
     if reason == "slow_output":
         if acknowledged_in_time(frame, due):
             return False
+        if excuses.paths.disturbed(view.output.name, capture, missed_at + LAPSE_DOUBT):
+            return False
+        if view.output.loss and frame.sent.at < due:
+            return False
         # With two nodes out of reach, an output cannot tell their fault from its own link's.
         return not excuses.output(view, capture, missed_at + LAPSE_DOUBT) and not excuses.outage(capture, missed_at)
+    if reason == "shed":  # Its camera may have been left out since its GOP began.
+        since = gop[0].sent.capture
+        return not (excuses.paths.shortage(view.output.name, since, missed_at) or excuses.output(view, since, missed_at)
+                    or excuses.outage(since, missed_at))
+    if reason == "expired":
+        return not excuses.past_history(frame, view.reached_at(frame))
+    if reason == "lost":
+        return frame.saved_at <= due and not (
+            excuses.outage(capture, missed_at) or excuses.output(view, capture, missed_at))
     if reason == "awaiting_keyframe":
         return all(earlier in view.released for earlier in gop[:gop.index(frame)])
     if reason == "unsynced":
@@ -209,6 +237,27 @@ def check_reasons(view: View, excuses: Excuses, verdict: Verdict) -> None:
             for gap in gaps:
                 verdict.expect("true reasons", not is_false(gap.reason, frame, gop, view, excuses),
                                view.output.name, gap, "names", frame)
+
+
+def check_whole_cameras_go(view: View, excuses: Excuses, verdict: Verdict) -> None:
+    """A link that is too small must not make the cameras that it leaves out come and go, or blame their source."""
+    if not (shortage := excuses.paths.shortages.get(view.output.name)):
+        return
+    on_air: dict[str, list[bool]] = defaultdict(list)
+    for gop, _inside in view.subscribed_gops:
+        for frame in gop:
+            settled = shortage.start + SHORTAGE_NOTICED <= frame.sent.capture and view.due(frame) <= shortage.end
+            if not settled or not acknowledged_in_time(frame, view.due(frame) - KEYFRAMES_CROSS):
+                continue
+            reasons = {gap.reason for gap in view.gaps_naming(frame)}
+            if frame in view.released or "shed" in reasons:
+                on_air[frame.camera.name].append(frame in view.released)
+            if frame.sent.key and frame.aligned and frame not in view.released:
+                verdict.expect("shed", reasons == {"shed"} or excuses.output(view, view.due(frame), view.due(frame)),
+                               view.output.name, "was told", reasons, "of", frame)
+    for camera, states in on_air.items():
+        losses = sum(before and not after for before, after in zip(states, states[1:]))
+        verdict.expect("shed", losses <= 1, view.output.name, "lost", camera, losses, "times")
 
 
 def check_recorded(view: View, excuses: Excuses, verdict: Verdict) -> None:

@@ -104,7 +104,10 @@ def check_subscriptions(ledger: Ledger, view: View, excuses: Excuses, verdict: V
                               if frame.instant >= answer.instant), None)
                 heeded_at = first.sent.capture + nanoseconds(view.output.rewind_s) if first else heeded_at
             wait = heeded_at - max(request.at, first_capture)
-            if not excuses.outage(request.at, heeded_at) and not excuses.output(view, request.at, heeded_at):
+            since = max(request.at, heeded_at - HEED_WITHIN)  # An earlier fault leaves time enough.
+            if answer and view.output.complete:
+                since = request.at
+            if not excuses.outage(since, heeded_at) and not excuses.output(view, since, heeded_at):
                 verdict.measure("subscriptions", wait)
                 verdict.expect("subscriptions", wait <= HEED_WITHIN, name, "waited", wait, "for", camera)
     for group in changes:

@@ -1,7 +1,7 @@
 """Holds a record against every promise."""
 from .check_cluster import check_eras, check_nodes
 from .check_frames import (check_acknowledged, check_decodable, check_exactly_once, check_marked_late, check_reasons,
-                           check_recorded, check_taken_at_once, check_timely, check_two_disks)
+                           check_recorded, check_taken_at_once, check_timely, check_two_disks, check_whole_cameras_go)
 from .check_groups import (check_age, check_contents, check_grouping, check_moves, check_order, check_recorder_pace,
                            check_subscriptions, one_group_for_each_frame)
 from .check_options import check_auto_delay, check_decode_order, check_instant_picture, check_lookups, check_unaligned
@@ -31,6 +31,7 @@ def judge_output(ledger: Ledger, view: View, excuses: Excuses, verdict: Verdict)
         check_moves(view, excuses, verdict)
         check_timely(view, excuses, verdict)
         check_marked_late(view, excuses, verdict)
+        check_whole_cameras_go(view, excuses, verdict)
     if output.auto_delay:
         check_auto_delay(ledger, view, excuses, verdict)
     if output.instant_picture:

@@ -3,7 +3,7 @@ import gc
 import sys
 from pathlib import Path
 
-from . import library_client, refusals, revocation, store_reader
+from . import library_client, old_recording, refusals, revocation, store_reader
 from .encoder import Encoders
 from .plain_client import PlainClient
 from .record import load_plan
@@ -25,6 +25,12 @@ def main(role: str, path: str, name: str, *arguments: str) -> None:
         store_reader.audit(folder, plan, name, arguments[0], int(arguments[1]))
     elif role == "repair":
         store_reader.await_repair(folder, plan, name, list(arguments))
+    elif role == "recording":
+        old_recording.continue_old_recording(folder, *arguments)
+    elif role == "ready":
+        store_reader.await_ready(folder, name, arguments[0])
+    elif role == "expelled":
+        store_reader.survey_expelled(folder, plan, name, arguments[0], int(arguments[1]))
     elif role == "revocation":
         revocation.use_and_revoke(folder, plan, arguments[0].split(","), arguments[1].split(","), list(arguments[2:]))
     else:

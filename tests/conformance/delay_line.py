@@ -1,7 +1,8 @@
-"""A long cable between two network namespaces, since the kernel may have no netem: DELAY_NS DEVICE DEVICE."""
+"""A long or lossy cable between two namespaces, since the kernel may have no netem: DELAY_NS LOSS DEVICE DEVICE."""
 import contextlib
 import fcntl
 import os
+import random
 import select
 import struct
 import sys
@@ -20,12 +21,14 @@ def open_tunnel(name: str) -> int:
     return device
 
 
-def carry(delay: int, near: int, far: int) -> None:
+def carry(delay: int, loss: float, near: int, far: int) -> None:
     in_flight: deque[tuple[int, int, bytes]] = deque()
     while True:
         wait_s = max(0, in_flight[0][0] - now()) / SECOND if in_flight else None
         for device in select.select([near, far], [], [], wait_s)[0]:
-            in_flight.append((now() + delay, far if device == near else near, os.read(device, LARGEST_PACKET)))
+            packet = os.read(device, LARGEST_PACKET)
+            if random.random() >= loss:
+                in_flight.append((now() + delay, far if device == near else near, packet))
         while in_flight and in_flight[0][0] <= now():
             _due, device, packet = in_flight.popleft()
             try:
@@ -35,7 +38,7 @@ def carry(delay: int, near: int, far: int) -> None:
 
 
 if __name__ == "__main__":
-    ends = open_tunnel(sys.argv[2]), open_tunnel(sys.argv[3])
+    ends = open_tunnel(sys.argv[3]), open_tunnel(sys.argv[4])
     print("open", flush=True)
     with contextlib.suppress(OSError):  # A host that loses power takes its end with it.
-        carry(int(sys.argv[1]), *ends)
+        carry(int(sys.argv[1]), float(sys.argv[2]), *ends)

@@ -4,9 +4,10 @@ import itertools
 from collections import defaultdict
 
 from .cue import NEVER
-from .ledger import Frame, Ledger, View
-from .plan import GATEWAYS, LOCAL_GATEWAY, TCP_GATEWAYS, Output
-from .record import Fault
+from .ledger import SPOOLED_WITHIN, Frame, Ledger, View, of_kind
+from .paths import Paths, is_brief_outage
+from .plan import GATEWAYS, LOCAL_GATEWAY, Output
+from .record import Fault, Moved
 from .starvation import EVERYTHING
 from .wire import MS, SECOND
 
@@ -17,14 +18,14 @@ CLUSTER_RECOVERS = 10 * SECOND  # Until a new era's beats have settled.
 RESUMES_WITHIN = 2 * SECOND
 # An output cannot tell more closely when its link stopped.
 LAPSE_DOUBT = 200 * MS
-UNSAVED_AT_A_CRASH = 3 * SECOND
 STALL = 500 * MS
 # Frames travel to an output this long before they are due.
 LEAD = 250 * MS
 # A group that comes this long after it was due is still fit to use.
 SHELF_LIFE = 90 * MS
 FORGETFUL = ("kill", "restart", "power_loss", "destroy")
-HARMLESS = ("bad_input", "copy_disk", "join", "crashed", "wipe", "promote", "revoke")
+HARMLESS = ("bad_input", "copy_disk", "join", "crashed", "wipe", "promote", "revoke", "renew_each", "finish", "upgrade",
+            "old_recording", "narrow", "cap", "shallow")
 OF_THE_CLUSTER = ("blackout", "usurp")
 STAYS_READY = ("pause", "cut", "deafen", "mute", "isolate", "throttle")
 Span = tuple[int, int]
@@ -47,9 +48,13 @@ class Excuses:
     def __init__(self, ledger: Ledger, starvation: bool) -> None:
         self._faults: dict[str, list[Fault]] = defaultdict(list)
         for fault in ledger.faults:
-            if fault.kind not in HARMLESS and (starvation or fault.kind != "starved"):
+            if fault.kind in HARMLESS or is_brief_outage(fault, ledger):
+                continue
+            if starvation or fault.kind != "starved":
                 self._faults[fault.target].append(fault._replace(end=NEVER) if fault.kind == "destroy" else fault)
         plan = ledger.plan
+        self._ledger = ledger
+        self.paths = Paths(ledger)
         clients = {machine.name for machine in plan.machines} | {output.name for output in plan.outputs}
         nodes = [name for name in self._faults if name not in {*clients, *GATEWAYS, EVERYTHING}]
         self._outages = Spans(self._find_outages(nodes, settled=False))
@@ -65,14 +70,17 @@ class Excuses:
         self._stopped = {output.name: Spans(self._spans(output.name, 0)) for output in plan.outputs}
         self._cameras = Spans(self._find_silences(ledger) + [
             span for machine in plan.machines for span in self._spans(machine.name, MACHINE_RECOVERS)])
-        self._ledger = ledger
 
     def _gateway_spans(self, output: Output) -> list[Span]:
-        """A client with one gateway shares its faults. One that can move has only the time to resume."""
+        """A client with one gateway shares its faults. One that can move has only the time to leave its own."""
         if not output.remote:
             return self._spans(LOCAL_GATEWAY, OUTPUT_RECOVERS) if output.plain else []
+        moves = of_kind(Moved, self._ledger.rows.get(output.name, []))
+        stays = [(move.gateway, move.since, left_at)
+                 for move, left_at in zip(moves, [*(later.at for later in moves[1:]), NEVER])]
         return [(fault.start, fault.end if fault.kind == "starved" else fault.start + OUTPUT_RECOVERS)
-                for name in TCP_GATEWAYS for fault in self._faults[name]]
+                for gateway, since, left_at in stays for fault in self._faults[gateway]
+                if since <= fault.start <= left_at]
 
     @staticmethod
     def _find_silences(ledger: Ledger) -> list[Span]:
@@ -198,14 +206,14 @@ class Excuses:
         return self._stopped[view.output.name].touch(start, end)
 
     def died_with_agent(self, frame: Frame) -> bool:
-        """An agent keeps its backlog in memory."""
+        """It had not waited long enough to be in the spool."""
         return any(fault.kind in FORGETFUL and frame.sent.at <= fault.end and self._still_held(frame, fault)
                    for fault in self._faults[frame.machine.name])
 
     def _still_held(self, frame: Frame, crash: Fault) -> bool:
         if crash.kind == "restart":
             return frame.taken is None and frame.sent.at >= crash.start - SECOND
-        return frame.sent.at >= crash.start - UNSAVED_AT_A_CRASH
+        return frame.ready_at >= crash.start - SPOOLED_WITHIN
 
     def name_not_granted(self, frame: Frame, keyframe: Frame) -> bool:
         """An agent that has just started, or a spare, takes frames from its first keyframe after it has the name."""

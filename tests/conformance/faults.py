@@ -13,6 +13,8 @@ from .wire import SECOND, now
 
 Steps = Iterator[None]
 CONDUCTOR = "conductor"
+IMPOSTOR = "other"
+SWITCH_QUEUE_MS = 20
 SETTLES_IN = 4 * SECOND
 DAMAGED_PLACES = 200
 DAMAGED_SPAN = 64 << 20
@@ -68,6 +70,53 @@ class Faults:
         yield from self._succeed(surveyor, "repair")
         yield from until(settled_at)
         self._repairing = False
+
+    def renew_each(self, _target: str, event: Event) -> Steps:
+        """Each node in turn loses its disk, as soon as the one before says that it is ready."""
+        for node in SEATS:
+            yield from self.apply(replace(event, kind="power_loss", target=node, disk="wiped"), now())
+            yield from self._succeed(self._stage.client(STUDIO, "ready", node, self._stage.addresses[node]), "ready")
+
+    def impersonate(self, target: str, event: Event) -> Steps:
+        """Another node answers at this one's address. Then it loses its disk, and each gets its own address."""
+        stage = self._stage
+        yield from finished(stage.stop(target))
+        stage.start_node(IMPOSTOR, target)
+        yield from self._last(event)
+        yield from finished(stage.stop(IMPOSTOR))
+        shutil.rmtree(stage.ring(IMPOSTOR).parent)
+        stage.start(target)
+        yield from self.join(IMPOSTOR, event)
+
+    def expel(self, target: str, event: Event) -> Steps:
+        """Its key is revoked, and it is restarted with that key. Its disk is read before it gets a new one."""
+        stage, half = self._stage, replace(event, for_s=event.for_s / 2)
+        yield from self._succeed(stage.revoke(stage.key_files[target].stem), "revoke")
+        revoked_at = now()
+        yield from self._last(half)
+        yield from self.kill(target, replace(event, for_s=0))
+        restarted = stage.processes.pop(target)  # It may refuse to run.
+        yield from self._last(half)
+        conductor = yield from self._conductor()
+        stage.rows.write(Trial("a revoked node no longer conducts", conductor != target, "keys"))
+        restarted.kill()
+        yield from finished(restarted)
+        self._network.cut(target)
+        stage.issue_node_key(target, f"new-{target}")
+        stage.start(target)
+        surveyor = stage.client(target, "expelled", target, stage.addresses[target], str(revoked_at))
+        yield from self._succeed(surveyor, "survey")
+        self._network.heal(target)
+
+    def finish(self, _target: str, _event: Event) -> Steps:
+        return self._succeed(self._stage.command("finish"), "finish")
+
+    def old_recording(self, _target: str, _event: Event) -> Steps:
+        return self._succeed(self._stage.old_recording_client(), "old recording")
+
+    def upgrade(self, _target: str, _event: Event) -> Steps:
+        self._stage.upgrade()
+        yield
 
     def promote(self, target: str, _event: Event) -> Steps:
         yield from self._succeed(self._stage.command("promote", target), "promote")
@@ -129,6 +178,20 @@ class Faults:
         self._network.throttle(target, True)
         yield from self._last(event)
         self._network.throttle(target, False)
+
+    def narrow(self, target: str, event: Event, queue_ms: float = SWITCH_QUEUE_MS) -> Steps:
+        """The direction in which its frames go gets less room."""
+        inward = any(output.name == target for output in self._stage.plan.outputs)
+        self._network.narrow(target, inward, event.mbps, queue_ms)
+        yield from self._last(event)
+        self._network.narrow(target, inward, 0)
+
+    def cap(self, target: str, event: Event) -> Steps:
+        """It leaves room for all that is live, so it excuses nothing."""
+        return self.narrow(target, event)
+
+    def shallow(self, target: str, event: Event) -> Steps:
+        return self.narrow(target, event, queue_ms=1)
 
     def drain(self, target: str, _event: Event) -> Steps:
         command = self._stage.command("drain", target)

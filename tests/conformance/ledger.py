@@ -19,6 +19,7 @@ WINDOW = 8_300_000
 WORST_GUESS = 50 * MS
 LONG_GAP = 10_000
 LATER_RUNS = 0
+SPOOLED_WITHIN = 1500 * MS  # The second that the docs give, and the write.
 DELAY_SAMPLE = 250 * MS
 
 
@@ -30,6 +31,7 @@ class Frame:
     taken: Taken | None = None
     saved_at: int = NEVER
     ready_at: int = NEVER  # When the last frame of its bundle left the encoder.
+    spooled: bool = False  # Its agent died, and left it on disk. Its encoder never hears that it is saved.
     aligned: bool = False  # Some output got it in a group.
     instant: int = 0
     doubt: int = WORST_GUESS
@@ -112,6 +114,10 @@ class Ledger:
             for frame in by_position.values():
                 if frame.saved_at == NEVER and stop.start - SECOND <= frame.sent.at <= stop.end:
                     frame.saved_at = stop.end
+        for death in [fault for fault in self.faults if fault.kind == "kill" and fault.target == machine.name]:
+            for frame in by_position.values():
+                if frame.saved_at == NEVER and frame.ready_at < death.start - SPOOLED_WITHIN:
+                    frame.spooled, frame.saved_at = True, max([death.end, *self.ack_times[machine.name][-1:]])
 
 
 class View:

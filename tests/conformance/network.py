@@ -7,8 +7,11 @@ import sys
 DIES_WITH_PARENT = ["setpriv", "--pdeathsig", "KILL"]
 OWN_NAMESPACES = ["unshare", "--user", "--map-root-user", "--net"]
 NODE_PORT = 7400
-DEVICE_SETTINGS = "arp off mtu 60000 txqueuelen 10000 up"
+DEVICE_SETTINGS = "arp off txqueuelen 10000 up mtu"
+LARGE_MTU = 60000  # It spares the cores.
+ORDINARY_MTU = 1500
 TRICKLE = "tbf rate 4mbit burst 64k limit 256k"
+BYTES_A_MS_FOR_A_MBPS = 125
 SHARED_MAC = "address 02:00:00:00:00:01"
 
 
@@ -23,7 +26,7 @@ def shell(script: str, prefix: list[str] | None = None) -> None:
 class Network:
     """Loopback, which needs no privilege and cannot be cut."""
 
-    def add_host(self, host: str, round_trip: int = 0) -> None:
+    def add_host(self, host: str, round_trip: int = 0, loss: float = 0, ordinary: bool = False) -> None:
         pass
 
     def node_address(self, host: str, place: int = 0) -> str:
@@ -44,6 +47,9 @@ class Network:
     def throttle(self, host: str, on: bool) -> None:
         pass
 
+    def narrow(self, host: str, inward: bool, mbps: float, queue_ms: float = 0) -> None:
+        pass
+
     def heal(self, host: str) -> None:
         pass
 
@@ -58,19 +64,22 @@ class Namespaces(Network):
         self._addresses: dict[str, str] = {}
         self._holders: dict[str, subprocess.Popen[bytes]] = {}
         self._rules: dict[str, list[str]] = {}
+        self._mtus: dict[str, int] = {}
         shell("echo 1 > /proc/sys/net/ipv4/ip_forward")
 
-    def add_host(self, host: str, round_trip: int = 0) -> None:
+    def add_host(self, host: str, round_trip: int = 0, loss: float = 0, ordinary: bool = False) -> None:
+        """An `ordinary` or lossy path has packets of the usual size."""
+        mtu = self._mtus[host] = ORDINARY_MTU if ordinary or loss else LARGE_MTU
         address = self._addresses.setdefault(host, f"192.0.2.{len(self._addresses) + 1}")
         holder = self._holders[host] = self._start(["unshare", "--net", "sh", "-c", "echo; exec sleep infinity"])
-        if round_trip:
-            self._start([*python_module("delay_line"), str(round_trip // 2), f"to-{host}", "cable"])
+        if round_trip or loss:
+            self._start([*python_module("delay_line"), str(round_trip // 2), str(loss), f"to-{host}", "cable"])
         else:
             shell(f"ip link add name to-{host} {SHARED_MAC} type veth peer name cable {SHARED_MAC}")
-        shell(f"ip link set dev cable netns {holder.pid}; ip link set dev to-{host} {DEVICE_SETTINGS};"
+        shell(f"ip link set dev cable netns {holder.pid}; ip link set dev to-{host} {DEVICE_SETTINGS} {mtu};"
               f"ip route add {address} dev to-{host}")
         shell(f"ip link set dev lo up; ip address add {address}/24 dev cable;"
-              f"ip link set dev cable {DEVICE_SETTINGS}", self.enter(host))
+              f"ip link set dev cable {DEVICE_SETTINGS} {mtu}", self.enter(host))
 
     def node_address(self, host: str, place: int = 0) -> str:
         return f"{self._addresses[host]}:{NODE_PORT + place}"
@@ -88,6 +97,14 @@ class Namespaces(Network):
     def throttle(self, host: str, on: bool) -> None:
         """Slows what the host sends."""
         shell(f"tc qdisc add dev cable root {TRICKLE}" if on else "tc qdisc delete dev cable root", self.enter(host))
+
+    def narrow(self, host: str, inward: bool, mbps: float, queue_ms: float = 0) -> None:
+        """A switch's port toward the host, or away from it. With no `mbps` it is as before."""
+        device, prefix = (f"to-{host}", []) if inward else ("cable", self.enter(host))
+        burst = 2 * self._mtus[host] + round(mbps * BYTES_A_MS_FOR_A_MBPS / 2)
+        queue = max(burst, round(mbps * BYTES_A_MS_FOR_A_MBPS * queue_ms))
+        shell(f"tc qdisc add dev {device} root tbf rate {mbps:.1f}mbit burst {burst} limit {queue}" if mbps
+              else f"tc qdisc delete dev {device} root", prefix)
 
     def _block(self, host: str, rules: list[str]) -> None:
         self.heal(host)

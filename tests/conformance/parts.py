@@ -4,6 +4,7 @@ from collections.abc import Callable
 from dataclasses import replace
 
 from .faults import CONDUCTOR
+from .paths import BRIEF_OUTAGE_S
 from .plan import SEATS, Event, Machine, Output, Plan
 from .wire import MS
 from .workload import Workload
@@ -14,6 +15,8 @@ RING_SLACK = 1.3
 NEARLY_LATE_BUFFER = 1335 * MS
 CLOUD_ROUND_TRIP = 6 * MS // 10
 NAP = 20 * MS
+ORDINARY_LOSS = 0.05
+FAR_ROUND_TRIP = 100 * MS
 FULL_MBPS = 240
 FULL_HISTORY_S = 22
 SEGMENTS_IN_USE_GB = 0.14
@@ -91,7 +94,7 @@ def wipes(seed: int) -> Plan:
     for output in plan.outputs:
         if output.auto_delay:
             output.cameras = [name for name in output.cameras if name != nearly_late.name]
-    plan.outputs.append(Output("whole-replay", plan.outputs[0].cameras, False, complete=True, start_s=44, rewind_s=44))
+    plan.outputs.append(Workload.whole_replay(plan))
     return replace(plan, aims=("repaired", "keys", "nothing fails", "auto delay", "decode order", "instant picture",
                                "unaligned", "by number", "recorders go on"))
 
@@ -191,6 +194,89 @@ def ending(seed: int) -> Plan:
     ], machines=3, cameras_each=4, mbps=12, switchers=0)
 
 
+def spool(seed: int) -> Plan:
+    """Agents die with a backlog: in a cut, as it ends, and as they catch up. The show ends with a machine cut off."""
+    plan = show("spool", seed, 40, [
+        Event("cut", "m0", 3, 20), Event("kill", "m0", 14, 1), Event("cut", "m1", 5, 12), Event("kill", "m1", 16, 3),
+        Event("cut", "m2", 7, 15), Event("kill", "m2", 22.3, 1), Event("power_loss", CONDUCTOR, 23, 3),
+        Event("cut", "m3", 36, 12), Event("finish", "cluster", 44),
+    ], machines=5, cameras_each=4, mbps=100, switchers=0)
+    plan.outputs.append(Workload.archive(plan.machines))
+    return replace(plan, aims=("spooled", "safe"))
+
+
+def renewal(seed: int) -> Plan:
+    """Each node is wiped in turn with no wait but for /readyz, as the manual allows. Then the show is replayed."""
+    plan = show("renewal", seed, 44, [Event("renew_each", "cluster", 12, 0.5)], machines=4, cameras_each=6, switchers=0)
+    plan.outputs.append(Workload.whole_replay(plan))
+    return replace(plan, aims=("ready",))
+
+
+def impostor(seed: int) -> Plan:
+    """A node is started at a dead one's address, and is then wiped. No frame may have had both its copies there."""
+    plan = show("impostor", seed, 40, [Event("impersonate", "b", 4, 14)], machines=4, cameras_each=6, switchers=0)
+    plan.outputs.append(Workload.whole_replay(plan))
+    return plan
+
+
+def expelled(seed: int) -> Plan:
+    """The conductor's key is revoked in mid-show."""
+    plan = show("expelled", seed, 30, [Event("expel", CONDUCTOR, 4, 14)], machines=4, cameras_each=6, switchers=0)
+    return replace(plan, own_keys=True, aims=("shut out", "keys"))
+
+
+def lossy(seed: int) -> Plan:
+    """The worst networks that still count as ordinary, with real packets, and a node's power loss on top."""
+    plan = show("lossy", seed, 40, [
+        Event("cut", "m1", 6, BRIEF_OUTAGE_S), Event("cut", "near", 12, BRIEF_OUTAGE_S),
+        Event("shallow", "near", 16, 24, mbps=1000), Event("power_loss", CONDUCTOR, 22, 4),
+    ], machines=4, cameras_each=4, mbps=30, switchers=0)
+    local, far = plan.machines[2:]
+    local.loss, far.loss, far.round_trip = ORDINARY_LOSS, ORDINARY_LOSS, FAR_ROUND_TRIP
+    names = plan.outputs[0].cameras
+    plan.outputs += [
+        Output("near", names, plain=False, own_host=True),
+        Output("wireless", names[1:], plain=False, own_host=True, loss=ORDINARY_LOSS),
+        Output("far", names[1:], plain=False, own_host=True, loss=ORDINARY_LOSS, round_trip=FAR_ROUND_TRIP)]
+    return replace(plan, aims=("ordinary paths",))
+
+
+def narrow(seed: int) -> Plan:
+    """An output's link and an uplink are a quarter too small. Another uplink has room for one copy, and not for two."""
+    plan = show("narrow", seed, 40, [], machines=5, cameras_each=6, mbps=80, switchers=0)
+    for camera in plan.cameras()[1:]:  # Even rates show the order in which cameras go.
+        camera.mbps = 2
+    plan.outputs.append(Output("operator", plan.outputs[0].cameras, plain=False, own_host=True))
+    thin, short = plan.machines[2:4]
+    plan.events = [Event("narrow", name, 6, 22, mbps=share * sum(camera.mbps for camera in cameras))
+                   for name, cameras, share in [("operator", plan.cameras(), 0.75), (thin.name, thin.cameras, 1.6),
+                                                (short.name, short.cameras, 0.75)]]
+    plan.outputs.append(Workload.archive(plan.machines))
+    return replace(plan, aims=("small links", "shed"))
+
+
+def replays(seed: int) -> Plan:
+    """Twelve replays start at once, on links that the show fills by a third. Then a node loses power."""
+    plan = show("replays", seed, 36, [*(Event("cap", seat, 2, 34, mbps=300) for seat in ("a", "b")),
+                                      Event("cap", "c", 2, 21, mbps=300), Event("power_loss", "c", 24, 4)],
+                machines=4, cameras_each=4, mbps=60, switchers=0)
+    plan.outputs += [Output(f"replay{number}", plan.outputs[0].cameras, False, complete=True, start_s=16, rewind_s=15)
+                     for number in range(12)]
+    return plan
+
+
+def upgrade(seed: int) -> Plan:
+    """The show begins on an earlier release. This one goes on from its keys, rings and cursors."""
+    plan = show("upgrade", seed, 44, [Event("upgrade", "cluster", 17), Event("blackout", "cluster", 18, 1)],
+                machines=4, cameras_each=6, switchers=0)
+    plan.outputs = [output for output in plan.outputs if output.keeps_cursor]
+    plan.events.append(Event("old_recording", "cluster", 0))
+    plan.events += [Event("restart", name, 14, 8) for name in ("recorder", "resumer")]
+    plan.events += [Event("restart", machine.name, 15, 7) for machine in plan.machines]
+    plan.outputs.append(Workload.whole_replay(plan))
+    return replace(plan, aims=("upgrade",))
+
+
 def load(seed: int) -> Plan:
     """240 cameras, as many as Python can drive and check."""
     return show("load", seed, 20, [Event("power_loss", CONDUCTOR, 8, 4)],
@@ -206,5 +292,6 @@ def across(seed: int) -> Plan:
 
 
 LONG: list[Callable[[int], Plan]] = [
-    clients, disks, full, handovers, nodes, outage, halves, majority, overlap, wipes, limits, links, gateways, ending]
-PARTS = {part.__name__: part for part in (*LONG, load, short, across)}
+    clients, disks, full, handovers, nodes, outage, halves, majority, overlap, wipes, limits, links, gateways, spool,
+    renewal, impostor, lossy, narrow, replays, expelled, ending]
+PARTS = {part.__name__: part for part in (*LONG, upgrade, load, short, across)}

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from .cue import NEVER, Cue, Progress
 from .lookups import Lookups
-from .plan import Output
+from .plan import LOCAL_GATEWAY, TCP_GATEWAYS, Output
 from .record import Asked, Moved, Writer
 from .tls import Key
 from .watch_link import Found, Sealed, WatchLink
@@ -19,6 +19,7 @@ TURN = 2 * MS
 
 class PlainClient:
     def __init__(self, folder: Path, output: Output, gateways: list[str]) -> None:
+        self._names = dict(zip(gateways, TCP_GATEWAYS if output.remote else [LOCAL_GATEWAY]))
         self._progress = Progress(folder, output.name)
         self._output = output
         self._key = Key.of_run(folder, "output") if output.remote else None
@@ -82,7 +83,7 @@ class PlainClient:
         if at > expires_at:
             return self._watch(link)
         if self._why:
-            self._rows.write(Moved(self._accepted_at, at, link.gateway, self._why))
+            self._rows.write(Moved(self._accepted_at, at, self._names[link.gateway], self._why))
         self._rows.write(group._replace(at=at))
         self._progress.set(group.instant)
         self._cursor, self._accepted_at, self._why = cursor, at, ""

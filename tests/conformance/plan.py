@@ -58,6 +58,7 @@ class Machine:
     clock_offset_s: int = 0
     undeclared: bool = False  # Its long path has no declared asymmetry, so its clock can never be vouched for.
     backlog_mb: int | None = None
+    loss: float = 0  # The share of packets that its path loses, each way.
 
 
 @dataclass
@@ -77,6 +78,9 @@ class Output:
     looks_up: bool = False
     remote: bool = False  # It reaches the TCP gateways, and not the local one.
     nap: int = 0  # After each group.
+    own_host: bool = False  # It is not in the studio, and has the path below.
+    round_trip: int = 0
+    loss: float = 0
     changes: list[tuple[float, list[str], list[str]]] = field(default_factory=list)  # when, add, drop
 
 
@@ -87,6 +91,7 @@ class Event:
     at_s: float
     for_s: float = 0
     disk: str = "kept"
+    mbps: float = 0  # Of a link that is narrowed.
 
 
 @dataclass
@@ -103,6 +108,7 @@ class Plan:
     node_round_trip: int = 0  # From each node to the router.
     not_before: int = 0  # The true time before which capture does not start.
     aims: tuple[str, ...] = ()  # Checks that must have had something to judge.
+    own_keys: bool = False  # Each node has a key of its own.
 
     def cameras(self) -> list[Camera]:
         return [camera for machine in self.machines for camera in machine.cameras]

@@ -133,13 +133,28 @@ class Repaired(NamedTuple):
     at: int
 
 
+class Ready(NamedTuple):
+    """From a node's return with an empty disk until its /readyz said yes."""
+    node: str
+    since: int
+    at: int
+
+
+class Expelled(NamedTuple):
+    """What a node held when it had run on for some time after its key was revoked."""
+    node: str
+    revoked_at: int
+    held: Holdings
+
+
 class Peak(NamedTuple):
     """The most memory that a node's process held, in bytes."""
     node: str
     size: int
 
 
-Row = Sent | Taken | Saved | Group | Timed | LookedUp | Asked | Moved | Fault | Audit | Trial | Repaired | Peak
+Row = (Sent | Taken | Saved | Group | Timed | LookedUp | Asked | Moved | Fault | Audit | Trial | Repaired | Ready
+       | Expelled | Peak)
 RUNNER = "runner"
 PLAN_FILE = "plan.pickle"
 

@@ -48,7 +48,8 @@ class Runner:
     def _set_up(self) -> Steps:
         clients = [machine.name for machine in self._plan.machines if not machine.cameras[0].spare]
         clients += [output.name for output in self._plan.outputs if output.start_s is None]
-        for name in [*(SEATS if self._own_nodes else ()), *GATEWAYS, *clients]:
+        gateways = GATEWAYS if any(output.plain for output in self._plan.outputs) else ()
+        for name in [*(SEATS if self._own_nodes else ()), *gateways, *clients]:
             self._stage.start(name)
         # A recorder waits for cameras that are open, so it has no group until they have frames.
         never_ready = {output.name for output in self._plan.outputs if output.complete}

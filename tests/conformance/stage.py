@@ -14,6 +14,7 @@ from .tls import ROLES
 from .wire import now
 
 STUDIO = "studio"
+EARLIER_PROGRAM = "earlier"  # A link in the run's folder, if the show begins on an earlier release.
 DECLARED_ASYMMETRY_MS = 3
 PIPE_BYTES = 1 << 20
 Process = subprocess.Popen[bytes]
@@ -26,7 +27,8 @@ def peak_memory(process: Process) -> int:
 
 class Stage:
     def __init__(self, program: Path, folder: Path, plan: Plan, remote_nodes: list[str]) -> None:
-        self.program = program
+        self._programs = [folder / EARLIER_PROGRAM, program] if (folder / EARLIER_PROGRAM).exists() else [program]
+        self.key_files: dict[str, Path] = {}  # Of the nodes that have their own.
         self.folder = folder
         self.plan = plan
         self.rows = Writer(folder, RUNNER)
@@ -39,12 +41,36 @@ class Stage:
         self.gateways = {LOCAL_GATEWAY: str(folder / "gateway.sock")}
         for number, gateway in enumerate(TCP_GATEWAYS):
             self.gateways[gateway] = self.network.node_address(STUDIO, number)
+        narrowed = {event.target for event in plan.events if event.mbps}
         for machine in plan.machines:
-            self.network.add_host(machine.name, machine.round_trip)
+            self.network.add_host(machine.name, machine.round_trip, machine.loss, machine.name in narrowed)
+        for output in plan.outputs:
+            if output.own_host:
+                self.network.add_host(output.name, output.round_trip, output.loss, ordinary=True)
         for seat in SEATS[len(remote_nodes):]:
             self.add_node(seat)
         if plan.namespaces:
-            subprocess.run([program, "init", folder], stdout=subprocess.DEVNULL, check=True)
+            subprocess.run([self._programs[0], "init", folder], stdout=subprocess.DEVNULL, check=True)
+        for seat in SEATS if plan.own_keys else ():
+            self.issue_node_key(seat, f"own-{seat}")
+
+    def issue_node_key(self, node: str, name: str) -> None:
+        subprocess.run(self.key_command("issue", name, "--role", "node"), stdout=subprocess.DEVNULL, check=True)
+        self.key_files[node] = self.folder / "keys" / f"{name}.key"
+
+    def key_command(self, action: str, *arguments: str) -> list[str]:
+        program, key, *settings = self._product(STUDIO, "key")
+        return [program, key, action, *settings, *arguments]
+
+    def revoke(self, name: str) -> Process:
+        return self._spawn(STUDIO, "commands", self.key_command("revoke", name))
+
+    def old_recording_client(self) -> Process:
+        return self.client(STUDIO, "recording", "old", *(str(program.resolve()) for program in self._programs))
+
+    def upgrade(self) -> None:
+        """Processes that start from now on run the program under test."""
+        del self._programs[:-1]
 
     def add_node(self, node: str) -> None:
         self.network.add_host(node, self.plan.node_round_trip)
@@ -62,7 +88,7 @@ class Stage:
         for output in self.plan.outputs:
             if output.name == name:
                 return self._start_output(output)
-        self._start_node(name)
+        self.start_node(name, name)
 
     def stop(self, name: str, how: signal.Signals = signal.SIGKILL) -> Process:
         process = self.processes.pop(name)
@@ -107,19 +133,21 @@ class Stage:
         path = self.folder / f"{name}.toml"
         if not path.exists():
             path.write_text(settings)
-        return [str(self.program), subcommand, "--settings", str(path), *arguments]
+        return [str(self._programs[0]), subcommand, "--settings", str(path), *arguments]
 
     def _own_clock(self, offset_s: int) -> list[str]:
         return ["unshare", "--time", f"--monotonic={offset_s}"] if self.plan.namespaces else []
 
-    def _start_node(self, node: str) -> None:
-        command = self._product(node, "node", "--name", node, "--listen", self.addresses[node],
+    def start_node(self, node: str, host: str) -> None:
+        command = self._product(node, "node", "--name", node, "--listen", self.addresses[host],
                                 "--data", str(self.ring(node).parent.parent))
+        if node in self.key_files:
+            command += ["--key", str(self.key_files[node])]
         if self.plan.ring_gb:
             command += ["--ring-gb", f"{self.plan.ring_gb:.1f}"]
         if not self.plan.namespaces:
             command += ["--status", "off"]  # Its default port may be taken.
-        self.processes[node] = self._spawn(node, node, self._own_clock(self.random.randrange(10**6)) + command)
+        self.processes[node] = self._spawn(host, node, self._own_clock(self.random.randrange(10**6)) + command)
 
     def _start_gateway(self, name: str) -> None:
         listen = "unix:" * (name == LOCAL_GATEWAY) + self.gateways[name]
@@ -130,8 +158,9 @@ class Stage:
         settings = f"[agent]\nbacklog_mb = {machine.backlog_mb}\n" if machine.backlog_mb else ""
         if machine.round_trip and not machine.undeclared:
             settings += f"[clock]\ndeclared_asymmetry_ms = {DECLARED_ASYMMETRY_MS}\n"
-        command = self._product(name, "agent", "--name", name, "--socket", socket, "--data", str(self.folder / name),
-                                settings=settings)
+        command = self._product(name, "agent", "--name", name, "--socket", socket, settings=settings)
+        if len(self._programs) == 1:  # The first release has no spool.
+            command += ["--data", str(self.folder / name)]
         self.processes[name] = self._spawn(name, name, self._own_clock(machine.clock_offset_s) + command)
         if name not in self.helpers:
             self.helpers[name] = self.client(name, "encoders", name, socket)
@@ -146,4 +175,5 @@ class Stage:
             Writer(self.folder, name).write(Asked(now(), output.cameras, []))
             self.helpers[name] = self.client(STUDIO, "library", name, stdin=subprocess.PIPE)
         command = self._product(STUDIO, *watch_arguments(self.folder, output))
-        self.processes[name] = self._spawn(STUDIO, name, command, stdout=self.helpers[name].stdin)
+        self.processes[name] = self._spawn(name if output.own_host else STUDIO, name, command,
+                                           stdout=self.helpers[name].stdin)

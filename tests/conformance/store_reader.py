@@ -1,4 +1,6 @@
 """Asks one store directly what it holds, and reads frames back by number."""
+import contextlib
+import http.client
 import random
 import time
 from collections.abc import Iterator
@@ -7,7 +9,7 @@ from pathlib import Path
 import xxhash
 
 from .plan import Plan, nanoseconds
-from .record import Audit, Holdings, Repaired, Saved, Sent, Taken, Writer, read_rows
+from .record import Audit, Expelled, Holdings, Ready, Repaired, Saved, Sent, Taken, Writer, read_rows
 from .revocation import try_revoked_key
 from .tls import Key
 from .wire import MOST_OPEN_LOOKUPS, SECOND, Link, Message, Purpose, Type, now, pack, pack_names, pack_str
@@ -19,6 +21,7 @@ TIME_LIMIT = 60 * SECOND
 SAVED_WITHIN = 3 * SECOND  # Of its capture, from the slowest encoder.
 RETRY_S = 0.05
 SURVEYS_APART_S = 0.5
+STATUS_PORT_ABOVE = 1000
 
 
 def answers(link: Link, kind: Type) -> Iterator[Message]:
@@ -85,6 +88,23 @@ def audit(folder: Path, plan: Plan, node: str, address: str, crashed_at: int) ->
     rows = Writer(folder, f"audit-{node}")
     rows.write(Audit(crashed_at, node, held, read))
     try_revoked_key(folder, address, rows)
+
+
+def survey_expelled(folder: Path, plan: Plan, node: str, address: str, revoked_at: int) -> None:
+    held = survey(address, Key.of_run(folder, "node"), sorted({camera.name for camera in plan.cameras()}))
+    Writer(folder, "expelled").write(Expelled(node, revoked_at, held))
+
+
+def await_ready(folder: Path, node: str, address: str) -> None:
+    since, (host, port) = now(), address.split(":")
+    while now() - since < TIME_LIMIT:
+        page = http.client.HTTPConnection(host, int(port) + STATUS_PORT_ABOVE, timeout=1)
+        with contextlib.suppress(OSError), contextlib.closing(page):
+            page.request("GET", "/readyz")
+            if page.getresponse().status == http.HTTPStatus.OK:
+                break
+        time.sleep(RETRY_S)
+    Writer(folder, "repairs").write(Ready(node, since, now()))
 
 
 def await_repair(folder: Path, plan: Plan, node: str, addresses: list[str]) -> None:

@@ -18,6 +18,7 @@ from .network import DIES_WITH_PARENT, OWN_NAMESPACES, python_module
 from .parts import LONG, PARTS
 from .plan import SEATS, nanoseconds
 from .record import Fault, Record, Writer, load_plan, save_plan
+from .stage import EARLIER_PROGRAM
 from .store_reader import audit
 from .verdict import Verdict
 from .wire import now
@@ -33,6 +34,8 @@ def play(name: str, folder: Path, options: argparse.Namespace) -> None:
     save_plan(folder, plan)
     if options.keys:
         (folder / "keys").symlink_to(options.keys.resolve())
+    if name == "upgrade":
+        (folder / EARLIER_PROGRAM).symlink_to(options.earlier.resolve())
     remote = options.nodes.split(",") if options.nodes else []
     runner = [*python_module("runner"), str(options.program.resolve()), str(folder.resolve()), *remote]
     subprocess.run((OWN_NAMESPACES if plan.namespaces else []) + DIES_WITH_PARENT + runner, check=True,
@@ -51,13 +54,19 @@ def check_folder(folder: Path) -> Verdict:
 
 
 def play_and_check(name: str, folder: Path, options: argparse.Namespace) -> Verdict:
-    play(name, folder, options)
+    try:
+        play(name, folder, options)
+    except subprocess.CalledProcessError:
+        print(f"{name}: BROKEN: it did not run to its end", file=sys.stderr, flush=True)
+        verdict = Verdict()
+        verdict.expect("no crash", False, "the part did not run to its end")
+        return verdict
     return check_folder(folder)
 
 
 def run(options: argparse.Namespace) -> Verdict:
     top = options.keep or Path(tempfile.mkdtemp(prefix="conformance-", dir="/var/tmp"))
-    names = options.parts or [*(part.__name__ for part in LONG), "load"]
+    names = options.parts or [*(part.__name__ for part in LONG), *["upgrade"] * bool(options.earlier), "load"]
     print(f"seed {options.seed}; records in {top}", file=sys.stderr, flush=True)
     verdict = Verdict()
     for batch in [name for name in names if name != "load"], [name for name in names if name == "load"]:
@@ -90,6 +99,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="scripts/conformance", description=__doc__)
     parser.add_argument("parts", nargs="*", metavar="PART",
                         help=f"of {', '.join(PARTS)}; default: all but the last two")
+    parser.add_argument("--earlier", type=Path, metavar="PROGRAM", help="an earlier release, which `upgrade` needs")
     parser.add_argument("--program", type=Path, default=Path("build/framealign"))
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="default: a new one")
     parser.add_argument("--jobs", type=int, help="parts at once",
@@ -110,6 +120,8 @@ def main() -> int:
         return 0
     if unknown := set(options.parts) - set(PARTS):
         parser.error(f"no such part: {', '.join(unknown)}")
+    if "upgrade" in options.parts and not options.earlier:
+        parser.error("`upgrade` needs --earlier")
     if len({options.parts == ["across"], bool(options.nodes), bool(options.keys)}) > 1 or options.audit:
         parser.error("`across`, --nodes and --keys go together, with no other part; --audit needs --nodes")
     verdict = check_again(options) if options.check else run(options)

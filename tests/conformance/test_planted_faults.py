@@ -6,9 +6,9 @@ from dataclasses import replace
 from .checker import check
 from .lateness import late_groups
 from .ledger import of_kind
-from .plan import DEFAULT_DELAY, SEATS, Camera, Machine, Output, Plan
-from .record import (Asked, Audit, Fault, Gap, Group, LookedUp, Moved, Peak, Record, Released, Repaired, Row, Saved,
-                     Sent, Taken, Timed, Trial)
+from .plan import DEFAULT_DELAY, SEATS, Camera, Event, Machine, Output, Plan
+from .record import (Asked, Audit, Expelled, Fault, Gap, Group, LookedUp, Moved, Peak, Ready, Record, Released,
+                     Repaired, Row, Saved, Sent, Taken, Timed, Trial)
 from .wire import MS, SECOND
 
 FRAMES = 300
@@ -158,6 +158,77 @@ class PlantedFaults(unittest.TestCase):
                               Moved(START + 1000 * MS, START + 3100 * MS, "gateway2", "closed")]
         self.expect("moves")
 
+    def test_a_gateways_fault_excuses_only_its_own_clients(self) -> None:
+        self.plan.outputs[0].plain = self.plan.outputs[0].remote = True
+        self.rows["live"].append(Moved(0, START, "gateway1", "start"))
+        self.withhold("live", LAST_OF_GOP)
+        self.fault("kill", "gateway2", 3, 6)
+        self.expect("timely")
+        self.fault("kill", "gateway1", 3, 6)
+        self.expect()
+
+    def test_a_brief_outage_excuses_only_frames_that_had_no_time_for_it(self) -> None:
+        self.withhold("live", LAST_OF_GOP)
+        self.plan.events = [Event("cut", "live", 3.2, 0.5)]
+        self.fault("cut", "live", 3.2, 3.7)
+        self.expect("timely")
+        self.edit_sent("left", LAST_OF_GOP, lambda sent: sent._replace(at=sent.capture + 700 * MS))
+        self.expect()
+
+    def test_loss_excuses_only_a_few_round_trips(self) -> None:
+        self.plan.machines[0].loss, self.plan.machines[0].round_trip = 0.05, 100 * MS
+        self.withhold("live", LAST_OF_GOP)
+        self.expect("ordinary paths")
+        self.edit_sent("left", LAST_OF_GOP, lambda sent: sent._replace(at=sent.capture + 800 * MS))
+        self.expect()
+
+    def test_a_small_link_excuses_only_the_cameras_that_do_not_fit(self) -> None:
+        self.plan.events = [Event("narrow", "live", -5, 15, mbps=1)]
+        self.fault("narrow", "live", -5, 10)
+        self.withhold("live", LAST_OF_GOP, "shed")
+        self.expect()
+        self.plan.events[0].mbps = 1.5
+        self.expect("small links")
+
+    def test_a_camera_that_is_shed_again_and_again_or_for_no_cause(self) -> None:
+        self.fault("cut", "m", -1, 6)
+        for seq in LAST_OF_GOP, LAST_OF_GOP + GOP:
+            self.never_acknowledge(seq)
+            self.withhold("live", seq, "shed")
+        self.expect("acknowledged", "true reasons")
+        self.setUp()
+        self.plan.events = [Event("narrow", "live", -5, 15, mbps=1)]
+        self.fault("narrow", "live", -5, 10)
+        for seq in LAST_OF_GOP, LAST_OF_GOP + GOP:
+            self.withhold("live", seq, "shed")
+        self.expect("shed")
+
+    def test_a_frame_that_waited_must_outlive_its_agent(self) -> None:
+        self.never_acknowledge(LAST_OF_GOP)
+        self.fault("cut", "m", 2, 6)
+        self.fault("kill", "m", 4, 5)
+        self.withhold("live", LAST_OF_GOP, "late")
+        self.expect()
+        self.withhold("recorder", LAST_OF_GOP, "source_ended")
+        self.expect("spooled", "recorded")
+
+    def test_a_revoked_node_that_still_gets_frames(self) -> None:
+        self.rows["runner"].append(Expelled("a", START + SECOND, {"left": [(RUN, 0, 90)]}))
+        self.expect()
+        self.rows["runner"].append(Expelled("b", START + SECOND, {"left": [(RUN, 0, 100)]}))
+        self.expect("shut out")
+
+    def test_a_finish_that_returns_too_soon(self) -> None:
+        self.fault("finish", "cluster", 6, 9)
+        self.expect()
+        self.fault("finish", "cluster", 6, 7)
+        self.expect("safe")
+
+    def test_an_old_fault_does_not_excuse_a_camera_that_is_never_added(self) -> None:
+        self.rows["live"].append(Asked(START, ["other"], []))
+        self.fault("pause", "live", 0, 0.1)
+        self.expect("subscriptions")
+
     def test_a_slow_move_to_another_gateway_excuses_nothing(self) -> None:
         self.withhold("live", LAST_OF_GOP, "slow_output")
         self.fault("power_loss", "a", 3.4, 6)
@@ -271,7 +342,7 @@ class PlantedFaults(unittest.TestCase):
 
     def test_a_recorder_with_a_gap(self) -> None:
         self.withhold("recorder", LAST_OF_GOP, "lost")
-        self.expect("recorded")
+        self.expect("recorded", "true reasons")
 
     def test_a_doubted_frame_in_a_group(self) -> None:
         self.edit_sent("left", 50, lambda sent: sent._replace(doubted=True))
@@ -372,7 +443,7 @@ class PlantedFaults(unittest.TestCase):
     def test_a_frame_that_expires_too_soon(self) -> None:
         self.plan.history_s = 8
         self.withhold("recorder", LAST_OF_GOP, "expired")
-        self.expect("expired")
+        self.expect("expired", "true reasons")
 
     def test_a_frame_of_another_era(self) -> None:
         group = self.group("live", 50)
@@ -446,7 +517,8 @@ class PlantedFaults(unittest.TestCase):
 
     def test_a_slow_repair_and_a_swollen_node(self) -> None:
         self.rows["runner"] += [Repaired("a", START, START + 31 * SECOND), Peak("a", 601_000_000)]
-        self.expect("repaired", "memory")
+        self.rows["runner"].append(Ready("a", START, START + 31 * SECOND))
+        self.expect("repaired", "memory", "ready")
 
     def test_a_part_that_misses_its_aim(self) -> None:
         self.plan.aims = ("moves",)

@@ -13,7 +13,7 @@ from .wire import (GAP_REASONS, MS, SECOND, Fields, Link, Moment, Purpose, Type,
                    pack_str)
 
 CONNECT_LIMIT = 750 * MS
-PATIENCE = 75 * SECOND
+PATIENCE = 300 * SECOND
 READIES_AHEAD = 32
 USES = 3
 

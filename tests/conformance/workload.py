@@ -2,7 +2,7 @@
 import random
 from dataclasses import replace
 
-from .plan import Camera, Machine, Output
+from .plan import Camera, Machine, Output, Plan
 from .wire import MS, SECOND
 
 GENLOCKED_RATES = [(60, 1)] * 6 + [(30, 1), (120, 1), (50, 1)]
@@ -109,6 +109,11 @@ class Workload:
         """It sees the header of every saved frame, so the checker need guess no instant."""
         return Output("archive", [camera.name for machine in machines for camera in machine.cameras], plain=True,
                       complete=True, keep_unaligned=True, looks_up=True)
+
+    @staticmethod
+    def whole_replay(plan: Plan) -> Output:
+        start_s = plan.duration_s - 4
+        return Output("whole-replay", plan.outputs[0].cameras, False, complete=True, start_s=start_s, rewind_s=start_s)
 
     def _some(self, names: list[str]) -> list[str]:
         """Always with the hot camera and the two slowest."""
