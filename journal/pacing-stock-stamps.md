@@ -31,16 +31,11 @@ dropped frames. Both cost time:
 - It also took any 12 late frames in a row for a new phase. A busy machine can do that, so a distance that is no whole number of
   periods now needs 36.
 
-## Where libavformat stops
+## A mux delay
 
-It reads and writes MPEG-TS and MP4, and carries SRT. Three things are ours:
-
-- **RTP.** Its reader does not pass on the marker bit, so each frame would wait for the start of the next.
-- **A glance at each TS packet.** ffmpeg's default mux delay moves every PTS 1.4 s ahead. That shows as frames from the future
-  only if the encoder buffers less than that; with 1.7 s it looks like a healthy camera. But the PCR then trails the DTS by exactly
-  0.7 s, and libavformat does not show the PCR.
-- **A second SRT listener.** It closes its listener on the first call, and SRT takes 5 s to notice a dead peer. A killed and
-  restarted ffmpeg gave up calling before that, and the camera never came back.
+ffmpeg's mux delay moves every PTS ahead by twice its length. That shows as frames from the future only if the encoder buffers less; otherwise
+the camera looks healthy. But the PCR then trails the DTS. We first looked for the default, 0.7 s, and `-muxdelay 0.1` went live 200 ms wrong.
+Now any lead is refused. That includes a harmless one with `-mpegts_copyts 1`, which the stream cannot tell from the other.
 
 ## A frame grid means a frame counter
 
@@ -49,3 +44,34 @@ are refused until four in a row have left the grid by more than a tick. One was 
 frames on one point, ffmpeg moved them apart by a tick each, and the camera passed for anchored. A test over the last 30 frames was our first idea, but a driver's
 precise stamps at 20 ppm would stay on the grid for that long. GStreamer's pipeline clock is exempt, because its live test source
 does expose by it.
+
+That grid came from `--fps`. A 59.94 camera with ffmpeg's RTP defaults left the default grid of 60 at once, and went live up to 135 ms wrong.
+Leaving one grid is no evidence. So the rate is now measured, and the proof must hold at any rate: intervals that differ by more than their own
+rounding, six times with no burst between; or a rate within a crystal's error of a standard one, that is neither it nor any two-place decimal.
+The second lets a driver's precise stamps through.
+
+Stamps with no steady rate cannot be smoothed, and so are not believed. An overloaded encoder's look just the same.
+
+## A declared delay
+
+The first version tied the timeline to its quickest frame, and let that loosen by 500 ppm. Stamps that counted 60 while 59.94 came outran it, and
+25 against 21 drifted by a second, all reported as aligned. Frames of the first half second had no time at all, and were recorded 2 s early.
+
+It now fits the line under the last 10 s of arrivals, with a slope of up to 1,500 ppm. Frames wait until four have come within 3 ms of it over
+0.4 s, and from then on until they or a later one arrive on it. Through stock ffmpeg over UDP, SRT at three latencies, RTSP and RTMP, the worst of
+7,700 frames was 1.6 ms off.
+
+| Frames come steadily later | Right if the path slowed | Right if the camera dropped a frame that its stamps hide |
+| --- | --- | --- |
+| Keep the line | yes | no |
+| Move the line at once | no | yes |
+| A gap for up to 10 s, then move it (chosen) | if it passes in that time | yes |
+
+Telling them apart by whether the step is a whole number of periods fails too often: 200 ms is six frames at 30 fps. A backlog that is visibly
+draining keeps the line, or every stall would be a gap.
+
+With B-frames, arrival minus PTS depends on each frame's type, so a window's least value moves with the content. Pairing the Nth arrival with the
+Nth capture gives a constant. The deepest reordering seen is then subtracted, to keep the meaning of the declared figure.
+
+What cannot be known is a quicker frame that has not come yet. ffmpeg's `rtp_mpegts` sends most frames 30 or 60 ms after its quickest. `ingest` can
+only warn when one shows up.

@@ -89,19 +89,25 @@ Buffer unit_from(unsigned header, std::string bits) {
   return out;
 }
 
+Buffer coded_field(int field) {
+  const bool idr = field % 16 == 0;
+  Buffer slice =
+      unit_from(idr ? 0x65 : 0x61, fmt::format("1 {} 1 {:04b} 1 {} {} 00000 1111 1111", idr ? "0001000" : "00110",
+                                               field / 2 % 8, field % 2, idr ? "1" : ""));
+  if (!idr) return slice;
+  // Main profile, four bits of frame number, order as decoded, one reference, 32 by 32, and not frames only.
+  Buffer all = unit_from(0x67, "01001101 00000000 00011110 1 1 011 010 0 010 1 0 0 1 0 0");
+  std::ranges::copy(unit_from(0x68, "1 1 0 0 1 1 1 0 00 1 1 1 0 0 0"), std::back_inserter(all));
+  std::ranges::copy(slice, std::back_inserter(all));
+  return all;
+}
+
 TEST(Framing, TwoFieldsAreOneFrameWhicheverIsStamped) {
   for (const bool both_stamped : {false, true}) {
     Collector out;
     for (int field = 1; field < 64; ++field) {
-      const int number = field / 2 % 8;
-      const bool idr = field % 16 == 0;
-      // Main profile, four bits of frame number, order as decoded, one reference, 32 by 32, and not frames only.
-      if (idr) out.add(piece_of(unit_from(0x67, "01001101 00000000 00011110 1 1 011 010 0 010 1 0 0 1 0 0"), {}));
-      if (idr) out.add(piece_of(unit_from(0x68, "1 1 0 0 1 1 1 0 00 1 1 1 0 0 0"), {}));
-      const Buffer slice =
-          unit_from(idr ? 0x65 : 0x61, fmt::format("1 {} 1 {:04b} 1 {} {} 00000 1111 1111", idr ? "0001000" : "00110",
-                                                   number, field % 2, idr ? "1" : ""));
-      out.add(piece_of(slice, both_stamped || field % 2 == 0 ? std::optional(1800 * field) : std::nullopt));
+      out.add(
+          piece_of(coded_field(field), both_stamped || field % 2 == 0 ? std::optional(1800 * field) : std::nullopt));
     }
     out.end_of_stream();
     while (!out.pictures.empty() && !out.pictures.front().key) out.pictures.pop_front();

@@ -13,8 +13,8 @@ import numpy
 
 import framealign
 from cluster import PATIENCE, Cluster, wait_until
-from studio import (FFMPEG, FPS, KEEP_STAMPS, RTPBIN, WALL_CLOCK_INPUT, Camera, Machine, Studio, free_port,
-                    number_reader, read_numbers, shifted_clocks)
+from studio import (BEEPS, FFMPEG, FPS, KEEP_STAMPS, RTPBIN, TS_MUXER, WALL_CLOCK_INPUT, Camera, Machine, Studio,
+                    free_port, number_reader, read_numbers, shifted_clocks)
 
 Frames = dict[int, framealign.Frame]  # by the number in the picture
 TS_WRAP_S = 2**33 / 90000
@@ -107,6 +107,7 @@ class InputTest(unittest.TestCase):
 
     def test_a_declared_delay_is_met_from_the_first_frame_whatever_the_transport_holds(self) -> None:
         unstamped = {WALL_CLOCK_INPUT: f"-framerate {FPS}", KEEP_STAMPS: ""}
+        inputs: dict[str, tuple[str, dict[str, str]]]
         inputs = {"rtsp": ("rtsp", unstamped), "rtmp": ("rtmp", unstamped), "stamped": ("udp", {}),
                   "no-lengths": ("udp", {**unstamped, "-omit_video_pes_length 0": ""})}
         inputs |= {f"srt-{ms}": ("srt", {**unstamped, "latency=40000": f"latency={ms}000"}) for ms in (40, 120, 500)}
@@ -125,7 +126,7 @@ class InputTest(unittest.TestCase):
 
     def test_wrong_defaults_are_refused_with_their_cause(self) -> None:
         plain = {WALL_CLOCK_INPUT: f"-framerate {FPS}", KEEP_STAMPS: ""}
-        cases = [
+        cases: list[tuple[str, int, dict[str, str], str]] = [
             ("pipe", 6, {**plain, "-mpegts_copyts 1 -muxdelay 0": ""}, "-muxdelay 0"),
             ("pipe", 6, plain, "not this machine's time of day"),
             ("pipe", 6, {"-mpegts_copyts 1 -muxdelay 0": ""}, "-muxdelay 0"),
@@ -176,6 +177,27 @@ class InputTest(unittest.TestCase):
             small = command.replace("640", "128").replace("360", "72")
             self.studio.shell(f"exec &>/dev/null; {small}", {"PASSPHRASE": "a long passphrase"})
         self.studio.wait_until_aligned(list(cases))
+
+    def test_a_called_encoder_sound_alone_and_a_camera_that_skips_frames_are_aligned(self) -> None:
+        sources = {name: f"{scheme}://127.0.0.1:{free_port()}"
+                   for name, scheme in (("called", "srt"), ("commentary", "udp"), ("skips", "udp"), ("ntsc", "rtp"))}
+        for name, source in sources.items():
+            options = [name, "--from", source, *(["--srt-call"] if name == "called" else [])]
+            self.studio.shell(f"exec framealign ingest {shlex.join(options)} 2>{self.studio.log_file(name)}")
+            wait_until(lambda: self.studio.log_of(name), "it has started")
+            rate = "60000/1001" if name == "ntsc" else "25"
+            command = self.cluster.run("ingest", *options, "--fps", rate, "--print-command", "ffmpeg").stdout
+            if name == "commentary":
+                command = f"ffmpeg {BEEPS} -copyts {TS_MUXER} {source}"
+            if name == "skips":
+                command = command.replace(",realtime", r",select='gt(random(0)\,0.3)',realtime")
+            self.studio.shell(f"exec &>/dev/null; {command.replace('640x360', '128x72')}")
+        self.studio.wait_until_aligned(list(sources))
+        self.assertIn("aligned at 25 fps", self.studio.log_of("skips"))
+        self.assertIn("aligned at 59.94 fps", self.studio.log_of("ntsc"))
+        frames = self.watch(["called", "commentary.audio", "skips"], 5)
+        for name, rate_hz in (("called", 25), ("commentary.audio", 46), ("skips", 14)):
+            self.assertGreater(len(frames[name]), 4 * rate_hz, name)
 
     def test_restarts_wraps_and_steps_heal_and_a_delay_or_offset_can_be_declared(self) -> None:
         event = time.time() + 7

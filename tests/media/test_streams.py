@@ -137,6 +137,12 @@ class StreamsTest(unittest.TestCase):
         self.ingest("rtsp", f"rtsp://admin@127.0.0.1:{camera.port}/main", "--passphrase-file password")
         self.senders.append(as_rtp(movie, "unused.sdp", ports))
 
+        ports = [free_port()]
+        lossy = self.enterContext(closing(RtspCamera(ports, described(movie, "lossy.sdp", ports), "a:b")))
+        lossy.loses = (100, 201, 302)
+        self.ingest("lossy", f"rtsp://a:b@127.0.0.1:{lossy.port}")
+        self.senders.append(as_rtp(movie, "unused.sdp", ports))
+
         rtmp = f"rtmp://127.0.0.1:{free_port()}/live"
         self.ingest("rtmp", f"{rtmp}/key")
         self.studio.shell(f"ffmpeg -v quiet -re -i {movie} -c copy -f flv {rtmp}/guess").wait(PATIENCE)
@@ -147,10 +153,14 @@ class StreamsTest(unittest.TestCase):
         self.ingest("ts-in-rtp", address)
         self.senders.append(f"{play} {movie} -an -c copy -f rtp_mpegts {address}")
 
-        self.start("sdp", "rtsp", "rtmp", "ts-in-rtp")
+        self.start("sdp", "rtsp", "rtmp", "ts-in-rtp", "lossy")
         self.finish()
-        for name, source, streams in (("sdp", hevc, [("hevc", 0), ("opus", 2)]), ("rtsp", movie, [("h264", 0), ("aac", 1)]),
-                                      ("rtmp", movie, [("h264", 0), ("aac", 1)]), ("ts-in-rtp", movie, [("h264", 0)])):
+        kept = {checksum for _, checksum in decoded(self.file_of("lossy"))}
+        self.assertLess(kept, {checksum for _, checksum in decoded(movie)})
+        self.assertGreater(len(kept), 30 * SECONDS - 3 * 17)
+        usual = [("h264", 0), ("aac", 1)]
+        for name, source, streams in (("sdp", hevc, [("hevc", 0), ("opus", 2)]), ("rtsp", movie, usual),
+                                      ("rtmp", movie, usual), ("ts-in-rtp", movie, [("h264", 0)])):
             with self.subTest(name):
                 self.assert_pictures(name, source)
                 self.assert_sound(name, streams)
@@ -166,8 +176,8 @@ class StreamsTest(unittest.TestCase):
         self.over_udp("late", late, muxer=f"{TS} -max_interleave_delta 1")
         self.start("many", "alone", "late")
         self.finish()
-        clipped = self.cluster.run("clip", "--to", str(self.folder / "clip"), "--format", "mov", "--last-s", "25", "many",
-                                   "alone", "late")
+        clipped = self.cluster.run("clip", "--to", str(self.folder / "clip"), "--format", "mov", "--last-s", "25",
+                                   "many", "alone", "late")
         self.assertEqual(clipped.returncode, 0, clipped.stderr)
         expected = {"many": [("h264", 0), ("aac", 1), ("mp2", 1), ("ac3", 6), ("opus", 6), ("aac", 4), ("aac", 6)],
                     "alone": [("opus", 1)], "late": [("h264", 0), ("ac3", 1)]}
@@ -186,8 +196,8 @@ class StreamsTest(unittest.TestCase):
         halves = [self.make(f"half{crf}.ts", f"{PICTURE} -ss {start} -t 5 {X264} -bf 0 -crf {crf}")
                   for start, crf in ((0, 20), (5, 30))]
         self.over_udp("new-pps", *halves)
-        varying = self.make("varying.ts", f"{PICTURE} -vf settb=1/90000,setpts='N*3000+(N*N-7*trunc(N*N/7))*300' {X264} -bf 0 "
-                            "-fps_mode passthrough -enc_time_base 1:90000")
+        varying = self.make("varying.ts", f"{PICTURE} -vf settb=1/90000,setpts='N*3000+(N*N-7*trunc(N*N/7))*300' "
+                            f"{X264} -bf 0 -fps_mode passthrough -enc_time_base 1:90000")
         self.over_udp("varying", varying)
         two = self.make("two.nut", f"{PICTURE} -f lavfi -i testsrc=s=64x64:r=30:d={SECONDS},format=yuv420p {tone(440)} "
                         f"-map 0 -map 1 -map 2 {X264} -bf 0 -c:a mp2")
@@ -195,7 +205,8 @@ class StreamsTest(unittest.TestCase):
             self.over_udp(name, two, muxer=f"{TS} -program st=0 -program st=1:st=2", options=options)
         hevc = self.make("hevc.ts", f"{PICTURE} -t 6 {X265}:b-adapt=0:open-gop=0")
         self.over_udp("hevc", hevc, wait=4)
-        refreshing = self.make("refreshing.ts", f"{PICTURE} {X264} -g 30 -tune zerolatency -x264-params intra-refresh=1")
+        refreshing = self.make("refreshing.ts",
+                               f"{PICTURE} {X264} -g 30 -tune zerolatency -x264-params intra-refresh=1")
         refreshed = [f"refresh{number}" for number in range(3)]
         for number, name in enumerate(refreshed):
             self.over_udp(name, refreshing, wait=number / 3)

@@ -1,9 +1,11 @@
 """As much of an RTSP camera as a client needs: it relays one ffmpeg's RTP to it, over TCP."""
 import base64
+import itertools
 import re
 import select
 import socket
 import threading
+from collections.abc import Container
 from contextlib import suppress
 
 
@@ -12,6 +14,7 @@ class RtspCamera:
 
     def __init__(self, ports: list[int], description: str, login: str) -> None:
         self.description, self.login = description, base64.b64encode(login.encode()).decode()
+        self.loses: Container[int] = ()  # which packets of its first track, from 0
         self.listener = socket.create_server(("127.0.0.1", 0))
         self.port = self.listener.getsockname()[1]
         self.channels = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(2 * len(ports))]
@@ -46,7 +49,9 @@ class RtspCamera:
         return f"RTSP/1.0 {status}\r\nCSeq: {headers['CSeq']}\r\n{extra}Content-Length: {len(body)}\r\n\r\n{body}"
 
     def relay(self, client: socket.socket) -> None:
+        numbers = itertools.count()
         while True:
             for channel in select.select(self.channels, [], [], 1)[0]:
-                packet = channel.recv(65536)
-                client.sendall(b"$" + bytes([self.channels.index(channel)]) + len(packet).to_bytes(2, "big") + packet)
+                packet, index = channel.recv(65536), self.channels.index(channel)
+                if index > 0 or next(numbers) not in self.loses:
+                    client.sendall(b"$" + bytes([index]) + len(packet).to_bytes(2, "big") + packet)

@@ -13,11 +13,12 @@ class BitReader {
  public:
   explicit BitReader(ByteView bytes) : bytes_(bytes) {}
 
-  uint32_t bits(int count) {
-    uint32_t value = 0;
-    for (; count > 0; --count, ++position_)
-      value = value << 1 | (byte_at(bytes_, position_ / 8) >> (7 - position_ % 8) & 1);
-    return value;
+  uint32_t bits(int count) {  // up to 32
+    uint64_t window = 0;
+    const size_t end = position_ + static_cast<size_t>(count);
+    for (size_t at = position_ / 8; at < (end + 7) / 8; ++at) window = window << 8 | byte_at(bytes_, at);
+    position_ = end;
+    return static_cast<uint32_t>(window >> (8 - end % 8) % 8 & ((uint64_t{1} << count) - 1));
   }
   uint32_t exp_golomb() {
     constexpr int kLongest = 31;

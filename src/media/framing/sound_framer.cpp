@@ -16,30 +16,33 @@ void SoundFramer::add(const Piece& piece, std::deque<Packet>& out) {
   held_.insert(held_.end(), piece.bytes.begin(), piece.bytes.end());
 
   ptrdiff_t at = 0;
-  const bool is_one_frame = codec_of(format_) == Codec::opus;
-  for (ByteView rest = held_; rest.size() >= (is_one_frame ? 1 : kLongestSoundHeader);
-       rest = ByteView(held_).subspan(at)) {
-    const std::optional<SoundHead> head = read_sound_head(format_, rest);
-    const ByteView after = head && head->size <= rest.size() ? rest.subspan(head->size) : ByteView();
-    if (head && (head->size > rest.size() || (!in_step_ && !after.empty() && after.size() < kLongestSoundHeader)))
-      break;
-    // Any bytes may look like a header, so the first needs another after its frame.
-    in_step_ = head && (in_step_ || after.empty() || read_sound_head(format_, after));
-    if (!head || !in_step_) {
-      at += is_one_frame ? std::ssize(rest) : 1;
-      next_.reset();
-      continue;
-    }
-    for (; !stamps_.empty() && stamps_.front().first <= at; stamps_.pop_front()) next_ = stamps_.front().second;
-    Bytes frame = self_contained(rest.first(head->size));
-    if (next_ && !frame.empty())
-      out.push_back({format_, std::move(frame), *next_, piece.arrival, head->rate, false, true});
-    if (next_) next_ = next_->later_by(head->rate.period());
-    at += static_cast<ptrdiff_t>(head->size);
-  }
+  while (const size_t used = take_at(at, piece.arrival, out)) at += static_cast<ptrdiff_t>(used);
   held_.erase(held_.begin(), held_.begin() + at);
   for (auto& [start, timing] : stamps_) start -= at;
   while (stamps_.size() > 1 && stamps_[1].first <= 0) stamps_.pop_front();
+}
+
+// Gives how many bytes it has used, which is none if it needs more.
+size_t SoundFramer::take_at(ptrdiff_t at, Arrival arrival, std::deque<Packet>& out) {
+  const ByteView rest = ByteView(held_).subspan(at);
+  const bool is_one_frame = codec_of(format_) == Codec::opus;
+  if (rest.size() < (is_one_frame ? 1 : kLongestSoundHeader)) return 0;
+  const std::optional<SoundHead> head = read_sound_head(format_, rest);
+  if (head && head->size > rest.size()) return 0;
+  // Any bytes may look like a header, so the first needs another after its frame.
+  const ByteView after = rest.subspan(head ? head->size : rest.size());
+  if (!in_step_ && !after.empty() && after.size() < kLongestSoundHeader) return 0;
+  in_step_ = head && (in_step_ || after.empty() || read_sound_head(format_, after));
+  if (!head || !in_step_) {
+    next_.reset();
+    return is_one_frame ? rest.size() : 1;
+  }
+  for (; !stamps_.empty() && stamps_.front().first <= at; stamps_.pop_front()) next_ = stamps_.front().second;
+  Bytes frame = self_contained(rest.first(head->size));
+  if (!next_) return head->size;
+  if (!frame.empty()) out.push_back({format_, std::move(frame), *next_, arrival, head->rate, false, true});
+  next_ = next_->later_by(head->rate.period());
+  return head->size;
 }
 
 // An output may start at any frame. Empty if no decoder could start at this one.

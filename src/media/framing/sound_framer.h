@@ -18,6 +18,7 @@ class SoundFramer {
   bool lacks_channel_list() const { return lacks_channel_list_; }
 
  private:
+  size_t take_at(ptrdiff_t at, Arrival arrival, std::deque<Packet>& out);
   Bytes self_contained(ByteView frame);
 
   uint32_t format_;

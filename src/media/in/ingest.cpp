@@ -80,8 +80,8 @@ void Ingest::add_sound(const Piece& piece, SoundTrack& track) {
   // RTMP does not say what it has until it sends it.
   const bool may_be_unannounced = options_.input.from.kind == Endpoint::Kind::rtmp;
   const bool none_comes = piece.arrival.time - *sound_since_ > kPictureShowsWithin;
-  const bool alone = none_comes || pictures_.outlet().refused() ||
-                     (!pictures_.has_started() && !piece.with_pictures && !may_be_unannounced);
+  const bool none_expected = pictures_.outlet().refused() || (!piece.with_pictures && !may_be_unannounced);
+  const bool alone = none_comes || (none_expected && !pictures_.has_started());
   if (!alone && !pictures_.has_started()) return;
   if (!sound_timer_) sound_timer_.emplace(stamps_, options_.timing);
   for (Packet& frame : frames) sound_timer_->add(piece.track, std::move(frame), alone);

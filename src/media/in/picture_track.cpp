@@ -90,17 +90,9 @@ Result<> PictureTrack::add_frame(Packet picture) {
   if (picture.key || jumped) last_key_ = picture.timing.pts;
   if (broken_ && !picture.key) return {};
 
-  if (!retimer_) {
-    retimer_.emplace(stamps_, options_.timing, last_rate_);
-    stamps_.start_timeline();
-  } else if (jumped) {
-    retimer_->note_jump();
-  }
-  if (std::exchange(broken_, false)) {
-    const int depth = reorder_depth(static_cast<Codec>(picture.format), picture.payload.view());
-    // Not every stream states its depth. Of one that does not, the transport's DTS may tell.
-    retimer_->start_run(depth == 0 && picture.timing.decode_lead > 0ns ? kUsualDepth : depth);
-  }
+  if (retimer_ && jumped) retimer_->note_jump();
+  if (std::exchange(broken_, false)) start_run(picture);
+  if (!retimer_) return {};
   if (picture.timing.pts - last_key_ > kLongGop) {
     remark_("keyframes are more than 2 s apart, and an output that joins or misses a frame waits that long");
   }
@@ -113,6 +105,16 @@ Result<> PictureTrack::add_frame(Packet picture) {
         "with a steady delay and a fixed pattern of B-frames");
   }
   return send_timed();
+}
+
+void PictureTrack::start_run(const Packet& keyframe) {
+  if (!retimer_) {
+    retimer_.emplace(stamps_, options_.timing, last_rate_);
+    stamps_.start_timeline();
+  }
+  const int depth = reorder_depth(static_cast<Codec>(keyframe.format), keyframe.payload.view());
+  // Not every stream states its depth. Of one that does not, the transport's DTS may tell.
+  retimer_->start_run(depth == 0 && keyframe.timing.decode_lead > 0ns ? kUsualDepth : depth);
 }
 
 Result<> PictureTrack::send_timed() {

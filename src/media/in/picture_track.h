@@ -27,6 +27,7 @@ class PictureTrack {
  private:
   Result<> take_framed();
   Result<> add_frame(Packet picture);
+  void start_run(const Packet& keyframe);
   Result<> send_timed();
   Result<> end_timeline();
 

@@ -15,6 +15,7 @@ constexpr int kProof = 4;
 constexpr Duration kNear = 3ms;
 constexpr Duration kProofSpan = 400ms;
 constexpr Duration kOnLine = 2ms;
+constexpr Duration kFitInterval = 100ms;
 constexpr Duration kTooEarly = 4ms;
 constexpr Duration kShortestDrop = 8ms;
 constexpr Duration kHoldWhileFollowing = 400ms;
@@ -61,8 +62,13 @@ void ArrivalFit::follow(const Line& line, const Point& point, std::deque<Capture
       if (frame.arrival && frame.stamp.time > point.stamp - kHoldWhileFollowing)
         remember({frame.stamp.time, *frame.arrival});
     }
-    const Line fitted = line_.emplace(fit());
-    tolerance_ = kOnLine + usual_lateness(fitted);
+    const bool refits = lateness < -kOnLine / 4 || point.arrival > fitted_at_ + kFitInterval;
+    const Line fitted = refits ? fit() : line;
+    if (refits) {
+      line_ = fitted;
+      tolerance_ = kOnLine + usual_lateness(fitted);
+      fitted_at_ = point.arrival;
+    }
     last_on_line_ = point.arrival;
     while (!held_.empty()) release(fitted.at(held_.front().stamp.time), "", out);
     return;

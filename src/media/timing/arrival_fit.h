@@ -56,6 +56,7 @@ class ArrivalFit {
   bool moved_earlier_ = false;
   Duration tolerance_{};
   MachineTime last_on_line_{};
+  MachineTime fitted_at_{};
 };
 
 }  // namespace framealign::media

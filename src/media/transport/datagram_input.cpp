@@ -124,7 +124,7 @@ class DatagramInput final : public Input {
 
   // Bare MPEG-TS may be cut anywhere, so at udp:// a datagram is RTP only if it is unmistakably so.
   bool is_bare_transport_stream(ByteView datagram) const {
-    if (options_.from.kind != Endpoint::Kind::udp) return !datagram.empty() && datagram[0] >> 6 != std::byte{2};
+    if (options_.from.kind != Endpoint::Kind::udp) return !datagram.empty() && (datagram[0] >> 6) != std::byte{2};
     const std::optional<RtpHeader> header = RtpHeader::parse(datagram);
     return !transport_stream_.between_packets() ||
            !(header ? header->holds_transport_stream() : is_sender_report(datagram));

@@ -57,7 +57,7 @@ void RtpOrder::add(uint16_t sequence, RtpPacket packet, std::deque<RtpPacket>& o
   }
   latest_ = number;
   last_taken_ = now;
-  waiting_.try_emplace(number, std::move(packet));
+  waiting_.emplace(number, std::move(packet));
   release(now, out);
 }
 

@@ -40,7 +40,7 @@ std::optional<Codec> codec_shown_by(ByteView payload) {
 }
 
 std::string description_of(unsigned payload_type, Codec codec) {
-  const std::string media = fmt::format("m=video 5004 RTP/AVP {}\n", payload_type);
+  std::string media = fmt::format("m=video 5004 RTP/AVP {}\n", payload_type);
   if (payload_type < kFirstDynamicType) return media;
   return fmt::format("{}a=rtpmap:{} {}/90000\n", media, payload_type, codec == Codec::hevc ? "H265" : "H264");
 }

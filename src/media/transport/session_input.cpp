@@ -17,12 +17,15 @@ constexpr Duration kCallAgainAfter = 1s;
 constexpr std::string_view kNoCaptureTimes =
     "RTSP and RTMP cannot show when a frame was captured; declare the encoder's delay with --declared-delay-ms";
 
-// libavformat's RTMP listener takes any stream key. Only its log tells that the key was wrong.
+// libavformat tells these two things only to its log: its RTMP listener takes any stream key, and it goes on after a
+// loss.
 thread_local bool heard_wrong_key = false;
+thread_local bool heard_of_loss = false;
 
-void watch_for_wrong_keys() {
+void watch_log() {
   static std::once_flag once;
   std::call_once(once, av_log_set_callback, [](void* source, int level, const char* format, va_list arguments) {
+    if (std::string_view(format).starts_with("RTP: missed")) heard_of_loss = true;
     if (std::string_view(format).starts_with("Unexpected stream %s")) {
       heard_wrong_key = true;
     } else {
@@ -35,7 +38,7 @@ void watch_for_wrong_keys() {
 class SessionInput final : public Input {
  public:
   SessionInput(Endpoint from, PieceSink& sink, Host& host) : from_(std::move(from)), sink_(sink), host_(host) {
-    if (!is_rtsp()) watch_for_wrong_keys();
+    watch_log();
   }
 
   Result<> run(const KeepWaiting& keep_waiting) override {
@@ -71,11 +74,12 @@ class SessionInput final : public Input {
                               {{"rtmp_listen", "1"}, {"rw_timeout", patience}, {"protocol_whitelist", "rtmp,tcp"}},
                               keep_waiting);
     }
-    // Over UDP, libavformat would keep losses to itself.
+    // Even over TCP, a camera or a relay may leave packets out. Only the queue for reordering notices.
     const std::string login = from_.login.empty() ? "" : from_.login + '@';
-    return demuxer.open_url("rtsp", "rtsp://" + login + from_.address.text() + from_.path,
-                            {{"rtsp_transport", "tcp"}, {"timeout", patience}, {"protocol_whitelist", "tcp"}},
-                            keep_waiting);
+    return demuxer.open_url(
+        "rtsp", "rtsp://" + login + from_.address.text() + from_.path,
+        {{"rtsp_transport", "tcp"}, {"reorder_queue_size", "8"}, {"timeout", patience}, {"protocol_whitelist", "tcp"}},
+        keep_waiting);
   }
 
   void read(Demuxer& demuxer, const KeepWaiting& keep_waiting) {
@@ -94,6 +98,7 @@ class SessionInput final : public Input {
           .track = type == AVMEDIA_TYPE_AUDIO ? 1 + earlier : 0,
           .timing = timing_of(*packet, stream.time_base),
           .arrival = {host_.now()},
+          .after_loss = std::exchange(heard_of_loss, false),
           .with_pictures = std::ranges::any_of(streams, [](const AVStream* any) { return can_carry_picture(*any); })};
       readers[piece.track].pass(stream, *packet, piece, sink_);
     }

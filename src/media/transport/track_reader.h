@@ -23,7 +23,7 @@ class TrackReader {
 
   void set_up(const AVCodecParameters& parameters, ByteView setup);
   void pass_picture(Piece piece, PieceSink& sink);
-  void pass_opus(Piece piece, PieceSink& sink);
+  static void pass_opus(Piece piece, PieceSink& sink);
 
   AVCodecID codec_ = AV_CODEC_ID_NONE;
   std::optional<uint32_t> format_;

@@ -12,9 +12,10 @@ constexpr int kNullPid = 0x1fff;
 constexpr size_t kMaxNotes = 1024;
 constexpr std::array<size_t, 3> kSpacings{188, 192, 204};  // some senders add a time or a checksum to each packet
 
-// One packet's header.
-struct Header {
-  explicit Header(ByteView packet) {
+}  // namespace
+
+struct TsHeader {
+  explicit TsHeader(ByteView packet) {
     BitReader bits(packet);
     broken = bits.skip(8).bits(1) != 0;
     starts = bits.bits(1) != 0;
@@ -44,10 +45,12 @@ struct Header {
   ByteView payload;
 };
 
+namespace {
+
 // Only such a datagram can rightly equal a recent one.
 bool is_filler(ByteView datagram) {
   constexpr size_t kPattern = 3;
-  const ByteView payload = Header(datagram.first(std::min(datagram.size(), kTsPacketBytes))).payload;
+  const ByteView payload = TsHeader(datagram.first(std::min(datagram.size(), kTsPacketBytes))).payload;
   return payload.size() > kPattern &&
          std::ranges::equal(payload.subspan(kPattern), payload.first(payload.size() - kPattern));
 }
@@ -67,7 +70,7 @@ void TsCleaner::note_loss() {
 }
 
 bool TsCleaner::continues_its_stream(ByteView packet) const {
-  const Header header(packet);
+  const TsHeader header(packet);
   const auto stream = streams_.find(header.pid);
   return stream != streams_.end() && header.counter == counter_after(stream->second.last);
 }
@@ -95,30 +98,32 @@ void TsCleaner::add(ByteView bytes, Arrival arrival) {
 }
 
 void TsCleaner::add_packet(ByteView packet, Arrival arrival) {
-  const Header header(packet);
+  const TsHeader header(packet);
   if (header.broken || header.pid == kNullPid) return;
   const bool starts_pes = header.starts && BitReader(header.payload).bits(24) == 1;
-  const auto [found, is_new] =
-      starts_pes ? streams_.try_emplace(header.pid) : std::pair(streams_.find(header.pid), false);
+  const auto found = starts_pes ? streams_.try_emplace(header.pid).first : streams_.find(header.pid);
   if (found == streams_.end() || (header.starts && !starts_pes)) {
     if (found != streams_.end()) streams_.erase(found);
     if (header.starts) add_table(packet, header.payload);
     if (!header.payload.empty()) clean_.insert(clean_.end(), packet.begin(), packet.end());
     return;
   }
-  Stream& stream = found->second;
+  add_to_stream(found->second, header, packet, arrival);
+}
+
+void TsCleaner::add_to_stream(Stream& stream, const TsHeader& header, ByteView packet, Arrival arrival) {
   if (header.payload.empty()) {
     if (!stream.notes.empty() && !stream.notes.back().pcr) stream.notes.back().pcr = header.pcr;
     return;
   }
-  if (header.counter != counter_after(stream.last) && !is_new) {
-    const Header last(stream.last);
+  if (header.counter != counter_after(stream.last) && stream.last[0] == kTsSync) {
+    const TsHeader last(stream.last);
     if (header.counter == last.counter && std::ranges::equal(header.payload, last.payload)) return;
-    const bool announced = header.discontinuous && starts_pes && (stream.notes.empty() || last.padded);
+    const bool announced = header.discontinuous && header.starts && (stream.notes.empty() || last.padded);
     if (!announced) stream.lose();
   }
   std::ranges::copy(packet, stream.last.begin());
-  if (starts_pes) {
+  if (header.starts) {
     if (stream.notes.size() == kMaxNotes) stream.notes.pop_front();
     stream.notes.push_back({.position = end_position(),
                             .after_loss = std::exchange(stream.lost, false),
@@ -141,7 +146,7 @@ void TsCleaner::add_table(ByteView packet, ByteView payload) {
   constexpr unsigned kProgramMap = 2;
   constexpr unsigned kPrivateData = 6;  // its descriptors say what it is
   constexpr size_t kChecksumBytes = 4;
-  if (Header(packet).pid == 0) association_table_.assign(packet.begin(), packet.end());
+  if (TsHeader(packet).pid == 0) association_table_.assign(packet.begin(), packet.end());
   const ByteView table = payload.subspan(std::min<size_t>(1 + byte_at(payload, 0), payload.size()));
   if (byte_at(table, 0) != kProgramMap) return;
   const auto length_at = [&](size_t at) { return size_t{(byte_at(table, at) & 0xf) << 8 | byte_at(table, at + 1)}; };

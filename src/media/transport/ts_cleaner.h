@@ -14,6 +14,8 @@ namespace framealign::media {
 inline constexpr size_t kTsPacketBytes = 188;
 inline constexpr std::byte kTsSync{0x47};
 
+struct TsHeader;
+
 // Stands before libavformat's demuxer. It takes out doubled packets and those of a PES packet whose start is lost, and
 // it notes what the demuxer does not pass on.
 class TsCleaner {
@@ -52,6 +54,7 @@ class TsCleaner {
   };
 
   void add_packet(ByteView packet, Arrival arrival);
+  void add_to_stream(Stream& stream, const TsHeader& header, ByteView packet, Arrival arrival);
   void add_table(ByteView packet, ByteView payload);
   bool continues_its_stream(ByteView packet) const;
   int64_t end_position() const { return read_position_ + static_cast<int64_t>(clean_.size() - read_); }

@@ -1,0 +1,77 @@
+# Reading ordinary streams
+
+## Problem
+
+`ingest` was fitted to one ffmpeg command. It took each PES packet for a frame, and had its own RTP so that no frame waited for the next.
+Of 46 situations that users of other media servers have reported, 25 failed, many of them silently: frames that cross packets, fields,
+reordered RTP, a new PID after a restart.
+
+## Options
+
+Nineteen of the failing streams were played through three prototypes.
+
+| | Right | Percent of a core | Why not |
+| --- | --- | --- | --- |
+| libavformat, with its own parsing | 14 | 1.2 to 1.8 | Gives a frame the next one's sender-report time. Hides the PCR. |
+| GStreamer | 14 | 2.6 to 4.1 | Rewrites start codes, and rebases stamps. |
+| libavformat without parsing, on our socket; then libavcodec's parser (chosen) | 16 | 1.6 to 1.7 | |
+
+The other three needed fields paired and parameter sets kept one by one, which no option does.
+
+So there are three layers, each a folder of `src/media`. A transport gives *pieces*. Framing makes frames of them. Timing judges their
+stamps ([journal](pacing-stock-stamps.md)). The parser says only where a picture ends; we keep the bytes and decide which stamp is whose.
+
+## The hold
+
+Only the start of the next picture proves that one has ended. With 8 Mbps at 60 fps (`scripts/measure-ingest`), in ms:
+
+| | Before | Now | With `--no-hold` |
+| --- | --- | --- | --- |
+| MPEG-TS | 0.2 | 17.0 | 0.3 |
+| MPEG-TS without PES lengths | 16.8 | 33.7 | 16.9 |
+| RTP | 0.1 | 16.9 | 0.3 |
+
+One frame of a budget of 1.3 s is cheap beside a damaged picture, so holding is the default. After a loss or at the end, there is no next
+picture. The last one is then kept only if its sender has never paused anywhere but between pictures.
+
+## What stayed ours
+
+- **The order of RTP packets.** libavformat passes on a doubled packet, and tells of a loss only in its log. RTSP must use its sockets, so
+  there we do read its log, for that and for a wrong RTMP key. Tests pin both messages.
+- **A pass over each TS packet**, for the PCR, for arrival times, and for losses. The demuxer marks the packet *before* a loss as damaged
+  even if it was whole, and glues the rest of the next one to it. FFmpeg 5 does not notice a PID that changes its codec.
+- **Sound's frames.** Every header states its frame's length. The parsers wait for the next header, and ffmpeg by default sends sound in
+  packets 0.35 s apart, so each packet's last frame would have been that much later.
+
+## What the property test found
+
+It cuts valid streams anywhere, wraps them three ways, and reorders, doubles or loses packets. Each of these passed the sample streams:
+
+- Frames that share a packet are timed by their order counts. The step between counts was learnt as their common divisor, which is
+  wrong until a deepest B-frame has been seen. It now starts at the codec's usual step, and stamped neighbours correct it.
+- HEVC that starts with a delimiter was unpacked as H.264 until its first parameter set.
+- "The last picture ended with its packet" was taken for a habit. It can be chance.
+- A doubled datagram was kept if its counter fitted, which it does when 16 packets have come between.
+
+## Sound that starts late
+
+A fragmented MP4 lists its tracks once, at its start.
+
+| Option | Verdict |
+| --- | --- |
+| A new file when sound starts | What we had. Editors get two files for one take. |
+| Wait longer before the first fragment | Only moves the limit. |
+| Rewrite the header in place | A power loss in mid-write loses the whole recording. |
+| Keep 8 KB of `free` boxes in the header (chosen) | The track is written under the box's own header, synced, and then shown by replacing those 8 bytes. |
+
+A clip is an ordinary file, so its samples wait in memory, up to 256 MB, until its tracks are known.
+
+## Wrong guesses
+
+- A clip with intra refresh needs the keyframe before last. That alone changed nothing: ffmpeg starts at the last keyframe before the
+  edit, whatever is in the file. The later one must also lose its mark.
+- Starting every clip 4 s early would have been simpler than a second pass. But gaps from before its start would then be charged to it.
+- Dropping sound that *arrives* before the first keyframe is not enough, since pictures are sent in decode order and ahead of their
+  time. A reader times a program by its least PTS, so sound that is *stamped* earlier must go too. Over 20 starts, cameras with and
+  without sound are then 3.9 ms apart at worst.
+- FFmpeg 5's parser gives H.264's rate in fields unless a decoder has been opened, so 60 fps was stated as 120 and disbelieved.

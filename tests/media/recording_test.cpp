@@ -1,0 +1,131 @@
+#include <gmock/gmock.h>
+
+#include "io/harness.h"
+#include "made_streams.h"
+#include "media/out/record_state.h"
+#include "media/out/ts_muxer.h"
+#include "media/transport/demuxer.h"
+
+namespace framealign::media {
+namespace {
+
+using namespace framealign::testing;
+using made::Buffer;
+using ::testing::ElementsAre;
+
+// As version 0.1.0 wrote it, for a camera with sound.
+constexpr std::string_view kFirstState =
+    "01000000001b54577ffee9f718060100004641435501000000e6e5a18fc796d0716701000000000000430f8e4dffe9f71801000000004e72"
+    "5300000000020000000300000063616d01604bce67a1b968f302000000000000f402000000000000fffffffffffffffff602000000000000"
+    "00831dc54cffe9f7183c00000001000000010000001b54577ffee9f718ffffffffffffff7f01000100000001604bce67a1b9680000000009"
+    "00000063616d2e617564696f0110db0068a1b9684c020000000000004c02000000000000ffffffffffffffff4c0200000000000000430f8e"
+    "4dffe9f71880bb000000040000010000001b54577ffee9f718ffffffffffffff7f0100010000000110db0068a1b968000000000000000043"
+    "0f8e4dffe9f7183d0000000000000001010000000300000063616d01604bce67a1b968f60200000000000001ef02000000000000010110db"
+    "0068a1b9684c02000000000000014c02000000000000010100000001483236343c00000001000000240000000000000167640014acd9420b"
+    "f961000003000100000300788f1429960000000168efbcb080000000480000004144545380bb000000040000020000001188000000000000"
+    "00000195b44f2219000000831dc54cffe9f7180508feffffffffffd8a400000000000050aa00000000000030a700000000000004000000f8"
+    "a7000000000000c0a800000000000000000000000000c050aa00000000000050a302000000000050a3020000000000509f02000000000001"
+    "00000050a30200000000000400000050fbffffffffffff501f0000000000000494000000000000";
+
+TEST(RecordState, TheFirstVersionIsMigrated) {
+  Buffer bytes;
+  for (size_t at = 0; at < kFirstState.size(); at += 2) {
+    bytes.push_back(std::byte(std::stoi(std::string(kFirstState.substr(at, 2)), nullptr, 16)));
+  }
+  const Checkpoint state = decode_checkpoint(bytes).value_or(Checkpoint{});
+  ASSERT_EQ(state.files.size(), 1);
+  const FileState& file = state.files[0];
+  EXPECT_EQ(file.bytes, 37892);
+  ASSERT_EQ(file.reel.layout.tracks.size(), 2);
+  EXPECT_EQ(file.reel.layout.tracks[0].format.width, 128);
+  EXPECT_EQ(file.reel.layout.tick_of(1).den, 48000);
+  EXPECT_EQ(file.reel.tracks[1].order.next.index, 588);
+  EXPECT_EQ(file.fragments.tracks[0].first_dts, -1200);
+  EXPECT_EQ(file.fragments.tracks[1].id, 2);
+  EXPECT_FALSE(file.reel.takes_new_sound);
+  EXPECT_TRUE(decode_checkpoint(wire::encode(state)));
+  bytes.resize(bytes.size() - 1);
+  EXPECT_FALSE(decode_checkpoint(bytes));
+}
+
+// Of each stream but a timecode, the PTSs. Empty if it does not open.
+std::vector<std::vector<int64_t>> read_back(const char* format, ByteView file) {
+  Demuxer demuxer;
+  const auto read = [&](std::span<std::byte> into) {
+    const size_t size = std::min(into.size(), file.size());
+    std::ranges::copy(file.first(size), into.begin());
+    file = file.subspan(size);
+    return size == 0 ? AVERROR_EOF : static_cast<int>(size);
+  };
+  std::map<int, std::vector<int64_t>> times;
+  const bool opened = demuxer.open(format, read, {}).has_value();
+  while (const AVPacket* packet = opened ? demuxer.next() : nullptr) {
+    if (demuxer.context().streams[packet->stream_index]->codecpar->codec_type == AVMEDIA_TYPE_DATA) continue;
+    times[packet->stream_index].push_back(packet->pts);
+  }
+  std::vector<std::vector<int64_t>> all;
+  all.reserve(times.size());
+  for (const auto& [index, list] : times) all.push_back(list);
+  return all;
+}
+
+constexpr auto kH264 = static_cast<uint32_t>(Codec::h264);
+const Bytes& keyframe() {
+  static const Bytes frame = Bytes::adopt(made::video(Codec::h264, 1, "bframes=0").at(0).bytes);
+  return frame;
+}
+Bytes opus_silence() { return Bytes::copy_of(bytes_of("\xf8\xff\xfe")); }
+TrackFormat opus_track() { return TrackFormat::of(opus_format(1), {}, opus_silence().view()).value_or(TrackFormat{}); }
+
+TEST(Fragments, AFilePlaysAfterEveryStepOfTakingALateTrack) {
+  MovieLayout layout{{{0, TrackFormat::of(kH264, {30, 1}, keyframe().view()).value_or(TrackFormat{})}}};
+  const int64_t period = layout.ticks_per_frame();
+  Fragments fragments;
+  Buffer file =
+      must(fragments.next(Container::mp4, layout, std::vector<Sample>{{keyframe(), 0, 0, period, true}})).appended;
+  layout.tracks.push_back({3, opus_track()});
+  const Fragments::Writes writes = must(fragments.next(
+      Container::mp4, layout,
+      std::vector<Sample>{{keyframe(), period, period, period, true}, {opus_silence(), 1600, 1600, 960, true, 3}}));
+  ASSERT_FALSE(writes.patches.empty());
+  for (const Fragments::Patch& patch : writes.patches) {
+    std::ranges::copy(patch.bytes, file.begin() + static_cast<ptrdiff_t>(patch.offset));
+    EXPECT_THAT(read_back("mov", file), ElementsAre(ElementsAre(0)));
+  }
+  file.insert(file.end(), writes.appended.begin(), writes.appended.end());
+  EXPECT_THAT(read_back("mov", file), ElementsAre(ElementsAre(0, period), ElementsAre(1600)));
+}
+
+TEST(CameraFileWriter, AFrameWithNoSliceCostsOnlyItsGop) {
+  const Camera camera{"cam"};
+  const View view;
+  GapIndex gaps;
+  CameraFileWriter writer({.camera = camera.name}, {}, view, gaps);
+  for (uint64_t index = 0; index < 8; ++index) {
+    const EntryHeader header{.run = 1, .index = index, .seq = index, .format = kH264, .key = index % 4 == 0};
+    writer.add({&camera, header, index == 2 ? Bytes::copy_of(bytes_of("no start code")) : keyframe()}, 0, index);
+  }
+  const std::vector<CameraFileWriter::Passage> passages = writer.cut({}, true);
+  ASSERT_EQ(passages.size(), 1);
+  EXPECT_EQ(passages[0].samples.size(), 6);
+  EXPECT_THAT(gaps.take(), ::testing::HasSubstr("no,undecodable,1,3,3"));
+}
+
+TEST(TsMuxer, NothingInAProgramIsEarlierThanItsFirstKeyframe) {
+  Program program{"cam"};
+  program.tracks[0].format = TrackFormat{};
+  program.tracks[1].format = opus_track();
+  const auto picture = [](int64_t pts, int64_t dts, bool key) {
+    return std::pair(size_t{0}, Sample{keyframe(), pts, dts, 0, key});
+  };
+  const auto sound = [](int64_t pts) { return std::pair(size_t{0}, Sample{opus_silence(), pts, pts, 0, true, 1}); };
+  // The muxer holds a very small frame of sound until the next.
+  const Buffer stream = must(
+      TsMuxer().write({std::make_shared<const std::vector<Program>>(1, program),
+                       {sound(90000), picture(90000, 87000, false), picture(99000, 90000, true), sound(96000),
+                        picture(96000, 93000, false), sound(99000), picture(102000, 96000, false), sound(102000)}}));
+  EXPECT_THAT(read_back("mpegts", stream), ElementsAre(ElementsAre(99000, 102000), ElementsAre(99000)));
+}
+
+}  // namespace
+}  // namespace framealign::media
