@@ -11,6 +11,7 @@ namespace {
 // Readers learn a stream's programs once, at its start. So it starts when every camera has shown its codec and has had
 // time to show its sound, or when the rest seem to be absent.
 constexpr Duration kCamerasShowWithin = 3s;
+constexpr Duration kSameTick = 1ms;
 constexpr Duration kPictureShowsWithin = 700ms;  // of its sound, if there is one
 
 bool has_tracks(const Program& program) {
@@ -71,8 +72,10 @@ Sample TsBatcher::sample_of(Selection::Place place, const Frame& frame, const Vi
   if (place.track == 0) {
     source.missing.reset();
     shown = source.slots.pick(header);
-    // Another tick than the frame's own must still be the very nanosecond that other cameras have for it.
-    if (shown != header.tick) shown = next_tick(view, header.rate, shown - header.rate.period() / 2);
+    // Cameras must have the very same nanosecond for one tick, though their agents may know the beat a little
+    // differently.
+    const ClusterTime tick = next_tick(view, header.rate, shown - header.rate.period() / 2);
+    if (std::chrono::abs(tick - shown) < kSameTick) shown = tick;
   }
   Sample sample = source.clocks[place.track].next(header, frame.payload, to_ticks(shown.time_since_epoch(), kTsTick),
                                                   to_ticks(header.rate.period(), kTsTick));
