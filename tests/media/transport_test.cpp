@@ -249,6 +249,19 @@ TEST(Transport, MpegTsKeepsEveryByteThroughNewPidsAndCodecs) {
   EXPECT_EQ(rig.out.pictures[150].format, static_cast<uint32_t>(Codec::hevc));
 }
 
+TEST(Transport, WithoutLengthsTheLastFrameIsKeptOnlyIfItsPaddingShowsItWhole) {
+  constexpr size_t kFillsTenPackets = 10 * 184 - 19;
+  std::vector<Pes> packets = one_pes_each(sources()[0].frames);
+  for (Pes& pes : packets) pes.has_length = false;
+  packets[20].bytes.resize(kFillsTenPackets, std::byte{'x'});
+  for (const size_t last_size : {kFillsTenPackets - 1, kFillsTenPackets}) {
+    packets.back().bytes.resize(last_size, std::byte{'x'});
+    Rig rig;
+    rig.play({transport_stream(Codec::h264, packets)}, false);
+    EXPECT_EQ(rig.out.pictures.size(), last_size == kFillsTenPackets ? 59 : 60);
+  }
+}
+
 TEST(Transport, AnyMuxDelayIsAFault) {
   for (const int64_t lead : {0, 900, 9000, 63000}) {
     Rig rig;

@@ -87,9 +87,10 @@ void PictureCutter::cut(ptrdiff_t end, std::vector<CutPicture>& out) {
   if (head.has_top) {
     const auto slice = static_cast<ptrdiff_t>(head.slice_at.value_or(0));
     take_stamp(first, slice, end, picture);
-    const auto pause =
-        std::ranges::find_if(marks_, [&](const Mark& mark) { return mark.ends_sending && mark.end > slice; });
-    untidy_ = untidy_ || (pause != marks_.end() && pause->end != end);
+    untidy_ = untidy_ || std::ranges::any_of(marks_, [&](const Mark& mark) {
+                const bool paused_within = mark.ends_sending && mark.end > slice && mark.end < end;
+                return paused_within || (mark.start < end && end < mark.end);
+              });
     pictures_ = std::min(pictures_ + 1, kHabit);
     picture.after_loss = std::exchange(lost_, false);
   }
