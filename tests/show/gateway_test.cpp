@@ -147,6 +147,15 @@ TEST_F(GatewayTest, AQueueOnTheClientsOwnLinkCostsNoFrame) {
   EXPECT_EQ(viewer_->gapped(GapReason::late) + viewer_->gapped(GapReason::slow_output), 0);
 }
 
+TEST_F(GatewayTest, AClientResumesFromACursorWithNoLossWhileANodeIsDown) {
+  rig_.seats[0].computer->lose_power();
+  const Viewer& first = rig_.add_viewer({});
+  rig_.world.run_for(5s);
+  const Viewer& heir = watch({.cursor = first.output->cursor()});
+  rig_.world.run_for(2s);
+  EXPECT_GE(heir.frames(), 99);
+}
+
 TEST_F(GatewayTest, AClientResumesFromACursorWhileOneNodeIsLeft) {
   rig_.seats[0].computer->lose_power();
   rig_.seats[1].computer->lose_power();
