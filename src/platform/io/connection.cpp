@@ -205,7 +205,11 @@ void Connection::deliver(Message& message) {
 
 bool Connection::begin_writing() {
   writing_ = transport_ && !cannot_write_;
-  if (writing_ && steering_) steering_->review(socket_.handle(), board_.loop().turn_began());
+  const MachineTime now = board_.loop().turn_began();
+  if (writing_ && steering_ && steering_->review_due(now) &&
+      steering_->wants_restart(read_tcp_facts(socket_.handle()), now)) {
+    restart_congestion_control(socket_.handle());
+  }
   if (writing_) queue_.promote();
   return writing_;
 }

@@ -4,10 +4,10 @@
 #include <optional>
 #include <string>
 
+#include "base/core/tcp_steering.h"
 #include "platform/io/inbox.h"
 #include "platform/io/message_reader.h"
 #include "platform/io/send_queue.h"
-#include "platform/io/tcp_steering.h"
 #include "platform/io/watched_socket.h"
 
 namespace framealign::io {

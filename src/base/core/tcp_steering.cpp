@@ -1,9 +1,8 @@
-#include "platform/io/tcp_steering.h"
+#include "base/core/tcp_steering.h"
 
-#include "platform/io/sockets.h"
-#include "platform/io/tcp_facts.h"
+#include <algorithm>
 
-namespace framealign::io {
+namespace framealign {
 namespace {
 
 constexpr Duration kReviewInterval = 30ms;
@@ -18,10 +17,8 @@ constexpr Duration kLongestRun = 9s;
 
 }  // namespace
 
-void TcpSteering::review(int socket, MachineTime now) {
-  if (now < next_review_) return;
+bool TcpSteering::wants_restart(const LinkFacts& facts, MachineTime now) {
   next_review_ = now + kReviewInterval;
-  const LinkFacts facts = read_tcp_facts(socket);
   if (facts.unsent_bytes < kQueueBytes) {
     queued_since_.reset();
   } else if (!queued_since_) {
@@ -31,11 +28,11 @@ void TcpSteering::review(int socket, MachineTime now) {
   const Duration run = restarted_at_ ? now - *restarted_at_ : Duration::max();
   const bool held_back = facts.least_round_trip >= kNearPath && queued_since_ && now - *queued_since_ > patience_ &&
                          run > std::max(kLeastSpacing, kRoundTripsToSpeedUp * facts.round_trip);
-  if (!held_back && restarted_at_ && (run <= kLongestRun || facts.least_round_trip > kFarPath)) return;
+  if (!held_back && restarted_at_ && (run <= kLongestRun || facts.least_round_trip > kFarPath)) return false;
   // A queue that outlasts a restart is the path's own limit, and further ones would only lose packets.
   if (queued_since_) patience_ = 3 * (now - *queued_since_) + kLeastSpacing;
   restarted_at_ = now;
-  restart_congestion_control(socket);
+  return true;
 }
 
-}  // namespace framealign::io
+}  // namespace framealign

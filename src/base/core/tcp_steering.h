@@ -2,9 +2,9 @@
 
 #include <optional>
 
-#include "base/core/time.h"
+#include "base/core/host.h"
 
-namespace framealign::io {
+namespace framealign {
 
 // Keeps one socket's congestion control from guessing wrong about a live show.
 //
@@ -12,7 +12,9 @@ namespace framealign::io {
 // take seconds to pick up a dead node's share. Begun afresh, it doubles its rate each round trip.
 class TcpSteering {
  public:
-  void review(int socket, MachineTime now);  // whenever there is something to write
+  // Whenever there is something to write: if a review is due, hand over the facts and do as it says.
+  bool review_due(MachineTime now) const { return now >= next_review_; }
+  bool wants_restart(const LinkFacts& facts, MachineTime now);
 
  private:
   MachineTime next_review_ = MachineTime::min();
@@ -21,4 +23,4 @@ class TcpSteering {
   Duration patience_{};
 };
 
-}  // namespace framealign::io
+}  // namespace framealign
