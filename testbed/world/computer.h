@@ -108,6 +108,7 @@ class Computer {
   bool powered() const { return powered_; }
 
   Crystal clock;
+  Duration read_gap{};  // how long its program sleeps between reads. Here that delays only acknowledgements
   LinkDirection up;
   LinkDirection down;
   Traffic sent;  // these two leave out local sockets

@@ -90,6 +90,7 @@ Connection::Connection(Process& client, Computer* server, Address to, Link::Hand
       finish_handshake_(world_.scheduler(), *this) {
   client_.peer = &server_;
   server_.peer = &client_;
+  client_.incoming.pair_with(server_.incoming);
   client_.process = &client;
   client_.handler = &handler;
   client_.wake.set_owner(&client.state());
@@ -108,7 +109,7 @@ void Connection::send_handshake() {
   if (&here != &there) {
     for (const LinkDirection* lane : {&here.up, &there.down, &there.up, &here.down}) {
       round_trip += lane->draw_delay(scheduler, false);
-      lost = lost || scheduler.chance(lane->congestion.loss);
+      lost = lost || lane->loses_packet(scheduler);
     }
   }
   if (lost) {

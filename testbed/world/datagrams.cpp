@@ -55,8 +55,9 @@ void DatagramPort::launch(Process& sender, uint16_t from_port, Computer& to, uin
   if (&from != &to) {
     ++from.sent.datagrams;
     from.sent.bytes += bytes.size();
+    if (from.up.room(scheduler.now()) == 0) return;
     arrives = from.up.pass(scheduler.now(), bytes.size() + kHeaderBytes);
-    if (scheduler.chance(from.up.congestion.loss) || scheduler.chance(to.down.congestion.loss)) return;
+    if (from.up.loses_packet(scheduler) || to.down.loses_packet(scheduler)) return;
     arrives += from.up.draw_delay(scheduler, true);
     arrives += to.down.draw_delay(scheduler, true);
   }
@@ -74,6 +75,7 @@ void DatagramPort::arrive(Packet& packet) {
   Computer& to = *packet.to;
   World& world = to.world();
   if (to.down.capped() && !packet.in_far_queue) {
+    if (to.down.room(world.now()) == 0) return world.recycle(packet);
     packet.in_far_queue = true;
     packet.schedule(to.down.pass(world.now(), packet.bytes.size() + kHeaderBytes));
     return;

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <optional>
 
 #include "base/core/time.h"
+#include "testbed/world/loss_bursts.h"
 #include "testbed/world/scheduler.h"
 
 namespace framealign::sim {
@@ -14,6 +16,8 @@ struct Congestion {
   Duration queue{};        // and up to this much more
   double clean_share = 0;  // of datagrams, which find the queue empty
   double loss = 0;         // of packets: a datagram vanishes, and a link retransmits
+  double burst_loss = 0;   // the share of time in which every packet vanishes,
+  Duration burst{};        // for this long at a time
 };
 
 // One direction of a computer's network cable. A packet crosses the sender's `up` and then the receiver's `down`.
@@ -22,9 +26,27 @@ class LinkDirection {
   Duration delay = 50us;
   Duration jitter{};  // up to this much more
   double mbps = 0;    // 0: no cap
+  // Packets that would wait longer at the cap are dropped. With no limit the queue is the computer's own, and pushes
+  // back.
+  std::optional<Duration> queue_limit;
   Congestion congestion;
+  uint64_t bursts_seed = 0;
 
   bool capped() const { return mbps > 0; }
+  bool lossy() const { return congestion.loss > 0 || congestion.burst_loss > 0; }
+  bool in_burst(TrueTime now) const {
+    return in_loss_burst(bursts_seed, now.time_since_epoch(), congestion.burst, congestion.burst_loss);
+  }
+  bool loses_packet(Scheduler& scheduler) const {
+    return in_burst(scheduler.now()) || scheduler.chance(congestion.loss);
+  }
+
+  // How many bytes could still join the queue. A packet joins whole if its first byte does.
+  size_t room(TrueTime now) const {
+    if (!capped() || !queue_limit) return SIZE_MAX;
+    const Duration spare = *queue_limit - (std::max(free_at_, now) - now);
+    return spare < 0ns ? 0 : 1 + static_cast<size_t>(to_seconds(spare) * mbps * 1e6 / 8);
+  }
 
   // Joins the queue that links and datagrams share, and returns when the last byte is through.
   TrueTime pass(TrueTime now, size_t bytes) {

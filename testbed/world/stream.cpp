@@ -1,7 +1,6 @@
 #include "testbed/world/stream.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "testbed/world/world.h"
 
@@ -9,22 +8,12 @@ namespace framealign::sim {
 namespace {
 
 constexpr size_t kPacketBytes = 1448;
-constexpr size_t kSegmentBytes = size_t{64} << 10;
-constexpr double kSegmentBytesPerMbps = 1250;  // 10 ms of a slow lane
 constexpr size_t kSendBufferBytes = size_t{256} << 10;
 constexpr size_t kWindowBytes = size_t{4} << 20;
 constexpr double kFastestFarMbps = 2000;
-constexpr size_t kUnacknowledgedBytes = size_t{64} << 10;  // what still gets through once the way back is cut
 constexpr Duration kLocalDelay = 20us;
-constexpr Duration kLossProbe = 10ms;
-constexpr Duration kRetransmitTimeout = 200ms;
-constexpr int kMostLossesInARow = 6;
-
-// A stream has one segment at a time in a lane's queue, so streams share a lane evenly.
-size_t segment_limit(const LinkDirection& lane) {
-  if (!lane.capped()) return kWindowBytes;
-  return std::clamp(static_cast<size_t>(lane.mbps * kSegmentBytesPerMbps), kPacketBytes, kSegmentBytes);
-}
+// Up to this, slow start is over within a frame.
+constexpr Duration kLongestCleanRoundTrip = 3ms;
 
 }  // namespace
 
@@ -36,6 +25,11 @@ Stream::Stream(Computer& from, Computer& to, Reader& reader)
       local_(&from == &to),
       transmit_(scheduler_, *this),
       arrive_(scheduler_, *this) {}
+
+void Stream::pair_with(Stream& reverse) {
+  reverse_ = &reverse;
+  reverse.reverse_ = this;
+}
 
 void Stream::write(uint8_t type, ByteView body, Bytes payload) {
   if (written_ == flushed_) from_.world().flush_after_turn(*this);
@@ -50,6 +44,9 @@ void Stream::write(uint8_t type, ByteView body, Bytes payload) {
 void Stream::flush() {
   flushed_ = written_;
   open_window();
+  if (!flow_ || !from_.world().tcp.bbr) return;
+  const MachineTime now = from_.clock.now();
+  if (steering_.review_due(now) && steering_.wants_restart(facts(), now)) flow_->restart_congestion_control();
 }
 
 size_t Stream::queued_bytes() const {
@@ -57,17 +54,23 @@ size_t Stream::queued_bytes() const {
 }
 
 LinkFacts Stream::facts() const {
-  const Duration round_trip = local_ ? 0ns : from_.up.delay + to_.down.delay + to_.up.delay + from_.down.delay;
-  return {.unsent_bytes = written_ - transmitted_,
-          .in_flight_bytes = transmitted_ - arrived_,
-          .delivered_bytes = arrived_,
-          .packets_sent = transmitted_ / kPacketBytes,
-          .round_trip = round_trip,
-          .least_round_trip = round_trip};
+  LinkFacts facts{.unsent_bytes = written_ - std::min(written_, transmitted_),
+                  .in_flight_bytes = transmitted_ - arrived_,
+                  .delivered_bytes = arrived_,
+                  .packets_sent = packets_sent_,
+                  .packets_resent = packets_resent_};
+  if (local_ || !started_) return facts;
+  facts.round_trip = TcpFlow::idle_round_trip(from_, to_);
+  facts.least_round_trip = std::min(least_round_trip_, facts.round_trip);
+  facts.silence = scheduler_.now() - reverse_->last_heard_;
+  if (flow_) flow_->add_to(facts);
+  return facts;
 }
 
 void Stream::start() {
   started_ = true;
+  least_round_trip_ = TcpFlow::idle_round_trip(from_, to_);
+  last_heard_ = scheduler_.now();
   transmit();
 }
 
@@ -77,33 +80,59 @@ void Stream::close() {
   open_window();
 }
 
+// The last bytes may be part of a message, which is then never read.
 void Stream::truncate(bool kernel_survives) {
+  if (!kernel_survives && flow_) {
+    drop_flow();
+    transmitted_ = arrived_;
+  }
   flushed_ = written_ = std::min(flushed_, transmitted_ + (kernel_survives ? kSendBufferBytes : 0));
-  // The last bytes may be part of a message, which is then never read.
+  if (!kernel_survives && transmitted_ == written_) closing_ = false;
 }
 
 void Stream::stop() {
   started_ = false;
   transmit_.cancel();
   arrive_.cancel();
+  if (flow_) drop_flow();
+}
+
+// It may be calling us, so it goes only after the turn.
+void Stream::drop_flow() {
+  const LinkFacts last = facts();
+  packets_sent_ = last.packets_sent;
+  packets_resent_ = last.packets_resent;
+  from_.world().release_after_turn(std::move(flow_));
 }
 
 void Stream::open_window() {
   if (!transmit_.scheduled()) transmit();
 }
 
+bool Stream::path_is_clean() const {
+  if (local_) return true;
+  if (!from_.reaches(to_) || !to_.reaches(from_)) return false;
+  Duration round_trip{};
+  for (const LinkDirection* lane : {&from_.up, &to_.down, &to_.up, &from_.down}) {
+    if (lane->capped() || lane->lossy()) return false;
+    round_trip += lane->delay + lane->congestion.floor + lane->congestion.queue;
+  }
+  return round_trip <= kLongestCleanRoundTrip;
+}
+
 void Stream::transmit() {
-  while (started_ && !transmit_.scheduled()) {
-    const bool closes = closing_ && !close_sent_ && transmitted_ == written_;
-    if (transmitted_ == flushed_ && !closes) return;
-    if (!from_.reaches(to_)) {
-      retry_later();
-      return;
-    }
-    const size_t bytes = sendable_bytes();
-    if (bytes == 0 && !closes) return;
-    backoff_ = 0ns;
-    launch(bytes, closes);
+  if (!started_) return;
+  const bool clean = path_is_clean();
+  if (flow_ && clean && flow_->idle()) {
+    drop_flow();
+  } else if (!flow_ && !clean) {
+    if (!in_flight_.empty()) return transmit_.schedule(last_arrival_);
+    flow_ = std::make_unique<TcpFlow>(from_, to_, static_cast<TcpFlow::Ends&>(*this), transmitted_, least_round_trip_);
+  }
+  if (flow_) {
+    flow_->send();
+  } else {
+    transmit_cleanly();
   }
 }
 
@@ -113,80 +142,43 @@ uint64_t Stream::window() const {
   return kWindowBytes + static_cast<uint64_t>(to_seconds(from_.up.delay + to_.down.delay) * mbps * 1e6 / 8);
 }
 
-// Like BBR, it keeps about one round trip's worth queued at a far lane that is capped.
-uint64_t Stream::congestion_window() const {
-  if (local_ || !to_.down.capped()) return UINT64_MAX;
-  const Duration one_way = from_.up.delay + from_.up.congestion.floor + from_.up.congestion.queue + to_.down.delay +
-                           to_.down.congestion.floor + to_.down.congestion.queue;
-  return 3 * segment_limit(to_.down) + static_cast<uint64_t>(3 * to_seconds(one_way) * to_.down.mbps * 1e6 / 8);
+uint64_t Stream::sendable_end() const {
+  if (!started_) return transmitted_;
+  const uint64_t end = closing_ && flushed_ == written_ ? written_ + 1 : flushed_;
+  return std::max(transmitted_, std::min(end, consumed_ + window()));  // the window may have shrunk
 }
 
-size_t Stream::sendable_bytes() {
-  uint64_t limit = std::clamp(consumed_ + window(), transmitted_, flushed_);  // the window may have shrunk
-  if (to_.reaches(from_)) {
-    acknowledged_ = transmitted_;
-  } else if (acknowledged_ + kUnacknowledgedBytes < limit) {
-    limit = std::max(transmitted_, acknowledged_ + kUnacknowledgedBytes);
-    if (limit == transmitted_) retry_later();
-  }
-  if (transmitted_ - arrived_ >= congestion_window()) return 0;
-  const size_t bytes = limit - transmitted_;
-  return local_ ? bytes : std::min({bytes, segment_limit(from_.up), segment_limit(to_.down)});
+void Stream::on_sent(uint64_t end) {
+  transmitted_ = end;
+  if (reverse_->flow_) reverse_->flow_->acknowledge();
 }
 
-void Stream::launch(size_t bytes, bool closes) {
-  const TrueTime now = scheduler_.now();
-  transmitted_ += bytes;
-  close_sent_ = closes;
-  TrueTime arrives = now + kLocalDelay;
+void Stream::transmit_cleanly() {
+  const uint64_t end = sendable_end();
+  if (end == transmitted_) return;
+  Duration delay = kLocalDelay;
   if (!local_) {
-    const TrueTime departs = from_.up.pass(now, bytes);
-    if (departs > now) transmit_.schedule(departs);
-    arrives = departs + from_.up.draw_delay(scheduler_, false) + to_.down.draw_delay(scheduler_, false) +
-              retransmission_delay(bytes);
-    from_.sent.bytes += bytes;
+    delay = from_.up.draw_delay(scheduler_, false) + to_.down.draw_delay(scheduler_, false);
+    from_.sent.bytes += end - transmitted_;
+    packets_sent_ += (end - transmitted_ + kPacketBytes - 1) / kPacketBytes;
   }
-  last_arrival_ = std::max(last_arrival_, arrives);
-  in_flight_.push({transmitted_, last_arrival_, closes});
+  on_sent(end);
+  last_arrival_ = std::max(last_arrival_, scheduler_.now() + delay);
+  in_flight_.push({end, last_arrival_});
   if (!arrive_.scheduled()) arrive_.schedule(in_flight_.front().arrives);
 }
 
-// One loss is noticed within a few round trips. Losing the same packet again costs a timeout, which doubles.
-Duration Stream::retransmission_delay(size_t bytes) {
-  const double kept = (1 - from_.up.congestion.loss) * (1 - to_.down.congestion.loss);
-  if (kept >= 1) return 0ns;
-  const size_t packets = bytes / kPacketBytes + 1;
-  if (scheduler_.chance(std::pow(kept, static_cast<double>(packets)))) return 0ns;
-  Duration delay = kLossProbe;
-  for (const LinkDirection* lane : {&from_.up, &to_.down, &to_.up, &from_.down})
-    delay += lane->draw_delay(scheduler_, false);
-  for (int losses = 0; losses < kMostLossesInARow && !scheduler_.chance(kept); ++losses) {
-    delay += kRetransmitTimeout * (1 << losses);
-  }
-  return delay;
-}
-
-void Stream::retry_later() {
-  backoff_ = std::clamp(2 * backoff_, kRetransmitTimeout, from_.world().longest_retransmit_wait);
-  transmit_.schedule(scheduler_.now() + backoff_);
-}
-
 void Stream::arrive() {
-  const Segment segment = in_flight_.front();
-  const size_t bytes = segment.end - arrived_;
-  if (!local_ && to_.down.capped() && !in_far_queue_) {
-    in_far_queue_ = true;
-    arrive_.schedule(to_.down.pass(scheduler_.now(), bytes));
-    return;
-  }
-  in_far_queue_ = false;
+  const uint64_t end = in_flight_.front().end;
   in_flight_.pop();
   if (!in_flight_.empty()) arrive_.schedule(in_flight_.front().arrives);
-  arrived_ = segment.end;
-  close_arrived_ = segment.closes;
-  if (!local_) to_.received.bytes += bytes;
-  if (transmitted_ < flushed_) open_window();
-  reader_.on_readable();
+  if (!local_) to_.received.bytes += end - arrived_;
+  on_packets(end);
+}
+
+void Stream::on_packets(uint64_t in_order_end) {
+  last_heard_ = scheduler_.now();
+  if (std::exchange(arrived_, in_order_end) < in_order_end) reader_.on_readable();
 }
 
 bool Stream::read(Message& message) {
@@ -196,9 +188,11 @@ bool Stream::read(Message& message) {
     if (!writing_.envelopes.empty()) std::swap(reading_, writing_);
     next_envelope_ = next_body_ = 0;
   }
-  if (next_envelope_ == reading_.envelopes.size() || reading_.envelopes[next_envelope_].end > arrived_) {
+  if (next_envelope_ == reading_.envelopes.size() ||
+      reading_.envelopes[next_envelope_].end > std::min(arrived_, written_)) {
     consumed_ = arrived_;
-    if (transmitted_ < flushed_) open_window();
+    if (flow_) flow_->on_read();
+    if (transmitted_ < flushed_ + (closing_ ? 1 : 0)) open_window();
     return false;
   }
   Envelope& envelope = reading_.envelopes[next_envelope_++];

@@ -3,7 +3,9 @@
 #include <vector>
 
 #include "base/core/host.h"
+#include "base/core/tcp_steering.h"
 #include "testbed/world/computer.h"
+#include "testbed/world/tcp_flow.h"
 
 namespace framealign::sim {
 
@@ -31,7 +33,10 @@ class Fifo {
 
 // One direction of a connection. Like TCP it moves a range of bytes, in order, and a message is there once its last
 // byte is. All positions count bytes from the start of the stream.
-class Stream {
+//
+// On a short, clean path TCP holds nothing back, so the bytes simply take the path's delay. A TcpFlow carries them on
+// any other.
+class Stream : private TcpFlow::Ends {
  public:
   struct Reader {
     virtual ~Reader() = default;
@@ -39,6 +44,8 @@ class Stream {
   };
 
   Stream(Computer& from, Computer& to, Reader& reader);
+
+  void pair_with(Stream& reverse);
 
   void write(uint8_t type, ByteView body, Bytes payload);
   void flush();  // at the end of the turn that wrote
@@ -53,7 +60,7 @@ class Stream {
   // Takes the next whole message. Its body is valid until the next call.
   bool read(Message& message);
   void discard();  // all that has arrived
-  bool ended() const { return close_arrived_; }
+  bool ended() const { return arrived_ > written_; }
 
  private:
   struct Envelope {
@@ -69,16 +76,18 @@ class Stream {
   struct Segment {
     uint64_t end;
     TrueTime arrives;
-    bool closes;
   };
 
+  uint64_t sendable_end() const override;
+  void on_sent(uint64_t end) override;
+  bool has_unread() const override { return consumed_ < arrived_; }
+  void on_packets(uint64_t in_order_end) override;
+
+  bool path_is_clean() const;
   void transmit();
+  void transmit_cleanly();
   uint64_t window() const;
-  uint64_t congestion_window() const;
-  size_t sendable_bytes();
-  void launch(size_t bytes, bool closes);
-  Duration retransmission_delay(size_t bytes);
-  void retry_later();
+  void drop_flow();
   void arrive();
   void open_window();
 
@@ -87,6 +96,9 @@ class Stream {
   Computer& to_;
   Reader& reader_;
   const bool local_;
+  Stream* reverse_ = nullptr;
+  std::unique_ptr<TcpFlow> flow_;
+  TcpSteering steering_;
 
   Batch writing_;
   Batch reading_;
@@ -96,17 +108,16 @@ class Stream {
 
   uint64_t written_ = 0;
   uint64_t flushed_ = 0;
-  uint64_t transmitted_ = 0;
-  uint64_t acknowledged_ = 0;
+  uint64_t transmitted_ = 0;  // the close counts as one more byte, as in TCP
   uint64_t arrived_ = 0;
   uint64_t consumed_ = 0;
   TrueTime last_arrival_{};
-  Duration backoff_{};
+  TrueTime last_heard_{};
+  Duration least_round_trip_{};
+  uint64_t packets_sent_ = 0;  // apart from the present flow's
+  uint64_t packets_resent_ = 0;
   bool started_ = false;
   bool closing_ = false;
-  bool close_sent_ = false;
-  bool close_arrived_ = false;
-  bool in_far_queue_ = false;
 
   MethodEvent<Stream, &Stream::transmit> transmit_;
   MethodEvent<Stream, &Stream::arrive> arrive_;

@@ -56,6 +56,11 @@ class World {
 
   // A stalled link retries at doubling intervals, up to this. Linux goes up to 120 s.
   Duration longest_retransmit_wait = 800ms;
+  struct Tcp {
+    bool bbr = true;  // or else CUBIC, as where the system does not allow BBR
+    Duration least_retransmit_wait = 200ms;
+    Duration longest_ack_delay = 40ms;
+  } tcp;
 
   // The rest is for the parts of the world.
   Scheduler& scheduler() { return scheduler_; }

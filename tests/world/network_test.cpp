@@ -80,15 +80,18 @@ TEST_F(Network, KeepsOrderThroughJitterAndLoss) {
 }
 
 TEST_F(Network, ACapAtEitherEndSetsTheRateAndProbesQueueBehindIt) {
+  world.tcp.bbr = false;  // which would leave the link idle now and then
   for (LinkDirection* lane : {&a.up, &b.down}) {
     lane->mbps = 8;
     const TrueTime sent = world.now();
     client.send(1, kMegabyte);
     world.run_for(501ms);
+    const double queued_ms = static_cast<double>(kMegabyte - client.link->facts().unsent_bytes) / 1000 - 501;
     probe();
     world.run_for(1s);
+    EXPECT_GT(queued_ms, 1);
     EXPECT_NEAR(to_ms(server.times.back() - sent), 1000, 2);
-    EXPECT_NEAR(to_ms(answers.back() - sent), 510, 2);
+    EXPECT_NEAR(to_ms(answers.back() - sent), 501 + queued_ms, 2);
     lane->mbps = 0;
   }
 }
@@ -160,10 +163,12 @@ TEST_F(Network, APausedPeerPushesBackAndKeepsItsReceiveStamps) {
 }
 
 TEST_F(Network, SurvivesAWindowThatShrinksWhileItIsFull) {
+  world.tcp.bbr = false;
   a.up.delay = 50ms;
   serving.pause();
   client.send(1, 30 * kMegabyte);
-  world.run_for(1s);
+  world.run_for(5s);  // slow start takes its time to fill it
+  ASSERT_GT(client.link->facts().delivered_bytes, 16 * kMegabyte);
   a.up.mbps = 100;
   client.send(2);
   serving.resume();
