@@ -221,7 +221,8 @@ bool CameraAudit::is_timely(const Fact& fact) const {
       burst += stall.until - stall.from;
   }
   const double share = std::min(to_seconds(burst) / to_seconds(kMaxLiveAge), 1.0);
-  const Duration transit = camera.transit + from_seconds(to_seconds(camera.burst_transit) * share);
+  const Duration transit =
+      camera.transit + output_.info.transit + from_seconds(to_seconds(camera.burst_transit) * share);
   const Duration hold_up =
       faults_.machine(camera.machine).link.hold_up(at_source) + output_.faults.link.hold_up(at_source);
   return fact.worst_lag + kTimelyMargin + transit + hold_up + findings_.reference_error <= delay;
@@ -272,7 +273,7 @@ std::string_view CameraAudit::objection_to(GapReason reason, const Fact& fact, c
     }
     case GapReason::slow_output:
       // With two nodes out of reach, an output cannot tell their fault from its own link's.
-      return unless(output_.faults.link.queues().overlaps(until_missed) ||
+      return unless(output_.faults.link.slowed(until_missed) || (output_.info.transit > 0ns && fact.handed < due) ||
                         output_.faults.trouble.overlaps(until_missed) || nodes_were_out,
                     "nothing was wrong with the output");
     case GapReason::shed: {

@@ -14,6 +14,7 @@ constexpr Duration kLongestCoast = 40s;
 // Round trips follow a drift that changes this slowly, or by this little.
 constexpr double kFollowedPpmPerSecond = 100.0 / 60;
 constexpr double kFollowedPpm = 50;
+constexpr Duration kOrdinaryOutage = 500ms;
 
 using SpansByNode = std::map<uint32_t, Spans>;
 
@@ -123,6 +124,7 @@ Spans without_a_majority(const RunInfo& run, const SpansByNode& down) {
 
 Faults::Faults(const RunInfo& run)
     : run_(run), machines_(run.machines()), cameras_(run.cameras.size()), outputs_(run.outputs.size()) {
+  for (uint32_t output = 0; output < outputs_.size(); ++output) rebuild_output(output);
   for (size_t event = 0; event < run.events.size(); ++event) update(event);
   rebuild_cluster();
 }
@@ -146,6 +148,17 @@ void Faults::for_events_on(TargetKind kind, uint32_t index, const Visit& visit) 
   for (const size_t event : found->second) visit(run_.events[event]);
 }
 
+// An ordinary network has these, one at a time.
+bool Faults::is_brief_outage(const EventInfo& info) const {
+  if (info.event.kind != EventKind::partition || span_of(info, 0s).longer_than(kOrdinaryOutage)) return false;
+  bool alone = true;
+  for_events_on(info.event.target.kind, info.event.target.first, [&](const EventInfo& other) {
+    if (&other != &info && other.from <= info.until && later_by(other.until, kMachineRecovery) > info.from)
+      alone = false;
+  });
+  return alone;
+}
+
 void Faults::rebuild_machine(uint32_t index) {
   MachineFaults& faults = machines_[index] = {};
   const auto cameras = std::ranges::equal_range(run_.cameras, index, {}, &CameraInfo::machine);
@@ -154,6 +167,8 @@ void Faults::rebuild_machine(uint32_t index) {
     const Span span = span_of(info, kMachineRecovery);
     if (NarrowLink::narrows(kind)) {
       if (!faults.link.add(info, traffic_of(cameras, kCopies), kMachineRecovery)) faults.outages.add(span);
+    } else if (is_brief_outage(info)) {
+      faults.link.add_outage(info, traffic_of(cameras, kCopies).round_trip);
     } else if (kind == EventKind::change_drift) {
       (outruns_probes(info) ? faults.trouble : faults.drifts).add(span);
     } else if (stops_traffic(info.event)) {
@@ -178,10 +193,13 @@ void Faults::rebuild_camera(uint32_t index) {
 
 void Faults::rebuild_output(uint32_t index) {
   OutputFaults& faults = outputs_[index] = {};
+  const OutputInfo& output = run_.outputs[index];
+  if (output.slow_link) faults.trouble.add({TrueTime{}, kNever});
   for_events_on(TargetKind::output, index, [&](const EventInfo& info) {
-    // It may be pulling from both holders.
-    const bool carries_on = NarrowLink::narrows(info.event.kind) &&
-                            faults.link.add(info, traffic_of(run_.cameras, kCopies), kOutputRecovery);
+    if (is_brief_outage(info)) return faults.link.add_outage(info, output.round_trip);
+    Traffic traffic = traffic_of(run_.cameras, kCopies);  // it may be pulling from both holders
+    traffic.round_trip = std::max(traffic.round_trip, output.round_trip);
+    const bool carries_on = NarrowLink::narrows(info.event.kind) && faults.link.add(info, traffic, kOutputRecovery);
     if (!carries_on) faults.trouble.add(span_of(info, kOutputRecovery));
     if (info.event.kind == EventKind::pause && !info.event.gateway) faults.pause_starts.add({info.from, info.from});
     if (is_death(info.event.kind) && info.until == kNever) faults.dead_from = std::min(faults.dead_from, info.from);

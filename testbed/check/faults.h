@@ -62,6 +62,7 @@ class Faults {
  private:
   template <class Visit>
   void for_events_on(TargetKind kind, uint32_t index, const Visit& visit) const;
+  bool is_brief_outage(const EventInfo& info) const;
   void rebuild_machine(uint32_t index);
   void rebuild_camera(uint32_t index);
   void rebuild_output(uint32_t index);

@@ -3,11 +3,10 @@
 namespace framealign::checking {
 namespace {
 
-// An ordinary network loses up to this share, and has half as much again as its traffic needs.
+// An ordinary network loses up to this share.
 constexpr double kOrdinaryLoss = 0.05;
-constexpr double kOrdinaryHeadroom = 1.5;
-constexpr int kRoundTripsToResend = 4;
 constexpr Duration kResendTimeouts = 600ms;  // two in a row
+constexpr Duration kResendTimeout = 200ms;
 constexpr double kChokingDelayMs = 200;
 constexpr Duration kQueueDrains = 1s;
 constexpr Duration kForGood = 24h;
@@ -33,9 +32,15 @@ bool NarrowLink::add(const EventInfo& info, const Traffic& traffic, Duration rec
   return time.has_value();
 }
 
+void NarrowLink::add_outage(const EventInfo& info, Duration round_trip) {
+  const Span span{info.from, info.until + kQueueDrains};
+  hold_ups_.push_back({span, info.until - info.from + kResendTimeout + kRoundTripsToResend * round_trip});
+  outages_.add(span);
+}
+
 Duration NarrowLink::hold_up(Span span) const {
   Duration total{};
-  if (!queues_.overlaps(span)) return total;
+  if (!slowed(span)) return total;
   for (const HoldUp& each : hold_ups_) {
     if (each.span.from <= span.until && each.span.until >= span.from) total += each.length;
   }

@@ -14,13 +14,15 @@ struct Traffic {
   Duration round_trip{};
 };
 
-// The congestion and throttling of one link. They excuse only the time that a frame would really need to cross it.
+// One link's congestion, throttling and brief outages. They excuse only the time that a frame needs to cross it.
 class NarrowLink {
  public:
   static bool narrows(EventKind kind) { return kind == EventKind::congest || kind == EventKind::throttle; }
 
   // Says whether the link can still carry the traffic. If not, it holds frames up for good, until `recovery` after.
   bool add(const EventInfo& info, const Traffic& traffic, Duration recovery);
+  void add_outage(const EventInfo& info, Duration round_trip);
+  bool slowed(Span span) const { return queues_.overlaps(span) || outages_.overlaps(span); }
   Duration hold_up(Span span) const;
   const Spans& queues() const { return queues_; }  // when round trips may say little about a clock
 
@@ -32,6 +34,7 @@ class NarrowLink {
 
   std::vector<HoldUp> hold_ups_;
   Spans queues_;
+  Spans outages_;
 };
 
 }  // namespace framealign::checking

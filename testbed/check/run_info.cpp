@@ -17,6 +17,11 @@ double keyframe_megabits_of(const CameraPlan& camera) {
   return gop_megabits * camera.keyframe_ratio / (camera.gop_frames - 1 + camera.keyframe_ratio);
 }
 
+// Loss excuses a few round trips, and no timer's wait.
+Duration time_to_resend(const Plan& plan, const CableKeys& cable, Duration round_trip) {
+  return cable.loss > 0 || plan.scenario.cluster.cable.loss > 0 ? kRoundTripsToResend * round_trip : 0ns;
+}
+
 void describe_machine(const Plan& plan, const MachinePlan& machine, std::vector<CameraInfo>& cameras) {
   double mbps = 0;
   double burst_megabits = 0;  // a keyframe from each camera at once
@@ -24,8 +29,12 @@ void describe_machine(const Plan& plan, const MachinePlan& machine, std::vector<
     mbps += camera.mbps;
     burst_megabits += keyframe_megabits_of(camera);
   }
-  const double usable_mbps = machine.link_mbps.value_or(std::numeric_limits<double>::max()) / kCopies / kLinkHeadroom;
-  const Duration transit = machine.uplink_delay + from_seconds(burst_megabits / usable_mbps);
+  const double link_mbps = machine.link_mbps.value_or(std::numeric_limits<double>::max());
+  // Where two copies do not fit, the agent sends one, and a node passes it on.
+  const double for_two_copies = link_mbps / kCopies / kLinkHeadroom;
+  const double usable_mbps = mbps <= for_two_copies ? for_two_copies : link_mbps / kOrdinaryHeadroom;
+  const Duration transit = machine.uplink_delay + from_seconds(burst_megabits / usable_mbps) +
+                           time_to_resend(plan, machine.cable, machine.uplink_delay + machine.downlink_delay);
   for (const CameraPlan& camera : plan.cameras_of(machine)) {
     cameras.push_back({.machine = machine.index,
                        .rate = camera.rate,
@@ -43,6 +52,26 @@ void describe_machine(const Plan& plan, const MachinePlan& machine, std::vector<
   }
 }
 
+OutputInfo describe_output(const Plan& plan, const OutputPlan& output) {
+  const bool fixed = output.mode == OutputMode::live && !output.auto_delay;
+  OutputInfo info{output.name,  output.mode,   fixed ? std::optional(output.delay) : std::nullopt,
+                  output.start, output.rewind, output.round_trip};
+  Duration transit = output.round_trip / 2 + time_to_resend(plan, output.cable, output.round_trip);
+  if (output.link_mbps) {
+    double mbps = 0;
+    double burst_megabits = 0;
+    for (const CameraPlan& camera : plan.cameras) {
+      if (!output.repick_every && !std::ranges::binary_search(output.cameras, camera.index)) continue;
+      mbps += camera.mbps * static_cast<double>(output.both_holders ? kCopies : 1);
+      burst_megabits += keyframe_megabits_of(camera);
+    }
+    info.slow_link = *output.link_mbps < kOrdinaryHeadroom * mbps;
+    transit += from_seconds(burst_megabits / *output.link_mbps);
+  }
+  info.transit = std::max(transit - kUsualTransit, 0ns);
+  return info;
+}
+
 }  // namespace
 
 RunInfo describe_run(const Plan& plan, TrueTime capture_start) {
@@ -53,11 +82,7 @@ RunInfo describe_run(const Plan& plan, TrueTime capture_start) {
               .nodes = plan.first_nodes,
               .history = from_seconds(plan.scenario.cluster.history_s)};
   for (const MachinePlan& machine : plan.machines) describe_machine(plan, machine, run.cameras);
-  for (const OutputPlan& output : plan.outputs) {
-    const bool fixed = output.mode == OutputMode::live && !output.auto_delay;
-    run.outputs.push_back(
-        {output.name, output.mode, fixed ? std::optional(output.delay) : std::nullopt, output.start, output.rewind});
-  }
+  for (const OutputPlan& output : plan.outputs) run.outputs.push_back(describe_output(plan, output));
   return run;
 }
 

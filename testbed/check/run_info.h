@@ -10,6 +10,9 @@
 // What happened around the clients: the content of run.json, and all that the checker knows besides the rows.
 namespace framealign {
 
+inline constexpr int kRoundTripsToResend = 4;
+inline constexpr double kOrdinaryHeadroom = 1.5;  // an ordinary link has half as much again as its traffic needs
+
 struct CameraInfo {
   uint32_t machine = 0;
   FrameRate rate;
@@ -19,9 +22,9 @@ struct CameraInfo {
   double mbps = 0;
   double keyframe_megabits = 0;
   Duration round_trip{};
-  Duration transit{};        // what a long or capped link adds to the usual time from encoder to node
+  Duration transit{};        // what a long, lossy or capped link adds to the usual time from encoder to node
   Duration burst_transit{};  // and what a capped link adds when a stall hands over 1.5 s of frames at once
-  bool slow_link = false;    // its machine's link cannot carry two copies of the machine's cameras
+  bool slow_link = false;    // its machine's link has less than half as much again as the machine's cameras need
   bool can_lock = true;      // round trips can vouch for its clock
   bool well_locked = true;   // and tightly so
 };
@@ -32,6 +35,9 @@ struct OutputInfo {
   std::optional<Duration> delay;  // empty where it is not fixed
   Duration start{};
   Duration rewind{};
+  Duration round_trip{};
+  Duration transit{};      // what a long, lossy or capped link adds to the usual time from node to output
+  bool slow_link = false;  // it has less than half as much again as its cameras need
 };
 
 struct EventInfo {

@@ -79,7 +79,10 @@ Json json_of(const OutputInfo& output, size_t index) {
           {"mode", word_for(output.mode, kOutputModeNames)},
           {"delay_ms", output.delay ? milliseconds(*output.delay) : Json(kUnused)},
           {"start_ms", milliseconds(output.start)},
-          {"rewind_ms", milliseconds(output.rewind)}};
+          {"rewind_ms", milliseconds(output.rewind)},
+          {"round_trip_ns", output.round_trip.count()},
+          {"transit_ns", output.transit.count()},
+          {"slow_link", output.slow_link}};
 }
 
 OutputInfo output_in(const Json& json) {
@@ -88,7 +91,10 @@ OutputInfo output_in(const Json& json) {
           .mode = named<OutputMode>(json.at("mode"), kOutputModeNames),
           .delay = delay_ms < 0 ? std::nullopt : std::optional(duration_in(delay_ms)),
           .start = duration_in(json.value("start_ms", 0.0)),
-          .rewind = duration_in(json.value("rewind_ms", 0.0))};
+          .rewind = duration_in(json.value("rewind_ms", 0.0)),
+          .round_trip = Duration(json.value("round_trip_ns", int64_t{0})),
+          .transit = Duration(json.value("transit_ns", int64_t{0})),
+          .slow_link = json.value("slow_link", false)};
 }
 
 Json json_of(const EventInfo& info, size_t /*index*/) {

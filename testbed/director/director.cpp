@@ -23,6 +23,19 @@ void add_queue(Conditions::Queueing& sum, const Event& event) {
   sum.loss = 1 - (1 - sum.loss) * (1 - event.loss);
 }
 
+void add_cable(Conditions& sum, std::optional<double> link_mbps, const CableKeys& cable) {
+  if (link_mbps) sum.link_mbps = least_of(sum.link_mbps, *link_mbps);
+  if (cable.link_queue_ms) sum.link_queue = from_ms(*cable.link_queue_ms);
+  for (Conditions::Queueing* lane : {&sum.sending, &sum.receiving}) {
+    lane->burst = from_ms(cable.loss_burst_ms);
+    if (lane->burst > 0ns) {
+      lane->burst_loss = cable.loss;
+    } else if (cable.loss > 0) {
+      lane->loss = 1 - (1 - lane->loss) * (1 - cable.loss);
+    }
+  }
+}
+
 void add_event(Conditions& sum, TargetKind kind, const Event& event) {
   const bool node = kind == TargetKind::node;
   switch (event.kind) {
@@ -303,9 +316,14 @@ void Director::start(Party party) {
 
 void Director::update_conditions(Party party) {
   Conditions sum;
-  if (party.kind == TargetKind::node) sum.link_mbps = plan_.nodes[party.index].link_mbps;
-  if (party.kind == TargetKind::machine) sum.link_mbps = plan_.machines[party.index].link_mbps;
   for (const Event* event : parties_[party].in_force) add_event(sum, party.kind, *event);
+  if (party.kind == TargetKind::node) {
+    add_cable(sum, plan_.nodes[party.index].link_mbps, plan_.scenario.cluster.cable);
+  } else if (party.kind == TargetKind::machine) {
+    add_cable(sum, plan_.machines[party.index].link_mbps, plan_.machines[party.index].cable);
+  } else {
+    add_cable(sum, plan_.outputs[party.index].link_mbps, plan_.outputs[party.index].cable);
+  }
   stage_.set_conditions(party, sum);
 }
 

@@ -30,6 +30,8 @@ struct Conditions {
     Duration queue{};
     double clean_share = 0;
     double loss = 0;
+    double burst_loss = 0;  // the share of time in which every packet vanishes,
+    Duration burst{};       // for this long at a time
   };
 
   bool paused = false;
@@ -37,6 +39,7 @@ struct Conditions {
   Queueing sending;  // toward the cluster is what a machine sends, and what a node receives
   Queueing receiving;
   std::optional<double> link_mbps;  // each way: the least of the plan's cap and any throttles
+  std::optional<Duration> link_queue;
   std::optional<double> disk_mbps;
   bool disk_full = false;
 };

@@ -49,10 +49,10 @@ bool can_target(EventKind event, TargetKind target) {
     case EventKind::kill:
     case EventKind::pause:
     case EventKind::partition:
+    case EventKind::congest:
     case EventKind::throttle:
       return target != TargetKind::camera;
     case EventKind::power_loss:
-    case EventKind::congest:
     case EventKind::step_clock:
     case EventKind::change_drift:
       return target == TargetKind::node || target == TargetKind::machine;

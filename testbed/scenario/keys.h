@@ -25,13 +25,22 @@ void list(Keys& keys, Scenario& scenario) {
 }
 
 template <class Keys>
+void list(Keys& keys, CableKeys& cable) {
+  keys.read("loss", cable.loss, 0, 1);
+  keys.read("loss_burst_ms", cable.loss_burst_ms, 0, kMaxDelayMs);
+  keys.read("link_queue_ms", cable.link_queue_ms, 0, kMaxDelayMs);
+}
+
+template <class Keys>
 void list(Keys& keys, ClusterBlock& block) {
   keys.read("nodes", block.nodes, 1, kMaxNodes);
   keys.read("drift_ppm", block.drift_ppm, -kMaxPpm, kMaxPpm);
   keys.read("link_mbps", block.link_mbps, kLeastMbps, kMaxMbps);
+  list(keys, block.cable);
   keys.read("history_s", block.history_s, 1, kMaxSeconds);
   keys.read("tls", block.tls);
   keys.read("cloud", block.cloud);
+  keys.read("bbr", block.bbr);
 }
 
 template <class Keys>
@@ -57,6 +66,7 @@ void list(Keys& keys, MachineBlock& block) {
   keys.read("asymmetry_ms", block.asymmetry_ms, -kMaxDelayMs, kMaxDelayMs);
   keys.read("declared_asymmetry_ms", block.declared_asymmetry_ms, 0, kMaxDelayMs);
   keys.read("link_mbps", block.link_mbps, kLeastMbps, kMaxMbps);
+  list(keys, block.cable);
   keys.read("stamp_on_arrival", block.stamp_on_arrival);
 }
 
@@ -73,6 +83,9 @@ void list(Keys& keys, OutputBlock& block) {
   keys.read("through_gateway", block.through_gateway);
   keys.read("other_clients", block.other_clients, 0, kMaxOutputs);
   keys.read("rehash", block.rehash);
+  keys.read("rtt_ms", block.rtt_ms, 0, kMaxDelayMs);
+  keys.read("link_mbps", block.link_mbps, kLeastMbps, kMaxMbps);
+  list(keys, block.cable);
 }
 
 // `event.kind` must be set: it decides which keys there are.

@@ -78,7 +78,8 @@ MachinePlan draw_machine(const Plan& plan, const MachineBlock& block) {
                       .camera_count = block.cameras,
                       .uplink_delay = (round_trip + asymmetry) / 2,
                       .downlink_delay = (round_trip - asymmetry) / 2,
-                      .link_mbps = block.link_mbps};
+                      .link_mbps = block.link_mbps,
+                      .cable = block.cable};
   if (block.declared_asymmetry_ms) machine.declared_asymmetry = from_ms(*block.declared_asymmetry_ms);
   machine.can_lock = std::min(round_trip, machine.declared_asymmetry.value_or(round_trip)) <= kLongestVouchedPath;
   return machine;
@@ -117,8 +118,11 @@ OutputPlan draw_output(const Plan& plan, const OutputBlock& block, uint32_t plac
                     .both_holders = block.both_holders,
                     .through_gateway = block.through_gateway,
                     .other_clients = block.other_clients,
-                    .rehash = block.rehash};
+                    .rehash = block.rehash,
+                    .link_mbps = block.link_mbps,
+                    .cable = block.cable};
   if (block.repick_every_s) output.repick_every = from_seconds(random.within(*block.repick_every_s));
+  output.round_trip = from_ms(random.within(block.rtt_ms));
   return output;
 }
 

@@ -55,6 +55,7 @@ struct MachinePlan {
   Duration downlink_delay{};
   std::optional<Duration> declared_asymmetry;
   std::optional<double> link_mbps;
+  CableKeys cable;
   bool can_lock = true;  // false if its round trip is too long to vouch for: capture need not wait for it
 };
 
@@ -75,6 +76,9 @@ struct OutputPlan {
   bool through_gateway = false;
   uint32_t other_clients = 0;
   bool rehash = true;
+  Duration round_trip{};
+  std::optional<double> link_mbps;
+  CableKeys cable;
   bool restarts = false;  // an event kills it and starts it again, so it must report its cursor
 };
 

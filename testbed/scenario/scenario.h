@@ -21,13 +21,23 @@ enum class Pick : uint8_t { zipf, uniform, split };
 inline constexpr auto kPickNames = std::to_array<std::string_view>({"zipf", "uniform", "split"});
 inline constexpr auto kOutputModeNames = std::to_array<std::string_view>({"live", "complete"});
 
+// What a party's cable does to packets throughout, in each direction.
+struct CableKeys {
+  double loss = 0;
+  double loss_burst_ms = 0;
+  std::optional<double> link_queue_ms;
+  bool operator==(const CableKeys&) const = default;
+};
+
 struct ClusterBlock {
   uint32_t nodes = 3;
   NumberRange drift_ppm{-200, 200};
   std::optional<double> link_mbps;
+  CableKeys cable;
   double history_s = 60;
   bool tls = false;
   bool cloud = false;
+  bool bbr = true;
   bool operator==(const ClusterBlock&) const = default;
 };
 
@@ -51,6 +61,7 @@ struct MachineBlock {
   NumberRange asymmetry_ms;
   std::optional<double> declared_asymmetry_ms;
   std::optional<double> link_mbps;
+  CableKeys cable;
   bool stamp_on_arrival = false;
   bool operator==(const MachineBlock&) const = default;
 };
@@ -70,6 +81,9 @@ struct OutputBlock {
   bool through_gateway = false;
   uint32_t other_clients = 0;
   bool rehash = true;
+  NumberRange rtt_ms{0.2, 0.2};
+  std::optional<double> link_mbps;
+  CableKeys cable;
   bool operator==(const OutputBlock&) const = default;
 };
 

@@ -31,7 +31,7 @@ bool calm_at_the_end(const Plan& plan) {
     return !capped(machine) || *machine.link_mbps > 8 * mbps;
   };
   return !plan.events.empty() && nodes_lost <= 1 && plan.first_nodes >= 2 + nodes_lost &&
-         std::ranges::all_of(plan.machines, has_room) &&
+         std::ranges::all_of(plan.machines, has_room) && std::ranges::none_of(plan.outputs, capped) &&
          (std::ranges::none_of(plan.nodes, capped) || *plan.nodes.front().link_mbps >= kAmpleNodeMbps);
 }
 

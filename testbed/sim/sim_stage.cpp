@@ -2,12 +2,13 @@
 
 #include <algorithm>
 
+#include "platform/io/real_host.h"
+
 namespace framealign::sim {
 namespace {
 
-// Each way. A machine's own delay is what its round trip needs beyond the node's.
+// Each way. A client's own delay is what its round trip needs beyond the node's.
 constexpr Duration kNodeDelay = 25us;
-constexpr Duration kOutputDelay = 75us;
 constexpr Duration kJitter = 20us;
 constexpr Duration kLinuxRetransmitLimit = 120s;
 constexpr MachineTime kClockAfterBoot{5s};
@@ -15,8 +16,13 @@ constexpr uint64_t kSpoolRoom = 100'000'000'000;
 
 Address encoder_socket() { return {"/run/framealign/encoders"}; }
 
+Role role_of(Peers kind) {
+  if (kind == Peers::nodes) return Role::node;
+  return kind == Peers::machines ? Role::agent : Role::output;
+}
+
 Congestion congestion_of(const Conditions::Queueing& queueing) {
-  return {queueing.floor, queueing.queue, queueing.clean_share, queueing.loss};
+  return {queueing.floor, queueing.queue, queueing.clean_share, queueing.loss, queueing.burst_loss, queueing.burst};
 }
 
 void set_paused(Process* process, bool paused) {
@@ -39,6 +45,7 @@ SimStage::SimStage(World& world, const Plan& plan, RowSink& rows, Hooks hooks)
       machines_(plan.machines.size()),
       outputs_(plan.outputs.size()) {
   world.longest_retransmit_wait = kLinuxRetransmitLimit;
+  world.tcp.bbr = plan.scenario.cluster.bbr;
   for (const NodePlan& node : plan.nodes) {
     NodeSite& site = nodes_[node.index];
     build(site, Peers::nodes, node.name, node.clock);
@@ -58,7 +65,7 @@ SimStage::SimStage(World& world, const Plan& plan, RowSink& rows, Hooks hooks)
   for (const OutputPlan& output : plan.outputs) {
     OutputSite& site = outputs_[output.index];
     build(site, Peers::outputs, fmt::format("output-{}", output.index), output.clock);
-    site.computer->up.delay = site.computer->down.delay = kOutputDelay;
+    site.computer->up.delay = site.computer->down.delay = std::max(output.round_trip / 2 - kNodeDelay, 0ns);
   }
   if (!plan.scenario.cluster.cloud) return;
   move_to_cloud(TargetKind::node, nodes_.size());
@@ -72,6 +79,9 @@ SimStage::~SimStage() { world_.on_log = nullptr; }
 void SimStage::build(Site& site, Peers kind, const std::string& name, const ClockPlan& clock) {
   site.computer = &world_.add_computer(name);
   site.computer->up.jitter = site.computer->down.jitter = kJitter;
+  site.computer->up.bursts_seed = Random(plan_.scenario.seed, "bursts up", kinds_.size()).next();
+  site.computer->down.bursts_seed = Random(plan_.scenario.seed, "bursts down", kinds_.size()).next();
+  site.computer->read_gap = HostOptions::tuned_for(role_of(kind)).coalesce;
   site.clock = std::make_unique<ClockModel>(clock, world_.now());
   site.computer->clock.follow([model = site.clock.get()](TrueTime time) { return model->machine_time(time); });
   kinds_.emplace(site.computer, kind);
@@ -199,6 +209,7 @@ void SimStage::set_conditions(Party party, const Conditions& conditions) {
   const Site& site = this->site(party);
   Computer& computer = *site.computer;
   computer.up.mbps = computer.down.mbps = conditions.link_mbps.value_or(0);
+  computer.up.queue_limit = computer.down.queue_limit = conditions.link_queue;
   computer.up.congestion = congestion_of(conditions.sending);
   computer.down.congestion = congestion_of(conditions.receiving);
   computer.heal();

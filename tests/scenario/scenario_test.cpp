@@ -9,7 +9,7 @@ constexpr std::string_view kEveryKey = R"(
 name = "all \"keys\""
 seed = 9007199254740993
 duration_s = 12.5
-cluster = {nodes = 5, drift_ppm = 7, link_mbps = 900, history_s = 20, tls = true}
+cluster = {nodes = 5, drift_ppm = 7, link_mbps = 900, loss = 0.1, history_s = 20, tls = true, bbr = false}
 events = [
   {at_s = 1, do = "kill", target = "node:timebase", for_s = 2, disk = "corrupt"},
   {at_s = 1, do = "power_loss", target = "machine:0-1"},
@@ -46,6 +46,9 @@ rtt_ms = [30, 40]
 asymmetry_ms = [-2, 2]
 declared_asymmetry_ms = 3
 link_mbps = 100
+loss = 0.02
+loss_burst_ms = 5
+link_queue_ms = 30
 stamp_on_arrival = true
 [[outputs]]
 name = "wall"
@@ -62,18 +65,25 @@ pick = "split"
 mode = "complete"
 delay_ms = 150.5
 rewind_s = 3
+rtt_ms = [20, 60]
+link_mbps = 50
+loss = 0.01
 )";
 
 TEST(Scenario, ReadsEveryKey) {
   const Result<Scenario> scenario = parse_scenario(kEveryKey, "all.toml");
   ASSERT_TRUE(scenario) << scenario.error();
   EXPECT_EQ(scenario->seed, 9007199254740993U);
-  EXPECT_EQ(scenario->cluster, (ClusterBlock{5, {7, 7}, 900, 20, true}));
+  EXPECT_EQ(scenario->cluster, (ClusterBlock{5, {7, 7}, 900, {.loss = 0.1}, 20, true, false, false}));
   EXPECT_EQ(
       scenario->machines.at(0),
       (MachineBlock{
           2,       3,      {60000, 1001}, {1, 2},     30,     4.5,      true,    2, Phase::free, Genlock::genlocked,
-          {-1, 1}, {2, 2}, {-50, 50},     {100, 100}, {0, 5}, {30, 40}, {-2, 2}, 3, 100,         true}));
+          {-1, 1}, {2, 2}, {-50, 50},     {100, 100}, {0, 5}, {30, 40}, {-2, 2}, 3, 100,         {0.02, 5, 30},
+          true}));
+  EXPECT_EQ(scenario->outputs.at(1).rtt_ms, (NumberRange{20, 60}));
+  EXPECT_EQ(scenario->outputs.at(1).link_mbps, 50);
+  EXPECT_EQ(scenario->outputs.at(1).cable.loss, 0.01);
   EXPECT_EQ(scenario->outputs.at(0),
             (OutputBlock{"wall", 2, 4, Pick::uniform, OutputMode::live, 1400, true, {1, 2}, 0, {{2, 3}}, true}));
   EXPECT_EQ(scenario->outputs.at(1).delay_ms, 150.5);

@@ -8,6 +8,12 @@ endforeach()
 add_test(NAME scenario.gateways COMMAND framealign sim ${PROJECT_SOURCE_DIR}/scenarios/failures/gateways.toml)
 set_tests_properties(scenario.gateways PROPERTIES LABELS scenarios)
 
+foreach(name distant-cameras distant-output half-second-outages lossy-lan-failover lossy-nodes-low-delay radio-links
+             small-switch-buffer)
+  add_test(NAME scenario.${name} COMMAND framealign sim ${PROJECT_SOURCE_DIR}/scenarios/paths/${name}.toml)
+  set_tests_properties(scenario.${name} PROPERTIES LABELS scenarios)
+endforeach()
+
 foreach(first 1 101 201)
   add_test(NAME explore.from_seed_${first} COMMAND framealign sim --explore 100 --seed ${first} --jobs 2 --no-shrink)
   set_tests_properties(explore.from_seed_${first} PROPERTIES LABELS explore PROCESSORS 2)
