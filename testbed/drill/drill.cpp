@@ -9,6 +9,10 @@
 namespace framealign::drill {
 namespace {
 
+constexpr uint16_t kNodePort = 7300;
+// Each packet costs the switch two system calls, and a gigabit about one core.
+constexpr double kMostSwitchedMbps = 2500;
+
 Result<std::unique_ptr<DrillContext>> open_venue(const Plan& plan, const DrillOptions& options) {
   uint64_t disk_bytes = 0;
   for (const NodePlan& node : plan.nodes) disk_bytes += disk_bytes_for(plan, node);
@@ -17,14 +21,18 @@ Result<std::unique_ptr<DrillContext>> open_venue(const Plan& plan, const DrillOp
   return DrillContext::open(plan, std::move(*workspace));
 }
 
-}  // namespace
+// Says why not, if the drill will not impair real packets.
+Result<> prepare_for_packets(const Plan& plan, const DrillOptions& options) {
+  if (options.network == FaultLayer::sockets) return failure("--network asks for it");
+  if (options.status || options.strangers > 0) return failure("--status and --strangers need the nodes on loopback");
+  if (options.network == FaultLayer::automatic) {
+    if (!needs_impaired_network(plan)) return failure("the scenario has none");
+    if (network_mbps(plan) > kMostSwitchedMbps) return failure("the show carries more than {} Mbps", kMostSwitchedMbps);
+  }
+  return gain_right_to_make_networks();
+}
 
-Result<std::optional<Verdict>> run_drill(const Plan& plan, const DrillOptions& options) {
-  const auto opened = open_venue(plan, options);
-  if (!opened) return tl::unexpected(opened.error());
-  DrillContext& venue = **opened;
-
-  PortReservations ports;
+Result<StageOptions> stage_on_loopback(const Plan& plan, const DrillOptions& options, PortReservations& ports) {
   StageOptions stage{.keys = plan.scenario.cluster.tls ? DrillKeys::for_new_cluster() : DrillKeys()};
   for (size_t node = 0; node < plan.nodes.size(); ++node) {
     const Result<Address> address = ports.reserve();
@@ -33,10 +41,45 @@ Result<std::optional<Verdict>> run_drill(const Plan& plan, const DrillOptions& o
     stage.nodes.push_back(*address);
     if (options.status) stage.status_pages.push_back(*page);
   }
+  return stage;
+}
+
+// A node listens beyond loopback only with keys.
+StageOptions stage_on_switch(const Plan& plan, PacketSwitch& packets) {
+  StageOptions stage{.packets = &packets, .keys = DrillKeys::for_new_cluster()};
+  stage.keys.encrypt = plan.scenario.cluster.tls;
+  for (StationId node = 0; node < plan.nodes.size(); ++node)
+    stage.nodes.push_back({PacketSwitch::host_of(node), kNodePort});
+  return stage;
+}
+
+}  // namespace
+
+Result<std::optional<Verdict>> run_drill(const Plan& plan, const DrillOptions& options) {
+  const Result<> real_packets = prepare_for_packets(plan, options);
+  if (!real_packets && options.network == FaultLayer::packets)
+    return failure("cannot impair real packets: {}", real_packets.error());
+  const auto opened = open_venue(plan, options);
+  if (!opened) return tl::unexpected(opened.error());
+  DrillContext& venue = **opened;
+
+  PortReservations ports;
+  const Result<StageOptions> prepared =
+      real_packets ? venue.build_switch().map([&](PacketSwitch* packets) { return stage_on_switch(plan, *packets); })
+                   : stage_on_loopback(plan, options, ports);
+  if (!prepared) return tl::unexpected(prepared.error());
+  const StageOptions& stage = *prepared;
   if (const Result<> built = venue.build_stage(stage, options.verbose); !built) return tl::unexpected(built.error());
   venue.console().say(fmt::format("{}: {} cameras on {} machines, {} outputs, {} nodes; the first node is at {}",
                                   plan.scenario.name, plan.cameras.size(), plan.machines.size(), plan.outputs.size(),
                                   plan.first_nodes, stage.nodes.front().text()));
+  if (real_packets) {
+    venue.console().say("network: real packets, between namespaces");
+  } else if (needs_impaired_network(plan)) {
+    venue.console().say(fmt::format("network: imitated above the sockets, as {}", real_packets.error()));
+  } else {
+    venue.console().say("network: loopback, with no faults");
+  }
   for (size_t node = 0; node < stage.status_pages.size(); ++node) {
     venue.console().say(fmt::format("node:{} shows the cluster at http://{}/", node, stage.status_pages[node].text()));
   }

@@ -8,7 +8,11 @@
 
 namespace framealign::drill {
 
+// Where the network's faults are made.
+enum class FaultLayer : uint8_t { automatic, packets, sockets };
+
 struct DrillOptions {
+  FaultLayer network = FaultLayer::automatic;
   std::optional<std::filesystem::path> record;
   std::filesystem::path folder;  // for the rings; empty: see Workspace::create()
   size_t strangers = 0;          // idle or garbage connections to hold open to the nodes

@@ -34,6 +34,11 @@ bool DrillContext::wait(Duration span) {
   return !host_->run_until([this] { return interrupted_; }, host_->now() + span);
 }
 
+Result<PacketSwitch*> DrillContext::build_switch() {
+  return PacketSwitch::create(std::span(board().stations).first(station_count(plan_)), plan_.scenario.seed)
+      .map([this](auto made) { return (switch_ = std::move(made)).get(); });
+}
+
 Result<> DrillContext::build_stage(StageOptions options, bool verbose) {
   if (verbose) {
     options.log = [this](PartId part, const std::string& text) {

@@ -19,6 +19,7 @@ class DrillContext {
   // Runs the loop. Returns false once Ctrl-C or the like has come.
   bool wait(Duration span);
 
+  Result<PacketSwitch*> build_switch();
   Result<> build_stage(StageOptions options, bool verbose);
   Stage& stage() { return *stage_; }
   // Runs the director to its end, then stops every process. Returns false if it was interrupted.
@@ -35,6 +36,7 @@ class DrillContext {
   std::unique_ptr<WatchHandle> signals_;
   bool interrupted_ = false;
   const Director* director_ = nullptr;
+  std::unique_ptr<PacketSwitch> switch_;
   std::unique_ptr<RealStage> stage_;
 };
 

@@ -60,8 +60,8 @@ class ImpairedDatagrams : public DatagramSocket {
   // The delay, or nothing if the datagram is lost.
   std::optional<Duration> draw_fate(StationId peer, size_t size) {
     const Path path = vantage_.path_to(peer);
-    if (!path.open() || path.draw_loss(vantage_.random, size)) return std::nullopt;
     const Duration now = raw_now();
+    if (!path.open() || path.draw_loss(vantage_.random, now, size)) return std::nullopt;
     return path.transmit(now, size + kHeaderBytes) - now + path.draw_delay(vantage_.random, true);
   }
 

@@ -160,7 +160,7 @@ std::optional<Duration> ImpairedStream::transmit(const Path& path, Duration now)
     if (!path.open_back()) unacknowledged_bytes_ += bytes;
     earlier_burst_leaves_ = std::exchange(last_burst_leaves_, path.transmit(now, bytes));
     Duration delay = path.draw_delay(vantage_.random, false);
-    if (path.draw_loss(vantage_.random, bytes)) delay += path.round_trip() + kBurstTime;  // a fast retransmit
+    if (path.draw_loss(vantage_.random, now, bytes)) delay += path.round_trip() + kBurstTime;  // a fast retransmit
     last_arrival_ = std::max(last_arrival_, last_burst_leaves_ + delay);
 
     waiting_bytes_ -= bytes;

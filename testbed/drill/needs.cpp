@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <initializer_list>
 
+#include "cluster/links/placement.h"
 #include "testbed/drill/board.h"
 
 namespace framealign::drill {
@@ -22,8 +23,12 @@ bool restores_old_disk(const PlannedEvent& planned) {
 
 bool needs_impaired_network(const Plan& plan) {
   using enum EventKind;
-  const auto conditioned = [](const MachinePlan& machine) { return machine.link_mbps || has_added_delay(machine); };
-  return plan.scenario.cluster.link_mbps || std::ranges::any_of(plan.machines, conditioned) ||
+  const auto conditioned = [](const auto& party) {
+    return party.link_mbps || party.cable.loss > 0 || has_added_delay(party);
+  };
+  const ClusterBlock& cluster = plan.scenario.cluster;
+  return cluster.link_mbps || cluster.cable.loss > 0 || std::ranges::any_of(plan.machines, conditioned) ||
+         std::ranges::any_of(plan.outputs, conditioned) ||
          count_events(plan, {power_loss, partition, congest, throttle}) > 0;
 }
 
@@ -35,6 +40,17 @@ bool needs_faulty_disks(const Plan& plan) {
 bool has_added_delay(const MachinePlan& machine) {
   const Duration default_one_way = from_ms(MachineBlock().rtt_ms.high / 2);
   return std::max(machine.uplink_delay, machine.downlink_delay) > default_one_way + 1us;
+}
+
+bool has_added_delay(const OutputPlan& output) { return output.round_trip > from_ms(OutputBlock().rtt_ms.high) + 1us; }
+
+double network_mbps(const Plan& plan) {
+  double mbps = 0;
+  for (const CameraPlan& camera : plan.cameras) mbps += camera.mbps * static_cast<double>(kCopies);
+  for (const OutputPlan& output : plan.outputs) {
+    for (const uint32_t camera : output.cameras) mbps += plan.cameras[camera].mbps;
+  }
+  return mbps;
 }
 
 size_t old_disk_events(const Plan& plan) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "testbed/world/loss_bursts.h"
+
 namespace framealign::drill {
 namespace {
 
@@ -42,7 +44,7 @@ bool Path::open_back() const { return reaches(receiver_, sender_); }
 
 bool Path::clear() const {
   const auto idle = [](const ImpairedPath& lane) {
-    return least_delay(lane) + lane.congestion.queue == 0ns && lane.congestion.loss == 0;
+    return least_delay(lane) + lane.congestion.queue == 0ns && lane.congestion.loss + lane.congestion.burst_loss == 0;
   };
   return open() && open_back() && bits_per_second() == 0 && idle(sender_.out) && idle(receiver_.in);
 }
@@ -60,6 +62,13 @@ Duration Path::backlog(Duration now) const {
   return std::max({now, Duration(from_.out_free_ns.load()), Duration(to_.in_free_ns.load())}) - now;
 }
 
+bool Path::overflows(Duration now, Duration usual_limit) const {
+  const auto full = [&](const Wiring& wiring, const std::atomic<int64_t>& free_ns) {
+    return wiring.bits_per_second > 0 && Duration(free_ns.load()) - now > wiring.queue_limit.value_or(usual_limit);
+  };
+  return full(sender_, from_.out_free_ns) || full(receiver_, to_.in_free_ns);
+}
+
 // Both queues are joined now. Booking the second for a later moment would block it for everyone until then.
 Duration Path::transmit(Duration now, size_t bytes) const {
   return std::max(enqueue(from_.out_free_ns, sender_.bits_per_second, now, bytes),
@@ -71,7 +80,11 @@ Duration Path::draw_delay(std::mt19937_64& random, bool probe) const {
          draw_wait(random, receiver_.in.congestion, probe);
 }
 
-bool Path::draw_loss(std::mt19937_64& random, size_t bytes) const {
+bool Path::draw_loss(std::mt19937_64& random, Duration now, size_t bytes) const {
+  const auto in_burst = [now](uint64_t seed, const ImpairedPath& lane) {
+    return sim::in_loss_burst(seed, now, lane.congestion.burst, lane.congestion.burst_loss);
+  };
+  if (in_burst(sender_.bursts_seed, sender_.out) || in_burst(~receiver_.bursts_seed, receiver_.in)) return true;
   const double kept = (1 - sender_.out.congestion.loss) * (1 - receiver_.in.congestion.loss);
   return kept < 1 && draw_share(random) >= std::pow(kept, std::ceil(static_cast<double>(bytes) / kPacketBytes));
 }

@@ -8,8 +8,9 @@
 #include "testbed/director/stage.h"
 #include "testbed/drill/shared_memory.h"
 
-// The network that a scenario describes, as a table in shared memory. The drill writes the conditions, and each process
-// applies them to what it sends. All times here are on raw_now(), which every process of one machine shares.
+// The network that a scenario describes, as a table in shared memory. The drill writes the conditions. Its
+// switch applies them to each packet, or else each process does to what it sends. All times here are on raw_now(),
+// which every process of one machine shares.
 namespace framealign::drill {
 
 using StationId = uint32_t;
@@ -25,8 +26,10 @@ struct Wiring {
   uint8_t kind = 0;  // one bit
   ImpairedPath out;
   ImpairedPath in;
-  double bits_per_second = 0;  // each way; 0 for no cap
-  bool dark = false;           // without power
+  double bits_per_second = 0;           // each way; 0 for no cap
+  std::optional<Duration> queue_limit;  // at the cap
+  uint64_t bursts_seed = 0;
+  bool dark = false;  // without power
   uint32_t power_losses = 0;
 };
 
@@ -49,10 +52,11 @@ class Path {
   Duration round_trip() const;     // without queues
 
   Duration backlog(Duration now) const;
+  bool overflows(Duration now, Duration usual_limit) const;  // a queue is too long to take another packet
   // Queues the bytes on both ends' links, behind every other process's, and gives the time at which they have left.
   Duration transmit(Duration now, size_t bytes) const;
   Duration draw_delay(std::mt19937_64& random, bool probe) const;
-  bool draw_loss(std::mt19937_64& random, size_t bytes) const;  // of any of the packets that they fill
+  bool draw_loss(std::mt19937_64& random, Duration now, size_t bytes) const;  // of any of the packets that they fill
 
  private:
   Station& from_;

@@ -1,5 +1,6 @@
 #include "testbed/drill/process.h"
 
+#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
@@ -22,9 +23,11 @@ Duration duration_of(const timeval& time) {
 }
 
 // Runs between fork and exec, so it makes system calls and nothing else.
-[[noreturn]] void become(const char* program, char* const* arguments, const char* directory, pid_t parent) {
+[[noreturn]] void become(const char* program, char* const* arguments, const char* directory, int network,
+                         pid_t parent) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != parent) _exit(kCannotRun);
+  if (network >= 0 && setns(network, CLONE_NEWNET) != 0) _exit(kCannotRun);
   // Linux shares the cores between sessions first, so a build in the same terminal cannot starve the show.
   setsid();
   sigset_t none;
@@ -39,7 +42,7 @@ Duration duration_of(const timeval& time) {
 
 Result<std::unique_ptr<Process>> Process::start(const std::filesystem::path& program,
                                                 const std::vector<std::string>& arguments,
-                                                const std::filesystem::path& directory) {
+                                                const std::filesystem::path& directory, int network) {
   std::vector<std::string> words = arguments;
   std::vector<char*> pointers;
   pointers.reserve(words.size() + 1);
@@ -49,7 +52,7 @@ Result<std::unique_ptr<Process>> Process::start(const std::filesystem::path& pro
   const pid_t parent = getpid();
   const pid_t child = fork();
   if (child < 0) return failure("cannot start a process: {}", std::generic_category().message(errno));
-  if (child == 0) become(program.c_str(), pointers.data(), directory.c_str(), parent);
+  if (child == 0) become(program.c_str(), pointers.data(), directory.c_str(), network, parent);
   return std::make_unique<Process>(child);
 }
 

@@ -17,9 +17,10 @@ namespace framealign::drill {
 class Process {
  public:
   // `arguments` includes the name that the child goes by. Ctrl-C at the terminal does not reach it.
+  // `network` is an open network namespace for it to run in, or -1.
   static Result<std::unique_ptr<Process>> start(const std::filesystem::path& program,
                                                 const std::vector<std::string>& arguments,
-                                                const std::filesystem::path& directory);
+                                                const std::filesystem::path& directory, int network = -1);
   explicit Process(pid_t id) : id_(id) {}
   Process(const Process&) = delete;
   Process& operator=(const Process&) = delete;

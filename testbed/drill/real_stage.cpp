@@ -4,6 +4,7 @@
 
 #include "testbed/drill/needs.h"
 #include "testbed/drill/ring_files.h"
+#include "testbed/scenario/random.h"
 
 namespace framealign::drill {
 namespace {
@@ -61,7 +62,7 @@ RealStage::RealStage(RealHost& host, const Plan& plan, const Workspace& workspac
                 .beyond_loopback = options_.beyond_loopback,
                 .board = board.name(),
                 .origin = board_.true_now(),
-                .impaired_network = needs_impaired_network(plan),
+                .impaired_network = options_.packets == nullptr && needs_impaired_network(plan),
                 .faulty_disk = needs_faulty_disks(plan),
                 .logs = options_.log != nullptr,
                 .keys = options_.keys},
@@ -72,6 +73,11 @@ RealStage::RealStage(RealHost& host, const Plan& plan, const Workspace& workspac
       wiring.out.delay = machine.uplink_delay;
       wiring.in.delay = machine.downlink_delay;
     });
+  }
+  for (const OutputPlan& output : plan.outputs) {
+    if (!has_added_delay(output)) continue;
+    rewire({TargetKind::output, output.index},
+           [&](Wiring& wiring) { wiring.out.delay = wiring.in.delay = output.round_trip / 2; });
   }
 }
 
@@ -116,6 +122,8 @@ void RealStage::set_conditions(Party party, const Conditions& conditions) {
   }
   rewire(party, [&](Wiring& wiring) {
     wiring.bits_per_second = conditions.link_mbps.value_or(0) * kMega;
+    wiring.queue_limit = conditions.link_queue;
+    wiring.bursts_seed = Random(plan_.scenario.seed, "bursts", station_of(plan_, party)).next();
     wiring.out.congestion = conditions.sending;
     wiring.in.congestion = conditions.receiving;
     wiring.out.cut_from = wiring.in.cut_from = 0;
@@ -223,8 +231,18 @@ Briefing RealStage::on_launch(PartId part) {
   if (part.kind == PartKind::node) {
     for (DiskState::Write& write : board_.disks.at(part.index).unsynced) write.size = 0;
   }
+  const StationId station = station_of(plan_, part.party());
+  if (options_.packets != nullptr && board_.stations.at(station).wiring.load().dark) {
+    if (const Result<> booted = options_.packets->reboot(station); !booted) on_failure(booted.error());
+  }
   rewire(part.party(), [](Wiring& wiring) { wiring.dark = false; });
   return briefing;
+}
+
+// Generators use only local sockets, and outlive their machine's power loss.
+int RealStage::network_of(PartId part) const {
+  if (options_.packets == nullptr || part.kind == PartKind::generator) return -1;
+  return options_.packets->network_of(station_of(plan_, part.party()));
 }
 
 void RealStage::on_message(PartId part, const Message& message) {

@@ -7,6 +7,7 @@
 
 #include "testbed/director/director.h"
 #include "testbed/drill/board.h"
+#include "testbed/drill/packet_switch.h"
 #include "testbed/drill/supervisor.h"
 
 namespace framealign::drill {
@@ -16,6 +17,7 @@ struct StageOptions {
   std::vector<Address> nodes;         // one for each of Plan::nodes
   std::vector<Address> status_pages;  // likewise, or none
   bool beyond_loopback = false;
+  PacketSwitch* packets = nullptr;  // if set, it outlives the stage and makes the network's faults
   DrillKeys keys;
   std::function<bool(Party)> runs_here = [](Party) { return true; };
   std::function<void(PartId, const std::string&)> log;  // if set, is given every part's log
@@ -54,6 +56,7 @@ class RealStage : public Stage, private Supervisor::Observer {
 
  private:
   Briefing on_launch(PartId part) override;
+  int network_of(PartId part) const override;
   void on_message(PartId part, const Message& message) override;
   void on_failure(std::string what) override;
 

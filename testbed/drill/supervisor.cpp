@@ -152,8 +152,8 @@ Result<> Supervisor::launch(PartId part, Slot& slot) {
   if (!memory) return tl::unexpected(memory.error());
   slot.briefing = std::move(*memory);
   std::ranges::copy(briefing, slot.briefing->as_array<std::byte>().begin());
-  auto process =
-      Process::start(program_, {"framealign", "drill-part", part.text(), slot.briefing->name()}, workspace_.path());
+  auto process = Process::start(program_, {"framealign", "drill-part", part.text(), slot.briefing->name()},
+                                workspace_.path(), observer_.network_of(part));
   if (!process) return tl::unexpected(process.error());
   slot.process = std::move(*process);
   if (slot.paused) slot.process->pause();

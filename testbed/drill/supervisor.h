@@ -20,7 +20,8 @@ class Supervisor {
  public:
   struct Observer {
     virtual ~Observer() = default;
-    virtual Briefing on_launch(PartId part) = 0;  // its predecessor is gone, and all that it sent has been heard
+    virtual Briefing on_launch(PartId part) = 0;    // its predecessor is gone, and all that it sent has been heard
+    virtual int network_of(PartId part) const = 0;  // see Process::start()
     virtual void on_message(PartId part, const Message& message) = 0;
     virtual void on_failure(std::string what) = 0;
   };

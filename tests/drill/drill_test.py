@@ -59,6 +59,17 @@ def processes_in(folder: Path) -> list[str]:
     return names
 
 
+def packets_resent_by(drill: int, name: str) -> int:
+    """The kernel's count, for the network namespace of one of a drill's processes."""
+    for child in Path(f"/proc/{drill}/task/{drill}/children").read_text().split():
+        with contextlib.suppress(OSError):
+            if Path(f"/proc/{child}/comm").read_text().strip() == name:
+                lines = Path(f"/proc/{child}/net/snmp").read_text().splitlines()
+                names, counts = (line.split() for line in lines if line.startswith("Tcp:"))
+                return int(counts[names.index("RetransSegs")])
+    return 0
+
+
 def free_addresses(count: int) -> list[str]:
     """Below the ports that the kernel hands out, so that no connection takes one first, and above a drill's own."""
     found: list[str] = []
@@ -75,9 +86,9 @@ class Drill(unittest.TestCase):
         self.rings.mkdir()
         self.scenario = self.folder / "show.toml"
 
-    def start(self, *arguments: object) -> "subprocess.Popen[str]":
+    def start(self, *arguments: object, stderr: int | None = None) -> "subprocess.Popen[str]":
         command = [PROGRAM, *map(str, arguments)]
-        process = self.enterContext(subprocess.Popen(command, stdout=subprocess.PIPE, text=True))
+        process = self.enterContext(subprocess.Popen(command, stdout=subprocess.PIPE, stderr=stderr, text=True))
         self.addCleanup(process.kill)
         return process
 
@@ -107,6 +118,18 @@ class Drill(unittest.TestCase):
     def test_a_power_loss_with_keys_and_strangers(self) -> None:
         faults = event(1.5, "power_loss", "node:busiest", for_s=1, disk="old") + event(1, "kill", "output:1", for_s=1)
         self.verdict_of(self.start_drill(f"duration_s = 4\n[cluster]\ntls = true\n{SHOW}{faults}", "--strangers", 30))
+
+    def test_a_distant_lossy_path_costs_nothing(self) -> None:
+        path = "rtt_ms = 20\nloss = 0.02\n"
+        far = f"[[machines]]\ncameras = 2\nbuffer_ms = 20\ndeclared_asymmetry_ms = 2\n{path}[[outputs]]\n{path}"
+        self.scenario.write_text(f"duration_s = 6\n{SHOW}{far}{event(2, 'power_loss', 'node:1', for_s=2)}")
+        drill = self.start("drill", self.scenario, "--dir", self.rings, "--json", stderr=subprocess.PIPE)
+        assert drill.stderr
+        network = next(line for line in drill.stderr if line.startswith("network: "))
+        print(network, end="")
+        if "real packets" in network:
+            wait_until(lambda: packets_resent_by(drill.pid, "agent-2") > 20)
+        self.assertGreater(self.verdict_of(drill)["figures"]["timely"]["whole"], 2000)
 
     def test_a_crash_fails_the_drill(self) -> None:
         drill = self.start_drill(f"duration_s = 4\n{SHOW}")

@@ -1,3 +1,4 @@
+#include <map>
 #include <memory>
 
 #include "apps/cli/subcommand.h"
@@ -49,17 +50,24 @@ Result<drill::DrillKeys> load_keys(const std::filesystem::path& file, bool encry
 Run configure_drill(CLI::App& app) {
   struct Arguments : PlanArguments, drill::DrillOptions {
     bool json = false;
+    std::string layer = "auto";
   };
+  static const std::map<std::string, drill::FaultLayer> layers{{"auto", drill::FaultLayer::automatic},
+                                                               {"packets", drill::FaultLayer::packets},
+                                                               {"sockets", drill::FaultLayer::sockets}};
   auto given = std::make_shared<Arguments>();
   given->declare(app);
   app.add_option("--record", given->record, kRecordHelp);
   app.add_flag("--json", given->json, "Print the verdict as JSON");
   app.add_option("--dir", given->folder, kFolderHelp);
+  app.add_option("--network", given->layer, "Make network faults on real packets, or imitate them above the sockets")
+      ->check(CLI::IsMember(layers));
   app.add_option("--strangers", given->strangers, "Hold this many idle or garbage connections to the nodes")
       ->check(CLI::Range(0, 20000));
   app.add_flag("--status", given->status, "Have each node serve its status page, and print where");
   app.add_flag("--verbose", given->verbose, "Show every process's log");
   return [given] {
+    given->network = layers.at(given->layer);
     return given->load()
         .and_then([&](const Plan& plan) { return drill::run_drill(plan, *given); })
         .map([&](const std::optional<Verdict>& verdict) {
