@@ -1,6 +1,7 @@
 #include "testbed/explore/draw.h"
 
 #include "testbed/explore/draw_faults.h"
+#include "testbed/explore/draw_paths.h"
 
 namespace framealign::sim {
 namespace {
@@ -109,7 +110,7 @@ void draw_gateways(Scenario& scenario) {
 
 }  // namespace
 
-Scenario draw_scenario(uint64_t seed) {
+Scenario draw_scenario(uint64_t seed, bool hard_paths) {
   Dice dice(seed, "explore");
   Scenario scenario;
   scenario.name = fmt::format("explore-{}", seed);
@@ -122,6 +123,7 @@ Scenario draw_scenario(uint64_t seed) {
   }
   draw_faults(dice, scenario);
   draw_gateways(scenario);
+  if (hard_paths) draw_ordinary_paths(scenario);
   return scenario;
 }
 

@@ -58,7 +58,8 @@ Result<> keep(const std::filesystem::path& folder, const Finding& finding) {
 
 Result<bool> explore(const ExploreOptions& options) {
   const auto scenario_for = [&](uint64_t n) {
-    Scenario scenario = options.scenario ? *options.scenario : draw_scenario(options.first_seed + n);
+    Scenario scenario =
+        options.scenario ? *options.scenario : draw_scenario(options.first_seed + n, options.hard_paths);
     scenario.seed = options.first_seed + n;
     return scenario;
   };

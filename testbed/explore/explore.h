@@ -12,6 +12,7 @@ struct ExploreOptions {
   uint64_t seeds = 1;
   size_t jobs = 1;
   std::optional<Scenario> scenario;  // run this one on each seed, and draw none
+  bool hard_paths = false;
   bool shrink = true;
   bool stop_at_first = false;
   std::optional<std::filesystem::path> keep;  // a folder for every failing seed's scenario, as drawn

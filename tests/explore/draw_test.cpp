@@ -11,7 +11,7 @@ constexpr uint64_t kSeeds = 2000;
 
 TEST(Draw, EveryScenarioIsValidAndSurvivesBeingPrinted) {
   for (uint64_t seed = 1; seed <= kSeeds; ++seed) {
-    const Scenario drawn = draw_scenario(seed);
+    const Scenario drawn = draw_scenario(seed, seed % 4 == 0);
     const Result<Scenario> parsed = parse_scenario(to_toml(drawn), "drawn");
     ASSERT_TRUE(parsed) << parsed.error() << "\n" << to_toml(drawn);
     ASSERT_TRUE(*parsed == drawn) << to_toml(drawn);
@@ -34,12 +34,13 @@ TEST(Draw, EveryEventMeetsEveryKindOfTargetThatItCan) {
 
 TEST(Draw, EveryKeyIsUsed) {
   std::string all;
-  for (uint64_t seed = 1; seed <= kSeeds; ++seed) all += to_toml(draw_scenario(seed));
+  for (uint64_t seed = 1; seed <= kSeeds; ++seed)
+    all += to_toml(draw_scenario(seed)) + to_toml(draw_scenario(seed, true));
   std::istringstream keys(
       "nodes drift_ppm link_mbps history_s count cameras fps mbps gop_frames keyframe_ratio keyframes_together "
       "b_frames phase wander_ppm encoder_drift_ppm buffer_ms buffer_jitter_ms rtt_ms asymmetry_ms "
       "declared_asymmetry_ms pick mode delay_ms start_s rewind_s repick_every_s for_s every_s disk from one_way "
-      "direction floor_ms queue_ms clean_share loss ms ppm");
+      "direction floor_ms queue_ms clean_share loss ms ppm loss_burst_ms link_queue_ms");
   for (std::string key; keys >> key;) EXPECT_NE(all.find("\n" + key + " = "), std::string::npos) << key;
 }
 

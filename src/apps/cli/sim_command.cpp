@@ -17,6 +17,7 @@ struct SimArguments {
   std::optional<uint64_t> explore;
   size_t jobs = std::max(1U, std::thread::hardware_concurrency());
   std::optional<std::string> keep;
+  bool paths = false;
   bool no_shrink = false;
   bool stop_at_first = false;
 };
@@ -49,6 +50,7 @@ Result<int> run_sim(const SimArguments& arguments) {
                        .seeds = *arguments.explore,
                        .jobs = arguments.jobs,
                        .scenario = scenario,
+                       .hard_paths = arguments.paths,
                        .shrink = !arguments.no_shrink,
                        .stop_at_first = arguments.stop_at_first,
                        .keep = arguments.keep})
@@ -75,6 +77,7 @@ Run configure(CLI::App& app) {
       ->check(CLI::Range(1, kMostJobs))
       ->needs(explore);
   app.add_option("--keep", arguments->keep, "Write each failing seed's scenario to this folder")->needs(explore);
+  app.add_flag("--paths", arguments->paths, "Draw shows on distant, lossy and narrow paths")->needs(explore);
   app.add_flag("--no-shrink", arguments->no_shrink, "Print the first failure as it was drawn")->needs(explore);
   app.add_flag("--stop-at-first", arguments->stop_at_first, "Stop at the first failure")->needs(explore);
   return [arguments] { return run_sim(*arguments); };
