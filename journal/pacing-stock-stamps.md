@@ -50,7 +50,8 @@ Leaving one grid is no evidence. So the rate is now measured, and the proof must
 rounding, six times with no burst between; or a rate within a crystal's error of a standard one, that is neither it nor any two-place decimal.
 The second lets a driver's precise stamps through.
 
-Stamps with no steady rate cannot be smoothed, and so are not believed. An overloaded encoder's look just the same.
+Stamps with no steady rate cannot be smoothed, and so are not believed. An overloaded encoder's look just the same. Judged by
+intervals alone, so did a sound camera's on a saturated machine. One that has been steady now stays so while its earliest stamps keep the period.
 
 ## A declared delay
 

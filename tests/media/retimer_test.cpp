@@ -121,6 +121,21 @@ TEST(DeclaredDelay, JitterStallsAndAVariableRateDoNoHarm) {
   }
 }
 
+TEST(Cadence, ABusyMachineIsNoVariableRate) {
+  std::mt19937_64 random(1);
+  const Duration period = FrameRate().period();
+  Cadence busy;
+  Cadence varying;
+  TimelineTime capture{};
+  for (int frame = 0; frame < 200; ++frame) {
+    busy.add(TimelineTime(frame * period + random() % 12000 * 1us));
+    varying.add(capture += 10ms + random() % 20000 * 1us);
+  }
+  EXPECT_FALSE(busy.read(96, 0s).value_or(Cadence::Reading{}).steady);
+  EXPECT_TRUE(busy.keeps_to(period, 96));
+  EXPECT_FALSE(varying.keeps_to(period, 96));
+}
+
 TEST(StampSmoother, ACameraThatLeavesOutManyFramesIsFollowed) {
   std::mt19937_64 random(1);
   const Duration period = FrameRate().period();
@@ -128,7 +143,7 @@ TEST(StampSmoother, ACameraThatLeavesOutManyFramesIsFollowed) {
   std::deque<Captured> out;
   std::vector<MachineTime> captures{MachineTime(1h)};
   for (int frame = 0; frame < 1000; ++frame) {
-    smoother.add({captures.back() + random() % 200 * 1us}, out);
+    smoother.add({captures.back() + random() % 200 * 1us + (frame % 9 == 8 ? 5ms : 0ms)}, out);
     captures.push_back(captures.back() + period * static_cast<int64_t>(1 + random() % 3));
     ASSERT_LT(frame - std::ssize(out), 13);
   }

@@ -1,6 +1,7 @@
 #include "media/timing/cadence.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <vector>
 
@@ -77,6 +78,17 @@ std::optional<Cadence::Reading> Cadence::read(size_t frames, Duration span) cons
   reading.steady = is_steady_at(reading.period);
   if (!reading.steady) reading.period = quick;
   return reading;
+}
+
+bool Cadence::keeps_to(Duration period, size_t frames) const {
+  frames = std::min(frames, stamps_.size());
+  std::array earliest{TimelineTime::max(), TimelineTime::max(), TimelineTime::max()};  // in each third
+  if (frames < earliest.size()) return false;
+  for (size_t back = 0; back < frames; ++back) {
+    TimelineTime& third = earliest[back * earliest.size() / frames];
+    third = std::min(third, stamps_[stamps_.size() - 1 - back] + period * static_cast<int64_t>(back));
+  }
+  return std::ranges::max(earliest) - std::ranges::min(earliest) < 2 * kUsualDelay;
 }
 
 FrameRate nominal_rate(std::optional<Cadence::Reading> reading, std::span<const std::optional<FrameRate>> stated) {

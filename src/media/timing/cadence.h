@@ -24,6 +24,8 @@ class Cadence {
   void add(TimelineTime pts);  // in capture order
   // Over the latest stamps: at least so many, spanning at least so long.
   std::optional<Reading> read(size_t frames, Duration span) const;
+  // Whether the earliest of the latest stamps still keep this period. On a busy machine, most of the rest may be late.
+  bool keeps_to(Duration period, size_t frames) const;
 
  private:
   std::deque<TimelineTime> stamps_;

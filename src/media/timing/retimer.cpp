@@ -146,7 +146,9 @@ void Retimer::judge_turns() {
 
 void Retimer::follow_cadence(const Turn& turn) {
   const auto reading = ++turns_ % kFramesBetweenReadings == 0 ? cadence_.read(kLaterFrames, kLaterSpan) : std::nullopt;
-  if (reading && reading->full) {
+  const bool only_busy = reading && !reading->steady && reading_.steady && software_stamps_ &&
+                         cadence_.keeps_to(reading_.period, 3 * kLaterFrames);
+  if (reading && reading->full && !only_busy) {
     // A camera that leaves out frames keeps its period, and so does one that is nearly as it was.
     const int64_t periods = std::max<int64_t>(nearest_periods(reading->period, reading_.period), 1);
     const Duration error = reading->period / periods - reading_.period;

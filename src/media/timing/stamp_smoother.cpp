@@ -107,16 +107,25 @@ bool StampSmoother::release_sparse(std::deque<Captured>& out) {
   bool sparse = false;
   for (size_t frame = 1; frame < held_.size(); ++frame) {
     const Duration interval = held_[frame] - held_[frame - 1];
-    if (held_[frame] - period_ * static_cast<int64_t>(frame) < held_.front() - kOnTime) return false;
     if (!is_whole_periods(interval, period_)) continue;
     ++whole;
     sparse = sparse || interval > period_ * 3 / 2;
   }
   if (!sparse || 2 * whole < held_.size()) return false;
-  // One late stamp puts two intervals off, so a frame needs either of its own to be whole.
-  const bool on_time =
-      (last_ && is_whole_periods(held_[0] - *last_, period_)) || is_whole_periods(held_[1] - held_[0], period_);
-  last_ = measured_from_ = held_.front();
+  // A stamp that is a little late goes on the last frame's periods, if a later stamp shows that those still hold.
+  MachineTime time = held_.front();
+  bool on_time = is_whole_periods(held_[1] - held_[0], period_);
+  const MachineTime last = last_.value_or(time);
+  const auto keeps_periods = [&](MachineTime stamp) { return is_whole_periods(stamp - last, period_); };
+  const MachineTime slot = last + (time + kOnTime - last) / period_ * longest_period_;
+  if (slot > last && time - slot < period_ / 2 && std::ranges::any_of(held_, keeps_periods)) {
+    time = std::min(time, slot);
+    on_time = true;
+  }
+  for (size_t frame = 1; frame < held_.size(); ++frame) {
+    if (held_[frame] - period_ * static_cast<int64_t>(frame) < time - kOnTime) return false;
+  }
+  last_ = measured_from_ = time;
   measured_frames_ = 0;
   out.push_back({*last_, on_time ? "" : kStampedLate});
   held_.pop_front();
