@@ -51,7 +51,6 @@ void Connection::open(Channel channel) {
   socket_.adopt(std::move(channel.socket));
   transport_ = std::move(channel.transport);
   peer_address_ = std::move(channel.peer_address);
-  carrier_facts_ = std::move(channel.carrier_facts);
   peer_ = std::move(channel.peer);
   peer_key_ = channel.peer_key;
   board_.on_opened(*this);
@@ -67,7 +66,6 @@ void Connection::send(uint8_t type, ByteView body, Bytes payload) {
 
 LinkFacts Connection::facts() {
   LinkFacts facts = transport_ && !local_ ? read_tcp_facts(socket_.handle()) : LinkFacts{};
-  if (carrier_facts_) facts = carrier_facts_();
   facts.unsent_bytes += queued_bytes();
   return facts;
 }

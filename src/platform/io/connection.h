@@ -70,7 +70,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::unique_ptr<Dialer> dialer_;
   WatchedSocket socket_;
   std::unique_ptr<Transport> transport_;  // only while open
-  std::function<LinkFacts()> carrier_facts_;
   std::string peer_address_;
   Identity peer_;
   std::optional<PeerKey> peer_key_;

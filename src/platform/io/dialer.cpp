@@ -1,7 +1,6 @@
 #include "platform/io/dialer.h"
 
 #include "platform/io/occasional_warning.h"
-#include "platform/io/srt_links.h"
 
 namespace framealign::io {
 namespace {
@@ -36,12 +35,6 @@ void Dialer::try_next(const std::string& last_error) {
     finish(tl::unexpected(last_error));
     return;
   }
-  if (tls_ != nullptr && !to_.is_local_socket() && links_use_srt()) {
-    Result<Channel> channel = dial_srt(loop_, untried_.front());
-    untried_.pop_front();
-    channel ? greet(std::move(*channel)) : try_next(channel.error());
-    return;
-  }
   const auto on_result = [this](asio::error_code error) {
     timeout_->cancel();
     if (error == asio::error::operation_aborted || !socket_.is_open()) {
@@ -73,11 +66,7 @@ void Dialer::try_next(const std::string& last_error) {
 
 void Dialer::on_connected() {
   tune_stream(socket_, to_.is_local_socket());
-  greet(Channel::plain(std::move(socket_), to_.text()));
-}
-
-void Dialer::greet(Channel channel) {
-  channel.peer_address = to_.text();
+  Channel channel = Channel::plain(std::move(socket_), to_.text());
   if (tls_ == nullptr || to_.is_local_socket()) {
     finish(std::move(channel));
     return;

@@ -18,7 +18,6 @@ class Dialer {
  private:
   void try_next(const std::string& last_error);
   void on_connected();
-  void greet(Channel channel);
   void finish(Result<Channel> channel);
 
   Loop& loop_;

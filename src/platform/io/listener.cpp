@@ -10,7 +10,6 @@
 #include "platform/io/local_user.h"
 #include "platform/io/occasional_warning.h"
 #include "platform/io/process_tuning.h"
-#include "platform/io/srt_links.h"
 
 namespace framealign::io {
 namespace {
@@ -69,9 +68,7 @@ class SocketListener final : public Listener {
     if (owns_file_) std::filesystem::permissions(at_.host, std::filesystem::perms{kOwnerAndGroup}, error);
     if (error || acceptor_.listen(Acceptor::max_listen_connections, error)) return failed();
     wait();
-    if (board_.tls() == nullptr || at_.is_local_socket() || !links_use_srt()) return {};
-    return listen_srt(loop_, endpoint, [this](Channel channel) { shake_hands(std::move(channel)); })
-        .map([this](std::unique_ptr<Listener> listener) { srt_ = std::move(listener); });
+    return {};
   }
 
  private:
@@ -148,7 +145,6 @@ class SocketListener final : public Listener {
   Address at_;
   Accept accept_;
   Acceptor acceptor_;
-  std::unique_ptr<Listener> srt_;
   bool owns_file_ = false;
   std::unique_ptr<Timer> pause_;
   OccasionalWarning shortage_;

@@ -31,7 +31,6 @@ struct Channel {
   std::unique_ptr<Transport> transport;
   Identity peer;
   std::optional<PeerKey> peer_key;
-  std::function<LinkFacts()> carrier_facts;  // if the socket is only the way to what crosses the network
 
   static Channel plain(Socket socket, std::string peer_address);
 };
