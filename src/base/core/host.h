@@ -36,6 +36,7 @@ struct LinkFacts {
   uint64_t packets_resent = 0;
   Duration round_trip{};  // smoothed
   Duration least_round_trip{};
+  bool speeding_up = false;  // it has a queue, but its congestion control has not yet found the path's limit
   // Since any data came, even behind a lost packet or unread. It is the most possible where the link cannot tell.
   Duration silence = Duration::max();
 };

@@ -228,7 +228,8 @@ struct SenderFigures {
   Duration queue{};       // how long the oldest frame that it owes has waited to leave
   uint64_t carried = 0;   // bytes a second, lately
   uint32_t loss_ppm = 0;  // of packets, lately
-  FRAMEALIGN_FIELDS(queue, carried, loss_ppm)
+  bool speeding_up = false;  // so the queue says nothing of what the path can carry
+  FRAMEALIGN_FIELDS(queue, carried, loss_ppm, speeding_up)
 
   double loss() const { return loss_ppm * 1e-6; }
   bool lossy() const { return loss_ppm >= 3000; }

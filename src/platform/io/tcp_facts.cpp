@@ -1,11 +1,23 @@
 #include "platform/io/tcp_facts.h"
 
 // The C library's tcp_info is shorter than the kernel's, and the two headers cannot meet in one file.
+#include <linux/inet_diag.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
 
 namespace framealign::io {
+namespace {
+
+bool bbr_is_starting_up(int socket) {
+  constexpr uint32_t kGainOfTwo = 2 << 8;
+  tcp_bbr_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket, IPPROTO_TCP, TCP_CC_INFO, &info, &size);
+  return size == sizeof info && info.bbr_pacing_gain > kGainOfTwo;
+}
+
+}  // namespace
 
 LinkFacts read_tcp_facts(int socket) {
   tcp_info info{};
@@ -21,6 +33,7 @@ LinkFacts read_tcp_facts(int socket) {
           .packets_resent = info.tcpi_total_retrans,
           .round_trip = std::chrono::microseconds(info.tcpi_rtt),
           .least_round_trip = std::chrono::microseconds(std::min(info.tcpi_min_rtt, info.tcpi_rtt)),
+          .speeding_up = info.tcpi_notsent_bytes > 0 && bbr_is_starting_up(socket),
           .silence = std::chrono::milliseconds(info.tcpi_last_data_recv)};
 }
 

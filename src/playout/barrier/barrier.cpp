@@ -200,6 +200,7 @@ class Barrier final : public Output, private Feeds::Observer {
   void on_view() {
     clock_->follow(follower_.view());
     feeds_.on_view();
+    for (const Feed* feed : to_add_) feeds_.connect_ahead(*feed);
     for (const Skip& skip : view().skips.items) learn(skip);
   }
 

@@ -294,7 +294,7 @@ bool CameraFetcher::no_slower_than_source(const Holder& holder, MachineTime now)
 void CameraFetcher::replace_source(const Holder& holder, MachineTime now) {
   if (!no_slower_than_source(holder, now)) return;
   // A source that is only queued keeps the camera. Otherwise outputs move together, and fill the next node's link.
-  const Duration queued = source_->silent(now) ? 0ns : source_->usual_wait() - 3 * source_->distance();
+  const Duration queued = source_->silent(now) ? 0ns : std::max(source_->usual_wait() - 3 * source_->distance(), source_->extra_lag(now));
   if (queued > kPromptLag && queued < kHopelessQueue) return;
   shun_time_ = now > shunned_until_ + kMostShun ? kLeastShun : std::clamp(2 * shun_time_, kLeastShun, kMostShun);
   shunned_until_ = now + shun_time_;

@@ -7,6 +7,7 @@ namespace framealign {
 namespace {
 
 constexpr Duration kRetransmitTimeout = 200ms;
+constexpr Duration kOrdinaryEncoder = 200ms;  // of the delay, what a frame has spent before it reaches a store
 constexpr double kBadLuck = 1e-4;  // that some packet has, every few seconds
 constexpr Duration kLossMemory = 30s;
 constexpr Duration kSettlingTime = 1s;     // of calm links, before they are given more
@@ -17,7 +18,7 @@ constexpr Duration kTimeToDrain = 600ms;
 
 // To notice, to ask, and to be answered, with the repairs that the unluckiest packet needs each way.
 Duration time_to_fail_over(const ReaderLink& link) {
-  const double repairs = std::log(kBadLuck) / std::log(std::min(link.figures().loss(), 0.5));
+  const double repairs = std::log(kBadLuck) / std::log(std::clamp(link.figures().loss(), kBadLuck, 0.5));
   return kRetransmitTimeout + from_seconds(to_seconds(link.distance()) * (3 + 2 * repairs));
 }
 
@@ -29,9 +30,9 @@ void Doubling::review(Host& host, Feeds& feeds, Duration delay, Duration long_qu
   double loss = 0;
   for (const auto& link : feeds.links()) {
     if (link->subscriptions == 0 || link->silent(now)) continue;
-    if (link->figures().lossy() && time_to_fail_over(*link) > delay / 2) needed_until_ = now + kLossMemory;
+    if (link->figures().lossy() && time_to_fail_over(*link) > delay - kOrdinaryEncoder) needed_until_ = now + kLossMemory;
     ++sending;
-    troubled += link->overloaded(long_queue, now) ? 1 : 0;
+    troubled += link->overloaded(long_queue, now) || link->lag(now) > time_to_fail_over(*link) / 2 + long_queue / 2 ? 1 : 0;
     loss += link->figures().loss();
   }
   loss /= static_cast<double>(std::max<size_t>(sending, 1));

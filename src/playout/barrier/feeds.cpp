@@ -109,6 +109,10 @@ void Feeds::place(Feed& feed) {
   feed.supply.place(stores);
 }
 
+void Feeds::connect_ahead(const Feed& feed) {
+  for (const Member* member : candidates_for(view_, feed.track.camera().name)) sets_.first().to(*member);
+}
+
 void Feeds::on_view() {
   const size_t before = sets_.first().members().size();
   if (!sets_.follow_view()) return;

@@ -66,6 +66,7 @@ class Feeds : private ReaderLink::Observer {
   const std::vector<Feed*>& active() const { return active_; }
 
   void on_view();
+  void connect_ahead(const Feed& feed);  // of its subscription, which waits for the clock
   void widen(Feed& feed, MachineTime now);
   bool at_every_member(const Feed& feed) const { return feed.supply.holders().size() >= view_.members.size(); }
   void advance(const Advance& credit, MachineTime now);

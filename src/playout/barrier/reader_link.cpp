@@ -60,7 +60,7 @@ bool ReaderLink::has_room(MachineTime now) const {
 }
 
 bool ReaderLink::overloaded(Duration long_queue, MachineTime now) const {
-  const Duration full_for = last_figures_ - last_room_;
+  const Duration full_for = last_figures_ - std::max(last_room_, last_speeding_up_);
   return !silent(now) && full_for > kTimeToMeasure &&
          figures_.queue > (full_for > kLastingQueue ? long_queue / 4 : long_queue);
 }
@@ -105,6 +105,7 @@ Result<> ReaderLink::handle(Message& message) {
       last_figures_ = last_message_;
       received_.note(received_bytes_, last_message_);
       if (figures_.queue < kShortQueue) last_room_ = last_message_;
+      if (figures_.speeding_up) last_speeding_up_ = last_message_;
     }
     if (!message.payload.empty()) last_progress_ = last_message_;
     return observer_.on_received(*this, body, message.payload);

@@ -78,6 +78,7 @@ class ReaderLink : public NodeLink {
   Duration handshake_round_trip_{};
   MachineTime last_figures_;
   MachineTime last_room_;
+  MachineTime last_speeding_up_ = MachineTime::min();
   MachineTime camera_moved_at_ = MachineTime::min();
   SenderFigures figures_;
   uint64_t received_bytes_ = 0;
