@@ -1,0 +1,24 @@
+#pragma once
+
+#include <optional>
+
+#include "base/core/host.h"
+
+namespace framealign {
+
+// The most that a socket may send each second. BBR ignores loss, so on a full link with a small buffer it goes on
+// losing a third of its packets, and some then need more repairs than a live frame has time for.
+class PacingCeiling {
+ public:
+  static constexpr double kLossOfAFullLink = 0.18;  // more than any path that is worth using loses by itself
+
+  bool review(const LinkFacts& facts, MachineTime now);  // whether it has changed
+  std::optional<double> bytes_per_second() const { return ceiling_; }
+
+ private:
+  LinkFacts before_;
+  std::optional<MachineTime> since_;
+  std::optional<double> ceiling_;
+};
+
+}  // namespace framealign
