@@ -26,7 +26,8 @@ bool TcpSteering::wants_restart(const LinkFacts& facts, MachineTime now) {
     patience_ = kFirstPatience;
   }
   const Duration run = restarted_at_ ? now - *restarted_at_ : Duration::max();
-  const bool held_back = !facts.speeding_up && facts.least_round_trip >= kNearPath && queued_since_ && now - *queued_since_ > patience_ &&
+  const bool held_back = !facts.speeding_up && facts.least_round_trip >= kNearPath && queued_since_ &&
+                         now - *queued_since_ > patience_ &&
                          run > std::max(kLeastSpacing, kRoundTripsToSpeedUp * facts.round_trip);
   if (!held_back && restarted_at_ && (run <= kLongestRun || facts.least_round_trip > kFarPath)) return false;
   // A queue that outlasts a restart is the path's own limit, and further ones would only lose packets.

@@ -225,9 +225,9 @@ struct Delivery {
 
 // What only the sending side of a link can know.
 struct SenderFigures {
-  Duration queue{};       // how long the oldest frame that it owes has waited to leave
-  uint64_t carried = 0;   // bytes a second, lately
-  uint32_t loss_ppm = 0;  // of packets, lately
+  Duration queue{};          // how long the oldest frame that it owes has waited to leave
+  uint64_t carried = 0;      // bytes a second, lately
+  uint32_t loss_ppm = 0;     // of packets, lately
   bool speeding_up = false;  // so the queue says nothing of what the path can carry
   FRAMEALIGN_FIELDS(queue, carried, loss_ppm, speeding_up)
 

@@ -292,9 +292,11 @@ bool CameraFetcher::no_slower_than_source(const Holder& holder, MachineTime now)
 }
 
 void CameraFetcher::replace_source(const Holder& holder, MachineTime now) {
-  if (!no_slower_than_source(holder, now)) return;
+  // Before its first frame, a camera's deadline is unknown and taken to be now, so the source has had no fair chance.
+  if (!no_slower_than_source(holder, now) || (deliveries_ == 0 && !source_->silent(now))) return;
   // A source that is only queued keeps the camera. Otherwise outputs move together, and fill the next node's link.
-  const Duration queued = source_->silent(now) ? 0ns : std::max(source_->usual_wait() - 3 * source_->distance(), source_->extra_lag(now));
+  const Duration queued =
+      source_->silent(now) ? 0ns : std::max(source_->usual_wait() - 3 * source_->distance(), source_->extra_lag(now));
   if (queued > kPromptLag && queued < kHopelessQueue) return;
   shun_time_ = now > shunned_until_ + kMostShun ? kLeastShun : std::clamp(2 * shun_time_, kLeastShun, kMostShun);
   shunned_until_ = now + shun_time_;

@@ -10,7 +10,7 @@ namespace {
 
 constexpr Duration kRetransmitTimeout = 200ms;
 constexpr Duration kOrdinaryEncoder = 200ms;  // of the delay, what a frame has spent before it reaches a store
-constexpr double kBadLuck = 1e-4;  // that some packet has, every few seconds
+constexpr double kBadLuck = 1e-4;             // that some packet has, every few seconds
 constexpr Duration kLossMemory = 30s;
 constexpr Duration kSettlingTime = 2s;     // of calm links, before they are given more
 constexpr Duration kRampTime = 3s;         // so that a link that is too small is only a little overfilled
@@ -32,14 +32,17 @@ void Doubling::review(Host& host, Feeds& feeds, Duration delay, Duration long_qu
   double loss = 0;
   for (const auto& link : feeds.links()) {
     if (link->subscriptions == 0 || link->silent(now)) continue;
-    if (link->figures().lossy() && time_to_fail_over(*link) > delay - kOrdinaryEncoder) needed_until_ = now + (on() ? kLossMemory : 0s);
+    if (link->figures().lossy() && time_to_fail_over(*link) > delay - kOrdinaryEncoder)
+      needed_until_ = now + (on() ? kLossMemory : 0s);
     ++sending;
-    troubled += link->overloaded(long_queue, now) || link->lag(now) > time_to_fail_over(*link) / 2 + long_queue / 2 ? 1 : 0;
+    troubled +=
+        link->overloaded(long_queue, now) || link->lag(now) > time_to_fail_over(*link) / 2 + long_queue / 2 ? 1 : 0;
     loss += link->figures().loss();
   }
   loss /= static_cast<double>(std::max<size_t>(sending, 1));
   const bool sheds = std::ranges::any_of(feeds.active(), [](const Feed* feed) { return feed->supply.shed(); });
-  const bool full = sheds || loss > PacingCeiling::kLossOfAFullLink || 2 * troubled > sending || (on() && loss > paths_loss_ + kLossOfAFullLink);
+  const bool full = sheds || loss > PacingCeiling::kLossOfAFullLink || 2 * troubled > sending ||
+                    (on() && loss > paths_loss_ + kLossOfAFullLink);
   if (full) may_begin_at_ = std::max(may_begin_at_, now + (on() ? kShortageMemory : kSettlingTime));
   if (now > needed_until_) may_begin_at_ = std::max(may_begin_at_, now + kSettlingTime);
 
