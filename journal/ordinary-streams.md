@@ -73,5 +73,5 @@ A clip is an ordinary file, so its samples wait in memory, up to 256 MB, until i
 - Starting every clip 4 s early would have been simpler than a second pass. But gaps from before its start would then be charged to it.
 - Dropping sound that *arrives* before the first keyframe is not enough, since pictures are sent in decode order and ahead of their
   time. A reader times a program by its least PTS, so sound that is *stamped* earlier must go too. Over 20 starts, cameras with and
-  without sound are then 3.9 ms apart at worst.
+  without sound are then 4 to 11 ms apart at worst, by how busy the machine is.
 - FFmpeg 5's parser gives H.264's rate in fields unless a decoder has been opened, so 60 fps was stated as 120 and disbelieved.

@@ -60,7 +60,7 @@ The first version tied the timeline to its quickest frame, and let that loosen b
 
 It now fits the line under the last 10 s of arrivals, with a slope of up to 1,500 ppm. Frames wait until four have come within 3 ms of it over
 0.4 s, and from then on until they or a later one arrive on it. Through stock ffmpeg over UDP, SRT at three latencies, RTSP and RTMP, the worst of
-7,700 frames was 1.6 ms off.
+7,700 frames was 1.6 ms off. In busier runs SRT reached 3.9 ms, probably because it times its delivery by one handshake.
 
 | Frames come steadily later | Right if the path slowed | Right if the camera dropped a frame that its stamps hide |
 | --- | --- | --- |

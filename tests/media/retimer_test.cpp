@@ -136,6 +136,12 @@ TEST(Cadence, ABusyMachineIsNoVariableRate) {
   EXPECT_FALSE(varying.keeps_to(period, 96));
 }
 
+TEST(Cadence, UnevenFirstFramesDoNotOverruleAStatedRate) {
+  const std::array<std::optional<FrameRate>, 1> stated{FrameRate{60, 1}};
+  EXPECT_EQ(nominal_rate(Cadence::Reading{.period = 12ms}, stated), stated[0]);
+  EXPECT_EQ(nominal_rate(Cadence::Reading{.period = 20ms, .steady = true}, stated), (FrameRate{50, 1}));
+}
+
 TEST(StampSmoother, ACameraThatLeavesOutManyFramesIsFollowed) {
   std::mt19937_64 random(1);
   const Duration period = FrameRate().period();

@@ -12,6 +12,7 @@ namespace {
 // time to show its sound, or when the rest seem to be absent.
 constexpr Duration kCamerasShowWithin = 3s;
 constexpr Duration kSameTick = 1ms;
+constexpr Duration kTicksKept = 3s;              // longer than any frame is given ahead of its time
 constexpr Duration kPictureShowsWithin = 700ms;  // of its sound, if there is one
 
 bool has_tracks(const Program& program) {
@@ -72,15 +73,20 @@ Sample TsBatcher::sample_of(Selection::Place place, const Frame& frame, const Vi
   if (place.track == 0) {
     source.missing.reset();
     shown = source.slots.pick(header);
-    // Cameras must have the very same nanosecond for one tick, though their agents may know the beat a little
-    // differently.
-    const ClusterTime tick = next_tick(view, header.rate, shown - header.rate.period() / 2);
-    if (std::chrono::abs(tick - shown) < kSameTick) shown = tick;
+    if (shown != header.tick) shown = next_tick(view, header.rate, shown - header.rate.period() / 2);
+    shown = as_first_given(shown);
   }
   Sample sample = source.clocks[place.track].next(header, frame.payload, to_ticks(shown.time_since_epoch(), kTsTick),
                                                   to_ticks(header.rate.period(), kTsTick));
   sample.track = place.track;
   return sample;
+}
+
+// Cameras must have the very same nanosecond for one tick, though the beat may be revised between their frames.
+ClusterTime TsBatcher::as_first_given(ClusterTime tick) {
+  ticks_.erase(ticks_.begin(), ticks_.lower_bound(tick - kTicksKept));
+  const auto near = ticks_.lower_bound(tick - kSameTick);
+  return near != ticks_.end() && *near < tick + kSameTick ? *near : *ticks_.insert(tick).first;
 }
 
 void TsBatcher::note_gap(const Gap& gap) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -32,6 +33,7 @@ class TsBatcher {
 
   bool learn_format(Selection::Place place, const Frame& frame, ClusterTime instant);
   Sample sample_of(Selection::Place place, const Frame& frame, const View& view);
+  ClusterTime as_first_given(ClusterTime tick);
   void note_gap(const Gap& gap);
   bool warmed_up(ClusterTime instant);
 
@@ -40,6 +42,7 @@ class TsBatcher {
   std::vector<Program> programs_;
   std::shared_ptr<const std::vector<Program>> announced_;
   std::vector<Source> sources_;
+  std::set<ClusterTime> ticks_;
   std::optional<ClusterTime> start_;
 };
 

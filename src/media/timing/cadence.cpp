@@ -13,8 +13,8 @@ constexpr Duration kUsualDelay = 1500us;
 constexpr Duration kShortestPeriod = 2ms;  // closer stamps are from a burst
 constexpr Duration kLongestPeriod = 100s;
 constexpr size_t kBaselineFrames = 30;
-constexpr double kSameRate = 0.005;  // wider than the step from 60 to 59.94, and than a short measurement's error
-constexpr double kRoomInVariableRate = 1.15;
+constexpr double kSameRate = 0.005;        // wider than the step from 60 to 59.94, and than a short measurement's error
+constexpr double kRoomInVariableRate = 2;  // late stamps, too, make some intervals short
 
 Duration quantile(std::vector<Duration> values, size_t one_in) {
   const auto chosen = values.begin() + static_cast<ptrdiff_t>(values.size() / one_in);

@@ -169,11 +169,15 @@ void Retimer::follow_cadence(const Turn& turn) {
 // A slower camera only leaves ticks empty. One that is faster would have two frames on a tick.
 bool Retimer::contradicts_rate(const Cadence::Reading& reading) const {
   const Duration period = rate().period();
-  if (!reading.steady) return reading.period < period * 3 / 4;
+  if (!reading.steady) return reading.period < period / 2;
   if (reading.period < period * 19 / 20) return true;
-  // The first frames may have been too few to tell 60 from 59.94.
-  const bool is_near = std::chrono::abs(reading.period - period) < period / kSameRate;
-  return is_near && rate_ != options_.rate && rate_ != stated_rate_ && nominal_rate(reading, {}) != rate_;
+  // The first frames may have been too few to tell 60 from 59.94, or too uneven to tell anything.
+  const bool was_stated = rate_ == options_.rate || rate_ == stated_rate_;
+  const bool leaves_frames_out = reading.period > period * 3 / 2 && is_whole_periods(reading.period, period);
+  const FrameRate measured = nominal_rate(reading, {});
+  const bool is_odd = measured.seconds == 100;  // its last place is noise
+  const bool differs = is_odd ? reading.period > period + period / kSameRate : measured != rate_;
+  return !was_stated && !leaves_frames_out && differs;
 }
 
 bool Retimer::needs_new_rate() const {
