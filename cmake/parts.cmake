@@ -24,13 +24,14 @@ function(framealign_tests name)
   gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES LABELS ${name})
 endfunction()
 
-# Makes each test_*.py of this folder a test with the CTest label NAME. They find the build in $FRAMEALIGN_BUILD.
+# Makes each test_*.py of this folder a test with the CTest labels NAME and real_time.
+# They find the build in $FRAMEALIGN_BUILD.
 function(framealign_python_tests name)
   file(GLOB scripts CONFIGURE_DEPENDS test_*.py)
   foreach(script IN LISTS scripts)
     get_filename_component(stem ${script} NAME_WE)
     add_test(NAME ${name}.${stem} COMMAND /usr/bin/python3 -B ${script} -v)
-    set_tests_properties(${name}.${stem} PROPERTIES LABELS ${name} ENVIRONMENT
+    set_tests_properties(${name}.${stem} PROPERTIES LABELS "${name};real_time" ENVIRONMENT
       "FRAMEALIGN_BUILD=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/support:${PROJECT_BINARY_DIR}/python")
   endforeach()
 endfunction()
