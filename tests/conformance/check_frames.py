@@ -131,15 +131,16 @@ def owed_live(frame: Frame, view: View, excuses: Excuses) -> str | None:
     # An automatic delay must leave time for every steady camera that the greatest delay would.
     if view.output.auto_delay and frame.ready_at - capture <= camera.latency + STEADY_WITHIN:
         earliest_due += capture + view.output.delay - due
-    paths, output = excuses.paths, view.output
+    waited = excuses.waited_for_cores(frame, latest_due)
+    paths, output, excuses = excuses.paths, view.output, excuses.planned
     if paths.no_room(output.name, frame, latest_due):
         return None
     way_out = output.round_trip + paths.hold_up(output, capture, latest_due)
     way_in = frame.machine.round_trip + paths.hold_up(frame.machine, capture, latest_due)
-    margin = earliest_due - frame.ready_at - way_in - way_out
+    margin = earliest_due - frame.ready_at - way_in - way_out - waited
     if excuses.machine(frame.machine.name, capture, latest_due) or paths.no_room(frame.machine.name, frame, latest_due):
         # Whatever befell its machine, an early acknowledgement proves that it reached a node in time.
-        proven = acknowledged_in_time(frame, due - way_out) and not view.unsynced(frame)
+        proven = acknowledged_in_time(frame, due - way_out - waited) and not view.unsynced(frame)
         return "timely" if proven and not excuses.outage(capture, latest_due) else None
     if excuses.outage(capture, latest_due):
         return "no majority" if margin >= TIMELY_BY and excuses.lone_node(capture, latest_due) else None

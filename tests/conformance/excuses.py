@@ -1,12 +1,12 @@
-"""The only things that excuse a missed promise, as docs/promises.md lists them. One node's fault is not among them."""
+"""The only things that excuse a missed promise, as docs/conformance.md lists them. One node's fault is not one."""
 import bisect
 import itertools
 from collections import defaultdict
 
 from .cue import NEVER
 from .ledger import SPOOLED_WITHIN, Frame, Ledger, View, of_kind
-from .paths import Paths, is_brief_outage
-from .plan import GATEWAYS, LOCAL_GATEWAY, Output
+from .paths import CUTS, Paths, is_brief_outage
+from .plan import GATEWAYS, LOCAL_GATEWAY, Machine, Output
 from .record import Fault, Moved
 from .starvation import EVERYTHING
 from .wire import MS, SECOND
@@ -19,6 +19,7 @@ RESUMES_WITHIN = 2 * SECOND
 # An output cannot tell more closely when its link stopped.
 LAPSE_DOUBT = 200 * MS
 STALL = 500 * MS
+LONGEST_WAIT = 10 * SECOND  # For a core.
 # Frames travel to an output this long before they are due.
 LEAD = 250 * MS
 # A group that comes this long after it was due is still fit to use.
@@ -55,21 +56,35 @@ class Excuses:
         plan = ledger.plan
         self._ledger = ledger
         self.paths = Paths(ledger)
+        self.planned = Excuses(ledger, starvation=False) if starvation else self
         clients = {machine.name for machine in plan.machines} | {output.name for output in plan.outputs}
         nodes = [name for name in self._faults if name not in {*clients, *GATEWAYS, EVERYTHING}]
+        self._waits = {machine.name: sorted((fault.end, fault.start) for name in (machine.name, *nodes, EVERYTHING)
+                                            for fault in self._faults[name] if fault.kind == "starved")
+                       for machine in plan.machines}
         self._outages = Spans(self._find_outages(nodes, settled=False))
         self._unsettled = Spans(self._find_outages(nodes, settled=True))
         self._node_faults = Spans([span for node in nodes for span in self._spans(node, NODE_RECOVERS)])
         self._lone_spans = self._find_lone_spans(nodes)
         self._machines = {machine.name: Spans(self._spans(machine.name, MACHINE_RECOVERS)) for machine in plan.machines}
         self._processes = {output.name: Spans(self._spans(output.name, OUTPUT_RECOVERS)) for output in plan.outputs}
-        self._clocks = {machine.name: Spans(self._spans(machine.name, MACHINE_RECOVERS, but="throttle"))
-                        for machine in plan.machines}
+        self._clocks = {machine.name: Spans(self._clock_spans(machine)) for machine in plan.machines}
         self._outputs = {output.name: Spans([(0, NEVER)] if output.nap else self._spans(output.name, OUTPUT_RECOVERS)
                                             + self._gateway_spans(output)) for output in plan.outputs}
         self._stopped = {output.name: Spans(self._spans(output.name, 0)) for output in plan.outputs}
         self._cameras = Spans(self._find_silences(ledger) + [
             span for machine in plan.machines for span in self._spans(machine.name, MACHINE_RECOVERS)])
+
+    def _clock_spans(self, machine: Machine) -> list[Span]:
+        """A clock coasts through a cut of a minute, unless its agent is new, or so far away that it has no room to."""
+        faults = self._faults[machine.name]
+        spans = self._spans(machine.name, MACHINE_RECOVERS, but=(*CUTS, "throttle"))
+        for cut in [fault for fault in faults if fault.kind in CUTS]:
+            starts = [cut.start] if machine.round_trip else [
+                death.start for death in faults
+                if death.kind in FORGETFUL and death.start <= cut.end and cut.start <= death.end + MACHINE_RECOVERS]
+            spans += [(start, cut.end + MACHINE_RECOVERS) for start in starts]
+        return spans
 
     def _gateway_spans(self, output: Output) -> list[Span]:
         """A client with one gateway shares its faults. One that can move has only the time to leave its own."""
@@ -94,10 +109,10 @@ class Excuses:
                       if after.at - before.at > STALL or after.life != before.life]
         return spans
 
-    def _spans(self, target: str, recovery: int, but: str = "") -> list[Span]:
+    def _spans(self, target: str, recovery: int, but: tuple[str, ...] = ()) -> list[Span]:
         """A starved process has nothing to recover: it only waited."""
         return [(fault.start, fault.end + (0 if fault.kind == "starved" else recovery))
-                for fault in self._faults[target] + self._faults[EVERYTHING] if fault.kind != but]
+                for fault in self._faults[target] + self._faults[EVERYTHING] if fault.kind not in but]
 
     def _find_outages(self, nodes: list[str], settled: bool) -> list[Span]:
         """Frames must flow 2 s after enough nodes are ready again. Beats take longer to be `settled`."""
@@ -134,6 +149,14 @@ class Excuses:
                     spans.append((start, min(end, trouble_start)))
                     start = max(start, trouble_end)
         return [(start, end) for start, end in spans if start < end]
+
+    def waited_for_cores(self, frame: Frame, until: int) -> int:
+        """How long its agent and the nodes did, if that held it up at all. One starved node holds nothing up."""
+        if self is self.planned or not self.source(frame, until):
+            return 0
+        waits = self._waits[frame.machine.name]
+        near = waits[bisect.bisect(waits, (frame.sent.capture, 0)):bisect.bisect(waits, (until + LONGEST_WAIT, 0))]
+        return sum(end - start for end, start in near if start <= until)
 
     def lone_node(self, start: int, end: int) -> bool:
         """This takes an outage's excuse away: the show must go on, and nothing may be acknowledged."""
@@ -174,7 +197,6 @@ class Excuses:
         return self._unsettled.touch(start, end)
 
     def clock(self, frame: Frame, until: int) -> bool:
-        """A narrow link delays frames, but its machine's clock coasts for longer than any part throttles one."""
         start = frame.sent.capture
         return self._clocks[frame.machine.name].touch(start, until) or self.outage(start, until)
 

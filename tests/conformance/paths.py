@@ -8,6 +8,7 @@ from .plan import SEATS, Machine, Output, nanoseconds
 from .record import Fault
 from .wire import MS, SECOND
 
+CUTS = ("cut", "mute", "deafen")
 ROUND_TRIPS_TO_RESEND = 4
 BRIEF_OUTAGE_S = 0.5
 TIME_TO_APPLY = 150 * MS
@@ -27,7 +28,7 @@ class Shortage(NamedTuple):
 
 
 def is_brief_outage(fault: Fault, ledger: Ledger) -> bool:
-    return fault.kind in ("cut", "mute", "deafen") and fault.target not in SEATS and any(
+    return fault.kind in CUTS and fault.target not in SEATS and any(
         (event.kind, event.target) == fault[:2] and event.for_s <= BRIEF_OUTAGE_S
         and fault.end - fault.start <= nanoseconds(event.for_s) + TIME_TO_APPLY for event in ledger.plan.events)
 

@@ -236,7 +236,7 @@ class PlantedFaults(unittest.TestCase):
         self.expect("timely")
 
     def test_a_machines_fault_does_not_excuse_a_frame_that_was_acknowledged_in_time(self) -> None:
-        self.fault("cut", "m", 1, 2)
+        self.fault("pause", "m", 1, 2)
         for output in "live", "recorder":
             self.withhold(output, LAST_OF_GOP, "unsynced")
         self.expect()
@@ -267,6 +267,15 @@ class PlantedFaults(unittest.TestCase):
         self.fault("starved", "live", 3.5, 3.6)
         self.expect()
 
+    def test_starved_nodes_excuse_only_the_time_that_they_waited(self) -> None:
+        self.withhold("live", LAST_OF_GOP)
+        for node in SEATS:
+            self.fault("starved", node, 2.5, 2.6)
+        self.expect("timely")
+        for node in SEATS:
+            self.fault("starved", node, 2.6, 3.5)
+        self.expect()
+
     def test_a_source_that_is_blamed_for_an_outputs_pause(self) -> None:
         self.fault("pause", "live", 3, 4)
         self.withhold("live", LAST_OF_GOP)
@@ -291,8 +300,9 @@ class PlantedFaults(unittest.TestCase):
         self.fault("kill", "b", 0, 6)
         self.expect("timely")
 
-    def test_a_throttle_does_not_excuse_a_clock(self) -> None:
+    def test_a_throttle_or_a_cut_does_not_excuse_a_clock(self) -> None:
         self.fault("throttle", "m", 1, 3)
+        self.fault("cut", "m", 1, 3)
         for output in "live", "recorder":
             self.withhold(output, LAST_OF_GOP, "unsynced")
         self.expect("recorded")
