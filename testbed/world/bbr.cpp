@@ -92,6 +92,7 @@ class Bbr final : public CongestionControl {
     if (mode_ == Mode::cruising) pace(1);
   }
 
+  bool starting_up() const override { return mode_ == Mode::starting; }
   double pacing_rate() const override { return pacing_rate_; }
 
  private:

@@ -38,6 +38,7 @@ class CongestionControl {
   virtual void on_recovery_ended(bool needless) = 0;
   virtual void on_timeout() = 0;
   virtual void on_idle_ended(Duration idle, Duration retransmit_wait) = 0;
+  virtual bool starting_up() const { return false; }
   virtual double pacing_rate() const = 0;  // packets a second; 0 sends as fast as the window allows
 };
 

@@ -46,7 +46,9 @@ void Stream::flush() {
   open_window();
   if (!flow_ || !from_.world().tcp.bbr) return;
   const MachineTime now = from_.clock.now();
-  if (steering_.review_due(now) && steering_.wants_restart(facts(), now)) flow_->restart_congestion_control();
+  if (!steering_.review_due(now)) return;
+  const TcpSteering::Order order = steering_.review(facts(), now);
+  if (order != TcpSteering::Order::none) flow_->restart_congestion_control(order == TcpSteering::Order::restart_bbr);
 }
 
 size_t Stream::queued_bytes() const {

@@ -44,7 +44,7 @@ TcpFlow::TcpFlow(Computer& from, Computer& to, Ends& ends, uint64_t position, Du
       arrive_(scheduler_, *this),
       delayed_ack_(scheduler_, *this),
       take_ack_(scheduler_, *this) {
-  restart_congestion_control();
+  restart_congestion_control(from.world().tcp.bbr);
 }
 
 Duration TcpFlow::idle_round_trip(const Computer& one, const Computer& other) {
@@ -54,8 +54,8 @@ Duration TcpFlow::idle_round_trip(const Computer& one, const Computer& other) {
   return std::max(sum, kLeastRoundTrip);
 }
 
-void TcpFlow::restart_congestion_control() {
-  control_ = from_.world().tcp.bbr ? make_bbr(scheduler_, state_) : make_cubic(scheduler_, state_);
+void TcpFlow::restart_congestion_control(bool bbr) {
+  control_ = bbr ? make_bbr(scheduler_, state_) : make_cubic(scheduler_, state_);
 }
 
 void TcpFlow::add_to(LinkFacts& facts) const {
@@ -63,6 +63,7 @@ void TcpFlow::add_to(LinkFacts& facts) const {
   facts.in_flight_bytes = sent_end_ - facts.delivered_bytes;
   facts.packets_sent += packets_sent_;
   facts.packets_resent += packets_resent_;
+  facts.speeding_up = facts.unsent_bytes > 0 && control_->starting_up();
   facts.round_trip = state_.round_trip;
   facts.least_round_trip = state_.least_round_trip;
 }

@@ -29,9 +29,9 @@ class TcpFlow {
   static Duration idle_round_trip(const Computer& one, const Computer& other);
 
   void send();
-  void restart_congestion_control();
-  void on_read();      // the receiver has emptied its socket,
-  void acknowledge();  // or is sending something of its own
+  void restart_congestion_control(bool bbr);  // or else CUBIC, which stands for Reno too
+  void on_read();                             // the receiver has emptied its socket,
+  void acknowledge();                         // or is sending something of its own
   bool idle() const { return bursts_.empty() && lost_.empty(); }
   void add_to(LinkFacts& facts) const;
 

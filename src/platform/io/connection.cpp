@@ -206,9 +206,10 @@ void Connection::deliver(Message& message) {
 bool Connection::begin_writing() {
   writing_ = transport_ && !cannot_write_;
   const MachineTime now = board_.loop().turn_began();
-  if (writing_ && steering_ && steering_->review_due(now) &&
-      steering_->wants_restart(read_tcp_facts(socket_.handle()), now)) {
-    restart_congestion_control(socket_.handle());
+  if (writing_ && steering_ && steering_->review_due(now)) {
+    const TcpSteering::Order order = steering_->review(read_tcp_facts(socket_.handle()), now);
+    if (order != TcpSteering::Order::none)
+      restart_congestion_control(socket_.handle(), order == TcpSteering::Order::use_reno);
   }
   if (writing_) queue_.promote();
   return writing_;

@@ -61,10 +61,10 @@ void prepare_stream(int socket) {
 }
 
 // Asking for the algorithm that is in use changes nothing. Reno is allowed everywhere.
-void restart_congestion_control(int socket) {
-  if (use_congestion_control(socket, "bbr") && use_congestion_control(socket, "reno")) {
-    use_congestion_control(socket, "bbr");
-  }
+void restart_congestion_control(int socket, bool with_reno) {
+  if (!use_congestion_control(socket, "bbr") || !use_congestion_control(socket, "reno")) return;
+  use_congestion_control(socket, "bbr");  // which also lifts the limit on slow start
+  if (with_reno) use_congestion_control(socket, "reno");
 }
 
 bool stays_in_this_machine(const Socket& socket) {
