@@ -4,7 +4,7 @@
 no netem, and there may be no root or user namespaces. The show moves 12 Gbps over loopback, and its picture freeze is
 judged against 16.7 ms, so the machinery must cost next to nothing.
 
-**Options.** Only the last was built.
+**Options.** Only the last was built at first. Small shows now run on [real packets](links-that-tell-the-truth.md) where they can.
 
 | Option | Why not |
 | --- | --- |
