@@ -17,6 +17,8 @@ static_assert(kMaxDelay + 2 * kHalfWindow < kMaxLiveAge);
 // A machine that is cut off for 60 s loses nothing. It then needs a little longer to reconnect.
 inline constexpr Duration kLeastHistory = 75s;
 inline constexpr Duration kDefaultHistory = 2min;  // what rings and backlogs grow to hold, unless given a size
+// Past this round trip, an idle link takes a good part of a frame's time to spare to reach a show's rate.
+inline constexpr Duration kFarPath = 15ms;
 // A store may keep a live frame back for this part of its time to spare, to send it together with others.
 constexpr Duration longest_batching(Duration time_to_spare) { return std::min(time_to_spare, kMaxLiveAge) / 8; }
 

@@ -12,6 +12,7 @@ class WriterLink : public NodeLink {
 
   void maintain(MachineTime now) {
     NodeLink::maintain(now);
+    warm_up(now);
     note_sent(now);
   }
   void put(uint32_t slot, const Entry& entry, bool live, MachineTime now, ArrivalAge age = kNoAge) {
@@ -45,6 +46,8 @@ class WriterLink : public NodeLink {
   }
 
  private:
+  // A far link is filled with padding as it opens, or a camera's first frames would wait for TCP to speed up.
+  void warm_up(MachineTime now);
   void note_sent(MachineTime now) {
     if (up() && sent() > noted_) lag_.asked(noted_ = sent(), now);
   }

@@ -36,7 +36,7 @@ WriterSession::~WriterSession() {
 Result<> WriterSession::on_message(Message& message) {
   ++receipt_.received;
   if (silent_) set_silent(false);
-  return wire::dispatch<Put, Relay, Expect, Account, Heartbeat, Claim, Release, Dropped, Survey>(
+  return wire::dispatch<Put, Relay, Expect, Account, Heartbeat, Claim, Release, Dropped, Survey, Padding>(
       message, [&](const auto& body) { return handle(body, message.payload); });
 }
 

@@ -48,6 +48,7 @@ class WriterSession : public Session, private Store::Writer {
   Result<> handle(const Dropped& dropped, Bytes& payload);
   Result<> handle(const Survey& survey, Bytes& payload);
   Result<> handle(const Heartbeat& heartbeat, Bytes& payload);
+  static Result<> handle(const Padding& /*padding*/, Bytes& /*payload*/) { return {}; }
 
   Result<> take(const Put& put, Bytes& payload, const Relay* relay);
   void confirm_expected();

@@ -203,14 +203,18 @@ void Connection::deliver(Message& message) {
   if (handler_ != nullptr && !board_.intercept(*this, message)) handler_->on_message(message);
 }
 
+void Connection::steer(MachineTime now) {
+  if (!steering_->review_due(now)) return;
+  const LinkFacts facts = read_tcp_facts(socket_.handle());
+  const TcpSteering::Order order = steering_->review(facts, now);
+  if (order != TcpSteering::Order::none)
+    restart_congestion_control(socket_.handle(), order == TcpSteering::Order::use_reno);
+  if (ceiling_.review(facts, now)) limit_pacing(socket_.handle(), ceiling_.bytes_per_second());
+}
+
 bool Connection::begin_writing() {
   writing_ = transport_ && !cannot_write_;
-  const MachineTime now = board_.loop().turn_began();
-  if (writing_ && steering_ && steering_->review_due(now)) {
-    const TcpSteering::Order order = steering_->review(read_tcp_facts(socket_.handle()), now);
-    if (order != TcpSteering::Order::none)
-      restart_congestion_control(socket_.handle(), order == TcpSteering::Order::use_reno);
-  }
+  if (writing_ && steering_) steer(board_.loop().turn_began());
   if (writing_) queue_.promote();
   return writing_;
 }

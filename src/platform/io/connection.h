@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "base/core/pacing_ceiling.h"
 #include "base/core/tcp_steering.h"
 #include "platform/io/inbox.h"
 #include "platform/io/message_reader.h"
@@ -61,6 +62,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
  private:
   size_t weigh(size_t bytes) const;
   void want_write();
+  void steer(MachineTime now);
   void await_input();
   void unpin_later();
   void deliver(Message& message);
@@ -83,6 +85,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::optional<std::string> violation_;  // after one, the stream is read and thrown away
 
   std::optional<TcpSteering> steering_;  // if it crosses a network
+  PacingCeiling ceiling_;
   SendQueue queue_;
   size_t held_bytes_ = 0;  // by the transport, after the last write
   Flow write_flow_ = Flow::open;

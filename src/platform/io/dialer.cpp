@@ -5,7 +5,9 @@
 namespace framealign::io {
 namespace {
 
-constexpr Duration kConnectTimeout = 5s;
+// The kernel would wait a second to repeat a lost request, so each address gets a few tries of rising patience.
+constexpr Duration kFirstPatience = 300ms;
+constexpr Duration kLastPatience = 8 * kFirstPatience;
 
 }  // namespace
 
@@ -14,6 +16,7 @@ Dialer::Dialer(Loop& loop, const TlsContext* tls, Address to, ChannelCallback do
       tls_(tls),
       to_(std::move(to)),
       done_(std::move(done)),
+      patience_(kFirstPatience),
       socket_(loop.context()),
       timeout_(loop.make_timer([this] { socket_.close(); })) {
   if (to_.is_local_socket()) {
@@ -38,6 +41,8 @@ void Dialer::try_next(const std::string& last_error) {
   const auto on_result = [this](asio::error_code error) {
     timeout_->cancel();
     if (error == asio::error::operation_aborted || !socket_.is_open()) {
+      if (patience_ < kLastPatience) untried_.push_front(trying_);
+      patience_ = patience_ < kLastPatience ? 2 * patience_ : kFirstPatience;
       try_next("no answer");
     } else if (error) {
       try_next(error.message());
@@ -60,8 +65,9 @@ void Dialer::try_next(const std::string& last_error) {
   socket_.async_connect(untried_.front(), lifetime_.guard([this, on_result](asio::error_code error) {
     loop_.defer(lifetime_.guard([on_result, error] { on_result(error); }));
   }));
+  trying_ = untried_.front();
   untried_.pop_front();
-  timeout_->set(loop_.now() + kConnectTimeout);
+  timeout_->set(loop_.now() + patience_);
 }
 
 void Dialer::on_connected() {

@@ -25,6 +25,8 @@ class Dialer {
   Address to_;
   ChannelCallback done_;
   std::deque<Endpoint> untried_;
+  Endpoint trying_;
+  Duration patience_;
   Socket socket_;
   std::unique_ptr<Timer> timeout_;
   std::unique_ptr<Handshake> handshake_;

@@ -67,6 +67,11 @@ void restart_congestion_control(int socket, bool with_reno) {
   if (with_reno) use_congestion_control(socket, "reno");
 }
 
+void limit_pacing(int socket, std::optional<double> bytes_per_second) {
+  const uint64_t limit = bytes_per_second ? static_cast<uint64_t>(*bytes_per_second) : UINT64_MAX;
+  setsockopt(socket, SOL_SOCKET, SO_MAX_PACING_RATE, &limit, sizeof limit);
+}
+
 bool stays_in_this_machine(const Socket& socket) {
   asio::error_code ignored;
   const Endpoint here = socket.local_endpoint(ignored);

@@ -48,6 +48,7 @@ inline bool is_out_of_resources(int error) {
 Result<Socket> adopt_socket(Loop& loop, const Socket::protocol_type& protocol, int handle);
 void prepare_stream(int socket);                              // before it connects or listens
 void restart_congestion_control(int socket, bool with_reno);  // with BBR, where the system allows it
+void limit_pacing(int socket, std::optional<double> bytes_per_second);
 bool stays_in_this_machine(const Socket& socket);
 void tune_stream(Socket& socket, bool local);
 

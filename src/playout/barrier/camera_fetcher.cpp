@@ -215,7 +215,10 @@ MachineTime CameraFetcher::chance_ends(const Holder& holder, MachineTime since, 
   const bool silent = store.silent(now);
   const bool live = needed_by != MachineTime::max();
   const Duration batching = live && needed_by > since ? longest_batching(needed_by - since) : 0ns;
-  const Duration delay = silent ? 0ns : batching + std::min(store.usual_wait(), kHopelessQueue);
+  // A store that has answered a later credit without the frame does not have it, however far away it is.
+  const Duration until_it_says = store.extra_lag(now) + store.figures().queue + kAdvanceInterval;
+  const Duration usual = batching + std::min(store.usual_wait(), kHopelessQueue);
+  const Duration delay = silent ? 0ns : store.far() && holder.asked.empty() ? std::min(usual, until_it_says) : usual;
   const MachineTime end = std::clamp(needed_by, since + kLeastGrace, since + grace + delay);
   return silent || store.has_room(now) || another_has_room(holder, now) ? end : std::max(end, now + kFetchTimeout);
 }
@@ -269,8 +272,8 @@ std::vector<CameraFetcher::Holder*> CameraFetcher::best_first(MachineTime now) {
   holders.reserve(holders_.size());
   for (Holder& holder : holders_) holders.push_back(&holder);
   std::ranges::stable_sort(holders, {}, [&](const Holder* holder) {
-    return std::tuple(holder->store->silent(now), std::max(holder->store->wait(now), kPromptLag),
-                      holder->store != source_, holder->store->load());
+    return std::tuple(holder->store->silent(now), !holder->store->takes_another_camera(now),
+                      std::max(holder->store->wait(now), kPromptLag), holder->store != source_, holder->store->load());
   });
   return holders;
 }

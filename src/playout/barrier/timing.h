@@ -10,8 +10,6 @@ namespace framealign {
 // A live output takes each frame as soon as a store has it, since all its time to spare may be needed. Its credit
 // reaches this far into the future, so that frames keep coming while its requests are held up.
 inline constexpr Duration kCreditAhead = 1s;
-// Past this round trip, an idle link takes a good part of a frame's time to spare to reach a show's rate.
-inline constexpr Duration kFarPath = 15ms;
 inline constexpr Duration kAdvanceInterval = 50ms;
 // A frame that one store has noticed and the source has not delivered is fetched by this long before it is due.
 inline constexpr Duration kFetchBeforeDue = 90ms;
