@@ -14,6 +14,7 @@ TICKS_PER_SECOND = 90_000
 ANCHOR_ERROR = 100_000
 FORMAT = int.from_bytes(b"CONF", "little")
 NO_DECLARED_DELAY = -1
+GENLOCKED, FREE_RUNNING = 1, 2
 ALIGNED = 1
 KEYFRAME_WEIGHT = 6
 NOISE = random.Random(0).randbytes(4 << 20)
@@ -56,8 +57,9 @@ class Source:
         self._anchor_due = 0
         ticks = self._random.randrange(5 * TICKS_PER_SECOND, 25 * TICKS_PER_SECOND)
         self._origin = ticks if camera.wrap_bits == 64 else -ticks
+        declaration = pack("B", GENLOCKED if camera.genlocked else FREE_RUNNING) if camera.declared else b""
         self._send(Type.OPEN_CAMERA, pack_str(camera.name) + pack(
-            "IIIIBqq", *camera.rate, FORMAT, TICKS_PER_SECOND, camera.wrap_bits, 0, NO_DECLARED_DELAY))
+            "IIIIBqq", *camera.rate, FORMAT, TICKS_PER_SECOND, camera.wrap_bits, 0, NO_DECLARED_DELAY) + declaration)
 
     def step(self) -> int:
         """Does what is due, and returns when to come back."""

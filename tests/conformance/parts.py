@@ -43,12 +43,16 @@ def short(seed: int) -> Plan:
 
 
 def nodes(seed: int) -> Plan:
-    """One node at a time, which excuses nothing."""
-    return show("nodes", seed, 66, [
+    """One node at a time, which excuses nothing. No camera is declared genlocked or free-running."""
+    plan = show("nodes", seed, 66, [
         Event("bad_input", "b", 1), Event("power_loss", CONDUCTOR, 4, 3), Event("pause", CONDUCTOR, 13, 3),
         Event("cut", "a", 21, 4), Event("kill", "b", 30, 2), Event("mute", CONDUCTOR, 38, 3),
         Event("deafen", "c", 46, 3), Event("restart", CONDUCTOR, 55),
     ])
+    for machine in plan.machines:
+        for camera in machine.cameras:
+            camera.declared = False
+    return plan
 
 
 def disks(seed: int) -> Plan:

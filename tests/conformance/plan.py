@@ -26,6 +26,7 @@ class Camera:
     phase: int
     drift_ppb: int
     wrap_bits: int
+    declared: bool = False  # Its encoder says whether it is genlocked.
     spare: bool = False
     restarts_s: list[float] = field(default_factory=list)
     stalls_s: list[tuple[float, float]] = field(default_factory=list)

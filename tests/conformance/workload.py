@@ -42,6 +42,8 @@ class Workload:
         if namespaces:
             machines[-1].round_trip = REMOTE_ROUND_TRIP
         cameras = [camera for machine in machines for camera in machine.cameras]
+        for camera in cameras:  # The second machine's encoders are too old to say.
+            camera.declared = not camera.name.startswith("m1-")
         scale = mbps * (1 - HOT_SHARE) / sum(camera.mbps for camera in cameras[1:])
         for camera in cameras:
             camera.mbps *= scale
