@@ -54,7 +54,20 @@ room from one that may be chance, and those ticks moved 0.2 ms. The first form o
 forgot that a party may already have moved to join another sure one.
 
 That part then held once, and split 94 exposures on a saturated machine. All were in the 2 s between a fourth change of conductor and its branch, with the tick
-unmoved: the distant clock's bound alone fills the window, which no declaration can mend. Branching one change earlier in shows with such a site has not been tried.
+unmoved: the distant clock's bound alone fills the window, which no declaration can mend. The conductor had taken every agent's bound for a node's.
+The view now says how much allowance each family has room for, and a successor branches before it would use more.
+
+That cured the gaps, and at first left long splits. In a branch's 2 s of notice, agents reported exposures by the old era, and the new conductor dropped them. One that lasted 7 s then never
+corrected the beat. They now report by the new line. With nine handovers 8 s apart, seats 1.2 to 2 ms apart, and a 40 ms site that is even or uses 2.7 of its 3 ms, on 24 runs:
+
+| | Runs with a split | With `unsynced` frames |
+| --- | --- | --- |
+| Before | 23 | 24 |
+| Branch by the site's room | 10 | 3 |
+| The same, less the 0.6 ms that a tick may be off | 12 | 3 |
+| And the beat is corrected during branches (kept) | 7 | 2 |
+
+The price is that a machine which is cut off meanwhile leaves in groups of its own, after fewer handovers than before.
 
 ## On seeds that nothing was tuned to
 
@@ -64,6 +77,7 @@ unmoved: the distant clock's bound alone fills the window, which no declaration 
 | `wrongly` | 3 | 0 |
 | `all` | 1 | 0 |
 
-The declared split is of 5 exposures, at a site that uses 2.7 of its 3 ms, while its clock was young and a node congested. Leaning a declared
-tick toward such a site, as a family that is alone in its show does, may cure it. One of the `wrongly` venues holds undeclared. There, genlocked cameras that were declared free
-left a distant undeclared party with no near member, and a tick that cannot move. `framealign sim --explore 2000 --seed 6100001` split nothing.
+The declared split is of 5 exposures, at a site that uses 2.7 of its 3 ms, while its clock was young and a node congested. A declared
+tick now leans toward such a site, as a family that is alone in its show always did, which cured it. One of the `wrongly` venues holds undeclared. There, genlocked cameras that were declared free
+left a distant undeclared party with no near member, and a tick that cannot move. Such cameras now count as undeclared members, if more of them keep step with the followed party than chance explains.
+Letting them count wherever they keep step gave the beat to a chance party. A falsely declared camera could also bear itself out, with the track of its agent before a restart, so such a track has no word. `framealign sim --explore 2000 --seed 6100001` split nothing.

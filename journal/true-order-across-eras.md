@@ -27,9 +27,31 @@ measure the skip too. A frame that was `missing` after a drop at a new era had t
 One more of the next 3,500 failed. An agent that had started during the blackout timed its waiting frames by the new era, which put them among the old era's
 last instants before anybody had measured the skip. An output now refuses such frames as soon as its own clock hears of the jump.
 
-**Still open.** A replay that starts after a *second* blackout has no measurement of the first jump, and nobody has one if no process outlived it.
-A cut-off machine's frames can then come early. Six jumps within 10 s sent a recorder back 0.4 s in one of 2,000 further shows, which we have not traced.
-If the old time has already lapsed, the notice only lengthens the blackout by 2 s. Two halves that both conduct are in order only to within their lines' drift.
+## Skips that nobody measured
+
+A replay that started after a *second* blackout had no measurement of the first jump, and went back 9.96 s (`replay-after-a-second-blackout.toml`). And when slow links
+made six eras follow each other, no clock locked to both sides of any jump. A recorder took that for two separate shows, let the new era reach back, and went back 0.4 s.
+Both were one fault: with no measurement, everything passed.
+
+| Way | Result |
+| --- | --- |
+| Agents and outputs hand their skips to the next conductor | On paper: nothing outlives a venue's power cut. |
+| Agents report their spool's newest time, to raise the new era | Not built: a spool from another cluster would move this one. |
+| Trust the wall clocks for the length of an outage | On paper: they may be hours apart. |
+| Refuse all that reaches back, measured or not | On paper: a recorder that spans a power cut would lose 2 s more than it must. |
+| Each batch in a ring repeats the skips, and an unmeasured one has an upper limit | Chosen |
+
+The limit is the new era's start minus the latest time known to have been used. A recorder applies it to old frames only once it could have some from after the jump, so a
+measurement that is on its way costs nothing. New frames may reach back as far as the last old frame that this recorder released. The price: if the cluster
+dies, a machine captures on into its spool, and then loses power too, those frames are `unsynced`. They are probably in order, but nothing shows it.
+
+A recorder can also drop a camera at an instant *between* two eras, where only guessed instants lie. It has by then released everything up to the change, so it owes that camera's frames
+up to there too. 4 of 60 seeds of `unsure-clock-enters-an-era-before-a-drop.toml` left such frames unnamed, and none of 200 does now.
+
+The limit needs "used" times that have really come, and a branch's epoch lies 2 s ahead. Counting it also made a majority jump, in 1 of 40 seeds, when it heard of a promotion
+within the same millisecond.
+
+**Still open.** If the old time has already lapsed, the notice only lengthens the blackout by 2 s. Two halves that both conduct are in order only to within their lines' drift.
 
 ## Two eras at one instant
 

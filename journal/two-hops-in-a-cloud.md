@@ -32,6 +32,14 @@ in its delay, had narrowed the rate to a range some 80 ppm from the truth. The e
 about the rate until it has lasted 20 s, and none of those seeds has such a reading. Dropping the witness as soon as round trips suffice did as well on
 another 200 seeds (2 to 0), and needs more code. The study's rows did not change.
 
+**The interval was wider than what we knew.** Without the quiet-path witness, 4 of seeds 1 to 30 split. A reading is an estimate and one bound, which is the distance to the *far*
+limit. With one direction queued, and the estimate drawn 1.3 ms toward the near limit, most of the interval's other half is ruled out by a round trip. It was that half which missed the tick.
+We had meant to try a weighted fit for a better estimate. But the hard limits fit the tick wherever any estimate would, so a frame that misses now tries them, and none of 24 seeds split.
+The estimate still goes first: the middle of the limits is a poor capture time.
+
+One of those seeds then had `unsynced` frames, from a clock step that never happened. A node whose own error changes, or a move to another node, shifts the two floors in opposite ways just as a
+step does. A step must now exceed what the nodes' bounds explain. Seeds 25 to 72 held even before that.
+
 **Still weak.** If the conductor also dies 5 s into that load, 9 of 15 seeds fail. Every clock widens by the new conductor's doubt of
 about 1 ms, and its rate is that of another slewed crystal. Twice the ration left 4 of 15, for 6,000 probes a second at 600 agents.
 Scouting other nodes with every second probe left 7. Neither was kept. The rate is a slope between two points, and a weighted fit is

@@ -70,7 +70,7 @@ struct ScriptedClock final : ClusterClock {
 
   std::optional<ClockReading> at(MachineTime time) const override {
     if (!answered) return std::nullopt;
-    return ClockReading{truth(time) + error, bound, 1, certified};
+    return ClockReading{truth(time) + error, bound, 1, certified, {}, {}, spare_after};
   }
   std::optional<ClockReading> before_jump(uint32_t /*era*/, MachineTime /*time*/) const override { return {}; }
   std::optional<Skip> measure_skip() const override { return {}; }
@@ -84,6 +84,7 @@ struct ScriptedClock final : ClusterClock {
   bool certified = true;
   Duration error{};
   Duration bound = 300us;
+  Duration spare_after{};
 };
 
 struct KeptLogs final : CameraLogs {

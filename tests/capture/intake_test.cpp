@@ -5,6 +5,7 @@
 #include "base/core/limits.h"
 #include "capture/bench.h"
 #include "time/beat/grid.h"
+#include "time/beat/instants.h"
 
 namespace framealign::test {
 namespace {
@@ -245,6 +246,19 @@ TEST_F(IntakeTest, AnOffsetMovesCaptureEarlier) {
   play(kGop);
   origin -= 20ms;
   EXPECT_EQ(count(EntryKind::aligned), kGop);
+}
+
+TEST_F(IntakeTest, AFrameKeepsItsTickIfAllThatRoundTripsAllowFitsIt) {
+  origin += next_tick(view, camera.rate, ScriptedClock::truth(origin)) - ScriptedClock::truth(origin);
+  clock.error = 1700us;
+  clock.bound = 2700us;
+  clock.spare_after = 2ms;
+  start_granted();
+  play(kGop);
+  const auto on_tick = [](const EntryHeader& entry) {
+    return entry.kind == EntryKind::aligned && entry.instant == entry.tick;
+  };
+  EXPECT_EQ(std::ranges::count_if(logs.entries, on_tick), kGop);
 }
 
 TEST_F(IntakeTest, DoubtedFramesAreUnsyncedForTheEncodersReason) {

@@ -4,6 +4,7 @@
 
 #include "clock/study/network.h"
 #include "clock/study/trial.h"
+#include "time/clock/path.h"
 
 namespace framealign::study {
 namespace {
@@ -20,6 +21,24 @@ std::string test_name(const testing::TestParamInfo<std::string>& info) {
   std::string name = info.param;
   std::ranges::replace_if(name, [](char letter) { return std::isalnum(letter) == 0; }, '_');
   return name;
+}
+
+bool shows_step(double node_bound) {
+  constexpr double kStep = 2.5 * timing::kMs;
+  timing::Path path;
+  for (int second = 0; second < 12; ++second) {
+    const double time = second;
+    const double offset = second < 9 ? 0 : kStep;
+    path.add(
+        {.leg = {timing::Point{time, 0.01 + offset}, timing::Point{time, 0.01 - offset}}, .node_bound = node_bound});
+    path.end_second({.time = time});
+  }
+  return path.shows_clock_step(0);
+}
+
+TEST(ClockStep, IsNotWhatTheNodesOwnErrorsExplain) {
+  EXPECT_TRUE(shows_step(0.1 * timing::kMs));
+  EXPECT_FALSE(shows_step(1.5 * timing::kMs));
 }
 
 using Estimator = testing::TestWithParam<std::string>;

@@ -10,7 +10,7 @@ from .wire import MS, SECOND
 
 REPAIR_LIMIT = 30 * SECOND
 DOUBTS_LAST = 81 * SECOND
-HANDOVERS_TO_BRANCH = 4
+HANDOVERS_TO_BRANCH = 3  # The remote machine has no room for more.
 BRANCHES_WITHIN = 8 * SECOND
 BEGIN_AN_ERA = ("blackout", "promote", "usurp")
 REVOCATION_SPREADS = SECOND

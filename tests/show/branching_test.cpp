@@ -30,7 +30,10 @@ class Branching : public testing::Test {
 
   static void expect_no_gap_across_eras(const Viewer& viewer) {
     for (const Group& group : viewer.groups) {
-      ASSERT_TRUE(group.gaps.empty() || viewer.groups.front().instant > group.instant - 1s) << "group " << group.number;
+      ASSERT_TRUE(group.gaps.empty() || viewer.groups.front().instant > group.instant - 1s)
+          << "group " << group.number << " of era " << group.era << ": " << group.gaps.front().camera->name
+          << " has a gap of reason " << static_cast<int>(group.gaps.front().reason) << " from "
+          << group.gaps.front().first_seq << " to " << group.gaps.front().last_seq;
       for (const Frame& frame : group.frames) ASSERT_EQ(frame.header.era, group.era);
     }
     EXPECT_GT(viewer.groups.back().era, 1U);

@@ -59,6 +59,25 @@ events = [{at_s = 3, do = "kill", target = "node:all", for_s = 3}]
   }
 }
 
+// The checker excuses splits while nodes are congested, which is how they are put a millisecond apart here.
+TEST(Simulation, ADistantSiteKeepsItsTickThroughNineHandovers) {
+  Scenario scenario = parse_scenario(R"(
+duration_s = 74
+machines = [{count = 2, cameras = 1, mbps = 1, declared = "genlock"},
+            {cameras = 1, mbps = 1, declared = "genlock", rtt_ms = 40, declared_asymmetry_ms = 3}]
+outputs = [{}]
+events = [{at_s = 0, do = "congest", target = "node:all", direction = "both", floor_ms = 0.25, queue_ms = 0.2},
+          {at_s = 2, do = "power_loss", target = "node:timebase", for_s = 3, every_s = 8}]
+)",
+                                     "handovers")
+                          .value();
+  for (scenario.seed = 1; scenario.seed <= 5; ++scenario.seed) {
+    const Outcome outcome = simulate(scenario).value();
+    EXPECT_TRUE(outcome.verdict.held() && outcome.verdict.figures.gap_frames.empty()) << outcome.text();
+    EXPECT_EQ(outcome.verdict.figures.together.fraction(), 1) << outcome.text();
+  }
+}
+
 TEST(Simulation, MeasuresClocksAndTraffic) {
   const Outcome outcome = simulate(parse_scenario("duration_s = 5\n[[machines]]\n[[outputs]]", "calm").value()).value();
   EXPECT_TRUE(outcome.verdict.held()) << outcome.text();

@@ -119,7 +119,10 @@ std::optional<CameraPhase> CameraFeed::phase(MachineTime now) const {
   const std::optional<Moment> exposure = take->latest_exposure(now);
   const auto reading = exposure ? context_.clock.at(exposure->time) : std::nullopt;
   if (!reading || !reading->certified) return std::nullopt;
-  return CameraPhase{take->camera().rate, reading->estimate, reading->bound + exposure->error, take->camera().genlock};
+  // A branch's conductor needs exposures by its own line from the start, since it may not last long.
+  const auto line = context_.clock.timebase(now);
+  const ClusterTime time = line && line->lineage.era > reading->era ? line->at(exposure->time) : reading->estimate;
+  return CameraPhase{take->camera().rate, time, reading->bound + exposure->error, take->camera().genlock};
 }
 
 }  // namespace framealign

@@ -35,7 +35,8 @@ class IntakeImpl final : public Intake {
 
   PhaseReport phases() const override {
     const MachineTime now = context_.host.now();
-    PhaseReport report{.era = context_.clock.at(now).value_or(ClockReading{}).era};
+    PhaseReport report{.era = std::max(context_.clock.at(now).value_or(ClockReading{}).era,
+                                       context_.clock.timebase(now).value_or(Timebase{}).lineage.era)};
     for (const auto& [name, feed] : feeds_) {
       if (const auto phase = feed.phase(now)) {
         report.cameras.push_back(*phase);

@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "base/core/limits.h"
-#include "time/beat/instants.h"
 
 namespace framealign {
 namespace {
@@ -21,6 +20,8 @@ uint32_t to_us(Duration span) {
   return static_cast<uint32_t>(std::clamp<int64_t>(us, 0, std::numeric_limits<uint32_t>::max()));
 }
 
+bool is_on_tick(const std::optional<ChosenInstant>& chosen) { return chosen && chosen->instant == chosen->tick; }
+
 }  // namespace
 
 MachineTime Stamper::guess_capture(std::optional<MachineTime> hint, Duration period, MachineTime arrival) {
@@ -34,19 +35,26 @@ MachineTime Stamper::guess_capture(std::optional<MachineTime> hint, Duration per
   return next;
 }
 
-void Stamper::stamp_by(const ClockReading& reading, EntryHeader& header, const CaptureTime& capture) const {
+std::optional<ChosenInstant> Stamper::instant_by(const ClockReading& reading, FrameRate rate,
+                                                 const CaptureTime& capture) const {
+  const Duration reach = reading.bound + capture.moment.error + kInstantGrain;
+  if (!capture.known() || !reading.certified || reading.estimate - reach <= ClusterTime(kHalfWindow)) return {};
+  const ClusterTime after = instant_in_era(last_instant_, 0) + kInstantGrain;
+  return choose_instant(views_.of(reading.era), rate, reading.estimate - reach, reading.estimate + reach, after);
+}
+
+void Stamper::stamp_by(ClockReading reading, EntryHeader& header, const CaptureTime& capture) const {
+  std::optional<ChosenInstant> chosen = instant_by(reading, header.rate, capture);
+  // An estimate that a queue has drawn aside may miss its tick, though all that the round trips allow fits it.
+  if (!is_on_tick(chosen) && reading.spare_before + reading.spare_after > 0ns) {
+    const auto closer = instant_by(reading.narrowed(), header.rate, capture);
+    if (is_on_tick(closer) || (closer && !chosen)) std::tie(reading, chosen) = std::pair(reading.narrowed(), closer);
+  }
   const Duration bound = reading.bound + (capture.known() ? capture.moment.error : kLongestBuffering);
   header.era = reading.era;
   header.capture = std::max({reading.estimate, capture.known() ? ClusterTime{} : last_instant_, ClusterTime(1ns)});
   header.bound_us = to_us(bound);
 
-  std::optional<ChosenInstant> chosen;
-  const Duration reach = bound + kInstantGrain;
-  if (capture.known() && reading.certified && reading.estimate - reach > ClusterTime(kHalfWindow)) {
-    const ClusterTime after = instant_in_era(last_instant_, 0) + kInstantGrain;
-    chosen =
-        choose_instant(views_.of(reading.era), header.rate, reading.estimate - reach, reading.estimate + reach, after);
-  }
   if (chosen) {
     header.kind = EntryKind::aligned;
     header.era = reading.era_at(chosen->instant + kInstantGrain);

@@ -5,6 +5,7 @@
 #include "agent/capture/era_views.h"
 #include "agent/capture/timeline.h"
 #include "base/wire/entry.h"
+#include "time/beat/instants.h"
 #include "time/clock/cluster_clock.h"
 
 namespace framealign {
@@ -21,7 +22,9 @@ class Stamper {
 
  private:
   MachineTime guess_capture(std::optional<MachineTime> hint, Duration period, MachineTime arrival);
-  void stamp_by(const ClockReading& reading, EntryHeader& header, const CaptureTime& capture) const;
+  std::optional<ChosenInstant> instant_by(const ClockReading& reading, FrameRate rate,
+                                          const CaptureTime& capture) const;
+  void stamp_by(ClockReading reading, EntryHeader& header, const CaptureTime& capture) const;
 
   const ClusterClock& clock_;
   const EraViews& views_;

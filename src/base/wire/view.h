@@ -64,8 +64,9 @@ struct Sharing {
   Duration utmost_latest{};
   bool is_sure = false;  // declarations, a party or the house signal show that the beat follows genlocked cameras
   BeatFindings findings;
+  Duration most_allowance = Duration::max();  // for handovers, with which its cameras still fit their ticks
   FRAMEALIGN_FIELDS(family, start, level, doubt, earliest, latest, basis, utmost_earliest, utmost_latest, is_sure,
-                    findings)
+                    findings, most_allowance)
   bool operator==(const Sharing&) const = default;
 };
 
@@ -92,7 +93,8 @@ struct Skip {
   Duration length{};
   uint32_t era = 0;
   bool measured = false;  // by a clock that knew both times; until then `length` is a guess
-  FRAMEALIGN_FIELDS(to, length, era, measured)
+  Duration longest{};     // that it can be, by the latest time that the conductor knew to have been used
+  FRAMEALIGN_FIELDS(to, length, era, measured, longest)
   bool operator==(const Skip&) const = default;
 };
 

@@ -59,7 +59,7 @@ class NodeConductor final : public Conductor {
         time_(host, std::move(clock)),
         links_(host, {.purpose = Purpose::conduct, .name = options.name, .instance = peers_.instance()}, view_,
                {.on_view = [this](View view) { adopt_view(std::move(view)); },
-                .on_phases = [this](const PhaseRelay& relay) { take_phases(relay.era, relay.batch); }}),
+                .on_phases = [this](const PhaseRelay& relay) { take_relay(relay); }}),
         timer_(host.make_timer([this] { tick(); })) {
     if (options_.advertise.host.empty()) options_.advertise = options_.listen;
     tell_clock();
@@ -77,6 +77,8 @@ class NodeConductor final : public Conductor {
     disk_read_ = true;
     time_.note_used({era, newest});
   }
+
+  void note_skips(std::span<const Skip> skips) override { time_.note_skips(skips); }
 
   void on_phase_report(uint64_t agent_instance, const PhaseReport& report) override {
     take_phases(report.era, beat::samples_of(agent_instance, report));
@@ -164,7 +166,9 @@ class NodeConductor final : public Conductor {
         .heirs = election_.seats().heirs(),
         .skip = time_.skip()};
     const bool resting = host_.now() < rest_until_;
-    own.time_grade = resting ? 0 : time_.grade();
+    // The seats wait for a peer that knows the time, so it must be able to conduct or else to teach them.
+    const bool is_of_use = election_.is_seat() || time_.can_be_followed();
+    own.time_grade = resting || !is_of_use ? 0 : time_.grade();
     if (!own.has_time() && time_.awaits_confirmation()) own.may_vote = false;
     if (!has_voted_ && knows_less_than_its_peers()) own.may_vote = false;
     if (own.may_vote && !resting && election_.hears_majority(own) && better_informed_peer() == nullptr) {
@@ -299,9 +303,14 @@ class NodeConductor final : public Conductor {
     const Peer* leader = in_office() ? nullptr : election_.live_leader();
     links_.keep_following(leader != nullptr ? leader : better_informed_peer());
     if (ticks_ % kTicksPerSlowCall != 0) return;
-    const PhaseRelay relay{view_.era, to_relay_.take()};
-    if (leader != nullptr && (relay.batch.more_are_coming || !relay.batch.samples.empty()))
-      links_.pass_phases_up(relay);
+    const PhaseRelay relay{view_.era, to_relay_.take(), time_.skips_missing_from(view_)};
+    const bool has_news = relay.batch.more_are_coming || !relay.batch.samples.empty() || !relay.skips.empty();
+    if (leader != nullptr && has_news) links_.pass_phases_up(relay);
+  }
+
+  void take_relay(const PhaseRelay& relay) {
+    time_.note_skips(relay.skips);
+    take_phases(relay.era, relay.batch);
   }
 
   void take_phases(uint32_t era, beat::PhaseBatch batch) {
@@ -320,7 +329,7 @@ class NodeConductor final : public Conductor {
     const ClusterTime cluster_now = present.estimate;
     day_.revise(next, cluster_now, host_.wall_now());
     next.members = revise_members(next.members, status(), peers_, host_.now(), host_.now() >= judge_silence_from_);
-    fitter_.revise(next, cluster_now);
+    fitter_.revise(next, cluster_now, present.bound);
     time_.revise_skips(next);
 
     if (next.epoch == view_.epoch && next.members == view_.members && next.beats == view_.beats &&

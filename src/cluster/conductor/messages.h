@@ -90,7 +90,8 @@ struct PhaseRelay {
   static constexpr auto kType = static_cast<MessageType>(96);
   uint32_t era = 0;
   beat::PhaseBatch batch;
-  FRAMEALIGN_FIELDS(era, batch)
+  std::vector<Skip> skips;  // from the follower's disk, if the view lacks any of them
+  FRAMEALIGN_FIELDS(era, batch, skips)
 };
 
 }  // namespace framealign::conductor

@@ -1,11 +1,13 @@
 #include "cluster/conductor/timekeeper.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cmath>
 
 #include "cluster/conductor/allowance.h"
 #include "cluster/conductor/eras.h"
+#include "time/clock/fix.h"
 
 namespace framealign::conductor {
 namespace {
@@ -14,6 +16,7 @@ constexpr Duration kEraGap = 10s;
 // A time this far ahead of ours is no clock error: it comes from an era that nobody mentioned when ours began.
 constexpr Duration kForeignLead = 5s;
 static_assert(kEraNotice < kForeignLead && kForeignLead < kEraGap);
+constexpr Duration kHighWaterError = 100ms;  // a clock that is not certified can report a time that is still to come
 constexpr Duration kConfirmationGap = 100ms;
 constexpr Duration kConfirmationPatience = 2s;  // a client that gets no answers probes each node about once a second
 constexpr size_t kMaxUnconfirmed = 64;
@@ -77,13 +80,20 @@ void Timekeeper::note_skip(const MeasuredSkip& skip) {
   if (plausible && skip.era == unmeasured_era_ && skip.era > skip_.era) skip_ = skip;
 }
 
+void Timekeeper::note_skips(std::span<const Skip> skips) {
+  if (merge_skips(skips_, skips)) note_used({skips_.back().era, skips_.back().to});
+}
+
 void Timekeeper::revise_skips(View& view) const {
   auto& skips = view.skips.items;
-  if (skips.empty() || skips.back().measured || skips.back().era != skip_.era) return;
-  skips.back() = {skips.back().to, skip_.length, skip_.era, true};
-  // The measurement spans any era that was replaced before it took over.
-  const ClusterTime began_in_former_time = skips.back().to - skip_.length;
-  std::erase_if(skips, [&](const Skip& skip) { return !skip.measured && skip.to > began_in_former_time; });
+  merge_skips(skips, skips_);
+  if (skips.empty() || skips.back().era != skip_.era) return;
+  merge_skips(skips, std::array{Skip{skips.back().to, skip_.length, skip_.era, true}});
+}
+
+std::vector<Skip> Timekeeper::skips_missing_from(const View& view) const {
+  std::vector<Skip> merged = view.skips.items;
+  return merge_skips(merged, skips_) ? skips_ : std::vector<Skip>{};
 }
 
 void Timekeeper::note_present(bool conductor_is_heard) {
@@ -97,7 +107,8 @@ void Timekeeper::note_present(bool conductor_is_heard) {
 }
 
 void Timekeeper::follow(const View& view) {
-  note_used({view.era, std::min(time_of_epoch(view.epoch), kLatestStart)});
+  // A branch's epoch is announced ahead, and only a time that has come may count as used.
+  note_used({view.era, std::min(time_of_epoch(view.epoch) - kEraNotice, kLatestStart)});
   view_ = {.allowance = view.allowance, .handovers = view.handovers};
   unmeasured_era_ = view.skips.items.empty() || view.skips.items.back().measured ? 0 : view.skips.items.back().era;
   clock_->follow(view);
@@ -128,12 +139,16 @@ std::optional<Timebase> Timekeeper::continuable() const {
   return line && line->steady_rate_bound <= kWidestRateBound ? line : std::nullopt;
 }
 
-bool Timekeeper::leaves_frames_a_window(const Timebase& line) const {
+bool Timekeeper::leaves_frames_their_ticks(const View& view, const Timebase& line) const {
   View next = view_;
   note_handover(next, line);
-  // An agent's bound is about a node's, or under load what the view allows for a seat's doubt.
-  const Duration agents_bound = std::max(line.steady_bound, out_of_touch_allowance_of(view_));
-  return allowance_in_touch(next, line.cluster) + agents_bound <= kWidestBoundWithAllowance;
+  // An agent's bound is about a node's, or under load what the view allows for a seat's doubt. A distant one's is
+  // wider.
+  Duration most = kWidestBoundWithAllowance - std::max(line.steady_bound, out_of_touch_allowance_of(view_));
+  for (const Sharing& family : view.sharing.items) {
+    most = std::min(most, std::max(family.most_allowance, kHandoverAllowance));
+  }
+  return allowance_in_touch(next, line.cluster) <= most;
 }
 
 uint8_t Timekeeper::grade() const {
@@ -141,6 +156,11 @@ uint8_t Timekeeper::grade() const {
   if (!line) return 0;
   const Duration doubt = line->steady_bound + from_seconds(line->steady_rate_bound * kDoubtSeconds);
   return static_cast<uint8_t>(kBestTimeGrade - std::bit_width(static_cast<uint64_t>(doubt / kHandoverAllowance)));
+}
+
+bool Timekeeper::can_be_followed() const {
+  const auto line = timebase();
+  return line && to_seconds(line->bound) < timing::kWidestBound;
 }
 
 std::optional<ClockReading> Timekeeper::now(bool lease_holds) const {
@@ -167,7 +187,7 @@ std::optional<Timebase> Timekeeper::line_to_lead() {
 
 bool Timekeeper::continue_era(View& view) {
   const auto line = line_to_lead();
-  if (!line || is_overtaken(*line) || (!own_ && !leaves_frames_a_window(*line))) return false;
+  if (!line || is_overtaken(*line) || (!own_ && !leaves_frames_their_ticks(view, *line))) return false;
   host_.log(Severity::info, fmt::format("conducting era {}, continued within {:.3f} ms and {:.1f} ppm",
                                         line->lineage.era, to_ms(line->bound), line->rate_bound * 1e6));
   host_.count(line->steady_bound <= kHandoverAllowance ? "conductor_handover" : "conductor_rough_handover");
@@ -197,9 +217,9 @@ void Timekeeper::begin_era(View& view, uint32_t era) {
   if (high_water_.era > 0) {
     // A node that has restarted cannot tell an outage, which did pass, from a skip of more than the usual gap.
     const auto before = now(false);
-    auto& skips = view.skips.items;
-    if (skips.size() >= kMaxSkips) skips.erase(skips.begin());
-    skips.push_back({start, before ? std::max(start - before->estimate, kEraGap) : kEraGap, era});
+    const Duration guess = before ? std::max(start - before->estimate, kEraGap) : kEraGap;
+    merge_skips(view.skips.items,
+                std::array{Skip{start, guess, era, false, start - high_water_.time + kHighWaterError}});
   }
   change_ = {};
   host_.count("conductor_new_era");

@@ -22,6 +22,9 @@ class Timekeeper {
   // The first measurement of the view's last skip stands, so that every output draws the line in one place.
   void note_skip(const MeasuredSkip& skip);
   const MeasuredSkip& skip() const { return skip_; }
+  // From a disk. The view loses its skips if every node restarts, and replays need them for as long as the frames.
+  void note_skips(std::span<const Skip> skips);
+  std::vector<Skip> skips_missing_from(const View& view) const;
   void revise_skips(View& view) const;
   // Call often, while the lease still holds if there is one.
   void note_present(bool conductor_is_heard);
@@ -29,7 +32,8 @@ class Timekeeper {
 
   // Empty unless this node can vouch for the time in the newest era that it has heard of.
   std::optional<Timebase> timebase() const;
-  uint8_t grade() const;  // see Status::time_grade
+  uint8_t grade() const;         // see Status::time_grade
+  bool can_be_followed() const;  // what it passes on never rests on coasting, so that may be too wide to lock to
   std::optional<ClockReading> now(bool lease_holds) const;
   ClockReport report(bool lease_holds) const;
 
@@ -47,7 +51,7 @@ class Timekeeper {
  private:
   std::optional<Timebase> continuable() const;
   std::optional<Timebase> line_to_lead();
-  bool leaves_frames_a_window(const Timebase& line) const;
+  bool leaves_frames_their_ticks(const View& view, const Timebase& line) const;
   Duration allowance(const Timebase& line) const;
   bool is_overtaken(const Timebase& timebase) const;
 
@@ -60,6 +64,7 @@ class Timekeeper {
   HighWater high_water_;
   uint32_t unmeasured_era_ = 0;
   MeasuredSkip skip_;
+  std::vector<Skip> skips_;
   std::deque<std::pair<MachineTime, HighWater>> unconfirmed_;
   MachineTime confirm_by_ = MachineTime::min();
 };

@@ -97,6 +97,7 @@ class ClusterNode final : public Node {
       return;
     }
     conductor_->note_stored(store_.ring().era(), store_.ring().newest());
+    conductor_->note_skips(store_.ring().skips());
     scrub_.emplace(host_, store_);
     repair_.emplace(host_, store_, view_, options_.name);
     catch_up_.emplace(host_, store_, view_, Hello{.name = options_.name, .instance = instance_});
@@ -105,6 +106,7 @@ class ClusterNode final : public Node {
 
   void on_view(const View& view) {
     view_ = view;
+    store_.note_skips(view.skips.items);
     offer_view();
   }
 

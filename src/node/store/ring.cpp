@@ -51,6 +51,7 @@ void Ring::adopt(const RingScan::Batch& batch) {
   newest_ = std::max(newest_, header.newest);
   horizon_ = std::max(horizon_, header.horizon);
   note_label(batch.index.label);
+  if (batch.index.skips.items != skips_) note_skips(batch.index.skips.items);
   uint64_t offset = batch.offset + header.index_bytes;
   for (const RecordSummary& record : batch.index.records) {
     note_entry(segment, observer_.on_found(record, offset), record.position, record.bundle_time);
@@ -116,7 +117,7 @@ void Ring::append(Write write, Origin origin) {
 }
 
 size_t Ring::count_that_fit(const WriteQueue& lane, uint64_t room) {
-  static const size_t kEmptyIndexBytes = wire::encoded_size(BatchIndex{});
+  static const size_t kEmptyIndexBytes = wire::encoded_size(BatchIndex{.skips = {std::vector<Skip>(kMaxSkips)}});
   uint64_t total = kEmptyIndexBytes;
   size_t count = 0;
   for (; count < lane.queue.size(); ++count) {
@@ -152,7 +153,9 @@ void Ring::write_batch(WriteQueue& lane) {
   const uint64_t number = lane.segment.value_or(0);
   const Segment& segment = segments_[number];
   const uint64_t offset = number * kSegmentBytes + segment.used;
-  BatchIndex index{.header{.sequence = segment.sequence, .salt = host_.random(), .horizon = horizon_}, .label = label_};
+  BatchIndex index{.header{.sequence = segment.sequence, .salt = host_.random(), .horizon = horizon_},
+                   .label = label_,
+                   .skips = {skips_}};
   std::vector<Bytes> pieces = lay_out(lane, index, offset, segment.last_checksum);
   raise_rank(number, index.header.newest);
   commit_started_ = host_.now();

@@ -11,6 +11,7 @@
 #include "base/wire/range_set.h"
 #include "node/store/ring_owner.h"
 #include "node/store/ring_scan.h"
+#include "time/clock/era_change.h"
 
 namespace framealign {
 
@@ -46,6 +47,10 @@ class Ring {
   bool has_room_to_spare(Origin origin) const;
   void append(Write write, Origin origin);
   void commit();  // has what is queued written, agents' entries first
+
+  // Each batch from now on repeats them.
+  void note_skips(std::span<const Skip> skips) { merge_skips(skips_, skips); }
+  const std::vector<Skip>& skips() const { return skips_; }
 
   bool recovered() const { return recovered_; }
   // Copies count as two only if this differs. Known once it has recovered.
@@ -123,6 +128,7 @@ class Ring {
   uint64_t written_ = 0;
   MachineTime commit_started_;
   Duration commit_time_{};
+  std::vector<Skip> skips_;
   uint32_t era_ = 0;
   ClusterTime newest_{};
   ClusterTime horizon_{};

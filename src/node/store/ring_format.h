@@ -4,11 +4,13 @@
 #include <vector>
 
 #include "base/wire/entry.h"
+#include "base/wire/view.h"
 
 // The ring is a file of segments, reused by the age of their frames. A segment holds batches, each from a block
 // boundary:
 //
-//   BatchHeader, a list of RecordSummary, RingLabel, then for each record: EntryHeader, its checksum, the payload.
+//   BatchHeader, a list of RecordSummary, RingLabel, a list of Skip, and for each record
+//   its EntryHeader, its checksum, the payload.
 //
 // A batch's checksum is seeded with the one before it, so nothing left from an earlier lap can pass as its successor.
 namespace framealign {
@@ -52,7 +54,8 @@ struct BatchIndex {
   BatchHeader header;
   std::vector<RecordSummary> records;
   RingLabel label;
-  FRAMEALIGN_FIELDS(header, records, label)
+  wire::AppendedList<Skip> skips;  // of cluster time, without which a replay could not order two eras' frames
+  FRAMEALIGN_FIELDS(header, records, label, skips)
 };
 
 inline const size_t kBatchHeaderBytes = wire::encoded_size(BatchHeader{});

@@ -65,6 +65,7 @@ class Store : private Ring::Observer {
   void note_caught_up();
   Duration listening_for() const;
   uint64_t ring_limit() const { return disk_.size_limit(); }
+  void note_skips(std::span<const Skip> skips) { ring_.note_skips(skips); }
   const Ring& ring() const { return ring_; }
   uint64_t load() const { return load_; }  // bytes a second that readers have it send
   void note_sent(size_t bytes) { sent_bytes_ += bytes; }

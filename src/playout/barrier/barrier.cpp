@@ -77,7 +77,12 @@ class Barrier final : public Output, private Feeds::Observer {
   const Group* next() override {
     const auto now = read_time();
     if (!now || !started_ || closed_) return nullptr;
-    if (now->cluster.change.jumps || rules_.coming_era != 0) heed_jump(now->machine);
+    if (live()) {
+      if (now->cluster.change.jumps || rules_.coming_era != 0) heed_jump(now->machine);
+    } else {
+      if (now->cluster.change.jumps && view().era < now->cluster.era) return nullptr;  // only its view tells its skip
+      judge_again_if(rules_.order.note_present(now->cluster.estimate));
+    }
     const Schedule::Next next = schedule_->next(*now);
     if (next.retry) ready_.set_no_later_than(*next.retry);
     if (!next.seal) return nullptr;
@@ -173,7 +178,11 @@ class Barrier final : public Output, private Feeds::Observer {
     next_group_ = cursor.next_group;
     rules_.sealed = cursor.last_instant;
     era_ = cursor.era;
-    if (live()) rules_.era = era_;
+    if (live()) {
+      rules_.era = era_;
+    } else {
+      rules_.order.note_released(era_, rules_.sealed);
+    }
     delay_ = options_.auto_delay ? std::min(cursor.delay, options_.delay) : cursor.delay;
     clock_->note_used(era_, rules_.sealed);
     for (TrackState& state : cursor.tracks) {
@@ -201,26 +210,21 @@ class Barrier final : public Output, private Feeds::Observer {
     clock_->follow(follower_.view());
     feeds_.on_view();
     for (const Feed* feed : to_add_) feeds_.connect_ahead(*feed);
-    for (const Skip& skip : view().skips.items) learn(skip);
+    judge_again_if(rules_.order.learn(view().skips.items));
   }
 
-  // A recorder lets a new era reach back if the old one's time had lapsed, as between two shows.
   void heed_jump(MachineTime machine) {
     const ClockReading present = clock_->at(machine).value_or(ClockReading{});
     if (!present.change.jumps ||
         std::tie(present.era, present.change.from) == std::tie(rules_.jumped_era, rules_.jumped_at))
       return;
-    if (!live() && !clock_->before_jump(present.era, machine)) return;
     rules_.jumped_era = present.era;
     rules_.jumped_at = present.change.from;
-    for (Feed* feed : feeds_.active()) feed->track.judge_again();
+    judge_again_if(true);
   }
 
-  // Skips are kept here, and measured here too, since the view loses them if every node restarts again.
-  void learn(const Skip& skip) {
-    if (!is_usable(skip) || (!rules_.skips.empty() && skip.era <= rules_.skips.back().era)) return;
-    if (rules_.skips.size() == kMaxSkips) rules_.skips.erase(rules_.skips.begin());
-    rules_.skips.push_back(skip);
+  void judge_again_if(bool rules_have_changed) {
+    if (!rules_have_changed) return;
     for (Feed* feed : feeds_.active()) feed->track.judge_again();
   }
 
@@ -247,7 +251,7 @@ class Barrier final : public Output, private Feeds::Observer {
     }
     with_time([this](const Now& now) {
       if (closed_) return;
-      if (const auto skip = clock_->measure_skip()) learn(*skip);
+      if (const auto skip = clock_->measure_skip()) judge_again_if(rules_.order.learn({&*skip, 1}));
       const bool renew_credit = !to_add_.empty() || ticks_ % ticks_per_credit() == 0;
       if (!options_.start) rules_.subscribing_era = now.cluster.era;
       add_waiting_cameras(now);
@@ -361,6 +365,7 @@ class Barrier final : public Output, private Feeds::Observer {
   void finish_group() {
     rules_.sealed = group_.instant;
     era_ = live() ? group_.era : std::max(era_, group_.era);
+    if (!live() && !group_.frames.empty()) judge_again_if(rules_.order.note_released(group_.era, group_.instant));
     frames_released_ += group_.frames.size();
     for (const Gap& gap : group_.gaps) {
       invariant(gap.first_seq <= gap.last_seq);

@@ -186,6 +186,8 @@ void CameraFetcher::merge_presence() {
     if (!holder.presence) continue;
     agent_ = std::max(agent_, holder.presence->agent);
     newest_run_ = std::max(newest_run_, holder.presence->newest_run);
+    // By the time that a recorder gets there, every disk that knew of this run may be gone.
+    if (const RunId run = track_.state().progress.run; run != 0 && newest_run_ > run) track_.note_run(newest_run_);
     spread_ = std::max(spread_, holder.presence->spread.value);
   }
 }

@@ -6,7 +6,7 @@
 #include "base/wire/store_messages.h"
 #include "playout/barrier/cursor.h"
 #include "playout/barrier/group.h"
-#include "time/clock/era_change.h"
+#include "playout/barrier/true_order.h"
 
 namespace framealign {
 
@@ -18,9 +18,9 @@ struct ReleaseRules {
   uint32_t era = 0;                           // the only era that may be released, or 0 for any
   EraChange change;                           // and what it leaves to the era before
   uint32_t coming_era = 0;                    // and the one that the time is about to jump to
-  uint32_t jumped_era = 0;  // its frames from before the jump are out of order, even until the skip is measured
+  uint32_t jumped_era = 0;  // live: its frames from before the jump are out of order, even until the skip is measured
   ClusterTime jumped_at{};
-  std::vector<Skip> skips;       // those that have been measured
+  TrueOrder order;
   uint32_t subscribing_era = 0;  // whose present the subscriptions start from, or 0 if they start at a given instant
   bool decode_order = false;
   bool instant_picture = false;
@@ -30,7 +30,7 @@ struct ReleaseRules {
     const bool in_force =
         era == 0 || frame.era == era || frame.era == coming_era || change.leaves_to(frame.era, frame.instant);
     const bool backdated = frame.era == jumped_era && frame.instant + kInstantGrain < jumped_at;
-    return in_force && !backdated && keeps_true_order(frame, skips);
+    return in_force && !backdated && order.admits(frame);
   }
 };
 

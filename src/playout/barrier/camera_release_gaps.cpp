@@ -55,7 +55,7 @@ bool CameraRelease::seal(Group& group, RunId newest_run, bool blind) {
     account_through(instant - 1ns, group);
     // Inside a bundle, frames already released still need their references.
     if (!state_.progress.inside_bundle() || hand_.empty()) {
-      state_.windows.back().to = instant;
+      state_.windows.back().to = rules_.order.true_place_of(instant);
       state_.drop_wanted = false;
       group.dropped.push_back(&camera_);
       outlook_.reset();

@@ -7,8 +7,6 @@
 namespace framealign {
 namespace {
 
-// Staying this far behind the present lets stores send in batches, not frame by frame.
-constexpr Duration kTrail = 450ms;
 constexpr Duration kHeartbeatInterval = 100ms;
 // A camera that was given up on may come back with more old frames than fit in hand. Groups this close name them.
 constexpr Duration kSweepStep = 1us;
@@ -92,7 +90,7 @@ class CompleteSchedule final : public Schedule {
     const ClusterTime sealed = parts_.rules.sealed;
     if (!began_at_) began_at_ = sealed;
     const Duration ahead = std::min(read_ahead(), kFirstReadAhead + 4 * std::min(sealed - *began_at_, kMostReadAhead));
-    return std::max(std::min(sealed + ahead, now.cluster.estimate - kTrail), ClusterTime(1ns));
+    return std::max(std::min(sealed + ahead, now.cluster.estimate - kRecorderTrail), ClusterTime(1ns));
   }
 
   bool review(const Now& now, bool holes_only) {

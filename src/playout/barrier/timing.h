@@ -20,6 +20,8 @@ static_assert(kFetchBeforeDue < kPromisedMargin);
 // A very short delay leaves no frame that much time.
 constexpr Duration oldest_in_time(Duration delay) { return delay - std::min(kPromisedMargin, delay / 3); }
 
+// Staying this far behind the present lets stores send a recorder batches, and not frame by frame.
+inline constexpr Duration kRecorderTrail = 450ms;
 // A camera with no open run may still produce frames this old: 2 s in an encoder, and 2 s until a cut is noticed.
 inline constexpr Duration kEncoderAllowance = 4500ms;
 // A recorder waits for a silent camera while the history lasts, and after this long takes its machine for dead.

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/core/limits.h"
+#include "time/beat/kinship.h"
 
 namespace framealign::beat {
 namespace {
@@ -33,11 +34,16 @@ Camera stand_in(const Fit& fit) {
   return {fit.line, {fit.family, fit.slowest}, kShortPathBound + fit.path_doubt, fit.slowest_rate};
 }
 
-bool differs_in_rate(const Fit& fit, const Beat& beat, ClusterTime now) {
+bool has_left(const Fit& fit, const Beat& beat, ClusterTime now) {
   constexpr double kSureDeviations = 4;
   constexpr Duration kPastAnyGlide = 4s;
-  const double published = stand_in(beat, now + kPastAnyGlide).line.drift;
-  return std::abs(fit.line.drift - published) > kSureDeviations * fit.line.drift_error;
+  constexpr Duration kSureLateness = 600us;
+  const Camera published = stand_in(beat, now + kPastAnyGlide);
+  Camera party = stand_in(fit);
+  const BeatSegment exposures = fit.line.segment(fit.family);
+  party.line.origin = time_at(exposures, nearest_step(exposures, published.line.origin, fit.slowest));
+  return std::abs(fit.line.drift - published.line.drift) > kSureDeviations * fit.line.drift_error ||
+         (fit.basis == Genlock::genlocked && std::abs(lateness_of(published, party)) > to_seconds(kSureLateness));
 }
 
 // A few unlike cameras can make a majority by chance. The house signal shows that, once their rates are well known.
@@ -47,6 +53,21 @@ bool needs_house_to_tell(std::span<const Camera> cameras) {
     return camera.house_odds > 0 && camera.rate != cameras.front().rate;
   };
   return cameras.size() <= kFew && std::ranges::any_of(cameras, is_unlike);
+}
+
+// A party that was declared free-running by mistake cannot take the beat, but still knows where the exposures are.
+void recall_free_in_step(const Camera& followed, std::span<const Camera> free, std::vector<Camera>& candidates) {
+  constexpr size_t kMostHeads = 4;
+  const auto is_near = [&](const Camera& camera) { return are_in_step(followed, camera); };
+  for (const Camera& head : free | std::views::filter(is_near) | std::views::take(kMostHeads)) {
+    const auto is_mate = [&](const Camera& other) { return surely_keep_step(head, other); };
+    if (!is_beyond_chance(std::ranges::count_if(free, is_mate) - 1, std::ssize(free))) continue;
+    for (Camera mate : free | std::views::filter(is_mate)) {
+      mate.declared = Genlock::undeclared;
+      candidates.push_back(mate);
+    }
+    return;
+  }
 }
 
 }  // namespace
@@ -64,13 +85,23 @@ void Family::forget_the_silent(ClusterTime now) {
 }
 
 Family::Cameras Family::cameras() const {
+  ClusterTime newest_start{};
+  ClusterTime newest_heard{};
+  for (const auto& [key, track] : tracks_) {
+    newest_start = std::max(newest_start, track.latest().phase.exposure - track.span());
+    newest_heard = std::max(newest_heard, track.heard());
+  }
   Cameras cameras;
   for (const auto& [key, track] : tracks_) {
     const PhaseSample& latest = track.latest();
-    (latest.phase.genlock == Genlock::free_running ? cameras.free : cameras.candidates)
+    // A camera whose agent has restarted has two tracks, and must not bear out its own declaration.
+    const bool may_be_replaced = newest_heard - track.heard() > kMissed && latest.phase.exposure < newest_start;
+    const bool is_free = latest.phase.genlock == Genlock::free_running;
+    (is_free ? cameras.free : cameras.candidates)
         .push_back({track.line(), tempo_of(latest.phase.rate), latest.phase.bound, latest.phase.rate, latest.agent,
-                    track.usual_bound(), latest.phase.genlock});
+                    track.usual_bound(), may_be_replaced && !is_free ? Genlock::undeclared : latest.phase.genlock});
   }
+  if (followed_ && !cameras.candidates.empty()) recall_free_in_step(*followed_, cameras.free, cameras.candidates);
   believe_declarations(cameras.candidates);
   weigh_by_machine(cameras.candidates);
   return cameras;
@@ -151,8 +182,7 @@ std::optional<Fit> Family::fit(const GenlockClassifier& crowd, const Beat* publi
   for (int pass = 0; pass < (settled_ ? 1 : 3); ++pass) fit = crowd.party_of(stand_in(fit));
   settled_ = settling_;
   has_majority_ = fit.majority && !needs_house_to_tell(crowd.cameras());
-  has_left_beat_ =
-      inherits && (has_majority_ || fit.basis == Genlock::genlocked) && differs_in_rate(fit, *published, now);
+  has_left_beat_ = inherits && (has_majority_ || fit.basis == Genlock::genlocked) && has_left(fit, *published, now);
   knows_rate_ = fit.line.drift_error <= kKnownDriftError;
   fit.on_house = head.meets_house;
   fit.settled = settled_;

@@ -30,7 +30,7 @@ class Family {
   bool is_ripe(bool rate_is_known) const;
   bool is_overdue(ClusterTime now) const;    // it has waited long enough, ripe or not
   bool could_settle(ClusterTime now) const;  // with one that is overdue
-  // Its majority runs at another rate than the beat that an earlier conductor settled.
+  // Its majority runs at another rate than the beat that an earlier conductor settled, or its declared party is off it.
   bool has_left_beat() const { return has_left_beat_; }
   void settle() { settling_ = true; }
   // `published` and its `basis` say which party an earlier conductor followed. Empty while too little has been heard,

@@ -140,12 +140,9 @@ bool GenlockClassifier::is_disputed(const Camera& head) const {
          (declared_ > 1 || std::ranges::any_of(strangers_, shows_house));
 }
 
-// About one free-running camera in 200 matches a given line by chance.
 bool GenlockClassifier::free_keep_step(const Camera& head) const {
-  constexpr size_t kFreePerMatch = 20;
-  const auto matches = static_cast<size_t>(
-      std::ranges::count_if(free_, [&](const Camera& other) { return surely_keep_step(head, other); }));
-  return matches >= (all_run_free() ? 3 : 2) + free_.size() / kFreePerMatch;
+  const auto matches = std::ranges::count_if(free_, [&](const Camera& other) { return surely_keep_step(head, other); });
+  return is_beyond_chance(matches - (all_run_free() ? 1 : 0), std::ssize(free_));
 }
 
 bool GenlockClassifier::is_unbeatable(double incumbent) const {

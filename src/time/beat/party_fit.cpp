@@ -106,6 +106,8 @@ class PartyFitter {
     fit_.credible = terms_.by_declaration || (truth().is_known() && family_.size() > 1);
     fit_.line.origin += from_seconds(phase);
     fit_.path_doubt = from_seconds(doubt);
+    fit_.spare =
+        from_seconds(std::min({phase - all_.room.earliest, all_.room.latest - phase, to_seconds(kHalfWindow)}));
     if (terms_.by_declaration) {
       fit_.basis = Genlock::genlocked;
       fit_.utmost_earliest = from_seconds(declared_.usual_room.earliest - phase);
@@ -178,7 +180,8 @@ class PartyFitter {
   Truth::Estimate place_tick() const {
     const double average = lateness_ / phase_weight_;
     const Room& ample_room = (all_are_members() && !terms_.by_declaration ? all_ : vouched_).ample_room;
-    const Duration favour = terms_.has_strangers ? 0ns : kLongestFavour;  // it would part the tick from other families'
+    // It would part the tick from other families', which join only declared ones from so far.
+    const Duration favour = terms_.has_strangers && !terms_.by_declaration ? 0ns : kLongestFavour;
     const auto [phase, doubt] =
         truth().is_known()
             ? ample_room.nearest_within(all_.room.nearest_within(truth().estimate(average)), favour)

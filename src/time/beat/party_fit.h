@@ -21,6 +21,7 @@ struct Fit {
   Duration latest{};
   Duration utmost_earliest{};  // the same for those declared genlocked, whatever it does to the others
   Duration utmost_latest{};
+  Duration spare{};  // how much every member's bound may grow before one misses the tick
   Genlock basis = Genlock::undeclared;
   BeatFindings findings;
   size_t members = 0;

@@ -179,7 +179,8 @@ Sharing sharing_for(const Fit& fit, const Sharing& last, bool last_is_settled) {
                  .utmost_earliest = std::clamp(fit.utmost_earliest, -kMostRoom, 0ns),
                  .utmost_latest = std::clamp(fit.utmost_latest, 0ns, kMostRoom),
                  .is_sure = fit.credible || fit.on_house || (fit.someone_missing && last_is_settled && last.is_sure),
-                 .findings = fit.settled ? fit.findings : last.findings};
+                 .findings = fit.settled ? fit.findings : last.findings,
+                 .most_allowance = last.most_allowance};
   // The evidence may be with a camera that is cut off, or with the last conductor.
   const bool keeps_standing = fit.someone_missing && last_is_settled && last.earliest < last.latest;
   if (!fit.credible && !fit.on_house && !fit.can_move() && !keeps_standing) wanted.earliest = wanted.latest = 0ns;
@@ -211,6 +212,15 @@ void revise_beat(Beat& beat, const Fit& fit, const Leader* leader, ClusterTime n
   if (beat.segments.empty()) beat.since = ClusterTime::max();
   leader != nullptr ? follow(beat, fit, *leader, *from) : lead(beat, fit, *from);
   trim(beat, now);
+}
+
+void revise_most_allowance(View& view, const Fit& fit, Duration allowance) {
+  if (!fit.settled) return;
+  const Duration most = allowance + fit.spare - kLeastTolerance;  // a tick is left that far off
+  for (Sharing& entry : view.sharing.items) {
+    const bool is_news = entry.most_allowance < most - kLeaderTolerance || entry.most_allowance > most + kRoutineError;
+    if (entry.family == fit.family && is_news) entry.most_allowance = most;
+  }
 }
 
 void revise_sharing(View& view, const Fit& fit, bool beat_is_settled, ClusterTime now) {

@@ -95,7 +95,9 @@ class ProbingClock final : public ClusterClock {
     const FormerEra* former = era == lineage_.era ? &*former_ : former_->earlier.get();
     if (former == nullptr || !former->change.jumps || former->change.former_era >= era) return {};
     const ClockReading reading = former->at(time);
-    return reading.certified ? std::optional(reading) : std::nullopt;
+    if (reading.certified) return reading;
+    // An era that this clock never locked to may not yet have taken over from one that it did.
+    return era == lineage_.era && time < former->earlier_ends() ? before_jump(reading.era, time) : std::nullopt;
   }
 
   // It errs long, by what the two rates may have done since the jump: that costs a gap, and never the order.
@@ -175,14 +177,14 @@ class ProbingClock final : public ClusterClock {
     suspended_ = host_.time_suspended();
     woke_ = host_.now();
     sent_.clear();
-    forget_the_time();
+    used_ = newest_used();
+    former_.reset();
+    drop_estimator();
   }
 
-  void forget_the_time() {
-    used_ = newest_used();
+  void drop_estimator() {
     if (estimator_) idle_round_trip_ = estimator_->idle_round_trip();
     estimator_.reset();
-    former_.reset();
     counted_ = {};
     has_locked_ = false;
   }
@@ -289,9 +291,9 @@ class ProbingClock final : public ClusterClock {
                                      rate_jump(&Lineage::rate_jumps), rate_jump(&Lineage::steady_rate_jumps));
     } else if (estimator_) {
       host_.count("clock_new_era");
-      std::optional<FormerEra> former = as_former_era(offered, trip);
-      forget_the_time();
-      former_ = std::move(former);
+      used_ = newest_used();
+      former_ = as_former_era(offered, trip);
+      drop_estimator();
     }
     enter(offered);
     return true;

@@ -28,7 +28,17 @@ struct ClockReading {
   uint32_t era = 0;
   bool certified = false;  // otherwise `bound` rests on hard limits alone, and no frame may be called aligned
   EraChange change;        // near a branch, the reading holds in both eras; near a jump, only in `era`
+  // Hard limits rule out this much at the early and the late end of the interval.
+  Duration spare_before{};
+  Duration spare_after{};
 
+  ClusterTime earliest() const { return estimate - bound + spare_before; }
+  ClusterTime latest() const { return estimate + bound - spare_after; }
+  // The least interval that holds the time. Its middle is a worse guess than `estimate` while one direction is queued.
+  ClockReading narrowed() const {
+    const Duration half = (latest() - earliest() + 1ns) / 2;
+    return {earliest() + half, half, era, certified, change};
+  }
   uint32_t era_at(ClusterTime instant) const {
     return !change.jumps && instant < change.from ? change.former_era : era;
   }

@@ -224,6 +224,7 @@ void Estimator::publish() {
     narrowed_since_anchor_ = {};
   }
   Fix fix = best_line();
+  fix.off_centre = fix.offset - measured_.offset().middle();
   fix.measured = fix.witnessed = cone_around(measured_, fix.offset, fix.rate);
   if (holdover_.started()) {
     // Until floors have proved themselves they may confirm the coasting line, but not overrule it.
@@ -258,7 +259,9 @@ Estimate Estimator::at(MachineTime time) const {
   return {.time = cluster_time(time, value.offset),
           .bound = from_seconds(std::min(value.bound, kLargestBound)),
           .steady_bound = from_seconds(std::min(value.steady_bound, kLargestBound)),
-          .certified = value.certified};
+          .certified = value.certified,
+          .most_before = from_seconds(std::clamp(value.limits.most[down], 0.0, kLargestBound)),
+          .most_after = from_seconds(std::clamp(value.limits.most[up], 0.0, kLargestBound))};
 }
 
 Timebase Estimator::line_at(MachineTime now) const {

@@ -29,6 +29,9 @@ struct Estimate {
   Duration bound{};
   Duration steady_bound{};  // if the rate has held steady; at most `bound`
   bool certified = false;
+  // Round trips alone put the truth no further than this from `time`. One side can be far less than `bound`.
+  Duration most_before{};
+  Duration most_after{};
 };
 
 constexpr Duration probe_interval(bool calm) { return calm ? 100ms : 10ms; }

@@ -31,14 +31,16 @@ Fix::Value Fix::at(double moment) const {
   const double coasted = coasting.error + coasting.growth * distance;
   const bool may_coast =
       coasted < kWidestBound && (bound < kWorstCoastingError || (moment < silent_until && moment > time - 2));
+  const double hard_bound = with_rate_change(measured, distance);
+  const Span limits{{hard_bound - 2 * std::max(off_centre, 0.0), hard_bound + 2 * std::min(off_centre, 0.0)}};
   if (!withdrawn && (bound < kWidestBound || may_coast)) {
     return {.offset = estimate,
             .bound = std::clamp(bound, kLeastBound, kWidestBound),
             .steady_bound = std::min(bound, coasted),
-            .certified = true};
+            .certified = true,
+            .limits = limits};
   }
-  const double hard_bound = with_rate_change(measured, distance);
-  return {.offset = estimate, .bound = hard_bound, .steady_bound = hard_bound};
+  return {.offset = estimate, .bound = hard_bound, .steady_bound = hard_bound, .limits = limits};
 }
 
 // A moment is timed by the next fix that was kept. While the rate is little known, one from a second later would widen

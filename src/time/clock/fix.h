@@ -24,11 +24,13 @@ struct Fix {
     double bound = 0;
     double steady_bound = 0;  // if the rate has held steady; at most `bound`
     bool certified = false;
+    Span limits;  // how far from `offset` round trips alone leave the truth
   };
 
   double time = 0;
   double offset = 0;
   double rate = 0;
+  double off_centre = 0;                                           // `offset` minus the middle of the measured range
   Cone measured;                                                   // from round trips alone
   Cone witnessed;                                                  // with the witnesses too
   Cone coasting;                                                   // if the rate holds steady

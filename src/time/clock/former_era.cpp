@@ -8,7 +8,10 @@ ClockReading reading_of(const Estimate& estimate, uint32_t era, Duration allowan
   invariant(estimate.bound >= 0ns && (!estimate.certified || estimate.bound <= from_seconds(kWidestBound)));
   // The room that is kept for a change of rate counts toward an allowance that is larger than usual.
   const Duration bound = std::max(estimate.bound + kHandoverAllowance, estimate.steady_bound + allowance);
-  return {estimate.time, bound, era, estimate.certified};
+  const auto spare = [&](Duration limit) {
+    return std::max(bound - limit - std::max(allowance, kHandoverAllowance), 0ns);
+  };
+  return {estimate.time, bound, era, estimate.certified, {}, spare(estimate.most_before), spare(estimate.most_after)};
 }
 
 ClockReading FormerEra::at(MachineTime time) const {
@@ -23,8 +26,8 @@ ClockReading FormerEra::amend(ClockReading later, MachineTime time) const {
   if (change.jumps || time > ends + kNearBranch) return later;
   const ClockReading former = at(time);
   if (time < ends - kNearBranch) return former;
-  const ClusterTime earliest = std::min(former.estimate - former.bound, later.estimate - later.bound);
-  const ClusterTime latest = std::max(former.estimate + former.bound, later.estimate + later.bound);
+  const ClusterTime earliest = std::min(former.earliest(), later.earliest());
+  const ClusterTime latest = std::max(former.latest(), later.latest());
   const Duration bound = (latest - earliest + 1ns) / 2;
   return {earliest + bound, bound, later.era, former.certified && later.certified, change};
 }

@@ -23,6 +23,7 @@ struct FormerEra {
   std::shared_ptr<const FormerEra> earlier;  // slow encoders may still hold frames from two eras ago
 
   ClockReading at(MachineTime time) const;
+  MachineTime earlier_ends() const { return earlier ? earlier->ends : MachineTime::min(); }
   FormerEra without_earlier() const {
     return {estimator, allowance, out_of_touch_allowance, change, ends, out_of_touch_until};
   }

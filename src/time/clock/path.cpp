@@ -109,7 +109,15 @@ bool Path::shows_clock_step(double rate) const {
   const double down_rise = rise_of(down);
   const auto& was_quiet = seconds_[between - 1].quiet;
   const bool queue_changed_sides = was_quiet[up] != newest.quiet[up] && was_quiet[down] != newest.quiet[down];
-  return std::min(up_rise, down_rise) < -kLeastStep && std::max(up_rise, down_rise) > kLeastStep &&
+  // A node that corrects its own time, or a move to another node, looks just the same.
+  const auto widest_node_bound = [&](size_t first, size_t end) {
+    double widest = 0;
+    for (size_t index = first; index < end; ++index) widest = std::max(widest, seconds_[index].node_bound);
+    return widest;
+  };
+  const double least_step = std::max(
+      kLeastStep, widest_node_bound(between - kSecondsBeforeStep, between) + widest_node_bound(between + 1, count));
+  return std::min(up_rise, down_rise) < -least_step && std::max(up_rise, down_rise) > least_step &&
          std::abs(up_rise + down_rise) < kLeastStep && !queue_changed_sides;
 }
 

@@ -1,0 +1,64 @@
+#include "playout/barrier/true_order.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/core/limits.h"
+#include "playout/barrier/timing.h"
+
+namespace framealign {
+namespace {
+
+// Until then a recorder has nothing that was captured after the jump, and the measurement may be on its way.
+constexpr ClusterTime measured_by(const Skip& skip) { return takes_over_at(skip) + kRecorderTrail - 2 * kHalfWindow; }
+
+constexpr Duration most_of(const Skip& skip) { return skip.measured ? skip.length : skip.longest; }
+
+}  // namespace
+
+bool TrueOrder::note_present(ClusterTime now) {
+  const ClusterTime before = std::exchange(present_, std::max(present_, now));
+  return std::ranges::any_of(skips_, [&](const Skip& skip) {
+    return !skip.measured && before < measured_by(skip) && measured_by(skip) <= now;
+  });
+}
+
+bool TrueOrder::note_released(uint32_t era, ClusterTime instant) {
+  released_era_ = era;
+  released_ = instant;
+  return std::ranges::any_of(skips_, [&](const Skip& skip) { return !skip.measured && skip.era > era; });
+}
+
+bool TrueOrder::admits(const EntryHeader& frame) const {
+  return std::ranges::all_of(
+      skips_, [&](const Skip& skip) { return frame.era < skip.era ? is_before(skip, frame) : is_after(skip, frame); });
+}
+
+ClusterTime TrueOrder::true_place_of(ClusterTime instant) const {
+  for (const Skip& skip : skips_) {
+    const bool was_crossed = skip.measured || (released_era_ != 0 && released_era_ < skip.era);
+    if (was_crossed && instant + most_of(skip) > takes_over_at(skip)) instant = std::max(instant, takes_over_at(skip));
+  }
+  return instant;
+}
+
+bool TrueOrder::is_before(const Skip& skip, const EntryHeader& frame) const {
+  if (!skip.measured && present_ < measured_by(skip)) return true;
+  return frame.capture + most_of(skip) < takes_over_at(skip) + kHalfWindow;
+}
+
+// The frames of one exposure change era together, by their instant in the later era.
+bool TrueOrder::is_after(const Skip& skip, const EntryHeader& frame) const {
+  if (frame.instant + kInstantGrain >= takes_over_at(skip)) return true;
+  if (skip.measured) return false;
+  // As between two shows, nobody knew both times. The new era may reach back, but not past what has been released.
+  if (released_era_ == 0) return true;
+  ClusterTime earliest = frame.instant;
+  for (const Skip& between : skips_) {
+    if (between.era > released_era_ && between.era <= frame.era)
+      earliest = std::max(earliest - most_of(between), ClusterTime{});
+  }
+  return released_era_ >= skip.era || earliest >= released_;
+}
+
+}  // namespace framealign

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/wire/entry.h"
+#include "time/clock/era_change.h"
+
+namespace framealign {
+
+// Keeps an output's frames in true order across jumps of the time. A frame on the wrong side of one was timed by a
+// machine that knew only one of the two eras. Where nobody measured a skip, it is taken to be as long as it can be.
+//
+// Each call that changes it returns whether the frames in hand must be judged again.
+class TrueOrder {
+ public:
+  bool learn(std::span<const Skip> skips) { return merge_skips(skips_, skips); }
+  // These two are for a recorder. A live output has one era at a time, so unmeasured skips do not concern it.
+  bool note_present(ClusterTime now);
+  bool note_released(uint32_t era, ClusterTime instant);
+
+  bool admits(const EntryHeader& frame) const;
+  // An instant between two eras comes after all of the earlier one, so in true time it is where the later one begins.
+  ClusterTime true_place_of(ClusterTime instant) const;
+
+ private:
+  bool is_before(const Skip& skip, const EntryHeader& frame) const;
+  bool is_after(const Skip& skip, const EntryHeader& frame) const;
+
+  std::vector<Skip> skips_;
+  ClusterTime present_{};
+  uint32_t released_era_ = 0;
+  ClusterTime released_{};
+};
+
+}  // namespace framealign
