@@ -51,7 +51,9 @@ up to there too. 4 of 60 seeds of `unsure-clock-enters-an-era-before-a-drop.toml
 The limit needs "used" times that have really come, and a branch's epoch lies 2 s ahead. Counting it also made a majority jump, in 1 of 40 seeds, when it heard of a promotion
 within the same millisecond.
 
-**Still open.** If the old time has already lapsed, the notice only lengthens the blackout by 2 s. Two halves that both conduct are in order only to within their lines' drift.
+**Still open.** With 41 eras in a minute and a throttled node, one *live* output of 3,000 drawn shows went back 0.3 s. It seems to have released the old era's frames
+past the change, before its own clock knew the new one. Holding a live output to its last released frame, as a recorder is, has not been tried.
+If the old time has already lapsed, the notice only lengthens the blackout by 2 s. Two halves that both conduct are in order only to within their lines' drift.
 
 ## Two eras at one instant
 
