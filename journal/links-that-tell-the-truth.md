@@ -27,9 +27,10 @@ a new namespace.
 
 ## The simulator: bursts, not packets
 
-An event for each packet would have made a large show some ten times slower. A flow moves bursts of up to 64 KiB, cut where a packet
+An event for each packet would be a million a second at Kestrel's size. A flow moves bursts of up to 64 KiB, cut where a packet
 is lost. Paths keep their order, so one acknowledged burst settles all before it, and no scoreboard is needed. Links on short, clean
-paths skip the model, so large shows cost what they did. A node link capped at 1,800 Mbps with 200 readers costs 5.4 s of CPU, up from 2.1.
+paths skip the model, so Kestrel costs what it did: 9.4 and 10.1 s of CPU, against 9.5 and 10.9.
+A node link capped at 1,800 Mbps with 200 readers costs 5.4 s of CPU, up from 2.1.
 
 Timely frames lost behind the path, with the logic of c8317ca and its 24 ms timer. Each cell is one run: real kernel, then **model**.
 
@@ -72,7 +73,7 @@ took them from 0 to 92% and 96%. No constant was fitted.
 **That a result of 69% was the model's fault.** With a round trip that grew from 0.2 to 60 ms in mid-show, the first real drill lost 5%.
 The second lost 60%, and `ss` showed why: BBR still believed in 0.12 ms, and its window decayed from 344 packets to 24. Restarting BBR
 does not help, since it begins from the socket's least round trip of the last five minutes. Such a link now goes over to Reno, and
-comes back if that only lengthens the round trip. A path that grows longer *and* loses packets suits neither, and would need a new connection.
+comes back if that only lengthens the round trip. A drill on real packets then lost nothing. A path that grows longer *and* loses packets suits neither, and would need a new connection.
 
 **That 1 ms of buffer means the same on any link.** On 36 Mbps it is three packets, and simulated shows freeze. The explorer
 draws at least 125 KB, which is 1 ms of a gigabit port.

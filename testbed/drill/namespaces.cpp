@@ -75,7 +75,8 @@ Result<> enter_user_namespace() {
   if (unshare(CLONE_NEWUSER) != 0) return failure("cannot make a user namespace: {}", errno_text());
   return write_own("setgroups", "deny")
       .and_then([&] { return write_own("gid_map", fmt::format("0 {} 1", group)); })
-      .and_then([&] { return write_own("uid_map", fmt::format("0 {} 1", user)); });
+      .and_then([&] { return write_own("uid_map", fmt::format("0 {} 1", user)); })
+      .map_error([](const std::string& error) { return fmt::format("cannot set up a user namespace: {}", error); });
 }
 
 // There is no way back out of a namespace, so a child tries first. It says nothing if all went well.

@@ -29,7 +29,7 @@ class RecentMost {
  public:
   void note(double value) { values_.front() = std::max(values_.front(), value); }
   void next_round() {
-    std::shift_right(values_.begin(), values_.end(), 1);
+    std::ranges::rotate(values_, values_.end() - 1);
     values_.front() = 0;
   }
   double get() const { return std::ranges::max(values_); }
