@@ -258,9 +258,18 @@ TEST(Checker, EveryFrameOfAWorkingMachineMustBeSaved) {
   };
   EXPECT_EQ(unsaved_during(""), 1U);
   EXPECT_EQ(unsaved_during(event("partition", "machine:0", 9, "for_s = 60")), 1U);
-  EXPECT_EQ(unsaved_during(event("kill", "machine:0", 18)), 1U);
+  EXPECT_EQ(unsaved_during(R"({do = "kill", target = "machine:0", at_s = 18})"), 1U);
   EXPECT_EQ(unsaved_during(event("partition", "machine:0", 9, "for_s = 70")), 0U);
   EXPECT_EQ(unsaved_during(event("kill", "machine:0", 10.5)), 0U);
+}
+
+TEST(Checker, AFrameLeftInARestartedAgentsSpoolIsOwedToRecorders) {
+  IdealShow show = show_with(event("kill", "machine:0", 18));
+  show.captured(0, 600).saved = false;
+  EXPECT_THAT(breaches_of(show), IsEmpty());
+  show.replace_with_gap(kRecorder, 0, 600, 659, GapReason::source_ended);
+  for (uint64_t seq = 600; seq < 660; ++seq) show.captured(0, seq).saved = false;
+  EXPECT_THAT(breaches_of(show), testing::Contains("incomplete"));
 }
 
 TEST(Checker, AnAgentCannotExcuseItselfByTakingNothing) {
