@@ -8,6 +8,7 @@ import unittest
 from contextlib import closing
 from pathlib import Path
 
+import framealign
 from cluster import PATIENCE, Cluster, wait_until
 from rtsp_camera import RtspCamera
 from studio import FFMPEG, Studio, free_port
@@ -94,6 +95,21 @@ class StreamsTest(unittest.TestCase):
         self.assertGreater(len(served), len(sent) / 2, log)
         self.assertLessEqual({checksum for _, checksum in served}, {checksum for _, checksum in sent})
 
+    def aligned_frames(self, names: list[str], since: float) -> list[framealign.Frame]:
+        frames: list[framealign.Frame] = []
+        end = time.time()
+        with framealign.Subscriber(names, settings=self.cluster.settings, complete=True, rewind=end - since) as replay:
+            while (group := replay.next(PATIENCE)) and group.time_of_day_ns < end * 1e9:
+                frames += group.frames
+        return frames
+
+    def assert_spacing(self, name: str, frames: list[framealign.Frame]) -> None:
+        """Aligned frames keep their source's spacing. A file rounds them to timecodes, so it cannot show that."""
+        captures = {frame.seq: frame.capture_ns / 1e6 for frame in frames if frame.camera == name}
+        errors_ms = [abs(captures[seq + 1] - captures[seq] - 1000 / 30) for seq in captures if seq + 1 in captures]
+        self.assertGreater(len(errors_ms), 30 * SECONDS / 2, self.studio.log_of(name))
+        self.assertLess(max(errors_ms), 8.3, self.studio.log_of(name))
+
     def assert_sound(self, name: str, streams: list[tuple[str, int]], seconds: float = SECONDS) -> None:
         for file, least in ((self.file_of(name), seconds - 0.5), (self.folder / f"{name}.served.ts", seconds / 2)):
             # MP4 has one name for both layers of MPEG audio.
@@ -153,8 +169,10 @@ class StreamsTest(unittest.TestCase):
         self.ingest("ts-in-rtp", address)
         self.senders.append(f"{play} {movie} -an -c copy -f rtp_mpegts {address}")
 
+        start = time.time()
         self.start("sdp", "rtsp", "rtmp", "ts-in-rtp", "lossy")
         self.finish()
+        aligned = self.aligned_frames(["sdp", "rtsp", "rtmp", "ts-in-rtp"], start)
         kept = {checksum for _, checksum in decoded(self.file_of("lossy"))}
         self.assertLess(kept, {checksum for _, checksum in decoded(movie)})
         self.assertGreater(len(kept), 30 * SECONDS - 3 * 17)
@@ -163,6 +181,7 @@ class StreamsTest(unittest.TestCase):
                                       ("rtmp", movie, usual), ("ts-in-rtp", movie, [("h264", 0)])):
             with self.subTest(name):
                 self.assert_pictures(name, source)
+                self.assert_spacing(name, aligned)
                 self.assert_sound(name, streams)
 
     def test_every_track_of_sound_sound_alone_and_sound_that_starts_late(self) -> None:
