@@ -1,5 +1,7 @@
 # A plain client that stalls
 
+Barriers have since left the nodes. The [gateway](one-way-to-deliver.md) treats a stalled client in the same way.
+
 ## Problem
 
 A slow output must cost only itself. A library that stalls stops asking, so that came free. A plain client's barrier runs in a

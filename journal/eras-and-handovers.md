@@ -113,3 +113,28 @@ outputs put their newest time in every probe, and seats pass on the highest. Tha
 
 **Time of day** was at first one offset, republished as it drifted. At 200 ppm that changes a frame's timecode by 12 ms a minute,
 between a recording and a later clip of it. It is now a list of segments, like a beat.
+
+## The resulting rules in full
+
+| Who | Adds |
+| --- | --- |
+| Any clock | 0.3 ms |
+| One that has heard of no conductor for 2 s | 0.5 ms, or 1.5 round trips between the seats, up to 1.5 ms |
+| Those that follow the conductor | Whatever the doubts of the last 81 s of handovers together exceed that by; for the last 6 s, whatever they exceed 0.3 ms by |
+
+A new **era** begins, with a jump, when no seat has both the time and two seconds' measurement of its rate.
+It starts at the conductor's wall clock, or 10 s above every time that disks, agents and cursors report, whichever is
+later. If an agent or a disk that was out of reach later shows a higher era, or a time more than 5 s ahead, the conductor begins
+another era above that. A probe's word counts only when a second one agrees, and not at all past a year ahead.
+
+An era can also **branch**: it continues the old line and beats, so nothing jumps and no frame is lost. A machine that is cut off
+meanwhile stays in the old era, and its frames leave in groups of their own. An instant's last 12 bits are its era, so two eras never meet at one.
+
+| A conductor branches when | A machine behind a standing queue |
+| --- | --- |
+| The allowance would raise agents' bounds past 3 ms, or cost a distant camera its tick. Over 1 ms paths that takes about four handovers in 81 s, or one to three with such a site. | Stays locked |
+| It is promoted, or hears of a promotion, or succeeds a promoted node that no majority backed | May be `unsynced` until a clean probe gets through |
+
+`framealign promote` makes a survivor lead without a majority, until one returns. It refuses while it can see a conductor or a majority,
+unless given `--force`. The other seats may still be running out of sight, so the node leads an era whose number no other would choose.
+Two halves that both conduct never share a group, and when they meet, the later era goes on. Their times drift apart meanwhile, and so does the order between them.

@@ -1,5 +1,7 @@
 # Outputs on links that are nearly full
 
+This was measured with CUBIC and frames sent a fixed time ahead. Stores now [send by deadline](../docs/architecture.md#reading).
+
 ## Problem
 
 Fetching a late frame from its other holder hides a dead or slow node. When every node's link is busy, it does harm. We ran

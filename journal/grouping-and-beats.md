@@ -173,3 +173,33 @@ the 1.5 ms to a distant twin without breaking the limit of four groups. An encod
 A site that uses all of a declared 3 ms has 0.5 ms to spare, and the allowance for handovers between seats a millisecond apart is up to 1.5 ms. With nine
 handovers 8 s apart, 10 of 32 simulated seeds split. Real processes did so on a symmetric path too (`scripts/conformance handovers --seed 13`, 134 exposures). No conductor there
 lasted long enough to correct the beat, which [has since been fixed](a-few-genlocked-cameras.md#conductors-that-do-not-last).
+
+## The resulting rules in full
+
+Ticks of different families that may be one exposure take one instant. They are twins if they lie within 0.4 ms, and what lopsided paths leave
+in doubt about each. Twins join, the likeliest first, for as long as some instant suits them all: the oldest family's tick, or the nearest to it that does.
+A tick can move 0.5 ms, and up to 3 ms if its frames still fit and its family has no free-running camera. Declared ticks join first, and
+move as far as their frames fit if nothing less will do. A tick that is surely genlocked keeps 2 ms of its room when it joins one that may not be.
+
+Agents report each camera's latest exposure twice a second. Nodes pass a bounded sample to the conductor, which fits a line to
+each camera. Families with one rate error are on one house signal: they share their corrections, so their coinciding ticks stay together.
+
+| Cameras | The beat |
+| --- | --- |
+| [Declared](../docs/encoders.md#declaring-genlock) genlocked | Follows them, if most of a family's agree in phase and rate and another declared camera, of any rate, bears one out. Only a larger true party outvotes them. |
+| Declared free-running | Ignores them, unless several keep step with the party that it follows. A family with no others joins no twins. |
+| Undeclared, or mostly contradicted | Guesses: it follows the largest party that keeps step, and the house signal picks out a few genlocked cameras among free-running ones. |
+
+The guess is in doubt unless its party has every undeclared camera of the family, or at least five. A camera alone in its family is in doubt
+unless it meets the house signal or is the whole show. Each agent holds its cameras' stamps against the beat, and reports those that contradict their declaration.
+
+| Stage | When |
+| --- | --- |
+| Nominal grid | Until about 0.5 s after a family's first report. Genlocked exposures can split. A new era finds its beats before it takes over, or else frames wait while they can still be on time. |
+| Provisional beat | The phase is known. Cameras show as `starting`. |
+| Settled | After 2.5 s with some 30 genlocked cameras; 4 to 7 s with fewer; 11 s with no genlocked majority, or a few cameras of unlike rates beside a house signal; 12 s at most while an agent has no clock |
+| Routine correction | Published 80 s ahead, so an agent that is cut off for a minute chooses the same instants |
+| Urgent correction | At least 2 s ahead, when ticks would otherwise be 0.4 to 2 ms off. A cut-off agent's frames then leave in groups of their own. |
+
+A new conductor corrects nothing until it has settled too, which takes at most 6 s if the beat runs at the wrong rate.
+If all of a family's genlocked cameras fall silent, its beat waits 70 s for them. A view holds up to 16 families.

@@ -1,5 +1,7 @@
 # A failover on a path that loses packets
 
+This was measured with CUBIC and frames sent a fixed time ahead. Stores now [send by deadline](../docs/architecture.md#reading).
+
 ## Problem
 
 On cloud machines, Kestrel held with no fault, but switchers lost frames while a node was cut off. Retransmitting without backing off

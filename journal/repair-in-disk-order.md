@@ -38,4 +38,4 @@ order, so it now joins spans that touch.
 
 Repair later stopped with 96,000 frames left. With the disk's counters beside it, the next run was slow exactly while the disk was always busy,
 and went back to its full rate within a second of the disk's recovery. The disk had first slowed before the fault, with no repair running.
-[Failover](../docs/failover.md#repair) has the figures.
+[Failover](figures-before-the-deadline-scheduler.md#repair) has the figures.

@@ -2,7 +2,7 @@
 
 All runs used cloud machines about 1 ms apart, with TLS, on an overlay network that loses packets under load. The machines
 differed from set to set, by up to two times in CPU and ten times in what one path carried. Most rows below are one run, so trust only
-large differences. [Sizing](../docs/sizing.md#what-held-on-separate-machines) has the last set's results, at c05af9e.
+large differences. [Sizing](figures-before-the-deadline-scheduler.md#what-held-on-separate-machines) has the last set's results, at c05af9e.
 
 ## The lead was too short
 

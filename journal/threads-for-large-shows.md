@@ -12,7 +12,7 @@ Results of `scripts/bench pull-all` on a 32-core guest. The whole drill keeps ab
 | The same, at most 768 KiB a link in a turn (adf4b39) | 0 of 3, with only 23 to 30% of frames delivered | 86 to 92 ms | 14 to 28 |
 | Hand each large write to a thread, and do not wait (464bb64) | 0 of 3 | 185 to 201 ms | 4 to 31 |
 
-Sharing and joining needs no locks, which is why it came first. But the loop stands still behind its slowest helper, and
+Sharing and joining needs no locks, which is why it came first. But the loop stands still behind its slowest thread, and
 acknowledgements wait with it. Smaller turns cured that and starved the outputs. Handing off keeps both moving: a link's queue
 is two batches, so the loop fills one while a thread drains the other, and the link puts off reading and closing meanwhile.
 That stayed. Reads are still shared and joined.

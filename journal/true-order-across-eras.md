@@ -63,3 +63,15 @@ each other, so instants met by chance, and a recorder lost a reference whose B-f
 The plain cure is to order groups by instant and then by era. But outputs are promised strictly increasing instants, and that a frame has one instant at all of them,
 so no output can break the tie by itself. The pair is therefore packed into the one number: an instant's last 12 bits are its era. That costs 4 us of each window,
 cannot collide between eras that are under 4,096 apart, and deleted both the shift and the inference.
+
+## The resulting rules in full
+
+An era takes over 2 s after it begins. Frames captured before then stay in the old era, however long their encoders hold them.
+A clock that knows both times measures the **skip** between them, and the view passes it on. A frame on the wrong side of the
+jump would leave out of true order, so it gets an `unsynced` gap. That is the fate of what a cut-off machine captures until it returns.
+If no clock knew both times, a recorder takes the skip to be as long as it can be. Old frames from over 2 s after the latest time that the new conductor
+knew of then get gaps, and so do frames from before the new era began, if they would follow the old era's.
+
+A subscription is a range of instants, and for a while after a new era begins, machines differ on the time. A frame of another
+era that may have been captured inside the subscription gets a gap, so such a gap can name frames from outside it.
+A rewind does not count the time that a new era skipped. The view lists the last 16 skips, and so does each batch in a ring.

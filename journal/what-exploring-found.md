@@ -136,7 +136,7 @@ the shift in the view's beats. A field in the view would be plainer, but this ne
   would cure that, but would certify a wrong time if the path had become shorter.
 - With two nodes or more out, a plain client can get a B-frame whose reference never comes. The explorer draws no plain clients; with every
   output made one, 67 of 2,000 seeds failed so.
-- A frame that trickles to an output can be [called `late`](whose-fault-a-gap-is.md#lapses) before its link is seen to lag.
+- A frame that trickles to an output can be [called `late`](whose-fault-a-gap-is.md) before its link is seen to lag.
 - A store remembers 256 runs of a camera. If more pass while an output is cut off, the earliest get no gap.
 - The list of members and of skips lives in memory. After every node has restarted, a recorder waits only 10 s for one that is not a seat to
   be listed again, and a rewind falls short across an earlier era. It also does if the new conductor's wall clock is far ahead and it has lost the time.

@@ -41,3 +41,19 @@ receipts say where that edge is, and the agent starts from a keyframe 3 s ahead 
 
 The checker used to excuse any cut of over 60 s. It now excuses only one that is longer than the history. We tried excusing only the
 frames older than that. It failed a correct run: a backlog that is larger than a fixed ring pushes its own later part out of a recorder's reach.
+
+## The resulting rules in full
+
+| Case | Wait | Gap |
+| --- | --- | --- |
+| The camera has no open run | It trails the present by 4.5 s, in case one opens | none |
+| The agent has said that it has no such frames to send, and no store has them | Until the stores have answered | `agent_overflow`, `expired`, `source_ended`, `lost` |
+| The frames may still come | Until the other cameras' history is about to go. It then gives up only that oldest part. | `late`, `expired` |
+| Nothing has come for 5 minutes | It takes the machine for dead, and catches up | `lost`, `late` |
+
+It asks every member first. It waits 10 s for one that is absent, or 30 s if another has restarted and so may have lost its copy,
+and 75 s for more. While it can reach no member, it gives up nothing. After every node has restarted, it allows 10 s for
+those that had joined to be listed again, or 30 s while only one is listed.
+
+A cursor lists the runs that it has passed, so that one which turns up afterwards gets a gap: a camera's last 16, and any others until it has heard the stores for
+two more minutes. A store remembers a camera's last 256 runs.

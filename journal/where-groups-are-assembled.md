@@ -23,7 +23,7 @@ camera once for all its live clients, over [trunks](moving-a-plain-client.md).
 All but the third column are from c05af9e. Trunks bring three nodes to 1.13 times the library's traffic. At thirty a node's clients have few
 cameras in common, so it is 1.66. The busiest node's 13,095 was our mistake: scenarios told plain clients of only eight nodes.
 
-The same shows ran on [separate machines](../docs/sizing.md#what-held-on-separate-machines) for 15 s, with TLS, at 4 Mbps so that the links could carry both
+The same shows ran on [separate machines](figures-before-the-deadline-scheduler.md#what-held-on-separate-machines) for 15 s, with TLS, at 4 Mbps so that the links could carry both
 ways. Each way ran on the same machines, twice for 3 and 10 nodes.
 
 | Nodes | Node cores: library | Through a node | Mbps out of a node: library | Through a node | Timely frames withheld: library | Through a node |

@@ -1,0 +1,93 @@
+# Journal
+
+One entry for each decision: the problem, the options with their numbers, and what failed. An entry's figures and commits are those of its time.
+[The manual](../README.md#documentation) describes today's product.
+
+## Time
+
+| Decision | What was chosen |
+| --- | --- |
+| [Capture time](capture-time-anchoring.md) | Encoders send anchors. A frame takes the nearest, along the slope of the last 8 s. |
+| [The clock](clock-range-and-witnesses.md) | A range that every packet narrows, carried through standing queues by each direction's least delay |
+| [Wrong times that no probe can show](clock-cases-that-no-probe-can-show.md) | Close each case that can be seen, and state the rest as assumptions |
+| [Two hops in a cloud](two-hops-in-a-cloud.md) | Ration probes to the conductor, and move the line only as far as coasting allows |
+| [Elections](elections-off-the-frame-path.md) | A lease with no disk, and a conductor that decides nothing about any frame |
+| [Handovers](eras-and-handovers.md) | Continue the time with an announced allowance, and branch when that grows too large |
+| [Order across eras](true-order-across-eras.md) | Change era by capture time, after a notice, and let clocks measure the skip |
+| [Beats](grouping-and-beats.md) | Segments of ticks, published ahead, from which every agent computes the same integer |
+| [A few genlocked cameras](a-few-genlocked-cameras.md) | The other families' house signal picks them out |
+| [Declared genlock](declared-genlock.md) | Encoders say it. A declaration chooses among windows, and never widens one. |
+
+## Saving
+
+| Decision | What was chosen |
+| --- | --- |
+| [Camera names](camera-names.md) | The stores grant them, not the conductor |
+| [What an agent sends next](what-an-agent-sends-next.md) | One sender, by deadline; on a small uplink one copy, which a store relays |
+| [The spool](the-agents-spool.md) | Frames go to the agent's disk only once they have waited 1 s |
+| [The ring's format](ring-format.md) | Segments of indexed batches, so that recovery reads no payloads |
+| [Rings that grow](rings-that-grow.md) | They grow to hold 2 minutes, with no setting |
+| [What counts as a copy](what-counts-as-a-copy.md) | Only what was just seen on a disk of another identity |
+| [After a node's death](no-resend-after-a-failure.md) | Stores repair at a pace, and agents do not send acknowledged frames again |
+| [Repair](repair-in-disk-order.md) | In the order of the disk, with large reads |
+| [A retired node's seat](seats-of-retired-nodes.md) | It passes to an heir. A silent seat never does. |
+
+## Delivering
+
+| Decision | What was chosen |
+| --- | --- |
+| [The barrier](watermark-and-barrier.md) | A camera's log is its own watermark, and live and complete outputs share one logic |
+| [Where groups are assembled](where-groups-are-assembled.md) | In the library |
+| [One way to deliver](one-way-to-deliver.md) | A gateway that uses the library, in place of barriers in nodes |
+| [Hiding a dead node](hiding-a-dead-node.md) | One holder sends, the other gives notice, and the output fetches what does not come |
+| [TCP or datagrams](tcp-or-datagrams.md) | TCP. SRT took seven times the CPU, and collapsed on a full link. |
+| [Full links](full-links.md) | Pass over a full link only for one with room |
+| [Failover on lossy paths](lossy-paths.md) | A second connection for live outputs, and cameras leave a queued link early |
+| [Spreading load](spreading-load.md) | Outputs move cameras by chance to quieter holders, and hot cameras get mirrors |
+| [Whose fault a gap is](whose-fault-a-gap-is.md) | Stores say how old each frame was on arrival |
+| [When a recorder stops waiting](when-a-recorder-stops-waiting.md) | By the agent's word on what is still to come, and by the history |
+| [A client that stalls](a-client-that-stalls.md) | Keep only its cursor |
+| [Libraries](one-c-interface.md) | One C interface, under C++ and Python too |
+
+## Encoders and files
+
+| Decision | What was chosen |
+| --- | --- |
+| [Ordinary streams](ordinary-streams.md) | libav demuxes and parses, under our own transport, framing and timing |
+| [Stock encoders' stamps](pacing-stock-stamps.md) | A stamp can be late but never early, so take the sooner of it and one period after the last frame |
+| [Recordings](files-that-survive-a-kill.md) | Fragmented MP4 that a restarted recorder appends to |
+
+## Operating
+
+| Decision | What was chosen |
+| --- | --- |
+| [Keys](keys-derived-from-one-secret.md) | Derived from one secret, so nodes hold no table. Revocations gossip. |
+| [Revoking a node](revoking-a-node.md) | A node names its key to whoever dials it |
+| [Safe defaults](safe-without-a-setting.md) | TLS for the status page, and only one's own user without keys |
+| [The status page](status-as-a-client.md) | A client of every node, even inside one |
+| [HTTP](http-without-a-server-library.md) | A parser, not a server library |
+| [CPU](cpu-for-a-show.md) | Let input gather, read in large blocks, and pass payloads by reference |
+| [Threads](threads-for-large-shows.md) | Logic keeps one thread, and hands large writes to others |
+| [A node's memory](a-nodes-memory.md) | Frames are cut from shared blocks, and the show bounds their total |
+
+## Testing
+
+| Decision | What was chosen |
+| --- | --- |
+| [The checker](checking-without-trusting-the-product.md) | It sees only what clients sent and got, and the faults |
+| [A second checker](a-second-checker-from-the-protocol-page.md) | Python, written from the protocol page alone |
+| [The simulator](simulator.md) | The shipped logic in virtual time, with stand-in payloads |
+| [Faults without root](faults-without-root.md) | A layer above the sockets, steered through shared memory |
+| [Links that tell the truth](links-that-tell-the-truth.md) | Real packets in drills, and a model of Linux's TCP in the simulator |
+| [Drills across machines](a-reference-clock-for-separate-machines.md) | Shares with no leader, which measure a reference clock apart from the product |
+
+## Records, and designs that are gone
+
+| Entry | What it holds |
+| --- | --- |
+| [What exploring found](what-exploring-found.md) | The bugs, and the seeds that still fail |
+| [Ten times, on real machines](ten-times-on-real-machines.md) | What loopback and the simulator had not shown |
+| [Clock figures](clock-figures.md) | Every condition of the clock study, and whole clusters |
+| [Figures from before the deadline scheduler](figures-before-the-deadline-scheduler.md) | Failover, size and CPU with CUBIC and a lead of 750 ms |
+| [Moving a plain client](moving-a-plain-client.md) | Trunks, standbys and referrals between nodes, which the gateway replaced |
+| [Sending frames ahead](sending-frames-ahead.md) | Early frames for plain clients, which it replaced too |
