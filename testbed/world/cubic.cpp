@@ -70,7 +70,7 @@ class Cubic final : public CongestionControl {
   Scheduler& scheduler_;
   TcpState& tcp_;
   double threshold_ = std::numeric_limits<double>::infinity();  // of slow start
-  std::pair<double, double> before_loss_;
+  std::pair<double, double> before_loss_{tcp_.window, threshold_};  // it may take over in the middle of a recovery
   double peak_ = 0;
   double seconds_to_peak_ = 0;
   double reno_window_ = 0;

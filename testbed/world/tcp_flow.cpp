@@ -69,6 +69,7 @@ void TcpFlow::add_to(LinkFacts& facts) const {
 }
 
 void TcpFlow::send() {
+  invariant(state_.window >= 1);
   const TrueTime now = scheduler_.now();
   while (!pace_.scheduled()) {
     ByteRange bytes = next_to_send();
