@@ -33,6 +33,14 @@ def show(name: str, seed: int, duration_s: float, events: list[Event], machines:
     return Plan(name, seed, duration_s, sources, outputs, events, namespaces, ring_gb)
 
 
+def undeclared(plan: Plan) -> Plan:
+    """Leaves the cluster to guess which cameras are genlocked."""
+    for machine in plan.machines:
+        for camera in machine.cameras:
+            camera.declared = False
+    return plan
+
+
 def short(seed: int) -> Plan:
     """Fits two cores, and needs no namespaces."""
     return show("short", seed, 30, [
@@ -43,16 +51,13 @@ def short(seed: int) -> Plan:
 
 
 def nodes(seed: int) -> Plan:
-    """One node at a time, which excuses nothing. No camera is declared genlocked or free-running."""
+    """One node at a time, which excuses nothing."""
     plan = show("nodes", seed, 66, [
         Event("bad_input", "b", 1), Event("power_loss", CONDUCTOR, 4, 3), Event("pause", CONDUCTOR, 13, 3),
         Event("cut", "a", 21, 4), Event("kill", "b", 30, 2), Event("mute", CONDUCTOR, 38, 3),
         Event("deafen", "c", 46, 3), Event("restart", CONDUCTOR, 55),
     ])
-    for machine in plan.machines:
-        for camera in machine.cameras:
-            camera.declared = False
-    return plan
+    return undeclared(plan)
 
 
 def disks(seed: int) -> Plan:
@@ -84,7 +89,7 @@ def outage(seed: int) -> Plan:
     ])
     plan.outputs.append(Workload.archive(plan.machines))
     plan.outputs.append(Output("era-replay", plan.outputs[0].cameras, False, complete=True, start_s=60, rewind_s=35))
-    return replace(plan, aims=("eras",))
+    return replace(undeclared(plan), aims=("eras",))
 
 
 def wipes(seed: int) -> Plan:
@@ -126,7 +131,7 @@ def handovers(seed: int) -> Plan:
     plan = show("handovers", seed, 74, [Event(kind, CONDUCTOR, 2 + 8 * turn, 3)
                                         for turn, kind in enumerate(["cut", "pause", "kill"] * 3)],
                 machines=3, cameras_each=4, mbps=12, switchers=0)
-    return replace(plan, node_round_trip=CLOUD_ROUND_TRIP)
+    return replace(undeclared(plan), node_round_trip=CLOUD_ROUND_TRIP)
 
 
 def halves(seed: int) -> Plan:
