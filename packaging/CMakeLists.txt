@@ -23,6 +23,7 @@ install(FILES systemd/framealign-agent.service systemd/framealign-gateway.servic
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME framealign.conf)
 install(FILES systemd/tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME framealign.conf)
 install(FILES systemd/sysctl.conf DESTINATION lib/sysctl.d RENAME 10-framealign.conf)
+install(FILES systemd/modules-load.conf DESTINATION lib/modules-load.d RENAME framealign.conf)
 install(FILES alerts.yml framealign.toml DESTINATION ${CMAKE_INSTALL_DATADIR}/framealign)
 install(DIRECTORY ../examples ../scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/framealign)
 install(DIRECTORY ../docs/ TYPE DOC)

@@ -36,6 +36,7 @@ class PackageTest(unittest.TestCase):
         for name in ["usr/include/framealign/framealign.h", "usr/share/framealign/framealign.toml",
                      "usr/share/framealign/alerts.yml", "usr/share/framealign/scenarios/demo.toml",
                      "usr/share/doc/framealign/running.md", "usr/lib/sysctl.d/10-framealign.conf",
+                     "usr/lib/modules-load.d/framealign.conf",
                      "usr/lib/sysusers.d/framealign.conf", "usr/lib/tmpfiles.d/framealign.conf"]:
             self.assertTrue((self.root / name).is_file(), name)
         for script in ["postinst", "prerm"]:
