@@ -44,7 +44,18 @@ groups:
         annotations:
           summary: Camera {{ $labels.camera }} has under 100 ms to spare. Cut its encoder's buffering.
       - alert: OutputLosingFrames
-        expr: max by (output) (increase(framealign_output_gap_frames_total{reason=~"slow_output|expired|lost"}[1m])) > 0
+        expr: max by (output) (increase(framealign_output_gap_frames_total{reason=~"slow_output|shed|expired|lost"}[1m])) > 0
         labels: {severity: warning}
         annotations:
-          summary: Output {{ $labels.output }} is losing frames. Check its CPU and link.
+          summary: Output {{ $labels.output }} is losing frames. The status page says why.
+      - alert: OutputMissing
+        expr: max by (output) (framealign_output_up) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: Output {{ $labels.output }} ended without saying goodbye. Start it again, or run framealign dismiss.
+      - alert: RecorderFallingBehind
+        expr: max by (output) (framealign_output_behind_seconds * framealign_output_yielding) > scalar(min(framealign_history_capacity_seconds)) / 4
+        labels: {severity: warning}
+        annotations:
+          summary: Recorder {{ $labels.output }} has given way to live outputs for a quarter of the history. Close outputs, or add a node.

@@ -109,11 +109,20 @@ fa_result fa_last(fa_subscriber* subscriber, const fa_group** group);
 void fa_interrupt(fa_subscriber* subscriber);
 fa_result fa_add_camera(fa_subscriber* subscriber, const char* camera);
 fa_result fa_drop_camera(fa_subscriber* subscriber, const char* camera);
+/* Where a node's link is too small for all live outputs, those with a higher priority go first: -128 to 127, 0 at
+ * first. */
+fa_result fa_set_priority(fa_subscriber* subscriber, int priority);
+/* Where a link is too small, the least important cameras are shed, as gaps whose reason is "shed". Among equals, those
+ * that were added later go first. Each is 0 at first. */
+fa_result fa_set_importance(fa_subscriber* subscriber, const char* camera, int importance);
 /* The place just after the last group. The bytes last until the next call of this function. */
 const void* fa_cursor(fa_subscriber* subscriber, size_t* size);
 /* Why no node can be used, or "". It keeps trying. */
 const char* fa_subscriber_problem(fa_subscriber* subscriber);
+/* It says goodbye, so status does not miss the output. */
 void fa_subscriber_free(fa_subscriber* subscriber);
+/* The same without the goodbye, for a program that is ending because of a fault. */
+void fa_subscriber_abandon(fa_subscriber* subscriber);
 
 /* ---- Publishing ---- */
 

@@ -5,6 +5,7 @@
 
 #include <chrono>
 #include <cstddef>
+#include <exception>
 #include <memory>
 #include <span>
 #include <stdexcept>
@@ -61,6 +62,10 @@ class Subscriber {
   void interrupt() { fa_interrupt(handle_.get()); }
   void add_camera(const std::string& name) { detail::checked(fa_add_camera(handle_.get(), name.c_str())); }
   void drop_camera(const std::string& name) { detail::checked(fa_drop_camera(handle_.get(), name.c_str())); }
+  void set_priority(int priority) { detail::checked(fa_set_priority(handle_.get(), priority)); }
+  void set_importance(const std::string& name, int importance) {
+    detail::checked(fa_set_importance(handle_.get(), name.c_str(), importance));
+  }
   std::vector<std::byte> cursor() {
     size_t size = 0;
     const auto* bytes = static_cast<const std::byte*>(detail::checked(fa_cursor(handle_.get(), &size)));
@@ -69,7 +74,12 @@ class Subscriber {
   std::string problem() { return detail::checked(fa_subscriber_problem(handle_.get())); }
 
  private:
-  std::unique_ptr<fa_subscriber, void (*)(fa_subscriber*)> handle_{nullptr, fa_subscriber_free};
+  // One that an exception ends says no goodbye.
+  static void end(fa_subscriber* subscriber) {
+    (std::uncaught_exceptions() > 0 ? fa_subscriber_abandon : fa_subscriber_free)(subscriber);
+  }
+
+  std::unique_ptr<fa_subscriber, void (*)(fa_subscriber*)> handle_{nullptr, end};
 };
 
 // It must not outlive its publisher.

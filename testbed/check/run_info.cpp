@@ -4,6 +4,7 @@
 
 #include "base/core/limits.h"
 #include "cluster/links/placement.h"
+#include "testbed/check/outranked.h"
 
 namespace framealign {
 namespace {
@@ -68,6 +69,7 @@ OutputInfo describe_output(const Plan& plan, const OutputPlan& output) {
     info.slow_link = *output.link_mbps < kOrdinaryHeadroom * mbps;
     transit += from_seconds(burst_megabits / *output.link_mbps);
   }
+  info.slow_link = info.slow_link || is_outranked_on_small_links(plan, output);
   info.transit = std::max(transit - kUsualTransit, 0ns);
   return info;
 }

@@ -44,6 +44,7 @@ class PlainClient final : public Output, private Link::Handler {
   const Group* close() override {
     auto cursor = decode_cursor(options_.cursor);
     if (std::exchange(closed_, true) || !cursor) return nullptr;
+    say_goodbye();
     const ClusterTime instant = cursor->last_instant + 1ns;
     group_ = {cursor->next_group++, instant, instant + cursor->delay, cursor->era};
     last_rules_.sealed = cursor->last_instant;
@@ -58,6 +59,8 @@ class PlainClient final : public Output, private Link::Handler {
     return &group_;
   }
 
+  void say_goodbye() override { send(Goodbye{}); }
+
   std::vector<std::byte> cursor() const override { return options_.cursor; }
 
   Result<> add_camera(const std::string& name) override {
@@ -71,6 +74,14 @@ class PlainClient final : public Output, private Link::Handler {
     changes_[name] = false;
     send(ChangeCameras{{}, {name}});
   }
+
+  Result<> set_importance(const std::string& name, int importance) override {
+    options_.importance[name] = importance;
+    send(Rank{options_.priority, {{name, importance}}});
+    return {};
+  }
+
+  void set_priority(int8_t priority) override { send(Rank{options_.priority = priority}); }
 
   void fetch(const std::string& name, RunId run, uint64_t seq, std::function<void(Result<Frame>)> done) override {
     searches_.push_back({{++last_ticket_, name, run, seq}, std::move(done)});
@@ -122,6 +133,9 @@ class PlainClient final : public Output, private Link::Handler {
     ChangeCameras change;
     for (const auto& [name, wanted] : changes_) (wanted ? change.add : change.drop).push_back(name);
     send(change);
+    Rank rank{options_.priority};
+    for (const auto& [name, importance] : options_.importance) rank.cameras.push_back({name, importance});
+    send(rank);
     ask_for_groups();
   }
 

@@ -79,6 +79,7 @@ void list(Keys& keys, OutputBlock& block) {
   keys.read("start_s", block.start_s, 0, kMaxSeconds);
   keys.read("rewind_s", block.rewind_s, 0, kMaxSeconds);
   keys.read("repick_every_s", block.repick_every_s, kLeastInterval, kMaxSeconds);
+  keys.read("priority", block.priority, INT8_MIN, INT8_MAX);
   keys.read("both_holders", block.both_holders);
   keys.read("through_gateway", block.through_gateway);
   keys.read("other_clients", block.other_clients, 0, kMaxOutputs);

@@ -115,6 +115,7 @@ OutputPlan draw_output(const Plan& plan, const OutputBlock& block, uint32_t plac
                     .auto_delay = block.auto_delay,
                     .start = from_seconds(random.within(block.start_s)),
                     .rewind = from_seconds(block.rewind_s),
+                    .priority = static_cast<int8_t>(block.priority),
                     .both_holders = block.both_holders,
                     .through_gateway = block.through_gateway,
                     .other_clients = block.other_clients,

@@ -72,6 +72,7 @@ struct OutputPlan {
   Duration start{};
   Duration rewind{};
   std::optional<Duration> repick_every;
+  int8_t priority = 0;
   bool both_holders = false;
   bool through_gateway = false;
   uint32_t other_clients = 0;

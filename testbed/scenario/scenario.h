@@ -77,6 +77,7 @@ struct OutputBlock {
   NumberRange start_s;
   double rewind_s = 0;
   std::optional<NumberRange> repick_every_s;
+  int32_t priority = 0;
   bool both_holders = false;
   bool through_gateway = false;
   uint32_t other_clients = 0;

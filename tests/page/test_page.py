@@ -10,6 +10,7 @@ from pathlib import Path
 
 from browser import open_browser
 from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.wait import WebDriverWait
 
 HERE = Path(os.environ["FRAMEALIGN_BUILD"]) / "tests/page"
@@ -27,8 +28,11 @@ class SiteTest(unittest.TestCase):
 
 
 class PageTest(SiteTest):
-    def open(self, cameras: int) -> None:
+    def open(self, cameras: int, phone: bool = False) -> None:
         self.browser = self.enterContext(open_browser())
+        if phone:
+            self.browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride",
+                                         {"width": 390, "height": 800, "deviceScaleFactor": 2, "mobile": True})
         self.browser.get(self.serve(cameras))
         self.wait_until(lambda: self.count(".tile") == cameras)
 
@@ -44,6 +48,11 @@ class PageTest(SiteTest):
     def click(self, selector: str) -> None:
         self.browser.find_element(By.CSS_SELECTOR, selector).click()
 
+    def press(self, key: str) -> str:
+        """Gives the value of what then has the focus."""
+        self.browser.switch_to.active_element.send_keys(key)
+        return str(self.browser.switch_to.active_element.get_attribute("value"))
+
     def test_240_cameras_show_their_states_and_what_to_do(self) -> None:
         self.open(240)
         self.click('.tile[value="stage-3"]')
@@ -51,13 +60,62 @@ class PageTest(SiteTest):
         self.assertEqual([self.count(f".tile.{state}") for state in ("late", "unsynced", "offline")], [1, 4, 4])
         self.assertIn("stage-3 buffers 1.62 s; it needs under 1.3 s", self.text("#problems"))
         self.assertIn("Least margin in the last", self.text("#chosen"))
+        for words in ("H.264", "Held by node1 and node2", "Watched by operator-1, "):
+            self.assertIn(words, self.text("#chosen"))
+        self.assertRegex(self.text("#events"), r"12 s node node2 is down \(refused\) operator-3 \(42 frames, 700 ms\)")
 
         self.assertIn(MARKUP_NAME, self.text("#problems"))
         self.assertEqual(self.count("img"), 0)
 
         self.site.terminate()
         self.wait_until(lambda: self.text("#verdict") == "No answer")
-        self.assertIn("node2", self.text("#stale"))
+        self.click('.tile[value="stage-4"]')
+        self.assertEqual(self.text("#verdict"), "No answer")
+        link = self.browser.find_element(By.LINK_TEXT, "node2")
+        self.assertEqual(link.get_attribute("href"), "http://127.0.0.1:9002/")
+        self.browser.save_screenshot(str(HERE / "stale.png"))
+
+    def test_an_answer_that_stands_still_is_stale(self) -> None:
+        self.open(240)
+        print(file=self.site.stdin, flush=True)
+        self.wait_until(lambda: self.text("#verdict") == "No answer")
+
+    def test_what_is_missing_is_a_problem_until_it_is_dismissed(self) -> None:
+        self.open(240)
+        for name in ("recorder-7 has been silent", "pc-9 has been silent"):
+            self.browser.find_element(By.XPATH, f'//li[contains(., "{name}")]/button').click()
+            self.wait_until(lambda: name not in self.text("#problems"))
+            self.assertIn(name, self.text("#events"))
+        self.assertEqual((self.count(".tile.offline"), self.count(".tile.stopped")), (0, 4))
+        self.assertIn("operator-2 asks for stage_5, which no agent sends", self.text("#problems"))
+
+    def test_the_keyboard_reaches_any_details_in_a_few_keys(self) -> None:
+        self.open(240)
+        self.browser.find_element(By.ID, "search").click()
+        stops = [self.press(Keys.TAB) for _ in range(16)]
+        self.assertEqual(len([stop for stop in stops if stop.startswith(("stage-", "<img"))]), 1)
+        self.assertIn("node1", stops)
+
+        self.click('.tile[value="stage-3"]')
+        self.assertEqual(self.press(Keys.ESCAPE), "stage-3")
+        self.assertEqual(self.press(Keys.ARROW_RIGHT), "stage-4")
+        self.assertEqual(self.press(Keys.END), "stage-239")
+        self.press(Keys.ENTER)
+        self.assertIn("stage-239: on air", self.text("#chosen"))
+        self.assertEqual(self.press(Keys.TAB), "close")
+
+    def test_on_a_phone_details_open_in_sight_and_names_keep_their_ends(self) -> None:
+        self.open(240, phone=True)
+        self.browser.save_screenshot(str(HERE / "phone.png"))
+        self.assertEqual(self.browser.execute_script("return document.documentElement.scrollWidth"), 390)
+        tile = '.tile[value$="close-up-2"]'
+        self.click(tile)
+        self.browser.save_screenshot(str(HERE / "phone-details.png"))
+        panel, name, frame = (self.browser.execute_script(
+            "return document.querySelector(arguments[0]).getBoundingClientRect()", selector)
+            for selector in ("#chosen", f"{tile} bdi", tile))
+        self.assertTrue(0 <= panel["top"] < panel["bottom"] <= 800, panel)
+        self.assertTrue(name["left"] < frame["left"] < name["right"] <= frame["right"], (name, frame))
 
     def test_2400_cameras_fit_one_screen_and_can_be_narrowed(self) -> None:
         self.open(2400)
@@ -72,6 +130,9 @@ class PageTest(SiteTest):
         self.browser.find_element(By.ID, "search").send_keys("PC-599")
         self.assertEqual(self.count(".tile"), 4)
         self.assertIn("stage-2399", self.text("#cameras"))
+        self.assertEqual(self.count("#machines button"), 1)
+        self.click("#machines button")
+        self.assertRegex(self.text("#chosen"), r"(?s)pc-599: online.*node3 0.0 ms 0% 0 ms 700 ms")
 
 
 class MetricsTest(SiteTest):

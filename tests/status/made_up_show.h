@@ -38,26 +38,69 @@ struct MadeUpShow {
                                .frames = 60,
                                .bytes = 1'000'000,
                                .worst_age = 100ms + 37ms * (camera % 11)});
+      CameraReport& added = agent.cameras.back();
+      added.usual_age = added.worst_age;
+      added.format = 0x34363248;  // H264
+      added.holders = {fmt::format("node{}", camera % 3 + 1), fmt::format("node{}", (camera + 1) % 3 + 1)};
     }
+    agent.process.links = made_up_links();
     agent.clock.coasts_for = 75s;
     return agent;
+  }
+
+  static std::vector<LinkReport> made_up_links() {
+    return {{"node1", 0ns, 0ns, 700ms, 0, 2'000'000},
+            {"node2", 0ns, 0ns, 700ms, 0, 2'000'000},
+            {"node3", 0ns, 0ns, 700ms, 0, 2'000'000}};
+  }
+
+  // A live output of the first machine's cameras, which starts now.
+  OutputReport& add_output(const std::string& name) {
+    OutputReport output{
+        .name = name, .instance = outputs.size() + 1, .delay = kDefaultDelay, .cameras = kCamerasPerMachine};
+    for (const CameraReport& camera : agents.front().cameras) output.watched.push_back({camera.name});
+    output.process = {.links = made_up_links(), .host = fmt::format("10.0.1.{}", outputs.size() + 1)};
+    return outputs.emplace_back(std::move(output));
+  }
+
+  void dismiss(const std::vector<std::string>& names) {
+    for (const std::string& name : names) nodes.back().dismissals.push_back({name, time_of_day()});
   }
 
   // A second passes, in which everything that is not silent reports.
   Overview step() {
     now += 1s;
-    for (AgentReport& agent : agents) pass_second(agent);
+    for (AgentReport& agent : agents) {
+      if (agent.silence == 0ns) {
+        for (ClosedCamera& camera : agent.closed) camera.since += 1s;
+      }
+      pass_second(agent);
+    }
     for (OutputReport& output : outputs) pass_second(output);
+    return tracker.update(answers(), now);
+  }
+
+  // As a client that has only just started would see it, given the logbook that a page has left with the last node.
+  Overview first_look() {
+    std::vector<NodeAnswer> first = answers();
+    if (auto& report = first.back().report) report->logbook = tracker.logbook(now).encode();
+    return Tracker().update(first, now);
+  }
+
+  std::vector<NodeAnswer> answers() {
     std::vector<NodeAnswer> answers;
     for (size_t place = 0; place < nodes.size(); ++place) {
       NodeReport& node = nodes[place];
       node.now = cluster_now();
+      node.time_of_day = time_of_day();
       node.agents = agents;
       node.outputs = outputs;
+      std::erase_if(node.agents, [](const AgentReport& agent) { return agent.silence > kRememberAgents; });
+      std::erase_if(node.outputs, [](const OutputReport& output) { return output.silence > kRememberOffline; });
       answers.push_back({node.view.members[place].address, node, now});
       if (node.name == dead_node || dead_node == "all") answers.back() = {answers.back().address, {}, now, "refused"};
     }
-    return tracker.update(answers, now);
+    return answers;
   }
 
   Overview step(int seconds) {
@@ -71,12 +114,15 @@ struct MadeUpShow {
 
   ClusterTime cluster_now() const { return ClusterTime(now.time_since_epoch()); }
 
+  WallTime time_of_day() const { return WallTime(now.time_since_epoch() + 500'000h); }
+
   template <class Report>
   static void pass_second(Report& report) {
     if (report.silence > 0ns) {
       report.silence += 1s;
     } else {
       ++report.number;
+      report.process.uptime += 1s;
     }
   }
 

@@ -147,13 +147,15 @@ TEST(WindDown, NamesARecorderThatDiedUnlessAnotherRunWentOn) {
 }
 
 TEST(WindDown, AMachineWithTheSameHostNameDoesNotStandInForASilentOne) {
-  MadeUpShow show(2);
-  show.agents[0].silence = 20s;
-  show.agents[1].name = show.agents[0].name;
-  show.agents[1].number = 10s / kAgentTick;
-  EXPECT_THAT(show.step().went_silent, IsEmpty());  // a restart
-  show.agents[1].number = 1h / kAgentTick;
-  EXPECT_THAT(show.step().went_silent, ElementsAre("pc-0"));
+  const auto silent_with_a_twin_that_has_run_for = [](Duration uptime) {
+    MadeUpShow show(2);
+    show.agents[0].silence = 20s;
+    show.agents[1].name = show.agents[0].name;
+    show.agents[1].process.uptime = uptime;
+    return show.step().went_silent;
+  };
+  EXPECT_THAT(silent_with_a_twin_that_has_run_for(10s), IsEmpty());  // a restart
+  EXPECT_THAT(silent_with_a_twin_that_has_run_for(1h), ElementsAre("pc-0"));
 }
 
 TEST(WindDown, IsNeverSafeWhileAMachineIsCutOffOrNoNodeAnswers) {

@@ -27,13 +27,14 @@ class ReportBoardTest : public testing::Test {
   AgentReport agent = MadeUpShow::made_up_agent(0);
 };
 
-TEST_F(ReportBoardTest, ADeadMachineIsListedUntilItIsForgotten) {
+TEST_F(ReportBoardTest, ADeadMachineStaysListed) {
   board.post(agent);
   world.run_for(1min);
   EXPECT_FALSE(first_look().machines.at(0).online);
   EXPECT_EQ(first_look().count(CameraAirState::offline), 4U);
   world.run_for(kRememberOffline);
-  EXPECT_TRUE(first_look().machines.empty());
+  EXPECT_TRUE(first_look().machines.at(0).vanished);
+  EXPECT_EQ(first_look().count(CameraAirState::offline), 4U);
 }
 
 TEST_F(ReportBoardTest, AMachineThatWentSilentHoursAgoIsStillAwaited) {
@@ -54,6 +55,7 @@ TEST_F(ReportBoardTest, AClosedCameraIsOfflineUntilItOpensAgain) {
   board.post(agent);
   AgentReport fewer = agent;
   fewer.cameras.pop_back();
+  fewer.closed = {{agent.cameras.back().name}};
   for (int second = 0; second < 2; ++second) {
     world.run_for(1s);
     board.post(fewer);

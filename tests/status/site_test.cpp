@@ -98,6 +98,26 @@ TEST_F(SiteTest, ALockedSiteOpensOnlyToAViewersUnrevokedKey) {
   std::filesystem::remove(revoked_file);
 }
 
+TEST_F(SiteTest, OnlyAnAdminDismissesAndOnlyFromThePage) {
+  show.add_output("desk").silence = 5s;
+  const Issuer issuer = Issuer::for_new_cluster();
+  serve(SiteLock{issuer});
+  const std::string path = "/" + dismissal_path(show.step().problems.at(0));
+  const auto post = [&](const std::string& where, Role role, const std::string& header) {
+    const std::string password = page_password(issuer.issue({"desk", role}).value());
+    return httplib::Client("127.0.0.1", server->port())
+        .Post(where, {{"Authorization", "Bearer " + password}, {header, "1"}}, "", "")
+        ->status;
+  };
+  EXPECT_EQ(post(path, Role::viewer, "Framealign-Page"), 401);
+  EXPECT_EQ(post(path, Role::admin, "Other"), 403);
+  EXPECT_EQ(post("/dismiss/0", Role::admin, "Framealign-Page"), 404);
+  EXPECT_EQ(post("/metrics", Role::admin, "Framealign-Page"), 405);
+  EXPECT_TRUE(site->take_dismissals().empty());
+  EXPECT_EQ(post(path, Role::admin, "Framealign-Page"), 200);
+  EXPECT_THAT(site->take_dismissals(), ::testing::ElementsAre("desk"));
+}
+
 TEST_F(SiteTest, AnotherMachineIsAskedForThePasswordOnlyOverTls) {
   const TempFolder folder;
   const Issuer issuer = Issuer::for_new_cluster();

@@ -1,16 +1,13 @@
 #include <gmock/gmock.h>
 
 #include "status/made_up_show.h"
+#include "status/says.h"
 
 namespace framealign {
 namespace {
 
 using testing::ElementsAre;
-using testing::Field;
-using testing::HasSubstr;
 using testing::IsEmpty;
-
-auto says(const std::string& words) { return Field(&Problem::text, HasSubstr(words)); }
 
 TEST(Tracker, AHealthyShowHasNoProblemsAndCountsEachCameraOnce) {
   const Overview overview = MadeUpShow(3).step(2);
@@ -23,7 +20,7 @@ TEST(Tracker, AHealthyShowHasNoProblemsAndCountsEachCameraOnce) {
 
 TEST(Tracker, ALateCameraIsToldWhatItNeeds) {
   MadeUpShow show;
-  show.agents[0].cameras[3].worst_age = 1620ms;
+  show.agents[0].cameras[3].worst_age = show.agents[0].cameras[3].usual_age = 1620ms;
   const Overview overview = show.step();
   EXPECT_EQ(overview.cameras[3].state, CameraAirState::late);
   EXPECT_THAT(overview.problems, ElementsAre(says("stage-3 buffers 1.62 s; it needs under 1.3 s")));
@@ -33,7 +30,7 @@ TEST(Tracker, AStallStaysInTheMarginsAfterTheCameraRecovers) {
   MadeUpShow show;
   show.step(10);
   show.agents[0].cameras[0].worst_age = 2s;
-  EXPECT_THAT(show.step().problems, ElementsAre(says("stage-0 stalled, and fell 2 s behind")));
+  EXPECT_THAT(show.step().problems, ElementsAre(says("stage-0 stalled on pc-0, and fell 2 s behind")));
   show.agents[0].cameras[0].worst_age = 300ms;
   const CameraStatus camera = show.step(20).cameras[0];
   EXPECT_EQ(camera.state, CameraAirState::on_air);
@@ -56,6 +53,7 @@ TEST(Tracker, ARestartedAgentReplacesItsOldSelf) {
   show.agents.push_back(show.agents[1]);
   show.agents[1].silence = 1ms;
   show.agents[2].instance = 99;
+  show.agents[2].process.uptime = 0s;
   const Overview overview = show.step(5);
   EXPECT_EQ(overview.machines.size(), 2U);
   EXPECT_THAT(overview.problems, IsEmpty());
@@ -90,7 +88,10 @@ TEST(Tracker, TheShowIsStillSeenWhenTheConductorDies) {
   show.dead_node = "node1";
   const Overview overview = show.step();
   EXPECT_EQ(overview.count(CameraAirState::on_air), 8U);
-  EXPECT_THAT(overview.problems, ElementsAre(says("node node1 is down (refused)"), says("choosing a conductor")));
+  EXPECT_THAT(overview.problems, ElementsAre(says("node node1 is down (refused)")));
+  show.dead_node.clear();
+  for (NodeReport& node : show.nodes) node.view.conductor.clear();
+  EXPECT_THAT(show.step().problems, ElementsAre(says("choosing a conductor")));
 }
 
 TEST(Tracker, WithNoMajorityItCountsDownToTheFirstClockThatLapses) {

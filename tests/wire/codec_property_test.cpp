@@ -64,8 +64,7 @@ TYPED_TEST(Codec, RefusesEveryShortenedMessage) {
   check([] {
     const auto encoded = draw_encoded<TypeParam>();
     for (size_t size = 0; size < encoded.size(); ++size) {
-      const bool has_grown = std::is_same_v<TypeParam, NodeReport>;
-      bool of_an_earlier_release = has_grown && size + sizeof(wire::Appended) == encoded.size();
+      bool of_an_earlier_release = false;
       if constexpr (std::is_same_v<TypeParam, View>) {
         const View view = *wire::decode<View>(encoded);
         const size_t without_skips = encoded.size() - wire::encoded_size(view.skips);

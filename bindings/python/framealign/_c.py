@@ -70,9 +70,12 @@ SIGNATURES: dict[str, list[Any]] = {
     "fa_last": [c_int, c_void_p, POINTER(POINTER(Group))],
     "fa_add_camera": [c_int, c_void_p, c_char_p],
     "fa_drop_camera": [c_int, c_void_p, c_char_p],
+    "fa_set_priority": [c_int, c_void_p, c_int],
+    "fa_set_importance": [c_int, c_void_p, c_char_p, c_int],
     "fa_cursor": [c_void_p, c_void_p, POINTER(c_size_t)],
     "fa_subscriber_problem": [c_char_p, c_void_p],
     "fa_subscriber_free": [None, c_void_p],
+    "fa_subscriber_abandon": [None, c_void_p],
     "fa_publish": [c_void_p, POINTER(PublisherOptions)],
     "fa_open_camera_as": [c_int, c_void_p, POINTER(CameraOptions), c_int, POINTER(c_uint32)],
     "fa_anchor": [c_int, c_void_p, c_uint32, c_uint64, c_int64],
@@ -125,6 +128,10 @@ def decode(text: bytes) -> str:
 def to_ns(seconds: float) -> int:
     most = 2**62 / 1e9
     return round(max(-most, min(seconds, most)) * 1e9)
+
+
+def to_int(number: int) -> int:
+    return max(-2**31, min(number, 2**31 - 1))
 
 
 class Owner:

@@ -1,11 +1,13 @@
+import atexit
 import math
+import sys
 import time
 from collections.abc import Iterable, Iterator
 from ctypes import POINTER, byref, c_char_p, c_size_t, string_at
 from typing import Any, Literal, NamedTuple
 
 from . import _c
-from ._c import decode, encode, library, to_ns
+from ._c import decode, encode, library, to_int, to_ns
 
 LONGEST_WAIT = 0.1  # seconds in the library at a time, so that Ctrl-C is noticed
 
@@ -69,11 +71,14 @@ def group_of(group: _c.Group) -> Group:
 class Subscriber(_c.Owner):
     """A subscription to some cameras. Iterate over it for their groups. Spans of time are in seconds."""
 
+    _abandon = library.fa_subscriber_abandon
+    _fatal_error: object = None  # what is ending the program
+
     def __init__(self, cameras: Iterable[str] = (), *, name: str | None = None, settings: _c.Text | None = None,
                  nodes: str | None = None, key_file: _c.Text | None = None,
                  delay: float | Literal["auto"] | None = None, rewind: float = 0, cursor: bytes = b"",
                  complete: bool = False, decode_order: bool = False, instant_picture: bool = False,
-                 keep_unaligned: bool = False) -> None:
+                 keep_unaligned: bool = False, priority: int = 0) -> None:
         names = [encode(camera) for camera in ([cameras] if isinstance(cameras, str) else cameras)]
         delay_ns = 0 if delay is None else _c.FA_AUTO_DELAY if delay == "auto" else max(to_ns(delay), 1)
         options = _c.SubscriberOptions(
@@ -81,6 +86,19 @@ class Subscriber(_c.Owner):
             encode(key_file), delay_ns, to_ns(rewind), cursor, len(cursor), complete, decode_order, instant_picture,
             keep_unaligned)
         super().__init__(library.fa_subscribe(options), library.fa_subscriber_free)
+        self.set_priority(priority)
+
+    def __exit__(self, *exception: object) -> None:
+        self._end(exception[1])
+
+    def __del__(self) -> None:
+        self._end(self._fatal_error)
+
+    def _end(self, cause: object) -> None:
+        """One that an error ends says no goodbye, so status misses it."""
+        if isinstance(cause, Exception):
+            self._free = self._abandon
+        self.close()
 
     def next(self, timeout: float = math.inf) -> Group | None:
         """Sleeps until a group is due. Come back soon: live groups that wait too long become gaps."""
@@ -103,6 +121,14 @@ class Subscriber(_c.Owner):
     def drop_camera(self, name: str) -> None:
         self._call(library.fa_drop_camera, encode(name))
 
+    def set_priority(self, priority: int) -> None:
+        """On a full node link, live outputs with a higher one go first."""
+        self._call(library.fa_set_priority, to_int(priority))
+
+    def set_importance(self, name: str, importance: int) -> None:
+        """On a link that is too small, the least important cameras are shed first."""
+        self._call(library.fa_set_importance, encode(name), to_int(importance))
+
     def cursor(self) -> bytes:
         """The place just after the last group. A new Subscriber can go on from it."""
         size = c_size_t()
@@ -117,3 +143,10 @@ class Subscriber(_c.Owner):
         group = POINTER(_c.Group)()
         with self._lock:
             return group_of(group.contents) if self._call(function, *arguments, byref(group)) else None
+
+
+@atexit.register
+def note_fatal_error() -> None:
+    """The interpreter forgets it before it deletes what is left."""
+    if not hasattr(sys, "ps1"):
+        Subscriber._fatal_error = getattr(sys, "last_value", None)

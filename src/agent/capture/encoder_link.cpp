@@ -15,11 +15,12 @@ constexpr size_t kMaxReasonBytes = 400;
 
 }  // namespace
 
-EncoderLink::EncoderLink(Host& host, std::unique_ptr<Link> link, FindFeed find_feed, Closed closed)
+EncoderLink::EncoderLink(Host& host, std::unique_ptr<Link> link, FindFeed find_feed, Closed closed, Parted parted)
     : host_(host),
       link_(std::move(link)),
       find_feed_(std::move(find_feed)),
       closed_(std::move(closed)),
+      parted_(std::move(parted)),
       connected_(host.now()) {}
 
 void EncoderLink::on_message(Message& message) {
@@ -31,7 +32,7 @@ void EncoderLink::on_message(Message& message) {
 
 void EncoderLink::on_closed(const std::string& /*reason*/) {
   closed_(*link_);
-  for (auto& [number, slot] : slots_) detach(slot);
+  for (auto& [number, slot] : slots_) detach(slot, false);
   slots_.clear();
   link_.reset();
 }
@@ -41,6 +42,13 @@ void EncoderLink::tick(MachineTime now) {
   if (!greeted_ && now - connected_ > kHelloWithin) return refuse("no Hello came");
   if (link_->queued_bytes() > kMaxUnreadBytes) return refuse("the encoder does not read the agent's answers");
   for (auto& [number, slot] : slots_) attach(slot);
+}
+
+void EncoderLink::report_refusals(std::vector<CameraReport>& reports) const {
+  for (const auto& [number, slot] : slots_) {
+    if (slot.take != nullptr || reports.size() >= kMaxCamerasPerAgent) continue;
+    reports.push_back({slot.camera.name, slot.camera.rate, CameraCondition::refused, slot.refusal});
+  }
 }
 
 void EncoderLink::refuse(const std::string& reason) {
@@ -69,7 +77,7 @@ Result<> EncoderLink::handle(const OpenCamera& camera, Bytes& /*payload*/) {
   }
   if (camera.declared_delay >= 0ns) link_->read_promptly();
   Slot& slot = slots_[camera.slot];
-  detach(slot);
+  detach(slot, true);
   slot = {.camera = camera};
   attach(slot);
   return {};
@@ -108,7 +116,7 @@ Result<> EncoderLink::handle(const Doubt& doubt, Bytes& /*payload*/) {
 
 Result<> EncoderLink::handle(const CloseCamera& camera, Bytes& /*payload*/) {
   return find_slot(camera.slot).map([&](Slot* slot) {
-    detach(*slot);
+    detach(*slot, !camera.unplanned);
     slots_.erase(camera.slot);
   });
 }
@@ -135,8 +143,9 @@ bool EncoderLink::attach(Slot& slot) {
   return take.has_value();
 }
 
-void EncoderLink::detach(Slot& slot) {
+void EncoderLink::detach(Slot& slot, bool on_purpose) {
   if (slot.take == nullptr) return;
+  parted_(slot.camera.name, on_purpose);
   std::exchange(slot.take, nullptr)->close();
   slot.feed->pump(host_.now());
 }

@@ -14,13 +14,15 @@ class EncoderLink final : public Link::Handler {
  public:
   using FindFeed = std::function<Result<CameraFeed*>(const std::string& camera)>;
   using Closed = std::function<void(const Link& link)>;
+  using Parted = std::function<void(const std::string& camera, bool on_purpose)>;
 
-  EncoderLink(Host& host, std::unique_ptr<Link> link, FindFeed find_feed, Closed closed);
+  EncoderLink(Host& host, std::unique_ptr<Link> link, FindFeed find_feed, Closed closed, Parted parted);
 
   void on_message(Message& message) override;
   void on_closed(const std::string& reason) override;
   void tick(MachineTime now);
   bool closed() const { return !link_; }
+  void report_refusals(std::vector<CameraReport>& reports) const;  // of names that are busy on this machine
 
  private:
   struct Slot {
@@ -40,13 +42,14 @@ class EncoderLink final : public Link::Handler {
   Result<> handle(const CloseCamera& camera, Bytes& payload);
   Result<Slot*> find_slot(uint32_t number);
   bool attach(Slot& slot);
-  void detach(Slot& slot);
+  void detach(Slot& slot, bool on_purpose);
   void refuse(const std::string& reason);
 
   Host& host_;
   std::unique_ptr<Link> link_;
   FindFeed find_feed_;
   Closed closed_;
+  Parted parted_;
   MachineTime connected_;
   bool greeted_ = false;
   std::map<uint32_t, Slot> slots_;

@@ -27,7 +27,7 @@ EncoderSession::EncoderSession(IntakeContext& context, const OpenCamera& camera,
       timeline_(camera),
       bundler_(period_),
       opened_(context.host.now()),
-      report_{.name = camera.name, .rate = camera.rate, .genlock = camera.genlock} {}
+      report_{.name = camera.name, .rate = camera.rate, .genlock = camera.genlock, .format = camera.format} {}
 
 EncoderSession::~EncoderSession() {
   while (!ready_.empty()) pop_ready();
@@ -251,6 +251,11 @@ std::optional<Moment> EncoderSession::latest_exposure(MachineTime now) const {
 }
 
 CameraReport EncoderSession::take_report() {
+  // A guessed capture time gives no true age.
+  if (report_.frames > 0 && report_.condition == CameraCondition::aligned &&
+      (report_.usual_age == 0ns || report_.worst_age < report_.usual_age)) {
+    report_.usual_age = report_.worst_age;
+  }
   CameraReport report = report_;
   report_.frames = 0;
   report_.bytes = 0;

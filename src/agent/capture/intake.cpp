@@ -1,5 +1,6 @@
 #include "agent/capture/intake.h"
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <string>
@@ -52,10 +53,32 @@ class IntakeImpl final : public Intake {
     for (const auto& [name, feed] : feeds_) {
       if (EncoderSession* take = feed.open_take()) reports.push_back(take->take_report());
     }
+    for (const auto& encoder : encoders_) encoder->report_refusals(reports);
     return reports;
   }
 
+  std::vector<ClosedCamera> closed_cameras() const override {
+    std::vector<ClosedCamera> closed;
+    for (const auto& [name, parting] : partings_) {
+      const auto feed = feeds_.find(name);
+      if (feed != feeds_.end() && feed->second.open_take() != nullptr) continue;
+      closed.push_back({name, context_.host.now() - parting.at, parting.on_purpose});
+    }
+    return closed;
+  }
+
  private:
+  struct Parting {
+    MachineTime at;
+    bool on_purpose = false;
+  };
+
+  void note_parting(const std::string& camera, bool on_purpose) {
+    partings_[camera] = {context_.host.now(), on_purpose};
+    if (partings_.size() <= kMaxCamerasPerAgent) return;
+    partings_.erase(std::ranges::min_element(partings_, {}, [](const auto& entry) { return entry.second.at; }));
+  }
+
   Link::Handler* accept(std::unique_ptr<Link> link) {
     std::erase_if(encoders_, [](const auto& encoder) { return encoder->closed(); });
     if (encoders_.size() >= kMaxEncoders) {
@@ -66,7 +89,8 @@ class IntakeImpl final : public Intake {
         context_.host, std::move(link), [this](const std::string& name) { return find_feed(name); },
         [this](const Link& closed) {
           for (auto& [name, feed] : feeds_) feed.forget(closed);
-        }));
+        },
+        [this](const std::string& camera, bool on_purpose) { note_parting(camera, on_purpose); }));
     return encoders_.back().get();
   }
 
@@ -83,6 +107,7 @@ class IntakeImpl final : public Intake {
     for (const auto& encoder : encoders_) encoder->tick(now);
     for (auto& [name, feed] : feeds_) feed.tick(now);
     std::erase_if(feeds_, [&](const auto& entry) { return entry.second.idle_for(now) > kRememberIdleFeeds; });
+    std::erase_if(partings_, [&](const auto& entry) { return now - entry.second.at > kRememberAgents; });
   }
 
   void watch_for_era(MachineTime now) {
@@ -102,6 +127,7 @@ class IntakeImpl final : public Intake {
   IntakeContext context_;
   std::optional<MachineTime> first_answer_;
   std::map<std::string, CameraFeed> feeds_;
+  std::map<std::string, Parting> partings_;
   std::vector<std::unique_ptr<EncoderLink>> encoders_;
   std::unique_ptr<Listener> listener_;
   Ticker ticker_;

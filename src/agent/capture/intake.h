@@ -27,6 +27,7 @@ class Intake {
 
   virtual PhaseReport phases() const = 0;
   virtual std::vector<CameraReport> take_reports() = 0;
+  virtual std::vector<ClosedCamera> closed_cameras() const = 0;
 };
 
 }  // namespace framealign

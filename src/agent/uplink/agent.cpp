@@ -29,6 +29,10 @@ class CaptureAgent final : public Agent {
   }
 
   void finish(std::function<void()> done) override {
+    if (intake_) {
+      closed_ = intake_->closed_cameras();
+      for (const CameraReport& camera : intake_->take_reports()) closed_.push_back({camera.name, 0ns, true});
+    }
     intake_.reset();
     on_finished_ = std::move(done);
     finish_began_ = host_.now();
@@ -61,13 +65,21 @@ class CaptureAgent final : public Agent {
     ++ticks_;
     if (intake_ && ticks_ % kTicksPerPhaseReport == 0) follower_.report(intake_->phases());
     const bool finished = on_finished_ && uplink_.idle();
-    if (finished || ticks_ % kTicksPerReport == 0) report();  // the last one tells status that nothing is left
+    if (finished || ticks_ % kTicksPerReport == 0) report(finished);
     if (finished) std::exchange(on_finished_, nullptr)();
   }
 
-  void report() {
+  void report(bool goodbye) {
     AgentReport report{hello_.name, hello_.instance, ticks_, clock_->report(), uplink_report()};
-    if (intake_) report.cameras = intake_->take_reports();
+    report.process = {host_.now() - began_, goodbye, host_.kernel_lacks()};
+    if (intake_) {
+      report.cameras = intake_->take_reports();
+      report.closed = intake_->closed_cameras();
+    } else {
+      report.closed = closed_;
+      for (ClosedCamera& camera : report.closed) camera.since += host_.now() - finish_began_;
+    }
+    uplink_.complete(report);
     const std::string shortfall = uplink_.warning();
     if (ticks_ >= kTicksBeforeComplaining) {
       log_change(uplink_problem_, report.uplink.problem, "frames are being saved again");
@@ -94,7 +106,9 @@ class CaptureAgent final : public Agent {
   Uplink uplink_;
   std::unique_ptr<Intake> intake_;
   std::function<void()> on_finished_;
+  MachineTime began_ = host_.now();
   MachineTime finish_began_;
+  std::vector<ClosedCamera> closed_;  // as of then
   uint64_t ticks_ = 0;
   std::string uplink_problem_;  // these three: as last logged, without their digits
   std::string clock_problem_;

@@ -25,6 +25,7 @@ class Sender {
   void review(Duration lag);
 
   double input_rate() const { return input_rate_; }
+  bool sends_one_copy() const { return shortage_.one_copy(); }
   std::string problem() const;
 
  private:

@@ -16,6 +16,7 @@ constexpr Duration kMeasureInterval = 1ms;  // it costs a system call
 
 bool StoreLink::assess(MachineTime now, Duration quickest_lag) {
   const Duration stall = kStallMargin + kStallRatio * quickest_lag;
+  if (up()) worst_queue_ = std::max(worst_queue_, extra_lag(now));
   StoreHealth health = StoreHealth::good;
   if (!up()) {
     health = StoreHealth::down;
@@ -73,7 +74,27 @@ StoreLink::Flow StoreLink::take_flow(MachineTime now) {
   return {carried, std::exchange(left_over_, uncarried_) > carried};
 }
 
+LinkReport StoreLink::take_report(MachineTime now) {
+  constexpr double kKeptOfEachReport = 0.7;
+  constexpr double kFewPackets = 1000;
+  const LinkFacts latest = up() ? facts() : reported_;
+  const LinkFacts before = std::exchange(reported_, latest);
+  const auto added = [&](uint64_t LinkFacts::* total) {
+    return static_cast<double>(latest.*total - std::min(latest.*total, before.*total));
+  };
+  lately_sent_ = lately_sent_ * kKeptOfEachReport + added(&LinkFacts::packets_sent);
+  lately_resent_ = lately_resent_ * kKeptOfEachReport + added(&LinkFacts::packets_resent);
+  const Duration span = std::max<Duration>(now - std::exchange(reported_at_, now), 1ms);
+  LinkReport report{
+      .queue = std::exchange(worst_queue_, 0ns),
+      .loss_ppm = static_cast<uint32_t>(1e6 * std::min(lately_resent_ / std::max(lately_sent_, kFewPackets), 1.0)),
+      .carried = static_cast<uint64_t>(added(&LinkFacts::delivered_bytes) / to_seconds(span))};
+  add_path_to(report, now);
+  return report;
+}
+
 void StoreLink::on_up() {
+  reported_ = {};
   start_afresh();
   health_ = StoreHealth::good;
   store_problem_.clear();

@@ -47,7 +47,8 @@ class StoreLink : public WriterLink {
   bool has_less_unsent_than(size_t bytes, MachineTime now);
   // The same, but `bytes` is stretched while the socket keeps running empty, as when we are woken late.
   bool has_room_for_backlog(size_t bytes, MachineTime now);
-  Flow take_flow(MachineTime now);  // since the last call
+  Flow take_flow(MachineTime now);          // since the last call
+  LinkReport take_report(MachineTime now);  // likewise
 
  private:
   void on_up() override;
@@ -67,7 +68,12 @@ class StoreLink : public WriterLink {
   MachineTime found_full_at_;
   size_t stretch_ = 1;
   size_t uncarried_ = 0;
-  size_t left_over_ = 0;  // of those, at the last take_flow()
+  size_t left_over_ = 0;    // of those, at the last take_flow()
+  Duration worst_queue_{};  // these three: since, or as of, the last report
+  LinkFacts reported_;
+  MachineTime reported_at_ = host().now();
+  double lately_sent_ = 0;  // packets
+  double lately_resent_ = 0;
 };
 
 }  // namespace framealign

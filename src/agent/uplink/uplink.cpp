@@ -284,9 +284,31 @@ uint64_t Uplink::unspooled_frames() const {
   return frames;
 }
 
+void Uplink::complete(AgentReport& report) {
+  std::map<std::string, Duration> slowest;  // by store: the age of its slowest camera that can be live
+  for (CameraReport& camera : report.cameras) {
+    const auto outbox = outboxes_.find(camera.name);
+    if (outbox == outboxes_.end() || camera.condition == CameraCondition::refused) continue;
+    camera.shed = outbox->second->left_out();
+    for (const StoreLink* store : outbox->second->route().stores) {
+      if (!store->answers() || camera.holders.size() == kCopies) continue;
+      Duration& age = slowest[camera.holders.emplace_back(store->member())];
+      if (camera.usual_age < kGuaranteedAge) age = std::max(age, camera.worst_age);
+    }
+  }
+  for (const auto& [name, store] : stores_) {
+    LinkReport link = store->take_report(host_.now());
+    const auto age = slowest.find(name);
+    if (age != slowest.end()) link.spare = kGuaranteedAge - age->second - link.queue - link.round_trip / 2;
+    if (!stores_.departed(name)) report.process.links.push_back(std::move(link));
+  }
+  keep_worst_links(report.process.links);
+}
+
 UplinkReport Uplink::report() const {
   const MachineTime now = host_.now();
-  UplinkReport report{.dropped_frames = dropped_frames_, .lag = lag_of_best_stores(now)};
+  UplinkReport report{
+      .dropped_frames = dropped_frames_, .lag = lag_of_best_stores(now), .one_copy = sender_.sends_one_copy()};
   for (const auto& [slot, camera] : cameras_) {
     report.unsaved_bytes += camera.outbox.unsaved_bytes();
     report.unsaved_frames += camera.outbox.unsaved().size();

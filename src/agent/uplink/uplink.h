@@ -25,6 +25,8 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   }
   MachineTime last_saved() const { return last_saved_; }
   UplinkReport report() const;
+  // Adds its links, and where each of the report's cameras goes.
+  void complete(AgentReport& report);
   std::string warning() const;  // of what may cost frames, or is keeping them off the air
   void spool_at_once() { keeper_.spool_at_once(); }
   uint64_t unspooled_frames() const;

@@ -1,4 +1,5 @@
 #include <sstream>
+#include <utility>
 
 #include "apps/api/failure.h"
 #include "apps/client/subscriber.h"
@@ -137,6 +138,19 @@ fa_result fa_drop_camera(fa_subscriber* subscriber, const char* camera) {
   });
 }
 
+fa_result fa_set_priority(fa_subscriber* subscriber, int priority) {
+  return guarded(FA_ERROR, [&]() -> Result<fa_result> {
+    if (!std::in_range<int8_t>(priority)) return failure("a priority is from {} to {}", INT8_MIN, INT8_MAX);
+    subscriber->inner->output().set_priority(static_cast<int8_t>(priority));
+    return FA_YES;
+  });
+}
+
+fa_result fa_set_importance(fa_subscriber* subscriber, const char* camera, int importance) {
+  return guarded(FA_ERROR,
+                 [&] { return subscriber->inner->output().set_importance(text_of(camera), importance).map(yes); });
+}
+
 const void* fa_cursor(fa_subscriber* subscriber, size_t* size) {
   return guarded<const void*>(nullptr, [&] {
     subscriber->cursor = subscriber->inner->output().cursor();
@@ -152,4 +166,13 @@ const char* fa_subscriber_problem(fa_subscriber* subscriber) {
   });
 }
 
-void fa_subscriber_free(fa_subscriber* subscriber) { delete subscriber; }
+void fa_subscriber_free(fa_subscriber* subscriber) {
+  if (subscriber == nullptr) return;
+  guarded(FA_ERROR, [&] {
+    subscriber->inner->output().say_goodbye();
+    return FA_YES;
+  });
+  delete subscriber;
+}
+
+void fa_subscriber_abandon(fa_subscriber* subscriber) { delete subscriber; }

@@ -1,4 +1,5 @@
-// The subcommands that look at a running show: status, check and finish.
+// The subcommands that look at a running show: status, dismiss, check and finish.
+#include <algorithm>
 #include <set>
 
 #include "apps/cli/cluster_options.h"
@@ -29,6 +30,7 @@ struct StatusArguments {
   ClusterOptions cluster;
   bool json = false;
   bool all = false;
+  bool history = false;
   bool password = false;
 };
 
@@ -45,7 +47,13 @@ Result<int> run_status(const StatusArguments& arguments) {
   if (arguments.password) return arguments.cluster.resolve().and_then(print_password);
   return with_monitor(arguments.cluster, [&](Monitor& monitor) {
     const Overview overview = monitor.look_for(kGlance);
-    fmt::print("{}", arguments.json ? render_json(overview) + "\n" : render_text(overview, arguments.all));
+    if (arguments.json) {
+      fmt::print("{}\n", render_json(overview));
+    } else if (arguments.history && overview.nodes_answering() > 0) {
+      fmt::print("{}", render_history(overview, SIZE_MAX));
+    } else {
+      fmt::print("{}", render_text(overview, arguments.all));
+    }
     return overview.nodes_answering() > 0 ? kSuccess : kFailure;
   });
 }
@@ -54,6 +62,8 @@ Run configure_status(CLI::App& app) {
   auto arguments = std::make_shared<StatusArguments>();
   app.add_flag("--json", arguments->json, "Print everything, as JSON");
   app.add_flag("--all", arguments->all, "List every row, not only the worst of each table");
+  app.add_flag("--history", arguments->history,
+               "List only what has happened: when, for how long, and to which outputs");
   app.add_flag("--password", arguments->password, "Print this key's password for the status page and metrics");
   arguments->cluster.add_to(app, Role::viewer);
   app.footer("It exits 1 if no node answers.");
@@ -61,6 +71,64 @@ Run configure_status(CLI::App& app) {
 }
 
 const Subcommand kStatus("status", "Show cameras, clocks, nodes and outputs, and what is wrong", configure_status);
+
+// Naming a machine dismisses its cameras too.
+std::set<std::string> to_dismiss(const Overview& overview, const std::string& name) {
+  std::set<std::string> names;
+  for (const Problem& problem : overview.problems) {
+    if (name.empty()) names.insert(problem.dismiss.begin(), problem.dismiss.end());
+    if (std::ranges::count(problem.dismiss, name) > 0) names.insert(name);
+  }
+  const auto is_missing = [&](const MachineStatus& machine) { return machine.vanished && machine.name == name; };
+  if (std::ranges::none_of(overview.machines, is_missing)) return names;
+  for (const CameraStatus& camera : overview.cameras) {
+    if (camera.machine == name && camera.closed) names.insert(camera.name);
+  }
+  return names;
+}
+
+int dismiss(Monitor& monitor, const std::vector<std::string>& asked) {
+  const Overview before = monitor.look_for(kGlance);
+  if (before.nodes_answering() == 0) {
+    fmt::print("{}", render_text(before, false));
+    return kFailure;
+  }
+  std::set<std::string> names = asked.empty() ? to_dismiss(before, {}) : std::set<std::string>();
+  for (const std::string& name : asked) {
+    std::set<std::string> found = to_dismiss(before, name);
+    if (found.empty()) {
+      fmt::print("There is no problem with {} that can be dismissed, so nothing was.\n", name);
+      return kFailure;
+    }
+    names.merge(found);
+  }
+  monitor.dismiss({names.begin(), names.end()});
+  const Overview after = monitor.look();
+  const auto is_done = [&](const std::string& name) {
+    return after.is_dismissed(name, after.time_of_day - before.time_of_day + 1s);
+  };
+  if (!std::ranges::all_of(names, is_done)) {
+    fmt::print("No node took the dismissal. It needs an admin's key.\n");
+    return kFailure;
+  }
+  fmt::print("Dismissed: {}.\n", names.empty() ? "nothing" : some_of({names.begin(), names.end()}));
+  return kSuccess;
+}
+
+Run configure_dismiss(CLI::App& app) {
+  auto cluster = std::make_shared<ClusterOptions>();
+  auto names = std::make_shared<std::vector<std::string>>();
+  auto* which = app.add_option_group("Which");
+  which->require_option(1);
+  which->add_option("names", *names, "Machines, cameras or outputs")->type_name("NAME");
+  which->add_flag("--all")->description("Everything that is missing now");
+  cluster->add_to(app, Role::admin);
+  app.footer("The history keeps it, and one that comes back and goes missing again is a new problem.");
+  return
+      [cluster, names] { return with_monitor(*cluster, [&](Monitor& monitor) { return dismiss(monitor, *names); }); };
+}
+
+const Subcommand kDismiss("dismiss", "Accept that a machine, camera or output is missing", configure_dismiss);
 
 struct CheckArguments {
   ClusterOptions cluster;
@@ -100,7 +168,7 @@ Run configure_check(CLI::App& app) {
   };
 }
 
-const Subcommand kCheck("check", "Test before a show: clocks, anchors, headroom, history, and one node down",
+const Subcommand kCheck("check", "Test before a show: clocks, anchors, paths, headroom, history, and one node down",
                         configure_check);
 
 int finish(Monitor& monitor, Duration timeout, const std::set<std::string>& given_up) {

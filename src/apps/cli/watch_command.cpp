@@ -1,6 +1,7 @@
 #include <csignal>
 
 #include "apps/cli/cluster_options.h"
+#include "apps/cli/rank_options.h"
 #include "apps/client/cursor_file.h"
 #include "apps/client/group_text.h"
 #include "apps/client/subscriber.h"
@@ -67,6 +68,7 @@ class Watcher {
     }
     // With a cursor the subscription is only put down, to be taken up again.
     const Result<> ended = arguments_.cursor_file.empty() ? show(subscriber_.output().close()) : cursor_file_.close();
+    if (ended) subscriber_.output().say_goodbye();
     return ended.map([] { return kSuccess; });
   }
 
@@ -120,6 +122,7 @@ Run configure_watch(CLI::App& app) {
   app.add_option("--count", arguments->count, "Stop after this many groups with frames")->type_name("N");
   app.add_option("--for", arguments->seconds, "Stop after this long")->type_name("SECONDS")->check(seconds);
   app.add_option("--name", arguments->output.name, "What status calls this output")->type_name("NAME");
+  add_rank_options(app, arguments->output);
   arguments->cluster.add_to(app, Role::output);
   return [arguments] { return run_watch(*arguments); };
 }

@@ -55,7 +55,7 @@ Result<> Publisher::restart_timeline(Slot slot) {
 Result<> Publisher::close_camera(Slot slot) {
   return find(slot).map([&](Source* source) {
     source->closed = true;
-    if (link_) wire::send(*link_, CloseCamera{slot});
+    if (link_) wire::send(*link_, CloseCamera{slot, !closings_are_planned_});
     push();
   });
 }

@@ -41,6 +41,8 @@ class Publisher final : private Link::Handler {
   Result<Slot> add_camera(OpenCamera camera);  // `camera.slot` is chosen here
   Result<> restart_timeline(Slot slot);        // after the encoder restarted, or its timestamps jumped
   Result<> close_camera(Slot slot);
+  // Whether the cameras that are closed from now on were stopped on purpose, as is assumed. Status misses the others.
+  void plan_closings(bool planned) { closings_are_planned_ = planned; }
 
   // `time` is now() at the exposure whose PTS is `ticks`. One a second is enough.
   Result<> anchor(Slot slot, uint64_t ticks, MachineTime time, Duration error = Anchor().error);
@@ -94,7 +96,8 @@ class Publisher final : private Link::Handler {
   std::map<Slot, Source> sources_;
   Slot next_slot_ = 0;
   PublisherCounts counts_;
-  uint64_t in_flight_ = 0;    // taken on this link, and not yet saved
+  uint64_t in_flight_ = 0;  // taken on this link, and not yet saved
+  bool closings_are_planned_ = true;
   bool frames_lost_ = false;  // there was no agent, or one went away with frames that it had not confirmed
   std::string problem_;
 };

@@ -74,7 +74,11 @@ Result<int> run(const Arguments& arguments) {
   if (!opened) return tl::unexpected(opened.error());
   Publisher& publisher = **opened;
   bool stopping = false;
-  const auto signals = publisher.host().watch_signals({SIGINT, SIGTERM}, [&](int /*signal*/) { stopping = true; });
+  publisher.plan_closings(false);  // a stream ends alike whether its encoder was stopped or has crashed
+  const auto signals = publisher.host().watch_signals({SIGINT, SIGTERM}, [&](int /*signal*/) {
+    stopping = true;
+    publisher.plan_closings(true);
+  });
   const auto ingest = media::Ingest::open(*options, publisher);
   if (!ingest) return tl::unexpected(ingest.error());
   return (*ingest)->run([&] { return !stopping; }).map([&] {

@@ -1,6 +1,7 @@
 #include <unistd.h>
 
 #include "apps/cli/media_subcommands.h"
+#include "apps/cli/rank_options.h"
 #include "apps/media_cli/options.h"
 #include "media/out/serve.h"
 
@@ -10,6 +11,7 @@ namespace {
 struct Arguments {
   SelectionOptions selection;
   EndpointOptions to;
+  OutputOptions rank;
   double delay_ms = to_ms(kDefaultDelay);
 };
 
@@ -25,7 +27,11 @@ Result<int> run(const Arguments& arguments) {
     }
   }
   return arguments.selection.resolve()
-      .and_then([&](const media::Selection& selection) { return serve(selection, *to, from_ms(arguments.delay_ms)); })
+      .and_then([&](media::Selection selection) {
+        selection.output.priority = arguments.rank.priority;
+        selection.output.importance = arguments.rank.importance;
+        return serve(selection, *to, from_ms(arguments.delay_ms));
+      })
       .map([] { return kSuccess; });
 }
 
@@ -36,6 +42,7 @@ const Subcommand kServe(kServeCommand.name, kServeCommand.summary, [](CLI::App& 
   app.add_option("--delay-ms", arguments->delay_ms, "From capture to the reader's decoder")
       ->check(CLI::Range(to_ms(kMinDelay), to_ms(kMaxDelay)))
       ->capture_default_str();
+  add_rank_options(app, arguments->rank);
   return [arguments] { return run(*arguments); };
 });
 

@@ -3,12 +3,18 @@
 #include <vector>
 
 #include "apps/status/overview.h"
+#include "apps/status/problem_list.h"
 
 namespace framealign {
 
 // What is wrong now, and what to do about it. A cause is named once: an offline machine's cameras are not listed too.
 std::vector<Problem> diagnose(const Overview& overview);
+Problem restart_of(Subject subject, const std::string& name, Duration silence);
 
-std::string describe_clock(const ClockReport& clock);  // for one that is not certified
+// Its parts.
+void diagnose_cluster(const Overview& overview, ProblemList& problems);
+void diagnose_machines(const Overview& overview, ProblemList& problems);  // and their cameras
+void diagnose_outputs(const Overview& overview, ProblemList& problems);
+void diagnose_reach(const Overview& overview, const ProcessStatus& process, ProblemList& problems);
 
 }  // namespace framealign

@@ -14,6 +14,16 @@ Overview Monitor::look() {
   return tracker_.update(survey_.answers(), host_.now());
 }
 
+void Monitor::hand_over_logbook(const Address& node, const std::string& page) {
+  survey_.tell(node, KeepLogbook{page, tracker_.logbook(host_.now()).encode()});
+}
+
+void Monitor::dismiss(const std::vector<std::string>& names) {
+  for (const NodeAnswer& answer : survey_.answers()) {
+    if (answer.report) survey_.tell(answer.address, Dismiss{names});
+  }
+}
+
 Overview Monitor::look_for(Duration span) {
   const MachineTime end = host_.now() + span;
   Overview overview = look();

@@ -14,6 +14,9 @@ class Monitor {
   // Blocks until the next look is due, which is a little sooner than agents report, and then for the answers.
   Overview look();
   Overview look_for(Duration span);  // long enough for rates, and for trouble that comes and goes
+  // Leaves what it has seen happen with a node, for whoever looks later.
+  void hand_over_logbook(const Address& node, const std::string& page);
+  void dismiss(const std::vector<std::string>& names);  // at every node that answers
 
  private:
   RealHost& host_;

@@ -1,8 +1,11 @@
 #include "apps/status/overview.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <span>
 
 #include "cluster/links/placement.h"
 
@@ -10,6 +13,29 @@ namespace framealign {
 namespace {
 constexpr double kLongestHistorySeconds = 1e8;
 }  // namespace
+
+const RecentGap* OutputStatus::recent(GapReason reason) const {
+  const auto found = std::ranges::find(recent_gaps, reason, &RecentGap::reason);
+  return found != recent_gaps.end() ? &*found : nullptr;
+}
+
+std::vector<std::string> OutputStatus::cameras_with(Supply supply) const {
+  std::vector<std::string> names;
+  for (const WatchedCamera& camera : report.watched) {
+    if (online && camera.supply == supply) names.push_back(camera.name);
+  }
+  return names;
+}
+
+const NodeStatus* Overview::node(std::string_view name) const {
+  const auto found = std::ranges::find(nodes, name, &NodeStatus::name);
+  return found != nodes.end() ? &*found : nullptr;
+}
+
+bool Overview::is_dismissed(const std::string& name, Duration began_ago) const {
+  const auto found = dismissals.find(name);
+  return found != dismissals.end() && found->second >= time_of_day - began_ago;
+}
 
 size_t Overview::nodes_answering() const {
   return nodes.size() - static_cast<size_t>(std::ranges::count(nodes, NodeState::down, &NodeStatus::state));
@@ -67,8 +93,8 @@ std::string_view name_of(NodeState state) {
 }
 
 std::string_view name_of(CameraAirState state) {
-  constexpr std::array<std::string_view, kCameraAirStates> kNames{"on_air",  "late",     "unsynced", "unanchored",
-                                                                  "refused", "starting", "offline"};
+  constexpr std::array<std::string_view, kCameraAirStates> kNames{
+      "on_air", "late", "shed", "unsynced", "unanchored", "refused", "starting", "offline", "stopped"};
   return kNames.at(static_cast<size_t>(state));
 }
 
@@ -79,6 +105,24 @@ std::string_view name_of(Subject subject) {
 
 bool naturally_before(std::string_view left, std::string_view right) {
   return strverscmp(std::string(left).c_str(), std::string(right).c_str()) < 0;
+}
+
+std::string some_of(const std::vector<std::string>& names) {
+  constexpr size_t kMostNamed = 4;
+  if (names.size() <= kMostNamed) return fmt::format("{}", fmt::join(names, ", "));
+  return fmt::format("{} and {} more", fmt::join(std::span(names).first(kMostNamed - 1), ", "),
+                     names.size() - kMostNamed + 1);
+}
+
+std::string describe_format(uint32_t format) {
+  static const std::map<std::string, std::string> kKnown{{"H264", "H.264"}, {"ADTS", "AAC"}, {"MPGA", "MPEG audio"}};
+  std::string code;
+  for (uint32_t rest = format; rest != 0; rest >>= 8) code += static_cast<char>(rest & 0xff);
+  if (!std::ranges::all_of(code, [](char letter) { return letter >= ' ' && letter <= '~'; })) {
+    return fmt::format("{:#010x}", format);
+  }
+  if (code.starts_with("OPS")) return "Opus";
+  return kKnown.contains(code) ? kKnown.at(code) : code;
 }
 
 std::string describe(Duration span) {

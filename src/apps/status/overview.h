@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -12,9 +13,8 @@
 // The whole show at one moment, merged from every node's report. Lists are in natural order of name.
 namespace framealign {
 
-// With the default delay: the oldest that a frame may be at a node and still be released, whichever node fails.
-inline constexpr Duration kGuaranteedAge = kDefaultDelay - 100ms;
-inline constexpr Duration kCutoffAge = kDefaultDelay;  // and if nothing fails
+inline constexpr Duration kOfflineAfter = 3s;          // reports come once a second
+inline constexpr Duration kCutoffAge = kDefaultDelay;  // as kGuaranteedAge, if nothing fails
 inline constexpr Duration kMarginStep = 5s;
 inline constexpr size_t kMarginSteps = 60;
 
@@ -34,6 +34,9 @@ struct NodeStatus {
   bool seat = false;
   bool cut_off = false;  // it answers us, but the conductor does not hear it
   std::string error;     // why it is down
+  Duration silence{};    // since it last answered, if it has
+  std::string page;      // the URL of its status page
+  std::vector<KernelLack> kernel_lacks;
   ClockReport clock;
   StoreReport store;
   Capacity capacity;
@@ -43,8 +46,8 @@ struct NodeStatus {
   bool serving() const { return state == NodeState::up || state == NodeState::catching_up; }
 };
 
-enum class CameraAirState : uint8_t { on_air, late, unsynced, unanchored, refused, starting, offline };
-inline constexpr size_t kCameraAirStates = 7;
+enum class CameraAirState : uint8_t { on_air, late, shed, unsynced, unanchored, refused, starting, offline, stopped };
+inline constexpr size_t kCameraAirStates = 9;
 
 struct CameraStatus {
   std::string name;
@@ -54,42 +57,105 @@ struct CameraStatus {
   Genlock genlock = Genlock::undeclared;
   GenlockFinding genlock_finding = GenlockFinding::none;
   FrameRate rate;
+  uint32_t format = 0;
   double bytes_per_second = 0;
   std::optional<Duration> age;  // the worst lately, from capture to a node
+  Duration encoder_age{};       // and to its agent
+  Duration usual_age{};         // to its agent, when nothing holds it up
+  Duration silence{};           // since its last frame, or else since its agent last listed it
+  bool closed = false;          // its agent no longer lists it
+  std::vector<std::string> holders;
+  std::vector<size_t> watchers;  // places in Overview::outputs
   // The least margin to kGuaranteedAge in each kMarginStep, oldest first. Empty where no frame came.
   std::vector<std::optional<Duration>> margins;
 };
 
-struct MachineStatus {
-  std::string name;
+// What is known alike of agents and outputs.
+struct ProcessStatus {
+  std::string label;  // its name, numbered if others have it too
   bool online = false;
+  bool vanished = false;  // it ended without saying goodbye, and has been neither replaced nor dismissed
   Duration silence{};
+  ProcessReport latest;
+  std::vector<LinkReport> links;  // the worst of the last 15 to 30 s, so that a scrape misses nothing
+};
+
+// An encoder that wants a name which another has.
+struct Rival {
+  std::string camera;
+  std::string reason;
+};
+
+struct MachineStatus : ProcessStatus {
+  std::string name;
   ClockReport clock;
   UplinkReport uplink;
   size_t cameras = 0;
   double bytes_per_second = 0;
+  std::vector<Rival> rivals;
 };
 
-struct OutputStatus {
+// Frames that an output has missed in the last few seconds, for one reason.
+struct RecentGap {
+  GapReason reason = GapReason::late;
+  uint64_t frames = 0;
+  Duration first_ago{};
+  Duration last_ago{};
+};
+
+struct OutputStatus : ProcessStatus {
   OutputReport report;
-  std::string label;  // its name, numbered if others have it too
-  bool online = false;
   Duration behind{};  // from its last instant to the present
   uint64_t gap_frames = 0;
-  std::vector<GapTotal> recent_gaps;  // what the last few seconds added, by reason alone
+  std::vector<RecentGap> recent_gaps;
+  std::vector<GapTotal> new_gaps;  // since the last overview
+
+  const RecentGap* recent(GapReason reason) const;
+  std::vector<std::string> cameras_with(Supply supply) const;
 };
 
 enum class Subject : uint8_t { cluster, node, machine, camera, output };
 
+// One cause, however many suffer from it.
 struct Problem {
   Severity severity = Severity::warning;
   Subject subject = Subject::cluster;
-  std::string name;
+  std::string name;   // of the first, if it is about several
+  std::string cause;  // a word for its kind
+  std::string what;
   std::string text;  // what is wrong, and what to do
+  std::string key;   // the same for as long as it lasts
+  std::set<std::pair<Subject, std::string>> concerns;
+  std::set<std::string> off_air;     // the cameras whose picture it stops
+  std::vector<std::string> dismiss;  // the names whose dismissal ends it; none if it cannot be dismissed
+  Duration began_ago{};              // as far as the reports tell
+  Duration ended_ago{};              // it is still shown for a few seconds after that
+  bool is_routine = false;           // and so not worth a place in the history
+};
+
+struct Hit {
+  std::string output;
+  uint64_t frames = 0;  // that it has named in gaps
+  Duration freeze{};    // of its worst camera, by those frames
+  FRAMEALIGN_FIELDS(output, frames, freeze)
+};
+
+// A problem, as the history remembers it.
+struct Incident {
+  std::string key;
+  std::string cause;
+  Severity severity = Severity::warning;
+  std::string what;
+  WallTime began{};
+  WallTime until{};  // when it was last seen
+  uint32_t outputs_hit = 0;
+  std::vector<Hit> hits;  // the worst of them
+  FRAMEALIGN_FIELDS(key, cause, severity, what, began, until, outputs_hit, hits)
 };
 
 struct Overview {
-  ClusterTime now{};  // zero without a timebase
+  ClusterTime now{};       // zero without a timebase
+  WallTime time_of_day{};  // zero until a node has answered
   uint32_t era = 0;
   std::string conductor;        // empty unless it answers
   double bytes_per_second = 0;  // from all cameras
@@ -99,8 +165,15 @@ struct Overview {
   std::set<std::string> went_silent;  // machines, in mid-show; also those that are no longer listed
   std::vector<CameraStatus> cameras;
   std::vector<OutputStatus> outputs;
-  std::vector<Problem> problems;  // errors first
+  std::vector<Problem> problems;    // errors first
+  std::vector<Problem> restarts;    // since the last overview: processes that were replaced without having said goodbye
+  std::vector<Incident> incidents;  // the latest first
+  std::map<std::string, WallTime> dismissals;
 
+  const NodeStatus* node(std::string_view name) const;
+  bool is_dismissed(const std::string& name, Duration began_ago) const;
+  bool is_ongoing(const Incident& incident) const { return time_of_day - incident.until < kOfflineAfter; }
+  size_t cameras_expected() const { return cameras.size() - count(CameraAirState::stopped); }
   size_t nodes_answering() const;
   size_t seats() const;
   size_t seats_answering() const;
@@ -121,6 +194,8 @@ std::string_view name_of(Subject subject);
 
 bool naturally_before(std::string_view left, std::string_view right);  // "cam2" comes before "cam10"
 std::string describe(Duration span);                                   // such as "1.62 s" or "14 min"
+std::string describe_format(uint32_t format);                          // such as "H.264"
+std::string some_of(const std::vector<std::string>& names);            // such as "a, b, c and 4 more"
 constexpr double to_mbps(double bytes_per_second) { return bytes_per_second * 8e-6; }
 
 }  // namespace framealign

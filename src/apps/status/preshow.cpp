@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "apps/status/paths.h"
 #include "cluster/links/placement.h"
 
 namespace framealign {
@@ -34,8 +35,11 @@ Finding check_machines(const Overview& overview) {
     ++locked;
     widest = std::max(widest, machine.clock.bound);
   }
-  Finding finding{"clocks, uplinks", fmt::format("{} of {} machines locked, to within {}", locked,
-                                                 overview.machines.size(), describe(widest))};
+  Finding finding{"clocks, uplinks",
+                  fmt::format("{} of {} machines locked, to within {}", locked,
+                              std::ranges::count_if(overview.machines,
+                                                    [](const auto& each) { return each.online || each.vanished; }),
+                              describe(widest))};
   add_problems(finding, overview, {Subject::machine});
   return finding;
 }
@@ -45,7 +49,7 @@ Finding check_cameras(const Overview& overview, size_t wanted) {
   Duration slowest{};
   for (const CameraStatus& camera : overview.cameras) slowest = std::max(slowest, camera.age.value_or(0ns));
   Finding finding{"cameras", fmt::format("{} of {} anchored and on air; the slowest buffers {}", on_air,
-                                         overview.cameras.size(), describe(slowest))};
+                                         overview.cameras_expected(), describe(slowest))};
   add_problems(finding, overview, {Subject::camera});
   if (on_air < wanted) {
     finding.reasons.push_back(fmt::format("{} cameras are on air, and the show needs {}", on_air, wanted));
@@ -163,6 +167,8 @@ std::vector<Finding> check_preshow(const Overview& overview, const PreshowOption
           check_cameras(overview, options.cameras),
           check_genlock(overview),
           check_outputs(overview),
+          check_paths(overview),
+          check_kernels(overview),
           check_links(overview),
           check_disks(overview),
           check_history(overview, options.history),

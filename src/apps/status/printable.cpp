@@ -15,17 +15,27 @@ void make_printable(std::string& text) {
 }
 
 void make_printable(NodeReport& report) {
+  for (Dismissal& dismissal : report.dismissals) make_printable(dismissal.name);
   make_printable(report.store.ring_loss);
+  make_printable(report.page);
+  const auto clean = [](ProcessReport& process) {
+    make_printable(process.host);
+    for (LinkReport& link : process.links) make_printable(link.node);
+  };
   for (AgentReport& agent : report.agents) {
+    clean(agent.process);
     for (std::string* text : {&agent.name, &agent.clock.problem, &agent.uplink.problem}) make_printable(*text);
     for (CameraReport& camera : agent.cameras) {
       make_printable(camera.name);
       make_printable(camera.reason);
+      for (std::string& holder : camera.holders) make_printable(holder);
     }
     for (ClosedCamera& camera : agent.closed) make_printable(camera.name);
   }
   for (OutputReport& output : report.outputs) {
     make_printable(output.name);
+    clean(output.process);
+    for (WatchedCamera& camera : output.watched) make_printable(camera.name);
     for (GapTotal& gap : output.gaps) make_printable(gap.camera);
     for (HoleTotal& hole : output.holes) make_printable(hole.camera);
   }

@@ -1,5 +1,6 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "apps/status/render.h"
 
@@ -19,11 +20,52 @@ Json json_of(const ClockReport& clock) {
           {"drift_ppm", rounded(clock.drift_ppm)}};
 }
 
+Json json_of(const Hit& hit) {
+  return {{"output", hit.output}, {"frames", hit.frames}, {"freeze_ms", std::lround(to_ms(hit.freeze))}};
+}
+
+Json json_of(const LinkReport& link) {
+  return {{"node", link.node},
+          {"up", link.down_for == 0ns},
+          {"round_trip_ms", rounded(to_ms(link.round_trip))},
+          {"loss", link.loss_ppm * 1e-6},
+          {"queue_ms", link.queue / 1ms},
+          {"spare_ms", link.spare == LinkReport::kUnknownSpare ? Json() : Json(link.spare / 1ms)},
+          {"mbps", rounded(to_mbps(static_cast<double>(link.carried)))},
+          {"yielded", link.yielded}};
+}
+
+template <class Item>
+Json list_of(const std::vector<Item>& items);
+
+std::string_view word_for(Severity severity) { return severity == Severity::error ? "error" : "warning"; }
+
+Json incidents_of(const Overview& overview) {
+  Json list = Json::array();
+  for (const Incident& incident : overview.incidents) {
+    list.push_back({{"began_ms", incident.began.time_since_epoch() / 1ms},
+                    {"length_ms", (incident.until - incident.began) / 1ms},
+                    {"ongoing", overview.is_ongoing(incident)},
+                    {"severity", word_for(incident.severity)},
+                    {"cause", incident.cause},
+                    {"text", incident.what},
+                    {"outputs_hit", incident.outputs_hit},
+                    {"hits", list_of(incident.hits)}});
+  }
+  return list;
+}
+
 Json json_of(const Problem& problem) {
-  return {{"severity", problem.severity == Severity::error ? "error" : "warning"},
+  Json concerns = Json::array();
+  for (const auto& [subject, name] : problem.concerns)
+    concerns.push_back({{"subject", name_of(subject)}, {"name", name}});
+  return {{"severity", word_for(problem.severity)},
           {"subject", name_of(problem.subject)},
           {"name", problem.name},
-          {"text", problem.text}};
+          {"text", problem.text},
+          {"cause", problem.cause},
+          {"concerns", concerns},
+          {"dismiss", problem.dismiss.empty() ? Json() : Json(dismissal_path(problem))}};
 }
 
 Json json_of(const NodeStatus& node) {
@@ -31,6 +73,7 @@ Json json_of(const NodeStatus& node) {
           {"address", node.address.text()},
           {"state", name_of(node.state)},
           {"seat", node.seat},
+          {"page", node.page},
           {"clock", json_of(node.clock)},
           {"cameras", node.store.cameras},
           {"in_mbps", rounded(to_mbps(node.traffic.in))},
@@ -42,14 +85,18 @@ Json json_of(const NodeStatus& node) {
 }
 
 Json json_of(const MachineStatus& machine) {
-  return {{"name", machine.name},
+  return {{"name", machine.label},
           {"online", machine.online},
+          {"missing", machine.vanished},
+          {"host", machine.latest.host},
           {"clock", json_of(machine.clock)},
           {"cameras", machine.cameras},
           {"mbps", rounded(to_mbps(machine.bytes_per_second))},
           {"lag_ms", rounded(to_ms(machine.uplink.lag))},
           {"unsaved_frames", machine.uplink.unsaved_frames},
-          {"dropped_frames", machine.uplink.dropped_frames}};
+          {"dropped_frames", machine.uplink.dropped_frames},
+          {"one_copy", machine.uplink.one_copy},
+          {"links", list_of(machine.links)}};
 }
 
 Json json_of(const GapTotal& gap) {
@@ -62,22 +109,16 @@ Json json_of(const GapTotal& gap) {
 
 Json json_of(const HoleTotal& hole) { return {{"camera", hole.camera}, {"frames", hole.frames}}; }
 
-Json json_of(const CameraStatus& camera);
-Json json_of(const OutputStatus& output);
-
-template <class Item>
-Json list_of(const std::vector<Item>& items) {
-  Json list = Json::array();
-  for (const Item& item : items) list.push_back(json_of(item));
-  return list;
-}
-
 std::string_view word_for(Genlock genlock) {
   if (genlock == Genlock::genlocked) return "genlocked";
   return genlock == Genlock::free_running ? "free_running" : "undeclared";
 }
 
-Json json_of(const CameraStatus& camera) {
+Json json_of(const CameraStatus& camera, const Overview& overview) {
+  constexpr size_t kMostWatchersNamed = 16;
+  Json watchers = Json::array();
+  for (const size_t place : camera.watchers | std::views::take(kMostWatchersNamed))
+    watchers.push_back(overview.outputs[place].label);
   return {{"name", camera.name},
           {"machine", camera.machine},
           {"state", name_of(camera.state)},
@@ -86,12 +127,21 @@ Json json_of(const CameraStatus& camera) {
           {"fps", camera.rate.valid() ? rounded(static_cast<double>(camera.rate.frames) / camera.rate.seconds) : 0},
           {"mbps", rounded(to_mbps(camera.bytes_per_second))},
           {"age_ms", json_of(camera.age)},
+          {"codec", describe_format(camera.format)},
+          {"holders", camera.holders},
+          {"watcher_count", camera.watchers.size()},
+          {"watchers", watchers},
           {"margins_ms", list_of(camera.margins)}};
 }
 
 Json json_of(const OutputStatus& output) {
   return {{"name", output.label},
           {"online", output.online},
+          {"missing", output.vanished},
+          {"host", output.latest.host},
+          {"priority", output.report.priority},
+          {"shed", output.cameras_with(Supply::shed)},
+          {"links", list_of(output.links)},
           {"mode", output.report.complete ? "complete" : "live"},
           {"cameras", output.report.cameras},
           {"delay_ms", output.report.delay / 1ms},
@@ -102,10 +152,24 @@ Json json_of(const OutputStatus& output) {
           {"holes", list_of(output.report.holes)}};
 }
 
+template <class Item>
+Json list_of(const std::vector<Item>& items) {
+  Json list = Json::array();
+  for (const Item& item : items) list.push_back(json_of(item));
+  return list;
+}
+
 }  // namespace
 
+std::string dismissal_path(const Problem& problem) {
+  return fmt::format("dismiss/{:016x}", hash_of(wire::encode(problem.dismiss)));
+}
+
 std::string render_json(const Overview& overview) {
-  const Json json{{"conductor", overview.conductor},
+  Json cameras = Json::array();
+  for (const CameraStatus& camera : overview.cameras) cameras.push_back(json_of(camera, overview));
+  const Json json{{"time_of_day_ms", overview.time_of_day.time_since_epoch() / 1ms},
+                  {"conductor", overview.conductor},
                   {"era", overview.era},
                   {"mbps", rounded(to_mbps(overview.bytes_per_second))},
                   {"history_ms", overview.history / 1ms},
@@ -115,9 +179,10 @@ std::string render_json(const Overview& overview) {
                   {"margin_step_ms", kMarginStep / 1ms},
                   {"margin_steps", kMarginSteps},
                   {"problems", list_of(overview.problems)},
+                  {"events", incidents_of(overview)},
                   {"nodes", list_of(overview.nodes)},
                   {"machines", list_of(overview.machines)},
-                  {"cameras", list_of(overview.cameras)},
+                  {"cameras", std::move(cameras)},
                   {"outputs", list_of(overview.outputs)}};
   return json.dump(-1, ' ', false, Json::error_handler_t::replace);
 }

@@ -12,6 +12,9 @@ namespace {
 using prometheus::MetricType;
 using Labels = std::vector<prometheus::ClientMetric::Label>;
 
+// Past this, a series for each link would be too many.
+constexpr size_t kMostNodesForEachLink = 5;
+
 class Metrics {
  public:
   void label(Labels labels) {
@@ -52,6 +55,11 @@ void add_cluster(Metrics& metrics, const Overview& overview) {
     metrics.add("history_capacity_seconds", "How much of this show the rings can hold.", to_seconds(*capacity));
   }
   metrics.add("single_copy_frames", "Saved frames with no confirmed second copy.", overview.single_copy_frames());
+  for (const Severity severity : {Severity::warning, Severity::error}) {
+    metrics.label({{"severity", severity == Severity::error ? "error" : "warning"}});
+    metrics.add("problems", "Lines on the status page.",
+                std::ranges::count(overview.problems, severity, &Problem::severity));
+  }
   for (size_t number = 0; number < kCameraAirStates; ++number) {
     const auto state = static_cast<CameraAirState>(number);
     metrics.label({{"state", std::string(name_of(state))}});
@@ -75,19 +83,52 @@ void add_node(Metrics& metrics, const NodeStatus& node) {
   metrics.add("node_written_bytes_total", "Bytes written to the ring.", node.store.written_bytes);
 }
 
+void add_link(Metrics& metrics, std::string_view peer_kind, const std::string& peer, const LinkReport& link) {
+  metrics.label({{"kind", std::string(peer_kind)}, {"peer", peer}, {"node", link.node}});
+  metrics.add("link_up", "1 while an agent or output is connected to the node.", link.down_for == 0ns);
+  metrics.add("link_round_trip_seconds", "As TCP measures it.", to_seconds(link.round_trip));
+  metrics.add("link_loss_ratio", "Packets that were sent again: the most of the last 15 to 30 s.",
+              link.loss_ppm * 1e-6);
+  metrics.add("link_queue_seconds", "The longest wait of the last 15 to 30 s.", to_seconds(link.queue));
+  if (link.spare == LinkReport::kUnknownSpare) return;
+  metrics.add("link_spare_seconds", "The least time in hand for a live frame, in the last 15 to 30 s.",
+              to_seconds(link.spare));
+}
+
+// In a large cluster, each peer and each node get one series, for the worst of their links. The other end is then "".
+template <class Processes>
+void add_links(Metrics& metrics, std::string_view kind, const Processes& processes, bool each_link) {
+  std::map<std::string, LinkReport> by_node;
+  for (const ProcessStatus& process : processes) {
+    if (!process.online || process.links.empty()) continue;
+    LinkReport worst;
+    for (const LinkReport& link : process.links) {
+      if (each_link) add_link(metrics, kind, process.label, link);
+      worst.take_worst_of(link);
+      by_node.try_emplace(link.node, link).first->second.take_worst_of(link);
+    }
+    if (!each_link) add_link(metrics, kind, process.label, worst);
+  }
+  if (each_link) return;
+  for (const auto& [node, link] : by_node) add_link(metrics, kind, {}, link);
+}
+
 void add_machine(Metrics& metrics, const MachineStatus& machine) {
-  metrics.label({{"machine", machine.name}});
+  if (!machine.online && !machine.vanished) return;
+  metrics.label({{"machine", machine.label}});
   metrics.add("machine_up", "1 while the agent reports.", machine.online);
   if (!machine.online) return;
   metrics.add("machine_clock_certified", "1 while the clock can be vouched for.", machine.clock.certified);
   metrics.add("machine_clock_bound_seconds", "The most that the clock can be off.", to_seconds(machine.clock.bound));
   metrics.add("machine_clock_drift_ratio", "The clock's rate error.", machine.clock.drift_ppm * 1e-6);
   metrics.add("machine_lag_seconds", "How long frames take to reach a node.", to_seconds(machine.uplink.lag));
+  metrics.add("machine_one_copy", "1 while its uplink has no room for two copies.", machine.uplink.one_copy);
   metrics.add("machine_unsaved_bytes", "The backlog.", machine.uplink.unsaved_bytes);
   metrics.add("machine_dropped_frames_total", "Frames dropped from a full backlog.", machine.uplink.dropped_frames);
 }
 
 void add_camera(Metrics& metrics, const CameraStatus& camera) {
+  if (camera.state == CameraAirState::stopped) return;
   metrics.label({{"camera", camera.name}, {"machine", camera.machine}});
   metrics.add("camera_on_air", "1 while the camera is aligned and on time.", camera.state == CameraAirState::on_air);
   if (!camera.age) return;
@@ -96,8 +137,14 @@ void add_camera(Metrics& metrics, const CameraStatus& camera) {
 }
 
 void add_output(Metrics& metrics, const OutputStatus& output) {
-  if (!output.online) return;
+  if (!output.online && !output.vanished) return;
   metrics.label({{"output", output.label}});
+  metrics.add("output_up", "0 from when it ends without saying goodbye, until that is dismissed.", output.online);
+  if (!output.online) return;
+  metrics.add("output_shed_cameras", "Cameras that its links have no room for.",
+              output.cameras_with(Supply::shed).size());
+  metrics.add("output_yielding", "1 while a node holds it back for more urgent traffic.",
+              std::ranges::any_of(output.links, &LinkReport::yielded));
   metrics.add("output_behind_seconds", "From the output's last instant to now.", to_seconds(output.behind));
   metrics.add("output_frames_total", "Frames handed to the application.", output.report.frames);
   // Every reason starts at zero, or increase() would miss an output's first gap.
@@ -119,6 +166,8 @@ std::string render_metrics(const Overview& overview, const EventCounts& events) 
   for (const MachineStatus& machine : overview.machines) add_machine(metrics, machine);
   for (const CameraStatus& camera : overview.cameras) add_camera(metrics, camera);
   for (const OutputStatus& output : overview.outputs) add_output(metrics, output);
+  add_links(metrics, "agent", overview.machines, overview.nodes.size() <= kMostNodesForEachLink);
+  add_links(metrics, "output", overview.outputs, overview.nodes.size() <= kMostNodesForEachLink);
   for (const auto& [event, count] : events) {
     metrics.label({{"event", event}});
     metrics.add("events_total", "Rare paths taken by the node that serves this.", count);

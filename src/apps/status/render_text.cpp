@@ -1,12 +1,19 @@
+#include <fmt/chrono.h>
+#include <fmt/ranges.h>
+
 #include <algorithm>
+#include <ctime>
+#include <span>
 #include <vector>
 
+#include "apps/status/paths.h"
 #include "apps/status/render.h"
 
 namespace framealign {
 namespace {
 
 constexpr size_t kBriefRows = 12;
+constexpr size_t kBriefHistory = 5;
 
 using Row = std::vector<std::string>;
 
@@ -56,8 +63,8 @@ Row node_row(const NodeStatus& node) {
 }
 
 Row machine_row(const MachineStatus& machine) {
-  if (!machine.online) return {machine.name, "offline"};
-  return {machine.name,
+  if (!machine.online) return {machine.label, machine.vanished ? "missing" : "ended"};
+  return {machine.label,
           bound_of(machine.clock),
           fmt::format("{:+.1f} ppm", machine.clock.drift_ppm),
           describe(machine.clock.round_trip),
@@ -66,15 +73,62 @@ Row machine_row(const MachineStatus& machine) {
 }
 
 Row camera_row(const CameraStatus& camera) {
-  return {camera.name, camera.machine, std::string(name_of(camera.state)), mbps(camera.bytes_per_second),
-          camera.age ? fmt::format("{} ms", (kGuaranteedAge - *camera.age) / 1ms) : "-"};
+  return {camera.name,
+          camera.machine,
+          std::string(name_of(camera.state)),
+          mbps(camera.bytes_per_second),
+          camera.age ? fmt::format("{} ms", (kGuaranteedAge - *camera.age) / 1ms) : "-",
+          describe_format(camera.format),
+          fmt::format("{}", fmt::join(camera.holders, ",")),
+          std::to_string(camera.watchers.size())};
 }
+
+struct LinkRow {
+  std::string peer;
+  LinkReport link;
+};
+
+Row link_row(const LinkRow& row) {
+  const LinkReport& link = row.link;
+  if (link.down_for > 0ns) return {row.peer, link.node, "down"};
+  return {row.peer,
+          link.node,
+          describe(link.round_trip),
+          fmt::format("{:.2f}%", link.loss_ppm * 1e-4),
+          fmt::format("{} ms", link.queue / 1ms),
+          link.spare == LinkReport::kUnknownSpare ? "-" : fmt::format("{} ms", link.spare / 1ms),
+          mbps(static_cast<double>(link.carried))};
+}
+
+std::vector<LinkRow> links_of(const Overview& overview) {
+  std::vector<LinkRow> rows;
+  const auto add = [&](const ProcessStatus& process) {
+    if (!process.online) return;
+    for (const LinkReport& link : process.links) rows.push_back({process.label, link});
+  };
+  std::ranges::for_each(overview.machines, add);
+  std::ranges::for_each(overview.outputs, add);
+  return rows;
+}
+
+std::string hits_of(const Incident& incident) {
+  std::vector<std::string> hits;
+  for (const Hit& hit : incident.hits) {
+    hits.push_back(hit.frames == 0 ? hit.output
+                                   : fmt::format("{} ({} frames{})", hit.output, hit.frames,
+                                                 hit.freeze > 0ns ? ", " + describe(hit.freeze) : ""));
+  }
+  hits.resize(std::max<size_t>(hits.size(), std::min<size_t>(incident.outputs_hit, kMaxConnectionsPerNode)));
+  return hits.empty() ? "no output was hit" : "it hit " + some_of(hits);
+}
+
+std::string_view end_of(const OutputStatus& output) { return output.vanished ? "missing" : "ended"; }
 
 Row output_row(const OutputStatus& output) {
   return {output.label,
           output.report.complete ? "complete" : "live",
           std::to_string(output.report.cameras),
-          output.online ? describe(output.behind) : "gone",
+          output.online ? describe(output.behind) : std::string(end_of(output)),
           std::to_string(output.report.frames),
           std::to_string(output.gap_frames)};
 }
@@ -88,7 +142,7 @@ std::string frames_missed(const GapTotal& gap) {
 
 std::string summary_of(const Overview& overview) {
   std::string text =
-      fmt::format("{} of {} cameras on air", overview.count(CameraAirState::on_air), overview.cameras.size());
+      fmt::format("{} of {} cameras on air", overview.count(CameraAirState::on_air), overview.cameras_expected());
   for (size_t number = 1; number < kCameraAirStates; ++number) {
     const auto state = static_cast<CameraAirState>(number);
     if (const size_t count = overview.count(state); count > 0) text += fmt::format(", {} {}", count, name_of(state));
@@ -108,16 +162,37 @@ std::string render_text(const Overview& overview, bool every_row) {
   for (const Problem& problem : overview.problems) {
     text += fmt::format("{:9}{}\n", problem.severity == Severity::error ? "ERROR" : "warning", problem.text);
   }
+  if (!overview.incidents.empty()) text += "\n" + render_history(overview, kBriefHistory);
   text += table({"NODE", "ADDRESS", "STATE", "CLOCK", "CAMERAS", "MBPS IN", "MBPS OUT", "RING"}, overview.nodes, most,
                 node_row, &NodeStatus::state);
   text += table(
       {"MACHINE", "CLOCK", "DRIFT", "ROUND TRIP", "CAMERAS", "UNSAVED"}, overview.machines, most, machine_row,
       [](const auto& machine) { return std::tuple(!machine.online, !machine.clock.certified, machine.clock.bound); });
-  text += table({"CAMERA", "MACHINE", "STATE", "MBPS", "MARGIN"}, overview.cameras, most, camera_row,
+  text += table({"CAMERA", "MACHINE", "STATE", "MBPS", "MARGIN", "CODEC", "HOLDERS", "WATCHERS"}, overview.cameras,
+                most, camera_row,
                 [](const auto& camera) { return std::tuple(camera.state != CameraAirState::on_air, camera.age); });
   text += table({"OUTPUT", "MODE", "CAMERAS", "BEHIND", "FRAMES", "IN GAPS"}, overview.outputs, most, output_row,
-                &OutputStatus::gap_frames);
+                [](const auto& output) { return std::tuple(output.vanished, output.online, output.gap_frames); });
+  text += table({"LINK OF", "WITH", "ROUND TRIP", "LOSS", "QUEUE", "TO SPARE", "MBPS"}, links_of(overview), most,
+                link_row, [](const LinkRow& row) { return std::tuple(row.link.down_for, time_to_cross(row.link)); });
   return text;
+}
+
+std::string render_history(const Overview& overview, size_t most) {
+  if (overview.incidents.empty()) return "Nothing has happened.\n";
+  std::vector<Row> rows{{"BEGAN", "LASTED", "EVENT"}};
+  for (const Incident& incident : std::span(overview.incidents).first(std::min(most, overview.incidents.size()))) {
+    const std::time_t began = incident.began.time_since_epoch() / 1s;
+    std::tm local{};
+    localtime_r(&began, &local);
+    const std::string length =
+        describe(std::max<Duration>(std::chrono::round<std::chrono::seconds>(incident.until - incident.began), 1s));
+    rows.push_back({fmt::format("{:%b %d %H:%M:%S}", local),
+                    overview.is_ongoing(incident) ? length + " so far" : length,
+                    fmt::format("{}; {}", incident.what, hits_of(incident))});
+  }
+  const size_t hidden = overview.incidents.size() + 1 - rows.size();
+  return lay_out(rows).substr(1) + (hidden > 0 ? fmt::format("... and {} more; --history lists them\n", hidden) : "");
 }
 
 std::string render_gaps(const Overview& overview) {

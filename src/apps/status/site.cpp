@@ -3,6 +3,8 @@
 #include <arpa/inet.h>
 
 #include <algorithm>
+#include <span>
+#include <utility>
 
 #include "apps/status/page_files.h"
 #include "apps/status/password.h"
@@ -37,8 +39,9 @@ void Site::note_alive(const EventCounts& events) {
   if (const std::unique_lock held(mutex_, std::try_to_lock); held) events_ = events;
 }
 
-WebResponse Site::answer(const WebRequest& request) const {
+WebResponse Site::answer(const WebRequest& request) {
   const std::string& path = request.path;
+  if (request.is_post) return dismiss(request);
   if (path == "/healthz") return verdict(alive(), "the node's loop is stuck\n");
   if (path == "/readyz")
     return verdict(alive() && ready(), "the node is starting, catching up or draining, or has lost its ring\n");
@@ -54,6 +57,25 @@ WebResponse Site::answer(const WebRequest& request) const {
   return {200, render_json(*shown), "application/json"};
 }
 
+WebResponse Site::dismiss(const WebRequest& request) {
+  if (!request.path.starts_with("/dismiss/")) return {405, "only a dismissal can be posted\n"};
+  if (!request.from_own_page) return {403, "a dismissal needs the header Framealign-Page\n"};
+  if (auto refusal = refusal_of(request)) return std::move(*refusal);
+  const std::scoped_lock held(mutex_);
+  for (const Problem& problem : overview_ ? overview_->problems : std::span<const Problem>()) {
+    if (problem.dismiss.empty() || request.path != "/" + dismissal_path(problem)) continue;
+    dismissals_.insert(problem.dismiss.begin(), problem.dismiss.end());
+    return {200, "dismissed\n"};
+  }
+  return {404, "That problem has changed, or is over.\n"};
+}
+
+std::vector<std::string> Site::take_dismissals() {
+  const std::scoped_lock held(mutex_);
+  const std::set<std::string> names = std::exchange(dismissals_, {});
+  return {names.begin(), names.end()};
+}
+
 std::optional<WebResponse> Site::refusal_of(const WebRequest& request) const {
   // First, so that a browser is never asked for the password in the clear.
   if (request.could_be_overheard) {
@@ -63,7 +85,9 @@ std::optional<WebResponse> Site::refusal_of(const WebRequest& request) const {
     return std::nullopt;
   if (!lock_)
     return WebResponse{403, "Open this page as localhost or 127.0.0.1, and as the user that runs the node.\n"};
-  if (opens_page(request.password, lock_->issuer, lock_->revoked_file)) return std::nullopt;
+  const Action action = request.is_post ? Action::administer : Action::view_status;
+  if (opens_page(request.password, lock_->issuer, lock_->revoked_file, action)) return std::nullopt;
+  if (request.is_post) return WebResponse{401, "That takes an admin's password, or `framealign dismiss`.\n"};
   return WebResponse{401, "Give any user name, and the password that `framealign status --password` prints.\n"};
 }
 

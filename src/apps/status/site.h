@@ -27,11 +27,13 @@ class Site {
 
   void show(Overview overview);
   void note_alive(const EventCounts& events);  // from the node's loop, every second. It never waits.
-  WebResponse answer(const WebRequest& request) const;
+  WebResponse answer(const WebRequest& request);
+  std::vector<std::string> take_dismissals();  // the names that the page has dismissed since the last call
 
  private:
   std::shared_ptr<const Overview> overview() const;
   EventCounts events() const;
+  WebResponse dismiss(const WebRequest& request);
   bool alive() const;
   bool ready() const;
   std::optional<WebResponse> refusal_of(const WebRequest& request) const;
@@ -42,6 +44,7 @@ class Site {
   mutable std::mutex mutex_;
   std::shared_ptr<const Overview> overview_;
   EventCounts events_;
+  std::set<std::string> dismissals_;
 };
 
 bool is_loopback_name(const std::string& host);

@@ -10,6 +10,8 @@
 namespace framealign {
 namespace {
 
+constexpr uint64_t kLooksPerLogbook = 2;
+
 class RunningServer final : public StatusServer {
  public:
   RunningServer(RealHost& node_host, std::unique_ptr<RealHost> own_host, const NodeOptions& node,
@@ -17,12 +19,12 @@ class RunningServer final : public StatusServer {
       : site_(node.name, std::move(lock)),
         pulse_(node_host, 1s, [this, &node_host] { site_.note_alive(node_host.counters()); }),
         host_(std::move(own_host)),
-        watcher_([this, first = node.advertise] { watch(first); }) {}
+        node_(node.advertise) {}
 
   ~RunningServer() override {
     stopping_ = true;
     host_->stop();
-    watcher_.join();
+    if (watcher_.joinable()) watcher_.join();
   }
 
   Result<> listen(const Address& at, const Certificate& certificate) {
@@ -34,6 +36,10 @@ class RunningServer final : public StatusServer {
                              ? fmt::format("https://{}/, whose certificate has the SHA-256 fingerprint {}", address,
                                            certificate.fingerprint)
                              : fmt::format("http://{}/", address);
+          const bool is_any_address = at.host == "0.0.0.0" || at.host == "::";
+          const Address reached_at{is_any_address ? node_.host : at.host, server->port()};
+          watcher_ = std::thread([this, page = fmt::format("{}://{}/", certificate.context ? "https" : "http",
+                                                           reached_at.text())] { watch(page); });
           server_ = std::move(server);
         });
   }
@@ -41,10 +47,14 @@ class RunningServer final : public StatusServer {
   std::string description() const override { return description_; }
 
  private:
-  void watch(const Address& first_node) {
+  void watch(const std::string& page) {
     run_in_background();
-    Monitor monitor(*host_, {first_node});
-    while (!stopping_) site_.show(monitor.look());
+    Monitor monitor(*host_, {node_});
+    for (uint64_t looks = 0; !stopping_; ++looks) {
+      site_.show(monitor.look());
+      if (looks % kLooksPerLogbook == 0) monitor.hand_over_logbook(node_, page);
+      if (const auto names = site_.take_dismissals(); !names.empty()) monitor.dismiss(names);
+    }
   }
 
   Site site_;
@@ -52,6 +62,7 @@ class RunningServer final : public StatusServer {
   std::unique_ptr<WebServer> server_;
   std::string description_;
   std::unique_ptr<RealHost> host_;
+  Address node_;
   std::atomic<bool> stopping_ = false;
   std::thread watcher_;
 };

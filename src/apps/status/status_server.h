@@ -9,7 +9,7 @@
 namespace framealign {
 
 // A node's status page, metrics, health and readiness. It runs on threads of its own and asks the nodes, its own too,
-// as any client would. All that it costs the node's loop is one report and one timer a second.
+// as any client would. All that it costs the node's loop is one report and one timer a second, and keeping a logbook.
 class StatusServer {
  public:
   // Call it on the node's thread, with the options that its host and the node were made with. Port 0 picks a free

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "apps/status/control_link.h"
 #include "apps/status/printable.h"
 
 namespace framealign {
@@ -27,9 +26,13 @@ class StatusSurvey::Respondent {
   void ask() {
     if (asked_ && host_.now() - *asked_ < kRedialAfter) return;
     if (asked_) link_.hang_up();
+    // After a break, it may have seen what we have not.
+    const bool was_in_touch = !asked_ && answer_.report && host_.now() - answer_.received < kAnswerLifetime;
     asked_ = host_.now();
-    link_.send(StatusRequest{});
+    link_.send(StatusRequest{.with_logbook = !was_in_touch});
   }
+
+  ControlLink& link() { return link_; }
 
   bool settled() const { return !asked_; }
 
@@ -63,6 +66,11 @@ void StatusSurvey::ask() {
            0;
   });
   for (const auto& [address, respondent] : respondents_) respondent->ask();
+}
+
+ControlLink* StatusSurvey::link_to(const Address& node) {
+  const auto found = respondents_.find(node);
+  return found != respondents_.end() ? &found->second->link() : nullptr;
 }
 
 bool StatusSurvey::settled() const {

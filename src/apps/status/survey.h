@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "apps/status/control_link.h"
 #include "base/core/host.h"
 #include "base/wire/reports.h"
 
@@ -19,17 +20,23 @@ struct NodeAnswer {
 };
 
 // Asks every node for its report, over links that it keeps. It learns the other nodes from the first that answers.
+// Each link's first answer brings that node's logbook.
 class StatusSurvey {
  public:
   StatusSurvey(Host& host, std::vector<Address> seeds);
   ~StatusSurvey();
 
   void ask();
+  template <class T>
+  void tell(const Address& node, const T& message) {
+    if (ControlLink* link = link_to(node)) link->send(message);
+  }
   bool settled() const;  // every node has answered or failed since ask()
   std::vector<NodeAnswer> answers() const;
 
  private:
   class Respondent;
+  ControlLink* link_to(const Address& node);
   void follow(const View& view);
 
   Host& host_;

@@ -1,19 +1,15 @@
 #include "apps/status/tracker.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "apps/status/diagnosis.h"
 
 namespace framealign {
 namespace {
 
-constexpr Duration kOfflineAfter = 3s;  // reports come once a second
-constexpr Duration kRecentAges = 3s;
 constexpr Duration kRecentGaps = 10s;
 constexpr Duration kLeastRateSpan = 500ms;
-constexpr double kBitRateSmoothing = 0.5;
-
-int64_t step_of(MachineTime time) { return time.time_since_epoch() / kMarginStep; }
 
 NodeState state_of(const NodeReport& report) {
   if (!report.store.ring_loss.empty()) return NodeState::ring_lost;
@@ -21,16 +17,6 @@ NodeState state_of(const NodeReport& report) {
   if (report.ready) return NodeState::up;
   const bool serves = !report.store.recovering && report.now != ClusterTime{};
   return serves && !report.store.catching_up_with.empty() ? NodeState::catching_up : NodeState::starting;
-}
-
-CameraAirState state_of(CameraCondition condition, bool sending, Duration age) {
-  using enum CameraAirState;
-  if (condition == CameraCondition::refused) return refused;
-  if (condition == CameraCondition::starting) return starting;
-  if (condition == CameraCondition::unanchored) return unanchored;
-  if (!sending) return offline;
-  if (condition != CameraCondition::aligned) return unsynced;
-  return age > kCutoffAge ? late : on_air;
 }
 
 // Rings wrap at different times, and history is whole only back to the latest of their horizons.
@@ -44,58 +30,107 @@ Duration history_of(const Overview& overview) {
   return std::max(overview.now - std::max(oldest, horizon), 0ns);
 }
 
-std::map<GapReason, uint64_t> totals_by_reason(const OutputReport& report) {
-  std::map<GapReason, uint64_t> totals;
-  for (const GapTotal& gap : report.gaps) totals[gap.reason] += gap.frames;
-  return totals;
+std::vector<GapTotal> gaps_added(const OutputReport& earlier, const OutputReport& later) {
+  std::map<std::pair<std::string_view, GapReason>, uint64_t> before;
+  for (const GapTotal& gap : earlier.gaps) before[{gap.camera, gap.reason}] = gap.frames;
+  std::vector<GapTotal> added;
+  for (const GapTotal& gap : later.gaps) {
+    const uint64_t known = before[{gap.camera, gap.reason}];
+    if (gap.frames > known) added.push_back({gap.camera, gap.reason, gap.frames - known});
+  }
+  return added;
 }
 
-template <class Samples>
-void drop_before(Samples& samples, MachineTime limit) {
-  while (!samples.empty() && samples.front().first < limit) samples.pop_front();
+// A node that a process has left still has an old report of it, which must not be heard after the newest.
+template <class Report>
+auto newest_of(const std::vector<NodeAnswer>& answers, std::vector<Report> NodeReport::* list) {
+  std::map<uint64_t, std::pair<const Report*, MachineTime>> newest;
+  for (const NodeAnswer& answer : answers) {
+    if (!answer.report) continue;
+    for (const Report& report : *answer.report.*list) {
+      auto& [best, at] = newest[report.instance];
+      if (best != nullptr && best->number >= report.number) continue;
+      best = &report;
+      at = answer.received - report.silence;
+    }
+  }
+  return newest;
 }
 
-bool may_have_started_after(MachineTime time, const AgentReport& report, MachineTime at) {
-  return std::cmp_less_equal(report.number, (at - time + kOfflineAfter) / kAgentTick);
-}
-bool may_have_started_after(MachineTime /*time*/, const OutputReport& /*report*/, MachineTime /*at*/) { return true; }
-
-// Whether a later process has the name of this silent one, as after a restart. Cloned machines share a host name too,
-// but run side by side.
-template <class Processes, class Process>
-bool is_replaced(const Processes& processes, const Process& process, MachineTime now) {
-  return now - process.at > kOfflineAfter && std::ranges::any_of(processes, [&](const auto& other) {
-           return other.second.report.name == process.report.name && other.second.at > process.at &&
-                  may_have_started_after(process.at, other.second.report, other.second.at);
-         });
+template <class Report>
+std::vector<Report> outlines_of_the_gone(const Roster<Report>& roster, MachineTime now) {
+  std::vector<Report> outlines;
+  for (const auto* known : roster.all()) {
+    if (known->online(now) || (!known->missed_for_good && !known->report.process.goodbye)) continue;
+    outlines.push_back(outline_of(known->report, now - known->at));
+  }
+  std::ranges::sort(outlines, {}, [](const Report& each) { return std::pair(each.process.goodbye, each.silence); });
+  return outlines;
 }
 
-// Processes that share a name get "name #2" and so on.
-std::string numbered(std::map<std::string, int>& uses, const std::string& name) {
-  const int number = ++uses[name];
-  return number == 1 ? name : fmt::format("{} #{}", name, number);
+void add_watchers(Overview& overview) {
+  std::map<std::string_view, CameraStatus*> cameras;
+  for (CameraStatus& camera : overview.cameras) cameras[camera.name] = &camera;
+  for (size_t place = 0; place < overview.outputs.size(); ++place) {
+    if (!overview.outputs[place].online) continue;
+    for (const WatchedCamera& watched : overview.outputs[place].report.watched) {
+      const auto camera = cameras.find(watched.name);
+      if (camera != cameras.end() && watched.supply != Supply::forbidden) camera->second->watchers.push_back(place);
+    }
+  }
 }
 
 }  // namespace
 
 Overview Tracker::update(const std::vector<NodeAnswer>& answers, MachineTime now) {
-  Overview overview;
+  follow_cluster(answers);
+  Overview overview{.time_of_day = time_of_day(now)};
+  add_nodes(answers, now, overview);
+  hear_reports(answers);
+  for (const NodeAnswer& answer : answers) {
+    if (!answer.report) continue;
+    for (const Dismissal& dismissal : answer.report->dismissals) hear(dismissal);
+    if (const auto logbook = Logbook::decode(answer.report->logbook)) hear(*logbook, now);
+  }
+  overview.dismissals = dismissals_;
+  review(now, overview);
+  cameras_.add_to(overview, now);
+  add_machines(now, overview);
+  add_outputs(now, overview);
+  add_watchers(overview);
+  overview.history = history_of(overview);
+  overview.problems = diagnose(overview);
+  history_.record(overview);
+  overview.incidents = history_.latest_first();
+  return overview;
+}
+
+Logbook Tracker::logbook(MachineTime now) const {
+  Logbook logbook{.written = time_of_day(now),
+                  .incidents = history_.latest_first(),
+                  .agents = outlines_of_the_gone(agents_, now),
+                  .outputs = outlines_of_the_gone(outputs_, now),
+                  .cameras = cameras_.gone(now)};
+  for (const auto& [name, at] : dismissals_) logbook.dismissals.push_back({name, at});
+  std::ranges::sort(logbook.dismissals, std::greater(), &Dismissal::at);
+  return logbook;
+}
+
+WallTime Tracker::time_of_day(MachineTime now) const {
+  return day_offset_ ? WallTime(now.time_since_epoch() + *day_offset_) : WallTime{};
+}
+
+void Tracker::follow_cluster(const std::vector<NodeAnswer>& answers) {
+  bool has_cluster_time = false;
   for (const NodeAnswer& answer : answers) {
     if (!answer.report) continue;
     const NodeReport& report = *answer.report;
     if (!view_.newer_than(report.view)) view_ = report.view;
     seats_ = report.seats;
-    for (const AgentReport& agent : report.agents) hear(agent, answer.received - agent.silence);
-    for (const OutputReport& output : report.outputs) hear(output, answer.received - output.silence);
+    if (has_cluster_time) continue;
+    has_cluster_time = report.now != ClusterTime{};
+    day_offset_ = report.time_of_day.time_since_epoch() - answer.received.time_since_epoch();
   }
-  forget_old(now);
-  add_nodes(answers, now, overview);
-  add_cameras(now, overview);
-  add_machines(now, overview);
-  add_outputs(now, overview);
-  overview.history = history_of(overview);
-  overview.problems = diagnose(overview);
-  return overview;
 }
 
 void Tracker::add_nodes(const std::vector<NodeAnswer>& answers, MachineTime now, Overview& overview) {
@@ -115,6 +150,7 @@ void Tracker::add_nodes(const std::vector<NodeAnswer>& answers, MachineTime now,
     NodeStatus& node = nodes.try_emplace(report.name, NodeStatus{.address = answer.address}).first->second;
     node.state = state_of(report);
     node.error.clear();
+    node.kernel_lacks = report.kernel_lacks;
     node.clock = report.clock;
     node.store = report.store;
     node.capacity = report.capacity;
@@ -129,6 +165,10 @@ void Tracker::add_nodes(const std::vector<NodeAnswer>& answers, MachineTime now,
   std::erase_if(nodes_, [&](const auto& entry) { return !nodes.contains(entry.first); });
   for (auto& [name, node] : nodes) {
     node.name = name;
+    if (const auto memory = nodes_.find(name); memory != nodes_.end()) {
+      node.silence = now - memory->second.answered;
+      node.page = memory->second.page;
+    }
     node.seat = std::ranges::count(seats_, name, &Member::name) > 0;
     overview.nodes.push_back(std::move(node));
   }
@@ -147,129 +187,107 @@ void Tracker::measure_rates(const NodeAnswer& answer, NodeStatus& node) {
                           rate(&StoreReport::written_bytes)};
     memory = {node.store, answer.received, traffic};
   }
+  memory.answered = answer.received;
+  memory.page = answer.report->page;
   node.traffic = memory.traffic;
 }
 
-void Tracker::hear(const AgentReport& report, MachineTime at) {
-  const auto [place, is_new] = agents_.try_emplace(report.instance);
-  if (!is_new && report.number <= place->second.report.number) return;
-  place->second = {report, at};
-  for (const CameraReport& camera : report.cameras) hear(camera, report, at);
-  for (const ClosedCamera& camera : report.closed) {
-    cameras_.try_emplace(camera.name,
-                         CameraMemory{.machine = report.name, .listed = at - camera.since, .closed = true});
-  }
+void Tracker::hear_reports(const std::vector<NodeAnswer>& answers) {
+  for (const auto& [instance, newest] : newest_of(answers, &NodeReport::agents))
+    hear(*newest.first, newest.second, false);
+  for (const auto& [instance, newest] : newest_of(answers, &NodeReport::outputs))
+    hear(*newest.first, newest.second, false);
 }
 
-void Tracker::hear(const CameraReport& report, const AgentReport& agent, MachineTime at) {
-  const auto [place, is_new] = cameras_.try_emplace(report.name);
-  CameraMemory& camera = place->second;
-  // A spare, or the machine that it replaced, must not hide the one that is sending.
-  const bool sent_elsewhere =
-      camera.machine != agent.name && camera.last_frame && at - *camera.last_frame < kOfflineAfter;
-  if (!is_new && (at < camera.listed || (report.frames == 0 && sent_elsewhere))) return;
-
-  const auto bytes = static_cast<double>(report.bytes);
-  camera.bytes_per_second += (bytes - camera.bytes_per_second) * (camera.last_frame ? kBitRateSmoothing : 1);
-  camera.report = report;
-  camera.machine = agent.name;
-  camera.listed = at;
-  camera.closed = false;
-  if (report.frames == 0) return;
-  const Duration age = report.worst_age + agent.uplink.lag;
-  camera.last_frame = at;
-  camera.recent_ages.emplace_back(at, age);
-  drop_before(camera.recent_ages, at - kRecentAges);
-  Duration& margin = camera.margins.try_emplace(step_of(at), Duration::max()).first->second;
-  margin = std::min(margin, kGuaranteedAge - age);
-  if (camera.margins.size() > kMarginSteps) camera.margins.erase(camera.margins.begin());
+void Tracker::hear(const AgentReport& report, MachineTime at, bool from_logbook) {
+  if (!agents_.is_news(report, from_logbook)) return;
+  agents_.hear(report, at, from_logbook);
+  cameras_.hear(report, at);
 }
 
-void Tracker::hear(const OutputReport& report, MachineTime at) {
-  const auto [place, is_new] = outputs_.try_emplace(report.instance);
-  OutputMemory& output = place->second;
-  if (!is_new && report.number <= output.report.number) return;
-  auto before = totals_by_reason(is_new ? report : output.report);
-  for (const auto& [reason, frames] : totals_by_reason(report)) {
-    if (frames > before[reason]) output.increases[reason].emplace_back(at, frames - before[reason]);
-  }
-  output.report = report;
-  output.at = at;
-}
-
-void Tracker::forget_old(MachineTime now) {
-  std::erase_if(agents_, [&](const auto& entry) { return now - entry.second.at > kRememberAgents; });
-  std::erase_if(cameras_, [&](const auto& entry) { return now - entry.second.listed > kRememberOffline; });
-  std::erase_if(outputs_, [&](const auto& entry) { return now - entry.second.at > kRememberOffline; });
-  for (auto& [instance, output] : outputs_) {
-    for (auto& [reason, increases] : output.increases) drop_before(increases, now - kRecentGaps);
-  }
-}
-
-void Tracker::add_cameras(MachineTime now, Overview& overview) const {
-  for (const auto& [name, memory] : cameras_) {
-    CameraStatus camera{.name = name, .machine = memory.machine, .rate = memory.report.rate};
-    const bool sending = memory.last_frame && now - *memory.last_frame < kOfflineAfter;
-    if (sending) {
-      camera.bytes_per_second = memory.bytes_per_second;
-      for (const auto& [at, age] : memory.recent_ages) camera.age = std::max(camera.age.value_or(age), age);
+void Tracker::hear(const OutputReport& report, MachineTime at, bool from_logbook) {
+  if (!outputs_.is_news(report, from_logbook)) return;
+  // What a closing output names is only what it did not wait for.
+  if (const auto* known = outputs_.find(report.instance);
+      known != nullptr && !known->from_logbook && !report.process.goodbye) {
+    GapMemory& gaps = gaps_[report.instance];
+    for (GapTotal& gap : gaps_added(known->report, report)) {
+      gaps.recent.push_back({at, gap.reason, gap.frames});
+      gaps.unshown.push_back(std::move(gap));
     }
-    if (!memory.closed && now - memory.listed < kOfflineAfter) {
-      camera.state = state_of(memory.report.condition, sending, camera.age.value_or(0ns));
-      camera.reason = memory.report.reason;
-      camera.genlock = memory.report.genlock;
-      camera.genlock_finding = memory.report.genlock_finding;
-    }
-    const int64_t last = std::max(step_of(now - kOfflineAfter), step_of(memory.listed));
-    const int64_t first = memory.margins.empty() ? last + 1 : memory.margins.begin()->first;
-    for (int64_t step = std::max(first, last + 1 - int64_t{kMarginSteps}); step <= last; ++step) {
-      const auto found = memory.margins.find(step);
-      camera.margins.push_back(found != memory.margins.end() ? std::optional(found->second) : std::nullopt);
-    }
-    overview.bytes_per_second += camera.bytes_per_second;
-    overview.cameras.push_back(std::move(camera));
   }
-  std::ranges::sort(overview.cameras, naturally_before, &CameraStatus::name);
+  outputs_.hear(report, at, from_logbook);
+}
+
+void Tracker::hear(const Logbook& logbook, MachineTime now) {
+  const MachineTime written = now - std::max(time_of_day(now) - logbook.written, 0ns);
+  for (const AgentReport& agent : logbook.agents) hear(agent, written - agent.silence, true);
+  for (const OutputReport& output : logbook.outputs) hear(output, written - output.silence, true);
+  for (const GoneCamera& camera : logbook.cameras) cameras_.hear(camera, written);
+  for (const Dismissal& dismissal : logbook.dismissals) hear(dismissal);
+  history_.merge(logbook.incidents);
+}
+
+void Tracker::hear(const Dismissal& dismissal) {
+  WallTime& at = dismissals_[dismissal.name];
+  at = std::max(at, dismissal.at);
+  if (dismissals_.size() <= kMaxDismissals) return;
+  dismissals_.erase(std::ranges::min_element(dismissals_, {}, [](const auto& entry) { return entry.second; }));
+}
+
+void Tracker::review(MachineTime now, Overview& overview) {
+  for (const auto* agent : agents_.review(overview, now)) {
+    overview.restarts.push_back(restart_of(Subject::machine, agent->report.name, now - agent->at));
+  }
+  for (const auto* output : outputs_.review(overview, now)) {
+    overview.restarts.push_back(restart_of(Subject::output, output->report.name, now - output->at));
+  }
+  cameras_.review(overview, now);
+  for (auto& [instance, gaps] : gaps_) {
+    while (!gaps.recent.empty() && gaps.recent.front().at < now - kRecentGaps) gaps.recent.pop_front();
+  }
+  std::erase_if(gaps_, [](const auto& entry) { return entry.second.recent.empty(); });
 }
 
 void Tracker::add_machines(MachineTime now, Overview& overview) const {
   std::map<std::string, int> uses;
-  for (const auto& [instance, agent] : agents_) {
-    if (is_replaced(agents_, agent, now)) continue;
-    const AgentReport& report = agent.report;
-    if (now - agent.at >= kOfflineAfter && (!report.cameras.empty() || report.uplink.unsaved_frames > 0)) {
+  for (const auto* agent : agents_.all()) {
+    if (agent->replaced) continue;
+    const AgentReport& report = agent->report;
+    if (!agent->online(now) && (!report.cameras.empty() || report.uplink.unsaved_frames > 0)) {
       overview.went_silent.insert(report.name);
     }
-    if (now - agent.at > kRememberOffline) continue;
-    MachineStatus machine{.name = numbered(uses, report.name),
-                          .online = now - agent.at < kOfflineAfter,
-                          .silence = now - agent.at,
-                          .clock = report.clock,
-                          .uplink = report.uplink,
-                          .cameras = report.cameras.size()};
-    for (const CameraReport& camera : report.cameras) {
-      if (machine.online) machine.bytes_per_second += static_cast<double>(camera.bytes);
+    if (now - agent->at > kRememberOffline && !agents_.has_vanished(*agent, overview, now)) continue;
+    MachineStatus machine{agents_.status_of(*agent, overview, now, uses), report.name, report.clock, report.uplink,
+                          report.cameras.size()};
+    if (machine.online) {
+      for (const CameraReport& camera : report.cameras) machine.bytes_per_second += static_cast<double>(camera.bytes);
+      machine.rivals = cameras_.rivals_in(report);
     }
     overview.machines.push_back(std::move(machine));
   }
-  std::ranges::sort(overview.machines, naturally_before, &MachineStatus::name);
+  std::ranges::sort(overview.machines, naturally_before, &MachineStatus::label);
 }
 
-void Tracker::add_outputs(MachineTime now, Overview& overview) const {
+void Tracker::add_outputs(MachineTime now, Overview& overview) {
   std::map<std::string, int> uses;
-  for (const auto& [instance, memory] : outputs_) {
-    if (memory.report.gaps.empty() && memory.report.holes.empty() && is_replaced(outputs_, memory, now)) continue;
-    OutputStatus output{.report = memory.report,
-                        .label = numbered(uses, memory.report.name),
-                        .online = now - memory.at < kOfflineAfter};
-    if (output.online && memory.report.last_instant != ClusterTime{}) {
-      output.behind = std::max(overview.now - (now - memory.at) - memory.report.last_instant, 0ns);
+  for (const auto* known : outputs_.all()) {
+    const OutputReport& report = known->report;
+    if (known->replaced && report.gaps.empty() && report.holes.empty()) continue;
+    OutputStatus output{outputs_.status_of(*known, overview, now, uses), report};
+    if (output.online && report.last_instant != ClusterTime{}) {
+      output.behind = std::max(overview.now - output.silence - report.last_instant, 0ns);
     }
-    for (const GapTotal& gap : memory.report.gaps) output.gap_frames += gap.frames;
-    for (const auto& [reason, increases] : memory.increases) {
-      GapTotal recent{.reason = reason};
-      for (const auto& [at, frames] : increases) recent.frames += frames;
-      if (recent.frames > 0) output.recent_gaps.push_back(recent);
+    for (const GapTotal& gap : report.gaps) output.gap_frames += gap.frames;
+    if (const auto gaps = gaps_.find(report.instance); gaps != gaps_.end()) {
+      std::map<GapReason, RecentGap> recent;
+      for (const auto& [at, reason, frames] : gaps->second.recent) {
+        RecentGap& gap = recent.try_emplace(reason, RecentGap{reason, 0, now - at}).first->second;
+        gap.frames += frames;
+        gap.last_ago = now - at;
+      }
+      for (const auto& [reason, gap] : recent) output.recent_gaps.push_back(gap);
+      output.new_gaps = std::exchange(gaps->second.unshown, {});
     }
     overview.outputs.push_back(std::move(output));
   }

@@ -5,57 +5,60 @@
 #include <string>
 #include <vector>
 
-#include "apps/status/overview.h"
+#include "apps/status/camera_book.h"
+#include "apps/status/history.h"
+#include "apps/status/roster.h"
 #include "apps/status/survey.h"
 
 namespace framealign {
 
-// Merges the nodes' answers, and remembers what rates, trends and absences need. It does no I/O.
+// Merges the nodes' answers, and remembers what rates, trends, absences and the history need. It does no I/O.
 class Tracker {
  public:
   Overview update(const std::vector<NodeAnswer>& answers, MachineTime now);
+  Logbook logbook(MachineTime now) const;
 
  private:
   struct NodeMemory {
     StoreReport store;
     MachineTime received{};
     Traffic traffic;
+    MachineTime answered{};
+    std::string page;
   };
-  template <class Report>
-  struct Heard {
-    Report report;
-    MachineTime at{};
+  struct Increase {
+    MachineTime at;
+    GapReason reason;
+    uint64_t frames;
   };
-  struct CameraMemory {
-    CameraReport report;
-    std::string machine;
-    MachineTime listed{};
-    bool closed = false;  // known only from a node's list of closed cameras
-    std::optional<MachineTime> last_frame;
-    std::deque<std::pair<MachineTime, Duration>> recent_ages;
-    std::map<int64_t, Duration> margins;  // by step
-    double bytes_per_second = 0;
-  };
-  struct OutputMemory : Heard<OutputReport> {
-    std::map<GapReason, std::deque<std::pair<MachineTime, uint64_t>>> increases;
+  struct GapMemory {
+    std::deque<Increase> recent;
+    std::vector<GapTotal> unshown;
   };
 
+  void follow_cluster(const std::vector<NodeAnswer>& answers);
   void add_nodes(const std::vector<NodeAnswer>& answers, MachineTime now, Overview& overview);
   void measure_rates(const NodeAnswer& answer, NodeStatus& node);
-  void hear(const AgentReport& report, MachineTime at);
-  void hear(const CameraReport& report, const AgentReport& agent, MachineTime at);
-  void hear(const OutputReport& report, MachineTime at);
-  void forget_old(MachineTime now);
-  void add_cameras(MachineTime now, Overview& overview) const;
+  void hear_reports(const std::vector<NodeAnswer>& answers);
+  void hear(const AgentReport& report, MachineTime at, bool from_logbook);
+  void hear(const OutputReport& report, MachineTime at, bool from_logbook);
+  void hear(const Logbook& logbook, MachineTime now);
+  void hear(const Dismissal& dismissal);
+  void review(MachineTime now, Overview& overview);
   void add_machines(MachineTime now, Overview& overview) const;
-  void add_outputs(MachineTime now, Overview& overview) const;
+  void add_outputs(MachineTime now, Overview& overview);
+  WallTime time_of_day(MachineTime now) const;
 
   View view_;
   std::vector<Member> seats_;
+  std::optional<Duration> day_offset_;  // from this machine's clock
   std::map<std::string, NodeMemory> nodes_;
-  std::map<uint64_t, Heard<AgentReport>> agents_;  // by instance
-  std::map<std::string, CameraMemory> cameras_;
-  std::map<uint64_t, OutputMemory> outputs_;  // by instance
+  Roster<AgentReport> agents_{kRememberAgents};
+  Roster<OutputReport> outputs_{kRememberOffline};
+  std::map<uint64_t, GapMemory> gaps_;  // by output
+  CameraBook cameras_;
+  std::map<std::string, WallTime> dismissals_;
+  History history_;
 };
 
 }  // namespace framealign

@@ -104,10 +104,12 @@ std::string head_text(const WebResponse& response) {
 void answer_one_request(WebStream& stream, WebRequest request, const WebServer::Answer& answer) {
   const std::optional<RequestHead> head = read_head(stream);
   WebResponse response{HTTP_STATUS_BAD_REQUEST, "the request is malformed, too long or too slow\n"};
-  if (head && head->method != HTTP_GET && head->method != HTTP_HEAD) {
-    response = {HTTP_STATUS_METHOD_NOT_ALLOWED, "only GET is served\n"};
+  if (head && head->method != HTTP_GET && head->method != HTTP_HEAD && head->method != HTTP_POST) {
+    response = {HTTP_STATUS_METHOD_NOT_ALLOWED, "only GET and POST are served\n"};
   } else if (head) {
     request.path = head->target.substr(0, head->target.find('?'));
+    request.is_post = head->method == HTTP_POST;
+    request.from_own_page = !head->header("Framealign-Page").empty();
     request.host = head->header("Host");
     request.password = password_in(head->header("Authorization"));
     response = answer(request);

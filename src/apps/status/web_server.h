@@ -15,6 +15,8 @@ struct WebRequest {
   std::string path;
   std::string host;      // the Host header
   std::string password;  // from Basic or Bearer authorization
+  bool is_post = false;
+  bool from_own_page = false;  // it has a header that a browser lets no other site send
   bool from_own_user = false;
   bool could_be_overheard = false;  // it came from another machine without TLS, which this server offers
 };
@@ -26,8 +28,8 @@ struct WebResponse {
   std::string location;  // of a redirection
 };
 
-// Answers GET requests on a few threads of its own. Each request's size and time are capped, and so is the number
-// of connections, so that no client can use up the memory or descriptors of the process.
+// Answers GET requests, and POSTs with no body, on a few threads of its own. Each request's size and time are capped,
+// and so is the number of connections, so that no client can use up the memory or descriptors of the process.
 class WebServer {
  public:
   using Answer = std::function<WebResponse(const WebRequest&)>;  // called from several threads at once

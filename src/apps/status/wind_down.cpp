@@ -65,9 +65,9 @@ std::vector<std::string> WindDown::awaited_machines(const Overview& overview) co
   for (const MachineStatus& machine : overview.machines) {
     if (!machine.online) continue;
     if (machine.bytes_per_second > 0) {
-      awaited.push_back(fmt::format("{} is still capturing; stop its encoders", machine.name));
+      awaited.push_back(fmt::format("{} is still capturing; stop its encoders", machine.label));
     } else if (machine.uplink.unsaved_frames > 0) {
-      awaited.push_back(fmt::format("{} is saving its backlog", machine.name));
+      awaited.push_back(fmt::format("{} is saving its backlog", machine.label));
     }
   }
   for (const std::string& name : overview.went_silent) {

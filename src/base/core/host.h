@@ -125,6 +125,9 @@ class Disk {
 
 enum class Severity : uint8_t { debug, info, warning, error };
 
+// What links between machines need of a kernel.
+enum class KernelLack : uint8_t { bbr = 0, socket_buffers = 1, warm_idle_links = 2 };
+
 class Host {
  public:
   virtual ~Host() = default;
@@ -133,6 +136,7 @@ class Host {
   // How long the machine has been suspended in all, which `now` does not count.
   virtual Duration time_suspended() const { return {}; }
   virtual uint64_t random() = 0;
+  virtual std::vector<KernelLack> kernel_lacks() { return {}; }
 
   virtual std::unique_ptr<Timer> make_timer(std::function<void()> fire) = 0;
   virtual std::unique_ptr<Link> connect(const Address& to, Link::Handler& handler) = 0;

@@ -60,7 +60,8 @@ struct Doubt {
 struct CloseCamera {
   static constexpr auto kType = MessageType::close_camera;
   uint32_t slot = 0;
-  FRAMEALIGN_FIELDS(slot)
+  bool unplanned = false;  // its source went away, so status should miss it
+  FRAMEALIGN_FIELDS(slot, wire::kMayEnd, unplanned)
 };
 
 enum class CameraCondition : uint8_t {

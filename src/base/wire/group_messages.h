@@ -35,6 +35,20 @@ struct ChangeCameras {
   FRAMEALIGN_FIELDS(add, drop)
 };
 
+struct Importance {
+  std::string camera;
+  int32_t importance = 0;
+  FRAMEALIGN_FIELDS(camera, importance)
+};
+
+// What goes first when a link is too small, until the next Watch. Cameras that it does not list keep their importance.
+struct Rank {
+  static constexpr auto kType = MessageType::rank;
+  int8_t priority = 0;
+  std::vector<Importance> cameras;
+  FRAMEALIGN_FIELDS(priority, cameras)
+};
+
 // Allows one more group since the Watch. Groups that a slow client has not asked for turn into gaps at the gateway.
 struct Ready {
   static constexpr auto kType = MessageType::ready;

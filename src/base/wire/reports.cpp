@@ -1,5 +1,6 @@
 #include "base/wire/reports.h"
 
+#include <algorithm>
 #include <array>
 
 namespace framealign {
@@ -10,6 +11,27 @@ std::string_view name_of(GapReason reason) {
       "expired", "source_ended",      "lost",     "shed"};
   const auto index = static_cast<size_t>(reason);
   return index < kNames.size() ? kNames[index] : "unknown";
+}
+
+void LinkReport::take_worst_of(const LinkReport& other) {
+  round_trip = std::max(round_trip, other.round_trip);
+  queue = std::max(queue, other.queue);
+  spare = std::min(spare, other.spare);
+  loss_ppm = std::max(loss_ppm, other.loss_ppm);
+  yielded = yielded || other.yielded;
+  down_for = std::max(down_for, other.down_for);
+}
+
+void keep_worst_links(std::vector<LinkReport>& links) {
+  constexpr Duration kCostOfOnePpm = 10us;  // so 1% of loss ranks with 100 ms of queue
+  if (links.size() > kMostLinksReported) {
+    std::ranges::sort(links, std::greater(), [&](const LinkReport& link) {
+      return std::tuple(link.down_for > 0ns, link.yielded,
+                        link.queue + link.round_trip + link.loss_ppm * kCostOfOnePpm);
+    });
+    links.resize(kMostLinksReported);
+  }
+  std::ranges::sort(links, {}, &LinkReport::node);
 }
 
 }  // namespace framealign

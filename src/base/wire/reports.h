@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "base/core/limits.h"
 #include "base/wire/encoder_messages.h"
 #include "base/wire/view.h"
 
@@ -13,6 +14,36 @@ inline constexpr Duration kRememberOffline = 10min;  // how long status still li
 inline constexpr Duration kRememberAgents = 24h;     // one that went silent may hold frames for as long as it runs
 
 inline constexpr Duration kAgentTick = 250ms;
+// With the default delay: the oldest that a frame may be at a node and still be released, whichever node fails.
+inline constexpr Duration kGuaranteedAge = kDefaultDelay - 100ms;
+
+// All that joins an agent or an output to one node. `queue` and `spare` are the worst since its last report.
+struct LinkReport {
+  static constexpr Duration kUnknownSpare = Duration::max();
+  std::string node;
+  Duration round_trip{};
+  Duration queue{};
+  Duration spare = kUnknownSpare;  // how much later a live frame could have crossed it
+  uint32_t loss_ppm = 0;           // of packets, lately
+  uint64_t carried = 0;            // bytes a second
+  bool yielded = false;            // the node held it back, for more urgent traffic on its wire
+  Duration down_for{};
+  FRAMEALIGN_FIELDS(node, round_trip, queue, spare, loss_ppm, carried, yielded, down_for)
+
+  void take_worst_of(const LinkReport& other);
+};
+inline constexpr size_t kMostLinksReported = 8;
+void keep_worst_links(std::vector<LinkReport>& links);  // up to kMostLinksReported, by name
+
+// What agents and outputs both say of themselves.
+struct ProcessReport {
+  Duration uptime{};
+  bool goodbye = false;  // it has ended on purpose
+  std::vector<KernelLack> kernel_lacks;
+  std::vector<LinkReport> links;
+  std::string host;  // in a NodeReport: the address that it came from
+  FRAMEALIGN_FIELDS(uptime, goodbye, kernel_lacks, links, host)
+};
 
 struct ClockReport {
   bool certified = false;
@@ -34,7 +65,12 @@ struct CameraReport {
   Duration worst_age{};  // from capture until the agent could send it
   Genlock genlock = Genlock::undeclared;
   GenlockFinding genlock_finding = GenlockFinding::none;
-  FRAMEALIGN_FIELDS(name, rate, condition, reason, frames, bytes, worst_age, genlock, genlock_finding)
+  Duration usual_age{};  // the least `worst_age` of its run, which its encoder's settings account for
+  uint32_t format = 0;
+  bool shed = false;  // saved later and not live, since the uplink is too small
+  std::vector<std::string> holders;
+  FRAMEALIGN_FIELDS(name, rate, condition, reason, frames, bytes, worst_age, genlock, genlock_finding, usual_age,
+                    format, shed, holders)
 };
 
 struct UplinkReport {
@@ -43,13 +79,15 @@ struct UplinkReport {
   uint64_t dropped_frames = 0;  // as agent_overflow, since the agent started
   Duration lag{};               // how long the best store takes to confirm that it received something
   std::string problem;
-  FRAMEALIGN_FIELDS(unsaved_bytes, unsaved_frames, dropped_frames, lag, problem)
+  bool one_copy = false;  // it has no room to send two, so a node passes on the second
+  FRAMEALIGN_FIELDS(unsaved_bytes, unsaved_frames, dropped_frames, lag, problem, one_copy)
 };
 
 struct ClosedCamera {
   std::string name;
   Duration since{};
-  FRAMEALIGN_FIELDS(name, since)
+  bool on_purpose = false;
+  FRAMEALIGN_FIELDS(name, since, on_purpose)
 };
 
 struct AgentReport {
@@ -61,8 +99,9 @@ struct AgentReport {
   UplinkReport uplink;
   std::vector<CameraReport> cameras;
   Duration silence{};                // in a NodeReport: since that node heard this
-  std::vector<ClosedCamera> closed;  // in a NodeReport: those that earlier reports had
-  FRAMEALIGN_FIELDS(name, instance, number, clock, uplink, cameras, silence, closed)
+  std::vector<ClosedCamera> closed;  // within kRememberAgents
+  ProcessReport process;
+  FRAMEALIGN_FIELDS(name, instance, number, clock, uplink, cameras, silence, closed, process)
 };
 
 enum class GapReason : uint8_t {
@@ -95,6 +134,19 @@ struct HoleTotal {
   FRAMEALIGN_FIELDS(camera, frames)
 };
 
+enum class Supply : uint8_t {
+  wanted = 0,
+  unknown = 1,    // no store has heard of the camera
+  forbidden = 2,  // the output's key does not cover it
+  shed = 3,
+};
+
+struct WatchedCamera {
+  std::string name;
+  Supply supply = Supply::wanted;
+  FRAMEALIGN_FIELDS(name, supply)
+};
+
 struct OutputReport {
   static constexpr auto kType = MessageType::output_report;
   std::string name;
@@ -108,7 +160,12 @@ struct OutputReport {
   std::vector<GapTotal> gaps;
   Duration silence{};  // in a NodeReport: since that node heard this
   std::vector<HoleTotal> holes;
-  FRAMEALIGN_FIELDS(name, instance, number, complete, delay, last_instant, cameras, frames, gaps, silence, holes)
+  int8_t priority = 0;
+  bool replay = false;
+  std::vector<WatchedCamera> watched;  // as many as fit, and those with trouble first
+  ProcessReport process;
+  FRAMEALIGN_FIELDS(name, instance, number, complete, delay, last_instant, cameras, frames, gaps, silence, holes,
+                    priority, replay, watched, process)
 };
 
 struct StoreReport {
@@ -143,8 +200,32 @@ struct Capacity {
 // On a link opened with Purpose::control.
 struct StatusRequest {
   static constexpr auto kType = MessageType::status_request;
-  FRAMEALIGN_FIELDS()
+  bool with_logbook = false;
+  FRAMEALIGN_FIELDS(wire::kMayEnd, with_logbook)
 };
+
+// From a node's status page to that node, which hands it out unread: what the page has seen happen.
+struct KeepLogbook {
+  static constexpr auto kType = MessageType::keep_logbook;
+  static constexpr size_t kMaxBytes = size_t{768} << 10;
+  std::string page;  // its URL
+  std::string logbook;
+  FRAMEALIGN_FIELDS(page, logbook)
+};
+
+// An admin accepts that these machines, cameras or outputs are missing. CommandDone answers it.
+struct Dismiss {
+  static constexpr auto kType = MessageType::dismiss;
+  std::vector<std::string> names;
+  FRAMEALIGN_FIELDS(names)
+};
+
+struct Dismissal {
+  std::string name;
+  WallTime at{};
+  FRAMEALIGN_FIELDS(name, at)
+};
+inline constexpr size_t kMaxDismissals = 4096;
 
 struct NodeReport {
   static constexpr auto kType = MessageType::node_report;
@@ -160,9 +241,15 @@ struct NodeReport {
   std::vector<Member> seats;
   Capacity capacity;
   wire::Appended ring_limit;  // the bytes that its ring could grow to
+  WallTime time_of_day{};     // the cluster's, or else its machine's
+  std::vector<KernelLack> kernel_lacks;
+  std::string page;
+  std::vector<Dismissal> dismissals;  // the last minute's, unless the logbook was asked for
+  std::string logbook;
   // Nothing can be appended in the middle of a message, so the view goes without its appended lists.
   FRAMEALIGN_FIELDS(name, ready, draining, now, view.era, view.epoch, view.version, view.conductor, view.members,
-                    view.beats, view.allowance, view.day, clock, store, agents, outputs, seats, capacity, ring_limit)
+                    view.beats, view.allowance, view.day, clock, store, agents, outputs, seats, capacity, ring_limit,
+                    time_of_day, kernel_lacks, page, dismissals, logbook)
 };
 
 enum class CommandKind : uint8_t { drain = 0, promote = 1 };

@@ -51,6 +51,7 @@ enum class MessageType : uint8_t {
   group_seal = 51,
   ready = 52,
   trouble = 55,
+  rank = 56,
   // An encoder and its agent (encoder_messages.h).
   open_camera = 64,
   anchor = 65,
@@ -68,6 +69,8 @@ enum class MessageType : uint8_t {
   node_report = 84,
   command = 85,
   command_done = 86,
+  keep_logbook = 87,
+  dismiss = 88,
   // 96 to 111 are for links between conductors.
 };
 

@@ -229,7 +229,8 @@ struct SenderFigures {
   uint64_t carried = 0;      // bytes a second, lately
   uint32_t loss_ppm = 0;     // of packets, lately
   bool speeding_up = false;  // so the queue says nothing of what the path can carry
-  FRAMEALIGN_FIELDS(queue, carried, loss_ppm, speeding_up)
+  bool yielded = false;      // it has lately been held back, for more urgent traffic on the node's wire
+  FRAMEALIGN_FIELDS(queue, carried, loss_ppm, speeding_up, yielded)
 
   double loss() const { return loss_ppm * 1e-6; }
   bool lossy() const { return loss_ppm >= 3000; }

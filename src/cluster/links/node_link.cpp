@@ -40,6 +40,12 @@ std::string NodeLink::describe(std::string_view reason) const {
   return fmt::format("node at {}: {}", address_.text(), reason);
 }
 
+void NodeLink::add_path_to(LinkReport& report, MachineTime now) const {
+  report.node = expected_name_;
+  report.round_trip = facts().round_trip;
+  report.down_for = up_ ? 0ns : std::max<Duration>(now - changed_at_, 1ns);
+}
+
 void NodeLink::time_out() {
   host_.count("link_timed_out");
   on_closed(kNoAnswer);

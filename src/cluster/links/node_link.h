@@ -6,7 +6,7 @@
 #include <string>
 
 #include "base/core/host.h"
-#include "base/wire/session.h"
+#include "base/wire/reports.h"
 
 namespace framealign {
 
@@ -36,8 +36,9 @@ class NodeLink : private Link::Handler {
   MachineTime changed_at() const { return changed_at_; }  // when it last came up or went down
   MachineTime last_heard() const { return last_heard_; }  // as of the last call to maintain()
   const Address& address() const { return address_; }
-  const std::string& problem() const { return problem_; }  // why it is down
-  std::string describe(std::string_view reason) const;     // as problem() would
+  const std::string& problem() const { return problem_; }       // why it is down
+  std::string describe(std::string_view reason) const;          // as problem() would
+  void add_path_to(LinkReport& report, MachineTime now) const;  // its node, its round trip, and whether it is down
 
   template <class T>
   void send(const T& message, Bytes payload = {}) {

@@ -1,5 +1,6 @@
 #include "media/out/selection.h"
 
+#include <algorithm>
 #include <csignal>
 #include <utility>
 
@@ -33,6 +34,14 @@ Result<std::unique_ptr<Feed>> Feed::open(const Selection& selection, OutputOptio
   auto places = selection.places();
   if (!places) return tl::unexpected(places.error());
   for (const auto& [name, place] : *places) options.cameras.push_back(name);
+  // Where a link is too small, the last named go first, and a camera's sound outlasts its picture.
+  std::ranges::stable_sort(options.cameras, {}, [&](const std::string& name) {
+    return std::pair(places->at(name).camera, places->at(name).track == 0);
+  });
+  for (const auto& [name, place] : *places) {
+    const auto picture = selection.output.importance.find(selection.cameras[place.camera]);
+    if (picture != selection.output.importance.end()) options.importance.emplace(name, picture->second);
+  }
   return Subscriber::open(options, selection.host).map([&](std::unique_ptr<Subscriber>&& subscriber) {
     auto feed = std::make_unique<Feed>();
     feed->places_ = std::move(*places);

@@ -30,6 +30,7 @@ Result<> serve(const Selection& selection, const Endpoint& to, Duration delay) {
     if (auto batch = group != nullptr ? batcher.take(*group, (*feed)->output().view()) : std::nullopt)
       outlet.push(std::move(*batch));
   }
+  (*feed)->output().say_goodbye();
   return {};
 }
 

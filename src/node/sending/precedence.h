@@ -22,5 +22,12 @@ constexpr Precedence precedence_of_live(int8_t priority) {
   return static_cast<Precedence>(static_cast<int32_t>(precedence_of_padding(priority)) + 1);
 }
 constexpr bool is_live(Precedence precedence) { return precedence >= Precedence::least_live; }
+// Of the output whose frames or padding have this one.
+constexpr Precedence precedence_of_frames(Precedence precedence) {
+  if (!is_live(precedence)) return precedence;
+  const int32_t above_least = static_cast<int32_t>(precedence) - static_cast<int32_t>(Precedence::least_live);
+  return precedence_of_live(static_cast<int8_t>(above_least / 2 + INT8_MIN));
+}
+static_assert(precedence_of_frames(precedence_of_padding(3)) == precedence_of_live(3));
 
 }  // namespace framealign

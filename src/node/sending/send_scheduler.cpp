@@ -59,7 +59,7 @@ void SendScheduler::Flow::measure(MachineTime now) {
 }
 
 bool SendScheduler::Flow::may_send(Precedence precedence, MachineTime now) {
-  precedence_ = is_live(precedence) ? std::max(precedence_, precedence) : precedence;
+  precedence_ = precedence_of_frames(precedence);
   const auto link_is_full = [this] { return unsent_ >= window(); };
   if (link_is_full() || now > meter_.measured_at() + kLiveWindow) measure(now);
   if (link_is_full()) {
@@ -67,6 +67,7 @@ bool SendScheduler::Flow::may_send(Precedence precedence, MachineTime now) {
     return false;
   }
   if (!scheduler_.wire_takes(precedence, now)) {
+    if (precedence_ < scheduler_.never_limited_) yielded_at_ = now;
     scheduler_.wait(*this, precedence, now);
     return false;
   }

@@ -29,6 +29,7 @@ class SendScheduler {
     void note_sent(size_t bytes, MachineTime now);
     void measure(MachineTime now);
     const LinkMeter& meter() const { return meter_; }
+    bool yielded_lately(MachineTime now) const { return now < yielded_at_ + 1s; }
     size_t window() const;  // how much may wait unsent
 
    private:
@@ -42,6 +43,7 @@ class SendScheduler {
     Precedence precedence_ = Precedence::none;  // of its frames
     Precedence waiting_as_ = Precedence::none;
     MachineTime next_try_;
+    MachineTime yielded_at_ = MachineTime::min();
     MachineTime last_allowed_ = MachineTime::min();
   };
 

@@ -6,6 +6,7 @@ namespace framealign {
 namespace {
 
 constexpr size_t kMaxRequestBytes = size_t{1} << 20;
+static_assert(KeepLogbook::kMaxBytes < kMaxRequestBytes);
 constexpr size_t kMaxQueuedViewBytes = size_t{1} << 20;
 
 }  // namespace
@@ -18,12 +19,13 @@ ControlSession::ControlSession(Node& node, Conductor& conductor, std::optional<R
       board_(board),
       link_(link),
       name_(hello.name),
-      instance_(hello.instance) {}
+      instance_(hello.instance),
+      peer_host_(Address::parse(link.peer_address()).value_or(Address{}).host) {}
 
 Result<> ControlSession::on_message(Message& message) {
   if (message.body.size() > kMaxRequestBytes) return failure("a report has at most {} bytes", kMaxRequestBytes);
-  return wire::dispatch<Heartbeat, FollowView, PhaseReport, AgentReport, OutputReport, StatusRequest, Command,
-                        CatchUpRequest>(message, [this](auto& body) { return handle(body); });
+  return wire::dispatch<Heartbeat, FollowView, PhaseReport, AgentReport, OutputReport, StatusRequest, KeepLogbook,
+                        Dismiss, Command, CatchUpRequest>(message, [this](auto& body) { return handle(body); });
 }
 
 void ControlSession::offer_view(ByteView encoded_view) {
@@ -56,6 +58,7 @@ Result<> ControlSession::handle(const PhaseReport& report) {
 Result<> ControlSession::handle(AgentReport& report) {
   return require(Action::publish, "publish").and_then([&] {
     report.instance = instance_;
+    report.process.host = peer_host_;
     board_.post(std::move(report));
     return handle(Heartbeat{});
   });
@@ -64,17 +67,35 @@ Result<> ControlSession::handle(AgentReport& report) {
 Result<> ControlSession::handle(OutputReport& report) {
   return require(Action::watch, "watch").and_then([&] {
     report.instance = instance_;
+    report.process.host = peer_host_;
     board_.post(std::move(report));
     return handle(Heartbeat{});
   });
 }
 
-Result<> ControlSession::handle(const StatusRequest& /*request*/) {
+Result<> ControlSession::handle(const StatusRequest& request) {
   return require(Action::view_status, "see the status").and_then([&]() -> Result<> {
-    const NodeReport report = node_.report();
+    NodeReport report = node_.report();
+    if (request.with_logbook) board_.add_logbook_to(report);
     if (wire::encoded_size(report) > kMaxBodyBytes) return failure("the status is too large to send");
     wire::send(link_, report);
     return {};
+  });
+}
+
+Result<> ControlSession::handle(KeepLogbook& kept) {
+  return require(Action::act_as_node, "act as a node").map([&] { board_.post(std::move(kept)); });
+}
+
+// A node passes on what an admin dismisses on its page.
+Result<> ControlSession::handle(const Dismiss& request) {
+  for (const std::string& name : request.names) {
+    if (auto valid = check_name(name); !valid) return valid;
+  }
+  const Action needed = link_.peer().may(Action::act_as_node) ? Action::act_as_node : Action::administer;
+  return require(needed, "dismiss problems").map([&] {
+    board_.dismiss(request.names, node_.time_of_day());
+    wire::send(link_, CommandDone{});
   });
 }
 

@@ -24,6 +24,8 @@ class ControlSession : public Session {
   Result<> handle(AgentReport& report);
   Result<> handle(OutputReport& report);
   Result<> handle(const StatusRequest& request);
+  Result<> handle(KeepLogbook& kept);
+  Result<> handle(const Dismiss& request);
   Result<> handle(const Command& command);
   Result<> handle(const CatchUpRequest& request);
   Result<> require(Action action, std::string_view what) const;
@@ -35,6 +37,7 @@ class ControlSession : public Session {
   Link& link_;
   std::string name_;
   uint64_t instance_;
+  std::string peer_host_;
   bool following_ = false;
 };
 

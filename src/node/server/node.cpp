@@ -12,6 +12,7 @@
 #include "node/store/repair.h"
 #include "node/store/scrub.h"
 #include "node/store/writer_session.h"
+#include "time/clock/time_of_day.h"
 
 namespace framealign {
 namespace {
@@ -59,6 +60,11 @@ class ClusterNode final : public Node {
   bool leading() const override { return conductor_->leading(); }
   std::optional<ClockReading> cluster_now() const override { return conductor_->now(); }
 
+  WallTime time_of_day() const override {
+    const auto now = conductor_->now();
+    return (now ? framealign::time_of_day(view_, now->estimate) : std::nullopt).value_or(host_.wall_now());
+  }
+
   size_t streams_served() const override {
     size_t streams = 0;
     sessions_.for_each<Session>([&](const Session& session) { streams += session.streams_served(); });
@@ -86,6 +92,8 @@ class ClusterNode final : public Node {
     report.seats = conductor_->seats();
     report.capacity = options_.capacity;
     report.ring_limit.value = store_.ring_limit();
+    report.time_of_day = time_of_day();
+    report.kernel_lacks = host_.kernel_lacks();
     board_.add_to(report);
     return report;
   }

@@ -43,6 +43,7 @@ class Node {
   virtual void drain(Departure departure) = 0;
   virtual bool leading() const = 0;
   virtual std::optional<ClockReading> cluster_now() const = 0;
+  virtual WallTime time_of_day() const = 0;   // the cluster's, or else its machine's
   virtual size_t streams_served() const = 0;  // pairs of output and camera that this node sends frames for
   virtual NodeReport report() const = 0;
 };

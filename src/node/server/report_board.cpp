@@ -1,7 +1,6 @@
 #include "node/server/report_board.h"
 
 #include <algorithm>
-#include <set>
 
 #include "base/core/limits.h"
 
@@ -9,21 +8,7 @@ namespace framealign {
 namespace {
 
 constexpr size_t kMaxBytesOfAKind = kMaxBodyBytes / 3;  // so that a NodeReport always fits one message
-
-// Cameras that the earlier report had, open or closed, and that the later one does not have open.
-std::vector<ClosedCamera> closed_between(const AgentReport& earlier, const AgentReport& later, Duration passed) {
-  std::set<std::string_view> open;
-  for (const CameraReport& camera : later.cameras) open.insert(camera.name);
-  std::vector<ClosedCamera> closed;
-  const auto keep = [&](const std::string& name, Duration since) {
-    if (!open.contains(name) && since < kRememberOffline && closed.size() < kMaxCamerasPerAgent) {
-      closed.push_back({name, since});
-    }
-  };
-  for (const CameraReport& camera : earlier.cameras) keep(camera.name, passed);
-  for (const ClosedCamera& camera : earlier.closed) keep(camera.name, camera.since + passed);
-  return closed;
-}
+constexpr Duration kNewDismissal = 1min;
 
 // Past the limit, the longest silent go first.
 template <class Posts>
@@ -53,16 +38,14 @@ void copy_out(const Posts& posts, std::vector<Report>& reports, MachineTime now)
 
 }  // namespace
 
-void ReportBoard::post(AgentReport report) {
-  const MachineTime now = host_.now();
-  report.closed.clear();
-  if (const auto earlier = agents_.find(report.instance); earlier != agents_.end()) {
-    report.closed = closed_between(earlier->second.report, report, now - earlier->second.at);
-  }
-  put(agents_, std::move(report), now);
-}
+void ReportBoard::post(AgentReport report) { put(agents_, std::move(report), host_.now()); }
 
 void ReportBoard::post(OutputReport report) { put(outputs_, std::move(report), host_.now()); }
+
+void ReportBoard::dismiss(const std::vector<std::string>& names, WallTime time_of_day) {
+  for (const std::string& name : names) dismissals_.push_back({{name, time_of_day}, host_.now()});
+  while (dismissals_.size() > kMaxDismissals) dismissals_.pop_front();
+}
 
 void ReportBoard::forget_old() {
   trim(agents_, kRememberAgents, host_.now());
@@ -72,6 +55,16 @@ void ReportBoard::forget_old() {
 void ReportBoard::add_to(NodeReport& report) const {
   copy_out(agents_, report.agents, host_.now());
   copy_out(outputs_, report.outputs, host_.now());
+  report.page = kept_.page;
+  for (const auto& dismissal : dismissals_) {
+    if (host_.now() - dismissal.at < kNewDismissal) report.dismissals.push_back(dismissal.report);
+  }
+}
+
+void ReportBoard::add_logbook_to(NodeReport& report) const {
+  report.logbook = kept_.logbook;
+  report.dismissals.clear();
+  for (const auto& dismissal : dismissals_) report.dismissals.push_back(dismissal.report);
 }
 
 }  // namespace framealign

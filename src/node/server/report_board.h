@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <string>
 
@@ -9,15 +10,19 @@
 namespace framealign {
 
 // The latest report of each agent and output. It keeps them for a while after their links close, so that a status
-// client can tell a machine that has died from one that was never there.
+// client can tell a machine that has died from one that was never there. It also keeps the logbook of this node's
+// status page, and passes on dismissals.
 class ReportBoard {
  public:
   explicit ReportBoard(const Host& host) : host_(host) {}
 
   void post(AgentReport report);
   void post(OutputReport report);
+  void post(KeepLogbook kept) { kept_ = std::move(kept); }
+  void dismiss(const std::vector<std::string>& names, WallTime time_of_day);
   void forget_old();
   void add_to(NodeReport& report) const;
+  void add_logbook_to(NodeReport& report) const;
 
  private:
   template <class Report>
@@ -30,6 +35,8 @@ class ReportBoard {
   const Host& host_;
   std::map<uint64_t, Posted<AgentReport>> agents_;  // by instance
   std::map<uint64_t, Posted<OutputReport>> outputs_;
+  KeepLogbook kept_;
+  std::deque<Posted<Dismissal>> dismissals_;
 };
 
 }  // namespace framealign

@@ -177,7 +177,8 @@ SenderFigures ReaderSession::figures(MachineTime now) {
   MachineTime oldest = fetches_.empty() ? now : fetches_.front().since;
   for (const Queued& item : queue_) oldest = std::min(oldest, item.since);
   return {std::max(now - oldest, meter.queue_time()), static_cast<uint64_t>(meter.rate()),
-          static_cast<uint32_t>(std::min(meter.loss(), 1.0) * 1e6), meter.facts().speeding_up};
+          static_cast<uint32_t>(std::min(meter.loss(), 1.0) * 1e6), meter.facts().speeding_up,
+          flow_.yielded_lately(now)};
 }
 
 Result<> ReaderSession::handle(const Heartbeat& heartbeat) {

@@ -8,6 +8,7 @@
 #include "platform/io/authorizer.h"
 #include "platform/io/file_disk.h"
 #include "platform/io/heap_warmer.h"
+#include "platform/io/kernel_lacks.h"
 #include "platform/io/listener.h"
 #include "platform/io/process_tuning.h"
 #include "platform/io/udp_socket.h"
@@ -18,6 +19,7 @@ namespace io {
 namespace {
 
 constexpr Duration kLastSends = 200ms;
+constexpr Duration kKernelLookInterval = 5s;
 
 std::mt19937_64 seeded_by_the_system() {
   std::random_device device;
@@ -49,6 +51,13 @@ class Driver final : public RealHost {
   WallTime wall_now() const override { return loop_.wall_now(); }
   Duration time_suspended() const override { return framealign::time_suspended(); }
   uint64_t random() override { return random_(); }
+  std::vector<KernelLack> kernel_lacks() override {
+    if (now() >= next_look_at_kernel_) {
+      kernel_lacks_ = find_kernel_lacks();
+      next_look_at_kernel_ = now() + kKernelLookInterval;
+    }
+    return kernel_lacks_;
+  }
   void log(Severity severity, std::string_view text) override { loop_.log(severity, text); }
   void count(std::string_view event) override { loop_.count(event); }
   RevokedKeys revoked_keys() const override { return authorizer_ ? authorizer_->revoked() : RevokedKeys(); }
@@ -120,6 +129,8 @@ class Driver final : public RealHost {
   Loop loop_;
   std::unique_ptr<Authorizer> authorizer_;
   ConnectionTable board_;
+  std::vector<KernelLack> kernel_lacks_;
+  MachineTime next_look_at_kernel_ = MachineTime::min();
   bool punctual_;
   std::thread::id last_thread_;
   std::mt19937_64 random_ = seeded_by_the_system();

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "cluster/links/view_follower.h"
+#include "playout/barrier/output_report.h"
 #include "playout/barrier/schedule.h"
 #include "playout/barrier/shedding.h"
 #include "time/beat/instants.h"
@@ -115,9 +116,14 @@ class Barrier final : public Output, private Feeds::Observer {
       feed->track.close(group_, feed->supply.newest_run());
     }
     finish_group();
-    ++ticks_;  // so that this report, with the last gaps, is the newest
-    follower_.report(report());
+    say_goodbye();
     return &group_;
+  }
+
+  void say_goodbye() override {
+    said_goodbye_ = true;
+    ++ticks_;  // so that this report, with the last gaps, is the newest
+    send_report();
   }
 
   void note_hole(const std::string& camera, uint64_t frames) override { holes_[camera] += frames; }
@@ -151,9 +157,14 @@ class Barrier final : public Output, private Feeds::Observer {
     feed->track.unsubscribe();
   }
 
-  void set_importance(const std::string& camera, int importance) override {
-    if (Feed* feed = feeds_.find(camera)) feed->importance = importance;
+  Result<> set_importance(const std::string& camera, int importance) override {
+    Feed* feed = feeds_.find(camera);
+    if (feed == nullptr) return failure("{} is given an importance, but is not among the output's cameras", camera);
+    if (std::exchange(feed->importance, importance) != importance) shedding_.note_new_ranking();
+    return {};
   }
+
+  void set_priority(int8_t priority) override { options_.priority = priority; }
 
   void fetch(const std::string& camera, RunId run, uint64_t seq, std::function<void(Result<Frame>)> done) override {
     feeds_.find_frame(camera, run, seq, std::move(done));
@@ -266,7 +277,7 @@ class Barrier final : public Output, private Feeds::Observer {
     });
     if (started_ && ticks_ % kTicksPerSecond == 0) {
       feeds_.review_placement(machine);
-      follower_.report(report());
+      send_report();
       clock_->note_used(era_, rules_.sealed);
     }
   }
@@ -379,7 +390,8 @@ class Barrier final : public Output, private Feeds::Observer {
     feeds_.retire_finished();
   }
 
-  OutputReport report() const {
+  void send_report() {
+    if (!started_ || !options_.listed) return;
     OutputReport report{options_.name,
                         hello_.instance,
                         ticks_,
@@ -396,7 +408,13 @@ class Barrier final : public Output, private Feeds::Observer {
       }
     }
     for (const auto& [camera, frames] : holes_) report.holes.push_back({camera, frames});
-    return report;
+    report.priority = options_.priority;
+    report.replay = options_.start || options_.rewind > 0ns;
+    const MachineTime machine = host_.now();
+    report.process = {machine - began_, said_goodbye_, host_.kernel_lacks()};
+    const auto time = live() ? now() : std::nullopt;
+    add_supply(report, feeds_, time ? std::optional(time->estimate - delay_) : std::nullopt, machine);
+    follower_.report(report);
   }
 
   Host& host_;
@@ -423,6 +441,8 @@ class Barrier final : public Output, private Feeds::Observer {
   bool started_ = false;
   bool woken_ = false;
   bool closed_ = false;
+  bool said_goodbye_ = false;
+  MachineTime began_ = host_.now();
   Alarm ready_;
   Alarm fetch_;
   Alarm tick_;
@@ -436,7 +456,12 @@ Result<std::unique_ptr<Output>> start_barrier(Host& host, const OutputOptions& o
       .and_then([&] { return ClusterClock::start(host, options.clock); })
       .and_then([&](std::unique_ptr<ClusterClock> clock) {
         auto barrier = std::make_unique<Barrier>(host, options, std::move(clock), std::move(on_ready));
-        return barrier->open().map([&]() -> std::unique_ptr<Output> { return std::move(barrier); });
+        return barrier->open().and_then([&]() -> Result<std::unique_ptr<Output>> {
+          for (const auto& [camera, importance] : options.importance) {
+            if (auto set = barrier->set_importance(camera, importance); !set) return tl::unexpected(set.error());
+          }
+          return std::move(barrier);
+        });
       });
 }
 

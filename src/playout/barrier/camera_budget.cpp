@@ -27,6 +27,16 @@ double demand_of(std::span<const CameraBudget::Camera> cameras) {
   return demand;
 }
 
+void keep_what_fits(std::span<CameraBudget::Camera> cameras, double room) {
+  double left = room;
+  for (CameraBudget::Camera& camera : cameras) {
+    if (camera.shed || camera.rate == 0) continue;
+    // One that could not play even alone does not take the lesser ones with it.
+    if (camera.rate <= room) left -= camera.rate;
+    camera.shed = camera.rate > room || left < 0;
+  }
+}
+
 }  // namespace
 
 void CameraRate::note_frame(size_t bytes, FrameRate rate) {
@@ -52,13 +62,14 @@ void CameraBudget::shed_down_to(std::span<Camera> cameras, double room, MachineT
   probe_pause_ = relapse ? std::clamp(2 * probe_pause_, kLeastProbePause, kLongestProbePause) : kLeastProbePause;
   shed_at_ = now;
   admitted_at_ = MachineTime::min();
-  double left = room;
-  for (Camera& camera : cameras) {
-    if (camera.shed || camera.rate == 0) continue;
-    // One that could not play even alone does not take the lesser ones with it.
-    if (camera.rate <= room) left -= camera.rate;
-    camera.shed = camera.rate > room || left < 0;
-  }
+  keep_what_fits(cameras, room);
+}
+
+void CameraBudget::share_again(std::span<Camera> cameras) {
+  if (std::ranges::none_of(cameras, &Camera::shed)) return;
+  const double room = demand_of(cameras) * kTooTight / kFits;
+  for (Camera& camera : cameras) camera.shed = camera.shed && camera.rate == 0;
+  keep_what_fits(cameras, room);
 }
 
 void CameraBudget::admit_up_to(std::span<Camera> cameras, double room, MachineTime now) {

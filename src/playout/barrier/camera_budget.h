@@ -30,6 +30,8 @@ class CameraBudget {
 
   // `cameras`: the most important first. `carried`: bytes a second that the links have lately delivered.
   void review(std::span<Camera> cameras, double carried, MachineTime now);
+  // After their order has changed: the room that the cameras have now goes to those that come first.
+  static void share_again(std::span<Camera> cameras);
   // To learn whether there is room again, the links should be filled with padding up to this much of what is wanted.
   double probe_share(MachineTime now) const;
   bool had_shortage_since(MachineTime time) const { return shed_at_ > time; }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -30,10 +31,12 @@ struct OutputOptions {
   std::optional<ClusterTime> start;      // complete: or start here
   Duration patience = kDefaultPatience;  // complete: how long to wait for a camera that makes no progress
   bool decode_order = false;
-  bool instant_picture = false;  // implies decode_order
-  bool keep_unaligned = false;   // complete only
-  bool both_holders = false;     // have both holders send every frame, at twice the traffic
-  int8_t priority = 0;           // live: where a node's link is too small for all outputs, the higher go first
+  bool instant_picture = false;           // implies decode_order
+  bool keep_unaligned = false;            // complete only
+  bool both_holders = false;              // have both holders send every frame, at twice the traffic
+  int8_t priority = 0;                    // live: where a node's link is too small for all outputs, the higher go first
+  std::map<std::string, int> importance;  // of its first cameras, as for Output::set_importance()
+  bool listed = true;                     // in the status
   // From Output::cursor(). It replaces `cameras`, `delay` and the starting point.
   std::vector<std::byte> cursor;
   ClockOptions clock{.coarse = true};
@@ -49,12 +52,15 @@ class Output {
   virtual const Group* next() = 0;
   // Ends the subscription with one last group, which drops every camera and names what is still unaccounted for.
   virtual const Group* close() = 0;
+  // Tells status that it is ending on purpose, as close() does. One that ends without either is missed.
+  virtual void say_goodbye() {}
   virtual std::vector<std::byte> cursor() const = 0;  // the place just after the last group given
 
   virtual Result<> add_camera(const std::string& name) = 0;
   virtual void drop_camera(const std::string& name) = 0;
   // Where its links are too small, a live output sheds its least important cameras. Among equals, the later go first.
-  virtual void set_importance(const std::string& /*camera*/, int /*importance*/) {}
+  virtual Result<> set_importance(const std::string& /*camera*/, int /*importance*/) { return {}; }
+  virtual void set_priority(int8_t /*priority*/) {}
   // One saved frame of a subscribed camera, by number, whatever its kind.
   virtual void fetch(const std::string& camera, RunId run, uint64_t seq, std::function<void(Result<Frame>)> done) = 0;
 

@@ -108,6 +108,7 @@ Result<> ReaderLink::handle(Message& message) {
       if (figures_.speeding_up) last_speeding_up_ = last_message_;
     }
     if (!message.payload.empty()) last_progress_ = last_message_;
+    watch.note(body, useful_from_, last_message_);
     return observer_.on_received(*this, body, message.payload);
   });
 }

@@ -5,6 +5,7 @@
 #include "base/core/recent_rate.h"
 #include "base/wire/store_messages.h"
 #include "cluster/links/node_link.h"
+#include "playout/barrier/link_watch.h"
 #include "playout/barrier/timing.h"
 
 namespace framealign {
@@ -58,6 +59,7 @@ class ReaderLink : public NodeLink {
   bool draining() const { return draining_; }
   uint64_t load() const { return load_; }
 
+  LinkWatch watch;
   size_t subscriptions = 0;
   double padding_rate = 0;  // bytes a second to ask for
 

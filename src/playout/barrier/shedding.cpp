@@ -74,6 +74,7 @@ void Shedding::review(Host& host, Feeds& feeds, Duration delay, MachineTime now)
     }
   }
   budget_.review(cameras_, carried, now);
+  if (std::exchange(reranked_, false)) CameraBudget::share_again(cameras_);
 
   if (!doubling_.on()) keep_far_links_warm(feeds, now);
   const double probe_share = budget_.probe_share(now);

@@ -12,10 +12,12 @@ namespace framealign {
 class Shedding {
  public:
   void review(Host& host, Feeds& feeds, Duration delay, MachineTime now);
+  void note_new_ranking() { reranked_ = true; }
 
  private:
   Doubling doubling_;
   CameraBudget budget_;
+  bool reranked_ = false;
   std::vector<Feed*> ranked_;
   std::vector<CameraBudget::Camera> cameras_;
 };

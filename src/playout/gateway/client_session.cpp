@@ -30,7 +30,7 @@ Result<std::vector<std::string>> cameras_of(const Watch& request) {
 }  // namespace
 
 Result<> ClientSession::on_message(Message& message) {
-  return wire::dispatch<Ready, Heartbeat, Watch, ChangeCameras, Lookup>(
+  return wire::dispatch<Ready, Heartbeat, Watch, ChangeCameras, Rank, Lookup, Goodbye>(
       message, [this]<class T>(const T& request) -> Result<> {
         if (!attempt_ && !std::is_same_v<T, Watch> && !std::is_same_v<T, Heartbeat>) {
           return failure("send a Watch first");
@@ -78,6 +78,7 @@ Result<> ClientSession::start_if_wanted() {
   for (const auto& [camera, wanted] : changes_) {
     if (auto changed = change_camera(camera, wanted); !changed) return changed;
   }
+  for (const auto& [camera, importance] : importance_) std::ignore = output_->set_importance(camera, importance);
   return {};
 }
 
@@ -105,7 +106,10 @@ Result<> ClientSession::handle(const Watch& request) {
   options_.instant_picture = request.instant_picture;
   options_.keep_unaligned = request.keep_unaligned;
   options_.cursor.assign(cursor.begin(), cursor.end());
+  options_.priority = 0;
+  importance_.clear();
   attempt_ = request.attempt;
+  if (output_) output_->say_goodbye();
   output_.reset();
   resting_ = false;
   admitted_.clear();
@@ -129,6 +133,25 @@ Result<> ClientSession::handle(const ChangeCameras& request) {
   return result;
 }
 
+Result<> ClientSession::handle(const Rank& request) {
+  options_.priority = request.priority;
+  if (output_) output_->set_priority(request.priority);
+  for (const auto& [camera, importance] : request.cameras) {
+    if (!admitted_.contains(camera)) continue;
+    importance_[camera] = importance;
+    if (output_) std::ignore = output_->set_importance(camera, importance);
+  }
+  return {};
+}
+
+Result<> ClientSession::handle(const Goodbye& /*goodbye*/) {
+  if (output_) output_->say_goodbye();
+  output_.reset();
+  attempt_.reset();
+  ready_times_.clear();
+  return {};
+}
+
 Result<> ClientSession::change_camera(const std::string& camera, bool wanted) {
   if (wanted) return output_->add_camera(camera);
   output_->drop_camera(camera);
@@ -150,7 +173,8 @@ Result<> ClientSession::handle(const Lookup& request) {
 
 Result<> ClientSession::look_up(std::list<Lookup>::iterator request) {
   if (!finder_) {
-    auto finder = pull_.open_output({.name = options_.name, .nodes = options_.nodes, .clock = options_.clock}, [] {});
+    auto finder = pull_.open_output(
+        {.name = options_.name, .nodes = options_.nodes, .listed = false, .clock = options_.clock}, [] {});
     if (!finder) return tl::unexpected(finder.error());
     finder_ = std::move(*finder);
   }

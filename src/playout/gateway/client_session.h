@@ -28,6 +28,8 @@ class ClientSession final : public Session {
  private:
   Result<> handle(const Watch& request);
   Result<> handle(const ChangeCameras& request);
+  Result<> handle(const Rank& request);
+  Result<> handle(const Goodbye& goodbye);
   Result<> handle(const Ready& ready);
   Result<> handle(const Lookup& request);
   Result<> handle(const Heartbeat& heartbeat);
@@ -44,10 +46,11 @@ class ClientSession final : public Session {
   Host& host_;
   Link& link_;
   SharedPull& pull_;
-  OutputOptions options_;                // while there is no output, its cursor is the client's place
-  std::optional<uint32_t> attempt_;      // of the last Watch
-  std::set<std::string> admitted_;       // since then
-  std::map<std::string, bool> changes_;  // whether each of those is wanted
+  OutputOptions options_;                  // while there is no output, its cursor is the client's place
+  std::optional<uint32_t> attempt_;        // of the last Watch
+  std::set<std::string> admitted_;         // since then
+  std::map<std::string, bool> changes_;    // whether each of those is wanted
+  std::map<std::string, int> importance_;  // and how much; one that was only looked up has none to set
   std::deque<MachineTime> ready_times_;
   MachineTime last_sent_at_ = host_.now();
   MachineTime last_needed_;

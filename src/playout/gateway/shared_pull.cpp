@@ -169,6 +169,7 @@ class SharedPull::TappedHost final : public Host {
   WallTime wall_now() const override { return host_.wall_now(); }
   Duration time_suspended() const override { return host_.time_suspended(); }
   uint64_t random() override { return host_.random(); }
+  std::vector<KernelLack> kernel_lacks() override { return host_.kernel_lacks(); }
   std::unique_ptr<Timer> make_timer(std::function<void()> fire) override { return host_.make_timer(std::move(fire)); }
   Result<std::unique_ptr<Listener>> listen(const Address& at, Listener::Accept accept) override {
     return host_.listen(at, std::move(accept));

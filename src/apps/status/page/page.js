@@ -6,10 +6,15 @@ const ANSWER_WITHIN_MS = 3000;
 const MOST_TILES = 400; // more cameras than this are drawn as squares
 const MOST_ROWS = 200;
 const LEAST_MARGIN_MS = -700;
-const STATES = ['on_air', 'late', 'unsynced', 'unanchored', 'refused', 'starting', 'offline'];
-const SQUARE_LETTERS = {late: 'L', unsynced: 'U', unanchored: 'A', refused: 'R', starting: 'S', offline: '×', tight: '!'};
+const FROZEN_AFTER_MS = 5000;
+const STATES = ['on_air', 'late', 'shed', 'unsynced', 'unanchored', 'refused', 'starting', 'offline', 'stopped'];
+const SQUARE_LETTERS = {
+  late: 'L', shed: 'D', unsynced: 'U', unanchored: 'A', refused: 'R', starting: 'S', offline: '×', stopped: '–', tight: '!',
+};
+const LISTS = {cameras: 'camera', nodes: 'node', outputs: 'output', machines: 'machine'}; // each is one stop for Tab
 
-const view = {status: null, received: null, state: null, chosen: null};
+// `current`: by list, the name that Tab leads to.
+const view = {status: null, received: null, stale: false, state: null, chosen: null, current: {}, tones: new Map()};
 const byId = (id) => document.getElementById(id);
 
 function element(tag, properties, ...children) {
@@ -25,21 +30,23 @@ function drawing(tag, attributes, ...children) {
   return made;
 }
 
-// Keeps each child that has not changed, so that a refresh does not disturb clicks, focus or selected text.
+// Changes only what differs, so that a refresh does not disturb clicks, scrolling or selected text. A button never
+// takes on another's meaning.
 function replace(parent, children) {
   children.forEach((child, place) => {
-    const old = parent.children[place];
+    const old = parent.childNodes[place];
     if (!old) parent.append(child);
-    else if (old.tagName === 'BUTTON' && old.value === child.value) refill(old, child);
-    else if (!old.isEqualNode(child)) old.replaceWith(child);
+    else if (old.isEqualNode(child)) return;
+    else if (old.nodeName !== child.nodeName || !old.attributes || old.value !== child.value) old.replaceWith(child);
+    else refill(old, child);
   });
-  while (parent.children.length > children.length) parent.lastElementChild.remove();
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
 }
 
 function refill(old, fresh) {
-  if (old.isEqualNode(fresh)) return;
+  for (const {name} of [...old.attributes]) if (!fresh.hasAttribute(name)) old.removeAttribute(name);
   for (const {name, value} of fresh.attributes) old.setAttribute(name, value);
-  old.replaceChildren(...fresh.childNodes);
+  replace(old, [...fresh.childNodes]);
 }
 
 function span(ms) {
@@ -54,21 +61,29 @@ const words = (name) => name.replace(/_/g, ' ');
 const bound = (clock) => (clock.certified ? `±${clock.bound_ms.toFixed(2)} ms` : 'unlocked');
 const marginOf = (camera) => (camera.age_ms === null ? null : view.status.guaranteed_age_ms - camera.age_ms);
 const toneOf = (camera) => (camera.state === 'on_air' && marginOf(camera) < 0 ? 'tight' : camera.state);
+const percent = (share) => `${(share * 100).toFixed(share > 0 && share < 0.01 ? 2 : 0)}%`;
+const nameOf = (name) => element('b', {className: 'name'}, element('bdi', {}, name));
+const isSought = (...texts) => texts.some((text) => text.toLowerCase().includes(byId('search').value.trim().toLowerCase()));
+const someOf = (names, total) => names.join(', ') + (total > names.length ? ` and ${count(total - names.length)} more` : '');
 
-function drawHeader(status) {
-  const errors = status.problems.filter((problem) => problem.severity === 'error').length;
-  const [tone, number, noun] = errors ? ['error', errors, 'problem'] : ['warning', status.problems.length, 'warning'];
-  const verdict = number ? `${count(number)} ${noun}${number > 1 ? 's' : ''}` : 'All is well';
-  Object.assign(byId('verdict'), {className: number ? tone : 'good', textContent: verdict});
+function drawVerdict(problems) {
+  const errors = problems.filter((problem) => problem.severity === 'error').length;
+  const [severity, number, noun] = errors ? ['error', errors, 'problem'] : ['warning', problems.length, 'warning'];
+  let [tone, verdict] = number ? [severity, `${count(number)} ${noun}${number > 1 ? 's' : ''}`] : ['good', 'All is well'];
+  if (view.stale) [tone, verdict] = ['error', 'No answer'];
+  byId('verdict').className = tone;
+  replace(byId('verdict'), [new Text(verdict)]);
   document.title = `${verdict} · framealign`;
+}
 
+function drawFigures(status) {
   const share = (list, test) => `${count(list.filter(test).length)} of ${count(list.length)}`;
   const up = status.nodes.filter((node) => node.state !== 'down').length;
   const capacity = status.history_capacity_ms === null ? '' : ` of ${span(status.history_capacity_ms)}`;
   let copies = status.nodes.every((node) => node.state === 'up') ? 'two' : 'none in repair';
   if (status.single_copy_frames > 0) copies = `repairing ${count(status.single_copy_frames)}`;
   const figures = {
-    'On air': share(status.cameras, (camera) => camera.state === 'on_air'),
+    'On air': share(status.cameras.filter((camera) => camera.state !== 'stopped'), (camera) => camera.state === 'on_air'),
     'Coming in': rate(status.mbps),
     'Nodes': share(status.nodes, (node) => node.state === 'up'),
     'Conductor': status.conductor || 'none',
@@ -81,7 +96,8 @@ function drawHeader(status) {
 
 function drawProblems(problems) {
   byId('trouble').hidden = problems.length === 0;
-  const items = problems.slice(0, MOST_ROWS).map((problem) => element('li', {className: problem.severity}, problem.text));
+  const items = problems.slice(0, MOST_ROWS).map((problem) => element('li', {className: problem.severity}, problem.text,
+    ...problem.dismiss ? [element('button', {value: problem.dismiss, disabled: view.stale}, 'Dismiss')] : []));
   if (problems.length > MOST_ROWS) items.push(element('li', {}, `and ${count(problems.length - MOST_ROWS)} more`));
   replace(byId('problems'), items);
 }
@@ -105,10 +121,10 @@ function tile(camera, dense) {
   const tone = toneOf(camera);
   const margin = marginOf(camera) === null ? '' : `, margin ${marginOf(camera)} ms`;
   const title = `${camera.name} on ${camera.machine}: ${words(camera.state)}${margin}`;
-  const properties = {className: `tile ${tone}`, value: camera.name, title};
+  const properties = {className: `tile ${tone}`, value: camera.name, title, tabIndex: -1};
   if (dense) return element('button', properties, SQUARE_LETTERS[tone] || '');
   const caption = camera.state === 'on_air' ? `${marginOf(camera)}` : words(camera.state);
-  return element('button', properties, element('b', {}, camera.name), element('span', {}, caption), trend(camera));
+  return element('button', properties, nameOf(camera.name), element('span', {}, caption), trend(camera));
 }
 
 function drawStates(cameras) {
@@ -122,9 +138,8 @@ function drawStates(cameras) {
 }
 
 function drawCameras(status) {
-  const sought = byId('search').value.trim().toLowerCase();
   const shown = status.cameras.filter((camera) => (!view.state || camera.state === view.state) &&
-    [camera.name, camera.machine].some((name) => name.toLowerCase().includes(sought)));
+    isSought(camera.name, camera.machine));
   const dense = shown.length > MOST_TILES;
   let legend = `Milliseconds of margin to the cutoff, and its course over up to ${
     span(status.margin_steps * status.margin_step_ms)}. Below the dashed line, frames may be left out.`;
@@ -133,6 +148,9 @@ function drawCameras(status) {
   if (status.cameras.length === 0) legend = 'No cameras yet. Start an agent, and connect an encoder to it.';
   byId('legend').textContent = legend;
   byId('cameras').classList.toggle('dense', dense);
+  const longest = Math.max(...shown.slice(0, MOST_TILES).map((camera) => camera.name.length));
+  const width = Math.max(88, Math.min(14 + 7 * longest, shown.length > MOST_TILES / 4 ? 88 : 160));
+  byId('cameras').style.setProperty('--tile', `${width}px`);
   replace(byId('cameras'), shown.map((camera) => tile(camera, dense)));
 }
 
@@ -143,115 +161,236 @@ function gapsByReason(gaps) {
   return [...totals].sort((a, b) => b[1] - a[1]).map(([why, frames]) => `${count(frames)} ${words(why)}`).join(', ');
 }
 
-function drawChosen(status) {
-  const camera = status.cameras.find((candidate) => candidate.name === view.chosen);
-  const panel = byId('chosen');
-  panel.hidden = !camera;
-  if (!camera) return;
-  panel.className = toneOf(camera);
-  const margins = camera.margins_ms.filter((margin) => margin !== null);
-  const gaps = status.outputs.flatMap((output) => output.gaps.filter((gap) => gap.camera === camera.name));
-  const lines = [
-    `On ${camera.machine}, at ${camera.fps} fps and ${rate(camera.mbps)}.`,
-    camera.reason,
-    camera.age_ms !== null && `Its frames reach a node within ${span(camera.age_ms)} of capture.`,
-    margins.length > 0 &&
-      `Least margin in the last ${span(camera.margins_ms.length * status.margin_step_ms)}: ${Math.min(...margins)} ms.`,
-    gaps.length > 0 && `Frames in gaps, over all outputs: ${gapsByReason(gaps)}.`,
-  ];
-  replace(panel, [element('button', {value: 'close'}, 'Close'),
-    element('h2', {}, `${camera.name}: ${words(camera.state)}`),
-    ...lines.filter(Boolean).map((line) => element('p', {}, line)), trend(camera)]);
-}
+const cells = (tag, texts) => texts.map((text) => element(tag, typeof text === 'string' ? {title: text} : {}, text));
 
 // Each row is a tone, then its cells.
-function drawTable(id, headings, rows) {
-  const cells = (tag, texts) => texts.map((text) => element(tag, {title: text}, text));
+function tableRows(headings, rows) {
   const body = rows.slice(0, MOST_ROWS).map(([tone, ...texts]) => element('tr', {className: tone}, ...cells('td', texts)));
   if (rows.length > MOST_ROWS) body.push(element('tr', {}, ...cells('td', [`${count(rows.length - MOST_ROWS)} more`])));
-  replace(byId(id), [element('tr', {}, ...cells('th', headings)), ...body]);
+  return [element('tr', {}, ...cells('th', headings)), ...body];
+}
+
+const queueOf = (links) => Math.max(0, ...links.map((link) => link.queue_ms));
+const lossOf = (links) => Math.max(0, ...links.map((link) => link.loss));
+function spareOf(links) {
+  const known = links.map((link) => link.spare_ms).filter((spare) => spare !== null);
+  return known.length > 0 ? `${count(Math.min(...known))} ms` : '–';
+}
+
+// Each link comes with the name of its other end.
+function linkTable(links) {
+  if (links.length === 0) return [];
+  const rows = links.map(([name, link]) => (link.up ? ['', name, `${link.round_trip_ms.toFixed(1)} ms`, percent(link.loss),
+    `${link.queue_ms} ms${link.yielded ? ', gave way' : ''}`, spareOf([link]), rate(link.mbps)] : ['error', name, 'down']));
+  return [element('table', {}, ...tableRows(['Link with', 'Round trip', 'Loss', 'Queue', 'To spare', 'Carries'], rows)),
+    'Loss, queue and time to spare are the worst of the last 15 to 30 s.'];
+}
+
+const presenceOf = (process) => (process.missing ? 'missing' : 'ended');
+const linksOf = (process) => (process.online ? linkTable(process.links.map((link) => [link.node, link])) : []);
+
+// Each gives a state, then lines.
+const DETAILS = {
+  camera(camera, status) {
+    const margins = camera.margins_ms.filter((margin) => margin !== null);
+    const gaps = status.outputs.flatMap((output) => output.gaps.filter((gap) => gap.camera === camera.name));
+    return [words(camera.state),
+      `On ${camera.machine}: ${camera.codec || 'no stated codec'} at ${camera.fps} fps and ${rate(camera.mbps)}.`,
+      camera.reason,
+      camera.holders.length > 0 && `Held by ${camera.holders.join(' and ')}.`,
+      `Watched by ${someOf(camera.watchers, camera.watcher_count) || 'no output'}.`,
+      camera.age_ms !== null && `Its frames reach a node within ${span(camera.age_ms)} of capture.`,
+      margins.length > 0 &&
+        `Least margin in the last ${span(camera.margins_ms.length * status.margin_step_ms)}: ${Math.min(...margins)} ms.`,
+      gaps.length > 0 && `Frames in gaps, over all outputs: ${gapsByReason(gaps)}.`,
+      trend(camera)];
+  },
+  machine(machine, status) {
+    const cameras = status.cameras.filter((camera) => camera.machine === machine.name).map((camera) => camera.name);
+    return [machine.online ? 'online' : presenceOf(machine),
+      machine.host && `At ${machine.host}.`,
+      `Cameras: ${someOf(cameras.slice(0, 16), cameras.length) || 'none'}.`,
+      machine.online && `Clock: ${bound(machine.clock)}, drifting ${machine.clock.drift_ppm.toFixed(1)} ppm.`,
+      machine.online && machine.one_copy && 'Its uplink has room for only one copy, so a node passes on the second.',
+      ...linksOf(machine)];
+  },
+  output: (output) => [output.online ? output.mode : presenceOf(output),
+    output.host && `At ${output.host}.`,
+    output.mode === 'live' && `Delay ${span(output.delay_ms)}, priority ${output.priority}.`,
+    `${count(output.frames)} frames of ${count(output.cameras)} cameras. In gaps: ${gapsByReason(output.gaps) || 'none'}.`,
+    output.shed.length > 0 && `Shed: ${someOf(output.shed.slice(0, 16), output.shed.length)}.`,
+    ...linksOf(output)],
+  node(node, status) {
+    const links = [...status.machines, ...status.outputs].filter((peer) => peer.online).flatMap(
+      (peer) => peer.links.filter((link) => link.node === node.name).map((link) => [peer.name, link]));
+    return [words(node.state), `At ${node.address}, ${node.seat ? 'with' : 'without'} a seat.`,
+      ...linkTable(links.sort((a, b) => b[1].queue_ms - a[1].queue_ms).slice(0, 12))];
+  },
+};
+
+const problemsOf = (subject, name) => view.status.problems.filter(
+  (problem) => problem.concerns.some((each) => each.subject === subject && each.name === name));
+
+function drawChosen(status) {
+  const {list, name} = view.chosen || {};
+  const chosen = list && status[list].find((candidate) => candidate.name === name);
+  const panel = byId('chosen');
+  panel.hidden = !chosen;
+  if (!chosen) return;
+  panel.className = list === 'cameras' ? toneOf(chosen) : rowTone(list, chosen);
+  const [state, ...lines] = DETAILS[LISTS[list]](chosen, status);
+  const parts = [...problemsOf(LISTS[list], name).map((problem) => problem.text), ...lines].filter(Boolean);
+  replace(panel, [element('button', {value: 'close'}, 'Close'), element('h2', {}, `${name}: ${state}`),
+    ...parts.map((part) => (typeof part === 'string' ? element('p', {}, part) : part))]);
+}
+
+const rowTone = (list, {name, online}) => view.tones.get(`${LISTS[list]} ${name}`) || (online === false ? 'ended' : 'good');
+
+function drawTable(list, headings, items, cellsOf) {
+  const rank = (item) => ['error', 'warning', 'good', 'ended'].indexOf(rowTone(list, item));
+  const shown = items.filter((item) => isSought(item.name, item.host || item.address || ''));
+  if (list !== 'nodes') shown.sort((a, b) => rank(a) - rank(b));
+  replace(byId(list), tableRows(headings, shown.map((item) => [rowTone(list, item),
+    element('button', {value: item.name, title: item.name, tabIndex: -1}, nameOf(item.name)), ...cellsOf(item)])));
 }
 
 function drawTables(status) {
-  const tones = new Map(status.problems.map((problem) => [`${problem.subject} ${problem.name}`, problem.severity]).reverse());
-  const tone = (subject, {name, online}) => tones.get(`${subject} ${name}`) || (online === false ? '' : 'good');
-
-  drawTable('nodes', ['Node', 'State', 'Clock', 'In', 'Out', 'Ring', 'Write'], status.nodes.map((node) => {
-    const start = [tone('node', node), node.name, node.name === status.conductor ? 'conductor' : node.state];
-    return node.state === 'down' ? start : [...start, bound(node.clock), rate(node.in_mbps), rate(node.out_mbps),
+  drawTable('nodes', ['Node', 'State', 'Clock', 'In', 'Out', 'Ring', 'Write'], status.nodes, (node) => {
+    const state = node.name === status.conductor && node.state === 'up' ? 'conductor' : words(node.state);
+    return node.state === 'down' ? [state] : [state, bound(node.clock), rate(node.in_mbps), rate(node.out_mbps),
       `${(node.ring_used_bytes / 1e9).toFixed(1)} of ${(node.ring_bytes / 1e9).toFixed(1)} GB`, span(node.commit_ms)];
-  }));
-
+  });
   const outputs = [...status.outputs].sort((a, b) => b.gap_frames - a.gap_frames);
-  drawTable('outputs', ['Output', 'Mode', 'Cameras', 'Behind', 'Frames in gaps'], outputs.map((output) => [
-    tone('output', output), output.name, output.mode, count(output.cameras),
-    output.online ? span(output.behind_ms) : 'gone', gapsByReason(output.gaps) || 'none']));
+  drawTable('outputs', ['Output', 'Mode', 'Cameras', 'Behind', 'To spare', 'Frames in gaps'], outputs, (output) => [
+    output.mode, count(output.cameras) + (output.shed.length > 0 ? `, ${output.shed.length} shed` : ''),
+    ...output.online ? [span(output.behind_ms), spareOf(output.links)] : [presenceOf(output), ''],
+    gapsByReason(output.gaps) || 'none']);
+  drawTable('machines', ['Machine', 'Clock', 'Sending', 'Loss', 'Queue', 'To spare', 'Unsaved'], status.machines,
+    (machine) => (!machine.online ? [presenceOf(machine)] : [bound(machine.clock), rate(machine.mbps),
+      percent(lossOf(machine.links)), `${queueOf(machine.links)} ms`, spareOf(machine.links), count(machine.unsaved_frames)]));
+}
 
-  const doubt = (machine) => (machine.online && machine.clock.certified ? machine.clock.bound_ms : Number.MAX_VALUE);
-  const machines = [...status.machines].sort((a, b) => doubt(b) - doubt(a));
-  drawTable('machines', ['Machine', 'Clock', 'Drift', 'Round trip', 'Sending', 'Unsaved'], machines.map((machine) => {
-    const start = [tone('machine', machine), machine.name];
-    return !machine.online ? [...start, 'offline'] : [...start, bound(machine.clock),
-      `${machine.clock.drift_ppm.toFixed(1)} ppm`, `${machine.clock.round_trip_ms.toFixed(2)} ms`, rate(machine.mbps),
-      count(machine.unsaved_frames)];
-  }));
+function drawHistory(status) {
+  const hit = ({output, frames, freeze_ms: freeze}) =>
+    (frames === 0 ? output : `${output} (${count(frames)} frames${freeze > 0 ? `, ${span(freeze)}` : ''})`);
+  const today = new Date(status.time_of_day_ms).toDateString();
+  const rows = status.events.filter((event) => isSought(event.text, ...event.hits.map((each) => each.output))).map((event) => {
+    const began = new Date(event.began_ms);
+    const length = event.length_ms < 120e3 ? `${Math.max(1, Math.round(event.length_ms / 1e3))} s` : span(event.length_ms);
+    const hits = [...event.hits].sort((a, b) => isSought(b.output) - isSought(a.output)).slice(0, 4).map(hit);
+    return [event.ongoing ? event.severity : 'ended',
+      began.toDateString() === today ? began.toLocaleTimeString() : began.toLocaleString(),
+      event.ongoing ? `${length} so far` : length, event.text, someOf(hits, event.outputs_hit) || 'no output'];
+  });
+  replace(byId('events'), tableRows(['Began', 'Lasted', 'Cause', 'It hit'], rows));
+}
+
+const buttonsOf = (list) => [...byId(list).querySelectorAll('button')];
+const currentOf = (list) => {
+  const buttons = buttonsOf(list);
+  return buttons.find((button) => button.value === view.current[list]) || buttons[0];
+};
+
+// A page on loopback can be reached only from its own machine.
+function drawStale() {
+  document.body.classList.toggle('is-stale', view.stale);
+  byId('stale').hidden = !view.stale;
+  if (!view.stale) return;
+  const isLocal = (url) => /^(localhost|127\.[\d.]+|\[::1\])$/.test(url.hostname);
+  const links = (view.status ? view.status.nodes : []).filter(({page}) => /^https?:\/\/[\w.:[\]-]+\/$/.test(page))
+    .filter(({page}) => new URL(page).host !== location.host && (isLocal(location) || !isLocal(new URL(page))))
+    .flatMap(({name, page}) => [new Text(' '), element('a', {href: page}, name)]);
+  const since = view.received ? ` since ${view.received.toLocaleTimeString()}` : '';
+  replace(byId('stale'), [
+    new Text(`This node has not answered${since}.${links.length > 0 ? ' These nodes serve this page too:' : ''}`), ...links]);
 }
 
 function draw() {
   const {status} = view;
+  drawStale();
+  if (status || view.stale) drawVerdict(status ? status.problems : []);
   if (!status) return;
-  drawHeader(status);
+  const focused = Object.keys(LISTS).find((list) => byId(list).contains(document.activeElement));
+  view.tones = new Map(status.problems.flatMap(
+    (problem) => problem.concerns.map(({subject, name}) => [`${subject} ${name}`, problem.severity])).reverse());
+  drawFigures(status);
   drawProblems(status.problems);
   drawStates(status.cameras);
   drawCameras(status);
-  drawChosen(status);
+  drawHistory(status);
   drawTables(status);
+  drawChosen(status);
+  for (const list of Object.keys(LISTS)) currentOf(list)?.setAttribute('tabindex', 0);
+  if (focused) currentOf(focused)?.focus({preventScroll: true});
 }
 
-// Other nodes are taken to serve their pages as far from their own ports as the default is.
-function otherPages() {
-  const STATUS_PORT_OFFSET = 1000;
-  return (view.status ? view.status.nodes : [])
-    .map((node) => [node.name, node.address.replace(/\d+$/, (port) => Number(port) + STATUS_PORT_OFFSET)])
-    .filter(([, address]) => address !== location.host)
-    .flatMap(([name, address]) => [' ', element('a', {href: `${location.protocol}//${address}/`}, name)]);
-}
+const urlOf = (path) => new URL(path, location.origin + location.pathname);
 
-function showStale(stale) {
-  document.body.classList.toggle('is-stale', stale);
-  byId('stale').hidden = !stale;
-  if (!stale) return;
-  Object.assign(byId('verdict'), {className: 'error', textContent: 'No answer'});
-  document.title = 'No answer · framealign';
-  const since = view.received ? ` since ${view.received.toLocaleTimeString()}` : '';
-  byId('stale').replaceChildren(`This node has not answered${since}. Every node serves this page:`, ...otherPages());
-}
-
+// A node whose own look at the cluster is stuck gives the same answer again.
 async function refresh() {
   try {
-    const response = await fetch(new URL('status.json', location.origin + location.pathname),
-      {signal: AbortSignal.timeout(ANSWER_WITHIN_MS)});
-    view.status = await response.json();
-    view.received = new Date();
-    showStale(false);
-    draw();
+    const status = await (await fetch(urlOf('status.json'), {signal: AbortSignal.timeout(ANSWER_WITHIN_MS)})).json();
+    if (status.time_of_day_ms !== view.status?.time_of_day_ms) view.received = new Date();
+    view.status = status;
+    view.stale = new Date() - view.received > FROZEN_AFTER_MS;
   } catch {
-    showStale(true);
+    view.stale = true;
   }
   setTimeout(refresh, REFRESH_MS);
+  draw();
+}
+
+async function dismiss(path) {
+  let refusal;
+  try {
+    const response = await fetch(urlOf(path), {method: 'POST', headers: {'Framealign-Page': '1'}});
+    refusal = response.ok ? '' : await response.text();
+  } catch {
+    refusal = 'This node does not answer.';
+  }
+  Object.assign(byId('refusal'), {hidden: !refusal, textContent: `Not dismissed. ${refusal}`});
 }
 
 function onButton(id, act) {
   byId(id).addEventListener('click', (event) => {
     const button = event.target.closest('button');
-    if (!button) return;
-    act(button.value);
-    draw();
+    if (button) act(button.value);
   });
 }
 
-onButton('states', (state) => { view.state = view.state === state ? null : state; });
-onButton('cameras', (name) => { view.chosen = name; });
-onButton('chosen', () => { view.chosen = null; });
+function choose(chosen) {
+  const before = view.chosen;
+  view.chosen = chosen;
+  draw();
+  (chosen ? byId('chosen') : currentOf(before.list))?.focus();
+}
+
+function moveWithin(list, event) {
+  const buttons = buttonsOf(list);
+  const across = list === 'cameras' ? buttons.filter((button) => button.offsetTop === buttons[0].offsetTop).length : 1;
+  const place = buttons.indexOf(event.target);
+  const step = {ArrowLeft: -1, ArrowRight: 1, ArrowUp: -across, ArrowDown: across, Home: -place, End: buttons.length - 1 - place};
+  const next = buttons[place + step[event.key]];
+  if (!next) return;
+  event.preventDefault();
+  event.target.tabIndex = -1;
+  next.tabIndex = 0;
+  next.focus();
+}
+
+for (const list of Object.keys(LISTS)) {
+  onButton(list, (name) => choose({list, name}));
+  byId(list).addEventListener('keydown', (event) => moveWithin(list, event));
+  byId(list).addEventListener('focusin', (event) => { view.current[list] = event.target.value; });
+}
+onButton('states', (state) => {
+  view.state = view.state === state ? null : state;
+  draw();
+});
+onButton('chosen', () => choose(null));
+onButton('problems', dismiss);
+document.addEventListener('keydown', (event) => {
+  if (event.key === 'Escape' && view.chosen) choose(null);
+});
 byId('search').addEventListener('input', draw);
 refresh();

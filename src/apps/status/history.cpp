@@ -1,0 +1,194 @@
+#include "apps/status/history.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace framealign {
+namespace {
+
+constexpr Duration kSameIncidentWithin = 5s;
+// A gap is named when its frames fall due, and runs on to the next keyframe.
+constexpr Duration kExplainsFor = 10s;
+// Its cause may show only later: a machine counts as silent after kOfflineAfter.
+constexpr Duration kWaitForACause = kOfflineAfter + 1s;
+constexpr size_t kMostHitsListed = 24;
+
+void keep_worst(Hit& hit, const Hit& other) {
+  hit = {other.output, std::max(hit.frames, other.frames), std::max(hit.freeze, other.freeze)};
+}
+
+}  // namespace
+
+void History::record(const Overview& overview) {
+  show_began_ |= overview.now != ClusterTime{};
+  if (!show_began_ || overview.nodes_answering() == 0) return;
+  std::map<std::string_view, const CameraStatus*> cameras;
+  for (const CameraStatus& camera : overview.cameras) cameras[camera.name] = &camera;
+  for (const auto* problems : {&overview.problems, &overview.restarts}) {
+    for (const Problem& problem : *problems) {
+      // Without a majority, it may be this observer that is cut off, and the rest only seems to have gone.
+      const bool is_sure = overview.majority_answers() || problem.cause == "no_majority";
+      if (is_sure && !problem.is_routine) record(problem, overview, cameras);
+    }
+  }
+  for (const OutputStatus& output : overview.outputs) {
+    if (output.new_gaps.empty()) continue;
+    Missed& missed = unexplained_.emplace_back(Missed{overview.time_of_day - output.silence, output.label});
+    for (const GapTotal& gap : output.new_gaps) {
+      const auto camera = cameras.find(gap.camera);
+      const bool timed = !output.report.complete && camera != cameras.end() && camera->second->rate.valid();
+      const auto frames = static_cast<int64_t>(std::min<uint64_t>(gap.frames, INT32_MAX));
+      missed.gaps.emplace_back(gap, timed ? std::min<Duration>(camera->second->rate.period(), 1s) * frames : 0ns);
+    }
+  }
+  blame(overview.time_of_day);
+  forget_old(overview.time_of_day);
+}
+
+History::Entry& History::entry_for(const std::string& key, WallTime began, WallTime until) {
+  auto entry = std::ranges::find_if(entries_, [&](const Entry& each) {
+    const Incident& known = each.incident;
+    return began <= known.until + kSameIncidentWithin && known.began <= until + kSameIncidentWithin && known.key == key;
+  });
+  if (entry == entries_.end()) {
+    entry = entries_.insert(entries_.begin(), Entry{{.key = key, .began = began, .until = until}});
+  }
+  entry->incident.began = std::min(entry->incident.began, began);
+  entry->incident.until = std::max(entry->incident.until, until);
+  return *entry;
+}
+
+void History::record(const Problem& problem, const Overview& overview,
+                     const std::map<std::string_view, const CameraStatus*>& cameras) {
+  const WallTime now = overview.time_of_day;
+  Entry& entry = entry_for(problem.key, now - problem.began_ago, now - problem.ended_ago);
+  Incident& incident = entry.incident;
+  const size_t concerned = entry.concerns.size();
+  entry.concerns.insert(problem.concerns.begin(), problem.concerns.end());
+  entry.off_air.insert(problem.off_air.begin(), problem.off_air.end());
+  // It keeps the words of its worst moment.
+  const bool at_its_worst = problem.concerns.size() >= concerned && problem.ended_ago < kOfflineAfter;
+  if (incident.what.empty() || problem.severity > incident.severity ||
+      (problem.severity == incident.severity && at_its_worst)) {
+    incident.what = problem.what;
+    incident.severity = problem.severity;
+  }
+  incident.cause = problem.cause;
+  entry.subject = problem.subject;
+  for (const std::string& name : problem.off_air) {
+    const auto camera = cameras.find(name);
+    if (camera == cameras.end()) continue;
+    for (const size_t place : camera->second->watchers) {
+      const OutputStatus& output = overview.outputs[place];
+      if (!output.report.complete) entry.hits.try_emplace(output.label, Hit{output.label});
+    }
+  }
+  if (problem.subject != Subject::output || problem.severity != Severity::error) return;
+  for (const auto& [subject, name] : problem.concerns) entry.hits.try_emplace(name, Hit{name});
+}
+
+// The reason says whose fault it was. A node or the cluster is blamed only if nothing nearer explains it.
+History::Entry* History::cause_of(const Missed& missed, const GapTotal& gap, const std::vector<Entry*>& recent,
+                                  bool last_chance) {
+  const auto find = [&](const auto& explains) -> Entry* {
+    const auto found = std::ranges::find_if(recent, [&](const Entry* entry) { return explains(*entry); });
+    return found != recent.end() ? *found : nullptr;
+  };
+  const bool own_fault = gap.reason == GapReason::slow_output || gap.reason == GapReason::shed;
+  const std::pair output(Subject::output, missed.output);
+  Entry* cause = own_fault ? nullptr : find([&](const Entry& entry) { return entry.off_air.contains(gap.camera); });
+  if (cause == nullptr && (own_fault || last_chance)) {
+    cause = find([&](const Entry& entry) { return entry.concerns.contains(output); });
+  }
+  if (cause != nullptr || !last_chance) return cause;
+  const auto was_hit = [&](const Entry& entry) { return entry.hits.contains(missed.output); };
+  if (gap.reason == GapReason::awaiting_keyframe) return find(was_hit);  // or else it has only just subscribed
+  cause = find(
+      [](const Entry& entry) { return entry.subject <= Subject::node && entry.incident.severity == Severity::error; });
+  if (cause != nullptr) return cause;
+
+  Entry& entry = entry_for(fmt::format("missed {}", name_of(gap.reason)), missed.at - 1s, missed.at);
+  entry.subject = Subject::camera;
+  entry.concerns.emplace(Subject::camera, gap.camera);
+  std::vector<std::string> names;
+  for (const auto& [subject, name] : entry.concerns) names.push_back(name);
+  entry.incident.cause = "missed_frames";
+  entry.incident.what = fmt::format("frames of {} were missed as {}", some_of(names), name_of(gap.reason));
+  return &entry;
+}
+
+void History::blame(WallTime now) {
+  std::vector<Entry*> recent;
+  for (Entry& entry : entries_) {
+    if (now - entry.incident.until < kWaitForACause + kExplainsFor) recent.push_back(&entry);
+  }
+  for (Missed& missed : unexplained_) {
+    const bool last_chance = std::chrono::abs(now - missed.at) > kWaitForACause;
+    std::map<Entry*, std::map<std::string, Duration>> freezes;  // by camera
+    std::erase_if(missed.gaps, [&](const auto& each) {
+      const auto& [gap, span] = each;
+      Entry* cause = cause_of(missed, gap, recent, last_chance);
+      if (cause == nullptr) return last_chance;
+      if (std::ranges::count(recent, cause) == 0) recent.push_back(cause);
+      cause->hits.try_emplace(missed.output, Hit{missed.output}).first->second.frames += gap.frames;
+      freezes[cause][gap.camera] += span;
+      return true;
+    });
+    for (const auto& [cause, by_camera] : freezes) {
+      Duration longest{};
+      for (const auto& [camera, span] : by_camera) longest = std::max(longest, span);
+      cause->hits[missed.output].freeze += longest;
+    }
+  }
+  std::erase_if(unexplained_, [](const Missed& missed) { return missed.gaps.empty(); });
+}
+
+// Warnings that cost nothing go first, so that a flickering one does not push out a freeze.
+void History::forget_old(WallTime now) {
+  for (Entry& entry : entries_) {
+    if (now - entry.incident.until < kWaitForACause + kExplainsFor) continue;
+    entry.concerns.clear();
+    entry.off_air.clear();
+  }
+  const auto is_slight = [](const Entry& entry) {
+    return entry.incident.severity < Severity::error && entry.hits.empty() && entry.incident.hits.empty();
+  };
+  while (entries_.size() > kMostIncidents) {
+    const bool many_are_slight = std::cmp_greater(std::ranges::count_if(entries_, is_slight), kMostIncidents / 4);
+    entries_.erase(std::ranges::min_element(entries_, {}, [&](const Entry& entry) {
+      return std::pair(many_are_slight && !is_slight(entry), entry.incident.until);
+    }));
+  }
+}
+
+// Hits are kept apart from our own count, which would otherwise add the same frames again.
+void History::merge(const std::vector<Incident>& incidents) {
+  for (const Incident& other : incidents) {
+    Incident& incident = entry_for(other.key, other.began, other.until).incident;
+    if (incident.what.empty() || std::tie(other.severity, other.until) >= std::tie(incident.severity, incident.until)) {
+      std::tie(incident.cause, incident.severity, incident.what) = std::tie(other.cause, other.severity, other.what);
+    }
+    incident.outputs_hit = std::max(incident.outputs_hit, other.outputs_hit);
+    for (const Hit& hit : other.hits) {
+      const auto known = std::ranges::find(incident.hits, hit.output, &Hit::output);
+      keep_worst(known != incident.hits.end() ? *known : incident.hits.emplace_back(), hit);
+    }
+  }
+}
+
+std::vector<Incident> History::latest_first() const {
+  std::vector<Incident> incidents;
+  for (const Entry& entry : entries_) {
+    Incident& incident = incidents.emplace_back(entry.incident);
+    std::map<std::string, Hit> hits = entry.hits;
+    for (const Hit& hit : std::exchange(incident.hits, {})) keep_worst(hits[hit.output], hit);
+    for (const auto& [output, hit] : hits) incident.hits.push_back(hit);
+    std::ranges::stable_sort(incident.hits, std::greater(), &Hit::frames);
+    incident.outputs_hit = std::max(incident.outputs_hit, static_cast<uint32_t>(hits.size()));
+    incident.hits.resize(std::min(hits.size(), kMostHitsListed));
+  }
+  std::ranges::stable_sort(incidents, std::greater(), &Incident::began);
+  return incidents;
+}
+
+}  // namespace framealign

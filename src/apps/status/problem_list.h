@@ -1,0 +1,34 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "apps/status/overview.h"
+
+namespace framealign {
+
+// Collects problems, and makes one line of those that are alike.
+class ProblemList {
+ public:
+  void about(Subject subject, std::string name);  // those that follow
+  // The problem may be changed until the next is added.
+  Problem& add(Severity severity, std::string cause, std::string what, const std::string& advice);
+  // The same, for one that joins others of its cause and `group`, once there are a few.
+  Problem& add_alike(const std::string& group, Severity severity, std::string cause, std::string what,
+                     const std::string& advice);
+  std::vector<Problem> take();  // errors first
+
+ private:
+  struct Added {
+    Problem problem;
+    std::string advice;
+    std::string shared_key;
+  };
+  static void fold(Added& first, const std::vector<Added*>& others);
+
+  Subject subject_ = Subject::cluster;
+  std::string name_;
+  std::vector<Added> added_;
+};
+
+}  // namespace framealign

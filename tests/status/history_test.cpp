@@ -1,0 +1,135 @@
+#include <gmock/gmock.h>
+
+#include "status/made_up_show.h"
+#include "status/says.h"
+
+namespace framealign {
+namespace {
+
+using testing::ElementsAre;
+using testing::FieldsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class HistoryTest : public testing::Test {
+ protected:
+  HistoryTest() {
+    show.add_output("desk");
+    show.add_output("other").watched = {{"stage-5"}};
+    show.step(10);
+  }
+
+  MadeUpShow show;
+};
+
+TEST_F(HistoryTest, AFreezeIsLaidAtTheNodeThatIsFoundDeadOnlyAfterwards) {
+  const WallTime began = show.time_of_day();
+  show.outputs[0].gaps = {
+      {"stage-0", GapReason::late, 12}, {"stage-0", GapReason::awaiting_keyframe, 48}, {"stage-1", GapReason::late, 6}};
+  show.step(2);
+  show.dead_node = "node2";
+  show.step(20);
+  show.dead_node.clear();
+  const Overview overview = show.step(60);
+  ASSERT_EQ(overview.incidents.size(), 1U);
+  const Incident& incident = overview.incidents[0];
+  EXPECT_EQ(incident.what, "node node2 is down (refused)");
+  EXPECT_EQ(incident.began, began + 2s);
+  EXPECT_EQ(incident.until - incident.began, 20s);
+  EXPECT_FALSE(overview.is_ongoing(incident));
+  ASSERT_THAT(incident.hits, ElementsAre(FieldsAre("desk", 66, testing::_)));
+  EXPECT_NEAR(to_ms(incident.hits[0].freeze), 1000, 1);
+}
+
+TEST_F(HistoryTest, ADeadMachineHitsThoseWhoWatchItsCameras) {
+  show.agents[0].silence = 1ms;
+  show.step(8);
+  show.agents[0].silence = 0ns;
+  show.outputs[0].gaps = {{"stage-2", GapReason::late, 400}};
+  const Overview overview = show.step(60);
+  ASSERT_EQ(overview.incidents.size(), 1U);
+  EXPECT_THAT(overview.incidents[0].what, HasSubstr("pc-0 has been silent for 8 s"));
+  EXPECT_THAT(overview.incidents[0].hits, ElementsAre(FieldsAre("desk", 400, testing::_)));
+}
+
+TEST_F(HistoryTest, ASlowOutputKeepsItsLinksFiguresAndItsTrueLength) {
+  show.outputs[0].process.links[2] = {"node3", 40ms, 900ms, -150ms, 20'000};
+  show.outputs[0].gaps = {{"stage-2", GapReason::slow_output, 30}};
+  show.step();
+  show.outputs[0].process.links = MadeUpShow::made_up_links();
+  const Overview overview = show.step(60);
+  ASSERT_EQ(overview.incidents.size(), 1U);
+  EXPECT_THAT(overview.incidents[0].what, HasSubstr("2.0% loss, queue 900 ms, -150 ms to spare"));
+  EXPECT_EQ(overview.incidents[0].until - overview.incidents[0].began, 1s);
+}
+
+TEST_F(HistoryTest, FramesThatNothingExplainsAreStillRecorded) {
+  show.outputs[1].gaps = {{"stage-5", GapReason::late, 3}};
+  const Overview overview = show.step(60);
+  ASSERT_EQ(overview.incidents.size(), 1U);
+  EXPECT_EQ(overview.incidents[0].what, "frames of stage-5 were missed as late");
+  EXPECT_THAT(overview.incidents[0].hits, ElementsAre(FieldsAre("other", 3, testing::_)));
+}
+
+TEST_F(HistoryTest, ACrashThatIsOverAtOnceIsRecorded) {
+  show.outputs[0].silence = 1ms;
+  show.add_output("desk");
+  const Overview overview = show.step(60);
+  EXPECT_THAT(overview.problems, IsEmpty());
+  ASSERT_EQ(overview.incidents.size(), 1U);
+  EXPECT_EQ(overview.incidents[0].what, "desk ended without saying goodbye, and was started again");
+}
+
+TEST_F(HistoryTest, TwoObserversAccountsOfOneEventAreOne) {
+  Tracker other;
+  show.dead_node = "node1";
+  show.outputs[0].gaps = {{"stage-0", GapReason::late, 12}};
+  for (int second = 0; second < 10; ++second) {
+    show.step();
+    other.update(show.answers(), show.now);
+  }
+  show.dead_node.clear();
+  show.step(60);
+  show.nodes[0].logbook = other.logbook(show.now).encode();
+  const Overview overview = show.first_look();
+  ASSERT_EQ(overview.incidents.size(), 1U);
+  EXPECT_EQ(overview.incidents[0].until - overview.incidents[0].began, 10s);
+  EXPECT_THAT(overview.incidents[0].hits, ElementsAre(FieldsAre("desk", 12, testing::_)));
+}
+
+TEST_F(HistoryTest, AnObserverThatIsCutOffDoesNotRecordEverythingAsDead) {
+  show.nodes.resize(1);
+  show.nodes[0].view.conductor.clear();
+  for (AgentReport& agent : show.agents) agent.silence = 1ms;
+  const Overview overview = show.step(20);
+  ASSERT_EQ(overview.incidents.size(), 1U);
+  EXPECT_THAT(overview.incidents[0].what, HasSubstr("only 1 of 3 seats answer (node1)"));
+}
+
+TEST_F(HistoryTest, AFlickeringWarningDoesNotPushOutAFailure) {
+  show.dead_node = "node2";
+  show.step(5);
+  show.dead_node.clear();
+  for (size_t count = 0; count < History::kMostIncidents + 20; ++count) {
+    show.nodes[0].store.commit_time = 1s;
+    show.step();
+    show.nodes[0].store.commit_time = 4ms;
+    show.step(7);
+  }
+  const Overview overview = show.first_look();
+  EXPECT_EQ(overview.incidents.size(), History::kMostIncidents);
+  EXPECT_EQ(overview.incidents.back().cause, "node_down");
+}
+
+TEST(Logbook, AWholeLargeShowThatDiesStillFits) {
+  MadeUpShow show(2500);
+  show.step();
+  for (AgentReport& agent : show.agents) agent.silence = 5s;
+  EXPECT_THAT(show.step(4).problems, ElementsAre(says("and 2496 more")));
+  const std::string bytes = show.tracker.logbook(show.now).encode();
+  EXPECT_LE(bytes.size(), KeepLogbook::kMaxBytes);
+  EXPECT_TRUE(Logbook::decode(bytes));
+}
+
+}  // namespace
+}  // namespace framealign
