@@ -41,12 +41,12 @@ One entry for each decision: the problem, the options with their numbers, and wh
 | [One way to deliver](one-way-to-deliver.md) | A gateway that uses the library, in place of barriers in nodes |
 | [Hiding a dead node](hiding-a-dead-node.md) | One holder sends, the other gives notice, and the output fetches what does not come |
 | [TCP or datagrams](tcp-or-datagrams.md) | TCP. SRT took seven times the CPU, and collapsed on a full link. |
-| [Full links](full-links.md) | Pass over a full link only for one with room |
+| [Full links](full-links.md) | Pass over a full link only for one with room, or second copies keep every queue full |
 | [Failover on lossy paths](lossy-paths.md) | A second connection for live outputs, and cameras leave a queued link early |
 | [Spreading load](spreading-load.md) | Outputs move cameras by chance to quieter holders, and hot cameras get mirrors |
 | [Whose fault a gap is](whose-fault-a-gap-is.md) | Stores say how old each frame was on arrival |
 | [When a recorder stops waiting](when-a-recorder-stops-waiting.md) | By the agent's word on what is still to come, and by the history |
-| [A client that stalls](a-client-that-stalls.md) | Keep only its cursor |
+| [A client that stalls](a-client-that-stalls.md) | Keep only its cursor, as a failover does |
 | [Libraries](one-c-interface.md) | One C interface, under C++ and Python too |
 
 ## Encoders and files
@@ -65,6 +65,7 @@ One entry for each decision: the problem, the options with their numbers, and wh
 | [Revoking a node](revoking-a-node.md) | A node names its key to whoever dials it |
 | [Safe defaults](safe-without-a-setting.md) | TLS for the status page, and only one's own user without keys |
 | [The status page](status-as-a-client.md) | A client of every node, even inside one |
+| [What status remembers](what-status-remembers.md) | Processes say goodbye, and every node's page keeps the history |
 | [HTTP](http-without-a-server-library.md) | A parser, not a server library |
 | [CPU](cpu-for-a-show.md) | Let input gather, read in large blocks, and pass payloads by reference |
 | [Threads](threads-for-large-shows.md) | Logic keeps one thread, and hands large writes to others |
