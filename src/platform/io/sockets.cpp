@@ -97,7 +97,7 @@ void tune_stream(Socket& socket, bool local) {
   set_option(handle, IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdleSeconds);
   set_option(handle, IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveGapSeconds);
   set_option(handle, IPPROTO_TCP, TCP_KEEPCNT, kKeepAliveProbes);
-  // Most links have only a few packets in flight, and doubling the wait after each loss would soon outlast the lead.
+  // Most links have only a few packets in flight, and doubling the wait after each loss would soon make frames late.
   set_option(handle, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
 }
 
