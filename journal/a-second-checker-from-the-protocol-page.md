@@ -144,3 +144,36 @@ how many misses only starvation explains.
 - It ended an output's excuse 4 ms after a frame was due, though a group is fit to use for about 90 ms. A node was silent for 28 ms, a planned
   pause then stopped its client, and 7 frames counted as withheld, with a freeze of 35 s. Widening every output's excuse by 90 ms would also
   have covered groups that came without their frames, and starvation. So only a group that had yet to come is excused, and only by a planned fault.
+
+## Spools, lossy paths and shortages
+
+The design gained rulings on ordinary networks, small links and frames that wait. Each got a part with real packets. This kernel has no
+netem, so the delay line, which already carried packets between two tunnels, also drops them. That needs no further package, and no offload can merge packets.
+The three network parts were first run on the code from before the scheduler, to see that they could fail.
+
+| Part | Before the scheduler | With it, on its first run |
+| --- | --- | --- |
+| `lossy` | 21,507 timely frames withheld, and 3,377 never saved | 1 of 142,502 withheld |
+| `replays` | 1,645 withheld | 18 |
+| `narrow` | 2,530 of the most important cameras' frames withheld | 255. It shed in the right order, but kept 92% of the wire, so no camera played unbroken. |
+
+Those two columns are of different seeds. The same runs found these:
+
+| Found | How it showed |
+| --- | --- |
+| A camera that was dropped during its machine's cut lost two runs in silence | Its encoder restarted twice in the cut, and its agent died. The new agent's run came before the spool's, and closed the subscription. 318 saved frames had no gap. |
+| A live output that resumed in a new era called the old one's aligned frames `unsynced` | `upgrade`, which stops outputs before the nodes. The other checker had an excuse for just this. |
+| An output 100 ms away marked a camera that buffers 2 s late in only 14% of its groups | `lossy`. It also blamed itself for such frames. |
+| Two cameras of a distant machine reached no store for 0.7 s, just after a muted node came back | `overlap`, at outputs with a delay of 500 ms |
+
+Each excuse was held against the design once more.
+
+| Excuse | Verdict |
+| --- | --- |
+| Any cut of a machine or output, until 2 or 5 s after | Narrowed. One of up to 500 ms adds only its own time to a frame's margin. |
+| A cut-off machine's `unsynced` gaps and splits | Removed, but for a distant machine or a restarted agent. A cut of 60 s gave none, so it had only hidden what might. |
+| An agent's unacknowledged frames of its last 3 s | Narrowed to 1.5 s. Older ones had been breaches, wrongly: the next agent saves them, but has no way to tell the encoder. They must now be on two disks and reach a recorder. |
+| A gateway's fault, for 2 s | Kept, since a gateway is its client's own process. It had covered the other gateway's clients too. |
+| Two nodes that wait for a core at once | Narrowed to the time that they waited. Waits of 90 ms had excused 1.4 s of frames, and hid 45 of `overlap`'s 53. |
+| Any fault of an output since it asked for a camera | Narrowed to the last 2 s. One pause had excused a camera that was never added. |
+| Eight groups a period at 24 to 30 fps | Kept. Four windows of 8.3 ms cannot cover such a period. |
