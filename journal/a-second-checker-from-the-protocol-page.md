@@ -177,3 +177,6 @@ Each excuse was held against the design once more.
 | Two nodes that wait for a core at once | Narrowed to the time that they waited. Waits of 90 ms had excused 1.4 s of frames, and hid 45 of `overlap`'s 53. |
 | Any fault of an output since it asked for a camera | Narrowed to the last 2 s. One pause had excused a camera that was never added. |
 | Eight groups a period at 24 to 30 fps | Kept. Four windows of 8.3 ms cannot cover such a period. |
+
+The table of promises is from the next whole run, with seed 284517. It added two false reasons. An output that had restarted twice
+during a machine's cut blamed itself for the 23 s between. And healthy outputs blamed themselves for 58 frames that were due just after a cut ended.
