@@ -208,7 +208,7 @@ void SimStage::set_conditions(Party party, const Conditions& conditions) {
   if (party.gateway) return set_paused(outputs_[party.index].gateway_process, conditions.paused);
   const Site& site = this->site(party);
   Computer& computer = *site.computer;
-  computer.up.mbps = computer.down.mbps = conditions.link_mbps.value_or(0);
+  computer.set_link_mbps(conditions.link_mbps.value_or(0));
   computer.up.queue_limit = computer.down.queue_limit = conditions.link_queue;
   computer.up.congestion = congestion_of(conditions.sending);
   computer.down.congestion = congestion_of(conditions.receiving);

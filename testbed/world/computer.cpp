@@ -125,6 +125,12 @@ void Computer::lose_power(const Process* spared) {
   }
 }
 
+void Computer::set_link_mbps(double mbps) {
+  for (LinkDirection* lane : {&up, &down}) {
+    if (const std::optional<SpeedUp> change = lane->set_mbps(world_.now(), mbps)) world_.hasten(*change);
+  }
+}
+
 size_t Computer::cut_off(Partition partition) {
   partitions_.emplace(next_partition_, std::move(partition));
   return next_partition_++;

@@ -94,6 +94,8 @@ class Computer {
   void lose_power(const Process* spared = nullptr);
   void restore_power() { powered_ = true; }
 
+  void set_link_mbps(double mbps);  // each way, and for what TCP has already queued too; 0 lifts the cap
+
   size_t cut_off(Partition partition = {});  // returns what heal() takes
   size_t cut_off_from(const Computer& other, bool one_way = false);
   void heal(size_t partition) { partitions_.erase(partition); }

@@ -17,6 +17,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   bool belongs_to(const Process& process) const { return client_.process == &process || server_.process == &process; }
   void abandon(const Process& dead, bool tell_peer);
+  void hasten(const SpeedUp& change) {
+    for (End* end : {&client_, &server_}) end->incoming.hasten(change);
+  }
 
  private:
   class Handle;

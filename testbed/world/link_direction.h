@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <optional>
+#include <utility>
 
 #include "base/core/time.h"
 #include "testbed/world/loss_bursts.h"
@@ -18,6 +19,19 @@ struct Congestion {
   double loss = 0;         // of packets: a datagram vanishes, and a link retransmits
   double burst_loss = 0;   // the share of time in which every packet vanishes,
   Duration burst{};        // for this long at a time
+};
+
+class LinkDirection;
+
+// A lane has become faster, so what waits in its queue comes through sooner.
+struct SpeedUp {
+  const LinkDirection* lane = nullptr;
+  TrueTime at{};
+  double share_of_wait = 0;
+
+  void hasten(const LinkDirection& crossed, TrueTime& through) const {
+    if (&crossed == lane && through > at) through = at + from_seconds(to_seconds(through - at) * share_of_wait);
+  }
 };
 
 // One direction of a computer's network cable. A packet crosses the sender's `up` and then the receiver's `down`.
@@ -53,6 +67,15 @@ class LinkDirection {
     if (!capped()) return now;
     free_at_ = std::max(free_at_, now) + Duration(static_cast<int64_t>(static_cast<double>(bytes) * 8e3 / mbps));
     return free_at_;
+  }
+
+  // Empty unless that shortens a queue.
+  std::optional<SpeedUp> set_mbps(TrueTime now, double cap) {
+    const double before = std::exchange(mbps, cap);
+    if (before == 0 || free_at_ <= now || (capped() && cap <= before)) return std::nullopt;
+    const SpeedUp change{this, now, capped() ? before / cap : 0};
+    change.hasten(*this, free_at_);
+    return change;
   }
 
   Duration draw_delay(Scheduler& scheduler, bool datagram) const {

@@ -56,6 +56,9 @@ class Stream : private TcpFlow::Ends {
   // The writer died: what it had not handed to the kernel is lost, and after a power loss so is what the kernel had.
   void truncate(bool kernel_survives);
   void stop();
+  void hasten(const SpeedUp& change) {
+    if (flow_) flow_->hasten(change);
+  }
 
   // Takes the next whole message. Its body is valid until the next call.
   bool read(Message& message);

@@ -158,9 +158,32 @@ void TcpFlow::cross_path(Burst& burst) {
   const TrueTime departs = from_.up.pass(now, size);
   // The kernel keeps two bursts in its own card's queue.
   if (!from_.up.queue_limit) next_send_ = std::max(next_send_, std::exchange(last_departure_, departs));
-  const TrueTime through = std::max(departs, to_.down.pass(now, size));
   const Duration delay = from_.up.draw_delay(scheduler_, false) + to_.down.draw_delay(scheduler_, false);
-  burst.arrives = last_arrival_ = std::max(last_arrival_, through + delay);
+  burst.passage = {departs, to_.down.pass(now, size), delay};
+  burst.arrives = last_arrival_ = std::max(last_arrival_, burst.passage.end());
+}
+
+void TcpFlow::hasten(const SpeedUp& change) {
+  if (change.lane == &to_.up || change.lane == &from_.down) {
+    for (Ack& ack : acks_) {
+      change.hasten(to_.up, ack.passage.through_up);
+      change.hasten(from_.down, ack.passage.through_down);
+    }
+    if (!acks_.empty()) take_ack_.schedule(acks_.front().passage.end());
+  }
+  if (change.lane != &from_.up && change.lane != &to_.down) return;
+  last_arrival_ = change.at;
+  for (uint64_t number = next_to_arrive_; number < first_burst_ + bursts_.size(); ++number) {
+    Burst& burst = bursts_[number - first_burst_];
+    change.hasten(from_.up, burst.passage.through_up);
+    change.hasten(to_.down, burst.passage.through_down);
+    burst.arrives = last_arrival_ = std::max(last_arrival_, burst.passage.end());
+  }
+  await_arrival();
+  if (from_.up.queue_limit) return;
+  change.hasten(from_.up, last_departure_);
+  change.hasten(from_.up, next_send_);
+  if (pace_.scheduled()) pace_.schedule(next_send_);
 }
 
 void TcpFlow::await_arrival() {
@@ -216,17 +239,17 @@ void TcpFlow::acknowledge() {
        to_.up.loses_packet(scheduler_) || from_.down.loses_packet(scheduler_);) {
     if (--left == 0) return;
   }
-  const TrueTime arrives = std::max(to_.up.pass(now, 0), from_.down.pass(now, 0)) +
-                           to_.up.draw_delay(scheduler_, false) + from_.down.draw_delay(scheduler_, false);
-  acks_.push_back({last_arrived_, in_order_end_, past_holes_.bytes(), arrives});
-  if (!take_ack_.scheduled()) take_ack_.schedule(acks_.front().arrives);
+  const Passage passage{to_.up.pass(now, 0), from_.down.pass(now, 0),
+                        to_.up.draw_delay(scheduler_, false) + from_.down.draw_delay(scheduler_, false)};
+  acks_.push_back({last_arrived_, in_order_end_, past_holes_.bytes(), passage});
+  if (!take_ack_.scheduled()) take_ack_.schedule(acks_.front().passage.end());
 }
 
 void TcpFlow::take_ack() {
   const bool advanced = acks_.front().in_order_end > last_ack_.in_order_end;
   last_ack_ = acks_.front();
   acks_.pop_front();
-  if (!acks_.empty()) take_ack_.schedule(acks_.front().arrives);
+  if (!acks_.empty()) take_ack_.schedule(acks_.front().passage.end());
   const AckSample sample = settle_up_to(last_ack_.burst);
   lost_.drop_before(last_ack_.in_order_end);
   note_round_trip(sample.round_trip);

@@ -32,15 +32,24 @@ class TcpFlow {
   void restart_congestion_control(bool bbr);  // or else CUBIC, which stands for Reno too
   void on_read();                             // the receiver has emptied its socket,
   void acknowledge();                         // or is sending something of its own
+  void hasten(const SpeedUp& change);
   bool idle() const { return bursts_.empty() && lost_.empty(); }
   void add_to(LinkFacts& facts) const;
 
  private:
+  struct Passage {
+    TrueTime through_up{};
+    TrueTime through_down{};
+    Duration delay{};
+
+    TrueTime end() const { return std::max(through_up, through_down) + delay; }
+  };
   struct Burst {
     ByteRange bytes;
     uint64_t kept_end = 0;  // the rest is lost
     TrueTime sent{};
-    TrueTime arrives{};
+    Passage passage;
+    TrueTime arrives{};  // in order
     // For measuring the rate: where delivery stood as it left.
     double delivered = 0;
     TrueTime delivered_at{};
@@ -51,7 +60,7 @@ class TcpFlow {
     uint64_t burst = 0;
     uint64_t in_order_end = 0;
     uint64_t past_holes = 0;
-    TrueTime arrives{};
+    Passage passage;
   };
 
   ByteRange next_to_send();

@@ -90,6 +90,10 @@ std::vector<std::shared_ptr<Connection>> World::connections_of(const Process& pr
   return found;
 }
 
+void World::hasten(const SpeedUp& change) {
+  for (const auto& connection : connections_) connection->hasten(change);
+}
+
 Packet& World::new_packet() {
   if (spare_packets_.empty()) return *packets_.emplace_back(std::make_unique<Packet>(*this));
   Packet& packet = *spare_packets_.back();

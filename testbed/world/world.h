@@ -68,6 +68,7 @@ class World {
   void flush_after_turn(Stream& stream) { unflushed_.push_back(&stream); }
   void release_after_turn(std::shared_ptr<void> object) { released_.push_back(std::move(object)); }
   std::vector<std::shared_ptr<Connection>> connections_of(const Process& process) const;
+  void hasten(const SpeedUp& change);
   Packet& new_packet();
   void recycle(Packet& packet) { spare_packets_.push_back(&packet); }
 

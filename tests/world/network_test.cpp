@@ -96,6 +96,20 @@ TEST_F(Network, ACapAtEitherEndSetsTheRateAndProbesQueueBehindIt) {
   }
 }
 
+TEST_F(Network, WhatIsQueuedAtACapLeavesAtItsNewRate) {
+  for (Computer* capped : {&a, &b}) {
+    capped->set_link_mbps(0.01);
+    client.send(1, 5000);
+    world.run_for(100ms);
+    const TrueTime lifted = world.now();
+    const size_t before = server.times.size();
+    capped->set_link_mbps(100);
+    world.run_for(100ms);
+    ASSERT_EQ(server.times.size(), before + 1);
+    EXPECT_LT(server.times.back() - lifted, 50ms);
+  }
+}
+
 TEST_F(Network, APartitionIsSilentAndTheLinkRecovers) {
   b.cut_off();
   client.send(1);
