@@ -34,6 +34,11 @@ only that fact, and forgets the silent as the nodes do.
 to 4 s for a cause. The gap's reason picks between the camera's events and the output's, a node or the cluster is blamed only when nothing nearer
 fits, and what nothing explains becomes an event of its own, so no missed frame is dropped from the history.
 
+**What made-up reports did not show.** On real processes, with 48 cameras, a node paused for 4 s left four events: that it was down, and on waking that
+the conductor could not hear it, that its disk took 5 s to write, and that frames lacked copies. Those three are now left out for 5 s after a node's return. Cameras
+that were aligned but had yet to send were recorded as having stopped, and blamed for every output's wait for its first keyframe. And a Python subscriber that died of
+an exception said goodbye, since the interpreter forgets `sys.last_value` before it deletes what is left; an `atexit` hook now reads it.
+
 **What is not a goodbye.** `ffmpeg | framealign ingest` sees the same end of file whether ffmpeg was stopped or crashed, and `serve` the same
 broken pipe. A false alarm costs a click and a missed one costs a camera, so only a signal counts. A goodbye in the barrier's destructor was passed
 over for the same reason: a recorder that exits on a full disk runs it too, and so does a Python switcher on its way out with a traceback.

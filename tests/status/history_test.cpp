@@ -30,6 +30,9 @@ TEST_F(HistoryTest, AFreezeIsLaidAtTheNodeThatIsFoundDeadOnlyAfterwards) {
   show.dead_node = "node2";
   show.step(20);
   show.dead_node.clear();
+  show.nodes[1].store.commit_time = 20s;  // it was only paused
+  show.step();
+  show.nodes[1].store.commit_time = 4ms;
   const Overview overview = show.step(60);
   ASSERT_EQ(overview.incidents.size(), 1U);
   const Incident& incident = overview.incidents[0];

@@ -126,6 +126,10 @@ CameraStatus CameraBook::status_of(const Memory& memory, MachineTime now) {
   if (!camera.closed) {
     camera.state = state_of(report, memory.sending(now), camera.age.value_or(0ns));
     camera.reason = report.reason;
+    if (camera.state == CameraAirState::offline && !memory.last_frame && report.usual_age == 0ns) {
+      camera.state = CameraAirState::starting;
+      camera.reason = "waiting for its first frame";
+    }
     camera.genlock = report.genlock;
     camera.genlock_finding = report.genlock_finding;
     camera.holders = report.holders;

@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kSlowUplink = 100ms;
 constexpr Duration kLongBacklog = 3s;
+constexpr Duration kTimeToLock = 15s;
 constexpr Duration kSuddenFall = 300ms;
 constexpr const char* kOrDismiss = ", or dismiss this";
 
@@ -102,7 +103,7 @@ class MachineDiagnosis {
     const std::string words = is_new ? "its clock is not locked yet; give it a few seconds" : machine.clock.problem;
     Problem& problem =
         problems_.add_alike(without_digits(words), Severity::error, "clock", machine.label + ": " + words, {});
-    problem.is_routine = is_new;
+    problem.is_routine = is_new || machine.latest.uptime < kTimeToLock;
     takes_off_air(problem, cameras, CameraAirState::unsynced);
     takes_off_air(problem, cameras, CameraAirState::starting);
     explain(problem);

@@ -13,6 +13,12 @@ constexpr Duration kExplainsFor = 10s;
 constexpr Duration kWaitForACause = kOfflineAfter + 1s;
 constexpr size_t kMostHitsListed = 24;
 
+// As a node that was away shows for a moment when it returns. What lasts is recorded afterwards.
+bool follows_from_a_failure(const Problem& problem) {
+  const std::string& cause = problem.cause;
+  return cause == "slow_disk" || cause == "node_cut_off" || cause == "single_copies" || cause == "election";
+}
+
 void keep_worst(Hit& hit, const Hit& other) {
   hit = {other.output, std::max(hit.frames, other.frames), std::max(hit.freeze, other.freeze)};
 }
@@ -24,11 +30,15 @@ void History::record(const Overview& overview) {
   if (!show_began_ || overview.nodes_answering() == 0) return;
   std::map<std::string_view, const CameraStatus*> cameras;
   for (const CameraStatus& camera : overview.cameras) cameras[camera.name] = &camera;
+  const bool after_a_failure = std::ranges::any_of(entries_, [&](const Entry& entry) {
+    return entry.incident.cause == "node_down" && overview.time_of_day - entry.incident.until < kSameIncidentWithin;
+  });
   for (const auto* problems : {&overview.problems, &overview.restarts}) {
     for (const Problem& problem : *problems) {
       // Without a majority, it may be this observer that is cut off, and the rest only seems to have gone.
       const bool is_sure = overview.majority_answers() || problem.cause == "no_majority";
-      if (is_sure && !problem.is_routine) record(problem, overview, cameras);
+      if (is_sure && !problem.is_routine && !(after_a_failure && follows_from_a_failure(problem)))
+        record(problem, overview, cameras);
     }
   }
   for (const OutputStatus& output : overview.outputs) {

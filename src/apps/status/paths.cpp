@@ -47,6 +47,9 @@ class PathCheck {
     for (size_t place = 0; place < overview_.outputs.size(); ++place) {
       const OutputStatus& output = overview_.outputs[place];
       if (!output.online) continue;
+      if (!output.cameras_with(Supply::shed).empty()) {
+        finding_.reasons.push_back(fmt::format("the path of {} is too small for all its cameras", output.label));
+      }
       judge(output, output.report.complete ? Duration::max() : output.report.delay - slowest_at_[place],
             "mend the path, or give it a longer delay");
     }
