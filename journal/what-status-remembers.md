@@ -48,8 +48,16 @@ node: 1,080 a figure at ten times Kestrel, where one for each reported link woul
 since a scrape every 15 s would miss a one-second queue fourteen times in fifteen.
 
 **`check` sends no traffic of its own.** It runs with the show connected, minutes before air, and a probe that found a link's size would fill the link. The cost
-is that it sees a link that is too small, but not one that is nearly so. Its rule for loss is a model, not a measurement: enough resends for all but one
-packet in a million, at a round trip and 50 ms each. That asks 700 ms for 5% loss at 100 ms, and 850 for 10%.
+is that it sees a link that is too small, but not one that is nearly so. Its rule for loss is a model. The first allowed a round trip and 50 ms for each resend that all but one packet in a million need. That
+was far too kind to long paths, where the sender also needs round trips to regain its speed, so the round trips are now a fixed seven. It was fitted to
+these same measurements, and is still a fifth short in two of them. In milliseconds, as measured / first rule / now:
+
+| Round trip | 0.1% loss | 1% | 5% |
+| --- | --- | --- | --- |
+| 1 ms | 40 / 52 / 57 | 40 / 103 / 107 | 250 / 205 / 207 |
+| 20 ms | 120 / 90 / 190 | 120 / 160 / 240 | 200 / 300 / 340 |
+| 60 ms | 400 / 170 / 470 | 500 / 280 / 520 | 800 / 500 / 620 |
+| 100 ms | 800 / 250 / 750 | 800 / 400 / 800 | 1000 / 700 / 900 |
 
 **A function, not a field, in C.** `fa_subscriber_options` has four bytes of padding where a priority would fit without changing its size. A program
 compiled earlier need not have zeroed them. `fa_set_priority` also lets an output rise when it goes on air.

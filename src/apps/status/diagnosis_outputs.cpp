@@ -134,8 +134,7 @@ class OutputDiagnosis {
 
   void examine_shedding(const OutputStatus& output, const std::vector<std::string>& shed) {
     if (const std::vector<std::string> nodes = full_nodes_of(output); !nodes.empty()) {
-      if (shed.empty()) return void(squeezed_lately_.push_back(output.label));
-      squeezed_.push_back(output.label);
+      (shed.empty() ? squeezed_lately_ : squeezed_).push_back(output.label);
       squeezed_cameras_ += shed.size();
       squeezing_.insert(nodes.begin(), nodes.end());
       return;

@@ -15,6 +15,7 @@ constexpr double kTolerableLoss = 1e-6;
 constexpr double kLeastLoss = 1e-4;
 constexpr double kMostLoss = 0.9;
 constexpr Duration kTimeToNoticeALoss = 50ms;  // the next frame or credit reveals it
+constexpr int kRoundTripsToRecover = 6;        // fitted to the table in docs/networks.md
 constexpr size_t kMostReasons = 12;
 
 double loss_of(const LinkReport& link) { return link.loss_ppm * 1e-6; }
@@ -110,7 +111,7 @@ Duration time_for_repairs(const LinkReport& link) {
   const double loss = std::min(loss_of(link), kMostLoss);
   if (loss < kLeastLoss) return 0ns;
   const auto resends = static_cast<int64_t>(std::ceil(std::log(kTolerableLoss) / std::log(loss) - 1.001));
-  return resends * (std::min<Duration>(link.round_trip, 1min) + kTimeToNoticeALoss);
+  return resends * kTimeToNoticeALoss + kRoundTripsToRecover * std::min<Duration>(link.round_trip, 1min);
 }
 
 // A queue that repairs explain is not counted twice.
