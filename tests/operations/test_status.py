@@ -7,6 +7,7 @@ from typing import Any
 
 from cluster import Cluster, wait_until
 
+FFMPEG = "ffmpeg -v quiet -nostdin -re -f lavfi -i testsrc=160x90:30 -c:v libx264 -tune zerolatency -g 15 -f mpegts -"
 FAILING_PROGRAM = """
 import framealign
 subscriber = framealign.Subscriber("cam-0", name="script", priority=3)
@@ -85,6 +86,33 @@ class StatusTest(unittest.TestCase):
         self.cluster.agent.terminate()
         wait_until(lambda: not self.cluster.status()["machines"][0]["online"], "the agent has ended")
         self.assertEqual(self.problems("vanished", "no_frames", "unknown_camera"), [])
+
+    def test_only_a_signal_ends_ingest_or_serve_on_purpose(self) -> None:
+        cluster = self.cluster
+        encoders, ingests, servers = {}, {}, {}
+        for name in ("crashed", "stopped"):
+            encoders[name] = cluster.start(*FFMPEG.split(), stdout=subprocess.PIPE)
+            ingests[name] = self.enterContext(subprocess.Popen(
+                [cluster.program, "ingest", name, "--declared-delay-ms", "50"], stdin=encoders[name].stdout,
+                env=cluster.environment))
+            self.addCleanup(ingests[name].kill)
+            servers[name] = cluster.start(cluster.program, "serve", name, "cam-0", "--name", f"{name}-feed",
+                                          "--priority", "7", "--importance", "cam-0=1", stdout=subprocess.DEVNULL)
+
+        def cameras() -> dict[str, Any]:
+            return {camera["name"]: camera for camera in cluster.status()["cameras"]}
+
+        wait_until(lambda: all(cameras().get(name, {}).get("watchers") for name in ingests), "both are served")
+        self.assertEqual((cameras()["stopped"]["codec"], self.output("stopped-feed")["priority"]), ("H.264", 7))
+        self.assertEqual(self.problems("unknown_camera"), [])
+        encoders["crashed"].kill()
+        servers["crashed"].kill()
+        ingests["stopped"].terminate()
+        servers["stopped"].terminate()
+        wait_until(lambda: self.problems("vanished") and not self.output("stopped-feed")["online"], "the feeds end")
+        wait_until(lambda: [cameras()[name]["state"] for name in ingests] == ["offline", "stopped"], "the cameras end")
+        self.assertEqual([text.split()[0] for text in self.problems("vanished", "no_frames")],
+                         ["crashed", "crashed-feed"])
 
 
 if __name__ == "__main__":

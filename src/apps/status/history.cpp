@@ -121,6 +121,7 @@ History::Entry* History::cause_of(const Missed& missed, const GapTotal& gap, con
   entry.subject = Subject::camera;
   entry.concerns.emplace(Subject::camera, gap.camera);
   std::vector<std::string> names;
+  names.reserve(entry.concerns.size());
   for (const auto& [subject, name] : entry.concerns) names.push_back(name);
   entry.incident.cause = "missed_frames";
   entry.incident.what = fmt::format("frames of {} were missed as {}", some_of(names), name_of(gap.reason));

@@ -113,6 +113,7 @@ std::vector<LinkRow> links_of(const Overview& overview) {
 
 std::string hits_of(const Incident& incident) {
   std::vector<std::string> hits;
+  hits.reserve(incident.hits.size());
   for (const Hit& hit : incident.hits) {
     hits.push_back(hit.frames == 0 ? hit.output
                                    : fmt::format("{} ({} frames{})", hit.output, hit.frames,
