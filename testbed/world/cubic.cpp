@@ -20,7 +20,8 @@ class Cubic final : public CongestionControl {
   Cubic(Scheduler& scheduler, TcpState& tcp) : scheduler_(scheduler), tcp_(tcp) {}
 
   void on_ack(const AckSample& sample) override {
-    if (!sample.window_limited) return;
+    window_limited_ = sample.window_limited;
+    if (!window_limited_) return;
     if (tcp_.window < threshold_) {
       tcp_.window = std::min(tcp_.window + sample.acked, threshold_);
     } else if (!tcp_.recovering) {
@@ -51,6 +52,7 @@ class Cubic final : public CongestionControl {
     tcp_.window = std::max(least, tcp_.window / std::exp2(static_cast<double>(idle / retransmit_wait)));
   }
 
+  bool starting_up() const override { return std::isinf(threshold_) && window_limited_; }
   double pacing_rate() const override { return 0; }
 
  private:
@@ -71,6 +73,7 @@ class Cubic final : public CongestionControl {
   TcpState& tcp_;
   double threshold_ = std::numeric_limits<double>::infinity();  // of slow start
   std::pair<double, double> before_loss_{tcp_.window, threshold_};  // it may take over in the middle of a recovery
+  bool window_limited_ = true;
   double peak_ = 0;
   double seconds_to_peak_ = 0;
   double reno_window_ = 0;

@@ -26,6 +26,8 @@ LinkFacts read_tcp_facts(int socket) {
   const uint64_t sent_once = info.tcpi_bytes_sent - info.tcpi_bytes_retrans;
   const uint64_t past_a_hole = uint64_t{info.tcpi_sacked} * info.tcpi_snd_mss;
   const uint64_t delivered = std::min<uint64_t>(sent_once, info.tcpi_bytes_acked + past_a_hole);
+  constexpr uint32_t kNoLimitFound = 0x7fffffff;
+  const bool in_slow_start = info.tcpi_snd_ssthresh >= kNoLimitFound && info.tcpi_unacked >= info.tcpi_snd_cwnd * 9 / 10;
   return {.unsent_bytes = info.tcpi_notsent_bytes,
           .in_flight_bytes = sent_once - delivered,
           .delivered_bytes = delivered,
@@ -33,7 +35,7 @@ LinkFacts read_tcp_facts(int socket) {
           .packets_resent = info.tcpi_total_retrans,
           .round_trip = std::chrono::microseconds(info.tcpi_rtt),
           .least_round_trip = std::chrono::microseconds(std::min(info.tcpi_min_rtt, info.tcpi_rtt)),
-          .speeding_up = info.tcpi_notsent_bytes > 0 && bbr_is_starting_up(socket),
+          .speeding_up = info.tcpi_notsent_bytes > 0 && (in_slow_start || bbr_is_starting_up(socket)),
           .silence = std::chrono::milliseconds(info.tcpi_last_data_recv)};
 }
 
