@@ -71,7 +71,7 @@ class Cubic final : public CongestionControl {
 
   Scheduler& scheduler_;
   TcpState& tcp_;
-  double threshold_ = std::numeric_limits<double>::infinity();  // of slow start
+  double threshold_ = std::numeric_limits<double>::infinity();      // of slow start
   std::pair<double, double> before_loss_{tcp_.window, threshold_};  // it may take over in the middle of a recovery
   bool window_limited_ = true;
   double peak_ = 0;

@@ -72,25 +72,23 @@ outputs = [{}]
   EXPECT_GT(8 * mean(sorted_mbps_out(outcome)), 2 * 400);
 }
 
-// With 100 ms on the way, one connection's window carries about 330 Mbps.
+// With a round trip of 100 ms, one connection's window carries about 330 Mbps.
 TEST(Load, AnOutputWiderThanOneConnectionToEachNodeGetsWholeGroups) {
   const Outcome outcome = held_run(R"(
 duration_s = 8
 machines = [{count = 45}]
-outputs = [{}]
-events = [{at_s = 1, do = "congest", target = "node:all", direction = "down", floor_ms = 100, clean_share = 1}]
+outputs = [{rtt_ms = 100}]
 )");
   EXPECT_EQ(outcome.verdict.figures.delivered.fraction(), 1);
 }
 
-// With 200 ms it carries about 170 Mbps: a third of this output, but not half.
+// That is a third of this output, but not half.
 TEST(Load, AnOutputsConnectionsHaveRoomForAFailedNodesShare) {
   const Outcome outcome = held_run(R"(
 duration_s = 10
-machines = [{count = 12}]
-outputs = [{count = 2}]
-events = [{at_s = 1, do = "congest", target = "node:all", direction = "down", floor_ms = 200, clean_share = 1},
-          {at_s = 4, do = "power_loss", target = "node:1"}]
+machines = [{count = 24}]
+outputs = [{count = 2, rtt_ms = 100}]
+events = [{at_s = 4, do = "power_loss", target = "node:1"}]
 )");
   EXPECT_EQ(outcome.verdict.figures.delivered.fraction(), 1);
 }

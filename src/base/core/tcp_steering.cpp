@@ -59,16 +59,19 @@ bool TcpSteering::loses_packets(const LinkFacts& facts, MachineTime now) {
 // If Reno's larger window only lengthens the round trip, the queue on the path is this link's own, and BBR was right.
 TcpSteering::Order TcpSteering::review_longer_path(const LinkFacts& facts, MachineTime now) {
   if (reno_round_trip_) {
-    if (facts.round_trip < 2 * *reno_round_trip_) return Order::none;
+    // The smoothed round trip takes a while to reach the path's new one.
+    if (now < reno_since_ + kLeastSpacing) reno_round_trip_ = facts.round_trip;
+    if (!needs_bbr_ || facts.round_trip < 2 * *reno_round_trip_) return Order::none;
     reno_round_trip_.reset();
     next_reno_ = now + kRenoSpacing;
     restarted_at_ = now;
-    needs_bbr_ = true;
     return Order::restart_bbr;
   }
   if (!queued_since_ || now - *queued_since_ <= kLeastSpacing + facts.round_trip || now < next_reno_)
     return Order::none;
+  if (!needs_bbr_ && facts.speeding_up) return Order::none;
   reno_round_trip_ = facts.round_trip;
+  reno_since_ = now;
   return Order::use_reno;
 }
 

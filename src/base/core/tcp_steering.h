@@ -35,6 +35,7 @@ class TcpSteering {
   std::optional<MachineTime> queued_since_;
   Duration patience_{};
   std::optional<Duration> reno_round_trip_;  // as Reno took over
+  MachineTime reno_since_;
   MachineTime next_reno_ = MachineTime::min();
 };
 

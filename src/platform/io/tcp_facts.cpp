@@ -27,7 +27,8 @@ LinkFacts read_tcp_facts(int socket) {
   const uint64_t past_a_hole = uint64_t{info.tcpi_sacked} * info.tcpi_snd_mss;
   const uint64_t delivered = std::min<uint64_t>(sent_once, info.tcpi_bytes_acked + past_a_hole);
   constexpr uint32_t kNoLimitFound = 0x7fffffff;
-  const bool in_slow_start = info.tcpi_snd_ssthresh >= kNoLimitFound && info.tcpi_unacked >= info.tcpi_snd_cwnd * 9 / 10;
+  const bool in_slow_start =
+      info.tcpi_snd_ssthresh >= kNoLimitFound && info.tcpi_unacked >= info.tcpi_snd_cwnd * 9 / 10;
   return {.unsent_bytes = info.tcpi_notsent_bytes,
           .in_flight_bytes = sent_once - delivered,
           .delivered_bytes = delivered,
