@@ -3,15 +3,11 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/core/limits.h"
-
 namespace framealign {
 namespace {
 
 constexpr Duration kReviewInterval = 30ms;
 constexpr Duration kNearPath = 3ms;  // on which BBR speeds up soon enough by itself
-constexpr uint64_t kLossesThatMatter = 5;
-constexpr Duration kLossInterval = 1s;
 constexpr size_t kQueueBytes = 8 << 10;
 constexpr Duration kFirstPatience = 50ms;
 constexpr Duration kLeastSpacing = 200ms;
@@ -31,10 +27,8 @@ TcpSteering::Order TcpSteering::review(const LinkFacts& facts, MachineTime now) 
     queued_since_ = now;
     patience_ = kFirstPatience;
   }
-  needs_bbr_ = needs_bbr_ || facts.least_round_trip > kFarPath || loses_packets(facts, now);
   const bool longer_path = facts.round_trip > 3 * facts.least_round_trip + kUsualWaits;
-  if (longer_path && (restarted_at_ || !needs_bbr_)) return review_longer_path(facts, now);
-  if (!needs_bbr_) return Order::none;
+  if (longer_path && restarted_at_) return review_longer_path(facts, now);
   if (std::exchange(reno_round_trip_, std::nullopt)) restarted_at_.reset();
   const Duration run = restarted_at_ ? now - *restarted_at_ : Duration::max();
   const bool held_back = !facts.speeding_up && facts.least_round_trip >= kNearPath && queued_since_ &&
@@ -47,21 +41,12 @@ TcpSteering::Order TcpSteering::review(const LinkFacts& facts, MachineTime now) 
   return Order::restart_bbr;
 }
 
-bool TcpSteering::loses_packets(const LinkFacts& facts, MachineTime now) {
-  if (facts.packets_resent >= resent_before_ + kLossesThatMatter) return true;
-  if (now > counting_since_ + kLossInterval) {
-    counting_since_ = now;
-    resent_before_ = facts.packets_resent;
-  }
-  return false;
-}
-
 // If Reno's larger window only lengthens the round trip, the queue on the path is this link's own, and BBR was right.
 TcpSteering::Order TcpSteering::review_longer_path(const LinkFacts& facts, MachineTime now) {
   if (reno_round_trip_) {
     // The smoothed round trip takes a while to reach the path's new one.
     if (now < reno_since_ + kLeastSpacing) reno_round_trip_ = facts.round_trip;
-    if (!needs_bbr_ || facts.round_trip < 2 * *reno_round_trip_) return Order::none;
+    if (facts.round_trip < 2 * *reno_round_trip_) return Order::none;
     reno_round_trip_.reset();
     next_reno_ = now + kRenoSpacing;
     restarted_at_ = now;
@@ -69,7 +54,6 @@ TcpSteering::Order TcpSteering::review_longer_path(const LinkFacts& facts, Machi
   }
   if (!queued_since_ || now - *queued_since_ <= kLeastSpacing + facts.round_trip || now < next_reno_)
     return Order::none;
-  if (!needs_bbr_ && facts.speeding_up) return Order::none;
   reno_round_trip_ = facts.round_trip;
   reno_since_ = now;
   return Order::use_reno;

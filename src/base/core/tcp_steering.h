@@ -8,8 +8,6 @@ namespace framealign {
 
 // Keeps one socket's congestion control from guessing wrong about a live show.
 //
-// A near path that loses nothing keeps CUBIC, which costs less CPU and does not mind a queue. Any other gets BBR.
-//
 // BBR ignores random loss, but it believes that a path carries only a little more than it lately did, and so would
 // take seconds to pick up a dead node's share. Begun afresh, it doubles its rate each round trip.
 //
@@ -24,12 +22,8 @@ class TcpSteering {
   Order review(const LinkFacts& facts, MachineTime now);
 
  private:
-  bool loses_packets(const LinkFacts& facts, MachineTime now);
   Order review_longer_path(const LinkFacts& facts, MachineTime now);
 
-  bool needs_bbr_ = false;
-  uint64_t resent_before_ = 0;
-  MachineTime counting_since_ = MachineTime::min();
   MachineTime next_review_ = MachineTime::min();
   std::optional<MachineTime> restarted_at_;
   std::optional<MachineTime> queued_since_;
