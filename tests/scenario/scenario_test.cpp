@@ -58,6 +58,7 @@ pick = "uniform"
 delay_ms = "auto"
 start_s = [1, 2]
 repick_every_s = [2, 3]
+priority = -3
 both_holders = true
 [[outputs]]
 cameras = "all"
@@ -85,7 +86,7 @@ TEST(Scenario, ReadsEveryKey) {
   EXPECT_EQ(scenario->outputs.at(1).link_mbps, 50);
   EXPECT_EQ(scenario->outputs.at(1).cable.loss, 0.01);
   EXPECT_EQ(scenario->outputs.at(0),
-            (OutputBlock{"wall", 2, 4, Pick::uniform, OutputMode::live, 1400, true, {1, 2}, 0, {{2, 3}}, true}));
+            (OutputBlock{"wall", 2, 4, Pick::uniform, OutputMode::live, 1400, true, {1, 2}, 0, {{2, 3}}, -3, true}));
   EXPECT_EQ(scenario->outputs.at(1).delay_ms, 150.5);
   EXPECT_EQ(scenario->events.at(0).disk, DiskFate::corrupt);
   EXPECT_EQ(scenario->events.at(1).target, (Target{TargetKind::machine, Selection::numbers, 0, 1}));
