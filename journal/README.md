@@ -44,6 +44,7 @@ One entry for each decision: the problem, the options with their numbers, and wh
 | [Full links](full-links.md) | Pass over a full link only for one with room, or second copies keep every queue full |
 | [Failover on lossy paths](lossy-paths.md) | A second connection for live outputs, and cameras leave a queued link early |
 | [Spreading load](spreading-load.md) | Outputs move cameras by chance to quieter holders, and hot cameras get mirrors |
+| [Silence needs proof](silence-needs-proof.md) | Across eras and lost runs, frames are named until shown to be outside a subscription |
 | [Whose fault a gap is](whose-fault-a-gap-is.md) | Stores say how old each frame was on arrival |
 | [When a recorder stops waiting](when-a-recorder-stops-waiting.md) | By the agent's word on what is still to come, and by the history |
 | [A client that stalls](a-client-that-stalls.md) | Keep only its cursor, as a failover does |

@@ -40,3 +40,13 @@ hear: one far down the ranking, or one whose notice is behind a queue while anot
 The checker used to excuse a frame with neither release nor gap if the output was cut off for good. Without that, 6 of 3,500 seeds failed,
 mostly because the output closed without ever hearing of the run. It cannot name an id that it does not know, so its last group now has a
 gap of run 0: any later runs. Its reason is checked like any other, so a healthy output cannot hide behind it.
+
+## What a lapse may not claim
+
+Later sweeps found the lapse claiming too much, and once too little. It no longer takes the whole rest of a run that ended long after it,
+or the time between two absences. It takes nothing from a slow encoder: a stall's frames get younger by a period each, and a slow
+encoder's stay old, which tells the two apart within 200 ms. While it is open, it does take a frame that left its encoder in time but is
+heard of only from a store that got it late. The frames far down the ranking were no matter of blame at all: an agent that wakes sends first to
+the stores that owed it no answer, so a live output now asks every member after about half a second of silence, not 2 s.
+
+Still unknowable: an output that is cut off before a slow encoder's first frame cannot tell which frames were due before the cut.

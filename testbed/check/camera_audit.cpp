@@ -67,6 +67,10 @@ void CameraAudit::on_frame(uint64_t place) {
 
 void CameraAudit::on_gap(const OutputRow& row) {
   const bool later_runs = row.run == OutputRow::kLaterRuns;
+  if (later_runs && row.reason == GapReason::lost) {
+    lost_runs_named_at_ = output_.received;
+    return;
+  }
   const FrameRanges::Range gap{
       {later_runs ? last_run_ + 1 : row.run, row.seq}, {later_runs ? UINT64_MAX : row.run, row.last_seq}, row.reason};
   last_run_ = std::max(last_run_, row.run);
@@ -124,7 +128,7 @@ bool CameraAudit::all_accounted_for() {
     const bool awaited =
         place <= next_ + ledger_.info().b_frames && fact.name.seq > fact.index && last_released_ > fact.index;
     const bool owed = (awaited && subscribed()) || (fact.saved && subscription_of(fact) != nullptr);
-    if (owed && gaps_.find(fact.name) == nullptr) return false;
+    if (owed && gap_of(fact) == nullptr) return false;
   }
   return !asked_to_add;
 }
@@ -267,9 +271,10 @@ std::string_view CameraAudit::objection_to(GapReason reason, const Fact& fact, c
     case GapReason::late:
     case GapReason::source_ended: {
       // An early acknowledgement proves that the frame reached a node in time, whatever befell the output.
-      const Duration margin = camera.b_frames * ledger_.period() + kTimelyMargin + findings_.reference_error;
-      return unless(!saved_whole || fact.saved_at + margin > due || !camera.can_lock || nodes_were_out,
-                    "it was saved well before it was due");
+      const Duration margin = kTimelyMargin + findings_.reference_error;
+      return unless(
+          !saved_whole || ledger_.bundle_saved_at(debt.place) + margin > due || !camera.can_lock || nodes_were_out,
+          "it was saved well before it was due");
     }
     case GapReason::slow_output:
       // With two nodes out of reach, an output cannot tell their fault from its own link's.
@@ -313,7 +318,8 @@ void CameraAudit::note_freeze(TrueTime until) {
 // Says whether the account is closed.
 bool CameraAudit::close_debt(const Debt& debt, bool overdue) {
   const Fact& fact = ledger_.at(debt.place);
-  const FrameRanges::Range* gap = gaps_.find(fact.name);
+  // A run that nobody had heard of may yet turn up, and get a gap of its own.
+  const FrameRanges::Range* gap = overdue ? gap_of(fact) : gaps_.find(fact.name);
   const bool undecided = ledger_.may_yet_be_saved(fact);
   if (!overdue && (gap == nullptr ? fact.saved || undecided : debt.owed_to_recorder && undecided)) return false;
 
@@ -375,6 +381,16 @@ bool CameraAudit::recorder_excused(const Fact& fact, const Debt& debt, const Fra
   return unsynced && ledger_.clock_in_doubt(at_source);
 }
 
+const FrameRanges::Range* CameraAudit::gap_of(const Fact& fact) const {
+  static constexpr FrameRanges::Range kLostRun{.reason = GapReason::lost};
+  if (const FrameRanges::Range* gap = gaps_.find(fact.name)) return gap;
+  const FrameName first{fact.name.run, 0};
+  const FrameName last{fact.name.run, UINT64_MAX};
+  const bool unheard_of =
+      gaps_.first_overlap(first, last) == nullptr && released_.first_overlap(first, last) == nullptr;
+  return unheard_of && fact.captured < lost_runs_named_at_ ? &kLostRun : nullptr;
+}
+
 std::string CameraAudit::describe(const Fact& fact) const {
   return fmt::format("output {} camera {} (machine {}): run {} seq {}, captured at {:.4f} s,", output_.index,
                      ledger_.camera(), ledger_.info().machine, fact.name.run, fact.name.seq,
@@ -382,7 +398,7 @@ std::string CameraAudit::describe(const Fact& fact) const {
 }
 
 std::string CameraAudit::describe_gap(const Fact& fact) const {
-  const FrameRanges::Range* gap = gaps_.find(fact.name);
+  const FrameRanges::Range* gap = gap_of(fact);
   return gap != nullptr ? fmt::format("a gap ({})", name_of(gap->reason)) : "no gap";
 }
 

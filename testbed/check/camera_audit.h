@@ -74,6 +74,7 @@ class CameraAudit {
   bool close_debt(const Debt& debt, bool overdue);
   bool beyond_reach(const Fact& fact, TrueTime until, Duration outage) const;
   bool recorder_excused(const Fact& fact, const Debt& debt, const FrameRanges::Range* gap) const;
+  const FrameRanges::Range* gap_of(const Fact& fact) const;
   std::string describe(const Fact& fact) const;
   std::string describe_gap(const Fact& fact) const;
 
@@ -87,6 +88,7 @@ class CameraAudit {
   RunId last_run_ = 0;  // released or named
   FrameRanges released_;
   FrameRanges gaps_;
+  TrueTime lost_runs_named_at_ = TrueTime::min();  // by a gap for those that the output never heard of
   std::deque<Debt> debts_;
   uint64_t last_missing_ = UINT64_MAX - 1;
   Spans late_marks_;

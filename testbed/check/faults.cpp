@@ -202,6 +202,7 @@ void Faults::rebuild_output(uint32_t index) {
     const bool carries_on = NarrowLink::narrows(info.event.kind) && faults.link.add(info, traffic, kOutputRecovery);
     if (!carries_on) faults.trouble.add(span_of(info, kOutputRecovery));
     if (info.event.kind == EventKind::pause && !info.event.gateway) faults.pause_starts.add({info.from, info.from});
+    if (is_death(info.event.kind) && info.until != kNever) faults.restarts.add(span_of(info, kOutputRecovery));
     if (is_death(info.event.kind) && info.until == kNever) faults.dead_from = std::min(faults.dead_from, info.from);
   });
 }

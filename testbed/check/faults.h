@@ -33,6 +33,7 @@ struct OutputFaults {
   Spans trouble;
   NarrowLink link;
   Spans pause_starts;
+  Spans restarts;               // from its death until it has resumed
   TrueTime dead_from = kNever;  // killed, with no restart
 };
 

@@ -116,6 +116,18 @@ bool Ledger::bundle_may_be_broken(uint64_t place) const {
   return info_.b_frames > 0 && agent_died_soon_after(facts_[place - begin_]);
 }
 
+// The frames of a bundle all need its last one.
+TrueTime Ledger::bundle_saved_at(uint64_t place) const {
+  const Fact& fact = facts_[place - begin_];
+  TrueTime latest = fact.saved_at;
+  const uint64_t first = std::max(begin_ + info_.b_frames, place) - info_.b_frames;
+  for (uint64_t at = first; at <= place + info_.b_frames && at < begin_ + facts_.size(); ++at) {
+    const Fact& other = facts_[at - begin_];
+    if (other.needs_until == fact.needs_until) latest = std::max(latest, other.saved_at);
+  }
+  return latest;
+}
+
 bool Ledger::clock_in_doubt(Span span) const {
   return !info_.can_lock || info_.slow_link || machine_.trouble.overlaps(span) ||
          findings_.faults.cluster().trouble.overlaps(span) || findings_.faults.coasted_too_long(camera_, span);

@@ -63,6 +63,7 @@ class Ledger {
   bool all_saving_decided() const;
   bool agent_died_soon_after(const Fact& fact) const;
   bool bundle_may_be_broken(uint64_t place) const;  // a frame that is reordered with this one was not saved
+  TrueTime bundle_saved_at(uint64_t place) const;   // when the last of those was, if all were
   bool clock_in_doubt(Span span) const;
 
  private:

@@ -347,7 +347,7 @@ bool OutputJudge::drained() {
   const TrueTime now = findings_.now;
   if (state_.faults.dead_from <= now) return true;
   const std::optional<Span> trouble = state_.faults.trouble.first_overlap({now, now});
-  if (trouble && trouble->until != kNever) return false;
+  if ((trouble && trouble->until != kNever) || state_.faults.restarts.overlaps({now, now})) return false;
   if (now < findings_.run.start + state_.info.start + kTimeToSubscribe) return false;
   // A live output has had its chance once everything is past due, and close() names the rest.
   return state_.live() || std::ranges::all_of(tracks_, [](auto& entry) { return entry.second.all_accounted_for(); });

@@ -26,6 +26,8 @@ class OutputViewer final : public Viewer {
 
   void close() override {
     timer_->cancel();
+    // One that was paused as it restarted has yet to take up its cursor.
+    if (!output_ && !options_.cursor.empty()) std::ignore = subscribe();
     if (output_) {
       take_groups();
       ask(RowKind::asked_to_drop, cameras_);

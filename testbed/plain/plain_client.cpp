@@ -33,6 +33,7 @@ class PlainClient final : public Output, private Link::Handler {
       watch();  // the gateway will name the stale frames in gaps
       return nullptr;
     }
+    keeping_up_until_ = held.group.blind.empty() ? held.fit_until : MachineTime{};
     group_ = std::move(held.group);
     options_.cursor = std::move(held.cursor);
     held_.pop_front();
@@ -53,6 +54,10 @@ class PlainClient final : public Output, private Link::Handler {
       track.begin_lapse(cursor->last_instant);
       track.close(group_, state.progress.run);
       state = track.state();
+    }
+    // While groups keep coming, a run that we have not heard of has had no frame in time.
+    for (Gap& gap : group_.gaps) {
+      if (gap.run == Gap::kLaterRuns && live() && host_.now() < keeping_up_until_) gap.reason = GapReason::late;
     }
     cursor->last_instant = instant;
     options_.cursor = encode_cursor(*cursor);
@@ -231,6 +236,7 @@ class PlainClient final : public Output, private Link::Handler {
   }
 
   Host& host_;
+  MachineTime keeping_up_until_;
   OutputOptions options_;  // its cursor follows the groups given
   std::vector<Address> gateways_;
   MachineTime began_ = host_.now();

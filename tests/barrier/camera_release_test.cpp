@@ -62,9 +62,11 @@ class LiveTrack {
     track_->enter_era(instant_of(frame));
   }
 
-  void close() {
+  void set_delay(Duration delay) { rules_.due_at_age = delay; }
+
+  void close(bool recorder = false) {
     Group group{.instant = rules_.sealed + 1ns};
-    track_->close(group, kRun);
+    track_->close(group, kRun, recorder);
     note(group);
   }
 
@@ -384,6 +386,48 @@ TEST(CameraRelease, FramesFromBeforeADropAreNamedThoughTheirAgentWasInALaterEra)
     }
     live.close();
     EXPECT_EQ(live.story, output_follows ? "0 [1-3 late] " : "0 [1-end late] ");
+  }
+}
+
+TEST(CameraRelease, ARecorderThatStoodStillOwesNothingPastItsLastGroup) {
+  for (const bool recorder : {true, false}) {
+    LiveTrack live;
+    live.give(0, 4);
+    live.seal_before(4);
+    live.track().begin_lapse(instant_of(3));
+    live.close(recorder);
+    EXPECT_EQ(live.story, recorder ? "0 1 2 3 " : "0 1 2 3 [4-end slow_output] [0-end slow_output] ");
+  }
+}
+
+TEST(CameraRelease, ADroppedCameraStillOwesTheRunsThatAnEarlierAgentMayHaveSpooled) {
+  LiveTrack live;
+  live.give(0, 4);
+  live.give(0, 10, first_run_of(10), 20);
+  live.seal_before(24);
+  live.track().unsubscribe();
+  live.seal_before(26);
+  ASSERT_TRUE(live.track().owes_nothing());
+  EXPECT_EQ(live.gaps.back().run, Gap::kLaterRuns);
+  EXPECT_EQ(live.gaps.back().reason, GapReason::lost);
+}
+
+TEST(CameraRelease, ASlowEncodersFramesAreLateThroughALapse) {
+  for (const bool stalled : {false, true}) {
+    LiveTrack live;
+    live.set_delay(1s);
+    const auto give = [&](uint64_t index) {
+      EntryHeader header = header_at(index);
+      header.capture = header.instant;
+      header.age_us = 2'000'000 - (stalled ? static_cast<uint32_t>(header.seq) * 10'000 : 0);
+      live.give(header);
+    };
+    for (uint64_t index = 0; index < 40; ++index) give(index);
+    live.seal_before(40);
+    live.track().begin_lapse(instant_of(39));
+    live.seal_before(50);
+    live.close();
+    EXPECT_EQ(live.gaps.front().reason, stalled ? GapReason::slow_output : GapReason::late);
   }
 }
 

@@ -40,6 +40,7 @@ class Dawdler : public Link::Handler {
   void take(const GroupSeal& seal) {
     numbers.push_back(seal.number);
     for (const NamedGap& gap : seal.gaps) {
+      ASSERT_NE(gap.last_seq, UINT64_MAX);
       for (uint64_t seq = gap.first_seq; seq <= gap.last_seq; ++seq) ++mentions[gap.camera][seq];
       called_late += gap.reason == GapReason::late ? 1 : 0;
     }

@@ -82,7 +82,8 @@ std::string as_text(const Group& group, const View& view) {
   }
   for (const Gap& gap : group.gaps) {
     if (gap.run == Gap::kLaterRuns) {
-      text += fmt::format("{} gap: any later runs of {}, {}\n", start, gap.camera->name, name_of(gap.reason));
+      text += fmt::format("{} gap: any runs of {} that were not heard of, {}\n", start, gap.camera->name,
+                          name_of(gap.reason));
       continue;
     }
     text += fmt::format("{} gap: {}#{} to {}, {}\n", start, gap.camera->name, gap.first_seq,

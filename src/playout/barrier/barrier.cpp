@@ -84,6 +84,8 @@ class Barrier final : public Output, private Feeds::Observer {
       if (now->cluster.change.jumps && view().era < now->cluster.era) return nullptr;  // only its view tells its skip
       judge_again_if(rules_.order.note_present(now->cluster.estimate));
     }
+    rules_.present_era = now->cluster.era;
+    rules_.subscribing_era = subscribing_era(now->cluster.era);
     const Schedule::Next next = schedule_->next(*now);
     if (next.retry) ready_.set_no_later_than(*next.retry);
     if (!next.seal) return nullptr;
@@ -113,7 +115,7 @@ class Barrier final : public Output, private Feeds::Observer {
     begin_group(rules_.sealed + 1ns, rules_.sealed + 1ns + delay_, era_);
     for (Feed* feed : feeds_.active()) {
       follow_lapse(*feed, false, host_.now());
-      feed->track.close(group_, feed->supply.newest_run());
+      feed->track.close(group_, feed->supply.newest_run(), !live());
     }
     finish_group();
     say_goodbye();
@@ -184,6 +186,18 @@ class Barrier final : public Output, private Feeds::Observer {
 
  private:
   bool live() const { return options_.mode == OutputMode::live; }
+
+  // A recorder that has rewound past a jump goes by the time before it.
+  uint32_t subscribing_era(uint32_t present) const {
+    if (options_.start) return 0;
+    if (options_.rewind == 0ns) return present;
+    uint32_t reached = 0;
+    for (const Skip& skip : view().skips.items) {
+      if (rules_.sealed < skip.to) return reached;
+      reached = skip.era;
+    }
+    return present;
+  }
 
   Result<> resume(Cursor cursor) {
     next_group_ = cursor.next_group;
@@ -264,7 +278,6 @@ class Barrier final : public Output, private Feeds::Observer {
       if (closed_) return;
       if (const auto skip = clock_->measure_skip()) judge_again_if(rules_.order.learn({&*skip, 1}));
       const bool renew_credit = !to_add_.empty() || ticks_ % ticks_per_credit() == 0;
-      if (!options_.start) rules_.subscribing_era = now.cluster.era;
       add_waiting_cameras(now);
       schedule_->tick(now);
       if (renew_credit) {

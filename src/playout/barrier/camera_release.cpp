@@ -25,6 +25,11 @@ void CameraRelease::subscribe(ClusterTime from) {
   state_.drop_wanted = false;
   if (subscribed()) return;
   if (owes_nothing()) state_.lapse = {};
+  if (!owes_nothing() && state_.windows.back().to > from) {
+    state_.windows.back().to = from;
+    dropped_in_era_ = 0;
+  }
+  stretched_from_.reset();
   // The decoder of a camera that was dropped is gone, so its picture starts from a keyframe again.
   if (Progress& progress = state_.progress; rules_.instant_picture && owes_nothing() && !progress.ended) {
     state_.wound_back_from = std::max(state_.wound_back_from, {progress.run, progress.seq});
@@ -58,6 +63,7 @@ void CameraRelease::accept(Entry entry, std::optional<LeftOut> left_out) {
   if (position < state_.progress.next()) {
     note_run(position.run);
   } else if (hand_.empty() || hand_.back().entry.header.position() < position) {
+    follow_encoder(entry.header);
     if (hand_.size() < kMaxEntriesInHand) hand_.push_back({std::move(entry), has_payload, came_late, shed});
     if (outlook_ && !outlook_->release) outlook_.reset();
   } else if (const size_t place = in_hand_before(position); hand_[place].entry.header.position() != position) {
@@ -93,18 +99,43 @@ void CameraRelease::give_up_through(ClusterTime time) {
 void CameraRelease::enter_era(ClusterTime present) {
   std::vector<Window>& windows = state_.windows;
   if (!owes_nothing() && !subscribed()) {
-    windows.back().to = std::max(windows.back().to, present);
+    windows.back().to = std::max(stretched_from_.value_or(windows.back().to), present);
   } else if (!state_.announced && windows.size() > 1) {
     Window& dropped = windows[windows.size() - 2];
     dropped.to = std::max(dropped.to, present);
     windows.back().from = std::max(windows.back().from, dropped.to);
   }
   entered_era_at_ = present;
+  stretched_from_.reset();
   outlook_.reset();
 }
 
 // A machine that has not heard of a new era stamps its frames before every subscription that began in it.
 bool CameraRelease::may_be_subscribed_in(uint32_t era) const { return era < rules_.subscribing_era && !owes_nothing(); }
+
+// A frame that a later era has stamped, but not vouched for, may have been captured before its camera was dropped. That
+// era's present is surely after the drop, and so is the first frame that is vouched for.
+void CameraRelease::stretch_window_over(const EntryHeader& next, ClusterTime present) {
+  std::vector<Window>& windows = state_.windows;
+  const auto later = std::ranges::upper_bound(windows, next.instant, {}, &Window::from);
+  if (later == windows.begin() || std::prev(later)->open() || next.kind == EntryKind::end) return;
+  ClusterTime& to = std::prev(later)->to;
+  const ClusterTime before = to;
+  if (rules_.vouch_for(next)) {
+    if (later == windows.end() && stretched_from_ && next.instant >= *stretched_from_) {
+      to = std::min(to, next.instant);
+      stretched_from_.reset();
+    }
+  } else if (later != windows.end()) {
+    to = std::max(to, later->from);
+  } else if (next.era > dropped_in_era_) {
+    stretched_from_ = stretched_from_.value_or(to);
+    const bool era_is_known = next.era <= rules_.present_era;
+    to = std::max(to, era_is_known ? present : next.instant + kEncoderAllowance);
+    if (era_is_known) dropped_in_era_ = rules_.present_era;
+  }
+  if (to != before) outlook_.reset();
+}
 
 const CameraRelease::InHand* CameraRelease::next_entry(const Walk& walk, std::optional<Hole>& hole) const {
   hole.reset();
@@ -120,7 +151,14 @@ const CameraRelease::InHand* CameraRelease::next_entry(const Walk& walk, std::op
       reach += kEncoderAllowance;
     if (progress.run != 0 && progress.run != head.run && !progress.ended)
       reach = std::max(reach, progress.last_time + progress.rate.period());
-    hole = {start, head.bundle_time, reach, head.rate, start.index, head.era};
+    hole = {start,
+            head.bundle_time,
+            reach,
+            head.rate,
+            start.index,
+            head.era,
+            head.kind == EntryKind::end,
+            rules_.vouch_for(head)};
     return nullptr;
   }
   const size_t end = walk.at + head.bundle_size;
@@ -140,7 +178,9 @@ const CameraRelease::InHand* CameraRelease::next_entry(const Walk& walk, std::op
           head.bundle_time + head.bundle_size * head.rate.period(),
           head.rate,
           start.index,
-          head.era};
+          head.era,
+          false,
+          rules_.vouch_for(head)};
   return nullptr;
 }
 
@@ -212,6 +252,7 @@ CameraRelease::Verdict CameraRelease::judge(const Walk& walk, const InHand& item
     const GapReason reason = reason_for_missing(header);
     return {Fate::gap, reason == GapReason::slow_output || !item.came_late ? GapReason::shed : reason};
   }
+  if (!window->open() && !admits_era(walk, header)) return {Fate::gap, GapReason::unsynced};
   if (item.came_late || !window->open()) return {Fate::gap, reason_for_missing(header)};
   if (!admits_era(walk, header)) return {Fate::gap, GapReason::unsynced};
   if (header.instant <= rules_.sealed) return {Fate::gap, reason_for_missing(header)};

@@ -22,10 +22,12 @@ struct ReleaseRules {
   ClusterTime jumped_at{};
   TrueOrder order;
   uint32_t subscribing_era = 0;  // whose present the subscriptions start from, or 0 if they start at a given instant
+  uint32_t present_era = 0;      // of a group's `due`
   bool decode_order = false;
   bool instant_picture = false;
   bool keep_unaligned = false;
 
+  bool vouch_for(const EntryHeader& frame) const { return frame.kind == EntryKind::aligned && admit_era_of(frame); }
   bool admit_era_of(const EntryHeader& frame) const {
     const bool in_force =
         era == 0 || frame.era == era || frame.era == coming_era || change.leaves_to(frame.era, frame.instant);
@@ -45,6 +47,8 @@ class CameraRelease {
     FrameRate rate;
     uint64_t first_in_hand = 0;  // where the bundle of that entry starts
     uint32_t era = 0;            // of that entry
+    bool ends_run = false;
+    bool vouched_for = true;
   };
   struct Outlook {
     std::optional<ClusterTime> release;  // the instant of the next frame that will be released
@@ -68,6 +72,8 @@ class CameraRelease {
   void note_run(RunId run, bool owed = false);
   // Call for each second in which enough stores are heard. Runs that were passed long before are then forgotten.
   void note_second_in_touch();
+  // No store was heard, and two have restarted since: all word of a run may be gone.
+  void note_forgetful_stores();
   void note_dropped(Range range) { dropped_.add(range); }
   // Stops waiting for missing entries: those before a place, or those up to a time.
   void give_up_before(Position position, GapReason reason);
@@ -94,7 +100,8 @@ class CameraRelease {
   // While `blind`, no store is heard, so `newest_run` may be out of date.
   bool seal(Group& group, RunId newest_run, bool blind = false);
   // Ends the subscription with this group, and names whatever may still be unaccounted for.
-  void close(Group& group, RunId newest_run);
+  // At a recorder, no frames fall due while it stands still.
+  void close(Group& group, RunId newest_run, bool recorder = false);
 
   const Camera& camera() const { return camera_; }
   const TrackState& state() const { return state_; }
@@ -138,15 +145,21 @@ class CameraRelease {
   void name_unseen(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const;
   void name_by_arrival(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const;
   void add_gap(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const;
+  void note_new_agent(const Hole& hole, Group& group);
+  void name_unheard_runs(Group& group);
   void remember_run(RunId run);
   void forget_runs_before(RunId run);
   const Window* first_window_in(ClusterTime after, ClusterTime before) const;
   bool may_be_subscribed_in(uint32_t era) const;
+  void stretch_window_over(const EntryHeader& next, ClusterTime present);
+  void name_hole_of_earlier_era(const Progress& progress, const Hole& hole, Group& group);
+  void follow_encoder(const EntryHeader& header);
+  Lapse blamed_lapse() const;
   GapReason lateness_at(ClusterTime time) const;
   GapReason reason_for_missing(const EntryHeader& header) const;
   GapReason reason_for_unseen(GapReason reason, ClusterTime from, ClusterTime through) const;
   bool knows_next_frame(RunId newest_run) const;
-  void retire_windows(ClusterTime instant, RunId newest_run, bool blind);
+  void retire_windows(Group& group, RunId newest_run, bool blind);
 
   TrackState state_;
   Camera camera_;
@@ -160,8 +173,16 @@ class CameraRelease {
   ClusterTime given_up_through_{};
   ClusterTime expired_through_{};
   ClusterTime entered_era_at_{};
+  std::optional<uint32_t> last_era_;  // of the entry before `progress`
+  bool last_was_unsynced_ = false;
+  uint32_t dropped_in_era_ = 0;                // the last closed window's end is a time of this era
+  std::optional<ClusterTime> stretched_from_;  // its end, before stretch_window_over() moved it
   uint32_t seconds_in_touch_ = 0;
   RunId next_forgetting_ = 0;
+  uint32_t runs_may_be_lost_until_ = 0;  // these two go by `seconds_in_touch_`
+  uint32_t runs_may_turn_up_until_ = 0;
+  std::optional<EntryHeader> first_sent_late_;  // of the latest entries, if all left their encoder after they were due
+  bool encoder_is_slow_ = false;
   ClusterTime marked_late_at_{};
   ClusterTime latest_missed_{};  // of the frames that the present group names as late
   std::optional<Outlook> outlook_;

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "base/core/limits.h"
 #include "playout/barrier/camera_release.h"
 
 // Whose fault it is that a frame was missed: its source's, or this output's.
@@ -9,17 +10,37 @@ void CameraRelease::note_arrival(const EntryHeader& header, ArrivalAge age) {
   if (age < arrival_age(rules_.oldest_in_time)) in_time_.add({header.run, header.bundle_first(), header.bundle_end()});
 }
 
+// The stores have had time to speak of a lapse that is long over, and what fell due since is no fault of ours.
 void CameraRelease::begin_lapse(ClusterTime from) {
-  state_.lapse = {state_.has_lapse_ahead() ? std::min(from, state_.lapse.from) : from, ClusterTime::max()};
+  const bool goes_on = state_.has_lapse_ahead() && state_.lapse.through > from - kMaxLiveAge;
+  state_.lapse = {goes_on ? std::min(from, state_.lapse.from) : from, ClusterTime::max()};
 }
 
 void CameraRelease::end_lapse(ClusterTime horizon) {
   state_.lapse = horizon > state_.lapse.from ? Lapse{state_.lapse.from, horizon} : Lapse{};
 }
 
+// After a stall, each frame is younger than the last by a whole period. A slow encoder's frames all stay old.
+void CameraRelease::follow_encoder(const EntryHeader& header) {
+  constexpr Duration kTimeToTell = 200ms;
+  if (header.kind != EntryKind::aligned) return;
+  const Duration age = std::chrono::microseconds(header.age_us);
+  if (age <= rules_.due_at_age) {
+    first_sent_late_.reset();
+  } else if (!first_sent_late_) {
+    first_sent_late_ = header;
+  }
+  const EntryHeader& first = first_sent_late_ ? *first_sent_late_ : header;
+  const Duration span = header.capture - first.capture;
+  encoder_is_slow_ = span > kTimeToTell && age + span / 2 > std::chrono::microseconds(first.age_us);
+}
+
+// A slow encoder's frames are late, whatever befalls the output.
+Lapse CameraRelease::blamed_lapse() const { return encoder_is_slow_ ? Lapse{} : state_.lapse; }
+
 bool CameraRelease::may_be_in_time(ClusterTime instant, ClusterTime long_ago) const {
   if (latest_missed_ != ClusterTime{}) return false;
-  if (in_lapse() && state_.lapse.from < long_ago) return true;
+  if (const Lapse lapse = blamed_lapse(); lapse.open() && lapse.from < long_ago) return true;
   const Progress& progress = state_.progress;
   const Duration period = progress.rate.period();
   if (instant < progress.last_time + period / 2) return false;
@@ -34,11 +55,15 @@ GapReason CameraRelease::lateness_at(ClusterTime time) const {
 GapReason CameraRelease::reason_for_missing(const EntryHeader& header) const {
   const GapReason reason = lateness_at(header.instant);
   const bool in_time = in_time_.contains(Range::of(header.position()));
-  return reason == GapReason::late && in_time ? GapReason::slow_output : reason;
+  if (in_time) return reason == GapReason::late ? GapReason::slow_output : reason;
+  // The store that we heard got it late, but one that we cannot hear may not have.
+  const bool left_in_time = std::chrono::microseconds(header.age_us) < rules_.oldest_in_time;
+  return left_in_time && in_lapse() ? reason_for_unseen(reason, header.instant, header.instant) : reason;
 }
 
 GapReason CameraRelease::reason_for_unseen(GapReason reason, ClusterTime from, ClusterTime through) const {
-  const bool in_a_lapse = state_.lapse.from <= through && from < state_.lapse.through;
+  const Lapse lapse = blamed_lapse();
+  const bool in_a_lapse = lapse.from <= through && from < lapse.through;
   return reason == GapReason::late && in_a_lapse ? GapReason::slow_output : reason;
 }
 

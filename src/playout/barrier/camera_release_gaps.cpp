@@ -25,15 +25,6 @@ uint64_t least_frames_in(Duration span, FrameRate rate) {
   return static_cast<uint64_t>(std::max(span - span / kRateTolerance - 2 * kHalfWindow, Duration{}) / rate.period());
 }
 
-// A clock that is unsure can enter a new era early, with frames that were captured before the camera was dropped.
-bool reach_into_later_era(TrackState& state, const EntryHeader& next, uint32_t era) {
-  if (state.windows.size() != 1 || next.kind != EntryKind::unsynced || next.era <= era) return false;
-  ClusterTime& to = state.windows.front().to;
-  if (next.instant < to || state.progress.last_time >= to) return false;
-  to = next.instant + std::min(to - state.progress.last_time, kEncoderAllowance);
-  return true;
-}
-
 }  // namespace
 
 bool CameraRelease::seal(Group& group, RunId newest_run, bool blind) {
@@ -57,14 +48,15 @@ bool CameraRelease::seal(Group& group, RunId newest_run, bool blind) {
     if (!state_.progress.inside_bundle() || hand_.empty()) {
       state_.windows.back().to = rules_.order.true_place_of(instant);
       state_.drop_wanted = false;
+      dropped_in_era_ = group.era;
+      stretched_from_.reset();
       group.dropped.push_back(&camera_);
       outlook_.reset();
     }
   }
   const size_t frames_before = group.frames.size();
   account_through(instant, group);
-  if (!hand_.empty() && reach_into_later_era(state_, hand_.front().entry.header, group.era)) outlook_.reset();
-  retire_windows(instant, newest_run, blind);
+  retire_windows(group, newest_run, blind);
 
   if (!subscribed() || !state_.announced || group.frames.size() > frames_before) return false;
   const Progress& progress = state_.progress;
@@ -78,9 +70,10 @@ bool CameraRelease::seal(Group& group, RunId newest_run, bool blind) {
   return behind || unmarked;
 }
 
-void CameraRelease::close(Group& group, RunId newest_run) {
+void CameraRelease::close(Group& group, RunId newest_run, bool recorder) {
   unsubscribe();
   account_through(group.instant - 1ns, group);
+  if (recorder && (state_.progress.last_time >= rules_.sealed || knows_next_frame(newest_run))) state_.lapse = {};
   if (subscribed()) group.dropped.push_back(&camera_);
   name_the_rest(group, newest_run);
 }
@@ -100,7 +93,9 @@ bool CameraRelease::knows_next_frame(RunId newest_run) const {
 
 // A window that cannot be accounted for stays until the output closes. A gap to the end of the run would settle it, but
 // would also name frames that a later subscription releases.
-void CameraRelease::retire_windows(ClusterTime instant, RunId newest_run, bool blind) {
+void CameraRelease::retire_windows(Group& group, RunId newest_run, bool blind) {
+  if (!has_closed_window()) return;
+  const ClusterTime instant = group.instant;
   while (has_closed_window()) {
     const ClusterTime to = state_.windows.front().to;
     const bool accounted_for =
@@ -110,9 +105,11 @@ void CameraRelease::retire_windows(ClusterTime instant, RunId newest_run, bool b
     state_.windows.erase(state_.windows.begin());
   }
   if (owes_nothing()) {
+    name_unheard_runs(group);
     hand_.clear();
     in_time_.clear();
     runs_ahead_.clear();
+    last_era_.reset();
   }
 }
 
@@ -121,7 +118,8 @@ void CameraRelease::name_the_rest(Group& group, RunId newest_run) {
   const bool may_owe = !owes_nothing() && (progress.last_time < rules_.sealed || progress.inside_bundle());
   // Frames went on falling due while it stood still or was cut off.
   const bool lapsed = !owes_nothing() && in_lapse();
-  if (lapsed || (may_owe && !knows_next_frame(newest_run))) {
+  const bool stretched = stretched_from_ && has_closed_window();
+  if (lapsed || stretched || (may_owe && !knows_next_frame(newest_run))) {
     const ClusterTime from = std::max(progress.last_time, state_.windows.front().from);
     const GapReason reason = reason_for_unseen(lateness_at(from), from, group.instant);
     name_rest_of_run(progress, lateness_at(from), group);
@@ -129,6 +127,7 @@ void CameraRelease::name_the_rest(Group& group, RunId newest_run) {
     if (!runs_ahead_.empty()) name_runs_before(runs_ahead_.back() + 1, progress.run, reason, group);
   }
   if (lapsed) group.gaps.push_back({&camera_, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::slow_output});
+  if (!owes_nothing()) name_unheard_runs(group);
   state_.windows.clear();
   runs_ahead_.clear();
   state_.drop_wanted = false;
@@ -139,11 +138,17 @@ void CameraRelease::account_through(ClusterTime time, Group& group) {
   Walk walk{state_.progress};
   std::optional<Hole> hole;
   for (;;) {
-    if (const InHand* item = next_entry(walk, hole)) {
+    const InHand* item = next_entry(walk, hole);
+    if (has_closed_window() && walk.at < hand_.size())
+      stretch_window_over((item != nullptr ? *item : hand_[walk.at]).entry.header, group.due);
+    if (item != nullptr) {
       if (item->entry.header.instant > time) break;
+      last_era_ = item->entry.header.era;
+      last_was_unsynced_ = item->entry.header.kind != EntryKind::end && !rules_.vouch_for(item->entry.header);
       carry_out(walk, *item, judge(walk, *item), group);
     } else if (hole && hole->due <= time && may_pass(walk.progress, *hole)) {
       name_hole(walk.progress, *hole, group);
+      if (tenure_of(hole->resume.run) != tenure_of(walk.progress.run)) note_new_agent(*hole, group);
       pass(walk, *hole);
     } else {
       break;
@@ -196,13 +201,8 @@ void CameraRelease::carry_out(Walk& walk, const InHand& item, Verdict verdict, G
 
 void CameraRelease::name_hole(const Progress& progress, const Hole& hole, Group& group) {
   const Window* window = first_window_in(progress.last_time, hole.reach);
+  if (window == nullptr) return name_hole_of_earlier_era(progress, hole, group);
   const bool same_run = hole.resume.run == progress.run;
-  if (window == nullptr) {
-    if (same_run && may_be_subscribed_in(hole.era) && progress.seq < hole.resume.index) {
-      add_gap(group, progress.run, progress.seq, hole.resume.index - 1, GapReason::unsynced);
-    }
-    return;
-  }
   const GapReason reason =
       hole.resume <= given_up_before_ ? given_up_reason_ : lateness_at(std::max(progress.last_time, window->from));
 
@@ -230,12 +230,30 @@ void CameraRelease::name_hole(const Progress& progress, const Hole& hole, Group&
   }
   if (first >= end) return;
   if (reason != GapReason::late) return name_unseen(group, hole.resume.run, first, end - 1, reason);
-  if (hole.era < rules_.era && !rules_.change.leaves_to(hole.era, hole.due)) {
+  // Guessed instants err early, so a frame between two of them is given up before it is due.
+  const bool guessed = last_was_unsynced_ && !hole.vouched_for && !hole.ends_run;
+  if (guessed || (hole.era < rules_.era && !rules_.change.leaves_to(hole.era, hole.due))) {
     return name_unseen(group, hole.resume.run, first, end - 1, GapReason::unsynced);
   }
   name_late_part(hole, first, end, group);
   const bool ends_late = !group.gaps.empty() && group.gaps.back().reason != GapReason::slow_output;
   if (ends_late) latest_missed_ = hole.due - hole.rate.period();
+}
+
+// An earlier era's instants do not tell which frames the subscription covers, only that it has lasted so long.
+void CameraRelease::name_hole_of_earlier_era(const Progress& progress, const Hole& hole, Group& group) {
+  const bool follows_such_a_frame = last_era_ && may_be_subscribed_in(*last_era_);
+  if (!follows_such_a_frame && !may_be_subscribed_in(hole.era)) return;
+  const Duration subscribed_for = group.due - state_.windows.front().from;
+  // A run that was over when we first asked is the last show's.
+  if (hole.ends_run && !follows_such_a_frame && subscribed_for < kMaxLiveAge) return;
+  const bool same_run = hole.resume.run == progress.run;
+  if (!same_run && follows_such_a_frame) name_rest_of_run(progress, GapReason::unsynced, group);
+  if (!same_run) name_runs_before(hole.resume.run, last_era_ ? progress.run : 0, GapReason::unsynced, group);
+  const uint64_t end = hole.resume.index;
+  const uint64_t first =
+      std::max(same_run ? progress.seq : 0, end - std::min(end, most_frames_in(subscribed_for, hole.rate)));
+  if (first < end) name_unseen(group, hole.resume.run, first, end - 1, GapReason::unsynced);
 }
 
 // The frames [first, end) of a hole are late, apart from those that fell due in a lapse.
@@ -248,9 +266,9 @@ void CameraRelease::name_late_part(const Hole& hole, uint64_t first, uint64_t en
     if (time >= hole.due) return end;
     return hole.first_in_hand - std::min(hole.first_in_hand, frames_in(hole.due - time, hole.rate));
   };
-  if (state_.has_lapse_ahead()) {
-    name_until(first_since(state_.lapse.from, most_frames_in), GapReason::late);
-    name_until(first_since(state_.lapse.through, least_frames_in), GapReason::slow_output);
+  if (const Lapse lapse = blamed_lapse(); lapse.through > state_.progress.last_time) {
+    name_until(first_since(lapse.from, most_frames_in), GapReason::late);
+    name_until(first_since(lapse.through, least_frames_in), GapReason::slow_output);
   }
   name_until(end, GapReason::late);
 }
@@ -258,10 +276,17 @@ void CameraRelease::name_late_part(const Hole& hole, uint64_t first, uint64_t en
 void CameraRelease::name_rest_of_run(const Progress& progress, GapReason reason, Group& group) const {
   if (progress.run == 0 || progress.ended) return;
   uint64_t first = progress.seq;
-  if (reason != GapReason::expired && state_.lapse.through > progress.last_time) {
-    first += least_frames_in(state_.lapse.from - progress.last_time, progress.rate);
-    if (first > progress.seq) name_unseen(group, progress.run, progress.seq, first - 1, reason);
-    reason = GapReason::slow_output;
+  const auto name_until = [&](ClusterTime time, GapReason part_reason) {
+    const uint64_t end = progress.seq + least_frames_in(time - progress.last_time, progress.rate);
+    if (first < end) name_unseen(group, progress.run, std::exchange(first, end), end - 1, part_reason);
+  };
+  if (const Lapse lapse = blamed_lapse(); reason != GapReason::expired && lapse.through > progress.last_time) {
+    name_until(lapse.from, reason);
+    if (lapse.open()) {
+      reason = GapReason::slow_output;
+    } else {
+      name_until(lapse.through + 2 * kHalfWindow + progress.rate.period(), GapReason::slow_output);
+    }
   }
   name_unseen(group, progress.run, first, Gap::kToEndOfRun, reason);
 }
@@ -300,13 +325,28 @@ void CameraRelease::add_gap(Group& group, RunId run, uint64_t first, uint64_t la
   if (first > last) return;
   if (!group.gaps.empty()) {
     Gap& previous = group.gaps.back();
-    if (previous.camera == &camera_ && previous.run == run && previous.reason == reason &&
+    if (previous.camera == &camera_ && run != Gap::kLaterRuns && previous.run == run && previous.reason == reason &&
         previous.last_seq + 1 == first) {
       previous.last_seq = last;
       return;
     }
   }
   group.gaps.push_back({&camera_, run, first, last, reason});
+}
+
+// The agent before may have had runs that we never heard of. A recorder has waited for word of them.
+void CameraRelease::note_new_agent(const Hole& hole, Group& group) {
+  if (std::exchange(runs_may_be_lost_until_, 0) > seconds_in_touch_)
+    add_gap(group, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::lost);
+  if (last_era_ && hole.resume > given_up_before_) runs_may_turn_up_until_ = seconds_in_touch_ + kSecondsToTurnUp;
+}
+
+// We are about to stop listening, so a run that turns up afterwards would get no gap of its own.
+void CameraRelease::name_unheard_runs(Group& group) {
+  const bool new_agent_ahead =
+      last_era_ && !hand_.empty() && tenure_of(hand_.front().entry.header.run) != tenure_of(state_.progress.run);
+  if (std::exchange(runs_may_turn_up_until_, 0) > seconds_in_touch_ || new_agent_ahead)
+    add_gap(group, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::lost);
 }
 
 void CameraRelease::remember_run(RunId run) {
@@ -319,6 +359,10 @@ void CameraRelease::remember_run(RunId run) {
 void CameraRelease::forget_runs_before(RunId run) {
   std::erase_if(state_.runs, [&](RunId each) { return each < run; });
   state_.forgotten_before = std::max(state_.forgotten_before, run);
+}
+
+void CameraRelease::note_forgetful_stores() {
+  if (seconds_in_touch_ > 0) runs_may_be_lost_until_ = seconds_in_touch_ + kSecondsToTurnUp;
 }
 
 void CameraRelease::note_second_in_touch() {

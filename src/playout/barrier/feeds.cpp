@@ -9,6 +9,9 @@ namespace framealign {
 namespace {
 
 constexpr Duration kWideTime = 10s;
+constexpr Duration kTimeToFindOut = 2s;   // that stores are not heard
+constexpr Duration kLiveSilence = 400ms;  // beyond a few frames' time
+constexpr int kFramesOfSilence = 4;
 // A store that new members push down a camera's ranking still holds frames that are not yet due.
 constexpr Duration kOldHolderTime = 3s;
 
@@ -137,7 +140,12 @@ void Feeds::review_placement(MachineTime now) {
   }
   for (Feed* feed : active_) {
     CameraFetcher& supply = feed->supply;
-    if (!supply.blind(now)) feed->track.note_second_in_touch();
+    if (!supply.blind(now)) {
+      feed->track.note_second_in_touch();
+      feed->unheard_since.reset();
+    } else if (!feed->unheard_since) {
+      feed->unheard_since = now - kTimeToFindOut;
+    }
     const bool starved = std::exchange(feed->deliveries_a_second_ago, supply.deliveries()) == supply.deliveries();
     // Its agent may be able to reach only stores far down the ranking.
     if (starved && supply.agent() <= AgentState::silent) widen(*feed, now);
@@ -157,6 +165,10 @@ void Feeds::maintain_links(MachineTime now) {
   for (Feed* feed : active_) {
     if (std::exchange(feed->spread, feed->supply.spread()) != feed->supply.spread()) place(*feed);
     feed->balance.review(feed->supply, host_, now);
+    // An agent that wakes, or is let through again, sends first to the stores that owed it no answer.
+    const Duration silence = kLiveSilence + kFramesOfSilence * feed->track.state().progress.rate.period();
+    const bool fell_silent = feed->last_delivery != MachineTime::min() && now > feed->last_delivery + silence;
+    if (fell_silent && !feed->supply.seems_cut_off({}, now)) widen(*feed, now);
   }
   pursue_searches();
 }
@@ -226,7 +238,16 @@ Result<> Feeds::on_received(ReaderLink& store, const Presence& presence, Bytes& 
     return failure("its news is malformed");
   Feed& feed = feeds_[presence.slot];
   const size_t newcomers = newcomers_for(feed);
+  // A run that begins while we watch is owed a gap, even if every copy of it is lost and a later one takes its place.
+  const RunId reached = feed.track.state().progress.run;
+  if ((reached != 0 || feed.supply.heard_enough()) && presence.newest_run > std::max(reached, feed.supply.newest_run()))
+    feed.track.note_run(presence.newest_run);
   feed.supply.on_presence(store, presence);
+  const auto restarted = [&](const CameraFetcher::Holder& holder) {
+    return holder.listening_since > feed.unheard_since;
+  };
+  if (feed.unheard_since && std::cmp_greater_equal(std::ranges::count_if(feed.supply.holders(), restarted), kCopies))
+    feed.track.note_forgetful_stores();
   if (newcomers_for(feed) > newcomers && !at_every_member(feed)) {
     keep_holders_until_ = host_.now() + kOldHolderTime;
     place(feed);

@@ -41,7 +41,8 @@ struct Feed {
   std::array<GapCount, kGapReasons> gapped{};
   std::optional<MachineTime> wide_until;  // subscribed at every member, not only the likely ones
   uint64_t deliveries_a_second_ago = 0;
-  uint64_t spread = 0;  // as of its last placing
+  std::optional<MachineTime> unheard_since;  // until a review finds its stores heard again
+  uint64_t spread = 0;                       // as of its last placing
 };
 
 // An output's cameras, and its links to the stores that hold them.

@@ -26,6 +26,7 @@ struct Frame {
 struct Gap {
   static constexpr uint64_t kToEndOfRun = UINT64_MAX;
   // In the last group of an output that cannot hear the cluster: any runs after those that it has released or named.
+  // With the reason `lost`, in any group: any runs so far that it neither releases nor names.
   static constexpr RunId kLaterRuns = 0;
   const Camera* camera = nullptr;
   RunId run = 0;
