@@ -230,7 +230,8 @@ struct SenderFigures {
   uint32_t loss_ppm = 0;     // of packets, lately
   bool speeding_up = false;  // so the queue says nothing of what the path can carry
   bool yielded = false;      // it has lately been held back, for more urgent traffic on the node's wire
-  FRAMEALIGN_FIELDS(queue, carried, loss_ppm, speeding_up, yielded)
+  bool wire_full = false;    // the node's, lately, so any room on this link may be another output's too
+  FRAMEALIGN_FIELDS(queue, carried, loss_ppm, speeding_up, yielded, wire_full)
 
   double loss() const { return loss_ppm * 1e-6; }
   bool lossy() const { return loss_ppm >= 3000; }
@@ -246,7 +247,7 @@ struct Notices {
   std::vector<SlotRange> gone;     // not here after all; another store may have them
   std::vector<SlotRange> dropped;  // by the agent
   std::vector<SlotRange> in_time;  // of those held or queued, the bundles that arrived in time for this reader
-  wire::Appended load;             // bytes a second that the store's readers have it send
+  wire::Appended load;             // bytes a second that readers have it send; a live reader is told of live ones only
   SenderFigures link;
   FRAMEALIGN_FIELDS(answered, horizon, at_risk, draining, held, gone, dropped, load, wire::kMayEnd, in_time, link)
 };

@@ -28,7 +28,8 @@ void LinkMeter::measure(const LinkFacts& facts, MachineTime now) {
   const uint64_t left = sent_ - std::min<uint64_t>(sent_, facts.unsent_bytes);
   while (!unsent_.empty() && unsent_.front().bytes <= left) unsent_.pop_front();
   queue_time_ = unsent_.empty() ? 0ns : now - unsent_.front().time;
-  deliveries_.note(left - std::min<uint64_t>(left, facts.in_flight_bytes), now);
+  delivered_ = std::max(delivered_, left - std::min<uint64_t>(left, facts.in_flight_bytes));
+  deliveries_.note(delivered_, now);
 }
 
 }  // namespace framealign

@@ -19,6 +19,7 @@ class LinkMeter {
   const LinkFacts& facts() const { return facts_; }
   // How long the oldest unsent byte has waited. Delay in the network does not count, since others may be its cause.
   Duration queue_time() const { return queue_time_; }
+  uint64_t delivered() const { return delivered_; }         // bytes, since the link opened
   double rate() const { return deliveries_.per_second(); }  // bytes a second
   double loss() const { return lately_resent_ / std::max(lately_sent_, kFewPackets); }
 
@@ -31,6 +32,7 @@ class LinkMeter {
   };
 
   uint64_t sent_ = 0;
+  uint64_t delivered_ = 0;
   std::deque<Mark> unsent_;  // where each burst ends
   RecentRate deliveries_;
   MachineTime measured_at_ = MachineTime::min();

@@ -5,13 +5,14 @@
 namespace framealign {
 
 // What gives way to what when a node's wire is full. The higher goes first. Second copies of new frames never wait.
-enum class Precedence : int32_t {
+enum class Precedence : uint16_t {
   none = 0,
-  repair,
-  replay,
-  recorder,
-  expiring,  // a recorder or replay whose next frames the ring is about to overwrite
-  least_live,
+  repair = 1,
+  replay = 2,
+  recorder = 3,
+  expiring = 4,  // a recorder or replay whose next frames the ring is about to overwrite
+  least_live = 5,
+  most_live = least_live + 2 * UINT8_MAX + 1,  // two for each priority
 };
 
 // An output's padding finds out what its live frames could have, so it comes just after them.
@@ -21,6 +22,7 @@ constexpr Precedence precedence_of_padding(int8_t priority) {
 constexpr Precedence precedence_of_live(int8_t priority) {
   return static_cast<Precedence>(static_cast<int32_t>(precedence_of_padding(priority)) + 1);
 }
+static_assert(precedence_of_live(INT8_MAX) == Precedence::most_live);
 constexpr bool is_live(Precedence precedence) { return precedence >= Precedence::least_live; }
 // Of the output whose frames or padding have this one.
 constexpr Precedence precedence_of_frames(Precedence precedence) {

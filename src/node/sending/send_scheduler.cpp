@@ -11,16 +11,20 @@ constexpr Duration kSlowestPoll = 20ms;  // of a link that has long been stuck
 // How much of a link's traffic may wait unsent. A whole answer to a credit fits, so a calm link makes one write of it.
 constexpr Duration kLiveWindow = 75ms;
 constexpr Duration kOtherWindow = 200ms;
+constexpr Duration kYieldingWindow = 25ms;  // on a full wire, where whatever is queued takes turns with live frames
 constexpr size_t kLeastWindow = size_t{128} << 10;
 constexpr size_t kLargestWindow = size_t{8} << 20;
+constexpr size_t kPaddingWindows = 4;  // in a live window, so that an urgent frame finds little padding ahead of it
 static_assert(kSlowestPoll < kLiveWindow);
 
 constexpr Duration kWireBurst = 15ms;  // outlasts a busy turn of the loop
 constexpr Duration kMostDebt = 100ms;
 
 constexpr Duration kQueued = 30ms;
+static_assert(kQueued > WireEstimate::kReviewInterval, "links that are queued were busy ever since the last review");
 constexpr Duration kMeasuredLately = 250ms;
-constexpr double kQueuedShareOfLive = 0.25;  // a fair wire squeezes only its widest links
+constexpr double kQueuedShareOfLive = 0.25;     // a fair wire squeezes only its widest links
+constexpr double kQueuedShareNearLimit = 0.03;  // and at first just one
 constexpr double kQueuedShareOfAll = 0.5;
 
 struct Share {
@@ -48,19 +52,27 @@ SendScheduler::Flow::~Flow() {
 }
 
 size_t SendScheduler::Flow::window() const {
-  const double bytes = meter_.rate() * to_seconds(is_live(precedence_) ? kLiveWindow : kOtherWindow);
-  return std::clamp(static_cast<size_t>(bytes), kLeastWindow, kLargestWindow);
+  const Duration other = scheduler_.wire_is_full(meter_.measured_at()) ? kYieldingWindow : kOtherWindow;
+  const double bytes = meter_.rate() * to_seconds(is_live(precedence_) ? kLiveWindow : other);
+  return std::clamp(std::max(static_cast<size_t>(bytes), drained_window_), kLeastWindow, kLargestWindow);
 }
 
 void SendScheduler::Flow::measure(MachineTime now) {
-  if (now < meter_.measured_at() + kPollInterval) return;
-  meter_.measure(read_facts_(), now);
+  if (now >= meter_.measured_at() + kPollInterval) measure_afresh(now);
+}
+
+void SendScheduler::Flow::measure_afresh(MachineTime now) {
+  const bool was_full_just_now = unsent_ >= window() && now < meter_.measured_at() + kSlowestPoll;
+  const LinkFacts facts = read_facts_();
+  drained_window_ = was_full_just_now && facts.unsent_bytes == 0 ? 2 * window() : drained_window_ / 2;
+  meter_.measure(facts, now);
   unsent_ = meter_.facts().unsent_bytes;
 }
 
 bool SendScheduler::Flow::may_send(Precedence precedence, MachineTime now) {
   precedence_ = precedence_of_frames(precedence);
-  const auto link_is_full = [this] { return unsent_ >= window(); };
+  const size_t parts = precedence == precedence_ ? 1 : kPaddingWindows;
+  const auto link_is_full = [&] { return unsent_ >= window() / parts; };
   if (link_is_full() || now > meter_.measured_at() + kLiveWindow) measure(now);
   if (link_is_full()) {
     scheduler_.wait(*this, precedence, now + std::min(meter_.queue_time() / 32, kSlowestPoll));
@@ -86,6 +98,7 @@ void SendScheduler::Flow::note_sent(size_t bytes, MachineTime now) {
 SendScheduler::SendScheduler(Host& host)
     : host_(host),
       wire_free_at_(host.now()),
+      reviewed_at_(host.now()),
       serve_timer_(host.make_timer([this] { serve_waiting(); })),
       reviewer_(host, WireEstimate::kReviewInterval, [this] { review(); }) {}
 
@@ -124,11 +137,26 @@ void SendScheduler::serve_waiting() {
   serving_.clear();
 }
 
+// What all links have delivered since the last review, in bytes a second. A calm node saves the system calls.
+double SendScheduler::measure_together(MachineTime now) {
+  const Duration elapsed = now - std::exchange(reviewed_at_, now);
+  uint64_t delivered = 0;
+  for (Flow* flow : flows_) {
+    const std::optional<uint64_t> before = std::exchange(flow->delivered_at_review_, std::nullopt);
+    if (!wire_.full_lately(now) || (flow->meter_.rate() == 0 && flow->unsent_ == 0)) continue;
+    flow->measure_afresh(now);
+    flow->delivered_at_review_ = flow->meter_.delivered();
+    delivered += flow->meter_.delivered() - before.value_or(flow->meter_.delivered());
+  }
+  return static_cast<double>(delivered) / to_seconds(std::max(elapsed, kPollInterval));
+}
+
 void SendScheduler::review() {
   const MachineTime now = host_.now();
   Share all;
   Share live;
   never_limited_ = Precedence::least_live;
+  const double latest_rate = measure_together(now);
   for (const Flow* flow : flows_) {
     if (now > flow->meter_.measured_at() + kMeasuredLately) continue;
     all.add(flow->meter_);
@@ -136,9 +164,10 @@ void SendScheduler::review() {
     live.add(flow->meter_);
     never_limited_ = std::max(never_limited_, flow->precedence_);
   }
-  const bool queued = live.queued > kQueuedShareOfLive * live.all || all.queued > kQueuedShareOfAll * all.all;
+  const double share_of_live = limited_ ? kQueuedShareNearLimit : kQueuedShareOfLive;
+  const bool queued = live.queued > share_of_live * live.all || all.queued > kQueuedShareOfAll * all.all;
   const double before = wire_.rate();
-  wire_.review({all.all, queued, std::exchange(limited_, false)}, now);
+  wire_.review({all.all, latest_rate, queued, std::exchange(limited_, false)}, now);
   if (wire_.rate() < before) host_.count("wire_was_full");
   if (waiting_.empty()) first_in_line_ = Precedence::none;
 }

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/wire/codec.h"
@@ -35,11 +36,15 @@ class SendScheduler {
    private:
     friend class SendScheduler;
 
+    void measure_afresh(MachineTime now);
+
     SendScheduler& scheduler_;
     std::function<LinkFacts()> read_facts_;
     std::function<void()> send_more_;
     LinkMeter meter_;
     size_t unsent_ = 0;
+    size_t drained_window_ = 0;  // grows while the link empties a whole window between two looks
+    std::optional<uint64_t> delivered_at_review_;
     Precedence precedence_ = Precedence::none;  // of its frames
     Precedence waiting_as_ = Precedence::none;
     MachineTime next_try_;
@@ -50,11 +55,13 @@ class SendScheduler {
   explicit SendScheduler(Host& host);
 
   double allowance() const { return wire_.rate(); }  // bytes a second
+  bool wire_is_full(MachineTime now) const { return wire_.full_lately(now); }
 
  private:
   bool wire_takes(Precedence precedence, MachineTime now);
   void wait(Flow& flow, Precedence precedence, MachineTime until);
   void serve_waiting();
+  double measure_together(MachineTime now);
   void review();
 
   Host& host_;
@@ -63,6 +70,7 @@ class SendScheduler {
   Precedence never_limited_ = Precedence::least_live;
   Precedence first_in_line_ = Precedence::none;  // the highest that waits for the wire
   bool limited_ = false;
+  MachineTime reviewed_at_;
   std::vector<Flow*> flows_;
   std::vector<Flow*> waiting_;
   std::vector<Flow*> serving_;

@@ -10,6 +10,7 @@ namespace {
 
 constexpr size_t kMaxReadingBytes = size_t{4} << 20;
 constexpr size_t kFetchStepsPerTurn = 32;
+constexpr size_t kFetchStepsOnFullWire = 3;  // so that a reader that gets little still moves on with all its cameras
 constexpr size_t kMaxFetchTurnsAtOnce = 128;
 constexpr size_t kMaxOpenFetches = 4 * kMaxCamerasPerOutput;
 constexpr size_t kPrefetchedSubscriptions = 16;
@@ -49,6 +50,7 @@ Result<> ReaderSession::handle(const Subscribe& request) {
   }
   return store_.open_camera(request.camera, Store::Use::reading).map([&](StoredCamera* camera) {
     subscriptions_.try_emplace(request.slot, *this, *camera, request).first->second.catch_up(host_.now());
+    send_queued(host_.now());
     send_notices_soon();
   });
 }
@@ -128,7 +130,9 @@ bool ReaderSession::may_send(MachineTime now) {
 
 // A reader with no deadline is told of what does not fit, and fetches it where there is room.
 void ReaderSession::offer(Subscription& subscription, uint32_t slot, const Held& held, MachineTime now) {
-  if (queue_.empty() && try_to_deliver(subscription, held, now)) return;
+  // A new camera's backlog must not pass frames of the next camera that are due before it.
+  const bool in_turn = queue_.empty() && (subscription.began() || !live());
+  if (in_turn && try_to_deliver(subscription, held, now)) return;
   const Position position = held.in_memory->header.position();
   if (!live() || queue_.size() == kMaxQueuedEntries) return subscription.notice(position, held);
   queue_.insert({held.time, slot, position, now});
@@ -174,11 +178,14 @@ void ReaderSession::send_padding(MachineTime now) {
 
 SenderFigures ReaderSession::figures(MachineTime now) {
   const LinkMeter& meter = flow_.meter();
-  MachineTime oldest = fetches_.empty() ? now : fetches_.front().since;
+  MachineTime oldest = fetches_.empty() ? now : fetches_.begin()->second.since;
   for (const Queued& item : queue_) oldest = std::min(oldest, item.since);
-  return {std::max(now - oldest, meter.queue_time()), static_cast<uint64_t>(meter.rate()),
-          static_cast<uint32_t>(std::min(meter.loss(), 1.0) * 1e6), meter.facts().speeding_up,
-          flow_.yielded_lately(now)};
+  return {std::max(now - oldest, meter.queue_time()),
+          static_cast<uint64_t>(meter.rate()),
+          static_cast<uint32_t>(std::min(meter.loss(), 1.0) * 1e6),
+          meter.facts().speeding_up,
+          flow_.yielded_lately(now),
+          store_.scheduler().wire_is_full(now)};
 }
 
 Result<> ReaderSession::handle(const Heartbeat& heartbeat) {
@@ -188,9 +195,17 @@ Result<> ReaderSession::handle(const Heartbeat& heartbeat) {
 
 Result<> ReaderSession::handle(const Fetch& request) {
   if (fetches_.size() >= kMaxOpenFetches) return failure("a link has at most {} open fetches", kMaxOpenFetches);
-  fetches_.push_back({request.entries, host_.now()});
+  open_fetch({request.entries, host_.now()});
   serve_fetches();
   return {};
+}
+
+void ReaderSession::open_fetch(const OpenFetch& fetch) {
+  const auto& [slot, range] = fetch.entries;
+  const auto found = subscriptions_.find(slot);
+  if (found == subscriptions_.end() || range.first >= range.end) return;
+  const auto first = found->second.camera.index.first_from(range.start());
+  fetches_.emplace(first && first->position < range.limit() ? first->held->time : ClusterTime{}, fetch);
 }
 
 void ReaderSession::serve_fetches() {
@@ -200,17 +215,19 @@ void ReaderSession::serve_fetches() {
     return reading_bytes_ < std::min(flow_.window(), kMaxReadingBytes) &&
            ((live() && reading_bytes_ == 0 && flow_.meter().queue_time() < kLongestQueue) || may_send(now));
   };
+  const size_t steps = store_.scheduler().wire_is_full(now) ? kFetchStepsOnFullWire : kFetchStepsPerTurn;
   for (size_t turn = 0; !fetches_.empty() && has_room(); ++turn) {
     if (turn == kMaxFetchTurnsAtOnce) return fetch_timer_->set(now + kFetchRetry);
-    auto& [slot, range] = fetches_.front().entries;
+    OpenFetch fetch = fetches_.extract(fetches_.begin()).mapped();
+    auto& [slot, range] = fetch.entries;
     const auto found = subscriptions_.find(slot);
     std::vector<Store::Wanted> from_disk;
-    for (size_t step = 0;
-         found != subscriptions_.end() && range.first < range.end && step < kFetchStepsPerTurn && has_room(); ++step) {
+    for (size_t step = 0; found != subscriptions_.end() && range.first < range.end && step < steps && has_room();
+         ++step) {
       range.first = serve_start_of(range, slot, found->second, from_disk);
     }
     if (!from_disk.empty()) read_for(slot, std::move(from_disk));
-    if (found == subscriptions_.end() || range.first >= range.end) fetches_.pop_front();
+    open_fetch(fetch);
   }
 }
 
@@ -309,7 +326,8 @@ void ReaderSession::send_notices() {
   notices_.answered = credit_.number;
   notices_.horizon = store_.ring().horizon();
   notices_.at_risk = store_.ring().at_risk();
-  notices_.load.value = store_.load();
+  // Other readers give way to live ones, which would otherwise crowd onto the store that those have had to leave.
+  notices_.load.value = live() ? store_.live_load() : store_.load();
   notices_.draining = store_.draining();
   const MachineTime now = host_.now();
   notices_.link = figures(now);

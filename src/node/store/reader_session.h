@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <map>
 #include <memory>
 #include <set>
@@ -33,6 +32,7 @@ class ReaderSession : public Session {
     void prefetch_index() const;
     void prefetch_entries() const;
     void catch_up(MachineTime now);
+    bool began() const { return began_; }
     bool wants_payload_at(ClusterTime time) const;
     void want(const Want& request);
     std::optional<LeftOut> reason_to_leave_out(const EntryHeader& header, MachineTime now);
@@ -48,6 +48,8 @@ class ReaderSession : public Session {
     void on_dropped(Range range) override;
     void on_presence() override;
     bool in_a_hurry() const override;
+    void count_if_live_source();
+    void walk_until(ClusterTime until, MachineTime now);
     void tell_of_run(RunId run);
     void tell_of_arrivals(Range range);
     ClusterTime limit(MachineTime now) const;
@@ -61,6 +63,7 @@ class ReaderSession : public Session {
     ClusterTime from_time_;
     bool from_keyframe_;
     bool began_ = false;  // with the first credit
+    bool live_source_ = false;
     bool at_end_ = false;
     Position next_;
     ClusterTime last_time_{};  // of the entry before `next_`
@@ -114,6 +117,7 @@ class ReaderSession : public Session {
   void send_queued(MachineTime now);
   void send_padding(MachineTime now);
   SenderFigures figures(MachineTime now);
+  void open_fetch(const OpenFetch& fetch);
   void serve_fetches();
   // Returns the first index that it has not dealt with.
   uint64_t serve_start_of(Range range, uint32_t slot, Subscription& subscription,
@@ -130,7 +134,7 @@ class ReaderSession : public Session {
   Notices notices_;
   MachineTime credit_time_;
   std::set<Queued> queue_;
-  std::deque<OpenFetch> fetches_;
+  std::multimap<ClusterTime, OpenFetch> fetches_;  // the oldest frames first, since a reader needs all its cameras
   size_t reading_bytes_ = 0;
   size_t open_lookups_ = 0;
   bool notices_scheduled_ = false;

@@ -51,6 +51,12 @@ void ReaderSession::Subscription::set_source(bool is_source) {
   if (std::exchange(source, is_source) == is_source) return;
   camera.demand.sources += is_source ? 1 : -1;
   session_.sources_ += is_source ? 1 : -1;
+  count_if_live_source();
+}
+
+void ReaderSession::Subscription::count_if_live_source() {
+  const bool is = source && session_.live();
+  if (std::exchange(live_source_, is) != is) camera.demand.live_sources += is ? 1 : -1;
 }
 
 void ReaderSession::Subscription::prefetch_index() const {
@@ -90,12 +96,18 @@ ClusterTime ReaderSession::Subscription::limit(MachineTime now) const {
 void ReaderSession::Subscription::catch_up(MachineTime now) {
   const ClusterTime until = limit(now);
   if (until == ClusterTime{}) return;
-  if (!std::exchange(began_, true)) {
+  if (!began_) {
+    count_if_live_source();
     // A whole run can pass, or be overwritten, while a reader cannot hear its holders. It is owed a gap all the same.
     for (const auto& [run, end] : camera.run_ends) {
       if (run != from_.run && end >= from_time_) tell_of_run(run);
     }
   }
+  walk_until(until, now);
+  began_ = true;
+}
+
+void ReaderSession::Subscription::walk_until(ClusterTime until, MachineTime now) {
   if (last_time_ < from_time_) next_ = std::max(next_, camera.index.last_before(from_time_, from_keyframe_));
   for (auto stretch = camera.index.stretch_from(next_); !stretch.entries.empty();
        stretch = camera.index.stretch_from(next_)) {

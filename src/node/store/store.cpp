@@ -201,12 +201,15 @@ void Store::note_caught_up() {
 void Store::measure_demand(MachineTime now) {
   const Duration elapsed = now - std::exchange(last_measured_, now);
   double load = 0;
+  double live_load = 0;
   for (StoredCamera& camera : cameras_) {
     const uint32_t spread = camera.demand.spread();
     camera.demand.update(elapsed, camera.watchers.size());
     if (camera.demand.spread() != spread) camera.tell_presence();
     load += camera.demand.bytes_per_second();
+    live_load += camera.demand.live_bytes_per_second();
   }
+  live_load_ = static_cast<uint64_t>(live_load);
   load_ = static_cast<uint64_t>(load);
 }
 

@@ -68,6 +68,7 @@ class Store : private Ring::Observer {
   void note_skips(std::span<const Skip> skips) { ring_.note_skips(skips); }
   const Ring& ring() const { return ring_; }
   uint64_t load() const { return load_; }  // bytes a second that readers have it send
+  uint64_t live_load() const { return live_load_; }
   void note_sent(size_t bytes) { sent_bytes_ += bytes; }
   SendScheduler& scheduler() { return scheduler_; }
   StoreReport report() const;
@@ -111,6 +112,7 @@ class Store : private Ring::Observer {
   uint64_t received_bytes_ = 0;
   uint64_t sent_bytes_ = 0;
   uint64_t load_ = 0;
+  uint64_t live_load_ = 0;
   bool draining_ = false;
   bool saving_ = true;
   bool caught_up_ = false;

@@ -10,16 +10,18 @@ constexpr Duration kRateMemory = 8s;  // longer than a GOP
 constexpr double kFits = 0.94;      // of what the links carry; the rest drains the queue and absorbs keyframes
 constexpr double kTooTight = 0.97;  // above this, a queue never drains
 constexpr double kProbeShare = 1.25;
-static_assert(kFits < kTooTight && kProbeShare * kFits > 1.1);
+constexpr double kPlenty = 1.1;  // of what all cameras need: the shortage is over
+static_assert(kFits < kTooTight && kFits * kPlenty > 1 && kProbeShare > 1.1 * kPlenty);
 
 constexpr Duration kTimeToTakeEffect = 400ms;  // until the stores' figures show a change
 constexpr Duration kSteadyRoom = 150ms;
 constexpr Duration kProbeTime = 580ms;
-constexpr Duration kLeastProbePause = 450ms;
-constexpr Duration kLongestProbePause = 8s;
+constexpr Duration kProbePause = 450ms;
+constexpr Duration kLeastPatience = 15s;  // once cameras have returned too soon
+constexpr Duration kMostPatience = 2min;
 constexpr Duration kRelapseTime = 5s;
 static_assert(kTimeToTakeEffect + kSteadyRoom < kProbeTime);
-static_assert(2 * kProbeTime + kLeastProbePause < 1700ms, "cameras return within 2 s of a shortage's end");
+static_assert(2 * kProbeTime + kProbePause < 1700ms, "cameras return within 2 s of a shortage's end");
 
 double demand_of(std::span<const CameraBudget::Camera> cameras) {
   double demand = 0;
@@ -46,20 +48,23 @@ void CameraRate::note_frame(size_t bytes, FrameRate rate) {
   seconds_ = seconds_ * kept + period;
 }
 
-void CameraBudget::review(std::span<Camera> cameras, double carried, MachineTime now) {
+void CameraBudget::review(std::span<Camera> cameras, const Links& links, MachineTime now) {
   const bool starved = std::ranges::any_of(cameras, [](const Camera& each) { return each.starved && !each.shed; });
-  if (starved && demand_of(cameras) > kTooTight * carried) {
-    if (now > shed_at_ + kTimeToTakeEffect) shed_down_to(cameras, kFits * carried, now);
+  if (starved && demand_of(cameras) > kTooTight * links.carried) {
+    if (now > shed_at_ + kTimeToTakeEffect) shed_down_to(cameras, kFits * links.carried, now);
     room_since_.reset();
   } else {
-    admit_up_to(cameras, kFits * carried, now);
+    admit(cameras, links, now);
   }
   short_ = std::ranges::any_of(cameras, &Camera::shed);
 }
 
 void CameraBudget::shed_down_to(std::span<Camera> cameras, double room, MachineTime now) {
-  const bool relapse = now < admitted_at_ + kRelapseTime;
-  probe_pause_ = relapse ? std::clamp(2 * probe_pause_, kLeastProbePause, kLongestProbePause) : kLeastProbePause;
+  if (now < admitted_at_ + kRelapseTime) {
+    patience_ = std::clamp(2 * patience_, kLeastPatience, kMostPatience);
+  } else if (!short_) {
+    patience_ = {};
+  }
   shed_at_ = now;
   admitted_at_ = MachineTime::min();
   keep_what_fits(cameras, room);
@@ -72,10 +77,14 @@ void CameraBudget::share_again(std::span<Camera> cameras) {
   keep_what_fits(cameras, room);
 }
 
-void CameraBudget::admit_up_to(std::span<Camera> cameras, double room, MachineTime now) {
+void CameraBudget::admit(std::span<Camera> cameras, const Links& links, MachineTime now) {
+  const double room = kFits * links.carried;
+  double wanted = 0;
+  for (const Camera& camera : cameras) wanted += camera.rate;
+  const bool plenty = !links.contended && kPlenty * wanted <= links.carried;
   const auto is_next = [&](const Camera& each) { return each.shed && each.rate <= room; };
   const auto next = std::ranges::find_if(cameras, is_next);
-  if (next == cameras.end() || demand_of(cameras) + next->rate > room) {
+  if (next == cameras.end() || demand_of(cameras) + next->rate > room || (!plenty && now < shed_at_ + patience_)) {
     room_since_.reset();
     return;
   }
@@ -94,7 +103,7 @@ void CameraBudget::admit_up_to(std::span<Camera> cameras, double room, MachineTi
 double CameraBudget::probe_share(MachineTime now) const {
   if (!short_) return 0;
   const bool rising = now < admitted_at_ + kProbeTime;
-  return rising || (now - shed_at_) % (probe_pause_ + kProbeTime) >= probe_pause_ ? kProbeShare : 0;
+  return rising || (now - shed_at_) % (kProbePause + kProbeTime) >= kProbePause ? kProbeShare : 0;
 }
 
 }  // namespace framealign

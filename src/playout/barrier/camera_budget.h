@@ -28,22 +28,26 @@ class CameraBudget {
     bool shed = false;
   };
 
-  // `cameras`: the most important first. `carried`: bytes a second that the links have lately delivered.
-  void review(std::span<Camera> cameras, double carried, MachineTime now);
+  struct Links {
+    double carried = 0;      // bytes a second that they have lately delivered
+    bool contended = false;  // some node's wire is full, so other outputs may have seen the same room
+  };
+
+  // `cameras`: the most important first.
+  void review(std::span<Camera> cameras, const Links& links, MachineTime now);
   // After their order has changed: the room that the cameras have now goes to those that come first.
   static void share_again(std::span<Camera> cameras);
   // To learn whether there is room again, the links should be filled with padding up to this much of what is wanted.
   double probe_share(MachineTime now) const;
-  bool had_shortage_since(MachineTime time) const { return shed_at_ > time; }
 
  private:
   void shed_down_to(std::span<Camera> cameras, double room, MachineTime now);
-  void admit_up_to(std::span<Camera> cameras, double room, MachineTime now);
+  void admit(std::span<Camera> cameras, const Links& links, MachineTime now);
 
   bool short_ = false;
   MachineTime shed_at_ = MachineTime::min();
   MachineTime admitted_at_ = MachineTime::min();
-  Duration probe_pause_{};
+  Duration patience_{};  // after shedding, before it trusts room that is less than plenty
   std::optional<MachineTime> room_since_;
   double least_room_ = 0;  // since then
 };

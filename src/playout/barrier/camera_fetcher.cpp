@@ -22,6 +22,7 @@ constexpr int kRoundTripsToFetch = 3;               // and to repair a loss each
 constexpr Duration kPromptLag = 40ms;
 constexpr Duration kBlindLag = 500ms;
 constexpr Duration kHopelessQueue = 1s;
+constexpr Duration kYieldingWait = 500ms;
 constexpr Duration kLeastShun = 2s;
 constexpr Duration kMostShun = 30s;
 constexpr Duration kLongAgo = 24h;
@@ -222,7 +223,19 @@ MachineTime CameraFetcher::chance_ends(const Holder& holder, MachineTime since, 
   const Duration usual = batching + std::min(store.usual_wait(), kHopelessQueue);
   const Duration delay = silent ? 0ns : store.far() && holder.asked.empty() ? std::min(usual, until_it_says) : usual;
   const MachineTime end = std::clamp(needed_by, since + kLeastGrace, since + grace + delay);
-  return silent || store.has_room(now) || another_has_room(holder, now) ? end : std::max(end, now + kFetchTimeout);
+  const bool yielding = !live && store.figures().wire_full;
+  const bool worth_a_copy =
+      silent || (yielding ? another_is_far_quicker(holder, now) : store.has_room(now) || another_has_room(holder, now));
+  return worth_a_copy ? end : std::max(end, now + kFetchTimeout);
+}
+
+// Where wires are full, a reader with no deadline waits wherever it asks, though an idle link shows no queue.
+bool CameraFetcher::another_is_far_quicker(const Holder& holder, MachineTime now) const {
+  const Position owed = holder.asked.empty() ? first_missing_ : holder.asked.ranges().front().start();
+  return std::ranges::any_of(holders_, [&](const Holder& other) {
+    return other.offered.contains(Range::of(owed)) && !other.store->silent(now) &&
+           4 * other.store->wait(now) + kYieldingWait < holder.store->wait(now);
+  });
 }
 
 std::optional<MachineTime> CameraFetcher::fetch_missing(MachineTime now, MachineTime needed_by, size_t limit) {

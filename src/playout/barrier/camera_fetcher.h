@@ -72,6 +72,7 @@ class CameraFetcher {
   void merge_presence();
   bool sole_store_keeps_up(ClusterTime instant, MachineTime now) const;
   bool another_has_room(const Holder& holder, MachineTime now) const;
+  bool another_is_far_quicker(const Holder& holder, MachineTime now) const;
   Duration sources_grace() const;
   MachineTime chance_ends(const Holder& holder, MachineTime since, Duration grace, MachineTime needed_by,
                           MachineTime now) const;

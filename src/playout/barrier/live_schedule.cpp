@@ -35,8 +35,9 @@ class LiveSchedule final : public Schedule {
   void prepare(CameraRelease& track) override { track.give_up_through(ClusterTime::max()); }
 
   Credit credit(const Now& now) override {
-    return {std::max(parts_.rules.sealed, now.cluster.estimate - kMaxLiveAge),
-            now.cluster.estimate + now.skip + kCreditAhead};
+    // A store takes `since` to be falling due now, but a new output's first instant is still some way off.
+    const ClusterTime since = std::min(parts_.rules.sealed, now.cluster.estimate - parts_.delay);
+    return {std::max(since, now.cluster.estimate - kMaxLiveAge), now.cluster.estimate + now.skip + kCreditAhead};
   }
   bool wants_more_credit(const Now& /*now*/) override { return false; }
 

@@ -44,38 +44,11 @@ void keep_far_links_warm(Feeds& feeds, MachineTime now) {
 void Shedding::review(Host& host, Feeds& feeds, Duration delay, MachineTime now) {
   const Duration long_queue = std::min(kLongQueue, delay / 3);
   doubling_.review(host, feeds, delay, long_queue / 2, now);
-  double carried = 0;
-  for (const auto& link : feeds.links()) {
-    link->padding_rate = 0;
-    if (link->subscriptions > 0 && !link->silent(now)) carried += link->carried();
-  }
-  ranked_ = feeds.active();
-  const auto unimportance = [](const Feed* feed) { return -int64_t{feed->importance}; };
-  if (!std::ranges::is_sorted(ranked_, {}, unimportance)) std::ranges::stable_sort(ranked_, {}, unimportance);
-  cameras_.clear();
-  for (Feed* feed : ranked_) {
-    const CameraFetcher& supply = feed->supply;
-    if (std::exchange(feed->deliveries_then, supply.deliveries()) != supply.deliveries()) feed->last_delivery = now;
-    const bool starved = supply.starved(long_queue, now) && !doubling_.lately(now);
-    const bool sending = starved || now < feed->last_delivery + kStoppedCamera;
-    cameras_.push_back({sending ? feed->rate.value() : 0, starved, supply.shed()});
-  }
-
-  // A link with room carries only what it is given, so its cameras count as carried.
-  const auto starves = [](const CameraBudget::Camera& camera) { return camera.starved && !camera.shed; };
-  if (std::ranges::any_of(cameras_, starves)) {
-    for (const auto& link : feeds.links()) {
-      if (link->silent(now) || !link->has_room(now)) continue;
-      double given = 0;
-      for (size_t rank = 0; rank < ranked_.size(); ++rank) {
-        if (ranked_[rank]->supply.source() == link.get() && !cameras_[rank].shed) given += cameras_[rank].rate;
-      }
-      carried += std::max(given - link->carried(), 0.0);
-    }
-  }
-  budget_.review(cameras_, carried, now);
+  rank_cameras(feeds, long_queue, now);
+  budget_.review(cameras_, measure_links(feeds, now), now);
   if (std::exchange(reranked_, false)) CameraBudget::share_again(cameras_);
 
+  for (const auto& link : feeds.links()) link->padding_rate = 0;
   if (!doubling_.on()) keep_far_links_warm(feeds, now);
   const double probe_share = budget_.probe_share(now);
   for (size_t rank = 0; rank < ranked_.size(); ++rank) {
@@ -87,6 +60,40 @@ void Shedding::review(Host& host, Feeds& feeds, Duration delay, MachineTime now)
       source->padding_rate += camera.rate * (camera.shed ? probe_share : probe_share - 1);
     }
   }
+}
+
+void Shedding::rank_cameras(Feeds& feeds, Duration long_queue, MachineTime now) {
+  ranked_ = feeds.active();
+  const auto unimportance = [](const Feed* feed) { return -int64_t{feed->importance}; };
+  if (!std::ranges::is_sorted(ranked_, {}, unimportance)) std::ranges::stable_sort(ranked_, {}, unimportance);
+  cameras_.clear();
+  for (Feed* feed : ranked_) {
+    const CameraFetcher& supply = feed->supply;
+    if (std::exchange(feed->deliveries_then, supply.deliveries()) != supply.deliveries()) feed->last_delivery = now;
+    const bool starved = supply.starved(long_queue, now) && !doubling_.lately(now);
+    const bool sending = starved || now < feed->last_delivery + kStoppedCamera;
+    cameras_.push_back({sending ? feed->rate.value() : 0, starved, supply.shed()});
+  }
+}
+
+CameraBudget::Links Shedding::measure_links(Feeds& feeds, MachineTime now) const {
+  const bool starving = std::ranges::any_of(cameras_, [](const auto& each) { return each.starved && !each.shed; });
+  CameraBudget::Links links;
+  for (const auto& link : feeds.links()) {
+    if (link->subscriptions == 0 || link->silent(now)) continue;
+    // A link with room carries only what it is given, so its cameras count as carried.
+    links.carried += std::max(link->carried(), starving && link->has_room(now) ? given_to(*link) : 0);
+    links.contended |= link->figures().wire_full;
+  }
+  return links;
+}
+
+double Shedding::given_to(const ReaderLink& link) const {
+  double given = 0;
+  for (size_t rank = 0; rank < ranked_.size(); ++rank) {
+    if (ranked_[rank]->supply.source() == &link && !cameras_[rank].shed) given += cameras_[rank].rate;
+  }
+  return given;
 }
 
 }  // namespace framealign

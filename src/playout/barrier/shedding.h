@@ -15,6 +15,10 @@ class Shedding {
   void note_new_ranking() { reranked_ = true; }
 
  private:
+  void rank_cameras(Feeds& feeds, Duration long_queue, MachineTime now);
+  CameraBudget::Links measure_links(Feeds& feeds, MachineTime now) const;
+  double given_to(const ReaderLink& link) const;
+
   Doubling doubling_;
   CameraBudget budget_;
   bool reranked_ = false;

@@ -1,0 +1,1 @@
+framealign_tests(sending fa_sending fa_world)

@@ -1,0 +1,158 @@
+#include "node/sending/send_scheduler.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "testbed/world/world.h"
+
+namespace framealign {
+namespace {
+
+constexpr double kWire = 100e6;  // bytes a second
+constexpr double kAllItCan = 10 * kWire;
+constexpr size_t kFrameBytes = 16'000;
+constexpr Duration kStep = 1ms;
+
+// A sender whose frames come at a steady rate, and its link.
+struct Sender {
+  Sender(Host& host, SendScheduler& scheduler, Precedence precedence, double rate)
+      : host(host),
+        precedence(precedence),
+        rate(rate),
+        flow(scheduler, [this] { return LinkFacts{.unsent_bytes = unsent}; }, [this] { send(); }) {}
+
+  void send() {
+    for (; owed >= kFrameBytes && flow.may_send(precedence, host.now()); owed -= kFrameBytes) {
+      flow.note_sent(kFrameBytes, host.now());
+      unsent += kFrameBytes;
+    }
+  }
+
+  Host& host;
+  Precedence precedence;
+  double rate;
+  double link_rate = kAllItCan;
+  double owed = 0;
+  size_t unsent = 0;
+  double delivered = 0;  // in the last run, as a share of the wire
+  SendScheduler::Flow flow;
+};
+
+class SendSchedulerTest : public testing::Test {
+ protected:
+  Sender& add(Precedence precedence, double rate) { return senders_.emplace_back(host_, scheduler_, precedence, rate); }
+
+  // The wire gives its links equal turns, as TCP does.
+  void carry(Duration span) {
+    constexpr size_t kPacket = 1000;
+    auto room = static_cast<int64_t>(wire_ * to_seconds(kStep));
+    bool moved = true;
+    for (size_t round = 1; room > 0 && std::exchange(moved, false); ++round) {
+      for (Sender& sender : senders_) {
+        if (sender.unsent == 0 || static_cast<double>(round * kPacket) > sender.link_rate * to_seconds(kStep)) continue;
+        sender.unsent -= kPacket;
+        sender.delivered += kPacket / to_seconds(span) / kWire;
+        room -= kPacket;
+        moved = true;
+      }
+    }
+  }
+
+  void run_for(Duration span) {
+    for (Sender& sender : senders_) sender.delivered = 0;
+    for (Duration done{}; done < span; done += kStep) {
+      for (Sender& sender : senders_) {
+        sender.owed += sender.rate * to_seconds(kStep);
+        sender.send();
+      }
+      carry(span);
+      world_.run_for(kStep);
+    }
+  }
+
+  void settle_and_run() {
+    run_for(2s);
+    run_for(4s);
+  }
+
+  sim::World world_;
+  Host& host_ = world_.add_computer("node").start_process();
+  SendScheduler scheduler_{host_};
+  std::deque<Sender> senders_;
+  double wire_ = kWire;
+};
+
+TEST_F(SendSchedulerTest, OneLiveLinkGetsAllThatItNeedsBesideManyReplays) {
+  const Sender& live = add(precedence_of_live(0), 0.6 * kWire);
+  for (int replay = 0; replay < 10; ++replay) add(Precedence::replay, kAllItCan);
+  settle_and_run();
+  EXPECT_LT(live.owed, live.rate * 0.1);
+  for (const Sender& replay : senders_) EXPECT_GT(replay.delivered, 0.03);
+}
+
+TEST_F(SendSchedulerTest, EachPrecedenceGetsOnlyWhatTheHigherOnesLeave) {
+  const Sender& repair = add(Precedence::repair, kAllItCan);
+  const Sender& replay = add(Precedence::replay, kAllItCan);
+  const Sender& recorder = add(Precedence::recorder, 0.2 * kWire);
+  const Sender& live = add(precedence_of_live(0), 0.5 * kWire);
+  settle_and_run();
+  EXPECT_NEAR(live.delivered, 0.5, 0.01);
+  EXPECT_NEAR(recorder.delivered, 0.2, 0.01);
+  EXPECT_GT(replay.delivered, 0.2);
+  EXPECT_LT(repair.delivered, 0.03);
+}
+
+TEST_F(SendSchedulerTest, AReaderThatIsAboutToLoseItsHistoryGoesBeforeRecorders) {
+  add(Precedence::recorder, kAllItCan);
+  const Sender& expiring = add(Precedence::expiring, 0.8 * kWire);
+  settle_and_run();
+  EXPECT_GT(expiring.delivered, 0.79);
+}
+
+TEST_F(SendSchedulerTest, APreviewGivesWayToTheSwitcher) {
+  const Sender& preview = add(precedence_of_live(-1), 0.7 * kWire);
+  const Sender& switcher = add(precedence_of_live(1), 0.7 * kWire);
+  settle_and_run();
+  EXPECT_LT(switcher.owed, switcher.rate * 0.1);
+  EXPECT_GT(preview.delivered, 0.2);
+  EXPECT_TRUE(scheduler_.wire_is_full(host_.now()));
+}
+
+TEST_F(SendSchedulerTest, ANarrowLinkHoldsLittleAndCostsARecorderNothing) {
+  Sender& narrow = add(precedence_of_live(0), 0.2 * kWire);
+  narrow.link_rate = 0.1 * kWire;
+  const Sender& recorder = add(Precedence::recorder, 0.5 * kWire);
+  run_for(6s);
+  EXPECT_NEAR(narrow.delivered, 0.1, 0.005);
+  EXPECT_LT(narrow.flow.meter().queue_time(), 100ms);
+  EXPECT_LT(recorder.owed, recorder.rate * 0.2);
+}
+
+TEST_F(SendSchedulerTest, PaddingLeavesLittleAheadOfAnUrgentFrame) {
+  Sender& padding = add(precedence_of_padding(0), kAllItCan);
+  padding.link_rate = 0.1 * kWire;
+  settle_and_run();
+  EXPECT_GT(padding.delivered, 0.085);
+  EXPECT_LT(padding.flow.meter().queue_time(), 30ms);
+}
+
+TEST_F(SendSchedulerTest, ANewLinkThatIsWideSoonRunsAtItsRate) {
+  wire_ = kAllItCan;
+  const Sender& live = add(precedence_of_live(0), kAllItCan);
+  run_for(50ms);
+  EXPECT_GT(live.delivered, 7);
+}
+
+TEST_F(SendSchedulerTest, AFlowThatEndsWhileItWaitsIsForgotten) {
+  const Sender& recorder = add(Precedence::recorder, 0.5 * kWire);
+  add(precedence_of_live(0), kAllItCan);
+  run_for(1s);
+  senders_.pop_back();
+  settle_and_run();
+  EXPECT_LT(recorder.owed, 2 * kFrameBytes);
+  EXPECT_FALSE(scheduler_.wire_is_full(host_.now()));
+}
+
+}  // namespace
+}  // namespace framealign

@@ -1,0 +1,227 @@
+#include "node/store/reader_session.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "testbed/world/world.h"
+
+namespace framealign {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+using testing::Field;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr RunId kRun = first_run_of(1);
+constexpr size_t kFrameBytes = 200'000;  // more than a new link's window
+constexpr uint64_t kFrames = 8;
+constexpr uint64_t kGop = 4;
+constexpr ClusterTime kFirstFrame(100s);
+constexpr Duration kPeriod = 10ms;
+
+// It holds what it is given until the test lets it through.
+struct HeldLink : Link {
+  void send(uint8_t type, ByteView body, Bytes payload) override {
+    unsent += payload.size();
+    Message message{type, body, std::move(payload)};
+    const auto take = [&]<class T>(const T& sent) -> Result<> {
+      if constexpr (std::is_same_v<T, Delivery>) (sent.with_payload ? frames : headers).push_back(sent);
+      if constexpr (std::is_same_v<T, Notices>) notices.push_back(sent);
+      if constexpr (std::is_same_v<T, Padding>) padding += message.payload.size();
+      return {};
+    };
+    EXPECT_TRUE((wire::dispatch<Delivery, Notices, Padding, Presence>(message, take)));
+  }
+  size_t queued_bytes() const override { return unsent; }
+  const Identity& peer() const override { return identity; }
+  std::string peer_address() const override { return "reader"; }
+
+  Identity identity;
+  size_t unsent = 0;
+  size_t padding = 0;
+  std::vector<Delivery> frames;
+  std::vector<Delivery> headers;
+  std::vector<Notices> notices;
+};
+
+class ReaderSessionTest : public testing::Test {
+ protected:
+  ReaderSessionTest() {
+    world_.run_for(1s);
+    for (const uint32_t slot : {0U, 1U}) {
+      StoredCamera& camera = *store_.open_camera(std::to_string(slot), Store::Use::writing).value();
+      for (uint64_t index = 0; index < kFrames; ++index) {
+        Entry entry{.payload = Bytes::stand_in(wire::encode(index), kFrameBytes)};
+        const ClusterTime time = kFirstFrame + kPeriod * index;
+        entry.header = {.run = kRun, .index = index, .seq = index, .bundle_time = time, .instant = time};
+        entry.header.key = index % kGop == 0;
+        store_.hold(camera, std::move(entry), true, 0ns);
+      }
+      EXPECT_TRUE(ask(Subscribe{.slot = slot, .camera = camera.name, .source = true}));
+    }
+  }
+
+  template <class T>
+  Result<> ask(const T& request) {
+    const std::vector<std::byte> body = wire::encode(request);
+    Message message{static_cast<uint8_t>(T::kType), body, {}};
+    return session_.on_message(message);
+  }
+
+  void give_credit(Duration to_spare = 1s, uint32_t padding = 0) {
+    ASSERT_TRUE(ask(Advance{.since = kFirstFrame - to_spare, .until = kFirstFrame + 2s, .padding = padding}));
+  }
+
+  void drain() {
+    for (int step = 0; step < 200; ++step) {
+      link_.unsent = 0;
+      world_.run_for(1ms);
+    }
+  }
+
+  std::vector<uint64_t> frames_of(uint32_t slot) const {
+    std::vector<uint64_t> indexes;
+    for (const Delivery& frame : link_.frames) {
+      if (frame.slot == slot) indexes.push_back(frame.header.index);
+    }
+    return indexes;
+  }
+
+  bool sent_oldest_first() const {
+    return std::ranges::is_sorted(link_.frames, {}, [](const Delivery& frame) { return frame.header.instant; });
+  }
+
+  sim::World world_;
+  sim::Computer& computer_ = world_.add_computer("node");
+  sim::Process& process_ = computer_.start_process();
+  Store store_{process_, process_.open(computer_.add_drive(8 * kSegmentBytes)), size_t{64} << 20,
+               [](const Result<>& /*recovered*/) {}};
+  HeldLink link_;
+  ReaderSession session_{process_, store_, link_};
+};
+
+TEST_F(ReaderSessionTest, AFullLinkIsGivenNoMoreAndThenGetsFramesByDeadline) {
+  give_credit();
+  world_.run_for(200ms);
+  EXPECT_THAT(link_.frames, SizeIs(1));
+  give_credit();
+  EXPECT_NEAR(to_ms(link_.notices.back().link.queue), 200, 1);
+  drain();
+  EXPECT_THAT(link_.frames, SizeIs(2 * kFrames));
+  EXPECT_TRUE(sent_oldest_first());
+}
+
+TEST_F(ReaderSessionTest, FramesThatFallDueInTheQueueGoWithoutTheirPayloads) {
+  give_credit(100ms);
+  world_.run_for(300ms);
+  drain();
+  EXPECT_THAT(link_.frames, SizeIs(1));
+  EXPECT_THAT(link_.headers, SizeIs(2 * kFrames - 1));
+  EXPECT_THAT(link_.headers, Each(Field(&Delivery::left_out, LeftOut::too_late)));
+}
+
+TEST_F(ReaderSessionTest, AShedCameraSendsOnlyHeadersAndThoseOnlyWhenNearlyDue) {
+  give_credit();
+  ASSERT_TRUE(ask(Want{.slot = 1, .shed = true}));
+  drain();
+  EXPECT_THAT(frames_of(0), SizeIs(kFrames));
+  EXPECT_THAT(link_.headers, IsEmpty());
+  give_credit(100ms);
+  EXPECT_THAT(frames_of(1), IsEmpty());
+  EXPECT_THAT(link_.headers, SizeIs(kFrames));
+  EXPECT_THAT(link_.headers, Each(Field(&Delivery::left_out, LeftOut::shed)));
+}
+
+TEST_F(ReaderSessionTest, ACameraThatReturnsBringsTheFramesThatAreNotYetDue) {
+  give_credit();
+  ASSERT_TRUE(ask(Want{.slot = 1, .shed = true}));
+  drain();
+  ASSERT_TRUE(ask(Want{.slot = 1}));
+  give_credit();
+  drain();
+  EXPECT_THAT(frames_of(1), SizeIs(kFrames));
+}
+
+TEST_F(ReaderSessionTest, ABrokenGopIsLeftOutUpToTheNextKeyframe) {
+  give_credit();
+  ASSERT_TRUE(ask(Want{.slot = 1, .broken_from = {kRun, 2}}));
+  drain();
+  EXPECT_THAT(frames_of(1), ElementsAre(0, 1, 4, 5, 6, 7));
+  EXPECT_THAT(link_.headers, Each(Field(&Delivery::left_out, LeftOut::undecodable)));
+}
+
+TEST_F(ReaderSessionTest, AReaderThatTurnsElsewhereIsToldOfWhatWasQueued) {
+  give_credit();
+  ASSERT_TRUE(ask(ChooseSource{1, false}));
+  drain();
+  EXPECT_THAT(frames_of(1), IsEmpty());
+  ASSERT_THAT(link_.notices.back().held, SizeIs(1));
+  EXPECT_EQ(link_.notices.back().held.front().range, (Range{kRun, 0, kFrames}));
+}
+
+TEST_F(ReaderSessionTest, UnsubscribingEmptiesTheQueueOfThatCamera) {
+  give_credit();
+  ASSERT_TRUE(ask(Unsubscribe{1}));
+  drain();
+  EXPECT_THAT(frames_of(0), SizeIs(kFrames));
+  EXPECT_THAT(frames_of(1), IsEmpty());
+}
+
+TEST_F(ReaderSessionTest, PaddingWaitsForEveryFrameAndDoesNotAddUp) {
+  give_credit(1s, 500'000);
+  give_credit(1s, 100'001);
+  EXPECT_EQ(link_.padding, 0);
+  drain();
+  EXPECT_EQ(link_.padding, 100'001);
+}
+
+TEST_F(ReaderSessionTest, EndlessPaddingTakesOnlyALinksWindow) {
+  give_credit();
+  drain();
+  give_credit(1s, UINT32_MAX);
+  world_.run_for(100ms);
+  EXPECT_GT(link_.padding, 0);
+  EXPECT_LT(link_.padding, 2 * kFrameBytes);
+}
+
+TEST_F(ReaderSessionTest, ARecordersFetchesAreServedOldestFirst) {
+  ASSERT_TRUE(ask(Advance{.until = kFirstFrame + 2s, .padding = 1000}));
+  ASSERT_TRUE(ask(Fetch{{0, {kRun, 4, 6}}}));
+  ASSERT_TRUE(ask(Fetch{{1, {kRun, 1, 3}}}));
+  drain();
+  EXPECT_THAT(link_.frames, SizeIs(5));
+  EXPECT_TRUE(sent_oldest_first());
+  EXPECT_EQ(link_.padding, 0);
+}
+
+TEST_F(ReaderSessionTest, ALiveReaderIsToldOfTheLoadOfLiveReadersOnly) {
+  HeldLink recorders_link;
+  ReaderSession recorder(process_, store_, recorders_link);
+  const std::vector<std::byte> body = wire::encode(Subscribe{.camera = "0", .source = true});
+  Message subscribe{static_cast<uint8_t>(Subscribe::kType), body, {}};
+  ASSERT_TRUE(recorder.on_message(subscribe));
+  give_credit();
+  world_.run_for(250ms);
+  give_credit();
+  EXPECT_GT(link_.notices.back().load.value, 0);
+  EXPECT_NEAR(static_cast<double>(link_.notices.back().load.value), static_cast<double>(store_.load()) * 2 / 3, 2);
+}
+
+TEST_F(ReaderSessionTest, BadValuesAreRefusedOrChangeNothing) {
+  EXPECT_FALSE(ask(Advance{.since = ClusterTime::min(), .until = kFirstFrame}));
+  EXPECT_FALSE(ask(Advance{.since = kFirstFrame, .until = ClusterTime::max()}));
+  EXPECT_TRUE(ask(Want{.slot = 9, .shed = true}));
+  EXPECT_TRUE(ask(ChooseSource{9, false}));
+  EXPECT_TRUE(ask(Fetch{{9, {kRun, 0, UINT64_MAX}}}));
+  EXPECT_TRUE(ask(Want{.slot = 0, .broken_from = {UINT64_MAX, UINT64_MAX}}));
+  for (const int8_t priority : {INT8_MIN, INT8_MAX}) {
+    EXPECT_TRUE(ask(Advance{.since = kFirstFrame - 1s, .until = kFirstFrame + 2s, .priority = priority}));
+  }
+  drain();
+  EXPECT_THAT(link_.frames, SizeIs(2 * kFrames));
+}
+
+}  // namespace
+}  // namespace framealign
