@@ -61,6 +61,12 @@ TEST_F(CameraBudgetTest, TheLeastImportantGoAtOnceAndStayOut) {
   EXPECT_EQ(changes_, 1);
 }
 
+TEST_F(CameraBudgetTest, OneLowReadingShedsNoMore) {
+  run_for(2s, 6.5);
+  run_for(kReview, 5);
+  EXPECT_EQ(picture(), "######..");
+}
+
 TEST_F(CameraBudgetTest, ALesserCameraDoesNotTakeTheRoomThatABetterOneLacks) {
   cameras_ = {{.rate = 3}, {.rate = 3}, {.rate = 1}};
   run_for(10s, 5);

@@ -1,6 +1,7 @@
 #include "playout/barrier/camera_budget.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace framealign {
 namespace {
@@ -50,7 +51,10 @@ void CameraRate::note_frame(size_t bytes, FrameRate rate) {
 
 void CameraBudget::review(std::span<Camera> cameras, const Links& links, MachineTime now) {
   const bool starved = std::ranges::any_of(cameras, [](const Camera& each) { return each.starved && !each.shed; });
-  if (starved && demand_of(cameras) > kTooTight * links.carried) {
+  // One low reading may be just a keyframe on its way, while a queue that is draining still looks long.
+  const double carried = std::max(links.carried, std::exchange(carried_before_, links.carried));
+  const bool too_tight = demand_of(cameras) > kTooTight * (short_ ? carried : links.carried);
+  if (starved && too_tight) {
     if (now > shed_at_ + kTimeToTakeEffect) shed_down_to(cameras, kFits * links.carried, now);
     room_since_.reset();
   } else {

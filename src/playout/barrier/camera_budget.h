@@ -45,6 +45,7 @@ class CameraBudget {
   void admit(std::span<Camera> cameras, const Links& links, MachineTime now);
 
   bool short_ = false;
+  double carried_before_ = 0;
   MachineTime shed_at_ = MachineTime::min();
   MachineTime admitted_at_ = MachineTime::min();
   Duration patience_{};  // after shedding, before it trusts room that is less than plenty

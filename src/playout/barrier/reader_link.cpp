@@ -60,7 +60,9 @@ bool ReaderLink::has_room(MachineTime now) const {
 }
 
 bool ReaderLink::overloaded(Duration long_queue, MachineTime now) const {
-  const Duration full_for = last_figures_ - std::max(last_room_, last_speeding_up_);
+  // A link that stays full is started afresh again and again, so speeding up excuses only some round trips.
+  const MachineTime at_speed = std::min(last_speeding_up_, last_room_ + 4 * kRoundTripsToSpeedUp * distance());
+  const Duration full_for = last_figures_ - std::max(last_room_, at_speed);
   return !silent(now) && full_for > kTimeToMeasure &&
          figures_.queue > (full_for > kLastingQueue ? long_queue / 4 : long_queue);
 }
