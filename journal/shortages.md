@@ -31,7 +31,8 @@ All of these are from the simulator.
 | The allowance falls to 80% and grows 2% in 50 ms | Recorders got 200 of 500 spare Mbps | 88%, and slower growth |
 | 88%, with 200 ms queued for each replay | That queue never drained, and a live link got one share in eleven | 25 ms on a full wire |
 | Probe half as often after each relapse | Cameras stayed out for up to 9.1 s after the shortage | Probe steadily, and distrust only modest or contended room: about 3 s |
-| Shed nothing while TCP is speeding up | A full link is restarted often, so nothing was ever shed: 39 to 47% on air at 92% of the link | Only for some round trips |
+| Shed nothing while TCP is speeding up | A full link is restarted often, so this hardly ended. Mending it alone gained nothing | Only for some round trips |
+| Only unsent bytes are a queue | TCP filled a deep buffer with up to 1 s, where the store could not see it: 59% on air with 90% of the link | Delay on the path past 200 ms counts too, and bounds what is sent: 90.7% |
 
 ## Wrong guesses
 

@@ -25,6 +25,16 @@ TEST(LinkMeter, BytesInSomeoneElsesQueueAreNeitherQueuedNorDelivered) {
   EXPECT_EQ(meter.delivered(), 100);
 }
 
+TEST(LinkMeter, APathHoldsWhatItsDistanceDoesNotExplain) {
+  LinkMeter meter;
+  meter.measure({}, kStart);
+  meter.note_sent(700'000, kStart);
+  meter.measure({.in_flight_bytes = 400'000, .round_trip = 400ms, .least_round_trip = 50ms}, kStart + 300ms);
+  EXPECT_EQ(meter.delay_on_path(), 300ms);
+  EXPECT_NEAR(static_cast<double>(meter.held_on_path(200ms)), 100'000, 1);
+  EXPECT_EQ(meter.held_on_path(1s), 0);
+}
+
 TEST(LinkMeter, TheRateIsWhatIsDeliveredAndNotWhatIsGiven) {
   LinkMeter meter;
   for (size_t step = 1; step <= 100; ++step) {

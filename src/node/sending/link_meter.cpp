@@ -32,4 +32,11 @@ void LinkMeter::measure(const LinkFacts& facts, MachineTime now) {
   deliveries_.note(delivered_, now);
 }
 
+size_t LinkMeter::held_on_path(Duration allowed) const {
+  const auto expected = static_cast<size_t>(rate() * to_seconds(2 * facts_.least_round_trip + allowed));
+  return facts_.in_flight_bytes - std::min(facts_.in_flight_bytes, expected);
+}
+
+Duration LinkMeter::delay_on_path() const { return std::max(facts_.round_trip - 2 * facts_.least_round_trip, 0ns); }
+
 }  // namespace framealign

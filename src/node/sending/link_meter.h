@@ -11,6 +11,8 @@ namespace framealign {
 // How fast one link delivers what it is given, and how long its queue is.
 class LinkMeter {
  public:
+  static constexpr Duration kOthersQueue = 200ms;  // on a path: a longer one is taken to be the link's own
+
   void note_sent(size_t bytes, MachineTime now);
   void measure(const LinkFacts& facts, MachineTime now);
 
@@ -19,6 +21,9 @@ class LinkMeter {
   const LinkFacts& facts() const { return facts_; }
   // How long the oldest unsent byte has waited. Delay in the network does not count, since others may be its cause.
   Duration queue_time() const { return queue_time_; }
+  // TCP can fill a deep buffer on the path too, where nothing can be put in order or left out any more.
+  Duration delay_on_path() const;
+  size_t held_on_path(Duration allowed) const;              // the bytes beyond a delay of `allowed`
   uint64_t delivered() const { return delivered_; }         // bytes, since the link opened
   double rate() const { return deliveries_.per_second(); }  // bytes a second
   double loss() const { return lately_resent_ / std::max(lately_sent_, kFewPackets); }

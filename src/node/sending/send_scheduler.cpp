@@ -25,6 +25,7 @@ static_assert(kQueued > WireEstimate::kReviewInterval, "links that are queued we
 constexpr Duration kMeasuredLately = 250ms;
 constexpr double kQueuedShareOfLive = 0.25;     // a fair wire squeezes only its widest links
 constexpr double kQueuedShareNearLimit = 0.03;  // and at first just one
+constexpr double kMostly = 0.9;
 constexpr double kQueuedShareOfAll = 0.5;
 
 struct Share {
@@ -51,9 +52,15 @@ SendScheduler::Flow::~Flow() {
   std::ranges::replace(scheduler_.serving_, this, nullptr);
 }
 
+bool SendScheduler::Flow::gives_way() const {
+  return precedence_ < scheduler_.never_limited_ && scheduler_.wire_is_full(meter_.measured_at());
+}
+
 size_t SendScheduler::Flow::window() const {
-  const Duration other = scheduler_.wire_is_full(meter_.measured_at()) ? kYieldingWindow : kOtherWindow;
-  const double bytes = meter_.rate() * to_seconds(is_live(precedence_) ? kLiveWindow : other);
+  if (gives_way()) {
+    return std::max(static_cast<size_t>(meter_.rate() * to_seconds(kYieldingWindow)), kLeastWindow / 4);
+  }
+  const double bytes = meter_.rate() * to_seconds(is_live(precedence_) ? kLiveWindow : kOtherWindow);
   return std::clamp(std::max(static_cast<size_t>(bytes), drained_window_), kLeastWindow, kLargestWindow);
 }
 
@@ -71,8 +78,10 @@ void SendScheduler::Flow::measure_afresh(MachineTime now) {
 
 bool SendScheduler::Flow::may_send(Precedence precedence, MachineTime now) {
   precedence_ = precedence_of_frames(precedence);
-  const size_t parts = precedence == precedence_ ? 1 : kPaddingWindows;
-  const auto link_is_full = [&] { return unsent_ >= window() / parts; };
+  const auto link_is_full = [&] {
+    if (precedence != precedence_) return unsent_ + meter_.held_on_path(kQueued) >= window() / kPaddingWindows;
+    return unsent_ + meter_.held_on_path(gives_way() ? kQueued : LinkMeter::kOthersQueue) >= window();
+  };
   if (link_is_full() || now > meter_.measured_at() + kLiveWindow) measure(now);
   if (link_is_full()) {
     scheduler_.wait(*this, precedence, now + std::min(meter_.queue_time() / 32, kSlowestPoll));
@@ -166,6 +175,7 @@ void SendScheduler::review() {
   }
   const double share_of_live = limited_ ? kQueuedShareNearLimit : kQueuedShareOfLive;
   const bool queued = live.queued > share_of_live * live.all || all.queued > kQueuedShareOfAll * all.all;
+  mostly_live_ = live.all > kMostly * all.all;
   const double before = wire_.rate();
   wire_.review({all.all, latest_rate, queued, std::exchange(limited_, false)}, now);
   if (wire_.rate() < before) host_.count("wire_was_full");

@@ -36,6 +36,7 @@ class SendScheduler {
    private:
     friend class SendScheduler;
 
+    bool gives_way() const;
     void measure_afresh(MachineTime now);
 
     SendScheduler& scheduler_;
@@ -56,6 +57,7 @@ class SendScheduler {
 
   double allowance() const { return wire_.rate(); }  // bytes a second
   bool wire_is_full(MachineTime now) const { return wire_.full_lately(now); }
+  bool mostly_live() const { return mostly_live_; }  // so a live output could gain only at another's cost
 
  private:
   bool wire_takes(Precedence precedence, MachineTime now);
@@ -70,6 +72,7 @@ class SendScheduler {
   Precedence never_limited_ = Precedence::least_live;
   Precedence first_in_line_ = Precedence::none;  // the highest that waits for the wire
   bool limited_ = false;
+  bool mostly_live_ = false;
   MachineTime reviewed_at_;
   std::vector<Flow*> flows_;
   std::vector<Flow*> waiting_;
