@@ -77,15 +77,7 @@ class Barrier final : public Output, private Feeds::Observer {
 
   const Group* next() override {
     const auto now = read_time();
-    if (!now || !started_ || closed_) return nullptr;
-    if (live()) {
-      if (now->cluster.change.jumps || rules_.coming_era != 0) heed_jump(now->machine);
-    } else {
-      if (now->cluster.change.jumps && view().era < now->cluster.era) return nullptr;  // only its view tells its skip
-      judge_again_if(rules_.order.note_present(now->cluster.estimate));
-    }
-    rules_.present_era = now->cluster.era;
-    rules_.subscribing_era = subscribing_era(now->cluster.era);
+    if (!now || !started_ || closed_ || !follow_eras(*now)) return nullptr;
     const Schedule::Next next = schedule_->next(*now);
     if (next.retry) ready_.set_no_later_than(*next.retry);
     if (!next.seal) return nullptr;
@@ -186,6 +178,19 @@ class Barrier final : public Output, private Feeds::Observer {
 
  private:
   bool live() const { return options_.mode == OutputMode::live; }
+
+  // Says whether frames can be judged yet.
+  bool follow_eras(const Now& now) {
+    if (live()) {
+      if (now.cluster.change.jumps || rules_.coming_era != 0) heed_jump(now.machine);
+    } else {
+      if (now.cluster.change.jumps && view().era < now.cluster.era) return false;  // only its view tells its skip
+      judge_again_if(rules_.order.note_present(now.cluster.estimate));
+    }
+    rules_.present_era = now.cluster.era;
+    rules_.subscribing_era = subscribing_era(now.cluster.era);
+    return true;
+  }
 
   // A recorder that has rewound past a jump goes by the time before it.
   uint32_t subscribing_era(uint32_t present) const {

@@ -248,10 +248,7 @@ CameraRelease::Verdict CameraRelease::judge(const Walk& walk, const InHand& item
   if (header.kind == EntryKind::unsynced) return {Fate::gap, GapReason::unsynced};
   // By this era's clock, the frames of an earlier one look late even when they are not.
   if (header.era < rules_.era && !admits_era(walk, header)) return {Fate::gap, GapReason::unsynced};
-  if (item.shed) {
-    const GapReason reason = reason_for_missing(header);
-    return {Fate::gap, reason == GapReason::slow_output || !item.came_late ? GapReason::shed : reason};
-  }
+  if (item.shed) return {Fate::gap, reason_for_shed(header, item.came_late)};
   if (!window->open() && !admits_era(walk, header)) return {Fate::gap, GapReason::unsynced};
   if (item.came_late || !window->open()) return {Fate::gap, reason_for_missing(header)};
   if (!admits_era(walk, header)) return {Fate::gap, GapReason::unsynced};

@@ -157,6 +157,7 @@ class CameraRelease {
   Lapse blamed_lapse() const;
   GapReason lateness_at(ClusterTime time) const;
   GapReason reason_for_missing(const EntryHeader& header) const;
+  GapReason reason_for_shed(const EntryHeader& header, bool came_late) const;
   GapReason reason_for_unseen(GapReason reason, ClusterTime from, ClusterTime through) const;
   bool knows_next_frame(RunId newest_run) const;
   void retire_windows(Group& group, RunId newest_run, bool blind);

@@ -61,6 +61,11 @@ GapReason CameraRelease::reason_for_missing(const EntryHeader& header) const {
   return left_in_time && in_lapse() ? reason_for_unseen(reason, header.instant, header.instant) : reason;
 }
 
+GapReason CameraRelease::reason_for_shed(const EntryHeader& header, bool came_late) const {
+  const GapReason reason = reason_for_missing(header);
+  return reason == GapReason::slow_output || !came_late ? GapReason::shed : reason;
+}
+
 GapReason CameraRelease::reason_for_unseen(GapReason reason, ClusterTime from, ClusterTime through) const {
   const Lapse lapse = blamed_lapse();
   const bool in_a_lapse = lapse.from <= through && from < lapse.through;
