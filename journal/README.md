@@ -41,11 +41,13 @@ One entry for each decision: the problem, the options with their numbers, and wh
 | [One way to deliver](one-way-to-deliver.md) | A gateway that uses the library, in place of barriers in nodes |
 | [Hiding a dead node](hiding-a-dead-node.md) | One holder sends, the other gives notice, and the output fetches what does not come |
 | [TCP or datagrams](tcp-or-datagrams.md) | TCP. SRT took seven times the CPU, and collapsed on a full link. |
+| [Shortages](shortages.md) | The node schedules its wire, the output sheds whole cameras, and padding finds room again |
 | [Full links](full-links.md) | Pass over a full link only for one with room, or second copies keep every queue full |
 | [Failover on lossy paths](lossy-paths.md) | A second connection for live outputs, and cameras leave a queued link early |
 | [Spreading load](spreading-load.md) | Outputs move cameras by chance to quieter holders, and hot cameras get mirrors |
 | [Silence needs proof](silence-needs-proof.md) | Across eras and lost runs, frames are named until shown to be outside a subscription |
 | [Whose fault a gap is](whose-fault-a-gap-is.md) | Stores say how old each frame was on arrival |
+| [Silence needs proof](silence-needs-proof.md) | Name frames in gaps until something proves them outside the subscription |
 | [When a recorder stops waiting](when-a-recorder-stops-waiting.md) | By the agent's word on what is still to come, and by the history |
 | [A client that stalls](a-client-that-stalls.md) | Keep only its cursor, as a failover does |
 | [Libraries](one-c-interface.md) | One C interface, under C++ and Python too |

@@ -15,7 +15,7 @@ Each drill ran once, one at a time, on an otherwise idle virtual machine with 32
     scripts/build
     for seed in $(seq 9); do build/framealign drill scenarios/kestrel-failover.toml --seed $seed --json; done
     scripts/bench siege                                  # the same show, with TLS and 1,000 strangers
-    build/framealign drill scenarios/NAME.toml --json    # each of the others
+    build/framealign drill SCENARIO          --json    # each of the others
 
 The figures need disks that keep up with the show. On a shared, overloaded disk, earlier code
 [stalled recorders and withheld timely frames](hiding-a-dead-node.md#on-a-shared-overloaded-disk), and that test has
