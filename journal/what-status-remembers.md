@@ -61,3 +61,8 @@ these same measurements, and is still a fifth short in two of them. In milliseco
 
 **A function, not a field, in C.** `fa_subscriber_options` has four bytes of padding where a priority would fit without changing its size. A program
 compiled earlier need not have zeroed them. `fa_set_priority` also lets an output rise when it goes on air.
+
+**Ranking, and one case that is open.** A change of importance at first did nothing during a shortage, since only cameras that played could be shed. The room that they
+have is now shared again. With four 8 Mbps cameras on 29.6 Mbps, the swap breaks neither of the other two, in the library or through a gateway on the client's machine.
+With the client on another machine, so that its Readies share the gateway's full link, all four broke after the swap and had not recovered 45 s later. The likely cause, not
+confirmed, is that each group that seems too old makes the client Watch again, and the new barrier has forgotten what was shed.
