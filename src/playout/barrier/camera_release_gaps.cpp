@@ -96,11 +96,13 @@ bool CameraRelease::knows_next_frame(RunId newest_run) const {
 void CameraRelease::retire_windows(Group& group, RunId newest_run, bool blind) {
   if (!has_closed_window()) return;
   const ClusterTime instant = group.instant;
+  // Stores that know nothing of the camera may have lost their disks, and its agent may yet call them.
+  const Duration wait = newest_run == 0 ? kDefaultHistory : kEncoderAllowance;
   while (has_closed_window()) {
     const ClusterTime to = state_.windows.front().to;
     const bool accounted_for =
         state_.progress.last_time >= to - 1ns ||
-        (instant > std::max(to, entered_era_at_) + kEncoderAllowance && !blind && knows_next_frame(newest_run));
+        (instant > std::max(to, entered_era_at_) + wait && !blind && knows_next_frame(newest_run));
     if (!accounted_for) return;
     state_.windows.erase(state_.windows.begin());
   }
