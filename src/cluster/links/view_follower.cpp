@@ -94,6 +94,14 @@ std::unique_ptr<ViewFollower::Source> ViewFollower::try_another() {
 
 bool ViewFollower::in_touch() const { return std::ranges::any_of(sources_, &Source::up); }
 
+Duration ViewFollower::distance() const {
+  Duration longest{};
+  for (const auto& source : sources_) {
+    if (source->up()) longest = std::max(longest, source->facts().least_round_trip);
+  }
+  return longest;
+}
+
 std::string ViewFollower::problem() const {
   if (in_touch()) return {};
   if (problems_.empty()) return "no node has answered yet";

@@ -21,6 +21,7 @@ class ViewFollower {
   void maintain(MachineTime now);
   const View& view() const { return view_; }
   bool in_touch() const;        // otherwise the view may be old
+  Duration distance() const;    // the longest idle round trip to a node that it follows
   std::string problem() const;  // empty while some node answers
 
   template <class T>
@@ -32,6 +33,7 @@ class ViewFollower {
   class Source : public NodeLink {
    public:
     Source(ViewFollower& owner, const Address& address);
+    using NodeLink::facts;
     MachineTime last_current;  // when it last passed on a view as new as any
 
    private:

@@ -58,7 +58,7 @@ class Barrier final : public Output, private Feeds::Observer {
                .keep_unaligned = options_.keep_unaligned},
         delay_(options_.delay),
         feeds_(host, hello_, follower_.view(), rules_, options_, *this),
-        schedule_(make_schedule({options_, follower_.view(), feeds_, rules_, delay_})),
+        schedule_(make_schedule({options_, follower_.view(), feeds_, rules_, delay_, follower_})),
         ready_(host, std::move(on_ready)),
         fetch_(host, [this] { with_time([this](const Now& now) { fetch_missing(now); }); }),
         tick_(host, [this] { tick(); }) {

@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kJoinTime = 150ms;        // for a new camera's first frames to get here
 constexpr Duration kAutoListenTime = 400ms;  // before the first group, to learn how old the cameras' frames are
+constexpr int kRoundTripsToJoin = 12;  // on top of that: to connect, to subscribe, and for a cold link to speed up
 constexpr Duration kSweepSlack = 50ms;
 constexpr Duration kFirstFetchTime = 25ms;
 constexpr Duration kConnectingTime = 400ms;  // the longest that the first group waits for the stores to answer
@@ -28,7 +29,7 @@ class LiveSchedule final : public Schedule {
     const bool listen_first = first && parts_.options.auto_delay;
     if (listen_first) listening_until_ = now.machine + kAutoListenTime;
     const ClusterTime earliest =
-        now.cluster.estimate - parts_.delay + (listen_first ? kAutoListenTime : 0ms) + kJoinTime;
+        now.cluster.estimate - parts_.delay + (listen_first ? kAutoListenTime : 0ms) + join_time();
     return tick_after(pace(), std::max(earliest, parts_.rules.sealed + kInstantGrain));
   }
 
@@ -83,6 +84,16 @@ class LiveSchedule final : public Schedule {
   }
 
  private:
+  // The links to the stores may not be up yet, but the view has come from a node.
+  Duration distance() const {
+    Duration longest = parts_.follower.distance();
+    for (const auto& link : parts_.feeds.links()) longest = std::max(longest, link->distance());
+    return longest;
+  }
+
+  // A camera that begins with frames yet to be captured has no backlog, so a still later start would gain nothing.
+  Duration join_time() const { return kJoinTime + std::min(kRoundTripsToJoin * distance(), parts_.delay); }
+
   // An output that resumes from a cursor has overdue groups at once. Sealing them before their frames could get here
   // would cost every camera its GOP.
   bool still_connecting(MachineTime now) {

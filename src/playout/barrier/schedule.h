@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "cluster/links/view_follower.h"
 #include "playout/barrier/feeds.h"
 #include "playout/barrier/output.h"
 
@@ -29,6 +30,7 @@ class Schedule {
     Feeds& feeds;
     ReleaseRules& rules;
     Duration& delay;
+    const ViewFollower& follower;
   };
   struct Credit {
     ClusterTime since{};
