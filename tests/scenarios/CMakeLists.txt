@@ -8,8 +8,8 @@ endforeach()
 add_test(NAME scenario.gateways COMMAND framealign sim ${PROJECT_SOURCE_DIR}/scenarios/failures/gateways.toml)
 set_tests_properties(scenario.gateways PROPERTIES LABELS scenarios)
 
-foreach(name distant-cameras distant-output half-second-outages lossy-lan-failover lossy-nodes-low-delay radio-links
-             small-switch-buffer)
+foreach(name distant-cameras distant-output distant-output-joins half-second-outages lossy-lan-failover
+             lossy-nodes-low-delay radio-links small-switch-buffer)
   add_test(NAME scenario.${name} COMMAND framealign sim ${PROJECT_SOURCE_DIR}/scenarios/paths/${name}.toml)
   set_tests_properties(scenario.${name} PROPERTIES LABELS scenarios)
 endforeach()

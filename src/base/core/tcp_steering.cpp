@@ -52,8 +52,8 @@ TcpSteering::Order TcpSteering::review_longer_path(const LinkFacts& facts, Machi
     restarted_at_ = now;
     return Order::restart_bbr;
   }
-  if (!queued_since_ || now - *queued_since_ <= kLeastSpacing + facts.round_trip || now < next_reno_)
-    return Order::none;
+  // A gateway's client has only a tenth of a second to spare, so a queue may not last.
+  if (!queued_since_ || now - *queued_since_ <= kFirstPatience || now < next_reno_) return Order::none;
   reno_round_trip_ = facts.round_trip;
   reno_since_ = now;
   return Order::use_reno;

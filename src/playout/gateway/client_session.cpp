@@ -1,5 +1,6 @@
 #include "playout/gateway/client_session.h"
 
+#include "cluster/links/warm_up.h"
 #include "playout/barrier/barrier.h"
 #include "playout/barrier/cursor.h"
 #include "playout/gateway/timing.h"
@@ -8,6 +9,7 @@ namespace framealign {
 namespace {
 
 constexpr size_t kMaxQueuedBytes = size_t{32} << 20;
+constexpr Duration kWarmUpInterval = 10ms;
 constexpr size_t kMaxCameras = 4096;  // a larger group would hold up the other clients' for over half a frame
 
 std::vector<std::string> names_of(const std::vector<const Camera*>& cameras) {
@@ -51,6 +53,16 @@ Result<> ClientSession::check() {
     rest_if_stalled();
   }
   return start_if_wanted();
+}
+
+// A live group is sent when it is due, with little time to spare. The padding rides on heartbeats, which clients
+// ignore.
+void ClientSession::warm_up() {
+  const MachineTime now = host_.now();
+  const auto bytes = padding_to_warm_up(link_.facts(), now - began_);
+  if (!bytes || sent_a_frame_ || options_.mode != OutputMode::live) return;
+  if (*bytes > 0) wire::send(link_, Heartbeat{}, Bytes::copy_of(std::vector<std::byte>(*bytes)));
+  warm_up_timer_->set(now + kWarmUpInterval);
 }
 
 bool ClientSession::can_send() const { return !ready_times_.empty() && link_.queued_bytes() < kMaxQueuedBytes; }
@@ -115,6 +127,7 @@ Result<> ClientSession::handle(const Watch& request) {
   admitted_.clear();
   changes_.clear();
   ready_times_.clear();
+  warm_up_timer_->set(host_.now());
   return cameras_of(request)
       .and_then([this](const std::vector<std::string>& cameras) { return admit(cameras); })
       .and_then([this] { return start_if_wanted(); });
@@ -211,6 +224,7 @@ void ClientSession::send(const Group& group, const ClockReading& now) {
     for (const Frame& frame : *frames)
       wire::send(link_, GroupFrame{frame.camera->name, use, frame.header}, frame.payload);
   }
+  sent_a_frame_ = sent_a_frame_ || !group.frames.empty();
   const MachineTime sent_at = host_.now();
   GroupSeal seal{.attempt = attempt_.value_or(0),
                  .number = group.number,

@@ -35,6 +35,7 @@ class ClientSession final : public Session {
   Result<> handle(const Heartbeat& heartbeat);
 
   Result<> admit(const std::vector<std::string>& cameras);
+  void warm_up();
   bool can_send() const;
   Result<> start_if_wanted();
   Result<> change_camera(const std::string& camera, bool wanted);
@@ -61,6 +62,9 @@ class ClientSession final : public Session {
   std::list<Lookup> open_lookups_;
   std::unique_ptr<Output> output_;
   std::unique_ptr<Output> finder_;  // has no cameras, and makes the lookups, which outlast a rest
+  MachineTime began_ = host_.now();
+  bool sent_a_frame_ = false;
+  std::unique_ptr<Timer> warm_up_timer_ = host_.make_timer([this] { warm_up(); });
 };
 
 }  // namespace framealign
