@@ -161,6 +161,21 @@ Those seeds flatter any change. On seeds that were not tuned on, `scripts/explor
 The price is that a new family can move an older one's shared ticks, under an agent that is cut off. The oldest family also looks at the others now: with three families
 `choose_instant` takes about 100 ns for each, where it took 54 to 97. With one it takes 35 ns, not 55, since the nearer point is tried first.
 
+## A small move can be too much
+
+`genlocked-cameras-declared-free` split about one seed in seven, for under a second, at times 16.7 s apart. That is how often a 59.94 fps tick passes a 60 fps one.
+The guess was the suspect, but printing each fit showed it to be right. Any undeclared tick would move 0.5 ms for a twin's comfort. A lopsided site had
+less than that to spare once the beat had drifted 0.2 ms, while the twin still had room of its own.
+
+| Rule | Seeds that split, of 1 to 60 | Of 1001 to 1100 |
+| --- | --- | --- |
+| Any tick moves 0.5 ms | 6 | 18 |
+| A tick never leaves its sure members' room | 28 | not run |
+| It leaves that room only as far as a likely twin needs (kept) | 1 | 0 |
+
+The hard limit failed because the declared 24 fps tick joined the passing one first, and the 60 fps tick could no longer follow. Other shows neither gained nor lost:
+the same four of about 680 split (`scripts/explore-venues --declared none --seed 810001`).
+
 ## What is left
 
 Among 60 single cameras, about four pairs keep step by chance for the first 11 s, and nothing tells them from the true pair. The ruling could still
@@ -178,7 +193,7 @@ lasted long enough to correct the beat, which [has since been fixed](a-few-genlo
 
 Ticks of different families that may be one exposure take one instant. They are twins if they lie within 0.4 ms, and what lopsided paths leave
 in doubt about each. Twins join, the likeliest first, for as long as some instant suits them all: the oldest family's tick, or the nearest to it that does.
-A tick can move 0.5 ms, and up to 3 ms if its frames still fit and its family has no free-running camera. Declared ticks join first, and
+A tick can move 0.5 ms, and up to 3 ms if its frames still fit and its family has no free-running camera. One whose distant cameras have less to spare moves only as far as it must. Declared ticks join first, and
 move as far as their frames fit if nothing less will do. A tick that is surely genlocked keeps 2 ms of its room when it joins one that may not be.
 
 Agents report each camera's latest exposure twice a second. Nodes pass a bounded sample to the conductor, which fits a line to

@@ -162,6 +162,14 @@ TEST_F(TwoBeats, MoveNoFurtherThanTheirRoom) {
   EXPECT_EQ(instant(1500us), kStart + 1500us);
 }
 
+TEST_F(TwoBeats, SpareATickWhoseDistantCamerasHaveLittleRoom) {
+  older = {.family = older.family, .earliest = -200us, .latest = 500us, .is_sure = true};
+  younger = {.family = younger.family, .doubt = 1500us, .earliest = -1400us, .latest = 1400us, .is_sure = true};
+  EXPECT_EQ(instant(-1400us), kStart - 200us);
+  EXPECT_EQ(instant(-1650us), kStart - 250us - 1ns);  // a likely twin draws it no further than it must
+  EXPECT_EQ(instant(-1800us), kStart - 1800us);
+}
+
 TEST_F(TwoBeats, LeaveEveryInstantATickWithinAPeriod) {
   younger.doubt = 1h;
   View view{.beats = {beat_for({60, 1}, kStart), beat_for(kDropFrame, kStart + 1500us)}};

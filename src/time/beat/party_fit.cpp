@@ -112,6 +112,9 @@ class PartyFitter {
       fit_.basis = Genlock::genlocked;
       fit_.utmost_earliest = from_seconds(declared_.usual_room.earliest - phase);
       fit_.utmost_latest = from_seconds(declared_.usual_room.latest - phase);
+    } else if (vouched_.truth.is_known()) {
+      fit_.sure_earliest = from_seconds(vouched_.usual_room.earliest - phase);
+      fit_.sure_latest = from_seconds(vouched_.usual_room.latest - phase);
     }
     if (all_are_members()) {
       fit_.earliest = from_seconds(all_.usual_room.earliest - phase);

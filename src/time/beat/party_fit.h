@@ -21,6 +21,9 @@ struct Fit {
   Duration latest{};
   Duration utmost_earliest{};  // the same for those declared genlocked, whatever it does to the others
   Duration utmost_latest{};
+  // Where an undeclared party's sure members fit, whatever it does to the others.
+  Duration sure_earliest = -Duration::max();
+  Duration sure_latest = Duration::max();
   Duration spare{};  // how much every member's bound may grow before one misses the tick
   Genlock basis = Genlock::undeclared;
   BeatFindings findings;

@@ -21,6 +21,7 @@ constexpr Duration kMostTolerance = 2ms;
 constexpr Duration kPaddingInBounds = 500us;  // no clock errs by its whole bound, which includes an allowance
 constexpr Duration kFitLag = 300us;
 constexpr Duration kLeaderTolerance = 250us;
+constexpr Duration kTightestRoom = 100us;  // none at all would mark a beat that may be chance
 constexpr double kSureDeviations = 3;
 constexpr Duration kKeptBehind = 10min;
 constexpr size_t kMaxSegments = 64;
@@ -167,14 +168,19 @@ int standing_of(Genlock basis) {
   return basis == Genlock::undeclared ? 1 : 2;
 }
 
+// Less than kLeastRoom says that a move of that much could cost a distant member its tick.
+Duration room_to_move(Duration wanted, Duration sure_members_room) {
+  return std::clamp(wanted, std::clamp(sure_members_room, kTightestRoom, kLeastRoom), kMostRoom);
+}
+
 Sharing sharing_for(const Fit& fit, const Sharing& last, bool last_is_settled) {
   // Fast cameras that have left may return.
   const int level = std::clamp<int>(fit.fastest_to_share, last_is_settled ? last.level : 0, kFinestSharedLevel);
   Sharing wanted{.family = fit.family,
                  .level = static_cast<uint8_t>(level),
                  .doubt = fit.path_doubt,
-                 .earliest = std::clamp(fit.earliest, -kMostRoom, -kLeastRoom),
-                 .latest = std::clamp(fit.latest, kLeastRoom, kMostRoom),
+                 .earliest = -room_to_move(-fit.earliest, -fit.sure_earliest),
+                 .latest = room_to_move(fit.latest, fit.sure_latest),
                  .basis = fit.basis,
                  .utmost_earliest = std::clamp(fit.utmost_earliest, -kMostRoom, 0ns),
                  .utmost_latest = std::clamp(fit.utmost_latest, 0ns, kMostRoom),

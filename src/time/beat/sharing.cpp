@@ -31,11 +31,14 @@ struct Room {
 struct Leeway {
   Room room;
   Room comfortable;
+  Room snug{ClusterTime::min(), ClusterTime::max()};  // a distant party needs it, so others give up their comfort first
 
   Leeway overlap(const Leeway& other) const {
-    return {room.overlap(other.room), comfortable.overlap(other.comfortable)};
+    return {room.overlap(other.room), comfortable.overlap(other.comfortable), snug.overlap(other.snug)};
   }
-  ClusterTime nearest_to(ClusterTime time) const { return room.nearest_to(comfortable.nearest_to(time)); }
+  ClusterTime nearest_to(ClusterTime time) const {
+    return room.nearest_to(snug.nearest_to(comfortable.nearest_to(time)));
+  }
 };
 
 struct Tick {
@@ -66,6 +69,8 @@ struct Tick {
     const Duration ahead = std::min(sharing.latest, half_spacing);
     leeway = {around(back - 1ns, ahead - 1ns, kLeastRoom - 1ns),
               around(back - kComfort, ahead - kComfort, kSharingReach)};
+    if (is_sure && back < kLeastRoom) leeway.snug.first = time - back;
+    if (is_sure && ahead < kLeastRoom) leeway.snug.last = time + ahead;
     utmost = leeway;
     if (is_sure) safe = around(back - kHandoverReserve, ahead - kHandoverReserve, 0ns);
     if (!declared) return;
@@ -80,6 +85,9 @@ struct Tick {
 Duration reach_of(const Tick& a, const Tick& b) { return kSharingReach + a.doubt + b.doubt; }
 Duration distance_of(const Tick& a, const Tick& b) { return std::chrono::abs(a.time - b.time); }
 
+// At the edge of their reach, even declared ticks are seldom one exposure.
+bool are_far_apart(const Tick& a, const Tick& b) { return distance_of(a, b) >= reach_of(a, b) - kSharingReach / 2; }
+
 // Each is the other's nearest, and they may be one exposure.
 bool are_twins(const Tick& a, const Tick& b) {
   return a.beat != b.beat && distance_of(a, b) < std::min({reach_of(a, b), a.half_spacing, b.half_spacing});
@@ -92,8 +100,7 @@ using Rank = std::pair<Evidence, Duration>;
 Rank rank_of(const Tick& a, const Tick& b) {
   Evidence evidence = a.is_sure && b.is_sure ? Evidence::sure : Evidence::lone;
   if (a.may_be_chance || b.may_be_chance) evidence = Evidence::chance;
-  // At the edge of their reach, even declared ticks are seldom one exposure.
-  if (a.declared && b.declared && distance_of(a, b) < reach_of(a, b) - kSharingReach / 2) evidence = Evidence::declared;
+  if (a.declared && b.declared && !are_far_apart(a, b)) evidence = Evidence::declared;
   return {evidence, reach_of(a, b) + distance_of(a, b)};
 }
 
@@ -178,7 +185,9 @@ class Meeting {
         // A beat that may follow no genlocked camera is not worth another's comfort.
         const bool fits =
             !both.leeway.room.empty() && !(rank.first == Evidence::chance && both.leeway.comfortable.empty());
-        if (!fits || (best && rank >= best_rank)) continue;
+        const bool is_needless_risk =
+            are_far_apart(ticks_[first], ticks_[second]) && both.leeway.room.overlap(both.leeway.snug).empty();
+        if (!fits || is_needless_risk || (best && rank >= best_rank)) continue;
         best.emplace(both, std::max(a.oldest, b.oldest));
         best_rank = rank;
       }
