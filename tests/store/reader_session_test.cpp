@@ -216,7 +216,7 @@ TEST_F(ReaderSessionTest, BadValuesAreRefusedOrChangeNothing) {
   EXPECT_TRUE(ask(ChooseSource{9, false}));
   EXPECT_TRUE(ask(Fetch{{9, {kRun, 0, UINT64_MAX}}}));
   EXPECT_TRUE(ask(Want{.slot = 0, .broken_from = {UINT64_MAX, UINT64_MAX}}));
-  for (const int8_t priority : {INT8_MIN, INT8_MAX}) {
+  for (const int8_t priority : {int8_t{INT8_MIN}, int8_t{INT8_MAX}}) {
     EXPECT_TRUE(ask(Advance{.since = kFirstFrame - 1s, .until = kFirstFrame + 2s, .priority = priority}));
   }
   drain();
