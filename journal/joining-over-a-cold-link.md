@@ -20,4 +20,5 @@ of the client's own link showed both causes. The padding is a heartbeat's payloa
 
 ## Still open
 
-An output that joins at 100 ms with 4% loss still loses its first GOP.
+An output that joins at 100 ms with 4% loss still loses frames, even 2 s after it was started. So does a camera that is added just
+before an outage of 500 ms.
