@@ -67,6 +67,27 @@ TEST_F(CameraBudgetTest, OneLowReadingShedsNoMore) {
   EXPECT_EQ(picture(), "######..");
 }
 
+TEST_F(CameraBudgetTest, ALongQueueOnThePathIsDrainedBeforeTheLinkIsFilled) {
+  for (CameraBudget::Camera& camera : cameras_) camera.starved = true;
+  budget_.review(cameras_, {.carried = 5.5, .bloated = true}, now_);
+  EXPECT_EQ(picture(), "####....");
+  for (int review = 0; review < 10; ++review) {
+    budget_.review(cameras_, {.carried = 5.5, .bloated = true}, now_ += kReview);
+    EXPECT_EQ(budget_.probe_share(now_), 0);
+  }
+  EXPECT_EQ(picture(), "####....");
+  run_for(2s, 5.5);
+  EXPECT_EQ(picture(), "#####...");
+}
+
+TEST_F(CameraBudgetTest, ALinkThatHasJustFallenSilentShedsNoMore) {
+  run_for(2s, 6.5);
+  for (CameraBudget::Camera& camera : cameras_) camera.starved = true;
+  for (int review = 0; review < 4; ++review)
+    budget_.review(cameras_, {.carried = 4, .in_doubt = true}, now_ += kReview);
+  EXPECT_EQ(picture(), "######..");
+}
+
 TEST_F(CameraBudgetTest, ALesserCameraDoesNotTakeTheRoomThatABetterOneLacks) {
   cameras_ = {{.rate = 3}, {.rate = 3}, {.rate = 1}};
   run_for(10s, 5);

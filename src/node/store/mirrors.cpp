@@ -35,11 +35,13 @@ void Mirrors::review() {
 
 void Mirrors::route(StoredCamera& camera) {
   camera.mirror = nullptr;
+  camera.demand.mirrors = 0;
   if (camera.demand.spread() == 0 || camera.claim.state() != AgentState::alive) return;
   std::vector<MirrorLink*> targets;
   for (const Member* member : mirrors_for(view_, camera.name, camera.demand.spread())) {
     if (member->name != hello_.name) targets.push_back(&links_.to(*member));
   }
+  camera.demand.mirrors = static_cast<uint32_t>(targets.size());
   camera.mirror = [&camera, targets = std::move(targets)](const Entry& entry) {
     for (MirrorLink* link : targets) link->pass_on(camera, entry);
   };

@@ -10,6 +10,9 @@ constexpr Duration kRateMemory = 8s;  // longer than a GOP
 
 constexpr double kFits = 0.94;      // of what the links carry; the rest drains the queue and absorbs keyframes
 constexpr double kTooTight = 0.97;  // above this, a queue never drains
+// Past this, so much is queued by the time it shows that the kept cameras would be late before it had drained.
+constexpr double kFarTooMuch = 1.2;
+constexpr double kFitsWhileDraining = 0.8;
 constexpr double kProbeShare = 1.25;
 constexpr double kPlenty = 1.1;  // of what all cameras need: the shortage is over
 static_assert(kFits < kTooTight && kFits * kPlenty > 1 && kProbeShare > 1.1 * kPlenty);
@@ -54,8 +57,12 @@ void CameraBudget::review(std::span<Camera> cameras, const Links& links, Machine
   // One low reading may be just a keyframe on its way, while a queue that is draining still looks long.
   const double carried = std::max(links.carried, std::exchange(carried_before_, links.carried));
   const bool too_tight = demand_of(cameras) > kTooTight * (short_ ? carried : links.carried);
-  if (starved && too_tight) {
-    if (now > shed_at_ + kTimeToTakeEffect) shed_down_to(cameras, kFits * links.carried, now);
+  draining_ = starved;
+  if (starved) {
+    if (too_tight && now > shed_at_ + kTimeToTakeEffect && !(short_ && links.in_doubt)) {
+      const bool far_behind = links.bloated && demand_of(cameras) > kFarTooMuch * links.carried;
+      shed_down_to(cameras, (far_behind ? kFitsWhileDraining : kFits) * links.carried, now);
+    }
     room_since_.reset();
   } else {
     admit(cameras, links, now);
@@ -105,7 +112,7 @@ void CameraBudget::admit(std::span<Camera> cameras, const Links& links, MachineT
 }
 
 double CameraBudget::probe_share(MachineTime now) const {
-  if (!short_) return 0;
+  if (!short_ || draining_) return 0;
   const bool rising = now < admitted_at_ + kProbeTime;
   return rising || (now - shed_at_) % (kProbePause + kProbeTime) >= kProbePause ? kProbeShare : 0;
 }

@@ -31,12 +31,15 @@ class CameraBudget {
   struct Links {
     double carried = 0;      // bytes a second that they have lately delivered
     bool contended = false;  // some node's wire is full, so other outputs may have seen the same room
+    bool in_doubt = false;   // one has only just fallen silent, so `carried` may lack its part
+    bool bloated = false;    // a path holds a long queue, from which the store can take nothing back
   };
 
   // `cameras`: the most important first.
   void review(std::span<Camera> cameras, const Links& links, MachineTime now);
   // After their order has changed: the room that the cameras have now goes to those that come first.
   static void share_again(std::span<Camera> cameras);
+  bool is_short() const { return short_; }
   // To learn whether there is room again, the links should be filled with padding up to this much of what is wanted.
   double probe_share(MachineTime now) const;
 
@@ -45,6 +48,7 @@ class CameraBudget {
   void admit(std::span<Camera> cameras, const Links& links, MachineTime now);
 
   bool short_ = false;
+  bool draining_ = false;  // a kept camera is still behind a queue
   double carried_before_ = 0;
   MachineTime shed_at_ = MachineTime::min();
   MachineTime admitted_at_ = MachineTime::min();

@@ -223,13 +223,13 @@ MachineTime CameraFetcher::chance_ends(const Holder& holder, MachineTime since, 
   const Duration usual = batching + std::min(store.usual_wait(), kHopelessQueue);
   const Duration delay = silent ? 0ns : store.far() && holder.asked.empty() ? std::min(usual, until_it_says) : usual;
   const MachineTime end = std::clamp(needed_by, since + kLeastGrace, since + grace + delay);
-  const bool yielding = !live && store.figures().wire_full;
+  const bool yielding = live ? store.output_is_short : store.figures().wire_full;
   const bool worth_a_copy =
       silent || (yielding ? another_is_far_quicker(holder, now) : store.has_room(now) || another_has_room(holder, now));
   return worth_a_copy ? end : std::max(end, now + kFetchTimeout);
 }
 
-// Where wires are full, a reader with no deadline waits wherever it asks, though an idle link shows no queue.
+// In a shortage a frame waits wherever it is asked for, though an idle link shows no queue.
 bool CameraFetcher::another_is_far_quicker(const Holder& holder, MachineTime now) const {
   const Position owed = holder.asked.empty() ? first_missing_ : holder.asked.ranges().front().start();
   return std::ranges::any_of(holders_, [&](const Holder& other) {

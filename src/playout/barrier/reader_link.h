@@ -61,7 +61,8 @@ class ReaderLink : public NodeLink {
 
   LinkWatch watch;
   size_t subscriptions = 0;
-  double padding_rate = 0;  // bytes a second to ask for
+  bool output_is_short = false;  // so a second copy, by whichever link, takes room from other frames
+  double padding_rate = 0;       // bytes a second to ask for
 
  private:
   static constexpr uint64_t kMaxUnanswered = 32;

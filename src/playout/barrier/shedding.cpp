@@ -48,7 +48,10 @@ void Shedding::review(Host& host, Feeds& feeds, Duration delay, MachineTime now)
   budget_.review(cameras_, measure_links(feeds, now), now);
   if (std::exchange(reranked_, false)) CameraBudget::share_again(cameras_);
 
-  for (const auto& link : feeds.links()) link->padding_rate = 0;
+  for (const auto& link : feeds.links()) {
+    link->padding_rate = 0;
+    link->output_is_short = budget_.is_short();
+  }
   if (!doubling_.on()) keep_far_links_warm(feeds, now);
   const double probe_share = budget_.probe_share(now);
   for (size_t rank = 0; rank < ranked_.size(); ++rank) {
@@ -80,10 +83,15 @@ CameraBudget::Links Shedding::measure_links(Feeds& feeds, MachineTime now) const
   const bool starving = std::ranges::any_of(cameras_, [](const auto& each) { return each.starved && !each.shed; });
   CameraBudget::Links links;
   for (const auto& link : feeds.links()) {
-    if (link->subscriptions == 0 || link->silent(now)) continue;
+    if (link->subscriptions == 0) continue;
+    if (link->silent(now)) {
+      links.in_doubt |= link->up() && link->lag(now) < kStoppedCamera;
+      continue;
+    }
     // A link with room carries only what it is given, so its cameras count as carried.
     links.carried += std::max(link->carried(), starving && link->has_room(now) ? given_to(*link) : 0);
     links.contended |= link->figures().wire_full;
+    links.bloated |= link->extra_lag(now) > kLongQueue / 2;
   }
   return links;
 }
