@@ -116,7 +116,8 @@ TEST_F(SendSchedulerTest, APreviewGivesWayToTheSwitcher) {
   settle_and_run();
   EXPECT_LT(switcher.owed, switcher.rate * 0.1);
   EXPECT_GT(preview.delivered, 0.2);
-  EXPECT_TRUE(scheduler_.wire_is_full(host_.now()));
+  EXPECT_TRUE(preview.flow.contested(host_.now()));
+  EXPECT_FALSE(switcher.flow.contested(host_.now()));
 }
 
 TEST_F(SendSchedulerTest, ANarrowLinkHoldsLittleAndCostsARecorderNothing) {

@@ -1,6 +1,7 @@
 #include "node/sending/send_scheduler.h"
 
 #include <algorithm>
+#include <map>
 
 namespace framealign {
 namespace {
@@ -25,7 +26,7 @@ static_assert(kQueued > WireEstimate::kReviewInterval, "links that are queued we
 constexpr Duration kMeasuredLately = 250ms;
 constexpr double kQueuedShareOfLive = 0.25;     // a fair wire squeezes only its widest links
 constexpr double kQueuedShareNearLimit = 0.03;  // and at first just one
-constexpr double kMostly = 0.9;
+constexpr double kLittleToGiveWay = 0.1;
 constexpr double kQueuedShareOfAll = 0.5;
 
 struct Share {
@@ -160,6 +161,20 @@ double SendScheduler::measure_together(MachineTime now) {
   return static_cast<double>(delivered) / to_seconds(std::max(elapsed, kPollInterval));
 }
 
+// The highest precedence that has little traffic below it to take room from.
+Precedence SendScheduler::find_contested(double all) const {
+  const MachineTime now = host_.now();
+  if (!wire_.full_lately(now)) return Precedence::expiring;
+  std::map<Precedence, double> rates;
+  for (const Flow* flow : flows_) rates[flow->precedence_] += flow->meter_.rate();
+  double below = 0;
+  for (const auto& [precedence, rate] : rates) {
+    below += rate;
+    if (below > kLittleToGiveWay * all) return std::max(precedence, Precedence::expiring);
+  }
+  return Precedence::expiring;
+}
+
 void SendScheduler::review() {
   const MachineTime now = host_.now();
   Share all;
@@ -175,7 +190,7 @@ void SendScheduler::review() {
   }
   const double share_of_live = limited_ ? kQueuedShareNearLimit : kQueuedShareOfLive;
   const bool queued = live.queued > share_of_live * live.all || all.queued > kQueuedShareOfAll * all.all;
-  mostly_live_ = live.all > kMostly * all.all;
+  contested_up_to_ = find_contested(all.all);
   const double before = wire_.rate();
   wire_.review({all.all, latest_rate, queued, std::exchange(limited_, false)}, now);
   if (wire_.rate() < before) host_.count("wire_was_full");

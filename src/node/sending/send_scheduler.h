@@ -31,6 +31,10 @@ class SendScheduler {
     void measure(MachineTime now);
     const LinkMeter& meter() const { return meter_; }
     bool yielded_lately(MachineTime now) const { return now < yielded_at_ + 1s; }
+    // The wire is full, and this link could have more only at the cost of one that matters as much.
+    bool contested(MachineTime now) const {
+      return precedence_ <= scheduler_.contested_up_to_ && scheduler_.wire_is_full(now);
+    }
     size_t window() const;  // how much may wait unsent
 
    private:
@@ -57,13 +61,13 @@ class SendScheduler {
 
   double allowance() const { return wire_.rate(); }  // bytes a second
   bool wire_is_full(MachineTime now) const { return wire_.full_lately(now); }
-  bool mostly_live() const { return mostly_live_; }  // so a live output could gain only at another's cost
 
  private:
   bool wire_takes(Precedence precedence, MachineTime now);
   void wait(Flow& flow, Precedence precedence, MachineTime until);
   void serve_waiting();
   double measure_together(MachineTime now);
+  Precedence find_contested(double all) const;
   void review();
 
   Host& host_;
@@ -72,7 +76,7 @@ class SendScheduler {
   Precedence never_limited_ = Precedence::least_live;
   Precedence first_in_line_ = Precedence::none;  // the highest that waits for the wire
   bool limited_ = false;
-  bool mostly_live_ = false;
+  Precedence contested_up_to_ = Precedence::none;
   MachineTime reviewed_at_;
   std::vector<Flow*> flows_;
   std::vector<Flow*> waiting_;

@@ -181,13 +181,12 @@ SenderFigures ReaderSession::figures(MachineTime now) {
   MachineTime oldest = fetches_.empty() ? now : fetches_.begin()->second.since;
   for (const Queued& item : queue_) oldest = std::min(oldest, item.since);
   const Duration on_path = std::max(meter.delay_on_path() - LinkMeter::kOthersQueue, 0ns);
-  const bool wire_full = store_.scheduler().wire_is_full(now) && (!live() || store_.scheduler().mostly_live());
   return {std::max(now - oldest, meter.queue_time()) + on_path,
           static_cast<uint64_t>(meter.rate()),
           static_cast<uint32_t>(std::min(meter.loss(), 1.0) * 1e6),
           meter.facts().speeding_up,
           flow_.yielded_lately(now),
-          wire_full};
+          flow_.contested(now)};
 }
 
 Result<> ReaderSession::handle(const Heartbeat& heartbeat) {

@@ -11,7 +11,7 @@ constexpr Duration kRateMemory = 8s;  // longer than a GOP
 constexpr double kFits = 0.94;      // of what the links carry; the rest drains the queue and absorbs keyframes
 constexpr double kTooTight = 0.97;  // above this, a queue never drains
 // Past this, so much is queued by the time it shows that the kept cameras would be late before it had drained.
-constexpr double kFarTooMuch = 1.2;
+constexpr double kFarTooMuch = 1.16;
 constexpr double kFitsWhileDraining = 0.8;
 constexpr double kProbeShare = 1.25;
 constexpr double kPlenty = 1.1;  // of what all cameras need: the shortage is over
