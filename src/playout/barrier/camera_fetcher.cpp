@@ -221,7 +221,8 @@ MachineTime CameraFetcher::chance_ends(const Holder& holder, MachineTime since, 
   // A store that has answered a later credit without the frame does not have it, however far away it is.
   const Duration until_it_says = store.extra_lag(now) + store.figures().queue + kAdvanceInterval;
   const Duration usual = batching + std::min(store.usual_wait(), kHopelessQueue);
-  const Duration delay = silent ? 0ns : store.far() && holder.asked.empty() ? std::min(usual, until_it_says) : usual;
+  const Duration if_heard = store.far() && holder.asked.empty() ? std::min(usual, until_it_says) : usual;
+  const Duration delay = silent ? 0ns : if_heard;
   const MachineTime end = std::clamp(needed_by, since + kLeastGrace, since + grace + delay);
   const bool yielding = live ? store.output_is_short : store.figures().wire_full;
   const bool worth_a_copy =
