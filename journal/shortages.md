@@ -32,8 +32,9 @@ All of these are from the simulator.
 | 88%, with 200 ms queued for each replay | That queue never drained, and a live link got one share in eleven | 25 ms on a full wire |
 | Probe half as often after each relapse | Cameras stayed out for up to 9.1 s after the shortage | Probe steadily, and distrust only modest or contended room: about 3 s |
 | Shed nothing while TCP is speeding up | A full link is restarted often, so this hardly ended. Mending it alone gained nothing | Only for some round trips |
-| Only unsent bytes are a queue | TCP filled a deep buffer with up to 1 s, where the store could not see it: 59% on air with 90% of the link | Delay on the path past 200 ms counts too, and bounds what is sent: 90.7% |
-| Always shed to 94% of what is carried | Behind a deep buffer the backlog outlasted the deadlines: 72% of the peak at 150% load | 80% until it has drained, and no padding or second copies meanwhile: 87% |
+| Only unsent bytes are a queue | TCP filled a deep buffer with up to 1 s, where the store could not see it: 59% on air with 90% of the link | Delay on the path past 120 ms counts too, and past 200 ms it bounds what is sent: 91% |
+| Always shed to 94% of what is carried | Behind a deep buffer the backlog outlasted the deadlines: 72% of the peak at 150% load | 80% until it has drained, and no padding or second copies meanwhile: 75 to 87% there, as builds vary |
+| Room must last 150 ms, which is also the time between reviews | With a slightly quick clock, a camera never returned: 6 seeds of 24 | 130 ms, and a longer probe: none |
 
 ## Wrong guesses
 

@@ -21,6 +21,8 @@ constexpr Duration kFetchRetry = 5ms;
 // TCP notices a loss by the packets that follow it, or else only after a long timeout.
 constexpr Duration kPulseOnLossyLink = 15ms;
 constexpr Duration kLongestQueue = 150ms;  // of a link that is still moving
+// A reader sheds for a lasting queue of 100 ms, which others' delay on the path must not amount to.
+constexpr Duration kUntoldDelay = LinkMeter::kOthersQueue - 80ms;
 constexpr Duration kExpiryWarning = 10s;
 
 }  // namespace
@@ -180,7 +182,7 @@ SenderFigures ReaderSession::figures(MachineTime now) {
   const LinkMeter& meter = flow_.meter();
   MachineTime oldest = fetches_.empty() ? now : fetches_.begin()->second.since;
   for (const Queued& item : queue_) oldest = std::min(oldest, item.since);
-  const Duration on_path = std::max(meter.delay_on_path() - LinkMeter::kOthersQueue, 0ns);
+  const Duration on_path = std::max(meter.delay_on_path() - kUntoldDelay, 0ns);
   return {std::max(now - oldest, meter.queue_time()) + on_path,
           static_cast<uint64_t>(meter.rate()),
           static_cast<uint32_t>(std::min(meter.loss(), 1.0) * 1e6),

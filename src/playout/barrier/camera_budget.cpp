@@ -11,15 +11,15 @@ constexpr Duration kRateMemory = 8s;  // longer than a GOP
 constexpr double kFits = 0.94;      // of what the links carry; the rest drains the queue and absorbs keyframes
 constexpr double kTooTight = 0.97;  // above this, a queue never drains
 // Past this, so much is queued by the time it shows that the kept cameras would be late before it had drained.
-constexpr double kFarTooMuch = 1.16;
+constexpr double kFarTooMuch = 1.2;
 constexpr double kFitsWhileDraining = 0.8;
 constexpr double kProbeShare = 1.25;
 constexpr double kPlenty = 1.1;  // of what all cameras need: the shortage is over
 static_assert(kFits < kTooTight && kFits * kPlenty > 1 && kProbeShare > 1.1 * kPlenty);
 
 constexpr Duration kTimeToTakeEffect = 400ms;  // until the stores' figures show a change
-constexpr Duration kSteadyRoom = 150ms;
-constexpr Duration kProbeTime = 580ms;
+constexpr Duration kSteadyRoom = 130ms;        // two reviews in a row, even if the second comes a little early
+constexpr Duration kProbeTime = 620ms;
 constexpr Duration kProbePause = 450ms;
 constexpr Duration kLeastPatience = 15s;  // once cameras have returned too soon
 constexpr Duration kMostPatience = 2min;
