@@ -127,6 +127,9 @@ void CameraRelease::name_the_rest(Group& group, RunId newest_run) {
     name_rest_of_run(progress, lateness_at(from), group);
     if (newest_run > progress.run) note_run(newest_run);
     if (!runs_ahead_.empty()) name_runs_before(runs_ahead_.back() + 1, progress.run, reason, group);
+    // The camera fell silent and the stores lost their disks, so nobody may be left to tell of its later runs.
+    if (!lapsed && std::exchange(runs_may_be_lost_until_, 0) != 0)
+      add_gap(group, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::lost);
   }
   if (lapsed) group.gaps.push_back({&camera_, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::slow_output});
   if (!owes_nothing()) name_unheard_runs(group);
