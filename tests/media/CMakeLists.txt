@@ -11,5 +11,5 @@ framealign_python_tests(media)
 # Real encoders stamp frames as they are scheduled, so each of these runs gets eight cores, or all that there are.
 get_property(shows DIRECTORY PROPERTY TESTS)
 set_tests_properties(${shows} PROPERTIES PROCESSORS 2)
-# One stamp that is late costs a mosaic a picture, so this gets the machine to itself.
-set_tests_properties(media.test_serve PROPERTIES RUN_SERIAL ON)
+# A late stamp costs a mosaic a picture, and uneven arrivals keep a stream off air, so these get the machine alone.
+set_tests_properties(media.test_serve media.test_streams PROPERTIES RUN_SERIAL ON)

@@ -27,7 +27,7 @@ class CameraBook {
     CameraReport report;
     std::string machine;
     uint64_t agent = 0;
-    MachineTime listed = MachineTime::min();
+    MachineTime listed{Duration::min() / 2};  // never, yet safe to subtract
     bool closed = false;
     bool on_purpose = false;  // or dismissed
     bool missed_for_good = false;
