@@ -47,7 +47,18 @@ and on the capped link it made the shortage that then cost frames. It now waits 
 | --- | --- |
 | A large receive window before connecting, against slow cold starts | No change. The window was never the limit: each new recovery costs BBR a round of growth, so it takes nine round trips to reach 200 packets. |
 | Counting bytes in flight as a link's queue | A store starved a link that sat behind someone else's 200 ms queue: 29% delivered, in the simulator. Only unsent bytes count now. |
-| CUBIC until a near link loses packets (the two commits before "Use BBR on near paths again") | In the simulator, 1.4 Gbps through a sudden extra 100 ms went from 33% delivered to 99.9%. But a switcher lost frames while previews were shed, and thirty nodes in a cloud withheld 78. Neither was traced. It may yet be the better choice. |
+| CUBIC until a near link loses packets (dab0f7b, c47a926) | In the simulator, 1.4 Gbps through a sudden extra 100 ms went from 33% delivered to 99.9%. But a switcher lost frames while previews were shed, and thirty nodes in a cloud withheld 78. Neither was traced. It may yet be the better choice. |
+
+## A count that drifted
+
+We took the bytes in flight from the kernel's totals of sent, resent and acknowledged. But the kernel counts a packet as sent when the machine's own queue drops it, and does not
+count its second try as a resend. Behind a local rate limit the figure therefore grew for ever, and once the scheduler waited for it to fall, links stopped for good: 15 of 16 recorders in
+the check from outside. Neither the simulator nor a cable that drops packets elsewhere shows this. The count of packets in flight now bounds it.
+
+## Cost
+
+Timed in turn with the build before these changes, on loopback, three runs each: nodes went from 0.86, 0.83 and 0.79 cores to 0.86, 0.91 and 0.94, and outputs from 0.95 to 0.98 to
+1.07 to 1.16. With TLS nodes stayed at about 2.0. We did not find which change costs what.
 
 ## Still wrong
 

@@ -26,11 +26,14 @@ LinkFacts read_tcp_facts(int socket) {
   const uint64_t sent_once = info.tcpi_bytes_sent - info.tcpi_bytes_retrans;
   const uint64_t past_a_hole = uint64_t{info.tcpi_sacked} * info.tcpi_snd_mss;
   const uint64_t delivered = std::min<uint64_t>(sent_once, info.tcpi_bytes_acked + past_a_hole);
+  // The kernel counts a packet as sent even if this machine's own queue drops it, and again when it really leaves. The
+  // count of packets has no such drift, though it overstates small ones.
+  const uint64_t packets_in_flight = info.tcpi_unacked - std::min(info.tcpi_unacked, info.tcpi_sacked);
   constexpr uint32_t kNoLimitFound = 0x7fffffff;
   const bool in_slow_start =
       info.tcpi_snd_ssthresh >= kNoLimitFound && info.tcpi_unacked >= info.tcpi_snd_cwnd * 9 / 10;
   return {.unsent_bytes = info.tcpi_notsent_bytes,
-          .in_flight_bytes = sent_once - delivered,
+          .in_flight_bytes = std::min(sent_once - delivered, packets_in_flight * info.tcpi_snd_mss),
           .delivered_bytes = delivered,
           .packets_sent = info.tcpi_data_segs_out,
           .packets_resent = info.tcpi_total_retrans,
