@@ -15,6 +15,19 @@ function(framealign_part name)
   target_link_libraries(fa_${name} PUBLIC ${ARGN})
 endfunction()
 
+# Compiles the folder `page` into fa_NAME as the function NAME_page(), so that a program needs nothing beside itself.
+function(framealign_page name)
+  file(GLOB files CONFIGURE_DEPENDS page/*.html page/*.css page/*.js)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${files})
+  foreach(file IN LISTS files)
+    file(READ ${file} content)
+    get_filename_component(path ${file} NAME)
+    string(APPEND entries "{\"/${path}\", R\"page_file(${content})page_file\"},\n")
+  endforeach()
+  configure_file(${PROJECT_SOURCE_DIR}/src/apps/web/page_files.cpp.in page_files.cpp @ONLY)
+  target_sources(fa_${name} PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/page_files.cpp)
+endfunction()
+
 # Makes this folder a GoogleTest program whose tests carry the CTest label NAME.
 function(framealign_tests name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)

@@ -5,9 +5,9 @@
 
 #include <nlohmann/json.hpp>
 
-#include "apps/status/certificate.h"
-#include "apps/status/password.h"
 #include "apps/status/printable.h"
+#include "apps/web/certificate.h"
+#include "apps/web/password.h"
 #include "io/failing_accept.h"
 #include "io/harness.h"
 #include "platform/access/revocations.h"
@@ -121,8 +121,9 @@ TEST_F(SiteTest, OnlyAnAdminDismissesAndOnlyFromThePage) {
 TEST_F(SiteTest, AnotherMachineIsAskedForThePasswordOnlyOverTls) {
   const TempFolder folder;
   const Issuer issuer = Issuer::for_new_cluster();
-  const Certificate certificate = must(Certificate::load_or_make(folder / "", {"127.0.0.1", "node1.example"}));
-  EXPECT_EQ(must(Certificate::load_or_make(folder / "", {})).fingerprint, certificate.fingerprint);
+  const Certificate certificate =
+      must(Certificate::load_or_make(folder / "status.pem", {"127.0.0.1", "node1.example"}));
+  EXPECT_EQ(must(Certificate::load_or_make(folder / "status.pem", {})).fingerprint, certificate.fingerprint);
   serve(SiteLock{issuer}, certificate);
   const std::string password = page_password(issuer.issue({"desk", Role::viewer}).value());
   const std::string address = fmt::format("127.0.0.1:{}", server->port());
@@ -142,7 +143,7 @@ TEST_F(SiteTest, AnotherMachineIsAskedForThePasswordOnlyOverTls) {
   EXPECT_EQ(get("/", {{"Authorization", "Bearer " + password}}).status, 200);  // as through a tunnel
 
   must(write_private_file(folder / "status.pem", "nonsense", IfExists::replace));
-  EXPECT_THAT(Certificate::load_or_make(folder / "", {}).error(), HasSubstr("needs a certificate"));
+  EXPECT_THAT(Certificate::load_or_make(folder / "status.pem", {}).error(), HasSubstr("needs a certificate"));
 }
 
 TEST_F(SiteTest, OnLoopbackOnlyTheNodesOwnUserNeedsNoPassword) {

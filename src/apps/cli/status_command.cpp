@@ -4,11 +4,11 @@
 
 #include "apps/cli/cluster_options.h"
 #include "apps/status/monitor.h"
-#include "apps/status/password.h"
 #include "apps/status/preshow.h"
 #include "apps/status/render.h"
 #include "apps/status/revocation_check.h"
 #include "apps/status/wind_down.h"
+#include "apps/web/password.h"
 
 namespace framealign::cli {
 namespace {

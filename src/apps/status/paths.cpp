@@ -6,7 +6,7 @@
 #include <cmath>
 #include <map>
 
-#include "apps/status/site.h"
+#include "apps/web/loopback.h"
 
 namespace framealign {
 namespace {

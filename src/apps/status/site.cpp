@@ -1,13 +1,11 @@
 #include "apps/status/site.h"
 
-#include <arpa/inet.h>
-
 #include <algorithm>
 #include <span>
 #include <utility>
 
-#include "apps/status/page_files.h"
-#include "apps/status/password.h"
+#include "apps/web/loopback.h"
+#include "apps/web/password.h"
 
 namespace framealign {
 namespace {
@@ -16,14 +14,6 @@ constexpr Duration kStuckAfter = 5s;
 
 WebResponse verdict(bool good, const char* otherwise) {
   return good ? WebResponse{200, "ok\n"} : WebResponse{503, otherwise};
-}
-
-// Otherwise any web site could point a name of its own at 127.0.0.1, and read this through the engineer's browser.
-bool is_addressed_to_loopback(const WebRequest& request) {
-  const auto addressed = Address::parse(request.host).or_else([&](const auto& /*no_port*/) {
-    return Address::parse(request.host + ":80");
-  });
-  return addressed && is_loopback_name(addressed->host);
 }
 
 }  // namespace
@@ -47,9 +37,7 @@ WebResponse Site::answer(const WebRequest& request) {
     return verdict(alive() && ready(), "the node is starting, catching up or draining, or has lost its ring\n");
   if (auto refusal = refusal_of(request)) return std::move(*refusal);
 
-  if (path == "/") return {200, std::string(page_html()), "text/html; charset=utf-8"};
-  if (path == "/page.css") return {200, std::string(page_css()), "text/css; charset=utf-8"};
-  if (path == "/page.js") return {200, std::string(page_js()), "text/javascript; charset=utf-8"};
+  if (auto file = page_file_at(status_page(), path)) return std::move(*file);
   if (path != "/status.json" && path != "/metrics") return {404, "there is no such page\n"};
   const std::shared_ptr<const Overview> shown = overview();
   if (!shown) return {503, "the node has only just started\n"};
@@ -77,12 +65,8 @@ std::vector<std::string> Site::take_dismissals() {
 }
 
 std::optional<WebResponse> Site::refusal_of(const WebRequest& request) const {
-  // First, so that a browser is never asked for the password in the clear.
-  if (request.could_be_overheard) {
-    return WebResponse{.status = 308, .body = "Use https.\n", .location = "https://" + request.host + request.path};
-  }
-  if ((!lock_ || lock_->open_to_own_user) && request.from_own_user && is_addressed_to_loopback(request))
-    return std::nullopt;
+  if (request.could_be_overheard) return redirection_to_https(request);  // before any password is asked for
+  if ((!lock_ || lock_->open_to_own_user) && is_from_own_desk(request)) return std::nullopt;
   if (!lock_)
     return WebResponse{403, "Open this page as localhost or 127.0.0.1, and as the user that runs the node.\n"};
   const Action action = request.is_post ? Action::administer : Action::view_status;
@@ -108,13 +92,6 @@ bool Site::ready() const {
   return shown && std::ranges::any_of(shown->nodes, [this](const NodeStatus& node) {
            return node.name == node_name_ && node.state == NodeState::up;
          });
-}
-
-bool is_loopback_name(const std::string& host) {
-  in_addr address{};
-  if (inet_pton(AF_INET, host.c_str(), &address) == 1)
-    return ntohl(address.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
-  return host == "localhost" || host == "::1";
 }
 
 }  // namespace framealign

@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "apps/status/render.h"
-#include "apps/status/web_server.h"
+#include "apps/web/page_files.h"
 #include "platform/access/keys.h"
 
 namespace framealign {
@@ -47,6 +47,6 @@ class Site {
   std::set<std::string> dismissals_;
 };
 
-bool is_loopback_name(const std::string& host);
+const PageFiles& status_page();
 
 }  // namespace framealign

@@ -3,9 +3,10 @@
 #include <atomic>
 #include <thread>
 
-#include "apps/status/certificate.h"
 #include "apps/status/monitor.h"
 #include "apps/status/site.h"
+#include "apps/web/certificate.h"
+#include "apps/web/loopback.h"
 
 namespace framealign {
 namespace {
@@ -86,7 +87,8 @@ Result<std::unique_ptr<StatusServer>> StatusServer::start(RealHost& node_host, c
   if (!on_loopback && !lock)
     return failure("a status page on {} needs keys; make them with `framealign init`", listen.host);
   const Result<Certificate> certificate =
-      on_loopback ? Certificate() : Certificate::load_or_make(folder, {node.advertise.host, listen.host});
+      on_loopback ? Certificate()
+                  : Certificate::load_or_make(folder / "status.pem", {node.advertise.host, listen.host});
   if (!certificate) return tl::unexpected(certificate.error());
   auto own_host =
       RealHost::create({.key = *key, .encrypt = host_options.encrypt, .logger = [](Severity, std::string_view) {}});

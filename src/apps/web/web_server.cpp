@@ -1,4 +1,4 @@
-#include "apps/status/web_server.h"
+#include "apps/web/web_server.h"
 
 #include <sys/resource.h>
 
@@ -6,7 +6,7 @@
 #include <csignal>
 #include <thread>
 
-#include "apps/status/web_exchange.h"
+#include "apps/web/web_exchange.h"
 #include "base/core/time.h"
 #include "base/files/descriptor.h"
 #include "platform/io/local_user.h"
@@ -80,7 +80,11 @@ Result<std::unique_ptr<WebServer>> WebServer::start(const Address& at, Answer an
                                         std::move(tls));
   });
 } catch (const std::system_error& error) {
-  return failure("cannot serve the status page at {}:{}: {}", at.host, at.port, error.code().message());
+  return failure("cannot serve a page at {}:{}: {}", at.host, at.port, error.code().message());
+}
+
+WebResponse redirection_to_https(const WebRequest& request) {
+  return {.status = 308, .body = "Use https.\n", .location = "https://" + request.host + request.path};
 }
 
 void run_in_background() { setpriority(PRIO_PROCESS, static_cast<id_t>(gettid()), kBackgroundNiceness); }

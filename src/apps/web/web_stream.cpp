@@ -1,4 +1,4 @@
-#include "apps/status/web_stream.h"
+#include "apps/web/web_stream.h"
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>

@@ -1,4 +1,4 @@
-#include "apps/status/password.h"
+#include "apps/web/password.h"
 
 #include "platform/access/crypto.h"
 #include "platform/access/revocations.h"

@@ -28,6 +28,8 @@ struct WebResponse {
   std::string location;  // of a redirection
 };
 
+WebResponse redirection_to_https(const WebRequest& request);
+
 // Answers GET requests, and POSTs with no body, on a few threads of its own. Each request's size and time are capped,
 // and so is the number of connections, so that no client can use up the memory or descriptors of the process.
 class WebServer {

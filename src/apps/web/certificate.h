@@ -11,10 +11,10 @@
 
 namespace framealign {
 
-// What the status page proves itself with.
+// What a web server proves itself with.
 struct Certificate {
-  // From status.pem in `folder`. If there is none, it first signs one itself, for these hosts.
-  static Result<Certificate> load_or_make(const std::filesystem::path& folder, const std::vector<std::string>& hosts);
+  // If there is no such file, it first signs one itself, for these hosts.
+  static Result<Certificate> load_or_make(const std::filesystem::path& file, const std::vector<std::string>& hosts);
 
   std::shared_ptr<SSL_CTX> context;
   std::string fingerprint;  // SHA-256, in hex

@@ -1,4 +1,4 @@
-#include "apps/status/web_exchange.h"
+#include "apps/web/web_exchange.h"
 
 #include <fmt/format.h>
 #include <http_parser.h>

@@ -1,4 +1,4 @@
-#include "apps/status/certificate.h"
+#include "apps/web/certificate.h"
 
 #include <fmt/ranges.h>
 #include <openssl/err.h>
@@ -78,8 +78,7 @@ Result<> sign_own(const fs::path& file, const std::vector<std::string>& hosts) {
 
 }  // namespace
 
-Result<Certificate> Certificate::load_or_make(const fs::path& folder, const std::vector<std::string>& hosts) {
-  const fs::path file = folder / "status.pem";
+Result<Certificate> Certificate::load_or_make(const fs::path& file, const std::vector<std::string>& hosts) {
   if (std::error_code error; !fs::exists(file, error)) {
     if (auto made = sign_own(file, hosts); !made) return tl::unexpected(made.error());
   }

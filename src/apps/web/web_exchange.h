@@ -1,7 +1,7 @@
 #pragma once
 
-#include "apps/status/web_server.h"
-#include "apps/status/web_stream.h"
+#include "apps/web/web_server.h"
+#include "apps/web/web_stream.h"
 
 namespace framealign {
 
