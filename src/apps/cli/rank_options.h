@@ -5,13 +5,18 @@
 
 namespace framealign::cli {
 
-// What a live output goes without when a link is too small. `output` must outlive the parsing.
-inline void add_rank_options(CLI::App& app, OutputOptions& output) {
+// `output` must outlive the parsing.
+inline void add_priority_option(CLI::App& app, OutputOptions& output) {
   app.add_option_function<int>(
          "--priority", [&output](int priority) { output.priority = static_cast<int8_t>(priority); },
-         "On a full node link, outputs with a higher one go first. Default: 0")
+         fmt::format("On a full node link, outputs with a higher one go first. Default: {}", output.priority))
       ->type_name("N")
       ->check(CLI::Range(INT8_MIN, INT8_MAX).description(""));
+}
+
+// What a live output goes without when a link is too small.
+inline void add_rank_options(CLI::App& app, OutputOptions& output) {
+  add_priority_option(app, output);
   const auto take_importance = [&output](const std::vector<std::string>& settings) {
     for (const std::string& setting : settings) {
       const size_t equals = setting.rfind('=');

@@ -19,19 +19,6 @@ constexpr auto kSharedSocketFolder = "/run/framealign";
 constexpr uint16_t kStatusPortOffset = 1000;
 constexpr unsigned kMegabyteBits = 20;
 
-std::string machine_name() {
-  std::array<char, HOST_NAME_MAX + 1> name{};
-  gethostname(name.data(), HOST_NAME_MAX);
-  return name.data();
-}
-
-fs::path state_folder() {
-  if (const char* given_by_systemd = std::getenv("STATE_DIRECTORY")) return given_by_systemd;
-  if (const char* state = std::getenv("XDG_STATE_HOME")) return fs::path(state) / "framealign";
-  const char* home = std::getenv("HOME");
-  return fs::path(home != nullptr ? home : ".") / ".local/state/framealign";
-}
-
 // A name is the user's text, and must not lead out of the data folder.
 std::string folder_name_for(std::string_view name) {
   std::string folder;
@@ -107,6 +94,19 @@ const fs::path& key_file(const KeySettings& keys, Role role) {
 }
 
 }  // namespace
+
+std::string machine_name() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  gethostname(name.data(), HOST_NAME_MAX);
+  return name.data();
+}
+
+fs::path state_folder() {
+  if (const char* given_by_systemd = std::getenv("STATE_DIRECTORY")) return given_by_systemd;
+  if (const char* state = std::getenv("XDG_STATE_HOME")) return fs::path(state) / "framealign";
+  const char* home = std::getenv("HOME");
+  return fs::path(home != nullptr ? home : ".") / ".local/state/framealign";
+}
 
 Result<NodeSetup> plan_node(const Settings& settings) {
   const NodeSettings& node = settings.node;

@@ -15,6 +15,9 @@ struct NodeSetup {
   std::optional<Address> status;
 };
 
+std::string machine_name();
+std::filesystem::path state_folder();  // for data that the settings give no place
+
 Result<NodeSetup> plan_node(const Settings& settings);
 AgentOptions agent_options(const Settings& settings);
 std::filesystem::path agent_spool(const Settings& settings, const std::string& name);

@@ -32,11 +32,7 @@ class RunningServer final : public StatusServer {
     return WebServer::start(
                at, [this](const WebRequest& request) { return site_.answer(request); }, certificate.context)
         .map([&](std::unique_ptr<WebServer>&& server) {
-          const std::string address = Address{at.host, server->port()}.text();
-          description_ = certificate.context
-                             ? fmt::format("https://{}/, whose certificate has the SHA-256 fingerprint {}", address,
-                                           certificate.fingerprint)
-                             : fmt::format("http://{}/", address);
+          description_ = certificate.describe_page({at.host, server->port()});
           const bool is_any_address = at.host == "0.0.0.0" || at.host == "::";
           const Address reached_at{is_any_address ? node_.host : at.host, server->port()};
           watcher_ = std::thread([this, page = fmt::format("{}://{}/", certificate.context ? "https" : "http",

@@ -97,4 +97,9 @@ Result<Certificate> Certificate::load_or_make(const fs::path& file, const std::v
   return Certificate{context, to_hex(digest)};
 }
 
+std::string Certificate::describe_page(const Address& at) const {
+  if (!context) return fmt::format("http://{}/", at.text());
+  return fmt::format("https://{}/, whose certificate has the SHA-256 fingerprint {}", at.text(), fingerprint);
+}
+
 }  // namespace framealign

@@ -18,14 +18,19 @@ std::string password_of(const Grant& grant, const Secret& secret) {
 
 std::string page_password(const Key& key) { return password_of(key.grant, key.secret); }
 
+std::optional<Grant> grant_behind(const std::string& password, const Issuer& issuer) {
+  std::vector<std::byte> bytes(password.size() / 2);
+  if (bytes.size() <= kProofBytes || !from_hex(password, bytes)) return std::nullopt;
+  std::optional<Grant> grant = Grant::decode(ByteView(bytes).first(bytes.size() - kProofBytes));
+  if (!grant) return std::nullopt;
+  const std::string expected = password_of(*grant, issuer.secret_of(grant->id()));
+  return equal_in_constant_time(bytes_of(expected), bytes_of(password)) ? grant : std::nullopt;
+}
+
 bool opens_page(const std::string& password, const Issuer& issuer, const std::filesystem::path& revoked_file,
                 Action action) {
-  std::vector<std::byte> bytes(password.size() / 2);
-  if (bytes.size() <= kProofBytes || !from_hex(password, bytes)) return false;
-  const std::optional<Grant> grant = Grant::decode(ByteView(bytes).first(bytes.size() - kProofBytes));
+  const std::optional<Grant> grant = grant_behind(password, issuer);
   if (!grant || !grant->identity.may(action)) return false;
-  const std::string expected = password_of(*grant, issuer.secret_of(grant->id()));
-  if (!equal_in_constant_time(bytes_of(expected), bytes_of(password))) return false;
   const Result<RevokedKeys> revoked = revoked_file.empty() ? RevokedKeys() : load_revoked_keys(revoked_file);
   return revoked && !revoked->contains(grant->id());
 }

@@ -5,11 +5,12 @@
 
 #include "platform/access/keys.h"
 
-// A browser cannot hold a key, so it shows a password that is derived from one. The password opens the status page (an
-// admin's also dismisses problems there) and nothing else, and stops working when its key is revoked.
+// A browser cannot hold a key, so it shows a password that is derived from one. The password opens the pages that its
+// key's role may see, and nothing else, and stops working when its key is revoked.
 namespace framealign {
 
 std::string page_password(const Key& key);
+std::optional<Grant> grant_behind(const std::string& password, const Issuer& issuer);  // revoked or not
 bool opens_page(const std::string& password, const Issuer& issuer, const std::filesystem::path& revoked_file,
                 Action action = Action::view_status);
 

@@ -90,9 +90,10 @@ std::string password_in(const std::string& authorization) {
 }
 
 std::string head_text(const WebResponse& response) {
-  std::string text = fmt::format("HTTP/1.1 {} {}\r\n{}Content-Type: {}\r\nContent-Length: {}\r\n", response.status,
-                                 http_status_str(static_cast<http_status>(response.status)), kCommonHeaders,
-                                 response.type, response.body.size());
+  std::string text =
+      fmt::format("HTTP/1.1 {} {}\r\n{}Content-Type: {}\r\n", response.status,
+                  http_status_str(static_cast<http_status>(response.status)), kCommonHeaders, response.type);
+  if (!response.endless_body) text += fmt::format("Content-Length: {}\r\n", response.body.size());
   if (response.status == HTTP_STATUS_UNAUTHORIZED) text += "WWW-Authenticate: Basic realm=\"framealign\"\r\n";
   // It repeats parts of the request, in which the parser lets no line end.
   if (!response.location.empty()) text += fmt::format("Location: {}\r\n", response.location);
@@ -101,21 +102,26 @@ std::string head_text(const WebResponse& response) {
 
 }  // namespace
 
-void answer_one_request(WebStream& stream, WebRequest request, const WebServer::Answer& answer) {
+std::function<void(WebStream&)> answer_one_request(WebStream& stream, WebRequest request,
+                                                   const WebServer::Answer& answer) {
   const std::optional<RequestHead> head = read_head(stream);
+  // Browsers connect ahead of need, and would take a refusal for the answer to their next request.
+  if (!stream.has_spoken()) return {};
   WebResponse response{HTTP_STATUS_BAD_REQUEST, "the request is malformed, too long or too slow\n"};
   if (head && head->method != HTTP_GET && head->method != HTTP_HEAD && head->method != HTTP_POST) {
     response = {HTTP_STATUS_METHOD_NOT_ALLOWED, "only GET and POST are served\n"};
   } else if (head) {
     request.path = head->target.substr(0, head->target.find('?'));
     request.is_post = head->method == HTTP_POST;
-    request.from_own_page = !head->header("Framealign-Page").empty();
+    request.page_says = head->header("Framealign-Page");
+    request.from_own_page = !request.page_says.empty();
     request.host = head->header("Host");
     request.password = password_in(head->header("Authorization"));
     response = answer(request);
   }
   const bool wants_body = !head || head->method != HTTP_HEAD;
-  stream.write(head_text(response) + (wants_body ? response.body : ""));
+  const bool written = stream.write(head_text(response) + (wants_body ? response.body : ""));
+  return written && wants_body ? std::move(response.endless_body) : nullptr;
 }
 
 }  // namespace framealign

@@ -11,6 +11,8 @@
 
 namespace framealign {
 
+class WebStream;
+
 struct WebRequest {
   std::string path;
   std::string host;      // the Host header
@@ -19,6 +21,7 @@ struct WebRequest {
   bool from_own_page = false;  // it has a header that a browser lets no other site send
   bool from_own_user = false;
   bool could_be_overheard = false;  // it came from another machine without TLS, which this server offers
+  std::string page_says;            // the value of that header, Framealign-Page
 };
 
 struct WebResponse {
@@ -26,6 +29,8 @@ struct WebResponse {
   std::string body;
   std::string type = "text/plain; charset=utf-8";
   std::string location;  // of a redirection
+  // In place of `body`, on a thread of its own. It must return once a write fails. Whoever answers limits their number.
+  std::function<void(WebStream&)> endless_body;
 };
 
 WebResponse redirection_to_https(const WebRequest& request);
@@ -36,8 +41,11 @@ class WebServer {
  public:
   using Answer = std::function<WebResponse(const WebRequest&)>;  // called from several threads at once
 
+  enum class Urgency : uint8_t { background, ordinary };
+
   // Port 0 picks a free one. Given `tls`, the one port takes both HTTP and HTTPS.
-  static Result<std::unique_ptr<WebServer>> start(const Address& at, Answer answer, std::shared_ptr<SSL_CTX> tls = {});
+  static Result<std::unique_ptr<WebServer>> start(const Address& at, Answer answer, std::shared_ptr<SSL_CTX> tls = {},
+                                                  Urgency urgency = Urgency::background);
   virtual ~WebServer() = default;
   virtual uint16_t port() const = 0;
 };

@@ -1,5 +1,7 @@
 #include "apps/web/web_stream.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <poll.h>
@@ -15,17 +17,18 @@ namespace {
 
 constexpr Duration kReadWithin = 1s;
 constexpr Duration kWriteWithin = 5s;
+constexpr int kMostUnsentBytes = 128 << 10;
 
 }  // namespace
 
-WebStream::WebStream(int socket, SSL_CTX* tls, const std::atomic<bool>& stopping)
-    : socket_(socket), stopping_(stopping), ssl_(nullptr, SSL_free) {
+WebStream::WebStream(Descriptor socket, SSL_CTX* tls, const std::atomic<bool>& stopping)
+    : socket_(std::move(socket)), stopping_(stopping), ssl_(nullptr, SSL_free) {
   uint8_t first = 0;
-  if (tls == nullptr || !wait_for(POLLIN, start_ + kReadWithin) || recv(socket, &first, 1, MSG_PEEK) != 1 ||
+  if (tls == nullptr || !wait_for(POLLIN, start_ + kReadWithin) || recv(socket_.get(), &first, 1, MSG_PEEK) != 1 ||
       first != SSL3_RT_HANDSHAKE)
     return;
   ssl_.reset(SSL_new(tls));
-  invariant(ssl_ != nullptr && SSL_set_fd(ssl_.get(), socket) == 1);
+  invariant(ssl_ != nullptr && SSL_set_fd(ssl_.get(), socket_.get()) == 1);
   SSL_set_accept_state(ssl_.get());
 }
 
@@ -35,7 +38,7 @@ WebStream::~WebStream() {
 
 bool WebStream::wait_for(short event, SteadyTime deadline) const {
   constexpr int kSliceMs = 100;
-  pollfd watched{socket_, event, 0};
+  pollfd watched{socket_.get(), event, 0};
   while (!stopping_ && std::chrono::steady_clock::now() < deadline) {
     if (poll(&watched, 1, kSliceMs) > 0) return true;
   }
@@ -64,12 +67,24 @@ size_t WebStream::read(std::span<char> into) {
     got =
         through_tls(deadline, [&](size_t* moved) { return SSL_read_ex(ssl_.get(), into.data(), into.size(), moved); });
   } else if (wait_for(POLLIN, deadline)) {
-    got = recv(socket_, into.data(), into.size(), 0);
+    got = recv(socket_.get(), into.data(), into.size(), 0);
   }
+  has_spoken_ |= got > 0;
   return static_cast<size_t>(std::max<ssize_t>(got, 0));
 }
 
+void WebStream::keep_open() {
+  kept_open_ = true;
+  const auto set = [this](int option, int value) {
+    setsockopt(socket_.get(), IPPROTO_TCP, option, &value, sizeof value);
+  };
+  set(TCP_NODELAY, 1);
+  set(TCP_NOTSENT_LOWAT, kMostUnsentBytes);
+  set(TCP_USER_TIMEOUT, 2 * kWriteWithin / 1ms);  // a trickle to a machine that has gone would never fill the socket
+}
+
 bool WebStream::write(std::string_view text) {
+  if (kept_open_) start_ = std::chrono::steady_clock::now();
   while (!text.empty()) {
     const ssize_t sent = write_some(text);
     if (sent <= 0) return false;
@@ -81,7 +96,7 @@ bool WebStream::write(std::string_view text) {
 ssize_t WebStream::write_some(std::string_view text) {
   const SteadyTime deadline = start_ + kWriteWithin;
   if (!wait_for(POLLOUT, deadline)) return -1;
-  if (!ssl_) return send(socket_, text.data(), text.size(), MSG_NOSIGNAL);
+  if (!ssl_) return send(socket_.get(), text.data(), text.size(), MSG_NOSIGNAL);
   return through_tls(deadline,
                      [&](size_t* moved) { return SSL_write_ex(ssl_.get(), text.data(), text.size(), moved); });
 }
