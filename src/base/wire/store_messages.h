@@ -16,12 +16,16 @@ struct SlotRange {
   FRAMEALIGN_FIELDS(slot, range)
 };
 
-// How old a bundle was, in milliseconds, once the last of it had reached a store. It tells whose fault a gap is.
+// How old a frame was, in milliseconds, once all of its bundle had reached a store. It tells whose fault a gap is.
+// Gaps go by seq, so an entry bears the age of the frame whose seq is that entry's index.
 using ArrivalAge = uint16_t;
 inline constexpr ArrivalAge kNoAge = UINT16_MAX;  // too old, not whole, or from before a restart
 constexpr ArrivalAge arrival_age(Duration age) {
   return static_cast<ArrivalAge>(std::clamp<int64_t>(age / 1ms, 0, kNoAge));
 }
+Duration age_of_bundle(const EntryHeader& header, ArrivalAge age);  // that of its oldest frame
+// The seqs of the entry's bundle that were younger than `limit`. They are its last ones.
+Range part_in_time(const EntryHeader& header, ArrivalAge age, ArrivalAge limit);
 
 // Writing: agents (Purpose::publish) and repairing stores (Purpose::repair).
 
@@ -246,7 +250,7 @@ struct Notices {
   std::vector<SlotRange> held;
   std::vector<SlotRange> gone;     // not here after all; another store may have them
   std::vector<SlotRange> dropped;  // by the agent
-  std::vector<SlotRange> in_time;  // of those held or queued, the bundles that arrived in time for this reader
+  std::vector<SlotRange> in_time;  // of those held or queued, the seqs that arrived in time for this reader
   wire::Appended load;             // bytes a second that readers have it send; a live reader is told of live ones only
   SenderFigures link;
   FRAMEALIGN_FIELDS(answered, horizon, at_risk, draining, held, gone, dropped, load, wire::kMayEnd, in_time, link)

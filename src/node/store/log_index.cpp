@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "base/core/limits.h"
 
@@ -51,7 +52,7 @@ void LogIndex::note_arrival(const EntryHeader& header, Duration age) {
   Span& span = spans_[span_reaching(header.position())];
   if (first < span.start || span.limit().index < header.bundle_end()) return;
   const auto bundle = std::views::counted(at(span.entries, first.index - span.start.index), header.bundle_size);
-  for (Held& held : bundle) held.age = arrival_age(age);
+  for (Held& held : bundle) held.age = arrival_age(std::exchange(age, age - header.rate.period()));
 }
 
 // Repair fills holes in any order, and each span costs as much as twenty entries. The shorter one moves.

@@ -141,7 +141,7 @@ void ReaderSession::Subscription::tell_if_in_time(Position position, const Held&
   Range range = Range::of(position);
   // The rest of its bundle may have been noticed before it was whole.
   if (const Entry* entry = held.in_memory)
-    range = {range.run, entry->header.bundle_first(), entry->header.bundle_end()};
+    range = part_in_time(entry->header, held.age, session_.credit_.in_time_below);
   if (range.end == position.index + 1) append_range(session_.notices_.in_time, slot_, range);
 }
 

@@ -104,7 +104,8 @@ void Store::put(StoredCamera& camera, Entry entry, bool live, uint64_t writer, u
 
 void Store::put_copy(StoredCamera& camera, Entry entry, uint64_t writer, uint32_t slot, ArrivalAge age) {
   save(camera, entry, Ring::Origin::repair, writer, slot);
-  hold(camera, std::move(entry), false, std::chrono::milliseconds(age));
+  const Duration bundles_age = age_of_bundle(entry.header, age);
+  hold(camera, std::move(entry), false, bundles_age);
 }
 
 void Store::save(StoredCamera& camera, const Entry& entry, Ring::Origin origin, uint64_t writer, uint32_t slot) {

@@ -18,8 +18,6 @@ constexpr uint64_t kTicksPerSparseCredit = 3;
 static_assert(2 * kTicksPerSparseCredit * kAdvanceInterval + kFetchBeforeDue < kCreditAhead);
 // A link is seen to lag only once the next credit has gone unanswered.
 constexpr Duration kTimeToNoticeALapse = (kTicksPerSparseCredit + 1) * kAdvanceInterval;
-// Late marks are promised, so only a lapse that is surely no passing queue withholds them.
-constexpr Duration kSureLapse = kTimeToNoticeALapse + 200ms;
 constexpr size_t kMaxReportedGaps = 4096;
 constexpr uint64_t kTicksPerSecond = 1s / kAdvanceInterval;
 
@@ -91,9 +89,9 @@ class Barrier final : public Output, private Feeds::Observer {
       const bool blind_to_its_debts =
           feed->track.has_closed_window() && (feed->supply.blind(now->machine) || !feed->supply.heard_enough());
       if (!feed->track.seal(group_, feed->supply.newest_run(), blind_to_its_debts)) continue;
-      if (schedule_->blind(*feed, now->machine)) {
+      if (schedule_->blind(*feed, group_.instant, now->machine)) {
         group_.blind.push_back(&feed->track.camera());
-      } else if (!feed->track.may_be_in_time(group_.instant, now->cluster.estimate - delay_ - kSureLapse)) {
+      } else if (!feed->track.came_in_time(group_.instant)) {
         group_.late.push_back(&feed->track.camera());
       }
     }

@@ -38,6 +38,12 @@ bool lags(const CameraFetcher::Holder& holder, ClusterTime instant, MachineTime 
   return !is_heard(holder, instant, now) || (holder.listening_since && now - *holder.listening_since < kMaxLiveAge);
 }
 
+// Any two stores may be the camera's holders.
+bool too_few(const std::vector<CameraFetcher::Holder>& holders, const auto& counts) {
+  const auto heard = static_cast<size_t>(std::ranges::count_if(holders, counts));
+  return heard == 0 || (heard < kCopies && holders.size() - heard >= kCopies);
+}
+
 }  // namespace
 
 CameraFetcher::Holder* CameraFetcher::holder_at(const ReaderLink* store) {
@@ -331,16 +337,15 @@ bool CameraFetcher::could_take_over(const Holder& holder, MachineTime now) const
          no_slower_than_source(holder, now) && holder.reached >= source->reached;
 }
 
-// Any two stores may be the camera's holders.
 bool CameraFetcher::blind(MachineTime now) const {
-  const auto heard = static_cast<size_t>(std::ranges::count_if(
-      holders_, [&](const Holder& holder) { return holder.presence && holder.store->lag(now) < kBlindLag; }));
-  return heard == 0 || (heard < kCopies && holders_.size() - heard >= kCopies);
+  return too_few(holders_, [&](const Holder& holder) { return holder.presence && holder.store->lag(now) < kBlindLag; });
 }
 
-bool CameraFetcher::hears_sole_store(MachineTime now) const {
-  return std::ranges::any_of(
-      holders_, [&](const Holder& holder) { return is_sole(holder) && holder.store->lag(now) < kBlindLag; });
+bool CameraFetcher::blind_to(ClusterTime instant) const {
+  const auto heard = [&](const Holder& holder) { return holder.presence && !holder.store->out_of_touch_at(instant); };
+  // Its agent's sole store has every new frame, whatever else is silent.
+  const auto suffices = [&](const Holder& holder) { return is_sole(holder) && heard(holder); };
+  return too_few(holders_, heard) && std::ranges::none_of(holders_, suffices);
 }
 
 bool CameraFetcher::sole_store_keeps_up(ClusterTime instant, MachineTime now) const {

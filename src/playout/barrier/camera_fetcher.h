@@ -58,7 +58,8 @@ class CameraFetcher {
   uint64_t deliveries() const { return deliveries_; }
   ClusterTime horizon() const;  // some store has overwritten frames up to here
   bool blind(MachineTime now) const;
-  bool hears_sole_store(MachineTime now) const;  // so it misses no new frame, whatever else is silent
+  // For a live output, which owes late marks through any outage that an ordinary network has.
+  bool blind_to(ClusterTime instant) const;
   // No store is heard, or two fall behind together. That points to this output, which a node's death or joining does
   // not.
   bool seems_cut_off(ClusterTime instant, MachineTime now) const;

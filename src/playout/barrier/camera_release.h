@@ -90,8 +90,8 @@ class CameraRelease {
   void begin_lapse(ClusterTime from);
   void end_lapse(ClusterTime horizon);  // the stores have now spoken of all that they have not overwritten
   bool in_lapse() const { return state_.lapse.open(); }
-  // Whether the frame of this instant came in time, or a lapse has been open since `long_ago`.
-  bool may_be_in_time(ClusterTime instant, ClusterTime long_ago) const;
+  bool came_in_time(ClusterTime instant) const;  // the frame of this instant, by some store's word
+  bool encoder_is_slow() const { return encoder_is_slow_; }
 
   const Outlook& outlook();
   // The output has gone past all that it can judge here, so the next group would name those frames and make room.
@@ -168,7 +168,7 @@ class CameraRelease {
   std::deque<InHand> hand_;        // by position, from the current bundle on
   std::vector<RunId> runs_ahead_;  // that some store holds entries of, in order
   RangeSet dropped_;
-  RangeSet in_time_;  // whole bundles, by some store's word
+  RangeSet in_time_;  // seqs, by some store's word
   Position given_up_before_;
   GapReason given_up_reason_ = GapReason::late;
   ClusterTime given_up_through_{};

@@ -7,7 +7,7 @@
 namespace framealign {
 
 void CameraRelease::note_arrival(const EntryHeader& header, ArrivalAge age) {
-  if (age < arrival_age(rules_.oldest_in_time)) in_time_.add({header.run, header.bundle_first(), header.bundle_end()});
+  in_time_.add(part_in_time(header, age, arrival_age(rules_.oldest_in_time)));
 }
 
 // The stores have had time to speak of a lapse that is long over, and what fell due since is no fault of ours.
@@ -38,9 +38,8 @@ void CameraRelease::follow_encoder(const EntryHeader& header) {
 // A slow encoder's frames are late, whatever befalls the output.
 Lapse CameraRelease::blamed_lapse() const { return encoder_is_slow_ ? Lapse{} : state_.lapse; }
 
-bool CameraRelease::may_be_in_time(ClusterTime instant, ClusterTime long_ago) const {
+bool CameraRelease::came_in_time(ClusterTime instant) const {
   if (latest_missed_ != ClusterTime{}) return false;
-  if (const Lapse lapse = blamed_lapse(); lapse.open() && lapse.from < long_ago) return true;
   const Progress& progress = state_.progress;
   const Duration period = progress.rate.period();
   if (instant < progress.last_time + period / 2) return false;
@@ -54,7 +53,7 @@ GapReason CameraRelease::lateness_at(ClusterTime time) const {
 
 GapReason CameraRelease::reason_for_missing(const EntryHeader& header) const {
   const GapReason reason = lateness_at(header.instant);
-  const bool in_time = in_time_.contains(Range::of(header.position()));
+  const bool in_time = in_time_.contains(Range::of({header.run, header.seq}));
   if (in_time) return reason == GapReason::late ? GapReason::slow_output : reason;
   // The store that we heard got it late, but one that we cannot hear may not have.
   const bool left_in_time = std::chrono::microseconds(header.age_us) < rules_.oldest_in_time;

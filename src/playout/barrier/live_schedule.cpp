@@ -79,8 +79,8 @@ class LiveSchedule final : public Schedule {
     return {Seal{swept, swept + parts_.delay, true, now.cluster.era_at(swept)}};
   }
 
-  bool blind(const Feed& feed, MachineTime now) const override {
-    return feed.supply.blind(now) && !feed.supply.hears_sole_store(now);
+  bool blind(const Feed& feed, ClusterTime instant, MachineTime /*now*/) const override {
+    return !feed.track.encoder_is_slow() && feed.supply.blind_to(instant);
   }
 
  private:

@@ -14,6 +14,9 @@ constexpr Duration kMostPadding = 200ms;
 // A live credit reaches far ahead, but its answer speaks only for the frames that are soon due.
 constexpr Duration kAnswerSpeaksFor = 750ms;
 constexpr Duration kUnheardLimit = 2s;
+// An outage of 500 ms, the resend that may have just missed its end, and the time from one credit to the next.
+constexpr Duration kOrdinarySilence = 1150ms;
+constexpr int kRoundTripsToRecover = 4;
 
 }  // namespace
 
@@ -53,6 +56,11 @@ bool ReaderLink::silent(MachineTime now) const {
 // count is better, since a gateway adds frames that came by other links.
 double ReaderLink::carried() const {
   return figures_.lossy() ? static_cast<double>(figures_.carried) : received_.per_second();
+}
+
+bool ReaderLink::out_of_touch_at(ClusterTime instant) const {
+  const ClusterTime due_when_asked = answered_until_ - kAnswerSpeaksFor;
+  return instant > due_when_asked + kOrdinarySilence + kRoundTripsToRecover * distance();
 }
 
 bool ReaderLink::has_room(MachineTime now) const {

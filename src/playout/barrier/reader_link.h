@@ -54,6 +54,7 @@ class ReaderLink : public NodeLink {
   uint64_t answered() const { return answered_; }
   ClusterTime useful_from() const { return useful_from_; }        // `since`, had the link no queue
   ClusterTime answered_until() const { return answered_until_; }  // `until` of the last Advance that it answered
+  bool out_of_touch_at(ClusterTime instant) const;  // when that fell due, for longer than an ordinary outage explains
   ClusterTime horizon() const { return horizon_; }
   ClusterTime at_risk() const { return at_risk_; }
   bool draining() const { return draining_; }

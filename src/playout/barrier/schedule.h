@@ -69,7 +69,9 @@ class Schedule {
   // When next() could first give a group because of this entry.
   virtual std::optional<MachineTime> ready_time(const EntryHeader& header, const Now& now) const = 0;
   virtual Next next(const Now& now) = 0;
-  virtual bool blind(const Feed& feed, MachineTime now) const { return feed.supply.blind(now); }
+  virtual bool blind(const Feed& feed, ClusterTime /*instant*/, MachineTime now) const {
+    return feed.supply.blind(now);
+  }
 };
 
 }  // namespace framealign
