@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED GLOBAL)
 
 # A program is this library, main.cpp, and the files that define its subcommands.
-add_library(fa_cli STATIC cluster_options.cpp subcommand.cpp)
+add_library(fa_cli STATIC cluster_options.cpp reload.cpp subcommand.cpp)
 target_compile_definitions(fa_cli PRIVATE FRAMEALIGN_VERSION="${PROJECT_VERSION}")
 target_link_libraries(fa_cli PUBLIC fa_settings CLI11::CLI11)
 

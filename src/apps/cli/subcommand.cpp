@@ -3,6 +3,8 @@
 #include <map>
 #include <string>
 
+#include "apps/cli/reload.h"
+
 namespace framealign::cli {
 namespace {
 
@@ -31,6 +33,12 @@ Subcommand::Subcommand(std::string_view name, std::string_view summary, Configur
   invariant(definitions().emplace(name, Definition{summary, configure}).second);
 }
 
+bool declare_subcommand(std::string_view name, CLI::App& app, Run& run) {
+  const auto found = definitions().find(name);
+  if (found != definitions().end()) run = found->second.configure(app);
+  return found != definitions().end();
+}
+
 int run_program(int argc, const char* const* argv) {
   CLI::App app(kSummary, "framealign");
   app.set_version_flag("--version", kVersion);
@@ -45,7 +53,13 @@ int run_program(int argc, const char* const* argv) {
   app.footer(kFooter);  // only now, or the subcommands would inherit it
 
   try {
-    app.parse(argc, argv);
+    if (argc > 2 && argv[2] == kSupervisedFlag) {
+      std::vector<std::string> words = become_supervised();
+      words.emplace_back(argv[1]);
+      app.parse(words);
+    } else {
+      app.parse(argc, argv);
+    }
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? kSuccess : kBadUsage;
   }

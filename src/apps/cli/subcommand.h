@@ -30,6 +30,9 @@ class Subcommand {
   Subcommand(std::string_view name, std::string_view summary, Configure configure) noexcept;
 };
 
+// Gives `app` the options of one subcommand, if the program has it. They are good for as long as `run` is kept.
+bool declare_subcommand(std::string_view name, CLI::App& app, Run& run);
+
 // Parses the command line, runs the chosen subcommand, and returns the exit code.
 int run_program(int argc, const char* const* argv);
 

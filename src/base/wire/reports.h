@@ -5,6 +5,7 @@
 
 #include "base/core/limits.h"
 #include "base/wire/encoder_messages.h"
+#include "base/wire/show_messages.h"
 #include "base/wire/view.h"
 
 // Agents and outputs report once a second to two nodes. A status client asks every node and merges the answers.
@@ -168,6 +169,22 @@ struct OutputReport {
                     priority, replay, watched, process)
 };
 
+// From an agent or a gateway that has a show file.
+struct ShowReport {
+  static constexpr auto kType = MessageType::show_report;
+  std::string name;  // its machine's
+  uint64_t instance = 0;
+  uint64_t number = 0;
+  Runner runner = Runner::agent;
+  uint32_t digest = 0;  // of its share
+  std::string problem;  // empty, or why its file was refused
+  std::vector<TaskReport> tasks;
+  ShowRoll roll;       // empty in a NodeReport, which has one for all
+  Duration silence{};  // in a NodeReport: since that node heard this
+  ProcessReport process;
+  FRAMEALIGN_FIELDS(name, instance, number, runner, digest, problem, tasks, roll, silence, process)
+};
+
 struct StoreReport {
   bool recovering = true;
   bool saving = false;
@@ -246,10 +263,12 @@ struct NodeReport {
   std::string page;
   std::vector<Dismissal> dismissals;  // the last minute's, unless the logbook was asked for
   std::string logbook;
+  std::vector<ShowReport> shows;
+  ShowRoll roll;
   // Nothing can be appended in the middle of a message, so the view goes without its appended lists.
   FRAMEALIGN_FIELDS(name, ready, draining, now, view.era, view.epoch, view.version, view.conductor, view.members,
                     view.beats, view.allowance, view.day, clock, store, agents, outputs, seats, capacity, ring_limit,
-                    time_of_day, kernel_lacks, page, dismissals, logbook)
+                    time_of_day, kernel_lacks, page, dismissals, logbook, shows, roll)
 };
 
 enum class CommandKind : uint8_t { drain = 0, promote = 1 };

@@ -71,6 +71,9 @@ enum class MessageType : uint8_t {
   command_done = 86,
   keep_logbook = 87,
   dismiss = 88,
+  list_cameras = 89,
+  camera_list = 90,
+  show_report = 91,
   // 96 to 111 are for links between conductors.
 };
 

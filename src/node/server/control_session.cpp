@@ -24,8 +24,9 @@ ControlSession::ControlSession(Node& node, Conductor& conductor, std::optional<R
 
 Result<> ControlSession::on_message(Message& message) {
   if (message.body.size() > kMaxRequestBytes) return failure("a report has at most {} bytes", kMaxRequestBytes);
-  return wire::dispatch<Heartbeat, FollowView, PhaseReport, AgentReport, OutputReport, StatusRequest, KeepLogbook,
-                        Dismiss, Command, CatchUpRequest>(message, [this](auto& body) { return handle(body); });
+  return wire::dispatch<Heartbeat, FollowView, PhaseReport, AgentReport, OutputReport, ShowReport, ListCameras,
+                        StatusRequest, KeepLogbook, Dismiss, Command, CatchUpRequest>(
+      message, [this](auto& body) { return handle(body); });
 }
 
 void ControlSession::offer_view(ByteView encoded_view) {
@@ -55,21 +56,32 @@ Result<> ControlSession::handle(const PhaseReport& report) {
   return require(Action::publish, "publish").map([&] { conductor_.on_phase_report(instance_, report); });
 }
 
+template <class Report>
+Result<> ControlSession::post(Report& report) {
+  report.instance = instance_;
+  report.process.host = peer_host_;
+  board_.post(std::move(report));
+  return handle(Heartbeat{});
+}
+
 Result<> ControlSession::handle(AgentReport& report) {
-  return require(Action::publish, "publish").and_then([&] {
-    report.instance = instance_;
-    report.process.host = peer_host_;
-    board_.post(std::move(report));
-    return handle(Heartbeat{});
-  });
+  return require(Action::publish, "publish").and_then([&] { return post(report); });
 }
 
 Result<> ControlSession::handle(OutputReport& report) {
-  return require(Action::watch, "watch").and_then([&] {
-    report.instance = instance_;
-    report.process.host = peer_host_;
-    board_.post(std::move(report));
-    return handle(Heartbeat{});
+  return require(Action::watch, "watch").and_then([&] { return post(report); });
+}
+
+Result<> ControlSession::handle(ShowReport& report) {
+  const Action needed = report.runner == Runner::agent ? Action::publish : Action::watch;
+  return require(needed, "run that part of a show").and_then([&] { return post(report); });
+}
+
+Result<> ControlSession::handle(const ListCameras& request) {
+  return require(Action::watch, "watch").map([&] {
+    CameraList list{node_.cameras_since(request.since)};
+    std::erase_if(list.names, [&](const std::string& name) { return !link_.peer().may(Action::watch, name); });
+    wire::send(link_, list);
   });
 }
 

@@ -23,11 +23,15 @@ class ControlSession : public Session {
   Result<> handle(const PhaseReport& report);
   Result<> handle(AgentReport& report);
   Result<> handle(OutputReport& report);
+  Result<> handle(ShowReport& report);
+  Result<> handle(const ListCameras& request);
   Result<> handle(const StatusRequest& request);
   Result<> handle(KeepLogbook& kept);
   Result<> handle(const Dismiss& request);
   Result<> handle(const Command& command);
   Result<> handle(const CatchUpRequest& request);
+  template <class Report>
+  Result<> post(Report& report);
   Result<> require(Action action, std::string_view what) const;
 
   Node& node_;

@@ -71,6 +71,14 @@ class ClusterNode final : public Node {
     return streams;
   }
 
+  std::vector<std::string> cameras_since(ClusterTime time) override {
+    std::vector<std::string> names;
+    for (const StoredCamera& camera : store_.cameras()) {
+      if (!camera.index.empty() && camera.index.last_time() >= time) names.push_back(camera.name);
+    }
+    return names;
+  }
+
   NodeReport report() const override {
     const auto now = conductor_->now();
     NodeReport report;

@@ -1,25 +1,29 @@
 #include "node/server/report_board.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/core/limits.h"
 
 namespace framealign {
 namespace {
 
-constexpr size_t kMaxBytesOfAKind = kMaxBodyBytes / 3;  // so that a NodeReport always fits one message
+// So that a NodeReport always fits one message.
+constexpr size_t kMaxBytesOfAKind = kMaxBodyBytes / 3;
+constexpr size_t kMaxBytesOfShows = kMaxBodyBytes / 8;
+constexpr Duration kRollLasts = 3s;  // reports come once a second
 constexpr Duration kNewDismissal = 1min;
 
 // Past the limit, the longest silent go first.
 template <class Posts>
-void trim(Posts& posts, Duration kept_for, MachineTime now) {
+void trim(Posts& posts, Duration kept_for, size_t most_bytes, MachineTime now) {
   std::erase_if(posts, [&](const auto& post) { return now - post.second.at > kept_for; });
   size_t bytes = 0;
   for (const auto& [instance, post] : posts) bytes += post.bytes;
-  if (bytes <= kMaxBytesOfAKind) return;
+  if (bytes <= most_bytes) return;
   std::multimap<MachineTime, uint64_t> by_age;
   for (const auto& [instance, post] : posts) by_age.emplace(post.at, instance);
-  for (auto oldest = by_age.begin(); bytes > kMaxBytesOfAKind; ++oldest) {
+  for (auto oldest = by_age.begin(); bytes > most_bytes; ++oldest) {
     bytes -= posts.extract(oldest->second).mapped().bytes;
   }
 }
@@ -42,19 +46,29 @@ void ReportBoard::post(AgentReport report) { put(agents_, std::move(report), hos
 
 void ReportBoard::post(OutputReport report) { put(outputs_, std::move(report), host_.now()); }
 
+void ReportBoard::post(ShowReport report) {
+  const MachineTime now = host_.now();
+  ShowRoll roll = std::exchange(report.roll, {});
+  if (roll.modified >= roll_.report.modified || now - roll_.at > kRollLasts) roll_ = {std::move(roll), now};
+  put(shows_, std::move(report), now);
+}
+
 void ReportBoard::dismiss(const std::vector<std::string>& names, WallTime time_of_day) {
   for (const std::string& name : names) dismissals_.push_back({{name, time_of_day}, host_.now()});
   while (dismissals_.size() > kMaxDismissals) dismissals_.pop_front();
 }
 
 void ReportBoard::forget_old() {
-  trim(agents_, kRememberAgents, host_.now());
-  trim(outputs_, kRememberOffline, host_.now());
+  trim(agents_, kRememberAgents, kMaxBytesOfAKind, host_.now());
+  trim(outputs_, kRememberOffline, kMaxBytesOfAKind, host_.now());
+  trim(shows_, kRememberAgents, kMaxBytesOfShows, host_.now());
 }
 
 void ReportBoard::add_to(NodeReport& report) const {
   copy_out(agents_, report.agents, host_.now());
   copy_out(outputs_, report.outputs, host_.now());
+  copy_out(shows_, report.shows, host_.now());
+  if (host_.now() - roll_.at <= kRollLasts) report.roll = roll_.report;
   report.page = kept_.page;
   for (const auto& dismissal : dismissals_) {
     if (host_.now() - dismissal.at < kNewDismissal) report.dismissals.push_back(dismissal.report);

@@ -18,6 +18,7 @@ class ReportBoard {
 
   void post(AgentReport report);
   void post(OutputReport report);
+  void post(ShowReport report);
   void post(KeepLogbook kept) { kept_ = std::move(kept); }
   void dismiss(const std::vector<std::string>& names, WallTime time_of_day);
   void forget_old();
@@ -35,6 +36,8 @@ class ReportBoard {
   const Host& host_;
   std::map<uint64_t, Posted<AgentReport>> agents_;  // by instance
   std::map<uint64_t, Posted<OutputReport>> outputs_;
+  std::map<uint64_t, Posted<ShowReport>> shows_;
+  Posted<ShowRoll> roll_;
   KeepLogbook kept_;
   std::deque<Posted<Dismissal>> dismissals_;
 };

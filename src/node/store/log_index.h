@@ -54,6 +54,7 @@ class LogIndex {
   // What is held of the nearest bundle on each side of a place: where the frame with that `seq` must be, if anywhere.
   std::vector<Position> bundles_around(Position position) const;
   bool empty() const { return spans_.empty(); }
+  ClusterTime last_time() const { return spans_.back().entries.back().time; }  // unless it is empty
 
  private:
   struct Span {

@@ -1,0 +1,64 @@
+#include "apps/cli/reload.h"
+
+#include <poll.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "base/wire/codec.h"
+#include "platform/io/real_host.h"
+
+namespace framealign::cli {
+namespace {
+
+constexpr auto kReloadableGroup = "Options that a reload of the show file changes in place";
+constexpr Duration kLookInterval = 50ms;
+
+struct Supervision {
+  bool active = false;
+  Duration next_look{};
+};
+
+Supervision& supervision() {
+  static Supervision state;
+  return state;
+}
+
+std::optional<std::vector<std::string>> receive(int flags) {
+  const ssize_t size = ::recv(STDIN_FILENO, nullptr, 0, flags | MSG_PEEK | MSG_TRUNC);
+  if (size <= 0) return std::nullopt;
+  std::vector<std::byte> message(static_cast<size_t>(size));
+  if (::recv(STDIN_FILENO, message.data(), message.size(), 0) != size) return std::nullopt;
+  auto words = wire::decode<std::vector<std::string>>(message);
+  if (words) std::ranges::reverse(*words);
+  return words;
+}
+
+}  // namespace
+
+CLI::Option* reloadable(CLI::Option* option) { return option->group(kReloadableGroup); }
+
+bool is_reloadable(const CLI::Option& option) { return option.get_group() == kReloadableGroup; }
+
+bool is_supervised() { return supervision().active; }
+
+std::vector<std::string> become_supervised() {
+  supervision().active = true;
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  std::optional<std::vector<std::string>> words = receive(0);
+  pollfd parent{.fd = STDIN_FILENO};
+  const bool is_orphan = ::poll(&parent, 1, 0) != 0;  // its parent died before the signal was asked for
+  if (!words || is_orphan) throw CLI::ValidationError(std::string(kSupervisedFlag), "no agent or gateway runs this");
+  return *words;
+}
+
+std::optional<std::vector<std::string>> take_new_words() {
+  if (!is_supervised() || raw_now() < supervision().next_look) return std::nullopt;
+  supervision().next_look = raw_now() + kLookInterval;
+  return receive(MSG_DONTWAIT);
+}
+
+}  // namespace framealign::cli

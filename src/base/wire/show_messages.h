@@ -1,0 +1,51 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/wire/session.h"
+
+// On a link opened with Purpose::control: which cameras there are, and what a show file expects.
+namespace framealign {
+
+struct ListCameras {
+  static constexpr auto kType = MessageType::list_cameras;
+  ClusterTime since{};
+  FRAMEALIGN_FIELDS(since)
+};
+
+// Those that the key may watch, and of which the node holds an entry from `since` or later.
+struct CameraList {
+  static constexpr auto kType = MessageType::camera_list;
+  std::vector<std::string> names;
+  FRAMEALIGN_FIELDS(names)
+};
+
+enum class Runner : uint8_t { agent = 0, gateway = 1 };
+
+// One agent's or gateway's share of a show file.
+struct ShowPart {
+  std::string machine;
+  Runner runner = Runner::agent;
+  uint32_t digest = 0;
+  FRAMEALIGN_FIELDS(machine, runner, digest)
+};
+
+// All that a show file expects. Where copies differ, the one that was changed last counts.
+struct ShowRoll {
+  WallTime modified{};
+  std::vector<ShowPart> parts;
+  FRAMEALIGN_FIELDS(modified, parts)
+};
+
+// A camera or an output.
+struct TaskReport {
+  std::string name;
+  Duration since{};  // it was added to the show, or retired from it
+  bool retired = false;
+  std::string failure;  // empty, or why it does not keep running
+  Duration failing_for{};
+  FRAMEALIGN_FIELDS(name, since, retired, failure, failing_for)
+};
+
+}  // namespace framealign

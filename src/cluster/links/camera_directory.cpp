@@ -1,0 +1,56 @@
+#include "cluster/links/camera_directory.h"
+
+#include <utility>
+
+namespace framealign {
+namespace {
+constexpr Duration kTimeToConnect = 2s;
+}  // namespace
+
+void CameraDirectory::Source::ask(ClusterTime since, MachineTime now) {
+  if (!up() || asked_at_ || (names_asked_at && now - *names_asked_at < kAskInterval)) return;
+  asked_at_ = now;
+  send(ListCameras{since});
+}
+
+Result<> CameraDirectory::Source::handle(Message& message) {
+  return wire::dispatch<CameraList>(message, [this](CameraList& list) -> Result<> {
+    if (!asked_at_) return failure("it sent a list of cameras unasked");
+    names = std::move(list.names);
+    names_asked_at = std::exchange(asked_at_, std::nullopt);
+    return {};
+  });
+}
+
+CameraDirectory::CameraDirectory(Host& host, std::string name)
+    : host_(host),
+      hello_{.purpose = Purpose::control, .name = std::move(name), .instance = host.random()},
+      sources_([this](const Address& address) { return std::make_unique<Source>(host_, address, hello_); }) {}
+
+void CameraDirectory::maintain(const View& view, ClusterTime since) {
+  const MachineTime now = host_.now();
+  sources_.follow(view);
+  sources_.maintain(now);
+  for (const Member& member : view.members) sources_.to(member).ask(since, now);
+}
+
+std::set<std::string> CameraDirectory::names() const {
+  std::set<std::string> names;
+  for (const auto& [member, source] : sources_) {
+    if (source->up()) names.insert(source->names.begin(), source->names.end());
+  }
+  return names;
+}
+
+std::optional<MachineTime> CameraDirectory::complete_at() const {
+  std::optional<MachineTime> oldest;
+  for (const auto& [member, source] : sources_) {
+    const bool is_new = source->connection() == 0 && host_.now() - source->changed_at() < kTimeToConnect;
+    if (!source->up() && !is_new) continue;
+    if (!source->names_asked_at) return std::nullopt;
+    oldest = std::min(oldest.value_or(MachineTime::max()), *source->names_asked_at);
+  }
+  return oldest;
+}
+
+}  // namespace framealign

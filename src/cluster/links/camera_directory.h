@@ -1,0 +1,46 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "base/wire/show_messages.h"
+#include "cluster/links/member_links.h"
+#include "cluster/links/node_link.h"
+
+namespace framealign {
+
+// Keeps asking every node which cameras it has, for an output that takes them by pattern. It hears only of those that
+// its key may watch.
+class CameraDirectory {
+ public:
+  static constexpr Duration kAskInterval = 500ms;
+
+  CameraDirectory(Host& host, std::string name);
+
+  // Call it a few times a second. It asks for the cameras that have had frames at or after `since`.
+  void maintain(const View& view, ClusterTime since);
+  std::set<std::string> names() const;
+  // The names include every camera that a working node had by then. Empty until those nodes have answered.
+  std::optional<MachineTime> complete_at() const;
+
+ private:
+  class Source : public NodeLink {
+   public:
+    using NodeLink::NodeLink;
+    void ask(ClusterTime since, MachineTime now);
+
+    std::vector<std::string> names;
+    std::optional<MachineTime> names_asked_at;
+
+   private:
+    void on_up() override { asked_at_.reset(); }
+    Result<> handle(Message& message) override;
+    std::optional<MachineTime> asked_at_;  // and not yet answered
+  };
+
+  Host& host_;
+  Hello hello_;
+  MemberLinks<Source> sources_;
+};
+
+}  // namespace framealign
