@@ -26,4 +26,5 @@ It says so with a gap of run 0 and the reason `lost`.
 
 Giving that gap at every change of agent would be simplest, but it would mark every healthy restart, and hide real misses from the checker.
 It comes only after two stores restarted unheard, or when a camera is dropped within two minutes of a change. Counting the time before a resume as unheard
-gave it to healthy outputs, so an output that was itself dead while the stores forgot still misses such a run.
+at first gave it to healthy outputs, and leaving that out lost a run silently on 22 of 30 seeds of `stores-forget-a-run-while-an-output-is-dead.toml`. What tells
+them apart is whether the stores restarted after the last frame that the output knows of. With that, none of the 30 fails, and a two-minute timer is gone.

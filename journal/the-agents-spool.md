@@ -30,7 +30,7 @@ finds the file unwritten. A kill costs about the last 1.05 s.
 - **Each batch names its cluster,** as the first store's Welcome gave it. Another cluster's frames stay where they are. A file that is no
   spool, or is from a later release, is not written at all. The agent runs from memory and says so, since refusing to start would cost the show.
 - **Memory and spool are one limit.** Dropping the oldest GOP, which is on disk, frees no memory. A loop that watched memory alone
-  would have emptied the whole spool.
+  would have emptied the whole spool. That holds only while the spool is full. When it is slow or failing, the oldest GOP in memory goes instead.
 - **A cluster of one node acknowledges nothing,** so a demonstration would have filled the disk. What that node has saved is not spooled.
 
 ## Checking it

@@ -364,7 +364,8 @@ bool CameraAudit::beyond_reach(const Fact& fact, TrueTime until, Duration outage
 
 bool CameraAudit::recorder_excused(const Fact& fact, const Debt& debt, const FrameRanges::Range* gap) const {
   const CameraInfo& camera = ledger_.info();
-  const Duration patience = std::min(kDefaultPatience - kMachineRecovery, findings_.run.history);
+  const Duration replays_limit = output_.info.rewind > 0s ? kSilenceLimit - kMachineRecovery : Duration::max();
+  const Duration patience = std::min(replays_limit, findings_.run.history);
   const Span at_source{fact.captured, fact.handed + kTimeToSave};
   if (beyond_reach(fact, debt.passed, findings_.run.history) || camera.slow_link || fact.worst_lag > patience ||
       faults_.cut_off_too_long(ledger_.camera(), at_source, patience)) {

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "show/rig.h"
 
 namespace framealign::rig {
@@ -10,7 +12,7 @@ constexpr int64_t kFramesPerSecond = 50;
 // A recorder of two machines, one of which is in trouble.
 class RecorderWait : public testing::Test {
  protected:
-  RecorderWait() {
+  explicit RecorderWait(uint64_t ring_bytes = kMinRingBytes) : rig(ring_bytes) {
     troubled.spool.size_limit = uint64_t{4} << 30;
     rig.world.run_for(2s);
     first = troubled.taken.rbegin()->first;
@@ -63,6 +65,60 @@ TEST_F(RecorderWait, ADeadMachineCostsTheOtherNothing) {
   for (Position frame = start; frame.index < start.index + 320 * kFramesPerSecond; frame.index += 25) {
     ASSERT_TRUE(recorder.got(frame, healthy.taken.at(frame))) << frame.index;
   }
+}
+
+// The rings hold over half an hour.
+class LongHistory : public RecorderWait {
+ protected:
+  LongHistory() : RecorderWait(uint64_t{4} << 30) {}
+
+  void cut_off_for(Duration length) {
+    troubled.computer.cut_off();
+    rig.world.run_for(length);
+    troubled.computer.heal();
+    rig.world.run_for(length);
+  }
+
+  void expect_the_cut_recorded() const {
+    for (Position frame = first; frame.index < first.index + 70 * kFramesPerSecond; frame.index += 50) {
+      ASSERT_TRUE(recorder.got(frame, troubled.taken.at(frame))) << frame.index;
+    }
+    EXPECT_EQ(recorder.gapped(GapReason::late) + recorder.gapped(GapReason::lost), 0);
+  }
+};
+
+TEST_F(LongHistory, ItWaitsOutACutOfSixMinutes) {
+  cut_off_for(6min);
+  expect_the_cut_recorded();
+  EXPECT_TRUE(keeps_up());
+}
+
+TEST_F(LongHistory, OneThatKeepsUnalignedFramesMovesOnAndIsStillGivenThemAll) {
+  const Viewer& keeper =
+      rig.add_viewer({.cameras = {"healthy", "troubled"}, .mode = OutputMode::complete, .keep_unaligned = true});
+  rig.world.run_for(2s);
+  const Position from = troubled.taken.rbegin()->first;
+  cut_off_for(6min);
+  EXPECT_GT(keeper.gapped(GapReason::late), 60 * kFramesPerSecond);
+  std::set<uint64_t> given;
+  for (const Group& group : keeper.groups) {
+    for (const auto* frames : {&group.frames, &group.unaligned}) {
+      for (const Frame& frame : *frames) {
+        if (frame.header.run == from.run) given.insert(frame.header.seq);
+      }
+    }
+  }
+  const uint64_t end = from.index + 400 * kFramesPerSecond;
+  EXPECT_EQ(std::distance(given.lower_bound(from.index), given.lower_bound(end)), end - from.index);
+}
+
+TEST_F(LongHistory, ADeadMachineDoesNotKeepAnEndedShowFromIt) {
+  troubled.computer.lose_power();
+  rig.world.run_for(100s);
+  const auto [last, hash] = *healthy.taken.rbegin();
+  healthy.agent->finish([] {});
+  rig.world.run_for(320s);
+  EXPECT_TRUE(recorder.got(last, hash));
 }
 
 }  // namespace

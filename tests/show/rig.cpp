@@ -146,10 +146,10 @@ bool Viewer::got(Position frame, uint64_t hash) const {
   });
 }
 
-Rig::Rig() {
+Rig::Rig(uint64_t ring_bytes) {
   for (const Member& member : members()) {
     sim::Computer& computer = world.add_computer(member.name);
-    seats.push_back({&computer, &computer.add_drive(kMinRingBytes)});
+    seats.push_back({&computer, &computer.add_drive(ring_bytes)});
     start_node(seats.size() - 1);
   }
   invariant(world.run_until([this] { return seats.back().node->cluster_now().has_value(); }, 20s));

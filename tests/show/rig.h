@@ -77,7 +77,7 @@ class Viewer {
 
 class Rig {
  public:
-  Rig();
+  explicit Rig(uint64_t ring_bytes = kMinRingBytes);
   void start_node(size_t index, const std::string& name = {});  // by default, its seat's
   Machine& add_machine(const std::string& camera = "camera", BacklogLimit backlog = {});
   Viewer& add_viewer(OutputOptions options);

@@ -153,6 +153,19 @@ TEST_F(SpoolTest, ADiskThatRefusesWritesCostsNothingWhileTheAgentLives) {
   EXPECT_LT(frames_not_recorded(machine), kFramesPerSecond);
 }
 
+TEST_F(SpoolTest, WhatItHoldsIsNotDroppedWhenItStopsTakingMore) {
+  Machine& machine = start({.most = size_t{5} << 20});
+  cut_off(machine, 20s);
+  machine.spool.full = true;
+  rig.world.run_for(20s);
+  machine.computer.heal();
+  rig.world.run_for(60s);
+  EXPECT_GT(recorder->gapped(GapReason::agent_overflow), 0);
+  for (Position frame = first_waiting; frame.index < first_waiting.index + 18 * kFramesPerSecond; frame.index += 10) {
+    ASSERT_TRUE(recorder->got(frame, machine.taken.at(frame))) << frame.index;
+  }
+}
+
 TEST_F(SpoolTest, DamageCostsOnlyTheFramesThatItTouches) {
   Machine& machine = start();
   cut_off(machine, 15s);

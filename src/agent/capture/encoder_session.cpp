@@ -178,7 +178,8 @@ void EncoderSession::end_run(CameraLog& log, const Stamper& stamper, MachineTime
                      .hash = hash_of({}),
                      .rate = camera_.rate,
                      .format = camera_.format};
-  stamper.stamp_end(header, opened_, now);
+  // If the agent was paused, the take was opened long before it heard so.
+  stamper.stamp_end(header, context_.began, now);
   log.append({header, {}});
 }
 

@@ -17,6 +17,7 @@ struct IntakeContext {
   const View& view;
   CameraLogs& logs;
   BacklogLimit waiting_limit;
+  MachineTime began = host.now();
   size_t waiting_bytes = 0;
   bool clock_answered = false;
   bool expect_lock = true;  // the clock has never been certified, and is young enough that it soon may be

@@ -38,22 +38,27 @@ void BacklogKeeper::fill_spool() {
   }));
 }
 
-// What is dropped from the spool makes room there for what is in memory, so the two are one limit.
+// What is dropped from a full spool makes room there for what is in memory, so the two are then one limit. From one
+// that is only slow or failing, it would free nothing.
 void BacklogKeeper::enforce_limit() {
   const MachineTime now = host_.now();
   const size_t spooled = spool_ != nullptr ? spool_->used_bytes() : 0;
+  const auto oldest = [&](bool unspooled) {
+    const auto time_of = [&](const auto& item) {
+      return item.second->oldest_frame(unspooled).value_or(MachineTime::max());
+    };
+    return std::ranges::min_element(outboxes_, {}, time_of)->second;
+  };
   for (;;) {
     size_t total = 0;
     for (const auto& [camera, outbox] : outboxes_) total += outbox->bytes();
-    const auto exceeded = [&](Duration age) {
-      return total > limit_.with_spool || limit_.exceeded_by(total - std::min(total, spooled), age);
-    };
-    if (!exceeded(Duration::max())) return;
-    Outbox& outbox = *std::ranges::min_element(outboxes_, {}, [](const auto& item) {
-                        return item.second->oldest_frame().value_or(MachineTime::max());
-                      })->second;
-    if (!exceeded(now - outbox.oldest_frame().value_or(now))) return;
-    const std::optional<RangeSet> dropped = outbox.drop_oldest();
+    const bool too_much = total > limit_.with_spool;
+    const size_t in_memory = total - std::min(total, spooled);
+    if (!too_much && !limit_.exceeded_by(in_memory, Duration::max())) return;
+    if (!too_much && !limit_.exceeded_by(in_memory, now - oldest(true)->oldest_frame(true).value_or(now))) return;
+    const bool unspooled = !too_much && spool_ != nullptr && !spool_->full();
+    Outbox& outbox = *oldest(unspooled);
+    const std::optional<RangeSet> dropped = outbox.drop_oldest(unspooled);
     if (!dropped) return;
     host_.count("agent_overflow");
     dropped_(outbox, *dropped);

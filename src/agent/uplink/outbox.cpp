@@ -257,14 +257,24 @@ void Outbox::erase(const Place& first, const Place& last) {
   waiting_.erase(first, last);
 }
 
-std::optional<MachineTime> Outbox::oldest_frame() const {
-  const auto first = std::ranges::find_if_not(waiting_, is_end);
+Outbox::Place Outbox::first_frame(bool unspooled) {
+  if (!unspooled) return std::ranges::find_if_not(waiting_, is_end);
+  const auto first = std::find_if(first_at(on_a_disk_before_), waiting_.end(), [](const Waiting& waiting) {
+    return !is_end(waiting) && !waiting.spooled_at && !waiting.acknowledged;
+  });
+  on_a_disk_before_ = first != waiting_.end() ? first->position() : end_;
+  return first;
+}
+
+std::optional<MachineTime> Outbox::oldest_frame(bool unspooled) {
+  const auto first = first_frame(unspooled);
   return first == waiting_.end() ? std::nullopt : std::optional(first->live_until);
 }
 
-std::optional<RangeSet> Outbox::drop_oldest() {
-  const auto first = std::ranges::find_if_not(waiting_, is_end);
+std::optional<RangeSet> Outbox::drop_oldest(bool unspooled) {
+  auto first = first_frame(unspooled);
   if (first == waiting_.end()) return std::nullopt;
+  while (first != waiting_.begin() && first->entry.header.bundle_offset > 0 && !is_end(*std::prev(first))) --first;
   const auto last = std::find_if(std::next(first), waiting_.end(),
                                  [&](const Waiting& waiting) { return waiting.entry.header.key || is_end(waiting); });
   RangeSet dropped;

@@ -47,7 +47,8 @@ class Outbox {
   // `at_risk`: recorders stop waiting for frames before this.
   void maintain(MachineTime now, ClusterTime at_risk);
   // Drops the oldest group of pictures, and returns what was not saved of it. Empty if there is nothing to drop.
-  std::optional<RangeSet> drop_oldest();
+  // `unspooled`: the oldest that is not all in the spool.
+  std::optional<RangeSet> drop_oldest(bool unspooled);
 
   // The entry of that urgency that should go next, or null. It is valid until the outbox changes.
   Waiting* next(Urgency urgency, MachineTime now);
@@ -74,7 +75,7 @@ class Outbox {
   const RangeSet& unsaved() const { return unsaved_; }
   uint64_t unspooled_entries() const { return unspooled_.size(); }
   Position end() const { return end_; }
-  std::optional<MachineTime> oldest_frame() const;
+  std::optional<MachineTime> oldest_frame(bool unspooled);
 
  private:
   using Place = std::deque<Waiting>::iterator;
@@ -86,6 +87,7 @@ class Outbox {
   static size_t weight_of(const Waiting& waiting) { return sizeof(Waiting) + waiting.payload_bytes; }
   Place first_at(Position position);
   Waiting* find(Position position);
+  Place first_frame(bool unspooled);
   void take_in(const Waiting& waiting);
   Waiting* next_live(MachineTime now);
   Waiting* next_of_backlog();
@@ -109,6 +111,7 @@ class Outbox {
   Position next_live_;     // those before it have had their chance to go as live frames
   Position past_due_;      // those before it are kept in memory only for want of a disk
   Position backlog_from_;  // those before it go last
+  Position on_a_disk_before_;
   std::deque<Relayed> relayed_;
   bool left_out_ = false;
   bool awaits_keyframe_ = false;  // a live frame was not sent, so the rest of its GOP cannot be shown

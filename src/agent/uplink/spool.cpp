@@ -78,10 +78,12 @@ bool Spool::open_segment() {
     if (segments_[number].entries == 0) free.push_back(number);
   }
   if (free.size() < 2) disk_.grow_by(kGrowthBytes);
+  const bool can_grow = disk_.size_limit() / kSpoolSegmentBytes > whole;
+  full_ = free.size() < 2 && !can_grow;
   if (!free.empty()) {
     current_ = free.front();
     segments_[free.front()] = {.lap = host_.random()};
-  } else if (disk_.size_limit() / kSpoolSegmentBytes <= whole) {
+  } else if (!can_grow) {
     host_.count("spool_full");
     write_problem_ = fmt::format("{} is full at {} MB, and its disk has no room to spare", name_, disk_.size() >> 20);
     write_problem_at_ = host_.now();

@@ -35,6 +35,7 @@ class Spool {
   void note_damaged(uint64_t frames);
 
   bool empty() const;  // so that nothing would be lost with the file
+  bool full() const { return full_; }
   uint64_t used_bytes() const;
   uint64_t size_limit() const { return unusable_.empty() ? disk_.size_limit() : 0; }
   std::string problem() const;
@@ -62,6 +63,7 @@ class Spool {
   std::optional<uint64_t> cluster_;
   bool scanned_ = false;
   bool writing_ = false;
+  bool full_ = false;  // it had no segment to spare when it last looked
   MachineTime retry_at_;
   uint64_t foreign_entries_ = 0;
   std::string unusable_;       // why the file is left alone

@@ -198,14 +198,15 @@ Duration Uplink::lag_of_best_stores(MachineTime now) const {
   return worst;
 }
 
-// The least round trip ever seen. That much of the lag is no queue, and must not slow a distant site's backlog.
+// The probes' round trip, and another to repeat a lost packet. That much of the lag is no queue at a node, and must not
+// slow the backlog of a distant or congested site.
 Duration Uplink::distance(MachineTime now) {
   if (now >= next_distance_check_) {
     next_distance_check_ = now + 1s;
     const Duration round_trip = clock_.report().round_trip;
-    if (round_trip > 0ns) distance_ = std::min(distance_.value_or(round_trip), round_trip);
+    if (round_trip > 0ns) distance_ = 2 * round_trip;
   }
-  return distance_.value_or(0ns);
+  return distance_;
 }
 
 void Uplink::tick() {

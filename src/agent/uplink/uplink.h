@@ -79,7 +79,7 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   MachineTime last_saved_;
   MachineTime assessed_at_ = host_.now();
   Duration own_queue_{};  // the quickest store's recent lag
-  std::optional<Duration> distance_;
+  Duration distance_{};
   MachineTime next_distance_check_;
   std::unique_ptr<Timer> timer_;
 };

@@ -216,6 +216,7 @@ class Barrier final : public Output, private Feeds::Observer {
     for (TrackState& state : cursor.tracks) {
       if (feeds_.find(state.camera) != nullptr) return failure("the cursor is damaged");
       Feed& feed = feeds_.add(std::move(state));
+      feed.unheard_since = MachineTime::min();
       schedule_->prepare(feed.track);
       if (!feed.track.owes_nothing()) feeds_.activate(feed);
     }
@@ -365,6 +366,8 @@ class Barrier final : public Output, private Feeds::Observer {
 
   void follow_lapse(Feed& feed, bool was_away, MachineTime now) const {
     CameraRelease& track = feed.track;
+    if (const auto at = std::exchange(feed.stores_forgot_at, std::nullopt))
+      track.note_forgetful_stores(clock_->at(now).value_or(ClockReading{}).estimate - (now - *at));
     const ClusterTime instant = live() ? group_.instant : ClusterTime{};
     const bool just_woke = now - last_tick_ > kTimeToNoticeALapse;  // so its links only seem to keep up
     if (was_away || just_woke) {

@@ -72,13 +72,13 @@ class CameraRelease {
   void note_run(RunId run, bool owed = false);
   // Call for each second in which enough stores are heard. Runs that were passed long before are then forgotten.
   void note_second_in_touch();
-  // No store was heard, and two have restarted since: all word of a run may be gone.
-  void note_forgetful_stores();
+  // Two stores restarted unheard, so all word of a run from before then may be gone.
+  void note_forgetful_stores(ClusterTime restarted) { forgotten_until_ = std::max(forgotten_until_, restarted); }
   void note_dropped(Range range) { dropped_.add(range); }
   // Stops waiting for missing entries: those before a place, or those up to a time.
   void give_up_before(Position position, GapReason reason);
   void give_up_through(ClusterTime time);
-  void note_expired_through(ClusterTime time) { expired_through_ = time; }
+  void note_forfeited_through(ClusterTime time, bool expired);  // to keep ahead of the history's end
   void enter_era(ClusterTime present);
   void judge_again() { outlook_.reset(); }  // the rules have changed
 
@@ -145,8 +145,9 @@ class CameraRelease {
   void name_unseen(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const;
   void name_by_arrival(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const;
   void add_gap(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const;
-  void note_new_agent(const Hole& hole, Group& group);
+  void note_new_agent(const Progress& progress, const Hole& hole, Group& group);
   void name_unheard_runs(Group& group);
+  bool may_have_missed_a_run_after(const Progress& progress);  // true only once for each cause
   void remember_run(RunId run);
   void forget_runs_before(RunId run);
   const Window* first_window_in(ClusterTime after, ClusterTime before) const;
@@ -156,6 +157,7 @@ class CameraRelease {
   void follow_encoder(const EntryHeader& header);
   Lapse blamed_lapse() const;
   GapReason lateness_at(ClusterTime time) const;
+  GapReason reason_if_in_time() const;
   GapReason reason_for_missing(const EntryHeader& header) const;
   GapReason reason_for_shed(const EntryHeader& header, bool came_late) const;
   GapReason reason_for_unseen(GapReason reason, ClusterTime from, ClusterTime through) const;
@@ -173,6 +175,7 @@ class CameraRelease {
   GapReason given_up_reason_ = GapReason::late;
   ClusterTime given_up_through_{};
   ClusterTime expired_through_{};
+  ClusterTime forfeited_through_{};
   ClusterTime entered_era_at_{};
   std::optional<uint32_t> last_era_;  // of the entry before `progress`
   bool last_was_unsynced_ = false;
@@ -180,8 +183,8 @@ class CameraRelease {
   std::optional<ClusterTime> stretched_from_;  // its end, before stretch_window_over() moved it
   uint32_t seconds_in_touch_ = 0;
   RunId next_forgetting_ = 0;
-  uint32_t runs_may_be_lost_until_ = 0;  // these two go by `seconds_in_touch_`
-  uint32_t runs_may_turn_up_until_ = 0;
+  uint32_t runs_may_turn_up_until_ = 0;  // by `seconds_in_touch_`
+  ClusterTime forgotten_until_{};
   std::optional<EntryHeader> first_sent_late_;  // of the latest entries, if all left their encoder after they were due
   bool encoder_is_slow_ = false;
   ClusterTime marked_late_at_{};

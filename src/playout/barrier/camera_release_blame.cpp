@@ -47,6 +47,16 @@ bool CameraRelease::came_in_time(ClusterTime instant) const {
   return in_time_.contains(Range::of({progress.run, progress.seq + skipped}));
 }
 
+void CameraRelease::note_forfeited_through(ClusterTime time, bool expired) {
+  forfeited_through_ = time;
+  if (expired) expired_through_ = time;
+}
+
+// A recorder that a backlog has kept waiting until the history ran out was not slow.
+GapReason CameraRelease::reason_if_in_time() const {
+  return state_.progress.last_time < forfeited_through_ ? GapReason::expired : GapReason::slow_output;
+}
+
 GapReason CameraRelease::lateness_at(ClusterTime time) const {
   return time <= expired_through_ ? GapReason::expired : GapReason::late;
 }
@@ -54,7 +64,7 @@ GapReason CameraRelease::lateness_at(ClusterTime time) const {
 GapReason CameraRelease::reason_for_missing(const EntryHeader& header) const {
   const GapReason reason = lateness_at(header.instant);
   const bool in_time = in_time_.contains(Range::of({header.run, header.seq}));
-  if (in_time) return reason == GapReason::late ? GapReason::slow_output : reason;
+  if (in_time) return reason == GapReason::late ? reason_if_in_time() : reason;
   // The store that we heard got it late, but one that we cannot hear may not have.
   const bool left_in_time = std::chrono::microseconds(header.age_us) < rules_.oldest_in_time;
   return left_in_time && in_lapse() ? reason_for_unseen(reason, header.instant, header.instant) : reason;
@@ -76,7 +86,7 @@ void CameraRelease::name_by_arrival(Group& group, RunId run, uint64_t first, uin
     const auto in_time = in_time_.first_from({run, first});
     if (!in_time || in_time->run != run || in_time->first > last) break;
     if (in_time->first > first) add_gap(group, run, first, in_time->first - 1, reason);
-    add_gap(group, run, in_time->first, std::min(in_time->end - 1, last), GapReason::slow_output);
+    add_gap(group, run, in_time->first, std::min(in_time->end - 1, last), reason_if_in_time());
     if (in_time->end > last) return;
     first = in_time->end;
   }

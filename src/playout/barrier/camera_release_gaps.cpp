@@ -127,9 +127,6 @@ void CameraRelease::name_the_rest(Group& group, RunId newest_run) {
     name_rest_of_run(progress, lateness_at(from), group);
     if (newest_run > progress.run) note_run(newest_run);
     if (!runs_ahead_.empty()) name_runs_before(runs_ahead_.back() + 1, progress.run, reason, group);
-    // The camera fell silent and the stores lost their disks, so nobody may be left to tell of its later runs.
-    if (!lapsed && std::exchange(runs_may_be_lost_until_, 0) != 0)
-      add_gap(group, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::lost);
   }
   if (lapsed) group.gaps.push_back({&camera_, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::slow_output});
   if (!owes_nothing()) name_unheard_runs(group);
@@ -153,7 +150,7 @@ void CameraRelease::account_through(ClusterTime time, Group& group) {
       carry_out(walk, *item, judge(walk, *item), group);
     } else if (hole && hole->due <= time && may_pass(walk.progress, *hole)) {
       name_hole(walk.progress, *hole, group);
-      if (tenure_of(hole->resume.run) != tenure_of(walk.progress.run)) note_new_agent(*hole, group);
+      if (tenure_of(hole->resume.run) != tenure_of(walk.progress.run)) note_new_agent(walk.progress, *hole, group);
       pass(walk, *hole);
     } else {
       break;
@@ -340,9 +337,8 @@ void CameraRelease::add_gap(Group& group, RunId run, uint64_t first, uint64_t la
 }
 
 // The agent before may have had runs that we never heard of. A recorder has waited for word of them.
-void CameraRelease::note_new_agent(const Hole& hole, Group& group) {
-  if (std::exchange(runs_may_be_lost_until_, 0) > seconds_in_touch_)
-    add_gap(group, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::lost);
+void CameraRelease::note_new_agent(const Progress& progress, const Hole& hole, Group& group) {
+  if (may_have_missed_a_run_after(progress)) add_gap(group, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::lost);
   if (last_era_ && hole.resume > given_up_before_) runs_may_turn_up_until_ = seconds_in_touch_ + kSecondsToTurnUp;
 }
 
@@ -350,7 +346,8 @@ void CameraRelease::note_new_agent(const Hole& hole, Group& group) {
 void CameraRelease::name_unheard_runs(Group& group) {
   const bool new_agent_ahead =
       last_era_ && !hand_.empty() && tenure_of(hand_.front().entry.header.run) != tenure_of(state_.progress.run);
-  if (std::exchange(runs_may_turn_up_until_, 0) > seconds_in_touch_ || new_agent_ahead)
+  const bool may_turn_up = std::exchange(runs_may_turn_up_until_, 0) > seconds_in_touch_ || new_agent_ahead;
+  if (may_have_missed_a_run_after(state_.progress) || may_turn_up)
     add_gap(group, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::lost);
 }
 
@@ -366,8 +363,10 @@ void CameraRelease::forget_runs_before(RunId run) {
   state_.forgotten_before = std::max(state_.forgotten_before, run);
 }
 
-void CameraRelease::note_forgetful_stores() {
-  if (seconds_in_touch_ > 0) runs_may_be_lost_until_ = seconds_in_touch_ + kSecondsToTurnUp;
+// An agent that went on past the stores' restart had no successor for them to forget.
+bool CameraRelease::may_have_missed_a_run_after(const Progress& progress) {
+  const ClusterTime from = owes_nothing() ? ClusterTime{} : state_.windows.front().from;
+  return std::exchange(forgotten_until_, {}) > std::max(progress.last_time, from);
 }
 
 void CameraRelease::note_second_in_touch() {

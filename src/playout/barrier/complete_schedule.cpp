@@ -93,12 +93,28 @@ class CompleteSchedule final : public Schedule {
     return std::max(std::min(sealed + ahead, now.cluster.estimate - kRecorderTrail), ClusterTime(1ns));
   }
 
+  GiveUpPolicy::Moment moment_at(const Now& now) {
+    const OutputOptions& options = parts_.options;
+    GiveUpPolicy::Moment moment{now.machine, now.cluster.estimate, asked_until_, parts_.rules.sealed, options.patience};
+    if (options.patience != kWhileHistoryLasts) return moment;
+    moment.limit = kSilenceLimit;
+    // One that keeps unaligned frames is given a backlog however late it comes, and somebody is waiting for a replay.
+    moment.waits_for_history = !options.keep_unaligned && !options.start && options.rewind == 0ns;
+    const std::vector<Feed*>& feeds = parts_.feeds.active();
+    const auto on_air = [](const Feed* feed) { return feed->supply.agent() == AgentState::alive; };
+    if (!last_on_air_ || std::ranges::any_of(feeds, on_air)) last_on_air_ = now.machine;
+    moment.holds_up_an_ended_show =
+        now.machine - *last_on_air_ > moment.limit &&
+        std::ranges::any_of(feeds, [](Feed* feed) { return feed->track.outlook().release.has_value(); });
+    return moment;
+  }
+
   bool review(const Now& now, bool holes_only) {
+    GiveUpPolicy::Moment moment = moment_at(now);
     bool gave_up = false;
     for (Feed* feed : parts_.feeds.active()) {
       if (!feed->track.subscribed() || (holes_only && !feed->track.outlook().hole)) continue;
-      const GiveUpPolicy::Moment moment{now.machine, now.cluster.estimate, asked_until_, parts_.options.patience,
-                                        parts_.feeds.at_every_member(*feed)};
+      moment.everyone_is_asked = parts_.feeds.at_every_member(*feed);
       const GiveUpPolicy::Outcome outcome = feed->patience.review(feed->track, feed->supply, moment);
       if (outcome == GiveUpPolicy::Outcome::ask_everyone) parts_.feeds.widen(*feed, now.machine);
       gave_up |= outcome == GiveUpPolicy::Outcome::gave_up;
@@ -109,6 +125,7 @@ class CompleteSchedule final : public Schedule {
   Parts parts_;
   ClusterTime asked_until_{};
   std::optional<ClusterTime> began_at_;
+  std::optional<MachineTime> last_on_air_;  // any camera
 };
 
 }  // namespace

@@ -15,6 +15,16 @@ constexpr int kFramesOfSilence = 4;
 // A store that new members push down a camera's ranking still holds frames that are not yet due.
 constexpr Duration kOldHolderTime = 3s;
 
+void note_restarts(Feed& feed) {
+  std::vector<MachineTime> restarts;
+  for (const CameraFetcher::Holder& holder : feed.supply.holders()) {
+    if (holder.listening_since > feed.unheard_since) restarts.push_back(holder.listening_since.value_or(MachineTime{}));
+  }
+  if (restarts.size() < kCopies) return;
+  std::ranges::sort(restarts, std::greater());
+  feed.stores_forgot_at = restarts[kCopies - 1];
+}
+
 }  // namespace
 
 Feeds::Feeds(Host& host, Hello hello, const View& view, const ReleaseRules& rules, const OutputOptions& options,
@@ -243,11 +253,7 @@ Result<> Feeds::on_received(ReaderLink& store, const Presence& presence, Bytes& 
   if ((reached != 0 || feed.supply.heard_enough()) && presence.newest_run > std::max(reached, feed.supply.newest_run()))
     feed.track.note_run(presence.newest_run);
   feed.supply.on_presence(store, presence);
-  const auto restarted = [&](const CameraFetcher::Holder& holder) {
-    return holder.listening_since > feed.unheard_since;
-  };
-  if (feed.unheard_since && std::cmp_greater_equal(std::ranges::count_if(feed.supply.holders(), restarted), kCopies))
-    feed.track.note_forgetful_stores();
+  if (feed.unheard_since) note_restarts(feed);
   if (newcomers_for(feed) > newcomers && !at_every_member(feed)) {
     keep_holders_until_ = host_.now() + kOldHolderTime;
     place(feed);

@@ -41,8 +41,9 @@ struct Feed {
   std::array<GapCount, kGapReasons> gapped{};
   std::optional<MachineTime> wide_until;  // subscribed at every member, not only the likely ones
   uint64_t deliveries_a_second_ago = 0;
-  std::optional<MachineTime> unheard_since;  // until a review finds its stores heard again
-  uint64_t spread = 0;                       // as of its last placing
+  std::optional<MachineTime> stores_forgot_at;  // two restarted unheard; until its track is told
+  std::optional<MachineTime> unheard_since;     // until a review finds its stores heard again
+  uint64_t spread = 0;                          // as of its last placing
 };
 
 // An output's cameras, and its links to the stores that hold them.

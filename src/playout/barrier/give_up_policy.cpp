@@ -17,6 +17,16 @@ bool agent_has_said(const CameraFetcher& supply, auto question, Position first, 
   });
 }
 
+ClusterTime at_risk(const CameraFetcher& supply) {
+  ClusterTime latest{};
+  for (const CameraFetcher::Holder& holder : supply.holders()) latest = std::max(latest, holder.store->at_risk());
+  return latest;
+}
+
+bool next_is_in_backlog(const CameraFetcher& supply, Position next) {
+  return agent_has_said(supply, &Outstanding::lists_any, next, {next.run, next.index + 1});
+}
+
 // Stores that have restarted since the camera's last agent left have no word from it. Then only the runs of the agents
 // before that one are known to be over.
 bool agent_will_not_send(const CameraFetcher& supply, Position first, Position end, bool agent_may_call) {
@@ -35,6 +45,15 @@ ClusterTime last_time_of(CameraRelease& track) {
   return std::max(track.outlook().stop.last_time, track.state().windows.front().from);
 }
 
+// Whether a machine that is only cut off would come back with frames that can still be released. Its clock coasts for
+// about kLeastHistory, and later frames are unsynced whenever they come.
+bool may_yet_release(CameraRelease& track, const CameraFetcher& supply, ClusterTime sealed) {
+  const Progress& stop = track.outlook().stop;
+  const bool was_running = stop.run != 0 && !stop.ended && stop.last_time >= track.state().windows.front().from;
+  const bool may_have_more = supply.agent() <= AgentState::silent || next_is_in_backlog(supply, stop.next());
+  return was_running && may_have_more && sealed < stop.last_time + kLeastHistory;
+}
+
 bool no_run_between(const CameraFetcher& supply, const Progress& stop, Position resume, bool never_coming) {
   if (resume.index != 0) return false;
   if (stop.run == 0) return !agent_has_said(supply, &Outstanding::lists_any, stop.next(), resume);
@@ -43,7 +62,7 @@ bool no_run_between(const CameraFetcher& supply, const Progress& stop, Position 
 
 // No further than the hole, if there is one: the stores have what follows it.
 void forfeit_through(ClusterTime time, bool expired, CameraRelease& track) {
-  if (expired) track.note_expired_through(time);
+  track.note_forfeited_through(time, expired);
   const std::optional<CameraRelease::Hole> hole = track.outlook().hole;
   if (hole && hole->due <= time + (expired ? kHorizonSlack : 0s)) {
     track.give_up_before(hole->resume, expired ? GapReason::expired : GapReason::late);
@@ -67,6 +86,7 @@ void GiveUpPolicy::watch_agent(const CameraFetcher& supply, ClusterTime watermar
   const AgentState before = std::exchange(last_known_agent_, agent);
   if (agent != AgentState::silent) {
     if (std::exchange(fell_silent_at_, std::nullopt)) last_news_ = now;
+    if (before == AgentState::silent) back_at_ = now;
   } else if (before == AgentState::alive && std::exchange(watermark_when_lost_, watermark) != watermark) {
     fell_silent_at_ = now;
     abandoned_ = false;
@@ -97,6 +117,12 @@ GiveUpPolicy::Outcome GiveUpPolicy::review(CameraRelease& track, CameraFetcher& 
     return Outcome::waiting;
   }
   const Position next = outlook.stop.next();
+  // A backlog that is coming in keeps starting the poll afresh, and the history does not wait for that.
+  if (outlook.watermark < at_risk(supply) && next_is_in_backlog(supply, next) &&
+      moment.now - last_news_ < kWidenAfter) {
+    forfeit_through(at_risk(supply), last_time_of(track) < supply.horizon(), track);
+    return Outcome::gave_up;
+  }
   if (std::exchange(stuck_at_, next) != next) {
     stuck_since_ = moment.now;
     age_when_stuck_ = moment.cluster_now - last_time_of(track);
@@ -139,6 +165,9 @@ GiveUpPolicy::Outcome GiveUpPolicy::judge_answers(CameraRelease& track, const Ca
       answers.given > 0 ? std::max(quiet, answers.missing_for) : std::min(quiet, answers.absent_for);
   const bool must_move_on = outlook.watermark < answers.at_risk && answers.missing_for > kQuietWait;
   if (!heard_enough && waited < std::min(moment.limit, kLeastHistory) && !must_move_on) return Outcome::waiting;
+  // An agent that was paused or cut off ends the old run before it can tell of those that began meanwhile.
+  const bool just_back = between_runs && back_at_ && moment.now - *back_at_ < kQuietWait;
+  if (!outlook.hole && just_back && outlook.watermark >= answers.at_risk) return Outcome::waiting;
   const bool is_off_air = between_runs && heard_enough && !agent_may_call && off_air(supply, outlook.stop.run);
   if (!outlook.hole && (abandoned_ || is_off_air)) {
     track.give_up_through(moment.cluster_now - kEncoderAllowance);
@@ -160,11 +189,12 @@ GiveUpPolicy::Outcome GiveUpPolicy::judge_loss(CameraRelease& track, const Camer
   const bool is_lost = (hole ? never_coming_ : supply.agent() == AgentState::released) && nobody_has_it;
   // Waiting any longer would cost the other cameras their frames, even if this one is slowly getting on.
   const bool history_runs_out = outlook.watermark < answers.at_risk;
-  const bool out_of_patience = age > moment.limit && nobody_has_it && shows_no_life(supply, answers, moment);
+  const bool overdue = age > moment.limit && nobody_has_it && shows_no_life(supply, answers, moment);
+  const bool out_of_patience = overdue && !(moment.waits_for_history && may_yet_release(track, supply, moment.sealed));
   if (!moment.everyone_is_asked) {
     // An agent that our stores can hear, and that has left no hole, most likely just has a slow encoder.
     const Duration wait = !hole && supply.agent() == AgentState::alive ? kQuietWait : kWidenAfter;
-    return is_lost || history_runs_out || out_of_patience || quiet > wait ? Outcome::ask_everyone : Outcome::waiting;
+    return is_lost || history_runs_out || overdue || quiet > wait ? Outcome::ask_everyone : Outcome::waiting;
   }
 
   const bool expired = last_time < answers.horizon;
@@ -177,6 +207,8 @@ GiveUpPolicy::Outcome GiveUpPolicy::judge_loss(CameraRelease& track, const Camer
     forfeit_through(answers.at_risk, expired, track);
   } else if (out_of_patience) {
     track.give_up_through(too_old);  // the hole's later frames have not been waited for
+  } else if (overdue && moment.holds_up_an_ended_show) {
+    track.give_up_through(moment.asked_until);  // no history will run out now
   } else {
     return Outcome::waiting;
   }

@@ -12,8 +12,11 @@ class GiveUpPolicy {
     MachineTime now;
     ClusterTime cluster_now;
     ClusterTime asked_until;  // the stores have been told to send up to here
+    ClusterTime sealed;
     Duration limit;
-    bool everyone_is_asked = false;  // the supply is placed at every member
+    bool waits_for_history = false;       // past `limit`, for frames that it would otherwise lose
+    bool holds_up_an_ended_show = false;  // some camera has frames to give, and none has been on air for `limit`
+    bool everyone_is_asked = false;       // the supply is placed at every member
   };
   enum class Outcome : uint8_t { waiting, ask_everyone, gave_up };
 
@@ -40,6 +43,7 @@ class GiveUpPolicy {
   std::optional<ClusterTime> watermark_when_lost_;
   std::optional<MachineTime> run_began_at_;
   std::optional<MachineTime> fell_silent_at_;
+  std::optional<MachineTime> back_at_;
   bool abandoned_ = false;
 };
 

@@ -26,10 +26,10 @@ struct OutputOptions {
   std::vector<std::string> cameras;
   OutputMode mode = OutputMode::live;
   Duration delay = kDefaultDelay;
-  bool auto_delay = false;               // `delay` is then the most that it may be
-  Duration rewind{};                     // complete: start this long before now
-  std::optional<ClusterTime> start;      // complete: or start here
-  Duration patience = kDefaultPatience;  // complete: how long to wait for a camera that makes no progress
+  bool auto_delay = false;                 // `delay` is then the most that it may be
+  Duration rewind{};                       // complete: start this long before now
+  std::optional<ClusterTime> start;        // complete: or start here
+  Duration patience = kWhileHistoryLasts;  // complete: how long to wait for a camera that makes no progress
   bool decode_order = false;
   bool instant_picture = false;           // implies decode_order
   bool keep_unaligned = false;            // complete only

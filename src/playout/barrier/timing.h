@@ -24,9 +24,10 @@ constexpr Duration oldest_in_time(Duration delay) { return delay - std::min(kPro
 inline constexpr Duration kRecorderTrail = 450ms;
 // A camera with no open run may still produce frames this old: 2 s in an encoder, and 2 s until a cut is noticed.
 inline constexpr Duration kEncoderAllowance = 4500ms;
-// A recorder waits for a silent camera while the history lasts, and after this long takes its machine for dead.
-inline constexpr Duration kDefaultPatience = 5min;
-static_assert(kDefaultPatience > 2 * kDefaultHistory);
+// A recorder waits for a silent camera while the history lasts. After this long it moves on, if that loses nothing.
+inline constexpr Duration kWhileHistoryLasts = Duration::max();
+inline constexpr Duration kSilenceLimit = 5min;
+static_assert(kSilenceLimit > 2 * kDefaultHistory);
 
 // Frames at or before this instant might be past the age limit by the time that an application has them.
 constexpr ClusterTime too_old_at(const ClockReading& now) {

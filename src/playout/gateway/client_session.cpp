@@ -86,6 +86,7 @@ Result<> ClientSession::start_if_wanted() {
   if (!output) return tl::unexpected(output.error());
   output_ = std::move(*output);
   resting_ = false;
+  held_back_ = true;
   last_needed_ = host_.now();
   for (const auto& [camera, wanted] : changes_) {
     if (auto changed = change_camera(camera, wanted); !changed) return changed;
@@ -175,7 +176,7 @@ Result<> ClientSession::handle(const Ready& /*ready*/) {
   if (ready_times_.size() >= kMaxReady) return failure("a client may ask for at most {} groups ahead", kMaxReady);
   ready_times_.push_back(host_.now());
   if (!output_) return start_if_wanted();
-  if (ready_times_.size() == 1) send_groups();
+  if (held_back_) send_groups();
   return {};
 }
 
@@ -207,7 +208,7 @@ Result<> ClientSession::handle(const Heartbeat& heartbeat) {
 }
 
 void ClientSession::send_groups() {
-  while (can_send()) {
+  for (held_back_ = !can_send(); !held_back_; held_back_ = !can_send()) {
     const auto now = output_->now();
     const Group* group = now ? output_->next() : nullptr;
     if (!now || group == nullptr) return;

@@ -55,6 +55,7 @@ class ClientSession final : public Session {
   std::deque<MachineTime> ready_times_;
   MachineTime last_sent_at_ = host_.now();
   MachineTime last_needed_;
+  bool held_back_ = true;  // the output is not waiting for anything, so it will not call when a group is ready
   bool resting_ = false;
   bool started_since_check_ = false;  // each start costs the nodes some handshakes
   View passed_on_;
