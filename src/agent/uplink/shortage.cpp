@@ -19,8 +19,9 @@ void Shortage::update(const Sample& sample, MachineTime now) {
 }
 
 void Shortage::choose_copies(const Sample& sample, MachineTime now) {
-  full_since_ = sample.full ? std::optional(full_since_.value_or(now)) : std::nullopt;
-  const bool is_short = full_since_ && now - *full_since_ >= kFullAfter;
+  // Sockets fill in an outage too, but one copy would be no help then, and would leave frames exposed afterwards.
+  full_for_ = !sample.full ? 0ns : full_for_ + (sample.carried > 0 ? kTick : 0ns);
+  const bool is_short = full_for_ > kFullAfter;
   if (is_short && !one_copy_) {
     const bool failed_again = two_copies_since_ && now - *two_copies_since_ < kLeastOneCopyHold;
     hold_ = failed_again ? std::min(2 * hold_, kMostOneCopyHold) : kLeastOneCopyHold;

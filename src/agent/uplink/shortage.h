@@ -20,7 +20,7 @@ class Shortage {
 
   explicit Shortage(MachineTime now) : span_began_(now) {}
 
-  void update(const Sample& sample, MachineTime now);
+  void update(const Sample& sample, MachineTime now);  // each tick
   bool one_copy() const { return one_copy_; }
   // Bytes a second for live frames. Empty while all fit.
   std::optional<double> live_limit() const { return live_limit_; }
@@ -36,7 +36,7 @@ class Shortage {
   void choose_live_limit(const Sample& sample);
 
   bool one_copy_ = false;
-  std::optional<MachineTime> full_since_;
+  Duration full_for_{};
   MachineTime last_short_;
   std::optional<MachineTime> two_copies_since_;
   Duration hold_ = uplink::kLeastOneCopyHold;
