@@ -1,4 +1,4 @@
-framealign_tests(media fa_media_in fa_media_out fa_world)
+framealign_tests(media fa_media_in fa_media_out fa_media_router fa_world)
 
 # Never instrumented, because stock programs load them too.
 foreach(preload shifted_clocks sync_log)

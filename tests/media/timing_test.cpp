@@ -188,6 +188,21 @@ TEST(Timecode, NamesEachFrameOnceAndReadsTimesOfDay) {
   EXPECT_FALSE(parse_time_of_day("24:00:00", noon));
 }
 
+TEST(Timecode, IsReadBackAsTheFrameThatItNames) {
+  const WallTime noon = parse_time_of_day("12:00:00", WallTime(500'000h)).value();
+  const auto at = [](FrameRate rate) { return [rate](WallTime /*about*/) { return rate; }; };
+  for (const FrameRate rate : {FrameRate{60, 1}, {60000, 1001}, {30000, 1001}, {24000, 1001}, {25, 1}, {240, 1}}) {
+    for (WallTime time = noon - 11h; time < noon + 13h; time += 7min + 1003ms) {
+      const int64_t number = frame_number_at(time, rate);
+      const std::string timecode = timecode_of(number, rate);
+      ASSERT_EQ(parse_time(timecode, time + 5min, at(rate)).value(), time_of_frame(number, rate)) << timecode;
+    }
+  }
+  EXPECT_FALSE(parse_time("12:00:00:60", noon, at({60, 1})));
+  EXPECT_FALSE(parse_time("12:01:00;03", noon, at({60000, 1001})));
+  EXPECT_EQ(parse_time("12:00:01.5", noon, nullptr).value(), noon + 1500ms);
+}
+
 TEST(Timecode, ATimeOfDayFromBeforeTheClocksChangedIsFound) {
   setenv("TZ", "CET-1CEST,M3.5.0,M10.5.0/3", 1);
   tzset();

@@ -12,9 +12,10 @@ TEST(TsBatcher, OneTickHasOnePtsThoughTheBeatIsRevisedBetweenItsFrames) {
   const Camera quick{"quick"};
   const Camera slow{"slow"};
   sim::World world;
+  TsTimeline timeline;
   TsBatcher batcher(
       {quick.name, slow.name}, [&](const Camera& camera) { return Selection::Place{&camera == &slow ? 1U : 0U}; },
-      world.add_computer("output").start_process());
+      timeline, world.add_computer("output").start_process());
   const auto frame_at = [](const Camera& camera, uint64_t index, ClusterTime tick) {
     EntryHeader header{.run = 1, .index = index, .seq = index, .key = true};
     header.format = static_cast<uint32_t>(Codec::h264);

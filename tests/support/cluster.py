@@ -27,6 +27,11 @@ def wait_until(holds: Callable[[], object], what: str) -> None:
         time.sleep(0.1)
 
 
+def cpu_seconds(pid: int) -> float:
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
 def is_free(port: int) -> bool:
     with socket.socket() as stream, socket.socket(type=socket.SOCK_DGRAM) as datagrams:
         try:
@@ -37,11 +42,23 @@ def is_free(port: int) -> bool:
     return True
 
 
+def claim(port: int) -> bool:
+    """A port may not be bound until long after it was chosen, so tests keep off each other's until they end."""
+    mark = socket.socket(socket.AF_UNIX)
+    try:
+        mark.bind(f"\0framealign-test-port-{port}")
+    except OSError:
+        mark.close()
+        return False
+    mark.detach()
+    return is_free(port)
+
+
 def free_node_port() -> int:
     """Below the range that the kernel hands out, so that it stays free while a node restarts."""
     while True:
         port = random.randrange(10000, 30000)
-        if is_free(port) and is_free(port + STATUS_PORT_OFFSET):
+        if claim(port) and claim(port + STATUS_PORT_OFFSET):
             return port
 
 

@@ -14,7 +14,7 @@ from typing import Any
 
 import numpy
 
-from cluster import BUILD, Cluster, free_node_port, is_free, wait_until
+from cluster import BUILD, Cluster, claim, free_node_port, wait_until
 from rtsp_camera import RtspCamera
 
 FPS = 60
@@ -36,7 +36,7 @@ def raw_now() -> int:
 
 def free_port() -> int:
     """The next one up is free too, for RTCP."""
-    while not is_free((port := free_node_port()) + 1):
+    while not claim((port := free_node_port()) + 1):
         pass
     return port
 
@@ -220,3 +220,16 @@ class Studio:
             wait_until(lambda: all(map(is_aligned, names)), "every camera is aligned")
         except TimeoutError as error:
             raise TimeoutError("".join(self.log_of(name) for name in names if not is_aligned(name))) from error
+
+
+def roll_copies(studio: Studio, count: int) -> list[str]:
+    """One encoder of 8 Mbps, under that many names."""
+    cameras = [Camera(f"cam-{number}", stream_port=number) for number in range(count)]
+    for camera in cameras:
+        studio.start_ingest(camera)
+    encoder = studio.cluster.run("ingest", "any", "--print-command", "ffmpeg").stdout.strip()
+    encoder = encoder.replace("ffmpeg", "ffmpeg -v fatal").replace(",realtime", ",noise=alls=12:allf=t,realtime")
+    studio.shell(f"{encoder} | tee {' '.join(map(studio.address_of, cameras))} >/dev/null")
+    names = [camera.name for camera in cameras]
+    studio.wait_until_aligned(names)
+    return names

@@ -35,6 +35,8 @@ Run hand_over(CLI::App& app) {
 
 const Subcommand kIngest(kIngestCommand.name, kIngestCommand.summary, hand_over);
 const Subcommand kServe(kServeCommand.name, kServeCommand.summary, hand_over);
+const Subcommand kRouter(kRouterCommand.name, kRouterCommand.summary, hand_over);
+const Subcommand kSrtUrl(kSrtUrlCommand.name, kSrtUrlCommand.summary, hand_over);
 const Subcommand kRecord(kRecordCommand.name, kRecordCommand.summary, hand_over);
 const Subcommand kClip(kClipCommand.name, kClipCommand.summary, hand_over);
 

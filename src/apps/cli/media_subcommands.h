@@ -12,6 +12,8 @@ struct MediaSubcommand {
 
 inline constexpr MediaSubcommand kIngestCommand{"ingest", "Carry a stock encoder's MPEG-TS or RTP to the agent"};
 inline constexpr MediaSubcommand kServeCommand{"serve", "Send cameras as one multi-program MPEG-TS"};
+inline constexpr MediaSubcommand kRouterCommand{"router", "Listen for SRT readers, who each choose a camera"};
+inline constexpr MediaSubcommand kSrtUrlCommand{"srt-url", "Print the address at which a key reads from a router"};
 inline constexpr MediaSubcommand kRecordCommand{"record", "Record a file for each camera, on a common timeline"};
 inline constexpr MediaSubcommand kClipCommand{"clip", "Cut aligned files out of history"};
 

@@ -3,6 +3,9 @@
 #include <csignal>
 #include <fstream>
 
+#include "apps/cli/rank_options.h"
+#include "media/out/timecode.h"
+
 namespace framealign::cli {
 namespace {
 constexpr double kMaxSrtLatencyMs = 1000;
@@ -14,7 +17,11 @@ void EndpointOptions::add_to(CLI::App& app, const std::string& name, const std::
                  "A file whose first line is SRT's passphrase, or the RTSP user's password")
       ->type_name("FILE");
   app.add_flag("--srt-call", call_, "SRT: call that address, rather than listen at it");
-  app.add_option("--srt-latency-ms", latency_ms_, "SRT: its buffer for resending")
+  add_srt_latency_option(app, latency_ms_);
+}
+
+void add_srt_latency_option(CLI::App& app, double& latency_ms) {
+  app.add_option("--srt-latency-ms", latency_ms, "SRT: its buffer for resending")
       ->check(CLI::Range(0.0, kMaxSrtLatencyMs))
       ->capture_default_str();
 }
@@ -38,11 +45,47 @@ void SelectionOptions::add_to(CLI::App& app) {
   cluster_.add_to(app, Role::output);
 }
 
-Result<media::Selection> SelectionOptions::resolve() const {
-  return cluster_.resolve().map([&](const ClusterOptions::Resolved& cluster) {
+void SelectionOptions::add_patterns_to(CLI::App& app) {
+  add_to(app);
+  cameras_ = {"*"};
+  app.get_option("cameras")->required(false)->type_name("PATTERN")->description(
+      "The cameras that it offers. Default: all");
+}
+
+Result<media::Selection> SelectionOptions::resolve(KeyOf key) const {
+  return cluster_.resolve().map([&](ClusterOptions::Resolved cluster) {
+    if (key == KeyOf::node && !cluster_.key_is_given()) cluster.host.key_file = cluster.settings.keys.node;
     prepare_libav(cluster.settings.log_level);
     return media::Selection{cameras_, !no_audio_, {.name = name_, .nodes = cluster.nodes}, cluster.host};
   });
+}
+
+void StreamOptions::add_to(CLI::App& app) {
+  app.add_option("--delay-ms", delay_ms_, "From capture to the reader's decoder")
+      ->check(CLI::Range(to_ms(kMinDelay), to_ms(kMaxDelay)))
+      ->capture_default_str();
+  add_rank_options(app, rank_);
+}
+
+void StreamOptions::rank_into(media::Selection& selection) const {
+  selection.output.priority = rank_.priority;
+  selection.output.importance = rank_.importance;
+}
+
+CLI::Option* add_past_options(CLI::App& app, media::PastTimes& times, const std::string& ago_name,
+                              const std::string& ago_description) {
+  const auto check_form = [](const std::string& text) {
+    const auto at_any_rate = [](WallTime /*about*/) { return FrameRate{1000, 1}; };
+    const Result<WallTime> time = media::parse_time(text, WallTime(24h), at_any_rate);
+    return time ? std::string() : time.error();
+  };
+  constexpr auto kForms = "A local time of day, HH:MM:SS[.F], or a timecode of the first camera, HH:MM:SS:FF";
+  auto* start = app.add_option("--start", times.start, kForms)->type_name("TIME")->check(check_form);
+  app.add_option("--end", times.end, "The same")->type_name("TIME")->check(check_form);
+  const auto take_ago = [&times](double seconds) { times.ago = from_seconds(seconds); };
+  return app.add_option_function<double>(ago_name, take_ago, ago_description)
+      ->check(CLI::Range(0.0, to_seconds(24h)))
+      ->excludes(start);
 }
 
 void DestinationOptions::add_to(CLI::App& app, const std::string& description) {

@@ -4,6 +4,7 @@
 
 #include "apps/cli/cluster_options.h"
 #include "media/common/endpoint.h"
+#include "media/out/past_span.h"
 #include "media/out/recording_folder.h"
 
 // Options that several media subcommands share.
@@ -23,8 +24,12 @@ class EndpointOptions {
 
 class SelectionOptions {
  public:
+  enum class KeyOf : uint8_t { output, node };  // unless --key gives another
+
   void add_to(CLI::App& app);
-  Result<media::Selection> resolve() const;
+  void add_patterns_to(CLI::App& app);  // in place of add_to(), for a command whose users choose the cameras
+  const std::vector<std::string>& cameras() const { return cameras_; }
+  Result<media::Selection> resolve(KeyOf key = KeyOf::output) const;
 
  private:
   ClusterOptions cluster_;
@@ -32,6 +37,23 @@ class SelectionOptions {
   std::string name_;
   bool no_audio_ = false;
 };
+
+// Of a live stream: its delay, and what it goes without when a link is too small.
+class StreamOptions {
+ public:
+  void add_to(CLI::App& app);
+  Duration delay() const { return from_ms(delay_ms_); }
+  void rank_into(media::Selection& selection) const;
+
+ private:
+  double delay_ms_ = to_ms(kDefaultDelay);
+  OutputOptions rank_;
+};
+
+void add_srt_latency_option(CLI::App& app, double& latency_ms);
+// --start, --end, and the option that it gives, which counts back from now.
+CLI::Option* add_past_options(CLI::App& app, media::PastTimes& times, const std::string& ago_name,
+                              const std::string& ago_description);
 
 class DestinationOptions {
  public:

@@ -1,8 +1,8 @@
 #include <unistd.h>
 
 #include "apps/cli/media_subcommands.h"
-#include "apps/cli/rank_options.h"
 #include "apps/media_cli/options.h"
+#include "media/out/replay.h"
 #include "media/out/serve.h"
 
 namespace framealign::cli {
@@ -11,8 +11,11 @@ namespace {
 struct Arguments {
   SelectionOptions selection;
   EndpointOptions to;
-  OutputOptions rank;
-  double delay_ms = to_ms(kDefaultDelay);
+  StreamOptions stream;
+  media::PastTimes span;
+  double speed = 1;
+
+  bool replays() const { return !span.start.empty() || span.ago > 0ns; }
 };
 
 Result<int> run(const Arguments& arguments) {
@@ -28,9 +31,9 @@ Result<int> run(const Arguments& arguments) {
   }
   return arguments.selection.resolve()
       .and_then([&](media::Selection selection) {
-        selection.output.priority = arguments.rank.priority;
-        selection.output.importance = arguments.rank.importance;
-        return serve(selection, *to, from_ms(arguments.delay_ms));
+        arguments.stream.rank_into(selection);
+        return arguments.replays() ? replay(selection, *to, arguments.span, arguments.speed)
+                                   : serve(selection, *to, arguments.stream.delay());
       })
       .map([] { return kSuccess; });
 }
@@ -39,10 +42,15 @@ const Subcommand kServe(kServeCommand.name, kServeCommand.summary, [](CLI::App& 
   const auto arguments = std::make_shared<Arguments>();
   arguments->selection.add_to(app);
   arguments->to.add_to(app, "--to", "-, a named pipe, udp://HOST:PORT or srt://HOST:PORT");
-  app.add_option("--delay-ms", arguments->delay_ms, "From capture to the reader's decoder")
-      ->check(CLI::Range(to_ms(kMinDelay), to_ms(kMaxDelay)))
+  arguments->stream.add_to(app);
+  add_past_options(app, arguments->span, "--rewind-s", "Or start this many seconds ago");
+  app.add_option("--speed", arguments->speed, "Of a replay; there is sound only at 1")
+      ->check(CLI::Range(media::kSlowestReplay, media::kFastestReplay))
       ->capture_default_str();
-  add_rank_options(app, arguments->rank);
+  app.callback([arguments] {
+    if (!arguments->replays() && (arguments->speed != 1 || !arguments->span.end.empty()))
+      throw CLI::ValidationError("--speed and --end need --start or --rewind-s");
+  });
   return [arguments] { return run(*arguments); };
 });
 

@@ -147,6 +147,10 @@ fs::path agent_spool(const Settings& settings, const std::string& name) {
   return folder / fmt::format("{}.{:08x}.spool", folder_name_for(name), static_cast<uint32_t>(socket));
 }
 
+fs::path router_routes(const std::string& name, uint16_t port) {
+  return state_folder() / fmt::format("{}.{}.routes", folder_name_for(name), port);
+}
+
 Address agent_socket(const Settings& settings) {
   if (!settings.agent.socket.empty()) return {settings.agent.socket.string()};
   const fs::path folder = access(kSharedSocketFolder, X_OK) == 0 ? kSharedSocketFolder : state_folder();

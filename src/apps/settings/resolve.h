@@ -21,6 +21,7 @@ std::filesystem::path state_folder();  // for data that the settings give no pla
 Result<NodeSetup> plan_node(const Settings& settings);
 AgentOptions agent_options(const Settings& settings);
 std::filesystem::path agent_spool(const Settings& settings, const std::string& name);
+std::filesystem::path router_routes(const std::string& name, uint16_t port);
 Address agent_socket(const Settings& settings);
 Address gateway_address(const Settings& settings);
 std::vector<Address> node_addresses(const Settings& settings);

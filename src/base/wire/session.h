@@ -75,6 +75,9 @@ enum class MessageType : uint8_t {
   camera_list = 90,
   show_report = 91,
   // 96 to 111 are for links between conductors.
+  // `route` and a router (route_messages.h).
+  route_request = 112,
+  route_answer = 113,
 };
 
 enum class Purpose : uint8_t {

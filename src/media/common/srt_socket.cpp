@@ -1,17 +1,25 @@
 #include "media/common/srt_socket.h"
 
+#include <srt/access_control.h>
 #include <srt/srt.h>
 
 #include <algorithm>
 #include <array>
+#include <asio/io_context.hpp>
 #include <asio/ip/udp.hpp>
+#include <asio/ip/v6_only.hpp>
+#include <thread>
 #include <utility>
 
 namespace framealign::media {
 namespace {
 
 constexpr int kWaitingCallers = 8;
+constexpr int kWaitingReaders = 256;
+constexpr int kLongestStreamId = 512;
+constexpr int kReaderInputBytes = 64 << 10;  // nothing reads what a reader sends
 constexpr Duration kPollInterval = 50ms;
+constexpr Duration kTimeToRead = 500ms;
 
 struct Library {
   Library() {
@@ -32,7 +40,49 @@ bool would_wait() {
   return error == SRT_EASYNCRCV || error == SRT_EASYNCSND;
 }
 
+bool set_passphrase(int handle, const std::string& secret) {
+  return srt_setsockflag(handle, SRTO_PASSPHRASE, secret.data(), static_cast<int>(secret.size())) == 0;
+}
+
+int ask_admit(void* admit, SRTSOCKET caller, int /*version*/, const sockaddr* /*from*/, const char* stream_id) {
+  const auto passphrase = (*static_cast<const SrtSocket::Admit*>(admit))(stream_id != nullptr ? stream_id : "");
+  if (passphrase && set_passphrase(caller, *passphrase)) return 0;
+  srt_setrejectreason(caller, SRT_REJX_FORBIDDEN);
+  return -1;
+}
+
+// The first lets others share its port only once it has it, so that a port in use is still an error.
+Result<std::vector<Descriptor>> share_port(const Endpoint& at, size_t count) try {
+  using SharePort = asio::detail::socket_option::boolean<SOL_SOCKET, SO_REUSEPORT>;
+  const asio::ip::udp::endpoint address = address_of(at);
+  asio::io_context context;
+  std::vector<Descriptor> sockets;
+  while (sockets.size() < count) {
+    asio::ip::udp::socket socket(context, address.protocol());
+    if (address.address().is_v6()) socket.set_option(asio::ip::v6_only(false));
+    socket.set_option(SharePort(!sockets.empty()));
+    socket.bind(address);
+    socket.set_option(SharePort(true));
+    sockets.emplace_back(socket.release());
+  }
+  return sockets;
+} catch (const std::system_error& error) {
+  return failure("cannot listen at {}: {}", at.url(), error.code().message());
+}
+
 }  // namespace
+
+template <class T>
+bool SrtSocket::set(int option, T value) const {
+  return srt_setsockflag(handle_, static_cast<SRT_SOCKOPT>(option), &value, sizeof value) == 0;
+}
+
+int SrtSocket::get(int option) const {
+  int value = 0;
+  int size = sizeof value;
+  srt_getsockflag(handle_, static_cast<SRT_SOCKOPT>(option), &value, &size);
+  return value;
+}
 
 SrtSocket::SrtSocket(SrtSocket&& other) noexcept : handle_(std::exchange(other.handle_, kNone)) {}
 
@@ -48,14 +98,10 @@ SrtSocket::~SrtSocket() {
 Result<SrtSocket> SrtSocket::create(const Endpoint::Srt& options) {
   static const Library library;
   SrtSocket socket(srt_create_socket());
-  const auto set = [&](SRT_SOCKOPT option, auto value) {
-    return srt_setsockflag(socket.handle_, option, &value, sizeof value) == 0;
-  };
-  const std::string& secret = options.passphrase;
-  const bool ready =
-      socket && set(SRTO_RCVSYN, false) && set(SRTO_SNDSYN, false) && set(SRTO_IPV6ONLY, 0) &&
-      set(SRTO_LATENCY, static_cast<int>(options.latency / 1ms)) &&
-      srt_setsockflag(socket.handle_, SRTO_PASSPHRASE, secret.data(), static_cast<int>(secret.size())) == 0;
+  const bool ready = socket && socket.set(SRTO_RCVSYN, false) && socket.set(SRTO_SNDSYN, false) &&
+                     socket.set(SRTO_IPV6ONLY, 0) &&
+                     socket.set(SRTO_LATENCY, static_cast<int>(options.latency / 1ms)) &&
+                     set_passphrase(socket.handle_, options.passphrase);
   if (!ready) return failure("cannot make an SRT socket: {}", srt_getlasterror_str());
   return socket;
 }
@@ -69,6 +115,25 @@ Result<SrtSocket> SrtSocket::listen(const Endpoint& at) {
   }
   return socket;
 }
+
+Result<std::vector<SrtSocket>> SrtSocket::listen_for_readers(const Endpoint& at, size_t count, const Admit& admit) {
+  Result<std::vector<Descriptor>> ports = share_port(at, count);
+  if (!ports) return tl::unexpected(ports.error());
+  std::vector<SrtSocket> listeners;
+  for (Descriptor& port : *ports) {
+    Result<SrtSocket> socket = create(at.srt);
+    if (!socket) return tl::unexpected(socket.error());
+    const int handle = socket->handle_;
+    const bool listens = socket->set(SRTO_RCVBUF, kReaderInputBytes) &&
+                         srt_listen_callback(handle, ask_admit, const_cast<Admit*>(&admit)) == 0 &&
+                         srt_bind_acquire(handle, dup(port.get())) == 0 && srt_listen(handle, kWaitingReaders) == 0;
+    if (!listens) return failure("cannot listen at {}: {}", at.url(), srt_getlasterror_str());
+    listeners.push_back(std::move(*socket));
+  }
+  return listeners;
+}
+
+int64_t SrtSocket::now() { return srt_time_now(); }
 
 Result<SrtSocket> SrtSocket::call(const Endpoint& to, const KeepWaiting& keep_waiting) {
   Result<SrtSocket> socket = create(to.srt);
@@ -86,11 +151,28 @@ Result<SrtSocket> SrtSocket::call(const Endpoint& to, const KeepWaiting& keep_wa
 
 SrtSocket SrtSocket::accept() const { return SrtSocket(srt_accept(handle_, nullptr, nullptr)); }
 
-Duration SrtSocket::receive_latency() const {
-  int milliseconds = 0;
-  int size = sizeof milliseconds;
-  srt_getsockflag(handle_, SRTO_RCVLATENCY, &milliseconds, &size);
-  return milliseconds * 1ms;
+Duration SrtSocket::receive_latency() const { return get(SRTO_RCVLATENCY) * 1ms; }
+
+bool SrtSocket::connected() const { return srt_getsockstate(handle_) == SRTS_CONNECTED; }
+
+bool SrtSocket::encrypted() const { return get(SRTO_SNDKMSTATE) == SRT_KM_S_SECURED; }
+
+void SrtSocket::await_delivery(const KeepWaiting& keep_waiting) const {
+  while (connected() && get(SRTO_SNDDATA) > 0 && keep_waiting()) std::this_thread::sleep_for(kPollInterval);
+  std::this_thread::sleep_for(get(SRTO_PEERLATENCY) * 1ms + kTimeToRead);
+}
+
+std::string SrtSocket::stream_id() const {
+  std::array<char, kLongestStreamId + 1> text{};
+  int size = text.size();
+  return srt_getsockflag(handle_, SRTO_STREAMID, text.data(), &size) == 0 ? text.data() : "";
+}
+
+std::string SrtSocket::peer() const {
+  asio::ip::udp::endpoint address;
+  int size = static_cast<int>(address.capacity());
+  srt_getpeername(handle_, address.data(), &size);
+  return Address{address.address().to_string(), address.port()}.text();
 }
 
 Result<size_t> SrtSocket::receive(std::span<std::byte> into) const {
@@ -101,17 +183,29 @@ Result<size_t> SrtSocket::receive(std::span<std::byte> into) const {
 }
 
 Result<> SrtSocket::send(ByteView transport_stream, const KeepWaiting& keep_waiting) const {
-  for (ByteView rest = transport_stream; !rest.empty();) {
-    const size_t size = std::min<size_t>(rest.size(), SRT_LIVE_DEF_PLSIZE);
-    if (srt_send(handle_, reinterpret_cast<const char*>(rest.data()), static_cast<int>(size)) >= 0) {
-      rest = rest.subspan(size);
-    } else if (would_wait() && keep_waiting()) {
-      await(SRT_EPOLL_OUT, kPollInterval, {});
-    } else {
+  for (ByteView rest = transport_stream;; await(SRT_EPOLL_OUT, kPollInterval, {})) {
+    const Result<size_t> sent = send_some(rest);
+    if (!sent) return tl::unexpected(sent.error());
+    rest = rest.subspan(*sent);
+    if (rest.empty()) return {};
+    if (!keep_waiting()) return failure("cannot send: there is no room");
+  }
+}
+
+Result<size_t> SrtSocket::send_some(ByteView transport_stream, int64_t sent_at) const {
+  size_t sent = 0;
+  while (sent < transport_stream.size()) {
+    const size_t size = std::min<size_t>(transport_stream.size() - sent, SRT_LIVE_DEF_PLSIZE);
+    const char* data = reinterpret_cast<const char*>(transport_stream.data()) + sent;
+    SRT_MSGCTRL control = srt_msgctrl_default;
+    control.srctime = sent_at;
+    if (srt_sendmsg2(handle_, data, static_cast<int>(size), &control) < 0) {
+      if (would_wait()) break;
       return failure("cannot send: {}", srt_getlasterror_str());
     }
+    sent += size;
   }
-  return {};
+  return sent;
 }
 
 bool SrtSocket::await_input(Duration most, const SrtSocket& other) const { return await(SRT_EPOLL_IN, most, other); }

@@ -1,6 +1,10 @@
 #pragma once
 
+#include <functional>
+#include <optional>
 #include <span>
+#include <string>
+#include <vector>
 
 #include "media/common/endpoint.h"
 
@@ -11,7 +15,15 @@ class SrtSocket {
  public:
   static constexpr size_t kLargestMessage = 1456;
 
+  // Gives the passphrase that a caller with this stream id must have, or nothing to refuse it. It runs on libsrt's
+  // threads.
+  using Admit = std::function<std::optional<std::string>(std::string_view stream_id)>;
+
   static Result<SrtSocket> listen(const Endpoint& at);
+  // Listeners on one port, for callers who only read. libsrt gives each its own threads, and the kernel deals callers
+  // out among them. `admit` must outlive them.
+  static Result<std::vector<SrtSocket>> listen_for_readers(const Endpoint& at, size_t count, const Admit& admit);
+  static int64_t now();  // for `sent_at`
   // Waits for the answer. A failure says why the other end refused.
   static Result<SrtSocket> call(const Endpoint& to, const KeepWaiting& keep_waiting);
 
@@ -26,6 +38,17 @@ class SrtSocket {
   Result<size_t> receive(std::span<std::byte> into) const;  // one message, or zero; fails once the connection is over
   Result<> send(ByteView transport_stream, const KeepWaiting& keep_waiting) const;  // waits for room
 
+  // As much as there is room for, which it returns. Readers that share `sent_at` get it at the same moment.
+  Result<size_t> send_some(ByteView transport_stream, int64_t sent_at = 0) const;
+
+  // Until the other end has played what was sent, since hanging up would discard that.
+  void await_delivery(const KeepWaiting& keep_waiting) const;
+
+  bool connected() const;
+  bool encrypted() const;
+  std::string stream_id() const;
+  std::string peer() const;
+
   // Until this or `other` has a message, a caller or an error. True if `other` has.
   bool await_input(Duration most, const SrtSocket& other) const;
 
@@ -34,6 +57,9 @@ class SrtSocket {
 
   explicit SrtSocket(int handle) : handle_(handle) {}
   static Result<SrtSocket> create(const Endpoint::Srt& options);
+  template <class T>
+  bool set(int option, T value) const;
+  int get(int option) const;
   bool await(int events, Duration most, const SrtSocket& other) const;
 
   int handle_ = kNone;

@@ -140,6 +140,18 @@ PictureHead read_picture_head(Codec codec, ByteView frame) {
   return head;
 }
 
+std::vector<std::byte> hevc_with_broken_link(ByteView keyframe) {
+  constexpr unsigned kCleanRandomAccess = 21;
+  constexpr unsigned kBrokenLink = 16;
+  std::vector<std::byte> changed(keyframe.begin(), keyframe.end());
+  for (ByteView rest = from_start_code(keyframe); !rest.empty(); rest = from_start_code(rest)) {
+    rest = rest.subspan(kStartCodeBytes);
+    if (byte_at(rest, 0) >> 1 == kCleanRandomAccess)
+      changed[keyframe.size() - rest.size()] ^= std::byte{(kCleanRandomAccess ^ kBrokenLink) << 1};
+  }
+  return changed;
+}
+
 bool is_all_intra_h264(ByteView frame) {
   constexpr uint32_t kSliceTypes = 5;
   constexpr uint32_t kIntra = 2;

@@ -29,6 +29,8 @@ PictureHead read_picture_head(Codec codec, ByteView frame);
 ByteView from_start_code(ByteView bytes);
 void append_unit(std::vector<std::byte>& frame, ByteView unit);
 bool is_all_intra_h264(ByteView frame);
+// An open GOP's keyframe (CRA) as one that may follow another stream's pictures (BLA).
+std::vector<std::byte> hevc_with_broken_link(ByteView keyframe);
 
 // A parameter set's type and number. Their order is the one in which a decoder needs them.
 using ParameterSetId = std::pair<unsigned, unsigned>;

@@ -7,36 +7,16 @@
 #include "base/files/descriptor.h"
 #include "base/files/durable.h"
 #include "playout/barrier/timing.h"
-#include "time/clock/time_of_day.h"
 
 namespace framealign::media {
 namespace {
 
 constexpr Duration kAnswerWithin = 10s;
-constexpr Duration kMaxWaitForEnd = 1h;
 constexpr Duration kCutInterval = 250ms;
 constexpr Duration kLongestBundle = 3s;
 constexpr Duration kLongestLead = 20s;
 // A file's tracks are fixed once it is begun, so samples wait in memory while they fit, in case sound starts late.
 constexpr size_t kMaxHeldBytes = size_t{256} << 20;
-
-Result<CameraFileWriter::Bounds> find_bounds(const Selection& selection, const ClipTimes& times) {
-  const auto subscriber = Subscriber::open(selection.output, selection.host);
-  if (!subscriber) return tl::unexpected(subscriber.error());
-  const Output& output = (*subscriber)->output();
-  RealHost& host = (*subscriber)->host();
-  if (!host.run_until([&] { return output.now() && output.view().era != 0; }, host.now() + kAnswerWithin)) {
-    return failure("the cluster does not answer. {}", output.problem());
-  }
-  const ClusterTime now = output.now()->estimate;
-  const auto on_cluster = [&](WallTime time) { return *cluster_time_of(output.view(), time); };
-  CameraFileWriter::Bounds bounds{now - times.last, now};
-  if (times.between) bounds = {on_cluster(times.between->first), on_cluster(times.between->second)};
-  if (bounds.start >= bounds.end) return failure("the clip must start before it ends");
-  if (bounds.end > now + kMaxWaitForEnd) return failure("the clip ends more than an hour from now");
-  if (bounds.start <= ClusterTime{}) return failure("the clip starts before the cluster did");
-  return bounds;
-}
 
 std::vector<CameraFileWriter::State> fresh_states(const Selection& selection) {
   std::vector<CameraFileWriter::State> states;
@@ -169,9 +149,9 @@ class Clipper {
 }  // namespace
 
 Result<> clip(const Selection& selection, const Destination& to, const ClipTimes& times) {
-  if (auto named = selection.places(); !named) return tl::unexpected(named.error());
-  const Result<CameraFileWriter::Bounds> bounds =
-      to.create_empty().and_then([&] { return find_bounds(selection, times); });
+  const Result<CameraFileWriter::Bounds> bounds = find_span(selection, times.span).and_then([&](const PastSpan& span) {
+    return to.create_empty().map([&] { return CameraFileWriter::Bounds{span.start, span.end.value_or(span.now)}; });
+  });
   if (!bounds) return tl::unexpected(bounds.error());
   OutputOptions options = RecordingFolder::options_for(selection);
   options.start = bounds->start;

@@ -1,15 +1,12 @@
 #pragma once
 
-#include <optional>
-#include <utility>
-
+#include "media/out/past_span.h"
 #include "media/out/recording_folder.h"
 
 namespace framealign::media {
 
 struct ClipTimes {
-  std::optional<std::pair<WallTime, WallTime>> between;
-  Duration last{};         // otherwise: this long, up to now
+  PastTimes span;          // with no end, it runs up to now
   Duration patience = 5s;  // for a camera whose frames have not been saved yet
 };
 

@@ -54,8 +54,9 @@ struct Outlet::Queue {
       if (*listener) listener->await_input(kPollInterval, {});
       const Result<SrtSocket> reader = *listener ? listener->accept() : SrtSocket::call(to, keep_waiting);
       if (!reader) await_retry({});
-      if (reader && *reader)
-        await_retry(serve_reader([&](ByteView bytes) { return reader->send(bytes, keep_waiting); }));
+      if (!reader || !*reader) continue;
+      await_retry(serve_reader([&](ByteView bytes) { return reader->send(bytes, keep_waiting); },
+                               [&] { reader->await_delivery(keep_waiting); }));
     }
     return {};
   }
@@ -65,14 +66,14 @@ struct Outlet::Queue {
     std::this_thread::sleep_for(kRetryInterval);
   }
 
-  Result<> serve_reader(const Send& send) {
+  Result<> serve_reader(const Send& send, const std::function<void()>& await_delivery = [] {}) {
     TsMuxer muxer;
     std::unique_lock lock(mutex);
     clear();
     reading = true;
     Result<> result;
-    while (result && !stopping) {
-      changed.wait(lock, [this] { return stopping || !batches.empty(); });
+    while (result && !stopping && !(finishing && batches.empty())) {
+      changed.wait(lock, [this] { return stopping || finishing || !batches.empty(); });
       if (std::exchange(dropped, false)) muxer.await_keyframes();
       const std::deque<TsBatch> taken = std::exchange(batches, {});
       bytes = 0;
@@ -81,6 +82,12 @@ struct Outlet::Queue {
         result = muxer.write(*batch).and_then(send);
       }
       lock.lock();
+    }
+    if (result && finishing) {
+      lock.unlock();
+      await_delivery();
+      lock.lock();
+      stopping = true;
     }
     reading = false;
     return result;
@@ -99,6 +106,7 @@ struct Outlet::Queue {
   std::deque<TsBatch> batches;
   size_t bytes = 0;
   bool reading = false;
+  bool finishing = false;
   bool dropped = false;
   std::optional<Result<>> outcome;
 };
@@ -127,6 +135,18 @@ void Outlet::push(TsBatch batch) {
   for (const auto& [program, sample] : batch.samples) queue_->bytes += kSampleOverhead + sample.payload.size();
   queue_->batches.push_back(std::move(batch));
   queue_->changed.notify_all();
+}
+
+bool Outlet::has_reader() const {
+  const std::lock_guard lock(queue_->mutex);
+  return queue_->reading;
+}
+
+bool Outlet::finish() {
+  const std::lock_guard lock(queue_->mutex);
+  queue_->finishing = true;
+  queue_->changed.notify_all();
+  return !queue_->reading;
 }
 
 std::optional<Result<>> Outlet::outcome() const {

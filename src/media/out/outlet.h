@@ -18,6 +18,9 @@ class Outlet {
   ~Outlet();
 
   void push(TsBatch batch);
+  bool has_reader() const;
+  // Says that nothing more will be pushed. True once the reader has had all of it, or has gone.
+  bool finish();
   // Set once it has stopped for good; a success means that a pipe's reader left.
   std::optional<Result<>> outcome() const;
 

@@ -41,7 +41,7 @@ class Feed {
   bool stopping_at_once() const { return signals_caught_ > 1; }
   Selection::Place place_of(const Camera& camera) const { return places_.at(camera.name); }
   Output& output() { return subscriber_->output(); }
-  Host& host() { return subscriber_->host(); }
+  RealHost& host() { return subscriber_->host(); }
 
  private:
   std::map<std::string, Selection::Place> places_;

@@ -25,6 +25,19 @@ Duration zone_offset_at(WallTime time) {
 
 Duration since_local_midnight(WallTime time) { return (time.time_since_epoch() + zone_offset_at(time)) % 24h; }
 
+int64_t first_frame_of_day(WallTime time, FrameRate rate) {
+  return frame_number_at(time - since_local_midnight(time), rate);
+}
+
+AVTimecode counter_at(FrameRate rate) {
+  const uint32_t whole_rate = (rate.frames + rate.seconds / 2) / rate.seconds;
+  const bool drop_frame = rate.frames % rate.seconds != 0 && whole_rate % 30 == 0;
+  return {.start = 0,
+          .flags = AV_TIMECODE_FLAG_24HOURSMAX | (drop_frame ? uint32_t{AV_TIMECODE_FLAG_DROPFRAME} : 0U),
+          .rate = {static_cast<int>(rate.frames), static_cast<int>(rate.seconds)},
+          .fps = whole_rate};
+}
+
 }  // namespace
 
 int64_t frame_number_at(WallTime time, FrameRate rate) {
@@ -36,16 +49,9 @@ WallTime time_of_frame(int64_t number, FrameRate rate) {
 }
 
 std::string timecode_of(int64_t number, FrameRate rate) {
-  const uint32_t whole_rate = (rate.frames + rate.seconds / 2) / rate.seconds;
-  if (whole_rate < kMinTimecodeRate || whole_rate > kMaxTimecodeRate) return {};
-  const bool drop_frame = rate.frames % rate.seconds != 0 && whole_rate % 30 == 0;
-  const WallTime time = time_of_frame(number, rate);
-  const int64_t today = number - frame_number_at(time - since_local_midnight(time), rate);
-  const AVTimecode timecode{
-      .start = 0,
-      .flags = AV_TIMECODE_FLAG_24HOURSMAX | (drop_frame ? uint32_t{AV_TIMECODE_FLAG_DROPFRAME} : 0U),
-      .rate = {static_cast<int>(rate.frames), static_cast<int>(rate.seconds)},
-      .fps = whole_rate};
+  const AVTimecode timecode = counter_at(rate);
+  if (timecode.fps < kMinTimecodeRate || timecode.fps > kMaxTimecodeRate) return {};
+  const int64_t today = number - first_frame_of_day(time_of_frame(number, rate), rate);
   std::array<char, AV_TIMECODE_STR_SIZE> text{};
   return av_timecode_make_string(&timecode, text.data(), static_cast<int>(today));
 }
@@ -54,11 +60,31 @@ Result<WallTime> parse_time_of_day(std::string_view text, WallTime now) {
   const std::regex form(R"(([01]?\d|2[0-3]):([0-5]\d):([0-5]\d(\.\d{1,9})?))");
   std::match_results<std::string_view::const_iterator> parts;
   if (!std::regex_match(text.begin(), text.end(), parts, form)) {
-    return failure("'{}' is not a time of day, such as 20:15:03.5", text);
+    return failure("'{}' is neither a time of day, such as 20:15:03.5, nor a timecode, such as 20:15:03:30", text);
   }
   const Duration wanted = std::stoi(parts[1]) * 1h + std::stoi(parts[2]) * 1min + from_seconds(std::stod(parts[3]));
   const Duration ahead = (wanted - since_local_midnight(now) + 36h) % 24h - 12h;
   return now + ahead + (zone_offset_at(now) - zone_offset_at(now + ahead));  // the clocks may change in between
+}
+
+Result<WallTime> parse_time(std::string_view text, WallTime now, const RateAt& rate_at) {
+  const std::regex form(R"((([01]\d|2[0-3]):([0-5]\d):([0-5]\d))[:;](\d{1,3}))");
+  std::match_results<std::string_view::const_iterator> parts;
+  if (!std::regex_match(text.begin(), text.end(), parts, form)) return parse_time_of_day(text, now);
+  const WallTime about = *parse_time_of_day(parts.str(1), now);
+  return rate_at(about).and_then([&](FrameRate rate) -> Result<WallTime> {
+    const AVTimecode counter = counter_at(rate);
+    const int64_t fps = counter.fps;
+    const int64_t minutes = std::stoi(parts[2]) * 60 + std::stoi(parts[3]);
+    const int64_t second = std::stoi(parts[4]);
+    const int64_t frame = std::stoi(parts[5]);
+    // Drop-frame skips the first numbers of nine minutes in ten.
+    const int64_t skipped = (counter.flags & AV_TIMECODE_FLAG_DROPFRAME) != 0 ? fps / 15 : 0;
+    if (frame >= fps || (second == 0 && minutes % 10 != 0 && frame < skipped))
+      return failure("there is no timecode {} at {:.5g} frames a second", text, 1 / to_seconds(rate.period()));
+    const int64_t today = (minutes * 60 + second) * fps + frame - skipped * (minutes - minutes / 10);
+    return time_of_frame(first_frame_of_day(about, rate) + today, rate);
+  });
 }
 
 }  // namespace framealign::media

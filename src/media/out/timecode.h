@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <string_view>
 
@@ -18,5 +19,8 @@ std::string timecode_of(int64_t number, FrameRate rate);
 
 // "HH:MM:SS" with any fraction, in the local time zone, on the day that puts it nearest `now`.
 Result<WallTime> parse_time_of_day(std::string_view text, WallTime now);
+// That, or a timecode as timecode_of() gives it. `rate_at` is asked only for a timecode, with roughly its time.
+using RateAt = std::function<Result<FrameRate>(WallTime)>;
+Result<WallTime> parse_time(std::string_view text, WallTime now, const RateAt& rate_at);
 
 }  // namespace framealign::media

@@ -21,24 +21,48 @@ bool has_tracks(const Program& program) {
 
 }  // namespace
 
-TsBatcher::TsBatcher(const std::vector<std::string>& cameras, PlaceOf place_of, Host& host)
-    : place_of_(std::move(place_of)), host_(host), sources_(cameras.size()) {
+// Cameras must have the very same nanosecond for one tick, though the beat may be revised between their frames.
+ClusterTime TsTimeline::as_first_given(ClusterTime tick) {
+  ticks_.erase(ticks_.begin(), ticks_.lower_bound(tick - kTicksKept));
+  const auto near = ticks_.lower_bound(tick - kSameTick);
+  return near != ticks_.end() && *near < tick + kSameTick ? *near : *ticks_.insert(tick).first;
+}
+
+int64_t TsTimeline::pts_of(ClusterTime time) const {
+  const Duration played = speed_ == 1 ? time - origin_ : std::chrono::round<Duration>((time - origin_) / speed_);
+  return to_ticks((origin_ + played).time_since_epoch(), kTsTick);
+}
+
+int64_t TsTimeline::length_of(Duration span) const {
+  return to_ticks(std::chrono::round<Duration>(span / speed_), kTsTick);
+}
+
+TsBatcher::TsBatcher(const std::vector<std::string>& cameras, PlaceOf place_of, TsTimeline& timeline, Host& host,
+                     Opening opening)
+    : place_of_(std::move(place_of)), timeline_(timeline), host_(host), opening_(opening), sources_(cameras.size()) {
   for (const std::string& name : cameras) programs_.push_back({.name = name});
 }
 
 std::optional<TsBatch> TsBatcher::take(const Group& group, const View& view) {
   for (const Gap& gap : group.gaps) note_gap(gap);
-  TsBatch batch;
   for (const Frame& frame : group.to_decode) {
     const std::optional<Selection::Place> place = place_of_(*frame.camera);
     if (place && learn_format(*place, frame, group.instant))
-      batch.samples.emplace_back(place->camera, sample_of(*place, frame, view));
+      batch_.samples.emplace_back(place->camera, sample_of(*place, frame, view));
   }
-  if (batch.samples.empty() || !warmed_up(group.instant)) return std::nullopt;
-  if (!announced_) announced_ = std::make_shared<const std::vector<Program>>(programs_);
-  batch.programs = announced_;
-  return batch;
+  if (!batch_.samples.empty() && warmed_up(group.instant)) return take_kept();
+  if (opening_ == Opening::dropped) batch_.samples.clear();
+  return std::nullopt;
 }
+
+std::optional<TsBatch> TsBatcher::take_kept() {
+  if (batch_.samples.empty()) return std::nullopt;
+  if (!announced_) announced_ = std::make_shared<const std::vector<Program>>(programs_);
+  batch_.programs = announced_;
+  return std::exchange(batch_, {});
+}
+
+void TsBatcher::change_camera(size_t program) { sources_[program] = {.clocks = sources_[program].clocks}; }
 
 bool TsBatcher::learn_format(Selection::Place place, const Frame& frame, ClusterTime instant) {
   Source& source = sources_[place.camera];
@@ -74,19 +98,12 @@ Sample TsBatcher::sample_of(Selection::Place place, const Frame& frame, const Vi
     source.missing.reset();
     shown = source.slots.pick(header);
     if (shown != header.tick) shown = next_tick(view, header.rate, shown - header.rate.period() / 2);
-    shown = as_first_given(shown);
+    shown = timeline_.as_first_given(shown);
   }
-  Sample sample = source.clocks[place.track].next(header, frame.payload, to_ticks(shown.time_since_epoch(), kTsTick),
-                                                  to_ticks(header.rate.period(), kTsTick));
+  Sample sample = source.clocks[place.track].next(header, frame.payload, timeline_.pts_of(shown),
+                                                  timeline_.length_of(header.rate.period()));
   sample.track = place.track;
   return sample;
-}
-
-// Cameras must have the very same nanosecond for one tick, though the beat may be revised between their frames.
-ClusterTime TsBatcher::as_first_given(ClusterTime tick) {
-  ticks_.erase(ticks_.begin(), ticks_.lower_bound(tick - kTicksKept));
-  const auto near = ticks_.lower_bound(tick - kSameTick);
-  return near != ticks_.end() && *near < tick + kSameTick ? *near : *ticks_.insert(tick).first;
 }
 
 void TsBatcher::note_gap(const Gap& gap) {

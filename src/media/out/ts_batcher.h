@@ -12,14 +12,37 @@
 
 namespace framealign::media {
 
-// Turns a live output's groups, in decode order, into what a TsMuxer takes: a program for each camera, on cluster time.
+// Gives cameras their PTSs. Streams that share one agree to the tick.
+class TsTimeline {
+ public:
+  TsTimeline() = default;
+  TsTimeline(ClusterTime origin, double speed) : origin_(origin), speed_(speed) {}
+
+  ClusterTime as_first_given(ClusterTime tick);
+  int64_t pts_of(ClusterTime time) const;
+  int64_t length_of(Duration span) const;
+
+ private:
+  ClusterTime origin_{};
+  double speed_ = 1;
+  std::set<ClusterTime> ticks_;
+};
+
+// Turns an output's groups, in decode order, into what a TsMuxer takes: a program for each camera, on cluster time.
 class TsBatcher {
  public:
   using PlaceOf = std::function<std::optional<Selection::Place>(const Camera&)>;  // empty for a camera that is not ours
 
-  TsBatcher(const std::vector<std::string>& cameras, PlaceOf place_of, Host& host);
+  // What becomes of the frames from before it knows every camera's tracks.
+  enum class Opening : uint8_t { dropped, kept };
+
+  TsBatcher(const std::vector<std::string>& cameras, PlaceOf place_of, TsTimeline& timeline, Host& host,
+            Opening opening = Opening::dropped);
 
   std::optional<TsBatch> take(const Group& group, const View& view);
+  std::optional<TsBatch> take_kept();  // whether or not it knows every track yet
+  // Another camera goes on in this program. Its stamps follow the last one's.
+  void change_camera(size_t program);
 
  private:
   struct Source {
@@ -33,16 +56,17 @@ class TsBatcher {
 
   bool learn_format(Selection::Place place, const Frame& frame, ClusterTime instant);
   Sample sample_of(Selection::Place place, const Frame& frame, const View& view);
-  ClusterTime as_first_given(ClusterTime tick);
   void note_gap(const Gap& gap);
   bool warmed_up(ClusterTime instant);
 
   PlaceOf place_of_;
+  TsTimeline& timeline_;
   Host& host_;
+  Opening opening_;
+  TsBatch batch_;
   std::vector<Program> programs_;
   std::shared_ptr<const std::vector<Program>> announced_;
   std::vector<Source> sources_;
-  std::set<ClusterTime> ticks_;
   std::optional<ClusterTime> start_;
 };
 

@@ -19,26 +19,34 @@ static_assert(pid_of(kMaxPrograms - 1, kMaxTracks - 1, true) < 0x1000);  // wher
 
 }  // namespace
 
+bool StartGate::admits(const Program& program, const Sample& sample) {
+  if (sample.track == 0 && sample.key && !start_) start_ = sample.pts;
+  return !program.tracks[0].format || (start_ && sample.pts >= *start_);
+}
+
 void TsMuxer::await_keyframes() {
-  for (Streams& streams : streams_) streams.start.reset();
+  for (Streams& streams : streams_) streams.gate.close();
 }
 
 Result<std::vector<std::byte>> TsMuxer::write(const TsBatch& batch) {
+  return write(batch, nullptr).map([this] { return memory_.take(); });
+}
+
+Result<> TsMuxer::write(const TsBatch& batch, const Take& take) {
   if (std::exchange(programs_, batch.programs) != batch.programs) {
-    if (auto started = start_tables(); !started) return tl::unexpected(started.error());
+    if (auto started = start_tables(); !started) return started;
   }
   for (const auto& [program, sample] : batch.samples) {
-    const auto& tracks = (*programs_)[program].tracks;
+    const Program& announced = (*programs_)[program];
     Streams& streams = streams_[program];
-    const bool is_picture = sample.track == 0;
-    if (is_picture && sample.key && !streams.start) streams.start = sample.pts;
-    const bool started = !tracks[0].format || (streams.start && sample.pts >= *streams.start);
-    if (!started || !tracks[sample.track].format || !muxer_) continue;
-    // A frame that is not what its format says costs only its own GOP.
-    if (!muxer_->write(streams.indexes[sample.track], sample, sample.payload.view()) && is_picture)
-      streams.start.reset();
+    if (!streams.gate.admits(announced, sample) || !announced.tracks[sample.track].format || !muxer_) continue;
+    if (muxer_->write(streams.indexes[sample.track], sample, sample.payload.view())) {
+      if (take) take(sample, memory_.take());
+    } else if (sample.track == 0) {
+      streams.gate.close();  // a frame that is not what its format says costs only its own GOP
+    }
   }
-  return memory_.take();
+  return {};
 }
 
 Result<> TsMuxer::start_tables() {

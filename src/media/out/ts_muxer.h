@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -29,17 +30,31 @@ struct TsBatch {
   std::vector<std::pair<size_t, Sample>> samples;  // by program
 };
 
-// Makes one reader's multi-program MPEG-TS. Readers time a program by its first PTS, so each starts with a keyframe,
-// and nothing in it is earlier.
+// Readers time a program by its first PTS, so each starts with a keyframe, and nothing in it is earlier.
+class StartGate {
+ public:
+  bool admits(const Program& program, const Sample& sample);
+  bool is_open() const { return start_.has_value(); }
+  void close() { start_.reset(); }
+
+ private:
+  std::optional<int64_t> start_;  // the PTS of the keyframe
+};
+
+// Makes a multi-program MPEG-TS.
 class TsMuxer {
  public:
+  // A keyframe's packets begin with the tables, so a reader can start there.
+  using Take = std::function<void(const Sample& sample, std::vector<std::byte> packets)>;
+
+  Result<> write(const TsBatch& batch, const Take& take);
   Result<std::vector<std::byte>> write(const TsBatch& batch);
   void await_keyframes();  // after batches were left out
 
  private:
   struct Streams {
     std::array<int, kMaxTracks> indexes{};
-    std::optional<int64_t> start;  // the PTS of the keyframe
+    StartGate gate;
   };
 
   Result<> start_tables();

@@ -8,9 +8,9 @@
 namespace framealign {
 namespace {
 
-constexpr Duration kJoinTime = 150ms;        // for a new camera's first frames to get here
 constexpr Duration kAutoListenTime = 400ms;  // before the first group, to learn how old the cameras' frames are
-constexpr int kRoundTripsToJoin = 12;  // on top of that: to connect, to subscribe, and for a cold link to speed up
+constexpr int kRoundTripsToJoin =
+    12;  // on top of its join time: to connect, to subscribe, and for a cold link to speed up
 constexpr Duration kSweepSlack = 50ms;
 constexpr Duration kFirstFetchTime = 25ms;
 constexpr Duration kConnectingTime = 400ms;  // the longest that the first group waits for the stores to answer
@@ -92,7 +92,9 @@ class LiveSchedule final : public Schedule {
   }
 
   // A camera that begins with frames yet to be captured has no backlog, so a still later start would gain nothing.
-  Duration join_time() const { return kJoinTime + std::min(kRoundTripsToJoin * distance(), parts_.delay); }
+  Duration join_time() const {
+    return parts_.options.join_time + std::min(kRoundTripsToJoin * distance(), parts_.delay);
+  }
 
   // An output that resumes from a cursor has overdue groups at once. Sealing them before their frames could get here
   // would cost every camera its GOP.

@@ -30,6 +30,7 @@ struct OutputOptions {
   Duration rewind{};                       // complete: start this long before now
   std::optional<ClusterTime> start;        // complete: or start here
   Duration patience = kWhileHistoryLasts;  // complete: how long to wait for a camera that makes no progress
+  Duration join_time = 150ms;              // live: for a new camera's first frames to get here
   bool decode_order = false;
   bool instant_picture = false;           // implies decode_order
   bool keep_unaligned = false;            // complete only

@@ -1,0 +1,53 @@
+#include "apps/cli/media_subcommands.h"
+#include "apps/media_cli/options.h"
+#include "base/wire/route_messages.h"
+#include "media/router/doorkeeper.h"
+
+namespace framealign::cli {
+namespace {
+
+struct Arguments {
+  ClusterOptions cluster;
+  std::string name;
+  std::string at = kDefaultRouterAddress;
+  bool fields = false;
+};
+
+Result<int> run(const Arguments& arguments) {
+  const Result<Address> router = parse_network_address(arguments.at);
+  if (!router) return failure("--at: {}", router.error());
+  const Result<Key> key = check_name(arguments.name)
+                              .and_then([&] { return arguments.cluster.resolve(); })
+                              .and_then([](const ClusterOptions::Resolved& cluster) -> Result<Key> {
+                                if (cluster.host.key_file.empty()) return failure("give an output's key with --key");
+                                return Key::load(cluster.host.key_file);
+                              });
+  if (!key) return tl::unexpected(key.error());
+  if (key->grant.identity.role != Role::output) return failure("give an output's key with --key");
+  const Result<std::string> id = media::stream_id_of(key->grant, arguments.name);
+  if (!id) return tl::unexpected(id.error());
+  const std::string passphrase = media::srt_passphrase(key->secret);
+  const Duration latency = media::Endpoint::Srt().latency;
+  if (arguments.fields) {
+    fmt::print("host: {}\nport: {}\nlatency: {} ms\npassphrase: {}\nstream id: {}\n", router->host, router->port,
+               latency / 1ms, passphrase, *id);
+  } else if (arguments.name.find_first_of("&+%#? ") != std::string::npos) {
+    return failure("programs disagree on how to write that name in a URL; use --fields");
+  } else {
+    fmt::print("srt://{}?latency={}&passphrase={}&streamid={}\n", router->text(), latency / 1us, passphrase, *id);
+  }
+  return kSuccess;
+}
+
+const Subcommand kSrtUrl(kSrtUrlCommand.name, kSrtUrlCommand.summary, [](CLI::App& app) -> Run {
+  const auto arguments = std::make_shared<Arguments>();
+  app.add_option("name", arguments->name, "A camera or a destination")->type_name("NAME")->required();
+  app.add_option("--at", arguments->at, "The router")->type_name("HOST:PORT")->capture_default_str();
+  app.add_flag("--fields", arguments->fields, "Print each part, for programs that take no URL");
+  arguments->cluster.add_to(app, Role::output);
+  app.footer("Keep it private: with another name at its end, it reads any camera that the key covers.");
+  return [arguments] { return run(*arguments); };
+});
+
+}  // namespace
+}  // namespace framealign::cli

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/wire/session.h"
+
+// `framealign route` and a router, over TCP at the router's port.
+namespace framealign {
+
+inline constexpr auto kDefaultRouterAddress = "127.0.0.1:9000";
+// A router answers within this long, since it waits for the camera's keyframe.
+inline constexpr Duration kRouteWithin = 20s;
+
+struct Route {
+  std::string destination;
+  std::string camera;
+  FRAMEALIGN_FIELDS(destination, camera)
+};
+
+struct RouteRequest {
+  static constexpr auto kType = MessageType::route_request;
+  Route route;  // an empty one only asks
+  FRAMEALIGN_FIELDS(route)
+};
+
+// Once the destination shows the camera, and that is on the router's disk. A refusal is a Goodbye.
+struct RouteAnswer {
+  static constexpr auto kType = MessageType::route_answer;
+  std::vector<Route> routes;
+  FRAMEALIGN_FIELDS(routes)
+};
+
+}  // namespace framealign

@@ -1,0 +1,1 @@
+framealign_part(media_router fa_media_out)

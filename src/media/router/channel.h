@@ -1,0 +1,53 @@
+#pragma once
+
+#include <list>
+#include <string>
+
+#include "media/out/ts_batcher.h"
+#include "media/router/doorkeeper.h"
+#include "media/router/srt_port.h"
+
+namespace framealign::media {
+
+// One single-program MPEG-TS, muxed once for all of its readers. Each joins at a keyframe, and gets only the tracks
+// that its key covers.
+class Channel {
+ public:
+  // It announces only the first `tracks`, since readers wait for any that are announced.
+  Channel(const std::string& name, size_t tracks, TsTimeline& timeline, Host& host);
+  Channel(const Channel&) = delete;
+  Channel& operator=(const Channel&) = delete;
+
+  void add(SrtReader connection, const Doorkeeper::Admission& admission);
+  void take(const std::string& camera, const Group& frames, const View& view, int64_t sent_at);
+  void dismiss_readers(const Doorkeeper& doorkeeper);  // those that have left, or whose keys are revoked
+
+  size_t readers() const { return readers_.size(); }
+  size_t readers_with(const KeyId& key) const;
+
+ private:
+  struct Reader {
+    SrtReader connection;
+    Identity identity;
+    KeyId key{};
+    std::string label;
+    size_t tracks = 0;  // that it may have, of the camera on air
+    StartGate gate;
+    MachineTime next_warning = MachineTime::min();
+  };
+
+  std::optional<Selection::Place> place_of(const Camera& track) const;
+  void change_camera(const std::string& camera);
+  void send(Reader& reader, const Program& program, const Sample& sample, const Bytes& packets, int64_t sent_at);
+  bool log_leaving(const Reader& reader, std::string_view why);
+
+  std::string name_;
+  size_t tracks_;
+  Host& host_;
+  std::string camera_;
+  TsBatcher batcher_;
+  TsMuxer muxer_;
+  std::list<Reader> readers_;
+};
+
+}  // namespace framealign::media

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <memory>
+
+#include "base/core/host.h"
+#include "base/wire/route_messages.h"
+
+namespace framealign::media {
+
+// Takes the requests of `framealign route`, one on each link. The driver has checked the caller's key.
+class RouteDesk {
+ public:
+  using Answer = std::function<void(const Result<RouteAnswer>&)>;  // harmless once the caller has gone
+  using Handle = std::function<void(const Identity& caller, const Route& route, Answer answer)>;
+
+  RouteDesk(Host& host, Handle handle) : host_(host), handle_(std::move(handle)) {}
+
+  Result<> listen(const Address& at);
+  void dismiss_callers();  // those that are done or overdue
+
+ private:
+  class Caller;
+
+  Host& host_;
+  Handle handle_;
+  std::list<std::shared_ptr<Caller>> callers_;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace framealign::media

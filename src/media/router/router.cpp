@@ -1,0 +1,319 @@
+#include "media/router/router.h"
+
+#include <algorithm>
+#include <atomic>
+#include <utility>
+
+#include "media/out/serve.h"
+#include "media/router/channel.h"
+#include "media/router/route_desk.h"
+#include "media/router/route_file.h"
+#include "media/router/splicer.h"
+
+namespace framealign::media {
+namespace {
+
+constexpr Duration kUpkeepInterval = 50ms;
+// A keyframe that falls due this soon after a route is missed. If one is late all the same, the old camera plays on.
+constexpr Duration kJoinTime = 25ms;
+constexpr Duration kPicturesShowWithin = 3s;
+constexpr Duration kKeyframeShowsWithin = 15s;
+static_assert(kKeyframeShowsWithin < kRouteWithin);
+constexpr Duration kRefusalInterval = 1s;  // in the log
+constexpr size_t kMaxReaders = 1024;
+constexpr size_t kMaxReadersPerKey = kMaxReaders / 2;
+
+// What readers can ask for: a destination, or a camera while somebody reads it.
+struct Stream {
+  struct Request {
+    std::string camera;
+    MachineTime since;
+    RouteDesk::Answer answer;
+  };
+
+  Splicer splicer;
+  bool is_destination = false;
+  std::map<size_t, Channel> channels;  // by how many tracks they have
+  std::optional<Request> request;
+  Group inbox;  // its cameras' part of the present group
+};
+
+class Router {
+ public:
+  Router(const Selection& selection, const RouterOptions& options, const Issuer& issuer, Feed& feed, RealHost& host)
+      : selection_(selection),
+        options_(options),
+        feed_(feed),
+        host_(host),
+        doorkeeper_(issuer, selection.cameras),
+        saved_(options.routes_file, host),
+        desk_(host, std::bind_front(&Router::route, this)),
+        upkeep_(host, kUpkeepInterval, [this] { keep_up(); }) {}
+
+  Result<> open() {
+    return SrtPort::open(options_.at, std::bind_front(&Router::passphrase_for, this))
+        .map([this](std::unique_ptr<SrtPort>&& port) { port_ = std::move(port); })
+        .and_then([this] { return desk_.listen(options_.at.address); })
+        .and_then([this] { return saved_.open(); })
+        .map([this] { set_destinations(options_.destinations); });
+  }
+
+  void take(const Group& group) {
+    for (const Frame& frame : group.to_decode) {
+      for (Stream* stream : takers_of(*frame.camera)) stream->inbox.to_decode.push_back(frame);
+    }
+    for (const Gap& gap : group.gaps) {
+      for (Stream* stream : takers_of(*gap.camera)) stream->inbox.gaps.push_back(gap);
+    }
+    const int64_t sent_at = SrtSocket::now();
+    for (auto& [name, stream] : streams_) {
+      stream.inbox.instant = group.instant;
+      play(name, stream, sent_at);
+    }
+  }
+
+ private:
+  const std::vector<Stream*>& takers_of(const Camera& track) const {
+    static const std::vector<Stream*> nobody;
+    const auto found = takers_.find(track.name);
+    return found == takers_.end() ? nobody : found->second;
+  }
+
+  void play(const std::string& name, Stream& stream, int64_t sent_at) {
+    const std::string before = stream.splicer.on_air();
+    const auto emit = [&](const std::string& camera, const Group& frames) {
+      for (auto& [tracks, channel] : stream.channels) channel.take(camera, frames, feed_.output().view(), sent_at);
+    };
+    const Result<> taken = stream.splicer.take(stream.inbox, !stream.channels.empty(), emit);
+    stream.inbox.to_decode.clear();
+    stream.inbox.gaps.clear();
+    if (!taken) refuse(stream, taken.error());
+    if (stream.splicer.on_air() == before) return;
+    host_.log(Severity::info, fmt::format("{} shows {}", name, stream.splicer.on_air()));
+    save_route(name, stream);
+    tell_doorkeeper();
+  }
+
+  void keep_up() {
+    if (const auto changed = options_.changed_destinations ? options_.changed_destinations() : std::nullopt)
+      set_destinations(*changed);
+    tell_doorkeeper();
+    desk_.dismiss_callers();
+    for (SrtReader& reader : port_->accept()) {
+      if (const Result<> seated = seat(std::move(reader)); !seated) log_refusal(seated.error());
+    }
+    for (auto& [name, stream] : streams_) {
+      for (auto& [tracks, channel] : stream.channels) channel.dismiss_readers(doorkeeper_);
+      std::erase_if(stream.channels, [](const auto& entry) { return entry.second.readers() == 0; });
+      refuse_if_overdue(stream);
+    }
+    std::erase_if(streams_,
+                  [](const auto& entry) { return !entry.second.is_destination && entry.second.channels.empty(); });
+    subscribe();
+  }
+
+  // A node tells of revocations before anything else.
+  bool knows_revocations() const { return feed_.output().view().era != 0; }
+
+  void tell_doorkeeper() {
+    if (knows_revocations()) doorkeeper_.update(host_.revoked_keys(), routes());
+  }
+
+  Routes routes() const {
+    Routes routes;
+    for (const auto& [name, stream] : streams_) {
+      if (stream.is_destination) routes.emplace(name, stream.splicer.on_air());
+    }
+    return routes;
+  }
+
+  void set_destinations(const Routes& destinations) {
+    for (auto& [name, stream] : streams_) {
+      if (!destinations.contains(name)) refuse(stream, name + " is no longer a destination");
+    }
+    std::erase_if(streams_,
+                  [&](const auto& entry) { return entry.second.is_destination != destinations.contains(entry.first); });
+    for (const auto& [name, first_camera] : destinations) {
+      const auto saved = saved_.routes().find(name);
+      const bool routed = saved != saved_.routes().end() && doorkeeper_.offers(saved->second);
+      streams_.try_emplace(name, Stream{Splicer(routed ? saved->second : first_camera), true});
+    }
+    subscribe();
+  }
+
+  // Each camera is pulled once, and only while a stream needs it.
+  void subscribe() {
+    std::map<Stream*, std::set<std::string>> needs;
+    for (auto& [name, stream] : streams_) needs.emplace(&stream, stream.splicer.cameras());
+    if (needs == std::exchange(needs_, needs)) return;
+    const auto before = std::exchange(takers_, {});
+    for (const auto& [stream, cameras] : needs) {
+      for (const std::string& camera : cameras) {
+        // Where a link is too small, the last added go first, and a camera's sound outlasts its picture.
+        for (size_t track = selection_.with_sound ? kMaxTracks : 1; track-- > 0;) {
+          const std::string name = track_name(camera, track);
+          std::vector<Stream*>& takers = takers_[name];
+          if (takers.empty() && !before.contains(name) && check_name(name)) pull(name, camera);
+          if (takers.empty() || takers.back() != stream) takers.push_back(stream);
+        }
+      }
+    }
+    for (const auto& [name, takers] : before) {
+      if (!takers_.contains(name)) feed_.output().drop_camera(name);
+    }
+  }
+
+  void pull(const std::string& track, const std::string& camera) {
+    const auto& importance = selection_.output.importance;
+    const Result<> added = feed_.output().add_camera(track).and_then(
+        [&] { return feed_.output().set_importance(track, importance.contains(camera) ? importance.at(camera) : 0); });
+    if (!added) host_.log(Severity::error, fmt::format("cannot pull {}: {}", track, added.error()));
+  }
+
+  std::optional<std::string> passphrase_for(std::string_view stream_id) {
+    const Result<Doorkeeper::Admission> admission = doorkeeper_.admit(stream_id);
+    if (admission) return admission->passphrase;
+    log_refusal(admission.error());
+    return std::nullopt;
+  }
+
+  // From any thread.
+  void log_refusal(const std::string& reason) {
+    const Duration now = raw_now();
+    if (now < next_refusal_logged_.load()) return;
+    next_refusal_logged_ = now + kRefusalInterval;
+    host_.post([this, reason] { host_.log(Severity::warning, "a reader is refused: " + reason); });
+  }
+
+  Result<> seat(SrtReader reader) {
+    const Result<Doorkeeper::Admission> admission = doorkeeper_.admit(reader.socket().stream_id());
+    if (!admission) return tl::unexpected(admission.error());
+    if (!reader.socket().encrypted()) return failure("it has not shown its key's passphrase");
+    if (auto room = check_room(admission->key); !room) return room;
+    const std::string& name = admission->name;
+    Stream& stream = streams_.try_emplace(name, Stream{Splicer(name)}).first->second;
+    const size_t tracks = tracks_covered(admission->identity, stream.splicer.on_air());
+    stream.channels.try_emplace(tracks, name, tracks, timeline_, host_)
+        .first->second.add(std::move(reader), *admission);
+    return {};
+  }
+
+  Result<> check_room(const KeyId& key) const {
+    size_t all = 0;
+    size_t with_key = 0;
+    for (const auto& [name, stream] : streams_) {
+      for (const auto& [tracks, channel] : stream.channels) {
+        all += channel.readers();
+        with_key += channel.readers_with(key);
+      }
+    }
+    if (all < kMaxReaders && with_key < kMaxReadersPerKey) return {};
+    return failure("a router takes {} readers, and {} with one key", kMaxReaders, kMaxReadersPerKey);
+  }
+
+  static bool may_route(const Identity& caller, const std::string& name) {
+    return caller.may(Action::administer) || caller.may(Action::watch, name);
+  }
+
+  Result<> check_route(const Identity& caller, const Route& route) const {
+    for (const std::string& name : {route.destination, route.camera}) {
+      if (auto valid = check_name(name); !valid) return valid;
+      if (!may_route(caller, name)) return failure("the key \"{}\" does not cover {}", caller.key_name, name);
+    }
+    if (!routes().contains(route.destination))
+      return failure("{} is not a destination; `framealign route` lists them", route.destination);
+    if (!doorkeeper_.offers(route.camera)) return failure("{} is not among this router's cameras", route.camera);
+    return {};
+  }
+
+  void route(const Identity& caller, const Route& route, RouteDesk::Answer answer) {
+    if (!knows_revocations()) return answer(failure("the router has not heard from the cluster"));
+    if (route.destination.empty() && route.camera.empty()) {
+      RouteAnswer list;
+      for (const auto& [name, camera] : routes()) {
+        if (caller.may(Action::view_status) || may_route(caller, name) || may_route(caller, camera))
+          list.routes.push_back({name, camera});
+      }
+      return answer(list);
+    }
+    if (auto valid = check_route(caller, route); !valid) return answer(tl::unexpected(valid.error()));
+    Stream& stream = streams_.at(route.destination);
+    if (stream.request) stream.request->answer(failure("a later route, to {}, has taken its place", route.camera));
+    stream.request = {route.camera, host_.now(), std::move(answer)};
+    stream.splicer.point_at(route.camera);
+    subscribe();
+    if (stream.splicer.settled()) save_route(route.destination, stream);
+  }
+
+  void save_route(const std::string& name, Stream& stream) {
+    const Route route{name, stream.splicer.on_air()};
+    RouteDesk::Answer answer;
+    if (stream.request && stream.splicer.settled()) answer = std::exchange(stream.request, std::nullopt)->answer;
+    saved_.save(name, route.camera, [this, route, answer](const Result<>& saved) {
+      Result<RouteAnswer> result = RouteAnswer{{route}};
+      if (!saved) {
+        result =
+            failure("{} shows {}, but a restart would undo that: {}", route.destination, route.camera, saved.error());
+        host_.log(Severity::error, result.error());
+      }
+      if (answer) answer(result);
+    });
+  }
+
+  void refuse_if_overdue(Stream& stream) {
+    if (!stream.request || stream.splicer.cutting()) return;
+    const bool has_pictures = stream.splicer.wanted_has_pictures();
+    const Duration patience = has_pictures ? kKeyframeShowsWithin : kPicturesShowWithin;
+    if (host_.now() < stream.request->since + patience) return;
+    stream.splicer.point_at(stream.splicer.on_air());
+    refuse(stream, fmt::format("{} gave no {} in {} s", stream.request->camera,
+                               has_pictures ? "keyframe" : "live picture", patience / 1s));
+  }
+
+  static void refuse(Stream& stream, const std::string& reason) {
+    if (const auto request = std::exchange(stream.request, std::nullopt))
+      request->answer(failure("{}. It still shows {}", reason, stream.splicer.on_air()));
+  }
+
+  const Selection& selection_;
+  const RouterOptions& options_;
+  Feed& feed_;
+  RealHost& host_;
+  Doorkeeper doorkeeper_;
+  std::atomic<Duration> next_refusal_logged_{};
+  RouteFile saved_;
+  RouteDesk desk_;
+  std::unique_ptr<SrtPort> port_;
+  TsTimeline timeline_;
+  std::map<std::string, Stream> streams_;
+  std::map<Stream*, std::set<std::string>> needs_;
+  std::map<std::string, std::vector<Stream*>> takers_;  // of each track that is pulled
+  Ticker upkeep_;
+};
+
+}  // namespace
+
+Result<> run_router(const Selection& selection, const RouterOptions& options) {
+  const Result<Key> key = selection.host.key_file.empty() ? Key() : Key::load(selection.host.key_file);
+  if (!key) return tl::unexpected(key.error());
+  if (!key->cluster_secret)
+    return failure("a router checks its readers' keys, so it needs a node's key; give it with --key");
+  Selection no_cameras = selection;
+  no_cameras.cameras.clear();
+  no_cameras.output.importance.clear();
+  no_cameras.output.join_time = kJoinTime;
+  const auto feed =
+      live_stream_options(no_cameras, options.at, options.delay).and_then(std::bind_front(Feed::open, no_cameras));
+  if (!feed) return tl::unexpected(feed.error());
+
+  Router router(selection, options, Issuer(*key->cluster_secret), **feed, (*feed)->host());
+  if (auto opened = router.open(); !opened) return opened;
+  (*feed)->host().log(Severity::info, fmt::format("the router takes readers at {}", options.at.url()));
+  while (!(*feed)->stopping()) {
+    if (const Group* group = (*feed)->next()) router.take(*group);
+  }
+  (*feed)->output().say_goodbye();
+  return {};
+}
+
+}  // namespace framealign::media

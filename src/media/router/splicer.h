@@ -1,0 +1,57 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "media/common/codec.h"
+#include "playout/barrier/group.h"
+
+namespace framealign::media {
+
+// Which of a camera's tracks this is, if it is one.
+std::optional<size_t> track_of(const std::string& camera, const Camera& track);
+
+// Passes on one camera's frames in decode order, and cuts to another at that one's next keyframe. The old camera plays
+// until then. It also finishes a bundle of B-frames that it has begun, while the new one's first frames wait.
+class Splicer {
+ public:
+  using Emit = std::function<void(const std::string& camera, const Group& frames)>;
+
+  explicit Splicer(const std::string& camera) : on_air_(camera), wanted_(camera) {}
+
+  void point_at(const std::string& camera);
+  // If `keep_codec`, it fails for a wanted camera that has another, and stops wanting it.
+  Result<> take(const Group& group, bool keep_codec, const Emit& emit);
+
+  const std::string& on_air() const { return on_air_; }
+  bool cutting() const { return cut_.has_value(); }
+  bool settled() const { return !cut_ && wanted_ == on_air_; }
+  bool wanted_has_pictures() const { return wanted_has_pictures_; }
+  std::set<std::string> cameras() const;  // whose frames it needs
+
+ private:
+  struct Cut {
+    std::string camera;
+    EntryHeader keyframe;
+    Group held;
+  };
+
+  Result<> look_for_keyframe(const Group& group, bool keep_codec);
+  void hold_new_frames(const Group& group);
+  void pass_on(const Group& group, const Emit& emit);
+  bool goes_on_air(size_t track, const EntryHeader& header) const;
+
+  std::string on_air_;
+  std::string wanted_;
+  bool wanted_has_pictures_ = false;
+  std::optional<Cut> cut_;
+  std::optional<EntryHeader> first_keyframe_;  // of the camera on air, if it was cut to
+  std::optional<uint32_t> format_;
+  std::array<ClusterTime, kMaxTracks> sent_until_{};  // the last picture's instant, and the end of each track's sound
+  std::array<ClusterTime, kMaxTracks> old_sound_until_{};
+};
+
+}  // namespace framealign::media

@@ -1,0 +1,173 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "media/common/video_syntax.h"
+#include "media/out/ts_batcher.h"
+#include "media/router/doorkeeper.h"
+#include "media/router/splicer.h"
+#include "testbed/world/world.h"
+
+namespace framealign::media {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr int64_t kTicksPerFrame = 1500;
+
+ClusterTime exposure(int64_t number) { return ClusterTime(100s + number * 1'000'000'000ns / 60); }
+
+// A camera whose frame N is exposed at exposure(N).
+struct Encoder {
+  Camera camera;
+  int b_frames = 0;
+  int gop = 13;  // a keyframe and whole bundles, or only whole bundles if it is open
+  bool open = false;
+  Codec codec = Codec::h264;
+
+  // The frames that an output gives for decoding in the group of that exposure.
+  void add_to(Group& group, int number) const {
+    const int size = b_frames + 1;
+    const int place = open ? number % size : (number % gop + size - 1) % size;
+    if (!open && number % gop == 0) return add(group, number, number, number, 1, true);
+    const int first = number - place;
+    const int last = first + b_frames;
+    if (place == 0) add(group, last, first, first, size, open && last % gop == b_frames);
+    if (number != last) add(group, number, number + 1, first, size, false);
+  }
+
+  void add(Group& group, int seq, int index, int first, int size, bool key) const {
+    EntryHeader header{1, static_cast<uint64_t>(index), static_cast<uint64_t>(seq), exposure(first)};
+    header.instant = header.tick = header.capture = exposure(seq);
+    header.decode_lead_us = static_cast<uint32_t>((seq - index + (b_frames > 0 ? 1 : 0)) * 16'667);
+    header.format = static_cast<uint32_t>(codec);
+    header.key = key;
+    header.bundle_offset = static_cast<uint8_t>(index - first);
+    header.bundle_size = static_cast<uint8_t>(size);
+    group.to_decode.push_back({&camera, header, Bytes::copy_of(bytes_of(fmt::format("{} {}", camera.name, seq)))});
+  }
+};
+
+struct Shown {
+  std::string camera;
+  int number = 0;
+  Sample sample;
+};
+
+// In decode order, as a destination sends it.
+std::vector<Shown> cut(const Encoder& from, const Encoder& to, int routed_at) {
+  sim::World world;
+  TsTimeline timeline;
+  TsBatcher batcher(
+      {"program"}, [](const Camera& /*camera*/) { return Selection::Place{}; }, timeline,
+      world.add_computer("router").start_process());
+  Splicer splicer(from.camera.name);
+  std::vector<Shown> shown;
+  for (int number = 0; number < routed_at + 60; ++number) {
+    if (number == routed_at) splicer.point_at(to.camera.name);
+    Group group{.instant = exposure(number)};
+    from.add_to(group, number);
+    to.add_to(group, number);
+    EXPECT_TRUE(splicer.take(group, true, [&](const std::string& camera, const Group& frames) {
+      for (const auto& [program, sample] : batcher.take(frames, {}).value_or(TsBatch()).samples)
+        shown.push_back({camera, std::stoi(std::string(text_of(sample.payload.view()).substr(camera.size()))), sample});
+    }));
+  }
+  EXPECT_TRUE(splicer.settled());
+  return shown;
+}
+
+TEST(Splicer, EveryCutIsAtTheNextKeyframeAndKeepsEachExposureInItsPlace) {
+  const std::vector<Encoder> kinds{
+      {.gop = 7}, {.b_frames = 3}, {.b_frames = 2, .gop = 10}, {.b_frames = 3, .gop = 8, .open = true}};
+  for (Encoder from : kinds) {
+    for (Encoder to : kinds) {
+      from.camera.name = "old";
+      to.camera.name = "new";
+      for (int routed_at = 100; routed_at < 200; ++routed_at) {
+        SCOPED_TRACE(fmt::format("GOPs of {} and {}, at {}", from.gop, to.gop, routed_at));
+        const std::vector<Shown> shown = cut(from, to, routed_at);
+        const auto first_new = std::ranges::find(shown, "new", &Shown::camera);
+        ASSERT_NE(first_new, shown.end());
+        ASSERT_TRUE(first_new->sample.key);
+        ASSERT_LT(first_new->number, routed_at + to.gop + (to.open ? to.b_frames : 0));
+        std::map<int64_t, const Shown*> by_pts;
+        for (auto each = shown.begin(); each != shown.end(); ++each) {
+          ASSERT_EQ(each->camera == "new", each >= first_new);
+          ASSERT_TRUE(each == shown.begin() || each->sample.dts > std::prev(each)->sample.dts);
+          ASSERT_LE(each->sample.dts, each->sample.pts);
+          ASSERT_TRUE(each < first_new || each->number >= first_new->number);
+          ASSERT_TRUE(by_pts.emplace(each->sample.pts, &*each).second);
+        }
+        // At a steady rate, a reader shows either the first or the last picture in each frame's time.
+        std::map<int64_t, std::vector<int>> slots;
+        for (const auto& [pts, each] : by_pts) slots[(pts - 100 * 90'000 + 1) / kTicksPerFrame].push_back(each->number);
+        for (int number = routed_at - 20; number < routed_at + 50; ++number) {
+          ASSERT_FALSE(slots[number].empty()) << number;
+          ASSERT_EQ(slots[number].front(), number);
+          ASSERT_EQ(slots[number].back(), number);
+        }
+      }
+    }
+  }
+}
+
+TEST(Splicer, IgnoresALeadInAndRefusesACodecThatReadersCouldNotFollow) {
+  const Encoder old{{"old"}};
+  const Encoder added{{"added"}};
+  const Encoder hevc{.camera = {"hevc"}, .codec = Codec::hevc};
+  Splicer splicer("old");
+  const auto take = [&](const Encoder& other, int its_number, int number, bool keep_codec) {
+    Group group{.instant = exposure(number)};
+    old.add_to(group, number);
+    other.add_to(group, its_number);
+    splicer.point_at(other.camera.name);
+    return splicer.take(group, keep_codec, [](const std::string& /*camera*/, const Group& /*frames*/) {});
+  };
+  EXPECT_TRUE(take(added, 0, 5, true));
+  EXPECT_EQ(splicer.on_air(), "old");
+  EXPECT_THAT(take(hevc, 13, 13, true).error(), HasSubstr("hevc has another codec than old"));
+  EXPECT_TRUE(splicer.settled());
+  EXPECT_TRUE(take(hevc, 26, 26, false));
+  EXPECT_EQ(splicer.on_air(), "hevc");
+}
+
+TEST(Splicer, MarksEverySliceOfAnOpenHevcKeyframeAsABrokenLink) {
+  using std::string_view_literals::operator""sv;
+  const auto marked = hevc_with_broken_link(bytes_of("\0\0\1\x40\1*\0\0\1\x2a\1*\0\0\1\x2a\1*"sv));
+  EXPECT_EQ(text_of(marked), "\0\0\1\x40\1*\0\0\1\x20\1*\0\0\1\x20\1*"sv);
+}
+
+TEST(Doorkeeper, AdmitsAKeyOnlyToWhatItCovers) {
+  const Issuer issuer = Issuer::for_new_cluster();
+  const Key coach = *issuer.issue({"coach", Role::output, {"red-*", "stage", "hidden"}});
+  Doorkeeper doorkeeper(issuer, {"red-*", "blue-*", "stage"});
+  const auto admit = [&](const Grant& grant, const std::string& name) {
+    return doorkeeper.admit(*stream_id_of(grant, name));
+  };
+  EXPECT_THAT(admit(coach.grant, "red-1").error(), HasSubstr("has not answered"));
+
+  doorkeeper.update({}, {{"ours", "red-1"}, {"red-monitor", "blue-1"}});
+  for (const std::string name : {"red-1", "red-a:b", "stage", "ours"}) {
+    EXPECT_EQ(admit(coach.grant, name).value().name, name);
+    EXPECT_EQ(admit(coach.grant, name).value().passphrase, srt_passphrase(coach.secret));
+  }
+  for (const std::string name : {"blue-1", "red-monitor", "hidden", "", "red-\n"})
+    EXPECT_FALSE(admit(coach.grant, name));
+  for (const char* id : {"", "red-1", ":red-1", "AAAA:red-1", "!:red-1"}) EXPECT_FALSE(doorkeeper.admit(id));
+  for (const Role role : {Role::agent, Role::viewer, Role::admin})
+    EXPECT_FALSE(admit(issuer.issue({"other", role})->grant, "red-1"));
+  EXPECT_EQ(tracks_covered(coach.grant.identity, "stage"), 1);
+  EXPECT_EQ(tracks_covered(coach.grant.identity, "red-1"), kMaxTracks);
+
+  Grant widened = coach.grant;
+  widened.identity.cameras = {"*"};
+  EXPECT_NE(admit(widened, "blue-1").value().passphrase, srt_passphrase(coach.secret));
+  widened.identity.cameras.assign(100, "camera");
+  EXPECT_THAT(stream_id_of(widened, "red-1").error(), HasSubstr("wildcards"));
+
+  doorkeeper.update({coach.grant.id()}, {});
+  EXPECT_THAT(admit(coach.grant, "red-1").error(), HasSubstr("revoked"));
+}
+
+}  // namespace
+}  // namespace framealign::media
