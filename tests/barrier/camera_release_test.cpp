@@ -62,7 +62,7 @@ class LiveTrack {
     track_->enter_era(instant_of(frame));
   }
 
-  void set_delay(Duration delay) { rules_.due_at_age = delay; }
+  void set_delay(Duration delay) { rules_.due_at_age = rules_.oldest_in_time = delay; }
 
   void close(bool recorder = false) {
     Group group{.instant = rules_.sealed + 1ns};
@@ -190,6 +190,19 @@ TEST(CameraRelease, AHoleIsTheOutputsFaultFromWhereItStoppedHearingTheStores) {
   live.give(30, 31);
   live.seal_before(31);
   EXPECT_EQ(live.story, "0 1 2 3 [4-11 late] [12-29 slow_output] 30 ");
+}
+
+TEST(CameraRelease, AStallsBacklogIsLateThoughItsBurstComesDuringALapse) {
+  LiveTrack live;
+  live.set_delay(100ms);
+  live.give(0, 4);
+  live.seal_before(32);
+  live.track().begin_lapse(instant_of(12));
+  EntryHeader first_of_burst = header_at(30);
+  first_of_burst.age_us = 110'000;
+  live.give(first_of_burst);
+  live.seal_before(33);
+  EXPECT_EQ(live.story, "0 1 2 3 [4-30 late] ");
 }
 
 TEST(CameraRelease, ALapseStandsForWhatTheStoresHaveOverwritten) {

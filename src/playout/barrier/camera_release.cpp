@@ -16,6 +16,12 @@ constexpr size_t kMaxWindows = 256;
 
 Duration longest_step(const Progress& progress) { return progress.rate.period() * 3 / 2; }
 
+// A guessed instant errs early.
+ClusterTime latest_time_of(const EntryHeader& frame) {
+  if (frame.kind != EntryKind::unsynced) return frame.instant;
+  return std::max(frame.instant, frame.capture + std::chrono::microseconds(frame.bound_us));
+}
+
 }  // namespace
 
 CameraRelease::CameraRelease(TrackState state, uint32_t number, const ReleaseRules& rules)
@@ -151,14 +157,7 @@ const CameraRelease::InHand* CameraRelease::next_entry(const Walk& walk, std::op
       reach += kEncoderAllowance;
     if (progress.run != 0 && progress.run != head.run && !progress.ended)
       reach = std::max(reach, progress.last_time + progress.rate.period());
-    hole = {start,
-            head.bundle_time,
-            reach,
-            head.rate,
-            start.index,
-            head.era,
-            head.kind == EntryKind::end,
-            rules_.vouch_for(head)};
+    hole = hole_at(head, start, head.bundle_time, reach);
     return nullptr;
   }
   const size_t end = walk.at + head.bundle_size;
@@ -173,15 +172,24 @@ const CameraRelease::InHand* CameraRelease::next_entry(const Walk& walk, std::op
     }
   }
   // A bundle that is not whole is of no use, but it may become whole in time for a frame that is shown later.
-  hole = {{head.run, head.bundle_end()},
-          head.instant,
-          head.bundle_time + head.bundle_size * head.rate.period(),
-          head.rate,
-          start.index,
-          head.era,
-          false,
-          rules_.vouch_for(head)};
+  hole = hole_at(head, {head.run, head.bundle_end()}, head.instant,
+                 head.bundle_time + head.bundle_size * head.rate.period());
   return nullptr;
+}
+
+CameraRelease::Hole CameraRelease::hole_at(const EntryHeader& head, Position resume, ClusterTime due,
+                                           ClusterTime reach) const {
+  return {.resume = resume,
+          .due = due,
+          .reach = reach,
+          .rate = head.rate,
+          .first_in_hand = head.bundle_first(),
+          .era = head.era,
+          .ends_run = head.kind == EntryKind::end,
+          .vouched_for = rules_.vouch_for(head),
+          .sent_late = sent_late(head),
+          .doubt = latest_time_of(head) - head.instant,
+          .followed = hand_.back().entry.header.position() >= resume};
 }
 
 const Window* CameraRelease::first_window_in(ClusterTime after, ClusterTime before) const {
@@ -191,7 +199,8 @@ const Window* CameraRelease::first_window_in(ClusterTime after, ClusterTime befo
 }
 
 bool CameraRelease::may_pass(const Progress& progress, const Hole& hole) const {
-  return hole.due <= given_up_through_ || hole.resume <= given_up_before_ ||
+  // Nothing waits for a live output's hole until a later entry comes, and by then the store has said whose fault it is.
+  return (hole.due <= given_up_through_ && (hole.followed || !live())) || hole.resume <= given_up_before_ ||
          first_window_in(progress.last_time, hole.reach) == nullptr;
 }
 
@@ -234,10 +243,7 @@ bool CameraRelease::misses_next_frame() {
 CameraRelease::Verdict CameraRelease::judge(const Walk& walk, const InHand& item) const {
   const EntryHeader& header = item.entry.header;
   if (header.kind == EntryKind::end) return {Fate::ignore};
-  // A guessed instant errs early.
-  const bool guessed = header.kind == EntryKind::unsynced;
-  const ClusterTime latest = guessed ? header.capture + std::chrono::microseconds(header.bound_us) : header.instant;
-  const Window* window = first_window_in(header.instant - 1ns, std::max(latest, header.instant) + 1ns);
+  const Window* window = first_window_in(header.instant - 1ns, latest_time_of(header) + 1ns);
   if (window == nullptr) {
     if (may_be_subscribed_in(header.era)) return {Fate::gap, GapReason::unsynced};
     const bool leads_in = rules_.instant_picture && subscribed() && header.instant < state_.windows.back().from;
@@ -255,8 +261,7 @@ CameraRelease::Verdict CameraRelease::judge(const Walk& walk, const InHand& item
   if (header.instant <= rules_.sealed) return {Fate::gap, reason_for_missing(header)};
   if (!item.has_payload || !references_are_given(walk, header)) {
     // A frame can come after it is due and still before the next group.
-    const bool sent_late = std::chrono::microseconds(header.age_us) > rules_.due_at_age;
-    return {Fate::gap, sent_late ? GapReason::late : GapReason::awaiting_keyframe};
+    return {Fate::gap, sent_late(header) ? GapReason::late : GapReason::awaiting_keyframe};
   }
   if (header.instant <= walk.progress.last_time) return {Fate::gap, GapReason::unsynced};  // it would break the order
   return {Fate::release};

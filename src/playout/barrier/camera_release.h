@@ -49,6 +49,9 @@ class CameraRelease {
     uint32_t era = 0;            // of that entry
     bool ends_run = false;
     bool vouched_for = true;
+    bool sent_late = false;  // that entry left its encoder after it was due
+    Duration doubt{};        // how much later than `due` it may have been captured
+    bool followed = true;    // by an entry in hand; the rest of a bundle may just be on its way
   };
   struct Outlook {
     std::optional<ClusterTime> release;  // the instant of the next frame that will be released
@@ -128,6 +131,9 @@ class CameraRelease {
 
   // The next entry in capture order, or else the hole in its way, or else nothing.
   const InHand* next_entry(const Walk& walk, std::optional<Hole>& hole) const;
+  Hole hole_at(const EntryHeader& head, Position resume, ClusterTime due, ClusterTime reach) const;
+  bool live() const { return given_up_through_ == ClusterTime::max(); }
+  bool sent_late(const EntryHeader& frame) const { return std::chrono::microseconds(frame.age_us) > rules_.due_at_age; }
   bool may_pass(const Progress& progress, const Hole& hole) const;
   void pass(Walk& walk, const Hole& hole) const;
   Verdict judge(const Walk& walk, const InHand& item) const;
@@ -161,6 +167,7 @@ class CameraRelease {
   GapReason reason_for_missing(const EntryHeader& header) const;
   GapReason reason_for_shed(const EntryHeader& header, bool came_late) const;
   GapReason reason_for_unseen(GapReason reason, ClusterTime from, ClusterTime through) const;
+  GapReason reason_for_later_runs() const;
   bool knows_next_frame(RunId newest_run) const;
   void retire_windows(Group& group, RunId newest_run, bool blind);
 

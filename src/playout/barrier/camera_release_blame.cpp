@@ -25,7 +25,7 @@ void CameraRelease::follow_encoder(const EntryHeader& header) {
   constexpr Duration kTimeToTell = 200ms;
   if (header.kind != EntryKind::aligned) return;
   const Duration age = std::chrono::microseconds(header.age_us);
-  if (age <= rules_.due_at_age) {
+  if (!sent_late(header)) {
     first_sent_late_.reset();
   } else if (!first_sent_late_) {
     first_sent_late_ = header;
@@ -79,6 +79,13 @@ GapReason CameraRelease::reason_for_unseen(GapReason reason, ClusterTime from, C
   const Lapse lapse = blamed_lapse();
   const bool in_a_lapse = lapse.from <= through && from < lapse.through;
   return reason == GapReason::late && in_a_lapse ? GapReason::slow_output : reason;
+}
+
+// If the camera was behind before the lapse, a run that we have not seen may have begun with late frames.
+GapReason CameraRelease::reason_for_later_runs() const {
+  const bool kept_up =
+      blamed_lapse().open() && state_.lapse.from <= state_.progress.last_time + state_.progress.rate.period();
+  return kept_up ? GapReason::slow_output : GapReason::lost;
 }
 
 void CameraRelease::name_by_arrival(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const {

@@ -123,12 +123,13 @@ void CameraRelease::name_the_rest(Group& group, RunId newest_run) {
   const bool stretched = stretched_from_ && has_closed_window();
   if (lapsed || stretched || (may_owe && !knows_next_frame(newest_run))) {
     const ClusterTime from = std::max(progress.last_time, state_.windows.front().from);
-    const GapReason reason = reason_for_unseen(lateness_at(from), from, group.instant);
+    GapReason reason = reason_for_unseen(lateness_at(from), from, group.instant);
+    if (lapsed && reason == GapReason::slow_output) reason = reason_for_later_runs();
     name_rest_of_run(progress, lateness_at(from), group);
     if (newest_run > progress.run) note_run(newest_run);
     if (!runs_ahead_.empty()) name_runs_before(runs_ahead_.back() + 1, progress.run, reason, group);
   }
-  if (lapsed) group.gaps.push_back({&camera_, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::slow_output});
+  if (lapsed) add_gap(group, Gap::kLaterRuns, 0, Gap::kToEndOfRun, reason_for_later_runs());
   if (!owes_nothing()) name_unheard_runs(group);
   state_.windows.clear();
   runs_ahead_.clear();
@@ -258,7 +259,7 @@ void CameraRelease::name_hole_of_earlier_era(const Progress& progress, const Hol
   if (first < end) name_unseen(group, hole.resume.run, first, end - 1, GapReason::unsynced);
 }
 
-// The frames [first, end) of a hole are late, apart from those that fell due in a lapse.
+// The frames [first, end) of a hole are late, apart from those that fell due in a lapse, or may not be due yet.
 void CameraRelease::name_late_part(const Hole& hole, uint64_t first, uint64_t end, Group& group) const {
   const auto name_until = [&](uint64_t until, GapReason reason) {
     until = std::min(until, end);
@@ -268,9 +269,15 @@ void CameraRelease::name_late_part(const Hole& hole, uint64_t first, uint64_t en
     if (time >= hole.due) return end;
     return hole.first_in_hand - std::min(hole.first_in_hand, frames_in(hole.due - time, hole.rate));
   };
-  if (const Lapse lapse = blamed_lapse(); lapse.through > state_.progress.last_time) {
+  // After a stall, an agent sends first the frames that could still be live. The older ones are no less late.
+  const Lapse lapse = hole.sent_late && in_lapse() ? Lapse{} : blamed_lapse();
+  if (lapse.through > state_.progress.last_time) {
     name_until(first_since(lapse.from, most_frames_in), GapReason::late);
     name_until(first_since(lapse.through, least_frames_in), GapReason::slow_output);
+  }
+  if (live() && hole.doubt > 0ns) {
+    name_until(first_since(hole.due - hole.doubt, most_frames_in), GapReason::late);
+    name_until(end, GapReason::unsynced);
   }
   name_until(end, GapReason::late);
 }
