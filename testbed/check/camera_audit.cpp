@@ -11,6 +11,7 @@ constexpr Duration kHandOverSlack = 100ms;  // a fault this soon after a due tim
 constexpr Duration kLapseDoubt = 200ms;     // an output cannot tell more closely when its link stopped
 constexpr Duration kGuessError = 1s;        // of an unsynced frame's instant
 constexpr Duration kLookBack = 2s;          // from where a subscription certainly began to where it may have
+constexpr Duration kFirstFrames = 500ms;    // of a run
 constexpr uint64_t kNoHole = UINT64_MAX;
 
 }  // namespace
@@ -226,8 +227,12 @@ bool CameraAudit::is_timely(const Fact& fact) const {
       burst += stall.until - stall.from;
   }
   const double share = std::min(to_seconds(burst) / to_seconds(kMaxLiveAge), 1.0);
-  const Duration transit =
-      camera.transit + output_.info.transit + from_seconds(to_seconds(camera.burst_transit) * share);
+  // TCP takes some round trips to reach a rate that nobody could foresee: a run's first frames', or a stall's burst's.
+  const Duration into_run = ledger_.period() * fact.name.seq - (fact.captured - fact.gop_start);
+  const bool speeds_up = camera.round_trip >= kFarPath && (into_run < kFirstFrames || burst > 0ns);
+  const Duration transit = camera.transit + output_.info.transit +
+                           from_seconds(to_seconds(camera.burst_transit) * share) +
+                           (speeds_up ? kRoundTripsToResend * camera.round_trip : 0ns);
   const Duration hold_up =
       faults_.machine(camera.machine).link.hold_up(at_source) + output_.faults.link.hold_up(at_source);
   return fact.worst_lag + kTimelyMargin + transit + hold_up + findings_.reference_error <= delay;

@@ -26,6 +26,18 @@ TEST(OrdinaryNetwork, ExcusesNothing) {
   EXPECT_FALSE(excused("count = 1", path));
 }
 
+TEST(OrdinaryNetwork, GivesAFarMachineRoundTripsOnlyForItsFirstFrames) {
+  const auto withheld = [](uint64_t seq) {
+    IdealShow show(R"(duration_s = 5
+        machines = [{cameras = 1, gop_frames = 1, buffer_ms = 1100, rtt_ms = 100, declared_asymmetry_ms = 2}]
+        outputs = [{count = 1}])");
+    show.replace_with_gap(0, 0, seq, seq, GapReason::late);
+    return show.judge().count(Breach::withheld);
+  };
+  EXPECT_EQ(withheld(10), 0);
+  EXPECT_EQ(withheld(40), 1);
+}
+
 TEST(OrdinaryNetwork, HasHalfAsMuchAgainAsItsCamerasNeed) {
   EXPECT_TRUE(excused("link_mbps = 15", ""));
   EXPECT_FALSE(excused("link_mbps = 24", ""));
