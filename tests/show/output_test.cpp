@@ -51,6 +51,18 @@ TEST_P(OutputTest, AnInstantPictureStartsFromTheLastKeyframe) {
   EXPECT_EQ(viewer.gapped(GapReason::awaiting_keyframe), 0);
 }
 
+// At some ages the keyframe must be read from the disk, while later frames are in memory and come first.
+TEST_P(OutputTest, AReplayHasAnInstantPictureHoweverFarBackItStarts) {
+  rig_.world.run_for(5s);
+  for (Duration back = 100ms; back < 2500ms; back += 70ms) {
+    const Viewer& replay = watch({.mode = OutputMode::complete, .rewind = back, .instant_picture = true});
+    rig_.world.run_for(1030ms);
+    EXPECT_GT(replay.frames(), 0);
+    EXPECT_EQ(replay.gapped(GapReason::awaiting_keyframe), 0) << to_ms(back);
+    replay.output->close();
+  }
+}
+
 TEST_P(OutputTest, ACameraThatIsAddedAgainStartsFromAKeyframeToo) {
   Viewer& viewer = watch({.instant_picture = true});
   for (int round = 0; round < 8; ++round) {

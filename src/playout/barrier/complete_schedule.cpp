@@ -67,6 +67,7 @@ class CompleteSchedule final : public Schedule {
     Duration least_step = kHeartbeatInterval;
     for (Feed* feed : parts_.feeds.active()) {
       if (!feed->track.subscribed()) continue;
+      if (awaits_lead_in(*feed)) return {};
       const CameraRelease::Outlook& outlook = feed->track.outlook();
       const bool sweep = feed->track.holds_overtaken_entries();
       if (sweep) least_step = kSweepStep;
@@ -81,6 +82,17 @@ class CompleteSchedule final : public Schedule {
   }
 
  private:
+  // The frames that lead up to an instant picture are not owed, so the watermark passes any that have yet to come.
+  // Those on a store's disk come after later ones from its memory, and are known of only from its answer.
+  bool awaits_lead_in(Feed& feed) const {
+    const std::optional<ClusterTime> start = feed.track.unannounced_start();
+    if (!parts_.rules.instant_picture || !start) return false;
+    const auto has_answered = [](const auto& holder) { return holder.presence && holder.store->answered() > 0; };
+    if (feed.supply.deliveries() > 0 && std::ranges::none_of(feed.supply.holders(), has_answered)) return true;
+    const std::optional<Position> offer = feed.supply.first_on_offer();
+    return offer && feed.track.time_before(*offer) < *start;
+  }
+
   Duration read_ahead() const {
     const auto cameras = static_cast<int64_t>(std::max<size_t>(parts_.feeds.active().size(), 1));
     return std::clamp(kReadAheadOfAllCameras / cameras, kLeastReadAhead, kMostReadAhead);
