@@ -8,7 +8,7 @@ import urllib.request
 from collections.abc import Callable
 from pathlib import Path
 
-from browser import open_browser
+from browser import become_phone, open_browser
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.wait import WebDriverWait
@@ -31,8 +31,7 @@ class PageTest(SiteTest):
     def open(self, cameras: int, phone: bool = False) -> None:
         self.browser = self.enterContext(open_browser())
         if phone:
-            self.browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride",
-                                         {"width": 390, "height": 800, "deviceScaleFactor": 2, "mobile": True})
+            become_phone(self.browser)
         self.browser.get(self.serve(cameras))
         self.wait_until(lambda: self.count(".tile") == cameras)
 

@@ -39,6 +39,7 @@ const Subcommand kRouter(kRouterCommand.name, kRouterCommand.summary, hand_over)
 const Subcommand kSrtUrl(kSrtUrlCommand.name, kSrtUrlCommand.summary, hand_over);
 const Subcommand kRecord(kRecordCommand.name, kRecordCommand.summary, hand_over);
 const Subcommand kClip(kClipCommand.name, kClipCommand.summary, hand_over);
+const Subcommand kMultiview(kMultiviewCommand.name, kMultiviewCommand.summary, hand_over);
 
 }  // namespace
 }  // namespace framealign::cli

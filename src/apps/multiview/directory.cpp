@@ -1,0 +1,54 @@
+#include "apps/multiview/directory.h"
+
+#include <algorithm>
+
+#include "media/common/codec.h"
+
+namespace framealign::multiview {
+namespace {
+
+constexpr Duration kOfflineAfter = 3s;
+
+// The report of a camera that has closed does not give its format.
+bool is_named_as_sound(const std::string& name) {
+  const std::string camera = name.substr(0, name.rfind('.'));
+  for (size_t track = 1; track < media::kMaxTracks; ++track) {
+    if (name == media::track_name(camera, track)) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+void DirectoryKeeper::note(const AgentReport& agent, MachineTime now) {
+  const auto sent_at = [this](const std::string& name, MachineTime time) {
+    if (is_named_as_sound(name)) return;
+    MachineTime& last = last_sent_.try_emplace(name, time).first->second;
+    last = std::max(last, time);
+  };
+  for (const CameraReport& camera : agent.cameras) {
+    const std::optional<media::Codec> codec = media::codec_of(camera.format);
+    if (!codec || media::is_video(*codec)) sent_at(camera.name, now - agent.silence);
+  }
+  for (const ClosedCamera& camera : agent.closed) sent_at(camera.name, now - agent.silence - camera.since);
+}
+
+std::optional<Directory> DirectoryKeeper::update(const std::vector<NodeAnswer>& answers, MachineTime now) {
+  std::optional<ClusterTime> oldest;
+  ClusterTime horizon{};
+  for (const NodeAnswer& answer : answers) {
+    if (!answer.report) continue;
+    for (const AgentReport& agent : answer.report->agents) note(agent, now);
+    const StoreReport& store = answer.report->store;
+    oldest = std::min(oldest.value_or(ClusterTime::max()),
+                      store.oldest != ClusterTime{} ? store.oldest : ClusterTime::max());
+    horizon = std::max(horizon, store.horizon);
+  }
+  if (!oldest) return std::nullopt;
+  Directory directory{.oldest = *oldest == ClusterTime::max() ? horizon : std::max(*oldest, horizon)};
+  std::erase_if(last_sent_, [now](const auto& entry) { return entry.second < now - kRememberAgents; });
+  for (const auto& [name, time] : last_sent_) directory.cameras.emplace(name, time > now - kOfflineAfter);
+  return directory;
+}
+
+}  // namespace framealign::multiview

@@ -1,0 +1,90 @@
+#include "apps/multiview/multiview.h"
+
+#include <csignal>
+#include <thread>
+
+#include "apps/multiview/directory.h"
+#include "apps/multiview/pullers.h"
+#include "apps/multiview/site.h"
+#include "apps/web/certificate.h"
+#include "apps/web/loopback.h"
+#include "platform/io/process_tuning.h"
+
+namespace framealign::multiview {
+namespace {
+
+constexpr Duration kLookInterval = 250ms;
+constexpr int kLooksPerSurvey = 4;
+
+Result<Site::Rules> rules_for(const Options& options) {
+  Site::Rules rules{.open_to_own_user = is_loopback_name(options.listen.host), .cameras = options.cameras};
+  if (options.host.key_file.empty()) {
+    if (rules.open_to_own_user) return rules;
+    return failure("a multiview on {} needs keys; make them with `framealign init`", options.listen.host);
+  }
+  return Key::load(options.host.key_file).and_then([&](const Key& key) -> Result<Site::Rules> {
+    if (!key.cluster_secret) return failure("it needs a node's key, to check the operators' keys; give one with --key");
+    rules.issuer.emplace(*key.cluster_secret);
+    return rules;
+  });
+}
+
+// Replays and the nodes' reports come in bursts, so they have a thread of their own, which no live frame waits for.
+void run_backstage(RealHost& host, const Options& options, Shelf& shelf) {
+  const ReplayPuller replays(host, options.output, shelf);
+  StatusSurvey survey(host, options.output.nodes);
+  DirectoryKeeper keeper;
+  int looks = 0;
+  survey.ask();
+  const Ticker look(host, kLookInterval, [&] {
+    const int phase = looks++ % kLooksPerSurvey;
+    if (phase == kLooksPerSurvey - 1) survey.ask();
+    std::optional<Directory> directory = phase == 0 ? keeper.update(survey.answers(), host.now()) : std::nullopt;
+    RevokedKeys revoked = host.revoked_keys();
+    const std::scoped_lock held(shelf.mutex);
+    shelf.revoked.swap(revoked);
+    if (directory) shelf.directory = std::make_shared<const Directory>(std::move(*directory));
+  });
+  host.run();
+}
+
+Result<> serve(const Options& options, Site::Rules rules, const Certificate& certificate) {
+  io::raise_open_file_limit();  // each replay has links of its own
+  Shelf shelf;
+  const auto host = RealHost::create(options.host);
+  if (!host) return tl::unexpected(host.error());
+  const auto backstage_host = RealHost::create(options.host);
+  if (!backstage_host) return tl::unexpected(backstage_host.error());
+  const auto signals = (*host)->watch_signals({SIGINT, SIGTERM}, [&](int /*signal*/) { (*host)->stop(); });
+  const auto live = LivePuller::start(**host, options.output, shelf);
+  if (!live) return tl::unexpected(live.error());
+  Site site(shelf, std::move(rules));
+  const auto server = WebServer::start(options.listen, std::bind_front(&Site::answer, &site), certificate.context,
+                                       WebServer::Urgency::ordinary);
+  if (!server) return tl::unexpected(server.error());
+  (*host)->log(Severity::info, "the multiview is at " + certificate.describe_page(options.listen));
+
+  std::string problem;
+  const Ticker report(**host, 1s, [&] {
+    const std::string before = std::exchange(problem, (*live)->output().problem());
+    if (problem != before && !problem.empty()) (*host)->log(Severity::warning, problem);
+  });
+  const std::jthread backstage([&] { run_backstage(**backstage_host, options, shelf); });
+  (*host)->run();
+  (*backstage_host)->stop();
+  (*live)->output().say_goodbye();
+  return {};
+}
+
+}  // namespace
+
+Result<> run(const Options& options) {
+  return rules_for(options).and_then([&](const Site::Rules& rules) {
+    const Result<Certificate> certificate =
+        options.certificate.empty() ? Certificate()
+                                    : Certificate::load_or_make(options.certificate, options.certified_hosts);
+    return certificate.and_then([&](const Certificate& loaded) { return serve(options, rules, loaded); });
+  });
+}
+
+}  // namespace framealign::multiview

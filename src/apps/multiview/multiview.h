@@ -1,0 +1,23 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "platform/io/real_host.h"
+#include "playout/barrier/output.h"
+
+namespace framealign::multiview {
+
+struct Options {
+  Address listen;
+  std::filesystem::path certificate;  // made if it is missing; empty: plain HTTP, for loopback
+  std::vector<std::string> certified_hosts;
+  std::vector<std::string> cameras{"*"};  // shell patterns
+  OutputOptions output;
+  HostOptions host;  // with a node's key, since only that can check other keys, or with none
+};
+
+Result<> run(const Options& options);  // until SIGINT or SIGTERM
+
+}  // namespace framealign::multiview

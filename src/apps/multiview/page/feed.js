@@ -1,0 +1,104 @@
+// One tile's encoded frames. All times on this page are cluster time, in microseconds.
+
+/**
+ * @typedef {object} Frame
+ * @property {number} time its instant: the same in all cameras for one exposure
+ * @property {number} period
+ * @property {number} index in its camera's decode order
+ * @property {number} number in this feed
+ * @property {boolean} key
+ * @property {string} format
+ * @property {string} timecode
+ * @property {Uint8Array} data
+ */
+
+const MOST_BYTES = 96e6;
+const JITTER = 1e3;
+let lastId = 0;
+
+export class Feed {
+  /** @param {string} camera @param {boolean} full or keyframes only @param {number | null} from null: live */
+  constructor(camera, full, from) {
+    this.request = {id: ++lastId, camera, full, from};
+    /** @type {Frame[]} in decode order */
+    this.frames = [];
+    /** @type {{time: number, trouble: string}[]} */
+    this.troubles = [];
+    this.end = 0; // the next frame's number
+    this.bytes = 0;
+    this.start = from ?? 0; // it can show the times from `start` to `through`
+    this.through = 0;
+  }
+
+  /** @param {import('./link.js').StreamRecord} record */
+  take({time, head, data}) {
+    if (!head) {
+      this.through = time;
+    } else if ('trouble' in head) {
+      this.troubles.push({time, trouble: head.trouble});
+    } else {
+      if (this.end === 0) this.start = Math.min(this.start, time);
+      this.frames.push({...head, time, data, number: this.end++});
+      this.bytes += data.length;
+      while (this.bytes > MOST_BYTES) this.dropFirst(1);
+    }
+  }
+
+  /** @param {number} count */
+  dropFirst(count) {
+    for (const frame of this.frames.splice(0, count)) this.bytes -= frame.data.length;
+    this.start = this.frames.find((frame) => frame.key)?.time ?? this.through;
+  }
+
+  /** @param {number} time */
+  forgetBefore(time) {
+    const key = this.keyFor(time);
+    if (key && key !== this.frames[0]) this.dropFirst(key.number - this.frames[0].number);
+    while (this.troubles.length > 1 && this.troubles[1].time < time) this.troubles.shift();
+  }
+
+  /** @param {number} number @returns {Frame | undefined} */
+  numbered(number) {
+    return this.frames[number - this.end + this.frames.length];
+  }
+
+  // The last one that was captured by then.
+  /** @param {number} time */
+  frameAt(time) {
+    return latest(this.frames, time);
+  }
+
+  /** @param {number} time */
+  frameAfter(time) {
+    let first;
+    for (const frame of this.frames) if (frame.time > time && (!first || frame.time < first.time)) first = frame;
+    return first;
+  }
+
+  /** @param {number} time */
+  keyFor(time) {
+    return latest(this.frames.filter((frame) => frame.key), time);
+  }
+
+  // The frame of this very moment's exposure, if the camera has one.
+  /** @param {number} time */
+  exposureAt(time) {
+    const frame = this.frameAt(time);
+    if (!frame || time < frame.time + frame.period - JITTER) return frame;
+    return (this.frameAfter(time)?.time ?? Infinity) < frame.time + 1.6 * frame.period ? frame : undefined;
+  }
+
+  // Why there is no picture then, or ''.
+  /** @param {number} time */
+  troubleAt(time) {
+    const last = latest(this.troubles, time);
+    return last && last.time > (this.frameAt(time)?.time ?? -1) ? last.trouble : '';
+  }
+}
+
+/** @template {{time: number}} T @param {T[]} items @param {number} time */
+function latest(items, time) {
+  let found;
+  for (const item of items) if (item.time <= time && (!found || item.time >= found.time)) found = item;
+  return found;
+}

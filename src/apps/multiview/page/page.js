@@ -1,0 +1,246 @@
+// The controls around the wall: keys, buttons and dialogs.
+import {byId, element, mark, write} from './dom.js';
+import {Layout, MOST_TILES, SHAPES} from './layout.js';
+import {Player} from './player.js';
+import {Tile} from './tile.js';
+
+const SPEEDS = [0.1, 0.25, 0.5, 1];
+const MOST_LISTED = 300;
+const SCRUB_INTERVAL_MS = 200; // each new place costs the gateway an output for each tile
+
+const wall = byId('wall', HTMLElement);
+const timecode = byId('timecode', HTMLInputElement);
+const scrubber = byId('scrubber', HTMLInputElement);
+const search = byId('search', HTMLInputElement);
+const password = byId('password', HTMLInputElement);
+const [picker, help, signIn] = ['picker', 'help', 'sign-in'].map((id) => byId(id, HTMLDialogElement));
+
+const tiles = Array.from({length: MOST_TILES}, (_, place) => new Tile(place));
+const player = new Player(tiles, takeNews, askForPassword);
+let layout = new Layout(null);
+/** @type {import('./player.js').News['cameras']} */
+let cameras = [];
+let scrubbedAt = -Infinity;
+let holdsScrubber = false;
+
+// The tile whose frames and timecode the transport goes by.
+const lead = () => [tiles[layout.selected], ...tiles].find((tile) => tile.state === 'locked') ??
+  tiles.find((tile) => tile.shown) ?? tiles[layout.selected];
+
+/** @param {import('./player.js').News} news */
+function takeNews(news) {
+  if (news.user !== layout.user) layout = new Layout(news.user);
+  cameras = news.cameras.sort((a, b) => a.name.localeCompare(b.name, 'en', {numeric: true}));
+  layout.placeNewcomers(cameras.filter((camera) => camera.online).map((camera) => camera.name));
+  arrange();
+}
+
+/** @param {string} reason */
+function askForPassword(reason) {
+  player.link.close();
+  sessionStorage.removeItem('password');
+  player.link.password = password.value = '';
+  player.goLive();
+  layout = new Layout(null);
+  cameras = [];
+  arrange();
+  write(byId('refusal', HTMLElement), reason);
+  picker.close();
+  if (!signIn.open) signIn.showModal();
+}
+
+function arrange() {
+  mark(wall, 'data-shape', layout.zoomed ? '1' : layout.shape);
+  tiles.forEach((tile, place) => {
+    tile.element.hidden = !layout.isVisible(place);
+    mark(tile.element, 'aria-current', place === layout.selected);
+    mark(tile.rate, 'aria-pressed', layout.isFull(place));
+    write(tile.rate, layout.isFull(place) ? 'FULL' : 'KEY');
+  });
+  shapeButtons.forEach((button, place) => mark(button, 'aria-pressed', SHAPES[place] === layout.shape));
+  byId('sign-out', HTMLElement).hidden = !layout.user;
+  write(byId('user', HTMLElement), layout.user ?? '');
+  layout.save();
+}
+
+function listCameras() {
+  const found = cameras.filter(({name}) => name.toLowerCase().includes(search.value.trim().toLowerCase()));
+  const choose = (/** @type {string | null} */ name) => () => {
+    layout.cameras[layout.selected] = name;
+    picker.close();
+    arrange();
+  };
+  const typed = found.filter(({name}) => name === search.value);
+  const buttons = [...new Set([...typed, ...found])].slice(0, MOST_LISTED).map(({name, online}) => element('button',
+    {type: 'button', className: online ? '' : 'offline', title: online ? name : `${name}: offline`, onclick: choose(name)}, name));
+  if (!search.value) buttons.push(element('button', {type: 'button', className: 'none', onclick: choose(null)}, 'Leave empty'));
+  byId('choices', HTMLElement).replaceChildren(...buttons, ...found.length > MOST_LISTED ? ['Type to find the others.'] : []);
+}
+
+/** @param {KeyboardEvent} event */
+function moveInPicker(event) {
+  const buttons = [...byId('choices', HTMLElement).querySelectorAll('button')];
+  const step = {ArrowDown: 1, ArrowUp: -1}[event.key];
+  if (event.key === 'Enter' && event.target === search) buttons[0]?.click();
+  else if (step) (buttons[buttons.findIndex((button) => button === event.target) + step] ?? search).focus();
+  else return;
+  event.preventDefault();
+}
+
+const select = (/** @type {number} */ place) => {
+  if (place < layout.size) layout.selected = (place + layout.size) % layout.size;
+};
+const jump = (/** @type {number} */ seconds) => {
+  if (seconds < 0 || player.position + seconds * 1e6 < player.edge) player.cue(player.position + seconds * 1e6);
+  else if (!player.paused) player.goLive();
+};
+const changeSpeed = (/** @type {number} */ step) => player.playAt(SPEEDS[SPEEDS.indexOf(player.speed) + step] ?? player.speed);
+
+// By key. Buttons name theirs in data-key.
+/** @type {Record<string, () => void>} */
+const ACTIONS = {
+  ' ': () => player.pause(!player.paused),
+  'ArrowLeft': () => player.step(-1, lead()),
+  'ArrowRight': () => player.step(1, lead()),
+  'Shift+ArrowLeft': () => jump(-1),
+  'Shift+ArrowRight': () => jump(1),
+  'j': () => jump(-5),
+  'k': () => jump(5),
+  'l': () => player.goLive(),
+  '-': () => changeSpeed(-1),
+  '+': () => changeSpeed(1),
+  '=': () => changeSpeed(1),
+  'g': () => timecode.focus(),
+  'ArrowUp': () => select(layout.selected - 1),
+  'ArrowDown': () => select((layout.selected + 1) % layout.size),
+  ...Object.fromEntries([...'1234567890'].map((digit, place) => [digit, () => select(place)])),
+  'c': () => {
+    write(byId('picker-title', HTMLElement), `Camera for tile ${layout.selected + 1}`);
+    search.value = '';
+    listCameras();
+    picker.showModal();
+  },
+  't': () => layout.swap(0, layout.selected),
+  'f': () => layout.toggleRate(layout.selected),
+  'z': () => { layout.zoomed = !layout.zoomed; },
+  'Escape': () => { layout.zoomed = false; },
+  'v': () => layout.reshape(SHAPES[(SHAPES.indexOf(layout.shape) + 1) % SHAPES.length]),
+  '?': () => help.showModal(),
+};
+
+/** @param {() => void} action */
+function act(action) {
+  action();
+  arrange();
+}
+
+/** @param {KeyboardEvent} event */
+function onKey(event) {
+  const {key, target} = event;
+  if (event.ctrlKey || event.metaKey || event.altKey || target === timecode || document.querySelector('dialog[open]')) return;
+  const action = (event.shiftKey && ACTIONS[`Shift+${key}`]) || ACTIONS[key.length === 1 ? key.toLowerCase() : key];
+  if (!action) return;
+  event.preventDefault();
+  act(action);
+}
+
+/** @param {boolean} released */
+function scrub(released) {
+  if (!released && performance.now() - scrubbedAt < SCRUB_INTERVAL_MS) return;
+  scrubbedAt = performance.now();
+  player.cue(player.oldest + scrubber.valueAsNumber * (player.edge - player.oldest));
+}
+
+/** @param {number} span */
+const minutesOf = (span) => `−${Math.floor(span / 60e6)}:${(Math.floor(span % 60e6 / 1e5) / 10).toFixed(1).padStart(4, '0')}`;
+
+function drawTransport() {
+  const stale = signIn.open ? '' : player.staleness();
+  let mode = player.live ? 'live' : 'replay';
+  if (player.paused) mode = 'paused';
+  mark(document.body, 'data-mode', stale ? 'stale' : mode);
+  mark(wall, 'aria-busy', player.cueing !== null);
+  write(byId('mode', HTMLElement), stale ? 'stale' : mode);
+  write(byId('stale', HTMLElement), stale);
+  write(byId('play', HTMLElement), player.paused ? 'Play' : 'Pause');
+  write(byId('behind', HTMLElement), player.live ? '' : minutesOf(Math.max(player.edge - player.position, 0)));
+  write(byId('reach', HTMLElement), player.oldest > 0 ? minutesOf(Math.max(player.edge - player.oldest, 0)).slice(0, -2) : '');
+  speedButtons.forEach((button, place) => mark(button, 'aria-pressed', SPEEDS[place] === player.speed));
+  if (document.activeElement !== timecode) timecode.value = lead().shown?.timecode ?? '';
+  const share = player.live ? 1 : (player.position - player.oldest) / (player.edge - player.oldest);
+  if (!holdsScrubber && Math.abs(scrubber.valueAsNumber - share) > 2e-4) scrubber.valueAsNumber = share;
+}
+
+function onFrame() {
+  requestAnimationFrame(onFrame);
+  player.tick(layout.wishes(), lead());
+  drawTransport();
+}
+
+const shapeButtons = SHAPES.map((shape) => element('button', {onclick: () => act(() => layout.reshape(shape))}, shape));
+const speedButtons = SPEEDS.map((speed) => element('button', {onclick: () => player.playAt(speed)}, `${speed * 100}%`));
+byId('shapes', HTMLElement).append(...shapeButtons);
+byId('speeds', HTMLElement).append(...speedButtons);
+for (const button of document.querySelectorAll('button')) {
+  const {key} = button.dataset;
+  if (key) button.onclick = () => act(ACTIONS[key]);
+}
+
+let dragged = 0;
+tiles.forEach((tile, place) => {
+  const onto = (/** @type {() => void} */ action) => () => act(() => {
+    select(place);
+    action();
+  });
+  Object.assign(tile.element, {
+    draggable: true,
+    onclick: onto(() => {}),
+    ondragstart: () => { dragged = place; },
+    ondragover: () => false,
+    ondrop: onto(() => layout.swap(dragged, place)),
+  });
+  tile.canvas.ondblclick = onto(ACTIONS.z);
+  tile.nameButton.onclick = onto(ACTIONS.c);
+  tile.rate.onclick = onto(ACTIONS.f);
+  wall.append(tile.element);
+});
+
+document.addEventListener('keydown', onKey);
+picker.onkeydown = moveInPicker;
+search.oninput = listCameras;
+for (const dialog of [picker, help]) dialog.onclick = (event) => event.target === dialog && dialog.close();
+scrubber.onpointerdown = () => { holdsScrubber = true; };
+scrubber.onpointerup = scrubber.onpointercancel = () => { holdsScrubber = false; };
+scrubber.oninput = () => scrub(false);
+scrubber.onchange = () => scrub(true);
+timecode.onfocus = () => timecode.select();
+timecode.oninput = timecode.onblur = () => timecode.setCustomValidity('');
+timecode.onkeydown = (/** @type {KeyboardEvent} */ {key}) => {
+  if (key === 'Escape' || (key === 'Enter' && player.seek(timecode.value, lead()))) {
+    timecode.blur();
+  } else if (key === 'Enter') {
+    timecode.setCustomValidity('Give a timecode that is still in history, such as 20:15:03:12.');
+    timecode.reportValidity();
+  }
+};
+byId('sign-out', HTMLElement).onclick = () => askForPassword('');
+signIn.addEventListener('cancel', (event) => event.preventDefault());
+signIn.onsubmit = () => {
+  sessionStorage.setItem('password', player.link.password = password.value.trim());
+  player.link.open();
+};
+// A page that nobody can see costs the gateway nothing.
+document.onvisibilitychange = () => {
+  if (document.hidden) player.link.close();
+  else if (!signIn.open) player.link.open();
+};
+
+arrange();
+if ('VideoDecoder' in window) {
+  player.link.password = sessionStorage.getItem('password') ?? '';
+  if (!document.hidden) player.link.open();
+  onFrame();
+} else {
+  mark(document.body, 'data-mode', 'stale');
+  write(byId('stale', HTMLElement), isSecureContext ? 'This browser has no WebCodecs.' : 'Open this page with https.');
+}

@@ -1,0 +1,195 @@
+// The wall's one clock. It decides which moment all tiles show, live or in replay, and changes them all in one paint.
+import {Link} from './link.js';
+import {timeOfTimecode} from './timecode.js';
+
+/** @typedef {import('./tile.js').Tile} Tile */
+/** @typedef {{cameras: {name: string, online: boolean}[], oldest: number, user: string}} News */
+
+const LIVE_LAG = 200e3; // behind the newest group: for jitter, and for the frames that B-frames wait for
+const DECODE_AHEAD = 100e3;
+const MOST_WAIT = 300e3; // for a tile's decoder; then the wall goes on, and the tile is labelled
+const EXCUSED_MS = 3000;
+const MOST_CUEING_MS = 1500;
+const STALE_AFTER_MS = 1000;
+const CLOCK_DRIFT = 1e-3;
+const CREDIT_STEP = 0.5e6;
+const [PLAYING_AHEAD, PAUSED_AHEAD, REPLAY_KEPT] = [2e6, 0.5e6, 2e6];
+
+export class Player {
+  /** @param {Tile[]} tiles @param {(news: News) => void} onNews @param {(reason: string) => void} refused */
+  constructor(tiles, onNews, refused) {
+    this.tiles = tiles;
+    this.onNews = onNews;
+    this.link = new Link({opening: () => this.forgetFeeds(), take: (record) => this.take(record), refused});
+    this.live = true;
+    this.paused = false;
+    this.speed = 1;
+    this.clock = 0; // where the wall should be
+    this.shown = 0; // and where it is
+    this.edge = 0; // the newest live group
+    this.oldest = 0;
+    this.offset = -Infinity; // the edge's time minus this page's, when nothing delays it
+    /** @type {number | null} since when it has waited for the pictures at a new place */
+    this.cueing = null;
+    this.sought = ''; // a timecode, while the way to it is reckoned from far off
+    this.tickedAt = this.movedAt = performance.now();
+  }
+
+  forgetFeeds() {
+    for (const tile of this.tiles) {
+      tile.decoder?.close();
+      tile.decoder = null;
+    }
+    this.link.plan = {feeds: [], until: 0};
+    this.offset = -Infinity;
+  }
+
+  /** @param {import('./link.js').StreamRecord} record */
+  take(record) {
+    if (record.feed !== 0) {
+      this.tiles.find((tile) => tile.feed?.request.id === record.feed)?.feed?.take(record);
+    } else if (record.head) {
+      this.oldest = record.head.oldest;
+      this.onNews(record.head);
+    } else if (record.time !== this.edge) {
+      this.edge = record.time;
+      this.offset = Math.max(this.offset, this.edge - 1e3 * performance.now());
+    }
+  }
+
+  goLive() {
+    Object.assign(this, {live: true, paused: false, speed: 1, cueing: null, sought: '', shown: 0});
+  }
+
+  /** @param {number} time */
+  cue(time) {
+    if (this.edge === 0) return;
+    this.live = false;
+    this.sought = '';
+    this.clock = Math.round(Math.min(Math.max(time, this.oldest), this.edge));
+    this.cueing = this.cueing ?? performance.now();
+  }
+
+  get position() {
+    return this.cueing === null ? this.shown : this.clock;
+  }
+
+  /** @param {boolean} paused */
+  pause(paused) {
+    this.cue(this.position);
+    this.paused = paused && !this.live;
+  }
+
+  /** @param {number} speed */
+  playAt(speed) {
+    if (speed === 1 && this.live) return;
+    this.pause(false);
+    this.speed = speed;
+  }
+
+  // By one of this tile's frames.
+  /** @param {1 | -1} direction @param {Tile} lead */
+  step(direction, lead) {
+    const from = this.position;
+    const frame = lead.feed?.exposureAt(from);
+    const period = frame?.period ?? lead.shown?.period ?? 1e6 / 60;
+    const beside = frame && (direction > 0 ? lead.feed?.frameAfter(frame.time) : lead.feed?.frameAt(frame.time - 1));
+    const isNear = beside && Math.abs(beside.time - frame.time) < 1.6 * period;
+    this.pause(true);
+    this.cue(isNear ? beside.time + period / 4 : (frame ? frame.time + period / 4 : from) + direction * period);
+  }
+
+  // False if that is no timecode, or not in history.
+  /** @param {string} timecode @param {Tile} lead */
+  seek(timecode, lead) {
+    const time = lead.shown && timeOfTimecode(timecode, lead.shown);
+    if (time === null || time < this.oldest || time > this.edge) return false;
+    this.pause(true);
+    this.cue(time);
+    this.sought = timecode;
+    return true;
+  }
+
+  /** @param {{camera: string | null, full: boolean}[]} wishes one for each tile @param {Tile} lead */
+  tick(wishes, lead) {
+    const now = performance.now();
+    this.advanceClock(now);
+    this.tiles.forEach((tile, place) => this.tune(tile, wishes[place].camera, wishes[place].full));
+    const until = this.live ? 0 : this.clock + (this.paused ? PAUSED_AHEAD : PLAYING_AHEAD);
+    this.link.want({feeds: this.tiles.flatMap((tile) => tile.feed?.request ?? []), until: Math.ceil(until / CREDIT_STEP) * CREDIT_STEP});
+
+    const before = this.shown;
+    if (this.cueing === null) {
+      this.shown = this.commonReach(now);
+    } else if (now - this.cueing > MOST_CUEING_MS || this.tiles.every((tile) => tile.isSettledAt(this.clock))) {
+      this.shown = this.clock;
+      this.cueing = null;
+    }
+    for (const tile of this.tiles) {
+      if (this.cueing === null) tile.show(this.shown);
+      tile.prepare(this.position, this.clock + DECODE_AHEAD, this.paused || !tile.feed?.request.full);
+      tile.feed?.forgetBefore(this.position - (this.live ? 0 : REPLAY_KEPT));
+    }
+    if (this.shown !== before || this.paused || this.cueing !== null) this.movedAt = now;
+    // Cameras drift against the time of day, so the last step is taken from nearby.
+    if (this.sought && this.cueing === null && lead.state === 'locked') {
+      this.seek(this.sought, lead);
+      this.sought = '';
+    }
+  }
+
+  /** @param {number} now */
+  advanceClock(now) {
+    const elapsed = 1e3 * (now - this.tickedAt);
+    this.tickedAt = now;
+    this.offset -= elapsed * CLOCK_DRIFT;
+    if (this.live) {
+      if (this.offset > -Infinity) this.clock = Math.min(1e3 * now + this.offset - LIVE_LAG, this.edge);
+    } else if (!this.paused && this.cueing === null) {
+      // It waits only if no camera at all has got further.
+      const feeds = this.tiles.flatMap(({feed}) => (feed?.request.full && !feed.troubleAt(this.clock) ? [feed] : []));
+      const limit = feeds.length > 0 ? Math.max(this.clock, ...feeds.map((feed) => feed.through)) : this.edge;
+      this.clock = Math.min(this.clock + Math.min(elapsed, MOST_WAIT) * this.speed, limit, this.edge);
+    }
+  }
+
+  /** @param {Tile} tile @param {string | null} camera @param {boolean} wantsFull */
+  tune(tile, camera, wantsFull) {
+    // A paused wall shows every tile on the exposure. What cannot be played is not worth sending.
+    const full = (wantsFull || this.paused) && !tile.unplayable;
+    const {feed} = tile;
+    const time = Math.floor(this.position);
+    const fits = feed && feed.request.camera === camera && feed.request.full === full &&
+      (feed.request.from === null) === this.live &&
+      (this.live || (time >= feed.start && time <= Math.max(feed.through, feed.request.from ?? 0) + PLAYING_AHEAD));
+    if (!fits) tile.tune(camera, full, this.live ? null : time);
+  }
+
+  // The latest moment up to the clock for which every locked tile has its picture.
+  /** @param {number} now */
+  commonReach(now) {
+    let common = this.clock;
+    if (this.clock < this.shown) return this.shown - this.clock < MOST_WAIT ? this.shown : this.clock;
+    for (const tile of this.tiles) {
+      const hasFrames = (tile.feed?.through ?? 0) >= this.clock + (this.live ? 0 : LIVE_LAG);
+      if (tile.state !== 'locked' || !hasFrames || now < tile.excusedUntil || this.shown === 0) continue;
+      const reach = tile.reach(this.shown, this.clock);
+      if (this.clock - reach > MOST_WAIT) tile.excusedUntil = now + EXCUSED_MS;
+      else common = Math.min(common, reach);
+    }
+    return common;
+  }
+
+  /** Empty while the wall can be trusted. */
+  staleness() {
+    const now = performance.now();
+    const seconds = (/** @type {number} */ ms) => `${Math.floor(ms / 1e3)} s`;
+    const still = now - this.movedAt;
+    const behind = (1e3 * now + this.offset - LIVE_LAG - this.shown) / 1e3;
+    if (this.link.problem) return this.link.problem;
+    if (now - this.link.lastRecordAt > STALE_AFTER_MS) return `The gateway has not answered for ${seconds(now - this.link.lastRecordAt)}.`;
+    if (still > STALE_AFTER_MS) return `No pictures have come from the cluster for ${seconds(still)}.`;
+    const isBehind = this.live && this.shown > 0 && behind > STALE_AFTER_MS;
+    return isBehind ? `These pictures are ${seconds(behind)} behind: the network or this computer is too slow.` : '';
+  }
+}

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+
+#include "apps/multiview/records.h"
+#include "playout/barrier/group.h"
+
+namespace framealign::multiview {
+
+// A few seconds of one camera in decode order, live or from history. Any number of browsers read it, each from a place
+// of its own, so a slow one makes nothing pile up.
+class Reel {
+ public:
+  // A frame, or else the start of a stretch without any.
+  struct Item {
+    Record record;
+    ClusterTime complete_through{};  // with this item, all frames up to then have come
+    std::optional<Position> frame;
+    bool key = false;
+  };
+
+  Reel(std::string camera, std::optional<ClusterTime> replay_from);
+
+  void take(const Group& group, const View& view);
+
+  // Items are numbered on from 0, also once the first have gone.
+  uint64_t begin() const { return begin_; }
+  uint64_t end() const { return begin_ + items_.size(); }
+  const Item& at(uint64_t number) const { return items_.at(number - begin_); }
+  uint64_t start_for(ClusterTime time) const;  // the keyframe that this time's picture needs, or else the first item
+  bool reaches(ClusterTime time) const;        // it has that time, or will in a moment
+
+  const std::string& camera() const { return camera_; }
+  const std::optional<ClusterTime>& replay_from() const { return replay_from_; }
+  ClusterTime through() const { return through_; }
+  size_t bytes() const { return bytes_; }
+
+  // Readers set these, for whoever fills it.
+  Duration last_wanted{};  // as raw_now()
+  Duration last_wanted_in_full{};
+  ClusterTime wanted_until{};
+  bool abandoned = false;  // nothing more will come
+
+ private:
+  void note_absence(const Group& group);
+  void add(Item item);
+  void trim();
+
+  std::string camera_;
+  std::optional<ClusterTime> replay_from_;
+  std::deque<Item> items_;
+  uint64_t begin_ = 0;
+  size_t bytes_ = 0;
+  ClusterTime whole_from_{};
+  ClusterTime through_{};
+  ClusterTime last_shown_{};
+  Duration period_ = 100ms;  // until a frame tells
+  std::string_view trouble_;
+  std::optional<std::pair<GapReason, ClusterTime>> last_gap_;
+};
+
+Record trouble_record(ClusterTime from, std::string_view trouble);
+
+}  // namespace framealign::multiview

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "apps/multiview/reel.h"
+#include "platform/access/revocations.h"
+
+namespace framealign::multiview {
+
+// What the nodes say of the show.
+struct Directory {
+  std::map<std::string, bool> cameras;  // each with whether an agent sends it now
+  ClusterTime oldest{};                 // history is whole from here
+};
+
+// All that the threads share. Pullers fill its reels, and viewers read them, each while holding the mutex.
+struct Shelf {
+  std::shared_ptr<Reel> live_reel(const std::string& camera);
+  // One that reaches this time, or a new one. Null if too many are in use.
+  std::shared_ptr<Reel> replay_reel(const std::string& camera, ClusterTime from, Duration now);
+  void abandon_unwanted(Duration since);
+
+  std::mutex mutex;
+  std::map<std::string, std::shared_ptr<Reel>> live;
+  std::list<std::shared_ptr<Reel>> replays;
+  ClusterTime live_edge{};
+  // Null until a node has answered. Its first word is which keys are revoked, so nobody is sent anything before.
+  std::shared_ptr<const Directory> directory;
+  RevokedKeys revoked;
+};
+
+}  // namespace framealign::multiview

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstddef>
+
+#include "base/core/time.h"
+
+namespace framealign::multiview {
+
+// The page shows live pictures this far behind the newest, at most, so a new tile starts there.
+inline constexpr Duration kPageLag = 500ms;
+// A browser that is further behind than this skips to the newest keyframe.
+inline constexpr Duration kMostLag = 1s;
+// How much a reel keeps behind its newest frame, and then back to a keyframe.
+inline constexpr Duration kLiveKept = 1500ms;
+inline constexpr Duration kReplayKept = 4s;
+// A replay is read this far past what a browser has been sent, whatever that asks for.
+inline constexpr Duration kReplayAhead = 2s;
+static_assert(kPageLag < kMostLag && kMostLag < kLiveKept && kReplayAhead < kReplayKept);
+
+// A reel outlasts its last reader by this much, so that going back to a camera costs nothing.
+inline constexpr Duration kLinger = 5s;
+// A replay waits this long for a camera that is silent. It must outlast a failover.
+inline constexpr Duration kReplayPatience = 3s;
+inline constexpr Duration kSendInterval = 15ms;
+inline constexpr Duration kPullInterval = 20ms;
+
+inline constexpr size_t kMaxReelBytes = size_t{64} << 20;
+inline constexpr size_t kMaxReplayReels = 256;  // each is an output, with links to the nodes
+inline constexpr size_t kMaxFeeds = 36;         // of one browser
+inline constexpr size_t kMaxViewers = 128;
+inline constexpr size_t kMaxViewersPerKey = kMaxViewers / 2;
+
+}  // namespace framealign::multiview

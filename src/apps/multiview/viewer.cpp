@@ -1,0 +1,119 @@
+#include "apps/multiview/viewer.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "apps/multiview/timing.h"
+
+namespace framealign::multiview {
+namespace {
+
+// Feeds take turns, so one that starts with a whole GOP does not hold up the others.
+constexpr size_t kBytesInATurn = size_t{128} << 10;
+constexpr Duration kKeyframeTileMarks = 200ms;
+
+}  // namespace
+
+void Feed::refuse(std::string_view trouble, Batch& batch) {
+  if (std::exchange(refusal_, trouble) != trouble)
+    batch.records.emplace_back(request_.id, trouble_record(through_, trouble));
+}
+
+// A replay that has lost its reel goes on from another, and a live tile that is far behind skips.
+bool Feed::find_place(Shelf& shelf, Duration now) {
+  std::shared_ptr<Reel> reel = reel_.lock();
+  if (!reel || reel->abandoned || (next_ && *next_ < reel->begin())) {
+    reel = request_.from ? shelf.replay_reel(request_.camera, through_, now) : shelf.live_reel(request_.camera);
+    reel_ = reel;
+    next_.reset();
+  }
+  if (!reel) return false;
+  reel->last_wanted = now;
+  if (request_.full_rate) reel->last_wanted_in_full = now;
+  if (request_.from) {
+    if (!next_ && reel->through() >= through_) next_ = reel->start_for(through_);
+  } else if (!next_) {
+    next_ = reel->start_for(reel->through() - kPageLag);
+  } else if (*next_ < reel->end() && reel->at(*next_).complete_through < reel->through() - kMostLag) {
+    next_ = std::max(*next_, reel->start_for(reel->through()));
+  }
+  return true;
+}
+
+void Feed::read(Shelf& shelf, ClusterTime until, Duration now, Batch& batch) {
+  if (!request_.from) until = ClusterTime::max();
+  if (through_ >= until) return;
+  if (!find_place(shelf, now)) return refuse("busy", batch);
+  refusal_ = {};
+  const std::shared_ptr<Reel> reel = reel_.lock();
+  reel->wanted_until = std::max(reel->wanted_until, std::min(until, through_ + kReplayAhead));
+  if (!next_) return;
+
+  uint64_t& next = *next_;
+  const auto is_wanted = [&] { return next < reel->end() && reel->at(next).complete_through < until; };
+  for (size_t bytes = 0; is_wanted() && bytes < kBytesInATurn; ++next) {
+    const size_t sent = batch.records.size();
+    send(reel->at(next), batch);
+    if (batch.records.size() > sent) bytes += batch.records.back().second.size();
+  }
+  batch.more_waiting |= is_wanted();
+  const ClusterTime through = next < reel->end() ? reel->at(next).complete_through : reel->through();
+  if (through > through_ + (request_.full_rate || through >= until ? 0ns : kKeyframeTileMarks))
+    batch.records.emplace_back(request_.id, Record(through_ = through));
+}
+
+void Feed::send(const Reel::Item& item, Batch& batch) {
+  if (item.frame && (last_sent_ ? *item.frame <= *last_sent_ : !item.key)) return;
+  if (item.frame && !item.key && !request_.full_rate) {
+    if (std::exchange(in_trouble_, false))
+      batch.records.emplace_back(request_.id, trouble_record(item.record.time(), ""));
+    return;
+  }
+  in_trouble_ = !item.frame;
+  if (item.frame) last_sent_ = item.frame;
+  batch.records.emplace_back(request_.id, item.record);
+}
+
+void Viewer::follow(const Plan& plan) {
+  until_ = plan.until;
+  std::map<uint32_t, Feed> before = std::exchange(feeds_, {});
+  forbidden_.clear();
+  for (const FeedRequest& request : plan.feeds) {
+    feeds_.insert(before.extract(request.id));
+    const Feed& feed = feeds_.try_emplace(request.id, request).first->second;
+    if (!may_see(feed.camera())) forbidden_.insert(request.id);
+  }
+}
+
+Batch Viewer::next_batch(Shelf& shelf, Duration now) {
+  Batch batch;
+  if (shelf.directory) {
+    if (std::exchange(told_, shelf.directory) != shelf.directory) batch.records.emplace_back(kNoFeed, news(shelf));
+    for (auto& [id, feed] : feeds_) {
+      if (forbidden_.contains(id)) {
+        feed.refuse("forbidden", batch);
+      } else if (!told_->cameras.contains(feed.camera())) {
+        feed.refuse("unknown", batch);  // an output that asked for it would be a problem on the status page
+      } else {
+        feed.read(shelf, until_, now, batch);
+      }
+    }
+  }
+  batch.records.emplace_back(kNoFeed, Record(shelf.live_edge));
+  return batch;
+}
+
+bool Viewer::may_see(const std::string& camera) const {
+  return identity_.may(Action::watch, camera) && offered_.may(Action::watch, camera);
+}
+
+Record Viewer::news(const Shelf& shelf) const {
+  nlohmann::json cameras = nlohmann::json::array();
+  for (const auto& [name, online] : told_->cameras) {
+    if (may_see(name)) cameras.push_back({{"name", name}, {"online", online}});
+  }
+  return {shelf.live_edge,
+          {{"cameras", cameras}, {"oldest", to_page_time(told_->oldest)}, {"user", identity_.key_name}}};
+}
+
+}  // namespace framealign::multiview

@@ -1,0 +1,196 @@
+"""The multiview in a real browser, over HTTPS, with real encoders. Screenshots are left in the build folder."""
+import signal
+import time
+import unittest
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from browser import become_phone, open_browser
+from cluster import BUILD, Cluster, wait_until
+from multiview import Desk, Look, Multiview, longest_freeze_ms
+from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
+from studio import FPS, Camera, Studio
+
+HERE = BUILD / "tests/page"
+MARKUP_NAME = "d <img src=x onerror=alert(1)> ü"
+FULL = ["a", "b", "c", MARKUP_NAME]
+CAMERAS = [Camera("a"), Camera("b", b_frames=0, lookahead=0, gop=25), Camera("c", lookahead=15, gop=60),
+           Camera(MARKUP_NAME, b_frames=1), Camera("e"), Camera("hevc", codec="hevc"),
+           Camera("late", lookahead=100, gop=120)]
+ALL_LOCKED = dict.fromkeys(FULL, "locked")
+LIVE = {**ALL_LOCKED, "e": "keyframe", "hevc": "unplayable", "late": "late"}
+FAILOVER_MS = 2000
+
+
+class MultiviewTest(unittest.TestCase):
+    cluster: Cluster
+    studio: Studio
+    multiview: Multiview
+    password: str
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        cls.cluster = cls.enterClassContext(Cluster())
+        cls.studio = Studio(cls.cluster)
+        cls.studio.roll(CAMERAS)
+        cls.studio.wait_until_aligned([camera.name for camera in CAMERAS])
+        cls.multiview = Multiview(cls.studio, "--delay-ms 1000")
+        cls.password = cls.multiview.issue("desk")
+        time.sleep(6)  # for some history
+
+    def setUp(self) -> None:
+        self.browser = self.enterContext(open_browser(1280, 900))
+        self.desk = Desk(self.browser, self.multiview)
+
+    def go_on_air(self) -> None:
+        self.desk.sign_in(self.password)
+        self.desk.wait_for("live", LIVE)
+
+    def watch(self, frames: int) -> list[Look]:
+        """Until the first tile has moved on so far. At every paint, all tiles without a label show one exposure."""
+        goal = min(self.desk.look().locked.values()) + frames
+        wait_until(lambda: min(self.desk.look().locked.values(), default=0) >= goal, "the pictures move")
+        looks = self.desk.take_looks()
+        self.assertEqual([look.locked for look in looks if len(set(look.locked.values())) > 1], [])
+        return looks
+
+    def paused_number(self, *cameras: str) -> int:
+        look = self.desk.wait_for("paused", dict.fromkeys(cameras or [*FULL, "e", "late"], "locked"))
+        self.assertEqual(len({(tile.number, tile.timecode) for tile in look.tiles.values() if tile.state == "locked"}), 1)
+        return min(look.locked.values())
+
+    def assert_pauses_at(self, number: int, *cameras: str) -> None:
+        wait_until(lambda: self.paused_number(*cameras) == number, f"the wall shows {number}")
+
+    @contextmanager
+    def power_loss(self, rank: int) -> Iterator[None]:
+        node = next(camera for camera in self.cluster.status()["cameras"] if camera["name"] == "a")["holders"][rank]
+        self.desk.take_looks()
+        self.cluster.nodes[node].send_signal(signal.SIGSTOP)  # so it closes no connection
+        try:
+            yield
+        finally:
+            self.cluster.nodes[node].kill()
+            self.cluster.nodes[node].wait()
+            self.cluster.start_node(node)
+            self.cluster.wait_until_ready(node)
+
+    def assert_played_on(self, looks: list[Look], what: str) -> None:
+        states = {look.tiles[name].state for look in looks for name in FULL}
+        self.assertLessEqual(states, {"locked", "waiting"})  # only a busy browser may hold a tile back
+        freeze = max(longest_freeze_ms(looks, name) for name in FULL)
+        locked = sum(set(FULL) <= set(look.locked) for look in looks)
+        print(f"{what}: all locked in {locked} of {len(looks)} paints; a picture stood {freeze:.0f} ms at most")
+        self.assertGreater(locked, len(looks) / 2)
+        self.assertLess(freeze, FAILOVER_MS)
+
+    def test_tiles_and_replays_stay_on_one_exposure_through_a_power_loss(self) -> None:
+        self.go_on_air()
+        self.browser.save_screenshot(str(HERE / "multiview.png"))
+        with self.power_loss(0):
+            looks = self.watch(4 * FPS)
+            self.assert_played_on(looks, "live")
+            keyframes = sorted({look.tiles["e"].number for look in looks})
+            self.assertGreater(len(keyframes), 3)
+            self.assertLess(len(keyframes), 2 + (keyframes[-1] - keyframes[0]) / 30)
+            self.desk.press("j")
+            self.desk.wait_for("replay", ALL_LOCKED)
+            self.desk.take_looks()
+            self.assert_played_on(self.watch(2 * FPS), "a replay begun without the node")
+        self.desk.wait_for("replay", ALL_LOCKED)
+        with self.power_loss(1):
+            self.assert_played_on(self.watch(6 * FPS), "replay")
+
+    def test_a_replay_pauses_steps_slows_and_changes_angle_on_the_exposure(self) -> None:
+        self.go_on_air()
+        self.desk.press(" ")
+        number = self.paused_number()
+        timecode = self.desk.look().tiles["a"].timecode
+        self.browser.save_screenshot(str(HERE / "multiview-paused.png"))
+        for key, step in [(Keys.RIGHT, 1)] * 3 + [(Keys.LEFT, -1)] * 5:
+            self.desk.press(key)
+            self.assert_pauses_at(number := number + step)
+        self.desk.press(Keys.LEFT * 40)  # past most keyframes
+        self.assert_pauses_at(number - 40)
+        self.desk.press("j")
+        wait_until(lambda: abs(self.paused_number() - (number - 40 - 5 * FPS)) <= 1, "it has gone back 5 s")
+        self.desk.press("g", timecode, Keys.ENTER)
+        wait_until(lambda: self.desk.look().tiles["a"].timecode == timecode, "it is at that timecode")
+        number = self.paused_number()
+
+        self.desk.press("z", "3")
+        self.assert_pauses_at(number, "c")
+        self.desk.press("5")
+        self.assert_pauses_at(number, "e")
+        self.assertEqual(list(self.desk.look().tiles), ["e"])
+
+        self.desk.press("z", "--")
+        self.desk.wait_for("replay", ALL_LOCKED)
+        looks = [look for look in self.watch(FPS // 2) if look.mode == "replay" and "a" in look.locked]
+        self.assertLess(looks[-1].locked["a"] - looks[0].locked["a"], 2 + (looks[-1].ms - looks[0].ms) * FPS / 4000)
+        self.desk.press("l")
+        self.assertGreater(self.desk.wait_for("live", LIVE).locked["a"], number + FPS)
+
+    def test_a_swap_is_live_and_the_layout_survives_a_reload(self) -> None:
+        self.go_on_air()
+        self.assertEqual(self.browser.find_elements(By.TAG_NAME, "img"), [])
+        self.desk.choose(5, "b")
+        self.desk.choose(2, "e")
+        self.desk.press("v")
+        swapped = {"a": "locked", "e": "locked", "b": "keyframe"}
+        self.desk.wait_for("live", swapped)
+        self.watch(FPS)
+        self.browser.refresh()
+        self.desk.watch()
+        self.assertEqual(list(self.desk.wait_for("live", swapped).tiles)[:5], ["a", "e", "c", MARKUP_NAME, "b"])
+        self.assertEqual(self.desk.text("#shapes [aria-pressed=true]"), "2+8")
+
+        become_phone(self.browser)
+        self.watch(FPS // 2)
+        self.browser.save_screenshot(str(HERE / "multiview-phone.png"))
+        self.assertEqual(self.browser.execute_script("return document.documentElement.scrollWidth"), 390)
+
+    def test_a_silent_gateway_makes_the_wall_stale_until_it_is_back(self) -> None:
+        self.go_on_air()
+        self.studio.signal(self.multiview.process, signal.SIGSTOP)
+        try:
+            self.desk.wait_for("stale", {})
+            wait_until(lambda: "gateway has not answered" in self.desk.text("#stale"), "it says why")
+            self.browser.save_screenshot(str(HERE / "multiview-stale.png"))
+        finally:
+            self.multiview.process.kill()
+            self.multiview.process.wait()
+            self.multiview.start()
+        self.desk.wait_for("live", LIVE)
+        self.watch(FPS)
+
+    def test_a_key_shows_only_its_cameras_until_it_is_revoked(self) -> None:
+        self.desk.sign_in(self.password[:-2])
+        wait_until(lambda: "not the password" in self.desk.text("#refusal"), "it is refused")
+        self.desk.sign_in(self.multiview.issue("guest", "a,b"))
+        self.assertEqual(list(self.desk.wait_for("live", {"a": "locked", "b": "locked"}).tiles), ["a", "b"])
+        self.desk.press("c")
+        self.assertEqual(self.desk.text("#choices").split("\n"), ["a", "b", "Leave empty"])
+        self.cluster.run("key", "revoke", "guest").check_returncode()
+        wait_until(lambda: "revoked" in self.desk.text("#refusal"), "it is thrown out")
+        self.browser.save_screenshot(str(HERE / "multiview-revoked.png"))
+        self.assertEqual(self.desk.look().tiles, {})
+
+    def test_z_a_camera_that_dies_is_labelled_and_stops_no_other(self) -> None:
+        """It runs last, since the camera stays dead."""
+        self.go_on_air()
+        self.studio.signal(self.studio.encoders["c"], signal.SIGKILL)
+        self.desk.take_looks()
+        self.desk.wait_for("live", {"c": "no_signal"})
+        self.assertLess(longest_freeze_ms(self.watch(FPS), "a"), FAILOVER_MS)
+        self.desk.press("j")
+        self.desk.wait_for("replay", ALL_LOCKED)
+        self.desk.wait_for("replay", {"a": "locked", "c": "no_signal"})
+        looks = self.watch(FPS)
+        print(f"beside a dead camera, a picture stood {longest_freeze_ms(looks, 'a'):.0f} ms at most")
+        self.assertLess(longest_freeze_ms(looks, "a"), FAILOVER_MS)
+
+
+if __name__ == "__main__":
+    unittest.main()
