@@ -8,21 +8,31 @@ const MOST_ROWS = 200;
 const LEAST_MARGIN_MS = -700;
 const FROZEN_AFTER_MS = 5000;
 const STATES = ['on_air', 'late', 'shed', 'unsynced', 'unanchored', 'refused', 'starting', 'offline', 'stopped'];
+/** @type {Record<string, string>} */
 const SQUARE_LETTERS = {
   late: 'L', shed: 'D', unsynced: 'U', unanchored: 'A', refused: 'R', starting: 'S', offline: '×', stopped: '–', tight: '!',
 };
 const LISTS = {cameras: 'camera', nodes: 'node', outputs: 'output', machines: 'machine'}; // each is one stop for Tab
+const LIST_IDS = /** @type {List[]} */ (Object.keys(LISTS));
 
-// `current`: by list, the name that Tab leads to.
+/**
+ * @type {{status: Status | null, received: Date | null, stale: boolean, state: string | null,
+ *   chosen: {list: List, name: string} | null, current: Record<string, string>, tones: Map<string, string>}}
+ * `current`: by list, the name that Tab leads to.
+ */
 const view = {status: null, received: null, stale: false, state: null, chosen: null, current: {}, tones: new Map()};
-const byId = (id) => document.getElementById(id);
+const byId = (/** @type {string} */ id) => /** @type {HTMLElement} */ (document.getElementById(id));
+const search = /** @type {HTMLInputElement} */ (byId('search'));
+const latest = () => /** @type {Status} */ (view.status); // for what is drawn only once there is one
 
+/** @param {string} tag @param {object} properties @param {Cell[]} children */
 function element(tag, properties, ...children) {
   const made = Object.assign(document.createElement(tag), properties);
   made.append(...children);
   return made;
 }
 
+/** @param {string} tag @param {Record<string, string>} attributes @param {Node[]} children */
 function drawing(tag, attributes, ...children) {
   const made = document.createElementNS('http://www.w3.org/2000/svg', tag);
   for (const [name, value] of Object.entries(attributes)) made.setAttribute(name, value);
@@ -30,42 +40,53 @@ function drawing(tag, attributes, ...children) {
   return made;
 }
 
+const meaningOf = (/** @type {Element} */ part) => `${part.nodeName} ${part.getAttribute('value')}`;
+
 // Changes only what differs, so that a refresh does not disturb clicks, scrolling or selected text. A button never
 // takes on another's meaning.
+/** @param {Element} parent @param {Node[]} children */
 function replace(parent, children) {
   children.forEach((child, place) => {
     const old = parent.childNodes[place];
     if (!old) parent.append(child);
     else if (old.isEqualNode(child)) return;
-    else if (old.nodeName !== child.nodeName || !old.attributes || old.value !== child.value) old.replaceWith(child);
-    else refill(old, child);
+    else if (old instanceof Element && child instanceof Element && meaningOf(old) === meaningOf(child)) refill(old, child);
+    else old.replaceWith(child);
   });
-  while (parent.childNodes.length > children.length) parent.lastChild.remove();
+  while (parent.childNodes.length > children.length) parent.lastChild?.remove();
 }
 
+/** @param {Element} old @param {Element} fresh */
 function refill(old, fresh) {
   for (const {name} of [...old.attributes]) if (!fresh.hasAttribute(name)) old.removeAttribute(name);
   for (const {name, value} of fresh.attributes) old.setAttribute(name, value);
   replace(old, [...fresh.childNodes]);
 }
 
+/** @param {number} ms */
 function span(ms) {
   if (ms < 1000) return `${Math.round(ms)} ms`;
   if (ms < 120e3) return `${(ms / 1e3).toFixed(ms < 10e3 ? 2 : 0)} s`;
   return ms < 7200e3 ? `${Math.round(ms / 60e3)} min` : `${Math.round(ms / 3600e3)} h`;
 }
 
-const count = (number) => number.toLocaleString('en');
+const count = (/** @type {number} */ number) => number.toLocaleString('en');
+/** @param {number} mbps */
 const rate = (mbps) => (mbps < 1000 ? `${mbps.toFixed(mbps < 10 ? 1 : 0)} Mbps` : `${(mbps / 1000).toFixed(2)} Gbps`);
-const words = (name) => name.replace(/_/g, ' ');
-const bound = (clock) => (clock.certified ? `±${clock.bound_ms.toFixed(2)} ms` : 'unlocked');
-const marginOf = (camera) => (camera.age_ms === null ? null : view.status.guaranteed_age_ms - camera.age_ms);
-const toneOf = (camera) => (camera.state === 'on_air' && marginOf(camera) < 0 ? 'tight' : camera.state);
-const percent = (share) => `${(share * 100).toFixed(share > 0 && share < 0.01 ? 2 : 0)}%`;
-const nameOf = (name) => element('b', {className: 'name'}, element('bdi', {}, name));
-const isSought = (...texts) => texts.some((text) => text.toLowerCase().includes(byId('search').value.trim().toLowerCase()));
+const words = (/** @type {string} */ name) => name.replace(/_/g, ' ');
+const bound = (/** @type {Clock} */ clock) => (clock.certified ? `±${clock.bound_ms.toFixed(2)} ms` : 'unlocked');
+/** @param {Camera} camera */
+const marginOf = (camera) => (camera.age_ms === null ? null : latest().guaranteed_age_ms - camera.age_ms);
+/** @param {Camera} camera */
+const toneOf = (camera) => (camera.state === 'on_air' && (marginOf(camera) ?? 0) < 0 ? 'tight' : camera.state);
+const percent = (/** @type {number} */ share) => `${(share * 100).toFixed(share > 0 && share < 0.01 ? 2 : 0)}%`;
+const nameOf = (/** @type {string} */ name) => element('b', {className: 'name'}, element('bdi', {}, name));
+/** @param {string[]} texts */
+const isSought = (...texts) => texts.some((text) => text.toLowerCase().includes(search.value.trim().toLowerCase()));
+/** @param {string[]} names @param {number} total */
 const someOf = (names, total) => names.join(', ') + (total > names.length ? ` and ${count(total - names.length)} more` : '');
 
+/** @param {Problem[]} problems */
 function drawVerdict(problems) {
   const errors = problems.filter((problem) => problem.severity === 'error').length;
   const [severity, number, noun] = errors ? ['error', errors, 'problem'] : ['warning', problems.length, 'warning'];
@@ -76,7 +97,9 @@ function drawVerdict(problems) {
   document.title = `${verdict} · framealign`;
 }
 
+/** @param {Status} status */
 function drawFigures(status) {
+  /** @type {<T>(list: T[], test: (item: T) => boolean) => string} */
   const share = (list, test) => `${count(list.filter(test).length)} of ${count(list.length)}`;
   const up = status.nodes.filter((node) => node.state !== 'down').length;
   const capacity = status.history_capacity_ms === null ? '' : ` of ${span(status.history_capacity_ms)}`;
@@ -94,6 +117,7 @@ function drawFigures(status) {
     ([name, value]) => element('div', {}, element('dt', {}, name), element('dd', {}, value))));
 }
 
+/** @param {Problem[]} problems */
 function drawProblems(problems) {
   byId('trouble').hidden = problems.length === 0;
   const items = problems.slice(0, MOST_ROWS).map((problem) => element('li', {className: problem.severity}, problem.text,
@@ -103,8 +127,9 @@ function drawProblems(problems) {
 }
 
 // The newest margin is at the right. The dashed line is the cutoff.
+/** @param {Camera} camera */
 function trend(camera) {
-  const {margin_steps: steps, guaranteed_age_ms: most} = view.status;
+  const {margin_steps: steps, guaranteed_age_ms: most} = latest();
   const margins = camera.margins_ms;
   const width = Math.max(margins.length - 1, steps / 10);
   const path = margins.map((margin, step) => {
@@ -117,6 +142,7 @@ function trend(camera) {
     drawing('path', {class: 'cutoff', d: `M0 ${most}H${width}`}), drawing('path', {d: path.join('')}));
 }
 
+/** @param {Camera} camera @param {boolean} dense */
 function tile(camera, dense) {
   const tone = toneOf(camera);
   const margin = marginOf(camera) === null ? '' : `, margin ${marginOf(camera)} ms`;
@@ -127,16 +153,18 @@ function tile(camera, dense) {
   return element('button', properties, nameOf(camera.name), element('span', {}, caption), trend(camera));
 }
 
+/** @param {Camera[]} cameras */
 function drawStates(cameras) {
   replace(byId('states'), STATES.flatMap((state) => {
     const number = cameras.filter((camera) => camera.state === state).length;
     if (number === 0 && state !== view.state) return [];
     const button = element('button', {className: state, value: state}, `${count(number)} ${words(state)}`);
-    button.setAttribute('aria-pressed', state === view.state);
+    button.setAttribute('aria-pressed', String(state === view.state));
     return [button];
   }));
 }
 
+/** @param {Status} status */
 function drawCameras(status) {
   const shown = status.cameras.filter((camera) => (!view.state || camera.state === view.state) &&
     isSought(camera.name, camera.machine));
@@ -155,44 +183,52 @@ function drawCameras(status) {
 }
 
 // Such as "120 late, 3 awaiting keyframe".
+/** @param {Gap[]} gaps */
 function gapsByReason(gaps) {
   const totals = new Map();
   for (const gap of gaps) totals.set(gap.reason, (totals.get(gap.reason) || 0) + gap.frames);
   return [...totals].sort((a, b) => b[1] - a[1]).map(([why, frames]) => `${count(frames)} ${words(why)}`).join(', ');
 }
 
+/** @param {string} tag @param {Cell[]} texts */
 const cells = (tag, texts) => texts.map((text) => element(tag, typeof text === 'string' ? {title: text} : {}, text));
 
 // Each row is a tone, then its cells.
+/** @param {string[]} headings @param {Cell[][]} rows */
 function tableRows(headings, rows) {
   const body = rows.slice(0, MOST_ROWS).map(([tone, ...texts]) => element('tr', {className: tone}, ...cells('td', texts)));
   if (rows.length > MOST_ROWS) body.push(element('tr', {}, ...cells('td', [`${count(rows.length - MOST_ROWS)} more`])));
   return [element('tr', {}, ...cells('th', headings)), ...body];
 }
 
-const queueOf = (links) => Math.max(0, ...links.map((link) => link.queue_ms));
-const lossOf = (links) => Math.max(0, ...links.map((link) => link.loss));
+const queueOf = (/** @type {NodeLink[]} */ links) => Math.max(0, ...links.map((link) => link.queue_ms));
+const lossOf = (/** @type {NodeLink[]} */ links) => Math.max(0, ...links.map((link) => link.loss));
+/** @param {NodeLink[]} links */
 function spareOf(links) {
-  const known = links.map((link) => link.spare_ms).filter((spare) => spare !== null);
+  const known = links.flatMap((link) => link.spare_ms ?? []);
   return known.length > 0 ? `${count(Math.min(...known))} ms` : '–';
 }
 
 // Each link comes with the name of its other end.
+/** @param {{name: string, link: NodeLink}[]} links */
 function linkTable(links) {
   if (links.length === 0) return [];
-  const rows = links.map(([name, link]) => (link.up ? ['', name, `${link.round_trip_ms.toFixed(1)} ms`, percent(link.loss),
+  const rows = links.map(({name, link}) => (link.up ? ['', name, `${link.round_trip_ms.toFixed(1)} ms`, percent(link.loss),
     `${link.queue_ms} ms${link.yielded ? ', gave way' : ''}`, spareOf([link]), rate(link.mbps)] : ['error', name, 'down']));
   return [element('table', {}, ...tableRows(['Link with', 'Round trip', 'Loss', 'Queue', 'To spare', 'Carries'], rows)),
     'Loss, queue and time to spare are the worst of the last 15 to 30 s.'];
 }
 
-const presenceOf = (process) => (process.missing ? 'missing' : 'ended');
-const linksOf = (process) => (process.online ? linkTable(process.links.map((link) => [link.node, link])) : []);
+const presenceOf = (/** @type {Process} */ process) => (process.missing ? 'missing' : 'ended');
+/** @param {Process} process */
+const linksOf = (process) => (process.online ? linkTable(process.links.map((link) => ({name: link.node, link}))) : []);
 
 // Each gives a state, then lines.
+/** @type {Record<string, (item: any, status: Status) => (Cell | false)[]>} */
 const DETAILS = {
+  /** @param {Camera} camera */
   camera(camera, status) {
-    const margins = camera.margins_ms.filter((margin) => margin !== null);
+    const margins = camera.margins_ms.flatMap((margin) => margin ?? []);
     const gaps = status.outputs.flatMap((output) => output.gaps.filter((gap) => gap.camera === camera.name));
     return [words(camera.state),
       `On ${camera.machine}: ${camera.codec || 'no stated codec'} at ${camera.fps} fps and ${rate(camera.mbps)}.`,
@@ -205,6 +241,7 @@ const DETAILS = {
       gaps.length > 0 && `Frames in gaps, over all outputs: ${gapsByReason(gaps)}.`,
       trend(camera)];
   },
+  /** @param {Machine} machine */
   machine(machine, status) {
     const cameras = status.cameras.filter((camera) => camera.machine === machine.name).map((camera) => camera.name);
     return [machine.online ? 'online' : presenceOf(machine),
@@ -214,46 +251,53 @@ const DETAILS = {
       machine.online && machine.one_copy && 'Its uplink has room for only one copy, so a node passes on the second.',
       ...linksOf(machine)];
   },
+  /** @param {Output} output */
   output: (output) => [output.online ? output.mode : presenceOf(output),
     output.host && `At ${output.host}.`,
     output.mode === 'live' && `Delay ${span(output.delay_ms)}, priority ${output.priority}.`,
     `${count(output.frames)} frames of ${count(output.cameras)} cameras. In gaps: ${gapsByReason(output.gaps) || 'none'}.`,
     output.shed.length > 0 && `Shed: ${someOf(output.shed.slice(0, 16), output.shed.length)}.`,
     ...linksOf(output)],
+  /** @param {ClusterNode} node */
   node(node, status) {
     const links = [...status.machines, ...status.outputs].filter((peer) => peer.online).flatMap(
-      (peer) => peer.links.filter((link) => link.node === node.name).map((link) => [peer.name, link]));
+      (peer) => peer.links.filter((link) => link.node === node.name).map((link) => ({name: peer.name, link})));
     return [words(node.state), `At ${node.address}, ${node.seat ? 'with' : 'without'} a seat.`,
-      ...linkTable(links.sort((a, b) => b[1].queue_ms - a[1].queue_ms).slice(0, 12))];
+      ...linkTable(links.sort((a, b) => b.link.queue_ms - a.link.queue_ms).slice(0, 12))];
   },
 };
 
-const problemsOf = (subject, name) => view.status.problems.filter(
+/** @param {string} subject @param {string} name */
+const problemsOf = (subject, name) => latest().problems.filter(
   (problem) => problem.concerns.some((each) => each.subject === subject && each.name === name));
 
+/** @param {Status} status */
 function drawChosen(status) {
-  const {list, name} = view.chosen || {};
-  const chosen = list && status[list].find((candidate) => candidate.name === name);
+  const {list, name} = view.chosen ?? {list: 'cameras', name: ''};
+  const chosen = /** @type {Item[]} */ (status[list]).find((candidate) => candidate.name === name);
   const panel = byId('chosen');
   panel.hidden = !chosen;
   if (!chosen) return;
-  panel.className = list === 'cameras' ? toneOf(chosen) : rowTone(list, chosen);
+  panel.className = list === 'cameras' ? toneOf(/** @type {Camera} */ (chosen)) : rowTone(list, chosen);
   const [state, ...lines] = DETAILS[LISTS[list]](chosen, status);
-  const parts = [...problemsOf(LISTS[list], name).map((problem) => problem.text), ...lines].filter(Boolean);
+  const parts = [...problemsOf(LISTS[list], name).map((problem) => problem.text), ...lines].flatMap((part) => part || []);
   replace(panel, [element('button', {value: 'close'}, 'Close'), element('h2', {}, `${name}: ${state}`),
     ...parts.map((part) => (typeof part === 'string' ? element('p', {}, part) : part))]);
 }
 
+/** @param {List} list @param {Item} item */
 const rowTone = (list, {name, online}) => view.tones.get(`${LISTS[list]} ${name}`) || (online === false ? 'ended' : 'good');
 
+/** @template {Item} T @param {List} list @param {string[]} headings @param {T[]} items @param {(item: T) => Cell[]} cellsOf */
 function drawTable(list, headings, items, cellsOf) {
-  const rank = (item) => ['error', 'warning', 'good', 'ended'].indexOf(rowTone(list, item));
+  const rank = (/** @type {Item} */ item) => ['error', 'warning', 'good', 'ended'].indexOf(rowTone(list, item));
   const shown = items.filter((item) => isSought(item.name, item.host || item.address || ''));
   if (list !== 'nodes') shown.sort((a, b) => rank(a) - rank(b));
   replace(byId(list), tableRows(headings, shown.map((item) => [rowTone(list, item),
     element('button', {value: item.name, title: item.name, tabIndex: -1}, nameOf(item.name)), ...cellsOf(item)])));
 }
 
+/** @param {Status} status */
 function drawTables(status) {
   drawTable('nodes', ['Node', 'State', 'Clock', 'In', 'Out', 'Ring', 'Write'], status.nodes, (node) => {
     const state = node.name === status.conductor && node.state === 'up' ? 'conductor' : words(node.state);
@@ -270,14 +314,15 @@ function drawTables(status) {
       percent(lossOf(machine.links)), `${queueOf(machine.links)} ms`, spareOf(machine.links), count(machine.unsaved_frames)]));
 }
 
+/** @param {Status} status */
 function drawHistory(status) {
-  const hit = ({output, frames, freeze_ms: freeze}) =>
+  const hit = (/** @type {Hit} */ {output, frames, freeze_ms: freeze}) =>
     (frames === 0 ? output : `${output} (${count(frames)} frames${freeze > 0 ? `, ${span(freeze)}` : ''})`);
   const today = new Date(status.time_of_day_ms).toDateString();
   const rows = status.events.filter((event) => isSought(event.text, ...event.hits.map((each) => each.output))).map((event) => {
     const began = new Date(event.began_ms);
     const length = event.length_ms < 120e3 ? `${Math.max(1, Math.round(event.length_ms / 1e3))} s` : span(event.length_ms);
-    const hits = [...event.hits].sort((a, b) => isSought(b.output) - isSought(a.output)).slice(0, 4).map(hit);
+    const hits = [...event.hits].sort((a, b) => Number(isSought(b.output)) - Number(isSought(a.output))).slice(0, 4).map(hit);
     return [event.ongoing ? event.severity : 'ended',
       began.toDateString() === today ? began.toLocaleTimeString() : began.toLocaleString(),
       event.ongoing ? `${length} so far` : length, event.text, someOf(hits, event.outputs_hit) || 'no output'];
@@ -285,8 +330,8 @@ function drawHistory(status) {
   replace(byId('events'), tableRows(['Began', 'Lasted', 'Cause', 'It hit'], rows));
 }
 
-const buttonsOf = (list) => [...byId(list).querySelectorAll('button')];
-const currentOf = (list) => {
+const buttonsOf = (/** @type {List} */ list) => [...byId(list).querySelectorAll('button')];
+const currentOf = (/** @type {List} */ list) => {
   const buttons = buttonsOf(list);
   return buttons.find((button) => button.value === view.current[list]) || buttons[0];
 };
@@ -296,7 +341,7 @@ function drawStale() {
   document.body.classList.toggle('is-stale', view.stale);
   byId('stale').hidden = !view.stale;
   if (!view.stale) return;
-  const isLocal = (url) => /^(localhost|127\.[\d.]+|\[::1\])$/.test(url.hostname);
+  const isLocal = (/** @type {URL | Location} */ url) => /^(localhost|127\.[\d.]+|\[::1\])$/.test(url.hostname);
   const links = (view.status ? view.status.nodes : []).filter(({page}) => /^https?:\/\/[\w.:[\]-]+\/$/.test(page))
     .filter(({page}) => new URL(page).host !== location.host && (isLocal(location) || !isLocal(new URL(page))))
     .flatMap(({name, page}) => [new Text(' '), element('a', {href: page}, name)]);
@@ -310,9 +355,9 @@ function draw() {
   drawStale();
   if (status || view.stale) drawVerdict(status ? status.problems : []);
   if (!status) return;
-  const focused = Object.keys(LISTS).find((list) => byId(list).contains(document.activeElement));
+  const focused = LIST_IDS.find((list) => byId(list).contains(document.activeElement));
   view.tones = new Map(status.problems.flatMap(
-    (problem) => problem.concerns.map(({subject, name}) => [`${subject} ${name}`, problem.severity])).reverse());
+    (problem) => problem.concerns.map(({subject, name}) => /** @type {const} */ ([`${subject} ${name}`, problem.severity]))).reverse());
   drawFigures(status);
   drawProblems(status.problems);
   drawStates(status.cameras);
@@ -320,19 +365,20 @@ function draw() {
   drawHistory(status);
   drawTables(status);
   drawChosen(status);
-  for (const list of Object.keys(LISTS)) currentOf(list)?.setAttribute('tabindex', 0);
+  for (const list of LIST_IDS) currentOf(list)?.setAttribute('tabindex', '0');
   if (focused) currentOf(focused)?.focus({preventScroll: true});
 }
 
-const urlOf = (path) => new URL(path, location.origin + location.pathname);
+const urlOf = (/** @type {string} */ path) => new URL(path, location.origin + location.pathname);
 
 // A node whose own look at the cluster is stuck gives the same answer again.
 async function refresh() {
   try {
-    const status = await (await fetch(urlOf('status.json'), {signal: AbortSignal.timeout(ANSWER_WITHIN_MS)})).json();
+    const signal = /** @type {any} */ (AbortSignal).timeout(ANSWER_WITHIN_MS); // newer than Debian 12's TypeScript
+    const status = await (await fetch(urlOf('status.json'), {signal})).json();
     if (status.time_of_day_ms !== view.status?.time_of_day_ms) view.received = new Date();
     view.status = status;
-    view.stale = new Date() - view.received > FROZEN_AFTER_MS;
+    view.stale = Date.now() - Number(view.received) > FROZEN_AFTER_MS;
   } catch {
     view.stale = true;
   }
@@ -340,6 +386,7 @@ async function refresh() {
   draw();
 }
 
+/** @param {string} path */
 async function dismiss(path) {
   let refusal;
   try {
@@ -351,37 +398,43 @@ async function dismiss(path) {
   Object.assign(byId('refusal'), {hidden: !refusal, textContent: `Not dismissed. ${refusal}`});
 }
 
+/** @param {string} id @param {(value: string) => void} act */
 function onButton(id, act) {
   byId(id).addEventListener('click', (event) => {
-    const button = event.target.closest('button');
+    const button = /** @type {Element} */ (event.target).closest('button');
     if (button) act(button.value);
   });
 }
 
+/** @param {{list: List, name: string} | null} chosen */
 function choose(chosen) {
   const before = view.chosen;
   view.chosen = chosen;
   draw();
-  (chosen ? byId('chosen') : currentOf(before.list))?.focus();
+  (chosen ? byId('chosen') : before && currentOf(before.list))?.focus();
 }
 
+/** @param {List} list @param {KeyboardEvent} event */
 function moveWithin(list, event) {
   const buttons = buttonsOf(list);
   const across = list === 'cameras' ? buttons.filter((button) => button.offsetTop === buttons[0].offsetTop).length : 1;
-  const place = buttons.indexOf(event.target);
+  const place = buttons.findIndex((button) => button === event.target);
+  /** @type {Record<string, number>} */
   const step = {ArrowLeft: -1, ArrowRight: 1, ArrowUp: -across, ArrowDown: across, Home: -place, End: buttons.length - 1 - place};
   const next = buttons[place + step[event.key]];
   if (!next) return;
   event.preventDefault();
-  event.target.tabIndex = -1;
+  buttons[place].tabIndex = -1;
   next.tabIndex = 0;
   next.focus();
 }
 
-for (const list of Object.keys(LISTS)) {
+for (const list of LIST_IDS) {
   onButton(list, (name) => choose({list, name}));
   byId(list).addEventListener('keydown', (event) => moveWithin(list, event));
-  byId(list).addEventListener('focusin', (event) => { view.current[list] = event.target.value; });
+  byId(list).addEventListener('focusin', (event) => {
+    view.current[list] = /** @type {HTMLButtonElement} */ (event.target).value;
+  });
 }
 onButton('states', (state) => {
   view.state = view.state === state ? null : state;
@@ -392,5 +445,5 @@ onButton('problems', dismiss);
 document.addEventListener('keydown', (event) => {
   if (event.key === 'Escape' && view.chosen) choose(null);
 });
-byId('search').addEventListener('input', draw);
+search.addEventListener('input', draw);
 refresh();
