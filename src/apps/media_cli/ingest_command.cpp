@@ -1,6 +1,7 @@
 #include <csignal>
 
 #include "apps/cli/media_subcommands.h"
+#include "apps/cli/reload.h"
 #include "apps/media_cli/options.h"
 #include "apps/settings/logging.h"
 #include "media/in/encoder_commands.h"
@@ -29,7 +30,44 @@ struct Arguments {
   std::string print_command;
   std::string settings;
   std::string socket;
+
+  std::optional<Duration> declared_delay() const {
+    return declared_delay_ms ? std::optional(from_ms(*declared_delay_ms)) : std::nullopt;
+  }
 };
+
+void declare(CLI::App& app, Arguments& arguments) {
+  app.add_option("camera", arguments.camera, "The camera's name")->type_name("NAME")->required();
+  arguments.from.add_to(app, "--from", "-, a named pipe, an SDP file, or udp, srt, rtp, rtsp or rtmp://HOST:PORT");
+  app.add_option("--fps", arguments.fps, "The camera's frame rate, such as 50 or 60000/1001. Default: it is measured")
+      ->check([](const std::string& text) {
+        const Result<FrameRate> rate = parse_frame_rate(text);
+        return rate ? "" : rate.error();
+      });
+  app.add_option("--program", arguments.program, "Of an MPEG-TS that has several. Default: the first with a picture")
+      ->check(CLI::Range(1, UINT16_MAX));
+  app.add_flag("--no-audio", arguments.no_audio, "Leave out the sound");
+  auto* genlocked = app.add_flag("--genlocked", arguments.genlocked, "The camera is locked to the house reference");
+  app.add_flag("--free-running", arguments.free_running, "It is not")->excludes(genlocked);
+  app.add_flag("--no-hold", arguments.no_hold,
+               "Save a frame of delay, for an encoder that always starts a new packet for each frame");
+  app.add_option("--codec", arguments.codec, "Of a printed command; streams show their own")
+      ->check(CLI::IsMember({"h264", "hevc"}))
+      ->capture_default_str();
+  reloadable(app.add_option("--offset-ms", arguments.offset_ms, "From the exposure to the encoder's stamp"))
+      ->check(CLI::Range(-kMaxOffsetMs, kMaxOffsetMs));
+  reloadable(app.add_option("--declared-delay-ms", arguments.declared_delay_ms,
+                            "For an encoder that cannot stamp by this machine's clock: the least time from capture "
+                            "until a frame is here"))
+      ->check(CLI::Range(0.0, kMaxDeclaredDelayMs));
+  app.add_option("--print-command", arguments.print_command,
+                 "Print an encoder command that suits these options, and exit")
+      ->check(CLI::IsMember({"ffmpeg", "gstreamer"}));
+  app.add_option("--settings", arguments.settings, "The settings file, which names the agent's socket")
+      ->type_name("FILE");
+  app.add_option("--socket", arguments.socket, "The agent's socket, in place of the one in the settings")
+      ->type_name("PATH");
+}
 
 Result<media::IngestOptions> resolve(const Arguments& arguments) {
   if (auto named = check_name(arguments.camera); !named) return tl::unexpected(named.error());
@@ -39,15 +77,11 @@ Result<media::IngestOptions> resolve(const Arguments& arguments) {
                                .input = {.from = *from,
                                          .program = arguments.program,
                                          .codec = arguments.codec == "hevc" ? media::Codec::hevc : media::Codec::h264},
-                               .offset = from_ms(arguments.offset_ms),
+                               .trim = media::Trim(from_ms(arguments.offset_ms)),
                                .with_sound = !arguments.no_audio,
                                .trust_habit = arguments.no_hold};
-  if (!arguments.fps.empty()) {
-    const Result<FrameRate> rate = parse_frame_rate(arguments.fps);
-    if (!rate) return failure("--fps: {}", rate.error());
-    options.timing.rate = *rate;
-  }
-  if (arguments.declared_delay_ms) options.timing.declared_delay = from_ms(*arguments.declared_delay_ms);
+  if (!arguments.fps.empty()) options.timing.rate = parse_frame_rate(arguments.fps).value();
+  options.timing.declared_delay = arguments.declared_delay();
   if (arguments.genlocked) options.genlock = Genlock::genlocked;
   if (arguments.free_running) options.genlock = Genlock::free_running;
   return options;
@@ -75,13 +109,23 @@ Result<int> run(const Arguments& arguments) {
   Publisher& publisher = **opened;
   bool stopping = false;
   publisher.plan_closings(false);  // a stream ends alike whether its encoder was stopped or has crashed
-  const auto signals = publisher.host().watch_signals({SIGINT, SIGTERM}, [&](int /*signal*/) {
+  const auto stop = [&](int /*signal*/ = 0) {
     stopping = true;
     publisher.plan_closings(true);
-  });
+  };
+  const auto signals = publisher.host().watch_signals({SIGINT, SIGTERM}, stop);
   const auto ingest = media::Ingest::open(*options, publisher);
   if (!ingest) return tl::unexpected(ingest.error());
-  return (*ingest)->run([&] { return !stopping; }).map([&] {
+  const auto keep_going = [&] {
+    const std::optional<Arguments> fresh = take_reload<Arguments>(declare);
+    if (fresh && fresh->declared_delay_ms.has_value() != arguments.declared_delay_ms.has_value()) {
+      stop();  // its frames are now timed in another way, so its agent starts it afresh
+    } else if (fresh) {
+      (*ingest)->trim(from_ms(fresh->offset_ms), fresh->declared_delay());
+    }
+    return !stopping;
+  };
+  return (*ingest)->run(keep_going).map([&] {
     const bool saved = publisher.finish(kFinishWithin);
     publisher.host().log(Severity::info, fmt::format("{}: {} of {} frames are saved", options->camera,
                                                      publisher.counts().saved, publisher.counts().offered));
@@ -91,32 +135,7 @@ Result<int> run(const Arguments& arguments) {
 
 const Subcommand kIngest(kIngestCommand.name, kIngestCommand.summary, [](CLI::App& app) -> Run {
   const auto arguments = std::make_shared<Arguments>();
-  app.add_option("camera", arguments->camera, "The camera's name")->type_name("NAME")->required();
-  arguments->from.add_to(app, "--from", "-, a named pipe, an SDP file, or udp, srt, rtp, rtsp or rtmp://HOST:PORT");
-  app.add_option("--fps", arguments->fps, "The camera's frame rate, such as 50 or 60000/1001. Default: it is measured");
-  app.add_option("--program", arguments->program, "Of an MPEG-TS that has several. Default: the first with a picture")
-      ->check(CLI::Range(1, UINT16_MAX));
-  app.add_flag("--no-audio", arguments->no_audio, "Leave out the sound");
-  auto* genlocked = app.add_flag("--genlocked", arguments->genlocked, "The camera is locked to the house reference");
-  app.add_flag("--free-running", arguments->free_running, "It is not")->excludes(genlocked);
-  app.add_flag("--no-hold", arguments->no_hold,
-               "Save a frame of delay, for an encoder that always starts a new packet for each frame");
-  app.add_option("--codec", arguments->codec, "Of a printed command; streams show their own")
-      ->check(CLI::IsMember({"h264", "hevc"}))
-      ->capture_default_str();
-  app.add_option("--offset-ms", arguments->offset_ms, "From the exposure to the encoder's stamp")
-      ->check(CLI::Range(-kMaxOffsetMs, kMaxOffsetMs));
-  app.add_option(
-         "--declared-delay-ms", arguments->declared_delay_ms,
-         "For an encoder that cannot stamp by this machine's clock: the least time from capture until a frame is here")
-      ->check(CLI::Range(0.0, kMaxDeclaredDelayMs));
-  app.add_option("--print-command", arguments->print_command,
-                 "Print an encoder command that suits these options, and exit")
-      ->check(CLI::IsMember({"ffmpeg", "gstreamer"}));
-  app.add_option("--settings", arguments->settings, "The settings file, which names the agent's socket")
-      ->type_name("FILE");
-  app.add_option("--socket", arguments->socket, "The agent's socket, in place of the one in the settings")
-      ->type_name("PATH");
+  declare(app, *arguments);
   return [arguments] { return run(*arguments); };
 });
 

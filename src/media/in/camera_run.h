@@ -13,7 +13,7 @@ namespace framealign::media {
 // One run of a camera, or of its sound, toward the agent. Its timeline is this machine's clock itself.
 class CameraRun {
  public:
-  // `camera` needs its name, rate, format and offset.
+  // `camera` needs its name, rate and format.
   static Result<std::unique_ptr<CameraRun>> open(Publisher& publisher, OpenCamera camera, int reorder_depth);
   CameraRun(Publisher& publisher, Publisher::Slot slot, const OpenCamera& camera, int reorder_depth);
   ~CameraRun();

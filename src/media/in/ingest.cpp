@@ -45,6 +45,13 @@ Result<> Ingest::run(const KeepWaiting& keep_going) {
   return outcome_;
 }
 
+void Ingest::trim(Duration offset, std::optional<Duration> declared_delay) {
+  // Stamps have had the first declared delay taken off, and so are at least that old.
+  const Duration first = options_.timing.declared_delay.value_or(0ns);
+  options_.trim.glide_to(offset + declared_delay.value_or(0ns) - first, host_.now() - first);
+  host_.log(Severity::info, options_.camera + ": trimmed");
+}
+
 void Ingest::note(Result<> result) {
   if (outcome_) outcome_ = std::move(result);
 }

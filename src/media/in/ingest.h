@@ -19,6 +19,8 @@ class Ingest final : private PieceSink {
 
   // Until the input ends, or `keep_going` says no. It then hands over all that it holds.
   Result<> run(const KeepWaiting& keep_going);
+  // From within `keep_going`. The declared delay counts only for its difference from the first.
+  void trim(Duration offset, std::optional<Duration> declared_delay);
 
  private:
   struct SoundTrack {

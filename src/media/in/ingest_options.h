@@ -4,6 +4,7 @@
 
 #include "base/wire/genlock.h"
 #include "media/timing/retimer.h"
+#include "media/timing/trim.h"
 #include "media/transport/input.h"
 
 namespace framealign::media {
@@ -12,7 +13,7 @@ struct IngestOptions {
   std::string camera;
   InputOptions input;
   TimingOptions timing;
-  Duration offset{};
+  Trim trim;
   Genlock genlock = Genlock::undeclared;
   bool with_sound = true;
   bool trust_habit = false;  // see PictureCutter

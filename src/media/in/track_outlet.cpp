@@ -9,7 +9,8 @@ constexpr Duration kSilentAfter = 3s;
 
 TrackOutlet::TrackOutlet(Publisher& publisher, const IngestOptions& options, size_t track)
     : publisher_(publisher),
-      camera_{.name = track_name(options.camera, track), .offset = options.offset},
+      trim_(options.trim),
+      camera_{.name = track_name(options.camera, track)},
       is_picture_(track == 0),
       source_(options.input.from.url()) {
   camera_.genlock = is_picture_ ? options.genlock : Genlock::free_running;
@@ -27,6 +28,9 @@ Result<> TrackOutlet::start_run(uint32_t format, FrameRate rate, int reorder_dep
 Result<> TrackOutlet::send(TimedBundle bundle) {
   invariant(run() != nullptr);
   last_used_ = publisher_.now();
+  for (Captured& captured : bundle.times) {
+    if (captured.time != MachineTime{}) captured.time -= trim_.at(captured.time);
+  }
   return run_->send(std::move(bundle));
 }
 

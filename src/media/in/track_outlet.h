@@ -27,6 +27,7 @@ class TrackOutlet {
   std::pair<Severity, std::string> describe(MachineTime now) const;
 
   Publisher& publisher_;
+  const Trim& trim_;
   OpenCamera camera_;
   bool is_picture_;
   std::string source_;
