@@ -1,4 +1,5 @@
 #include "apps/cli/media_subcommands.h"
+#include "apps/cli/reload.h"
 #include "apps/media_cli/options.h"
 #include "media/out/record.h"
 
@@ -11,19 +12,31 @@ struct Arguments {
   double rewind_s = 0;
 };
 
+void declare(CLI::App& app, Arguments& arguments) {
+  arguments.selection.add_to(app);
+  reloadable(app.get_option("cameras"))->description("The cameras' names, or patterns such as 'player-*'");
+  arguments.to.add_to(app, "A new folder, or that of a recording to continue");
+  app.add_option("--rewind-s", arguments.rewind_s, "Start a new recording this long ago")
+      ->check(CLI::Range(0.0, to_seconds(24h)));
+}
+
+std::optional<std::vector<std::string>> take_new_cameras() {
+  const std::optional<Arguments> fresh = take_reload<Arguments>(declare);
+  return fresh ? std::optional(fresh->selection.cameras()) : std::nullopt;
+}
+
+Result<int> run(const Arguments& arguments) {
+  media::RecordOptions options{arguments.to.resolve(), from_seconds(arguments.rewind_s)};
+  if (is_supervised()) options.take_new_cameras = take_new_cameras;
+  return arguments.selection.resolve()
+      .and_then([&](const media::Selection& selection) { return record(selection, options); })
+      .map([] { return kSuccess; });
+}
+
 const Subcommand kRecord(kRecordCommand.name, kRecordCommand.summary, [](CLI::App& app) -> Run {
   const auto arguments = std::make_shared<Arguments>();
-  arguments->selection.add_to(app);
-  arguments->to.add_to(app, "A new folder, or that of a recording to continue");
-  app.add_option("--rewind-s", arguments->rewind_s, "Start a new recording this long ago")
-      ->check(CLI::Range(0.0, to_seconds(24h)));
-  return [arguments] {
-    return arguments->selection.resolve()
-        .and_then([&](const media::Selection& selection) {
-          return record(selection, arguments->to.resolve(), from_seconds(arguments->rewind_s));
-        })
-        .map([] { return kSuccess; });
-  };
+  declare(app, *arguments);
+  return [arguments] { return run(*arguments); };
 });
 
 }  // namespace

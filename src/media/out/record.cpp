@@ -7,8 +7,10 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/core/name_pattern.h"
 #include "base/files/descriptor.h"
 #include "base/files/durable.h"
+#include "media/out/camera_scout.h"
 #include "media/out/record_state.h"
 
 namespace framealign::media {
@@ -41,12 +43,16 @@ Result<> write_fragment(const std::filesystem::path& file, uint64_t& length, con
   return write_at(file, length, writes.appended);
 }
 
-Result<Checkpoint> load_or_begin(const Selection& selection, const Destination& to) {
+bool is_selected(const Selection& selection, const std::string& camera) {
+  return std::ranges::any_of(selection.cameras, [&](const std::string& each) { return selects(each, camera); });
+}
+
+Result<Checkpoint> load_or_begin(const Selection& selection, const RecordOptions& options) {
+  const Destination& to = options.to;
   if (std::error_code error; !std::filesystem::exists(to.folder / kStateFile, error) && !error) {
     std::error_code usually_absent;
     std::filesystem::remove(to.folder / kDraftFile, usually_absent);
     Checkpoint fresh{.container = to.container, .with_sound = selection.with_sound};
-    for (const std::string& camera : selection.cameras) fresh.files.push_back({.reel = {.camera = camera}});
     return to.create_empty().map([&] { return fresh; });
   }
   const Result<std::string> saved = read_file(to.folder / kStateFile);
@@ -55,8 +61,8 @@ Result<Checkpoint> load_or_begin(const Selection& selection, const Destination& 
   if (!checkpoint) {
     return failure("{} is damaged, or from another version", (to.folder / kStateFile).string());
   }
-  const auto camera_of = [](const FileState& file) { return file.reel.camera; };
-  if (!std::ranges::equal(checkpoint->files, selection.cameras, {}, camera_of) ||
+  const auto goes_on = [&](const FileState& file) { return is_selected(selection, file.reel.camera); };
+  if ((!options.take_new_cameras && !std::ranges::all_of(checkpoint->files, goes_on)) ||
       checkpoint->container != to.container || checkpoint->with_sound != selection.with_sound) {
     return failure("{} holds a recording with other cameras or options; repeat its command, or choose a new folder",
                    to.folder.string());
@@ -66,8 +72,14 @@ Result<Checkpoint> load_or_begin(const Selection& selection, const Destination& 
 
 class Recorder {
  public:
-  Recorder(Feed& feed, const Destination& to, Checkpoint checkpoint)
-      : feed_(feed), to_(to), state_(std::move(checkpoint)), reels_(feed, states(), {}, state_.noted_until) {
+  Recorder(Feed& feed, Selection selection, const RecordOptions& options, Checkpoint checkpoint)
+      : feed_(feed),
+        selection_(std::move(selection)),
+        options_(options),
+        to_(options.to),
+        state_(std::move(checkpoint)),
+        reels_(feed, states(), {}, state_.noted_until),
+        scout_(feed, selection_.output.name, std::max(state_.start, state_.noted_until), options.rewind) {
     for (const HoleTotal& hole : state_.holes.items) feed.output().note_hole(hole.camera, hole.frames);
     reels_.gaps().on_hole = std::bind_front(&Recorder::note_hole, this);
   }
@@ -76,11 +88,9 @@ class Recorder {
     MachineTime due = feed_.host().now() + kCheckpointInterval;
     const MachineTime patient_until = feed_.host().now() + kPicturesWithin;
     bool warned = false;
+    if (auto followed = follow_selection(); !followed) return followed;
     while (!done()) {
-      const Group* group = feed_.next();
-      if (group != nullptr) {
-        if (auto taken = take(*group); !taken) return taken;
-      }
+      if (auto stepped = step(); !stepped) return stepped;
       // By the show's time too, so that catching up holds no more in memory than keeping up.
       if (feed_.host().now() < due && instant_ < checkpoint_instant_ + kCheckpointInterval) continue;
       if (auto saved = checkpoint(false); !saved) return saved;
@@ -95,6 +105,66 @@ class Recorder {
   }
 
  private:
+  Result<> step() {
+    if (auto cameras = options_.take_new_cameras ? options_.take_new_cameras() : std::nullopt) {
+      selection_.cameras = std::move(*cameras);
+      if (auto followed = follow_selection(); !followed) return followed;
+    }
+    drop_the_unselected();
+    if (has_patterns_) {
+      for (const std::string& camera : scout_.look()) {
+        if (!is_selected(selection_, camera)) continue;
+        if (auto added = add_camera(camera); !added) return added;
+      }
+      if (!scout_.has_seen_past(instant_)) {
+        scout_.wait();
+        return {};
+      }
+    }
+    const Group* group = feed_.next();
+    return group != nullptr ? take(*group) : Result<>();
+  }
+
+  Result<> follow_selection() {
+    has_patterns_ = std::ranges::any_of(selection_.cameras, is_pattern);
+    scout_.forget();
+    changed_at_ = ClusterTime::max();
+    std::vector<std::string> cameras;
+    for (const FileState& file : state_.files) {
+      if (is_selected(selection_, file.reel.camera)) cameras.push_back(file.reel.camera);
+    }
+    std::ranges::remove_copy_if(selection_.cameras, std::back_inserter(cameras), is_pattern);
+    for (const std::string& camera : cameras) {
+      if (auto added = add_camera(camera); !added) return added;
+    }
+    return {};
+  }
+
+  // A camera that is no longer selected is recorded up to the moment of that change.
+  void drop_the_unselected() {
+    if (const auto now = changed_at_ == ClusterTime::max() ? feed_.output().now() : std::nullopt) {
+      changed_at_ = now->estimate;
+    }
+    if (!changed_at_ || instant_ < *changed_at_) return;
+    changed_at_.reset();
+    for (size_t place = 0; place < state_.files.size(); ++place) {
+      if (!is_selected(selection_, state_.files[place].reel.camera) && dropped_.insert(place).second)
+        feed_.drop_camera(place);
+    }
+  }
+
+  // A camera is in the checkpoint before any cursor that has it.
+  Result<> add_camera(const std::string& camera) {
+    const auto file = std::ranges::find(state_.files, camera, [](const FileState& each) { return each.reel.camera; });
+    const auto place = static_cast<size_t>(file - state_.files.begin());
+    if (file == state_.files.end()) {
+      state_.files.push_back({.reel = {.camera = camera}});
+      reels_.add_reel(camera);
+    }
+    dropped_.erase(place);
+    return feed_.add_camera(selection_, camera, place);
+  }
+
   // A recording runs some seconds behind the show, and must still reach the moment at which it was stopped.
   bool done() {
     if (!feed_.stopping()) return false;
@@ -123,6 +193,7 @@ class Recorder {
   }
 
   void warn_of_absent_cameras() const {
+    if (state_.files.empty()) feed_.host().log(Severity::warning, "no camera has matched; check the patterns");
     for (const FileState& file : state_.files) {
       if (file.reel.part > 0) continue;
       feed_.host().log(Severity::warning, fmt::format("no picture has come from {}; check its name", file.reel.camera));
@@ -151,6 +222,7 @@ class Recorder {
     for (size_t camera = 0; camera < state_.files.size(); ++camera) {
       CameraFileWriter& reel = reels_.all()[camera];
       if (auto written = write(reel, state_.files[camera], last); !written) return written;
+      if (dropped_.contains(camera)) continue;  // the rest of its last bundle will never come
       oldest_unwritten = std::min(oldest_unwritten, reel.oldest_group().value_or(oldest_unwritten));
     }
     const std::string rows = std::string(state_.index_bytes == 0 ? GapIndex::kHeader : "") + reels_.gaps().take();
@@ -196,9 +268,15 @@ class Recorder {
   }
 
   Feed& feed_;
+  Selection selection_;
+  const RecordOptions& options_;
   const Destination& to_;
   Checkpoint state_;
   RecordingFolder reels_;
+  CameraScout scout_;
+  bool has_patterns_ = false;
+  std::optional<ClusterTime> changed_at_;  // of the selection, until the files reach that; the most, until it is known
+  std::set<size_t> dropped_;
   std::map<uint64_t, std::vector<std::byte>> cursors_;  // by the group that each follows
   std::optional<uint64_t> last_group_;
   ClusterTime instant_{};
@@ -208,24 +286,28 @@ class Recorder {
 
 }  // namespace
 
-Result<> record(const Selection& selection, const Destination& to, Duration rewind) {
+Result<> record(const Selection& selection, const RecordOptions& options) {
+  const Destination& to = options.to;
   if (auto named = selection.places(); !named) return tl::unexpected(named.error());
   if (auto made = make_folder(to.folder); !made) return made;
   const Result<Descriptor> lock = Descriptor::open(to.folder, O_RDONLY | O_DIRECTORY);
   if (!lock) return tl::unexpected(lock.error());
   if (::flock(lock->get(), LOCK_EX | LOCK_NB) != 0) return failure("another recorder is using {}", to.folder.string());
-  Result<Checkpoint> checkpoint = load_or_begin(selection, to);
+  Result<Checkpoint> checkpoint = load_or_begin(selection, options);
   if (!checkpoint) return tl::unexpected(checkpoint.error());
 
-  OutputOptions options = RecordingFolder::options_for(selection);
-  options.cursor = checkpoint->cursor;
+  OutputOptions output = RecordingFolder::options_for(selection);
+  output.cursor = checkpoint->cursor;
   if (checkpoint->start == ClusterTime{}) {
-    options.rewind = rewind;
-  } else if (options.cursor.empty()) {
-    options.start = checkpoint->start;
+    output.rewind = options.rewind;
+  } else if (output.cursor.empty()) {
+    output.start = checkpoint->start;
   }
-  return Feed::open(selection, options).and_then([&](const std::unique_ptr<Feed>& feed) {
-    return Recorder(*feed, to, std::move(*checkpoint)).run();
+  Selection so_far = selection;
+  so_far.cameras.clear();
+  for (const FileState& file : checkpoint->files) so_far.cameras.push_back(file.reel.camera);
+  return Feed::open(so_far, output).and_then([&](const std::unique_ptr<Feed>& feed) {
+    return Recorder(*feed, selection, options, std::move(*checkpoint)).run();
   });
 }
 

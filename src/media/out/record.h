@@ -4,8 +4,15 @@
 
 namespace framealign::media {
 
-// Records every saved frame of the cameras, from `rewind` ago, until it is stopped. Given a folder that it has used
-// before, it goes on from the last frame that it made durable there.
-Result<> record(const Selection& selection, const Destination& to, Duration rewind);
+struct RecordOptions {
+  Destination to;
+  Duration rewind{};  // for a new recording
+  // Set for a show's recording, whose cameras may change, also between its runs. It gives the selection's new ones.
+  std::function<std::optional<std::vector<std::string>>()> take_new_cameras;
+};
+
+// Records every saved frame of the cameras until it is stopped. A pattern among them takes each camera that it matches,
+// as that turns up. Given a folder that it has used before, it goes on from the last frame that it made durable there.
+Result<> record(const Selection& selection, const RecordOptions& options);
 
 }  // namespace framealign::media

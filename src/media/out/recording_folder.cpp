@@ -31,6 +31,10 @@ RecordingFolder::RecordingFolder(Feed& feed, const std::vector<CameraFileWriter:
   for (const CameraFileWriter::State& state : states) reels_.emplace_back(state, bounds, feed.output().view(), gaps_);
 }
 
+void RecordingFolder::add_reel(const std::string& camera) {
+  reels_.emplace_back(CameraFileWriter::State{.camera = camera}, std::nullopt, feed_.output().view(), gaps_);
+}
+
 void RecordingFolder::take(const Group& group) {
   for (const Frame& frame : group.to_decode) {
     const Selection::Place place = feed_.place_of(*frame.camera);

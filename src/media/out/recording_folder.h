@@ -29,6 +29,7 @@ class RecordingFolder {
   RecordingFolder(const RecordingFolder&) = delete;
   RecordingFolder& operator=(const RecordingFolder&) = delete;
 
+  void add_reel(const std::string& camera);
   void take(const Group& group);
   std::deque<CameraFileWriter>& all() { return reels_; }
   GapIndex& gaps() { return gaps_; }

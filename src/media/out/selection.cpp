@@ -67,6 +67,25 @@ const Group* Feed::next() {
   return group;
 }
 
+Result<> Feed::add_camera(const Selection& selection, const std::string& name, size_t camera) {
+  Selection alone = selection;
+  alone.cameras = {name};
+  const auto places = alone.places();
+  if (!places) return tl::unexpected(places.error());
+  for (const auto& [track, place] : *places) {
+    // Sound that is named as a camera of its own has a file of its own.
+    if (place.track == 0 || !places_.contains(track)) places_[track] = {camera, place.track};
+    if (auto added = output().add_camera(track); !added) return added;
+  }
+  return {};
+}
+
+void Feed::drop_camera(size_t camera) {
+  for (const auto& [name, place] : places_) {
+    if (place.camera == camera) output().drop_camera(name);
+  }
+}
+
 void Feed::drop_absent_sound() {
   for (const std::string& name : std::exchange(unheard_, {})) output().drop_camera(name);
 }

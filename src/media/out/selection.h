@@ -34,12 +34,16 @@ class Feed {
 
   // Null after a short wait, so that the caller can look about. It logs what keeps frames from coming.
   const Group* next();
+  // For a selection that changes. `camera` is its place among the files.
+  Result<> add_camera(const Selection& selection, const std::string& name, size_t camera);
+  void drop_camera(size_t camera);
   // Stops asking for the sound that has not come so far. A complete output waits some seconds
   // for a camera that does not exist, in case its first frames are still in an encoder.
   void drop_absent_sound();
   bool stopping() const { return signals_caught_ > 0; }
   bool stopping_at_once() const { return signals_caught_ > 1; }
   Selection::Place place_of(const Camera& camera) const { return places_.at(camera.name); }
+  void log_problem() { subscriber_->log_problem(); }
   Output& output() { return subscriber_->output(); }
   RealHost& host() { return subscriber_->host(); }
 
