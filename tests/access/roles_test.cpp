@@ -82,6 +82,9 @@ class RolesTest : public ::testing::TestWithParam<Role> {
         {"watch", presence && presence->agent != AgentState::forbidden},
         {"look up", ask<Found>(client, Purpose::read, Lookup{.camera = camera}).has_value()},
         {"report as an output", ask<Heartbeat>(client, Purpose::control, OutputReport{.name = "o"}).has_value()},
+        {"run cameras", ask<Heartbeat>(client, Purpose::control, ShowReport{.runner = Runner::agent}).has_value()},
+        {"run outputs", ask<Heartbeat>(client, Purpose::control, ShowReport{.runner = Runner::gateway}).has_value()},
+        {"list cameras", ask<CameraList>(client, Purpose::control, ListCameras{}).has_value()},
         {"repair", ask<Holdings>(client, Purpose::repair, Survey{{camera}}).has_value()},
         {"conduct", ask<View>(client, Purpose::conduct, Heartbeat{}).has_value()},
         {"status", ask<NodeReport>(client, Purpose::control, StatusRequest{}).has_value()},
@@ -106,9 +109,11 @@ class RolesTest : public ::testing::TestWithParam<Role> {
 
 TEST_P(RolesTest, AValidKeyDoesWhatItsRoleAllowsAndNoMore) {
   const std::map<Role, Deeds> expected{
-      {Role::node, {"time", "watch", "look up", "report as an output", "repair", "conduct", "status", "revoke"}},
-      {Role::agent, {"time", "publish", "report as an agent"}},
-      {Role::output, {"time", "watch", "look up", "report as an output"}},
+      {Role::node,
+       {"time", "watch", "look up", "report as an output", "run outputs", "list cameras", "repair", "conduct", "status",
+        "revoke"}},
+      {Role::agent, {"time", "publish", "report as an agent", "run cameras"}},
+      {Role::output, {"time", "watch", "look up", "report as an output", "run outputs", "list cameras"}},
       {Role::viewer, {"time", "status"}},
       {Role::admin, {"time", "status", "command", "revoke"}},
   };
@@ -135,10 +140,10 @@ TEST_F(RolesTest, NoKeyDoesNothing) { EXPECT_EQ(allowed_to(std::nullopt), Deeds(
 TEST_F(RolesTest, AKeyReachesOnlyTheCamerasThatItsPatternsCover) {
   const Key agent = key_for(Role::agent, {"stage", "red-*"});
   EXPECT_TRUE(allowed_to(agent, "red-1").contains("publish"));
-  EXPECT_EQ(allowed_to(agent, "blue-1"), (Deeds{"time", "report as an agent"}));
+  EXPECT_EQ(allowed_to(agent, "blue-1"), (Deeds{"time", "report as an agent", "run cameras"}));
   const Key output = key_for(Role::output, {"red-?"});
   EXPECT_THAT(allowed_to(output, "red-1"), ::testing::IsSupersetOf({"watch", "look up"}));
-  EXPECT_EQ(allowed_to(output, "red-10"), (Deeds{"time", "report as an output"}));
+  EXPECT_EQ(allowed_to(output, "red-10"), (Deeds{"time", "report as an output", "run outputs", "list cameras"}));
 }
 
 }  // namespace

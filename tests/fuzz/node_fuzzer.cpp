@@ -16,6 +16,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   first.add_sample(Tap::Side::accepted, Fetch{});
   first.add_sample(Tap::Side::accepted, StatusRequest{});
   first.add_sample(Tap::Side::accepted, Command{});
+  first.add_sample(Tap::Side::accepted, ListCameras{});
+  first.add_sample(Tap::Side::accepted, ShowReport{.tasks = {{}}});
   show.play(input, [&] {
     Tap& node = input.below(4) == 0 ? show.nodes.back() : first;
     node.forge_message(input.below(4) == 0 ? Tap::Side::dialed : Tap::Side::accepted, input);

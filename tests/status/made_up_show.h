@@ -77,6 +77,10 @@ struct MadeUpShow {
       pass_second(agent);
     }
     for (OutputReport& output : outputs) pass_second(output);
+    for (ShowReport& runner : runners) {
+      for (TaskReport& task : runner.tasks) task.since += runner.silence == 0ns ? 1s : 0s;
+      pass_second(runner);
+    }
     return tracker.update(answers(), now);
   }
 
@@ -95,6 +99,7 @@ struct MadeUpShow {
       node.time_of_day = time_of_day();
       node.agents = agents;
       node.outputs = outputs;
+      node.shows = runners;
       std::erase_if(node.agents, [](const AgentReport& agent) { return agent.silence > kRememberAgents; });
       std::erase_if(node.outputs, [](const OutputReport& output) { return output.silence > kRememberOffline; });
       answers.push_back({node.view.members[place].address, node, now});
@@ -130,6 +135,7 @@ struct MadeUpShow {
   std::vector<NodeReport> nodes;
   std::vector<AgentReport> agents;
   std::vector<OutputReport> outputs;
+  std::vector<ShowReport> runners;
   std::string dead_node;
   Tracker tracker;
 };

@@ -65,6 +65,19 @@ TEST_F(ReportBoardTest, AClosedCameraIsOfflineUntilItOpensAgain) {
   EXPECT_EQ(first_look().count(CameraAirState::on_air), 4U);
 }
 
+TEST_F(ReportBoardTest, TheShowFileThatWasChangedLastCountsForAsLongAsAMachineHasIt) {
+  const ShowReport older{.instance = 1, .roll = {WallTime(1h), {{"stage"}}}};
+  board.post(ShowReport{.instance = 2, .roll = {WallTime(2h), {{"stage"}, {"booth"}}}});
+  board.post(older);
+  EXPECT_EQ(report().roll.parts.size(), 2U);
+  EXPECT_THAT(report().shows.at(1).roll.parts, testing::IsEmpty());
+  world.run_for(5s);
+  board.post(older);
+  EXPECT_EQ(report().roll.parts.size(), 1U);
+  world.run_for(5s);
+  EXPECT_THAT(report().roll.parts, testing::IsEmpty());
+}
+
 TEST_F(ReportBoardTest, AFloodOfReportsPushesOutTheOldestAndStillFitsAMessage) {
   OutputReport output{.gaps = std::vector<GapTotal>(5000, {std::string(kMaxNameBytes, 'x')})};
   for (output.instance = 0; output.instance < 40; ++output.instance) {

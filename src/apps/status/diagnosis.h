@@ -15,6 +15,7 @@ Problem restart_of(Subject subject, const std::string& name, Duration silence);
 void diagnose_cluster(const Overview& overview, ProblemList& problems);
 void diagnose_machines(const Overview& overview, ProblemList& problems);  // and their cameras
 void diagnose_outputs(const Overview& overview, ProblemList& problems);
+void diagnose_show(const Overview& overview, ProblemList& problems);  // against what its file expects
 void diagnose_reach(const Overview& overview, const ProcessStatus& process, ProblemList& problems);
 
 }  // namespace framealign

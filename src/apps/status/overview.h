@@ -114,6 +114,11 @@ struct OutputStatus : ProcessStatus {
   std::vector<std::string> cameras_with(Supply supply) const;
 };
 
+// An agent or a gateway, as it runs its share of the show file.
+struct RunnerStatus : ProcessStatus {
+  ShowReport report;
+};
+
 enum class Subject : uint8_t { cluster, node, machine, camera, output };
 
 // One cause, however many suffer from it.
@@ -165,6 +170,8 @@ struct Overview {
   std::set<std::string> went_silent;  // machines, in mid-show; also those that are no longer listed
   std::vector<CameraStatus> cameras;
   std::vector<OutputStatus> outputs;
+  std::vector<RunnerStatus> runners;
+  ShowRoll roll;
   std::vector<Problem> problems;    // errors first
   std::vector<Problem> restarts;    // since the last overview: processes that were replaced without having said goodbye
   std::vector<Incident> incidents;  // the latest first

@@ -32,6 +32,15 @@ void make_printable(NodeReport& report) {
     }
     for (ClosedCamera& camera : agent.closed) make_printable(camera.name);
   }
+  for (ShowPart& part : report.roll.parts) make_printable(part.machine);
+  for (ShowReport& show : report.shows) {
+    clean(show.process);
+    for (std::string* text : {&show.name, &show.problem}) make_printable(*text);
+    for (TaskReport& task : show.tasks) {
+      make_printable(task.name);
+      make_printable(task.failure);
+    }
+  }
   for (OutputReport& output : report.outputs) {
     make_printable(output.name);
     clean(output.process);

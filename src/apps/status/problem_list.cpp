@@ -6,6 +6,11 @@
 namespace framealign {
 namespace {
 constexpr size_t kFoldFrom = 3;
+
+std::string key_of(std::string_view cause, Subject subject, std::string_view name) {
+  return fmt::format("{} {} {}", cause, name_of(subject), name);
+}
+
 }  // namespace
 
 void ProblemList::about(Subject subject, std::string name) {
@@ -14,7 +19,7 @@ void ProblemList::about(Subject subject, std::string name) {
 }
 
 Problem& ProblemList::add(Severity severity, std::string cause, std::string what, const std::string& advice) {
-  std::string key = fmt::format("{} {} {}", cause, name_of(subject_), name_);
+  std::string key = key_of(cause, subject_, name_);
   Problem problem{.severity = severity,
                   .subject = subject_,
                   .name = name_,
@@ -30,6 +35,10 @@ Problem& ProblemList::add_alike(const std::string& group, Severity severity, std
   Problem& problem = add(severity, std::move(cause), std::move(what), advice);
   added_.back().shared_key = fmt::format("{} {}s {}", problem.cause, name_of(subject_), group);
   return problem;
+}
+
+void ProblemList::leave_out(std::string_view cause, Subject subject, std::string_view name) {
+  left_out_.insert(key_of(cause, subject, name));
 }
 
 void ProblemList::fold(Added& first, const std::vector<Added*>& others) {
@@ -50,6 +59,7 @@ void ProblemList::fold(Added& first, const std::vector<Added*>& others) {
 }
 
 std::vector<Problem> ProblemList::take() {
+  std::erase_if(added_, [this](const Added& added) { return left_out_.contains(added.problem.key); });
   std::ranges::stable_sort(added_, std::greater(), [](const Added& added) { return added.problem.severity; });
   std::map<std::string, std::vector<Added*>> alike;
   for (Added& added : added_) {

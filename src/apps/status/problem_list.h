@@ -16,7 +16,8 @@ class ProblemList {
   // The same, for one that joins others of its cause and `group`, once there are a few.
   Problem& add_alike(const std::string& group, Severity severity, std::string cause, std::string what,
                      const std::string& advice);
-  std::vector<Problem> take();  // errors first
+  void leave_out(std::string_view cause, Subject subject, std::string_view name);  // since another line says more
+  std::vector<Problem> take();                                                     // errors first
 
  private:
   struct Added {
@@ -29,6 +30,7 @@ class ProblemList {
   Subject subject_ = Subject::cluster;
   std::string name_;
   std::vector<Added> added_;
+  std::set<std::string> left_out_;  // keys
 };
 
 }  // namespace framealign

@@ -97,6 +97,8 @@ Overview Tracker::update(const std::vector<NodeAnswer>& answers, MachineTime now
   cameras_.add_to(overview, now);
   add_machines(now, overview);
   add_outputs(now, overview);
+  show_.add_to(overview, answers, now);
+  for (const Dismissal& dismissal : dismissals_by_retiring(overview)) hear(dismissal);
   add_watchers(overview);
   overview.history = history_of(overview);
   overview.problems = diagnose(overview);
@@ -197,6 +199,8 @@ void Tracker::hear_reports(const std::vector<NodeAnswer>& answers) {
     hear(*newest.first, newest.second, false);
   for (const auto& [instance, newest] : newest_of(answers, &NodeReport::outputs))
     hear(*newest.first, newest.second, false);
+  for (const auto& [instance, newest] : newest_of(answers, &NodeReport::shows))
+    show_.hear(*newest.first, newest.second);
 }
 
 void Tracker::hear(const AgentReport& report, MachineTime at, bool from_logbook) {

@@ -8,6 +8,7 @@
 #include "apps/status/camera_book.h"
 #include "apps/status/history.h"
 #include "apps/status/roster.h"
+#include "apps/status/show_book.h"
 #include "apps/status/survey.h"
 
 namespace framealign {
@@ -57,6 +58,7 @@ class Tracker {
   Roster<OutputReport> outputs_{kRememberOffline};
   std::map<uint64_t, GapMemory> gaps_;  // by output
   CameraBook cameras_;
+  ShowBook show_;
   std::map<std::string, WallTime> dismissals_;
   History history_;
 };

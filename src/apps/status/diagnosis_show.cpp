@@ -1,0 +1,145 @@
+#include <algorithm>
+
+#include "apps/status/diagnosis.h"
+#include "apps/status/show_book.h"
+
+namespace framealign {
+namespace {
+
+std::string_view name_of(Runner runner) { return runner == Runner::agent ? "agent" : "gateway"; }
+
+class ShowDiagnosis {
+ public:
+  ShowDiagnosis(const Overview& overview, ProblemList& problems) : overview_(overview), problems_(problems) {
+    for (const OutputStatus& output : overview.outputs) {
+      if (output.online) outputs_running_.insert(output.report.name);
+      if (output.vanished) outputs_missed_.insert(output.report.name);
+    }
+  }
+
+  void run() {
+    std::map<std::pair<Runner, std::string_view>, const RunnerStatus*> latest;
+    for (const RunnerStatus& runner : overview_.runners) {
+      const RunnerStatus*& known = latest[{runner.report.runner, runner.report.name}];
+      if (known == nullptr || runner.silence < known->silence) known = &runner;
+      if (runner.online) examine(runner);
+      if (runner.vanished && runner.report.runner == Runner::gateway) miss_gateway(runner);
+    }
+    for (const ShowPart& part : overview_.roll.parts) compare(part, latest[{part.runner, part.machine}]);
+    for (const auto& [key, runner] : latest) {
+      const auto is_its = [&](const ShowPart& part) { return part.runner == key.first && part.machine == key.second; };
+      if (runner == nullptr || overview_.roll.modified == WallTime{}) continue;
+      if (runner->online && std::ranges::none_of(overview_.roll.parts, is_its)) {
+        compare({runner->report.name, runner->report.runner}, runner);
+      }
+    }
+  }
+
+ private:
+  void about(Runner runner, const std::string& machine) {
+    problems_.about(runner == Runner::agent ? Subject::machine : Subject::output, machine);
+  }
+
+  void examine(const RunnerStatus& runner) {
+    const ShowReport& report = runner.report;
+    if (!report.problem.empty()) {
+      about(report.runner, report.name);
+      problems_.add_alike(report.problem, Severity::error, "bad_show_file",
+                          fmt::format("the {} on {} refused {}", name_of(report.runner), report.name, report.problem),
+                          "mend the file, and reload");
+    }
+    for (const TaskReport& task : report.tasks) {
+      if (task.retired) continue;
+      problems_.about(report.runner == Runner::agent ? Subject::camera : Subject::output, task.name);
+      if (!task.failure.empty()) {
+        name_failure(report, task);
+      } else if (report.runner == Runner::gateway) {
+        expect_output(runner, task);
+      }
+    }
+  }
+
+  void name_failure(const ShowReport& report, const TaskReport& task) {
+    Problem& problem = problems_.add_alike(
+        report.name, Severity::error, "restarting",
+        fmt::format("{} has ended on {}, and is being started again: {}", task.name, report.name, task.failure), {});
+    problem.began_ago = task.failing_for;
+    if (report.runner == Runner::gateway) return problems_.leave_out("vanished", Subject::output, task.name);
+    problem.off_air = {task.name};
+    for (const CameraStatus& camera : overview_.cameras) {
+      if (camera.name != task.name && !camera.name.starts_with(task.name + ".audio")) continue;
+      problems_.leave_out("no_frames", Subject::camera, camera.name);
+    }
+  }
+
+  void expect_output(const RunnerStatus& runner, const TaskReport& task) {
+    if (task.since < ShowBook::kTimeToStart || outputs_running_.contains(task.name)) return;
+    if (outputs_missed_.contains(task.name)) return;
+    Duration absence = task.since + runner.silence;
+    for (const OutputStatus& output : overview_.outputs) {
+      if (output.report.name == task.name) absence = std::min(absence, output.silence);
+    }
+    if (absence < ShowBook::kTimeToStart || overview_.is_dismissed(task.name, absence)) return;
+    Problem& problem = problems_.add_alike(
+        runner.report.name, Severity::error, "not_running",
+        fmt::format("the show file expects {} on {}, and it does not report", task.name, runner.report.name),
+        "start it or read that machine's log, or dismiss this");
+    problem.dismiss = {task.name};
+  }
+
+  void miss_gateway(const RunnerStatus& runner) {
+    std::vector<std::string> outputs;
+    for (const TaskReport& task : runner.report.tasks) {
+      if (!task.retired && !outputs_running_.contains(task.name)) outputs.push_back(task.name);
+    }
+    about(Runner::gateway, runner.label);
+    Problem& problem =
+        problems_.add_alike({}, Severity::error, "gateway_vanished",
+                            fmt::format("the gateway on {} has been silent for {}{}", runner.label,
+                                        describe(runner.silence), outputs.empty() ? "" : ", with " + some_of(outputs)),
+                            "check its power, network and gateway, or dismiss this");
+    problem.began_ago = runner.silence;
+    problem.dismiss = {runner.report.name};
+    for (const std::string& output : outputs) {
+      problem.dismiss.push_back(output);
+      problem.concerns.emplace(Subject::output, output);
+      problems_.leave_out("vanished", Subject::output, output);
+    }
+  }
+
+  void compare(const ShowPart& part, const RunnerStatus* runner) {
+    about(part.runner, part.machine);
+    const std::string who = fmt::format("the {} on {}", name_of(part.runner), part.machine);
+    if (runner != nullptr && runner->online) {
+      if (runner->report.digest == part.digest || !runner->report.problem.empty()) return;
+      problems_
+          .add_alike({}, Severity::warning, "old_show_file",
+                     who + " runs an older show file, in which its part differs", "copy the newest there, and reload")
+          .is_routine = true;
+      return;
+    }
+    // One that went silent has a line already, or has been dismissed.
+    if (runner != nullptr && !runner->latest.goodbye) return;
+    const Duration absence = runner != nullptr ? runner->silence : overview_.time_of_day - overview_.roll.modified;
+    if (overview_.is_dismissed(part.machine, absence)) return;
+    Problem& problem =
+        runner != nullptr
+            ? problems_.add_alike({}, Severity::warning, "stopped", who + " was stopped, but is in the show file",
+                                  "start it, or dismiss this")
+            : problems_.add_alike({}, Severity::error, "not_started", "the show file expects " + who,
+                                  "start it with that file and that name, or dismiss this");
+    problem.dismiss = {part.machine};
+    problem.is_routine = true;
+  }
+
+  const Overview& overview_;
+  ProblemList& problems_;
+  std::set<std::string_view> outputs_running_;
+  std::set<std::string_view> outputs_missed_;
+};
+
+}  // namespace
+
+void diagnose_show(const Overview& overview, ProblemList& problems) { ShowDiagnosis(overview, problems).run(); }
+
+}  // namespace framealign

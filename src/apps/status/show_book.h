@@ -1,0 +1,26 @@
+#pragma once
+
+#include "apps/status/roster.h"
+#include "apps/status/survey.h"
+
+namespace framealign {
+
+// What the show file expects, as the agents and gateways that run it say.
+class ShowBook {
+ public:
+  static constexpr Duration kTimeToStart = 15s;  // for a camera or an output, before it is missed
+
+  void hear(const ShowReport& report, MachineTime at);
+  // Call it once the overview has its cameras. It adds those that are expected and have never come.
+  void add_to(Overview& overview, const std::vector<NodeAnswer>& answers, MachineTime now);
+
+ private:
+  // A machine's agent and gateway share its name.
+  Roster<ShowReport> agents_{kRememberAgents};
+  Roster<ShowReport> gateways_{kRememberAgents};
+};
+
+// Retiring something from the show dismisses it, if it was missing.
+std::vector<Dismissal> dismissals_by_retiring(const Overview& overview);
+
+}  // namespace framealign
