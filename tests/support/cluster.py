@@ -10,7 +10,7 @@ import time
 import urllib.error
 import urllib.request
 from collections.abc import Callable
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any, Self
 
@@ -60,6 +60,19 @@ def free_node_port() -> int:
         port = random.randrange(10000, 30000)
         if claim(port) and claim(port + STATUS_PORT_OFFSET):
             return port
+
+
+def processes_under(ancestor: int) -> dict[int, str]:
+    """The command lines of its living descendants, with a zero after each word."""
+    found: dict[int, tuple[int, str]] = {}
+    for folder in Path("/proc").glob("[0-9]*"):
+        with suppress(OSError):
+            parent = int((folder / "stat").read_bytes().rpartition(b")")[2].split()[1])
+            found[int(folder.name)] = parent, (folder / "cmdline").read_text(errors="replace")
+
+    def descends(process: int) -> bool:
+        return process in found and (found[process][0] == ancestor or descends(found[process][0]))
+    return {process: command for process, (_, command) in found.items() if command and descends(process)}
 
 
 class Cluster:

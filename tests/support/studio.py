@@ -132,11 +132,14 @@ class Studio:
         wait_until(machine.socket.exists, f"agent {name} listens")
         return machine
 
-    def roll(self, cameras: Sequence[Camera], draw: Callable[[int, int, int], Any] = draw_number) -> None:
+    def start_exposing(self, cameras: Sequence[Camera], draw: Callable[[int, int, int], Any] = draw_number) -> None:
         self.start_ns = raw_now()
         source = multiprocessing.Process(target=self.expose, args=(cameras, draw), daemon=True)
         source.start()
         self.cluster.cleanup.callback(source.kill)
+
+    def roll(self, cameras: Sequence[Camera], draw: Callable[[int, int, int], Any] = draw_number) -> None:
+        self.start_exposing(cameras, draw)
         for camera in cameras:
             self.start_ingest(camera)
         for camera in cameras:

@@ -17,6 +17,7 @@ target_link_libraries(framealign PRIVATE
   fa_node
   fa_drill
   fa_explore
+  fa_show
   fa_status
 )
 

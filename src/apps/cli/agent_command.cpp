@@ -1,6 +1,7 @@
 #include <csignal>
 
 #include "apps/cli/cluster_options.h"
+#include "apps/show/show_option.h"
 #include "platform/access/files.h"
 
 namespace framealign::cli {
@@ -8,6 +9,7 @@ namespace {
 
 struct AgentArguments {
   ClusterOptions cluster;
+  show::ShowOption show;
   std::string name;
   std::string socket;
   std::string data;
@@ -15,12 +17,13 @@ struct AgentArguments {
 
 constexpr Duration kLastSpoolWait = 3s;
 
-int run_until_signalled(RealHost& host, Agent& agent, std::optional<double> limit_s) {
+int run_until_signalled(RealHost& host, Agent& agent, show::ShowRunner& show, std::optional<double> limit_s) {
   int signals_caught = 0;
   const auto signals = host.watch_signals({SIGTERM, SIGINT}, [&](int /*signal*/) { ++signals_caught; });
   host.run_until([&] { return signals_caught > 0; });
 
   host.log(Severity::info, "saving what is left; a second signal stops it at once");
+  show.finish(host, [&] { return signals_caught > 1; });
   bool saved = false;
   agent.finish([&] { saved = true; });
   const MachineTime began = host.now();
@@ -61,18 +64,21 @@ Result<int> run_agent(const AgentArguments& arguments) {
   const auto agent = Agent::start(**host, options);
   if (!agent) return tl::unexpected(agent.error());
   (*host)->log(Severity::info, fmt::format("agent {} takes encoders at {}", options.name, options.encoders.host));
-  const int exit_code = run_until_signalled(**host, **agent, settings.finish_s);
+  const auto show = arguments.show.start(Runner::agent, options.name, arguments.cluster, *setup);
+  if (!show) return tl::unexpected(show.error());
+  const int exit_code = run_until_signalled(**host, **agent, **show, settings.finish_s);
   if (std::error_code ignored; (*agent)->spool_is_empty()) std::filesystem::remove(spool_file, ignored);
   return exit_code;
 }
 
 Run configure_agent(CLI::App& app) {
   auto arguments = std::make_shared<AgentArguments>();
-  app.add_option("--name", arguments->name, "What status calls this machine. Default: its host name")
+  app.add_option("--name", arguments->name, "What status and the show file call this machine. Default: its host name")
       ->type_name("NAME");
   app.add_option("--socket", arguments->socket, "Where encoders connect")->type_name("PATH");
   app.add_option("--data", arguments->data, "Where to keep its spool, of frames that wait long to be saved")
       ->type_name("FOLDER");
+  arguments->show.add_to(app);
   arguments->cluster.add_to(app, Role::agent);
   app.footer(
       "SIGTERM or Ctrl-C stops taking frames, and waits until the rest are saved. It exits 1 if some were not, and "
@@ -80,7 +86,7 @@ Run configure_agent(CLI::App& app) {
   return [arguments] { return run_agent(*arguments); };
 }
 
-const Subcommand kAgent("agent", "Run on a capture machine: it times its encoders' frames and gets them saved",
+const Subcommand kAgent("agent", "Run a capture machine's cameras: time their frames, and get them saved",
                         configure_agent);
 
 }  // namespace

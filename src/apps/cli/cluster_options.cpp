@@ -32,4 +32,17 @@ Result<ClusterOptions::Resolved> ClusterOptions::resolve() const {
   return resolved;
 }
 
+std::filesystem::path ClusterOptions::settings_file() const {
+  const std::filesystem::path file = framealign::settings_file(settings_);
+  return file.empty() ? file : std::filesystem::absolute(file);
+}
+
+std::vector<std::string> ClusterOptions::key_and_nodes() const {
+  std::vector<std::string> words;
+  words.reserve(nodes_.size() + 1);
+  for (const std::string& node : nodes_) words.push_back("--nodes=" + node);
+  if (!key_.empty()) words.push_back("--key=" + std::filesystem::absolute(key_).string());
+  return words;
+}
+
 }  // namespace framealign::cli

@@ -17,6 +17,9 @@ class ClusterOptions {
   void add_to(CLI::App& app, Role role);
   Result<Resolved> resolve() const;
   bool key_is_given() const { return !key_.empty(); }
+  // For a child process, which may run in another folder.
+  std::filesystem::path settings_file() const;
+  std::vector<std::string> key_and_nodes() const;
 
  private:
   Role role_ = Role::anyone;

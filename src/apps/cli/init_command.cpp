@@ -2,7 +2,8 @@
 #include <array>
 
 #include "apps/cli/subcommand.h"
-#include "apps/settings/settings.h"
+#include "apps/settings/resolve.h"
+#include "apps/show/starter.h"
 #include "base/toml_reader/table_reader.h"
 #include "platform/access/files.h"
 #include "platform/access/key_folder.h"
@@ -95,9 +96,24 @@ Result<> make_keys(const fs::path& folder, const std::vector<MachineKey>& machin
   });
 }
 
+Result<> write_public_file(const fs::path& file, std::string_view text) {
+  return write_private_file(file, text, IfExists::fail).map([&] {
+    std::error_code stays_private;
+    fs::permissions(file, fs::perms::group_read | fs::perms::others_read, fs::perm_options::add, stays_private);
+  });
+}
+
+Result<> write_show_file(const InitOptions& options) {
+  const fs::path file = fs::path(options.folder) / kShowFileName;
+  if (std::error_code error; fs::exists(file, error)) return {};  // a show may outlast its cluster
+  const auto first_of = [](const std::vector<std::string>& names) { return names.empty() ? machine_name() : names[0]; };
+  return write_public_file(file, show::starter_file(first_of(options.agents), first_of(options.outputs)));
+}
+
 void explain(const fs::path& settings, const fs::path& keys, const std::vector<MachineKey>& machines) {
-  fmt::print("Wrote {}, and keys in {}. This machine can run every command with them.\n\n", settings.string(),
+  fmt::print("Wrote {}, and keys in {}. This machine can run every command with them.\n", settings.string(),
              keys.string());
+  fmt::print("Put the cameras and outputs in {}.\n\n", fs::path(settings).replace_filename(kShowFileName).string());
   fmt::print(
       "Give every other machine the settings and a key of its own. A shared key cannot be revoked for one\n"
       "machine, and lets each forge the others' clock replies. cluster.secret stays here.\n\n");
@@ -124,17 +140,16 @@ Result<int> init(const InitOptions& options) {
   std::error_code error;
   if (fs::exists(file, error))
     return failure("{} already exists; choose another folder, or move it away", file.string());
-  const Result<> written = make_keys(keys, *machines).and_then([&] {
-    return write_private_file(file, settings_text(*seats, !options.unencrypted_media), IfExists::fail);
-  });
+  const Result<> written =
+      make_keys(keys, *machines)
+          .and_then([&] { return write_public_file(file, settings_text(*seats, !options.unencrypted_media)); })
+          .and_then([&] { return write_show_file(options); });
   if (!written) return tl::unexpected(written.error());
-  fs::permissions(file, fs::perms::group_read | fs::perms::others_read, fs::perm_options::add, error);
-
   explain(file, keys, *machines);
   return kSuccess;
 }
 
-const Subcommand kInit("init", "Write a new cluster's settings and keys", [](CLI::App& app) -> Run {
+const Subcommand kInit("init", "Write a new cluster's settings, keys and show file", [](CLI::App& app) -> Run {
   const auto options = std::make_shared<InitOptions>();
   app.add_option("folder", options->folder, "Where to write them. Default: here")->type_name("FOLDER");
   app.add_option("--nodes", options->seats, "The 1, 3 or 5 nodes that vote. Default: three on this machine")

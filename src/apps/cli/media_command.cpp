@@ -1,8 +1,6 @@
 #include <unistd.h>
 
 #include <cerrno>
-#include <filesystem>
-#include <system_error>
 #include <vector>
 
 #include "apps/cli/media_subcommands.h"
@@ -13,9 +11,7 @@ namespace framealign::cli {
 namespace {
 
 Result<int> exec_media_program(const CLI::App& app) {
-  std::error_code reported_by_exec;
-  const std::string program =
-      std::filesystem::read_symlink("/proc/self/exe", reported_by_exec).replace_filename("framealign-media");
+  const std::string program = media_program();
   std::vector<std::string> words = app.remaining();
   words.insert(words.begin(), {program, app.get_name()});
   std::vector<char*> arguments;
@@ -33,6 +29,7 @@ Run hand_over(CLI::App& app) {
   return [&app] { return exec_media_program(app); };
 }
 
+const Subcommand kShow(kShowCommand.name, kShowCommand.summary, hand_over);
 const Subcommand kIngest(kIngestCommand.name, kIngestCommand.summary, hand_over);
 const Subcommand kServe(kServeCommand.name, kServeCommand.summary, hand_over);
 const Subcommand kRouter(kRouterCommand.name, kRouterCommand.summary, hand_over);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <string_view>
 
 // The subcommands that live in framealign-media. Both programs list them.
@@ -18,5 +19,12 @@ inline constexpr MediaSubcommand kRecordCommand{"record", "Record a file for eac
 inline constexpr MediaSubcommand kClipCommand{"clip", "Cut aligned files out of history"};
 inline constexpr MediaSubcommand kMultiviewCommand{"multiview",
                                                    "Show operators the cameras in a browser, live or replayed"};
+
+inline constexpr MediaSubcommand kShowCommand{"show", "Check a show file, and list what each machine runs"};
+
+inline std::filesystem::path media_program() {
+  std::error_code reported_by_exec;
+  return std::filesystem::read_symlink("/proc/self/exe", reported_by_exec).replace_filename("framealign-media");
+}
 
 }  // namespace framealign::cli

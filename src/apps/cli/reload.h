@@ -13,7 +13,8 @@ namespace framealign::cli {
 inline constexpr std::string_view kSupervisedFlag = "--supervised";
 inline constexpr size_t kMaxOptionBytes = 100'000;  // what a local socket is sure to take as one message
 
-// A reload that changes only such options leaves the command running.
+// A reload that changes only such options leaves the command running. One that cannot follow it may exit with 0,
+// and is started again.
 CLI::Option* reloadable(CLI::Option* option);
 bool is_reloadable(const CLI::Option& option);
 

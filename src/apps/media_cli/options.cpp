@@ -12,7 +12,13 @@ constexpr double kMaxSrtLatencyMs = 1000;
 }  // namespace
 
 void EndpointOptions::add_to(CLI::App& app, const std::string& name, const std::string& description) {
-  app.add_option(name, text_, description)->type_name("WHERE")->capture_default_str();
+  app.add_option(name, text_, description)
+      ->type_name("WHERE")
+      ->capture_default_str()
+      ->check([](const std::string& text) {
+        const Result<> valid = media::Endpoint::check_form(text);
+        return valid ? "" : valid.error();
+      });
   app.add_option("--passphrase-file", passphrase_file_,
                  "A file whose first line is SRT's passphrase, or the RTSP user's password")
       ->type_name("FILE");

@@ -19,16 +19,6 @@ constexpr auto kSharedSocketFolder = "/run/framealign";
 constexpr uint16_t kStatusPortOffset = 1000;
 constexpr unsigned kMegabyteBits = 20;
 
-// A name is the user's text, and must not lead out of the data folder.
-std::string folder_name_for(std::string_view name) {
-  std::string folder;
-  for (const unsigned char byte : name) {
-    const bool plain = (byte != '/' && byte != '%') && (byte != '.' || !folder.empty());
-    folder += plain ? std::string(1, static_cast<char>(byte)) : fmt::format("%{:02X}", byte);
-  }
-  return folder;
-}
-
 std::string node_name(const Settings& settings) {
   if (!settings.node.name.empty()) return settings.node.name;
   return settings.seats.size() == 1 ? settings.seats.front().name : machine_name();
@@ -106,6 +96,15 @@ fs::path state_folder() {
   if (const char* state = std::getenv("XDG_STATE_HOME")) return fs::path(state) / "framealign";
   const char* home = std::getenv("HOME");
   return fs::path(home != nullptr ? home : ".") / ".local/state/framealign";
+}
+
+std::string folder_name_for(std::string_view name) {
+  std::string folder;
+  for (const unsigned char byte : name) {
+    const bool plain = (byte != '/' && byte != '%') && (byte != '.' || !folder.empty());
+    folder += plain ? std::string(1, static_cast<char>(byte)) : fmt::format("%{:02X}", byte);
+  }
+  return folder;
 }
 
 Result<NodeSetup> plan_node(const Settings& settings) {

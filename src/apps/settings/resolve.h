@@ -22,6 +22,7 @@ Result<NodeSetup> plan_node(const Settings& settings);
 AgentOptions agent_options(const Settings& settings);
 std::filesystem::path agent_spool(const Settings& settings, const std::string& name);
 std::filesystem::path router_routes(const std::string& name, uint16_t port);
+std::string folder_name_for(std::string_view name);  // a name is the user's text, and must not lead out of its folder
 Address agent_socket(const Settings& settings);
 Address gateway_address(const Settings& settings);
 std::vector<Address> node_addresses(const Settings& settings);

@@ -103,6 +103,7 @@ class SettingsReader {
   }
 
   void read(TableReader& table, GatewaySettings& gateway) const {
+    table.read_parsed("name", gateway.name, parse_optional_name);
     table.read_parsed("listen", gateway.listen, [this](const std::string& text) -> Result<std::optional<Address>> {
       if (text.empty()) return std::nullopt;
       return Address::parse(text).map([this](const Address& address) {
@@ -129,14 +130,16 @@ Result<Settings> read_settings(const fs::path& file) {
   return read_toml_file(file, [&](TableReader& top) { reader.read(top, settings); }).map([&] { return settings; });
 }
 
-Result<Settings> find_settings(const fs::path& file) {
-  if (!file.empty()) return read_settings(file);
-  if (const char* named = std::getenv("FRAMEALIGN_SETTINGS"); named != nullptr && *named != '\0') {
-    return read_settings(named);
-  }
+fs::path settings_file(const fs::path& file) {
+  if (!file.empty()) return file;
+  if (const char* named = std::getenv("FRAMEALIGN_SETTINGS"); named != nullptr && *named != '\0') return named;
   std::error_code error;
-  if (fs::exists(kMachineSettings, error) || error) return read_settings(kMachineSettings);
-  return Settings{};
+  return fs::exists(kMachineSettings, error) || error ? kMachineSettings : "";
+}
+
+Result<Settings> find_settings(const fs::path& file) {
+  const fs::path found = settings_file(file);
+  return found.empty() ? Settings{} : read_settings(found);
 }
 
 Result<Address> parse_network_address(std::string_view text) {

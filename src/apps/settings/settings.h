@@ -52,6 +52,7 @@ struct AgentSettings {
 };
 
 struct GatewaySettings {
+  std::string name;
   std::optional<Address> listen;
   bool operator==(const GatewaySettings&) const = default;
 };
@@ -74,12 +75,14 @@ struct Settings {
   bool operator==(const Settings&) const = default;
 };
 
+inline constexpr std::string_view kShowFileName = "show.toml";
 inline constexpr double kMinRingGb = 0.3;
 inline constexpr double kMaxRingGb = 1e6;
 
 Result<Settings> read_settings(const std::filesystem::path& file);
-// With no file: the one that $FRAMEALIGN_SETTINGS names, or else the machine's own if it has one, or else the defaults.
-Result<Settings> find_settings(const std::filesystem::path& file = {});
+// With no file: the one that $FRAMEALIGN_SETTINGS names, or else the machine's own if it has one, or else none.
+std::filesystem::path settings_file(const std::filesystem::path& file = {});
+Result<Settings> find_settings(const std::filesystem::path& file = {});  // from that, or else the defaults
 
 Result<Address> parse_network_address(std::string_view text);  // HOST:PORT only
 Result<> set_status_address(NodeSettings& node, std::string_view text);

@@ -39,6 +39,33 @@ std::optional<NumberRange> range_in(const toml::node& node, double least, double
   return NumberRange{*low, *high};
 }
 
+std::optional<std::string> word_for(const toml::node& node) {
+  if (const auto* whole = node.as_integer()) return std::to_string(whole->get());
+  const auto* number = node.as_floating_point();
+  if (number != nullptr && std::isfinite(number->get())) return fmt::format("{}", number->get());
+  return node.value_exact<std::string>();
+}
+
+std::optional<LooseValue> loosely(const toml::node& node) {
+  LooseValue value{node.is_value() ? LooseValue::Kind::single : LooseValue::Kind::many};
+  bool is_plain = true;
+  const auto add = [&](const std::string& before, const toml::node& item) {
+    const std::optional<std::string> word = word_for(item);
+    is_plain = is_plain && word;
+    value.words.push_back(before + word.value_or(""));
+  };
+  if (const auto* flag = node.as_boolean()) {
+    value = {LooseValue::Kind::flag, std::vector<std::string>(flag->get() ? 1 : 0)};
+  } else if (const toml::array* list = node.as_array()) {
+    for (const toml::node& item : *list) add("", item);
+  } else if (const toml::table* table = node.as_table()) {
+    for (const auto& [key, item] : *table) add(fmt::format("{}=", key.str()), item);
+  } else {
+    add("", node);
+  }
+  return is_plain ? std::optional(value) : std::nullopt;
+}
+
 }  // namespace
 
 struct TableReader::State {
@@ -72,6 +99,8 @@ struct TableReader::State {
     State{child, fmt::format("{}{}.", path, key), complaints}.read_with(visit);
   }
 };
+
+size_t TableReader::line() const { return state_.table.source().begin.line; }
 
 bool TableReader::has(std::string_view key) const { return state_.find(key) != nullptr; }
 
@@ -166,6 +195,20 @@ std::optional<size_t> TableReader::choice(std::string_view key, std::span<const 
   if (found != names.end()) return found - names.begin();
   reject(key, fmt::format(R"({} is not one of "{}")", toml_string(*written), fmt::join(names, R"(", ")")));
   return std::nullopt;
+}
+
+std::map<std::string, LooseValue> TableReader::read_others() {
+  std::map<std::string, LooseValue> values;
+  for (const auto& [key, node] : state_.table) {
+    if (!state_.known.emplace(key.str()).second) continue;
+    if (std::optional<LooseValue> value = loosely(node)) {
+      value->line = key.source().begin.line;
+      values.emplace(key.str(), std::move(*value));
+    } else {
+      reject(key.str(), "must be true, false, a number or a string, or a list or table of numbers or strings");
+    }
+  }
+  return values;
 }
 
 void TableReader::table(std::string_view key, const Visit& visit) {

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -20,6 +21,14 @@ struct NumberRange {
   double low = 0;
   double high = 0;
   bool operator==(const NumberRange&) const = default;
+};
+
+// A value whose type somebody else knows, as a command line would spell it.
+struct LooseValue {
+  enum class Kind : uint8_t { flag, single, many };
+  Kind kind = Kind::single;
+  std::vector<std::string> words;  // none for false; KEY=VALUE for each entry of a table
+  size_t line = 0;
 };
 
 // Reads one TOML table strictly. An absent key leaves its variable as it was. A wrong type, a value outside
@@ -62,9 +71,12 @@ class TableReader {
     }
   }
 
+  std::map<std::string, LooseValue> read_others();  // every key that has not been asked for
+
   void table(std::string_view key, const Visit& visit);   // [key]
   void tables(std::string_view key, const Visit& visit);  // each [[key]]
 
+  size_t line() const;
   bool has(std::string_view key) const;
   bool has_text(std::string_view key) const;
   void ignore_other_keys();  // after a mistake that leaves it unclear which keys there should be

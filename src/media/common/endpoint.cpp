@@ -24,21 +24,35 @@ constexpr int kLeastReceiveBufferBytes = 2 << 20;
 
 std::string escaped(char letter) { return fmt::format("%{:02X}", static_cast<unsigned char>(letter)); }
 
-Result<> locate(Endpoint& endpoint, std::string_view host_and_port) {
+// The text is never repeated, since whatever is amiss in it may be a password.
+Result<> read_address(Endpoint& endpoint, std::string_view host_and_port) {
   const Result<Address> address = Address::parse(host_and_port);
-  if (!address || address->is_local_socket()) return failure("'{}' is not HOST:PORT", host_and_port);
+  if (!address || address->is_local_socket() || address->host.find_first_of("@/? ") != std::string::npos) {
+    return failure("that address needs HOST:PORT, with no login or query");
+  }
+  const std::string dotted = "." + address->host;
+  for (size_t dot = dotted.find(".0"); dot != std::string::npos; dot = dotted.find(".0", dot + 1)) {
+    if (dotted.find_first_not_of(".0123456789") != std::string::npos || std::isdigit(dotted[dot + 2]) == 0) continue;
+    return failure("in {}, a number that starts with 0 would be taken for octal", address->host);
+  }
+  endpoint.address = *address;
+  return {};
+}
+
+Result<> look_up(Endpoint& endpoint) {
+  const Address address = endpoint.address;
   asio::io_context context;
   std::error_code error;
-  const auto found = asio::ip::udp::resolver(context).resolve(address->host, "", error);
-  if (error || found.empty()) return failure("cannot find {}: {}", address->host, error.message());
+  const auto found = asio::ip::udp::resolver(context).resolve(address.host, "", error);
+  if (error || found.empty()) return failure("cannot find {}: {}", address.host, error.message());
   const asio::ip::address first = found.begin()->endpoint().address();  // the one that ffmpeg would pick
-  endpoint.address = {first.to_string(), address->port};
+  endpoint.address = {first.to_string(), address.port};
   endpoint.on_this_machine = first.is_loopback();
   return {};
 }
 
 // What follows "rtsp://" or "rtmp://".
-Result<> locate_with_path(Endpoint& endpoint, std::string_view text) {
+Result<> read_with_path(Endpoint& endpoint, std::string_view text) {
   const bool rtsp = endpoint.kind == Kind::rtsp;
   // A password may hold a slash, and a path hardly ever has an at sign unless there is a password too.
   if (const size_t at = text.rfind('@'); rtsp && at != std::string_view::npos) {
@@ -52,12 +66,8 @@ Result<> locate_with_path(Endpoint& endpoint, std::string_view text) {
   endpoint.path = text.substr(slash);
   std::string host(text.substr(0, slash));
   if (host.find(':') == std::string::npos || host.ends_with(']')) host += rtsp ? ":554" : ":1935";
-  if (!rtsp) return locate(endpoint, host);
-  // A camera's name may not be found until it is switched on.
-  const Result<Address> address = Address::parse(host);
-  if (!address || address->is_local_socket()) return failure("'{}' is not HOST:PORT", host);
-  endpoint.address = *address;
-  if (endpoint.srt.passphrase.empty()) return {};
+  if (auto read = read_address(endpoint, host); !read) return read;
+  if (!rtsp || endpoint.srt.passphrase.empty()) return {};
   if (endpoint.login.empty() || endpoint.login.find(':') != std::string::npos) {
     return failure("with a password in a file, give rtsp://USER@HOST");
   }
@@ -80,15 +90,13 @@ Result<> check_passphrase(const Endpoint& endpoint) {
   return {};
 }
 
-}  // namespace
-
-Result<Endpoint> Endpoint::parse(std::string_view text, Srt srt) {
+Result<Endpoint> read_endpoint(std::string_view text, Endpoint::Srt srt) {
   Endpoint endpoint{.srt = std::move(srt)};
   for (const auto& [scheme, kind] : kSchemes) {
     if (!text.starts_with(scheme)) continue;
     endpoint.kind = kind;
-    const auto find = kind == Kind::rtsp || kind == Kind::rtmp ? locate_with_path : locate;
-    if (auto located = find(endpoint, text.substr(scheme.size())); !located) return tl::unexpected(located.error());
+    const auto read = kind == Kind::rtsp || kind == Kind::rtmp ? read_with_path : read_address;
+    if (auto done = read(endpoint, text.substr(scheme.size())); !done) return tl::unexpected(done.error());
   }
   if (endpoint.kind == Kind::pipe && text != "-") {
     if (const size_t scheme_end = text.find("://"); scheme_end != std::string_view::npos) {
@@ -97,7 +105,23 @@ Result<Endpoint> Endpoint::parse(std::string_view text, Srt srt) {
     endpoint.path = text;
     if (text.ends_with(".sdp")) endpoint.kind = Kind::sdp;
   }
-  return check_passphrase(endpoint).map([&] { return endpoint; });
+  return endpoint;
+}
+
+}  // namespace
+
+Result<Endpoint> Endpoint::parse(std::string_view text, Srt srt) {
+  return read_endpoint(text, std::move(srt)).and_then([](Endpoint endpoint) {
+    // An RTSP camera's name may not be found until it is switched on.
+    const bool is_needed_now = endpoint.address.port != 0 && endpoint.kind != Kind::rtsp;
+    return (is_needed_now ? look_up(endpoint) : Result<>())
+        .and_then([&] { return check_passphrase(endpoint); })
+        .map([&] { return endpoint; });
+  });
+}
+
+Result<> Endpoint::check_form(std::string_view text) {
+  return read_endpoint(text, {}).map([](const Endpoint& /*endpoint*/) {});
 }
 
 std::string Endpoint::url() const {

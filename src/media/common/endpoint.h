@@ -29,7 +29,8 @@ struct Endpoint {
 
   // Fails for SRT beyond loopback without a passphrase. For RTSP, the passphrase is the user's password.
   static Result<Endpoint> parse(std::string_view text, Srt srt);
-  std::string url() const;  // with no secret in it
+  static Result<> check_form(std::string_view text);  // with no name server
+  std::string url() const;                            // with no secret in it
   // A pipe or UDP. `keep_waiting` must outlive what it returns.
   Result<Owned<AVIOContext>> open_to_write(const KeepWaiting& keep_waiting) const;
 };

@@ -1,0 +1,1 @@
+framealign_part(show fa_cli)

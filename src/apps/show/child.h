@@ -1,0 +1,54 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/files/descriptor.h"
+#include "platform/io/real_host.h"
+
+namespace framealign::show {
+
+// A process in a group of its own. Its standard input is a socket from us, which closes if we die.
+class Child {
+ public:
+  struct Options {
+    std::vector<std::string> arguments;  // the first is the program's path
+    std::filesystem::path folder;
+    int output = -1;                                // its standard output; none by default
+    std::function<void(std::string_view)> on_line;  // of its standard error
+  };
+
+  static Result<std::unique_ptr<Child>> start(RealHost& host, const Options& options);
+  Child() = default;
+  Child(const Child&) = delete;
+  Child& operator=(const Child&) = delete;
+  ~Child();  // kills the whole group
+
+  bool tell(const std::vector<std::string>& words) const;  // false if it has no room for them just now
+  void signal(int number) const;
+  void drop_priority() const;  // to the usual, if ours is above that
+
+  bool group_has_gone() const { return !watch_; }  // as far as its standard error tells
+
+  struct Ending {
+    bool by_signal = false;
+    int number = 0;  // that signal, or its exit code
+  };
+  std::optional<Ending> ending();  // once it has ended, and all its lines have been passed on
+
+ private:
+  bool read_some();
+
+  pid_t id_ = 0;
+  Descriptor input_;
+  Descriptor errors_;
+  std::unique_ptr<WatchHandle> watch_;
+  std::function<void(std::string_view)> on_line_;
+  std::string line_;
+};
+
+}  // namespace framealign::show

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/wire/show_messages.h"
+
+// A show file, with its patterns spelled out and its options checked.
+namespace framealign::show {
+
+// One camera or output.
+struct Task {
+  std::string name;
+  std::string machine;
+  Runner runner = Runner::agent;
+  std::string command;                   // of framealign-media; empty if a program of the user's does the work
+  std::vector<std::string> words;        // the command's arguments
+  std::vector<std::string> fixed_words;  // those that it cannot change while it runs
+  bool reads_pipe = false;               // a named one, which its agent makes
+  std::string encoder;                   // a shell command; it writes to that pipe, if there is one
+  std::string place;                     // where its stream comes from or goes to, with no secret in it
+  FRAMEALIGN_FIELDS(name, machine, runner, command, words, fixed_words, reads_pipe, encoder, place)
+};
+
+struct Plan {
+  WallTime modified{};
+  std::vector<Task> tasks;
+  FRAMEALIGN_FIELDS(modified, tasks)
+
+  ShowRoll roll() const;
+};
+
+std::string_view block_name(Runner runner);
+// The named pipe of a camera that has no `from`.
+std::filesystem::path camera_pipe(const Address& agent_socket, const std::string& camera);
+
+// Leaves only the scheme, host and port of each URL, since passwords and stream keys can be in any other part.
+std::string without_secrets(std::string_view text);
+
+}  // namespace framealign::show

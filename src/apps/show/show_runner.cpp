@@ -1,0 +1,168 @@
+#include "apps/show/show_runner.h"
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <ranges>
+
+#include "apps/cli/media_subcommands.h"
+#include "platform/access/files.h"
+
+namespace framealign::show {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kReportInterval = 1s;
+constexpr Duration kTimeToPlan = 60s;
+
+// It is not there, or holds only comments, as `init` leaves it.
+bool says_nothing(const fs::path& file) {
+  if (std::error_code error; !fs::exists(file, error) && !error) return true;
+  const Result<std::string> text = read_file(file);
+  return text &&
+         std::ranges::all_of(std::views::split(*text, '\n'), [](auto line) { return line.empty() || line[0] == '#'; });
+}
+
+std::optional<Plan> read_plan(const Descriptor& file) {
+  std::vector<std::byte> bytes(static_cast<size_t>(std::max<off_t>(::lseek(file.get(), 0, SEEK_END), 0)));
+  if (::pread(file.get(), bytes.data(), bytes.size(), 0) != std::ssize(bytes)) return std::nullopt;
+  return wire::decode<Plan>(bytes);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<ShowRunner>> ShowRunner::start(Options options) {
+  options.host.coalesce = {};
+  options.host.punctual = options.host.timers_gather = false;
+  return RealHost::create(options.host).map([&](std::unique_ptr<RealHost>&& host) {
+    return std::make_unique<ShowRunner>(std::move(options), std::move(host));
+  });
+}
+
+ShowRunner::ShowRunner(Options options, std::unique_ptr<RealHost> host)
+    : options_(std::move(options)),
+      host_(std::move(host)),
+      hangups_(host_->watch_signals({SIGHUP}, [this](int /*signal*/) { must_load_ = true; })),
+      report_{.name = options_.machine, .instance = host_->random(), .runner = options_.runner},
+      thread_([this] { run(); }) {}
+
+ShowRunner::~ShowRunner() {
+  phase_ = Phase::abandoned;
+  host_->stop();
+  thread_.join();
+}
+
+void ShowRunner::finish(RealHost& callers_host, const std::function<bool()>& hurry) {
+  constexpr Duration kLookInterval = 10ms;
+  phase_ = Phase::finishing;
+  host_->stop();
+  while (!finished_ && !hurry()) callers_host.run_until(callers_host.now() + kLookInterval);
+}
+
+void ShowRunner::run() {
+  supervisor_.emplace(*host_, Supervisor::Options{cli::media_program(), options_.file.parent_path(),
+                                                  options_.agent_socket, options_.words});
+  while (phase_ == Phase::running) {
+    if (std::exchange(must_load_, false)) load();
+    tend();
+  }
+  supervisor_->follow({});
+  while (phase_ == Phase::finishing && !supervisor_->is_idle()) tend();
+  report_.process.goodbye = supervisor_->is_idle();
+  report_.tasks = supervisor_->report();
+  report_.roll = {};
+  supervisor_.reset();
+  if (follower_) send_report();
+  host_->run_until(MachineTime::min());
+  finished_ = true;
+}
+
+void ShowRunner::tend() {
+  supervisor_->tend();
+  const MachineTime now = host_->now();
+  if (follower_) follower_->maintain(now);
+  if (follower_ && follower_->in_touch() && now >= next_report_) {
+    next_report_ = now + kReportInterval;
+    report_.tasks = supervisor_->report();
+    send_report();
+  }
+  host_->run_until(now + Supervisor::kTendInterval);
+}
+
+void ShowRunner::send_report() {
+  ++report_.number;
+  report_.process.uptime = host_->now() - began_;
+  follower_->report(report_);
+}
+
+void ShowRunner::load() {
+  if (!follower_ && options_.may_be_absent && says_nothing(options_.file)) {
+    std::error_code usually_absent;
+    fs::remove(options_.last_good, usually_absent);
+    return;
+  }
+  if (!follower_) {
+    follower_.emplace(*host_, options_.nodes, Hello{.name = options_.machine, .instance = report_.instance}, [] {});
+  }
+  const Result<Plan> plan = ask_for_plan();
+  if (phase_ != Phase::running) return;
+  if (plan) {
+    report_.problem.clear();
+    adopt(*plan);
+    const Result<> kept = make_private_folder(options_.last_good.parent_path()).and_then([&] {
+      return write_private_file(options_.last_good, text_of(wire::encode(*plan)), IfExists::replace);
+    });
+    if (!kept) host_->log(Severity::warning, "cannot keep a copy of the show: " + kept.error());
+    return;
+  }
+  if (!has_plan_) {
+    const Result<std::string> kept = read_private_file(options_.last_good);
+    if (const auto old = kept ? wire::decode<Plan>(bytes_of(*kept)) : std::nullopt) adopt(*old);
+  }
+  report_.problem = fmt::format("{}; it runs {}", plan.error(), has_plan_ ? "the last good file" : "none of the show");
+  host_->log(Severity::error, report_.problem);
+}
+
+// Only framealign-media knows its commands' options. The tasks are tended while it reads the file.
+Result<Plan> ShowRunner::ask_for_plan() {
+  const Descriptor answer(::memfd_create("plan", MFD_CLOEXEC));
+  if (!answer) return failure("{}", errno_text());
+  const std::string prefix = fmt::format("framealign {}: ", cli::kShowCommand.name);
+  std::string complaint;
+  const auto planner = Child::start(
+      *host_, {.arguments = {cli::media_program(), std::string(cli::kShowCommand.name), "--plan", options_.file},
+               .output = answer.get(),
+               .on_line = [&](std::string_view line) {
+                 complaint += line.substr(line.starts_with(prefix) ? prefix.size() : 0);
+               }});
+  if (!planner) return tl::unexpected(planner.error());
+  const MachineTime deadline = host_->now() + kTimeToPlan;
+  std::optional<Child::Ending> ending;
+  while (!(ending = (*planner)->ending()) && phase_ == Phase::running && host_->now() < deadline) tend();
+  const bool succeeded = ending && !ending->by_signal && ending->number == 0;
+  if (!succeeded && !complaint.empty()) return failure("{}", complaint);
+  const std::optional<Plan> plan = succeeded ? read_plan(answer) : std::nullopt;
+  if (!plan) return failure("{} could not be read", options_.file.string());
+  return *plan;
+}
+
+void ShowRunner::adopt(const Plan& plan) {
+  std::vector<Task> tasks;
+  std::ranges::copy_if(plan.tasks, std::back_inserter(tasks), [this](const Task& task) {
+    return task.machine == options_.machine && task.runner == options_.runner;
+  });
+  report_.roll = plan.roll();
+  report_.digest = 0;
+  for (const ShowPart& part : report_.roll.parts) {
+    if (part.machine == options_.machine && part.runner == options_.runner) report_.digest = part.digest;
+  }
+  host_->log(tasks.empty() && !plan.tasks.empty() ? Severity::warning : Severity::info,
+             fmt::format("this machine is called {}, and has {} {}{} in {}", options_.machine, tasks.size(),
+                         block_name(options_.runner), tasks.size() == 1 ? "" : "s", options_.file.string()));
+  supervisor_->follow(tasks);
+  has_plan_ = true;
+}
+
+}  // namespace framealign::show

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+
+#include "apps/show/job.h"
+#include "apps/show/plan.h"
+#include "base/wire/reports.h"
+
+namespace framealign::show {
+
+// Runs one machine's tasks, each in processes of its own, so that one bad stream harms no other.
+class Supervisor {
+ public:
+  static constexpr Duration kTendInterval = 50ms;
+
+  struct Options {
+    std::filesystem::path program;  // framealign-media
+    std::filesystem::path folder;   // where relative paths start
+    Address agent_socket;
+    std::vector<std::string> words;  // for every command, unless its task has that option
+  };
+
+  Supervisor(RealHost& host, Options options) : host_(host), options_(std::move(options)) {}
+
+  void follow(const std::vector<Task>& tasks);  // touches only what has changed
+  void tend();
+  bool is_idle() const;
+  std::vector<TaskReport> report() const;
+
+ private:
+  struct Running {
+    Running(RealHost& host, const std::string& name) : command(host, name), encoder(host, name + "'s encoder") {}
+    std::optional<Task> task;  // empty once it is retired
+    MachineTime since{};
+    Descriptor pipe;  // held open, so that neither end notices when the other restarts
+    std::string pipe_problem;
+    Job command;
+    Job encoder;
+  };
+
+  void set_up(Running& running);
+  Program command_for(const Task& task) const;
+  std::filesystem::path pipe_of(const Task& task) const;
+
+  RealHost& host_;
+  Options options_;
+  std::map<std::string, Running> running_;
+};
+
+}  // namespace framealign::show

@@ -1,0 +1,104 @@
+"""A show that runs from one file, with stock encoders, and is changed while it is on air."""
+import json
+import signal
+import subprocess
+import threading
+import time
+import unittest
+from collections import defaultdict
+from pathlib import Path
+from statistics import median
+
+import framealign
+
+from cluster import Cluster, processes_under, wait_until
+from studio import FFMPEG, FPS, Camera, Studio, number_reader, read_numbers
+
+
+def numbers_in(file: Path) -> list[int]:
+    luma = subprocess.run([*FFMPEG, "-v", "error", "-i", file, "-an", "-vf", number_reader(), "-fps_mode", "passthrough",
+                           "-enc_time_base", "1:90000", "-f", "rawvideo", "-"], stdout=subprocess.PIPE, check=True).stdout
+    return [int(number) for number in read_numbers(luma)[:, 0]]
+
+
+class ShowTest(unittest.TestCase):
+    def test_a_reload_adds_retires_and_trims_cameras_and_no_frame_is_lost(self) -> None:
+        cluster = self.enterContext(Cluster())
+        cluster.environment["XDG_STATE_HOME"] = str(cluster.folder)
+        studio = Studio(cluster)
+        cameras = {camera.name: camera for camera in [
+            Camera("player-1"), Camera("player-2", audio=True), Camera("player-3", "udp", b_frames=0), Camera("player-4"),
+            Camera("wide", "udp")]}
+        studio.start_exposing(list(cameras.values()))
+
+        def write_show(recorded: list[str], **keys_by_camera: str) -> None:
+            text = f'[[output]]\nname = "iso"\nmachine = "truck"\nrun = "record"\nto = "iso"\ncameras = {recorded}\n'
+            for name, keys in keys_by_camera.items():
+                camera = cameras[name.replace("_", "-")]
+                text += f'[[camera]]\nname = "{camera.name}"\nmachine = "stage"\n{keys}\n'
+                text += f'from = "{studio.address_of(camera)}"\n' if camera.via == "udp" else ""
+                encoder = studio.ffmpeg(camera).removesuffix(f" >{studio.address_of(camera)}")
+                text += f"encoder = {json.dumps(encoder)}\n"
+            (cluster.folder / "show.toml").write_text(text)
+            cluster.agent.send_signal(signal.SIGHUP)
+
+        def wait_until_on_air(*names: str) -> None:
+            wait_until(lambda: set(names) <= {c["name"] for c in cluster.status()["cameras"] if c["state"] == "on_air"},
+                       "the cameras are on air")
+
+        write_show(["player-*", "wide"], player_1="", player_2="offset_ms = 30", player_3="declared_delay_ms = 200", wide="")
+        wait_until_on_air("player-1", "player-2", "player-3", "wide")
+        gateway = cluster.start(cluster.program, "gateway", "--name", "truck", "--listen", f"unix:{cluster.folder}/g.sock")
+        wait_until((cluster.folder / "iso/wide.mp4").exists, "it records")
+        before = processes_under(cluster.agent.pid) | processes_under(gateway.pid)
+
+        frames: dict[str, list[framealign.Frame]] = defaultdict(list)
+        stopping = threading.Event()
+
+        def watch() -> None:
+            with framealign.Subscriber(["player-1", "player-2", "player-2.audio", "player-3"], complete=True,
+                                       settings=str(cluster.settings)) as subscriber:
+                for group in subscriber:
+                    for frame in group.frames:
+                        frames[frame.camera].append(frame)
+                    if stopping.is_set():
+                        return
+
+        watcher = threading.Thread(target=watch, daemon=True)
+        watcher.start()
+        wait_until(lambda: len(frames) == 4 and min(map(len, frames.values())) > FPS, "all are watched")
+        reloaded_at = studio.number_now()
+        write_show(["player-*"], player_1="", player_2="offset_ms = 130", player_3="declared_delay_ms = 150", player_4="")
+        gateway.send_signal(signal.SIGHUP)
+        wait_until_on_air("player-4")
+        time.sleep(3)
+        stopping.set()
+        watcher.join()
+
+        after = processes_under(cluster.agent.pid) | processes_under(gateway.pid)
+        ended = [command for process, command in before.items() if process not in after]
+        self.assertTrue(all("wide" in each or str(cameras["wide"].picture_port) in each for each in ended), ended)
+        self.assertEqual({c["name"]: c["state"] for c in cluster.status()["cameras"]}["wide"], "stopped")
+        for name, trim_ms in [("player-1", 0), ("player-2", 100), ("player-2.audio", 100), ("player-3", -50)]:
+            with self.subTest(name):
+                seen = frames[name]
+                self.assertEqual([(frame.run, frame.seq - seen[0].seq) for frame in seen],
+                                 [(seen[0].run, place) for place in range(len(seen))])
+                period_ms = 1024 / 48 if name.endswith("audio") else 1000 / FPS
+                leads = [place * period_ms - frame.capture_ns / 1e6 for place, frame in enumerate(seen)]
+                self.assertAlmostEqual(median(leads[-30:]) - median(leads[:30]), trim_ms, delta=5)
+
+        stopped_at = studio.number_now()
+        gateway.terminate()
+        self.assertEqual(gateway.wait(), 0)
+        for name, camera in cameras.items():
+            with self.subTest(name):
+                numbers = numbers_in(cluster.folder / f"iso/{name}.mp4")
+                last = reloaded_at - 1 if name == "wide" else stopped_at - FPS // 2
+                self.assertEqual([n for n in numbers if n <= last], list(range(numbers[0], last + 1)))
+                if name == "player-4":
+                    self.assertEqual(numbers[0], numbers_in(cluster.folder / f"{camera.stream_port}.ts")[0])
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,1 @@
+framealign_tests(show_file fa_show)

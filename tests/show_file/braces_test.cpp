@@ -1,0 +1,68 @@
+#include "apps/show/braces.h"
+
+#include <gmock/gmock.h>
+
+#include "apps/show/plan.h"
+
+namespace framealign::show {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+std::vector<std::string> names_of(std::string_view pattern) {
+  std::vector<std::string> names;
+  const std::vector<Spelling> spellings = spell_out(pattern).value();
+  std::ranges::transform(spellings, std::back_inserter(names), &Spelling::name);
+  return names;
+}
+
+TEST(Braces, SpellOutAsTheShellDoes) {
+  EXPECT_THAT(names_of("wide"), ElementsAre("wide"));
+  EXPECT_THAT(names_of("p{09..10}-{a,b}"), ElementsAre("p09-a", "p09-b", "p10-a", "p10-b"));
+  EXPECT_THAT(names_of("{9..10}"), ElementsAre("9", "10"));
+  EXPECT_THAT(names_of("{0..1}"), ElementsAre("0", "1"));
+  EXPECT_THAT(names_of("cam{,-spare}"), ElementsAre("cam", "cam-spare"));
+}
+
+TEST(Braces, ThatCouldMeanSomethingElseAreRefused) {
+  for (const char* pattern : {"a{1..", "a}", "{a,{b,c}}", "{}", "{1-4}", "{4..1}", "{a..c}", "{-1..1}", "{1..9..2}",
+                              "{a, b}", "{1..3,7}", "{0..4294967295}", "{1..999}{1..999}"}) {
+    EXPECT_FALSE(spell_out(pattern)) << pattern;
+  }
+}
+
+const Fillings kFillings{{"p07-face", {"07", "face"}}, "pc-07", 5002};
+
+TEST(Braces, AreFilledInWithANamesParts) {
+  EXPECT_EQ(fill_in("rtsp://10.0.1.{1+100}:{port}/{2}/{1}/{name}/{machine}", kFillings).value(),
+            "rtsp://10.0.1.107:5002/face/07/p07-face/pc-07");
+  for (const char* text : {"{nmae}", "{3}", "{0}", "{2+1}", "{name"}) EXPECT_FALSE(fill_in(text, kFillings)) << text;
+  EXPECT_THAT(fill_in("{port}", {}).error(), HasSubstr("first_port"));
+}
+
+TEST(Braces, InACommandLeaveTheShellsOwnAndLetNoNameRun) {
+  EXPECT_EQ(fill_in_command("f() { x ${1} %{name} {a,b} {2}; }", kFillings).value(),
+            "f() { x ${1} %{name} {a,b} face; }");
+  for (const char* name : {"a;b", "$(b)", "a b", "a'"}) EXPECT_FALSE(fill_in_command("x {name}", {{name}})) << name;
+}
+
+TEST(Secrets, AreLeftOutOfEveryUrl) {
+  EXPECT_EQ(without_secrets("cannot open rtsp://admin:p/a@ss@cam:554/main: refused"),
+            "cannot open rtsp://cam:554 refused");
+  EXPECT_EQ(without_secrets("srt://h:9?passphrase=word rtmp://h/live/key"), "srt://h:9 rtmp://h");
+  EXPECT_EQ(without_secrets("srt://h:9?passphrase=wo@rd rtsp://a:wo?rd@h"), "srt:// rtsp://");
+}
+
+TEST(Roll, ChangesOnlyForTheMachineWhosePartHasChangedAndNeverWithAPassword) {
+  Plan plan{
+      .tasks = {{.name = "a", .machine = "one", .words = {"--from=rtsp://u:old@h"}}, {.name = "b", .machine = "two"}}};
+  const ShowRoll before = plan.roll();
+  plan.tasks[0].words = {"--from=rtsp://u:new@h"};
+  plan.tasks[1].words = {"--offset-ms=4"};
+  EXPECT_EQ(plan.roll().parts.at(0).digest, before.parts.at(0).digest);
+  EXPECT_NE(plan.roll().parts.at(1).digest, before.parts.at(1).digest);
+}
+
+}  // namespace
+}  // namespace framealign::show
