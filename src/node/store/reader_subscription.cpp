@@ -15,6 +15,13 @@ constexpr Duration kUrgent = 500ms;
 // A shed camera's headers go as late as they safely can, so that it can return with the frames that are not yet due.
 constexpr Duration kShedHeaderLead = 250ms;
 
+// Across a jump in time, a frame's instant makes it look far from due, but its age does not.
+bool is_young(const Held& held, const Advance& credit) {
+  const ArrivalAge age =
+      held.age != kNoAge ? held.age : arrival_age(std::chrono::microseconds(held.in_memory->header.age_us));
+  return std::chrono::milliseconds(credit.in_time_below - age) > kUrgent / 2;
+}
+
 }  // namespace
 
 ReaderSession::Subscription::Subscription(ReaderSession& session, StoredCamera& camera, const Subscribe& request)
@@ -206,7 +213,8 @@ void ReaderSession::Subscription::on_entry(Position position, ClusterTime time) 
   if (position >= next_) {
     if (last_time_ > session_.credit_.until && time != last_time_) return;
     const MachineTime now = session_.host_.now();
-    if (const Duration to_spare = time - session_.falling_due(now); session_.live() && to_spare > kUrgent) {
+    const Duration to_spare = time - session_.falling_due(now);
+    if (session_.live() && to_spare > kUrgent && is_young(*camera.index.find(position), session_.credit_)) {
       set_at_end(false);
       return session_.catch_up_by(now + longest_batching(to_spare));
     }
