@@ -57,6 +57,7 @@ Feed& Feeds::add(TrackState state) {
 }
 
 void Feeds::activate(Feed& feed) {
+  feed.start_put_off = {};
   auto number = [](const Feed* each) { return each->track.camera().number; };
   const auto place_in_order = std::ranges::lower_bound(active_, number(&feed), {}, number);
   if (place_in_order == active_.end() || *place_in_order != &feed) active_.insert(place_in_order, &feed);

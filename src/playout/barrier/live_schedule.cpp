@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <ranges>
 
 #include "playout/barrier/live_eras.h"
 #include "playout/barrier/schedule.h"
@@ -11,6 +12,7 @@ namespace {
 constexpr Duration kAutoListenTime = 400ms;  // before the first group, to learn how old the cameras' frames are
 constexpr int kRoundTripsToJoin =
     12;  // on top of its join time: to connect, to subscribe, and for a cold link to speed up
+constexpr Duration kLeadToBegin = 250ms;
 constexpr Duration kSweepSlack = 50ms;
 constexpr Duration kFirstFetchTime = 25ms;
 constexpr Duration kConnectingTime = 400ms;  // the longest that the first group waits for the stores to answer
@@ -64,6 +66,7 @@ class LiveSchedule final : public Schedule {
     if (still_connecting(now.machine)) return {.retry = now.machine + kConnectingPoll};
     parts_.rules.due_at_age = parts_.delay;
     const ClusterTime latest_due = now.cluster.estimate - parts_.delay;
+    put_off_starts(latest_due, now.machine);
     const ClusterTime instant = next_instant(latest_due);
     if (instant > latest_due) return {.retry = now.when(instant + parts_.delay)};
 
@@ -94,6 +97,33 @@ class LiveSchedule final : public Schedule {
   // A camera that begins with frames yet to be captured has no backlog, so a still later start would gain nothing.
   Duration join_time() const {
     return parts_.options.join_time + std::min(kRoundTripsToJoin * distance(), parts_.delay);
+  }
+
+  // Its backlog is coming much faster than it falls due, or there is none.
+  static bool may_begin(Feed& feed, ClusterTime start, MachineTime now) {
+    if (feed.track.time_before({UINT64_MAX, 0}) > start + kLeadToBegin) return true;
+    const auto keeps_up = [&](const CameraFetcher::Holder& holder) {
+      const ReaderLink& store = *holder.store;
+      return store.silent(now) || store.extra_lag(now) + store.figures().queue < kAdvanceInterval;
+    };
+    return feed.supply.heard_enough() && std::ranges::all_of(feed.supply.holders(), keeps_up);
+  }
+
+  // An outage or a queue can outlast the join time. Cameras that would begin together then all begin later, at worst
+  // with the frames that were being captured as they were asked for.
+  void put_off_starts(ClusterTime latest_due, MachineTime now) {
+    const auto is_due = [&](const Feed* feed) {
+      return feed->track.unannounced_start().value_or(ClusterTime::max()) <= latest_due;
+    };
+    auto starting = parts_.feeds.active() | std::views::filter(is_due);
+    if (std::ranges::all_of(starting, [&](Feed* feed) { return may_begin(*feed, latest_due, now); })) return;
+    const ClusterTime later = tick_after(pace(), latest_due + kAdvanceInterval);
+    for (Feed* feed : starting) {
+      feed->start_put_off += later - feed->track.unannounced_start().value_or(later);
+      if (feed->start_put_off > parts_.delay - join_time()) continue;
+      feed->track.unsubscribe();
+      feed->track.subscribe(later);
+    }
   }
 
   // An output that resumes from a cursor has overdue groups at once. Sealing them before their frames could get here
