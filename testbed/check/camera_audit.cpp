@@ -282,11 +282,15 @@ std::string_view CameraAudit::objection_to(GapReason reason, const Fact& fact, c
           !saved_whole || ledger_.bundle_saved_at(debt.place) + margin > due || !camera.can_lock || nodes_were_out,
           "it was saved well before it was due");
     }
-    case GapReason::slow_output:
+    case GapReason::slow_output: {
+      // A machine in trouble may reach only the slow node in time, whose cable is then one of the output's links.
+      const bool at_a_slow_node =
+          fact.handed + kTimelyMargin <= due && faults_.cluster().narrow_node.overlaps({fact.handed, due});
       // With two nodes out of reach, an output cannot tell their fault from its own link's.
       return unless(output_.faults.link.slowed(until_missed) || (output_.info.transit > 0ns && fact.handed < due) ||
-                        output_.faults.trouble.overlaps(until_missed) || nodes_were_out,
+                        output_.faults.trouble.overlaps(until_missed) || nodes_were_out || at_a_slow_node,
                     "nothing was wrong with the output");
+    }
     case GapReason::shed: {
       const Span shortage{fact.captured - kMaxFreeze, due};
       return unless(output_.faults.link.queues().overlaps(shortage) || output_.faults.trouble.overlaps(shortage) ||

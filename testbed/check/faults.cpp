@@ -223,6 +223,7 @@ void Faults::rebuild_cluster() {
     if (disturbs) unready[event.target.first].add(is_death(event.kind) ? span : span_of(info, 0s));
     if (drains || stops_traffic(event) || is_bad_disk(event.kind)) not_saving[event.target.first].add(span);
     if (disturbs || is_bad_disk(event.kind)) cluster_.one_node.add(span);
+    if (NarrowLink::narrows(event.kind)) cluster_.narrow_node.add(span_of(info, 0s));
     if (const auto gone = without_copies(info)) emptied[event.target.first].add(*gone);
   }
   const Spans fragile = with_fewer_members(run_, kNodesForFailover);

@@ -39,6 +39,7 @@ struct OutputFaults {
 
 struct ClusterFaults {
   Spans one_node;     // excuses nothing; it is when failover is measured
+  Spans narrow_node;  // a node's link was congested or throttled; it too excuses no frame
   Spans trouble;      // more than one node was down, or one of fewer than three
   Spans unsettled;    // the same, until beats have settled
   Spans cannot_save;  // the same, with bad disks counted too

@@ -219,6 +219,18 @@ TEST(Checker, AGapsReasonMustBeTrue) {
   }
 }
 
+TEST(Checker, ASlowNodeExplainsASlowOutputOnlyForFramesThatCouldHaveReachedItInTime) {
+  const auto breaches_with = [](const std::string& events, const char* buffer) {
+    IdealShow show = show_with(events + R"({do = "congest", target = "node:0", at_s = 9, for_s = 5, queue_ms = 80},)",
+                               fmt::format(", buffer_jitter_ms = 0, buffer_ms = {}", buffer));
+    show.replace_with_gap(kLive, 0, 600, 659, GapReason::slow_output);
+    return breaches_of(show);
+  };
+  EXPECT_THAT(breaches_with("", "200"), ElementsAre("withheld"));
+  EXPECT_THAT(breaches_with(event("partition", "machine:0", 8), "200"), IsEmpty());
+  EXPECT_THAT(breaches_with(event("partition", "machine:0", 8), "1300"), ElementsAre("mismarked"));
+}
+
 TEST(Checker, AFrameIsTimelyUpTo120MsBeforeItIsDue) {
   const auto withheld_with = [](const char* buffer) {
     IdealShow show = show_with("", fmt::format(", buffer_jitter_ms = 0, buffer_ms = {}", buffer));
