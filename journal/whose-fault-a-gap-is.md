@@ -49,4 +49,28 @@ encoder's stay old, which tells the two apart within 200 ms. While it is open, i
 heard of only from a store that got it late. The frames far down the ranking were no matter of blame at all: an agent that wakes sends first to
 the stores that owed it no answer, so a live output now asks every member after about half a second of silence, not 2 s.
 
-Still unknowable: an output that is cut off before a slow encoder's first frame cannot tell which frames were due before the cut.
+## Marks are not reasons
+
+A group's late marks used to follow the lapse: none once it was 400 ms old, and `blind` after 500 ms of lag. But marks are promised through
+ordinary networks, where an outage of 500 ms is a silence of a second, and a path with 5% loss and 100 ms lags that long all the time. There 16 of 16
+simulated runs missed marks. A mark is given before anybody can know, so it now errs toward `late`: the camera is marked unless a store
+says that its frame came in time, or too few stores have answered a credit of the last 1.15 s and four round trips. The lapse has no say. 0 of 24 runs miss one.
+
+The cost is that an output with a short delay, if cut off, says `late` for its first second. We considered sparing cameras that had been punctual, and did not:
+one that stalls during the outage would go unmarked.
+
+## Reasons that nobody knew
+
+Sweeps of 21,000 seeds left these causes. Each was a reason given where the output had no knowledge.
+
+| Symptom | Cause | Now |
+| --- | --- | --- |
+| `late` for a P-frame saved in time: the commonest, 1 seed in 1,000 | A bundle had one age, its oldest frame's | Each frame has its own |
+| `late` just as the output's link was throttled | Part of a bundle was named at its due time, while the store's word was in the queue | Like any hole, it waits for a later entry |
+| `slow_output` for a stall's frames on a lossy path | The agent sends the newest first, and the hole before them met a passing lapse | A hole that ends in a frame sent late is late |
+| `late` before the frame was due | The hole ended in a guessed instant, which errs early | That much of it is `unsynced` |
+| `slow_output` for a slow encoder's first frames, at an output cut off before any came | One gap must cover a run whose start is unknown | `lost`, if the camera was behind before the cut |
+| `slow_output` at a healthy output, as the time jumped | The store took the new era's frames for 10 s from due, and gathered them | It looks at their age too |
+
+We considered holding back every gap until the stores have spoken past it, which would replace most of the lapse. A gap must precede the camera's next frame
+and be in the last group, so the guess would still be needed for those, and waiting gaps would have to go into the cursor.
