@@ -45,6 +45,7 @@ One entry for each decision: the problem, the options with their numbers, and wh
 | [Joining over a cold link](joining-over-a-cold-link.md) | A camera begins 12 round trips later, and a gateway pads its first heartbeats |
 | [Shortages](shortages.md) | The node schedules its wire, the output sheds whole cameras, and padding finds room again |
 | [Full links](full-links.md) | Pass over a full link only for one with room, or second copies keep every queue full |
+| [A queue behind a switch](a-queue-behind-a-switch.md) | A node calls its wire full when most of its links wait for acknowledgements, and recorders always get a trickle. |
 | [Failover on lossy paths](lossy-paths.md) | A second connection for live outputs, and cameras leave a queued link early |
 | [Spreading load](spreading-load.md) | Outputs move cameras by chance to quieter holders, and hot cameras get mirrors |
 | [Silence needs proof](silence-needs-proof.md) | Across eras and lost runs, frames are named until shown to be outside a subscription |

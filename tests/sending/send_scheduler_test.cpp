@@ -20,12 +20,17 @@ struct Sender {
       : host(host),
         precedence(precedence),
         rate(rate),
-        flow(scheduler, [this] { return LinkFacts{.unsent_bytes = unsent}; }, [this] { send(); }) {}
+        flow(scheduler, [this] { return facts(); }, [this] { send(); }) {}
+
+  LinkFacts facts() const {
+    return switch_queue != nullptr ? LinkFacts{.in_flight_bytes = unsent} : LinkFacts{.unsent_bytes = unsent};
+  }
 
   void send() {
     for (; owed >= kFrameBytes && flow.may_send(precedence, host.now()); owed -= kFrameBytes) {
       flow.note_sent(kFrameBytes, host.now());
       unsent += kFrameBytes;
+      if (switch_queue != nullptr) switch_queue->push_back(this);
     }
   }
 
@@ -33,6 +38,7 @@ struct Sender {
   Precedence precedence;
   double rate;
   double link_rate = kAllItCan;
+  std::deque<Sender*>* switch_queue = nullptr;  // if its frames wait for the wire after they have left the socket
   double owed = 0;
   size_t unsent = 0;
   double delivered = 0;  // in the last run, as a share of the wire
@@ -59,6 +65,16 @@ class SendSchedulerTest : public testing::Test {
     }
   }
 
+  void carry_in_order(Duration span) {
+    for (switch_room_ += wire_ * to_seconds(kStep); switch_room_ >= kFrameBytes && !switch_queue_.empty();
+         switch_room_ -= kFrameBytes) {
+      switch_queue_.front()->unsent -= kFrameBytes;
+      switch_queue_.front()->delivered += kFrameBytes / to_seconds(span) / kWire;
+      switch_queue_.pop_front();
+    }
+    switch_room_ = std::min<double>(switch_room_, kFrameBytes);
+  }
+
   void run_for(Duration span) {
     for (Sender& sender : senders_) sender.delivered = 0;
     for (Duration done{}; done < span; done += kStep) {
@@ -66,7 +82,9 @@ class SendSchedulerTest : public testing::Test {
         sender.owed += sender.rate * to_seconds(kStep);
         sender.send();
       }
-      carry(span);
+      switch_queue_.empty() ? carry(span) : carry_in_order(span);
+      if (switch_queue_.empty()) last_lull_ = host_.now();
+      longest_without_lull_ = std::max(longest_without_lull_, host_.now() - last_lull_);
       world_.run_for(kStep);
     }
   }
@@ -81,6 +99,10 @@ class SendSchedulerTest : public testing::Test {
   SendScheduler scheduler_{host_};
   std::deque<Sender> senders_;
   double wire_ = kWire;
+  std::deque<Sender*> switch_queue_;
+  double switch_room_ = 0;
+  MachineTime last_lull_ = host_.now();
+  Duration longest_without_lull_{};
 };
 
 TEST_F(SendSchedulerTest, OneLiveLinkGetsAllThatItNeedsBesideManyReplays) {
@@ -101,6 +123,27 @@ TEST_F(SendSchedulerTest, EachPrecedenceGetsOnlyWhatTheHigherOnesLeave) {
   EXPECT_NEAR(recorder.delivered, 0.2, 0.01);
   EXPECT_GT(replay.delivered, 0.2);
   EXPECT_LT(repair.delivered, 0.03);
+}
+
+TEST_F(SendSchedulerTest, AQueueBehindASwitchMakesRecordersGiveWayAndLeaveLulls) {
+  for (int output = 0; output < 6; ++output) add(precedence_of_live(0), 0.1 * kWire).switch_queue = &switch_queue_;
+  Sender& recorder = add(Precedence::recorder, kAllItCan);
+  recorder.switch_queue = &switch_queue_;
+  run_for(5s);
+  longest_without_lull_ = 0s;
+  run_for(10s);
+  EXPECT_NEAR(senders_.front().delivered, 0.1, 0.002);
+  EXPECT_GT(recorder.delivered, 0.3);
+  EXPECT_LT(longest_without_lull_, 2s);
+}
+
+TEST_F(SendSchedulerTest, ARecorderStillMovesWhileLiveFramesFillTheWire) {
+  add(precedence_of_live(0), 1.2 * kWire);
+  const Sender& recorder = add(Precedence::recorder, kAllItCan);
+  const Sender& repair = add(Precedence::repair, kAllItCan);
+  settle_and_run();
+  EXPECT_GT(recorder.delivered, 0.01);
+  EXPECT_LT(recorder.delivered + repair.delivered, 0.05);
 }
 
 TEST_F(SendSchedulerTest, AReaderThatIsAboutToLoseItsHistoryGoesBeforeRecorders) {

@@ -12,8 +12,8 @@ constexpr double kPacketsRemembered = 3000;
 }  // namespace
 
 void LinkMeter::note_sent(size_t bytes, MachineTime now) {
-  if (unsent_.empty() || now - unsent_.back().time > kResolution) unsent_.push_back({now});
-  unsent_.back().bytes = sent_ += bytes;
+  if (undelivered_.empty() || now - undelivered_.back().time > kResolution) undelivered_.push_back({now});
+  undelivered_.back().bytes = sent_ += bytes;
 }
 
 void LinkMeter::measure(const LinkFacts& facts, MachineTime now) {
@@ -26,10 +26,12 @@ void LinkMeter::measure(const LinkFacts& facts, MachineTime now) {
   facts_ = facts;
   measured_at_ = now;
   const uint64_t left = sent_ - std::min<uint64_t>(sent_, facts.unsent_bytes);
-  while (!unsent_.empty() && unsent_.front().bytes <= left) unsent_.pop_front();
-  queue_time_ = unsent_.empty() ? 0ns : now - unsent_.front().time;
   delivered_ = std::max(delivered_, left - std::min<uint64_t>(left, facts.in_flight_bytes));
   deliveries_.note(delivered_, now);
+  while (!undelivered_.empty() && undelivered_.front().bytes <= delivered_) undelivered_.pop_front();
+  const auto first_unsent = std::ranges::upper_bound(undelivered_, left, {}, &Mark::bytes);
+  queue_time_ = first_unsent == undelivered_.end() ? 0ns : now - first_unsent->time;
+  whole_wait_ = undelivered_.empty() ? 0ns : std::max(now - undelivered_.front().time - facts.least_round_trip, 0ns);
 }
 
 size_t LinkMeter::held_on_path(Duration allowed) const {

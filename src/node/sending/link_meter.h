@@ -21,6 +21,8 @@ class LinkMeter {
   const LinkFacts& facts() const { return facts_; }
   // How long the oldest unsent byte has waited. Delay in the network does not count, since others may be its cause.
   Duration queue_time() const { return queue_time_; }
+  // How long the oldest byte that is not acknowledged has waited, here or on the path, beyond a round trip.
+  Duration whole_wait() const { return whole_wait_; }
   // TCP can fill a deep buffer on the path too, where nothing can be put in order or left out any more.
   Duration delay_on_path() const;
   size_t held_on_path(Duration allowed) const;              // the bytes beyond a delay of `allowed`
@@ -38,11 +40,12 @@ class LinkMeter {
 
   uint64_t sent_ = 0;
   uint64_t delivered_ = 0;
-  std::deque<Mark> unsent_;  // where each burst ends
+  std::deque<Mark> undelivered_;  // where each burst ends
   RecentRate deliveries_;
   MachineTime measured_at_ = MachineTime::min();
   LinkFacts facts_;
   Duration queue_time_{};
+  Duration whole_wait_{};
   double lately_sent_ = 0;  // packets
   double lately_resent_ = 0;
 };

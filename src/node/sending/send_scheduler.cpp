@@ -20,9 +20,12 @@ static_assert(kSlowestPoll < kLiveWindow);
 
 constexpr Duration kWireBurst = 15ms;  // outlasts a busy turn of the loop
 constexpr Duration kMostDebt = 100ms;
+constexpr int kWireOverTrickle = 50;  // recorders always get a trickle, since they too must go on after a failure
 
 constexpr Duration kQueued = 30ms;
 static_assert(kQueued > WireEstimate::kReviewInterval, "links that are queued were busy ever since the last review");
+constexpr Duration kCommonQueue = 15ms;
+constexpr Duration kStandingQueue = 70ms;  // outlasts the burst that answers a round of credits
 constexpr Duration kMeasuredLately = 250ms;
 constexpr double kQueuedShareOfLive = 0.25;     // a fair wire squeezes only its widest links
 constexpr double kQueuedShareNearLimit = 0.03;  // and at first just one
@@ -38,6 +41,19 @@ struct Share {
     if (meter.queue_time() > kQueued) queued += meter.rate();
   }
 };
+
+bool may_trickle(Precedence precedence) { return precedence >= Precedence::replay && !is_live(precedence); }
+
+void occupy(MachineTime& free_at, Duration span, MachineTime now) {
+  free_at = std::min(std::max(free_at, now - kWireBurst) + span, now + kMostDebt);
+}
+
+Duration median(std::vector<Duration>& waits) {
+  if (waits.empty()) return 0ns;
+  const auto middle = waits.begin() + (std::ssize(waits) - 1) / 2;
+  std::ranges::nth_element(waits, middle);
+  return *middle;
+}
 
 }  // namespace
 
@@ -81,7 +97,9 @@ bool SendScheduler::Flow::may_send(Precedence precedence, MachineTime now) {
   precedence_ = precedence_of_frames(precedence);
   const auto link_is_full = [&] {
     if (precedence != precedence_) return unsent_ + meter_.held_on_path(kQueued) >= window() / kPaddingWindows;
-    return unsent_ + meter_.held_on_path(gives_way() ? kQueued : LinkMeter::kOthersQueue) >= window();
+    // Others' traffic may have made the queue that all links share, so only the allowance holds a link back for it.
+    const Duration if_yielding = std::min(kQueued + scheduler_.common_wait_, LinkMeter::kOthersQueue);
+    return unsent_ + meter_.held_on_path(gives_way() ? if_yielding : LinkMeter::kOthersQueue) >= window();
   };
   if (link_is_full() || now > meter_.measured_at() + kLiveWindow) measure(now);
   if (link_is_full()) {
@@ -101,19 +119,22 @@ void SendScheduler::Flow::note_sent(size_t bytes, MachineTime now) {
   meter_.note_sent(bytes, now);
   unsent_ += bytes;
   const Duration on_the_wire = from_seconds(static_cast<double>(bytes) / scheduler_.wire_.rate());
-  scheduler_.wire_free_at_ =
-      std::min(std::max(scheduler_.wire_free_at_, now - kWireBurst) + on_the_wire, now + kMostDebt);
+  occupy(scheduler_.wire_free_at_, on_the_wire, now);
+  if (may_trickle(precedence_)) occupy(scheduler_.trickle_free_at_, kWireOverTrickle * on_the_wire, now);
 }
 
 SendScheduler::SendScheduler(Host& host)
     : host_(host),
       wire_free_at_(host.now()),
+      trickle_free_at_(host.now()),
       reviewed_at_(host.now()),
+      wire_was_clear_at_(host.now()),
       serve_timer_(host.make_timer([this] { serve_waiting(); })),
       reviewer_(host, WireEstimate::kReviewInterval, [this] { review(); }) {}
 
 bool SendScheduler::wire_takes(Precedence precedence, MachineTime now) {
   if (precedence >= never_limited_ || (precedence > first_in_line_ && wire_free_at_ <= now)) return true;
+  if (may_trickle(precedence) && trickle_free_at_ <= now) return true;
   first_in_line_ = std::max(first_in_line_, precedence);
   limited_ = true;
   return false;
@@ -179,17 +200,23 @@ void SendScheduler::review() {
   const MachineTime now = host_.now();
   Share all;
   Share live;
+  std::vector<Duration> waits;
   never_limited_ = Precedence::least_live;
   const double latest_rate = measure_together(now);
   for (const Flow* flow : flows_) {
     if (now > flow->meter_.measured_at() + kMeasuredLately) continue;
     all.add(flow->meter_);
+    if (flow->meter_.rate() > 0) waits.push_back(flow->meter_.whole_wait());
     if (!is_live(flow->precedence_)) continue;
     live.add(flow->meter_);
     never_limited_ = std::max(never_limited_, flow->precedence_);
   }
   const double share_of_live = limited_ ? kQueuedShareNearLimit : kQueuedShareOfLive;
-  const bool queued = live.queued > share_of_live * live.all || all.queued > kQueuedShareOfAll * all.all;
+  // Behind a switch or a shaper the queue is not in the sockets, but then nearly every link waits in it.
+  common_wait_ = median(waits);
+  if (common_wait_ <= kCommonQueue) wire_was_clear_at_ = now;
+  const bool queued = live.queued > share_of_live * live.all || all.queued > kQueuedShareOfAll * all.all ||
+                      now > wire_was_clear_at_ + kStandingQueue;
   contested_up_to_ = find_contested(all.all);
   const double before = wire_.rate();
   wire_.review({all.all, latest_rate, queued, std::exchange(limited_, false)}, now);

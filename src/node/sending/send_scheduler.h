@@ -73,11 +73,14 @@ class SendScheduler {
   Host& host_;
   WireEstimate wire_;
   MachineTime wire_free_at_;  // if it carried just the allowance
+  MachineTime trickle_free_at_;
   Precedence never_limited_ = Precedence::least_live;
   Precedence first_in_line_ = Precedence::none;  // the highest that waits for the wire
   bool limited_ = false;
   Precedence contested_up_to_ = Precedence::none;
   MachineTime reviewed_at_;
+  Duration common_wait_{};
+  MachineTime wire_was_clear_at_;
   std::vector<Flow*> flows_;
   std::vector<Flow*> waiting_;
   std::vector<Flow*> serving_;

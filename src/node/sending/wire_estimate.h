@@ -25,6 +25,7 @@ class WireEstimate {
 
  private:
   double rate_ = std::numeric_limits<double>::infinity();
+  double busy_rate_ = 0;  // delivered while the present queue has stood
   MachineTime queued_at_ = MachineTime::min();
   MachineTime lowered_at_ = MachineTime::min();
 };

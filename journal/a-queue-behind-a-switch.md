@@ -1,0 +1,32 @@
+# A node's full wire, when the queue is not in its sockets
+
+## Problem
+
+Kestrel on tight links held in `sim` with a node cut off, and failed on separate machines. Those carry about 3 Gbps in and out together, so we scaled the show
+to a quarter: 2 Mbps cameras, and node links shaped to 900 Mbps. With a node cut off for 8 s, two runs withheld 65,862 and 32,668 live frames, and in one 61,581 were `unsynced`.
+
+A trace of the scheduler showed why. It called its wire full when bytes waited unsent in its sockets. But the shaper held 50 ms, and TCP's windows let the whole backlog out into it.
+For 15 s of recorders' catching up, the wire was never empty, the sockets mostly were, and the allowance drifted to twice the wire's rate. No clock probe found a short round trip.
+In `sim` the windows are small, so the same backlog stays in the sockets.
+
+## What shows such a queue
+
+| Signal, over a node's busy links | Calm, 77% full | Full |
+| --- | --- | --- |
+| Share of live traffic with bytes unsent for 30 ms | 0 | 0 to 0.6 |
+| TCP's smoothed round trip, median | 20 ms, against a least of 1.2 | 50 to 57 ms, and half a second late |
+| Age of the oldest byte not acknowledged, median | 0 to 4 ms | 40 to 110 ms |
+
+We took the last. One output's narrow link does not move a median, and a queue on the node's own wire does.
+
+## Steps
+
+Two runs each, with the shedding rules of 1ebe508.
+
+| Step | Live frames withheld | Also |
+| --- | --- | --- |
+| A median over 20 ms means full; the allowance does not grow while the queue drains | 2,815 and 75 | None `unsynced`. But a round of credits makes a burst of 25 ms, which counted too, so recorders stood still for up to 8 s. |
+| The queue must stand for 70 ms; recorders always get a fiftieth of the wire | 10,383 and 16,030 | Recorders never stood still for 2 s. What was withheld was shed by switchers, for a queue that would have drained in time. |
+
+The explorer then found the cost of the new signal. Others' traffic on a node's link looks the same, and a yielding link's window shrank to nothing under a delay that it had not made.
+So the wait that all links share is not counted against any one link's window. Only the allowance answers it, and that grows again if half a second of holding back has not helped.
