@@ -1,15 +1,18 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "media/common/sound_syntax.h"
 #include "media/common/video_syntax.h"
 #include "media/out/ts_batcher.h"
 #include "media/router/doorkeeper.h"
+#include "media/router/silence.h"
 #include "media/router/splicer.h"
 #include "testbed/world/world.h"
 
 namespace framealign::media {
 namespace {
 
+using std::string_view_literals::operator""sv;
 using testing::HasSubstr;
 
 constexpr int64_t kTicksPerFrame = 1500;
@@ -23,6 +26,7 @@ struct Encoder {
   int gop = 13;  // a keyframe and whole bundles, or only whole bundles if it is open
   bool open = false;
   Codec codec = Codec::h264;
+  std::string_view key_units = "\0\0\1\x65\x80"sv;  // an IDR slice
 
   // The frames that an output gives for decoding in the group of that exposure.
   void add_to(Group& group, int number) const {
@@ -43,7 +47,8 @@ struct Encoder {
     header.key = key;
     header.bundle_offset = static_cast<uint8_t>(index - first);
     header.bundle_size = static_cast<uint8_t>(size);
-    group.to_decode.push_back({&camera, header, Bytes::copy_of(bytes_of(fmt::format("{} {}", camera.name, seq)))});
+    group.to_decode.push_back(
+        {&camera, header, Bytes::copy_of(bytes_of(fmt::format("{} {} {}", camera.name, seq, key ? key_units : "")))});
   }
 };
 
@@ -111,30 +116,50 @@ TEST(Splicer, EveryCutIsAtTheNextKeyframeAndKeepsEachExposureInItsPlace) {
   }
 }
 
-TEST(Splicer, IgnoresALeadInAndRefusesACodecThatReadersCouldNotFollow) {
+TEST(Splicer, IgnoresALeadInAndRefusesWhatReadersCouldNotFollow) {
   const Encoder old{{"old"}};
   const Encoder added{{"added"}};
   const Encoder hevc{.camera = {"hevc"}, .codec = Codec::hevc};
   Splicer splicer("old");
-  const auto take = [&](const Encoder& other, int its_number, int number, bool keep_codec) {
+  const auto take = [&](const Encoder& other, int its_number, int number, bool has_readers) {
     Group group{.instant = exposure(number)};
     old.add_to(group, number);
     other.add_to(group, its_number);
     splicer.point_at(other.camera.name);
-    return splicer.take(group, keep_codec, [](const std::string& /*camera*/, const Group& /*frames*/) {});
+    return splicer.take(group, has_readers, [](const std::string& /*camera*/, const Group& /*frames*/) {});
   };
   EXPECT_TRUE(take(added, 0, 5, true));
   EXPECT_EQ(splicer.on_air(), "old");
   EXPECT_THAT(take(hevc, 13, 13, true).error(), HasSubstr("hevc has another codec than old"));
+  const Encoder open{.camera = {"open"}, .key_units = "\0\0\1\6\6\1\x80\x80\0\0\1\x41\x80"sv};  // a recovery point
+  EXPECT_THAT(take(open, 13, 13, true).error(), HasSubstr("open has open GOPs"));
   EXPECT_TRUE(splicer.settled());
   EXPECT_TRUE(take(hevc, 26, 26, false));
   EXPECT_EQ(splicer.on_air(), "hevc");
 }
 
 TEST(Splicer, MarksEverySliceOfAnOpenHevcKeyframeAsABrokenLink) {
-  using std::string_view_literals::operator""sv;
   const auto marked = hevc_with_broken_link(bytes_of("\0\0\1\x40\1*\0\0\1\x2a\1*\0\0\1\x2a\1*"sv));
   EXPECT_EQ(text_of(marked), "\0\0\1\x40\1*\0\0\1\x20\1*\0\0\1\x20\1*"sv);
+}
+
+TEST(Silence, IsMadeInEachFormatOfSound) {
+  const auto format = [](Codec codec) { return static_cast<uint32_t>(codec); };
+  const std::map<std::string_view, uint32_t> headers{{"\xff\xf1\x4c\x80\x10\x1f\xfc"sv, format(Codec::aac)},
+                                                     {"\xff\xfd\x94\x00"sv, format(Codec::mpeg_audio)},
+                                                     {"\xff\xfb\x90\xc0"sv, format(Codec::mpeg_audio)},
+                                                     {"\x0b\x77\x00\x00\x14\x40\x40"sv, format(Codec::ac3)},
+                                                     {"\xf4"sv, opus_format(2)}};
+  for (const auto& [header, its_format] : headers) {
+    std::string frame(header);
+    frame.resize(1000);
+    const Bytes silence = silence_like({nullptr, {.format = its_format}, Bytes::copy_of(bytes_of(frame))});
+    const std::optional<SoundHead> head = read_sound_head(its_format, silence.view());
+    ASSERT_TRUE(head) << testing::PrintToString(header);
+    EXPECT_EQ(head->size, silence.size());
+    EXPECT_EQ(head->rate, read_sound_head(its_format, bytes_of(frame))->rate);
+  }
+  EXPECT_TRUE(silence_like({nullptr, {.format = format(Codec::aac)}, Bytes::copy_of(bytes_of("noise"))}).empty());
 }
 
 TEST(Doorkeeper, AdmitsAKeyOnlyToWhatItCovers) {

@@ -21,7 +21,7 @@ def shifted(timecode: str, frames: int) -> str:
 class ReplayTest(unittest.TestCase):
     def test_a_hole_is_clipped_and_replayed_from_another_angle(self) -> None:
         cluster = self.enterContext(Cluster())
-        studio = Studio(cluster)
+        studio = Studio(cluster, punctual=True)
         steady, broken = Camera("steady", audio=True), Camera("broken", "udp", b_frames=0)
         studio.roll([steady, broken])
         studio.wait_until_aligned(["steady", "broken"])

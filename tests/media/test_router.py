@@ -7,10 +7,12 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from cluster import PATIENCE, Cluster, wait_until
-from studio import FPS, Camera, Studio, free_port
-from switcher import TICKS_PER_FRAME, Decoder, Router, marked
+from studio import FPS, Camera, Studio, free_port, take_precedence
+from switcher import ROUTER_DELAY_NS, TICKS_PER_FRAME, Decoder, Router, marked
 
-ROUTER_DELAY_NS = 1_310_000_000  # from capture until a picture leaves the router
+
+def setUpModule() -> None:
+    take_precedence()
 
 
 class RouterTest(unittest.TestCase):
@@ -22,7 +24,7 @@ class RouterTest(unittest.TestCase):
     @classmethod
     def setUpClass(cls) -> None:
         cls.cluster = cls.enterClassContext(Cluster())
-        cls.studio = Studio(cls.cluster)
+        cls.studio = Studio(cls.cluster, punctual=True)
         cameras = [Camera("red-1", audio=True, gop=30), Camera("red-2", "udp", b_frames=0, gop=23, audio=True),
                    Camera("blue-1", b_frames=2, gop=37), Camera("hevc-1", codec="hevc"),
                    Camera("hevc-2", codec="hevc", gop=22)]
@@ -60,7 +62,7 @@ class RouterTest(unittest.TestCase):
             shown, passed = picture, 0
 
     def assert_routes_promptly(self, router: Router, destination: str, camera: str, decoder: Decoder) -> None:
-        _, first, start = router.time_route(destination, camera, self.marks[camera], decoder)
+        first, start = router.time_route(destination, camera, self.marks[camera], decoder)
         waited = (self.studio.exposure_ns(first.number) + ROUTER_DELAY_NS - start) / 1e9
         self.assertLess(waited, self.cameras[camera].gop / FPS + 0.1)
 
@@ -71,6 +73,8 @@ class RouterTest(unittest.TestCase):
         for decoder in decoders:
             decoder.wait_for(FPS)
         stalled.process.send_signal(signal.SIGSTOP)
+        self.studio.shell(f"exec ffmpeg -v error -analyzeduration 300000 -i '{router.url('program')}' -map 0:a "
+                          "-enc_time_base 1:48000 -flush_packets 1 -f framecrc sound 2>sound.log")
         conductor = self.cluster.nodes[self.cluster.status()["conductor"]]
         self.addCleanup(conductor.send_signal, signal.SIGCONT)
         conductor.send_signal(signal.SIGSTOP)  # it closes nothing
@@ -87,6 +91,11 @@ class RouterTest(unittest.TestCase):
             self.assert_unbroken(decoder, stamps)
             self.assertIsNone(decoder.process.poll())
         self.assertEqual([{picture.mark for picture in decoder.pictures} for decoder in steady], [{1}, {1}, {2}])
+        rows = (self.studio.folder / "sound").read_text().split("\n")[:-1]
+        samples = [int(row.split(",")[2]) for row in rows if not row.startswith("#")]
+        self.assertEqual((self.studio.folder / "sound.log").read_text(), "")
+        self.assertGreater(samples[-1] - samples[0], 3 * 48000)
+        self.assertLess(max(after - before for before, after in zip(samples, samples[1:])), 2 * 1024 + 100)
         wait_until(lambda: "fell silent" in router.log.read_text(), "the stalled reader is dropped")
 
     def test_a_reader_gets_only_what_its_key_covers(self) -> None:

@@ -9,13 +9,18 @@ from typing import Any
 import numpy
 
 from cluster import PATIENCE, Cluster, wait_until
-from studio import FFMPEG, FPS, NUMBER_BITS, Camera, Studio, free_port, number_reader, raw_now, read_numbers
+from studio import (FFMPEG, FPS, NUMBER_BITS, Camera, Studio, free_port, number_reader, raw_now, read_numbers,
+                    take_precedence)
+
+
+def setUpModule() -> None:
+    take_precedence()
 
 
 class ServeTest(unittest.TestCase):
     def setUp(self) -> None:
         self.cluster = self.enterContext(Cluster())
-        self.studio = Studio(self.cluster)
+        self.studio = Studio(self.cluster, punctual=True)
 
     def go_on_air(self, cameras: Sequence[Camera]) -> str:
         self.studio.roll(cameras)
@@ -65,11 +70,14 @@ class ServeTest(unittest.TestCase):
         cameras = [Camera(f"cam-{index}", phase=phase) for index, phase in enumerate((0, 0, 0, 0.2, 0.45, 0.8))]
         serve = self.go_on_air(cameras)
         (self.studio.folder / "passphrase").write_text("a long passphrase\n")
-        srt, udp = (f"{scheme}://127.0.0.1:{free_port()}" for scheme in ("srt", "udp"))
+        udp_port = free_port()
+        srt, udp = f"srt://127.0.0.1:{free_port()}", f"udp://127.0.0.1:{udp_port}"
         self.studio.shell(f"exec {serve} --to {srt} --passphrase-file passphrase")
         time.sleep(2)
-        over_srt = self.mosaic("", f"-passphrase 'a long passphrase' -i {srt}?latency=40000", 6, 3 * FPS)
-        over_udp = self.mosaic(f"(sleep 1; exec {serve} --to {udp}) & trap 'kill $!' EXIT;",
+        over_srt = self.mosaic("", f"-passphrase 'a long passphrase' -connect_timeout {PATIENCE * 1000} "
+                               f"-i {srt}?latency=40000", 6, 3 * FPS)
+        await_reader = f"until grep -q ' 0100007F:{udp_port:04X} ' /proc/net/udp; do sleep 0.1; done"
+        over_udp = self.mosaic(f"({await_reader}; exec {serve} --to {udp}) & trap 'kill $!' EXIT;",
                                f"-i '{udp}?localaddr=127.0.0.1'", 6, 3 * FPS)
         for numbers in (over_srt, over_udp):
             self.assertTrue((numpy.diff(numbers, axis=0) == 1).all())

@@ -41,6 +41,12 @@ def free_port() -> int:
     return port
 
 
+def take_precedence() -> None:
+    """For this process and all that it starts, as the show's units have it. It takes root, and is skipped without."""
+    with suppress(PermissionError):
+        os.setpriority(os.PRIO_PROCESS, 0, -10)
+
+
 def draw_number(number: int, width: int, height: int) -> Any:
     """Luma, with the number in binary across the top half and something moving below."""
     bits = numpy.repeat(number >> numpy.arange(NUMBER_BITS) & 1, width // NUMBER_BITS)
@@ -95,10 +101,13 @@ class Camera:
 
 
 class Studio:
-    """Frame N of every camera is exposed at exposure_ns(N), and carries N in its picture."""
+    """Frame N of every camera is exposed at exposure_ns(N), and carries N in its picture.
 
-    def __init__(self, cluster: Cluster, width: int = 128, height: int = 72) -> None:
-        self.cluster, self.width, self.height = cluster, width, height
+    A real sensor does not wait for a busy machine. So if `punctual`, and as root, these sensors and the encoders that
+    stamp their frames run in real time."""
+
+    def __init__(self, cluster: Cluster, width: int = 128, height: int = 72, punctual: bool = False) -> None:
+        self.cluster, self.width, self.height, self.punctual = cluster, width, height, punctual
         self.folder = cluster.folder
         self.machine = Machine(self.folder / "agent.sock")
         self.encoders: dict[str, subprocess.Popen[bytes]] = {}
@@ -147,6 +156,9 @@ class Studio:
             self.start_encoder(camera)
 
     def expose(self, cameras: Sequence[Camera], draw: Callable[[int, int, int], Any]) -> None:
+        if self.punctual:
+            with suppress(PermissionError):
+                os.sched_setscheduler(0, os.SCHED_RR, os.sched_param(2))
         sender = socket.socket(type=socket.SOCK_DGRAM)
         chroma = b"\x80" * (self.width * self.height // 2)
         for number in range(2**NUMBER_BITS):
@@ -179,6 +191,8 @@ class Studio:
         for right, wrong in camera.mistakes.items():
             assert right in command
             command = command.replace(right, wrong)
+        if self.punctual:
+            command = f"chrt --rr --pid 1 $$ 2>/dev/null; {command}"
         self.encoders[camera.name] = self.shell(command, (camera.machine or self.machine).clocks)
 
     def ffmpeg(self, camera: Camera) -> str:

@@ -2,13 +2,13 @@
 import subprocess
 import tempfile
 import threading
-import time
 from dataclasses import dataclass
 from pathlib import Path
 
 from cluster import PATIENCE, wait_until
 from studio import FFMPEG, FPS, NUMBER_BITS, Studio, free_port, raw_now, read_numbers
 
+ROUTER_DELAY_NS = 1_310_000_000  # from capture until a picture leaves the router
 ROWS = 4
 SHADE_STEP = 40
 TICKS_PER_FRAME = 90000 // FPS
@@ -91,11 +91,10 @@ class Router:
         printed.check_returncode()
         return printed.stdout.strip()
 
-    def time_route(self, destination: str, camera: str, mark: int, decoder: Decoder) -> tuple[Picture, Picture, int]:
-        """The decoder's picture as `route` was started, its first of the new camera, and when it was started."""
+    def time_route(self, destination: str, camera: str, mark: int, decoder: Decoder) -> tuple[Picture, int]:
+        """The decoder's first picture of the new camera, and when `route` was started."""
         start, before = raw_now(), len(decoder.pictures)
         routed = self.route(destination, camera)
         assert routed.stdout == f"{destination} shows {camera}\n", routed.stderr
         wait_until(lambda: decoder.pictures[-1].mark == mark, f"{camera} shows")
-        time.sleep(0.1)
-        return decoder.pictures[before - 1], next(p for p in decoder.pictures[before:] if p.mark == mark), start
+        return next(p for p in decoder.pictures[before:] if p.mark == mark), start

@@ -27,6 +27,7 @@ AVIOInterruptCB interrupt_from(const KeepWaiting& keep_waiting);  // which must 
 struct LibavFree {
   void operator()(AVBSFContext* filter) const { av_bsf_free(&filter); }
   void operator()(AVPacket* packet) const { av_packet_free(&packet); }
+  void operator()(AVFrame* frame) const { av_frame_free(&frame); }
   void operator()(AVCodecContext* codec) const { avcodec_free_context(&codec); }
   void operator()(AVCodecParameters* parameters) const { avcodec_parameters_free(&parameters); }
   void operator()(AVCodecParserContext* parser) const { av_parser_close(parser); }

@@ -202,4 +202,8 @@ std::vector<std::byte> with_channel_list(ByteView adts_frame, ByteView list) {
   return frame;
 }
 
+std::vector<std::byte> with_adts_header_of(ByteView adts_frame, ByteView sample) {
+  return with_channel_list(adts_frame.first(adts_header_size(adts_frame)), sample);
+}
+
 }  // namespace framealign::media

@@ -32,5 +32,6 @@ std::optional<uint32_t> opus_format_of(const AVCodecParameters& parameters);
 bool needs_channel_list(ByteView adts_frame);
 ByteView channel_list_of(ByteView adts_frame);  // empty if it has none
 std::vector<std::byte> with_channel_list(ByteView adts_frame, ByteView list);
+std::vector<std::byte> with_adts_header_of(ByteView adts_frame, ByteView sample);
 
 }  // namespace framealign::media

@@ -6,7 +6,6 @@
 
 #include "base/files/descriptor.h"
 #include "base/files/durable.h"
-#include "playout/barrier/timing.h"
 
 namespace framealign::media {
 namespace {
@@ -51,9 +50,7 @@ class Clipper {
       instant_ = group->instant;
       if (instant_ < next_cut) continue;
       next_cut = instant_ + kCutInterval;
-      const std::optional<ClockReading> now = feed_.output().now();
-      const bool would_wait = now && instant_ + kEncoderAllowance + 2 * kCutInterval > now->estimate;
-      if (would_wait && instant_ > bounds_.start + kSoundShowsWithin) feed_.drop_absent_sound();
+      stop_waiting_for_sound(feed_, bounds_.start, instant_);
       if (auto written = write(false); !written || lead_needed_ > 0ns) return written;
     }
     return finish();

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "media/common/codec.h"
 #include "media/out/timecode.h"
 #include "time/clock/time_of_day.h"
 
@@ -11,6 +10,7 @@ namespace {
 
 constexpr Duration kAnswerWithin = 10s;
 constexpr Duration kMaxWaitForEnd = 1h;
+constexpr Duration kWaitMargin = 500ms;
 constexpr Duration kRateLookBack = 1s;  // a gap's timecode can be a little after the camera's last frame
 
 // Of the camera's first saved frame from about that time on.
@@ -69,6 +69,12 @@ Result<PastSpan> find_span(const Selection& selection, const PastTimes& times) {
   if (*end > span.now + kMaxWaitForEnd) return failure("it ends more than an hour from now");
   span.end = *end;
   return span;
+}
+
+void stop_waiting_for_sound(Feed& feed, ClusterTime start, ClusterTime reached) {
+  const std::optional<ClockReading> now = feed.output().now();
+  const bool would_wait = now && reached + kEncoderAllowance + kWaitMargin > now->estimate;
+  if (would_wait && reached > start + kSoundShowsWithin) feed.drop_absent_sound();
 }
 
 }  // namespace framealign::media

@@ -31,8 +31,7 @@ class Replay {
       const Group* group = feed_.next();
       if (group == nullptr) continue;
       if (span_.end && group->instant > *span_.end + kLongestBundle) break;
-      // It would otherwise wait for that sound whenever it is near the present.
-      if (origin_) feed_.drop_absent_sound();
+      stop_waiting_for_sound(feed_, span_.start, group->instant);
       play(batcher_.take(part_to_play(*group), feed_.output().view()));
     }
     play(batcher_.take_kept());

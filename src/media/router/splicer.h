@@ -16,6 +16,7 @@ std::optional<size_t> track_of(const std::string& camera, const Camera& track);
 
 // Passes on one camera's frames in decode order, and cuts to another at that one's next keyframe. The old camera plays
 // until then. It also finishes a bundle of B-frames that it has begun, while the new one's first frames wait.
+// From then on it fills missing sound with silence, since readers hold their pictures until sound comes.
 class Splicer {
  public:
   using Emit = std::function<void(const std::string& camera, const Group& frames)>;
@@ -23,8 +24,8 @@ class Splicer {
   explicit Splicer(const std::string& camera) : on_air_(camera), wanted_(camera) {}
 
   void point_at(const std::string& camera);
-  // If `keep_codec`, it fails for a wanted camera that has another, and stops wanting it.
-  Result<> take(const Group& group, bool keep_codec, const Emit& emit);
+  // It fails for a wanted camera that running decoders could not follow, and stops wanting it.
+  Result<> take(const Group& group, bool has_readers, const Emit& emit);
 
   const std::string& on_air() const { return on_air_; }
   bool cutting() const { return cut_.has_value(); }
@@ -39,9 +40,18 @@ class Splicer {
     Group held;
   };
 
-  Result<> look_for_keyframe(const Group& group, bool keep_codec);
+  struct Sound {
+    std::optional<Frame> last;
+    std::optional<Bytes> silence;
+    ClusterTime sent_until{};
+    ClusterTime resumes_at{};  // after a cut or silence
+  };
+
+  Result<> look_for_keyframe(const Group& group, bool has_readers);
+  Result<bool> can_cut_to(const Frame& frame, bool has_readers) const;
   void hold_new_frames(const Group& group);
   void pass_on(const Group& group, const Emit& emit);
+  void add_silence(size_t track, ClusterTime until, Group& group);
   bool goes_on_air(size_t track, const EntryHeader& header) const;
 
   std::string on_air_;
@@ -50,8 +60,9 @@ class Splicer {
   std::optional<Cut> cut_;
   std::optional<EntryHeader> first_keyframe_;  // of the camera on air, if it was cut to
   std::optional<uint32_t> format_;
-  std::array<ClusterTime, kMaxTracks> sent_until_{};  // the last picture's instant, and the end of each track's sound
-  std::array<ClusterTime, kMaxTracks> old_sound_until_{};
+  ClusterTime last_picture_{};
+  std::array<Sound, kMaxTracks> sounds_;  // by track
+  std::array<Camera, kMaxTracks> silent_tracks_;
 };
 
 }  // namespace framealign::media
