@@ -84,6 +84,18 @@ TEST_F(ShowFile, ADeadGatewayIsOneProblemWithItsOutputs) {
   EXPECT_THAT(show.step().problems, IsEmpty());
 }
 
+TEST_F(ShowFile, AGatewaysRestartIsOneEventThatHitItsOutputs) {
+  show.outputs[0].silence = gateway().silence = 1ms;
+  show.step(5);
+  show.runners.push_back({.name = "truck", .instance = 3, .runner = Runner::gateway, .digest = 8, .tasks = {{"iso"}}});
+  show.step(2);
+  show.add_output("iso");
+  const Overview overview = show.step(20);
+  EXPECT_THAT(overview.problems, IsEmpty());
+  ASSERT_EQ(overview.incidents.size(), 1U);
+  EXPECT_THAT(overview.incidents[0].hits, ElementsAre(testing::Field(&Hit::output, "iso")));
+}
+
 TEST_F(ShowFile, AMachineThatNeverStartedOrWasStoppedIsMissed) {
   roll().parts.push_back({"booth", Runner::agent, 1});
   gateway().process.goodbye = show.outputs[0].process.goodbye = true;

@@ -73,8 +73,8 @@ class ShowDiagnosis {
   }
 
   void expect_output(const RunnerStatus& runner, const TaskReport& task) {
-    if (task.since < ShowBook::kTimeToStart || outputs_running_.contains(task.name)) return;
-    if (outputs_missed_.contains(task.name)) return;
+    if (task.since < ShowBook::kTimeToStart) return problems_.leave_out("vanished", Subject::output, task.name);
+    if (outputs_running_.contains(task.name) || outputs_missed_.contains(task.name)) return;
     Duration absence = task.since + runner.silence;
     for (const OutputStatus& output : overview_.outputs) {
       if (output.report.name == task.name) absence = std::min(absence, output.silence);
@@ -92,14 +92,15 @@ class ShowDiagnosis {
     for (const TaskReport& task : runner.report.tasks) {
       if (!task.retired && !outputs_running_.contains(task.name)) outputs.push_back(task.name);
     }
-    about(Runner::gateway, runner.label);
+    problems_.about(Subject::output, gateway_on(runner.report.name));
     Problem& problem =
-        problems_.add_alike({}, Severity::error, "gateway_vanished",
-                            fmt::format("the gateway on {} has been silent for {}{}", runner.label,
+        problems_.add_alike("gateways", Severity::error, "vanished",
+                            fmt::format("{} has been silent for {}{}", gateway_on(runner.report.name),
                                         describe(runner.silence), outputs.empty() ? "" : ", with " + some_of(outputs)),
                             "check its power, network and gateway, or dismiss this");
     problem.began_ago = runner.silence;
     problem.dismiss = {runner.report.name};
+    problem.concerns.clear();
     for (const std::string& output : outputs) {
       problem.dismiss.push_back(output);
       problem.concerns.emplace(Subject::output, output);

@@ -1,5 +1,7 @@
 #include "apps/status/show_book.h"
 
+#include "apps/status/diagnosis.h"
+
 namespace framealign {
 namespace {
 
@@ -35,6 +37,17 @@ void add_expected_cameras(Overview& overview) {
   std::ranges::sort(overview.cameras, naturally_before, &CameraStatus::name);
 }
 
+// By its gateway's restart, or by why it failed.
+bool has_its_cause_named(const Problem& restart, const Overview& overview) {
+  const auto explains = [&](const TaskReport& task) {
+    return task.name == restart.name && (task.since < ShowBook::kTimeToStart || !task.failure.empty());
+  };
+  return restart.subject == Subject::output && std::ranges::any_of(overview.runners, [&](const RunnerStatus& runner) {
+           return runner.online && runner.report.runner == Runner::gateway &&
+                  std::ranges::any_of(runner.report.tasks, explains);
+         });
+}
+
 }  // namespace
 
 void ShowBook::hear(const ShowReport& report, MachineTime at) {
@@ -46,14 +59,23 @@ void ShowBook::add_to(Overview& overview, const std::vector<NodeAnswer>& answers
   for (const NodeAnswer& answer : answers) {
     if (answer.report && answer.report->roll.modified > overview.roll.modified) overview.roll = answer.report->roll;
   }
-  for (Roster<ShowReport>* roster : {&agents_, &gateways_}) {
-    roster->review(overview, now);
+  agents_.review(overview, now);  // an agent's restart is an event already
+  for (const auto* gateway : gateways_.review(overview, now)) {
+    Problem restart = restart_of(Subject::output, gateway_on(gateway->report.name), now - gateway->at);
+    restart.concerns.clear();
+    for (const TaskReport& task : gateway->report.tasks) {
+      if (!task.retired) restart.concerns.emplace(Subject::output, task.name);
+    }
+    overview.restarts.push_back(std::move(restart));
+  }
+  for (const Roster<ShowReport>* roster : {&agents_, &gateways_}) {
     std::map<std::string, int> uses;
     for (const auto* known : roster->all()) {
       if (!known->replaced) overview.runners.push_back({roster->status_of(*known, overview, now, uses), known->report});
     }
   }
   if (!overview.runners.empty()) add_expected_cameras(overview);
+  std::erase_if(overview.restarts, [&](const Problem& restart) { return has_its_cause_named(restart, overview); });
 }
 
 std::vector<Dismissal> dismissals_by_retiring(const Overview& overview) {

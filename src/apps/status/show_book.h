@@ -11,7 +11,7 @@ class ShowBook {
   static constexpr Duration kTimeToStart = 15s;  // for a camera or an output, before it is missed
 
   void hear(const ShowReport& report, MachineTime at);
-  // Call it once the overview has its cameras. It adds those that are expected and have never come.
+  // Call it once the overview has its cameras and restarts. It adds those that are expected and have never come.
   void add_to(Overview& overview, const std::vector<NodeAnswer>& answers, MachineTime now);
 
  private:
@@ -19,6 +19,8 @@ class ShowBook {
   Roster<ShowReport> agents_{kRememberAgents};
   Roster<ShowReport> gateways_{kRememberAgents};
 };
+
+inline std::string gateway_on(const std::string& machine) { return "the gateway on " + machine; }
 
 // Retiring something from the show dismisses it, if it was missing.
 std::vector<Dismissal> dismissals_by_retiring(const Overview& overview);

@@ -282,6 +282,11 @@ void Tracker::add_outputs(MachineTime now, Overview& overview) {
     if (output.online && report.last_instant != ClusterTime{}) {
       output.behind = std::max(overview.now - output.silence - report.last_instant, 0ns);
     }
+    // Outputs ask for every track of sound that a camera could have.
+    for (const WatchedCamera& camera : report.watched) {
+      const bool is_idle = camera.supply == Supply::unknown && camera.name.find(".audio") != std::string::npos;
+      if (is_idle && output.report.cameras > 1) --output.report.cameras;
+    }
     for (const GapTotal& gap : report.gaps) output.gap_frames += gap.frames;
     if (const auto gaps = gaps_.find(report.instance); gaps != gaps_.end()) {
       std::map<GapReason, RecentGap> recent;
