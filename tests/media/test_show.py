@@ -1,24 +1,16 @@
 """A show that runs from one file, with stock encoders, and is changed while it is on air."""
 import json
 import signal
-import subprocess
 import threading
 import time
 import unittest
 from collections import defaultdict
-from pathlib import Path
 from statistics import median
 
 import framealign
 
 from cluster import Cluster, processes_under, wait_until
-from studio import FFMPEG, FPS, Camera, Studio, number_reader, read_numbers
-
-
-def numbers_in(file: Path) -> list[int]:
-    luma = subprocess.run([*FFMPEG, "-v", "error", "-i", file, "-an", "-vf", number_reader(), "-fps_mode", "passthrough",
-                           "-enc_time_base", "1:90000", "-f", "rawvideo", "-"], stdout=subprocess.PIPE, check=True).stdout
-    return [int(number) for number in read_numbers(luma)[:, 0]]
+from studio import FPS, Camera, Studio, numbers_in
 
 
 class ShowTest(unittest.TestCase):
@@ -31,8 +23,10 @@ class ShowTest(unittest.TestCase):
             Camera("wide", "udp")]}
         studio.start_exposing(list(cameras.values()))
 
-        def write_show(recorded: list[str], **keys_by_camera: str) -> None:
-            text = f'[[output]]\nname = "iso"\nmachine = "truck"\nrun = "record"\nto = "iso"\ncameras = {recorded}\n'
+        def write_show(take: str, recorded: list[str], **keys_by_camera: str) -> None:
+            text = "".join(
+                f'[[output]]\nname = "{name}"\nmachine = "truck"\nrun = "record"\nto = "{to}"\ncameras = {names}\n'
+                for name, to, names in [("iso", "iso", recorded), ("takes", take, ["player-1"])])
             for name, keys in keys_by_camera.items():
                 camera = cameras[name.replace("_", "-")]
                 text += f'[[camera]]\nname = "{camera.name}"\nmachine = "stage"\n{keys}\n'
@@ -46,7 +40,8 @@ class ShowTest(unittest.TestCase):
             wait_until(lambda: set(names) <= {c["name"] for c in cluster.status()["cameras"] if c["state"] == "on_air"},
                        "the cameras are on air")
 
-        write_show(["player-*", "wide"], player_1="", player_2="offset_ms = 30", player_3="declared_delay_ms = 200", wide="")
+        write_show("one", ["player-*", "wide"],
+                   player_1="", player_2="offset_ms = 30", player_3="declared_delay_ms = 200", wide="")
         wait_until_on_air("player-1", "player-2", "player-3", "wide")
         gateway = cluster.start(cluster.program, "gateway", "--name", "truck", "--listen", f"unix:{cluster.folder}/g.sock")
         wait_until((cluster.folder / "iso/wide.mp4").exists, "it records")
@@ -68,7 +63,8 @@ class ShowTest(unittest.TestCase):
         watcher.start()
         wait_until(lambda: len(frames) == 4 and min(map(len, frames.values())) > FPS, "all are watched")
         reloaded_at = studio.number_now()
-        write_show(["player-*"], player_1="", player_2="offset_ms = 130", player_3="declared_delay_ms = 150", player_4="")
+        write_show("two", ["player-*"],
+                   player_1="", player_2="offset_ms = 130", player_3="declared_delay_ms = 150", player_4="")
         gateway.send_signal(signal.SIGHUP)
         wait_until_on_air("player-4")
         time.sleep(3)
@@ -77,7 +73,8 @@ class ShowTest(unittest.TestCase):
 
         after = processes_under(cluster.agent.pid) | processes_under(gateway.pid)
         ended = [command for process, command in before.items() if process not in after]
-        self.assertTrue(all("wide" in each or str(cameras["wide"].picture_port) in each for each in ended), ended)
+        retired = ["wide", "takes", f'127.0.0.1:{cameras["wide"].picture_port}']
+        self.assertEqual([command for command in ended if not any(word in command for word in retired)], [])
         self.assertEqual({c["name"]: c["state"] for c in cluster.status()["cameras"]}["wide"], "stopped")
         for name, trim_ms in [("player-1", 0), ("player-2", 100), ("player-2.audio", 100), ("player-3", -50)]:
             with self.subTest(name):
@@ -91,6 +88,8 @@ class ShowTest(unittest.TestCase):
         stopped_at = studio.number_now()
         gateway.terminate()
         self.assertEqual(gateway.wait(), 0)
+        one, two = (numbers_in(cluster.folder / take / "player-1.mp4") for take in ["one", "two"])
+        self.assertLessEqual(two[0], one[-1] + 1)
         for name, camera in cameras.items():
             with self.subTest(name):
                 numbers = numbers_in(cluster.folder / f"iso/{name}.mp4")

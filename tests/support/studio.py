@@ -66,6 +66,12 @@ def number_reader(tiles: int = 1) -> str:
     return f"format=gray,crop=iw:ih/4:0:0,scale={NUMBER_BITS * tiles}:1:flags=area"
 
 
+def numbers_in(file: Path) -> list[int]:
+    options = ["-an", "-vf", number_reader(), "-fps_mode", "passthrough", "-enc_time_base", "1:90000", "-f", "rawvideo"]
+    luma = subprocess.run([*FFMPEG, "-v", "error", "-i", file, *options, "-"], stdout=subprocess.PIPE, check=True).stdout
+    return [int(number) for number in read_numbers(luma)[:, 0]]
+
+
 def preloading(module: str, **settings: object) -> dict[str, str]:
     """The environment of a process that loads tests/media/MODULE.c."""
     return {"LD_PRELOAD": str(BUILD / f"tests/media/lib{module}.so"),

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "apps/cli/media_subcommands.h"
 #include "apps/cli/reload.h"
 #include "base/files/durable.h"
 
@@ -15,13 +16,19 @@ namespace fs = std::filesystem;
 
 constexpr Duration kInputsHeadStart = 500ms;  // an encoder that calls in would otherwise find nobody there
 constexpr Duration kRetiredAreReportedFor = 1min;
-constexpr int kPipeBytes = 1 << 20;  // a second of a camera, for while its input restarts
+constexpr Duration kTakesOverlap = 2s;  // for a new recorder to start
+constexpr int kPipeBytes = 1 << 20;     // a second of a camera, for while its input restarts
 constexpr auto kForTheGroup =
     fs::perms::owner_read | fs::perms::owner_write | fs::perms::group_read | fs::perms::group_write;
 
 // The first part ends the whole group if the supervisor dies, whatever the command has started.
 constexpr auto kEncoderScript =
     R"(exec 3<&0 </dev/null; { read -r _ <&3; kill -KILL 0; } >&- 2>&- & exec /bin/sh -c "$0" 3<&-)";
+
+bool is_recording(const Task& task) { return task.command == cli::kRecordCommand.name; }
+
+// A recording that moves to another folder is a new one, which must not wait for the old one to end.
+std::string key_of(const Task& task) { return is_recording(task) ? task.name + '\n' + task.place : task.name; }
 
 // A pipe stays when its camera is retired: an encoder that opened its path would otherwise fill the disk.
 Result<Descriptor> open_pipe(const fs::path& path) {
@@ -39,14 +46,17 @@ Result<Descriptor> open_pipe(const fs::path& path) {
 
 }  // namespace
 
+Supervisor::Running::Running(RealHost& host, const Task& first)
+    : name(first.name), records(is_recording(first)), command(host, name), encoder(host, name + "'s encoder") {}
+
 void Supervisor::follow(const std::vector<Task>& tasks) {
-  std::map<std::string_view, const Task*> wanted;
+  std::map<std::string, const Task*> wanted;
   for (const Task& task : tasks) {
-    wanted[task.name] = &task;
-    running_.try_emplace(task.name, host_, task.name);
+    wanted[key_of(task)] = &task;
+    running_.try_emplace(key_of(task), host_, task);
   }
-  for (auto& [name, running] : running_) {
-    const auto task = wanted.find(name);
+  for (auto& [key, running] : running_) {
+    const auto task = wanted.find(key);
     if (running.task.has_value() != (task != wanted.end())) running.since = host_.now();
     running.task = task != wanted.end() ? std::optional(*task->second) : std::nullopt;
     set_up(running);
@@ -90,9 +100,10 @@ Program Supervisor::command_for(const Task& task) const {
 fs::path Supervisor::pipe_of(const Task& task) const { return camera_pipe(options_.agent_socket, task.name); }
 
 void Supervisor::tend() {
-  for (auto& [name, running] : running_) {
+  for (auto& [key, running] : running_) {
     // A retired camera's input outlasts its encoder, and so gets its last frames.
-    if (!running.task && running.encoder.is_idle()) running.command.want(std::nullopt);
+    const bool overlaps = running.records && host_.now() - running.since < kTakesOverlap;
+    if (!running.task && running.encoder.is_idle() && !overlaps) running.command.want(std::nullopt);
     running.command.tend();
     running.encoder.tend();
     const bool needs_pipe = (running.task && running.task->reads_pipe) || !running.encoder.is_idle();
@@ -112,9 +123,9 @@ bool Supervisor::is_idle() const {
 std::vector<TaskReport> Supervisor::report() const {
   const MachineTime now = host_.now();
   std::vector<TaskReport> reports;
-  for (const auto& [name, running] : running_) {
+  for (const auto& [key, running] : running_) {
     TaskReport& report =
-        reports.emplace_back(TaskReport{name, now - running.since, !running.task, running.pipe_problem});
+        reports.emplace_back(TaskReport{running.name, now - running.since, !running.task, running.pipe_problem});
     if (!running.command.failure().empty()) {
       report.failure = running.command.failure();
       report.failing_for = now - running.command.failing_since();

@@ -29,7 +29,9 @@ class Supervisor {
 
  private:
   struct Running {
-    Running(RealHost& host, const std::string& name) : command(host, name), encoder(host, name + "'s encoder") {}
+    Running(RealHost& host, const Task& first);
+    std::string name;
+    bool records;
     std::optional<Task> task;  // empty once it is retired
     MachineTime since{};
     Descriptor pipe;  // held open, so that neither end notices when the other restarts

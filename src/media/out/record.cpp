@@ -155,7 +155,8 @@ class Recorder {
 
   // A camera is in the checkpoint before any cursor that has it.
   Result<> add_camera(const std::string& camera) {
-    const auto file = std::ranges::find(state_.files, camera, [](const FileState& each) { return each.reel.camera; });
+    const auto file = std::ranges::find(state_.files, camera,
+                                        [](const FileState& each) -> const std::string& { return each.reel.camera; });
     const auto place = static_cast<size_t>(file - state_.files.begin());
     if (file == state_.files.end()) {
       state_.files.push_back({.reel = {.camera = camera}});
