@@ -67,6 +67,7 @@ One entry for each decision: the problem, the options with their numbers, and wh
 
 | Decision | What was chosen |
 | --- | --- |
+| [One show file](one-show-file.md) | Its keys are the commands' options. Agents and gateways run those as children, and a trim glides. |
 | [Keys](keys-derived-from-one-secret.md) | Derived from one secret, so nodes hold no table. Revocations gossip. |
 | [Revoking a node](revoking-a-node.md) | A node names its key to whoever dials it |
 | [Safe defaults](safe-without-a-setting.md) | TLS for the status page, and only one's own user without keys |
