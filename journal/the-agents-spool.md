@@ -39,6 +39,23 @@ The encoder never hears that a spooled frame was saved, since its link died with
 that an agent had held for 3 s when it died, if an agent comes back. In `cut-off-agents-are-killed.toml` the recorder is owed 14,110
 frames, against 10,901 before. The explorer adds a kill or a power loss to half of the cuts and throttles that it draws for machines.
 
+## Frames with no number
+
+An agent that starts while cut off has no name and no cluster time, so its frames waited in memory, and a second crash in one cut lost them all.
+
+| Option | Why not |
+| --- | --- |
+| Make up a tenure from the time of day | It could outrank a spare that is on air, and take the name from it. |
+| Number and date them at once, as unsynced | At every ordinary start, frames that the clock can vouch for a moment later would lose their place in groups. |
+| Spool them as **drafts**, and number them as before | Kept. Only drafts that outlive their take are saved as `unsynced`, by an agent that has asked for the name in the usual way. |
+
+- A draft is dated by the machine's time of day, since its own clock may have restarted. Guesses err 3.5 s early, so they never shut out later frames.
+- A draft stays until its numbered entry is on some disk. A crash in that second, or while such frames are being saved, can save some twice, under two runs.
+  We chose that over losing them. Drafts have segments of their own, so that the window is no longer.
+- Spooling them after 1 s made every cold start write, as new stores listen for 2 s. While a store answers, they wait 3 s.
+- No node has said which cluster this is, so a batch names the nodes that the agent was told to call.
+- A new agent also threw its frames away while stores still took its dead predecessor for alive. Stores now say when the rival has the asker's own name, and it then waits.
+
 ## Left
 
-An agent that starts while cut off has no name, so it cannot number frames, and they wait in memory. The file does not shrink while the agent runs.
+The file does not shrink while the agent runs.

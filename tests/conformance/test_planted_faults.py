@@ -259,6 +259,22 @@ class PlantedFaults(unittest.TestCase):
         self.group("live", LAST_OF_GOP).gaps.clear()
         self.expect("exactly once")
 
+    def test_a_lost_gap_of_run_0_stands_only_for_earlier_frames_of_runs_never_mentioned(self) -> None:
+        def silent() -> bool:
+            return "exactly once" in check(Record(self.plan, self.rows)).breaches
+
+        for seq in range(FRAMES):
+            self.group("live", seq).frames.remove(released("left", seq))
+        self.group("live", FRAMES - 1).gaps.append(Gap("left", RUN + 1, 0, 0, "late"))
+        self.assertTrue(silent())
+        unheard_of = Gap("left", 0, 0, 2**64 - 1, "lost")
+        self.group("live", 0).gaps.append(unheard_of)
+        self.assertTrue(silent())
+        self.group("live", FRAMES - 1).gaps.append(unheard_of)
+        self.assertFalse(silent())
+        self.group("live", 0).gaps.append(Gap("left", RUN, 0, 0, "late"))
+        self.assertTrue(silent())
+
     def test_starvation_excuses_only_its_own_process_and_moment(self) -> None:
         self.withhold("live", LAST_OF_GOP)
         self.fault("starved", "recorder", 0, 6)

@@ -39,20 +39,25 @@ void Caller::on_message(Message& message) {
 Machine::Machine(sim::World& world, const std::string& name, const std::string& camera, BacklogLimit backlog)
     : computer(world.add_computer(name, {.drift_ppm = 120})),
       spool(computer.add_drive(Disk::kBlockBytes)),
+      camera_(camera),
       backlog_(backlog),
       host_(computer.start_process()),
       start_(host_.now()),
       timer_(host_.make_timer([this] { hand_over(); })) {
   start_agent();
+  start_encoder();
+  timer_->set(start_ + kBuffering);
+}
+
+void Machine::start_encoder() {
   link_ = host_.connect({"agent.sock"}, *this);
   wire::send(*link_, Hello{.purpose = Purpose::encode, .name = "encoder"});
-  wire::send(*link_, OpenCamera{.name = camera, .rate = kRate});
-  timer_->set(start_ + kBuffering);
+  wire::send(*link_, OpenCamera{.name = camera_, .rate = kRate});
 }
 
 void Machine::start_agent() {
   process_ = &computer.start_process();
-  AgentOptions options{computer.name(), addresses(), {"agent.sock"}, backlog_};
+  AgentOptions options{agent_name, addresses(), {"agent.sock"}, backlog_};
   options.spool = &process_->open(spool);
   agent = Agent::start(*process_, options).value();
 }

@@ -35,8 +35,12 @@ class Machine : private Link::Handler {
   void add_camera(const std::string& camera);  // with the same frames; only the first camera's are noted here
   void kill_agent();
   void start_agent();  // again; the camera stays silent
+  void start_encoder();
+  uint64_t frames_handed() const { return frames_; }
+  uint64_t hash_of_frame(uint64_t frame) const { return hash_of(payload_of(frame).view()); }
 
   sim::Computer& computer;
+  std::string agent_name = computer.name();
   sim::Drive& spool;  // with no room, unless a test gives it some
   std::unique_ptr<Agent> agent;
   CameraState state;
@@ -49,6 +53,7 @@ class Machine : private Link::Handler {
   void hand_over();
   Bytes payload_of(uint64_t frame) const;
 
+  std::string camera_;
   BacklogLimit backlog_;
   sim::Process* process_ = nullptr;
   Host& host_;

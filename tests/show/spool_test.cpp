@@ -251,5 +251,128 @@ TEST_F(SpoolTest, SavingItDoesNotTakeTheNameFromASpare) {
   EXPECT_EQ(spare.taken.begin()->first.run, spare.taken.rbegin()->first.run);
 }
 
+TEST_F(SpoolTest, AnAgentKeepsItsFramesWhileItsDeadPredecessorStillHasTheName) {
+  Machine& dead = start();
+  dead.computer.lose_power();
+  Machine& next = rig.add_machine();
+  next.kill_agent();
+  next.agent_name = dead.agent_name;
+  next.start_agent();
+  next.start_encoder();
+  rig.world.run_for(1s);
+  ASSERT_TRUE(next.taken.empty());
+  rig.on_air(next);
+  EXPECT_EQ(next.taken.begin()->second, next.hash_of_frame(0));
+}
+
+// The machine is cut off, and its agent is then restarted, so it has neither the camera's name nor the time.
+class NamelessAgent : public SpoolTest {
+ protected:
+  Machine& start_cut_off(BacklogLimit limit = {}) {
+    Machine& machine = start(limit);
+    keeper = &rig.add_viewer({.mode = OutputMode::complete, .keep_unaligned = true});
+    rig.world.run_for(2s);
+    cut_off(machine, 3s);
+    restart(machine);
+    rig.world.run_for(500ms);  // until a keyframe
+    first = machine.frames_handed();
+    rig.world.run_for(20s);
+    end = machine.frames_handed();
+    return machine;
+  }
+
+  static void restart(Machine& machine) {
+    machine.kill_agent();
+    machine.start_agent();
+    machine.start_encoder();
+  }
+
+  // How many of its frames the recorder was given how often.
+  std::map<int, uint64_t> times_given(const Machine& machine, uint64_t until) const {
+    std::map<uint64_t, int> given;
+    for (const Group& group : keeper->groups) {
+      for (const auto* frames : {&group.frames, &group.unaligned}) {
+        for (const Frame& frame : *frames) ++given[hash_of(frame.payload.view())];
+      }
+    }
+    std::map<int, uint64_t> counts;
+    for (uint64_t frame = first; frame < until; ++frame) ++counts[given[machine.hash_of_frame(frame)]];
+    return counts;
+  }
+
+  void expect_each_once(const Machine& machine, uint64_t until) const {
+    EXPECT_EQ(times_given(machine, until), (std::map<int, uint64_t>{{1, until - first}}));
+    EXPECT_TRUE(machine.agent->spool_is_empty());
+  }
+
+  const Viewer* keeper = nullptr;
+  uint64_t first = 0;
+  uint64_t end = 0;
+};
+
+TEST_F(NamelessAgent, ItsFramesSurviveItsPowerLoss) {
+  Machine& machine = start_cut_off();
+  machine.computer.lose_power();
+  come_back(machine);
+  expect_each_once(machine, end - kFramesPerSecond * 11 / 10);
+}
+
+TEST_F(NamelessAgent, TheNextAgentsOwnFramesFollowThemAligned) {
+  Machine& machine = start_cut_off();
+  restart(machine);
+  machine.computer.heal();
+  rig.world.run_for(10s);
+  const auto [position, hash] = *machine.taken.rbegin();
+  rig.world.run_for(10s);
+  expect_each_once(machine, end - kFramesPerSecond * 11 / 10);
+  EXPECT_TRUE(recorder->got(position, hash));
+}
+
+TEST_F(NamelessAgent, ThoseThatItNumbersItselfAreNotSavedAgainByTheNext) {
+  Machine& machine = start_cut_off();
+  machine.computer.heal();
+  rig.world.run_for(6s);
+  ASSERT_GT(machine.taken.rbegin()->first.run, first_waiting.run);
+  machine.kill_agent();
+  come_back(machine);
+  expect_each_once(machine, end);
+}
+
+TEST_F(NamelessAgent, AKillAsItGetsTheNameLosesNone) {
+  Machine& machine = start_cut_off();
+  machine.computer.heal();
+  ASSERT_TRUE(rig.world.run_until([&] { return machine.taken.rbegin()->first.run > first_waiting.run; }, 10s));
+  machine.kill_agent();
+  come_back(machine);
+  EXPECT_FALSE(times_given(machine, end - kFramesPerSecond * 11 / 10).contains(0));
+}
+
+TEST_F(NamelessAgent, OneThatIsStoppedLeavesEveryFrameInTheSpool) {
+  Machine& machine = start_cut_off();
+  machine.agent->finish([] {});
+  machine.agent->spool_at_once();
+  ASSERT_TRUE(rig.world.run_until([&] { return machine.agent->unspooled_frames() == 0; }, 200ms));
+  machine.kill_agent();
+  come_back(machine);
+  expect_each_once(machine, end - 1);
+}
+
+TEST_F(NamelessAgent, ItKeepsMoreThanMemoryMay) {
+  Machine& machine = start_cut_off({.most = size_t{5} << 20});
+  machine.computer.heal();
+  rig.world.run_for(30s);
+  expect_each_once(machine, end);
+}
+
+TEST_F(NamelessAgent, TheyDoNotDisplaceASpareThatIsOnAir) {
+  Machine& old = start_cut_off();
+  old.kill_agent();
+  const Machine& spare = rig.on_air(rig.add_machine());
+  come_back(old);
+  EXPECT_THAT(warnings, Contains(HasSubstr("waiting for its name are given up")));
+  EXPECT_TRUE(old.agent->spool_is_empty());
+  EXPECT_EQ(spare.taken.begin()->first.run, spare.taken.rbegin()->first.run);
+}
+
 }  // namespace
 }  // namespace framealign::rig

@@ -52,7 +52,7 @@ void CameraFeed::pump(MachineTime now) {
     // Another agent speaks for this camera, so these frames would contradict its own.
     for (const auto& take : takes_) {
       take->end_run(*log_, stamper_, now);
-      take->discard();
+      take->discard(*log_);
     }
   }
   if (!context_.clock_answered) context_.clock_answered = context_.clock.at(now).has_value();
@@ -65,8 +65,11 @@ void CameraFeed::pump(MachineTime now) {
     takes_.pop_front();
     last_busy_ = now;
   }
-  if (takes_.empty() || !takes_.front()->has_waiting_frames()) return;
-  for (const auto& take : takes_) take->shed_overflow(now);
+  if (std::ranges::none_of(takes_, &EncoderSession::has_waiting_frames)) return;
+  for (const auto& take : takes_) {
+    if (claim_ == ClaimState::pending) take->draft_waiting_frames(*log_);
+    take->shed_overflow(*log_, now);
+  }
   retry_->set(now + kRetryInterval);
 }
 

@@ -131,6 +131,35 @@ CaptureTime EncoderSession::capture_of(const RawFrame& frame) const {
   return {.problem = kDoubted, .hint = stated.moment.time};
 }
 
+EntryHeader EncoderSession::untimed_header(const RawFrame& frame, RunId run, uint64_t bundle_first,
+                                           uint8_t offset) const {
+  return {.run = run,
+          .index = bundle_first + offset,
+          .seq = bundle_first + frame.rank,
+          .hash = frame.hash,
+          .decode_lead_us = static_cast<uint32_t>(std::min(frame.pts - frame.dts, kMaxDecodeLead) / 1us),
+          .rate = camera_.rate,
+          .format = camera_.format,
+          .key = frame.key,
+          .bundle_offset = offset,
+          .bundle_size = frame.bundle_size};
+}
+
+void EncoderSession::draft_waiting_frames(CameraLog& log) {
+  // By the time of day, so that later agents' takes sort after ours.
+  if (take_ == 0)
+    take_ = context_.last_take =
+        std::max(static_cast<RunId>(std::max<int64_t>(to_ns(context_.host.wall_now()), 0)), context_.last_take + 1);
+  while (drafted_ < ready_.size()) {
+    const uint8_t size = ready_[drafted_].bundle_size;
+    for (uint8_t offset = 0; offset < size; ++offset) {
+      const RawFrame& frame = ready_[drafted_++];
+      log.add_draft({untimed_header(frame, take_, drafts_made_, offset), frame.payload}, frame.arrival);
+    }
+    drafts_made_ += size;
+  }
+}
+
 void EncoderSession::write_bundle(CameraLog& log, Stamper& stamper, MachineTime now) {
   const uint8_t size = ready_.front().bundle_size;
   std::array<uint8_t, kMaxBundleFrames> by_rank{};
@@ -141,16 +170,7 @@ void EncoderSession::write_bundle(CameraLog& log, Stamper& stamper, MachineTime 
     const uint8_t offset = by_rank[rank];
     const RawFrame& frame = ready_[offset];
     EntryHeader& header = headers_[offset];
-    header = {.run = run_,
-              .index = written_ + offset,
-              .seq = written_ + rank,
-              .hash = frame.hash,
-              .decode_lead_us = static_cast<uint32_t>(std::min(frame.pts - frame.dts, kMaxDecodeLead) / 1us),
-              .rate = camera_.rate,
-              .format = camera_.format,
-              .key = frame.key,
-              .bundle_offset = offset,
-              .bundle_size = size};
+    header = untimed_header(frame, run_, written_, offset);
     const CaptureTime capture = capture_of(frame);
     stamper.stamp(header, capture, frame.arrival, now);
     header.bundle_time = headers_[by_rank[0]].instant;
@@ -165,7 +185,7 @@ void EncoderSession::write_bundle(CameraLog& log, Stamper& stamper, MachineTime 
     report_.worst_age = std::max<Duration>(report_.worst_age, std::chrono::microseconds(header.age_us));
     if (link_ != nullptr) wire::send(*link_, FrameTaken{camera_.slot, frame.tag, run_, header.seq, header.index});
     log.append({header, frame.payload});
-    pop_ready();
+    if (pop_ready()) log.note_numbered(take_);
   }
   written_ += size;
 }
@@ -184,18 +204,22 @@ void EncoderSession::end_run(CameraLog& log, const Stamper& stamper, MachineTime
 }
 
 // Drops the oldest whole GOPs. They have no numbers yet, so the encoder never hears of them.
-void EncoderSession::shed_overflow(MachineTime now) {
+void EncoderSession::shed_overflow(CameraLog& log, MachineTime now) {
   while (!ready_.empty() && context_.waiting_limit.exceeded_by(context_.waiting_bytes, now - ready_.front().arrival)) {
     do {
-      for (size_t left = ready_.front().bundle_size; left > 0; --left) pop_ready();
+      for (size_t left = ready_.front().bundle_size; left > 0; --left) {
+        if (pop_ready()) log.note_dropped(take_, CameraLog::Cause::no_room);
+      }
     } while (!ready_.empty() && !ready_.front().key);
-    if (ready_.empty()) discard();
+    if (ready_.empty()) discard(log);
     context_.host.count("intake_overflow");
   }
 }
 
-void EncoderSession::discard() {
-  while (!ready_.empty()) pop_ready();
+void EncoderSession::discard(CameraLog& log) {
+  while (!ready_.empty()) {
+    if (pop_ready()) log.note_dropped(take_, CameraLog::Cause::refused);
+  }
   bundler_ = Bundler(period_);
   awaiting_key_ = true;
 }
@@ -204,9 +228,10 @@ void EncoderSession::count_waiting(size_t from) {
   for (size_t i = from; i < ready_.size(); ++i) context_.waiting_bytes += weight_of(ready_[i]);
 }
 
-void EncoderSession::pop_ready() {
+bool EncoderSession::pop_ready() {
   context_.waiting_bytes -= weight_of(ready_.front());
   ready_.pop_front();
+  return std::exchange(drafted_, drafted_ - std::min<size_t>(drafted_, 1)) > 0;
 }
 
 void EncoderSession::note_saved(uint64_t first, uint64_t end) {

@@ -32,8 +32,9 @@ class EncoderSession {
   // Toward the log, while the camera's name is granted.
   void write(CameraLog& log, Stamper& stamper, MachineTime now);
   void end_run(CameraLog& log, const Stamper& stamper, MachineTime now);
-  void shed_overflow(MachineTime now);
-  void discard();  // everything held; the next run starts at a keyframe
+  void draft_waiting_frames(CameraLog& log);  // while it is not
+  void shed_overflow(CameraLog& log, MachineTime now);
+  void discard(CameraLog& log);  // everything held; the next run starts at a keyframe
   void note_saved(uint64_t first, uint64_t end);
 
   // Tells the encoder, if it is news.
@@ -58,7 +59,8 @@ class EncoderSession {
   CaptureTime capture_of(const RawFrame& frame) const;
   void write_bundle(CameraLog& log, Stamper& stamper, MachineTime now);
   void count_waiting(size_t from);
-  void pop_ready();
+  bool pop_ready();  // whether it had a draft
+  EntryHeader untimed_header(const RawFrame& frame, RunId run, uint64_t bundle_first, uint8_t offset) const;
 
   IntakeContext& context_;
   OpenCamera camera_;
@@ -68,6 +70,9 @@ class EncoderSession {
   Bundler bundler_;
   std::deque<RawFrame> ready_;  // whole bundles
   std::vector<EntryHeader> headers_;
+  RunId take_ = 0;      // its drafts' run
+  size_t drafted_ = 0;  // at the front of `ready_`
+  uint64_t drafts_made_ = 0;
 
   bool open_ = true;
   MachineTime opened_;

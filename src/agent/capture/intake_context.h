@@ -19,6 +19,7 @@ struct IntakeContext {
   BacklogLimit waiting_limit;
   MachineTime began = host.now();
   size_t waiting_bytes = 0;
+  RunId last_take = 0;
   bool clock_answered = false;
   bool expect_lock = true;  // the clock has never been certified, and is young enough that it soon may be
   uint32_t era = 1;         // the clock's, when it was last looked at

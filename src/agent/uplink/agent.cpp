@@ -12,6 +12,13 @@ constexpr uint64_t kTicksPerPhaseReport = 2;
 constexpr uint64_t kTicksPerReport = 4;
 constexpr uint64_t kTicksBeforeComplaining = 16;
 
+std::unique_ptr<Spool> open_spool(Host& host, const AgentOptions& options) {
+  if (options.spool == nullptr) return nullptr;
+  uint64_t destination = 0;
+  for (const Address& node : options.nodes) destination += hash_of(wire::encode(node));
+  return std::make_unique<Spool>(host, *options.spool, options.spool_name, destination);
+}
+
 class CaptureAgent final : public Agent {
  public:
   CaptureAgent(Host& host, const AgentOptions& options, std::unique_ptr<ClusterClock> clock)
@@ -19,7 +26,7 @@ class CaptureAgent final : public Agent {
         hello_{.name = options.name, .instance = host.random()},
         clock_(std::move(clock)),
         follower_(host, options.nodes, hello_, [this] { on_view(); }),
-        spool_(options.spool != nullptr ? std::make_unique<Spool>(host, *options.spool, options.spool_name) : nullptr),
+        spool_(open_spool(host, options)),
         uplink_(host, hello_, follower_.view(), *clock_, options.backlog, spool_.get()),
         upkeep_(host, kAgentTick, [this] { maintain(); }) {}
 

@@ -11,7 +11,8 @@ constexpr size_t kBatchBytes = size_t{16} << 20;
 
 }  // namespace
 
-void BacklogKeeper::maintain(bool one_disk_is_all) {
+void BacklogKeeper::maintain(bool one_disk_is_all, bool a_store_answers) {
+  a_store_answers_ = a_store_answers;
   one_disk_is_all_ = one_disk_is_all;
   fill_spool();
   enforce_limit();
@@ -20,22 +21,33 @@ void BacklogKeeper::maintain(bool one_disk_is_all) {
 void BacklogKeeper::fill_spool() {
   if (spool_ == nullptr || !spool_->can_write()) return;
   const MachineTime arrived_by = host_.now() - (at_once_ ? 0s : uplink::kSpoolAfter);
+  const MachineTime drafted_by = a_store_answers_ && !at_once_ ? host_.now() - uplink::kNameComesWithin : arrived_by;
   std::vector<Spool::Item> items;
+  std::vector<Spool::Item> drafts;
   bool more = false;
   for (const auto& [camera, outbox] : outboxes_) {
-    more |= outbox->offer_to_spool(camera, arrived_by, one_disk_is_all_, kBatchBytes / outboxes_.size(), items);
+    const size_t room = kBatchBytes / outboxes_.size();
+    if (spool_->joined()) more |= outbox->offer_to_spool(camera, arrived_by, one_disk_is_all_, room, items);
+    more |= drafts_.at(camera)->offer_to_spool(camera, drafted_by, room, drafts);
   }
+  // A batch has only one kind, so they take turns.
+  more |= !items.empty() && !drafts.empty();
+  drafts_went_last_ = !drafts.empty() && (items.empty() || !drafts_went_last_);
+  if (drafts_went_last_) items = std::move(drafts);
   if (items.empty()) return;
   spool_->write(items, lifetime_.guard([this, items, more](const std::vector<uint64_t>& offsets) {
     for (size_t i = 0; i < offsets.size(); ++i) {
-      const auto found = outboxes_.find(items[i].camera);
-      const Position position = items[i].entry.header.position();
-      if (found == outboxes_.end() || !found->second->note_spooled(position, offsets[i], host_.now())) {
-        spool_->release(offsets[i]);
-      }
+      if (!note_spooled(items[i], offsets[i])) spool_->release(offsets[i]);
     }
     if (more || offsets.size() < items.size()) fill_spool();
   }));
+}
+
+bool BacklogKeeper::note_spooled(const Spool::Item& item, uint64_t offset) {
+  const EntryHeader& header = item.entry.header;
+  if (!outboxes_.contains(item.camera)) return false;
+  if (is_draft(header)) return drafts_.at(item.camera)->note_spooled(header.position(), offset);
+  return outboxes_.at(item.camera)->note_spooled(header.position(), offset, host_.now());
 }
 
 // What is dropped from a full spool makes room there for what is in memory, so the two are then one limit. From one

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "agent/capture/backlog_limit.h"
-#include "agent/uplink/outbox.h"
+#include "agent/uplink/drafts.h"
 
 namespace framealign {
 
@@ -13,26 +13,31 @@ class BacklogKeeper {
  public:
   using Dropped = std::function<void(const Outbox&, const RangeSet&)>;
 
-  // `spool` may be null. `outboxes` is kept current by the caller.
-  BacklogKeeper(Host& host, Spool* spool, BacklogLimit limit, const Outboxes& outboxes, Dropped dropped)
-      : host_(host), spool_(spool), limit_(limit), outboxes_(outboxes), dropped_(std::move(dropped)) {}
+  // `spool` may be null. `outboxes` and `drafts` are kept current by the caller.
+  BacklogKeeper(Host& host, Spool* spool, BacklogLimit limit, const Outboxes& outboxes, const DraftsByCamera& drafts,
+                Dropped dropped)
+      : host_(host), spool_(spool), limit_(limit), outboxes_(outboxes), drafts_(drafts), dropped_(std::move(dropped)) {}
 
   // A cluster of one node acknowledges nothing, and what that node has saved would only fill the spool.
-  void maintain(bool one_disk_is_all);
+  void maintain(bool one_disk_is_all, bool a_store_answers);
   void spool_at_once() { at_once_ = true; }
   // Empty if it would last through a cut of a minute.
   std::string shortfall(double input_rate) const;
 
  private:
   void fill_spool();
+  bool note_spooled(const Spool::Item& item, uint64_t offset);
   void enforce_limit();
 
   Host& host_;
   Spool* spool_;
   BacklogLimit limit_;
   const Outboxes& outboxes_;
+  const DraftsByCamera& drafts_;
   Dropped dropped_;
+  bool drafts_went_last_ = false;
   bool one_disk_is_all_ = false;
+  bool a_store_answers_ = false;
   bool at_once_ = false;
   Lifetime lifetime_;
 };

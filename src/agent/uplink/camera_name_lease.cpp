@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kAskAgain = 250ms;  // and up to as much again, so that two rivals do not tie forever
 constexpr Duration kWaitForOthers = 700ms;
+constexpr Duration kDeadAgentsHold = 2500ms;  // stores notice its silence sooner
 constexpr int kRandomBits = 10;  // so that two agents that cannot hear of each other pick different tenures
 
 }  // namespace
@@ -70,7 +71,10 @@ void CameraNameLease::on_answer(StoreLink& store, const ClaimAnswer& answer) {
     if (!first_grant_) first_grant_ = now;
     return;
   }
-  if (answer.verdict != ClaimVerdict::too_soon) refuse(answer.reason);
+  // A refusal costs the frames that wait, and this rival is most likely our own predecessor, dead without a word.
+  if (answer.namesake.value != 0 && !namesake_since_) namesake_since_ = now;
+  const bool may_be_dead = answer.namesake.value != 0 && now - namesake_since_.value_or(now) < kDeadAgentsHold;
+  if (answer.verdict != ClaimVerdict::too_soon && !may_be_dead) refuse(answer.reason);
   if (!ask_again_at_) ask_again_at_ = now + kAskAgain + Duration(host_.random() % kAskAgain.count());
 }
 
@@ -111,7 +115,8 @@ bool CameraNameLease::update(MachineTime now, std::optional<ClusterTime> cluster
   } else if (ask_again_at_ && now >= *ask_again_at_) {
     ask_again_at_.reset();
     // Two rivals may each hold some stores, so a refused one lets go before it asks again.
-    if (state_ == ClaimState::refused) release();
+    const auto refuses = [](const Standing& standing) { return standing.verdict > ClaimVerdict::too_soon; };
+    if (run_ == 0 && std::ranges::any_of(standings_, refuses)) release();
     claim_everywhere();
   }
   return std::exchange(changed_, false);

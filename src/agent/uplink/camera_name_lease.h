@@ -64,6 +64,7 @@ class CameraNameLease {
   bool ever_granted_ = false;
   std::optional<MachineTime> first_grant_;
   std::optional<MachineTime> ask_again_at_;
+  std::optional<MachineTime> namesake_since_;
 };
 
 }  // namespace framealign

@@ -74,6 +74,7 @@ class Outbox {
   size_t unsaved_bytes() const { return unsaved_bytes_; }
   const RangeSet& unsaved() const { return unsaved_; }
   uint64_t unspooled_entries() const { return unspooled_.size(); }
+  bool is_only_in_memory(Position position) const { return unspooled_.contains(Range::of(position)); }
   Position end() const { return end_; }
   std::optional<MachineTime> oldest_frame(bool unspooled);
 

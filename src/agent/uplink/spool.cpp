@@ -14,10 +14,11 @@ static_assert(kMaxFrameBytes + 2 * Disk::kBlockBytes < kSpoolSegmentBytes);
 
 }  // namespace
 
-Spool::Spool(Host& host, Disk& disk, std::string name)
+Spool::Spool(Host& host, Disk& disk, std::string name, uint64_t destination)
     : host_(host),
       disk_(disk),
       name_(std::move(name)),
+      destination_(destination),
       scan_(disk, [this](SpoolScan::Findings findings) { on_scanned(std::move(findings)); }) {}
 
 void Spool::on_scanned(SpoolScan::Findings findings) {
@@ -48,8 +49,9 @@ std::vector<SpoolScan::Found> Spool::join(uint64_t cluster) {
   invariant(scanned_ && !cluster_);
   cluster_ = cluster;
   foreign_entries_ = std::erase_if(left_behind_, [&](const SpoolScan::Found& found) {
-    if (found.cluster != cluster) segments_[found.offset / kSpoolSegmentBytes].foreign = true;
-    return found.cluster != cluster;
+    const bool foreign = found.cluster != cluster && found.cluster != destination_;
+    if (foreign) segments_[found.offset / kSpoolSegmentBytes].foreign = true;
+    return foreign;
   });
   if (!left_behind_.empty()) {
     host_.count("spool_recovered");
@@ -58,9 +60,8 @@ std::vector<SpoolScan::Found> Spool::join(uint64_t cluster) {
   return std::exchange(left_behind_, {});
 }
 
-size_t Spool::count_that_fit(const std::vector<Item>& items) const {
-  if (!current_) return 0;
-  uint64_t end = segments_[*current_].used + wire::encoded_size(SpoolIndex{});
+size_t Spool::count_that_fit(const std::vector<Item>& items, size_t segment) const {
+  uint64_t end = segments_[segment].used + wire::encoded_size(SpoolIndex{});
   size_t count = 0;
   for (const Item& item : items) {
     end += wire::encoded_size(SpoolRecord{item.camera}) + item.entry.payload.size();
@@ -70,7 +71,7 @@ size_t Spool::count_that_fit(const std::vector<Item>& items) const {
   return count;
 }
 
-bool Spool::open_segment() {
+bool Spool::open_segment(std::optional<size_t>& current) {
   const size_t whole = disk_.size() / kSpoolSegmentBytes;
   segments_.resize(std::max(segments_.size(), whole));
   std::vector<size_t> free;
@@ -81,7 +82,8 @@ bool Spool::open_segment() {
   const bool can_grow = disk_.size_limit() / kSpoolSegmentBytes > whole;
   full_ = free.size() < 2 && !can_grow;
   if (!free.empty()) {
-    current_ = free.front();
+    stop_filling(free.front());
+    current = free.front();
     segments_[free.front()] = {.lap = host_.random()};
   } else if (!can_grow) {
     host_.count("spool_full");
@@ -93,17 +95,18 @@ bool Spool::open_segment() {
 
 void Spool::write(const std::vector<Item>& items, const Written& done) {
   invariant(can_write() && !items.empty());
-  if (count_that_fit(items) == 0 && !open_segment()) return;
-  const size_t number = current_.value_or(0);
+  std::optional<size_t>& current = is_draft(items.front().entry.header) ? for_drafts_ : for_entries_;
+  if ((!current || count_that_fit(items, *current) == 0) && !open_segment(current)) return;
+  const size_t number = current.value_or(0);
   const Segment& segment = segments_[number];
-  SpoolIndex index{{.lap = segment.lap, .cluster = cluster_.value_or(0)}};
+  SpoolIndex index{{.lap = segment.lap, .cluster = cluster_.value_or(destination_)}};
   std::vector<Bytes> pieces(1);
-  for (const Item& item : std::span(items).first(count_that_fit(items))) {
+  for (const Item& item : std::span(items).first(count_that_fit(items, number))) {
     index.records.push_back({item.camera, item.entry.header, static_cast<uint32_t>(item.entry.payload.size())});
     if (!item.entry.payload.empty()) pieces.push_back(item.entry.payload);
   }
   pieces.front() = Bytes::adopt(index.seal());
-  writing_ = true;
+  writing_to_ = number;
   host_.count("spool_written");
   disk_.write(number * kSpoolSegmentBytes + segment.used, std::move(pieces),
               lifetime_.guard([this, number, index = std::move(index), done](const Result<>& result) {
@@ -112,7 +115,7 @@ void Spool::write(const std::vector<Item>& items, const Written& done) {
 }
 
 void Spool::on_written(size_t segment, const SpoolIndex& index, const Result<>& result, const Written& done) {
-  writing_ = false;
+  writing_to_.reset();
   write_problem_ = result ? "" : result.error();
   std::vector<uint64_t> offsets;
   if (result) {
@@ -142,10 +145,16 @@ void Spool::release(uint64_t offset) {
 
 // Should the mark not reach the disk, the next agent only sends again what the stores already have.
 void Spool::free_if_finished(size_t segment) {
-  if (segments_[segment].entries > 0 || (writing_ && current_ == segment)) return;
+  if (segments_[segment].entries > 0 || writing_to_ == segment) return;
   segments_[segment] = {};
-  if (current_ == segment) current_.reset();
+  stop_filling(segment);
   disk_.write(segment * kSpoolSegmentBytes, {Bytes::adopt(SpoolIndex{}.seal())}, [](const Result<>& /*result*/) {});
+}
+
+void Spool::stop_filling(size_t segment) {
+  for (std::optional<size_t>* current : {&for_entries_, &for_drafts_}) {
+    if (*current == segment) current->reset();
+  }
 }
 
 void Spool::note_damaged(uint64_t frames) {
@@ -156,7 +165,7 @@ void Spool::note_damaged(uint64_t frames) {
 }
 
 bool Spool::empty() const {
-  return scanned_ && unusable_.empty() && !writing_ &&
+  return scanned_ && unusable_.empty() && !writing_to_ &&
          std::ranges::all_of(segments_, [](const Segment& segment) { return segment.entries == 0; });
 }
 

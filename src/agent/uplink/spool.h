@@ -19,16 +19,18 @@ class Spool {
   // Gets the payload's offset for each of the first items. There are none if the write failed.
   using Written = std::function<void(const std::vector<uint64_t>&)>;
 
-  // `name`: the file's, for messages.
-  Spool(Host& host, Disk& disk, std::string name);
+  // `name`: the file's, for messages. `destination` stands for the cluster until a node has said which that is.
+  Spool(Host& host, Disk& disk, std::string name, uint64_t destination);
 
   bool scanned() const { return scanned_; }
   const std::vector<SpoolScan::Found>& left_behind() const { return left_behind_; }  // until join()
   // Call it once, after the scan. Returns what earlier agents left for this cluster. Other clusters' entries stay.
   std::vector<SpoolScan::Found> join(uint64_t cluster);
 
-  bool can_write() const { return cluster_ && !writing_ && unusable_.empty() && host_.now() >= retry_at_; }
-  // Writes as many as fit in one batch. If there is no room just now, `done` is not called.
+  bool can_write() const { return scanned_ && !writing_to_ && unusable_.empty() && host_.now() >= retry_at_; }
+  bool joined() const { return cluster_.has_value(); }
+  // Drafts or, once joined, entries. Writes as many as fit in one batch. If there is no room just now, `done` is not
+  // called.
   void write(const std::vector<Item>& items, const Written& done);
   void read(std::vector<Disk::Extent> payloads, std::function<void(std::vector<Bytes>)> done);
   void release(uint64_t offset);  // that entry is no longer needed
@@ -49,20 +51,24 @@ class Spool {
   };
 
   void on_scanned(SpoolScan::Findings findings);
-  size_t count_that_fit(const std::vector<Item>& items) const;
-  bool open_segment();
+  size_t count_that_fit(const std::vector<Item>& items, size_t segment) const;
+  bool open_segment(std::optional<size_t>& current);
   void on_written(size_t segment, const SpoolIndex& index, const Result<>& result, const Written& done);
   void free_if_finished(size_t segment);
+  void stop_filling(size_t segment);
 
   Host& host_;
   Disk& disk_;
   std::string name_;
   std::vector<Segment> segments_;
-  std::optional<size_t> current_;
+  uint64_t destination_;
+  // Drafts have segments of their own, which are freed soon. One that was read again would be saved twice.
+  std::optional<size_t> for_entries_;
+  std::optional<size_t> for_drafts_;
+  std::optional<size_t> writing_to_;
   std::vector<SpoolScan::Found> left_behind_;
   std::optional<uint64_t> cluster_;
   bool scanned_ = false;
-  bool writing_ = false;
   bool full_ = false;  // it had no segment to spare when it last looked
   MachineTime retry_at_;
   uint64_t foreign_entries_ = 0;

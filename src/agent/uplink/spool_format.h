@@ -32,6 +32,11 @@ struct SpoolRecord {
   FRAMEALIGN_FIELDS(camera, header, payload_bytes)
 };
 
+// A frame that had no number yet. Its `capture` is the machine's time of day when it arrived.
+inline bool is_draft(const EntryHeader& header) {
+  return header.kind == EntryKind::unsynced && header.instant == ClusterTime{};
+}
+
 struct SpoolIndex {
   SpoolHead head;
   std::vector<SpoolRecord> records;

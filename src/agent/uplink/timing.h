@@ -19,6 +19,8 @@ static_assert(kBacklogQueue > 4 * kRoomPoll, "or polling would hold the backlog 
 
 // Longer than a node's failure or an ordinary outage delays an acknowledgement, so that neither costs a write.
 inline constexpr Duration kSpoolAfter = 1s;
+// Stores that have just started listen for 2 s before they grant a name, and that should cost no write either.
+inline constexpr Duration kNameComesWithin = 3s;
 // A copy that one store was to pass to another is sent directly if it has not been confirmed by then.
 inline constexpr Duration kRelayTimeout = 2s;
 inline constexpr Duration kTellOutstanding = 1s;
@@ -44,5 +46,12 @@ static_assert(kLull + kFullAfter + kTick < kLullPeriod, "or a lull would hide th
 inline constexpr Duration kSlowEncoderGrace = 1s;
 // A backlog that recorders are about to pass goes on from this far ahead of them.
 inline constexpr Duration kHeadStart = 3s;
+
+// A frame whose take is gone is dated this long before it arrived, give or take the slack. A guess that was too late
+// would shut out the well-timed frames after it, which an encoder may have held for 2 s.
+inline constexpr Duration kOrphanCaution = 3500ms;
+inline constexpr Duration kOrphanSlack = 250ms;
+// Such frames are given up once another agent has had the camera's name for this long. A dead one's hold ends sooner.
+inline constexpr Duration kRefusalIsFinal = 5s;
 
 }  // namespace framealign::uplink

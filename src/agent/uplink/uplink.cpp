@@ -22,10 +22,22 @@ class Uplink::Log : public CameraLog {
   Log(Uplink& uplink, CameraUplink& camera) : uplink_(uplink), camera_(camera) {}
   Log(const Log&) = delete;
   Log& operator=(const Log&) = delete;
-  ~Log() override { camera_.observer = nullptr; }
+  ~Log() override {
+    camera_.observer = nullptr;
+    camera_.drafts.orphan_all();
+  }
 
-  RunId begin_run() override { return camera_.lease.begin_run(); }
+  RunId begin_run() override {
+    camera_.run_is_open = true;
+    return camera_.lease.begin_run();
+  }
   void append(Entry entry) override { uplink_.append(camera_, std::move(entry)); }
+  void add_draft(Entry draft, MachineTime arrived) override { camera_.drafts.add(std::move(draft), arrived); }
+  void note_numbered(RunId take) override {
+    const Position end = camera_.outbox.end();
+    camera_.drafts.note_numbered(take, {end.run, end.index - 1});
+  }
+  void note_dropped(RunId take, Cause cause) override { camera_.drafts.note_dropped(take, cause); }
 
  private:
   Uplink& uplink_;
@@ -42,7 +54,7 @@ Uplink::Uplink(Host& host, Hello hello, const View& view, const ClusterClock& cl
       stores_([this, observer = static_cast<StoreLink::Observer*>(this)](const Address& address) {
         return std::make_unique<StoreLink>(host_, address, hello_, *observer);
       }),
-      keeper_(host, spool, backlog, outboxes_, std::bind_front(&Uplink::on_dropped, this)),
+      keeper_(host, spool, backlog, outboxes_, drafts_, std::bind_front(&Uplink::on_dropped, this)),
       last_saved_(host.now()),
       timer_(host.make_timer([this] { tick(); })) {
   hello_.purpose = Purpose::publish;
@@ -54,8 +66,13 @@ Uplink::CameraUplink& Uplink::camera_named(const std::string& name) {
   const uint32_t slot = ++last_slot_;
   const auto on_loaded = [this] { sender_.send_all(); };
   CameraUplink& camera =
-      cameras_.emplace(slot, CameraUplink{name, nullptr, {host_, slot, name}, {slot, spool_, on_loaded}}).first->second;
+      cameras_
+          .emplace(
+              slot,
+              CameraUplink{name, nullptr, {host_, slot, name}, {slot, spool_, on_loaded}, {host_, spool_}, host_.now()})
+          .first->second;
   outboxes_[name] = &camera.outbox;
+  drafts_[name] = &camera.drafts;
   sender_.on_cameras();
   route(slot, camera, host_.now());
   return camera;
@@ -75,6 +92,10 @@ void Uplink::take_over_spool() {
   for (SpoolScan::Found& found : spool_->join(up->second->cluster())) by_camera[found.record.camera].push_back(found);
   for (auto& [name, entries] : by_camera) {
     CameraUplink& camera = camera_named(name);
+    const auto drafts =
+        std::ranges::partition(entries, [](const auto& found) { return !is_draft(found.record.header); });
+    camera.drafts.recover({drafts.begin(), drafts.end()}, began_);
+    entries.erase(drafts.begin(), drafts.end());
     // Any that would not come before our own entries stay in the spool, for the next agent.
     const RunId own = camera.lease.run() != 0 ? camera.lease.run() : camera.outbox.end().run;
     std::erase_if(entries, [&](const SpoolScan::Found& found) { return own != 0 && found.record.header.run >= own; });
@@ -82,6 +103,7 @@ void Uplink::take_over_spool() {
     for (const SpoolScan::Found& found : entries) last_run = std::max(last_run, found.record.header.run);
     camera.lease.inherit(last_run);
     camera.outbox.recover(std::move(entries));
+    if (camera.drafts.has_orphans()) camera.lease.ask_for_name();
   }
   last_saved_ = host_.now();
 }
@@ -102,6 +124,7 @@ Result<std::unique_ptr<CameraLog>> Uplink::open(const std::string& name, CameraL
 void Uplink::append(CameraUplink& camera, Entry entry) {
   const MachineTime now = host_.now();
   if (camera.outbox.unsaved().empty()) last_saved_ = now;
+  camera.run_is_open = entry.header.kind != EntryKind::end;
   camera.outbox.append(std::move(entry), now);
   sender_.on_append(camera.outbox);
 }
@@ -215,8 +238,26 @@ void Uplink::tick() {
   if (assess_stores(now)) route_all();
   take_over_spool();
   maintain_cameras(now);
-  keeper_.maintain(view_.members.size() < kCopies);
+  keeper_.maintain(view_.members.size() < kCopies,
+                   std::ranges::any_of(stores_, [](const auto& item) { return item.second->answers(); }));
   sender_.review(std::max(lag_of_best_stores(now) - distance(now), 0ns));
+}
+
+// Orphans' runs must not begin while another is open, so they usually come before the observer hears of the grant.
+void Uplink::maintain_drafts(CameraUplink& camera, const std::optional<ClockReading>& reading, MachineTime now) {
+  camera.drafts.maintain(camera.outbox);
+  const ClaimState state = camera.lease.state();
+  if (state != ClaimState::refused) camera.last_unrefused = now;
+  if (!camera.drafts.has_orphans()) return;
+  if (state == ClaimState::granted && reading && !camera.run_is_open) {
+    host_.count("spool_orphans_saved");
+    camera.drafts.save_orphans(camera.outbox, *reading, [&] { return camera.lease.begin_run(); });
+    last_saved_ = now;
+  } else if (now - camera.last_unrefused > uplink::kRefusalIsFinal) {
+    host_.log(Severity::warning, fmt::format("camera {}: frames that were waiting for its name are given up: {}",
+                                             camera.name, camera.lease.reason()));
+    camera.drafts.discard_orphans();
+  }
 }
 
 void Uplink::maintain_cameras(MachineTime now) {
@@ -226,11 +267,12 @@ void Uplink::maintain_cameras(MachineTime now) {
   for (auto next = cameras_.begin(); next != cameras_.end();) {
     CameraUplink& camera = next->second;
     camera.must_tell_state |= camera.lease.update(now, reading ? std::optional(reading->estimate) : std::nullopt);
+    maintain_drafts(camera, reading, now);
     if (std::exchange(camera.must_tell_state, false) && camera.observer != nullptr) {
       camera.observer->on_claim(camera.lease.state(), camera.lease.reason());
     }
     camera.outbox.maintain(now, at_risk);
-    const bool finished = camera.observer == nullptr && camera.outbox.empty();
+    const bool finished = camera.observer == nullptr && camera.outbox.empty() && camera.drafts.empty();
     tell_outstanding(camera, now, finished);
     if (!finished) {
       ++next;
@@ -238,6 +280,7 @@ void Uplink::maintain_cameras(MachineTime now) {
     }
     camera.lease.release();
     outboxes_.erase(camera.name);
+    drafts_.erase(camera.name);
     sender_.on_cameras();
     next = cameras_.erase(next);
   }
@@ -281,7 +324,7 @@ std::string Uplink::warning() const {
 
 uint64_t Uplink::unspooled_frames() const {
   uint64_t frames = 0;
-  for (const auto& [name, outbox] : outboxes_) frames += outbox->unspooled_entries();
+  for (const auto& [slot, camera] : cameras_) frames += camera.outbox.unspooled_entries() + camera.drafts.unspooled();
   return frames;
 }
 
@@ -315,7 +358,9 @@ UplinkReport Uplink::report() const {
     report.unsaved_frames += camera.outbox.unsaved().size();
   }
   if (spool_ != nullptr) report.unsaved_frames += spool_->left_behind().size();
-  if (report.unsaved_frames == 0 || now - last_saved_ < kUnsavedAlarm) return report;
+  const bool alarm = report.unsaved_frames > 0 && now - last_saved_ >= kUnsavedAlarm;
+  for (const auto& [slot, camera] : cameras_) report.unsaved_frames += camera.drafts.size();
+  if (!alarm) return report;
   report.problem = "frames are not being saved: that takes two nodes with working disks";
   for (const auto& [name, store] : stores_) {
     const std::string& cause = store->up() ? store->store_problem() : store->problem();

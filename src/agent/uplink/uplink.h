@@ -37,10 +37,13 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
     CameraLog::Observer* observer = nullptr;  // null once the log is closed
     CameraNameLease lease;
     Outbox outbox;
+    Drafts drafts;
+    MachineTime last_unrefused;
     RangeSet dropped;
     Outstanding told;
     MachineTime told_at;
     bool must_tell_state = false;
+    bool run_is_open = false;
   };
   class Log;
 
@@ -54,6 +57,7 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   template <class T>
   void tell_stores(const CameraUplink& camera, const T& message);
   void on_dropped(const Outbox& outbox, const RangeSet& dropped);
+  void maintain_drafts(CameraUplink& camera, const std::optional<ClockReading>& reading, MachineTime now);
   void maintain_cameras(MachineTime now);
   void append(CameraUplink& camera, Entry entry);
   Duration distance(MachineTime now);
@@ -72,10 +76,12 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   MemberLinks<StoreLink> stores_;
   std::map<uint32_t, CameraUplink> cameras_;  // by slot
   Outboxes outboxes_;
+  DraftsByCamera drafts_;
   Sender sender_{host_, stores_, outboxes_};
   BacklogKeeper keeper_;
   uint32_t last_slot_ = 0;
   uint64_t dropped_frames_ = 0;
+  MachineTime began_ = host_.now();
   MachineTime last_saved_;
   MachineTime assessed_at_ = host_.now();
   Duration own_queue_{};  // the quickest store's recent lag

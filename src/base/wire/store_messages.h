@@ -54,7 +54,8 @@ struct ClaimAnswer {
   ClaimVerdict verdict = ClaimVerdict::granted;
   RunId newest_run = 0;
   std::string reason;
-  FRAMEALIGN_FIELDS(slot, run, verdict, newest_run, reason)
+  wire::Appended namesake;  // 1 if an agent of the asker's own name has taken it
+  FRAMEALIGN_FIELDS(slot, run, verdict, newest_run, reason, namesake)
 };
 
 // Gives up the name and frees the slot.

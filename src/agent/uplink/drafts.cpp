@@ -1,0 +1,162 @@
+#include "agent/uplink/drafts.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "agent/uplink/timing.h"
+
+namespace framealign {
+
+// Only the time of day means anything to the next agent, which may run after a reboot.
+void Drafts::add(Entry draft, MachineTime arrived) {
+  draft.header.kind = EntryKind::unsynced;
+  draft.header.capture = ClusterTime(std::max(host_.wall_now().time_since_epoch() - (host_.now() - arrived), 0ns));
+  invariant(is_draft(draft.header));
+  const auto payload_bytes = static_cast<uint32_t>(draft.payload.size());
+  waiting_.push_back({std::move(draft), arrived, payload_bytes});
+}
+
+void Drafts::recover(std::vector<SpoolScan::Found> left_behind, MachineTime agent_began) {
+  if (left_behind.empty()) return;
+  std::ranges::sort(left_behind, {}, [](const SpoolScan::Found& found) { return found.record.header.position(); });
+  // If the time of day has been set back, they still came before we did.
+  const ClusterTime today(host_.wall_now().time_since_epoch());
+  const ClusterTime last = left_behind.back().record.header.capture;
+  const MachineTime last_arrived = std::min(host_.now() - (today - last), agent_began);
+  for (const auto& [record, offset, cluster] : left_behind | std::views::reverse) {
+    const Duration before_last = std::max(last - record.header.capture, 0ns);
+    orphans_.push_front({{record.header}, last_arrived - before_last, record.payload_bytes, offset});
+  }
+}
+
+std::optional<Drafts::Draft> Drafts::take_oldest(RunId take) {
+  const auto found = std::ranges::find(waiting_, take, [](const Draft& draft) { return draft.entry.header.run; });
+  if (found == waiting_.end()) return std::nullopt;
+  Draft draft = std::move(*found);
+  waiting_.erase(found);
+  return draft;
+}
+
+void Drafts::note_numbered(RunId take, Position entry) {
+  const std::optional<Draft> draft = take_oldest(take);
+  if (draft && draft->spooled_at) numbered_.push_back({entry, *draft->spooled_at});
+}
+
+void Drafts::note_dropped(RunId take, CameraLog::Cause cause) {
+  std::optional<Draft> draft = take_oldest(take);
+  if (!draft || !draft->spooled_at) return;
+  if (cause == CameraLog::Cause::refused) return release(*draft);
+  draft->entry.payload = {};
+  orphans_.push_back(std::move(*draft));
+}
+
+void Drafts::orphan_all() { std::ranges::move(std::exchange(waiting_, {}), std::back_inserter(orphans_)); }
+
+void Drafts::discard_orphans() {
+  for (const Draft& draft : std::exchange(orphans_, {})) release(draft);
+}
+
+void Drafts::release(const Draft& draft) {
+  if (draft.spooled_at) spool_->release(*draft.spooled_at);
+}
+
+void Drafts::maintain(const Outbox& outbox) {
+  for (; !numbered_.empty() && !outbox.is_only_in_memory(numbered_.front().entry); numbered_.pop_front())
+    spool_->release(numbered_.front().spooled_at);
+}
+
+size_t Drafts::whole_bundle_at(size_t place) const {
+  const EntryHeader& first = orphans_[place].entry.header;
+  const size_t end = place + first.bundle_size;
+  const bool whole = first.bundle_offset == 0 && end <= orphans_.size() &&
+                     orphans_[end - 1].entry.header.position() == Position{first.run, first.bundle_end() - 1};
+  return whole ? first.bundle_size : 0;
+}
+
+void Drafts::save_orphans(Outbox& outbox, const ClockReading& now, const std::function<RunId()>& begin_run) {
+  const MachineTime machine = host_.now();
+  ClusterTime instant(1ns);
+  for (size_t place = 0; place < orphans_.size();) {
+    const EntryHeader first = orphans_[place].entry.header;
+    if (!first.key || whole_bundle_at(place) == 0) {
+      release(orphans_[place++]);
+      continue;
+    }
+    const RunId run = begin_run();
+    uint64_t written = 0;
+    while (place < orphans_.size() && whole_bundle_at(place) > 0 &&
+           orphans_[place].entry.header.position() == Position{first.run, first.index + written}) {
+      // Frames come in bursts, so the rate spaces them for as long as that agrees with their arrival.
+      const ClusterTime guess = now.estimate - (machine - orphans_[place].arrived) - uplink::kOrphanCaution;
+      const Duration period = first.rate.period();
+      const ClusterTime start =
+          std::max(instant, std::clamp(instant + period, guess - uplink::kOrphanSlack, guess + uplink::kOrphanSlack));
+      for (size_t left = whole_bundle_at(place); left > 0; --left, ++written) {
+        Draft& draft = orphans_[place++];
+        EntryHeader header = draft.entry.header;
+        const auto rank = static_cast<int64_t>(header.seq - header.bundle_first());
+        header.run = run;
+        header.index -= first.index;
+        header.seq -= first.index;
+        header.bundle_time = start;
+        header.instant = header.tick = header.capture = start + rank * period;
+        header.era = now.era;
+        header.bound_us = header.age_us = UINT32_MAX;
+        instant = std::max(instant, header.instant);
+        if (draft.spooled_at) {
+          outbox.recover({{{{}, header, draft.payload_bytes}, *draft.spooled_at}});
+        } else {
+          outbox.append({header, std::move(draft.entry.payload)}, machine);
+        }
+      }
+    }
+    outbox.append({{.run = run,
+                    .index = written,
+                    .seq = written,
+                    .bundle_time = instant,
+                    .instant = instant,
+                    .tick = instant,
+                    .capture = instant,
+                    .hash = hash_of({}),
+                    .era = now.era,
+                    .age_us = UINT32_MAX,
+                    .rate = first.rate,
+                    .format = first.format,
+                    .kind = EntryKind::end}},
+                  machine);
+  }
+  orphans_.clear();
+}
+
+bool Drafts::offer_to_spool(const std::string& camera, MachineTime arrived_by, size_t room,
+                            std::vector<Spool::Item>& items) {
+  for (const std::deque<Draft>* drafts : {&orphans_, &waiting_}) {
+    auto draft = drafts->end();
+    while (draft != drafts->begin() && !std::prev(draft)->spooled_at) --draft;
+    for (; draft != drafts->end() && draft->arrived <= arrived_by; ++draft) {
+      if (room == 0) return true;
+      items.push_back({camera, draft->entry});
+      room -= std::min(room, sizeof(Draft) + draft->payload_bytes);
+    }
+  }
+  return false;
+}
+
+bool Drafts::note_spooled(Position position, uint64_t offset) {
+  for (std::deque<Draft>* drafts : {&waiting_, &orphans_}) {
+    for (Draft& draft : *drafts | std::views::reverse) {
+      if (draft.entry.header.position() != position) continue;
+      draft.spooled_at = offset;
+      if (drafts == &orphans_) draft.entry.payload = {};
+      return true;
+    }
+  }
+  return false;
+}
+
+uint64_t Drafts::unspooled() const {
+  const auto in_memory = [](const Draft& draft) { return !draft.spooled_at; };
+  return static_cast<uint64_t>(std::ranges::count_if(orphans_, in_memory) + std::ranges::count_if(waiting_, in_memory));
+}
+
+}  // namespace framealign

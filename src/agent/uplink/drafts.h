@@ -1,0 +1,67 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <optional>
+
+#include "agent/capture/camera_log.h"
+#include "agent/uplink/outbox.h"
+#include "time/clock/cluster_clock.h"
+
+namespace framealign {
+
+// One camera's frames that wait for its name, and so have neither numbers nor cluster times. They go to the spool like
+// any others. One that outlives its take is an orphan: nobody can vouch for its time, so it is saved as unsynced.
+class Drafts {
+ public:
+  // `spool` may be null.
+  Drafts(Host& host, Spool* spool) : host_(host), spool_(spool) {}
+
+  void add(Entry draft, MachineTime arrived);
+  void recover(std::vector<SpoolScan::Found> left_behind, MachineTime agent_began);
+  // Each is about the oldest draft of that take. One that has its number stays until its entry is on some disk.
+  void note_numbered(RunId take, Position entry);
+  void note_dropped(RunId take, CameraLog::Cause cause);
+  void orphan_all();
+  void discard_orphans();
+  void maintain(const Outbox& outbox);
+
+  // Gives each stretch of orphans a run of its own.
+  void save_orphans(Outbox& outbox, const ClockReading& now, const std::function<RunId()>& begin_run);
+
+  // As in Outbox.
+  bool offer_to_spool(const std::string& camera, MachineTime arrived_by, size_t room, std::vector<Spool::Item>& items);
+  bool note_spooled(Position position, uint64_t offset);
+
+  bool has_orphans() const { return !orphans_.empty(); }
+  bool empty() const { return size() == 0 && numbered_.empty(); }
+  uint64_t size() const { return orphans_.size() + waiting_.size(); }
+  uint64_t unspooled() const;
+
+ private:
+  struct Draft {
+    Entry entry;  // an orphan in the spool is without its payload
+    MachineTime arrived;
+    uint32_t payload_bytes = 0;
+    std::optional<uint64_t> spooled_at;
+  };
+  struct Numbered {
+    Position entry;
+    uint64_t spooled_at = 0;
+  };
+
+  std::optional<Draft> take_oldest(RunId take);
+  size_t whole_bundle_at(size_t place) const;  // its size, or 0
+  void release(const Draft& draft);
+
+  Host& host_;
+  Spool* spool_;
+  std::deque<Draft> orphans_;  // these two: oldest first
+  std::deque<Draft> waiting_;
+  std::deque<Numbered> numbered_;
+};
+
+using DraftsByCamera = std::map<std::string, Drafts*>;
+
+}  // namespace framealign
