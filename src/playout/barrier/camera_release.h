@@ -143,6 +143,7 @@ class CameraRelease {
 
   void account_through(ClusterTime time, Group& group);
   void carry_out(Walk& walk, const InHand& item, Verdict verdict, Group& group);
+  uint64_t first_owed(const Progress& progress, const Hole& hole, const Window& window);
   void name_hole(const Progress& progress, const Hole& hole, Group& group);
   void name_late_part(const Hole& hole, uint64_t first, uint64_t end, Group& group) const;
   void name_rest_of_run(const Progress& progress, GapReason reason, Group& group) const;

@@ -202,6 +202,21 @@ void CameraRelease::carry_out(Walk& walk, const InHand& item, Verdict verdict, G
   }
 }
 
+// We have not seen these frames' instants, so the camera's rate tells which of them the subscription covers.
+uint64_t CameraRelease::first_owed(const Progress& progress, const Hole& hole, const Window& window) {
+  uint64_t first = hole.resume.run == progress.run ? progress.seq : 0;
+  const uint64_t end = hole.resume.index;
+  // Instants that are not vouched for may put a frame between two subscriptions when it was inside one.
+  const bool follows_on = last_era_ && !hole.vouched_for;
+  if (progress.last_time >= window.from || may_be_subscribed_in(hole.era) || follows_on) return first;
+  first = std::max(first, end - std::min(end, most_frames_in(hole.reach - window.from, hole.rate)));
+  // That errs early, and no store speaks of frames from before a subscription.
+  const auto told = in_time_.first_from({hole.resume.run, first});
+  if (told && first < end && told->start() <= Position{hole.resume.run, std::min(first + kMostOverestimated, end - 1)})
+    in_time_.add({told->run, first, told->first});
+  return first;
+}
+
 void CameraRelease::name_hole(const Progress& progress, const Hole& hole, Group& group) {
   const Window* window = first_window_in(progress.last_time, hole.reach);
   if (window == nullptr) return name_hole_of_earlier_era(progress, hole, group);
@@ -215,17 +230,8 @@ void CameraRelease::name_hole(const Progress& progress, const Hole& hole, Group&
     name_runs_before(hole.resume.run, progress.run, reason_for_unseen(reason, progress.last_time, hole.reach), group);
   }
 
-  // We have not seen these frames' instants, so the camera's rate tells which of them the subscription covers.
-  uint64_t first = same_run ? progress.seq : 0;
+  const uint64_t first = first_owed(progress, hole, *window);
   uint64_t end = hole.resume.index;
-  if (progress.last_time < window->from && !may_be_subscribed_in(hole.era)) {
-    first = std::max(first, end - std::min(end, most_frames_in(hole.reach - window->from, hole.rate)));
-    // That errs early, and no store speaks of frames from before a subscription.
-    const auto told = in_time_.first_from({hole.resume.run, first});
-    if (told && first < end &&
-        told->start() <= Position{hole.resume.run, std::min(first + kMostOverestimated, end - 1)})
-      in_time_.add({told->run, first, told->first});
-  }
   if (const ClusterTime to = state_.windows.back().to; same_run && to < hole.reach) {
     // After passing a hole to reach this bundle, `last_time` is its first frame's own.
     const uint64_t at_last_time = hole.first_in_hand == progress.seq ? 1 : 0;
@@ -238,6 +244,9 @@ void CameraRelease::name_hole(const Progress& progress, const Hole& hole, Group&
   if (guessed || (hole.era < rules_.era && !rules_.change.leaves_to(hole.era, hole.due))) {
     return name_unseen(group, hole.resume.run, first, end - 1, GapReason::unsynced);
   }
+  // So is one that its machine stamped in the old era after the jump.
+  if (hole.era < rules_.era && !hole.vouched_for)
+    return name_unseen(group, hole.resume.run, first, end - 1, GapReason::unsynced);
   name_late_part(hole, first, end, group);
   const bool ends_late = !group.gaps.empty() && group.gaps.back().reason != GapReason::slow_output;
   if (ends_late) latest_missed_ = hole.due - hole.rate.period();
@@ -246,7 +255,11 @@ void CameraRelease::name_hole(const Progress& progress, const Hole& hole, Group&
 // An earlier era's instants do not tell which frames the subscription covers, only that it has lasted so long.
 void CameraRelease::name_hole_of_earlier_era(const Progress& progress, const Hole& hole, Group& group) {
   const bool follows_such_a_frame = last_era_ && may_be_subscribed_in(*last_era_);
-  if (!follows_such_a_frame && !may_be_subscribed_in(hole.era)) return;
+  // The era can change inside the next bundle, whose first entry is shown last.
+  const bool precedes_one = std::ranges::any_of(hand_, [&](const InHand& item) {
+    return item.entry.header.bundle_time == hole.due && may_be_subscribed_in(item.entry.header.era);
+  });
+  if (!follows_such_a_frame && !precedes_one && !may_be_subscribed_in(hole.era)) return;
   const Duration subscribed_for = group.due - state_.windows.front().from;
   // A run that was over when we first asked is the last show's.
   if (hole.ends_run && !follows_such_a_frame && subscribed_for < kMaxLiveAge) return;
