@@ -120,7 +120,7 @@ GiveUpPolicy::Outcome GiveUpPolicy::review(CameraRelease& track, CameraFetcher& 
   // A backlog that is coming in keeps starting the poll afresh, and the history does not wait for that.
   if (outlook.watermark < at_risk(supply) && next_is_in_backlog(supply, next) &&
       moment.now - last_news_ < kWidenAfter) {
-    forfeit_through(at_risk(supply), last_time_of(track) < supply.horizon(), track);
+    forfeit_through(at_risk(supply), false, track);
     return Outcome::gave_up;
   }
   if (std::exchange(stuck_at_, next) != next) {
@@ -197,7 +197,8 @@ GiveUpPolicy::Outcome GiveUpPolicy::judge_loss(CameraRelease& track, const Camer
     return is_lost || history_runs_out || overdue || quiet > wait ? Outcome::ask_everyone : Outcome::waiting;
   }
 
-  const bool expired = last_time < answers.horizon;
+  // A backlog can overwrite newer frames than those that it has yet to bring.
+  const bool expired = last_time < answers.horizon && !next_is_in_backlog(supply, outlook.stop.next());
   const ClusterTime too_old = moment.cluster_now - moment.limit;
   if (hole && (is_lost || (out_of_patience && hole->due < too_old))) {
     track.give_up_before(hole->resume, expired ? GapReason::expired : GapReason::lost);
