@@ -115,9 +115,14 @@ class CompleteSchedule final : public Schedule {
     const std::vector<Feed*>& feeds = parts_.feeds.active();
     const auto on_air = [](const Feed* feed) { return feed->supply.agent() == AgentState::alive; };
     if (!last_on_air_ || std::ranges::any_of(feeds, on_air)) last_on_air_ = now.machine;
-    moment.holds_up_an_ended_show =
-        now.machine - *last_on_air_ > moment.limit &&
-        std::ranges::any_of(feeds, [](Feed* feed) { return feed->track.outlook().release.has_value(); });
+    if (now.machine - *last_on_air_ <= moment.limit) return moment;
+    for (const Feed* feed : feeds) {
+      const ClusterTime last = feed->track.time_before({UINT64_MAX, 0});
+      if (last <= moment.sealed) continue;
+      // Gaps alone wait for a heartbeat.
+      const ClusterTime enough = std::max(last, moment.sealed + kHeartbeatInterval);
+      moment.ended_show_reaches = std::max(moment.ended_show_reaches, std::min(enough, asked_until_));
+    }
     return moment;
   }
 

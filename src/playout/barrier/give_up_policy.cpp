@@ -45,6 +45,11 @@ ClusterTime last_time_of(CameraRelease& track) {
   return std::max(track.outlook().stop.last_time, track.state().windows.front().from);
 }
 
+// A backlog can overwrite newer frames than those that it has yet to bring.
+bool next_has_expired(CameraRelease& track, const CameraFetcher& supply, ClusterTime horizon) {
+  return last_time_of(track) < horizon && !next_is_in_backlog(supply, track.outlook().stop.next());
+}
+
 // Whether a machine that is only cut off would come back with frames that can still be released. Its clock coasts for
 // about kLeastHistory, and later frames are unsynced whenever they come.
 bool may_yet_release(CameraRelease& track, const CameraFetcher& supply, ClusterTime sealed) {
@@ -197,8 +202,7 @@ GiveUpPolicy::Outcome GiveUpPolicy::judge_loss(CameraRelease& track, const Camer
     return is_lost || history_runs_out || overdue || quiet > wait ? Outcome::ask_everyone : Outcome::waiting;
   }
 
-  // A backlog can overwrite newer frames than those that it has yet to bring.
-  const bool expired = last_time < answers.horizon && !next_is_in_backlog(supply, outlook.stop.next());
+  const bool expired = next_has_expired(track, supply, answers.horizon);
   const ClusterTime too_old = moment.cluster_now - moment.limit;
   if (hole && (is_lost || (out_of_patience && hole->due < too_old))) {
     track.give_up_before(hole->resume, expired ? GapReason::expired : GapReason::lost);
@@ -208,8 +212,8 @@ GiveUpPolicy::Outcome GiveUpPolicy::judge_loss(CameraRelease& track, const Camer
     forfeit_through(answers.at_risk, expired, track);
   } else if (out_of_patience) {
     track.give_up_through(too_old);  // the hole's later frames have not been waited for
-  } else if (overdue && moment.holds_up_an_ended_show) {
-    track.give_up_through(moment.asked_until);  // no history will run out now
+  } else if (overdue && outlook.watermark < moment.ended_show_reaches) {
+    track.give_up_through(moment.ended_show_reaches);  // no history will run out now
   } else {
     return Outcome::waiting;
   }

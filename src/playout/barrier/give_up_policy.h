@@ -14,9 +14,9 @@ class GiveUpPolicy {
     ClusterTime asked_until;  // the stores have been told to send up to here
     ClusterTime sealed;
     Duration limit;
-    bool waits_for_history = false;       // past `limit`, for frames that it would otherwise lose
-    bool holds_up_an_ended_show = false;  // some camera has frames to give, and none has been on air for `limit`
-    bool everyone_is_asked = false;       // the supply is placed at every member
+    bool waits_for_history = false;    // past `limit`, for frames that it would otherwise lose
+    ClusterTime ended_show_reaches{};  // once no camera has been on air for `limit`: the latest entry in hand
+    bool everyone_is_asked = false;    // the supply is placed at every member
   };
   enum class Outcome : uint8_t { waiting, ask_everyone, gave_up };
 
