@@ -46,7 +46,9 @@ class Bbr final : public CongestionControl {
         least_round_trip_(tcp.least_round_trip),
         least_seen_at_(scheduler.now()),
         round_ends_(tcp.delivered),
-        pacing_rate_(kStartupGain * tcp.window / to_seconds(tcp.round_trip)) {}
+        pacing_rate_(kStartupGain * tcp.window / to_seconds(tcp.round_trip)) {
+    if (tcp.recovering) conserve();  // it takes the recovery for a new one, but has no earlier window to return to
+  }
 
   void on_ack(const AckSample& sample) override {
     const bool new_round = sample.delivered_when_sent >= round_ends_;
@@ -69,15 +71,15 @@ class Bbr final : public CongestionControl {
 
   void on_recovery_began() override {
     window_before_ = mode_ == Mode::probing_round_trip ? std::max(window_before_, tcp_.window) : tcp_.window;
-    conserving_ = true;
-    round_ends_ = tcp_.delivered;
-    tcp_.window = tcp_.in_flight;
+    conserve();
   }
 
   void on_recovery_ended(bool /*needless*/) override {
     conserving_ = false;
     tcp_.window = std::max(tcp_.window, window_before_);
   }
+
+  void on_recovery_renewed() override { window_before_ = std::max(window_before_, tcp_.window); }
 
   void on_timeout() override {
     conserving_ = false;
@@ -97,6 +99,12 @@ class Bbr final : public CongestionControl {
 
  private:
   enum class Mode : uint8_t { starting, draining, cruising, probing_round_trip };
+
+  void conserve() {
+    conserving_ = true;
+    round_ends_ = tcp_.delivered;
+    tcp_.window = std::max(tcp_.in_flight, 1.0);
+  }
 
   // Rounds in which the sender had too little to say do not age the estimate until a better sample comes.
   void measure_rate(const AckSample& sample) {

@@ -36,6 +36,11 @@ class CongestionControl {
   virtual void on_ack(const AckSample& sample) = 0;
   virtual void on_recovery_began() = 0;
   virtual void on_recovery_ended(bool needless) = 0;
+  // One acknowledgement has ended a recovery and begun the next.
+  virtual void on_recovery_renewed() {
+    on_recovery_ended(false);
+    on_recovery_began();
+  }
   virtual void on_timeout() = 0;
   virtual void on_idle_ended(Duration idle, Duration retransmit_wait) = 0;
   virtual bool starting_up() const { return false; }

@@ -5,7 +5,7 @@
 
 namespace framealign::sim {
 namespace {
-constexpr Duration kHandshakeTimeout = 1s;  // doubles each time, as Linux's does
+constexpr Duration kHandshakeTimeout = 300ms;  // doubles each time, as the real dialer's does
 constexpr int kMostHandshakes = 7;
 }  // namespace
 

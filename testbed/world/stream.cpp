@@ -58,6 +58,7 @@ size_t Stream::queued_bytes() const {
 LinkFacts Stream::facts() const {
   LinkFacts facts{.unsent_bytes = written_ - std::min(written_, transmitted_),
                   .in_flight_bytes = transmitted_ - arrived_,
+                  .unacknowledged_bytes = transmitted_ - arrived_,
                   .delivered_bytes = arrived_,
                   .packets_sent = packets_sent_,
                   .packets_resent = packets_resent_};

@@ -61,6 +61,10 @@ void TcpFlow::restart_congestion_control(bool bbr) {
 void TcpFlow::add_to(LinkFacts& facts) const {
   facts.delivered_bytes = last_ack_.in_order_end + last_ack_.past_holes;
   facts.in_flight_bytes = sent_end_ - facts.delivered_bytes;
+  facts.unacknowledged_bytes = sent_end_ - last_ack_.in_order_end;
+  facts.window_bytes = static_cast<size_t>(state_.window) * kPacketBytes;
+  facts.repairing = state_.recovering;
+  facts.kernel_silence = std::min(facts.silence, scheduler_.now() - last_ack_at_);
   facts.packets_sent += packets_sent_;
   facts.packets_resent += packets_resent_;
   facts.speeding_up = facts.unsent_bytes > 0 && control_->starting_up();
@@ -86,7 +90,7 @@ void TcpFlow::send() {
       bytes.begin = launch(bytes);
       if (!lost_.empty()) lost_.drop_before(bytes.begin);
     }
-    if (const double rate = control_->pacing_rate() * kPacketBytes; rate > 0) {
+    if (const double rate = pacing_rate() * kPacketBytes; rate > 0) {
       next_send_ = std::max(next_send_, now + from_seconds(static_cast<double>(size) / rate));
     }
     if (!timer_.scheduled() || may_probe()) set_timer();
@@ -101,10 +105,17 @@ ByteRange TcpFlow::next_to_send() {
   return fresh;
 }
 
+// In packets a second.
+double TcpFlow::pacing_rate() const {
+  const double own = control_->pacing_rate();
+  if (!pacing_limit_) return own;
+  return own > 0 ? std::min(own, *pacing_limit_ / kPacketBytes) : *pacing_limit_ / kPacketBytes;
+}
+
 // In packets.
 uint64_t TcpFlow::burst_limit() const {
   double packets = kMostBurstPackets;
-  if (const double rate = control_->pacing_rate(); rate > 0) {
+  if (const double rate = pacing_rate(); rate > 0) {
     const double nearby =
         packets / std::exp2(static_cast<double>(state_.least_round_trip / kRoundTripThatHalvesBursts));
     packets = std::clamp((rate * kBurstSeconds) + nearby, kLeastBurstPackets, packets);
@@ -248,6 +259,7 @@ void TcpFlow::acknowledge() {
 void TcpFlow::take_ack() {
   const bool advanced = acks_.front().in_order_end > last_ack_.in_order_end;
   last_ack_ = acks_.front();
+  last_ack_at_ = scheduler_.now();
   acks_.pop_front();
   if (!acks_.empty()) take_ack_.schedule(acks_.front().passage.end());
   const AckSample sample = settle_up_to(last_ack_.burst);
@@ -296,7 +308,10 @@ void TcpFlow::note_round_trip(Duration sample) {
 
 void TcpFlow::follow_recovery(const AckSample& sample) {
   lost_in_recovery_ |= sample.lost > 0;
-  if (state_.recovering && last_ack_.in_order_end >= recovery_end_) {
+  if (state_.recovering && last_ack_.in_order_end >= recovery_end_ && last_ack_.past_holes > 0) {
+    control_->on_recovery_renewed();
+    recovery_end_ = sent_end_;
+  } else if (state_.recovering && last_ack_.in_order_end >= recovery_end_) {
     state_.recovering = false;
     control_->on_recovery_ended(!std::exchange(lost_in_recovery_, false));
   }

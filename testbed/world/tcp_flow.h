@@ -32,6 +32,7 @@ class TcpFlow {
   void restart_congestion_control(bool bbr);  // or else CUBIC, which stands for Reno too
   void on_read();                             // the receiver has emptied its socket,
   void acknowledge();                         // or is sending something of its own
+  void limit_pacing(std::optional<double> bytes_per_second) { pacing_limit_ = bytes_per_second; }
   void hasten(const SpeedUp& change);
   bool idle() const { return bursts_.empty() && lost_.empty(); }
   void add_to(LinkFacts& facts) const;
@@ -64,6 +65,7 @@ class TcpFlow {
   };
 
   ByteRange next_to_send();
+  double pacing_rate() const;
   uint64_t burst_limit() const;
   uint64_t launch(ByteRange bytes);
   void cross_path(Burst& burst);
@@ -86,12 +88,14 @@ class TcpFlow {
   // The sender.
   TcpState state_;
   std::unique_ptr<CongestionControl> control_;
+  std::optional<double> pacing_limit_;
   Duration round_trip_spread_;
   std::deque<Burst> bursts_;  // whose fate it does not know
   uint64_t first_burst_ = 0;
   ByteRanges lost_;
   uint64_t sent_end_;
   Ack last_ack_;
+  TrueTime last_ack_at_ = scheduler_.now();
   uint64_t recovery_end_ = 0;
   bool lost_in_recovery_ = false;
   bool probed_ = false;

@@ -77,7 +77,8 @@ TEST(Load, AnOutputWiderThanOneConnectionToEachNodeGetsWholeGroups) {
   const Outcome outcome = held_run(R"(
 duration_s = 8
 machines = [{count = 45}]
-outputs = [{rtt_ms = 100}]
+outputs = [{}]
+events = [{at_s = 1, do = "congest", target = "node:all", direction = "down", floor_ms = 100, clean_share = 1}]
 )");
   EXPECT_EQ(outcome.verdict.figures.delivered.fraction(), 1);
 }

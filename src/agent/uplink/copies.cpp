@@ -12,7 +12,8 @@ Route::Route(std::vector<StoreLink*> ranked)
   const auto silent = [](const StoreLink* store) { return !store->answers(); };
   std::erase_if(watched, silent);
   std::erase_if(stores, silent);
-  std::ranges::stable_sort(stores, {}, &StoreLink::health);
+  std::ranges::stable_sort(stores, {},
+                           [](const StoreLink* store) { return std::pair(store->health(), store->warming_up()); });
 }
 
 // After a reconnection the store may have lost its disk, so an older copy does not count.

@@ -8,25 +8,41 @@ namespace framealign {
 namespace {
 
 constexpr Duration kStallMargin = 250ms;
+constexpr Duration kLongestSilence = 80ms;  // twice the longest that an acknowledgement is put off
+constexpr uint64_t kFewLosses = 3;
+constexpr uint64_t kPacketsPerLoss = 333;
 constexpr int kStallRatio = 3;
 constexpr Duration kRestAfterRefusal = 300ms;
 constexpr Duration kMeasureInterval = 1ms;  // it costs a system call
 
 }  // namespace
 
-bool StoreLink::assess(MachineTime now, Duration quickest_lag) {
+bool StoreLink::assess(MachineTime now, Duration quickest_lag, Duration least_silence) {
   const Duration stall = kStallMargin + kStallRatio * quickest_lag;
   if (up()) worst_queue_ = std::max(worst_queue_, extra_lag(now));
   StoreHealth health = StoreHealth::good;
   if (!up()) {
     health = StoreHealth::down;
-  } else if (lag(now) > (health_ == StoreHealth::stalled ? stall / 2 : stall)) {
+  } else if (lag(now) > (health_ == StoreHealth::stalled ? stall / 2 : stall) || is_dark(now, least_silence)) {
     health = StoreHealth::stalled;
   } else if (!saving() || draining() || now < rest_until_) {
     health = StoreHealth::live_only;
   }
   if (health == StoreHealth::stalled && health_ != health) host().count("store_stalled");
-  return std::exchange(health_, health) != health;
+  const bool warmed_up = std::exchange(was_warming_up_, warming_up()) != warming_up();
+  return std::exchange(health_, health) != health || warmed_up;
+}
+
+void StoreLink::measure(MachineTime /*now*/) {
+  path_ = facts();
+  if (path_.packets_resent >= kFewLosses && path_.packets_resent * kPacketsPerLoss > path_.packets_sent)
+    note_lossy_path();
+}
+
+// Receipts wait behind any lost packet, so on a lossy path they are slow to show a death. Acknowledgements do not.
+bool StoreLink::is_dark(MachineTime now, Duration least_silence) const {
+  const Duration longest = kLongestSilence + path_.least_round_trip / 2;
+  return path_.kernel_silence - least_silence > longest && unanswered_for(now) > path_.round_trip + longest;
 }
 
 void StoreLink::put(uint32_t slot, const Entry& entry, bool live, MachineTime now) {

@@ -33,7 +33,9 @@ class StoreLink : public WriterLink {
 
   // Judges it against the quickest store, because when all are slow the cause is our own uplink.
   // Returns whether its health changed.
-  bool assess(MachineTime now, Duration quickest_lag);
+  bool assess(MachineTime now, Duration quickest_lag, Duration least_silence);
+  void measure(MachineTime now);
+  Duration silence() const { return path_.kernel_silence; }
   StoreHealth health() const { return health_; }
   bool saves_as_it_drains() const { return health_ == StoreHealth::live_only && draining() && saving(); }
   bool answers() const { return health_ < StoreHealth::stalled; }
@@ -54,11 +56,14 @@ class StoreLink : public WriterLink {
   void on_up() override;
   void on_down() override;
   Result<> handle(Message& message) override;
+  bool is_dark(MachineTime now, Duration least_silence) const;
   void note_queued(size_t bytes);
   void measure_unsent(MachineTime now);
 
   Observer& observer_;
   StoreHealth health_ = StoreHealth::down;
+  bool was_warming_up_ = false;
+  LinkFacts path_;
   MachineTime rest_until_;
   std::string store_problem_;
   bool room_to_spare_ = true;

@@ -195,6 +195,7 @@ void Uplink::on_receipt(StoreLink& store, const Receipt& receipt) {
 
 bool Uplink::assess_stores(MachineTime now) {
   Duration quickest = kNoLag;
+  Duration least_silence = kNoLag;
   bool changed = false;
   stores_.maintain(now);
   // An idle link is quick even while our own uplink is full, so it is no measure for the others.
@@ -203,13 +204,16 @@ bool Uplink::assess_stores(MachineTime now) {
                     }) > 1;
   for (const auto& [name, store] : stores_) {
     if (store->up() && (store->carries_frames(now) || !busy)) quickest = std::min(quickest, store->lag(now));
+    store->measure(now);
+    if (store->up()) least_silence = std::min(least_silence, store->silence());
     // One that never came up makes room for the next in the ranking.
     changed |= store->connection() == 0 && now - store->changed_at() < 1s + 2 * kTick;
   }
   // After a burst, the store with the fewest of our cameras catches up first. The others are no slower for that.
   own_queue_ = std::max(own_queue_ - (now - std::exchange(assessed_at_, now)) / kOwnQueueFading,
                         quickest == kNoLag ? 0ns : std::min(quickest, kLongestOwnQueue));
-  for (const auto& [name, store] : stores_) changed |= store->assess(now, std::max(quickest, own_queue_));
+  for (const auto& [name, store] : stores_)
+    changed |= store->assess(now, std::max(quickest, own_queue_), least_silence);
   return changed;
 }
 

@@ -29,16 +29,20 @@ inline constexpr size_t kEnvelopeBytes = 8;
 
 // What the sending side of a link knows of its path. A link that crosses no network knows only what is unsent.
 struct LinkFacts {
-  size_t unsent_bytes = 0;       // in this process and in the kernel: the queue that a new message joins
-  size_t in_flight_bytes = 0;    // on their way, or lost and to be sent again
-  uint64_t delivered_bytes = 0;  // that the peer's machine has, since the link opened
+  size_t unsent_bytes = 0;          // in this process and in the kernel: the queue that a new message joins
+  size_t in_flight_bytes = 0;       // on their way, or lost and to be sent again
+  size_t unacknowledged_bytes = 0;  // at most: those, and all behind the first that is lost
+  uint64_t delivered_bytes = 0;     // that the peer's machine has, since the link opened
+  size_t window_bytes = SIZE_MAX;   // that may be in flight
   uint64_t packets_sent = 0;
   uint64_t packets_resent = 0;
   Duration round_trip{};  // smoothed
   Duration least_round_trip{};
+  bool repairing = false;    // some packet is lost, or lately was
   bool speeding_up = false;  // it has a queue, but its congestion control has not yet found the path's limit
   // Since any data came, even behind a lost packet or unread. It is the most possible where the link cannot tell.
   Duration silence = Duration::max();
+  Duration kernel_silence{};  // since even an acknowledgement came, which a paused process still gives
 };
 
 // A reliable, ordered stream of messages. Destroying it sends what is queued, if it soon can, and closes it.

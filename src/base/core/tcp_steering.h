@@ -12,7 +12,7 @@ namespace framealign {
 // take seconds to pick up a dead node's share. Begun afresh, it doubles its rate each round trip.
 //
 // It also sizes its window by the shortest round trip that the socket has seen in five minutes, so it starves on a path
-// that has grown longer. Reno does not look at round trips, and takes over there.
+// that has grown longer. Reno does not look at round trips, and takes over there until a packet is lost.
 class TcpSteering {
  public:
   enum class Order : uint8_t { none, restart_bbr, use_reno };
@@ -22,14 +22,14 @@ class TcpSteering {
   Order review(const LinkFacts& facts, MachineTime now);
 
  private:
-  Order review_longer_path(const LinkFacts& facts, MachineTime now);
+  Order restart(MachineTime now);
+  bool reno_still_suits(const LinkFacts& facts, MachineTime now);
 
   MachineTime next_review_ = MachineTime::min();
   std::optional<MachineTime> restarted_at_;
   std::optional<MachineTime> queued_since_;
   Duration patience_{};
   std::optional<Duration> reno_round_trip_;  // as Reno took over
-  MachineTime reno_since_;
   MachineTime next_reno_ = MachineTime::min();
 };
 

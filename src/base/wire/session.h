@@ -17,6 +17,8 @@ enum class MessageType : uint8_t {
   heartbeat = 4,
   follow_view = 5,
   view = 6,
+  spare = 7,
+  resume = 8,
   // Writing to a store (store_messages.h).
   claim = 16,
   claim_answer = 17,
@@ -88,6 +90,7 @@ enum class Purpose : uint8_t {
   control = 5,
   encode = 6,
   conduct = 7,
+  spare = 9,  // for another link, whose token is the Hello's instance
 };
 
 // The first message on every link.
@@ -127,6 +130,21 @@ struct FollowView {
   static constexpr auto kType = MessageType::follow_view;
   bool follow = true;
   FRAMEALIGN_FIELDS(follow)
+};
+
+// The side that dialed asks for a second connection, and gets the token to open it with. The same message on that
+// connection says that it is taken.
+struct Spare {
+  static constexpr auto kType = MessageType::spare;
+  uint64_t token = 0;
+  FRAMEALIGN_FIELDS(token)
+};
+
+// On either of a link's two connections: the next message here has this number, counting each way from 0.
+struct Resume {
+  static constexpr auto kType = MessageType::resume;
+  uint64_t number = 0;
+  FRAMEALIGN_FIELDS(number)
 };
 
 // Checks a link's first message.

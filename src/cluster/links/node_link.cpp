@@ -14,18 +14,26 @@ NodeLink::NodeLink(Host& host, Address address, Hello hello)
     : host_(host),
       address_(std::move(address)),
       hello_(std::move(hello)),
-      link_(host.connect(address_, *this)),
       changed_at_(host.now()),
       last_heard_(changed_at_) {
+  dial();
+}
+
+void NodeLink::dial() {
+  link_ = std::make_unique<PairedLink>(host_, static_cast<Link::Handler&>(*this));
+  link_->connect(address_);
   wire::send(*link_, hello_);
+}
+
+void NodeLink::note_lossy_path() {
+  if (up_) link_->ask_for_spare();
 }
 
 void NodeLink::maintain(MachineTime now) {
   if (std::exchange(heard_, false)) last_heard_ = now;
   if (!link_) {
     if (now < retry_at_) return;
-    link_ = host_.connect(address_, *this);
-    wire::send(*link_, hello_);
+    dial();
     last_heard_ = now;
   } else if (now - last_heard_ > (up_ ? kSilenceLimit : kConnectLimit)) {
     time_out();

@@ -7,6 +7,7 @@
 
 #include "base/core/host.h"
 #include "base/wire/reports.h"
+#include "cluster/links/paired_link.h"
 
 namespace framealign {
 
@@ -54,6 +55,7 @@ class NodeLink : private Link::Handler {
   virtual Result<> handle(Message& message) = 0;
 
   void time_out();  // and connects again at once
+  void note_lossy_path();
   LinkFacts facts() const { return link_ ? link_->facts() : LinkFacts{}; }
   Host& host() const { return host_; }
   uint64_t sent() const { return sent_; }  // messages since the Hello
@@ -61,6 +63,7 @@ class NodeLink : private Link::Handler {
  private:
   void on_message(Message& message) override;
   void on_closed(const std::string& reason) override;
+  void dial();
   Result<> greet(const Message& message);
 
   Host& host_;
@@ -68,7 +71,7 @@ class NodeLink : private Link::Handler {
   Hello hello_;
   std::string expected_name_;
   Welcome welcome_;
-  std::unique_ptr<Link> link_;
+  std::unique_ptr<PairedLink> link_;
   bool up_ = false;
   bool heard_ = false;  // since the last call to maintain()
   uint32_t connection_ = 0;

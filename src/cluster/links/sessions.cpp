@@ -1,5 +1,7 @@
 #include "cluster/links/sessions.h"
 
+#include <algorithm>
+
 #include "base/core/limits.h"
 
 namespace framealign {
@@ -17,9 +19,9 @@ Result<std::unique_ptr<Listener>> Sessions::listen(const Address& at) {
       wire::send(*link, Goodbye{fmt::format("a node or gateway has at most {} connections", kMaxConnectionsPerNode)});
       return nullptr;
     }
-    const auto place = accepted_.emplace(accepted_.end(), *this, std::move(link));
+    const auto place = accepted_.emplace(accepted_.end(), *this);
     place->place = place;
-    return &*place;
+    return &place->link.accept(std::move(link));
   });
 }
 
@@ -32,15 +34,26 @@ void Sessions::check() {
 
 void Sessions::Accepted::on_message(Message& message) {
   silent_checks = 0;
-  Result<> result = session ? session->on_message(message) : greet(message);
-  if (result && link->queued_bytes() > kMaxQueuedBytes) result = failure("the peer asks for more than it reads");
+  if (!session) return greet(message);
+  Result<> result = session->on_message(message);
+  if (result && link.queued_bytes() > kMaxQueuedBytes) result = failure("the peer asks for more than it reads");
   if (!result) refuse(result.error());
 }
 
-Result<> Sessions::Accepted::greet(const Message& message) {
-  return read_hello(message)
-      .and_then([this](const Hello& hello) { return owner.open_(*link, hello); })
-      .map([this](std::unique_ptr<Session> opened) { session = std::move(opened); });
+void Sessions::Accepted::greet(const Message& message) {
+  const Result<Hello> hello = read_hello(message);
+  if (hello && hello->purpose == Purpose::spare) return join_as_spare(hello->instance);
+  auto opened = hello.and_then([this](const Hello& valid) { return owner.open_(link, valid); });
+  if (!opened) return refuse(opened.error());
+  session = std::move(*opened);
+}
+
+void Sessions::Accepted::join_as_spare(uint64_t token) {
+  const auto first =
+      std::ranges::find_if(owner.accepted_, [&](const Accepted& other) { return other.link.awaits(link, token); });
+  if (first == owner.accepted_.end()) return refuse("no link awaits this spare");
+  first->link.adopt(link);
+  owner.accepted_.erase(place);
 }
 
 void Sessions::Accepted::on_closed(const std::string& reason) {
@@ -54,14 +67,14 @@ Result<> Sessions::Accepted::check() {
   if (silence > kSilenceLimit && session->needs_heartbeats()) {
     return failure("nothing came for {:.0f} s", to_seconds(kSilenceLimit));
   }
-  if (link->queued_bytes() > kMaxQueuedBytes) return failure("the peer does not read what it is sent");
+  if (link.queued_bytes() > kMaxQueuedBytes) return failure("the peer does not read what it is sent");
   return session->check();
 }
 
 void Sessions::Accepted::refuse(const std::string& reason) {
   owner.host_.count("link_refused");
-  owner.host_.log(Severity::debug, fmt::format("closing the link from {}: {}", link->peer_address(), reason));
-  wire::send(*link, Goodbye{reason});
+  owner.host_.log(Severity::debug, fmt::format("closing the link from {}: {}", link.peer_address(), reason));
+  wire::send(link, Goodbye{reason});
   on_closed(reason);
 }
 

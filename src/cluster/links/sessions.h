@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "base/wire/session.h"
+#include "cluster/links/paired_link.h"
 #include "cluster/links/session.h"
 
 namespace framealign {
@@ -30,16 +31,17 @@ class Sessions {
 
  private:
   struct Accepted : Link::Handler {
-    Accepted(Sessions& owner, std::unique_ptr<Link> link) : owner(owner), link(std::move(link)) {}
+    explicit Accepted(Sessions& owner) : owner(owner), link(owner.host_, *this) {}
     void on_message(Message& message) override;
     void on_closed(const std::string& reason) override;  // destroys it
-    Result<> greet(const Message& message);
+    void greet(const Message& message);                  // may destroy it
+    void join_as_spare(uint64_t token);                  // destroys it
     Result<> check();
     void refuse(const std::string& reason);  // destroys it
 
     Sessions& owner;
     std::list<Accepted>::iterator place;
-    std::unique_ptr<Link> link;
+    PairedLink link;
     std::unique_ptr<Session> session;
     int silent_checks = 0;  // counted in checks, so that a pause of our own is not blamed on the peer
   };

@@ -8,9 +8,10 @@
 namespace framealign {
 
 void WriterLink::warm_up(MachineTime now) {
-  if (!up() || last_put_) return;
-  if (const size_t bytes = padding_to_warm_up(facts(), now - changed_at()).value_or(0); bytes > 0)
-    send(Padding{}, Bytes::copy_of(std::vector<std::byte>(bytes)));
+  if (!up() || !warming_up_) return;
+  const std::optional<size_t> padding = last_put_ ? std::nullopt : padding_to_warm_up(facts(), now - changed_at());
+  warming_up_ = padding.has_value();
+  if (padding > 0) send(Padding{}, Bytes::copy_of(std::vector<std::byte>(*padding)));
 }
 
 }  // namespace framealign

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/core/limits.h"
 #include "base/wire/store_messages.h"
 #include "cluster/links/node_link.h"
 
@@ -26,14 +27,18 @@ class WriterLink : public NodeLink {
   }
 
   Duration lag(MachineTime now) const { return lag_.current(now); }
+  Duration unanswered_for(MachineTime now) const { return lag_.waiting(now); }
   Duration extra_lag(MachineTime now) const { return lag(now) - lag_.distance(); }
   bool carries_frames(MachineTime now) const { return last_put_ && now - *last_put_ < 1s; }
+  bool warming_up() const { return warming_up_; }
   bool saving() const { return saving_; }
   bool draining() const { return draining_; }
 
  protected:
   void start_afresh() {
     lag_.reset();
+    last_put_.reset();
+    warming_up_ = facts().least_round_trip >= kFarPath;
     noted_ = 0;
     saving_ = true;
     draining_ = false;
@@ -55,6 +60,7 @@ class WriterLink : public NodeLink {
   Lag lag_;
   std::optional<MachineTime> last_put_;
   uint64_t noted_ = 0;
+  bool warming_up_ = false;
   bool saving_ = true;
   bool draining_ = false;
 };

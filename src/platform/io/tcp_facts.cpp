@@ -34,13 +34,17 @@ LinkFacts read_tcp_facts(int socket) {
       info.tcpi_snd_ssthresh >= kNoLimitFound && info.tcpi_unacked >= info.tcpi_snd_cwnd * 9 / 10;
   return {.unsent_bytes = info.tcpi_notsent_bytes,
           .in_flight_bytes = std::min(sent_once - delivered, packets_in_flight * info.tcpi_snd_mss),
+          .unacknowledged_bytes = size_t{info.tcpi_unacked} * info.tcpi_snd_mss,
           .delivered_bytes = delivered,
+          .window_bytes = size_t{info.tcpi_snd_cwnd} * info.tcpi_snd_mss,
           .packets_sent = info.tcpi_data_segs_out,
           .packets_resent = info.tcpi_total_retrans,
           .round_trip = std::chrono::microseconds(info.tcpi_rtt),
           .least_round_trip = std::chrono::microseconds(std::min(info.tcpi_min_rtt, info.tcpi_rtt)),
+          .repairing = info.tcpi_ca_state >= TCP_CA_Recovery,
           .speeding_up = info.tcpi_notsent_bytes > 0 && (in_slow_start || bbr_is_starting_up(socket)),
-          .silence = std::chrono::milliseconds(info.tcpi_last_data_recv)};
+          .silence = std::chrono::milliseconds(info.tcpi_last_data_recv),
+          .kernel_silence = std::chrono::milliseconds(std::min(info.tcpi_last_data_recv, info.tcpi_last_ack_recv))};
 }
 
 }  // namespace framealign::io

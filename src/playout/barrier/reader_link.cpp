@@ -112,6 +112,7 @@ Result<> ReaderLink::handle(Message& message) {
       draining_ = body.draining;
       load_ = body.load.value;
       figures_ = body.link;
+      if (figures_.lossy()) note_lossy_path();
       last_figures_ = last_message_;
       received_.note(received_bytes_, last_message_);
       if (figures_.queue < kShortQueue) last_room_ = last_message_;

@@ -1,0 +1,1 @@
+framealign_tests(links fa_cluster fa_world)
