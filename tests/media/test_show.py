@@ -19,14 +19,17 @@ class ShowTest(unittest.TestCase):
         cluster.environment["XDG_STATE_HOME"] = str(cluster.folder)
         studio = Studio(cluster)
         cameras = {camera.name: camera for camera in [
-            Camera("player-1"), Camera("player-2", audio=True), Camera("player-3", "udp", b_frames=0), Camera("player-4"),
-            Camera("wide", "udp")]}
+            Camera("player-1"), Camera("player-2", audio=True), Camera("player-3", "udp", b_frames=0),
+            Camera("player-4"), Camera("wide", "udp")]}
         studio.start_exposing(list(cameras.values()))
+
+        narrow_key = cluster.run("key", "issue", "one", "--role", "output", "--cameras", "player-1*").stdout.strip()
 
         def write_show(take: str, recorded: list[str], **keys_by_camera: str) -> None:
             text = "".join(
                 f'[[output]]\nname = "{name}"\nmachine = "truck"\nrun = "record"\nto = "{to}"\ncameras = {names}\n'
-                for name, to, names in [("iso", "iso", recorded), ("takes", take, ["player-1"])])
+                for name, to, names in [("iso", "iso", recorded), ("takes", take, ["player-*"])])
+            text += f'key = "{narrow_key}"\n'
             for name, keys in keys_by_camera.items():
                 camera = cameras[name.replace("_", "-")]
                 text += f'[[camera]]\nname = "{camera.name}"\nmachine = "stage"\n{keys}\n'
@@ -43,7 +46,7 @@ class ShowTest(unittest.TestCase):
         write_show("one", ["player-*", "wide"],
                    player_1="", player_2="offset_ms = 30", player_3="declared_delay_ms = 200", wide="")
         wait_until_on_air("player-1", "player-2", "player-3", "wide")
-        gateway = cluster.start(cluster.program, "gateway", "--name", "truck", "--listen", f"unix:{cluster.folder}/g.sock")
+        gateway = cluster.start(cluster.program, "gateway", "--name", "truck", "--listen", f"unix:{cluster.folder}/g")
         wait_until((cluster.folder / "iso/wide.mp4").exists, "it records")
         before = processes_under(cluster.agent.pid) | processes_under(gateway.pid)
 
@@ -76,6 +79,7 @@ class ShowTest(unittest.TestCase):
         retired = ["wide", "takes", f'127.0.0.1:{cameras["wide"].picture_port}']
         self.assertEqual([command for command in ended if not any(word in command for word in retired)], [])
         self.assertEqual({c["name"]: c["state"] for c in cluster.status()["cameras"]}["wide"], "stopped")
+        self.assertNotIn("forbidden", str(cluster.status()["problems"]))
         for name, trim_ms in [("player-1", 0), ("player-2", 100), ("player-2.audio", 100), ("player-3", -50)]:
             with self.subTest(name):
                 seen = frames[name]

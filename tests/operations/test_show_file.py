@@ -45,14 +45,17 @@ class ReadingTest(unittest.TestCase):
 
     def show(self, text: str) -> subprocess.CompletedProcess[str]:
         (self.folder / "show.toml").write_text(text)
-        return subprocess.run([BUILD / "framealign", "show", "show.toml"], cwd=self.folder, capture_output=True, text=True)
+        return subprocess.run([BUILD / "framealign", "show", "show.toml"], cwd=self.folder, capture_output=True,
+                              text=True)
 
     def test_a_few_blocks_make_a_large_show(self) -> None:
         done = self.show(ARENA)
         rows = [line.split() for line in done.stdout.splitlines()]
         self.assertEqual((done.stderr, " ".join(rows[-1])), ("", "cameras: 236, outputs: 2"))
-        for row in ["pc-01 player-01-face ingest rtp://127.0.0.1:5000", "pc-60 player-60-wide ingest rtp://127.0.0.1:5006",
-                    "pc-08 player-08-hands ingest rtsp://10.0.1.108", "pc-08 player-08-wide ingest rtp://127.0.0.1:5006",
+        for row in ["pc-01 player-01-face ingest rtp://127.0.0.1:5000",
+                    "pc-60 player-60-wide ingest rtp://127.0.0.1:5006",
+                    "pc-08 player-08-hands ingest rtsp://10.0.1.108",
+                    "pc-08 player-08-wide ingest rtp://127.0.0.1:5006",
                     "truck desk-08 serve udp://127.0.0.1:9002"]:
             self.assertIn(row.split(), rows)
 
@@ -127,8 +130,8 @@ class RunningTest(unittest.TestCase):
         file.write_text(good)
 
         def start_agent() -> subprocess.Popen[str]:
-            return cluster.start("sh", "-c", f"exec {cluster.program} agent --name booth --socket {cluster.folder}/b.sock "
-                                             f"2>>{log}")
+            command = f"exec {cluster.program} agent --name booth --socket {cluster.folder}/b.sock 2>>{log}"
+            return cluster.start("sh", "-c", command)
 
         def problems() -> str:
             return "\n".join(problem["text"] for problem in cluster.status()["problems"])

@@ -87,8 +87,8 @@ class PackageTest(unittest.TestCase):
         studio.add_machine("booth", raw_ppm=0)
         gateway = cluster.start(cluster.program, "gateway", "--name", "truck", "--listen", f"unix:{cluster.folder}/g")
         wait_until(lambda: [c["state"] for c in cluster.status()["cameras"]] == ["on_air"] * 16, "all are on air")
-        readers = [studio.shell(f'ffmpeg -v error -i "$(framealign srt-url {feed} --at {router})" -c copy -t 3 {feed}.ts')
-                   for feed in ["program", "preview"]]
+        readers = [studio.shell(f'ffmpeg -v error -i "$(framealign srt-url {to} --at {router})" -c copy -t 3 {to}.ts')
+                   for to in ["program", "preview"]]
         with urllib.request.urlopen(f"http://{multiview}/") as page:
             self.assertIn(b"Multiview", page.read())
         self.assertEqual([reader.wait(PATIENCE) for reader in readers], [0, 0])

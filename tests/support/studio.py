@@ -68,7 +68,7 @@ def number_reader(tiles: int = 1) -> str:
 
 def numbers_in(file: Path) -> list[int]:
     options = ["-an", "-vf", number_reader(), "-fps_mode", "passthrough", "-enc_time_base", "1:90000", "-f", "rawvideo"]
-    luma = subprocess.run([*FFMPEG, "-v", "error", "-i", file, *options, "-"], stdout=subprocess.PIPE, check=True).stdout
+    luma = subprocess.check_output([*FFMPEG, "-v", "error", "-i", file, *options, "-"])
     return [int(number) for number in read_numbers(luma)[:, 0]]
 
 

@@ -91,9 +91,10 @@ void Job::fail(const std::string& cause, MachineTime now) {
 }
 
 void Job::pass_on(std::string_view line) {
-  // Our own commands keep their secrets, and print URLs that people need.
+  // Our own commands print URLs that people need. Only libav's debugging would have a login in one.
   const auto [severity, text] = read_log_line(line);
-  last_line_ = running_.is_ours() ? std::string(text) : without_secrets(text);
+  last_line_ =
+      running_.is_ours() && text.find('@') == std::string_view::npos ? std::string(text) : without_secrets(text);
   const MachineTime now = host_.now();
   log_budget_ = std::max(log_budget_, now - kMostLinesAtOnce);
   if (log_budget_ > now) return;

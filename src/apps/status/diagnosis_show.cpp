@@ -18,24 +18,28 @@ class ShowDiagnosis {
   }
 
   void run() {
-    std::map<std::pair<Runner, std::string_view>, const RunnerStatus*> latest;
+    std::map<std::pair<Runner, std::string>, Comparison> machines;
+    for (const ShowPart& part : overview_.roll.parts) machines[{part.runner, part.machine}].wanted = part.digest;
     for (const RunnerStatus& runner : overview_.runners) {
-      const RunnerStatus*& known = latest[{runner.report.runner, runner.report.name}];
-      if (known == nullptr || runner.silence < known->silence) known = &runner;
+      const RunnerStatus*& latest = machines[{runner.report.runner, runner.report.name}].latest;
+      if (latest == nullptr || runner.silence < latest->silence) latest = &runner;
       if (runner.online) examine(runner);
       if (runner.vanished && runner.report.runner == Runner::gateway) miss_gateway(runner);
     }
-    for (const ShowPart& part : overview_.roll.parts) compare(part, latest[{part.runner, part.machine}]);
-    for (const auto& [key, runner] : latest) {
-      const auto is_its = [&](const ShowPart& part) { return part.runner == key.first && part.machine == key.second; };
-      if (runner == nullptr || overview_.roll.modified == WallTime{}) continue;
-      if (runner->online && std::ranges::none_of(overview_.roll.parts, is_its)) {
-        compare({runner->report.name, runner->report.runner}, runner);
-      }
+    if (overview_.roll.modified == WallTime{}) return;
+    for (const auto& [key, comparison] : machines) {
+      if (!comparison.wanted && !comparison.latest->online) continue;
+      compare({key.second, key.first, comparison.wanted.value_or(0)}, comparison.latest);
     }
   }
 
  private:
+  // It has one or both.
+  struct Comparison {
+    std::optional<uint32_t> wanted;  // the digest of its part, if the newest file gives it one
+    const RunnerStatus* latest = nullptr;
+  };
+
   void about(Runner runner, const std::string& machine) {
     problems_.about(runner == Runner::agent ? Subject::machine : Subject::output, machine);
   }
