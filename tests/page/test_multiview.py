@@ -41,7 +41,7 @@ class MultiviewTest(unittest.TestCase):
 
     def setUp(self) -> None:
         self.browser = self.enterContext(open_browser(1280, 900))
-        self.desk = Desk(self.browser, self.multiview)
+        self.desk = Desk(self.browser, self.multiview.port)
 
     def go_on_air(self) -> None:
         self.desk.sign_in(self.password)

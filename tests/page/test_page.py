@@ -2,6 +2,7 @@
 import os
 import re
 import shutil
+import signal
 import subprocess
 import unittest
 import urllib.request
@@ -9,6 +10,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from browser import become_phone, open_browser
+from cluster import STATUS_PORT_OFFSET, Cluster
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.wait import WebDriverWait
@@ -27,7 +29,7 @@ class SiteTest(unittest.TestCase):
         return self.site.stdout.readline().strip()
 
 
-class PageTest(SiteTest):
+class BrowserTest(SiteTest):
     def open(self, cameras: int, phone: bool = False) -> None:
         self.browser = self.enterContext(open_browser())
         if phone:
@@ -52,6 +54,8 @@ class PageTest(SiteTest):
         self.browser.switch_to.active_element.send_keys(key)
         return str(self.browser.switch_to.active_element.get_attribute("value"))
 
+
+class PageTest(BrowserTest):
     def test_240_cameras_show_their_states_and_what_to_do(self) -> None:
         self.open(240)
         self.click('.tile[value="stage-3"]')
@@ -132,6 +136,38 @@ class PageTest(SiteTest):
         self.assertEqual(self.count("#machines button"), 1)
         self.click("#machines button")
         self.assertRegex(self.text("#chosen"), r"(?s)pc-599: online.*node3 0.0 ms 0% 0 ms 700 ms")
+
+
+class RealNodeTest(BrowserTest):
+    def test_over_https_it_follows_a_busy_node_and_leads_away_from_one_that_is_cut_off(self) -> None:
+        cluster = self.enterContext(Cluster())
+        for name, port in cluster.ports.items():
+            cluster.nodes[name].terminate()
+            cluster.nodes[name].wait()
+            cluster.start_node(name, "--status", f"0.0.0.0:{port + STATUS_PORT_OFFSET}")
+            cluster.wait_until_ready(name)
+        cameras = cluster.start_cameras(8)
+        password = cluster.run("status", "--password").stdout.strip()
+        self.browser = self.enterContext(open_browser())
+        self.browser.get(cluster.page("node1").replace("http://", f"https://desk:{password}@"))
+        self.wait_until(lambda: self.count(".tile.on_air") == 8)
+
+        # The page's threads give way to all others, so they get the least when the node's processor is full.
+        node = cluster.nodes["node1"]
+        hog = cluster.start("sh", "-c", "while :; do :; done")
+        for task in [hog.pid, *map(int, os.listdir(f"/proc/{node.pid}/task"))]:
+            os.sched_setaffinity(task, [max(os.sched_getaffinity(0))])
+        cameras.terminate()
+        self.wait_until(lambda: self.count(".tile.stopped") == 8 and self.text("#verdict") != "No answer")
+        hog.kill()
+
+        node.send_signal(signal.SIGSTOP)
+        self.wait_until(lambda: self.text("#verdict") == "No answer")
+        self.browser.save_screenshot(str(HERE / "cut-off.png"))
+        link = self.browser.find_element(By.LINK_TEXT, "node2").get_attribute("href") or ""
+        self.assertEqual(link, cluster.page("node2").replace("http:", "https:"))
+        self.browser.get(link.replace("//", f"//desk:{password}@"))
+        self.wait_until(lambda: "node node1 is down" in self.text("#problems"))
 
 
 class MetricsTest(SiteTest):

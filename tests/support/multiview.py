@@ -12,10 +12,11 @@ from studio import NUMBER_BITS, Studio, free_port
 
 # At each paint, notes every visible tile's name, state and timecode, and the number that its picture shows.
 WATCH = """
-const bits = arguments[0];
+const [bits, readNumbers] = arguments;
 const probe = new OffscreenCanvas(bits, 4).getContext('2d', {willReadFrequently: true});
 probe.imageSmoothingEnabled = false;
 function numberIn(canvas) {
+  if (!readNumbers) return 0;
   probe.clearRect(0, 0, bits, 4);
   probe.drawImage(canvas, 0, 0, bits, 4);
   const row = probe.getImageData(0, 0, bits, 1).data;
@@ -74,13 +75,13 @@ class Multiview:
 class Desk:
     """A browser that takes the multiview for another machine's, so it needs HTTPS and a password."""
 
-    def __init__(self, browser: webdriver.Chrome, multiview: Multiview) -> None:
-        self.browser = browser
-        browser.get(f"https://elsewhere.test:{multiview.port}/")
+    def __init__(self, browser: webdriver.Chrome, port: int, read_numbers: bool = True) -> None:
+        self.browser, self.read_numbers = browser, read_numbers
+        browser.get(f"https://elsewhere.test:{port}/")
         self.watch()
 
     def watch(self) -> None:
-        self.browser.execute_script(WATCH, NUMBER_BITS)
+        self.browser.execute_script(WATCH, NUMBER_BITS, self.read_numbers)
 
     def text(self, selector: str) -> str:
         return str(self.browser.find_element(By.CSS_SELECTOR, selector).text)

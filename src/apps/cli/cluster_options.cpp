@@ -45,4 +45,8 @@ std::vector<std::string> ClusterOptions::key_and_nodes() const {
   return words;
 }
 
+void ClusterOptions::prefer_node_key(Resolved& resolved) const {
+  if (key_.empty() && !resolved.settings.keys.node.empty()) resolved.host.key_file = resolved.settings.keys.node;
+}
+
 }  // namespace framealign::cli

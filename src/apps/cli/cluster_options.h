@@ -16,7 +16,8 @@ class ClusterOptions {
 
   void add_to(CLI::App& app, Role role);
   Result<Resolved> resolve() const;
-  bool key_is_given() const { return !key_.empty(); }
+  // For a server, since only a node's key can check other keys. --key still comes first.
+  void prefer_node_key(Resolved& resolved) const;
   // For a child process, which may run in another folder.
   std::filesystem::path settings_file() const;
   std::vector<std::string> key_and_nodes() const;

@@ -27,8 +27,8 @@ Result<int> run_gateway(const GatewayArguments& arguments) {
   if (listen->is_local_socket()) {
     const auto folder = make_private_folder(std::filesystem::absolute(listen->host).parent_path());
     if (!folder) return tl::unexpected(folder.error());
-  } else if (!arguments.cluster.key_is_given() && !setup->settings.keys.node.empty()) {
-    setup->host.key_file = setup->settings.keys.node;  // only a node's key can check other keys
+  } else {
+    arguments.cluster.prefer_node_key(*setup);
   }
   const auto host = RealHost::create(setup->host);
   if (!host) return tl::unexpected(host.error());

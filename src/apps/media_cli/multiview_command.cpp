@@ -27,15 +27,14 @@ Result<int> print_password(const ClusterOptions::Resolved& setup) {
   });
 }
 
-Result<int> run(const Arguments& arguments, const ClusterOptions::Resolved& setup) {
+Result<int> run(const Arguments& arguments, ClusterOptions::Resolved setup) {
   multiview::Options options = arguments.multiview;
   options.listen = parse_network_address(arguments.listen).value();
   options.certified_hosts = {machine_name(), options.listen.host};
   options.output.nodes = setup.nodes;
   options.output.delay = from_ms(arguments.delay_ms);
+  arguments.cluster.prefer_node_key(setup);
   options.host = setup.host;
-  if (!arguments.cluster.key_is_given() && !setup.settings.keys.node.empty())
-    options.host.key_file = setup.settings.keys.node;
   if (options.certificate.empty() && !is_loopback_name(options.listen.host)) {
     if (auto made = make_private_folder(state_folder()); !made) return tl::unexpected(made.error());
     options.certificate = state_folder() / "multiview.pem";

@@ -60,7 +60,7 @@ void SelectionOptions::add_patterns_to(CLI::App& app) {
 
 Result<media::Selection> SelectionOptions::resolve(KeyOf key) const {
   return cluster_.resolve().map([&](ClusterOptions::Resolved cluster) {
-    if (key == KeyOf::node && !cluster_.key_is_given()) cluster.host.key_file = cluster.settings.keys.node;
+    if (key == KeyOf::node) cluster_.prefer_node_key(cluster);
     prepare_libav(cluster.settings.log_level);
     return media::Selection{cameras_, !no_audio_, {.name = name_, .nodes = cluster.nodes}, cluster.host};
   });

@@ -47,7 +47,7 @@ WebResponse Site::open(const Grant& grant, const Plan& plan) {
   if (viewers_.size() >= kMaxViewers || std::cmp_greater_equal(with_this_key, kMaxViewersPerKey))
     return {503, fmt::format("This multiview is full: it takes {} pages, and {} for a key.\n", kMaxViewers,
                              kMaxViewersPerKey)};
-  auto viewer = std::make_shared<Viewer>(grant.identity, Identity{.cameras = rules_.cameras});
+  auto viewer = std::make_shared<Viewer>(grant.identity, rules_.cameras);
   if (!viewers_.try_emplace({key, plan.session}, viewer).second) return {409, "that session is open already\n"};
   viewer->follow(plan);
   return {.type = "application/octet-stream",

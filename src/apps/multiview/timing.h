@@ -6,16 +6,15 @@
 
 namespace framealign::multiview {
 
-// The page shows live pictures this far behind the newest, at most, so a new tile starts there.
+// A page shows live pictures at most this far behind the newest. So a new tile starts at the keyframe before, and one
+// that has not got to that keyframe skips to it.
 inline constexpr Duration kPageLag = 500ms;
-// A browser that is further behind than this skips to the newest keyframe.
-inline constexpr Duration kMostLag = 1s;
 // How much a reel keeps behind its newest frame, and then back to a keyframe.
-inline constexpr Duration kLiveKept = 1500ms;
+inline constexpr Duration kLiveKept = 1s;
 inline constexpr Duration kReplayKept = 4s;
 // A replay is read this far past what a browser has been sent, whatever that asks for.
 inline constexpr Duration kReplayAhead = 2s;
-static_assert(kPageLag < kMostLag && kMostLag < kLiveKept && kReplayAhead < kReplayKept);
+static_assert(kPageLag < kLiveKept && kReplayAhead < kReplayKept);
 
 // A reel outlasts its last reader by this much, so that going back to a camera costs nothing.
 inline constexpr Duration kLinger = 5s;

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "apps/multiview/timing.h"
+#include "base/core/name_pattern.h"
 
 namespace framealign::multiview {
 namespace {
@@ -32,10 +33,8 @@ bool Feed::find_place(Shelf& shelf, Duration now) {
   if (request_.full_rate) reel->last_wanted_in_full = now;
   if (request_.from) {
     if (!next_ && reel->through() >= through_) next_ = reel->start_for(through_);
-  } else if (!next_) {
-    next_ = reel->start_for(reel->through() - kPageLag);
-  } else if (*next_ < reel->end() && reel->at(*next_).complete_through < reel->through() - kMostLag) {
-    next_ = std::max(*next_, reel->start_for(reel->through()));
+  } else {
+    next_ = std::max(next_.value_or(0), reel->start_for(reel->through() - kPageLag));
   }
   return true;
 }
@@ -104,7 +103,8 @@ Batch Viewer::next_batch(Shelf& shelf, Duration now) {
 }
 
 bool Viewer::may_see(const std::string& camera) const {
-  return identity_.may(Action::watch, camera) && offered_.may(Action::watch, camera);
+  return identity_.may(Action::watch, camera) &&
+         std::ranges::any_of(offered_, [&](const std::string& pattern) { return selects(pattern, camera); });
 }
 
 Record Viewer::news(const Shelf& shelf) const {

@@ -39,8 +39,9 @@ class Feed {
 // One page: what it asks for, and what to send it next. Call it while holding the shelf's mutex.
 class Viewer {
  public:
-  // `offered` limits every viewer, whatever its key covers.
-  Viewer(Identity identity, Identity offered) : identity_(std::move(identity)), offered_(std::move(offered)) {}
+  // `offered`, names or patterns, limits every viewer, whatever its key covers.
+  Viewer(Identity identity, std::vector<std::string> offered)
+      : identity_(std::move(identity)), offered_(std::move(offered)) {}
 
   void follow(const Plan& plan);
   Batch next_batch(Shelf& shelf, Duration now);
@@ -50,7 +51,7 @@ class Viewer {
   Record news(const Shelf& shelf) const;
 
   Identity identity_;
-  Identity offered_;
+  std::vector<std::string> offered_;
   std::map<uint32_t, Feed> feeds_;
   std::set<uint32_t> forbidden_;
   ClusterTime until_{};

@@ -39,7 +39,7 @@ export class Layout {
 
   get shape() {
     const count = this.cameras.filter(Boolean).length;
-    return this.chosenShape ?? SHAPES.slice(1).find((shape) => LAYOUTS[shape] >= count) ?? '4×4';
+    return this.chosenShape ?? SHAPES.slice(1, -1).find((shape) => LAYOUTS[shape] >= count) ?? '4×4';
   }
 
   get size() {

@@ -158,6 +158,7 @@ function drawTransport() {
   const stale = signIn.open ? '' : player.staleness();
   let mode = player.live ? 'live' : 'replay';
   if (player.paused) mode = 'paused';
+  if (signIn.open) mode = 'off';
   mark(document.body, 'data-mode', stale ? 'stale' : mode);
   mark(wall, 'aria-busy', player.cueing !== null);
   write(byId('mode', HTMLElement), stale ? 'stale' : mode);

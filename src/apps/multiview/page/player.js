@@ -188,6 +188,10 @@ export class Player {
     const behind = (1e3 * now + this.offset - LIVE_LAG - this.shown) / 1e3;
     if (this.link.problem) return this.link.problem;
     if (now - this.link.lastRecordAt > STALE_AFTER_MS) return `The gateway has not answered for ${seconds(now - this.link.lastRecordAt)}.`;
+    const tuned = this.tiles.filter((tile) => tile.feed);
+    if (tuned.some(({state}) => state === 'no_node') && !tuned.some(({state}) => state === 'locked' || state === 'keyframe')) {
+      return 'The gateway hears no node.';
+    }
     if (still > STALE_AFTER_MS) return `No pictures have come from the cluster for ${seconds(still)}.`;
     const isBehind = this.live && this.shown > 0 && behind > STALE_AFTER_MS;
     return isBehind ? `These pictures are ${seconds(behind)} behind: the network or this computer is too slow.` : '';

@@ -1,0 +1,1 @@
+framealign_tests(multiview fa_multiview)

@@ -1,0 +1,218 @@
+#include "apps/multiview/viewer.h"
+
+#include <gmock/gmock.h>
+
+#include <cstring>
+#include <nlohmann/json.hpp>
+
+#include "apps/multiview/timing.h"
+
+namespace framealign::multiview {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+constexpr FrameRate kRate{50, 1};
+constexpr uint64_t kGop = 25;
+constexpr size_t kFrameBytes = 20'000;
+
+ClusterTime instant_of(uint64_t frame) { return ClusterTime(100s) + kRate.period() * frame; }
+
+std::vector<uint64_t> counting(uint64_t first, uint64_t end, uint64_t step = 1) {
+  std::vector<uint64_t> numbers;
+  for (uint64_t number = first; number < end; number += step) numbers.push_back(number);
+  return numbers;
+}
+
+// Reads a viewer's records as the page would.
+struct Page {
+  explicit Page(const std::vector<FeedRequest>& feeds, Identity identity = {}, std::vector<std::string> offered = {"*"})
+      : plan{.feeds = feeds}, viewer(std::move(identity), std::move(offered)) {
+    viewer.follow(plan);
+  }
+
+  void allow_until(uint64_t frame) {
+    plan.until = instant_of(frame);
+    viewer.follow(plan);
+  }
+
+  void read(Shelf& shelf, Duration now = {}) {
+    constexpr size_t kHeadSizeAt = 12;
+    constexpr size_t kHeadAt = 20;
+    for (bool more = true; more;) {
+      const Batch batch = viewer.next_batch(shelf, now);
+      more = batch.more_waiting;
+      for (const auto& [feed, record] : batch.records) {
+        std::string bytes;
+        record.append_to(bytes, feed);
+        uint32_t head_bytes = 0;
+        std::memcpy(&head_bytes, &bytes[kHeadSizeAt], sizeof head_bytes);
+        if (head_bytes > 0) note(feed, nlohmann::json::parse(bytes.substr(kHeadAt, head_bytes)));
+      }
+    }
+  }
+
+  void note(uint32_t feed, const nlohmann::json& head) {
+    if (head.contains("index")) frames[feed].push_back(head["index"]);
+    if (head.contains("trouble")) troubles[feed].push_back(head["trouble"]);
+    for (const auto& camera : head.value("cameras", nlohmann::json::array())) cameras.push_back(camera["name"]);
+  }
+
+  Plan plan;
+  Viewer viewer;
+  std::map<uint32_t, std::vector<uint64_t>> frames;
+  std::map<uint32_t, std::vector<std::string>> troubles;
+  std::vector<std::string> cameras;
+};
+
+class ViewerTest : public ::testing::Test {
+ protected:
+  ViewerTest() {
+    shelf.directory = std::make_shared<Directory>(Directory{{{"blue-1", true}, {"red-1", true}, {"red-2", true}}});
+  }
+
+  Frame frame_at(uint64_t number) const {
+    EntryHeader header{1, number, number, instant_of(number), instant_of(number)};
+    header.rate = kRate;
+    header.key = number % kGop == 0;
+    return {&camera, header, payload};
+  }
+
+  void give(Reel& reel, uint64_t number) const {
+    reel.take({.instant = instant_of(number), .frames = {frame_at(number)}, .to_decode = {frame_at(number)}}, {});
+  }
+
+  void play_live(uint64_t first, uint64_t end, std::initializer_list<Page*> reading) {
+    for (uint64_t number = first; number < end; ++number) {
+      give(*shelf.live_reel(camera.name), number);
+      for (Page* page : reading) page->read(shelf);
+    }
+  }
+
+  // As a complete output would, with an instant picture.
+  void fill_replays() {
+    const auto number_at = [](ClusterTime time) {
+      return static_cast<uint64_t>((time - instant_of(0)) / kRate.period());
+    };
+    for (const auto& reel : shelf.replays) {
+      if (reel->end() == 0) {
+        const uint64_t first = number_at(*reel->replay_from());
+        Group group{.instant = *reel->replay_from(), .frames = {frame_at(first)}};
+        for (const uint64_t number : counting(first - first % kGop, first + 1))
+          group.to_decode.push_back(frame_at(number));
+        reel->take(group, {});
+      }
+      while (reel->through() < reel->wanted_until) give(*reel, number_at(reel->through()) + 1);
+    }
+  }
+
+  void replay_until(uint64_t frame, Page& page) {
+    page.allow_until(frame);
+    for (int round = 0; round < 20; ++round) {
+      page.read(shelf);
+      fill_replays();
+    }
+  }
+
+  Shelf shelf;
+  Camera camera{"red-1"};
+  Bytes payload = Bytes::adopt(std::vector<std::byte>(kFrameBytes));
+};
+
+TEST_F(ViewerTest, AKeyframeTileIsSentNothingElse) {
+  Page page({{1, "red-1", true}, {2, "red-1", false}});
+  play_live(0, 100, {&page});
+  EXPECT_EQ(page.frames[1], counting(0, 100));
+  EXPECT_EQ(page.frames[2], counting(0, 100, kGop));
+}
+
+TEST_F(ViewerTest, ANewTileStartsAtTheKeyframeThatItsFirstPictureNeeds) {
+  play_live(0, 205, {});
+  Page page({{1, "red-1", true}});
+  page.read(shelf);
+  EXPECT_EQ(page.frames[1], counting(175, 205));
+}
+
+TEST_F(ViewerTest, ASlowBrowserHoldsNoMemoryAndSkipsToAKeyframe) {
+  for (const uint64_t stall : {uint64_t{60}, uint64_t{5000}}) {
+    shelf.live.clear();
+    Page slow({{1, "red-1", true}});
+    Page prompt({{1, "red-1", true}});
+    play_live(0, 10, {&slow, &prompt});
+    play_live(10, 10 + stall, {&prompt});
+    EXPECT_LT(shelf.live.at("red-1")->bytes(), (kLiveKept / kRate.period() + 2 * kGop) * kFrameBytes);
+    play_live(10 + stall, 20 + stall, {&slow, &prompt});
+    EXPECT_EQ(prompt.frames[1], counting(0, 20 + stall));
+    const uint64_t resumed = slow.frames[1].at(10);
+    EXPECT_EQ(resumed % kGop, 0);
+    EXPECT_GT(instant_of(resumed), instant_of(10 + stall - kGop) - kPageLag);
+    EXPECT_EQ(slow.frames[1].size(), 10 + 20 + stall - resumed);
+  }
+}
+
+TEST_F(ViewerTest, AReelWithNoKeyframesStaysBounded) {
+  Reel reel(camera.name, std::nullopt);
+  for (uint64_t number = 0; number < 2 * kMaxReelBytes / kFrameBytes; ++number) {
+    if (number == 0 || number % kGop != 0) give(reel, number);
+  }
+  EXPECT_LE(reel.bytes(), kMaxReelBytes);
+}
+
+TEST_F(ViewerTest, OnlyCamerasThatTheKeyAndTheMultiviewCoverAreNamedOrPulled) {
+  Page page({{1, "red-1", true}, {2, "red-2", true}, {3, "blue-1", true, instant_of(0)}, {4, "red-9", true}},
+            {"coach", Role::output, {"red-*"}}, {"*-1", "red-9"});
+  page.allow_until(100);
+  page.read(shelf);
+  EXPECT_THAT(page.cameras, ElementsAre("red-1"));
+  EXPECT_THAT(page.troubles[2], ElementsAre("forbidden"));
+  EXPECT_THAT(page.troubles[3], ElementsAre("forbidden"));
+  EXPECT_THAT(page.troubles[4], ElementsAre("unknown"));
+  EXPECT_EQ(shelf.live.size(), 1);
+  EXPECT_THAT(shelf.replays, IsEmpty());
+}
+
+TEST_F(ViewerTest, ACameraWithNoPictureIsLabelledWithTheReason) {
+  Page page({{1, "red-1", true}});
+  play_live(0, 10, {&page});
+  for (uint64_t number = 10; number < 500; ++number) {
+    Group group{.instant = instant_of(number)};
+    if (number == 30) group.gaps.push_back({&camera, 1, 10, 20, GapReason::late});
+    if (number >= 300) group.blind.push_back(&camera);
+    shelf.live_reel(camera.name)->take(group, {});
+    page.read(shelf);
+  }
+  EXPECT_THAT(page.troubles[1], ElementsAre("no_signal", "late", "no_signal", "no_node"));
+  Page newcomer({{1, "red-1", true}});
+  newcomer.read(shelf);
+  EXPECT_THAT(newcomer.frames, IsEmpty());
+  EXPECT_THAT(newcomer.troubles[1], ElementsAre("no_node"));
+}
+
+TEST_F(ViewerTest, ReplaysOfOneMomentShareAReelAndOneThatPausesLosesNothing) {
+  Page first({{1, "red-1", true, instant_of(30)}});
+  Page second({{1, "red-1", true, instant_of(55)}});
+  replay_until(70, first);
+  replay_until(70, second);
+  EXPECT_EQ(shelf.replays.size(), 1);
+  replay_until(1000, first);
+  EXPECT_EQ(second.frames[1], counting(50, 71));
+  replay_until(200, second);
+  shelf.abandon_unwanted(1s);
+  replay_until(300, second);
+  EXPECT_EQ(first.frames[1], counting(25, 1001));
+  EXPECT_EQ(second.frames[1], counting(50, 301));
+}
+
+TEST_F(ViewerTest, TooManyReplaysAreRefusedUntilSomeAreIdle) {
+  for (size_t count = 0; count < kMaxReplayReels; ++count) shelf.replay_reel("red-2", instant_of(1000 * count), {});
+  Page page({{1, "red-1", true, instant_of(0)}});
+  replay_until(10, page);
+  EXPECT_THAT(page.troubles[1], ElementsAre("busy"));
+  page.read(shelf, kLinger / 2);
+  replay_until(10, page);
+  EXPECT_EQ(page.frames[1], counting(0, 11));
+}
+
+}  // namespace
+}  // namespace framealign::multiview
