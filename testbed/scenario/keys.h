@@ -39,6 +39,7 @@ void list(Keys& keys, ClusterBlock& block) {
   list(keys, block.cable);
   keys.read("history_s", block.history_s, 1, kMaxSeconds);
   keys.read("tls", block.tls);
+  keys.read("rtt_ms", block.rtt_ms, 0, kMaxDelayMs);
   keys.read("cloud", block.cloud);
   keys.read("bbr", block.bbr);
 }

@@ -36,6 +36,7 @@ struct ClusterBlock {
   CableKeys cable;
   double history_s = 60;
   bool tls = false;
+  double rtt_ms = 0.1;  // between two nodes
   bool cloud = false;
   bool bbr = true;
   bool operator==(const ClusterBlock&) const = default;

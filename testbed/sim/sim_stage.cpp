@@ -7,8 +7,6 @@
 namespace framealign::sim {
 namespace {
 
-// Each way. A client's own delay is what its round trip needs beyond the node's.
-constexpr Duration kNodeDelay = 25us;
 constexpr Duration kJitter = 20us;
 constexpr Duration kLinuxRetransmitLimit = 120s;
 constexpr MachineTime kClockAfterBoot{5s};
@@ -46,10 +44,12 @@ SimStage::SimStage(World& world, const Plan& plan, RowSink& rows, Hooks hooks)
       outputs_(plan.outputs.size()) {
   world.longest_retransmit_wait = kLinuxRetransmitLimit;
   world.tcp.bbr = plan.scenario.cluster.bbr;
+  // Each way. A client's own delay is what its round trip needs beyond the node's.
+  const Duration node_delay = from_ms(plan.scenario.cluster.rtt_ms) / 4;
   for (const NodePlan& node : plan.nodes) {
     NodeSite& site = nodes_[node.index];
     build(site, Peers::nodes, node.name, node.clock);
-    site.computer->up.delay = site.computer->down.delay = kNodeDelay;
+    site.computer->up.delay = site.computer->down.delay = node_delay;
     site.drive = &site.computer->add_drive(node.first_ring_bytes);
     site.drive->size_limit = node.ring_bytes;
     addresses_.push_back(site.computer->address());
@@ -59,13 +59,13 @@ SimStage::SimStage(World& world, const Plan& plan, RowSink& rows, Hooks hooks)
     build(site, Peers::machines, machine.name, machine.clock);
     site.spool = &site.computer->add_drive(Disk::kBlockBytes);
     site.spool->size_limit = kSpoolRoom;
-    site.computer->up.delay = std::max(machine.uplink_delay - kNodeDelay, 0ns);
-    site.computer->down.delay = std::max(machine.downlink_delay - kNodeDelay, 0ns);
+    site.computer->up.delay = std::max(machine.uplink_delay - node_delay, 0ns);
+    site.computer->down.delay = std::max(machine.downlink_delay - node_delay, 0ns);
   }
   for (const OutputPlan& output : plan.outputs) {
     OutputSite& site = outputs_[output.index];
     build(site, Peers::outputs, fmt::format("output-{}", output.index), output.clock);
-    site.computer->up.delay = site.computer->down.delay = std::max(output.round_trip / 2 - kNodeDelay, 0ns);
+    site.computer->up.delay = site.computer->down.delay = std::max(output.round_trip / 2 - node_delay, 0ns);
   }
   if (!plan.scenario.cluster.cloud) return;
   move_to_cloud(TargetKind::node, nodes_.size());

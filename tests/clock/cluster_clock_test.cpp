@@ -314,6 +314,40 @@ TEST_F(Clocks, ARemoteSiteStaysLockedThroughHandoversBetweenSeatsAMillisecondApa
   }
 }
 
+TEST_F(Clocks, AJitteryRemoteSiteStaysLockedThroughHandoversThatNoViewTellsItOf) {
+  for (TimeNode& node : nodes) node.computer.up.delay = node.computer.down.delay = 400us;
+  machine.up.delay = machine.down.delay = 20ms;
+  start({.declared_asymmetry = 3ms});
+  world.run_for(10s);
+  machine.up.congestion = machine.down.congestion = {.queue = 2ms};
+  for (int handover = 0; handover < 20; ++handover) {
+    TimeNode& old = nodes[leader];
+    old.computer.cut_off();
+    expect_locked_for(1100ms);
+    old.own.reset();
+    auto uninformed = std::exchange(clock, nullptr);
+    hand_over_to((leader + 1) % nodes.size());
+    clock = std::move(uninformed);
+    expect_locked_for(2s);
+    old.computer.heal();
+    clock->follow(view);
+    expect_locked_for(5s);
+  }
+}
+
+TEST_F(Clocks, SaysHowMuchOfItsBoundIsOwedToBeingOutOfTouch) {
+  view.era = 1;
+  view.allowance = kMostOutOfTouch;
+  start();
+  world.run_for(30s);
+  EXPECT_EQ(clock->at(process.now())->extra_allowance, 0ns);
+  machine.cut_off();
+  world.run_for(3s);
+  const ClockReading reading = *clock->at(process.now());
+  EXPECT_GT(reading.bound, kMostOutOfTouch);
+  EXPECT_LT(reading.bound - reading.extra_allowance, 600us);
+}
+
 TEST_F(Clocks, AnElectedBranchDoesNotCountAsBeingOutOfTouch) {
   view.era = 1;
   view.allowance = kMostOutOfTouch;

@@ -108,7 +108,8 @@ void CameraFeed::update_condition(EncoderSession& take, MachineTime now) {
   const std::optional<CameraPhase> seen = phase(now);
   if (!seen && context_.expect_lock) return take.announce(starting, "waiting for the clock to lock");
   if (!seen) return take.announce(unsynced, "this machine's clock cannot be vouched for");
-  if (!choose_instant(context_.view, seen->rate, seen->exposure - seen->bound, seen->exposure + seen->bound, {})) {
+  const Duration reach = seen->bound + context_.clock.at(now).value_or(ClockReading{}).extra_allowance;
+  if (!choose_instant(context_.view, seen->rate, seen->exposure - reach, seen->exposure + reach, {})) {
     return take.announce(unsynced, "this machine's clock is not known closely enough for a group's window");
   }
   if (!beat_settled(context_.view, seen->rate, seen->exposure)) return take.announce(starting, "waiting for the beat");
@@ -125,7 +126,9 @@ std::optional<CameraPhase> CameraFeed::phase(MachineTime now) const {
   // A branch's conductor needs exposures by its own line from the start, since it may not last long.
   const auto line = context_.clock.timebase(now);
   const ClusterTime time = line && line->lineage.era > reading->era ? line->at(exposure->time) : reading->estimate;
-  return CameraPhase{take->camera().rate, time, reading->bound + exposure->error, take->camera().genlock};
+  // The conductor judges the path by this bound, and knows the allowance itself.
+  const Duration bound = reading->bound - reading->extra_allowance + exposure->error;
+  return CameraPhase{take->camera().rate, time, bound, take->camera().genlock};
 }
 
 }  // namespace framealign

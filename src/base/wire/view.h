@@ -64,7 +64,7 @@ struct Sharing {
   Duration utmost_latest{};
   bool is_sure = false;  // declarations, a party or the house signal show that the beat follows genlocked cameras
   BeatFindings findings;
-  Duration most_allowance = Duration::max();  // for handovers, with which its cameras still fit their ticks
+  Duration most_allowance = Duration::max();  // beyond the usual one, with which its cameras still fit their ticks
   FRAMEALIGN_FIELDS(family, start, level, doubt, earliest, latest, basis, utmost_earliest, utmost_latest, is_sure,
                     findings, most_allowance)
   bool operator==(const Sharing&) const = default;

@@ -329,7 +329,7 @@ class NodeConductor final : public Conductor {
     const ClusterTime cluster_now = present.estimate;
     day_.revise(next, cluster_now, host_.wall_now());
     next.members = revise_members(next.members, status(), peers_, host_.now(), host_.now() >= judge_silence_from_);
-    fitter_.revise(next, cluster_now, present.bound);
+    fitter_.revise(next, cluster_now);
     time_.revise_skips(next);
 
     if (next.epoch == view_.epoch && next.members == view_.members && next.beats == view_.beats &&

@@ -146,7 +146,7 @@ bool Timekeeper::leaves_frames_their_ticks(const View& view, const Timebase& lin
   // wider.
   Duration most = kWidestBoundWithAllowance - std::max(line.steady_bound, out_of_touch_allowance_of(view_));
   for (const Sharing& family : view.sharing.items) {
-    most = std::min(most, std::max(family.most_allowance, kHandoverAllowance));
+    most = std::min(most, kHandoverAllowance + std::clamp(family.most_allowance, 0ns, kWidestBoundWithAllowance));
   }
   return allowance_in_touch(next, line.cluster) <= most;
 }

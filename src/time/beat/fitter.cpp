@@ -117,7 +117,7 @@ std::map<uint64_t, Fit> Fitter::fit_families(View& view, ClusterTime now) {
   return fits;
 }
 
-void Fitter::revise(View& view, ClusterTime now, Duration allowance) {
+void Fitter::revise(View& view, ClusterTime now) {
   std::vector<Beat>& beats = view.beats;
   if (started_ == ClusterTime{}) started_ = now;
   const auto awaits_beat = [&](const auto& entry) {
@@ -141,7 +141,7 @@ void Fitter::revise(View& view, ClusterTime now, Duration allowance) {
   for (const Party& party : parties) {
     const auto leader = party.leader ? std::optional(Leader{*party.leader->beat, party.leader->fit}) : std::nullopt;
     revise_sharing(view, party.fit, is_settled(*party.beat), now);
-    revise_most_allowance(view, party.fit, allowance);
+    revise_most_allowance(view, party.fit);
     revise_beat(*party.beat, party.fit, leader ? &*leader : nullptr, now);
     if (now < reach_back_until_) party.beat->since = {};
   }

@@ -15,7 +15,7 @@ class Fitter {
   void reach_back_until(ClusterTime time) { reach_back_until_ = time; }
   void hear(const PhaseBatch& batch, ClusterTime now);
   // Call several times a second. Mostly it changes nothing.
-  void revise(View& view, ClusterTime now, Duration allowance = {});
+  void revise(View& view, ClusterTime now);
 
  private:
   std::map<uint64_t, Fit> fit_families(View& view, ClusterTime now);

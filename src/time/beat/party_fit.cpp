@@ -13,7 +13,7 @@ namespace {
 
 constexpr Duration kBoundsGrowth = 500us;
 // A lopsided path leaves its cameras little room for a young or congested clock's bound, so the tick leans their way.
-constexpr Duration kWidestLikelyBound = 3200us;
+constexpr Duration kWidestLikelyBound = 3400us;
 constexpr Duration kLongestFavour = 600us;
 // With these odds a camera counts as half a member, when a party's line is averaged.
 constexpr double kHalfMemberOdds = 5;
@@ -83,7 +83,7 @@ struct Claims {
     truth.add(lateness, to_seconds(path_doubt_of(camera.usual_bound)));
     room.leave_for(lateness, camera.bound + kBoundsGrowth);
     usual_room.leave_for(lateness, camera.usual_bound + kBoundsGrowth);
-    ample_room.leave_for(lateness, std::min(camera.usual_bound + 2 * kBoundsGrowth, kWidestLikelyBound));
+    ample_room.leave_for(lateness, std::min(camera.usual_bound + 3 * kBoundsGrowth, kWidestLikelyBound));
   }
 };
 
@@ -106,8 +106,9 @@ class PartyFitter {
     fit_.credible = terms_.by_declaration || (truth().is_known() && family_.size() > 1);
     fit_.line.origin += from_seconds(phase);
     fit_.path_doubt = from_seconds(doubt);
+    const Room& usual = vouched_.usual_room;  // a free-running camera that passes by must not begin an era
     fit_.spare =
-        from_seconds(std::min({phase - all_.room.earliest, all_.room.latest - phase, to_seconds(kHalfWindow)}));
+        kBoundsGrowth + from_seconds(std::min({phase - usual.earliest, usual.latest - phase, to_seconds(kHalfWindow)}));
     if (terms_.by_declaration) {
       fit_.basis = Genlock::genlocked;
       fit_.utmost_earliest = from_seconds(declared_.usual_room.earliest - phase);

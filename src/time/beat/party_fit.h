@@ -24,7 +24,7 @@ struct Fit {
   // Where an undeclared party's sure members fit, whatever it does to the others.
   Duration sure_earliest = -Duration::max();
   Duration sure_latest = Duration::max();
-  Duration spare{};  // how much every member's bound may grow before one misses the tick
+  Duration spare{};  // how much every sure member's usual bound may grow before one misses the tick
   Genlock basis = Genlock::undeclared;
   BeatFindings findings;
   size_t members = 0;

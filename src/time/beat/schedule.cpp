@@ -220,9 +220,9 @@ void revise_beat(Beat& beat, const Fit& fit, const Leader* leader, ClusterTime n
   trim(beat, now);
 }
 
-void revise_most_allowance(View& view, const Fit& fit, Duration allowance) {
+void revise_most_allowance(View& view, const Fit& fit) {
   if (!fit.settled) return;
-  const Duration most = allowance + fit.spare - kLeastTolerance;  // a tick is left that far off
+  const Duration most = fit.spare - kLeastTolerance - kRoutineError;  // a tick is left that far off
   for (Sharing& entry : view.sharing.items) {
     const bool is_news = entry.most_allowance < most - kLeaderTolerance || entry.most_allowance > most + kRoutineError;
     if (entry.family == fit.family && is_news) entry.most_allowance = most;

@@ -19,6 +19,6 @@ struct Leader {
 void revise_beat(Beat& beat, const Fit& fit, const Leader* leader, ClusterTime now);
 void revise_sharing(View& view, const Fit& fit, bool beat_is_settled, ClusterTime now);
 // Its cameras' bounds now include `allowance`.
-void revise_most_allowance(View& view, const Fit& fit, Duration allowance);
+void revise_most_allowance(View& view, const Fit& fit);
 
 }  // namespace framealign::beat

@@ -21,9 +21,6 @@ constexpr Duration kLongestNodeBound = 1s;
 constexpr Duration kStampError = 1ms;
 constexpr Duration kOverdue = 3s;
 constexpr Duration kSecondOpinion = 120ms;
-constexpr Duration kLongestAwait = 1s;
-static_assert(kLongestAwait < kEraNotice);
-constexpr Duration kShortQueue = 1ms;
 constexpr Duration kShortestSleep = 10ms;
 // A skip is measured this near to the jump, where the two rates matter least, and still before any output gets there.
 constexpr Duration kMeasureAhead = 200ms;
@@ -85,6 +82,7 @@ class ProbingClock final : public ClusterClock {
       allowance = std::max(allowance, era_allowance_);
     }
     ClockReading reading = timing::reading_of(estimate, lineage_.era, allowance);
+    if (heeds_former_line()) reading = former_line_->or_better(reading, time);
     if (former_) reading = former_->amend(reading, time);
     reading.certified &= time > woke_;
     return reading;
@@ -124,6 +122,7 @@ class ProbingClock final : public ClusterClock {
     if (own.lineage.era != lineage_.era) former_.reset();
     enter(own.lineage);
     estimator_ = Estimator::following(options_.declared_asymmetry, own);
+    former_line_.reset();
     counted_ = {};
     last_answer_ = last_usual_answer_ = own.machine;
   }
@@ -145,6 +144,10 @@ class ProbingClock final : public ClusterClock {
  private:
   bool is_certified(MachineTime now) const { return estimator_ && !has_slept() && estimator_->at(now).certified; }
 
+  bool heeds_former_line() const {
+    return former_line_ && former_line_->estimator.counts().doubts == estimator_->counts().doubts;
+  }
+
   Duration time_left_to_coast(MachineTime now) const {
     Duration left{};
     while (left < kLongestCoast && estimator_->at(now + left + 1s).certified) left += 1s;
@@ -164,7 +167,10 @@ class ProbingClock final : public ClusterClock {
   }
 
   void enter(const Lineage& lineage) {
-    if (lineage.era != lineage_.era) era_allowance_ = lineage.era == view_era_ ? view_allowance_ : kMostOutOfTouch;
+    if (lineage.era != lineage_.era) {
+      era_allowance_ = lineage.era == view_era_ ? view_allowance_ : kMostOutOfTouch;
+      former_line_.reset();
+    }
     lineage_ = lineage;
     heed_last_skip();
   }
@@ -185,6 +191,7 @@ class ProbingClock final : public ClusterClock {
   void drop_estimator() {
     if (estimator_) idle_round_trip_ = estimator_->idle_round_trip();
     estimator_.reset();
+    former_line_.reset();
     counted_ = {};
     has_locked_ = false;
   }
@@ -239,8 +246,8 @@ class ProbingClock final : public ClusterClock {
     }
 
     RoundTrip trip{sent_[index].time, reply->received, reply->sent, datagram.received, reply->bound};
-    if (awaits_new_conductor(reply->lineage, trip)) return;
     if (trip.returned < trip.sent || trip.delay() < -kStampError || !adopt(reply->lineage, trip)) return;
+    if (reply->bound == 0ns) picker_.note_conductor(sent_[index].node);
     trip.on_usual_path = picker_.on_answer(sent_[index].node, trip.delay() + 2 * trip.node_bound);
     // A node that is out of touch says so by its allowance.
     trip.in_touch =
@@ -252,18 +259,6 @@ class ProbingClock final : public ClusterClock {
     estimator_.emplace(options_.declared_asymmetry, trip, idle_round_trip_);
     if (first_answer_ == MachineTime::min()) first_answer_ = last_answer_;
     round_trip_ = trip.delay();
-  }
-
-  // A distant site has no room for a handover's doubt on top of a follower's or a queue's, so it coasts until the
-  // conductor answers over a clear path.
-  bool awaits_new_conductor(const Lineage& offered, const RoundTrip& trip) {
-    if (!options_.declared_asymmetry || !estimator_ || offered.epoch <= lineage_.epoch) return false;
-    const std::optional<double> idle = estimator_->idle_round_trip();
-    const bool queued = idle && trip.delay() > from_seconds(*idle) + kShortQueue;
-    if (trip.node_bound == 0ns && !queued) return false;
-    const MachineTime now = host_.now();
-    if (std::exchange(awaited_epoch_, offered.epoch) != offered.epoch) awaited_since_ = now;
-    return now < awaited_since_ + kLongestAwait && is_certified(now);
   }
 
   void note_touch(const Lineage& offered) {
@@ -281,7 +276,7 @@ class ProbingClock final : public ClusterClock {
     // Only a branch is announced ahead, and it skips no number if this era's line is the one that it continues.
     const bool descends = offered.era == lineage_.era + 1 && trip.answered < time_of_epoch(offered.epoch);
     if (estimator_ && ((offered.era == lineage_.era && std::is_gt(order)) || descends)) {
-      if (descends) follow_elected_branch(offered, trip);
+      descends ? follow_elected_branch(offered, trip) : keep_former_line();
       host_.count("clock_handover");
       const auto rate_jump = [&](double Lineage::* sum) {
         return std::min(std::abs(offered.*sum - lineage_.*sum), timing::kMaxRate);
@@ -299,6 +294,12 @@ class ProbingClock final : public ClusterClock {
     return true;
   }
 
+  void keep_former_line() {
+    if (options_.coarse || !is_certified(host_.now())) return;
+    former_line_ = {estimator_->parted_at(host_.now()), lineage_.allowance, era_allowance_, out_of_touch_until_,
+                    last_usual_answer_ + kOutOfTouchAfter};
+  }
+
   // The lease has passed to the branch, so a clock that was in touch will miss no handover of the former era.
   void follow_elected_branch(const Lineage& offered, const RoundTrip& trip) {
     const bool in_touch = trip.returned <= last_usual_answer_ + kOutOfTouchAfter;
@@ -312,7 +313,8 @@ class ProbingClock final : public ClusterClock {
     // An era that is replaced before it has begun has no frames, so the one before it goes on.
     const bool has_begun = !former_ || trip.returned > former_->ends;
     FormerEra former =
-        has_begun ? FormerEra{*estimator_, lineage_.allowance, era_allowance_, {lineage_.era}} : *former_;
+        has_begun ? FormerEra{estimator_->parted_at(host_.now()), lineage_.allowance, era_allowance_, {lineage_.era}}
+                  : *former_;
     if (offered.era <= lineage_.era) return {};
     if (has_begun && former_) former.earlier = std::make_shared<FormerEra>(former_->without_earlier());
     const timing::Estimate present = former.estimator.at(trip.returned);
@@ -387,6 +389,7 @@ class ProbingClock final : public ClusterClock {
 
   Lineage lineage_;
   std::optional<Estimator> estimator_;
+  std::optional<timing::FormerLine> former_line_;
   std::optional<FormerEra> former_;
   Duration era_allowance_ = kMostOutOfTouch;  // for being out of touch
   std::optional<double> idle_round_trip_;     // as the last estimator knew it
@@ -398,8 +401,6 @@ class ProbingClock final : public ClusterClock {
   MachineTime view_epoch_since_{};
   Duration view_allowance_{};
   Skip last_skip_;
-  uint64_t awaited_epoch_ = 0;
-  MachineTime awaited_since_{};
   MachineTime last_usual_answer_ = host_.now();
   MachineTime out_of_touch_until_ = MachineTime::min();
   Duration suspended_ = host_.time_suspended();

@@ -31,6 +31,7 @@ struct ClockReading {
   // Hard limits rule out this much at the early and the late end of the interval.
   Duration spare_before{};
   Duration spare_after{};
+  Duration extra_allowance{};  // the part of `bound` that is owed to recent handovers, or to being out of touch
 
   ClusterTime earliest() const { return estimate - bound + spare_before; }
   ClusterTime latest() const { return estimate + bound - spare_after; }

@@ -13,6 +13,7 @@ constexpr double kCleanRoundTrip = 2 * kMs;
 constexpr int kLeastIdleSeconds = 3;
 constexpr double kIdleJitter = 500 * kUs;
 constexpr double kIdleSlack = 100 * kUs;
+constexpr double kComfortableExcess = 300 * kUs;
 
 constexpr double kLongestSilence = to_seconds(kLongestCoast);
 constexpr double kStaleAnchor = 3;
@@ -73,6 +74,12 @@ void Estimator::add(const RoundTrip& trip) {
   publish();
 }
 
+// A distant site's bound starts near the limit, so it has no time to wait for a lucky probe.
+bool Estimator::calm() const {
+  if (!declared_asymmetry_ || !idle_round_trip_) return calm_;
+  return calm_ && history_.current().witnessed.error < to_seconds(*declared_asymmetry_) / 2 + kComfortableExcess;
+}
+
 void Estimator::advance(double now) {
   measured_.advance(now);
   witnessed_.advance(now);
@@ -123,9 +130,14 @@ void Estimator::restart_after_step(double since) {
 
 void Estimator::drop_witnesses() {
   witnessed_ = measured_;
-  holdover_.distrust();
+  distrust_holdover();
   path_ = {};
   reset_witnesses();
+}
+
+void Estimator::distrust_holdover() {
+  ++counts_.doubts;
+  holdover_.distrust();
 }
 
 void Estimator::reset_witnesses() {
@@ -174,7 +186,7 @@ Estimator::Support Estimator::hear_witnesses(const Second& second) {
     // Floors that turn out to wander may have been cancelling each other all along.
     if (std::exchange(leaning_on_floors_, false) && change == FloorWitness::Change::wandered) {
       witnessed_ = measured_;
-      holdover_.distrust();
+      distrust_holdover();
       floors_ = FloorWitness(second.known.time + 0.5);  // what was known until now rested on them
       return Support::none;
     }
@@ -186,7 +198,7 @@ Estimator::Support Estimator::hear_witnesses(const Second& second) {
   leaning_on_floors_ = true;
   if (!floors_.proven()) {
     narrowed_since_anchor_ = {};
-    if (witnessed_.rate().clamp(holdover_.rate()) != holdover_.rate()) holdover_.distrust();
+    if (witnessed_.rate().clamp(holdover_.rate()) != holdover_.rate()) distrust_holdover();
   }
   return Support::steady_floors;
 }
@@ -202,6 +214,7 @@ bool Estimator::narrow_witnessed(Direction direction, Point limit) {
   const Outcome outcome = witnessed_.narrow(direction, limit);
   if (outcome == Outcome::rate_changed || outcome == Outcome::contradiction) {
     ++counts_.sudden_rate_changes;
+    ++counts_.doubts;
     measured_.allow_for_sudden_rate_change();
   }
   if (outcome != Outcome::nothing_new) narrowed_since_anchor_[direction] = true;
@@ -215,6 +228,14 @@ void Estimator::allow_for_handover(Duration jump, double rate_jump, double stead
   witnessed_.loosen(since_then, rate_jump);
   holdover_.allow_for_handover(to_seconds(jump), steady_rate_jump);
   path_.allow_for_jump(to_seconds(jump));
+}
+
+Estimator Estimator::parted_at(MachineTime now) const {
+  Estimator parted = *this;
+  if (!at(now).certified) return parted;
+  parted.silent_until_ = last_heard_ + kLongestSilence;
+  parted.publish();
+  return parted;
 }
 
 void Estimator::publish() {

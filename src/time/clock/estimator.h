@@ -43,6 +43,7 @@ class Estimator {
   struct Counts {
     uint64_t clock_steps = 0;
     uint64_t sudden_rate_changes = 0;
+    uint64_t doubts = 0;  // anything that spoke against what it had believed
   };
 
   // An earlier estimator may have learned the idle round trip.
@@ -55,11 +56,14 @@ class Estimator {
   void end_second(MachineTime now);  // call about once a second
   void allow_for_handover(Duration jump, double rate_jump, double steady_rate_jump);
 
+  // A copy that will hear no more, and so may coast as through any silence if it can vouch for the present.
+  Estimator parted_at(MachineTime now) const;
+
   Estimate at(MachineTime time) const;
   // The line for others to follow. Its bound never rests on coasting, so passing it on cannot make it look fresher.
   Timebase line_at(MachineTime now) const;
   // Whether the last second's probes met so little queueing that more of them would tell nothing new.
-  bool calm() const { return calm_; }
+  bool calm() const;
   // Whether a queue in the last second put off learning the idle round trip, which a distant site needs to lock.
   bool held_up() const { return held_up_; }
   std::optional<double> idle_round_trip() const { return idle_round_trip_; }
@@ -80,6 +84,7 @@ class Estimator {
   bool narrow_witnessed(Direction direction, Point limit);
   void reset_witnesses();
   void drop_witnesses();
+  void distrust_holdover();
   void publish();
   Fix best_line() const;
 

@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace framealign::timing {
+namespace {
+
+// A line that ignores the answers that do come must not coast for as long as one that gets none.
+constexpr Duration kLongestStandIn = 8s;
+
+}  // namespace
 
 ClockReading reading_of(const Estimate& estimate, uint32_t era, Duration allowance) {
   invariant(estimate.bound >= 0ns && (!estimate.certified || estimate.bound <= from_seconds(kWidestBound)));
@@ -11,7 +17,21 @@ ClockReading reading_of(const Estimate& estimate, uint32_t era, Duration allowan
   const auto spare = [&](Duration limit) {
     return std::max(bound - limit - std::max(allowance, kHandoverAllowance), 0ns);
   };
-  return {estimate.time, bound, era, estimate.certified, {}, spare(estimate.most_before), spare(estimate.most_after)};
+  return {.estimate = estimate.time,
+          .bound = bound,
+          .era = era,
+          .certified = estimate.certified,
+          .spare_before = spare(estimate.most_before),
+          .spare_after = spare(estimate.most_after),
+          .extra_allowance = bound - estimate.bound - kHandoverAllowance};
+}
+
+ClockReading FormerLine::or_better(const ClockReading& later, MachineTime time) const {
+  const bool in_touch = time > in_touch_from && time <= in_touch_until;
+  if ((later.certified && !in_touch) || time > in_touch_until + kLongestStandIn) return later;
+  const ClockReading own =
+      reading_of(estimator.at(time), later.era, in_touch ? allowance : std::max(allowance, out_of_touch_allowance));
+  return own.certified && (!later.certified || own.narrowed().bound < later.narrowed().bound) ? own : later;
 }
 
 ClockReading FormerEra::at(MachineTime time) const {

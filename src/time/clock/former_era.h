@@ -12,6 +12,19 @@ inline constexpr Duration kNearBranch = 100ms;
 
 ClockReading reading_of(const Estimate& estimate, uint32_t era, Duration allowance);
 
+// A clock as it was just before a handover, as if it had been cut off then. Allowances cover such a clock anyway, so it
+// may stand in while the handover's doubt has not been measured away.
+struct FormerLine {
+  Estimator estimator;
+  Duration allowance{};
+  Duration out_of_touch_allowance{};
+  MachineTime in_touch_from{};
+  MachineTime in_touch_until{};
+
+  // Whichever says more, of its own reading and the later line's.
+  ClockReading or_better(const ClockReading& later, MachineTime time) const;
+};
+
 // The era that the present one took over from. It hears no more answers, and coasts up to the change.
 struct FormerEra {
   Estimator estimator;

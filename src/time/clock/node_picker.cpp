@@ -21,27 +21,27 @@ constexpr int kSecondsToLock = 5;  // a distant site needs four
 }  // namespace
 
 void NodePicker::follow(const View& view) {
-  const bool wants_conductor = !own_node_.empty() || view.members.size() <= kSmallCluster;
+  wants_conductor_ = !own_node_.empty() || view.members.size() <= kSmallCluster;
   std::vector<Address> candidates;
   nodes_.clear();
   rationed_.reset();
   if (!own_node_.empty() && view.conductor == own_node_) return;
   for (const Member& member : view.members) {
     if (!own_node_.empty() && member.name == own_node_) continue;
-    if (!wants_conductor && member.name == view.conductor) {
+    if (!wants_conductor_ && member.name == view.conductor) {
       rationed_ = member.address;
       continue;
     }
     nodes_.push_back(member.address);
-    if (wants_conductor ? member.name == view.conductor : member.state == MemberState::up) {
+    if (wants_conductor_ ? member.name == view.conductor : member.state == MemberState::up) {
       candidates.push_back(member.address);
     }
   }
-  if (view.conductor != conductor_ && !conductor_.empty() && !coarse_ && own_node_.empty()) {
-    const auto conductor = std::ranges::find(view.members, view.conductor, &Member::name);
-    if (conductor != view.members.end()) first_asked_ = conductor->address;
+  // A new conductor's followers are at their least sure just then.
+  if (std::exchange(conductor_, view.conductor) != view.conductor) {
+    if (wants_conductor_ && !candidates.empty()) usual_.reset();
+    if (usual_ && !coarse_) first_asked_ = rationed_;
   }
-  conductor_ = view.conductor;
   if (!favourite_ || std::ranges::count(candidates, *favourite_) == 0) {
     favourite_.reset();
     if (!candidates.empty()) favourite_ = candidates[host_.random() % candidates.size()];
@@ -54,14 +54,18 @@ void NodePicker::follow(const View& view) {
   }
 }
 
+void NodePicker::note_conductor(const Address& node) {
+  if (wants_conductor_) favourite_ = node;
+}
+
 bool NodePicker::usual_is_silent() const { return !usual_ || host_.now() - usual_heard_ > kSilence; }
 
 std::optional<Address> NodePicker::next() {
   if (nodes_.empty()) return {};
   if (first_asked_) return std::exchange(first_asked_, std::nullopt);
   const bool silent = usual_is_silent();
-  const bool wants_conductor = silent || (!coarse_ && usual_width() > kGoodWidth);
-  if (rationed_ && wants_conductor && host_.now() >= next_ration_ && probes_ != probes_at_ration_) {
+  const bool wants_ration = silent || (!coarse_ && usual_width() > kGoodWidth);
+  if (rationed_ && wants_ration && host_.now() >= next_ration_ && probes_ != probes_at_ration_) {
     next_ration_ = host_.now() + kRationInterval * std::ssize(nodes_);
     probes_at_ration_ = probes_;  // never twice in a row, or a client that probes slowly would ask nobody else
     return rationed_;

@@ -22,6 +22,8 @@ class NodePicker {
   void follow(const View& view);
   // Empty if there is nobody to ask.
   std::optional<Address> next();
+  // An answer can show who conducts well before a view does, if views came from the node that has failed.
+  void note_conductor(const Address& node);
   // `width` is how much room the answer left for the offset. Returns whether the node is the usual one.
   bool on_answer(const Address& node, Duration width);
   // A clock that has yet to lock has no witness to lose, and tries the other nodes in turn, at once if a queue
@@ -37,11 +39,12 @@ class NodePicker {
   Host& host_;
   std::string own_node_;
   bool coarse_;
+  bool wants_conductor_ = false;
   std::vector<Address> nodes_;
   std::optional<Address> rationed_;  // the conductor of a large cluster, which is not among `nodes_`
   MachineTime next_ration_ = MachineTime::min();
   std::string conductor_;
-  std::optional<Address> first_asked_;  // a new conductor: its followers' bounds are at their widest just then
+  std::optional<Address> first_asked_;  // a large cluster's new conductor
   std::optional<Address> favourite_;
   std::optional<Address> usual_;
   MachineTime usual_heard_{};
