@@ -137,6 +137,23 @@ TEST_P(Eras, AJoinedNodeCarriesTheTimeAcrossARestartOfEverySeat) {
   EXPECT_EQ(state_of(joined), MemberState::up);
 }
 
+TEST_P(Eras, AMemberRemindsSeatsOfASkipThatTheyForgot) {
+  cut_all_power();
+  start_all();
+  TestNode& joined = join();
+  run_for(10s);
+  ASSERT_EQ(joined->view().skips.items.size(), 1U);
+  joined.computer.cut_off();
+  for (size_t seat = 0; seat < seats.size(); ++seat) {
+    nodes[seat].kill();
+    nodes[seat].start(seats);
+  }
+  run_for(5s);
+  joined.computer.heal();
+  run_for(5s);
+  EXPECT_EQ((*leader())->view().skips.items.size(), 2U);
+}
+
 TEST_P(Eras, BeatsReportedToAFollowerOutliveTheConductor) {
   constexpr FrameRate kRate{50, 1};
   // A lone camera's rate takes longer to measure than a full show's.

@@ -75,7 +75,7 @@ TEST(Scenario, ReadsEveryKey) {
   const Result<Scenario> scenario = parse_scenario(kEveryKey, "all.toml");
   ASSERT_TRUE(scenario) << scenario.error();
   EXPECT_EQ(scenario->seed, 9007199254740993U);
-  EXPECT_EQ(scenario->cluster, (ClusterBlock{5, {7, 7}, 900, {.loss = 0.1}, 20, true, false, false}));
+  EXPECT_EQ(scenario->cluster, (ClusterBlock{5, {7, 7}, 900, {.loss = 0.1}, 20, true, 0.1, false, false}));
   EXPECT_EQ(
       scenario->machines.at(0),
       (MachineBlock{

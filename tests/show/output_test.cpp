@@ -63,6 +63,22 @@ TEST_P(OutputTest, AReplayHasAnInstantPictureHoweverFarBackItStarts) {
   }
 }
 
+TEST_P(OutputTest, FramesMissedBeforeABlackoutAreNotCalledUnsynced) {
+  Viewer& before = watch({});
+  rig_.world.run_for(3s);
+  const std::vector<std::byte> cursor = before.output->cursor();
+  rig_.world.run_for(4s);
+  for (const Rig::Seat& seat : rig_.seats) seat.computer->lose_power();
+  rig_.world.run_for(1s);
+  for (size_t node = 0; node < rig_.seats.size(); ++node) rig_.start_node(node);
+  rig_.world.run_for(6s);
+  const Viewer& after = watch({.cursor = cursor});
+  rig_.world.run_for(3s);
+  ASSERT_GT(after.groups.back().era, 1U);
+  EXPECT_GT(after.gapped(GapReason::slow_output), 200);
+  EXPECT_EQ(after.gapped(GapReason::unsynced), 0);
+}
+
 TEST_P(OutputTest, ACameraThatIsAddedAgainStartsFromAKeyframeToo) {
   Viewer& viewer = watch({.instant_picture = true});
   for (int round = 0; round < 8; ++round) {

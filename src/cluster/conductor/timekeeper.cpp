@@ -15,7 +15,7 @@ namespace {
 constexpr Duration kEraGap = 10s;
 // A time this far ahead of ours is no clock error: it comes from an era that nobody mentioned when ours began.
 constexpr Duration kForeignLead = 5s;
-static_assert(kEraNotice < kForeignLead && kForeignLead < kEraGap);
+static_assert(kBranchNotice < kForeignLead && kForeignLead < kEraGap);
 constexpr Duration kHighWaterError = 100ms;  // a clock that is not certified can report a time that is still to come
 constexpr Duration kConfirmationGap = 100ms;
 constexpr Duration kConfirmationPatience = 2s;  // a client that gets no answers probes each node about once a second
@@ -108,9 +108,10 @@ void Timekeeper::note_present(bool conductor_is_heard) {
 
 void Timekeeper::follow(const View& view) {
   // A branch's epoch is announced ahead, and only a time that has come may count as used.
-  note_used({view.era, std::min(time_of_epoch(view.epoch) - kEraNotice, kLatestStart)});
+  note_used({view.era, std::min(time_of_epoch(view.epoch) - kBranchNotice, kLatestStart)});
   view_ = {.allowance = view.allowance, .handovers = view.handovers};
   unmeasured_era_ = view.skips.items.empty() || view.skips.items.back().measured ? 0 : view.skips.items.back().era;
+  merge_skips(skips_, view.skips.items);
   clock_->follow(view);
 }
 
@@ -134,7 +135,7 @@ std::optional<Timebase> Timekeeper::timebase() const {
 
 std::optional<Timebase> Timekeeper::continuable() const {
   // A node that was promoted by mistake takes a higher era, but leaves this line as good as it was.
-  if (own_ && is_promoted_era(high_water_.era) && high_water_.time < own_->at(host_.now()) + kEraNotice) return own_;
+  if (own_ && is_promoted_era(high_water_.era) && high_water_.time < own_->at(host_.now()) + kBranchNotice) return own_;
   auto line = timebase();
   return line && line->steady_rate_bound <= kWidestRateBound ? line : std::nullopt;
 }
@@ -202,7 +203,7 @@ bool Timekeeper::branch_era(const View& view, uint32_t era) {
   if (!line) return false;
   host_.count("conductor_branched_era");
   host_.log(Severity::info, fmt::format("conducting era {}, which continues era {}", era, line->lineage.era));
-  const uint64_t epoch = epoch_at(line->cluster + kEraNotice, view.epoch);
+  const uint64_t epoch = epoch_at(line->cluster + kBranchNotice, view.epoch);
   own_ = line->taken_over(epoch);
   own_->lineage.era = era;
   change_ = {line->lineage.era, time_of_epoch(epoch)};

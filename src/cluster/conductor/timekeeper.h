@@ -22,7 +22,8 @@ class Timekeeper {
   // The first measurement of the view's last skip stands, so that every output draws the line in one place.
   void note_skip(const MeasuredSkip& skip);
   const MeasuredSkip& skip() const { return skip_; }
-  // From a disk. The view loses its skips if every node restarts, and replays need them for as long as the frames.
+  // From a disk or a peer. The view loses its skips if every seat restarts, and replays need them for as long as the
+  // frames.
   void note_skips(std::span<const Skip> skips);
   std::vector<Skip> skips_missing_from(const View& view) const;
   void revise_skips(View& view) const;

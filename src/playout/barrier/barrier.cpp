@@ -82,7 +82,10 @@ class Barrier final : public Output, private Feeds::Observer {
 
     begin_group(next.seal->instant, next.seal->due, live() ? next.seal->era : std::max(era_, next.seal->era));
     const bool was_away = live() && group_.instant > rules_.sealed + kTimeToNoticeALapse;
-    if (was_away && group_.era == era_) away_until_ = now->cluster.estimate - delay_;
+    // A jump of the time looks like an absence, unless the last group was well before it.
+    if (was_away && (group_.era == era_ ||
+                     rules_.order.precedes_jumps(era_, rules_.sealed + kTimeToNoticeALapse, rules_.jumped_era)))
+      away_until_ = now->cluster.estimate - delay_;
     for (Feed* feed : feeds_.active()) follow_lapse(*feed, was_away, now->machine);
     if (next.seal->too_old) rules_.sealed = group_.instant;
     for (Feed* feed : feeds_.active()) {

@@ -34,6 +34,10 @@ struct ReleaseRules {
     const bool backdated = frame.era == jumped_era && frame.instant + kInstantGrain < jumped_at;
     return in_force && !backdated && order.admits(frame);
   }
+  // Whether such a frame may have been timed by an era that had ended. Otherwise we have merely gone past it.
+  bool outlived_its_era(uint32_t its_era, ClusterTime instant) const {
+    return its_era < era && !change.leaves_to(its_era, instant) && !order.precedes_jumps(its_era, instant, jumped_era);
+  }
 };
 
 // One camera at one output: the entries in hand, and the decision for each frame, in capture order.

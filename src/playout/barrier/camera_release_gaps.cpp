@@ -241,7 +241,7 @@ void CameraRelease::name_hole(const Progress& progress, const Hole& hole, Group&
   if (reason != GapReason::late) return name_unseen(group, hole.resume.run, first, end - 1, reason);
   // Guessed instants err early, so a frame between two of them is given up before it is due.
   const bool guessed = last_was_unsynced_ && !hole.vouched_for && !hole.ends_run;
-  if (guessed || (hole.era < rules_.era && !rules_.change.leaves_to(hole.era, hole.due))) {
+  if (guessed || rules_.outlived_its_era(hole.era, hole.due)) {
     return name_unseen(group, hole.resume.run, first, end - 1, GapReason::unsynced);
   }
   // So is one that its machine stamped in the old era after the jump.

@@ -12,7 +12,9 @@ namespace {
 // Until then a recorder has nothing that was captured after the jump, and the measurement may be on its way.
 constexpr ClusterTime measured_by(const Skip& skip) { return takes_over_at(skip) + kRecorderTrail - 2 * kHalfWindow; }
 
-constexpr Duration most_of(const Skip& skip) { return skip.measured ? skip.length : skip.longest; }
+constexpr bool precedes(const Skip& skip, ClusterTime time) {
+  return time + most_of(skip) < takes_over_at(skip) + kHalfWindow;
+}
 
 }  // namespace
 
@@ -34,6 +36,11 @@ bool TrueOrder::admits(const EntryHeader& frame) const {
       skips_, [&](const Skip& skip) { return frame.era < skip.era ? is_before(skip, frame) : is_after(skip, frame); });
 }
 
+bool TrueOrder::precedes_jumps(uint32_t era, ClusterTime time, uint32_t jumped_era) const {
+  if (era < jumped_era && (skips_.empty() || skips_.back().era < jumped_era)) return false;
+  return std::ranges::all_of(skips_, [&](const Skip& skip) { return skip.era <= era || precedes(skip, time); });
+}
+
 ClusterTime TrueOrder::true_place_of(ClusterTime instant) const {
   for (const Skip& skip : skips_) {
     const bool was_crossed = skip.measured || (released_era_ != 0 && released_era_ < skip.era);
@@ -44,7 +51,7 @@ ClusterTime TrueOrder::true_place_of(ClusterTime instant) const {
 
 bool TrueOrder::is_before(const Skip& skip, const EntryHeader& frame) const {
   if (!skip.measured && present_ < measured_by(skip)) return true;
-  return frame.capture + most_of(skip) < takes_over_at(skip) + kHalfWindow;
+  return precedes(skip, frame.capture);
 }
 
 // The frames of one exposure change era together, by their instant in the later era.

@@ -20,6 +20,8 @@ class TrueOrder {
   bool note_released(uint32_t era, ClusterTime instant);
 
   bool admits(const EntryHeader& frame) const;
+  // Whether this time of `era` was surely over before each later jump, of which the clock knows one into `jumped_era`.
+  bool precedes_jumps(uint32_t era, ClusterTime time, uint32_t jumped_era) const;
   // An instant between two eras comes after all of the earlier one, so in true time it is where the later one begins.
   ClusterTime true_place_of(ClusterTime instant) const;
 

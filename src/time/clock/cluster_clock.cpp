@@ -106,7 +106,7 @@ class ProbingClock final : public ClusterClock {
     const Duration since = present - former_->change.from;
     if (since < -kMeasureAhead) return {};
     const Duration doubt = from_seconds(timing::kMaxRate * std::abs(to_seconds(since)));
-    return Skip{former_->change.from - kEraNotice, present - former_->at(now).estimate + doubt, lineage_.era, true};
+    return Skip{former_->change.from - kJumpNotice, present - former_->at(now).estimate + doubt, lineage_.era, true};
   }
 
   void note_used(uint32_t era, ClusterTime time) override { used_ = std::max(used_, UsedTime{era, time}); }
@@ -247,8 +247,7 @@ class ProbingClock final : public ClusterClock {
 
     RoundTrip trip{sent_[index].time, reply->received, reply->sent, datagram.received, reply->bound};
     if (trip.returned < trip.sent || trip.delay() < -kStampError || !adopt(reply->lineage, trip)) return;
-    if (reply->bound == 0ns) picker_.note_conductor(sent_[index].node);
-    trip.on_usual_path = picker_.on_answer(sent_[index].node, trip.delay() + 2 * trip.node_bound);
+    trip.on_usual_path = picker_.on_answer(sent_[index].node, trip.delay() + 2 * trip.node_bound, reply->bound == 0ns);
     // A node that is out of touch says so by its allowance.
     trip.in_touch =
         reply->bound == 0ns || reply->lineage.allowance < std::max(view_allowance_, kHandoverAllowance + 1ns);
@@ -286,6 +285,7 @@ class ProbingClock final : public ClusterClock {
                                      rate_jump(&Lineage::rate_jumps), rate_jump(&Lineage::steady_rate_jumps));
     } else if (estimator_) {
       host_.count("clock_new_era");
+      picker_.note_rival_era();
       used_ = newest_used();
       former_ = as_former_era(offered, trip);
       drop_estimator();
@@ -320,7 +320,7 @@ class ProbingClock final : public ClusterClock {
     const timing::Estimate present = former.estimator.at(trip.returned);
     former.change.jumps = std::chrono::abs(present.time - trip.answered) >= trip.delay() + timing::kNearBranch;
     if (!former.change.jumps && !present.certified) return {};
-    former.change.from = time_of_epoch(offered.epoch) + (former.change.jumps ? kEraNotice : 0s);
+    former.change.from = time_of_epoch(offered.epoch) + (former.change.jumps ? kJumpNotice : 0s);
     former.ends = trip.returned + (former.change.from - (former.change.jumps ? trip.answered : present.time));
     return former;
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/wire/entry.h"
+#include "time/clock/timebase.h"
 
 namespace framealign {
 namespace {
@@ -19,6 +20,26 @@ bool spans(const Skip& later, const Skip& earlier) {
   return later.measured && !earlier.measured && later.era > earlier.era && earlier.to > later.to - later.length;
 }
 
+// Frames between the former era's last and this skip's takeover are out of order.
+ClusterTime forbids_from(const Skip& skip) { return takes_over_at(skip) - most_of(skip); }
+
+// A machine may coast on the time from before a run of brief eras, so only the skip of a long era may be forgotten. A
+// brief one's passes to the next, and its own frames count as out of order.
+void shorten(std::vector<Skip>& skips) {
+  const auto lifetime = [&](size_t index) { return forbids_from(skips[index + 1]) - takes_over_at(skips[index]); };
+  size_t briefest = 0;
+  for (size_t index = 1; index + 2 < skips.size(); ++index) {
+    if (std::max(lifetime(index), 0ns) < std::max(lifetime(briefest), 0ns)) briefest = index;
+  }
+  if (lifetime(briefest) > kLongestCoast / (kMaxSkips - 2)) {
+    skips.erase(skips.begin());
+    return;
+  }
+  Skip& next = skips[briefest + 1];
+  next.longest = takes_over_at(next) - std::min(forbids_from(next), forbids_from(skips[briefest]));
+  skips.erase(skips.begin() + static_cast<ptrdiff_t>(briefest));
+}
+
 }  // namespace
 
 bool merge_skips(std::vector<Skip>& skips, std::span<const Skip> news) {
@@ -28,15 +49,17 @@ bool merge_skips(std::vector<Skip>& skips, std::span<const Skip> news) {
     const auto place = std::ranges::lower_bound(skips, skip.era, {}, &Skip::era);
     if (place == skips.end() || place->era != skip.era) {
       skips.insert(place, skip);
-    } else if (skip.measured && !place->measured && std::chrono::abs(skip.to - place->to) < kEraNotice) {
+    } else if (skip.measured && !place->measured && std::chrono::abs(skip.to - place->to) < kJumpNotice) {
       *place = skip;
+    } else if (skip.measured == place->measured && skip.to == place->to) {
+      place->longest = std::max(place->longest, skip.longest);
     }
   }
   const std::vector<Skip> all = skips;
   std::erase_if(skips, [&](const Skip& earlier) {
     return std::ranges::any_of(all, [&](const Skip& later) { return spans(later, earlier); });
   });
-  if (skips.size() > kMaxSkips) skips.erase(skips.begin(), skips.end() - kMaxSkips);
+  while (skips.size() > kMaxSkips) shorten(skips);
   return skips != before;
 }
 

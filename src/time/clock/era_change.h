@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -10,7 +11,9 @@
 namespace framealign {
 
 // An era takes over this long after it is announced, so that every clock and view hears of it first.
-inline constexpr Duration kEraNotice = 2s;
+inline constexpr Duration kBranchNotice = 2s;
+// Before a jump, a machine that has lost the old time is off air meanwhile.
+inline constexpr Duration kJumpNotice = 1s;
 
 // Where an era takes over. Instants before `from` are still the former era's.
 struct EraChange {
@@ -22,7 +25,10 @@ struct EraChange {
 };
 
 inline constexpr size_t kMaxSkips = 16;
-constexpr ClusterTime takes_over_at(const Skip& skip) { return skip.to + kEraNotice; }
+constexpr ClusterTime takes_over_at(const Skip& skip) { return skip.to + kJumpNotice; }
+constexpr Duration most_of(const Skip& skip) {
+  return skip.measured && skip.longest == 0ns ? skip.length : skip.longest;
+}
 // Adds what is news to a list that is in order of era, and says whether anything was. The first measurement stands.
 bool merge_skips(std::vector<Skip>& skips, std::span<const Skip> news);
 

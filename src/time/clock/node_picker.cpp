@@ -16,6 +16,8 @@ constexpr uint64_t kScoutEveryInSilence = 2;
 constexpr uint64_t kFirstProbes = 6;
 constexpr Duration kGoodWidth = 1500us;
 constexpr Duration kAboutAsGood = 300us;
+constexpr int kTellings = 4;  // a node believes the second that it gets
+constexpr Duration kTellingInterval = 150ms;
 constexpr int kSecondsToLock = 5;  // a distant site needs four
 
 }  // namespace
@@ -54,8 +56,9 @@ void NodePicker::follow(const View& view) {
   }
 }
 
-void NodePicker::note_conductor(const Address& node) {
-  if (wants_conductor_) favourite_ = node;
+void NodePicker::note_rival_era() {
+  deposed_ = heard_conducting_;
+  tellings_left_ = deposed_ && !coarse_ ? kTellings : 0;
 }
 
 bool NodePicker::usual_is_silent() const { return !usual_ || host_.now() - usual_heard_ > kSilence; }
@@ -63,6 +66,11 @@ bool NodePicker::usual_is_silent() const { return !usual_ || host_.now() - usual
 std::optional<Address> NodePicker::next() {
   if (nodes_.empty()) return {};
   if (first_asked_) return std::exchange(first_asked_, std::nullopt);
+  if (tellings_left_ > 0 && host_.now() >= next_telling_) {
+    --tellings_left_;
+    next_telling_ = host_.now() + kTellingInterval;
+    return deposed_;
+  }
   const bool silent = usual_is_silent();
   const bool wants_ration = silent || (!coarse_ && usual_width() > kGoodWidth);
   if (rationed_ && wants_ration && host_.now() >= next_ration_ && probes_ != probes_at_ration_) {
@@ -77,23 +85,24 @@ std::optional<Address> NodePicker::next() {
   return nodes_[next_scouted_++ % nodes_.size()];
 }
 
-bool NodePicker::on_answer(const Address& node, Duration width) {
+bool NodePicker::on_answer(const Address& node, Duration width, bool conducts) {
+  if (conducts) heard_conducting_ = node;
   if (node == usual_) {
     usual_heard_ = host_.now();
     best_width_ = std::min(best_width_, width);
     return true;
   }
   if (node == rationed_) return false;
-  if (!usual_is_silent() && !is_better(node, width)) return false;
+  if (!usual_is_silent() && !is_better(node == favourite_ || (conducts && wants_conductor_), width)) return false;
   move_to(node, width);
   return true;
 }
 
-bool NodePicker::is_better(const Address& node, Duration width) const {
+bool NodePicker::is_better(bool is_favoured, Duration width) const {
   // Nodes that left a congested conductor for each other would learn nothing more.
-  if (!own_node_.empty()) return node == favourite_;
+  if (!own_node_.empty()) return is_favoured;
   if (seconds_in_vain_ >= kSecondsToLock) return true;
-  if (node == favourite_ && (has_locked_ || width < kGoodWidth)) return width - kAboutAsGood < usual_width();
+  if (is_favoured && (has_locked_ || width < kGoodWidth)) return width - kAboutAsGood < usual_width();
   // On a long path a queue is a small part of the round trip, but still keeps a clock from its first lock.
   if (!has_locked_ && width < usual_width() - kGoodWidth) return true;
   return usual_width() > kGoodWidth && width < usual_width() / 2;

@@ -22,10 +22,11 @@ class NodePicker {
   void follow(const View& view);
   // Empty if there is nobody to ask.
   std::optional<Address> next();
-  // An answer can show who conducts well before a view does, if views came from the node that has failed.
-  void note_conductor(const Address& node);
-  // `width` is how much room the answer left for the offset. Returns whether the node is the usual one.
-  bool on_answer(const Address& node, Duration width);
+  // `width` is how much room the answer left for the offset. It shows who `conducts` a second before a view does,
+  // if views came from the node that has failed. Returns whether the node is the usual one.
+  bool on_answer(const Address& node, Duration width, bool conducts);
+  // The last conductor may still lead, and hears of an era that it did not elect only from probes.
+  void note_rival_era();
   // A clock that has yet to lock has no witness to lose, and tries the other nodes in turn, at once if a queue
   // holds it up.
   void end_second(bool has_locked, bool held_up);
@@ -33,7 +34,7 @@ class NodePicker {
  private:
   bool usual_is_silent() const;
   Duration usual_width() const { return std::min(best_width_, best_width_before_); }
-  bool is_better(const Address& node, Duration width) const;
+  bool is_better(bool is_favoured, Duration width) const;
   void move_to(const Address& node, Duration width);
 
   Host& host_;
@@ -45,6 +46,10 @@ class NodePicker {
   MachineTime next_ration_ = MachineTime::min();
   std::string conductor_;
   std::optional<Address> first_asked_;  // a large cluster's new conductor
+  std::optional<Address> heard_conducting_;
+  std::optional<Address> deposed_;
+  int tellings_left_ = 0;
+  MachineTime next_telling_ = MachineTime::min();
   std::optional<Address> favourite_;
   std::optional<Address> usual_;
   MachineTime usual_heard_{};
