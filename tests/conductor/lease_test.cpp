@@ -280,6 +280,16 @@ TEST_P(Lease, AConductorWhoseLinkTricklesHandsOver) {
   expect_an_unbroken_era();
 }
 
+TEST_P(Lease, AConductorStaysWhileEveryLinkIsAsSlowAsItsOwn) {
+  TestNode& first = settle();
+  const uint64_t epoch = first->view().epoch;
+  for (TestNode& node : nodes) {
+    node.computer.up.congestion = node.computer.down.congestion = {.floor = 5ms, .queue = 20ms, .clean_share = 0.3};
+  }
+  run_for(2min);
+  EXPECT_EQ((*leader())->view().epoch, epoch);
+}
+
 TEST_P(Lease, NobodyWaitsForTheTimeOfAConductorThatWasTooSlow) {
   TestNode& first = settle();
   first.computer.up.congestion = first.computer.down.congestion = {.floor = 30ms, .queue = 200ms};

@@ -28,6 +28,9 @@ constexpr size_t kLeastRelayedCameras = 8;
 constexpr Duration kLongestUsefulRoundTrip = 4800us;
 constexpr Duration kUnfollowedPatience = 2s;
 constexpr Duration kSlowLinkPatience = 8s;  // far longer than a busy spell, and far shorter than clocks can coast
+constexpr Duration kQuickAnswerGap = 1s;    // a clear link has none longer
+constexpr Duration kClearFor = 3s;
+static_assert(kClearFor < kSlowLinkPatience);
 constexpr Duration kRestAfterAbdicating = 5s;
 // A node stops voting as it leaves, so the conductor must be there to pass its seat on.
 constexpr Duration kJustHeard = 120ms;
@@ -164,7 +167,8 @@ class NodeConductor final : public Conductor {
         .disk_read = disk_read_,
         .may_vote = election_.is_seat() && disk_read_ && election_.waited_out_a_lease() && intent_ != Intent::leave,
         .heirs = election_.seats().heirs(),
-        .skip = time_.skip()};
+        .skip = time_.skip(),
+        .has_clear_link = host_.now() < last_quick_answer_ + kQuickAnswerGap && host_.now() > clear_since_ + kClearFor};
     const bool resting = host_.now() < rest_until_;
     // The seats wait for a peer that knows the time, so it must be able to conduct or else to teach them.
     const bool is_of_use = (election_.is_seat() && intent_ != Intent::leave) || time_.can_be_followed();
@@ -220,7 +224,9 @@ class NodeConductor final : public Conductor {
 
   void note_round_trip(Duration round_trip) {
     least_round_trip_ = std::min(least_round_trip_, round_trip);
-    if (round_trip < kLongestUsefulRoundTrip) last_quick_answer_ = host_.now();
+    if (round_trip >= kLongestUsefulRoundTrip) return;
+    const MachineTime now = host_.now();
+    if (now > std::exchange(last_quick_answer_, now) + kQuickAnswerGap) clear_since_ = now;
   }
 
   void on_probe(const Datagram& datagram) {
@@ -248,7 +254,8 @@ class NodeConductor final : public Conductor {
     abdicate_if_unfollowed();
     leave_if_heard();
     if (election_.won()) conduct();
-    if (in_office() && would_rather_follow() && election_.has_successor()) {
+    // Behind queues a handover costs every clock its lock, so a lucky answer or two must not bring one about.
+    if (in_office() && would_rather_follow() && election_.has_successor(intent_ == Intent::stay)) {
       intent_ == Intent::stay ? abdicate() : resign("this node is draining");
     }
     follow_and_relay();
@@ -434,6 +441,7 @@ class NodeConductor final : public Conductor {
   std::optional<MachineTime> left_at_;
   Duration least_round_trip_ = Duration::max();  // to any other node
   MachineTime last_quick_answer_ = host_.now();
+  MachineTime clear_since_ = host_.now();
   std::optional<MachineTime> unfollowed_since_;  // in an era of its own beginning
   bool gave_up_an_era_ = false;
   bool leads_by_order_ = false;  // in this epoch

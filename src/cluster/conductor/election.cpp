@@ -58,9 +58,10 @@ const Peer* Election::live_leader() const {
   return nullptr;
 }
 
-bool Election::has_successor() const {
+bool Election::has_successor(bool with_clear_link) const {
   return std::ranges::any_of(peers_.live(), [&](const Peer& peer) {
-    return voting_seat_of(peer.status) && peer.status.fitness > Fitness::departing;
+    return voting_seat_of(peer.status) && peer.status.fitness > Fitness::departing &&
+           (peer.status.has_clear_link || !with_clear_link);
   });
 }
 

@@ -24,7 +24,7 @@ class Election {
   bool hears_majority(const Status& own) const;
   const Peer* live_leader() const;
   // Whether some seat that stays could continue the time.
-  bool has_successor() const;
+  bool has_successor(bool with_clear_link) const;
 
   Office office() const { return office_; }
   bool promoted() const { return promoted_; }

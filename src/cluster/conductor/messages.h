@@ -64,9 +64,10 @@ struct Status {
   bool may_vote = false;
   uint8_t time_grade = 0;  // 0: it could not continue the time. Each grade above that halves the doubt.
   std::vector<Heir> heirs;
-  MeasuredSkip skip;  // that a prober told this node of
+  MeasuredSkip skip;            // that a prober told this node of
+  bool has_clear_link = false;  // its calls have been answered quickly, again and again
   FRAMEALIGN_FIELDS(name, address, seats_hash, edition, high_water, office, fitness, intent, disk_read, may_vote,
-                    time_grade, heirs, skip)
+                    time_grade, heirs, skip, has_clear_link)
 
   bool has_time() const { return time_grade > 0; }
 };
