@@ -36,7 +36,8 @@ struct ReleaseRules {
   }
   // Whether such a frame may have been timed by an era that had ended. Otherwise we have merely gone past it.
   bool outlived_its_era(uint32_t its_era, ClusterTime instant) const {
-    return its_era < era && !change.leaves_to(its_era, instant) && !order.precedes_jumps(its_era, instant, jumped_era);
+    if (its_era >= era || (!change.jumps && change.leaves_to(its_era, instant))) return false;
+    return !order.precedes_jumps(its_era, instant, jumped_era);
   }
 };
 

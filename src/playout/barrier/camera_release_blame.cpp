@@ -65,9 +65,9 @@ GapReason CameraRelease::reason_for_missing(const EntryHeader& header) const {
   const GapReason reason = lateness_at(header.instant);
   const bool in_time = in_time_.contains(Range::of({header.run, header.seq}));
   if (in_time) return reason == GapReason::late ? reason_if_in_time() : reason;
-  // The store that we heard got it late, but one that we cannot hear may not have.
+  // The store that we heard got it late or has forgotten when, but in a lapse we would have missed it anyway.
   const bool left_in_time = std::chrono::microseconds(header.age_us) < rules_.oldest_in_time;
-  return left_in_time && in_lapse() ? reason_for_unseen(reason, header.instant, header.instant) : reason;
+  return left_in_time ? reason_for_unseen(reason, header.instant, header.instant) : reason;
 }
 
 GapReason CameraRelease::reason_for_shed(const EntryHeader& header, bool came_late) const {
