@@ -27,7 +27,7 @@ std::optional<Duration> time_to_cross(const Event& event, const Traffic& traffic
 bool NarrowLink::add(const EventInfo& info, const Traffic& traffic, Duration recovery) {
   const std::optional<Duration> time = time_to_cross(info.event, traffic);
   const Span span{info.from, later_by(info.until, time ? kQueueDrains : recovery)};
-  hold_ups_.push_back({span, time.value_or(kForGood)});
+  hold_ups_.push_back({span, time.value_or(kForGood), from_seconds(info.event.floor_ms / 1000)});
   queues_.add(span);
   return time.has_value();
 }
@@ -36,6 +36,14 @@ void NarrowLink::add_outage(const EventInfo& info, Duration round_trip) {
   const Span span{info.from, info.until + kQueueDrains};
   hold_ups_.push_back({span, info.until - info.from + kResendTimeout + kRoundTripsToResend * round_trip});
   outages_.add(span);
+}
+
+Duration NarrowLink::floor_at(TrueTime time) const {
+  Duration total{};
+  for (const HoldUp& each : hold_ups_) {
+    if (each.span.from <= time && time <= each.span.until) total += each.floor;
+  }
+  return total;
 }
 
 Duration NarrowLink::hold_up(Span span) const {

@@ -24,12 +24,14 @@ class NarrowLink {
   void add_outage(const EventInfo& info, Duration round_trip);
   bool slowed(Span span) const { return queues_.overlaps(span) || outages_.overlaps(span); }
   Duration hold_up(Span span) const;
+  Duration floor_at(TrueTime time) const;          // what every packet waits
   const Spans& queues() const { return queues_; }  // when round trips may say little about a clock
 
  private:
   struct HoldUp {
     Span span;
     Duration length{};
+    Duration floor{};
   };
 
   std::vector<HoldUp> hold_ups_;

@@ -190,7 +190,7 @@ void OutputJudge::check_hand_over(const OutputBatch& group, Span captured) {
   if (troubled({captured.from, group.received})) return;
   findings_.lateness.add(group.received - due);
   const Duration early = captured.until + state_.delay - group.received;
-  if (early > kMaxEarly + findings_.reference_error) {
+  if (early > kMaxEarly + unavoidably_early(group.received) + findings_.reference_error) {
     findings_.report(Breach::shifted, group.received, "output {} group {}: handed over {:.1f} ms before it was due",
                      state_.index, group.group, to_ms(early));
   }
@@ -284,7 +284,8 @@ Span OutputJudge::true_time_of(const OutputBatch& group) const {
     if (troubled({findings_.run.start, group.received})) return {findings_.run.start - 1s, group.received + error};
     // The output's own clock, which gave `due`, is only roughly set while its probes queue.
     const bool rough = findings_.faults.cluster().one_node.overlaps({findings_.run.start, group.received});
-    return {latest - kHandOverSlack - error, latest + error + (rough ? kHandOverSlack : 0s)};
+    return {latest - kHandOverSlack - error,
+            latest + error + std::max(rough ? kHandOverSlack : 0s, unavoidably_early(group.received))};
   }
   const Duration since = group.instant - landmark_->instant;
   if (since != 0s && findings_.faults.cluster().unsettled.overlaps({landmark_->captured, group.received})) {
@@ -292,6 +293,14 @@ Span OutputJudge::true_time_of(const OutputBatch& group) const {
   }
   const Duration doubt = error + scaled(since, kMaxTimebaseError);
   return {landmark_->captured + since - doubt, landmark_->captured + since + doubt};
+}
+
+// No probe can tell a standing queue from a wrong time, and a far output must stay under the age limit whatever its
+// error.
+Duration OutputJudge::unavoidably_early(TrueTime time) const {
+  const Duration queued = state_.faults.link.floor_at(time) / 2;
+  const Duration doubt = state_.info.round_trip / 2 + queued;
+  return queued + (state_.live() && doubt > (kMaxLiveAge - state_.delay) / 2 ? doubt : 0ns);
 }
 
 bool OutputJudge::troubled(Span span) const {

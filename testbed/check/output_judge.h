@@ -44,6 +44,7 @@ class OutputJudge {
   void judge_row(const OutputRow& row, Span instant);
   void check_add_was_prompt(uint32_t camera, TrueTime from);
   Span true_time_of(const OutputBatch& group) const;
+  Duration unavoidably_early(TrueTime time) const;
   bool troubled(Span span) const;
   bool long_dead() const;
 

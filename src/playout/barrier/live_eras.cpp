@@ -3,11 +3,24 @@
 #include <algorithm>
 #include <utility>
 
+#include "playout/barrier/timing.h"
+
 namespace framealign {
 namespace {
 
 bool on_one_line(const ClockReading& earlier, const ClockReading& later) {
   return earlier.era == later.era || (!later.change.jumps && earlier.era == later.change.former_era);
+}
+
+// A far output's clock is unsure by half its round trip. Where its groups could then be past the age limit when due, it
+// takes the time to be later, and so hands them over a little early.
+ClockReading leaning_early(ClockReading now, Duration delay) {
+  const Duration time_to_wake = (kMaxLiveAge - delay) / 3;
+  const Duration excess = too_old_at(now) + time_to_wake - (now.estimate - delay);
+  const Duration lead = std::clamp(excess, 0ns, std::min(now.bound, kPromisedMargin));
+  now.estimate += lead;
+  now.bound -= lead;
+  return now;
 }
 
 }  // namespace
@@ -33,7 +46,8 @@ bool LiveEras::stays_behind(const ClockReading& present, Duration skip) const {
   });
 }
 
-Now LiveEras::follow(const Now& present) {
+Now LiveEras::follow(const Now& by_clock) {
+  const Now present{by_clock.machine, leaning_early(by_clock.cluster, parts_.delay)};
   Now now = present;
   uint32_t coming_era = 0;
   if (last_ && !on_one_line(last_->cluster, present.cluster)) {

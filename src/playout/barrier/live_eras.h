@@ -13,7 +13,7 @@ class LiveEras {
   explicit LiveEras(const Schedule::Parts& parts) : parts_(parts) {}
 
   // The time to seal by. It also sets which eras the rules admit.
-  Now follow(const Now& present);
+  Now follow(const Now& by_clock);
   std::optional<ClockReading> time_behind(MachineTime now) const;
 
  private:
