@@ -170,6 +170,17 @@ TEST(CameraRelease, OnlyThePartOfAHoleThatAStoreHadInTimeIsTheOutputsFault) {
   EXPECT_EQ(live.story, "0 1 2 3 [4-9 late] [10-16 slow_output] [17-29 late] 30 ");
 }
 
+TEST(CameraRelease, AFrameThatOneStoreWithheldMayStillComeFromAnother) {
+  LiveTrack live;
+  live.give(0, 2);
+  live.track().accept({header_at(2)}, LeftOut::too_late);
+  live.give(3, 4);
+  live.seal_before(1);
+  live.give(2, 3);
+  live.seal_before(4);
+  EXPECT_EQ(live.story, "0 1 2 3 ");
+}
+
 TEST(CameraRelease, ALapseIsForgottenOnceTheStoresAreHeardAgain) {
   LiveTrack live;
   live.give(0, 4);

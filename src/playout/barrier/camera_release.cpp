@@ -75,6 +75,9 @@ void CameraRelease::accept(Entry entry, std::optional<LeftOut> left_out) {
   } else if (const size_t place = in_hand_before(position); hand_[place].entry.header.position() != position) {
     hand_.insert(hand_.begin() + static_cast<ptrdiff_t>(place), {std::move(entry), has_payload, came_late, shed});
     outlook_.reset();
+  } else if (has_payload && !hand_[place].has_payload) {
+    hand_[place] = {std::move(entry), has_payload, came_late, shed};
+    outlook_.reset();
   }
 }
 

@@ -97,6 +97,7 @@ class CameraRelease {
   void note_in_time(Range range) { in_time_.add(range); }
   void begin_lapse(ClusterTime from);
   void end_lapse(ClusterTime horizon);  // the stores have now spoken of all that they have not overwritten
+  void note_store_began(Duration ago);
   bool in_lapse() const { return state_.lapse.open(); }
   bool came_in_time(ClusterTime instant) const;  // the frame of this instant, by some store's word
   bool encoder_is_slow() const { return encoder_is_slow_; }
@@ -189,6 +190,7 @@ class CameraRelease {
   ClusterTime given_up_through_{};
   ClusterTime expired_through_{};
   ClusterTime forfeited_through_{};
+  ClusterTime ages_forgotten_through_{};
   ClusterTime entered_era_at_{};
   std::optional<uint32_t> last_era_;  // of the entry before `progress`
   bool last_was_unsynced_ = false;

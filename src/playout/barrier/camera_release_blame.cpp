@@ -16,7 +16,14 @@ void CameraRelease::begin_lapse(ClusterTime from) {
   state_.lapse = {goes_on ? std::min(from, state_.lapse.from) : from, ClusterTime::max()};
 }
 
+// A store that has restarted no longer knows which of its frames came in time, and the other holder may answer last.
+void CameraRelease::note_store_began(Duration ago) {
+  if (!live() || !in_lapse()) return;
+  ages_forgotten_through_ = std::max(ages_forgotten_through_, rules_.sealed - std::max(ago - kMaxLiveAge, 0ns));
+}
+
 void CameraRelease::end_lapse(ClusterTime horizon) {
+  horizon = std::max(horizon, ages_forgotten_through_);
   state_.lapse = horizon > state_.lapse.from ? Lapse{state_.lapse.from, horizon} : Lapse{};
 }
 
