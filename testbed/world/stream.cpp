@@ -49,6 +49,7 @@ void Stream::flush() {
   if (!steering_.review_due(now)) return;
   const TcpSteering::Order order = steering_.review(facts(), now);
   if (order != TcpSteering::Order::none) flow_->restart_congestion_control(order == TcpSteering::Order::restart_bbr);
+  if (ceiling_.review(facts(), now)) flow_->limit_pacing(ceiling_.bytes_per_second());
 }
 
 size_t Stream::queued_bytes() const {

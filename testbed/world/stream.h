@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/core/host.h"
+#include "base/core/pacing_ceiling.h"
 #include "base/core/tcp_steering.h"
 #include "testbed/world/computer.h"
 #include "testbed/world/tcp_flow.h"
@@ -102,6 +103,7 @@ class Stream : private TcpFlow::Ends {
   Stream* reverse_ = nullptr;
   std::unique_ptr<TcpFlow> flow_;
   TcpSteering steering_;
+  PacingCeiling ceiling_;
 
   Batch writing_;
   Batch reading_;
