@@ -18,6 +18,7 @@ class ImpairedLink : public Link {
   void send(uint8_t type, ByteView body, Bytes payload) override { stream_->send(type, body, std::move(payload)); }
   size_t queued_bytes() const override { return stream_->queued_bytes(); }
   LinkFacts facts() const override { return stream_->facts(); }
+  void limit_rate(std::optional<double> bytes_per_second) override { stream_->limit_rate(bytes_per_second); }
   void read_every(Duration period) override { stream_->read_every(period); }
   const Identity& peer() const override { return stream_->peer(); }
   std::string peer_address() const override { return stream_->peer_address(); }

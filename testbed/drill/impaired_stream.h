@@ -22,6 +22,9 @@ class ImpairedStream : public Link::Handler {
   void send(uint8_t type, ByteView body, Bytes payload);
   size_t queued_bytes() const;
   LinkFacts facts() const;
+  void limit_rate(std::optional<double> bytes_per_second) {
+    if (socket_) socket_->limit_rate(bytes_per_second);
+  }
   void read_every(Duration period) {
     if (socket_) socket_->read_every(period);
   }

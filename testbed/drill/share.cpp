@@ -63,7 +63,11 @@ class TapeAudit : public Audit {
   void advance(TrueTime /*now*/) override {
     written_ = written_.and_then([&] { return tape_.flush(); });
   }
-  bool drained() const override { return board_.true_now() >= capture_end() + options_.drain; }
+  // An output that outlived the nodes would close with gaps.
+  bool drained() const override {
+    constexpr Duration kNodesStay = 1s;
+    return board_.true_now() >= capture_end() + options_.drain + (options_.own_clients ? 0s : kNodesStay);
+  }
 
   std::string progress() const override {
     return fmt::format("{:.0f} of {:.0f} s: {} frames captured and {} received here",

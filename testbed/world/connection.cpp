@@ -20,6 +20,7 @@ class Connection::Handle final : public Link {
   }
   size_t queued_bytes() const override { return end_.peer->incoming.queued_bytes(); }
   LinkFacts facts() const override { return end_.peer->incoming.facts(); }
+  void limit_rate(std::optional<double> bytes_per_second) override { end_.peer->incoming.limit_rate(bytes_per_second); }
   void read_every(Duration period) override { end_.read_period = period; }
   const Identity& peer() const override {
     static const Identity unknown;

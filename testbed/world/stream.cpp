@@ -71,6 +71,11 @@ LinkFacts Stream::facts() const {
   return facts;
 }
 
+void Stream::limit_rate(std::optional<double> bytes_per_second) {
+  ceiling_.obey(bytes_per_second);
+  if (flow_) flow_->limit_pacing(bytes_per_second);
+}
+
 void Stream::start() {
   started_ = true;
   least_round_trip_ = TcpFlow::idle_round_trip(from_, to_);

@@ -5,27 +5,40 @@
 #include <string>
 #include <vector>
 
+#include "base/core/limits.h"
+
 namespace framealign {
 namespace {
 
-constexpr Duration kReview = 150ms;
+constexpr Duration kReview = 50ms;
+constexpr Duration kLongWait = 300ms;
+constexpr double kCamera = 1e6;  // bytes a second
 
 class CameraBudgetTest : public testing::Test {
  protected:
-  // A link that carries what it is given, padding too, up to `capacity`.
-  void run_for(Duration span, double capacity, bool contended = false) {
+  // A link that carries what it is given, padding too, up to its pace and to `capacity` cameras.
+  void run_for(Duration span, double capacity, CameraBudget::Links links = {}) {
+    const double seconds = to_seconds(kReview);
     for (const MachineTime end = now_ + span; now_ < end; now_ += kReview) {
-      double kept = 0;
-      double all = 0;
-      for (const CameraBudget::Camera& camera : cameras_) {
-        kept += camera.shed ? 0 : camera.rate;
-        all += camera.rate;
-      }
-      for (CameraBudget::Camera& camera : cameras_) camera.starved = kept > capacity;
+      const double kept = kept_rate();
+      const double room = seconds * std::min(capacity * kCamera, budget_.is_short() ? budget_.pace() : 1e12);
+      behind_ = std::min(behind_ + seconds, to_seconds(kDefaultDelay));
+      const double sent = std::min(behind_ * kept, room);
+      behind_ = kept > 0 ? behind_ - sent / kept : 0;
+      links.arrived = static_cast<size_t>(budget_.is_short() && budget_.on_trial() ? room : sent);
+      links.backlog = static_cast<size_t>(behind_ * kept);
+      links.behind = from_seconds(behind_);
       const std::string before = picture();
-      budget_.review(cameras_, {std::min(std::max(kept, all * budget_.probe_share(now_)), capacity), contended}, now_);
+      budget_.review(cameras_, links, kLongWait, now_);
       changes_ += picture() != before ? 1 : 0;
+      most_behind_ = std::max(most_behind_, links.behind);
     }
+  }
+
+  double kept_rate() const {
+    double kept = 0;
+    for (const CameraBudget::Camera& camera : cameras_) kept += camera.shed ? 0 : camera.rate;
+    return kept;
   }
 
   // Each camera, by rank: # plays, and . is shed.
@@ -36,66 +49,78 @@ class CameraBudgetTest : public testing::Test {
   }
 
   void relapse() {
-    run_for(1s, 5);
-    run_for(2s, 7);
+    run_for(3s, 5);
+    run_for(3s, 7);
     ASSERT_EQ(picture(), "######..");
-    run_for(1s, 5);
+    run_for(4s, 5);
     ASSERT_EQ(picture(), "####....");
   }
 
   CameraBudget budget_;
-  std::vector<CameraBudget::Camera> cameras_{8, {.rate = 1}};
+  std::vector<CameraBudget::Camera> cameras_{8, {.rate = kCamera}};
   MachineTime now_{1h};
+  double behind_ = 0;  // seconds
+  Duration most_behind_{};
   size_t changes_ = 0;
 };
 
 TEST_F(CameraBudgetTest, ALinkThatJustFitsIsLeftAlone) {
   run_for(10s, 8);
   EXPECT_EQ(changes_, 0);
-  EXPECT_EQ(budget_.probe_share(now_), 0);
+  EXPECT_FALSE(budget_.is_short());
 }
 
 TEST_F(CameraBudgetTest, TheLeastImportantGoAtOnceAndStayOut) {
   run_for(60s, 6.5);
   EXPECT_EQ(picture(), "######..");
   EXPECT_EQ(changes_, 1);
+  EXPECT_LT(most_behind_, 2 * kLongWait);
 }
 
 TEST_F(CameraBudgetTest, OneLowReadingShedsNoMore) {
   run_for(2s, 6.5);
-  run_for(kReview, 5);
-  EXPECT_EQ(picture(), "######..");
-}
-
-TEST_F(CameraBudgetTest, ALongQueueOnThePathIsDrainedBeforeTheLinkIsFilled) {
-  for (CameraBudget::Camera& camera : cameras_) camera.starved = true;
-  budget_.review(cameras_, {.carried = 5.5, .bloated = true}, now_);
-  EXPECT_EQ(picture(), "####....");
-  for (int review = 0; review < 10; ++review) {
-    budget_.review(cameras_, {.carried = 5.5, .bloated = true}, now_ += kReview);
-    EXPECT_EQ(budget_.probe_share(now_), 0);
-  }
-  EXPECT_EQ(picture(), "####....");
-  run_for(2s, 5.5);
-  EXPECT_EQ(picture(), "#####...");
-}
-
-TEST_F(CameraBudgetTest, ALinkThatHasJustFallenSilentShedsNoMore) {
+  run_for(300ms, 5);
   run_for(2s, 6.5);
-  for (CameraBudget::Camera& camera : cameras_) camera.starved = true;
-  for (int review = 0; review < 4; ++review)
-    budget_.review(cameras_, {.carried = 4, .in_doubt = true}, now_ += kReview);
   EXPECT_EQ(picture(), "######..");
+  EXPECT_EQ(changes_, 1);
+}
+
+TEST_F(CameraBudgetTest, ALongBacklogIsDrainedBeforeTheLinkIsFilled) {
+  behind_ = 0.8;
+  run_for(400ms, 5.5);
+  EXPECT_EQ(picture(), "####....");
+  run_for(4s, 5.5);
+  EXPECT_EQ(picture(), "#####...");
+  EXPECT_LT(from_seconds(behind_), kLongWait);
+}
+
+TEST_F(CameraBudgetTest, AnOutageShedsNoMore) {
+  run_for(2s, 6.5);
+  run_for(300ms, 0, {.interrupted = true});
+  run_for(500ms, 6.5);
+  EXPECT_EQ(picture(), "######..");
+}
+
+TEST_F(CameraBudgetTest, ABacklogThatIsDrainingShedsNothing) {
+  behind_ = 0.9;
+  run_for(10s, 9);
+  EXPECT_EQ(changes_, 0);
+}
+
+TEST_F(CameraBudgetTest, AfterAFalseAlarmCamerasReturnBeforeTheirFramesAreDue) {
+  while (!budget_.is_short()) run_for(kReview, 5);
+  run_for(400ms, 100);
+  EXPECT_EQ(picture(), "########");
 }
 
 TEST_F(CameraBudgetTest, ALesserCameraDoesNotTakeTheRoomThatABetterOneLacks) {
-  cameras_ = {{.rate = 3}, {.rate = 3}, {.rate = 1}};
+  cameras_ = {{.rate = 3 * kCamera}, {.rate = 3 * kCamera}, {.rate = kCamera}};
   run_for(10s, 5);
   EXPECT_EQ(picture(), "#..");
 }
 
 TEST_F(CameraBudgetTest, OneThatCouldNotPlayAloneTakesNoOtherWithIt) {
-  cameras_ = {{.rate = 10}, {.rate = 1}, {.rate = 1}};
+  cameras_ = {{.rate = 10 * kCamera}, {.rate = kCamera}, {.rate = kCamera}};
   run_for(10s, 5);
   EXPECT_EQ(picture(), ".##");
 }
@@ -104,21 +129,29 @@ TEST_F(CameraBudgetTest, AllReturnSoonAfterTheShortageEvenIfSomeOnceReturnedTooS
   relapse();
   run_for(1500ms, 100);
   EXPECT_EQ(picture(), "########");
-  EXPECT_EQ(budget_.probe_share(now_), 0);
+  run_for(500ms, 100);
+  EXPECT_FALSE(budget_.is_short());
+}
+
+TEST_F(CameraBudgetTest, TheFirstCameraIsNeverGivenUpForNothing) {
+  run_for(5s, 0.1);
+  EXPECT_EQ(picture(), "#.......");
+  run_for(2s, 100);
+  EXPECT_EQ(picture(), "########");
 }
 
 TEST_F(CameraBudgetTest, AfterARelapseALittleRoomMustWait) {
   relapse();
-  run_for(10s, 7);
-  EXPECT_EQ(picture(), "####....");
-  run_for(10s, 7);
+  run_for(10s, 6.7);
+  EXPECT_EQ(picture(), "#####...");
+  run_for(10s, 6.7);
   EXPECT_EQ(picture(), "######..");
 }
 
 TEST_F(CameraBudgetTest, AfterARelapseRoomOnAFullWireMustWait) {
   relapse();
-  run_for(10s, 100, true);
-  EXPECT_EQ(picture(), "####....");
+  run_for(10s, 100, {.contended = true});
+  EXPECT_EQ(picture(), "#####...");
 }
 
 TEST(CameraRate, IsForEachSecondOfTheCamerasOwnTime) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -61,6 +62,8 @@ class Link {
   virtual size_t queued_bytes() const = 0;  // sent, but not yet taken by the network
   // Costs a system call, so it is for each link's tick and not for each message.
   virtual LinkFacts facts() const { return {.unsent_bytes = queued_bytes()}; }
+  // Spreads its packets so that it sends no more than this, if it crosses a network. Empty lifts the limit.
+  virtual void limit_rate(std::optional<double> /*bytes_per_second*/) {}
   virtual const Identity& peer() const = 0;  // on an accepted link
   virtual std::string peer_address() const = 0;
   // Arrival times on this link matter, so while it is open the driver must not let input gather.

@@ -13,12 +13,18 @@ class PacingCeiling {
   static constexpr double kLossOfAFullLink = 0.18;  // more than any path that is worth using loses by itself
 
   bool review(const LinkFacts& facts, MachineTime now);  // whether it has changed
-  std::optional<double> bytes_per_second() const { return ceiling_; }
+  // A reader that has measured its link knows better than this guess.
+  void obey(std::optional<double> limit) {
+    told_ = limit;
+    ceiling_.reset();
+  }
+  std::optional<double> bytes_per_second() const { return told_ ? told_ : ceiling_; }
 
  private:
   LinkFacts before_;
   std::optional<MachineTime> since_;
   std::optional<double> ceiling_;
+  std::optional<double> told_;
 };
 
 }  // namespace framealign

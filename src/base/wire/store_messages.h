@@ -190,7 +190,8 @@ struct Advance {
   int8_t priority = 0;   // among live readers, where the node's wire is too small for them all
   bool replay = false;   // of history, so it gives way to recorders
   uint32_t padding = 0;  // bytes to send if there is room, in place of any asked for before
-  FRAMEALIGN_FIELDS(number, since, until, wire::kMayEnd, in_time_below, priority, replay, padding)
+  uint64_t pace = 0;     // bytes a second: this link's part of a path that is too small, or 0 for no limit
+  FRAMEALIGN_FIELDS(number, since, until, wire::kMayEnd, in_time_below, priority, replay, padding, pace)
 };
 
 // With a payload of no meaning.
@@ -236,7 +237,8 @@ struct SenderFigures {
   bool speeding_up = false;  // so the queue says nothing of what the path can carry
   bool yielded = false;      // it has lately been held back, for more urgent traffic on the node's wire
   bool wire_full = false;    // the node's, lately, so any room on this link may be another output's too
-  FRAMEALIGN_FIELDS(queue, carried, loss_ppm, speeding_up, yielded, wire_full)
+  uint64_t backlog = 0;      // bytes of live frames that have yet to leave
+  FRAMEALIGN_FIELDS(queue, carried, loss_ppm, speeding_up, yielded, wire_full, backlog)
 
   double loss() const { return loss_ppm * 1e-6; }
   bool lossy() const { return loss_ppm >= 3000; }

@@ -9,11 +9,17 @@ namespace {
 constexpr Duration kResolution = 4ms;
 constexpr double kPacketsRemembered = 3000;
 
+Duration time_at(double pace, size_t bytes) {
+  constexpr double kPaceReached = 0.8;
+  return from_seconds(static_cast<double>(bytes) / (kPaceReached * pace));
+}
+
 }  // namespace
 
 void LinkMeter::note_sent(size_t bytes, MachineTime now) {
   if (undelivered_.empty() || now - undelivered_.back().time > kResolution) undelivered_.push_back({now});
   undelivered_.back().bytes = sent_ += bytes;
+  if (pace_ > 0) paced_until_ = std::max(paced_until_, now) + time_at(pace_, bytes);
 }
 
 void LinkMeter::measure(const LinkFacts& facts, MachineTime now) {
@@ -32,6 +38,9 @@ void LinkMeter::measure(const LinkFacts& facts, MachineTime now) {
   const auto first_unsent = std::ranges::upper_bound(undelivered_, left, {}, &Mark::bytes);
   queue_time_ = first_unsent == undelivered_.end() ? 0ns : now - first_unsent->time;
   whole_wait_ = undelivered_.empty() ? 0ns : std::max(now - undelivered_.front().time - facts.least_round_trip, 0ns);
+  const Duration to_leave = pace_ > 0 ? time_at(pace_, facts.unsent_bytes) : 0ns;
+  paced_until_ = std::min(paced_until_, now + to_leave);
+  held_by_pace_ = pace_ > 0 && paced_until_ > now + to_leave / 2;
 }
 
 size_t LinkMeter::held_on_path(Duration allowed) const {

@@ -14,6 +14,7 @@ class LinkMeter {
   static constexpr Duration kOthersQueue = 200ms;  // on a path: a longer one is taken to be the link's own
 
   void note_sent(size_t bytes, MachineTime now);
+  void note_pace(double bytes_per_second) { pace_ = bytes_per_second; }  // that its reader has set, or 0
   void measure(const LinkFacts& facts, MachineTime now);
 
   // These are as of the last measurement.
@@ -23,6 +24,8 @@ class LinkMeter {
   Duration queue_time() const { return queue_time_; }
   // How long the oldest byte that is not acknowledged has waited, here or on the path, beyond a round trip.
   Duration whole_wait() const { return whole_wait_; }
+  // Most of its queue would be there on any wire, because of its pace.
+  bool held_by_pace() const { return held_by_pace_; }
   // TCP can fill a deep buffer on the path too, where nothing can be put in order or left out any more.
   Duration delay_on_path() const;
   size_t held_on_path(Duration allowed) const;              // the bytes beyond a delay of `allowed`
@@ -42,6 +45,9 @@ class LinkMeter {
   uint64_t delivered_ = 0;
   std::deque<Mark> undelivered_;  // where each burst ends
   RecentRate deliveries_;
+  double pace_ = 0;
+  MachineTime paced_until_;  // when all that it was given would have left
+  bool held_by_pace_ = false;
   MachineTime measured_at_ = MachineTime::min();
   LinkFacts facts_;
   Duration queue_time_{};

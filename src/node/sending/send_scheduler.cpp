@@ -38,7 +38,7 @@ struct Share {
 
   void add(const LinkMeter& meter) {
     all += meter.rate();
-    if (meter.queue_time() > kQueued) queued += meter.rate();
+    if (meter.queue_time() > kQueued && !meter.held_by_pace()) queued += meter.rate();
   }
 };
 

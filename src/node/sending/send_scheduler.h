@@ -28,6 +28,7 @@ class SendScheduler {
     bool may_send(Precedence precedence, MachineTime now);
     // Count everything that the link is given, whether or not it had to ask.
     void note_sent(size_t bytes, MachineTime now);
+    void note_pace(double bytes_per_second) { meter_.note_pace(bytes_per_second); }
     void measure(MachineTime now);
     const LinkMeter& meter() const { return meter_; }
     bool yielded_lately(MachineTime now) const { return now < yielded_at_ + 1s; }

@@ -89,6 +89,10 @@ Result<> ReaderSession::handle(const Want& request) {
 
 Result<> ReaderSession::handle(const Advance& request) {
   if (!plausible_time(request.since) || !plausible_time(request.until)) return failure("its credit is out of range");
+  if (request.pace != credit_.pace) {
+    link_.limit_rate(request.pace > 0 ? std::optional(static_cast<double>(request.pace)) : std::nullopt);
+    flow_.note_pace(static_cast<double>(request.pace));
+  }
   credit_ = request;
   credit_time_ = host_.now();
   catch_up_all();
@@ -137,7 +141,7 @@ void ReaderSession::offer(Subscription& subscription, uint32_t slot, const Held&
   if (in_turn && try_to_deliver(subscription, held, now)) return;
   const Position position = held.in_memory->header.position();
   if (!live() || queue_.size() == kMaxQueuedEntries) return subscription.notice(position, held);
-  queue_.insert({held.time, slot, position, now});
+  queue_.insert({held.time, slot, position, now, held.payload_bytes});
   subscription.tell_if_in_time(position, held);
 }
 
@@ -181,14 +185,19 @@ void ReaderSession::send_padding(MachineTime now) {
 SenderFigures ReaderSession::figures(MachineTime now) {
   const LinkMeter& meter = flow_.meter();
   MachineTime oldest = fetches_.empty() ? now : fetches_.begin()->second.since;
-  for (const Queued& item : queue_) oldest = std::min(oldest, item.since);
+  uint64_t backlog = meter.facts().unsent_bytes + meter.held_on_path(kUntoldDelay);
+  for (const Queued& item : queue_) {
+    oldest = std::min(oldest, item.since);
+    backlog += item.bytes;
+  }
   const Duration on_path = std::max(meter.delay_on_path() - kUntoldDelay, 0ns);
   return {std::max(now - oldest, meter.queue_time()) + on_path,
           static_cast<uint64_t>(meter.rate()),
           static_cast<uint32_t>(std::min(meter.loss(), 1.0) * 1e6),
           meter.facts().speeding_up,
           flow_.yielded_lately(now),
-          flow_.contested(now)};
+          flow_.contested(now),
+          backlog};
 }
 
 Result<> ReaderSession::handle(const Heartbeat& heartbeat) {

@@ -80,6 +80,7 @@ class ReaderSession : public Session {
     uint32_t slot = 0;
     Position position;
     MachineTime since;
+    uint32_t bytes = 0;
     bool operator<(const Queued& other) const {
       return std::tie(time, slot, position) < std::tie(other.time, other.slot, other.position);
     }

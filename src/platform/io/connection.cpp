@@ -70,6 +70,11 @@ LinkFacts Connection::facts() {
   return facts;
 }
 
+void Connection::limit_rate(std::optional<double> bytes_per_second) {
+  ceiling_.obey(bytes_per_second);
+  if (transport_ && steering_) limit_pacing(socket_.handle(), bytes_per_second);
+}
+
 void Connection::want_write() {
   if (write_wanted_ || !transport_) return;
   write_wanted_ = true;

@@ -39,6 +39,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   size_t queued_bytes() const { return queue_.size() + held_bytes_; }
   LinkFacts facts();
+  void limit_rate(std::optional<double> bytes_per_second);
   const Identity& peer() const { return peer_; }
   const std::optional<PeerKey>& peer_key() const { return peer_key_; }
   const std::string& peer_address() const { return peer_address_; }

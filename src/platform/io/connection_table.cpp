@@ -33,6 +33,7 @@ class ConnectionLink final : public Link {
   void send(uint8_t type, ByteView body, Bytes payload) override { connection_->send(type, body, std::move(payload)); }
   size_t queued_bytes() const override { return connection_->queued_bytes(); }
   LinkFacts facts() const override { return connection_->facts(); }
+  void limit_rate(std::optional<double> bytes_per_second) override { connection_->limit_rate(bytes_per_second); }
   const Identity& peer() const override { return connection_->peer(); }
   std::string peer_address() const override { return connection_->peer_address(); }
   void read_promptly() override { no_gathering_ = loop_.forbid_gathering(); }

@@ -307,6 +307,7 @@ class Barrier final : public Output, private Feeds::Observer {
   uint64_t ticks_per_credit() const {
     if (live() && std::ranges::any_of(feeds_.links(), [](const auto& link) { return link->figures().lossy(); }))
       return 1;
+    if (shedding_.watchful()) return 1;
     const size_t cameras = std::max<size_t>(feeds_.active().size(), 1);
     return std::clamp<uint64_t>(kStreamsWorthACredit * view().members.size() / cameras, 1, kTicksPerSparseCredit);
   }

@@ -8,29 +8,44 @@ namespace {
 
 constexpr Duration kRateMemory = 8s;  // longer than a GOP
 
-constexpr double kFits = 0.94;      // of what the links carry; the rest drains the queue and absorbs keyframes
-constexpr double kTooTight = 0.97;  // above this, a queue never drains
-// Past this, so much is queued by the time it shows that the kept cameras would be late before it had drained.
-constexpr double kFarTooMuch = 1.2;
-constexpr double kFitsWhileDraining = 0.8;
-constexpr double kProbeShare = 1.25;
-constexpr double kPlenty = 1.1;  // of what all cameras need: the shortage is over
-static_assert(kFits < kTooTight && kFits * kPlenty > 1 && kProbeShare > 1.1 * kPlenty);
+// Shares of what the links carry. The rest absorbs keyframes and drains the backlog.
+constexpr double kReturnsWithin = 0.93;
+constexpr double kFits = 0.95;
+constexpr double kTooTight = 0.97;
+static_assert(kReturnsWithin < kFits && kFits < kTooTight, "or a camera at the edge would come and go");
+constexpr Duration kTimeToDrain = 3s;  // for the part of a backlog that is past a long wait
+constexpr double kMostForDraining = 0.2;
 
-constexpr Duration kTimeToTakeEffect = 400ms;  // until the stores' figures show a change
-constexpr Duration kSteadyRoom = 130ms;        // two reviews in a row, even if the second comes a little early
-constexpr Duration kProbeTime = 620ms;
-constexpr Duration kProbePause = 450ms;
-constexpr Duration kLeastPatience = 15s;  // once cameras have returned too soon
+constexpr Duration kTrialTime = 290ms;
+constexpr int kRoundTripsToFollow = 2;
+constexpr Duration kTimeToFollow = 40ms;  // a new pace
+constexpr int kLastingTrials = 3;         // after which even a short wait is a shortage
+constexpr Duration kRest = 440ms;
+static_assert(kRest + 3 * (kTrialTime + kTimeToFollow) < 2s, "cameras return within 2 s of a shortage's end");
+
+constexpr double kPaceReached = 0.88;  // TCP stays a little under any limit
+constexpr double kNoise = 0.07;        // of a trial
+constexpr double kFirstStep = 0.25;    // a failed trial overfills the links only by this much
+constexpr double kStepGrowth = 3;
+constexpr double kPlenty = 1.3;    // of what all cameras need: the shortage is over
+constexpr double kMostPace = 1.7;  // of the same
+static_assert(kPlenty * (1 + kFirstStep) < kMostPace);
+
+constexpr Duration kLeastPatience = 15s;
 constexpr Duration kMostPatience = 2min;
-constexpr Duration kRelapseTime = 5s;
-static_assert(kTimeToTakeEffect + kSteadyRoom < kProbeTime);
-static_assert(2 * kProbeTime + kProbePause < 1700ms, "cameras return within 2 s of a shortage's end");
 
-double demand_of(std::span<const CameraBudget::Camera> cameras) {
-  double demand = 0;
-  for (const CameraBudget::Camera& camera : cameras) demand += camera.shed ? 0 : camera.rate;
-  return demand;
+using Cameras = std::span<const CameraBudget::Camera>;
+
+double kept_rate(Cameras cameras) {
+  double rate = 0;
+  for (const CameraBudget::Camera& camera : cameras) rate += camera.shed ? 0 : camera.rate;
+  return rate;
+}
+
+double whole_rate(Cameras cameras) {
+  double rate = 0;
+  for (const CameraBudget::Camera& camera : cameras) rate += camera.rate;
+  return rate;
 }
 
 void keep_what_fits(std::span<CameraBudget::Camera> cameras, double room) {
@@ -43,6 +58,14 @@ void keep_what_fits(std::span<CameraBudget::Camera> cameras, double room) {
   }
 }
 
+// To give up the last camera would help no other.
+void keep_something(std::span<CameraBudget::Camera> cameras, double room) {
+  for (CameraBudget::Camera& camera : cameras) camera.shed = false;
+  keep_what_fits(cameras, room);
+  const auto first = std::ranges::find_if(cameras, [](const auto& camera) { return camera.rate > 0; });
+  if (kept_rate(cameras) == 0 && first != cameras.end()) first->shed = false;
+}
+
 }  // namespace
 
 void CameraRate::note_frame(size_t bytes, FrameRate rate) {
@@ -52,69 +75,115 @@ void CameraRate::note_frame(size_t bytes, FrameRate rate) {
   seconds_ = seconds_ * kept + period;
 }
 
-void CameraBudget::review(std::span<Camera> cameras, const Links& links, MachineTime now) {
-  const bool starved = std::ranges::any_of(cameras, [](const Camera& each) { return each.starved && !each.shed; });
-  // One low reading may be just a keyframe on its way, while a queue that is draining still looks long.
-  const double carried = std::max(links.carried, std::exchange(carried_before_, links.carried));
-  const bool too_tight = demand_of(cameras) > kTooTight * (short_ ? carried : links.carried);
-  draining_ = starved;
-  if (starved) {
-    if (too_tight && now > shed_at_ + kTimeToTakeEffect && !(short_ && links.in_doubt)) {
-      const bool far_behind = links.bloated && demand_of(cameras) > kFarTooMuch * links.carried;
-      shed_down_to(cameras, (far_behind ? kFitsWhileDraining : kFits) * links.carried, now);
-    }
-    room_since_.reset();
+void CameraBudget::review(std::span<Camera> cameras, const Links& links, Duration long_wait, MachineTime now) {
+  if (is_short()) {
+    ride_out_shortage(cameras, links, long_wait, now);
   } else {
-    admit(cameras, links, now);
+    watch_for_shortage(cameras, links, long_wait, now);
   }
-  short_ = std::ranges::any_of(cameras, &Camera::shed);
 }
 
-void CameraBudget::shed_down_to(std::span<Camera> cameras, double room, MachineTime now) {
-  if (now < admitted_at_ + kRelapseTime) {
-    patience_ = std::clamp(2 * patience_, kLeastPatience, kMostPatience);
-  } else if (!short_) {
-    patience_ = {};
+bool CameraBudget::follow_trial(const Links& links, MachineTime now) {
+  if (!trial_) return false;
+  if (links.interrupted) *trial_ = {now + kTimeToFollow};
+  if (!trial_->counting) {
+    if (now >= trial_->since) *trial_ = {now, true};
+    return false;
   }
-  shed_at_ = now;
-  admitted_at_ = MachineTime::min();
+  trial_->arrived += links.arrived;
+  if (now - trial_->since < kTrialTime + kRoundTripsToFollow * links.round_trip) return false;
+  const double rate = static_cast<double>(trial_->arrived) / to_seconds(now - trial_->since);
+  // Anything past the pace was sent earlier, and had waited behind a lost packet.
+  carried_ = {is_short() ? std::min(rate, pace_) : rate, carried_[0]};
+  trial_.reset();
+  return true;
+}
+
+void CameraBudget::watch_for_shortage(std::span<Camera> cameras, const Links& links, Duration long_wait,
+                                      MachineTime now) {
+  if (links.behind < kFull || links.interrupted) {
+    *this = {};
+    return;
+  }
+  if (follow_trial(links, now)) ++trials_in_a_row_;
+  if (!trial_) trial_ = Trial{now, true};
+  if (trials_in_a_row_ == 0 || kept_rate(cameras) <= kTooTight * most_carried()) return;
+  const bool speeding_up = carried_[0] > (1 + kNoise) * carried_[1];
+  const Duration too_long = trials_in_a_row_ < kLastingTrials ? long_wait : long_wait / 3;
+  if (links.behind <= (speeding_up ? 2 * long_wait : too_long)) return;
+  shed(cameras, links, long_wait, now);
+  // Links that were overfilled lose packets, and seem smaller than they are.
+  base_ = most_carried();
+  step_ = std::clamp(whole_rate(cameras) / kReturnsWithin / kPaceReached / std::max(base_, 1.0) - 1, kFirstStep, 1.0);
+  begin_trial(cameras, links, now);
+}
+
+void CameraBudget::ride_out_shortage(std::span<Camera> cameras, const Links& links, Duration long_wait,
+                                     MachineTime now) {
+  if (follow_trial(links, now)) {
+    const double carried = carried_[0];
+    const double growth = carried / base_ - 1;
+    const bool grew = growth > kNoise;
+    if (links.behind <= long_wait || !shed(cameras, links, long_wait, now)) {
+      const double sure = grew && carried > kPaceReached * pace_ ? carried : std::ranges::min(carried_);
+      admit(cameras, (kReturnsWithin - share_for_draining(links, long_wait)) * sure, links.contended, now);
+    }
+    if (std::ranges::none_of(cameras, &Camera::shed) && carried >= kPlenty * whole_rate(cameras)) {
+      *this = {};
+      return;
+    }
+    base_ = grew ? carried : (carried + carried_[1]) / 2;
+    step_ = std::max(kStepGrowth * growth, kFirstStep);
+    next_trial_ = grew ? now : now + kRest;
+  }
+  if (trial_) return;
+  if (now >= next_trial_ || links.behind > long_wait) return begin_trial(cameras, links, now);
+  pace_ = std::max({base_, kept_rate(cameras) / kFits, 1.0}) / kPaceReached;
+}
+
+double CameraBudget::share_for_draining(const Links& links, Duration long_wait) const {
+  const double seconds = static_cast<double>(links.backlog) / std::max(most_carried(), 1.0) - to_seconds(long_wait);
+  return std::clamp(seconds / to_seconds(kTimeToDrain), 0.0, kMostForDraining);
+}
+
+void CameraBudget::begin_trial(Cameras cameras, const Links& links, MachineTime now) {
+  const double most = std::max(kMostPace * whole_rate(cameras), 1.0);
+  base_ = std::min(std::max({base_, kept_rate(cameras) / kFits, 1.0}), most / (1 + kFirstStep));
+  pace_ = std::min(base_ * (1 + step_), most);
+  trial_ = Trial{now + kTimeToFollow + kRoundTripsToFollow * links.round_trip};
+}
+
+bool CameraBudget::shed(std::span<Camera> cameras, const Links& links, Duration long_wait, MachineTime now) {
+  const double draining = share_for_draining(links, long_wait);
+  if (kept_rate(cameras) <= (kTooTight - draining) * most_carried()) return false;
+  if (std::exchange(admitted_, false)) {
+    too_much_ = kept_rate(cameras);
+    patience_ = std::clamp(2 * patience_, kLeastPatience, kMostPatience);
+    patient_until_ = now + patience_;
+  }
+  const double room = (kFits - draining) * most_carried();
   keep_what_fits(cameras, room);
+  if (kept_rate(cameras) == 0) keep_something(cameras, room);
+  return true;
+}
+
+void CameraBudget::admit(std::span<Camera> cameras, double room, bool contended, MachineTime now) {
+  const bool plainly_more = !contended && room > (1 + kNoise) * too_much_;
+  if (now < patient_until_ && !plainly_more) room = std::min(room, kReturnsWithin * too_much_);
+  double left = room - kept_rate(cameras);
+  for (Camera& camera : cameras) {
+    if (!camera.shed || camera.rate > room) continue;
+    left -= camera.rate;
+    camera.shed = left < 0;
+    admitted_ |= !camera.shed && camera.rate > 0;
+  }
 }
 
 void CameraBudget::share_again(std::span<Camera> cameras) {
   if (std::ranges::none_of(cameras, &Camera::shed)) return;
-  const double room = demand_of(cameras) * kTooTight / kFits;
+  const double room = kept_rate(cameras) * kTooTight / kFits;
   for (Camera& camera : cameras) camera.shed = camera.shed && camera.rate == 0;
   keep_what_fits(cameras, room);
-}
-
-void CameraBudget::admit(std::span<Camera> cameras, const Links& links, MachineTime now) {
-  const double room = kFits * links.carried;
-  double wanted = 0;
-  for (const Camera& camera : cameras) wanted += camera.rate;
-  const bool plenty = !links.contended && kPlenty * wanted <= links.carried;
-  const auto is_next = [&](const Camera& each) { return each.shed && each.rate <= room; };
-  const auto next = std::ranges::find_if(cameras, is_next);
-  if (next == cameras.end() || demand_of(cameras) + next->rate > room || (!plenty && now < shed_at_ + patience_)) {
-    room_since_.reset();
-    return;
-  }
-  least_room_ = room_since_ ? std::min(least_room_, room) : room;
-  if (now - room_since_.emplace(room_since_.value_or(now)) < kSteadyRoom) return;
-  room_since_.reset();
-  admitted_at_ = now;
-  double left = least_room_ - demand_of(cameras);
-  for (Camera& camera : cameras) {
-    if (!is_next(camera)) continue;
-    left -= camera.rate;
-    camera.shed = left < 0;
-  }
-}
-
-double CameraBudget::probe_share(MachineTime now) const {
-  if (!short_ || draining_) return 0;
-  const bool rising = now < admitted_at_ + kProbeTime;
-  return rising || (now - shed_at_) % (kProbePause + kProbeTime) >= kProbePause ? kProbeShare : 0;
 }
 
 }  // namespace framealign

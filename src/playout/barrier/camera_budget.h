@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <optional>
 #include <span>
 
@@ -18,43 +20,63 @@ class CameraRate {
   double seconds_ = 0;
 };
 
-// Chooses the cameras that a live output goes without while its links cannot carry them all. The least important go
-// first and stay out, so that the rest play unbroken. They return once the links have been seen to carry enough.
+// Fits a live output's cameras to its links. It rests on one fact: what arrives while the links are kept full, by a
+// backlog or by padding, is what they can carry. Each such span is a trial. Cameras go by the better of the last two,
+// least important first, and return by the worse.
 class CameraBudget {
  public:
+  static constexpr Duration kFull = 50ms;  // a link that is this far behind is never idle
+
   struct Camera {
-    double rate = 0;       // bytes a second; zero while it sends nothing
-    bool starved = false;  // every link that could bring it has had a long queue for some time
+    double rate = 0;  // bytes a second; zero while it sends nothing
     bool shed = false;
   };
 
   struct Links {
-    double carried = 0;      // bytes a second that they have lately delivered
-    bool contended = false;  // some node's wire is full, so other outputs may have seen the same room
-    bool in_doubt = false;   // one has only just fallen silent, so `carried` may lack its part
-    bool bloated = false;    // a path holds a long queue, from which the store can take nothing back
+    size_t arrived = 0;  // bytes since the last review
+    size_t backlog = 0;  // bytes that wait at the stores
+    Duration behind{};   // the longest that a kept camera's frames wait there
+    Duration round_trip{};
+    bool interrupted = false;  // by an outage, or a pause of this output, so `arrived` says nothing of their size
+    bool contended = false;    // some node's wire is full, so other outputs may have seen the same room
   };
 
-  // `cameras`: the most important first.
-  void review(std::span<Camera> cameras, const Links& links, MachineTime now);
+  // `cameras`: the most important first. `long_wait`: more than this is not to be waited out.
+  void review(std::span<Camera> cameras, const Links& links, Duration long_wait, MachineTime now);
   // After their order has changed: the room that the cameras have now goes to those that come first.
   static void share_again(std::span<Camera> cameras);
-  bool is_short() const { return short_; }
-  // To learn whether there is room again, the links should be filled with padding up to this much of what is wanted.
-  double probe_share(MachineTime now) const;
+
+  bool is_short() const { return pace_ > 0; }
+  double pace() const { return pace_; }  // bytes a second for all links together, while it is short
+  bool on_trial() const { return trial_.has_value(); }
 
  private:
-  void shed_down_to(std::span<Camera> cameras, double room, MachineTime now);
-  void admit(std::span<Camera> cameras, const Links& links, MachineTime now);
+  struct Trial {
+    MachineTime since;
+    bool counting = false;  // not until the links can have followed its pace
+    size_t arrived = 0;
+  };
 
-  bool short_ = false;
-  bool draining_ = false;  // a kept camera is still behind a queue
-  double carried_before_ = 0;
-  MachineTime shed_at_ = MachineTime::min();
-  MachineTime admitted_at_ = MachineTime::min();
-  Duration patience_{};  // after shedding, before it trusts room that is less than plenty
-  std::optional<MachineTime> room_since_;
-  double least_room_ = 0;  // since then
+  bool follow_trial(const Links& links, MachineTime now);  // whether it has just ended
+  void watch_for_shortage(std::span<Camera> cameras, const Links& links, Duration long_wait, MachineTime now);
+  void ride_out_shortage(std::span<Camera> cameras, const Links& links, Duration long_wait, MachineTime now);
+  bool shed(std::span<Camera> cameras, const Links& links, Duration long_wait, MachineTime now);
+  void admit(std::span<Camera> cameras, double room, bool contended, MachineTime now);
+  void begin_trial(std::span<const Camera> cameras, const Links& links, MachineTime now);
+  double most_carried() const { return std::ranges::max(carried_); }
+  double share_for_draining(const Links& links, Duration long_wait) const;
+
+  std::optional<Trial> trial_;
+  std::array<double, 2> carried_{};  // bytes a second, in the latest trial and the one before
+  int trials_in_a_row_ = 0;
+  double pace_ = 0;
+  double base_ = 0;  // what the links are thought to carry
+  double step_ = 0;  // the share beyond that which the next trial offers them
+  MachineTime next_trial_;
+  bool admitted_ = false;  // since the last shedding
+  double too_much_ = 0;    // what the cameras needed when some had last returned too soon
+  Duration patience_{};    // before that much is tried again
+  MachineTime patient_until_ = MachineTime::min();
 };
 
 }  // namespace framealign

@@ -108,11 +108,6 @@ bool CameraFetcher::another_has_room(const Holder& holder, MachineTime now) cons
   });
 }
 
-bool CameraFetcher::starved(Duration long_queue, MachineTime now) const {
-  const auto source = std::ranges::find(holders_, source_, &Holder::store);
-  return source != holders_.end() && source_->overloaded(long_queue, now) && !another_has_room(*source, now);
-}
-
 void CameraFetcher::on_connection_change(ReaderLink& store) {
   if (Holder* holder = holder_at(&store)) {
     subscribe(*holder);

@@ -47,8 +47,6 @@ class CameraFetcher {
   void want(bool shed, Position broken_from);
   void send_from_all(bool all);
   bool shed() const { return want_.shed; }
-  // Its source has a long queue, and no other holder has had room lately.
-  bool starved(Duration long_queue, MachineTime now) const;
 
   const std::vector<Holder>& holders() const { return holders_; }
   ReaderLink* source() const { return source_; }

@@ -33,6 +33,7 @@ void ReaderLink::advance(Advance credit, MachineTime now) {
   if (silent(now)) last_room_ = now;
   const Duration elapsed = std::min(now - std::exchange(last_asked_, now), kMostPadding);
   credit.padding = static_cast<uint32_t>(padding_rate * to_seconds(elapsed));
+  credit.pace = static_cast<uint64_t>(pace);
   credit.number = ++asked_;
   send(credit);
   asked_until_[asked_ % kMaxUnanswered] =
@@ -50,12 +51,6 @@ bool ReaderLink::silent(MachineTime now) const {
     last_packet_ = now - std::min(facts().silence, now - last_message_);
   }
   return now - last_packet_ >= longest;
-}
-
-// Bytes that wait for a lost packet arrive all at once, so on a lossy path only the store can tell. Elsewhere our own
-// count is better, since a gateway adds frames that came by other links.
-double ReaderLink::carried() const {
-  return figures_.lossy() ? static_cast<double>(figures_.carried) : received_.per_second();
 }
 
 bool ReaderLink::out_of_touch_at(ClusterTime instant) const {
@@ -114,7 +109,6 @@ Result<> ReaderLink::handle(Message& message) {
       figures_ = body.link;
       if (figures_.lossy()) note_lossy_path();
       last_figures_ = last_message_;
-      received_.note(received_bytes_, last_message_);
       if (figures_.queue < kShortQueue) last_room_ = last_message_;
       if (figures_.speeding_up) last_speeding_up_ = last_message_;
     }

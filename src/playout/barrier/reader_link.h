@@ -2,7 +2,6 @@
 
 #include <array>
 
-#include "base/core/recent_rate.h"
 #include "base/wire/store_messages.h"
 #include "cluster/links/node_link.h"
 #include "playout/barrier/link_watch.h"
@@ -43,7 +42,7 @@ class ReaderLink : public NodeLink {
   bool silent(MachineTime now) const;
   // As the store last said. Unlike lag, its queue shows only that too little is carried.
   const SenderFigures& figures() const { return figures_; }
-  double carried() const;  // bytes a second, lately
+  size_t take_received() { return std::exchange(received_bytes_, 0); }  // payloads and padding, since the last call
   bool has_room(MachineTime now) const;
   // It has been full for all the time that its rate covers, and its queue is long or has lasted.
   bool overloaded(Duration long_queue, MachineTime now) const;
@@ -64,6 +63,7 @@ class ReaderLink : public NodeLink {
   size_t subscriptions = 0;
   bool output_is_short = false;  // so a second copy, by whichever link, takes room from other frames
   double padding_rate = 0;       // bytes a second to ask for
+  double pace = 0;               // as in Advance
 
  private:
   static constexpr uint64_t kMaxUnanswered = 32;
@@ -85,8 +85,7 @@ class ReaderLink : public NodeLink {
   MachineTime last_speeding_up_ = MachineTime::min();
   MachineTime camera_moved_at_ = MachineTime::min();
   SenderFigures figures_;
-  uint64_t received_bytes_ = 0;
-  RecentRate received_;
+  size_t received_bytes_ = 0;
   uint64_t asked_ = 0;
   uint64_t answered_ = 0;
   ClusterTime useful_from_{};

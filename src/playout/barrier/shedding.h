@@ -13,14 +13,16 @@ class Shedding {
  public:
   void review(Host& host, Feeds& feeds, Duration delay, MachineTime now);
   void note_new_ranking() { reranked_ = true; }
+  bool watchful() const { return budget_.is_short() || budget_.on_trial(); }  // so it wants a review at each tick
 
  private:
-  void rank_cameras(Feeds& feeds, Duration long_queue, MachineTime now);
-  CameraBudget::Links measure_links(Feeds& feeds, MachineTime now) const;
-  double given_to(const ReaderLink& link) const;
+  void rank_cameras(Feeds& feeds, MachineTime now);
+  CameraBudget::Links measure_links(Feeds& feeds, MachineTime now);
+  void share_pace(Feeds& feeds, MachineTime now) const;
 
   Doubling doubling_;
   CameraBudget budget_;
+  MachineTime reviewed_at_;
   bool reranked_ = false;
   std::vector<Feed*> ranked_;
   std::vector<CameraBudget::Camera> cameras_;
