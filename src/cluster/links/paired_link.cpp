@@ -89,6 +89,7 @@ void PairedLink::begin_pair() {
   host_.count("link_paired");
   paired_ = true;
   second_->link->read_every(read_period_);
+  second_->link->limit_rate(rate_limit_);
   timer_ = host_.make_timer([this] { look(); });
 }
 
@@ -96,6 +97,12 @@ void PairedLink::read_every(Duration period) {
   read_period_ = period;
   first_->link->read_every(period);
   if (paired_) second_->link->read_every(period);
+}
+
+void PairedLink::limit_rate(std::optional<double> bytes_per_second) {
+  rate_limit_ = bytes_per_second;
+  first_->link->limit_rate(bytes_per_second);
+  if (paired_) second_->link->limit_rate(bytes_per_second);
 }
 
 LinkFacts PairedLink::facts() const {

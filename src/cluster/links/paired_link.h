@@ -37,6 +37,7 @@ class PairedLink final : public Link {
   std::string peer_address() const override { return first_->link->peer_address(); }
   void read_promptly() override { first_->link->read_promptly(); }
   void read_every(Duration period) override;
+  void limit_rate(std::optional<double> bytes_per_second) override;
 
  private:
   struct Kept {
@@ -83,6 +84,7 @@ class PairedLink final : public Link {
   uint64_t token_ = 0;
   MachineTime next_request_ = MachineTime::min();
   Duration read_period_{};
+  std::optional<double> rate_limit_;
   uint64_t sent_ = 0;  // messages
   uint64_t received_ = 0;
   Backlog unconfirmed_;  // the last that were sent
