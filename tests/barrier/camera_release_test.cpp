@@ -335,6 +335,20 @@ TEST(CameraRelease, ACursorOfTheFirstReleaseHasForgottenWhatIsBeforeItsSixteenRu
   EXPECT_TRUE(track.state().strays.empty());
 }
 
+TEST(CameraRelease, AnInstantPictureWaitsForTheRestOfABundleThatLeadsUpToIt) {
+  LiveTrack live(0, true);
+  Group first{.instant = instant_of(8) - 1ms};
+  live.track().unsubscribe();
+  live.track().subscribe(first.instant);
+  live.seal_before(8);
+  live.give(0, 2);
+  live.track().seal(first, kRun);
+  live.give(2, 10);
+  live.seal_before(10);
+  EXPECT_EQ(live.story, "8 9 ");
+  EXPECT_EQ(first.to_decode.size() + live.decoded.size(), 10);
+}
+
 TEST(CameraRelease, AnInstantPictureNamesNoFrameAgainAfterARestartFromItsCursor) {
   LiveTrack live(0, true);
   live.give(0, 11);

@@ -203,8 +203,10 @@ const Window* CameraRelease::first_window_in(ClusterTime after, ClusterTime befo
 
 bool CameraRelease::may_pass(const Progress& progress, const Hole& hole) const {
   // Nothing waits for a live output's hole until a later entry comes, and by then the store has said whose fault it is.
-  return (hole.due <= given_up_through_ && (hole.followed || !live())) || hole.resume <= given_up_before_ ||
-         first_window_in(progress.last_time, hole.reach) == nullptr;
+  if ((hole.due <= given_up_through_ && (hole.followed || !live())) || hole.resume <= given_up_before_) return true;
+  // Frames before the window are not owed, but an instant picture needs the rest of a bundle that is still arriving.
+  const bool leads_in = rules_.instant_picture && subscribed() && !hole.followed;
+  return !leads_in && first_window_in(progress.last_time, hole.reach) == nullptr;
 }
 
 void CameraRelease::pass(Walk& walk, const Hole& hole) const {
