@@ -133,7 +133,8 @@ SendScheduler::SendScheduler(Host& host)
       reviewer_(host, WireEstimate::kReviewInterval, [this] { review(); }) {}
 
 bool SendScheduler::wire_takes(Precedence precedence, MachineTime now) {
-  if (precedence >= never_limited_ || (precedence > first_in_line_ && wire_free_at_ <= now)) return true;
+  const bool in_turn = precedence > first_in_line_ && (is_live(precedence) || !live_is_behind_);
+  if (precedence >= never_limited_ || (in_turn && wire_free_at_ <= now)) return true;
   if (may_trickle(precedence) && trickle_free_at_ <= now) return true;
   first_in_line_ = std::max(first_in_line_, precedence);
   limited_ = true;
@@ -206,7 +207,7 @@ void SendScheduler::review() {
   for (const Flow* flow : flows_) {
     if (now > flow->meter_.measured_at() + kMeasuredLately) continue;
     all.add(flow->meter_);
-    if (flow->meter_.rate() > 0) waits.push_back(flow->meter_.whole_wait());
+    if (flow->meter_.rate() > 0 && !flow->meter_.held_by_pace()) waits.push_back(flow->meter_.whole_wait());
     if (!is_live(flow->precedence_)) continue;
     live.add(flow->meter_);
     never_limited_ = std::max(never_limited_, flow->precedence_);
@@ -217,6 +218,8 @@ void SendScheduler::review() {
   if (common_wait_ <= kCommonQueue) wire_was_clear_at_ = now;
   const bool queued = live.queued > share_of_live * live.all || all.queued > kQueuedShareOfAll * all.all ||
                       now > wire_was_clear_at_ + kStandingQueue;
+  // Links that have lost packets in that queue leave some of the allowance unused, and need it back.
+  live_is_behind_ = common_wait_ > kCommonQueue && live.queued > kQueuedShareNearLimit * live.all;
   contested_up_to_ = find_contested(all.all);
   const double before = wire_.rate();
   wire_.review({all.all, latest_rate, queued, std::exchange(limited_, false)}, now);

@@ -78,6 +78,7 @@ class SendScheduler {
   Precedence never_limited_ = Precedence::least_live;
   Precedence first_in_line_ = Precedence::none;  // the highest that waits for the wire
   bool limited_ = false;
+  bool live_is_behind_ = false;
   Precedence contested_up_to_ = Precedence::none;
   MachineTime reviewed_at_;
   Duration common_wait_{};
