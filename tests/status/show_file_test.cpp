@@ -113,7 +113,8 @@ TEST_F(ShowFile, OnlyAMachineWhoseOwnPartIsOutOfDateIsNamed) {
   show.nodes[2].roll.parts.pop_back();
   EXPECT_THAT(show.step().problems, ElementsAre(says("the gateway on truck runs an older show file")));
   gateway().problem = "show.toml:4: a mistake";
-  EXPECT_THAT(show.step().problems, ElementsAre(says("the gateway on truck refused show.toml:4: a mistake")));
+  EXPECT_THAT(show.step().problems,
+              ElementsAre(says("the gateway on truck refused its show file: show.toml:4: a mistake")));
 }
 
 }  // namespace

@@ -17,7 +17,14 @@ struct Arguments {
   bool plan = false;
 };
 
-void print(const show::Plan& plan, const std::string& machine, const Address& agent) {
+// Where another machine has its agent's socket is not known here.
+std::string pipe_of(const show::Task& task, const Settings& settings) {
+  const std::filesystem::path pipe = show::camera_pipe(agent_socket(settings), task.name);
+  const bool is_here = task.machine == (settings.agent.name.empty() ? machine_name() : settings.agent.name);
+  return is_here ? pipe : pipe.parent_path().filename() / pipe.filename();
+}
+
+void print(const show::Plan& plan, const std::string& machine, const Settings& settings) {
   std::vector<show::Task> tasks = plan.tasks;
   std::erase_if(tasks, [&](const show::Task& task) { return !machine.empty() && task.machine != machine; });
   std::ranges::stable_sort(tasks, {}, &show::Task::machine);
@@ -28,7 +35,7 @@ void print(const show::Plan& plan, const std::string& machine, const Address& ag
     name_width = std::max(name_width, task.name.size());
   }
   for (const show::Task& task : tasks) {
-    const std::string place = task.reads_pipe ? show::camera_pipe(agent, task.name).string() : task.place;
+    const std::string place = task.reads_pipe ? pipe_of(task, settings) : task.place;
     fmt::print("{:{}}  {:{}}  {}{}{}{}\n", task.machine, machine_width, task.name, name_width,
                task.command.empty() ? "library" : task.command, place.empty() ? "" : " ", place,
                task.encoder.empty() ? "" : ", and its encoder");
@@ -48,7 +55,7 @@ Result<int> run(const Arguments& arguments) {
   if (arguments.plan) return Descriptor(::dup(STDOUT_FILENO)).write(wire::encode(*plan)).map([] { return kSuccess; });
   if (arguments.quiet) return kSuccess;
   return find_settings(arguments.settings).map([&](const Settings& settings) {
-    print(*plan, arguments.machine, agent_socket(settings));
+    print(*plan, arguments.machine, settings);
     return kSuccess;
   });
 }

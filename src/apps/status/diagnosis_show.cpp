@@ -48,9 +48,11 @@ class ShowDiagnosis {
     const ShowReport& report = runner.report;
     if (!report.problem.empty()) {
       about(report.runner, report.name);
-      problems_.add_alike(report.problem, Severity::error, "bad_show_file",
-                          fmt::format("the {} on {} refused {}", name_of(report.runner), report.name, report.problem),
-                          "mend the file, and reload");
+      Problem& problem = problems_.add_alike(
+          report.problem, Severity::error, "bad_show_file",
+          fmt::format("the {} on {} refused its show file: {}", name_of(report.runner), report.name, report.problem),
+          "mend the file, and reload");
+      if (report.runner == Runner::gateway) problem.concerns.clear();  // or the history would say that it hit an output
     }
     for (const TaskReport& task : report.tasks) {
       if (task.retired) continue;
