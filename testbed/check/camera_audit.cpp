@@ -64,6 +64,8 @@ void CameraAudit::on_frame(uint64_t place) {
     findings_.report(Breach::disordered, received, "{} was released out of capture order", describe(fact));
     return;
   }
+  // Where a first group came long after its instant, only its frames show when the subscription began.
+  if (!output_.live()) subscriptions_.back().from = std::min(subscriptions_.back().from, fact.captured);
   for (next_ = std::max(next_, ledger_.begin()); next_ <= place; ++next_) pass(ledger_.at(next_), next_ == place);
 }
 

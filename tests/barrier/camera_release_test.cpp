@@ -62,6 +62,7 @@ class LiveTrack {
     track_->enter_era(instant_of(frame));
   }
 
+  void without_decode_order() { rules_.decode_order = false; }
   void set_delay(Duration delay) { rules_.due_at_age = rules_.oldest_in_time = delay; }
 
   void close(bool recorder = false) {
@@ -114,6 +115,18 @@ TEST(CameraRelease, ReleasesInCaptureOrderAndOffersReferencesFirst) {
   EXPECT_EQ(live.story, "0 1 ");
   EXPECT_EQ(live.decoded, (std::vector<uint64_t>{0, 1, 2}));
   EXPECT_TRUE(live.late.empty());
+}
+
+TEST(CameraRelease, ACloseInsideABundleGivesTheReferenceOfItsBFrames) {
+  for (const auto& [frames, references] :
+       std::map<uint64_t, std::vector<uint64_t>>{{1, {}}, {2, {1}}, {3, {1}}, {4, {}}}) {
+    LiveTrack live;
+    live.without_decode_order();
+    live.give(0, 7);
+    live.seal_before(frames);
+    live.close(true);
+    EXPECT_EQ(live.decoded, references) << frames;
+  }
 }
 
 TEST(CameraRelease, ALateBFrameCostsTheRestOfItsGopButNotItsReference) {

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <ranges>
 
 #include "base/core/limits.h"
 #include "playout/barrier/camera_release.h"
@@ -75,7 +76,26 @@ void CameraRelease::close(Group& group, RunId newest_run, bool recorder) {
   account_through(group.instant - 1ns, group);
   if (recorder && (state_.progress.last_time >= rules_.sealed || knows_next_frame(newest_run))) state_.lapse = {};
   if (subscribed()) group.dropped.push_back(&camera_);
+  if (!rules_.decode_order) offer_pending_references(group);
   name_the_rest(group, newest_run);
+}
+
+// B-frames leave before their references, and cameras' bundles need not end together, so no instant is safe to end at.
+void CameraRelease::offer_pending_references(Group& group) const {
+  const Progress& progress = state_.progress;
+  const auto given = [&](const EntryHeader& frame) {
+    return frame.seq < progress.seq && frame.index < progress.broken_from;
+  };
+  const auto bundle = hand_ | std::views::take_while([&](const InHand& item) {
+                        return Position{item.entry.header.run, item.entry.header.bundle_first()} == progress.next();
+                      });
+  uint64_t needed_before = 0;
+  for (const InHand& item : bundle) needed_before = given(item.entry.header) ? item.entry.header.index : needed_before;
+  for (const InHand& item : bundle) {
+    const EntryHeader& header = item.entry.header;
+    if (header.index < needed_before && !given(header))
+      group.to_decode.push_back({&camera_, header, item.entry.payload});
+  }
 }
 
 bool CameraRelease::knows_next_frame(RunId newest_run) const {
