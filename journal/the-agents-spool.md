@@ -50,11 +50,23 @@ An agent that starts while cut off has no name and no cluster time, so its frame
 | Spool them as **drafts**, and number them as before | Kept. Only drafts that outlive their take are saved as `unsynced`, by an agent that has asked for the name in the usual way. |
 
 - A draft is dated by the machine's time of day, since its own clock may have restarted. Guesses err 3.5 s early, so they never shut out later frames.
-- A draft stays until its numbered entry is on some disk. A crash in that second, or while such frames are being saved, can save some twice, under two runs.
-  We chose that over losing them. Drafts have segments of their own, so that the window is no longer.
 - Spooling them after 1 s made every cold start write, as new stores listen for 2 s. While a store answers, they wait 3 s.
 - No node has said which cluster this is, so a batch names the nodes that the agent was told to call.
 - A new agent also threw its frames away while stores still took its dead predecessor for alive. Stores now say when the rival has the asker's own name, and it then waits.
+
+### Numbering a draft once
+
+At first a draft just stayed until its numbered entry was on some disk. A crash meanwhile had the next agent number it again, so a recorder got the picture twice, under two runs.
+
+| Option | Why not |
+| --- | --- |
+| Free the draft before sending it | The same crash then loses it. |
+| Note only the run, and let the next agent reuse its numbers | It would have to guess other times for the same names, and stores would disagree. |
+| Write the numbers anywhere in the spool | They must outlive the drafts, so segments would pin each other, and a full spool could not take them. |
+| **Append each draft's final header to the draft's own segment, and send it only then** | Kept. Both go in one write of the free mark, and no payload is copied. |
+
+Frames that never reached the spool, which are all that can still be live, do not wait. If the disk refuses the numbers, the frames are sent all the same: only a crash after that can repeat them.
+A crash between two segments' numbers leaves a run that starts inside a GOP, and costs the one bundle that lay across them.
 
 ## Left
 

@@ -338,13 +338,52 @@ TEST_F(NamelessAgent, ThoseThatItNumbersItselfAreNotSavedAgainByTheNext) {
   expect_each_once(machine, end);
 }
 
-TEST_F(NamelessAgent, AKillAsItGetsTheNameLosesNone) {
-  Machine& machine = start_cut_off();
+// The parameter: milliseconds from the numbering of its frames to the crash.
+class CrashWhileNumbering : public NamelessAgent, public testing::WithParamInterface<int> {
+ protected:
+  Machine& start_with_a_slow_disk() {
+    Machine& machine = start_cut_off();
+    rig.world.run_for(20s);  // into a second segment
+    end = machine.frames_handed();
+    machine.spool.write_latency = 3s;
+    return machine;
+  }
+
+  void crash(Machine& machine) {
+    rig.world.run_for(GetParam() * 1ms);
+    machine.computer.lose_power();
+    machine.spool.write_latency = 1ms;
+    come_back(machine);
+    rig.world.run_for(20s);
+    expect_each_once(machine, end - kFramesPerSecond * 11 / 10);
+    EXPECT_LE(times_given(machine, machine.frames_handed()).rbegin()->first, 1);
+  }
+};
+
+TEST_P(CrashWhileNumbering, ItsOwnFramesAreSavedOnce) {
+  Machine& machine = start_with_a_slow_disk();
   machine.computer.heal();
   ASSERT_TRUE(rig.world.run_until([&] { return machine.taken.rbegin()->first.run > first_waiting.run; }, 10s));
+  crash(machine);
+}
+
+TEST_P(CrashWhileNumbering, AnEarlierAgentsFramesAreSavedOnce) {
+  Machine& machine = start_with_a_slow_disk();
   machine.kill_agent();
-  come_back(machine);
-  EXPECT_FALSE(times_given(machine, end - kFramesPerSecond * 11 / 10).contains(0));
+  machine.computer.heal();
+  machine.start_agent();
+  ASSERT_TRUE(rig.world.run_until([&] { return rig.world.counts().contains("spool_orphans_saved"); }, 10s));
+  crash(machine);
+}
+
+INSTANTIATE_TEST_SUITE_P(At, CrashWhileNumbering, testing::Range(0, 14000, 2000));
+
+TEST_F(NamelessAgent, ADiskThatCannotTakeTheirNumbersDoesNotKeepThemFromTheStores) {
+  Machine& machine = start_cut_off();
+  machine.spool.full = true;
+  machine.computer.heal();
+  rig.world.run_for(20s);
+  expect_each_once(machine, end);
 }
 
 TEST_F(NamelessAgent, OneThatIsStoppedLeavesEveryFrameInTheSpool) {

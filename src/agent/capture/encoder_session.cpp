@@ -184,8 +184,8 @@ void EncoderSession::write_bundle(CameraLog& log, Stamper& stamper, MachineTime 
     report_.bytes += frame.payload.size();
     report_.worst_age = std::max<Duration>(report_.worst_age, std::chrono::microseconds(header.age_us));
     if (link_ != nullptr) wire::send(*link_, FrameTaken{camera_.slot, frame.tag, run_, header.seq, header.index});
-    log.append({header, frame.payload});
-    if (pop_ready()) log.note_numbered(take_);
+    Entry entry{header, frame.payload};
+    log.append(std::move(entry), pop_ready() ? std::optional(take_) : std::nullopt);
   }
   written_ += size;
 }
@@ -200,7 +200,7 @@ void EncoderSession::end_run(CameraLog& log, const Stamper& stamper, MachineTime
                      .format = camera_.format};
   // If the agent was paused, the take was opened long before it heard so.
   stamper.stamp_end(header, context_.began, now);
-  log.append({header, {}});
+  log.append({header, {}}, std::nullopt);
 }
 
 // Drops the oldest whole GOPs. They have no numbers yet, so the encoder never hears of them.

@@ -20,6 +20,10 @@ void BacklogKeeper::maintain(bool one_disk_is_all, bool a_store_answers) {
 
 void BacklogKeeper::fill_spool() {
   if (spool_ == nullptr || !spool_->can_write()) return;
+  for (const auto& [camera, drafts] : drafts_) drafts->note_no_write_is_under_way(*outboxes_.at(camera));
+  if (spool_->has_numbers())
+    return spool_->write_numbers(
+        lifetime_.guard([this](const std::vector<SpoolRecord>& records) { on_numbers_written(records); }));
   const MachineTime arrived_by = host_.now() - (at_once_ ? 0s : uplink::kSpoolAfter);
   const MachineTime drafted_by = a_store_answers_ && !at_once_ ? host_.now() - uplink::kNameComesWithin : arrived_by;
   std::vector<Spool::Item> items;
@@ -28,7 +32,7 @@ void BacklogKeeper::fill_spool() {
   for (const auto& [camera, outbox] : outboxes_) {
     const size_t room = kBatchBytes / outboxes_.size();
     if (spool_->joined()) more |= outbox->offer_to_spool(camera, arrived_by, one_disk_is_all_, room, items);
-    more |= drafts_.at(camera)->offer_to_spool(camera, drafted_by, room, drafts);
+    more |= drafts_.at(camera)->offer_to_spool(drafted_by, room, drafts);
   }
   // A batch has only one kind, so they take turns.
   more |= !items.empty() && !drafts.empty();
@@ -41,6 +45,17 @@ void BacklogKeeper::fill_spool() {
     }
     if (more || offsets.size() < items.size()) fill_spool();
   }));
+}
+
+void BacklogKeeper::on_numbers_written(const std::vector<SpoolRecord>& records) {
+  for (const SpoolRecord& record : records) {
+    if (const auto outbox = outboxes_.find(record.camera); outbox != outboxes_.end()) {
+      outbox->second->let_go(record.header.position(), record.draft_at, host_.now());
+    } else {
+      spool_->release(record.draft_at);
+    }
+  }
+  fill_spool();
 }
 
 bool BacklogKeeper::note_spooled(const Spool::Item& item, uint64_t offset) {

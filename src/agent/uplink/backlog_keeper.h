@@ -26,6 +26,7 @@ class BacklogKeeper {
 
  private:
   void fill_spool();
+  void on_numbers_written(const std::vector<SpoolRecord>& records);
   bool note_spooled(const Spool::Item& item, uint64_t offset);
   void enforce_limit();
 

@@ -37,9 +37,22 @@ std::optional<Drafts::Draft> Drafts::take_oldest(RunId take) {
   return draft;
 }
 
-void Drafts::note_numbered(RunId take, Position entry) {
-  const std::optional<Draft> draft = take_oldest(take);
-  if (draft && draft->spooled_at) numbered_.push_back({entry, *draft->spooled_at});
+void Drafts::number(RunId take, const EntryHeader& header, Outbox& outbox) {
+  std::optional<Draft> draft = take_oldest(take);
+  invariant(draft.has_value());
+  if (draft) hand_over(std::move(*draft), header, outbox);
+}
+
+void Drafts::hand_over(Draft draft, const EntryHeader& header, Outbox& outbox) {
+  if (draft.spooled_at) {
+    spool_->number(camera_, *draft.spooled_at, header);
+    outbox.hold({header}, draft.payload_bytes);
+  } else if (draft.offered) {
+    numbered_[draft.entry.header.position()] = header;
+    outbox.hold({header, std::move(draft.entry.payload)}, draft.payload_bytes);
+  } else {
+    outbox.append({header, std::move(draft.entry.payload)}, host_.now());
+  }
 }
 
 void Drafts::note_dropped(RunId take, CameraLog::Cause cause) {
@@ -60,11 +73,6 @@ void Drafts::release(const Draft& draft) {
   if (draft.spooled_at) spool_->release(*draft.spooled_at);
 }
 
-void Drafts::maintain(const Outbox& outbox) {
-  for (; !numbered_.empty() && !outbox.is_only_in_memory(numbered_.front().entry); numbered_.pop_front())
-    spool_->release(numbered_.front().spooled_at);
-}
-
 size_t Drafts::whole_bundle_at(size_t place) const {
   const EntryHeader& first = orphans_[place].entry.header;
   const size_t end = place + first.bundle_size;
@@ -78,7 +86,7 @@ void Drafts::save_orphans(Outbox& outbox, const ClockReading& now, const std::fu
   ClusterTime instant(1ns);
   for (size_t place = 0; place < orphans_.size();) {
     const EntryHeader first = orphans_[place].entry.header;
-    if (!first.key || whole_bundle_at(place) == 0) {
+    if (whole_bundle_at(place) == 0) {
       release(orphans_[place++]);
       continue;
     }
@@ -103,11 +111,7 @@ void Drafts::save_orphans(Outbox& outbox, const ClockReading& now, const std::fu
         header.era = now.era;
         header.bound_us = header.age_us = UINT32_MAX;
         instant = std::max(instant, header.instant);
-        if (draft.spooled_at) {
-          outbox.recover({{{{}, header, draft.payload_bytes}, *draft.spooled_at}});
-        } else {
-          outbox.append({header, std::move(draft.entry.payload)}, machine);
-        }
+        hand_over(std::move(draft), header, outbox);
       }
     }
     outbox.append({{.run = run,
@@ -128,14 +132,14 @@ void Drafts::save_orphans(Outbox& outbox, const ClockReading& now, const std::fu
   orphans_.clear();
 }
 
-bool Drafts::offer_to_spool(const std::string& camera, MachineTime arrived_by, size_t room,
-                            std::vector<Spool::Item>& items) {
-  for (const std::deque<Draft>* drafts : {&orphans_, &waiting_}) {
+bool Drafts::offer_to_spool(MachineTime arrived_by, size_t room, std::vector<Spool::Item>& items) {
+  for (std::deque<Draft>* drafts : {&orphans_, &waiting_}) {
     auto draft = drafts->end();
     while (draft != drafts->begin() && !std::prev(draft)->spooled_at) --draft;
     for (; draft != drafts->end() && draft->arrived <= arrived_by; ++draft) {
       if (room == 0) return true;
-      items.push_back({camera, draft->entry});
+      draft->offered = true;
+      items.push_back({camera_, draft->entry});
       room -= std::min(room, sizeof(Draft) + draft->payload_bytes);
     }
   }
@@ -143,6 +147,10 @@ bool Drafts::offer_to_spool(const std::string& camera, MachineTime arrived_by, s
 }
 
 bool Drafts::note_spooled(Position position, uint64_t offset) {
+  if (const auto numbered = numbered_.extract(position)) {
+    spool_->number(camera_, offset, numbered.mapped());
+    return true;
+  }
   for (std::deque<Draft>* drafts : {&waiting_, &orphans_}) {
     for (Draft& draft : *drafts | std::views::reverse) {
       if (draft.entry.header.position() != position) continue;
@@ -154,9 +162,14 @@ bool Drafts::note_spooled(Position position, uint64_t offset) {
   return false;
 }
 
+void Drafts::note_no_write_is_under_way(Outbox& outbox) {
+  for (const auto& [draft, header] : std::exchange(numbered_, {})) outbox.let_go(header.position(), {}, host_.now());
+}
+
 uint64_t Drafts::unspooled() const {
   const auto in_memory = [](const Draft& draft) { return !draft.spooled_at; };
-  return static_cast<uint64_t>(std::ranges::count_if(orphans_, in_memory) + std::ranges::count_if(waiting_, in_memory));
+  return numbered_.size() +
+         static_cast<uint64_t>(std::ranges::count_if(orphans_, in_memory) + std::ranges::count_if(waiting_, in_memory));
 }
 
 }  // namespace framealign

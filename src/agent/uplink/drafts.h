@@ -13,26 +13,27 @@ namespace framealign {
 
 // One camera's frames that wait for its name, and so have neither numbers nor cluster times. They go to the spool like
 // any others. One that outlives its take is an orphan: nobody can vouch for its time, so it is saved as unsynced.
+// No store gets a spooled draft before its number is in the spool too, or the next agent would number it again.
 class Drafts {
  public:
   // `spool` may be null.
-  Drafts(Host& host, Spool* spool) : host_(host), spool_(spool) {}
+  Drafts(Host& host, Spool* spool, std::string camera) : host_(host), spool_(spool), camera_(std::move(camera)) {}
 
   void add(Entry draft, MachineTime arrived);
   void recover(std::vector<SpoolScan::Found> left_behind, MachineTime agent_began);
-  // Each is about the oldest draft of that take. One that has its number stays until its entry is on some disk.
-  void note_numbered(RunId take, Position entry);
+  // These two are about the oldest draft of that take.
+  void number(RunId take, const EntryHeader& header, Outbox& outbox);
   void note_dropped(RunId take, CameraLog::Cause cause);
   void orphan_all();
   void discard_orphans();
-  void maintain(const Outbox& outbox);
 
   // Gives each stretch of orphans a run of its own.
   void save_orphans(Outbox& outbox, const ClockReading& now, const std::function<RunId()>& begin_run);
 
   // As in Outbox.
-  bool offer_to_spool(const std::string& camera, MachineTime arrived_by, size_t room, std::vector<Spool::Item>& items);
+  bool offer_to_spool(MachineTime arrived_by, size_t room, std::vector<Spool::Item>& items);
   bool note_spooled(Position position, uint64_t offset);
+  void note_no_write_is_under_way(Outbox& outbox);
 
   bool has_orphans() const { return !orphans_.empty(); }
   bool empty() const { return size() == 0 && numbered_.empty(); }
@@ -45,21 +46,20 @@ class Drafts {
     MachineTime arrived;
     uint32_t payload_bytes = 0;
     std::optional<uint64_t> spooled_at;
-  };
-  struct Numbered {
-    Position entry;
-    uint64_t spooled_at = 0;
+    bool offered = false;  // so it may be on its way to the spool
   };
 
   std::optional<Draft> take_oldest(RunId take);
+  void hand_over(Draft draft, const EntryHeader& header, Outbox& outbox);
   size_t whole_bundle_at(size_t place) const;  // its size, or 0
   void release(const Draft& draft);
 
   Host& host_;
   Spool* spool_;
+  std::string camera_;
   std::deque<Draft> orphans_;  // these two: oldest first
   std::deque<Draft> waiting_;
-  std::deque<Numbered> numbered_;
+  std::map<Position, EntryHeader> numbered_;  // while they were on their way to the spool
 };
 
 using DraftsByCamera = std::map<std::string, Drafts*>;

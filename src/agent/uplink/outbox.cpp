@@ -37,9 +37,10 @@ void Outbox::route_to(Route route, MachineTime now) {
   auto young = waiting_.end();
   while (young != waiting_.begin() && std::prev(young)->arrived + kMaxLiveAge > now) --young;
   if (young != waiting_.end()) next_live_ = std::min(next_live_, young->position());
-  to_save_ = unsaved_.without(backlog_);
+  const RangeSet free_to_go = unsaved_.without(held_);
+  to_save_ = free_to_go.without(backlog_);
   to_save_.remove_before(young != waiting_.end() ? young->position() : end_);
-  backlog_ = unsaved_.without(to_save_);
+  backlog_ = free_to_go.without(to_save_);
 }
 
 void Outbox::take_in(const Waiting& waiting) {
@@ -83,6 +84,24 @@ void Outbox::recover(std::vector<SpoolScan::Found> left_behind) {
         .entry{record.header}, .spooled_at = offset, .payload_bytes = record.payload_bytes, .in_memory = false};
     take_in(*waiting_.insert(first_at(position), waiting));
   }
+}
+
+void Outbox::hold(Entry entry, uint32_t payload_bytes) {
+  const Range range = Range::of(entry.header.position());
+  invariant(range.start() >= end_);
+  take_in(waiting_.emplace_back(Waiting{.entry = std::move(entry), .payload_bytes = payload_bytes}));
+  backlog_.remove(range);
+  held_.add(range);
+}
+
+void Outbox::let_go(Position position, std::optional<uint64_t> spooled_at, MachineTime now) {
+  const Range range = Range::of(position);
+  if (held_.contains(range)) {
+    held_.remove(range);
+    backlog_.add(range);
+    unspooled_.add(range);
+  }
+  if (spooled_at && !note_spooled(position, *spooled_at, now)) spool_->release(*spooled_at);
 }
 
 Outbox::Waiting* Outbox::next(Urgency urgency, MachineTime now) {
@@ -191,7 +210,7 @@ bool Outbox::note_spooled(Position position, uint64_t offset, MachineTime now) {
 
 void Outbox::settle(Waiting& waiting) {
   const Range range = Range::of(waiting.position());
-  for (RangeSet* set : {&unsaved_, &backlog_, &to_save_, &unspooled_}) set->remove(range);
+  for (RangeSet* set : {&unsaved_, &held_, &backlog_, &to_save_, &unspooled_}) set->remove(range);
   unsaved_bytes_ -= weight_of(waiting);
   if (const auto offset = std::exchange(waiting.spooled_at, std::nullopt)) spool_->release(*offset);
 }

@@ -41,6 +41,9 @@ class Outbox {
   void route_to(Route route, MachineTime now);
   void append(Entry entry, MachineTime now);
   void recover(std::vector<SpoolScan::Found> left_behind);
+  // Takes an entry that may go to no store until let_go(). It can be without its payload, if the spool has that.
+  void hold(Entry entry, uint32_t payload_bytes);
+  void let_go(Position position, std::optional<uint64_t> spooled_at, MachineTime now);
   // Returns what now has two copies on disk for the first time.
   RangeSet on_saved(const StoreLink& store, Range range, MachineTime now);
   void on_unsaved(const StoreLink& store, Range range);
@@ -74,7 +77,6 @@ class Outbox {
   size_t unsaved_bytes() const { return unsaved_bytes_; }
   const RangeSet& unsaved() const { return unsaved_; }
   uint64_t unspooled_entries() const { return unspooled_.size(); }
-  bool is_only_in_memory(Position position) const { return unspooled_.contains(Range::of(position)); }
   Position end() const { return end_; }
   std::optional<MachineTime> oldest_frame(bool unspooled);
 
@@ -104,7 +106,8 @@ class Outbox {
   std::function<void()> on_loaded_;
   Route route_;
   std::deque<Waiting> waiting_;
-  RangeSet unsaved_;  // the next three are parts of this one
+  RangeSet unsaved_;  // the next four are parts of this one
+  RangeSet held_;
   RangeSet backlog_;
   RangeSet to_save_;
   RangeSet unspooled_;

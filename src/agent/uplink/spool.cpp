@@ -10,7 +10,9 @@ namespace {
 constexpr uint64_t kGrowthBytes = 2 * kSpoolSegmentBytes;
 constexpr Duration kRestAfterFailure = 500ms;
 constexpr Duration kProblemLasts = 10s;
-static_assert(kMaxFrameBytes + 2 * Disk::kBlockBytes < kSpoolSegmentBytes);
+// Each batch of numbers fills its last block, and a segment's drafts can be numbered in many turns.
+constexpr uint64_t kNumbersPadding = 256 * Disk::kBlockBytes;
+static_assert(kMaxFrameBytes + kNumbersPadding + 2 * Disk::kBlockBytes < kSpoolSegmentBytes);
 
 }  // namespace
 
@@ -38,10 +40,11 @@ void Spool::on_scanned(SpoolScan::Findings findings) {
   }
   left_behind_ = std::move(findings.entries);
   segments_.resize((disk_.size() + kSpoolSegmentBytes - 1) / kSpoolSegmentBytes);
-  for (const SpoolScan::Found& found : left_behind_) {
-    Segment& segment = segments_[found.offset / kSpoolSegmentBytes];
-    ++segment.entries;
-    segment.used += found.record.payload_bytes;
+  for (const SpoolScan::Found& found : left_behind_) ++segments_[found.offset / kSpoolSegmentBytes].entries;
+  for (const auto& [number, tail] : findings.tails) {
+    if (segments_[number].entries == 0) continue;
+    segments_[number].used = std::min(tail.used, kSpoolSegmentBytes);
+    segments_[number].lap = tail.lap;
   }
 }
 
@@ -61,10 +64,12 @@ std::vector<SpoolScan::Found> Spool::join(uint64_t cluster) {
 }
 
 size_t Spool::count_that_fit(const std::vector<Item>& items, size_t segment) const {
+  const bool drafts = is_draft(items.front().entry.header);
   uint64_t end = segments_[segment].used + wire::encoded_size(SpoolIndex{});
+  if (drafts) end += segments_[segment].kept_for_numbers + kNumbersPadding;
   size_t count = 0;
   for (const Item& item : items) {
-    end += wire::encoded_size(SpoolRecord{item.camera}) + item.entry.payload.size();
+    end += (drafts ? 2 : 1) * wire::encoded_size(SpoolRecord{item.camera}) + item.entry.payload.size();
     if (end >= kSpoolSegmentBytes) break;
     ++count;
   }
@@ -94,42 +99,65 @@ bool Spool::open_segment(std::optional<size_t>& current) {
 }
 
 void Spool::write(const std::vector<Item>& items, const Written& done) {
-  invariant(can_write() && !items.empty());
-  std::optional<size_t>& current = is_draft(items.front().entry.header) ? for_drafts_ : for_entries_;
+  invariant(!items.empty());
+  const bool drafts = is_draft(items.front().entry.header);
+  std::optional<size_t>& current = drafts ? for_drafts_ : for_entries_;
   if ((!current || count_that_fit(items, *current) == 0) && !open_segment(current)) return;
-  const size_t number = current.value_or(0);
-  const Segment& segment = segments_[number];
-  SpoolIndex index{{.lap = segment.lap, .cluster = cluster_.value_or(destination_)}};
-  std::vector<Bytes> pieces(1);
-  for (const Item& item : std::span(items).first(count_that_fit(items, number))) {
-    index.records.push_back({item.camera, item.entry.header, static_cast<uint32_t>(item.entry.payload.size())});
-    if (!item.entry.payload.empty()) pieces.push_back(item.entry.payload);
+  const size_t segment = current.value_or(0);
+  std::vector<SpoolRecord> records;
+  std::vector<Bytes> payloads;
+  for (const Item& item : std::span(items).first(count_that_fit(items, segment))) {
+    records.push_back({item.camera, item.entry.header, static_cast<uint32_t>(item.entry.payload.size())});
+    if (!item.entry.payload.empty()) payloads.push_back(item.entry.payload);
   }
-  pieces.front() = Bytes::adopt(index.seal());
-  writing_to_ = number;
-  host_.count("spool_written");
-  disk_.write(number * kSpoolSegmentBytes + segment.used, std::move(pieces),
-              lifetime_.guard([this, number, index = std::move(index), done](const Result<>& result) {
-                on_written(number, index, result, done);
-              }));
+  write_batch(segment, std::move(records), std::move(payloads),
+              [this, segment, drafts, done](const SpoolIndex& index, std::optional<uint64_t> start) {
+                std::vector<uint64_t> offsets;
+                if (start) {
+                  uint64_t offset = *start + index.head.index_bytes;
+                  for (const SpoolRecord& record : index.records)
+                    offsets.push_back(std::exchange(offset, offset + record.payload_bytes));
+                  segments_[segment].entries += offsets.size();
+                  segments_[segment].kept_for_numbers += drafts ? index.head.index_bytes : 0;
+                } else if (segments_[segment].used > 0) {
+                  free_if_finished(segment);
+                }
+                done(offsets);
+              });
 }
 
-void Spool::on_written(size_t segment, const SpoolIndex& index, const Result<>& result, const Written& done) {
-  writing_to_.reset();
-  write_problem_ = result ? "" : result.error();
-  std::vector<uint64_t> offsets;
-  if (result) {
-    uint64_t offset = segment * kSpoolSegmentBytes + segments_[segment].used + index.head.index_bytes;
-    for (const SpoolRecord& record : index.records)
-      offsets.push_back(std::exchange(offset, offset + record.payload_bytes));
-    segments_[segment].used += index.head.total_bytes;
-    segments_[segment].entries += offsets.size();
-  } else {
-    write_problem_at_ = host_.now();
-    retry_at_ = host_.now() + kRestAfterFailure;
-    if (segments_[segment].used > 0) free_if_finished(segment);
-  }
-  done(offsets);
+void Spool::number(const std::string& camera, uint64_t draft_at, const EntryHeader& header) {
+  numbers_[draft_at / kSpoolSegmentBytes].push_back({camera, header, 0, draft_at});
+}
+
+void Spool::write_numbers(const std::function<void(const std::vector<SpoolRecord>&)>& done) {
+  auto numbers = numbers_.extract(numbers_.begin());
+  const uint64_t end = segments_[numbers.key()].used + wire::encoded_size(SpoolIndex{{}, numbers.mapped()});
+  if (end > kSpoolSegmentBytes) return done(numbers.mapped());
+  write_batch(numbers.key(), std::move(numbers.mapped()), {},
+              [done](const SpoolIndex& index, std::optional<uint64_t> /*offset*/) { done(index.records); });
+}
+
+void Spool::write_batch(size_t segment, std::vector<SpoolRecord> records, std::vector<Bytes> pieces,
+                        const BatchWritten& done) {
+  invariant(can_write());
+  SpoolIndex index{{.lap = segments_[segment].lap, .cluster = cluster_.value_or(destination_)}, std::move(records)};
+  pieces.insert(pieces.begin(), Bytes::adopt(index.seal()));
+  const uint64_t offset = segment * kSpoolSegmentBytes + segments_[segment].used;
+  writing_to_ = segment;
+  host_.count("spool_written");
+  disk_.write(offset, std::move(pieces),
+              lifetime_.guard([this, segment, offset, index = std::move(index), done](const Result<>& result) {
+                writing_to_.reset();
+                write_problem_ = result ? "" : result.error();
+                if (result) {
+                  segments_[segment].used += index.head.total_bytes;
+                } else {
+                  write_problem_at_ = host_.now();
+                  retry_at_ = host_.now() + kRestAfterFailure;
+                }
+                done(index, result ? std::optional(offset) : std::nullopt);
+              }));
 }
 
 void Spool::read(std::vector<Disk::Extent> payloads, std::function<void(std::vector<Bytes>)> done) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -32,6 +33,11 @@ class Spool {
   // Drafts or, once joined, entries. Writes as many as fit in one batch. If there is no room just now, `done` is not
   // called.
   void write(const std::vector<Item>& items, const Written& done);
+  // A draft's number is written in the draft's own segment, so no agent can find the draft without it.
+  void number(const std::string& camera, uint64_t draft_at, const EntryHeader& header);
+  bool has_numbers() const { return !numbers_.empty(); }
+  // Writes those of one segment. `done` gets them even if that fails: a bad disk must not keep frames from the stores.
+  void write_numbers(const std::function<void(const std::vector<SpoolRecord>&)>& done);
   void read(std::vector<Disk::Extent> payloads, std::function<void(std::vector<Bytes>)> done);
   void release(uint64_t offset);  // that entry is no longer needed
   void note_damaged(uint64_t frames);
@@ -45,6 +51,7 @@ class Spool {
  private:
   struct Segment {
     uint64_t used = 0;
+    uint64_t kept_for_numbers = 0;
     uint64_t entries = 0;  // that are still needed
     uint64_t lap = 0;
     bool foreign = false;
@@ -53,7 +60,9 @@ class Spool {
   void on_scanned(SpoolScan::Findings findings);
   size_t count_that_fit(const std::vector<Item>& items, size_t segment) const;
   bool open_segment(std::optional<size_t>& current);
-  void on_written(size_t segment, const SpoolIndex& index, const Result<>& result, const Written& done);
+  using BatchWritten = std::function<void(const SpoolIndex&, std::optional<uint64_t> offset)>;
+  void write_batch(size_t segment, std::vector<SpoolRecord> records, std::vector<Bytes> pieces,
+                   const BatchWritten& done);
   void free_if_finished(size_t segment);
   void stop_filling(size_t segment);
 
@@ -62,10 +71,11 @@ class Spool {
   std::string name_;
   std::vector<Segment> segments_;
   uint64_t destination_;
-  // Drafts have segments of their own, which are freed soon. One that was read again would be saved twice.
+  // Drafts have segments of their own, with room for their numbers.
   std::optional<size_t> for_entries_;
   std::optional<size_t> for_drafts_;
   std::optional<size_t> writing_to_;
+  std::map<size_t, std::vector<SpoolRecord>> numbers_;  // by segment, until they are written
   std::vector<SpoolScan::Found> left_behind_;
   std::optional<uint64_t> cluster_;
   bool scanned_ = false;

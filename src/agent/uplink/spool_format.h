@@ -29,7 +29,8 @@ struct SpoolRecord {
   std::string camera;
   EntryHeader header;
   uint32_t payload_bytes = 0;
-  FRAMEALIGN_FIELDS(camera, header, payload_bytes)
+  uint64_t draft_at = 0;  // or else it has no payload, and replaces the header of the draft whose payload is there
+  FRAMEALIGN_FIELDS(camera, header, payload_bytes, draft_at)
 };
 
 // A frame that had no number yet. Its `capture` is the machine's time of day when it arrived.

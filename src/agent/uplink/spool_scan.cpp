@@ -19,7 +19,9 @@ void SpoolScan::read(uint64_t offset, uint32_t size, const std::function<void(By
     } else {
       then(pieces.front().view());
     }
-    if (--open_reads_ == 0) done_(std::move(findings_));
+    if (--open_reads_ > 0) return;
+    drafts_.clear();
+    done_(std::move(findings_));
   }));
 }
 
@@ -60,16 +62,30 @@ void SpoolScan::on_index(Cursor cursor, const SpoolHead& head, ByteView bytes) {
     for (SpoolRecord& record : index->records) {
       const uint64_t start = std::exchange(offset, offset + record.payload_bytes);
       if (offset <= cursor.end && record.header.well_formed() && check_name(record.camera)) {
-        findings_.entries.push_back({std::move(record), std::min(start, cursor.end - 1), head.cluster});
+        take({std::move(record), std::min(start, cursor.end - 1), head.cluster});
       } else {
         ++findings_.damaged_batches;
       }
     }
   }
   // The size in a damaged head is most likely still right, and a wrong one leads to nothing that passes as a batch.
-  if (head.total_bytes == 0) return;
+  if (head.total_bytes == 0 || head.total_bytes % Disk::kBlockBytes != 0) return;
+  findings_.tails[cursor.offset / kSpoolSegmentBytes] = {cursor.offset % kSpoolSegmentBytes + head.total_bytes,
+                                                         head.lap};
   cursor.offset += head.total_bytes;
   read_batch(cursor);
+}
+
+void SpoolScan::take(Found found) {
+  const SpoolRecord& record = found.record;
+  if (record.draft_at == 0) {
+    if (is_draft(record.header)) drafts_.emplace(std::pair(found.offset, record.camera), findings_.entries.size());
+    findings_.entries.push_back(std::move(found));
+  } else if (const auto [draft, end] = drafts_.equal_range({record.draft_at, record.camera}); draft != end) {
+    findings_.entries[draft->second].record.header = record.header;
+    findings_.entries[draft->second].cluster = found.cluster;
+    drafts_.erase(draft);
+  }
 }
 
 }  // namespace framealign

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -17,8 +18,13 @@ class SpoolScan {
     uint64_t offset = 0;
     uint64_t cluster = 0;
   };
+  struct Tail {
+    uint64_t used = 0;
+    uint64_t lap = 0;
+  };
   struct Findings {
     std::vector<Found> entries;
+    std::map<size_t, Tail> tails;  // by segment: where its next batch would go
     size_t damaged_batches = 0;
     size_t own_segments = 0;  // these two: by how each begins
     size_t strange_segments = 0;
@@ -38,10 +44,12 @@ class SpoolScan {
   void read_batch(Cursor cursor);
   void on_head(Cursor cursor, ByteView block);
   void on_index(Cursor cursor, const SpoolHead& head, ByteView bytes);
+  void take(Found found);
 
   Disk& disk_;
   std::function<void(Findings)> done_;
   Findings findings_;
+  std::multimap<std::pair<uint64_t, std::string>, size_t> drafts_;  // by offset and camera; empty frames share one
   size_t open_reads_ = 0;
   Lifetime lifetime_;
 };

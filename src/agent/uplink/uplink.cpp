@@ -31,12 +31,10 @@ class Uplink::Log : public CameraLog {
     camera_.run_is_open = true;
     return camera_.lease.begin_run();
   }
-  void append(Entry entry) override { uplink_.append(camera_, std::move(entry)); }
-  void add_draft(Entry draft, MachineTime arrived) override { camera_.drafts.add(std::move(draft), arrived); }
-  void note_numbered(RunId take) override {
-    const Position end = camera_.outbox.end();
-    camera_.drafts.note_numbered(take, {end.run, end.index - 1});
+  void append(Entry entry, std::optional<RunId> drafted_as) override {
+    uplink_.append(camera_, std::move(entry), drafted_as);
   }
+  void add_draft(Entry draft, MachineTime arrived) override { camera_.drafts.add(std::move(draft), arrived); }
   void note_dropped(RunId take, Cause cause) override { camera_.drafts.note_dropped(take, cause); }
 
  private:
@@ -69,7 +67,8 @@ Uplink::CameraUplink& Uplink::camera_named(const std::string& name) {
       cameras_
           .emplace(
               slot,
-              CameraUplink{name, nullptr, {host_, slot, name}, {slot, spool_, on_loaded}, {host_, spool_}, host_.now()})
+              CameraUplink{
+                  name, nullptr, {host_, slot, name}, {slot, spool_, on_loaded}, {host_, spool_, name}, host_.now()})
           .first->second;
   outboxes_[name] = &camera.outbox;
   drafts_[name] = &camera.drafts;
@@ -121,11 +120,15 @@ Result<std::unique_ptr<CameraLog>> Uplink::open(const std::string& name, CameraL
   return std::make_unique<Log>(*this, camera);
 }
 
-void Uplink::append(CameraUplink& camera, Entry entry) {
+void Uplink::append(CameraUplink& camera, Entry entry, std::optional<RunId> drafted_as) {
   const MachineTime now = host_.now();
   if (camera.outbox.unsaved().empty()) last_saved_ = now;
   camera.run_is_open = entry.header.kind != EntryKind::end;
-  camera.outbox.append(std::move(entry), now);
+  if (drafted_as) {
+    camera.drafts.number(*drafted_as, entry.header, camera.outbox);
+  } else {
+    camera.outbox.append(std::move(entry), now);
+  }
   sender_.on_append(camera.outbox);
 }
 
@@ -249,7 +252,6 @@ void Uplink::tick() {
 
 // Orphans' runs must not begin while another is open, so they usually come before the observer hears of the grant.
 void Uplink::maintain_drafts(CameraUplink& camera, const std::optional<ClockReading>& reading, MachineTime now) {
-  camera.drafts.maintain(camera.outbox);
   const ClaimState state = camera.lease.state();
   if (state != ClaimState::refused) camera.last_unrefused = now;
   if (!camera.drafts.has_orphans()) return;
