@@ -43,6 +43,9 @@ Result<> Splicer::take(const Group& group, bool has_readers, const Emit& emit) {
 }
 
 Result<> Splicer::look_for_keyframe(const Group& group, bool has_readers) {
+  for (const Gap& gap : group.gaps) {
+    if (gap.camera->name == wanted_ && gap.reason == GapReason::awaiting_keyframe) wanted_has_pictures_ = true;
+  }
   for (const Frame& frame : group.to_decode) {
     if (frame.camera->name != wanted_) continue;
     wanted_has_pictures_ = true;
