@@ -105,7 +105,7 @@ TEST(Splicer, EveryCutIsAtTheNextKeyframeAndKeepsEachExposureInItsPlace) {
         }
         // At a steady rate, a reader shows either the first or the last picture in each frame's time.
         std::map<int64_t, std::vector<int>> slots;
-        for (const auto& [pts, each] : by_pts) slots[(pts - 100 * 90'000 + 1) / kTicksPerFrame].push_back(each->number);
+        for (const auto& [pts, each] : by_pts) slots[(pts - 9'000'000 + 1) / kTicksPerFrame].push_back(each->number);
         for (int number = routed_at - 20; number < routed_at + 50; ++number) {
           ASSERT_FALSE(slots[number].empty()) << number;
           ASSERT_EQ(slots[number].front(), number);

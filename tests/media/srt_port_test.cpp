@@ -8,7 +8,7 @@ namespace framealign::media {
 namespace {
 
 constexpr size_t kReaders = 96;
-constexpr size_t kBytesEach = 188 * 500;
+constexpr size_t kBytesEach = size_t{188} * 500;
 constexpr auto kPassphrase = "a long passphrase";
 constexpr Duration kLook = 10ms;
 

@@ -34,7 +34,8 @@ class ReplayTest(unittest.TestCase):
         wait_until(lambda: index.exists() and ",hole," in index.read_text(), "the hole is listed")
         recorder.terminate()
         recorder.wait(PATIENCE)
-        start = next(row for row in csv.DictReader(index.read_text().splitlines()) if row["reason"] == "hole")["timecode"]
+        rows = csv.DictReader(index.read_text().splitlines())
+        start = next(row["timecode"] for row in rows if row["reason"] == "hole")
         span = ["--start", start, "--end", shifted(start, FPS)]
         recorded = Decoder(studio, str(recording)).ended()
         missed = next(a.number + 1 for a, b in zip(recorded, recorded[1:]) if b.pts - a.pts > 1.5 * TICKS_PER_FRAME)

@@ -15,7 +15,7 @@ namespace {
 
 constexpr Duration kUpkeepInterval = 50ms;
 // A keyframe that falls due this soon after a route is missed. If one is late all the same, the old camera plays on.
-constexpr Duration kJoinTime = 25ms;
+constexpr Duration kRouteJoinTime = 25ms;
 constexpr Duration kPicturesShowWithin = 3s;
 constexpr Duration kKeyframeShowsWithin = 15s;
 static_assert(kKeyframeShowsWithin < kRouteWithin);
@@ -146,6 +146,9 @@ class Router {
     std::map<Stream*, std::set<std::string>> needs;
     for (auto& [name, stream] : streams_) needs.emplace(&stream, stream.splicer.cameras());
     if (needs == std::exchange(needs_, needs)) return;
+    const bool routing =
+        std::ranges::any_of(streams_, [](const auto& entry) { return entry.second.request.has_value(); });
+    feed_.output().set_join_time(routing ? kRouteJoinTime : selection_.output.join_time);
     const auto before = std::exchange(takers_, {});
     for (const auto& [stream, cameras] : needs) {
       for (const std::string& camera : cameras) {
@@ -301,7 +304,6 @@ Result<> run_router(const Selection& selection, const RouterOptions& options) {
   Selection no_cameras = selection;
   no_cameras.cameras.clear();
   no_cameras.output.importance.clear();
-  no_cameras.output.join_time = kJoinTime;
   const auto feed =
       live_stream_options(no_cameras, options.at, options.delay).and_then(std::bind_front(Feed::open, no_cameras));
   if (!feed) return tl::unexpected(feed.error());

@@ -160,6 +160,7 @@ class Barrier final : public Output, private Feeds::Observer {
   }
 
   void set_priority(int8_t priority) override { options_.priority = priority; }
+  void set_join_time(Duration time) override { options_.join_time = time; }
 
   void fetch(const std::string& camera, RunId run, uint64_t seq, std::function<void(Result<Frame>)> done) override {
     feeds_.find_frame(camera, run, seq, std::move(done));

@@ -62,6 +62,7 @@ class Output {
   // Where its links are too small, a live output sheds its least important cameras. Among equals, the later go first.
   virtual Result<> set_importance(const std::string& /*camera*/, int /*importance*/) { return {}; }
   virtual void set_priority(int8_t /*priority*/) {}
+  virtual void set_join_time(Duration /*time*/) {}  // for cameras that have yet to start
   // One saved frame of a subscribed camera, by number, whatever its kind.
   virtual void fetch(const std::string& camera, RunId run, uint64_t seq, std::function<void(Result<Frame>)> done) = 0;
 

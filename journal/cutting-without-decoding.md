@@ -1,0 +1,27 @@
+# Cutting without decoding
+
+**Problem.** A destination must change camera within a GOP and 100 ms, in a stream that a stock decoder keeps playing. We decode nothing, so the cut is at
+the new camera's keyframe. By then the old camera has often sent a P-frame that is shown *after* that keyframe.
+
+| Option | Result |
+| --- | --- |
+| Drop the old camera's last bundle | A hole of up to three frames, and it needs to know of the keyframe before its group. |
+| Hold every bundle back while a route waits | Adds up to 50 ms of jitter to a stream that has 50 ms in hand. |
+| Wait for a keyframe that falls between bundles | May never come: two cameras with one GOP keep their phase. |
+| Start from the previous keyframe, squeezed | Instant, but every cut flashes up to a GOP of old pictures. |
+| Finish the old bundle, and squeeze the new camera's first frames in behind it | Chosen. At a steady rate, every period shows its own exposure. Without B-frames nothing is squeezed. |
+
+Only the last was built. It needed no new stamping code: the clock that keeps a track's DTS rising already puts such frames a tick apart.
+
+**What failed with stock ffmpeg.**
+- H.264 keyframes that are not IDRs. After another stream, an open GOP's pictures came out up to 12 frames out of order. With intra refresh, none came for 88 frames.
+  Such routes are now refused. HEVC's open GOPs, which are x265's default, cut cleanly once the CRA is marked as a broken link.
+- A route to a silent camera left the sound's PID empty, and readers that interleave wait for it. The destination now fills in silence from libavcodec. The first version filled only once
+  sound was 40 ms overdue, and left a hole of 38 ms when real sound came back. It now also fills up to each real frame.
+
+**Time.** The library starts a new camera 150 ms after it is added, which alone would miss the goal. Pulling every camera in advance costs the whole show's traffic. So the router asks for 25 ms:
+if frames are late, the old camera simply plays on. Over 160 routes to cameras that were not being pulled, one first frame was late. At first, readers' cameras joined that quickly too. When 24 began
+together, half of the runs had `slow_output` gaps, which blamed the router for nothing, so only routes hurry.
+
+Of 100 routes, the slowest took a GOP and 53 ms by the new picture's place in the stream. ffmpeg shows *any* picture 125 ms after it leaves (40 for SRT, the rest in its parser and reordering),
+so at its output the slowest took a GOP and 181 ms, and 16 were over 100. Taking a keyframe up to 100 ms old would hide that, but would squeeze stale pictures into cuts that are now clean. We left it.

@@ -1,0 +1,35 @@
+# One port for many readers
+
+**Problem.** Switchers want SRT. A libsrt listener sends from one thread, which saturates at about 0.4 Gbps, and 96 readers of 8 Mbps are twice that.
+SRT has no redirect, so several ports would have to be dealt out by hand.
+
+**Lanes.** libsrt can be given a UDP socket that is already bound. The router binds up to 16 to one port with `SO_REUSEPORT`, and the kernel keeps each caller on one of them.
+The first is bound without that option, so a second router on the port still fails. Each lane has a thread that feeds it, so the library's thread only muxes, once for each name.
+
+We hoped that the number of lanes, or pacing, would decide the cost. Cores for each Gbps, with 96 encrypted readers on loopback, 5 s each, on 32 cores that other work kept full:
+
+| Change | Load average | Cores |
+| --- | --- | --- |
+| 16, 8 and 4 lanes | 85 | 2.6, 2.9, 3.1 |
+| The same, with libsrt's pacing off | 85 | 2.6, 2.8, 3.4 |
+| 16, 32, 64 and 128 lanes, one feeder, no pacing | 52 | 2.2, 2.2, 2.3, 2.6 |
+| 16 lanes, one feeder and 16 | 55 | 2.2, 2.1 |
+| Nice -5; that with `SCHED_BATCH` | 52 | 2.4; 2.2 |
+
+Nothing beat 16 plain lanes by more than the noise. A profile says why: three quarters is the kernel, since libsrt makes one `sendmsg` for each packet. A third of the whole is
+loopback's delivery and the waking of the reader, which a real network would not charge to the sender. AES is 4%. Sending a frame's packets in one call would be the real gain, and needs a change in libsrt.
+
+**Keys.** A stock reader has only a stream id and a passphrase.
+
+| Option | Why not |
+| --- | --- |
+| One passphrase for the port | Everybody gets every camera, and nobody can be revoked. |
+| Give the router each reader's key file | Every new reader means copying a secret, and only nodes hear of revocations. |
+| The grant in the stream id, and a passphrase derived from the key's secret | Chosen. A widened grant has another passphrase. The price is a node's key on the router's machine, as for a TCP gateway. |
+
+`route` does not go over SRT, whose encryption does not authenticate. It uses our own TLS link, on the same port number.
+
+**No cached GOP.** A new reader could have a picture at once from the last keyframe. But players start their clock at the first picture, so each would lag by its own part of a GOP.
+
+**A wrong guess.** In one run of the load test every reader lost the same 179 frames, and we suspected its four stalled readers. Three more such runs lost nothing. The script now prints the router's own gaps, and when the like came
+again, with no stalled reader, the made-up encoder had stamped late. The first run's cause was not recorded.

@@ -1,0 +1,15 @@
+# Tests on a busy machine
+
+**Problem.** The mosaic tests of `serve` failed now and then when the machine had other work. We suspected `serve`, and had given them the machine alone.
+
+Confined to four cores with 8 and with 16 spinning processes, two and three of the four tests failed. The logs showed that the made-up cameras were at fault. They stamp a
+frame when their thread runs, so their stamps had no steady rate, and `ingest` rightly refused them. Another run failed with no such load, because a chosen port was taken before it was bound.
+
+| Option | Why not |
+| --- | --- |
+| Allow a few missing pictures | That is the very thing that the tests are for. |
+| Give the encoders exact stamps, in a container | It would no longer be the stock way of stamping, and GStreamer would need another. |
+| Run sensors and encoders in real time, and the rest at nice -10 | Chosen. A real sensor does not wait for the machine either. Under both loads, all four passed, with no check changed. |
+
+It takes root, as CI has. Without it the tests run as before. The tests of `ingest` keep their ordinary priority, since late stamps are their subject. A test now claims each port
+with an abstract socket, which other tests see too.
