@@ -87,6 +87,12 @@ size_t CameraRelease::in_hand_before(Position position) const {
   return static_cast<size_t>(found - hand_.begin());
 }
 
+bool CameraRelease::has_hole_in_hand() const {
+  const Position next = state_.progress.next();
+  if (hand_.empty() || hand_.back().entry.header.run != next.run) return false;
+  return hand_.back().entry.header.index - next.index >= hand_.size();
+}
+
 ClusterTime CameraRelease::time_before(Position position) const {
   const bool is_newest = hand_.empty() || hand_.back().entry.header.position() < position;
   const size_t before = is_newest ? hand_.size() : in_hand_before(position);

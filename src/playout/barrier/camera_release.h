@@ -116,6 +116,7 @@ class CameraRelease {
   const TrackState& state() const { return state_; }
   const RangeSet& dropped() const { return dropped_; }
   size_t in_hand_before(Position position) const;
+  bool has_hole_in_hand() const;                     // in the run that it has reached
   ClusterTime time_before(Position position) const;  // of the last entry in hand before it
 
  private:
