@@ -57,7 +57,7 @@ class MultiviewTest(unittest.TestCase):
 
     def paused_number(self, *cameras: str) -> int:
         look = self.desk.wait_for("paused", dict.fromkeys(cameras or [*FULL, "e", "late"], "locked"))
-        self.assertEqual(len({(tile.number, tile.timecode) for tile in look.tiles.values() if tile.state == "locked"}), 1)
+        self.assertEqual(len({(number, look.tiles[name].timecode) for name, number in look.locked.items()}), 1)
         return min(look.locked.values())
 
     def assert_pauses_at(self, number: int, *cameras: str) -> None:
@@ -113,7 +113,7 @@ class MultiviewTest(unittest.TestCase):
             self.assert_pauses_at(number := number + step)
         self.desk.press(Keys.LEFT * 40)  # past most keyframes
         self.assert_pauses_at(number - 40)
-        self.desk.press("j")
+        self.desk.press("j", "2t")  # the swap comes while the wall is still cueing
         wait_until(lambda: abs(self.paused_number() - (number - 40 - 5 * FPS)) <= 1, "it has gone back 5 s")
         self.desk.press("g", timecode, Keys.ENTER)
         wait_until(lambda: self.desk.look().tiles["a"].timecode == timecode, "it is at that timecode")
@@ -183,13 +183,14 @@ class MultiviewTest(unittest.TestCase):
         self.studio.signal(self.studio.encoders["c"], signal.SIGKILL)
         self.desk.take_looks()
         self.desk.wait_for("live", {"c": "no_signal"})
-        self.assertLess(longest_freeze_ms(self.watch(FPS), "a"), FAILOVER_MS)
+        freeze = longest_freeze_ms(self.watch(FPS), "a")
         self.desk.press("j")
         self.desk.wait_for("replay", ALL_LOCKED)
+        self.desk.take_looks()
         self.desk.wait_for("replay", {"a": "locked", "c": "no_signal"})
-        looks = self.watch(FPS)
-        print(f"beside a dead camera, a picture stood {longest_freeze_ms(looks, 'a'):.0f} ms at most")
-        self.assertLess(longest_freeze_ms(looks, "a"), FAILOVER_MS)
+        freezes = freeze, longest_freeze_ms(self.watch(FPS), "a")
+        print("beside a dead camera, a picture stood {:.0f} ms live and {:.0f} ms in replay".format(*freezes))
+        self.assertLess(max(freezes), FAILOVER_MS)
 
 
 if __name__ == "__main__":

@@ -2,7 +2,6 @@
 from dataclasses import dataclass
 from typing import Any
 
-from selenium import webdriver
 from selenium.webdriver.common.action_chains import ActionChains
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
@@ -75,7 +74,7 @@ class Multiview:
 class Desk:
     """A browser that takes the multiview for another machine's, so it needs HTTPS and a password."""
 
-    def __init__(self, browser: webdriver.Chrome, port: int, read_numbers: bool = True) -> None:
+    def __init__(self, browser: Any, port: int, read_numbers: bool = True) -> None:
         self.browser, self.read_numbers = browser, read_numbers
         browser.get(f"https://elsewhere.test:{port}/")
         self.watch()
@@ -87,7 +86,8 @@ class Desk:
         return str(self.browser.find_element(By.CSS_SELECTOR, selector).text)
 
     def press(self, *keys: str) -> None:
-        ActionChains(self.browser).send_keys(*keys).perform()
+        chain: Any = ActionChains  # Debian 12's has no types
+        chain(self.browser).send_keys(*keys).perform()
 
     def sign_in(self, password: str) -> None:
         wait_until(self.browser.find_element(By.ID, "password").is_displayed, "it asks for the password")

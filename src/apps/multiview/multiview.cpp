@@ -29,9 +29,15 @@ Result<Site::Rules> rules_for(const Options& options) {
   });
 }
 
-// Replays and the nodes' reports come in bursts, so they have a thread of their own, which no live frame waits for.
+// Replays and the nodes' reports come in bursts, so no live frame waits for their threads. Nor do full-rate replays
+// wait for keyframe tiles, which are most of the work.
+void run_replays(RealHost& host, const Options& options, Shelf& shelf) {
+  const ReplayPuller replays(host, options.output, shelf, true);
+  host.run();
+}
+
 void run_backstage(RealHost& host, const Options& options, Shelf& shelf) {
-  const ReplayPuller replays(host, options.output, shelf);
+  const ReplayPuller replays(host, options.output, shelf, false);
   StatusSurvey survey(host, options.output.nodes);
   DirectoryKeeper keeper;
   int looks = 0;
@@ -55,6 +61,8 @@ Result<> serve(const Options& options, Site::Rules rules, const Certificate& cer
   if (!host) return tl::unexpected(host.error());
   const auto backstage_host = RealHost::create(options.host);
   if (!backstage_host) return tl::unexpected(backstage_host.error());
+  const auto replay_host = RealHost::create(options.host);
+  if (!replay_host) return tl::unexpected(replay_host.error());
   const auto signals = (*host)->watch_signals({SIGINT, SIGTERM}, [&](int /*signal*/) { (*host)->stop(); });
   const auto live = LivePuller::start(**host, options.output, shelf);
   if (!live) return tl::unexpected(live.error());
@@ -70,7 +78,9 @@ Result<> serve(const Options& options, Site::Rules rules, const Certificate& cer
     if (problem != before && !problem.empty()) (*host)->log(Severity::warning, problem);
   });
   const std::jthread backstage([&] { run_backstage(**backstage_host, options, shelf); });
+  const std::jthread replays([&] { run_replays(**replay_host, options, shelf); });
   (*host)->run();
+  (*replay_host)->stop();
   (*backstage_host)->stop();
   (*live)->output().say_goodbye();
   return {};

@@ -51,11 +51,10 @@ void LivePuller::pull() {
   }
 }
 
-ReplayPuller::ReplayPuller(RealHost& host, OutputOptions options, Shelf& shelf)
-    : host_(host),
-      options_(std::move(options)),
-      shelf_(shelf),
-      ticker_(host, kPullInterval, [this] { follow_shelf(); }) {
+ReplayPuller::ReplayPuller(RealHost& host, OutputOptions options, Shelf& shelf, bool in_full)
+    : host_(host), options_(std::move(options)), shelf_(shelf), in_full_(in_full), ticker_(host, kPullInterval, [this] {
+        follow_shelf();
+      }) {
   options_.mode = OutputMode::complete;
   options_.patience = kReplayPatience;
   options_.instant_picture = true;
@@ -64,7 +63,8 @@ ReplayPuller::ReplayPuller(RealHost& host, OutputOptions options, Shelf& shelf)
 
 void ReplayPuller::follow_shelf() {
   std::unique_lock held(shelf_.mutex);
-  const std::list<std::shared_ptr<Reel>> reels = shelf_.replays;
+  std::list<std::shared_ptr<Reel>> reels = shelf_.replays;
+  reels.remove_if([this](const auto& reel) { return reel->opened_in_full != in_full_; });
   held.unlock();
   auto before = std::exchange(outputs_, {});
   for (const auto& reel : reels) {

@@ -34,7 +34,8 @@ class LivePuller {
 // Fills each replay's reel from an output of its own, since one output waits for the slowest of its cameras.
 class ReplayPuller {
  public:
-  ReplayPuller(RealHost& host, OutputOptions options, Shelf& shelf);
+  // It takes the reels that were opened in full, or else the others.
+  ReplayPuller(RealHost& host, OutputOptions options, Shelf& shelf, bool in_full);
 
  private:
   void follow_shelf();
@@ -43,6 +44,7 @@ class ReplayPuller {
   RealHost& host_;
   OutputOptions options_;
   Shelf& shelf_;
+  bool in_full_;
   std::map<std::shared_ptr<Reel>, std::unique_ptr<Output>> outputs_;
   Ticker ticker_;
 };

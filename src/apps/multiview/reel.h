@@ -41,7 +41,8 @@ class Reel {
   Duration last_wanted{};  // as raw_now()
   Duration last_wanted_in_full{};
   ClusterTime wanted_until{};
-  bool abandoned = false;  // nothing more will come
+  bool opened_in_full = false;  // by a full-rate tile
+  bool abandoned = false;       // nothing more will come
 
  private:
   void note_absence(const Group& group);

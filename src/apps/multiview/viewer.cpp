@@ -29,7 +29,7 @@ bool Feed::find_place(Shelf& shelf, Duration now) {
     next_.reset();
   }
   if (!reel) return false;
-  reel->last_wanted = now;
+  if (std::exchange(reel->last_wanted, now) == Duration{}) reel->opened_in_full = request_.full_rate;
   if (request_.full_rate) reel->last_wanted_in_full = now;
   if (request_.from) {
     if (!next_ && reel->through() >= through_) next_ = reel->start_for(through_);

@@ -192,7 +192,7 @@ export class Player {
     if (tuned.some(({state}) => state === 'no_node') && !tuned.some(({state}) => state === 'locked' || state === 'keyframe')) {
       return 'The gateway hears no node.';
     }
-    if (still > STALE_AFTER_MS) return `No pictures have come from the cluster for ${seconds(still)}.`;
+    if (still > STALE_AFTER_MS) return `No new pictures have come for ${seconds(still)}.`;
     const isBehind = this.live && this.shown > 0 && behind > STALE_AFTER_MS;
     return isBehind ? `These pictures are ${seconds(behind)} behind: the network or this computer is too slow.` : '';
   }

@@ -63,7 +63,7 @@ export class Tile {
     if ((camera ?? '') !== this.name.textContent) {
       this.paint(null, null);
       this.unplayable = false;
-      this.state = 'waiting';
+      this.enter(camera === null ? 'empty' : 'waiting');
     }
     write(this.name, camera ?? '');
     this.decoder?.close();
@@ -123,11 +123,16 @@ export class Tile {
       this.paint(decoder?.feed.frameAt(taken.time) ?? null, taken.picture);
       this.unplayable = false;
     }
-    this.state = this.stateAt(time);
+    this.enter(this.stateAt(time));
+  }
+
+  /** @param {string} state */
+  enter(state) {
+    this.state = state;
     const format = this.feed?.frames[0]?.format.replace(/[^ -~]/g, '') || 'this format';
-    const otherwise = this.state === 'unplayable' ? `This browser cannot play ${format}` : this.state.replace(/_/g, ' ');
-    write(this.label, LABELS[this.state] ?? otherwise);
-    mark(this.element, 'data-state', this.state);
+    const otherwise = state === 'unplayable' ? `This browser cannot play ${format}` : state.replace(/_/g, ' ');
+    write(this.label, LABELS[state] ?? otherwise);
+    mark(this.element, 'data-state', state);
   }
 
   /** @param {number} time */
