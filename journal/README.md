@@ -76,6 +76,7 @@ One entry for each decision: the problem, the options with their numbers, and wh
 | [Safe defaults](safe-without-a-setting.md) | TLS for the status page, and only one's own user without keys |
 | [The status page](status-as-a-client.md) | A client of every node, even inside one |
 | [What status remembers](what-status-remembers.md) | Processes say goodbye, and every node's page keeps the history |
+| [The multiview](a-multiview-from-reels.md) | Browsers read shared reels, and the page keeps the clock |
 | [HTTP](http-without-a-server-library.md) | A parser, not a server library |
 | [CPU](cpu-for-a-show.md) | Let input gather, read in large blocks, and pass payloads by reference |
 | [Threads](threads-for-large-shows.md) | Logic keeps one thread, and hands large writes to others |

@@ -1,0 +1,43 @@
+# The multiview: shared reels, and a page that keeps the time
+
+**Problem.** Thirty operators need pictures, live and in replay, from one gateway that never decodes. Tiles must be on one exposure, and no camera or browser may hold up another.
+
+## Who keeps what
+
+| Option | Verdict |
+| --- | --- |
+| An output for each browser | Thirty pulls of the same cameras. In replay one complete output waits for its slowest camera, so a dead one stops the wall. |
+| A queue for each browser | Memory grows with the slow ones, and needs a rule for what to drop. |
+| Requests for blocks of history | Stateless, but each needs a new output, and a browser opens only six connections, which stalled cameras would take. |
+| A **reel** for each camera, and a place in it for each tile | Chosen. Live reels share one output. Each replay reel has its own, and is shared by whoever is near that moment. A slow browser holds only a number. |
+
+The page keeps the clock, and the gateway only sends what it asks for: so pausing, stepping and slowing need no round trip, and live and replay are one decoder with two sources.
+The wall shows the latest moment for which every locked tile has its picture. It waits 300 ms for a decoder, and never for data, since data that is missing may not be coming.
+
+A WebSocket would have needed framing code and flow control of our own. One endless response has TCP's, and a change of tiles is a POST.
+
+## Painting
+
+Milliseconds to turn a 1080p frame from the software decoder into a tile, in Chromium 156 with no GPU:
+
+| Way | 480 wide | 960 wide |
+| --- | --- | --- |
+| `drawImage` | 13 | 17 |
+| `createImageBitmap` with a size | 18 | 20 |
+| `copyTo` as RGBA, then `createImageBitmap` | 4.7 | 7.7 |
+| `copyTo`, then our own loop | 1.7 | 5.3 |
+
+The third was chosen, in a pool of workers: our loop aliases and must know each colour matrix. Frames in other formats, as hardware decoders give, take the second way, which was not run on a GPU.
+
+## What went wrong
+
+- **A pause often left a tile blank until its next keyframe.** The first guess was a bundle that was still arriving, and mending that changed nothing. A pause starts a replay about 1.5 s back,
+  where the keyframe has just left the node's memory. It was noticed and fetched, later frames were pushed first, and the barrier passed the hole because it lay before the subscription.
+  Both were real faults of `instant_picture`, and each now has a test.
+- **Skipping when a second behind** made a new tile skip the very GOP that it had been started on. Now a tile skips only to a keyframe that the page's clock has passed, which also removed a constant.
+- **A tile that changed camera while the wall was cueing** was blank and unlabelled. Two hundred random keys, with a check of the pixels at every paint, found it.
+- **Ten replays begun at once** left full-rate tiles 4 to 5 s behind at their start, in three of five runs: one thread read 160 cameras' first seconds in no order. Full-rate replays now have a thread of their own, and one run since had 0.26 s.
+- An unsupported codec does not always reach the decoder's error callback, so the page asks `isConfigSupported` first.
+- Chromium's software decoder refuses a recovery point that is not an I-frame, and fails after an open GOP's keyframe with a B-pyramid, with or without the leading frames.
+
+**Left open.** A keyframe tile pulls its whole camera from the nodes, in replay too, since the library cannot ask for keyframes alone. That is three quarters of what a replay costs.
