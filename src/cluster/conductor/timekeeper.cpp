@@ -194,7 +194,7 @@ bool Timekeeper::continue_era(View& view) {
   host_.count(line->steady_bound <= kHandoverAllowance ? "conductor_handover" : "conductor_rough_handover");
   change_ = now(true).value_or(ClockReading{}).change;
   own_ = line->taken_over(epoch_at(line->cluster, view.epoch));
-  own_->lineage.jumps = note_handover(view, *line);
+  own_->lineage.jumps = std::max(note_handover(view, *line), 1ns);  // none at all marks an era's beginning
   return true;
 }
 

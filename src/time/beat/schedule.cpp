@@ -18,7 +18,8 @@ constexpr Duration kRoutineError = 150us;
 constexpr Duration kRoutineInterval = 20s;
 constexpr Duration kLeastTolerance = 600us;
 constexpr Duration kMostTolerance = 2ms;
-constexpr Duration kPaddingInBounds = 500us;  // no clock errs by its whole bound, which includes an allowance
+constexpr Duration kPaddingInBounds = 500us;         // no clock errs by its whole bound, which includes an allowance
+constexpr Duration kDriftBetweenConductors = 500us;  // 30 ppm, until the next but one has corrected the beat
 constexpr Duration kFitLag = 300us;
 constexpr Duration kLeaderTolerance = 250us;
 constexpr Duration kTightestRoom = 100us;  // none at all would mark a beat that may be chance
@@ -222,7 +223,7 @@ void revise_beat(Beat& beat, const Fit& fit, const Leader* leader, ClusterTime n
 
 void revise_most_allowance(View& view, const Fit& fit) {
   if (!fit.settled) return;
-  const Duration most = fit.spare - kLeastTolerance - kRoutineError;  // a tick is left that far off
+  const Duration most = fit.spare - kLeastTolerance - kDriftBetweenConductors;  // a tick can be that far off
   for (Sharing& entry : view.sharing.items) {
     const bool is_news = entry.most_allowance < most - kLeaderTolerance || entry.most_allowance > most + kRoutineError;
     if (entry.family == fit.family && is_news) entry.most_allowance = most;

@@ -246,7 +246,8 @@ class ProbingClock final : public ClusterClock {
     }
 
     RoundTrip trip{sent_[index].time, reply->received, reply->sent, datagram.received, reply->bound};
-    if (trip.returned < trip.sent || trip.delay() < -kStampError || !adopt(reply->lineage, trip)) return;
+    if (trip.returned < trip.sent || trip.delay() < -kStampError) return;
+    if (refuses_second_beginning(reply->lineage, trip) || !adopt(reply->lineage, trip)) return;
     trip.on_usual_path = picker_.on_answer(sent_[index].node, trip.delay() + 2 * trip.node_bound, reply->bound == 0ns);
     // A node that is out of touch says so by its allowance.
     trip.in_touch =
@@ -258,6 +259,15 @@ class ProbingClock final : public ClusterClock {
     estimator_.emplace(options_.declared_asymmetry, trip, idle_round_trip_);
     if (first_answer_ == MachineTime::min()) first_answer_ = last_answer_;
     round_trip_ = trip.delay();
+  }
+
+  // A seat with no memory may begin our era again, on a line that owes nothing to ours. An agent's probes end that era.
+  // An output's cannot, so it gives way if no agent has done so.
+  bool refuses_second_beginning(const Lineage& offered, const RoundTrip& trip) {
+    if (offered.era != lineage_.era || offered.epoch <= lineage_.epoch || offered.jumps > 0ns) return false;
+    if (std::exchange(refused_epoch_, offered.epoch) != offered.epoch) refused_since_ = trip.returned;
+    if (!options_.coarse) note_used(offered.era + 1, newest_used().time);
+    return !options_.coarse || trip.returned < refused_since_ + kOverdue;
   }
 
   void note_touch(const Lineage& offered) {
@@ -401,6 +411,8 @@ class ProbingClock final : public ClusterClock {
   MachineTime view_epoch_since_{};
   Duration view_allowance_{};
   Skip last_skip_;
+  uint64_t refused_epoch_ = 0;
+  MachineTime refused_since_{};
   MachineTime last_usual_answer_ = host_.now();
   MachineTime out_of_touch_until_ = MachineTime::min();
   Duration suspended_ = host_.time_suspended();
