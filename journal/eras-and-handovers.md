@@ -75,6 +75,25 @@ beyond chance: on 2,700 seeds, 401,837 withheld frames became 394,246, and runs 
 An outside check also found that a majority
 which heard of a mistaken promotion jumped above it, and that a B-frame could leave before the branch and lose its reference after it.
 
+**The old line stands in.** On a busy machine that site still lost its lock for seconds, and eras branched at nearly every handover. Simulated with seats 1.3 ms apart,
+nine handovers 8 s apart, and up to 2.2 ms of jitter each way at a 40 ms site, on 24 seeds. The last column is `sweeps/conductor-cuts-in-a-cloud.toml`.
+
+| Each added to the last | Seeds with `unsynced` frames | Frames | Branches | Withheld in the cloud |
+| --- | --- | --- | --- | --- |
+| Before | 24 | 2,237 | 70 | 19,804 |
+| Go to a new conductor as soon as a view names it | 21 | 2,302 | 72 | 14,304 |
+| Go by its answers, hurry near the limit, and let the old line stand in | 4 | 1,196 | 70 | 1,288 |
+| A line that has been left coasts as in silence; the site's room leaves the allowance out | 1 | 72 | 48 | 2,625 |
+
+The view came a second late, since its source was the node that had failed. Waiting for a clean answer was replaced by a plainer fact: a clock that ignores a handover is
+just one that is cut off, which the allowance covers anyway. The needless branches came from counting the allowance twice, and from a free-running camera that passed for a member.
+
+A fourth handover in 81 s cannot be promised one era. Real seats 1.2 ms apart announce 0.89 to 1.04 ms each, so three need 1.2 to 1.6 ms, and the site has about 1.1 once its
+tick may be 1.1 ms off. With 0.75 ms for the tick, 2 of 24 simulated seeds split, and with 1.1 ms one does. Paying the allowance only while some agent is really cut off would need a roster of agents, and was not built.
+
+What is left comes from the doubt about *rate*, which reaches 900 ppm at that site, since each handover adds to it and 7 s measures little away. Measuring each seat's crystal
+apart from the line that it serves would keep it near 100 ppm. That is the next thing to try.
+
 **An estimate taken for a limit.** With six cuts in that cloud (`tests/scenarios/sweeps/conductor-cuts-in-a-cloud.toml`), some readings were still outside their
 bound. We had blamed the cloud's sudden slews. A trace showed a rate that moved by 240 ppm at a handover that announced 59. The new conductor announced
 the error of its *coasting* rate, which assumes that a path's asymmetry is steady, and followers widened their *hard* ranges by only that. Those ranges
@@ -94,7 +113,8 @@ The last two rows are on later code, and the three before them cap the coasting 
 a limit. The third made a LAN branch within a hundred handovers. A sudden change of rate can still break a bound, as the first assumption says.
 
 **A conductor that nobody can time** kept its lease, since beacons get through a queue that probes cannot use. A seat with no quick
-answer for 8 s now ranks like a draining one. If all are slow, none is better and nothing moves.
+answer for 8 s now ranks like a draining one. We had thought that if all are slow nothing moves, but with every link full one lucky
+answer made a peer look better, and each handover cost the clocks their lock. The successor must now have had quick answers for 3 s on end.
 
 The same test found that a conductor which woke from a pause took its old line as exact up to the present. It now coasts from
 the end of its lease.

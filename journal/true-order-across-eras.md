@@ -51,9 +51,17 @@ up to there too. 4 of 60 seeds of `unsure-clock-enters-an-era-before-a-drop.toml
 The limit needs "used" times that have really come, and a branch's epoch lies 2 s ahead. Counting it also made a majority jump, in 1 of 40 seeds, when it heard of a promotion
 within the same millisecond.
 
-**Still open.** With 41 eras in a minute and a throttled node, one *live* output of 3,000 drawn shows went back 0.3 s. It seems to have released the old era's frames
-past the change, before its own clock knew the new one. Holding a live output to its last released frame, as a recorder is, has not been tried.
-If the old time has already lapsed, the notice only lengthens the blackout by 2 s. Two halves that both conduct are in order only to within their lines' drift.
+**More eras than the list holds.** With 41 eras in a minute a recorder went back 0.3 s, and in another show 30 s. We had blamed a live output's crossing. In fact the list of 16 skips
+had dropped the one that ended the first era, on which a machine was still coasting. A skip is only a stretch of instants that nobody may use, so a brief era's now merges into the next.
+
+**A shorter notice.** A machine that has lost the old time is off air during a jump's notice, which took most such outages just past the 2 s allowed. It is now 1 s. A branch keeps 2 s, which cost nobody anything.
+
+**An era begun twice.** A lone seat that lost its disk began era 1 again, 268 ms off, and clocks took that for a handover. Comparing the two times failed, since the first answer had waited through
+the seat's pause. A handover now always announces some doubt, so none marks a second beginning.
+
+**Still open.** If nodes fail so often that an era's skip reaches no disk, only agents know of it, and a recorder can go back by seconds (`sim --explore 1 --seed 11103098`, also 22016328 and 21004736).
+Agents could hand skips back, but that races with their frames. The sound cure is for the store that serves a frame to have its era's skip, given by the agent with the frame.
+Two halves that both conduct are in order only to within their lines' drift.
 
 ## Two eras at one instant
 
@@ -66,10 +74,10 @@ cannot collide between eras that are under 4,096 apart, and deleted both the shi
 
 ## The resulting rules in full
 
-An era takes over 2 s after it begins. Frames captured before then stay in the old era, however long their encoders hold them.
+An era that jumps takes over 1 s after it begins. Frames captured before then stay in the old era, however long their encoders hold them.
 A clock that knows both times measures the **skip** between them, and the view passes it on. A frame on the wrong side of the
 jump would leave out of true order, so it gets an `unsynced` gap. That is the fate of what a cut-off machine captures until it returns.
-If no clock knew both times, a recorder takes the skip to be as long as it can be. Old frames from over 2 s after the latest time that the new conductor
+If no clock knew both times, a recorder takes the skip to be as long as it can be. Old frames from over 1 s after the latest time that the new conductor
 knew of then get gaps, and so do frames from before the new era began, if they would follow the old era's.
 
 A subscription is a range of instants, and for a while after a new era begins, machines differ on the time. A frame of another
