@@ -16,6 +16,7 @@ constexpr Duration kLongestAbsence = 70s;
 constexpr Duration kFirstWait = 200ms;
 constexpr Duration kRipeSpan = 1800ms;
 constexpr Duration kSlowRipeSpan = 5800ms;      // few cameras
+constexpr Duration kHurriedSpan = 3800ms;       // declared ones that have left the beat, whose phase is not in doubt
 constexpr Duration kSlowestRipeSpan = 10500ms;  // a party that shows only by its rate
 constexpr double kLeastPartySupport = 1;
 constexpr double kMostChanceSupport = 1.5;
@@ -109,7 +110,9 @@ Family::Cameras Family::cameras() const {
 
 bool Family::is_overdue(ClusterTime now) const { return !settling_ && now - first_heard_ >= kLongestRipening; }
 
-bool Family::could_settle(ClusterTime now) const { return now - first_heard_ >= kSlowRipeSpan; }
+bool Family::could_settle(ClusterTime now) const {
+  return now - first_heard_ >= (declared_has_left_beat_ ? kHurriedSpan : kSlowRipeSpan);
+}
 
 bool Family::is_ripe(bool rate_is_known) const {
   Duration span = has_majority_ && rate_is_known ? kRipeSpan : kSlowRipeSpan;
@@ -183,6 +186,7 @@ std::optional<Fit> Family::fit(const GenlockClassifier& crowd, const Beat* publi
   settled_ = settling_;
   has_majority_ = fit.majority && !needs_house_to_tell(crowd.cameras());
   has_left_beat_ = inherits && (has_majority_ || fit.basis == Genlock::genlocked) && has_left(fit, *published, now);
+  declared_has_left_beat_ = has_left_beat_ && fit.basis == Genlock::genlocked;
   knows_rate_ = fit.line.drift_error <= kKnownDriftError;
   fit.on_house = head.meets_house;
   fit.settled = settled_;

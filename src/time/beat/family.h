@@ -50,6 +50,7 @@ class Family {
   size_t next_challenger_ = 0;
   bool has_majority_ = false;
   bool knows_rate_ = false;
+  bool declared_has_left_beat_ = false;
   bool has_left_beat_ = false;
   bool settling_ = false;
   bool settled_ = false;
