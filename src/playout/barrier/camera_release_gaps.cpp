@@ -264,9 +264,6 @@ void CameraRelease::name_hole(const Progress& progress, const Hole& hole, Group&
   if (guessed || rules_.outlived_its_era(hole.era, hole.due)) {
     return name_unseen(group, hole.resume.run, first, end - 1, GapReason::unsynced);
   }
-  // So is one that its machine stamped in the old era after the jump.
-  if (hole.era < rules_.era && !hole.vouched_for)
-    return name_unseen(group, hole.resume.run, first, end - 1, GapReason::unsynced);
   name_late_part(hole, first, end, group);
   const bool ends_late = !group.gaps.empty() && group.gaps.back().reason != GapReason::slow_output;
   if (ends_late) latest_missed_ = hole.due - hole.rate.period();

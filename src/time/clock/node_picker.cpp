@@ -39,11 +39,7 @@ void NodePicker::follow(const View& view) {
       candidates.push_back(member.address);
     }
   }
-  // A new conductor's followers are at their least sure just then.
-  if (std::exchange(conductor_, view.conductor) != view.conductor) {
-    if (wants_conductor_ && !candidates.empty()) usual_.reset();
-    if (usual_ && !coarse_) first_asked_ = rationed_;
-  }
+  if (std::exchange(conductor_, view.conductor) != view.conductor) turn_to_new_conductor(!candidates.empty());
   if (!favourite_ || std::ranges::count(candidates, *favourite_) == 0) {
     favourite_.reset();
     if (!candidates.empty()) favourite_ = candidates[host_.random() % candidates.size()];
@@ -54,6 +50,12 @@ void NodePicker::follow(const View& view) {
     usual_heard_ = host_.now();
     best_width_ = best_width_before_ = Duration::max();
   }
+}
+
+// Its followers are at their least sure just then.
+void NodePicker::turn_to_new_conductor(bool has_candidate) {
+  if (wants_conductor_ && has_candidate) usual_.reset();
+  if (usual_ && !coarse_) first_asked_ = rationed_;
 }
 
 void NodePicker::note_rival_era() {

@@ -32,6 +32,7 @@ class NodePicker {
   void end_second(bool has_locked, bool held_up);
 
  private:
+  void turn_to_new_conductor(bool has_candidate);
   bool usual_is_silent() const;
   Duration usual_width() const { return std::min(best_width_, best_width_before_); }
   bool is_better(bool is_favoured, Duration width) const;
