@@ -18,6 +18,12 @@ constexpr bool precedes(const Skip& skip, ClusterTime time) {
 
 }  // namespace
 
+bool TrueOrder::learn(std::span<const Skip> skips) {
+  const bool changed = merge_skips(skips_, skips);
+  if (skips_.size() == kMaxSkips) known_from_era_ = std::max(known_from_era_, skips_.front().era);
+  return changed;
+}
+
 bool TrueOrder::note_present(ClusterTime now) {
   const ClusterTime before = std::exchange(present_, std::max(present_, now));
   return std::ranges::any_of(skips_, [&](const Skip& skip) {
@@ -28,10 +34,12 @@ bool TrueOrder::note_present(ClusterTime now) {
 bool TrueOrder::note_released(uint32_t era, ClusterTime instant) {
   released_era_ = era;
   released_ = instant;
-  return std::ranges::any_of(skips_, [&](const Skip& skip) { return !skip.measured && skip.era > era; });
+  return era < known_from_era_ ||
+         std::ranges::any_of(skips_, [&](const Skip& skip) { return !skip.measured && skip.era > era; });
 }
 
 bool TrueOrder::admits(const EntryHeader& frame) const {
+  if (released_era_ != 0 && frame.era != released_era_ && frame.era < known_from_era_) return false;
   return std::ranges::all_of(
       skips_, [&](const Skip& skip) { return frame.era < skip.era ? is_before(skip, frame) : is_after(skip, frame); });
 }

@@ -14,7 +14,7 @@ namespace framealign {
 // Each call that changes it returns whether the frames in hand must be judged again.
 class TrueOrder {
  public:
-  bool learn(std::span<const Skip> skips) { return merge_skips(skips_, skips); }
+  bool learn(std::span<const Skip> skips);
   // These two are for a recorder. A live output has one era at a time, so unmeasured skips do not concern it.
   bool note_present(ClusterTime now);
   bool note_released(uint32_t era, ClusterTime instant);
@@ -30,6 +30,7 @@ class TrueOrder {
   bool is_after(const Skip& skip, const EntryHeader& frame) const;
 
   std::vector<Skip> skips_;
+  uint32_t known_from_era_ = 0;  // the skips into earlier ones may have been forgotten
   ClusterTime present_{};
   uint32_t released_era_ = 0;
   ClusterTime released_{};
