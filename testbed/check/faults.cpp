@@ -81,6 +81,15 @@ void allow_for_resuming(const SpansByNode& unready, const Spans& shaken, Spans& 
   }
 }
 
+Spans with_a_narrow_node(const RunInfo& run) {
+  Spans result;
+  for (const EventInfo& info : run.events) {
+    if (info.event.target.kind == TargetKind::node && NarrowLink::narrows(info.event.kind))
+      result.add(span_of(info, 0s));
+  }
+  return result;
+}
+
 Spans with_fewer_members(const RunInfo& run, uint32_t enough) {
   std::multimap<TrueTime, int> changes{{TrueTime{}, 0}};
   for (const EventInfo& info : run.events) {
@@ -223,9 +232,9 @@ void Faults::rebuild_cluster() {
     if (disturbs) unready[event.target.first].add(is_death(event.kind) ? span : span_of(info, 0s));
     if (drains || stops_traffic(event) || is_bad_disk(event.kind)) not_saving[event.target.first].add(span);
     if (disturbs || is_bad_disk(event.kind)) cluster_.one_node.add(span);
-    if (NarrowLink::narrows(event.kind)) cluster_.narrow_node.add(span_of(info, 0s));
     if (const auto gone = without_copies(info)) emptied[event.target.first].add(*gone);
   }
+  cluster_.narrow_node = with_a_narrow_node(run_);
   const Spans fragile = with_fewer_members(run_, kNodesForFailover);
   cluster_.trouble = too_many(unready, fragile, kClusterRecovery);
   const Spans shaken = too_many(down, fragile, 0s);
