@@ -21,12 +21,16 @@ We took the last. One output's narrow link does not move a median, and a queue o
 
 ## Steps
 
-Two runs each, with the shedding rules of 1ebe508.
+Two runs each. The first two rows have the shedding rules of 1ebe508.
 
 | Step | Live frames withheld | Also |
 | --- | --- | --- |
 | A median over 20 ms means full; the allowance does not grow while the queue drains | 2,815 and 75 | None `unsynced`. But a round of credits makes a burst of 25 ms, which counted too, so recorders stood still for up to 8 s. |
 | The queue must stand for 70 ms; recorders always get a fiftieth of the wire | 10,383 and 16,030 | Recorders never stood still for 2 s. What was withheld was shed by switchers, for a queue that would have drained in time. |
+| Shedding by trials | 8,905 and 5,529 | Live links that had lost packets left allowance unused, and recorders took it. |
+| Recorders get only their trickle while live links are behind in a common queue; a contended output waits longer before it sheds | 673 and 3,007 | |
+| Lossy links get a spare connection | 40,743 and 42,483 | The full wire's own losses made every link move to its spare and send its backlog again: 1.55 Gbps offered, 40% resent. |
+| No spare where the path has a queue | 0 and 0 | In one run recorders stood still for 2.5 s, so the trickle became a thirtieth. |
 
 The explorer then found the cost of the new signal. Others' traffic on a node's link looks the same, and a yielding link's window shrank to nothing under a delay that it had not made.
 So the wait that all links share is not counted against any one link's window. Only the allowance answers it, and that grows again if half a second of holding back has not helped.

@@ -20,7 +20,7 @@ static_assert(kSlowestPoll < kLiveWindow);
 
 constexpr Duration kWireBurst = 15ms;  // outlasts a busy turn of the loop
 constexpr Duration kMostDebt = 100ms;
-constexpr int kWireOverTrickle = 50;  // recorders always get a trickle, since they too must go on after a failure
+constexpr int kWireOverTrickle = 30;  // recorders always get a trickle, since they too must go on after a failure
 
 constexpr Duration kQueued = 30ms;
 static_assert(kQueued > WireEstimate::kReviewInterval, "links that are queued were busy ever since the last review");
