@@ -42,6 +42,8 @@ One entry for each decision: the problem, the options with their numbers, and wh
 | [Hiding a dead node](hiding-a-dead-node.md) | One holder sends, the other gives notice, and the output fetches what does not come |
 | [TCP or datagrams](tcp-or-datagrams.md) | TCP. SRT took seven times the CPU, and collapsed on a full link. |
 | [Driving TCP](tcp-for-a-show.md) | Send each frame as soon as a store has it, over BBR that is restarted and capped |
+| [A spare connection](a-spare-connection.md) | A near, lossy link moves to a second connection while the first waits for its timer |
+| [Far and lossy at once](far-and-lossy.md) | Trust the kernel's counts only once they are traced; warm links early; pace those that overflow |
 | [Joining over a cold link](joining-over-a-cold-link.md) | A camera begins 12 round trips later, and a gateway pads its first heartbeats |
 | [Shortages](shortages.md) | The node schedules its wire, the output sheds whole cameras, and padding finds room again |
 | [Full links](full-links.md) | Pass over a full link only for one with room, or second copies keep every queue full |

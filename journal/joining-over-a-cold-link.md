@@ -18,7 +18,4 @@ that is added on a far link waits as long even if the link is warm.
 That the early start explained the gateway's losses too. The later start took 60 lost frames only to 36, and left the 45. A trace
 of the client's own link showed both causes. The padding is a heartbeat's payload because a new message would stop existing clients.
 
-## Still open
-
-An output that joins at 100 ms with 4% loss still loses frames, even 2 s after it was started. So does a camera that is added just
-before an outage of 500 ms.
+A new output now [begins later still, and warms its links sooner](far-and-lossy.md).

@@ -60,8 +60,4 @@ the check from outside. Neither the simulator nor a cable that drops packets els
 Timed in turn with the build before these changes, on loopback, three runs each: nodes went from 0.86, 0.83 and 0.79 cores to 0.86, 0.91 and 0.94, and outputs from 0.95 to 0.98 to
 1.07 to 1.16. With TLS nodes stayed at about 2.0. We did not find which change costs what.
 
-## Still wrong
-
-- A link that starts cold at 100 ms with heavy loss needs about 1.5 s to reach a show's rate, so the first GOP can be lost.
-- A path that suddenly grows much longer starves BBR, which sizes its window by the shortest round trip of five minutes. Reno takes over, but a wide output loses frames first.
-- One stream holds all its frames behind a lost packet, so at 10% loss the margin is thin. Datagrams did better there.
+[Far and lossy at once](far-and-lossy.md) takes this further, and corrects what "False silence" says of the kernel.

@@ -9,6 +9,7 @@ add_test(NAME scenario.gateways COMMAND framealign sim ${PROJECT_SOURCE_DIR}/sce
 set_tests_properties(scenario.gateways PROPERTIES LABELS scenarios)
 
 foreach(name distant-cameras distant-output distant-output-joins half-second-outages lossy-lan-failover
+             distant-cameras-on-a-tight-link distant-output-on-a-tight-link distant-output-with-heavy-loss
              lossy-nodes-low-delay radio-links small-switch-buffer)
   add_test(NAME scenario.${name} COMMAND framealign sim ${PROJECT_SOURCE_DIR}/scenarios/paths/${name}.toml)
   set_tests_properties(scenario.${name} PROPERTIES LABELS scenarios)

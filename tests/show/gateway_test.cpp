@@ -156,6 +156,14 @@ TEST_F(GatewayTest, AClientResumesFromACursorWithNoLossWhileANodeIsDown) {
   EXPECT_GE(heir.frames(), 99);
 }
 
+TEST_F(GatewayTest, OpensNoSpareConnectionsSinceItsLinksShareFrames) {
+  site_.computer.down.congestion.loss = 0.03;
+  const Viewer& viewer = watch({.delay = 400ms});
+  rig_.world.run_for(20s);
+  EXPECT_GT(viewer.frames(), 500);
+  EXPECT_EQ(rig_.world.count_of("link_paired"), 0);
+}
+
 TEST_F(GatewayTest, AClientResumesFromACursorWhileOneNodeIsLeft) {
   rig_.seats[0].computer->lose_power();
   rig_.seats[1].computer->lose_power();

@@ -6,6 +6,7 @@
 #include <memory>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "base/wire/view.h"
 
@@ -19,10 +20,19 @@ class MemberLinks {
 
   explicit MemberLinks(Open open) : open_(std::move(open)) {}
 
+  // Before there is a view, which is some round trips away. Those that no member has taken close with the next upkeep
+  // after it.
+  void connect_early(const std::vector<Address>& addresses) {
+    for (const Address& address : addresses) early_.push_back(open_(address));
+  }
+
   MemberLink& to(const Member& member) {
     std::unique_ptr<MemberLink>& link = links_[member.name];
     if (!link) {
-      link = open_(member.address);
+      const auto early = std::ranges::find_if(early_, [&](const auto& each) {
+        return each && each->address() == member.address && (!each->up() || each->member() == member.name);
+      });
+      link = early != early_.end() ? std::move(*early) : open_(member.address);
       link->expect(member.name);
     }
     return *link;
@@ -50,6 +60,7 @@ class MemberLinks {
   }
 
   void maintain(MachineTime now) {
+    if (!members_.empty()) early_.clear();
     for (const auto& [name, link] : links_) {
       if (link->up() || !departed(name)) link->maintain(now);
     }
@@ -64,6 +75,7 @@ class MemberLinks {
   Open open_;
   std::vector<Member> members_;
   std::map<std::string, std::unique_ptr<MemberLink>> links_;
+  std::vector<std::unique_ptr<MemberLink>> early_;
   std::set<std::string> departed_;
 };
 

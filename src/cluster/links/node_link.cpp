@@ -5,8 +5,15 @@ namespace {
 
 constexpr Duration kHeartbeatInterval = 250ms;
 constexpr Duration kSilenceLimit = 3s;
+constexpr Duration kSlowestFrame = 15s;  // after which the node hangs up
 constexpr Duration kConnectLimit = 2s;   // the kernel tries again after 1 s, and then not until 3 s
 constexpr Duration kRetryDelay = 150ms;  // and up to as much again, so that clients do not return in step
+
+// On a very slow path one frame can take longer than the limit, and a new connection would only begin it again.
+bool is_still_sending(const LinkFacts& path, Duration unheard) {
+  return path.unsent_bytes > 0 && path.in_flight_bytes > 0 && path.kernel_silence < kSilenceLimit / 2 &&
+         unheard < kSlowestFrame;
+}
 
 }  // namespace
 
@@ -35,7 +42,8 @@ void NodeLink::maintain(MachineTime now) {
     if (now < retry_at_) return;
     dial();
     last_heard_ = now;
-  } else if (now - last_heard_ > (up_ ? kSilenceLimit : kConnectLimit)) {
+  } else if (now - last_heard_ > (up_ ? kSilenceLimit : kConnectLimit) &&
+             !(up_ && is_still_sending(facts(), now - last_heard_))) {
     time_out();
   } else if (now >= next_beat_) {
     if (sent_ == sent_at_last_beat_) send(Heartbeat{});

@@ -11,7 +11,8 @@ constexpr Duration kLookInterval = 5ms;
 constexpr Duration kUsualWaits = 15ms;  // for a reader that sleeps, or a busy machine
 // Further away, an idle connection takes as long to speed up as the other's timer takes to run out.
 constexpr Duration kFarthestQuickStart = 25ms;
-constexpr Duration kLastingQueue = 50ms;
+constexpr Duration kDelayedAcknowledgement = 45ms;
+constexpr size_t kStuckWindowBytes = 8 << 10;
 constexpr Duration kRequestInterval = 1s;
 constexpr Duration kLastWords = 100ms;                // may still come by one connection after the other has closed
 constexpr size_t kTlsRecordBytes = size_t{17} << 10;  // none of which can be read until all has come
@@ -19,8 +20,10 @@ constexpr size_t kMostEarlyBytes = 2 * kMaxFrameBytes;
 
 bool is(const Message& message, MessageType type) { return message.type == static_cast<uint8_t>(type); }
 
-// BBR sizes its window by the shortest round trip that its connection has seen, and starves if the path has grown.
-bool is_outgrown(const LinkFacts& facts, Duration round_trip) { return round_trip > 2 * facts.least_round_trip + 2ms; }
+// A queue on the path means that it is full, and that waiting is right.
+bool a_spare_would_help(const LinkFacts& path) {
+  return path.least_round_trip < kFarthestQuickStart && path.round_trip < 2 * path.least_round_trip + kUsualWaits;
+}
 
 }  // namespace
 
@@ -53,9 +56,7 @@ Link::Handler& PairedLink::accept(std::unique_ptr<Link> connection) {
 void PairedLink::ask_for_spare() {
   if (paired_ || host_.now() < next_request_) return;
   next_request_ = host_.now() + kRequestInterval;
-  const LinkFacts path = first_->link->facts();
-  if (!second_ && (path.least_round_trip < kFarthestQuickStart || is_outgrown(path, path.round_trip)))
-    wire::send(*first_->link, Spare{});
+  if (!second_ && a_spare_would_help(first_->link->facts())) wire::send(*first_->link, Spare{});
 }
 
 void PairedLink::on_spare(Connection& from, const Spare& spare) {
@@ -121,7 +122,7 @@ void PairedLink::send(uint8_t type, ByteView body, Bytes payload) {
   ++sent_;
   if (paired_) {
     if (unconfirmed_.messages.empty()) {
-      moving_at_ = clear_at_ = host_.now();
+      moving_at_ = host_.now();
       if (!first_->closed && !second_->closed) timer_->set(next_multiple(moving_at_, kLookInterval));
     }
     unconfirmed_.push(type, body, payload);
@@ -140,22 +141,20 @@ void PairedLink::look() {
   timer_->set(next_multiple(now, kLookInterval));
   while (unconfirmed_.bytes >= owed + kTlsRecordBytes + unconfirmed_.messages.front().size()) unconfirmed_.pop();
 
-  if (facts.unsent_bytes == 0) clear_at_ = now;
-  if (std::exchange(delivered_bytes_, facts.delivered_bytes) != facts.delivered_bytes || clear_at_ == now)
-    moving_at_ = now;
-  const bool stuck = now - moving_at_ > 2 * facts.round_trip + kUsualWaits;
-  if (!stuck && now - clear_at_ < kLastingQueue) return;
+  if (std::exchange(delivered_bytes_, facts.delivered_bytes) != facts.delivered_bytes) moving_at_ = now;
+  // With nothing to follow it, a lone packet is acknowledged late, and its loss is found only by the timer.
+  const bool blocked = facts.unsent_bytes > 0;
+  const Duration patience = 2 * facts.round_trip + kUsualWaits + (blocked ? 0ns : kDelayedAcknowledgement);
+  if (now - moving_at_ < patience || (blocked && facts.window_bytes > kStuckWindowBytes)) return;
   Connection& spare = other_than(*sending_);
   const LinkFacts idle = spare.link->facts();
-  if (idle.unsent_bytes + idle.unacknowledged_bytes > 0) return;
-  if ((stuck && idle.least_round_trip < kFarthestQuickStart) || is_outgrown(facts, idle.least_round_trip))
-    move_to(spare);
+  if (idle.unsent_bytes + idle.unacknowledged_bytes == 0 && a_spare_would_help(facts)) move_to(spare);
 }
 
 void PairedLink::move_to(Connection& connection) {
   host_.count("link_moved_to_spare");
   sending_ = &connection;
-  moving_at_ = clear_at_ = host_.now();
+  moving_at_ = host_.now();
   wire::send(*connection.link, Resume{sent_ - unconfirmed_.messages.size()});
   for (const Kept& kept : unconfirmed_.messages) connection.link->send(kept.type, kept.body, kept.payload);
 }

@@ -90,7 +90,6 @@ class PairedLink final : public Link {
   Backlog unconfirmed_;  // the last that were sent
   uint64_t delivered_bytes_ = 0;
   MachineTime moving_at_;  // when the connection in use last had no queue, or delivered something
-  MachineTime clear_at_;   // when it last had no queue
   std::unique_ptr<Timer> timer_;
   Lifetime lifetime_;
 };

@@ -8,6 +8,8 @@
 
 namespace framealign {
 
+inline constexpr Duration kWarmUpInterval = 10ms;
+
 // TCP needs several round trips to speed up, so a far link carries padding until its first frame.
 // Gives the bytes to send now on a link of this age, or nothing once the time for that is over.
 inline std::optional<size_t> padding_to_warm_up(const LinkFacts& path, Duration age) {

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/core/limits.h"
+#include "cluster/links/warm_up.h"
 
 namespace framealign {
 namespace {
@@ -34,7 +35,18 @@ ReaderSession::ReaderSession(Host& host, Store& store, Link& link)
       notice_timer_(host.make_timer([this] { send_notices(); })),
       fetch_timer_(host.make_timer([this] { serve_fetches(); })),
       catch_up_timer_(host.make_timer([this] { catch_up_all(); })),
-      flow_(store.scheduler(), [this] { return link_.facts(); }, [this] { send_more(); }) {}
+      flow_(store.scheduler(), [this] { return link_.facts(); }, [this] { send_more(); }) {
+  if (link_.facts().least_round_trip >= kFarPath) warm_up_timer_->set(opened_at_);
+}
+
+// Until the reader says what it wants, or frames fill the link.
+void ReaderSession::warm_up() {
+  const MachineTime now = host_.now();
+  const bool asked = credit_.number > 0 && (!live() || credit_.pace > 0 || !queue_.empty());
+  const std::optional<size_t> bytes = asked ? std::nullopt : padding_to_warm_up(link_.facts(), now - opened_at_);
+  if (bytes > 0) send(Padding{}, now, Bytes::copy_of(std::vector<std::byte>(*bytes)));
+  if (bytes) warm_up_timer_->set(now + kWarmUpInterval);
+}
 
 Result<> ReaderSession::on_message(Message& message) {
   return wire::dispatch<Advance, Fetch, Subscribe, Unsubscribe, ChooseSource, Want, Lookup, Heartbeat>(
@@ -93,6 +105,7 @@ Result<> ReaderSession::handle(const Advance& request) {
     link_.limit_rate(request.pace > 0 ? std::optional(static_cast<double>(request.pace)) : std::nullopt);
     flow_.note_pace(static_cast<double>(request.pace));
   }
+  if (request.padding > 0) warm_up_timer_->cancel();
   credit_ = request;
   credit_time_ = host_.now();
   catch_up_all();

@@ -109,6 +109,7 @@ class ReaderSession : public Session {
     wire::send(link_, message, std::move(payload));
   }
 
+  void warm_up();
   void catch_up_by(MachineTime time);
   void catch_up_all();
   void offer(Subscription& subscription, uint32_t slot, const Held& held, MachineTime now);
@@ -142,6 +143,8 @@ class ReaderSession : public Session {
   std::unique_ptr<Timer> notice_timer_;
   std::unique_ptr<Timer> fetch_timer_;
   std::unique_ptr<Timer> catch_up_timer_;
+  MachineTime opened_at_ = host_.now();
+  std::unique_ptr<Timer> warm_up_timer_ = host_.make_timer([this] { warm_up(); });
   MachineTime catch_up_at_ = MachineTime::max();
   SendScheduler::Flow flow_;
   size_t sources_ = 0;

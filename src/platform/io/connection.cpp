@@ -3,10 +3,11 @@
 #include <array>
 #include <climits>
 
+#include "base/core/limits.h"
 #include "base/wire/session.h"
 #include "platform/io/connection_table.h"
 #include "platform/io/dialer.h"
-#include "platform/io/tcp_facts.h"
+#include "platform/io/prompt_repairs.h"
 
 namespace framealign::io {
 namespace {
@@ -48,6 +49,8 @@ void Connection::open(Channel channel) {
   asio::error_code ignored;
   local_ = channel.socket.local_endpoint(ignored).protocol().family() == AF_UNIX;
   if (!stays_in_this_machine(channel.socket)) steering_.emplace();
+  if (steering_ && tcp_.read(channel.socket.native_handle(), board_.loop().now()).least_round_trip >= kFarPath)
+    keep_repairs_prompt(channel.socket.native_handle());
   socket_.adopt(std::move(channel.socket));
   transport_ = std::move(channel.transport);
   peer_address_ = std::move(channel.peer_address);
@@ -65,7 +68,7 @@ void Connection::send(uint8_t type, ByteView body, Bytes payload) {
 }
 
 LinkFacts Connection::facts() {
-  LinkFacts facts = transport_ && !local_ ? read_tcp_facts(socket_.handle()) : LinkFacts{};
+  LinkFacts facts = transport_ && !local_ ? tcp_.read(socket_.handle(), board_.loop().turn_began()) : LinkFacts{};
   facts.unsent_bytes += queued_bytes();
   return facts;
 }
@@ -210,7 +213,7 @@ void Connection::deliver(Message& message) {
 
 void Connection::steer(MachineTime now) {
   if (!steering_->review_due(now)) return;
-  const LinkFacts facts = read_tcp_facts(socket_.handle());
+  const LinkFacts& facts = tcp_.recent(socket_.handle(), now);
   const TcpSteering::Order order = steering_->review(facts, now);
   if (order != TcpSteering::Order::none)
     restart_congestion_control(socket_.handle(), order == TcpSteering::Order::use_reno);

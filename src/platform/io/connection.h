@@ -9,6 +9,7 @@
 #include "platform/io/inbox.h"
 #include "platform/io/message_reader.h"
 #include "platform/io/send_queue.h"
+#include "platform/io/tcp_facts.h"
 #include "platform/io/watched_socket.h"
 
 namespace framealign::io {
@@ -87,6 +88,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   std::optional<TcpSteering> steering_;  // if it crosses a network
   PacingCeiling ceiling_;
+  TcpFacts tcp_;
   SendQueue queue_;
   size_t held_bytes_ = 0;  // by the transport, after the last write
   Flow write_flow_ = Flow::open;

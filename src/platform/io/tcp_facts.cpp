@@ -6,6 +6,9 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
 
+#include <algorithm>
+#include <utility>
+
 namespace framealign::io {
 namespace {
 
@@ -19,7 +22,12 @@ bool bbr_is_starting_up(int socket) {
 
 }  // namespace
 
-LinkFacts read_tcp_facts(int socket) {
+const LinkFacts& TcpFacts::recent(int socket, MachineTime now) {
+  constexpr Duration kRecent = 10ms;
+  return now < read_at_ + kRecent ? latest_ : read(socket, now);
+}
+
+const LinkFacts& TcpFacts::read(int socket, MachineTime now) {
   tcp_info info{};
   socklen_t size = sizeof info;
   getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
@@ -32,19 +40,26 @@ LinkFacts read_tcp_facts(int socket) {
   constexpr uint32_t kNoLimitFound = 0x7fffffff;
   const bool in_slow_start =
       info.tcpi_snd_ssthresh >= kNoLimitFound && info.tcpi_unacked >= info.tcpi_snd_cwnd * 9 / 10;
-  return {.unsent_bytes = info.tcpi_notsent_bytes,
-          .in_flight_bytes = std::min(sent_once - delivered, packets_in_flight * info.tcpi_snd_mss),
-          .unacknowledged_bytes = size_t{info.tcpi_unacked} * info.tcpi_snd_mss,
-          .delivered_bytes = delivered,
-          .window_bytes = size_t{info.tcpi_snd_cwnd} * info.tcpi_snd_mss,
-          .packets_sent = info.tcpi_data_segs_out,
-          .packets_resent = info.tcpi_total_retrans,
-          .round_trip = std::chrono::microseconds(info.tcpi_rtt),
-          .least_round_trip = std::chrono::microseconds(std::min(info.tcpi_min_rtt, info.tcpi_rtt)),
-          .repairing = info.tcpi_ca_state >= TCP_CA_Recovery,
-          .speeding_up = info.tcpi_notsent_bytes > 0 && (in_slow_start || bbr_is_starting_up(socket)),
-          .silence = std::chrono::milliseconds(info.tcpi_last_data_recv),
-          .kernel_silence = std::chrono::milliseconds(std::min(info.tcpi_last_data_recv, info.tcpi_last_ack_recv))};
+  // The kernel's time of the last data leaves out what came behind a lost packet.
+  const Duration since_data = std::chrono::milliseconds(info.tcpi_last_data_recv);
+  const Duration kernel_silence = std::min<Duration>(since_data, std::chrono::milliseconds(info.tcpi_last_ack_recv));
+  if (std::exchange(out_of_order_, info.tcpi_rcv_ooopack) != info.tcpi_rcv_ooopack)
+    out_of_order_at_ = now - kernel_silence;
+  read_at_ = now;
+  latest_ = {.unsent_bytes = info.tcpi_notsent_bytes,
+             .in_flight_bytes = std::min(sent_once - delivered, packets_in_flight * info.tcpi_snd_mss),
+             .unacknowledged_bytes = size_t{info.tcpi_unacked} * info.tcpi_snd_mss,
+             .delivered_bytes = delivered,
+             .window_bytes = size_t{info.tcpi_snd_cwnd} * info.tcpi_snd_mss,
+             .packets_sent = info.tcpi_data_segs_out,
+             .packets_resent = info.tcpi_total_retrans,
+             .round_trip = std::chrono::microseconds(info.tcpi_rtt),
+             .least_round_trip = std::chrono::microseconds(std::min(info.tcpi_min_rtt, info.tcpi_rtt)),
+             .repairing = info.tcpi_ca_state >= TCP_CA_Recovery,
+             .speeding_up = info.tcpi_notsent_bytes > 0 && (in_slow_start || bbr_is_starting_up(socket)),
+             .silence = std::min(since_data, now - out_of_order_at_.value_or(now - since_data)),
+             .kernel_silence = kernel_silence};
+  return latest_;
 }
 
 }  // namespace framealign::io

@@ -1,9 +1,22 @@
 #pragma once
 
+#include <optional>
+
 #include "base/core/host.h"
 
 namespace framealign::io {
 
-LinkFacts read_tcp_facts(int socket);
+// Asks the kernel about one TCP socket.
+class TcpFacts {
+ public:
+  const LinkFacts& read(int socket, MachineTime now);
+  const LinkFacts& recent(int socket, MachineTime now);  // saves the system call if it has just been made
+
+ private:
+  LinkFacts latest_;
+  MachineTime read_at_ = MachineTime::min();
+  uint32_t out_of_order_ = 0;  // packets received
+  std::optional<MachineTime> out_of_order_at_;
+};
 
 }  // namespace framealign::io

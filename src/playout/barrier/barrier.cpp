@@ -56,7 +56,7 @@ class Barrier final : public Output, private Feeds::Observer {
                .keep_unaligned = options_.keep_unaligned},
         delay_(options_.delay),
         feeds_(host, hello_, follower_.view(), rules_, options_, *this),
-        schedule_(make_schedule({options_, follower_.view(), feeds_, rules_, delay_, follower_})),
+        schedule_(make_schedule({options_, follower_.view(), feeds_, rules_, delay_, follower_, host.now()})),
         ready_(host, std::move(on_ready)),
         fetch_(host, [this] { with_time([this](const Now& now) { fetch_missing(now); }); }),
         tick_(host, [this] { tick(); }) {
@@ -243,6 +243,9 @@ class Barrier final : public Output, private Feeds::Observer {
     clock_->follow(follower_.view());
     feeds_.on_view();
     for (const Feed* feed : to_add_) feeds_.connect_ahead(*feed);
+    for (const auto& store : feeds_.links()) {
+      if (store->up() && store->asked() == 0) on_store_up(*store);  // it came up before there was a view
+    }
     judge_again_if(rules_.order.learn(view().skips.items));
   }
 
@@ -277,7 +280,7 @@ class Barrier final : public Output, private Feeds::Observer {
   void tick() {
     const MachineTime machine = last_tick_ = host_.now();
     // Until the clock answers, each millisecond of waiting would delay the first frame.
-    tick_.set_no_later_than(started_ ? next_tick_time(machine) : machine + kAdvanceInterval / 10);
+    tick_.set_no_later_than(started_ && woken_ ? next_tick_time(machine) : machine + kAdvanceInterval / 10);
     if (++ticks_ % kTicksPerUpkeep == 0) {
       follower_.maintain(machine);
       feeds_.maintain_links(machine);
@@ -285,7 +288,7 @@ class Barrier final : public Output, private Feeds::Observer {
     with_time([this](const Now& now) {
       if (closed_) return;
       if (const auto skip = clock_->measure_skip()) judge_again_if(rules_.order.learn({&*skip, 1}));
-      const bool renew_credit = !to_add_.empty() || ticks_ % ticks_per_credit() == 0;
+      const bool renew_credit = !to_add_.empty() || !woken_ || ticks_ % ticks_per_credit() == 0;
       add_waiting_cameras(now);
       schedule_->tick(now);
       if (renew_credit) {
@@ -294,7 +297,7 @@ class Barrier final : public Output, private Feeds::Observer {
       } else {
         fetch_missing(now);
       }
-      if (!live() || !std::exchange(woken_, true)) ready_.set_no_later_than(now.machine);
+      if (!std::exchange(woken_, true) || !live()) ready_.set_no_later_than(now.machine);
     });
     if (started_ && ticks_ % kTicksPerSecond == 0) {
       feeds_.review_placement(machine);

@@ -222,7 +222,9 @@ MachineTime CameraFetcher::chance_ends(const Holder& holder, MachineTime since, 
   // A store that has answered a later credit without the frame does not have it, however far away it is.
   const Duration until_it_says = store.extra_lag(now) + store.figures().queue + kAdvanceInterval;
   const Duration usual = batching + std::min(store.usual_wait(), kHopelessQueue);
-  const Duration if_heard = store.far() && holder.asked.empty() ? std::min(usual, until_it_says) : usual;
+  Duration if_heard = usual;
+  if (store.far() && holder.asked.empty())
+    if_heard = store.figures().lossy() ? until_it_says : std::min(usual, until_it_says);
   const Duration delay = silent ? 0ns : if_heard;
   const MachineTime end = std::clamp(needed_by, since + kLeastGrace, since + grace + delay);
   const bool yielding = live ? store.output_is_short : store.figures().wire_full;
@@ -252,6 +254,11 @@ std::optional<MachineTime> CameraFetcher::fetch_missing(MachineTime now, Machine
   if (source_failed && source.subscribed) {
     const MachineTime end = chance_ends(source, missing_since_, sources_grace(), needed_by, now);
     if (now < end) return std::min(end, now + kUsualGrace);
+    // Its frames probably wait behind a lost packet. Asking for them all at once would fill the link.
+    if (source_->far() && source_->figures().lossy() && !source_->silent(now)) {
+      const auto overdue = static_cast<size_t>((now - end + kUsualGrace) / track_.state().progress.rate.period());
+      limit = std::min(limit, track_.in_hand_before(*first) + overdue + 1);
+    }
   }
 
   RangeSet wanted = on_offer_from(*first, limit);
@@ -284,12 +291,17 @@ RangeSet CameraFetcher::on_offer_from(Position first, size_t limit) const {
   return wanted;
 }
 
+// From far away, finding that a source has stopped getting the camera, and turning elsewhere, can take too long.
+bool CameraFetcher::is_far_stand_in(const Holder& holder) const {
+  return holder.store->far() && std::ranges::find(home_stores_, holder.store) == home_stores_.end();
+}
+
 std::vector<CameraFetcher::Holder*> CameraFetcher::best_first(MachineTime now) {
   std::vector<Holder*> holders;
   holders.reserve(holders_.size());
   for (Holder& holder : holders_) holders.push_back(&holder);
   std::ranges::stable_sort(holders, {}, [&](const Holder* holder) {
-    return std::tuple(holder->store->silent(now), !holder->store->takes_another_camera(now),
+    return std::tuple(holder->store->silent(now), !holder->store->takes_another_camera(now), is_far_stand_in(*holder),
                       std::max(holder->store->wait(now), kPromptLag), holder->store != source_, holder->store->load());
   });
   return holders;
@@ -328,8 +340,9 @@ void CameraFetcher::replace_source(const Holder& holder, MachineTime now) {
 bool CameraFetcher::could_take_over(const Holder& holder, MachineTime now) const {
   const auto source = std::ranges::find(holders_, source_, &Holder::store);
   if (everyone_sends_ || holder.store == source_ || (holder.store == shunned_ && now < shunned_until_)) return false;
-  return holder.subscribed && !holder.store->draining() && holder.store->takes_another_camera(now) &&
-         no_slower_than_source(holder, now) && holder.reached >= source->reached;
+  return holder.subscribed && !holder.store->draining() && !is_far_stand_in(holder) &&
+         holder.store->takes_another_camera(now) && no_slower_than_source(holder, now) &&
+         holder.reached >= source->reached;
 }
 
 bool CameraFetcher::blind(MachineTime now) const {

@@ -28,6 +28,8 @@ class CameraFetcher {
 
   // Subscribes at these stores and leaves the others. The first is the source, unless one of them already is.
   void place(const std::vector<ReaderLink*>& stores);
+  // The stores that hold the camera whenever they are up. Any other stops getting it when they return.
+  void note_home_stores(std::vector<const ReaderLink*> stores) { home_stores_ = std::move(stores); }
   void on_connection_change(ReaderLink& store);
 
   bool on_delivered(const ReaderLink& store, Position position);  // whether it is news
@@ -72,6 +74,7 @@ class CameraFetcher {
   bool sole_store_keeps_up(ClusterTime instant, MachineTime now) const;
   bool another_has_room(const Holder& holder, MachineTime now) const;
   bool another_is_far_quicker(const Holder& holder, MachineTime now) const;
+  bool is_far_stand_in(const Holder& holder) const;
   Duration sources_grace() const;
   MachineTime chance_ends(const Holder& holder, MachineTime since, Duration grace, MachineTime needed_by,
                           MachineTime now) const;
@@ -87,6 +90,7 @@ class CameraFetcher {
   bool everyone_sends_;
   bool from_keyframe_;
   std::vector<Holder> holders_;
+  std::vector<const ReaderLink*> home_stores_;
   ReaderLink* source_ = nullptr;
   Want want_;
   RangeSet received_;

@@ -28,21 +28,22 @@ Duration time_to_fail_over(const ReaderLink& link) {
 
 void Doubling::review(Host& host, Feeds& feeds, Duration delay, Duration long_queue, MachineTime now) {
   size_t sending = 0;
+  size_t slow = 0;
   size_t troubled = 0;
   double loss = 0;
   for (const auto& link : feeds.links()) {
     if (link->subscriptions == 0 || link->silent(now)) continue;
-    if (link->figures().lossy() && time_to_fail_over(*link) > delay - kOrdinaryEncoder)
-      needed_until_ = now + (on() ? kLossMemory : 0s);
+    slow += link->figures().lossy() && time_to_fail_over(*link) > delay - kOrdinaryEncoder ? 1 : 0;
     ++sending;
-    troubled +=
-        link->overloaded(long_queue, now) || link->lag(now) > time_to_fail_over(*link) / 2 + long_queue / 2 ? 1 : 0;
+    troubled += link->overloaded(long_queue, now) ? 1 : 0;
     loss += link->figures().loss();
   }
+  if (2 * slow > sending) needed_until_ = now + (on() ? kLossMemory : 0s);
   loss /= static_cast<double>(std::max<size_t>(sending, 1));
   const bool sheds = std::ranges::any_of(feeds.active(), [](const Feed* feed) { return feed->supply.shed(); });
   const bool full = sheds || loss > PacingCeiling::kLossOfAFullLink || 2 * troubled > sending ||
                     (on() && loss > paths_loss_ + kLossOfAFullLink);
+  if (full && on()) host.count("both_holders_given_up");
   if (full) may_begin_at_ = std::max(may_begin_at_, now + (on() ? kShortageMemory : kSettlingTime));
   if (now > needed_until_) may_begin_at_ = std::max(may_begin_at_, now + kSettlingTime);
 

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kWideTime = 10s;
 constexpr Duration kTimeToFindOut = 2s;   // that stores are not heard
 constexpr Duration kLiveSilence = 400ms;  // beyond a few frames' time
+constexpr Duration kAmpleTime = 600ms;    // for two retransmission timeouts, or to spread a burst of keyframes
 constexpr int kFramesOfSilence = 4;
 // A store that new members push down a camera's ranking still holds frames that are not yet due.
 constexpr Duration kOldHolderTime = 3s;
@@ -41,6 +42,7 @@ Feeds::Feeds(Host& host, Hello hello, const View& view, const ReleaseRules& rule
             }),
       search_timer_(host.make_timer([this] { pursue_searches(); })) {
   hello_.purpose = Purpose::read;
+  if (options.mode == OutputMode::live) sets_.first().connect_early(options.nodes);
 }
 
 Feed* Feeds::find(const std::string& camera) {
@@ -107,6 +109,7 @@ void Feeds::place(Feed& feed) {
   const size_t wanted = feed.wide_until ? ranked.size() : candidates_for(view_, camera).size() + newcomers_for(feed);
   const Member* mirror = mirror_for(feed);
   std::vector<ReaderLink*> stores;
+  std::vector<const ReaderLink*> home_stores;
   std::vector<std::pair<uint64_t, size_t>> usual_holders;  // the turn of each, and its place in `stores`
   for (size_t rank = 0; rank < ranked.size(); ++rank) {
     const Member& member = *ranked[rank];
@@ -118,8 +121,10 @@ void Feeds::place(Feed& feed) {
       usual_holders.emplace_back(turn, stores.size());
     }
     stores.push_back(&feed.lane->to(member));
+    if (rank < kCopies || &member == mirror) home_stores.push_back(stores.back());
   }
   if (!usual_holders.empty()) std::swap(stores.front(), stores[std::ranges::min(usual_holders).second]);
+  feed.supply.note_home_stores(std::move(home_stores));
   feed.supply.place(stores);
 }
 
@@ -221,6 +226,9 @@ Result<> Feeds::on_received(ReaderLink& store, const Delivery& delivery, Bytes& 
   const bool could_be_live = std::chrono::microseconds(entry.header.age_us) < kMaxLiveAge;
   feed.rate.note_frame(left_out && could_be_live ? delivery.payload_bytes : entry.payload.size(), entry.header.rate);
   feed.age.observe(entry.header);
+  const Duration to_spare = rules_.due_at_age - std::chrono::microseconds(entry.header.age_us);
+  feed.in_a_hurry = store.useful_from() != ClusterTime{} && to_spare > 0ns && to_spare < kAmpleTime;
+  store.in_a_hurry |= feed.in_a_hurry;
   observer_.on_entry(entry);
   feed.track.accept(std::move(entry), left_out);
   return {};

@@ -39,6 +39,7 @@ struct Feed {
   int importance = 0;
   GiveUpPolicy patience;
   SteadyAge age;
+  bool in_a_hurry = false;  // its frames leave the encoder soon before they are due
   std::array<GapCount, kGapReasons> gapped{};
   std::optional<MachineTime> wide_until;  // subscribed at every member, not only the likely ones
   uint64_t deliveries_a_second_ago = 0;

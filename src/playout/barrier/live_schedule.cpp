@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kAutoListenTime = 400ms;  // before the first group, to learn how old the cameras' frames are
 constexpr int kRoundTripsToJoin =
     12;  // on top of its join time: to connect, to subscribe, and for a cold link to speed up
+constexpr Duration kLatestFirstInstant = 850ms;  // after the output was opened
 constexpr Duration kLeadToBegin = 250ms;
 constexpr Duration kSweepSlack = 50ms;
 constexpr Duration kFirstFetchTime = 25ms;
@@ -30,8 +31,8 @@ class LiveSchedule final : public Schedule {
   ClusterTime start_for_camera(const Now& now, bool first) override {
     const bool listen_first = first && parts_.options.auto_delay;
     if (listen_first) listening_until_ = now.machine + kAutoListenTime;
-    const ClusterTime earliest =
-        now.cluster.estimate - parts_.delay + (listen_first ? kAutoListenTime : 0ms) + join_time();
+    const ClusterTime earliest = now.cluster.estimate - parts_.delay + (listen_first ? kAutoListenTime : 0ms) +
+                                 std::max(join_time(), time_to_warm_up(now));
     return tick_after(pace(), std::max(earliest, parts_.rules.sealed + kInstantGrain));
   }
 
@@ -97,6 +98,14 @@ class LiveSchedule final : public Schedule {
   // A camera that begins with frames yet to be captured has no backlog, so a still later start would gain nothing.
   Duration join_time() const {
     return parts_.options.join_time + std::min(kRoundTripsToJoin * distance(), parts_.delay);
+  }
+
+  // A new output's links are cold, and on a lossy path it takes many round trips to bring them up to speed. Until a
+  // node has answered, only the clock's bound tells how far away it is.
+  Duration time_to_warm_up(const Now& now) const {
+    const Duration round_trip = parts_.follower.in_touch() ? distance() : 2 * now.cluster.bound;
+    const Duration after_opening = parts_.options.join_time + kRoundTripsToWarmUp * round_trip;
+    return std::min(after_opening, parts_.delay + kLatestFirstInstant) - (now.machine - parts_.opened_at);
   }
 
   // Its backlog is coming much faster than it falls due, or there is none.

@@ -4,6 +4,9 @@ namespace framealign {
 namespace {
 
 constexpr Duration kLongestSilence = 100ms;
+constexpr Duration kLongestSilenceWithPulses = 60ms;  // which a store sends on a lossy link
+constexpr Duration kOutageMemory = 5s;                // for so long, what it lost is still in the store's figure
+constexpr double kOverflowLoss = 0.08;
 constexpr Duration kLookInterval = 5ms;
 constexpr Duration kShortQueue = 20ms;
 constexpr Duration kPassingQueue = 100ms;   // as a burst of keyframes makes
@@ -30,7 +33,7 @@ void ReaderLink::maintain(MachineTime now) {
 void ReaderLink::advance(Advance credit, MachineTime now) {
   if (!up() || subscriptions == 0 || asked_ - answered_ >= kMaxUnanswered) return;
   useful_from_ = credit.since;
-  if (silent(now)) last_room_ = now;
+  if (silent(now)) last_room_ = last_outage_ = now;
   const Duration elapsed = std::min(now - std::exchange(last_asked_, now), kMostPadding);
   credit.padding = static_cast<uint32_t>(padding_rate * to_seconds(elapsed));
   credit.pace = static_cast<uint64_t>(pace);
@@ -44,8 +47,9 @@ void ReaderLink::advance(Advance credit, MachineTime now) {
 bool ReaderLink::silent(MachineTime now) const {
   if (!up()) return true;
   // A sender that is held by its window sends in clumps, a round trip apart.
-  const Duration longest = kLongestSilence + distance() * 3 / 2;
-  if (now - last_message_ < longest || lag_.waiting(now) < distance() + kLongestSilence) return false;
+  const Duration least = figures_.lossy() ? kLongestSilenceWithPulses : kLongestSilence;
+  const Duration longest = least + (figures_.lossy() && !figures_.speeding_up ? distance() / 2 : distance() * 3 / 2);
+  if (now - last_message_ < longest || lag_.waiting(now) < distance() + least) return false;
   if (now - last_looked_ > kLookInterval) {
     last_looked_ = now;
     last_packet_ = now - std::min(facts().silence, now - last_message_);
@@ -56,6 +60,10 @@ bool ReaderLink::silent(MachineTime now) const {
 bool ReaderLink::out_of_touch_at(ClusterTime instant) const {
   const ClusterTime due_when_asked = answered_until_ - kAnswerSpeaksFor;
   return instant > due_when_asked + kOrdinarySilence + kRoundTripsToRecover * distance();
+}
+
+bool ReaderLink::warming_up(MachineTime now) const {
+  return far() && now < changed_at() + kRoundTripsToWarmUp * distance() && now < last_speeding_up_ + 2 * distance();
 }
 
 bool ReaderLink::has_room(MachineTime now) const {
@@ -107,7 +115,9 @@ Result<> ReaderLink::handle(Message& message) {
       draining_ = body.draining;
       load_ = body.load.value;
       figures_ = body.link;
-      if (figures_.lossy()) note_lossy_path();
+      if (figures_.lossy() && std::exchange(in_a_hurry, false)) note_lossy_path();
+      if (last_message_ > last_outage_ + kOutageMemory)
+        if (figures_.loss() > kOverflowLoss) last_overfilled_ = last_message_;
       last_figures_ = last_message_;
       if (figures_.queue < kShortQueue) last_room_ = last_message_;
       if (figures_.speeding_up) last_speeding_up_ = last_message_;

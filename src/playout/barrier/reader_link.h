@@ -43,6 +43,8 @@ class ReaderLink : public NodeLink {
   // As the store last said. Unlike lag, its queue shows only that too little is carried.
   const SenderFigures& figures() const { return figures_; }
   size_t take_received() { return std::exchange(received_bytes_, 0); }  // payloads and padding, since the last call
+  bool warming_up(MachineTime now) const;  // it is new, and its queue says nothing yet of what the path can carry
+  MachineTime last_overfilled() const { return last_overfilled_; }  // it lost more than an ordinary path does
   bool has_room(MachineTime now) const;
   // It has been full for all the time that its rate covers, and its queue is long or has lasted.
   bool overloaded(Duration long_queue, MachineTime now) const;
@@ -62,6 +64,7 @@ class ReaderLink : public NodeLink {
   LinkWatch watch;
   size_t subscriptions = 0;
   bool output_is_short = false;  // so a second copy, by whichever link, takes room from other frames
+  bool in_a_hurry = false;       // a frame has just come that could not have waited for a retransmission timer
   double padding_rate = 0;       // bytes a second to ask for
   double pace = 0;               // as in Advance
 
@@ -83,6 +86,8 @@ class ReaderLink : public NodeLink {
   MachineTime last_figures_;
   MachineTime last_room_;
   MachineTime last_speeding_up_ = MachineTime::min();
+  MachineTime last_overfilled_ = MachineTime::min();
+  MachineTime last_outage_ = MachineTime::min();
   MachineTime camera_moved_at_ = MachineTime::min();
   SenderFigures figures_;
   size_t received_bytes_ = 0;

@@ -31,6 +31,7 @@ class Schedule {
     ReleaseRules& rules;
     Duration& delay;
     const ViewFollower& follower;
+    MachineTime opened_at;
   };
   struct Credit {
     ClusterTime since{};

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "playout/barrier/pace_and_padding.h"
+
 namespace framealign {
 namespace {
 
@@ -11,6 +13,7 @@ namespace {
 constexpr Duration kLongWait = 300ms;
 constexpr Duration kOthersQueue = 200ms;  // on a path, and no sign that our own links are full
 constexpr int kRoundTripsToRepair = 2;
+constexpr int kRoundTripsOfBadLuck = 8;  // for a packet that is lost again and again
 constexpr Duration kCrowded = 60ms;
 constexpr double kClearSurplus = 0.4;  // more than cameras vary by
 constexpr Duration kMostUseful = 500ms;
@@ -20,8 +23,6 @@ constexpr double kHeaderBytes = 128;  // that each frame costs, even a shed one
 constexpr double kLeastShare = 0.03;  // of the pace, for fetches
 constexpr double kLeastPace = 32e3;
 constexpr Duration kStoppedCamera = 1s;
-constexpr Duration kTimeToBegin = 30s;
-constexpr double kOrdinaryCamera = 1e6;  // bytes a second
 
 Position first_undecodable(const CameraRelease& track) {
   const Progress& progress = track.state().progress;
@@ -29,29 +30,10 @@ Position first_undecodable(const CameraRelease& track) {
   return {progress.run, std::max(progress.broken_from, progress.bundle)};
 }
 
-// A far link that carries half an even share can take on a failed store's within a few round trips. Before the first
-// frame, a camera is taken to be an ordinary one.
-void keep_far_links_warm(Feeds& feeds, MachineTime now) {
-  const auto is_far = [](const auto& link) { return link->far() && link->subscriptions > 0; };
-  if (std::ranges::none_of(feeds.links(), is_far)) return;
-  double demand = 0;
-  std::map<const ReaderLink*, double> sent_by;
-  for (const Feed* feed : feeds.active()) {
-    if (feed->supply.shed()) return;
-    const bool awaited = feed->supply.deliveries() == 0 && now < feed->added_at + kTimeToBegin;
-    const double rate = now < feed->last_delivery + kStoppedCamera ? feed->rate.value() : 0;
-    demand += awaited ? kOrdinaryCamera : rate;
-    sent_by[feed->supply.source()] += rate;
-  }
-  const auto links = std::ranges::count_if(feeds.links(), [](const auto& link) { return link->subscriptions > 0; });
-  for (const auto& link : feeds.links() | std::views::filter(is_far)) {
-    link->padding_rate = std::max(demand / 2 / static_cast<double>(links) - sent_by[link.get()], 0.0);
-  }
-}
-
 // The store says how long its frames wait. Its word is itself late on a link that is overfilled, so that counts too.
 Duration wait_on(const ReaderLink& link, MachineTime now) {
-  return std::max(link.figures().queue, link.extra_lag(now) - kOthersQueue - kRoundTripsToRepair * link.distance());
+  const int repairs = link.figures().lossy() ? kRoundTripsOfBadLuck : kRoundTripsToRepair;
+  return std::max(link.figures().queue, link.extra_lag(now) - kOthersQueue - repairs * link.distance());
 }
 
 bool all_links_lag(Feeds& feeds, MachineTime now) {
@@ -106,7 +88,7 @@ void Shedding::review(Host& host, Feeds& feeds, Duration delay, MachineTime now)
   if (budget_.is_short()) {
     share_pace(feeds, now);
   } else if (!doubling_.on()) {
-    keep_far_links_warm(feeds, now);
+    set_pace_and_padding(feeds, now);
     if (budget_.on_trial()) pad_stand_ins(feeds, now);
   }
 }
@@ -132,11 +114,12 @@ CameraBudget::Links Shedding::measure_links(Feeds& feeds, MachineTime now) {
     links.arrived += link->take_received();
     if (link->subscriptions == 0 || link->silent(now)) continue;
     heard = true;
+    links.interrupted |= link->warming_up(now);
     links.backlog += link->figures().backlog;
     links.round_trip = std::max(links.round_trip, link->distance());
     links.contended |= link->figures().wire_full;
   }
-  links.interrupted = now > std::exchange(reviewed_at_, now) + kOwnPause || !heard || doubling_.lately(now);
+  links.interrupted |= now > std::exchange(reviewed_at_, now) + kOwnPause || !heard || doubling_.lately(now);
   for (const Feed* feed : ranked_) {
     const ReaderLink* source = feed->supply.source();
     if (source != nullptr && !feed->supply.shed() && wait_on(*source, now) > links.behind && !source->silent(now))

@@ -14,6 +14,9 @@ inline constexpr Duration kAdvanceInterval = 50ms;
 // A frame that one store has noticed and the source has not delivered is fetched by this long before it is due.
 inline constexpr Duration kFetchBeforeDue = 90ms;
 
+// For a new link to open and reach a show's rate, on a path that loses packets.
+inline constexpr int kRoundTripsToWarmUp = 20;
+
 // A frame that reaches a node this long before it is due is promised, so it is never called late.
 inline constexpr Duration kPromisedMargin = 100ms;
 static_assert(kFetchBeforeDue < kPromisedMargin);

@@ -9,7 +9,6 @@ namespace framealign {
 namespace {
 
 constexpr size_t kMaxQueuedBytes = size_t{32} << 20;
-constexpr Duration kWarmUpInterval = 10ms;
 constexpr size_t kMaxCameras = 4096;  // a larger group would hold up the other clients' for over half a frame
 
 std::vector<std::string> names_of(const std::vector<const Camera*>& cameras) {

@@ -26,6 +26,8 @@ class SharedPull::TappedLink final : public Link, private Link::Handler {
         hand_over_(host.make_timer([this] { hand_over(); })) {}
 
   void send(uint8_t type, ByteView body, Bytes payload) override {
+    // A spare connection needs both ends to count the same messages, and this link adds some and keeps others.
+    if (type == static_cast<uint8_t>(Spare::kType)) return;
     if (const auto fetch = decode_if<Fetch>(type, body)) {
       if (Slot* slot = slot_at(fetch->entries.slot)) return slot->camera.fetch(*slot, *fetch, host_.now());
     } else if (const auto choice = decode_if<ChooseSource>(type, body)) {
