@@ -1,5 +1,8 @@
+#include <sys/socket.h>
+
 #include <algorithm>
 #include <array>
+#include <asio/ip/tcp.hpp>
 #include <cstdarg>
 #include <mutex>
 #include <thread>
@@ -34,6 +37,25 @@ void watch_log() {
   });
 }
 
+// libavformat does not say which socket it has accepted.
+std::optional<int> connection_at(const Address& ours) {
+  constexpr int kMostDescriptors = 1024;
+  for (int handle = 0; handle < kMostDescriptors; ++handle) {
+    asio::ip::tcp::endpoint end;
+    auto size = static_cast<socklen_t>(end.capacity());
+    if (::getsockname(handle, end.data(), &size) != 0 || end.data()->sa_family == AF_UNIX) continue;
+    if (end.port() == ours.port && ::getpeername(handle, end.data(), &size) == 0) return handle;
+  }
+  return std::nullopt;
+}
+
+// libavformat reads each RTMP chunk with four system calls, and announces chunks of 128 bytes, which ffmpeg then sends.
+// This is Set Chunk Size, for 65,536. All that libavformat writes after its handshake fits one chunk of either size.
+void announce_large_chunks(const Address& ours) {
+  constexpr std::array<uint8_t, 16> kMessage{2, 0, 0, 0, 0, 0, 4, 1, 0, 0, 0, 0, 0, 1, 0, 0};
+  if (const auto connection = connection_at(ours)) ::send(*connection, kMessage.data(), kMessage.size(), MSG_NOSIGNAL);
+}
+
 // An RTSP camera that we call, or an RTMP encoder that calls us. libavformat has the connection.
 class SessionInput final : public Input {
  public:
@@ -53,6 +75,7 @@ class SessionInput final : public Input {
       if (heard_wrong_key && has_key()) {
         sink_.remark("an encoder with the wrong stream key was turned away");
       } else if (code >= 0) {
+        if (!is_rtsp()) announce_large_chunks(from_.address);
         read(demuxer, keep_waiting);
       } else if (is_rtsp()) {
         sink_.refuse(0, check(code, "play " + from_.url()).error());
