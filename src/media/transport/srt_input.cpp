@@ -52,6 +52,7 @@ class SrtInput final : public Input {
 
   // False once this connection is over.
   bool receive(const SrtSocket& connection, Duration latency) {
+    if (drained_ && !await_more(connection, latency)) return false;
     std::array<std::byte, SrtSocket::kLargestMessage> buffer{};
     int messages = 0;
     for (; messages < kMessagesAtOnce; ++messages) {
@@ -61,7 +62,11 @@ class SrtInput final : public Input {
       last_heard_ = host_.now();
       reader_.add(ByteView(buffer).first(*size), {last_heard_, latency});
     }
-    if (messages > 0) return true;
+    drained_ = messages < kMessagesAtOnce;
+    return true;
+  }
+
+  bool await_more(const SrtSocket& connection, Duration latency) {
     if (caller_ && host_.now() - last_heard_ > kSilentAfter) return false;
     if (connection.await_input(kInputPollInterval, listener_)) answer();
     if (caller_ && host_.now() - called_at_ > kCallerWaits + latency) {
@@ -84,6 +89,7 @@ class SrtInput final : public Input {
   SrtSocket caller_;
   MachineTime called_at_{};
   MachineTime last_heard_{};
+  bool drained_ = false;
 };
 
 }  // namespace
