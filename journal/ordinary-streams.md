@@ -75,3 +75,14 @@ A clip is an ordinary file, so its samples wait in memory, up to 256 MB, until i
   time. A reader times a program by its least PTS, so sound that is *stamped* earlier must go too. Over 20 starts, cameras with and
   without sound are then 4 to 11 ms apart at worst, by how busy the machine is.
 - FFmpeg 5's parser gives H.264's rate in fields unless a decoder has been opened, so 60 fps was stated as 120 and disbelieved.
+
+## What RTMP and SRT cost
+
+The goal is 2% of a core for 8 Mbps. On a busy machine, side by side, UDP took 1.6%, RTMP 4.8% and SRT 4.5%.
+
+RTMP made 20,000 reads in 2 s. libavformat's listener announces chunks of 128 bytes, ffmpeg adopts that size, and each chunk is then read with two polls and two reads. No option changes
+it, and no buffer can be put under that protocol. So once the handshake is over we write one Set Chunk Size on its socket, and RTMP takes 1.9%. A listener of our own would also help senders that
+keep to 128 bytes, but would have to be proved against encoders that we do not have. GStreamer's two RTMP sinks still delivered 600 of 600 frames.
+
+SRT cannot reach the goal with libsrt: its receiving and timing threads alone took 2.0 to 2.9%, before any of our work. Sparing one failing read, which is an exception in libsrt, saved 0.3 of 5.8.
+Turning off its timed delivery would save under 1%, and would lose the steady latency that a declared delay rests on, so it was not tried.
