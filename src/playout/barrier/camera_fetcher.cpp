@@ -130,8 +130,9 @@ bool CameraFetcher::on_delivered(const ReaderLink& store, Position position) {
     holder->reached = std::max(holder->reached, range.limit());
     if (!holder->asked.empty() && holder->asked.contains(range)) {
       holder->asked.remove(range);
-      // A disk that makes progress gets more time. A queue's length is counted already.
-      if (const MachineTime now = host_.now(); store.lag(now) < kPromptLag) holder->waiting_since = now;
+      // A disk that makes progress gets more time. A queue's length is counted already, and a repeat is no progress.
+      const MachineTime now = host_.now();
+      if (store.lag(now) < kPromptLag && position >= first_missing_) holder->waiting_since = now;
     }
   }
   if (holders_.empty()) return false;
@@ -227,10 +228,17 @@ MachineTime CameraFetcher::chance_ends(const Holder& holder, MachineTime since, 
     if_heard = store.figures().lossy() ? until_it_says : std::min(usual, until_it_says);
   const Duration delay = silent ? 0ns : if_heard;
   const MachineTime end = std::clamp(needed_by, since + kLeastGrace, since + grace + delay);
-  const bool yielding = live ? store.output_is_short : store.figures().wire_full;
+  const bool yielding = live ? store.output_is_short : every_wire_is_full(holder);
   const bool worth_a_copy =
       silent || (yielding ? another_is_far_quicker(holder, now) : store.has_room(now) || another_has_room(holder, now));
   return worth_a_copy ? end : std::max(end, now + kFetchTimeout);
+}
+
+// One node's full wire is no shortage while another can send the frame.
+bool CameraFetcher::every_wire_is_full(const Holder& holder) const {
+  return std::ranges::all_of(holders_, [&](const Holder& each) {
+    return each.store->figures().wire_full || (&each != &holder && !each.offered.contains(Range::of(first_missing_)));
+  });
 }
 
 // In a shortage a frame waits wherever it is asked for, though an idle link shows no queue.

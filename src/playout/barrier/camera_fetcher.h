@@ -73,6 +73,7 @@ class CameraFetcher {
   void merge_presence();
   bool sole_store_keeps_up(ClusterTime instant, MachineTime now) const;
   bool another_has_room(const Holder& holder, MachineTime now) const;
+  bool every_wire_is_full(const Holder& holder) const;
   bool another_is_far_quicker(const Holder& holder, MachineTime now) const;
   bool is_far_stand_in(const Holder& holder) const;
   Duration sources_grace() const;
