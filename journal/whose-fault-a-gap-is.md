@@ -71,6 +71,9 @@ Sweeps of 21,000 seeds left these causes. Each was a reason given where the outp
 | `late` before the frame was due | The hole ended in a guessed instant, which errs early | That much of it is `unsynced` |
 | `slow_output` for a slow encoder's first frames, at an output cut off before any came | One gap must cover a run whose start is unknown | `lost`, if the camera was behind before the cut |
 | `slow_output` at a healthy output, as the time jumped | The store took the new era's frames for 10 s from due, and gathered them | It looks at their age too |
+| `late` after a cut in which one holder restarted | That store and the idle third ended the lapse, and neither knew any ages | The lapse stands up to the restart |
+| A P-frame lost with its late B-frame | The output dropped a header that came without its payload, so the bundle was never whole | It keeps the header, and takes a payload that follows |
+| `late` for frames saved in time, after an agent's short pause | They were on stores that the output had not asked, and the camera was never silent | A hole that no store offers makes it ask every member |
 
 We considered holding back every gap until the stores have spoken past it, which would replace most of the lapse. A gap must precede the camera's next frame
 and be in the last group, so the guess would still be needed for those, and waiting gaps would have to go into the cursor.

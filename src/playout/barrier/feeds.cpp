@@ -182,9 +182,11 @@ void Feeds::maintain_links(MachineTime now) {
     if (std::exchange(feed->spread, feed->supply.spread()) != feed->supply.spread()) place(*feed);
     feed->balance.review(feed->supply, host_, now);
     // An agent that wakes, or is let through again, sends first to the stores that owed it no answer.
-    const Duration silence = kLiveSilence + kFramesOfSilence * feed->track.state().progress.rate.period();
+    const Duration silence = std::min(kLiveSilence, rules_.oldest_in_time / 2) +
+                             kFramesOfSilence * feed->track.state().progress.rate.period();
     const bool fell_silent = feed->last_delivery != MachineTime::min() && now > feed->last_delivery + silence;
-    if (fell_silent && !feed->supply.seems_cut_off({}, now)) widen(*feed, now);
+    const bool went_elsewhere = feed->track.has_hole_in_hand() && !feed->supply.first_on_offer();
+    if ((fell_silent || went_elsewhere) && !feed->supply.seems_cut_off({}, now)) widen(*feed, now);
   }
   pursue_searches();
 }
@@ -219,6 +221,8 @@ Result<> Feeds::on_received(ReaderLink& store, const Delivery& delivery, Bytes& 
   const auto left_out = delivery.with_payload ? std::nullopt : std::optional(delivery.left_out);
   if (left_out == LeftOut::too_late && entry.header.instant > std::max(rules_.sealed, store.useful_from())) {
     feed.supply.on_withheld(store, entry.header.position());
+    // Without its header, the rest of its bundle could not be released.
+    if (entry.header.bundle_size > 1) feed.track.accept(std::move(entry), left_out);
     return {};
   }
   if (!feed.supply.on_delivered(store, entry.header.position())) return {};
@@ -262,6 +266,7 @@ Result<> Feeds::on_received(ReaderLink& store, const Presence& presence, Bytes& 
   if ((reached != 0 || feed.supply.heard_enough()) && presence.newest_run > std::max(reached, feed.supply.newest_run()))
     feed.track.note_run(presence.newest_run);
   feed.supply.on_presence(store, presence);
+  if (const Duration listening(presence.listening_ns.value); listening > 0ns) feed.track.note_store_began(listening);
   if (feed.unheard_since) note_restarts(feed);
   if (newcomers_for(feed) > newcomers && !at_every_member(feed)) {
     keep_holders_until_ = host_.now() + kOldHolderTime;
