@@ -36,10 +36,10 @@ void Caller::on_message(Message& message) {
     goodbye = wire::decode<Goodbye>(message.body).value_or(Goodbye{}).reason;
 }
 
-Machine::Machine(sim::World& world, const std::string& name, const std::string& camera, BacklogLimit backlog)
+Machine::Machine(sim::World& world, const std::string& name, std::string camera, BacklogLimit backlog)
     : computer(world.add_computer(name, {.drift_ppm = 120})),
       spool(computer.add_drive(Disk::kBlockBytes)),
-      camera_(camera),
+      camera_(std::move(camera)),
       backlog_(backlog),
       host_(computer.start_process()),
       start_(host_.now()),

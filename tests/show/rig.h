@@ -29,7 +29,7 @@ class Caller : public Link::Handler {
 // An agent with one camera: 50 fps, a keyframe every 25 frames, and 100 ms in the encoder.
 class Machine : private Link::Handler {
  public:
-  Machine(sim::World& world, const std::string& name, const std::string& camera, BacklogLimit backlog);
+  Machine(sim::World& world, const std::string& name, std::string camera, BacklogLimit backlog);
   void doubt(const std::string& reason) { wire::send(*link_, Doubt{0, reason}); }
 
   void add_camera(const std::string& camera);  // with the same frames; only the first camera's are noted here

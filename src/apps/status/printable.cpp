@@ -5,6 +5,25 @@
 #include <regex>
 
 namespace framealign {
+namespace {
+
+void clean(ProcessReport& process) {
+  make_printable(process.host);
+  for (LinkReport& link : process.links) make_printable(link.node);
+}
+
+void clean(AgentReport& agent) {
+  clean(agent.process);
+  for (std::string* text : {&agent.name, &agent.clock.problem, &agent.uplink.problem}) make_printable(*text);
+  for (CameraReport& camera : agent.cameras) {
+    make_printable(camera.name);
+    make_printable(camera.reason);
+    for (std::string& holder : camera.holders) make_printable(holder);
+  }
+  for (ClosedCamera& camera : agent.closed) make_printable(camera.name);
+}
+
+}  // namespace
 
 void make_printable(std::string& text) {
   if (std::ranges::all_of(text, [](unsigned char byte) { return byte >= ' ' && byte <= '~'; })) return;
@@ -18,20 +37,7 @@ void make_printable(NodeReport& report) {
   for (Dismissal& dismissal : report.dismissals) make_printable(dismissal.name);
   make_printable(report.store.ring_loss);
   make_printable(report.page);
-  const auto clean = [](ProcessReport& process) {
-    make_printable(process.host);
-    for (LinkReport& link : process.links) make_printable(link.node);
-  };
-  for (AgentReport& agent : report.agents) {
-    clean(agent.process);
-    for (std::string* text : {&agent.name, &agent.clock.problem, &agent.uplink.problem}) make_printable(*text);
-    for (CameraReport& camera : agent.cameras) {
-      make_printable(camera.name);
-      make_printable(camera.reason);
-      for (std::string& holder : camera.holders) make_printable(holder);
-    }
-    for (ClosedCamera& camera : agent.closed) make_printable(camera.name);
-  }
+  for (AgentReport& agent : report.agents) clean(agent);
   for (ShowPart& part : report.roll.parts) make_printable(part.machine);
   for (ShowReport& show : report.shows) {
     clean(show.process);

@@ -38,6 +38,8 @@ struct Stream {
   Group inbox;  // its cameras' part of the present group
 };
 
+using Takers = std::map<std::string, std::vector<Stream*>>;  // of each track that is pulled
+
 class Router {
  public:
   Router(const Selection& selection, const RouterOptions& options, const Issuer& issuer, Feed& feed, RealHost& host)
@@ -149,20 +151,22 @@ class Router {
     const bool routing =
         std::ranges::any_of(streams_, [](const auto& entry) { return entry.second.request.has_value(); });
     feed_.output().set_join_time(routing ? kRouteJoinTime : selection_.output.join_time);
-    const auto before = std::exchange(takers_, {});
+    const Takers before = std::exchange(takers_, {});
     for (const auto& [stream, cameras] : needs) {
-      for (const std::string& camera : cameras) {
-        // Where a link is too small, the last added go first, and a camera's sound outlasts its picture.
-        for (size_t track = selection_.with_sound ? kMaxTracks : 1; track-- > 0;) {
-          const std::string name = track_name(camera, track);
-          std::vector<Stream*>& takers = takers_[name];
-          if (takers.empty() && !before.contains(name) && check_name(name)) pull(name, camera);
-          if (takers.empty() || takers.back() != stream) takers.push_back(stream);
-        }
-      }
+      for (const std::string& camera : cameras) take(stream, camera, before);
     }
     for (const auto& [name, takers] : before) {
       if (!takers_.contains(name)) feed_.output().drop_camera(name);
+    }
+  }
+
+  void take(Stream* stream, const std::string& camera, const Takers& before) {
+    // Where a link is too small, the last added go first, and a camera's sound outlasts its picture.
+    for (size_t track = selection_.with_sound ? kMaxTracks : 1; track-- > 0;) {
+      const std::string name = track_name(camera, track);
+      std::vector<Stream*>& takers = takers_[name];
+      if (takers.empty() && !before.contains(name) && check_name(name)) pull(name, camera);
+      if (takers.empty() || takers.back() != stream) takers.push_back(stream);
     }
   }
 
@@ -290,7 +294,7 @@ class Router {
   TsTimeline timeline_;
   std::map<std::string, Stream> streams_;
   std::map<Stream*, std::set<std::string>> needs_;
-  std::map<std::string, std::vector<Stream*>> takers_;  // of each track that is pulled
+  Takers takers_;
   Ticker upkeep_;
 };
 
