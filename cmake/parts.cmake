@@ -37,14 +37,30 @@ function(framealign_tests name)
   gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES LABELS ${name})
 endfunction()
 
-# Makes each test_*.py of this folder a test with the CTest labels NAME and real_time.
-# They find the build in $FRAMEALIGN_BUILD.
+# Makes each case in this folder's test_*.py a test with the CTest labels NAME and real_time, so that they can run side
+# by side. A file whose cases share a setup is one test. They find the build in $FRAMEALIGN_BUILD.
 function(framealign_python_tests name)
   file(GLOB scripts CONFIGURE_DEPENDS test_*.py)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${scripts})
   foreach(script IN LISTS scripts)
     get_filename_component(stem ${script} NAME_WE)
-    add_test(NAME ${name}.${stem} COMMAND /usr/bin/python3 -B ${script} -v)
-    set_tests_properties(${name}.${stem} PROPERTIES LABELS "${name};real_time" ENVIRONMENT
-      "FRAMEALIGN_BUILD=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/support:${PROJECT_BINARY_DIR}/python")
+    file(READ ${script} text)
+    string(REGEX MATCHALL " def test[A-Za-z0-9_]*" cases "${text}")
+    if(text MATCHES "def setUpClass" OR NOT cases)
+      framealign_real_time_test(${name} ${name}.${stem} ${script} -v)
+      continue()
+    endif()
+    list(TRANSFORM cases REPLACE " def " "")
+    list(REMOVE_DUPLICATES cases)
+    foreach(case IN LISTS cases)
+      framealign_real_time_test(${name} ${name}.${stem}.${case} ${script} -v -k *.${case})
+    endforeach()
   endforeach()
+endfunction()
+
+# The other arguments are Python's. The cost starts it before the short tests, which then fill the gaps.
+function(framealign_real_time_test label test)
+  add_test(NAME ${test} COMMAND /usr/bin/python3 -B ${ARGN})
+  set_tests_properties(${test} PROPERTIES LABELS "${label};real_time" COST 1 ENVIRONMENT
+    "FRAMEALIGN_BUILD=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/support:${PROJECT_BINARY_DIR}/python")
 endfunction()

@@ -33,7 +33,7 @@ bool is_free(uint16_t port, int type) {
 // An abstract socket's name has one owner at a time, and vanishes with it.
 int claim(uint16_t port) {
   sockaddr_un address{.sun_family = AF_UNIX};
-  fmt::format_to(&address.sun_path[1], "framealign-drill-port-{}", port);
+  fmt::format_to(&address.sun_path[1], "framealign-test-port-{}", port);
   return bind_new(AF_UNIX, SOCK_STREAM, address);
 }
 

@@ -1,7 +1,8 @@
 """Where a run's processes live: on loopback, or each host in a network namespace behind a router that can cut it."""
-import socket
 import subprocess
 import sys
+
+from ..support.ports import claim_port
 
 # A child must not outlive a runner that is killed outright.
 DIES_WITH_PARENT = ["setpriv", "--pdeathsig", "KILL"]
@@ -30,9 +31,7 @@ class Network:
         pass
 
     def node_address(self, host: str, place: int = 0) -> str:
-        with socket.socket() as probe:
-            probe.bind(("127.0.0.1", 0))
-            return f"127.0.0.1:{probe.getsockname()[1]}"
+        return f"127.0.0.1:{claim_port()}"
 
     def enter(self, host: str) -> list[str]:
         """What to put before a command so that it runs on that host."""

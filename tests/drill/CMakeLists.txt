@@ -1,4 +1,4 @@
 framealign_tests(drill fa_drill)
 
-add_test(NAME whole_drills COMMAND /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/drill_test.py $<TARGET_FILE:framealign>)
-set_tests_properties(whole_drills PROPERTIES LABELS drill RUN_SERIAL ON TIMEOUT 600)
+framealign_real_time_test(drill whole_drills ${CMAKE_CURRENT_SOURCE_DIR}/drill_test.py $<TARGET_FILE:framealign>)
+set_tests_properties(whole_drills PROPERTIES PROCESSORS 2 COST 3 TIMEOUT 600)

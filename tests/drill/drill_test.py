@@ -3,9 +3,7 @@
 import contextlib
 import json
 import os
-import random
 import signal
-import socket
 import subprocess
 import sys
 import tempfile
@@ -14,6 +12,8 @@ import unittest
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
+
+from ports import claim_port
 
 PROGRAM = sys.argv.pop(1)
 PATIENCE_S = 120
@@ -68,15 +68,6 @@ def packets_resent_by(drill: int, name: str) -> int:
                 names, counts = (line.split() for line in lines if line.startswith("Tcp:"))
                 return int(counts[names.index("RetransSegs")])
     return 0
-
-
-def free_addresses(count: int) -> list[str]:
-    """Below the ports that the kernel hands out, so that no connection takes one first, and above a drill's own."""
-    found: list[str] = []
-    for port in random.sample(range(29000, 32000), 100):
-        with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
-            found.append(f"127.0.0.1:{port}")
-    return found[:count]
 
 
 class Drill(unittest.TestCase):
@@ -159,7 +150,7 @@ class Drill(unittest.TestCase):
 
     def test_shares_are_merged_after_a_fault_from_outside(self) -> None:
         self.scenario.write_text(f"duration_s = 4\n{SHOW}")
-        reference, *nodes = free_addresses(4)
+        reference, *nodes = (f"127.0.0.1:{claim_port()}" for _ in range(4))
         start = int(time.time()) + 15
         common = ["drill-share", self.scenario, "--nodes", ",".join(nodes), "--start-at", start, "--drain", 6]
         roles = [["--node", node] for node in "012"] + [["--clients", f"{i}/2", "--reference", reference] for i in "01"]

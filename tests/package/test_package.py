@@ -9,7 +9,8 @@ import unittest
 import urllib.request
 from pathlib import Path
 
-from cluster import BUILD, PATIENCE, Cluster, free_node_port, is_free, wait_until
+from cluster import BUILD, PATIENCE, Cluster, free_node_port, wait_until
+from ports import claim_port
 from studio import FPS, Camera, Studio, numbers_in
 
 UNITS = "usr/lib/systemd/system"
@@ -65,7 +66,7 @@ class PackageTest(unittest.TestCase):
         cluster = self.enterContext(Cluster(self.root / "usr/bin/framealign"))
         cluster.environment["XDG_STATE_HOME"] = str(cluster.folder)
         studio = Studio(cluster)
-        first_port = next(port for port in iter(free_node_port, 0) if all(map(is_free, range(port, port + 17))))
+        first_port = claim_port(*range(1, 17))
         names = [f"cam-{number}" for number in range(1, 17)]
         cameras = [Camera(name, lookahead=0, b_frames=0, picture_port=first_port + number, stream_port=0)
                    for number, name in enumerate(names, 1)]

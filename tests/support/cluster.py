@@ -1,8 +1,6 @@
 """Real nodes and agents on loopback, started as a user would start them."""
 import json
 import os
-import random
-import socket
 import subprocess
 import sys
 import tempfile
@@ -13,6 +11,8 @@ from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any, Self
+
+from ports import claim_port
 
 BUILD = Path(os.environ.get("FRAMEALIGN_BUILD", Path(__file__).parents[2] / "build"))
 PATIENCE = 90  # seconds; only a failing test waits this long
@@ -32,34 +32,8 @@ def cpu_seconds(pid: int) -> float:
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
-def is_free(port: int) -> bool:
-    with socket.socket() as stream, socket.socket(type=socket.SOCK_DGRAM) as datagrams:
-        try:
-            stream.bind(("127.0.0.1", port))
-            datagrams.bind(("127.0.0.1", port))
-        except OSError:
-            return False
-    return True
-
-
-def claim(port: int) -> bool:
-    """A port may not be bound until long after it was chosen, so tests keep off each other's until they end."""
-    mark = socket.socket(socket.AF_UNIX)
-    try:
-        mark.bind(f"\0framealign-test-port-{port}")
-    except OSError:
-        mark.close()
-        return False
-    mark.detach()
-    return is_free(port)
-
-
 def free_node_port() -> int:
-    """Below the range that the kernel hands out, so that it stays free while a node restarts."""
-    while True:
-        port = random.randrange(10000, 30000)
-        if claim(port) and claim(port + STATUS_PORT_OFFSET):
-            return port
+    return claim_port(STATUS_PORT_OFFSET)
 
 
 def processes_under(ancestor: int) -> dict[int, str]:

@@ -6,7 +6,8 @@ from selenium.webdriver.common.action_chains import ActionChains
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 
-from cluster import is_free, wait_until
+from cluster import wait_until
+from ports import is_free
 from studio import NUMBER_BITS, Studio, free_port
 
 # At each paint, notes every visible tile's name, state and timecode, and the number that its picture shows.

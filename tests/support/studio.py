@@ -14,7 +14,8 @@ from typing import Any
 
 import numpy
 
-from cluster import BUILD, Cluster, claim, free_node_port, wait_until
+from cluster import BUILD, STATUS_PORT_OFFSET, Cluster, wait_until
+from ports import claim_port
 from rtsp_camera import RtspCamera
 
 FPS = 60
@@ -36,9 +37,7 @@ def raw_now() -> int:
 
 def free_port() -> int:
     """The next one up is free too, for RTCP."""
-    while not claim((port := free_node_port()) + 1):
-        pass
-    return port
+    return claim_port(1, STATUS_PORT_OFFSET)
 
 
 def take_precedence() -> None:
