@@ -45,12 +45,11 @@ One entry for each decision: the problem, the options with their numbers, and wh
 | [A spare connection](a-spare-connection.md) | A near, lossy link moves to a second connection while the first waits for its timer |
 | [Far and lossy at once](far-and-lossy.md) | Trust the kernel's counts only once they are traced; warm links early; pace those that overflow |
 | [Joining over a cold link](joining-over-a-cold-link.md) | A camera begins 12 round trips later, and a gateway pads its first heartbeats |
-| [Shortages](shortages.md) | The node schedules its wire, the output sheds whole cameras, and padding finds room again |
+| [Shortages](shortages.md) | The node schedules its wire, the output sheds whole cameras by what it measures, and padding finds room again |
 | [Full links](full-links.md) | Pass over a full link only for one with room, or second copies keep every queue full |
 | [A queue behind a switch](a-queue-behind-a-switch.md) | A node calls its wire full when most of its links wait for acknowledgements, and recorders always get a trickle. |
 | [Failover on lossy paths](lossy-paths.md) | A second connection for live outputs, and cameras leave a queued link early |
 | [Spreading load](spreading-load.md) | Outputs move cameras by chance to quieter holders, and hot cameras get mirrors |
-| [Silence needs proof](silence-needs-proof.md) | Across eras and lost runs, frames are named until shown to be outside a subscription |
 | [Whose fault a gap is](whose-fault-a-gap-is.md) | Stores say how old each frame was on arrival |
 | [Silence needs proof](silence-needs-proof.md) | Name frames in gaps until something proves them outside the subscription |
 | [When a recorder stops waiting](when-a-recorder-stops-waiting.md) | By the agent's word on what is still to come, and by the history |

@@ -41,3 +41,18 @@ The third was chosen, in a pool of workers: our loop aliases and must know each 
 - Chromium's software decoder refuses a recovery point that is not an I-frame, and fails after an open GOP's keyframe with a B-pyramid, with or without the leading frames.
 
 **Left open.** A keyframe tile pulls its whole camera from the nodes, in replay too, since the library cannot ask for keyframes alone. That is three quarters of what a replay costs.
+
+## Figures
+
+`scripts/measure-multiview` gives each page 16 tiles of 1080p60 at 8 Mbps, over HTTPS. These are from a busy 32-core virtual machine with no GPU, with one of three nodes losing power.
+
+| Pages | Sent | Cores | Memory | Frames missed |
+| --- | --- | --- | --- | --- |
+| 30, live, among 48 cameras | 1.1 Gbps | 0.7 | 250 MB | none |
+| 30, replaying one moment | 1.2 Gbps | 0.9 | 540 MB | none |
+| 10, each replaying its own | 0.4 Gbps | 1.0 | 1.4 GB | none |
+
+With `--browser --cameras 26` it measures Chromium. Four tiles ran at 60 fps, live and in replay, and stood still for 28 ms at most through the power loss.
+With a keyframe each second, a swap took 0.3 to 0.75 s, going back 0.4 s, and locking all 16 tiles at a pause 0.6 s.
+
+A replay tile takes about 8 MB, and operators who replay one moment share them. A browser that takes nothing for 5 s is disconnected.

@@ -40,3 +40,21 @@ discarded a good offset; floors that *step* now keep what they showed, and only 
 **Price.** Two floors with no sharp edge, or that keep moving, give gaps after about a minute. Congestion on every node's
 link both ways is such a case between nodes, since two queues in a row blur the floor: with a change of conductor on top, two
 seeds of three went dark until it ended.
+
+## The resulting behaviour in full
+
+A clock is certified while its bound is at most 2.4 ms each way, plus the allowance for changes of conductor.
+
+| Situation | The clock |
+| --- | --- |
+| A start, or waking from a suspend | Locks on the first clean round trip. An agent probes 10 times a second, or 100 under queues. |
+| A queue never empties | Follows the two directions' least delays while they are sharp and steady. Otherwise it coasts for up to 45 s. |
+| An agent starts under a standing queue | Stays `unsynced`, since that looks just like an uneven path. |
+| 10% loss each way, or outages of 500 ms | Stays locked. |
+| The conductor is out of reach | Asks other nodes, and adds their bound. With more than five nodes, clients do that anyway. |
+| The conductor changes | Keeps its old line for up to 10 s, wherever the new one is less sure. |
+| No answers, or no conductor | Coasts for up to 75 s. |
+| The machine's own clock steps, as a virtual machine's can | Is corrected by the next probe, or withdrawn within 5 s under standing queues. |
+| A round trip over 4.8 ms | Stays `unsynced` until its asymmetry is declared, and then locks in about 3 s. |
+
+With 3 ms of asymmetry declared, the bound, anchor and allowance leave 1.9 ms of the window for the tick's error and half of the true asymmetry.

@@ -24,3 +24,20 @@ seed) on 400 seeds with never two leaders. Every failure that the test found was
 
 **Limit.** A seat is a name. If a seat and its replacement run at once, and the other two seats cannot hear each other, each side has a
 majority. Ruling that out takes a stored, agreed list of members, which is the log that this design avoids.
+
+## The resulting rules in full
+
+On a simulated LAN, `conductor_tests` holds these limits.
+
+| Event | A new conductor within |
+| --- | --- |
+| Cold start | 2 s |
+| The conductor drains | 0.4 s |
+| It dies, pauses or is not heard | 1.5 s |
+| It is heard but cannot hear | 2.5 s |
+| Its round trips take over 4.8 ms, and another seat's have not for 3 s | 8 s, and an election |
+
+**Members.** A node joins by calling the seats. It is `absent` after 1 s of silence, and stays listed until it drains for good, since it may hold history. Its seat then passes to a member
+that has none. A silent seat is never given away, since it may still be voting. An empty seat still counts, so five seats need four members to survive a failure.
+
+**Time of day** follows the conductor's wall clock to about 5 ms, by slewing. A frame's timecode never changes. A new conductor whose wall clock is over 250 ms off keeps the old time of day.

@@ -41,3 +41,24 @@ either.
 
 Children ask the kernel to kill them when the drill dies. The rings are removed by a janitor process that waits for a
 pipe to close. Unlinked files would need no janitor, but nobody could look at them, and local sockets need a folder anyway.
+
+## How each fault is made
+
+| Event | What the drill does |
+| --- | --- |
+| `kill`, `pause` | SIGKILL; SIGSTOP. On a machine they hit the agent, and its encoders run on. |
+| `power_loss` | Freezes the process and stops its traffic. At the restart it is killed, and its unfinished writes are zeroed. |
+| `slow_disk`, `full_disk` | Writes wait, or fail. |
+| `disk = "old"`, `"corrupt"` | An earlier copy of the ring is put back; 200 blocks are damaged. |
+| Clock faults | Each process's driver shows it the scenario's clock. |
+
+A scenario with no network faults, caps, loss or distance runs on plain loopback. Any other uses one of these.
+
+| | Real packets | Imitated above the sockets |
+| --- | --- | --- |
+| How | Each party has a network namespace with an MTU of 1500. The drill delays, drops and queues its IP packets. | Each process holds what it sends until it would have arrived. |
+| TCP | The kernel's own | No window. A loss costs one round trip, and `link_queue_ms` does nothing. |
+| Needs | Root, or user namespaces and `/dev/net/tun` | Nothing |
+| `auto` chooses it | Up to 2,500 Mbps in all | Above that, with `--status` or `--strangers`, and where the system refuses |
+
+Across machines, network faults are imitated, and a cap applies to each share apart. A node's file may be cut short, but a share of clients' must be whole.

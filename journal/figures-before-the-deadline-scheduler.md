@@ -269,3 +269,8 @@ Seeds that fail, of some that were not used in tuning:
 These are at b0f1f90. None was `misaligned`, `altered`, `repeated`, `disordered` or `overdue`. The `missing` frame's instant is after its
 camera was dropped, so that one looks like the checker's mistake. The first row covers 240 simulated hours. In the second, no failing show is wholly on a LAN.
 [The journal](what-exploring-found.md#what-still-fails) lists the known causes, rarer ones too.
+
+## Streams and files
+
+`scripts/measure-media` ran 48 cameras of 8 Mbps with TLS, on a busy 32-core virtual machine. `record` took 0.17 cores, and `serve` 0.11 to a pipe, 0.30 to UDP and 0.37 to SRT. A clip of 10 s from 16 cameras took 1.9 s.
+With `scripts/measure-python`, the same cameras took Python 0.11 cores to subscribe and 0.06 to publish.

@@ -44,3 +44,9 @@ we did not measure. Ack p99 had a median of 8.9 s and a worst of 27.4 s, and a m
 a frame, released one older than 1.5 s or left a recorder incomplete. But 8 of 20 seeds broke a promise: in seven a recorder got nothing
 for 4.8 to 12.3 s, against a limit of 2 s, and one withheld 15 timely frames and froze for 250 ms. A ninth held, but froze for 27.3 ms.
 With TLS, 8,467 timely frames were withheld and the picture froze for 1,950 ms; with 1,000 strangers too, 5,942 and 1,684 ms.
+
+## The resulting rules in full
+
+A noticed frame that has not come after 100 ms and the link's usual wait, or by 90 ms and three round trips before it is due, is fetched where it was noticed.
+A live output asks every member about a camera that falls silent, or has a hole that no known store offers. It marks a missing camera `late` until its stores have been silent for over a second, and then `blind`.
+A complete output stays at least 0.45 s behind the present.

@@ -33,3 +33,16 @@ loopback's delivery and the waking of the reader, which a real network would not
 
 **A wrong guess.** In one run of the load test every reader lost the same 179 frames, and we suspected its four stalled readers. Three more such runs lost nothing. The script now prints the router's own gaps, and when the like came
 again, with no stalled reader, the made-up encoder had stamped late. The first run's cause was not recorded.
+
+## Figures
+
+`scripts/measure-router load` and `routes`, with stock ffmpeg on loopback, while a node loses power. All 32 virtual cores were busy with other work.
+
+| | Measured | Goal |
+| --- | --- | --- |
+| 96 readers of 24 cameras at 8 Mbps, encrypted | 2.3 to 2.6 cores for each Gbps, and 160 MB. No loss, but for one run in six. | 2 cores; no loss |
+| From starting `route` to the cut, worst of 200 | A GOP and 53 ms. At ffmpeg's output, which is 125 ms behind the router, a GOP and 187 ms. | A GOP and 100 ms |
+| Decoded pictures through the power loss | None missing or out of turn; the longest wait for one was 50 ms | No freeze |
+
+A reader that falls behind holds 20 MB at most. When a route's keyframe lies among the old camera's B-frames, its first few pictures share the old camera's last frame period.
+A reader that plays at a steady rate skips them, and misses no exposure.

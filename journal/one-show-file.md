@@ -35,3 +35,8 @@ be recorded until the files reach that moment, and a recording that moves to a n
 **What is expected.** Nodes could read the file, but they would then have to be reloaded for every trim, and a stale copy would raise false alarms. Each agent and gateway reports its own cameras or outputs,
 and a roll of the machines with a digest of each one's part. A node keeps the roll of the file that was changed last. That names a machine that never started, and one whose reload was forgotten, and is silent about the
 59 whose part did not change. The digest leaves out secrets, since viewers can read it.
+
+## Restarts
+
+Something that ends is started again after 0.1 s, and then ever more slowly, up to 5 s. A recording goes on where it was. If an agent or a gateway dies, all that it runs ends, and starts again with it.
+Addresses reach no process list, and logs and status show only their host and port.

@@ -65,3 +65,8 @@ Making the recorder wait would need a timer of its own for the case of one holde
 - We let a request wait for another's as long as that one's link brought frames. A node that cannot hear still pushes, and a live barrier does not ask twice for a frame that
   is too late for it, so a recorder stood still for 2.2 s. Only answers count now, and a link that has given none for 150 ms is not waited for.
 - The old node let any message wake a stalled client's barrier, so ChangeCameras alone kept it pulling for good. Only a Ready does now, and lookups have an output with no cameras.
+
+## What a gateway costs its clients
+
+A camera that several clients want takes each frame one more round trip. It can come twice for a replay, or when a live client and a recorder ask at the same moment.
+A client that takes no group for a second is put aside. When it asks again, a live one gets `slow_output` gaps and then a keyframe, and a recorder carries on where it was.

@@ -86,3 +86,9 @@ keep to 128 bytes, but would have to be proved against encoders that we do not h
 
 SRT cannot reach the goal with libsrt: its receiving and timing threads alone took 2.0 to 2.9%, before any of our work. Sparing one failing read, which is an exception in libsrt, saved 0.3 of 5.8.
 Turning off its timed delivery would save under 1%, and would lose the steady latency that a declared delay rests on, so it was not tried.
+
+## Delays in full
+
+Only the next frame's start proves that one has ended, so `ingest` holds each for a frame period, except over RTMP. MPEG-TS without PES lengths waits one more, and
+B-frames up to two. `--no-hold` cuts the first to 0.3 ms once an encoder has begun a new packet for each of 60 frames. If it ever stops doing so, one picture is damaged.
+The frame rate is measured in up to a second, and RTP packets may be 0.1 s out of order.

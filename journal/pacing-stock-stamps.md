@@ -76,3 +76,41 @@ Nth capture gives a constant. The deepest reordering seen is then subtracted, to
 
 What cannot be known is a quicker frame that has not come yet. ffmpeg's `rtp_mpegts` sends most frames 30 or 60 ms after its quickest. `ingest` can
 only warn when one shows up.
+
+## What each ffmpeg option is for
+
+| ffmpeg | Why |
+| --- | --- |
+| `-f rawvideo -pix_fmt yuv420p -s 1920x1080 -framerate 90000 -use_wallclock_as_timestamps 1 -thread_queue_size 512` | Stamps raw frames from a pipe. |
+| `-f v4l2 -timestamps abs` | Stamps a V4L2 device's (not tried). |
+| `-copyts -fps_mode passthrough -enc_time_base 1:90000` | Keeps each stamp, unrounded. |
+| `-x264-params fps=60:force-cfr=1` | Rate control otherwise takes its rate from the time base. |
+| `-mpegts_copyts 1 -muxdelay 0` | The muxer otherwise adds 1.4 s. |
+| `-omit_video_pes_length 0 -flush_packets 1` | Saves a frame of delay. |
+| `-start_time_realtime 1` | Makes RTP's sender reports agree with the stamps. |
+
+GStreamer sends RTP through `rtpbin rtcp-sync-send-time=false ntp-time-source=clock-time`.
+
+## What a disturbance costs
+
+| Event | What it costs |
+| --- | --- |
+| The encoder or agent restarts, even with new PIDs or another codec | A new run starts at the next keyframe. |
+| A packet from the encoder is lost | The frames up to the next keyframe. They are not saved. |
+| The timestamp wraps, or a frame is stamped late | Nothing |
+| The camera drops a frame | The next is held for 12 frames, to tell this from a late stamp. |
+| The time of day steps | 0.1 s of frames are unsynced. After a step **back**, ffmpeg freezes its stamps for as long, so restart it. |
+
+With a declared delay, frames that come sooner than ever before get a warning. If they come steadily later, they are unsynced for up to 10 s and then placed by the old figure.
+Stamps that count frames are refused if they count at another rate than frames come, and a frame dropped during a stall is noticed a second after it.
+
+## Accuracy
+
+Recovered capture time against the true exposure, from `ctest --test-dir build -V -R media.test_inputs`, with ffmpeg 5.1 and GStreamer 1.22 on a busy
+32-core virtual machine. The camera was a process that drew numbered pictures. **No real camera or hardware encoder has been tried.**
+
+| Input | Median error | Tail |
+| --- | --- | --- |
+| ffmpeg or GStreamer, with look-ahead and B-frames | 0.14 to 0.18 ms | 0.21 ms at p99 |
+| A declared delay over UDP, RTSP or RTMP | 0.1 to 0.6 ms | 2.0 ms at worst |
+| The same over SRT, at 40 to 500 ms of latency | 0.1 to 2.7 ms | 3.9 ms at worst |

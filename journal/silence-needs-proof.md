@@ -28,3 +28,8 @@ Giving that gap at every change of agent would be simplest, but it would mark ev
 It comes only after two stores restarted unheard, or when a camera is dropped within two minutes of a change. Counting the time before a resume as unheard
 at first gave it to healthy outputs, and leaving that out lost a run silently on 22 of 30 seeds of `stores-forget-a-run-while-an-output-is-dead.toml`. What tells
 them apart is whether the stores restarted after the last frame that the output knows of. With that, none of the 30 fails, and a two-minute timer is gone.
+
+## Gaps of run 0
+
+With the reason `lost`, such a gap stands for runs that the output never mentions, if there were any: two nodes restarted while it was cut off or dead, a camera was dropped soon after its agent was replaced,
+or it was behind before the cut.

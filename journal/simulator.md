@@ -41,3 +41,22 @@ which would have let the linker pick the wrong destructor.
 - A timer that set itself for the present, while the clock read a few nanoseconds ahead of the generator's model of it,
   stopped time for good. Each firing now takes at least a nanosecond.
 - A throttle shrank a full window below what was already sent, and the difference wrapped round.
+
+## What is simulated
+
+| Part | Model |
+| --- | --- |
+| Clocks | Each computer has its own offset, drift and wander. |
+| Links | A clean path of up to 3 ms just takes its delay. Any other runs [a model of Linux's TCP](links-that-tell-the-truth.md), with BBR steered as real links are, or CUBIC. |
+| Rate caps | One queue for each direction of each cable, which probes wait in too. With `link_queue_ms` it drops packets. |
+| Partitions, power loss | Silent. Peers get a reset only when they send to the restarted computer. |
+| Pause | Callbacks wait, and then run in any order. |
+| Disks | 1 ms for each synced write, at 16 Gbps. Any part of an unsynced write may survive. |
+| Payloads | A few real bytes, which count as the whole frame. |
+
+Each seed draws a show of up to 18 cameras and 7 nodes, within the clock's assumptions. Its faults come one at a time, or hit one node again and again, or overlap. Most shows end with 15 quiet
+seconds, after which every camera must be saved and reach its outputs again, so a cluster that is safe but stuck fails too. So does a crash or an endless loop.
+
+With `--paths`, machines and outputs are up to 100 ms away, lose up to 5% of their packets, may have only half as much again as they need, and may go dark for half a second.
+
+`scripts/measure-scaling 3 10 30 100` counts each node's messages and bytes as the cluster grows. [Its last figures](figures-before-the-deadline-scheduler.md#the-simulator) are from before the simulator ran TCP.

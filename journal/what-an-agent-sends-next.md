@@ -63,3 +63,13 @@ keeps measuring it: a camera returns, at a keyframe, when it fits in 80%. The ba
 
 A queue inside the network is seen only once it backs up into the socket. With CUBIC and a deep buffer that was late: on a real 50 Mbps
 path nothing was withheld, but acknowledgements took up to 0.8 s. We did not use the round trip as well, since it also grows when the nodes' own links are full, and relaying would add to that.
+
+## By the size of the uplink
+
+| The uplink has room for | The agent |
+| --- | --- |
+| Two copies | Sends both, so a node's death costs no time. |
+| One copy | Sends one, which that store **relays**. A frame with under about 0.5 s in hand can miss its time if that store dies. |
+| Less | Keeps as many cameras live as fit, in the order of their names. The rest wait as backlog. |
+
+At most 100 ms of the show waits in a socket.

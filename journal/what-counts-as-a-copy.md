@@ -46,3 +46,9 @@ would then found a new cluster while the third was away, and refuse the only rin
 
 Writes to a deleted file succeed, and a write past the end of a truncated one grows it again. So the file is checked before each write,
 and ten times a second. The node does not exit: its open descriptor may be the last way to those frames.
+
+## The store's rules in full
+
+- **Repair.** Once a second, a store asks the other likely holders what they have, and copies what it alone holds, newest first. It gives a silent peer 5 s to come back.
+- **Copies** count only on rings of different identities, and only while the link that confirmed them is up.
+- **Catching up.** A node that starts cannot tell what it has lost. It is ready once each other member says that all it held then has a second copy. Until then, its lack of a frame proves nothing.

@@ -129,7 +129,7 @@ the shift in the view's beats. A field in the view would be plainer, but this ne
 
 ## What still fails
 
-[The manual](../docs/simulator.md#figures) has the rates. Most failures are [splits](grouping-and-beats.md#what-is-left). Of the others, these were traced:
+Most failures are [splits](grouping-and-beats.md#what-is-left). Of the others, these were traced:
 
 - A distant agent that restarts is `unsynced` for about 2 s, or up to 5.6 s if the conductor's link is nearly full. That was 8.4 s, until it left a node after
   one queued second and probed 100 times a second from the start. While its own link stays full it cannot lock at all. Keeping the idle round trip across a restart

@@ -66,3 +66,14 @@ compiled earlier need not have zeroed them. `fa_set_priority` also lets an outpu
 have is now shared again. With four 8 Mbps cameras on 29.6 Mbps, the swap breaks neither of the other two, in the library or through a gateway on the client's machine.
 With the client on another machine, so that its Readies share the gateway's full link, all four broke after the swap and had not recovered 45 s later. The likely cause, not
 confirmed, is that each group that seems too old makes the client Watch again, and the new barrier has forgotten what was shed.
+
+## How links are measured
+
+| Figure | An agent's | An output's |
+| --- | --- | --- |
+| Round trip | As TCP measures it. Delayed acknowledgements add about 10 ms. | As TCP measures it |
+| Loss | Its packets that were sent again | The node's packets that were |
+| Queue | How long the node took to confirm a frame, beyond the least. Up to 40 ms is the node's batching. | How long a frame waited to leave the node |
+| To spare | Its slowest live camera's margin over this link | From a live frame's arrival until it was due |
+
+Events are timed to about a second, and a trouble of under 3 s that costs no frame may pass unseen. A stopped camera is listed for 10 more minutes.
