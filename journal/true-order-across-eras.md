@@ -59,8 +59,19 @@ had dropped the one that ended the first era, on which a machine was still coast
 **An era begun twice.** A lone seat that lost its disk began era 1 again, 268 ms off, and clocks took that for a handover. Comparing the two times failed, since the first answer had waited through
 the seat's pause. A handover now always announces some doubt, so none marks a second beginning.
 
-**Still open.** If nodes fail so often that an era's skip reaches no disk, only agents know of it, and a recorder can go back by seconds (`sim --explore 1 --seed 11103098`, also 22016328 and 21004736).
-Agents could hand skips back, but that races with their frames. The sound cure is for the store that serves a frame to have its era's skip, given by the agent with the frame.
+**Skips that reach no disk.** With nodes that flap and come back with old disks, only agents knew that two eras had jumped, and a recorder went back 7 s (`skips-reach-no-disk.toml`).
+
+| Way | Result |
+| --- | --- |
+| Agents hand their skips back | On paper: that races with their frames. |
+| Each frame carries its era's skip through the spool and the stores | On paper: sound, but it changes three stored formats. |
+| An output distrusts every era that has no skip | On paper: a branch has none, and would lose its frames. |
+| Probes name the last era that jumped, and a new conductor that lacks its skip publishes a stand-in | Chosen |
+
+The stand-in forbids everything between the last frame on the conductor's disk and the latest time in use. It is in the era's first view, so it races with nothing, and the real
+skip replaces it wherever that is still known. The price in that show: two thirds of the recorder's frames are gaps.
+
+**Still open.** A jump that no live process and no disk remembers, but a spool has frames of, is not seen.
 Two halves that both conduct are in order only to within their lines' drift.
 
 ## Two eras at one instant

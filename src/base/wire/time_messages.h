@@ -48,7 +48,8 @@ struct TimeProbe {
   uint32_t era = 0;  // with `used`: the newest time that the prober has used, which a new era must start above
   ClusterTime used{};
   MeasuredSkip skip;
-  FRAMEALIGN_FIELDS(type, nonce, era, used, skip)
+  uint32_t jumped_era = 0;  // the latest that it knows to have begun with a jump, or cannot tell from one that did
+  FRAMEALIGN_FIELDS(type, nonce, era, used, skip, jumped_era)
 };
 
 }  // namespace framealign

@@ -78,7 +78,7 @@ class NodeConductor final : public Conductor {
 
   void note_stored(uint32_t era, ClusterTime newest) override {
     disk_read_ = true;
-    time_.note_used({era, newest});
+    time_.note_stored({era, newest});
   }
 
   void note_skips(std::span<const Skip> skips) override { time_.note_skips(skips); }
@@ -168,7 +168,8 @@ class NodeConductor final : public Conductor {
         .may_vote = election_.is_seat() && disk_read_ && election_.waited_out_a_lease() && intent_ != Intent::leave,
         .heirs = election_.seats().heirs(),
         .skip = time_.skip(),
-        .has_clear_link = host_.now() < last_quick_answer_ + kQuickAnswerGap && host_.now() > clear_since_ + kClearFor};
+        .has_clear_link = host_.now() < last_quick_answer_ + kQuickAnswerGap && host_.now() > clear_since_ + kClearFor,
+        .jumped_era = time_.jumped_era()};
     const bool resting = host_.now() < rest_until_;
     // The seats wait for a peer that knows the time, so it must be able to conduct or else to teach them.
     const bool is_of_use = (election_.is_seat() && intent_ != Intent::leave) || time_.can_be_followed();
@@ -207,6 +208,7 @@ class NodeConductor final : public Conductor {
     if (heard->believed) {
       time_.note_used(theirs.high_water);
       time_.note_skip(theirs.skip);
+      time_.note_jump(theirs.jumped_era);
     }
     if (heard->believed && heard->beacon.type == BeaconType::answer) {
       note_round_trip(datagram.received - heard->beacon.echo.time);
@@ -235,6 +237,7 @@ class NodeConductor final : public Conductor {
     // A later era would interrupt a running show, so only those who write frames can call for one.
     if (!probe || (timebase && !datagram.sender.may(Action::publish))) return;
     time_.note_hearsay({probe->era, probe->used});
+    time_.note_jump(probe->jumped_era);
     if (timebase) time_.note_skip(probe->skip);
   }
 

@@ -66,8 +66,9 @@ struct Status {
   std::vector<Heir> heirs;
   MeasuredSkip skip;            // that a prober told this node of
   bool has_clear_link = false;  // its calls have been answered quickly, again and again
+  uint32_t jumped_era = 0;      // the latest that a prober told of
   FRAMEALIGN_FIELDS(name, address, seats_hash, edition, high_water, office, fitness, intent, disk_read, may_vote,
-                    time_grade, heirs, skip, has_clear_link)
+                    time_grade, heirs, skip, has_clear_link, jumped_era)
 
   bool has_time() const { return time_grade > 0; }
 };

@@ -47,6 +47,15 @@ void Timekeeper::note_used(HighWater used) {
   high_water_ = {std::max(high_water_.era, used.era), std::max(high_water_.time, used.time)};
 }
 
+void Timekeeper::note_stored(HighWater newest) {
+  stored_ = newest;
+  note_used(newest);
+}
+
+void Timekeeper::note_jump(uint32_t era) {
+  if (era <= high_water_.era) jumped_era_ = std::max(jumped_era_, era);
+}
+
 void Timekeeper::note_hearsay(HighWater used) {
   if (used.era <= high_water_.era && used.time <= high_water_.time) return;
   const ClusterTime latest = std::max(high_water_.time, ClusterTime(host_.wall_now().time_since_epoch()));
@@ -210,12 +219,23 @@ bool Timekeeper::branch_era(const View& view, uint32_t era) {
   return true;
 }
 
+// Nothing is known of the order between this disk's last frame and the latest time in use.
+void Timekeeper::stand_in_for_lost_skips(View& view) const {
+  revise_skips(view);
+  auto& skips = view.skips.items;
+  if (jumped_era_ <= (skips.empty() ? 1 : skips.back().era)) return;
+  host_.count("conductor_skip_was_lost");
+  const ClusterTime known_until = stored_.era < jumped_era_ ? stored_.time : ClusterTime{};
+  merge_skips(skips, std::array{stand_in_skip(jumped_era_, known_until, high_water_.time)});
+}
+
 void Timekeeper::begin_era(View& view, uint32_t era) {
   invariant(era > high_water_.era);
   conductor_heard_ = host_.now();
   const ClusterTime wall(host_.wall_now().time_since_epoch());
   const ClusterTime start = std::max(std::min(wall, kLatestStart), high_water_.time + kEraGap);
   if (high_water_.era > 0) {
+    stand_in_for_lost_skips(view);
     // A node that has restarted cannot tell an outage, which did pass, from a skip of more than the usual gap.
     const auto before = now(false);
     const Duration guess = before ? std::max(start - before->estimate, kEraGap) : kEraGap;

@@ -16,6 +16,7 @@ class Timekeeper {
 
   const HighWater& high_water() const { return high_water_; }
   void note_used(HighWater used);
+  void note_stored(HighWater newest);
   // For what a probe says. One stray datagram must not move the cluster, so it counts once a later probe agrees.
   void note_hearsay(HighWater used);
   bool awaits_confirmation() const;  // of a probe that would put a new era higher
@@ -25,6 +26,9 @@ class Timekeeper {
   // From a disk or a peer. The view loses its skips if every seat restarts, and replays need them for as long as the
   // frames.
   void note_skips(std::span<const Skip> skips);
+  // An era began with a jump, whose skip may have reached no disk.
+  void note_jump(uint32_t era);
+  uint32_t jumped_era() const { return jumped_era_; }
   std::vector<Skip> skips_missing_from(const View& view) const;
   void revise_skips(View& view) const;
   // Call often, while the lease still holds if there is one.
@@ -55,6 +59,7 @@ class Timekeeper {
   bool leaves_frames_their_ticks(const View& view, const Timebase& line) const;
   Duration allowance(const Timebase& line) const;
   bool is_overtaken(const Timebase& timebase) const;
+  void stand_in_for_lost_skips(View& view) const;
 
   Host& host_;
   std::unique_ptr<ClusterClock> clock_;
@@ -63,6 +68,8 @@ class Timekeeper {
   MachineTime conductor_heard_ = host_.now();
   View view_;  // its allowance and handovers alone
   HighWater high_water_;
+  HighWater stored_;
+  uint32_t jumped_era_ = 0;
   uint32_t unmeasured_era_ = 0;
   MeasuredSkip skip_;
   std::vector<Skip> skips_;

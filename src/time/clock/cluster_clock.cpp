@@ -166,6 +166,11 @@ class ProbingClock final : public ClusterClock {
     return skip ? MeasuredSkip{skip->era, skip->length} : MeasuredSkip{};
   }
 
+  uint32_t jumped_era() const {
+    const bool is_branch = former_ && !former_->change.jumps;
+    return lineage_.era <= view_era_ || is_branch ? last_skip_.era : lineage_.era;
+  }
+
   void enter(const Lineage& lineage) {
     if (lineage.era != lineage_.era) {
       era_allowance_ = lineage.era == view_era_ ? view_allowance_ : kMostOutOfTouch;
@@ -203,8 +208,8 @@ class ProbingClock final : public ClusterClock {
     if (!node) return;
 
     const UsedTime used = newest_used();
-    std::vector<std::byte> bytes =
-        wire::encode(TimeProbe{.nonce = ++nonce_, .era = used.era, .used = used.time, .skip = skip_to_tell()});
+    std::vector<std::byte> bytes = wire::encode(TimeProbe{
+        .nonce = ++nonce_, .era = used.era, .used = used.time, .skip = skip_to_tell(), .jumped_era = jumped_era()});
     bytes.resize(wire::encoded_size(TimeReply{}));
     const MachineTime now = host_.now();
     socket_->send(*node, bytes);

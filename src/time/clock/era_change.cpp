@@ -15,6 +15,8 @@ bool is_plausible(const Skip& skip) {
   return plausible_time(skip.to) && fits(skip.length) && fits(skip.longest);
 }
 
+bool is_stand_in(const Skip& skip) { return !skip.measured && skip.length == 0ns; }
+
 // A measurement spans any era that was replaced before it took over.
 bool spans(const Skip& later, const Skip& earlier) {
   return later.measured && !earlier.measured && later.era > earlier.era && earlier.to > later.to - later.length;
@@ -42,6 +44,11 @@ void shorten(std::vector<Skip>& skips) {
 
 }  // namespace
 
+Skip stand_in_skip(uint32_t era, ClusterTime from, ClusterTime until) {
+  const ClusterTime to = std::max(until - kJumpNotice, ClusterTime{});
+  return {.to = to, .era = era, .longest = std::clamp(until - from, 0ns, to.time_since_epoch())};
+}
+
 bool merge_skips(std::vector<Skip>& skips, std::span<const Skip> news) {
   const std::vector<Skip> before = skips;
   for (const Skip& skip : news) {
@@ -49,7 +56,8 @@ bool merge_skips(std::vector<Skip>& skips, std::span<const Skip> news) {
     const auto place = std::ranges::lower_bound(skips, skip.era, {}, &Skip::era);
     if (place == skips.end() || place->era != skip.era) {
       skips.insert(place, skip);
-    } else if (skip.measured && !place->measured && std::chrono::abs(skip.to - place->to) < kJumpNotice) {
+    } else if ((is_stand_in(*place) && !is_stand_in(skip)) ||
+               (skip.measured && !place->measured && std::chrono::abs(skip.to - place->to) < kJumpNotice)) {
       *place = skip;
     } else if (skip.measured == place->measured && skip.to == place->to) {
       place->longest = std::max(place->longest, skip.longest);

@@ -29,6 +29,8 @@ constexpr ClusterTime takes_over_at(const Skip& skip) { return skip.to + kJumpNo
 constexpr Duration most_of(const Skip& skip) {
   return skip.measured && skip.longest == 0ns ? skip.length : skip.longest;
 }
+// For the jumps into `era` and any before it, if their skips are lost: no frame between two times can be put in order.
+Skip stand_in_skip(uint32_t era, ClusterTime from, ClusterTime until);
 // Adds what is news to a list that is in order of era, and says whether anything was. The first measurement stands.
 bool merge_skips(std::vector<Skip>& skips, std::span<const Skip> news);
 
