@@ -24,14 +24,14 @@ Most findings were on the plain client's path, which the library does not take.
 
 ## Which excuses stand
 
-The checker had been eased several times after failures, by its own writer. A second reading held each excuse against the design.
+The checker had been eased several times after failures, by its own writer. A second reading held each excuse against the promises.
 
 | Excuse | Verdict |
 | --- | --- |
 | A plain client took over 90 ms to reach another node | Removed. That time is the page's own silence rule and the node's handshake, and the design excuses only the output's link or process. It excused just the slowest failovers: the worse the product did, the less was checked. |
 | A frame that a stopping agent never acknowledged, if a recorder got it | Replaced. A recorder can read a frame that is on no disk. The agent's exit now stands for the acknowledgement, so two disks must hold it. |
 | Any frame of a machine, until 5 s after its fault | Narrowed. An acknowledgement 100 ms before due proves that the frame reached a node. |
-| Everything, while two nodes are down | Narrowed. The design says that the show goes on, so a node that has been alone for 3 s must release timely frames, and acknowledge none. |
+| Everything, while two nodes are down | Narrowed. We promise that the show goes on, so a node that has been alone for 3 s must release timely frames, and acknowledge none. |
 | A plain client's lost reference, while two nodes are down | Narrowed to while it moves. In capture order nothing can prevent that; with `decode_order` nothing excuses it. |
 | Frames near a new era, whose instants the checker had to guess | Made moot. A recorder with `keep_unaligned` now sees every saved frame's header in those parts. |
 | A subscription is judged by instants; a freeze ends when its camera is dropped; a group is due by its instant | Kept. Each is the definition. |
@@ -147,7 +147,7 @@ how many misses only starvation explains.
 
 ## Spools, lossy paths and shortages
 
-The design gained rulings on ordinary networks, small links and frames that wait. Each got a part with real packets. This kernel has no
+We added promises about ordinary networks, small links and frames that wait. Each got a part with real packets. This kernel has no
 netem, so the delay line, which already carried packets between two tunnels, also drops them. That needs no further package, and no offload can merge packets.
 The three network parts were first run on the code from before the scheduler, to see that they could fail.
 
@@ -166,7 +166,7 @@ Those two columns are of different seeds. The same runs found these:
 | An output 100 ms away marked a camera that buffers 2 s late in only 14% of its groups | `lossy`. It also blamed itself for such frames. |
 | Two cameras of a distant machine reached no store for 0.7 s, just after a muted node came back | `overlap`, at outputs with a delay of 500 ms |
 
-Each excuse was held against the design once more.
+Each excuse was held against the promises once more.
 
 | Excuse | Verdict |
 | --- | --- |

@@ -6,7 +6,7 @@ nanosecond, across frame rates, while holding views of different ages. One of th
 
 **What was chosen.** Ticks are integer functions of published segments. The conductor changes segments rarely and far ahead.
 Rounding instants to a fixed grid, so that nearly equal beats would give equal results, was passed over on paper: two beats
-that differ by d still split a share of d over the grid's spacing, and the ruling allows none.
+that differ by d still split a share of d over the grid's spacing, and the promise allows none.
 
 ## Each part, measured by leaving it out
 
@@ -178,7 +178,7 @@ the same four of about 680 split (`scripts/explore-venues --declared none --seed
 
 ## What is left
 
-Among 60 single cameras, about four pairs keep step by chance for the first 11 s, and nothing tells them from the true pair. The ruling could still
+Among 60 single cameras, about four pairs keep step by chance for the first 11 s, and nothing tells them from the true pair. The promise could still
 be met by keeping each boundary between two instants away from every such pair, since a window leaves about 3 ms of choice. That needs boundaries in
 the view, and was not built.
 

@@ -1,7 +1,7 @@
 # A retired node's seat
 
 **Problem.** Seats were fixed by the settings. Add a node, retire a seat, and the cluster again has three members but only two
-votes, so one failure leaves it with no conductor. The checker had been taught to excuse this, although the rulings hold
+votes, so one failure leaves it with no conductor. The checker had been taught to excuse this, although the promises hold
 through any one node's failure. In a 400 s simulation (add a node at 1 s, retire a seat at 5 s, cut another's power for good at
 15 s) it reported that every promise held, while 33.8% of the frames were delivered and the rest were `unsynced`. An 85 s
 run of the same faults lost nothing, which is how it stayed hidden.

@@ -14,7 +14,7 @@ namespace framealign {
 inline constexpr int kExitHeld = 0;
 inline constexpr int kExitBroken = 1;
 
-// The ways in which a run can break a promise or a ruling.
+// The ways in which a run can break a promise.
 enum class Breach : uint8_t {
   misaligned,   // a group spans more than 8.3 ms of true time
   altered,      // a payload differs from what was captured, or never was

@@ -82,7 +82,7 @@ Event draw_event(Dice& dice, const Scenario& scenario, bool many) {
 
 double end_of(const Event& event) { return event.at_s + event.for_s.value_or(0); }
 
-// One at a time, with time to mend in between: every ruling applies.
+// One at a time, with time to mend in between: every promise applies.
 void draw_sequence(Dice& dice, Scenario& scenario) {
   double next = dice.decimal(0, 4);
   for (uint32_t left = dice.whole(1, 3); left > 0; --left) {
@@ -93,7 +93,7 @@ void draw_sequence(Dice& dice, Scenario& scenario) {
   }
 }
 
-// One node fails again and again. That is still one node, so every ruling applies to each failure and each return.
+// One node fails again and again. That is still one node, so every promise applies to each failure and each return.
 void draw_flapping(Dice& dice, Scenario& scenario) {
   Event event{
       .at_s = dice.decimal(0, 2),

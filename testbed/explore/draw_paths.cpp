@@ -32,7 +32,7 @@ void draw_cable(Dice& dice, Block& block, double needed_mbps, double most_loss) 
   block.cable.link_queue_ms = std::max(least_queue_ms, dice.one_of({1.0, 1.0, 10.0, 100.0}));
 }
 
-// The ruling is for the default delay, and for frames that leave their encoders with time to spare.
+// The promise is for the default delay, and for frames that leave their encoders with time to spare.
 void leave_time_to_spare(Scenario& scenario) {
   for (MachineBlock& block : scenario.machines) {
     if (block.mbps.high > kHeaviestCameraMbps) block.mbps = MachineBlock().mbps;

@@ -56,7 +56,7 @@ struct Target {
   bool operator==(const Target&) const = default;
 };
 
-// One [[events]] block. Each field is the key of that name in docs/scenarios.md.
+// One [[events]] block. Each field is the key of that name in scenarios/starter.toml.
 struct Event {
   double at_s = 0;
   EventKind kind = EventKind::kill;  // `do`

@@ -10,7 +10,7 @@
 #include "playout/barrier/output.h"
 #include "testbed/scenario/event.h"
 
-// A scenario file as written. Each field is the key of that name in docs/scenarios.md, with its default.
+// A scenario file as written. Each field is the key of that name in scenarios/starter.toml, with its default.
 namespace framealign {
 
 enum class Phase : uint8_t { genlock, free };
