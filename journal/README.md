@@ -80,6 +80,7 @@ One entry for each decision: the problem, the options with their numbers, and wh
 | [The multiview](a-multiview-from-reels.md) | Browsers read shared reels, and the page keeps the clock |
 | [HTTP](http-without-a-server-library.md) | A parser, not a server library |
 | [CPU](cpu-for-a-show.md) | Let input gather, read in large blocks, and pass payloads by reference |
+| [Cheap encryption](cheap-encryption.md) | Keep each link's own keys, with a faster cipher and no copies, and do not encrypt a frame once for all |
 | [Threads](threads-for-large-shows.md) | Logic keeps one thread, and hands large writes to others |
 | [A node's memory](a-nodes-memory.md) | Frames are cut from shared blocks, and the show bounds their total |
 

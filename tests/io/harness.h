@@ -61,6 +61,12 @@ inline void as_another_user(const std::function<void()>& work) {
   setfsuid(0);
 }
 
+inline std::array<Descriptor, 2> socket_pair() {
+  std::array<int, 2> pair{};
+  invariant(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, pair.data()) == 0);
+  return {Descriptor(pair[0]), Descriptor(pair[1])};
+}
+
 inline void raw_send(const Descriptor& connection, ByteView bytes) {
   invariant(send(connection.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL) == std::ssize(bytes));
 }

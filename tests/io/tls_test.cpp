@@ -45,13 +45,7 @@ class End {
   }
 
  private:
-  static std::array<Descriptor, 2> new_pair() {
-    std::array<int, 2> pair{};
-    invariant(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, pair.data()) == 0);
-    return {Descriptor(pair[0]), Descriptor(pair[1])};
-  }
-
-  std::array<Descriptor, 2> sockets_ = new_pair();
+  std::array<Descriptor, 2> sockets_ = socket_pair();
 
  public:
   io::TlsTransport tls;

@@ -19,7 +19,6 @@ constexpr size_t kWriteBytesPerTurn = size_t{4} << 20;
 
 constexpr size_t kScratchBytes = size_t{128} << 10;
 constexpr size_t kHalfALocalSocket = size_t{104} << 10;
-constexpr size_t kEncryptedWeight = 3;
 constexpr Duration kLinger = 1s;
 constexpr Duration kPinTime = 400ms;
 
@@ -127,9 +126,7 @@ void Connection::abandon() {
   close({});
 }
 
-size_t Connection::weigh(size_t bytes) const {
-  return transport_ && transport_->encrypted() ? bytes * kEncryptedWeight : bytes;
-}
+size_t Connection::weigh(size_t bytes) const { return transport_ ? bytes * transport_->cost_per_byte() : bytes; }
 
 size_t Connection::write_weight() const { return weigh(std::min(queue_.size(), kWriteBytesPerTurn)); }
 

@@ -86,7 +86,8 @@ void Handshake::succeed() {
   invariant(grant.has_value());
   channel_.peer = grant->identity;
   channel_.peer_key = {grant->id(), side_ == Side::dialing, tls_->peer_checks_nodes()};
-  if (tls_->stays_encrypted()) channel_.transport = std::move(tls_);
+  channel_.transport = tls_->successor();
+  if (!channel_.transport) channel_.transport = std::move(tls_);
   finish(std::move(channel_));
 }
 

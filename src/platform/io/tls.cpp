@@ -7,6 +7,8 @@
 #include <array>
 #include <cstring>
 
+#include "platform/io/sealed_transport.h"
+
 namespace framealign::io {
 namespace {
 
@@ -18,9 +20,12 @@ constexpr std::array<uint8_t, 2> kAes128GcmSha256{0x13, 0x01};
 // A system's settings may put P-384 first, which holds a node's loop up for milliseconds at each handshake.
 constexpr const char* kQuickestGroupsFirst = "P-256:X25519:P-384:P-521";
 // What follows the handshake, as ALPN names. The accepting side picks.
-constexpr std::string_view kEncrypted = "framealign";
+constexpr std::string_view kSealed = "framealign-ocb";
+constexpr std::string_view kInsideTls = "framealign";
 constexpr std::string_view kPlain = "framealign-plain";
-constexpr std::string_view kBothOffered = "\012framealign\020framealign-plain";
+constexpr std::string_view kAllOffered = "\016framealign-ocb\012framealign\020framealign-plain";
+constexpr std::string_view kSealedOffered = kAllOffered.substr(0, 1 + kSealed.size());
+constexpr std::string_view kExporterLabel = "EXPORTER-framealign-ocb";
 // Empty from the dialing side, and answered with the node's grant. The number is from the range for private use.
 constexpr unsigned kNodeGrantExtension = 0xfffa;
 
@@ -77,9 +82,12 @@ struct TlsTransport::Callbacks {
     return 1;
   }
 
-  static int choose_mode(SSL* ssl, const uint8_t** chosen, uint8_t* size, const uint8_t* /*offered*/,
-                         unsigned /*offered_size*/, void* /*argument*/) {
-    const std::string_view mode = owner(ssl).context_.encrypt_ ? kEncrypted : kPlain;
+  static int choose_mode(SSL* ssl, const uint8_t** chosen, uint8_t* size, const uint8_t* offered, unsigned offered_size,
+                         void* /*argument*/) {
+    const bool can_seal = RecordCipher::available() &&
+                          text_of(std::as_bytes(std::span(offered, offered_size))).starts_with(kSealedOffered);
+    const std::string_view encrypted = can_seal ? kSealed : kInsideTls;
+    const std::string_view mode = owner(ssl).context_.encrypt_ ? encrypted : kPlain;
     *chosen = as_octets(mode.data());
     *size = static_cast<uint8_t>(mode.size());
     return SSL_TLSEXT_ERR_OK;
@@ -131,9 +139,10 @@ TlsContext::TlsContext(Key key, bool encrypt, uint64_t records_per_key)
       records_per_key_(records_per_key),
       context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
   SSL_CTX* context = context_.get();
+  const std::string_view offered = kAllOffered.substr(RecordCipher::available() ? 0 : kSealedOffered.size());
   invariant(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
             SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 &&
-            SSL_CTX_set_alpn_protos(context, as_octets(kBothOffered.data()), kBothOffered.size()) == 0);
+            SSL_CTX_set_alpn_protos(context, as_octets(offered.data()), static_cast<unsigned>(offered.size())) == 0);
   invariant(SSL_CTX_add_custom_ext(context, kNodeGrantExtension,
                                    SSL_EXT_CLIENT_HELLO | SSL_EXT_TLS1_3_ENCRYPTED_EXTENSIONS,
                                    TlsTransport::Callbacks::write_grant, nullptr, nullptr,
@@ -168,7 +177,7 @@ Result<bool> TlsTransport::shake_hands() {
   last_receive_ = {};
   const int status = SSL_do_handshake(ssl_.get());
   const bool waiting = SSL_get_error(ssl_.get(), status) == SSL_ERROR_WANT_READ && last_receive_.flow != Flow::ended;
-  const Transfer sent = send_held();
+  const Transfer sent = socket_.write_and_erase(held_);
   if (status != 1 && !waiting) return tl::unexpected(explain_failure());
   if (sent.flow == Flow::ended) return tl::unexpected(sent.why_ended);
   if (waiting) return false;
@@ -185,7 +194,7 @@ Result<> TlsTransport::check_peer() const {
   if (!peer_grant_ || peer_grant_->identity.role != Role::node) {
     return failure("the node does not say which key it holds, so it is of an older version; upgrade it");
   }
-  if (context_.encrypt_ && !stays_encrypted()) return failure("{}", kNoEncryption);
+  if (context_.encrypt_ && mode() == kPlain) return failure("{}", kNoEncryption);
   return {};
 }
 
@@ -207,11 +216,27 @@ std::string TlsTransport::explain_failure() const {
   }
 }
 
-bool TlsTransport::stays_encrypted() const {
+std::string_view TlsTransport::mode() const {
   const uint8_t* chosen = nullptr;
   unsigned size = 0;
   SSL_get0_alpn_selected(ssl_.get(), &chosen, &size);
-  return !std::ranges::equal(std::as_bytes(std::span(chosen, size)), bytes_of(kPlain));
+  return text_of(std::as_bytes(std::span(chosen, size)));
+}
+
+RecordCipher TlsTransport::cipher_for(Side sender) const {
+  Digest secret{};
+  const auto direction = static_cast<uint8_t>(sender);
+  invariant(SSL_export_keying_material(ssl_.get(), reinterpret_cast<uint8_t*>(secret.data()), secret.size(),
+                                       kExporterLabel.data(), kExporterLabel.size(), &direction, 1, 1) == 1);
+  return {secret, context_.records_per_key_};
+}
+
+std::unique_ptr<Transport> TlsTransport::successor() const {
+  if (mode() == kPlain) return std::make_unique<PlainTransport>(socket_.handle());
+  if (mode() != kSealed) return nullptr;
+  const auto [own, peers] = SSL_is_server(ssl_.get()) == 1 ? std::pair(Side::accepting, Side::dialing)
+                                                           : std::pair(Side::dialing, Side::accepting);
+  return std::make_unique<SealedTransport>(socket_.handle(), cipher_for(own), cipher_for(peers));
 }
 
 Transfer TlsTransport::read(std::span<iovec> into) {
@@ -233,12 +258,12 @@ Transfer TlsTransport::read(std::span<iovec> into) {
 }
 
 Transfer TlsTransport::write(std::span<iovec> from) {
-  if (!held_.empty()) return send_held();
+  if (!held_.empty()) return socket_.write_and_erase(held_);
   // One buffer, warm in the cache, serves every link whose socket has room.
   thread_local std::vector<std::byte> shared;
   held_.swap(shared);
   const size_t taken = encrypt(from);
-  Transfer sent = broken_ ? Transfer{0, Flow::ended, explain_failure()} : send_held();
+  Transfer sent = broken_ ? Transfer{0, Flow::ended, explain_failure()} : socket_.write_and_erase(held_);
   if (held_.empty()) held_.swap(shared);
   sent.bytes = taken;
   return sent;
@@ -278,17 +303,6 @@ void TlsTransport::seal_record(ByteView plain) {
   }
   size_t written = 0;
   broken_ = broken_ || SSL_write_ex(ssl_.get(), plain.data(), plain.size(), &written) != 1;
-}
-
-// Its count of bytes is zero, since they were counted when they were taken.
-Transfer TlsTransport::send_held() {
-  if (held_.empty()) return {};
-  iovec slot{held_.data(), held_.size()};
-  Transfer sent = socket_.write({&slot, 1});
-  const size_t gone = sent.flow == Flow::ended ? held_.size() : sent.bytes;
-  held_.erase(held_.begin(), held_.begin() + static_cast<ptrdiff_t>(gone));
-  sent.bytes = 0;
-  return sent;
 }
 
 }  // namespace framealign::io

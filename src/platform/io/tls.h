@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "platform/access/keys.h"
+#include "platform/io/record_cipher.h"
 #include "platform/io/transport.h"
 
 namespace framealign::io {
@@ -45,22 +46,24 @@ class TlsTransport final : public Transport {
   Result<bool> shake_hands();
   const std::optional<Grant>& peer_grant() const { return peer_grant_; }  // once the handshake is over
   bool peer_checks_nodes() const { return peer_checks_nodes_; }           // it asked for this side's grant
-  bool stays_encrypted() const;
+  // Once the handshake is over: what carries the stream from here, or null if this goes on doing so.
+  std::unique_ptr<Transport> successor() const;
 
   Transfer read(std::span<iovec> into) override;
   Transfer write(std::span<iovec> from) override;
   size_t held_bytes() const override { return held_.size(); }
-  bool encrypted() const override { return true; }
+  size_t cost_per_byte() const override { return 3; }
 
  private:
   friend class TlsContext;
   struct Callbacks;
 
+  std::string_view mode() const;
+  RecordCipher cipher_for(Side sender) const;
   Result<> check_peer() const;
   std::string explain_failure() const;
   size_t encrypt(std::span<const iovec> from);
   void seal_record(ByteView plain);
-  Transfer send_held();
 
   const TlsContext& context_;
   PlainTransport socket_;

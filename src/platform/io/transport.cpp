@@ -33,4 +33,14 @@ Transfer PlainTransport::write(std::span<iovec> from) {
   return outcome(sendmsg(socket_, &message, MSG_DONTWAIT | MSG_NOSIGNAL), from);
 }
 
+Transfer PlainTransport::write_and_erase(std::vector<std::byte>& held) {
+  if (held.empty()) return {};
+  iovec slot{held.data(), held.size()};
+  Transfer sent = write({&slot, 1});
+  const size_t gone = sent.flow == Flow::ended ? held.size() : sent.bytes;
+  held.erase(held.begin(), held.begin() + static_cast<ptrdiff_t>(gone));
+  sent.bytes = 0;
+  return sent;
+}
+
 }  // namespace framealign::io

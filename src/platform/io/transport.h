@@ -5,6 +5,7 @@
 #include <memory>
 #include <span>
 #include <string>
+#include <vector>
 
 namespace framealign::io {
 
@@ -23,7 +24,7 @@ class Transport {
   virtual Transfer read(std::span<iovec> into) = 0;
   virtual Transfer write(std::span<iovec> from) = 0;  // with nothing, sends what is held
   virtual size_t held_bytes() const = 0;              // taken by write(), and not yet by the socket
-  virtual bool encrypted() const = 0;
+  virtual size_t cost_per_byte() const = 0;           // in CPU, as a multiple of a plain byte's
 };
 
 class PlainTransport final : public Transport {
@@ -32,7 +33,11 @@ class PlainTransport final : public Transport {
   Transfer read(std::span<iovec> into) override;
   Transfer write(std::span<iovec> from) override;
   size_t held_bytes() const override { return 0; }
-  bool encrypted() const override { return false; }
+  size_t cost_per_byte() const override { return 1; }
+
+  // For bytes that were counted when they were taken, so its own count is zero.
+  Transfer write_and_erase(std::vector<std::byte>& held);
+  int handle() const { return socket_; }
 
  private:
   int socket_;
