@@ -17,8 +17,9 @@ constexpr Duration kShedHeaderLead = 250ms;
 
 // Across a jump in time, a frame's instant makes it look far from due, but its age does not.
 bool is_young(const Held& held, const Advance& credit) {
-  const ArrivalAge age =
-      held.age != kNoAge ? held.age : arrival_age(std::chrono::microseconds(held.in_memory->header.age_us));
+  ArrivalAge age = held.age;
+  if (age == kNoAge && held.in_memory != nullptr)
+    age = arrival_age(std::chrono::microseconds(held.in_memory->header.age_us));
   return std::chrono::milliseconds(credit.in_time_below - age) > kUrgent / 2;
 }
 
