@@ -43,7 +43,6 @@ void Doubling::review(Host& host, Feeds& feeds, Duration delay, Duration long_qu
   const bool sheds = std::ranges::any_of(feeds.active(), [](const Feed* feed) { return feed->supply.shed(); });
   const bool full = sheds || loss > PacingCeiling::kLossOfAFullLink || 2 * troubled > sending ||
                     (on() && loss > paths_loss_ + kLossOfAFullLink);
-  if (full && on()) host.count("both_holders_given_up");
   if (full) may_begin_at_ = std::max(may_begin_at_, now + (on() ? kShortageMemory : kSettlingTime));
   if (now > needed_until_) may_begin_at_ = std::max(may_begin_at_, now + kSettlingTime);
 

@@ -94,6 +94,15 @@ void ReaderLink::on_up() {
   observer_.on_connection_change(*this);
 }
 
+void ReaderLink::take_figures(const SenderFigures& figures) {
+  figures_ = figures;
+  last_figures_ = last_message_;
+  if (figures.queue < kShortQueue) last_room_ = last_message_;
+  if (figures.speeding_up) last_speeding_up_ = last_message_;
+  if (figures.loss() > kOverflowLoss && last_message_ > last_outage_ + kOutageMemory) last_overfilled_ = last_message_;
+  if (figures.lossy() && std::exchange(in_a_hurry, false)) note_lossy_path();
+}
+
 Result<> ReaderLink::handle(Message& message) {
   last_message_ = host().now();
   received_bytes_ += message.payload.size();
@@ -114,13 +123,7 @@ Result<> ReaderLink::handle(Message& message) {
       at_risk_ = body.at_risk;
       draining_ = body.draining;
       load_ = body.load.value;
-      figures_ = body.link;
-      if (figures_.lossy() && std::exchange(in_a_hurry, false)) note_lossy_path();
-      if (last_message_ > last_outage_ + kOutageMemory)
-        if (figures_.loss() > kOverflowLoss) last_overfilled_ = last_message_;
-      last_figures_ = last_message_;
-      if (figures_.queue < kShortQueue) last_room_ = last_message_;
-      if (figures_.speeding_up) last_speeding_up_ = last_message_;
+      take_figures(body.link);
     }
     if (!message.payload.empty()) last_progress_ = last_message_;
     watch.note(body, useful_from_, last_message_);

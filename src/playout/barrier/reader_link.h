@@ -74,6 +74,7 @@ class ReaderLink : public NodeLink {
   void on_up() override;
   void on_down() override { observer_.on_connection_change(*this); }
   Result<> handle(Message& message) override;
+  void take_figures(const SenderFigures& figures);
 
   Observer& observer_;
   Lag lag_;
