@@ -3,12 +3,15 @@
 #include <algorithm>
 
 #include "agent/uplink/timing.h"
+#include "base/core/pacing_ceiling.h"
 
 namespace framealign {
 namespace {
 
 constexpr Duration kStallMargin = 250ms;
 constexpr Duration kLongestSilence = 80ms;  // twice the longest that an acknowledgement is put off
+constexpr uint64_t kPacketsToJudge = 100;
+constexpr double kWeightOfLatest = 0.1;
 constexpr uint64_t kFewLosses = 3;
 constexpr uint64_t kPacketsPerLoss = 333;
 constexpr int kStallRatio = 3;
@@ -33,10 +36,17 @@ bool StoreLink::assess(MachineTime now, Duration quickest_lag, Duration least_si
   return std::exchange(health_, health) != health || warmed_up;
 }
 
-void StoreLink::measure(MachineTime /*now*/) {
+void StoreLink::measure() {
   path_ = facts();
+  // Over the link's whole life, so that one squeeze does not double every agent's connections.
   if (path_.packets_resent >= kFewLosses && path_.packets_resent * kPacketsPerLoss > path_.packets_sent)
     note_lossy_path();
+  if (path_.packets_sent < counted_.packets_sent + kPacketsToJudge) return;
+  const LinkFacts before = std::exchange(counted_, path_);
+  const double loss = static_cast<double>(path_.packets_resent - before.packets_resent) /
+                      static_cast<double>(path_.packets_sent - before.packets_sent);
+  overflows_ = loss > PacingCeiling::kLossOfAFullLink;
+  loss_ += (std::min(loss, 1.0) - loss_) * kWeightOfLatest;
 }
 
 // Receipts wait behind any lost packet, so on a lossy path they are slow to show a death. Acknowledgements do not.
@@ -87,30 +97,23 @@ StoreLink::Flow StoreLink::take_flow(MachineTime now) {
   if (uncarried_ > 0) measure_unsent(now);
   const size_t carried = uncarried_ - std::min(uncarried_, unsent_);
   uncarried_ -= carried;
-  return {carried, std::exchange(left_over_, uncarried_) > carried};
+  return {carried, std::exchange(left_over_, uncarried_) > carried || overflows_};
 }
 
 LinkReport StoreLink::take_report(MachineTime now) {
-  constexpr double kKeptOfEachReport = 0.7;
-  constexpr double kFewPackets = 1000;
-  const LinkFacts latest = up() ? facts() : reported_;
-  const LinkFacts before = std::exchange(reported_, latest);
-  const auto added = [&](uint64_t LinkFacts::* total) {
-    return static_cast<double>(latest.*total - std::min(latest.*total, before.*total));
-  };
-  lately_sent_ = lately_sent_ * kKeptOfEachReport + added(&LinkFacts::packets_sent);
-  lately_resent_ = lately_resent_ * kKeptOfEachReport + added(&LinkFacts::packets_resent);
+  const uint64_t delivered = path_.delivered_bytes;
+  const uint64_t added = delivered - std::min(delivered, std::exchange(reported_bytes_, delivered));
   const Duration span = std::max<Duration>(now - std::exchange(reported_at_, now), 1ms);
-  LinkReport report{
-      .queue = std::exchange(worst_queue_, 0ns),
-      .loss_ppm = static_cast<uint32_t>(1e6 * std::min(lately_resent_ / std::max(lately_sent_, kFewPackets), 1.0)),
-      .carried = static_cast<uint64_t>(added(&LinkFacts::delivered_bytes) / to_seconds(span))};
+  LinkReport report{.queue = std::exchange(worst_queue_, 0ns),
+                    .loss_ppm = static_cast<uint32_t>(1e6 * loss_),
+                    .carried = static_cast<uint64_t>(static_cast<double>(added) / to_seconds(span))};
   add_path_to(report, now);
   return report;
 }
 
 void StoreLink::on_up() {
-  reported_ = {};
+  path_ = counted_ = {};
+  overflows_ = false;
   start_afresh();
   health_ = StoreHealth::good;
   store_problem_.clear();

@@ -25,7 +25,7 @@ class StoreLink : public WriterLink {
 
   struct Flow {
     size_t carried = 0;   // bytes of frames that have left the socket
-    bool queued = false;  // some have been in it all the while
+    bool queued = false;  // some have been in it all the while, or the path drops them
   };
 
   StoreLink(Host& host, const Address& address, const Hello& hello, Observer& observer)
@@ -34,7 +34,7 @@ class StoreLink : public WriterLink {
   // Judges it against the quickest store, because when all are slow the cause is our own uplink.
   // Returns whether its health changed.
   bool assess(MachineTime now, Duration quickest_lag, Duration least_silence);
-  void measure(MachineTime now);
+  void measure();  // each tick, before any store is assessed
   Duration silence() const { return path_.kernel_silence; }
   StoreHealth health() const { return health_; }
   bool saves_as_it_drains() const { return health_ == StoreHealth::live_only && draining() && saving(); }
@@ -64,6 +64,9 @@ class StoreLink : public WriterLink {
   StoreHealth health_ = StoreHealth::down;
   bool was_warming_up_ = false;
   LinkFacts path_;
+  LinkFacts counted_;  // as of the last figure for loss
+  double loss_ = 0;
+  bool overflows_ = false;
   MachineTime rest_until_;
   std::string store_problem_;
   bool room_to_spare_ = true;
@@ -75,10 +78,8 @@ class StoreLink : public WriterLink {
   size_t uncarried_ = 0;
   size_t left_over_ = 0;    // of those, at the last take_flow()
   Duration worst_queue_{};  // these three: since, or as of, the last report
-  LinkFacts reported_;
+  uint64_t reported_bytes_ = 0;
   MachineTime reported_at_ = host().now();
-  double lately_sent_ = 0;  // packets
-  double lately_resent_ = 0;
 };
 
 }  // namespace framealign

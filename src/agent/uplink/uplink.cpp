@@ -207,7 +207,7 @@ bool Uplink::assess_stores(MachineTime now) {
                     }) > 1;
   for (const auto& [name, store] : stores_) {
     if (store->up() && (store->carries_frames(now) || !busy)) quickest = std::min(quickest, store->lag(now));
-    store->measure(now);
+    store->measure();
     if (store->up()) least_silence = std::min(least_silence, store->silence());
     // One that never came up makes room for the next in the ranking.
     changed |= store->connection() == 0 && now - store->changed_at() < 1s + 2 * kTick;
