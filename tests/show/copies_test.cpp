@@ -147,6 +147,33 @@ TEST_F(CopiesTest, ARestartedNodeCountsItsFramesAsSingleUntilItHasHeardOtherwise
   EXPECT_GE(report_of(holder).store.single_copy_frames, saved_.size());
 }
 
+TEST_F(CopiesTest, ANodeThatIsStillReadingSavesAndSendsNewFramesAndLacksNoOldOnes) {
+  const std::vector<size_t> order = holders_first();
+  seats[order[2]].drive->full = true;
+  world.run_for(100s);  // into a fourth segment
+  const Viewer& live = add_viewer({});
+  seats[order[0]].computer->lose_power();
+  seats[order[0]].drive->read_latency = 60ms;
+  start_node(order[0]);
+  ASSERT_TRUE(world.run_until([&] { return report_of(order[0]).store.written_bytes > 0; }, 30s));
+  const size_t saved = machine_.saved.size();
+  seats[order[0]].drive->read_latency = 1s;
+  world.run_for(3s);
+  EXPECT_GT(machine_.saved.size(), saved + 100);
+
+  seats[order[1]].computer->lose_power();
+  saved_ = machine_.saved;
+  const Viewer& replay = add_viewer({.mode = OutputMode::complete, .start = began_});
+  world.run_for(2s);
+  const size_t shown = live.frames();
+  world.run_for(4s);
+  EXPECT_GE(live.frames(), shown + 199);
+  ASSERT_TRUE(report_of(order[0]).store.recovering);
+  seats[order[0]].drive->read_latency = 1ms;
+  world.run_for(60s);
+  expect_every_saved_frame_in(replay);
+}
+
 TEST_F(CopiesTest, ASpareAtADeadNodesAddressIsOneDiskAndNotTwo) {
   const std::vector<size_t> order = holders_first();
   seats[order[0]].computer->lose_power();

@@ -30,6 +30,11 @@ class StoreTest : public testing::Test, private Store::Writer {
   StoreTest() { restart(); }
 
   void restart(RingOwner owner = {}) {
+    begin_restart(owner);
+    ASSERT_TRUE(world_.run_until([this] { return recovery_.has_value(); }, 5s));
+  }
+
+  void begin_restart(RingOwner owner = {}) {
     computer_.lose_power();
     store_.reset();
     computer_.restore_power();
@@ -38,7 +43,6 @@ class StoreTest : public testing::Test, private Store::Writer {
     store_ = std::make_unique<Store>(
         *process_, process_->open(drive_), size_t{64} << 20, [this](Result<> result) { recovery_ = std::move(result); },
         owner);
-    ASSERT_TRUE(world_.run_until([this] { return recovery_.has_value(); }, 5s));
     camera_ = store_->open_camera("camera", Store::Use::writing).value();
     writer_ = store_->add_writer(*this);
   }
@@ -175,6 +179,46 @@ TEST_F(StoreTest, AStartDoesNotWaitForTheDiskOnceForEachCommit) {
   drive_.read_latency = 1ms;
   restart();
   EXPECT_EQ(readable().size(), 10'000);
+}
+
+TEST_F(StoreTest, SavesFramesWhileItReadsAFullRingAndOverwritesOnlyTheOldest) {
+  constexpr size_t kLarge = size_t{1} << 20;
+  put(400, kLarge);
+  world_.run_for(1s);
+  const Range before = camera_->saved.ranges().front();
+  drive_.read_latency = 100ms;
+  begin_restart();
+  ASSERT_TRUE(world_.run_until([this] { return store_->ring().writable(); }, 10s));
+  confirmed_.clear();
+  store_->put(*camera_, make_entry(300, kLarge), false, writer_, 0);  // which it has, but has not found yet
+  put(30, kLarge);
+  world_.run_for(100ms);
+  EXPECT_EQ(confirmed_.size(), 31);
+  put(10, kLarge);  // these need a segment that it has yet to read
+  ASSERT_FALSE(store_->require_history());
+
+  ASSERT_TRUE(world_.run_until([this] { return recovery_.has_value(); }, 10s));
+  world_.run_for(1s);
+  const RangeSet after = camera_->saved;
+  ASSERT_EQ(after.ranges().size(), 1);
+  EXPECT_EQ(after.ranges().front().end, next_index_);
+  EXPECT_THAT(after.ranges().front().first, testing::AllOf(testing::Gt(before.first), testing::Le(before.first + 64)));
+  EXPECT_EQ(store_->found_until(), make_entry(before.end - 1, 8).header.instant);
+  drive_.read_latency = 1ms;
+  restart();
+  EXPECT_EQ(camera_->saved.ranges(), after.ranges());
+}
+
+TEST_F(StoreTest, WritesNothingToAnotherClustersRingWhileItReadsIt) {
+  put(100, size_t{1} << 20);
+  world_.run_for(1s);
+  const RangeSet before = camera_->saved;
+  drive_.read_latency = 50ms;
+  begin_restart({.cluster = 7});
+  put(500);
+  ASSERT_TRUE(recovery_ && !*recovery_);
+  restart();
+  EXPECT_EQ(camera_->saved.ranges(), before.ranges());
 }
 
 TEST_F(StoreTest, ForgetsCorruptRecordsAfterARestart) {

@@ -152,8 +152,7 @@ class ClusterNode final : public Node {
       default:
         return failure("a node does not serve links of purpose {}", static_cast<int>(purpose));
     }
-    if (purpose != Purpose::conduct && !repair_) return failure("the node is still reading its disk");
-    return {};
+    return purpose == Purpose::conduct || store_.ring().writable() ? Result<>() : store_.require_history();
   }
 
   Result<std::unique_ptr<Session>> open_session(Link& link, const Hello& hello) {

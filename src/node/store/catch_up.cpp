@@ -25,7 +25,7 @@ CatchUp::CatchUp(Host& host, const Store& store, const View& view, Hello self)
     : host_(host),
       view_(view),
       hello_(std::move(self)),
-      found_until_(store.saved_until()),
+      found_until_(store.found_until()),
       witnesses_([this](const Address& address) { return std::make_unique<Witness>(host_, address, hello_); }),
       asking_(host, kAskInterval, [this] { ask(); }) {
   hello_.purpose = Purpose::control;

@@ -47,6 +47,15 @@ Held& LogIndex::insert(Position position, const Held& held) {
   return spans_.insert(at(spans_, next), Span{position, {held}})->entries.front();
 }
 
+// Only the first and the last can touch another span.
+void LogIndex::insert_all(Position first, std::span<const Held> entries) {
+  insert(first, entries.front());
+  if (entries.size() == 1) return;
+  std::deque<Held>& held = spans_[span_reaching(first)].entries;
+  held.insert(held.end(), entries.begin() + 1, entries.end() - 1);
+  insert({first.run, first.index + entries.size() - 1}, entries.back());
+}
+
 void LogIndex::note_arrival(const EntryHeader& header, Duration age) {
   const Position first{header.run, header.bundle_first()};
   Span& span = spans_[span_reaching(header.position())];

@@ -3,6 +3,7 @@
 #include <deque>
 #include <optional>
 #include <ranges>
+#include <span>
 #include <vector>
 
 #include "base/wire/store_messages.h"
@@ -37,7 +38,8 @@ class LogIndex {
   };
 
   Held* find(Position position);
-  Held& insert(Position position, const Held& held);  // it must be new
+  Held& insert(Position position, const Held& held);               // it must be new
+  void insert_all(Position first, std::span<const Held> entries);  // so must all of these
   void erase(Position position);
   void note_arrival(const EntryHeader& header, Duration age);  // of an entry that was just inserted
 

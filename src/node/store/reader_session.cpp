@@ -101,6 +101,7 @@ Result<> ReaderSession::handle(const Want& request) {
 
 Result<> ReaderSession::handle(const Advance& request) {
   if (!plausible_time(request.since) || !plausible_time(request.until)) return failure("its credit is out of range");
+  if (auto read = store_.require_history(); !read && request.since == ClusterTime{}) return read;
   if (request.pace != credit_.pace) {
     link_.limit_rate(request.pace > 0 ? std::optional(static_cast<double>(request.pace)) : std::nullopt);
     flow_.note_pace(static_cast<double>(request.pace));
@@ -307,6 +308,7 @@ void ReaderSession::read_for(uint32_t slot, std::vector<Store::Wanted> wanted) {
 
 Result<> ReaderSession::handle(const Lookup& request) {
   if (!link_.peer().may(Action::watch, request.camera)) return failure("this key may not watch that camera");
+  if (auto read = store_.require_history(); !read) return read;
   if (open_lookups_ >= kMaxOpenLookups) return failure("a link has at most {} open lookups", kMaxOpenLookups);
   ++open_lookups_;
   const StoredCamera* camera = store_.find_camera(request.camera);

@@ -35,35 +35,55 @@ Ring::Ring(Host& host, Disk& disk, RingOwner owner, Observer& observer)
       segments_(disk.size() / kSegmentBytes),
       from_agents_{.max_queued_bytes = kMaxQueuedBytes, .max_batch_bytes = kMaxBatchBytes},
       from_repair_{.max_queued_bytes = kMaxQueuedRepairBytes, .max_batch_bytes = kMaxRepairBatchBytes},
-      scan_(
-          disk, [this](const RingScan::Batch& batch) { adopt(batch); },
-          [this](Result<> result) { finish_recovery(std::move(result)); }) {}
+      scan_(host, disk, *this) {}
 
-void Ring::adopt(const RingScan::Batch& batch) {
-  const BatchHeader& header = batch.index.header;
-  Segment& segment = segments_[batch.offset / kSegmentBytes];
-  segment.sequence = header.sequence;
-  segment.used += header.total_bytes;
-  segment.last_checksum = header.checksum;
-  segment.rank = std::max(segment.rank, header.newest);
-  last_sequence_ = std::max(last_sequence_, header.sequence);
-  era_ = std::max(era_, header.era);
-  newest_ = std::max(newest_, header.newest);
-  horizon_ = std::max(horizon_, header.horizon);
-  note_label(batch.index.label);
-  if (batch.index.skips.items != skips_) note_skips(batch.index.skips.items);
-  uint64_t offset = batch.offset + header.index_bytes;
-  for (const RecordSummary& record : batch.index.records) {
-    note_entry(segment, observer_.on_found(record, offset), record.position, record.bundle_time);
-    offset += kRecordHeaderBytes + record.payload_bytes;
-  }
+void Ring::on_first_batch(uint64_t segment, const BatchIndex* index) {
+  index != nullptr ? note_batch(*index) : unused_.push_back(segment);
 }
 
-// A ring that was adopted has the labels of both clusters, until it has gone round.
-void Ring::note_label(const RingLabel& label) {
-  if (label.ring.value == 0) return;
-  label_.ring = label.ring;
-  (label.cluster == label_.cluster ? accepted_ : has_foreign_label_) = true;
+void Ring::on_segment(uint64_t number, const std::vector<RingScan::Batch>& batches) {
+  Segment& segment = segments_[number];
+  std::vector<std::vector<Held>> found;  // for each of its stretches
+  for (const auto& [start, index] : batches) {
+    note_batch(index);
+    segment.sequence = index.header.sequence;
+    segment.used += index.header.total_bytes;
+    segment.last_checksum = index.header.checksum;
+    segment.rank = std::max(segment.rank, index.header.newest);
+    uint64_t offset = start + index.header.index_bytes;
+    for (const RecordSummary& record : index.records) {
+      const uint32_t id = observer_.id_of_found(record.camera);
+      note_entry(segment, id, record.position, record.bundle_time);
+      found.resize(segment.stretches.size());
+      found[last_stretch_[id]].push_back({record.bundle_time, offset, nullptr, record.payload_bytes, record.key, true});
+      offset += kRecordHeaderBytes + record.payload_bytes;
+    }
+  }
+  for (size_t i = 0; i < found.size(); ++i)
+    observer_.on_found(segment.stretches[i].camera_id, segment.stretches[i].entries.start(), found[i]);
+  if (segment.used > 0) {
+    order_.insert(std::ranges::upper_bound(order_, number, std::bind_front(&Ring::is_reused_before, this)), number);
+  } else {
+    unused_.push_back(number);
+  }
+  // Whoever wrote last left its label in a first batch or in the newest segment.
+  if (is_ours()) begin_writing();
+}
+
+void Ring::note_batch(const BatchIndex& index) {
+  last_sequence_ = std::max(last_sequence_, index.header.sequence);
+  era_ = std::max(era_, index.header.era);
+  newest_ = std::max(newest_, index.header.newest);
+  horizon_ = std::max(horizon_, index.header.horizon);
+  if (index.skips.items != skips_) note_skips(index.skips.items);
+  if (index.label.ring.value == 0) return;
+  if (!writable_) label_.ring = index.label.ring;
+  // A ring that was adopted has the labels of both clusters, until it has gone round.
+  (index.label.cluster == label_.cluster ? accepted_ : has_foreign_label_) = true;
+}
+
+void Ring::begin_writing() {
+  if (!std::exchange(writable_, true)) observer_.on_writable();
 }
 
 // A copy of the file has the same label, and is another disk all the same.
@@ -84,19 +104,15 @@ void Ring::note_entry(Segment& segment, uint32_t camera_id, Position position, C
   stretches.push_back({camera_id, Range::of(position)});
 }
 
-void Ring::finish_recovery(Result<> result) {
-  if (result && has_foreign_label_ && !accepted_) {
+void Ring::on_scanned(Result<> result) {
+  if (result && !is_ours()) {
     result = failure(
         "its ring holds another cluster's frames, and is left as it is; give --data another folder, or remove the "
         "ring. If this is the same cluster with new keys, give --adopt-ring");
   }
-  for (uint64_t number = 0; number < segments_.size(); ++number) {
-    (segments_[number].used > 0 ? order_ : unused_).push_back(number);
-  }
-  std::ranges::stable_sort(order_, std::bind_front(&Ring::is_reused_before, this));
-  if (!order_.empty()) from_agents_.segment = order_.back();
+  if (result) begin_writing();
+  recovered_ = writable_ = result.has_value();
   assess_risk();
-  recovered_ = result.has_value();
   observer_.on_recovered(std::move(result));
 }
 
@@ -128,7 +144,7 @@ size_t Ring::count_that_fit(const WriteQueue& lane, uint64_t room) {
 }
 
 void Ring::commit() {
-  if (!recovered_) return;
+  if (!writable_) return;
   for (WriteQueue* lane : {&from_agents_, &from_repair_}) lane->due = lane->writing.empty();
   write_next();
 }
@@ -141,8 +157,10 @@ void Ring::write_next() {
 }
 
 void Ring::write_batch(WriteQueue& lane) {
+  if (!std::exchange(resumed_, true) && !order_.empty()) from_agents_.segment = order_.back();
   size_t count = lane.segment ? count_that_fit(lane, kSegmentBytes - segments_[*lane.segment].used) : 0;
   if (count == 0) {
+    if (!knows_next_segment()) return;
     open_segment(lane);
     count = count_that_fit(lane, kSegmentBytes);
   }
@@ -217,6 +235,10 @@ void Ring::finish_commit(WriteQueue& lane, Segment& segment, const BatchHeader& 
   write_next();
 }
 
+bool Ring::knows_next_segment() const {
+  return !unused_.empty() || (!order_.empty() && segments_[order_.front()].rank <= scan_.unread_from());
+}
+
 void Ring::open_segment(WriteQueue& lane) {
   for (; segments_.size() < disk_.size() / kSegmentBytes; segments_.emplace_back()) unused_.push_back(segments_.size());
   if (lane.segment) segments_[*lane.segment].stretches.shrink_to_fit();
@@ -255,6 +277,7 @@ ClusterTime Ring::newest_within(size_t segments) const {
 }
 
 void Ring::assess_risk() {
+  if (!recovered_) return;
   at_risk_ = std::max(horizon_, newest_within(segments_.size() / kRiskyShare));
   const ClusterTime soon_at_risk = newest_within(segments_.size() / kWatchedShare);
   if (soon_at_risk != ClusterTime{} && newest_ - soon_at_risk < kDefaultHistory - kDefaultHistory / kWatchedShare) {

@@ -9,6 +9,7 @@
 
 #include "base/core/lifetime.h"
 #include "base/wire/range_set.h"
+#include "node/store/log_index.h"
 #include "node/store/ring_owner.h"
 #include "node/store/ring_scan.h"
 #include "time/clock/era_change.h"
@@ -16,8 +17,8 @@
 namespace framealign {
 
 // Writes entries to disk in group commits, and reuses the segment with the oldest frames when it needs room. If the
-// disk may grow, it makes it large enough for kDefaultHistory.
-class Ring {
+// disk may grow, it makes it large enough for kDefaultHistory. After a start, it writes while it is still being read.
+class Ring : private RingScan::Observer {
  public:
   // Repair brings old frames. They get segments of their own, so that they do not outlast newer ones.
   enum class Origin : uint8_t { agent, repair };
@@ -34,8 +35,9 @@ class Ring {
 
   struct Observer {
     virtual ~Observer() = default;
-    // Returns the camera's id.
-    virtual uint32_t on_found(const RecordSummary& record, uint64_t offset) = 0;
+    virtual uint32_t id_of_found(const std::string& camera) = 0;
+    virtual void on_found(uint32_t camera_id, Position first, std::span<const Held> entries) = 0;
+    virtual void on_writable() = 0;
     virtual void on_recovered(Result<> result) = 0;
     virtual void on_committed(std::span<const Write> writes, const Result<>& result) = 0;
     virtual void on_overwriting(uint32_t camera_id, Range entries, uint64_t segment) = 0;
@@ -52,8 +54,9 @@ class Ring {
   void note_skips(std::span<const Skip> skips) { merge_skips(skips_, skips); }
   const std::vector<Skip>& skips() const { return skips_; }
 
-  bool recovered() const { return recovered_; }
-  // Copies count as two only if this differs. Known once it has recovered.
+  bool writable() const { return writable_; }
+  bool recovered() const { return recovered_; }  // every entry has been found
+  // Copies count as two only if this differs. Known once it is writable.
   uint64_t identity() const;
   Duration oldest_wait(MachineTime now, Origin origin) const;
   Duration commit_time() const { return commit_time_; }
@@ -97,12 +100,16 @@ class Ring {
   WriteQueue& lane_of(Origin origin) { return origin == Origin::agent ? from_agents_ : from_repair_; }
   const WriteQueue& lane_of(Origin origin) const { return origin == Origin::agent ? from_agents_ : from_repair_; }
 
-  void adopt(const RingScan::Batch& batch);
-  void note_label(const RingLabel& label);
+  void on_first_batch(uint64_t segment, const BatchIndex* index) override;
+  void on_segment(uint64_t number, const std::vector<RingScan::Batch>& batches) override;
+  void on_scanned(Result<> result) override;
+  void note_batch(const BatchIndex& index);
+  bool is_ours() const { return accepted_ || !has_foreign_label_; }
+  void begin_writing();
   void note_entry(Segment& segment, uint32_t camera_id, Position position, ClusterTime time);
-  void finish_recovery(Result<> result);
   void write_next();
   void write_batch(WriteQueue& lane);
+  bool knows_next_segment() const;
   void open_segment(WriteQueue& lane);
   bool is_reused_before(uint64_t segment, uint64_t other) const;
   void raise_rank(uint64_t segment, ClusterTime rank);
@@ -119,7 +126,7 @@ class Ring {
   bool accepted_;  // as this cluster's, whatever other labels it has
   bool has_foreign_label_ = false;
   std::vector<Segment> segments_;
-  std::deque<uint64_t> order_;  // the used segments, in the order of their reuse
+  std::deque<uint64_t> order_;  // the used segments that have been read, in the order of their reuse
   std::deque<uint64_t> unused_;
   std::vector<uint32_t> last_stretch_;  // by camera id: where its segment probably has it
   WriteQueue from_agents_;
@@ -133,6 +140,8 @@ class Ring {
   ClusterTime newest_{};
   ClusterTime horizon_{};
   ClusterTime at_risk_{};
+  bool writable_ = false;
+  bool resumed_ = false;  // the last segment from before the start
   bool recovered_ = false;
   RingScan scan_;
   Lifetime lifetime_;

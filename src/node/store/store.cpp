@@ -22,6 +22,20 @@ Held describe(const Entry& entry) {
           .key = entry.header.key};
 }
 
+// The entry may have come again, or be on the disk twice.
+void add_copy(StoredCamera& camera, Position position, const Held& found) {
+  Held* held = camera.index.find(position);
+  if (held == nullptr) {
+    camera.index.insert(position, found);
+  } else if (held->saved()) {
+    camera.spare_copies.emplace(position, found.offset);
+  } else {
+    held->offset = found.offset;
+    held->payload_bytes = found.payload_bytes;
+    held->recovered = true;
+  }
+}
+
 void forget_copy(StoredCamera& camera, Position position, Held& held) {
   if (const auto spare = camera.spare_copies.extract(position)) {
     held.offset = spare.mapped();
@@ -234,24 +248,30 @@ Duration Store::listening_for() const {
   return now - last_tick_ > kOwnPause ? Duration{} : now - listening_since_;
 }
 
-uint32_t Store::on_found(const RecordSummary& record, uint64_t offset) {
-  StoredCamera* known = find_camera(record.camera);
-  StoredCamera& camera = known != nullptr ? *known : add_camera(record.camera);
-  camera.written = true;
-  saved_until_ = std::max(saved_until_, record.bundle_time);
-  if (camera.index.find(record.position) == nullptr) {
-    camera.index.insert(record.position, {record.bundle_time, offset, nullptr, record.payload_bytes, record.key, true});
-    camera.saved.add(Range::of(record.position));
-    camera.announce(record.position, record.bundle_time);
-  } else {
-    camera.spare_copies.emplace(record.position, offset);
-  }
-  return camera.id;
+uint32_t Store::id_of_found(const std::string& camera) {
+  const StoredCamera* known = find_camera(camera);
+  return (known != nullptr ? *known : add_camera(camera)).id;
 }
 
-void Store::on_recovered(Result<> result) {
-  listening_since_ = host_.now();
-  on_recovered_(std::move(result));
+void Store::on_found(uint32_t camera_id, Position first, std::span<const Held> entries) {
+  StoredCamera& camera = cameras_[camera_id];
+  const Range range{first.run, first.index, first.index + entries.size()};
+  const ClusterTime newest = std::ranges::max(entries, {}, &Held::time).time;
+  found_until_ = std::max(found_until_, newest);
+  saved_until_ = std::max(saved_until_, newest);
+  camera.written = true;
+  camera.saved.add(range);
+  camera.note_entry({range.run, range.end - 1}, newest);
+  if (const auto next = camera.index.first_from(first); !next || next->position >= range.limit())
+    return camera.index.insert_all(first, entries);
+  for (const Held& found : entries) {
+    add_copy(camera, first, found);
+    ++first.index;
+  }
+}
+
+Result<> Store::require_history() const {
+  return ring_.recovered() ? Result<>() : failure("the node is still reading its disk");
 }
 
 void Store::on_committed(std::span<const Ring::Write> writes, const Result<>& result) {
@@ -331,7 +351,7 @@ void Store::read_again(const std::vector<Wanted>& wanted, const std::vector<size
 StoreReport Store::report() const {
   StoreReport report;
   report.recovering = !ring_.recovered();
-  report.saving = ring_.recovered() && disk_problem_.empty();
+  report.saving = ring_.writable() && disk_problem_.empty();
   report.ring_loss = ring_loss_;
   report.ring_bytes = ring_.capacity();
   report.used_bytes = ring_.used();

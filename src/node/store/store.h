@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <unordered_map>
 
 #include "base/core/lifetime.h"
 #include "base/wire/reports.h"
@@ -60,6 +61,9 @@ class Store : private Ring::Observer {
   // Its file was deleted or cut short. It still serves what it can read, but none of that counts as a copy.
   bool ring_is_lost() const { return !ring_loss_.empty(); }
   ClusterTime saved_until() const { return saved_until_; }  // the newest frame that it has had on disk
+  ClusterTime found_until() const { return found_until_; }  // the same, before it started
+  // It takes frames, and sends them live, before it has read its ring. Whoever would count on what it lacks must wait.
+  Result<> require_history() const;
   // Until then, a frame that it lacks may be one that it has lost.
   bool caught_up() const { return caught_up_; }
   void note_caught_up();
@@ -80,8 +84,10 @@ class Store : private Ring::Observer {
     MachineTime arrived;
   };
 
-  uint32_t on_found(const RecordSummary& record, uint64_t offset) override;
-  void on_recovered(Result<> result) override;
+  uint32_t id_of_found(const std::string& camera) override;
+  void on_found(uint32_t camera_id, Position first, std::span<const Held> entries) override;
+  void on_writable() override { listening_since_ = host_.now(); }
+  void on_recovered(Result<> result) override { on_recovered_(std::move(result)); }
   void on_committed(std::span<const Ring::Write> writes, const Result<>& result) override;
   void on_overwriting(uint32_t camera_id, Range entries, uint64_t segment) override;
 
@@ -102,7 +108,7 @@ class Store : private Ring::Observer {
   size_t memory_limit_;
   std::function<void(Result<>)> on_recovered_;
   std::deque<StoredCamera> cameras_;
-  std::map<std::string, StoredCamera*, std::less<>> by_name_;
+  std::unordered_map<std::string, StoredCamera*> by_name_;
   std::vector<uint32_t> free_ids_;
   std::map<uint64_t, Writer*> writers_;
   uint64_t last_writer_ = 0;
@@ -118,6 +124,7 @@ class Store : private Ring::Observer {
   bool caught_up_ = false;
   bool verifying_ = false;
   ClusterTime saved_until_{};
+  ClusterTime found_until_{};
   std::string ring_loss_;
   std::string disk_problem_;
   MachineTime last_disk_problem_;

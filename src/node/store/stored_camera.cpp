@@ -37,7 +37,7 @@ void NameClaim::set_state(uint64_t writer, AgentState state) {
   if (state == AgentState::released) owner_ = {};
 }
 
-void StoredCamera::announce(Position position, ClusterTime time) {
+void StoredCamera::note_entry(Position position, ClusterTime time) {
   constexpr size_t kRememberedRuns = 256;
   ClusterTime& run_end = run_ends[position.run];
   run_end = std::max(run_end, time);
@@ -46,8 +46,12 @@ void StoredCamera::announce(Position position, ClusterTime time) {
   const RunId newest_run = claim.newest_run();
   claim.note_run(position.run);
   if (claim.newest_run() != newest_run) tell_presence();
+  newest = std::max(newest, position);
+}
+
+void StoredCamera::announce(Position position, ClusterTime time) {
   const bool is_newest = position > newest;
-  if (is_newest) newest = position;
+  note_entry(position, time);
   if (is_newest && watchers_at_end == 0) return;
   for (Watcher* watcher : watchers) watcher->on_entry(position, time);
 }

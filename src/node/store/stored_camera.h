@@ -63,7 +63,8 @@ struct StoredCamera {
   Position newest;               // of all that it ever held
   bool written = false;          // otherwise only readers have named it
 
-  void announce(Position position, ClusterTime time);  // of an entry that is new in the index
+  void note_entry(Position position, ClusterTime time);  // without telling watchers of it
+  void announce(Position position, ClusterTime time);    // of an entry that is new in the index
   bool awaited() const;
   // Starts loading what a new entry touches, so that the cache misses of many cameras overlap.
   void prefetch_ends() const;

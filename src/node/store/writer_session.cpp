@@ -147,6 +147,7 @@ Result<> WriterSession::handle(const Dropped& dropped, Bytes& /*payload*/) {
 
 Result<> WriterSession::handle(const Survey& survey, Bytes& /*payload*/) {
   if (from_agent_) return failure("only a node may survey a store");
+  if (auto read = store_.require_history(); !read) return read;
   Holdings holdings{.horizon = store_.ring().horizon(), .saved_until = store_.saved_until()};
   for (const std::string& name : survey.cameras) {
     const StoredCamera* camera = store_.ring_is_lost() ? nullptr : store_.find_camera(name);
