@@ -228,13 +228,13 @@ MachineTime CameraFetcher::chance_ends(const Holder& holder, MachineTime since, 
     if_heard = store.figures().lossy() ? until_it_says : std::min(usual, until_it_says);
   const Duration delay = silent ? 0ns : if_heard;
   const MachineTime end = std::clamp(needed_by, since + kLeastGrace, since + grace + delay);
-  const bool yielding = live ? store.output_is_short : every_wire_is_full(holder);
+  const bool yielding = live ? store.output_is_short : !store.has_room(now) && every_wire_is_full(holder);
   const bool worth_a_copy =
       silent || (yielding ? another_is_far_quicker(holder, now) : store.has_room(now) || another_has_room(holder, now));
   return worth_a_copy ? end : std::max(end, now + kFetchTimeout);
 }
 
-// One node's full wire is no shortage while another can send the frame.
+// One node's full wire is no shortage while another can send the frame. Nor does it explain a link with no queue.
 bool CameraFetcher::every_wire_is_full(const Holder& holder) const {
   return std::ranges::all_of(holders_, [&](const Holder& each) {
     return each.store->figures().wire_full || (&each != &holder && !each.offered.contains(Range::of(first_missing_)));
