@@ -100,11 +100,12 @@ void CameraRelease::offer_pending_references(Group& group) const {
 
 bool CameraRelease::knows_next_frame(RunId newest_run) const {
   const Progress& progress = state_.progress;
-  if (rules_.era != 0 && !hand_.empty() && hand_.front().entry.header.era > std::max(rules_.era, rules_.coming_era))
-    return false;
-  // A frame from beyond a jump that a live output has not made may have been captured before its present.
-  if (rules_.era != 0 && !hand_.empty() && hand_.front().entry.header.instant > rules_.sealed + 2 * kMaxLiveAge)
-    return false;
+  if (rules_.era != 0 && !hand_.empty()) {
+    // A frame from beyond a jump that a live output has not made may have been captured before its present.
+    const EntryHeader& next = hand_.front().entry.header;
+    if (next.era > rules_.era && next.era != rules_.coming_era) return false;
+    if (next.instant > rules_.sealed + 2 * kMaxLiveAge) return false;
+  }
   const bool between_runs = progress.run == 0 || progress.ended;
   std::optional<Hole> hole;
   if (next_entry({progress}, hole) != nullptr) return true;
