@@ -81,3 +81,6 @@ The declared split is of 5 exposures, at a site that uses 2.7 of its 3 ms, while
 tick now leans toward such a site, as a family that is alone in its show always did, which cured it. One of the `wrongly` venues holds undeclared. There, genlocked cameras that were declared free
 left a distant undeclared party with no near member, and a tick that cannot move. Such cameras now count as undeclared members, if more of them keep step with the followed party than chance explains.
 Letting them count wherever they keep step gave the beat to a chance party. A falsely declared camera could also bear itself out, with the track of its agent before a restart, so such a track has no word. `framealign sim --explore 2000 --seed 6100001` split nothing.
+
+After an agent's restart, a family of one camera has a stale track and a young one. The party was centred on the stale one, and the young one was carried back 4 s without a rate:
+0.7 ms off at 200 ppm, so the beat glided there and back (`restarted-camera-has-two-tracks.toml`). No camera was a member of that fit, and a settled beat now ignores such a fit.

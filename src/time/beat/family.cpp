@@ -183,6 +183,8 @@ std::optional<Fit> Family::fit(const GenlockClassifier& crowd, const Beat* publi
   // The first average leans toward the head's own errors, so it is taken again around itself.
   Fit fit = crowd.party_of(*followed_);
   for (int pass = 0; pass < (settled_ ? 1 : 3); ++pass) fit = crowd.party_of(stand_in(fit));
+  // As when a restarted camera's young track is carried back to its old one.
+  if (settled_ && fit.members == 0) return std::nullopt;
   settled_ = settling_;
   has_majority_ = fit.majority && !needs_house_to_tell(crowd.cameras());
   has_left_beat_ = inherits && (has_majority_ || fit.basis == Genlock::genlocked) && has_left(fit, *published, now);
