@@ -58,3 +58,17 @@ A clock is certified while its bound is at most 2.4 ms each way, plus the allowa
 | A round trip over 4.8 ms | Stays `unsynced` until its asymmetry is declared, and then locks in about 3 s. |
 
 With 3 ms of asymmetry declared, the bound, anchor and allowance leave 1.9 ms of the window for the tick's error and half of the true asymmetry.
+
+## A distant agent's first lock on a tight link
+
+An agent 20 ms away, on a link of 1.5 to 2 times its need, took 10 s or more to lock after a restart. We blamed its spool's backlog. But its live frames were enough:
+two copies overfill such a link, and even one leaves no third of the probes unqueued. Three such shows, 40 seeds each (`distant-agent-restarts-on-a-tight-link.toml` is one):
+
+| Each added to the last | Seeds with false `unsynced` gaps, of 120 |
+| --- | --- |
+| Before | 117 |
+| The agent sends nothing until its first lock, for at most 6 s | 64 |
+| It falls quiet again whenever it loses the lock in its first 15 s | 1 |
+
+The second row failed because the frames that had waited then filled the link, and a clock that has no rate yet needs a clean probe about every second.
+No live frame is lost by the silence, since none could be aligned. Saving waits, and the spool covers that.

@@ -70,10 +70,13 @@ struct ScriptedClock final : ClusterClock {
 
   std::optional<ClockReading> at(MachineTime time) const override {
     if (!answered) return std::nullopt;
+    has_locked |= certified;
     return ClockReading{truth(time) + error, bound, 1, certified, {}, {}, spare_after};
   }
   std::optional<ClockReading> before_jump(uint32_t /*era*/, MachineTime /*time*/) const override { return {}; }
   std::optional<Skip> measure_skip() const override { return {}; }
+  bool expects_lock() const override { return !certified && !has_locked; }
+  bool needs_quiet_link() const override { return false; }
   void follow(const View& /*view*/) override {}
   void note_used(uint32_t /*era*/, ClusterTime /*time*/) override {}
   std::optional<Timebase> timebase(MachineTime /*now*/) const override { return {}; }
@@ -85,6 +88,7 @@ struct ScriptedClock final : ClusterClock {
   Duration error{};
   Duration bound = 300us;
   Duration spare_after{};
+  mutable bool has_locked = false;
 };
 
 struct KeptLogs final : CameraLogs {

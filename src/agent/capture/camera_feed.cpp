@@ -106,7 +106,7 @@ void CameraFeed::update_condition(EncoderSession& take, MachineTime now) {
   if (!take.latest_exposure(now)) return take.announce(starting, "waiting for the first anchor");
 
   const std::optional<CameraPhase> seen = phase(now);
-  if (!seen && context_.expect_lock) return take.announce(starting, "waiting for the clock to lock");
+  if (!seen && context_.clock.expects_lock()) return take.announce(starting, "waiting for the clock to lock");
   if (!seen) return take.announce(unsynced, "this machine's clock cannot be vouched for");
   const Duration reach = seen->bound + context_.clock.at(now).value_or(ClockReading{}).extra_allowance;
   if (!choose_instant(context_.view, seen->rate, seen->exposure - reach, seen->exposure + reach, {})) {

@@ -10,7 +10,7 @@
 namespace framealign {
 namespace {
 
-constexpr Duration kLongestWait = kDefaultDelay - 200ms;  // for a first anchor or a first clock lock
+constexpr Duration kLongestWait = kDefaultDelay - 200ms;  // for a first anchor, or for the clock to lock
 constexpr Duration kFirstAnchorWithin = 3s;
 constexpr Duration kMaxDecodeLead = 10s;
 constexpr std::string_view kDoubted = "a frame's stamps are not to be believed";
@@ -117,7 +117,7 @@ bool EncoderSession::expects_beat(const ClockReading& reading, MachineTime now) 
 bool EncoderSession::worth_waiting(const RawFrame& frame, MachineTime now) const {
   const bool expect_anchor = open_ && !timeline_.tied() && now - opened_ < kFirstAnchorWithin;
   const ClockReading reading = context_.clock.at(now).value_or(ClockReading{});
-  const bool expect_lock = context_.expect_lock && !reading.certified;
+  const bool expect_lock = !context_.closing && !reading.certified && context_.clock.expects_lock();
   if (!expect_anchor && !expect_lock && !expects_beat(reading, now)) return false;
   if (frame.doubted || context_.waiting_limit.exceeded_by(context_.waiting_bytes, now - frame.arrival)) return false;
   const CaptureTime capture = timeline_.capture_of(frame.pts, frame.arrival);

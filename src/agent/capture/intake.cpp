@@ -14,7 +14,6 @@ namespace framealign {
 namespace {
 
 constexpr Duration kTickInterval = 200ms;
-constexpr Duration kFirstLockWithin = 15s;  // of the cluster's first answer
 constexpr Duration kRememberIdleFeeds = 1min;
 constexpr size_t kMaxEncoders = 2 * kMaxCamerasPerAgent;
 constexpr size_t kMaxFeeds = 2 * kMaxCamerasPerAgent;
@@ -25,7 +24,7 @@ class IntakeImpl final : public Intake {
       : context_(context), ticker_(context.host, kTickInterval, [this] { tick(); }) {}
 
   ~IntakeImpl() override {
-    context_.expect_lock = false;
+    context_.closing = true;
     feeds_.clear();  // while the links can still carry the last frames' names
   }
 
@@ -101,7 +100,6 @@ class IntakeImpl final : public Intake {
 
   void tick() {
     const MachineTime now = context_.host.now();
-    if (context_.expect_lock) watch_for_lock(now);
     watch_for_era(now);
     context_.era_views.keep_newest();
     for (const auto& encoder : encoders_) encoder->tick(now);
@@ -117,15 +115,7 @@ class IntakeImpl final : public Intake {
     context_.expect_beats_until = now + kFirstBeatWithin;
   }
 
-  void watch_for_lock(MachineTime now) {
-    const std::optional<ClockReading> reading = context_.clock.at(now);
-    if (!reading) return;
-    if (!first_answer_) first_answer_ = now;
-    context_.expect_lock = !reading->certified && now - *first_answer_ < kFirstLockWithin;
-  }
-
   IntakeContext context_;
-  std::optional<MachineTime> first_answer_;
   std::map<std::string, CameraFeed> feeds_;
   std::map<std::string, Parting> partings_;
   std::vector<std::unique_ptr<EncoderLink>> encoders_;

@@ -21,8 +21,8 @@ struct IntakeContext {
   size_t waiting_bytes = 0;
   RunId last_take = 0;
   bool clock_answered = false;
-  bool expect_lock = true;  // the clock has never been certified, and is young enough that it soon may be
-  uint32_t era = 1;         // the clock's, when it was last looked at
+  bool closing = false;
+  uint32_t era = 1;  // the clock's, when it was last looked at
   MachineTime expect_beats_until{};
   EraViews era_views{view};
 };

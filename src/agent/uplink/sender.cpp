@@ -10,8 +10,9 @@ namespace framealign {
 
 using namespace uplink;
 
-Sender::Sender(Host& host, const MemberLinks<StoreLink>& stores, const Outboxes& outboxes)
+Sender::Sender(Host& host, const ClusterClock& clock, const MemberLinks<StoreLink>& stores, const Outboxes& outboxes)
     : host_(host),
+      clock_(clock),
       stores_(stores),
       by_name_(outboxes),
       budget_(host.now()),
@@ -36,7 +37,8 @@ void Sender::send_all() {
 
 void Sender::send(std::span<Outbox* const> outboxes, bool live_only) {
   const MachineTime now = host_.now();
-  Outcome outcome = serve(Urgency::live, outboxes, now);
+  // No frame can be aligned until the clock locks, and they wait in the spool meanwhile.
+  Outcome outcome = clock_.needs_quiet_link() ? Outcome::no_budget : serve(Urgency::live, outboxes, now);
   live_waits_ = outcome == Outcome::no_room;
   if (!live_only) {
     budget_.refill(now, input_rate_, lag_);

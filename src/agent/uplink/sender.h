@@ -8,6 +8,7 @@
 #include "agent/uplink/outbox.h"
 #include "agent/uplink/shortage.h"
 #include "cluster/links/member_links.h"
+#include "time/clock/cluster_clock.h"
 
 namespace framealign {
 
@@ -16,7 +17,7 @@ namespace framealign {
 class Sender {
  public:
   // `outboxes` is kept current by the caller, who then calls on_cameras(). They stay live in that order.
-  Sender(Host& host, const MemberLinks<StoreLink>& stores, const Outboxes& outboxes);
+  Sender(Host& host, const ClusterClock& clock, const MemberLinks<StoreLink>& stores, const Outboxes& outboxes);
 
   void on_cameras();
   void on_append(Outbox& outbox);
@@ -38,6 +39,7 @@ class Sender {
   void choose_live_cameras(MachineTime now);
 
   Host& host_;
+  const ClusterClock& clock_;
   const MemberLinks<StoreLink>& stores_;
   const Outboxes& by_name_;
   std::vector<Outbox*> outboxes_;

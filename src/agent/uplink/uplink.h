@@ -77,7 +77,7 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   std::map<uint32_t, CameraUplink> cameras_;  // by slot
   Outboxes outboxes_;
   DraftsByCamera drafts_;
-  Sender sender_{host_, stores_, outboxes_};
+  Sender sender_{host_, clock_, stores_, outboxes_};
   BacklogKeeper keeper_;
   uint32_t last_slot_ = 0;
   uint64_t dropped_frames_ = 0;

@@ -21,6 +21,8 @@ constexpr Duration kLongestNodeBound = 1s;
 constexpr Duration kStampError = 1ms;
 constexpr Duration kOverdue = 3s;
 constexpr Duration kSecondOpinion = 120ms;
+constexpr Duration kLockWithin = 15s;
+constexpr Duration kLongestQuiet = 6s;  // a clear path needs four seconds, and a move to another node one more
 constexpr Duration kShortestSleep = 10ms;
 // A skip is measured this near to the jump, where the two rates matter least, and still before any output gets there.
 constexpr Duration kMeasureAhead = 200ms;
@@ -107,6 +109,16 @@ class ProbingClock final : public ClusterClock {
     if (since < -kMeasureAhead) return {};
     const Duration doubt = from_seconds(timing::kMaxRate * std::abs(to_seconds(since)));
     return Skip{former_->change.from - kJumpNotice, present - former_->at(now).estimate + doubt, lineage_.era, true};
+  }
+
+  bool expects_lock() const override {
+    const MachineTime now = host_.now();
+    return (first_answer_ == MachineTime::min() || now < lock_expected_until_) && !is_certified(now);
+  }
+
+  bool needs_quiet_link() const override {
+    if (!options_.declared_asymmetry) return false;
+    return host_.now() < first_answer_ + (has_locked_ ? kLockWithin : kLongestQuiet) && expects_lock();
   }
 
   void note_used(uint32_t era, ClusterTime time) override { used_ = std::max(used_, UsedTime{era, time}); }
@@ -257,6 +269,9 @@ class ProbingClock final : public ClusterClock {
     // A node that is out of touch says so by its allowance.
     trip.in_touch =
         reply->bound == 0ns || reply->lineage.allowance < std::max(view_allowance_, kHandoverAllowance + 1ns);
+    if (first_answer_ == MachineTime::min() || host_.now() - last_answer_ > kOverdue) {
+      lock_expected_until_ = host_.now() + kLockWithin;
+    }
     last_answer_ = host_.now();
     if (trip.on_usual_path) note_touch(reply->lineage);
     least_round_trip_ = std::min(least_round_trip_, trip.delay());
@@ -425,6 +440,7 @@ class ProbingClock final : public ClusterClock {
 
   MachineTime first_answer_ = MachineTime::min();
   MachineTime last_answer_ = host_.now();
+  MachineTime lock_expected_until_ = MachineTime::min();
   Duration round_trip_{};
   Duration least_round_trip_ = Duration::max();  // in this second
   Estimator::Counts counted_;

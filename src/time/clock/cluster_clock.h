@@ -58,6 +58,10 @@ class ClusterClock {
   virtual std::optional<ClockReading> before_jump(uint32_t era, MachineTime time) const = 0;
   // The jump into the present era, once it is at hand, if this clock knew the time before.
   virtual std::optional<Skip> measure_skip() const = 0;
+  // It is not certified, but it began or a silence ended so lately that it soon may be.
+  virtual bool expects_lock() const = 0;
+  // A distant site's first lock takes a few seconds of round trips that meet no queue, its own frames' included.
+  virtual bool needs_quiet_link() const = 0;
   // A time that this process has used, such as a cursor's. A new era starts above it, and above `at(now)`.
   virtual void note_used(uint32_t era, ClusterTime time) = 0;
   // For a node: the line to answer probes with, or to continue as conductor. Empty unless certified. Cheap.
