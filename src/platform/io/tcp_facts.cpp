@@ -20,7 +20,21 @@ bool bbr_is_starting_up(int socket) {
   return size == sizeof info && info.bbr_pacing_gain > kGainOfTwo;
 }
 
+uint64_t bytes_sent_once(const tcp_info& info) { return info.tcpi_bytes_sent - info.tcpi_bytes_retrans; }
+
+uint64_t bytes_delivered(const tcp_info& info) {
+  const uint64_t past_a_hole = uint64_t{info.tcpi_sacked} * info.tcpi_snd_mss;
+  return std::min<uint64_t>(bytes_sent_once(info), info.tcpi_bytes_acked + past_a_hole);
+}
+
 }  // namespace
+
+// The kernel counts a packet as sent even if this machine's own queue drops it, and again when it really leaves. The
+// count of packets has no such drift, though it overstates small ones.
+size_t bytes_in_flight(const tcp_info& info) {
+  const uint64_t packets = info.tcpi_unacked - std::min(info.tcpi_unacked, info.tcpi_sacked);
+  return std::min(bytes_sent_once(info) - bytes_delivered(info), packets * info.tcpi_snd_mss);
+}
 
 const LinkFacts& TcpFacts::recent(int socket, MachineTime now) {
   constexpr Duration kRecent = 10ms;
@@ -31,12 +45,6 @@ const LinkFacts& TcpFacts::read(int socket, MachineTime now) {
   tcp_info info{};
   socklen_t size = sizeof info;
   getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
-  const uint64_t sent_once = info.tcpi_bytes_sent - info.tcpi_bytes_retrans;
-  const uint64_t past_a_hole = uint64_t{info.tcpi_sacked} * info.tcpi_snd_mss;
-  const uint64_t delivered = std::min<uint64_t>(sent_once, info.tcpi_bytes_acked + past_a_hole);
-  // The kernel counts a packet as sent even if this machine's own queue drops it, and again when it really leaves. The
-  // count of packets has no such drift, though it overstates small ones.
-  const uint64_t packets_in_flight = info.tcpi_unacked - std::min(info.tcpi_unacked, info.tcpi_sacked);
   constexpr uint32_t kNoLimitFound = 0x7fffffff;
   const bool in_slow_start =
       info.tcpi_snd_ssthresh >= kNoLimitFound && info.tcpi_unacked >= info.tcpi_snd_cwnd * 9 / 10;
@@ -47,9 +55,9 @@ const LinkFacts& TcpFacts::read(int socket, MachineTime now) {
     out_of_order_at_ = now - kernel_silence;
   read_at_ = now;
   latest_ = {.unsent_bytes = info.tcpi_notsent_bytes,
-             .in_flight_bytes = std::min(sent_once - delivered, packets_in_flight * info.tcpi_snd_mss),
+             .in_flight_bytes = bytes_in_flight(info),
              .unacknowledged_bytes = size_t{info.tcpi_unacked} * info.tcpi_snd_mss,
-             .delivered_bytes = delivered,
+             .delivered_bytes = bytes_delivered(info),
              .window_bytes = size_t{info.tcpi_snd_cwnd} * info.tcpi_snd_mss,
              .packets_sent = info.tcpi_data_segs_out,
              .packets_resent = info.tcpi_total_retrans,

@@ -4,7 +4,11 @@
 
 #include "base/core/host.h"
 
+struct tcp_info;
+
 namespace framealign::io {
+
+size_t bytes_in_flight(const tcp_info& info);
 
 // Asks the kernel about one TCP socket.
 class TcpFacts {
