@@ -73,6 +73,7 @@ LinkFacts Stream::facts() const {
 
 void Stream::limit_rate(std::optional<double> bytes_per_second) {
   ceiling_.obey(bytes_per_second);
+  steering_.note_limit(bytes_per_second);
   if (flow_) flow_->limit_pacing(bytes_per_second);
 }
 

@@ -25,7 +25,7 @@ class CameraBudgetTest : public testing::Test {
       behind_ = std::min(behind_ + seconds, to_seconds(kDefaultDelay));
       const double sent = std::min(behind_ * kept, room);
       behind_ = kept > 0 ? behind_ - sent / kept : 0;
-      links.arrived = static_cast<size_t>(budget_.is_short() && budget_.on_trial() ? room : sent);
+      links.arrived = static_cast<size_t>(budget_.pads() ? room : sent);
       links.backlog = static_cast<size_t>(behind_ * kept);
       links.behind = from_seconds(behind_);
       const std::string before = picture();
@@ -150,8 +150,29 @@ TEST_F(CameraBudgetTest, AfterARelapseALittleRoomMustWait) {
 
 TEST_F(CameraBudgetTest, AfterARelapseRoomOnAFullWireMustWait) {
   relapse();
-  run_for(10s, 100, {.contended = true});
+  run_for(10s, 7.7, {.contended = true});
   EXPECT_EQ(picture(), "#####...");
+  run_for(2s, 100, {.contended = true});
+  EXPECT_EQ(picture(), "########");
+}
+
+TEST_F(CameraBudgetTest, ANodeThatReturnsEndsTheWait) {
+  relapse();
+  run_for(2s, 7.7, {.up = 1, .contended = true});
+  EXPECT_EQ(picture(), "#######.");
+}
+
+TEST_F(CameraBudgetTest, ACameraThatWasDroppedWhileShedComesBackUnshed) {
+  cameras_.back().shed = true;
+  run_for(kReview, 100);
+  EXPECT_EQ(picture(), "########");
+}
+
+TEST_F(CameraBudgetTest, CrowdedLinksCatchUpAtAPace) {
+  behind_ = 1;
+  run_for(600ms, 12, {.crowded = true});
+  EXPECT_GT(budget_.pace(), 12 * kCamera);
+  EXPECT_EQ(changes_, 0);
 }
 
 TEST(CameraRate, IsForEachSecondOfTheCamerasOwnTime) {

@@ -27,16 +27,7 @@ class Ranking : public testing::TestWithParam<bool> {
   Viewer& watch(OutputOptions options) {
     options.cameras = cameras;
     if (!GetParam()) return rig.add_viewer(options);
-    // On the client's own machine, so that its Readies do not queue on the link that is too small.
-    Viewer& viewer = rig.add_viewer(options);
-    GatewayOptions gateway{Address{"gateway.sock"}};
-    for (const Rig::Seat& seat : rig.seats) gateway.nodes.push_back(seat.computer->address());
-    gateways.push_back(Gateway::start(viewer.computer.start_process(), gateway).value());
-    options.nodes = gateway.nodes;
-    viewer.output = start_plain_client(viewer.computer.start_process(), options, {gateway.listen}, [&viewer] {
-                      while (const Group* group = viewer.output->next()) viewer.groups.push_back(*group);
-                    }).value();
-    return viewer;
+    return add_plain_viewer(rig, options, {sites.emplace_back(rig, "gateway-" + options.name).address()});
   }
 
   std::set<std::string> broken_in(const Viewer& viewer, Duration span) {
@@ -66,7 +57,7 @@ class Ranking : public testing::TestWithParam<bool> {
   const std::vector<std::string> cameras{"a", "b", "c", "d"};
   Rig rig;
   Machine& machine = rig.on_air(rig.add_machine("a"));
-  std::vector<std::unique_ptr<Gateway>> gateways;
+  std::deque<GatewaySite> sites;
 };
 
 TEST_P(Ranking, TheLeastImportantCameraIsShedAndReported) {
@@ -76,7 +67,7 @@ TEST_P(Ranking, TheLeastImportantCameraIsShedAndReported) {
     if (link.carried < 100'000) continue;
     EXPECT_THAT(link.spare, testing::AllOf(testing::Gt(300ms), testing::Lt(1300ms)));
   }
-  viewer.computer.down.mbps = 3.7 * kCameraMbps;
+  (GetParam() ? sites.back().computer : viewer.computer).down.mbps = 3.7 * kCameraMbps;
   rig.world.run_for(6s);
   EXPECT_THAT(broken_in(viewer, 5s), ElementsAre("b"));
   EXPECT_THAT(report_of("desk").watched, Contains(testing::FieldsAre("b", Supply::shed)));

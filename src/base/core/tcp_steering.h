@@ -20,8 +20,11 @@ class TcpSteering {
   // Whenever there is something to write: if a review is due, hand over the facts and do as it says.
   bool review_due(MachineTime now) const { return now >= next_review_; }
   Order review(const LinkFacts& facts, MachineTime now);
+  // Under a limit BBR takes its own gaps for the path's, and can sink to almost nothing. A restart is then harmless.
+  void note_limit(std::optional<double> bytes_per_second) { limit_ = bytes_per_second; }
 
  private:
+  bool falls_short_of_limit(const LinkFacts& facts, MachineTime now);
   Order restart(MachineTime now);
   bool reno_still_suits(const LinkFacts& facts, MachineTime now);
 
@@ -29,6 +32,8 @@ class TcpSteering {
   std::optional<MachineTime> restarted_at_;
   std::optional<MachineTime> queued_since_;
   Duration patience_{};
+  std::optional<double> limit_;
+  uint64_t delivered_bytes_ = 0;             // at the last review
   std::optional<Duration> reno_round_trip_;  // as Reno took over
   MachineTime next_reno_ = MachineTime::min();
 };

@@ -41,6 +41,7 @@ void LinkMeter::measure(const LinkFacts& facts, MachineTime now) {
   const Duration to_leave = pace_ > 0 ? time_at(pace_, facts.unsent_bytes) : 0ns;
   paced_until_ = std::min(paced_until_, now + to_leave);
   held_by_pace_ = pace_ > 0 && paced_until_ > now + to_leave / 2;
+  if (pace_ > 0) whole_wait_ = std::min(whole_wait_, facts.round_trip - facts.least_round_trip);
 }
 
 size_t LinkMeter::held_on_path(Duration allowed) const {

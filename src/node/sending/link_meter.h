@@ -15,6 +15,7 @@ class LinkMeter {
 
   void note_sent(size_t bytes, MachineTime now);
   void note_pace(double bytes_per_second) { pace_ = bytes_per_second; }  // that its reader has set, or 0
+  double pace() const { return pace_; }
   void measure(const LinkFacts& facts, MachineTime now);
 
   // These are as of the last measurement.

@@ -11,6 +11,7 @@ constexpr Duration kSlowestPoll = 20ms;  // of a link that has long been stuck
 
 // How much of a link's traffic may wait unsent. A whole answer to a credit fits, so a calm link makes one write of it.
 constexpr Duration kLiveWindow = 75ms;
+constexpr Duration kPacedWindow = 50ms;
 constexpr Duration kOtherWindow = 200ms;
 constexpr Duration kYieldingWindow = 25ms;  // on a full wire, where whatever is queued takes turns with live frames
 constexpr size_t kLeastWindow = size_t{128} << 10;
@@ -36,9 +37,12 @@ struct Share {
   double all = 0;
   double queued = 0;
 
-  void add(const LinkMeter& meter) {
+  void add(const LinkMeter& meter, bool outranked) {
     all += meter.rate();
-    if (meter.queue_time() > kQueued && !meter.held_by_pace()) queued += meter.rate();
+    // A paced link queues for many reasons, and one that gives way could gain nothing from a lower allowance.
+    const bool tells_of_wire =
+        meter.pace() == 0 || (!outranked && !meter.held_by_pace() && meter.queue_time() > 2 * kPacedWindow);
+    if (meter.queue_time() > kQueued && tells_of_wire) queued += meter.rate();
   }
 };
 
@@ -77,6 +81,8 @@ size_t SendScheduler::Flow::window() const {
   if (gives_way()) {
     return std::max(static_cast<size_t>(meter_.rate() * to_seconds(kYieldingWindow)), kLeastWindow / 4);
   }
+  if (meter_.pace() > 0)
+    return std::max(static_cast<size_t>(meter_.pace() * to_seconds(kPacedWindow)), kLeastWindow / 4);
   const double bytes = meter_.rate() * to_seconds(is_live(precedence_) ? kLiveWindow : kOtherWindow);
   return std::clamp(std::max(static_cast<size_t>(bytes), drained_window_), kLeastWindow, kLargestWindow);
 }
@@ -135,6 +141,8 @@ SendScheduler::SendScheduler(Host& host)
 bool SendScheduler::wire_takes(Precedence precedence, MachineTime now) {
   const bool in_turn = precedence > first_in_line_ && (is_live(precedence) || !live_is_behind_);
   if (precedence >= never_limited_ || (in_turn && wire_free_at_ <= now)) return true;
+  // Padding is what would show that the wire has grown, so it does not wait for an old estimate.
+  if (precedence_of_frames(precedence) >= never_limited_ && !wire_.full_lately(now)) return true;
   if (may_trickle(precedence) && trickle_free_at_ <= now) return true;
   first_in_line_ = std::max(first_in_line_, precedence);
   limited_ = true;
@@ -202,14 +210,14 @@ void SendScheduler::review() {
   Share all;
   Share live;
   std::vector<Duration> waits;
-  never_limited_ = Precedence::least_live;
+  const Precedence highest = std::exchange(never_limited_, Precedence::least_live);
   const double latest_rate = measure_together(now);
   for (const Flow* flow : flows_) {
     if (now > flow->meter_.measured_at() + kMeasuredLately) continue;
-    all.add(flow->meter_);
+    all.add(flow->meter_, flow->precedence_ < highest);
     if (flow->meter_.rate() > 0 && !flow->meter_.held_by_pace()) waits.push_back(flow->meter_.whole_wait());
     if (!is_live(flow->precedence_)) continue;
-    live.add(flow->meter_);
+    live.add(flow->meter_, flow->precedence_ < highest);
     never_limited_ = std::max(never_limited_, flow->precedence_);
   }
   const double share_of_live = limited_ ? kQueuedShareNearLimit : kQueuedShareOfLive;

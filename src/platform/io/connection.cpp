@@ -74,7 +74,9 @@ LinkFacts Connection::facts() {
 
 void Connection::limit_rate(std::optional<double> bytes_per_second) {
   ceiling_.obey(bytes_per_second);
-  if (transport_ && steering_) limit_pacing(socket_.handle(), bytes_per_second);
+  if (!transport_ || !steering_) return;
+  steering_->note_limit(bytes_per_second);
+  limit_pacing(socket_.handle(), bytes_per_second);
 }
 
 void Connection::want_write() {

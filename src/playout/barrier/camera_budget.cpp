@@ -27,10 +27,12 @@ constexpr double kPaceReached = 0.88;  // TCP stays a little under any limit
 constexpr double kNoise = 0.07;        // of a trial
 constexpr double kFirstStep = 0.25;    // a failed trial overfills the links only by this much
 constexpr double kStepGrowth = 3;
+constexpr double kHopeless = 1.4;  // of what links carry: too much to wait and see whether they speed up
 constexpr double kPlenty = 1.3;    // of what all cameras need: the shortage is over
 constexpr double kMostPace = 1.7;  // of the same
 static_assert(kPlenty * (1 + kFirstStep) < kMostPace);
 
+constexpr Duration kTimeToSettle = 1500ms;  // in which the links are still being measured
 constexpr Duration kLeastPatience = 15s;
 constexpr Duration kMostPatience = 2min;
 
@@ -51,7 +53,7 @@ double whole_rate(Cameras cameras) {
 void keep_what_fits(std::span<CameraBudget::Camera> cameras, double room) {
   double left = room;
   for (CameraBudget::Camera& camera : cameras) {
-    if (camera.shed || camera.rate == 0) continue;
+    if (camera.shed) continue;
     // One that could not play even alone does not take the lesser ones with it.
     if (camera.rate <= room) left -= camera.rate;
     camera.shed = camera.rate > room || left < 0;
@@ -76,6 +78,8 @@ void CameraRate::note_frame(size_t bytes, FrameRate rate) {
 }
 
 void CameraBudget::review(std::span<Camera> cameras, const Links& links, Duration long_wait, MachineTime now) {
+  // A node has joined or returned, so what did not fit may now.
+  if (links.up > std::exchange(links_up_, links.up)) patient_until_ = MachineTime::min();
   if (is_short()) {
     ride_out_shortage(cameras, links, long_wait, now);
   } else {
@@ -101,17 +105,22 @@ bool CameraBudget::follow_trial(const Links& links, MachineTime now) {
 
 void CameraBudget::watch_for_shortage(std::span<Camera> cameras, const Links& links, Duration long_wait,
                                       MachineTime now) {
+  for (Camera& camera : cameras) camera.shed = false;  // one that was dropped in a shortage may have been added again
   if (links.behind < kFull || links.interrupted) {
     *this = {};
     return;
   }
   if (follow_trial(links, now)) ++trials_in_a_row_;
   if (!trial_) trial_ = Trial{now, true};
-  if (trials_in_a_row_ == 0 || kept_rate(cameras) <= kTooTight * most_carried()) return;
-  const bool speeding_up = carried_[0] > (1 + kNoise) * carried_[1];
+  // Links that have room to catch up still need a pace, if they crowd each other out meanwhile.
+  const bool fits = kept_rate(cameras) <= kTooTight * most_carried();
+  if (trials_in_a_row_ == 0 || (fits && !links.crowded)) return;
+  // A wire that others share will have more room once they have drained their backlogs.
   const Duration too_long = trials_in_a_row_ < kLastingTrials ? long_wait : long_wait / 3;
-  if (links.behind <= (speeding_up ? 2 * long_wait : too_long)) return;
+  if (links.behind <= (fits || speeding_up() || links.contended ? 2 * long_wait : too_long)) return;
   shed(cameras, links, long_wait, now);
+  pads_ = true;
+  settled_at_ = now + kTimeToSettle;
   // Links that were overfilled lose packets, and seem smaller than they are.
   base_ = most_carried();
   step_ = std::clamp(whole_rate(cameras) / kReturnsWithin / kPaceReached / std::max(base_, 1.0) - 1, kFirstStep, 1.0);
@@ -120,26 +129,33 @@ void CameraBudget::watch_for_shortage(std::span<Camera> cameras, const Links& li
 
 void CameraBudget::ride_out_shortage(std::span<Camera> cameras, const Links& links, Duration long_wait,
                                      MachineTime now) {
+  const bool draining = links.behind > long_wait;
   if (follow_trial(links, now)) {
-    const double carried = carried_[0];
-    const double growth = carried / base_ - 1;
+    trials_in_a_row_ = 0;
+    const double growth = carried_[0] / base_ - 1;
     const bool grew = growth > kNoise;
-    if (links.behind <= long_wait || !shed(cameras, links, long_wait, now)) {
-      const double sure = grew && carried > kPaceReached * pace_ ? carried : std::ranges::min(carried_);
+    const bool in_bursts = draining && links.lossy;  // as lost packets are repaired, so one trial proves little
+    if (!draining || !shed(cameras, links, long_wait, now)) {
+      const double sure =
+          grew && !in_bursts && carried_[0] > kPaceReached * pace_ ? carried_[0] : std::ranges::min(carried_);
       admit(cameras, (kReturnsWithin - share_for_draining(links, long_wait)) * sure, links.contended, now);
     }
-    if (std::ranges::none_of(cameras, &Camera::shed) && carried >= kPlenty * whole_rate(cameras)) {
+    if (!(draining && links.crowded) && std::ranges::none_of(cameras, &Camera::shed) &&
+        carried_[0] >= kPlenty * whole_rate(cameras)) {
       *this = {};
       return;
     }
-    base_ = grew ? carried : (carried + carried_[1]) / 2;
-    step_ = std::max(kStepGrowth * growth, kFirstStep);
+    base_ = grew ? carried_[0] : (carried_[0] + carried_[1]) / 2;
+    step_ = grew ? kFirstStep + (in_bursts ? 0 : kStepGrowth * growth) : (draining ? 1 / kPaceReached - 1 : kFirstStep);
     next_trial_ = grew ? now : now + kRest;
   }
+  pads_ = !draining || trials_in_a_row_ > 0;
   if (trial_) return;
-  if (now >= next_trial_ || links.behind > long_wait) return begin_trial(cameras, links, now);
+  if (now >= next_trial_ || draining) return begin_trial(cameras, links, now);
   pace_ = std::max({base_, kept_rate(cameras) / kFits, 1.0}) / kPaceReached;
 }
+
+bool CameraBudget::speeding_up() const { return carried_[0] > (1 + kNoise) * carried_[1]; }
 
 double CameraBudget::share_for_draining(const Links& links, Duration long_wait) const {
   const double seconds = static_cast<double>(links.backlog) / std::max(most_carried(), 1.0) - to_seconds(long_wait);
@@ -147,7 +163,7 @@ double CameraBudget::share_for_draining(const Links& links, Duration long_wait) 
 }
 
 void CameraBudget::begin_trial(Cameras cameras, const Links& links, MachineTime now) {
-  const double most = std::max(kMostPace * whole_rate(cameras), 1.0);
+  const double most = std::max({kMostPace * whole_rate(cameras), (1 + kFirstStep) * carried_[0], 1.0});
   base_ = std::min(std::max({base_, kept_rate(cameras) / kFits, 1.0}), most / (1 + kFirstStep));
   pace_ = std::min(base_ * (1 + step_), most);
   trial_ = Trial{now + kTimeToFollow + kRoundTripsToFollow * links.round_trip};
@@ -156,7 +172,8 @@ void CameraBudget::begin_trial(Cameras cameras, const Links& links, MachineTime 
 bool CameraBudget::shed(std::span<Camera> cameras, const Links& links, Duration long_wait, MachineTime now) {
   const double draining = share_for_draining(links, long_wait);
   if (kept_rate(cameras) <= (kTooTight - draining) * most_carried()) return false;
-  if (std::exchange(admitted_, false)) {
+  if (speeding_up() && links.behind <= 3 * long_wait && kept_rate(cameras) < kHopeless * most_carried()) return false;
+  if (std::exchange(admitted_, false) && now > settled_at_) {
     too_much_ = kept_rate(cameras);
     patience_ = std::clamp(2 * patience_, kLeastPatience, kMostPatience);
     patient_until_ = now + patience_;
@@ -168,7 +185,7 @@ bool CameraBudget::shed(std::span<Camera> cameras, const Links& links, Duration 
 }
 
 void CameraBudget::admit(std::span<Camera> cameras, double room, bool contended, MachineTime now) {
-  const bool plainly_more = !contended && room > (1 + kNoise) * too_much_;
+  const bool plainly_more = room > (1 + (contended ? kFirstStep : kNoise)) * too_much_;
   if (now < patient_until_ && !plainly_more) room = std::min(room, kReturnsWithin * too_much_);
   double left = room - kept_rate(cameras);
   for (Camera& camera : cameras) {

@@ -37,8 +37,11 @@ class CameraBudget {
     size_t backlog = 0;  // bytes that wait at the stores
     Duration behind{};   // the longest that a kept camera's frames wait there
     Duration round_trip{};
+    size_t up = 0;
     bool interrupted = false;  // by an outage, or a pause of this output, so `arrived` says nothing of their size
-    bool contended = false;    // some node's wire is full, so other outputs may have seen the same room
+    bool crowded = false;      // every one of them lags
+    bool lossy = false;
+    bool contended = false;  // some node's wire is full, so other outputs may have seen the same room
   };
 
   // `cameras`: the most important first. `long_wait`: more than this is not to be waited out.
@@ -49,6 +52,7 @@ class CameraBudget {
   bool is_short() const { return pace_ > 0; }
   double pace() const { return pace_; }  // bytes a second for all links together, while it is short
   bool on_trial() const { return trial_.has_value(); }
+  bool pads() const { return trial_ && pads_; }  // not while a backlog needs the room
 
  private:
   struct Trial {
@@ -63,16 +67,20 @@ class CameraBudget {
   bool shed(std::span<Camera> cameras, const Links& links, Duration long_wait, MachineTime now);
   void admit(std::span<Camera> cameras, double room, bool contended, MachineTime now);
   void begin_trial(std::span<const Camera> cameras, const Links& links, MachineTime now);
+  bool speeding_up() const;
   double most_carried() const { return std::ranges::max(carried_); }
   double share_for_draining(const Links& links, Duration long_wait) const;
 
   std::optional<Trial> trial_;
   std::array<double, 2> carried_{};  // bytes a second, in the latest trial and the one before
   int trials_in_a_row_ = 0;
+  size_t links_up_ = 0;
+  bool pads_ = false;
   double pace_ = 0;
   double base_ = 0;  // what the links are thought to carry
   double step_ = 0;  // the share beyond that which the next trial offers them
   MachineTime next_trial_;
+  MachineTime settled_at_;
   bool admitted_ = false;  // since the last shedding
   double too_much_ = 0;    // what the cameras needed when some had last returned too soon
   Duration patience_{};    // before that much is tried again

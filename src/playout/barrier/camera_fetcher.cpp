@@ -228,9 +228,10 @@ MachineTime CameraFetcher::chance_ends(const Holder& holder, MachineTime since, 
     if_heard = store.figures().lossy() ? until_it_says : std::min(usual, until_it_says);
   const Duration delay = silent ? 0ns : if_heard;
   const MachineTime end = std::clamp(needed_by, since + kLeastGrace, since + grace + delay);
+  const bool lacks_it = live && store.figures().queue == 0ns && store.extra_lag(now) < 2 * kPromptLag;
   const bool yielding = live ? store.output_is_short : !store.has_room(now) && every_wire_is_full(holder);
-  const bool worth_a_copy =
-      silent || (yielding ? another_is_far_quicker(holder, now) : store.has_room(now) || another_has_room(holder, now));
+  const bool worth_a_copy = silent || (yielding ? lacks_it || another_is_far_quicker(holder, now)
+                                                : store.has_room(now) || another_has_room(holder, now));
   return worth_a_copy ? end : std::max(end, now + kFetchTimeout);
 }
 

@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kAveragingTime = 1s;
 constexpr Duration kEveningTime = 800ms;  // several times the age of a store's figure, or outputs would overshoot
 constexpr double kEvenEnough = 0.05;
+constexpr double kAtPace = 0.6;
 constexpr Duration kLongQueue = 100ms;     // more than a burst of keyframes makes
 constexpr Duration kQueueToLeave = 750ms;  // within the evening time
 
@@ -15,6 +16,10 @@ double chance(Host& host) { return static_cast<double>(host.random() >> 11) * 0x
 
 // Each gives the part of the source's cameras that should go to `other`.
 double share_for_queue(const ReaderLink& source, const ReaderLink& other) {
+  // A link that keeps its pace has a queue only because the output is short, and any other would have the same.
+  if (source.output_is_short && source.pace > 0 &&
+      static_cast<double>(source.figures().carried) > kAtPace * source.pace)
+    return 0;
   const Duration longer = source.figures().queue - other.figures().queue;
   return longer < kLongQueue ? 0 : to_seconds(longer) / to_seconds(kQueueToLeave);
 }

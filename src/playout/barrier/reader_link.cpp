@@ -7,6 +7,7 @@ constexpr Duration kLongestSilence = 100ms;
 constexpr Duration kLongestSilenceWithPulses = 60ms;  // which a store sends on a lossy link
 constexpr Duration kOutageMemory = 5s;                // for so long, what it lost is still in the store's figure
 constexpr double kOverflowLoss = 0.08;
+constexpr Duration kLongestTrickle = 250ms;  // between two payloads
 constexpr Duration kLookInterval = 5ms;
 constexpr Duration kShortQueue = 20ms;
 constexpr Duration kPassingQueue = 100ms;   // as a burst of keyframes makes
@@ -66,6 +67,10 @@ bool ReaderLink::warming_up(MachineTime now) const {
   return far() && now < changed_at() + kRoundTripsToWarmUp * distance() && now < last_speeding_up_ + 2 * distance();
 }
 
+bool ReaderLink::flowing(MachineTime now) const {
+  return now < last_payload_ + kLongestTrickle + 3 * distance() && !silent(now);
+}
+
 bool ReaderLink::has_room(MachineTime now) const {
   return figures_.queue < kPassingQueue && now - last_room_ < kTimeToMeasure + lag(now);
 }
@@ -106,6 +111,7 @@ void ReaderLink::take_figures(const SenderFigures& figures) {
 Result<> ReaderLink::handle(Message& message) {
   last_message_ = host().now();
   received_bytes_ += message.payload.size();
+  if (!message.payload.empty()) last_payload_ = last_message_;
   if (message.type == static_cast<uint8_t>(Padding::kType)) return {};
   return wire::dispatch<Delivery, Notices, Presence, Found>(message, [&]<class T>(const T& body) -> Result<> {
     if constexpr (std::is_same_v<T, Notices>) {

@@ -45,6 +45,8 @@ class ReaderLink : public NodeLink {
   size_t take_received() { return std::exchange(received_bytes_, 0); }  // payloads and padding, since the last call
   bool warming_up(MachineTime now) const;  // it is new, and its queue says nothing yet of what the path can carry
   MachineTime last_overfilled() const { return last_overfilled_; }  // it lost more than an ordinary path does
+  // Payloads are coming, so its lag is a queue and no outage.
+  bool flowing(MachineTime now) const;
   bool has_room(MachineTime now) const;
   // It has been full for all the time that its rate covers, and its queue is long or has lasted.
   bool overloaded(Duration long_queue, MachineTime now) const;
@@ -80,6 +82,7 @@ class ReaderLink : public NodeLink {
   Lag lag_;
   MachineTime last_message_;
   MachineTime last_progress_;  // an answer, or a frame that answers may be queued behind
+  MachineTime last_payload_ = MachineTime::min();
   MachineTime last_asked_;
   mutable MachineTime last_packet_;
   mutable MachineTime last_looked_;

@@ -16,12 +16,14 @@ constexpr int kRoundTripsToRepair = 2;
 constexpr int kRoundTripsOfBadLuck = 8;  // for a packet that is lost again and again
 constexpr Duration kCrowded = 60ms;
 constexpr double kClearSurplus = 0.4;  // more than cameras vary by
-constexpr Duration kMostUseful = 500ms;
+constexpr double kOthersLoad = 1.1;
+constexpr Duration kRoomKept = 10s;    // for a camera that pauses, so that lesser ones do not come and go with it
 constexpr Duration kOwnPause = 250ms;  // between two reviews
-constexpr Duration kLeastWeight = 40ms;
+constexpr Duration kLeastWait = 100ms;
 constexpr double kHeaderBytes = 128;  // that each frame costs, even a shed one
-constexpr double kLeastShare = 0.03;  // of the pace, for fetches
-constexpr double kLeastPace = 32e3;
+// A link with no cameras still has fetches to answer, and frames of those that have left it to get rid of.
+constexpr double kLeastShare = 0.4;  // of an even one
+constexpr double kLeastPace = 250e3;
 constexpr Duration kStoppedCamera = 1s;
 
 Position first_undecodable(const CameraRelease& track) {
@@ -80,10 +82,9 @@ void Shedding::review(Host& host, Feeds& feeds, Duration delay, MachineTime now)
     feed.supply.want(shed, shed ? Position{} : first_undecodable(feed.track));
   }
 
-  const bool crowded = budget_.is_short() || all_links_lag(feeds, now);
   for (const auto& link : feeds.links()) {
     link->padding_rate = link->pace = 0;
-    link->output_is_short = crowded;
+    link->output_is_short = budget_.is_short() || links.crowded;
   }
   if (budget_.is_short()) {
     share_pace(feeds, now);
@@ -101,7 +102,7 @@ void Shedding::rank_cameras(Feeds& feeds, MachineTime now) {
   for (Feed* feed : ranked_) {
     const CameraFetcher& supply = feed->supply;
     if (std::exchange(feed->deliveries_then, supply.deliveries()) != supply.deliveries()) feed->last_delivery = now;
-    const bool sending = now < feed->last_delivery + kStoppedCamera ||
+    const bool sending = now < feed->last_delivery + (budget_.is_short() ? kRoomKept : kStoppedCamera) ||
                          (supply.source() != nullptr && wait_on(*supply.source(), now) > kLongWait);
     cameras_.push_back({sending ? feed->rate.value() : 0, supply.shed()});
   }
@@ -109,20 +110,26 @@ void Shedding::rank_cameras(Feeds& feeds, MachineTime now) {
 
 CameraBudget::Links Shedding::measure_links(Feeds& feeds, MachineTime now) {
   CameraBudget::Links links;
-  bool heard = false;
+  bool flowing = false;
+  double whole_rate = 0;
+  for (const CameraBudget::Camera& camera : cameras_) whole_rate += camera.rate;
   for (const auto& link : feeds.links()) {
     links.arrived += link->take_received();
+    links.up += link->up() ? 1 : 0;
     if (link->subscriptions == 0 || link->silent(now)) continue;
-    heard = true;
+    flowing |= link->flowing(now);
     links.interrupted |= link->warming_up(now);
+    links.lossy |= link->figures().lossy();
     links.backlog += link->figures().backlog;
     links.round_trip = std::max(links.round_trip, link->distance());
-    links.contended |= link->figures().wire_full;
+    // An output that is alone on a node makes its wire look full, wherever the shortage is.
+    links.contended |= link->figures().wire_full && static_cast<double>(link->load()) > kOthersLoad * whole_rate;
   }
-  links.interrupted |= now > std::exchange(reviewed_at_, now) + kOwnPause || !heard || doubling_.lately(now);
+  links.crowded = all_links_lag(feeds, now);
+  links.interrupted |= now > std::exchange(reviewed_at_, now) + kOwnPause || !flowing || doubling_.lately(now);
   for (const Feed* feed : ranked_) {
     const ReaderLink* source = feed->supply.source();
-    if (source != nullptr && !feed->supply.shed() && wait_on(*source, now) > links.behind && !source->silent(now))
+    if (source != nullptr && !feed->supply.shed() && wait_on(*source, now) > links.behind && source->flowing(now))
       links.behind = wait_on(*source, now);
   }
   return links;
@@ -132,35 +139,42 @@ CameraBudget::Links Shedding::measure_links(Feeds& feeds, MachineTime now) {
 // need, and the rest goes where frames wait.
 void Shedding::share_pace(Feeds& feeds, MachineTime now) const {
   struct Part {
+    ReaderLink* link = nullptr;
     double need = 0;
     double headers = 0;
-    double backlog = 0;
+    double claim = 0;  // to what is spare
   };
-  std::map<const ReaderLink*, Part> parts;
+  std::vector<Part> parts;
+  for (const auto& link : feeds.links()) parts.push_back({link.get()});
   double spare = budget_.pace();
   for (size_t rank = 0; rank < ranked_.size(); ++rank) {
     const Feed& feed = *ranked_[rank];
+    const auto part = std::ranges::find(parts, feed.supply.source(), &Part::link);
+    if (part == parts.end()) continue;
     const double need = cameras_[rank].shed ? 0 : cameras_[rank].rate;
-    parts[feed.supply.source()].need += need;
-    parts[feed.supply.source()].headers += kHeaderBytes / to_seconds(feed.track.state().progress.rate.period());
+    part->need += need;
+    part->headers += kHeaderBytes / to_seconds(feed.track.state().progress.rate.period());
     spare -= need;
   }
-  double backlog = 0;
-  for (const auto& link : feeds.links()) {
-    if (link->subscriptions == 0 || link->silent(now)) continue;
-    Part& part = parts[link.get()];
-    const double waiting =
-        static_cast<double>(link->figures().backlog) + part.need * to_seconds(std::max(link->extra_lag(now), 0ns));
-    // One that is slow for reasons of its own could not use more.
-    const double usable = static_cast<double>(link->figures().carried) * to_seconds(kMostUseful);
-    part.backlog = std::min(waiting, usable) + part.need * to_seconds(kLeastWeight) + 1;
-    backlog += part.backlog;
+  const auto in_use = std::ranges::count_if(parts, [](const Part& part) { return part.link->subscriptions > 0; });
+  const double least = std::max(kLeastShare * budget_.pace() / std::max(static_cast<double>(in_use), 1.0), kLeastPace);
+  double claims = 0;
+  for (Part& part : parts) {
+    const ReaderLink& link = *part.link;
+    if (link.subscriptions == 0 || link.silent(now)) continue;
+    const double wait = to_seconds(std::max(link.wait(now) - link.distance(), 0ns) + kLeastWait);
+    claims += part.claim = (static_cast<double>(link.figures().backlog) + part.need * wait + 1) * wait;
   }
-  for (const auto& link : feeds.links()) {
-    const Part& part = parts[link.get()];
-    const double share = part.need + (part.backlog > 0 ? std::max(spare, 0.0) * part.backlog / backlog : 0);
-    link->pace = std::max({share, kLeastShare * budget_.pace(), kLeastPace}) + part.headers;
-    link->padding_rate = budget_.on_trial() ? share : 0;
+  std::ranges::sort(parts, std::greater(), &Part::claim);
+  for (const Part& part : parts) {
+    double extra = part.claim > 0 ? std::max(spare, 0.0) * std::min(part.claim / claims, 1.0) : 0;
+    // One that is slow for reasons of its own could not use more.
+    if (wait_on(*part.link, now) > kLongWait)
+      extra = std::min(extra, least + 2 * static_cast<double>(part.link->figures().carried));
+    spare -= extra;
+    claims -= part.claim;
+    part.link->pace = std::max(part.need + extra, least) + part.headers;
+    part.link->padding_rate = budget_.pads() ? part.need + extra : 0;
   }
 }
 
