@@ -219,7 +219,7 @@ bool CameraAudit::is_timely(const Fact& fact) const {
   const Duration delay = output_.delay_for(fact.captured);
   const Span at_source{fact.gop_start, fact.needs_until + delay};
   const Span at_output{fact.gop_start + delay, at_source.until + kHandOverSlack};
-  if (ledger_.clock_in_doubt(at_source) || output_.faults.trouble.overlaps(at_output)) return false;
+  if (ledger_.clock_in_doubt(at_source) || output_.faults.stoppages.overlaps(at_output)) return false;
   // B-frames cannot be numbered until the next frame is out, and a capped link is slow to clear a stall's burst.
   const CameraFaults& encoder = faults_.camera(ledger_.camera());
   if (camera.b_frames > 0 && (encoder.stalls.overlaps(at_source) || encoder.silences.overlaps(at_source))) return false;
@@ -228,7 +228,11 @@ bool CameraAudit::is_timely(const Fact& fact) const {
     if (stall.from <= at_source.until && stall.until >= at_source.from - kMachineRecovery)
       burst += stall.until - stall.from;
   }
-  const double share = std::min(to_seconds(burst) / to_seconds(kMaxLiveAge), 1.0);
+  burst = std::min<Duration>(burst, kMaxLiveAge);
+  const std::optional<Duration> short_by = output_.faults.shortages.hold_up(
+      at_output, {output_.traffic, ranked_mbps_, output_.info.shares_link, burst}, faults_.cluster().one_node);
+  if (!short_by) return false;
+  const double share = to_seconds(burst) / to_seconds(kMaxLiveAge);
   // TCP takes some round trips to reach a rate that nobody could foresee: a run's first frames', or a stall's burst's.
   const Duration into_run = ledger_.period() * fact.name.seq - (fact.captured - fact.gop_start);
   const bool speeds_up = camera.round_trip >= kFarPath && (into_run < kFirstFrames || burst > 0ns);
@@ -236,7 +240,7 @@ bool CameraAudit::is_timely(const Fact& fact) const {
                            from_seconds(to_seconds(camera.burst_transit) * share) +
                            (speeds_up ? kRoundTripsToResend * camera.round_trip : 0ns);
   const Duration hold_up =
-      faults_.machine(camera.machine).link.hold_up(at_source) + output_.faults.link.hold_up(at_source);
+      faults_.machine(camera.machine).link.hold_up(at_source) + output_.faults.link.hold_up(at_source) + *short_by;
   return fact.worst_lag + kTimelyMargin + transit + hold_up + findings_.reference_error <= delay;
 }
 
@@ -261,6 +265,15 @@ void CameraAudit::check_reason(const Fact& fact, const Debt& debt, GapReason rea
   if (objection.empty() || counted_as_withheld) return;
   findings_.report(Breach::mismarked, due_time(fact), "{} got {}, but {}", describe(fact), describe_gap(fact),
                    objection);
+}
+
+// An outage is no shortage, unless it leaves the output to a node whose link is capped, throttled or congested.
+bool CameraAudit::link_was_small(Span span) const {
+  const ClusterFaults& cluster = faults_.cluster();
+  return output_.faults.shortages.too_small(span, output_.traffic.mbps) ||
+         output_.faults.link.queues().overlaps(span) ||
+         (cluster.trouble.overlaps(span) &&
+          (findings_.run.capped_nodes || cluster.narrow_node.overlaps({span.from - kClusterRecovery, span.until})));
 }
 
 // What shows a gap's reason to be false, if anything does.
@@ -293,12 +306,8 @@ std::string_view CameraAudit::objection_to(GapReason reason, const Fact& fact, c
                         output_.faults.trouble.overlaps(until_missed) || nodes_were_out || at_a_slow_node,
                     "nothing was wrong with the output");
     }
-    case GapReason::shed: {
-      const Span shortage{fact.captured - kMaxFreeze, due};
-      return unless(output_.faults.link.queues().overlaps(shortage) || output_.faults.trouble.overlaps(shortage) ||
-                        faults_.cluster().trouble.overlaps(shortage),
-                    "no link was too small");
-    }
+    case GapReason::shed:
+      return unless(link_was_small({fact.captured - kMaxFreeze, due}), "no link was too small");
     case GapReason::awaiting_keyframe:
       return unless(debt.after_hole || fact.index != fact.name.seq || (camera.b_frames > 1 && !fact.key),
                     "it lacked no reference");

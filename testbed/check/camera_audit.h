@@ -19,6 +19,7 @@ struct OutputState {
   TrueTime received{};  // the latest group's
   uint64_t group = 0;
   bool closed_waiting = false;          // for a machine whose fault never ends
+  Traffic traffic;                      // of every camera that it has had
   std::map<TrueTime, Duration> delays;  // an automatic delay, by the capture time from which it applied
 
   void note_delay(Duration in_force);
@@ -30,7 +31,11 @@ struct OutputState {
 class CameraAudit {
  public:
   CameraAudit(Findings& findings, const OutputState& output, Ledger& ledger)
-      : findings_(findings), output_(output), ledger_(ledger), faults_(findings.faults) {}
+      : findings_(findings),
+        output_(output),
+        ledger_(ledger),
+        faults_(findings.faults),
+        ranked_mbps_(output.traffic.mbps) {}
 
   // Frames captured from `from` until `until` are certainly inside the subscription.
   void subscribe(Span start);  // it began at some time in `start`
@@ -69,6 +74,7 @@ class CameraAudit {
   bool is_timely(const Fact& fact) const;
   void check_late_mark(const Fact& fact);
   void check_reason(const Fact& fact, const Debt& debt, GapReason reason);
+  bool link_was_small(Span span) const;
   std::string_view objection_to(GapReason reason, const Fact& fact, const Debt& debt) const;
   void note_freeze(TrueTime until);
   bool close_debt(const Debt& debt, bool overdue);
@@ -82,6 +88,7 @@ class CameraAudit {
   const OutputState& output_;
   Ledger& ledger_;
   const Faults& faults_;
+  double ranked_mbps_;  // of this camera and those that the output had before it, which are more important
 
   std::vector<Span> subscriptions_;
   uint64_t next_ = 0;   // the first place not yet judged

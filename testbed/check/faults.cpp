@@ -203,15 +203,25 @@ void Faults::rebuild_camera(uint32_t index) {
 void Faults::rebuild_output(uint32_t index) {
   OutputFaults& faults = outputs_[index] = {};
   const OutputInfo& output = run_.outputs[index];
+  const auto note_shortage = [&](Span span, double mbps) {
+    faults.trouble.add(span);
+    faults.shortages.add(span, mbps / (output.both_holders || output.shares_link ? kCopies : 1));
+  };
+  if (output.slow_link) note_shortage({run_.start + output.start, kNever}, output.link_mbps);
   if (output.slow_link) faults.trouble.add({TrueTime{}, kNever});
   for_events_on(TargetKind::output, index, [&](const EventInfo& info) {
     if (is_brief_outage(info)) return faults.link.add_outage(info, output.round_trip);
     Traffic traffic = traffic_of(run_.cameras, kCopies);  // it may be pulling from both holders
     traffic.round_trip = std::max(traffic.round_trip, output.round_trip);
-    const bool carries_on = NarrowLink::narrows(info.event.kind) && faults.link.add(info, traffic, kOutputRecovery);
-    if (!carries_on) faults.trouble.add(span_of(info, kOutputRecovery));
+    const Span span = span_of(info, kOutputRecovery);
+    if (info.event.kind == EventKind::throttle && info.event.mbps < kOrdinaryHeadroom * traffic.mbps)
+      return note_shortage(span, info.event.mbps);
+    if (!NarrowLink::narrows(info.event.kind) || !faults.link.add(info, traffic, kOutputRecovery)) {
+      faults.trouble.add(span);
+      faults.stoppages.add(span);
+    }
     if (info.event.kind == EventKind::pause && !info.event.gateway) faults.pause_starts.add({info.from, info.from});
-    if (is_death(info.event.kind) && info.until != kNever) faults.restarts.add(span_of(info, kOutputRecovery));
+    if (is_death(info.event.kind) && info.until != kNever) faults.restarts.add(span);
     if (is_death(info.event.kind) && info.until == kNever) faults.dead_from = std::min(faults.dead_from, info.from);
   });
 }

@@ -4,6 +4,7 @@
 
 #include "testbed/check/narrow_link.h"
 #include "testbed/check/run_info.h"
+#include "testbed/check/shortages.h"
 #include "testbed/check/spans.h"
 
 // When each part of a show was at fault. These spans are the only excuses that the checker accepts.
@@ -31,6 +32,8 @@ struct CameraFaults {
 
 struct OutputFaults {
   Spans trouble;
+  Spans stoppages;  // its trouble, apart from shortages
+  Shortages shortages;
   NarrowLink link;
   Spans pause_starts;
   Spans restarts;               // from its death until it has resumed

@@ -57,7 +57,10 @@ bool OutputJudge::knows_frames(const OutputBatch& batch) {
 
 CameraAudit& OutputJudge::track_of(uint32_t camera) {
   CameraAudit*& track = track_by_camera_[camera];
-  if (track == nullptr) track = &tracks_.try_emplace(camera, findings_, state_, ledgers_[camera]).first->second;
+  if (track != nullptr) return *track;
+  state_.traffic.mbps += ledgers_[camera].info().mbps;
+  state_.traffic.keyframe_megabits += ledgers_[camera].info().keyframe_megabits;
+  track = &tracks_.try_emplace(camera, findings_, state_, ledgers_[camera]).first->second;
   return *track;
 }
 

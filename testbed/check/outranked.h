@@ -1,10 +1,13 @@
 #pragma once
 
+#include <optional>
+
 #include "testbed/scenario/plan.h"
 
 namespace framealign {
 
-// Whether the scenario has chosen this output to give way, on node links that are too small for it and its betters.
-bool is_outranked_on_small_links(const Plan& plan, const OutputPlan& output);
+// If the scenario has chosen this output to give way, on node links that are too small for it and its betters: the
+// size of a link that would carry what it is owed while every node is well, in Mbps.
+std::optional<double> share_if_outranked(const Plan& plan, const OutputPlan& output);
 
 }  // namespace framealign

@@ -66,10 +66,18 @@ OutputInfo describe_output(const Plan& plan, const OutputPlan& output) {
       mbps += camera.mbps * static_cast<double>(output.both_holders ? kCopies : 1);
       burst_megabits += keyframe_megabits_of(camera);
     }
-    info.slow_link = *output.link_mbps < kOrdinaryHeadroom * mbps;
-    transit += from_seconds(burst_megabits / *output.link_mbps);
+    info.link_mbps = *output.link_mbps;
+    // A recorder has no deadline, so it needs less room.
+    info.slow_link =
+        *output.link_mbps < (output.mode == OutputMode::live ? kOrdinaryHeadroom : 1 / kUsableShare) * mbps;
+    if (!info.slow_link) transit += from_seconds(burst_megabits / *output.link_mbps);
   }
-  info.slow_link = info.slow_link || is_outranked_on_small_links(plan, output);
+  if (const std::optional<double> share = share_if_outranked(plan, output)) {
+    info.slow_link = true;
+    info.link_mbps = std::min(*share, output.link_mbps.value_or(*share));
+  }
+  info.both_holders = output.both_holders;
+  info.shares_link = output.other_clients > 0;
   info.transit = std::max(transit - kUsualTransit, 0ns);
   return info;
 }
@@ -82,7 +90,8 @@ RunInfo describe_run(const Plan& plan, TrueTime capture_start) {
               .start = capture_start,
               .end = capture_start + plan.duration,
               .nodes = plan.first_nodes,
-              .history = from_seconds(plan.scenario.cluster.history_s)};
+              .history = from_seconds(plan.scenario.cluster.history_s),
+              .capped_nodes = plan.nodes.front().link_mbps.has_value()};
   for (const MachinePlan& machine : plan.machines) describe_machine(plan, machine, run.cameras);
   for (const OutputPlan& output : plan.outputs) run.outputs.push_back(describe_output(plan, output));
   return run;

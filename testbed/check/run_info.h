@@ -12,6 +12,7 @@ namespace framealign {
 
 inline constexpr int kRoundTripsToResend = 4;
 inline constexpr double kOrdinaryHeadroom = 1.5;  // an ordinary link has half as much again as its traffic needs
+inline constexpr double kUsableShare = 0.8;       // of a link that is too small, after headers and room for bursts
 
 struct CameraInfo {
   uint32_t machine = 0;
@@ -38,6 +39,9 @@ struct OutputInfo {
   Duration round_trip{};
   Duration transit{};      // what a long, lossy or capped link adds to the usual time from node to output
   bool slow_link = false;  // it has less than half as much again as its cameras need
+  double link_mbps = 0;    // if it is capped
+  bool both_holders = false;
+  bool shares_link = false;  // with other clients of its gateway, which rank and shed for themselves
 };
 
 struct EventInfo {
@@ -53,6 +57,7 @@ struct RunInfo {
   TrueTime end{};
   uint32_t nodes = 3;
   Duration history = 60s;
+  bool capped_nodes = false;
   std::vector<CameraInfo> cameras;
   std::vector<OutputInfo> outputs;
   std::vector<EventInfo> events;

@@ -82,7 +82,10 @@ Json json_of(const OutputInfo& output, size_t index) {
           {"rewind_ms", milliseconds(output.rewind)},
           {"round_trip_ns", output.round_trip.count()},
           {"transit_ns", output.transit.count()},
-          {"slow_link", output.slow_link}};
+          {"slow_link", output.slow_link},
+          {"link_mbps", output.link_mbps},
+          {"both_holders", output.both_holders},
+          {"shares_link", output.shares_link}};
 }
 
 OutputInfo output_in(const Json& json) {
@@ -94,7 +97,10 @@ OutputInfo output_in(const Json& json) {
           .rewind = duration_in(json.value("rewind_ms", 0.0)),
           .round_trip = Duration(json.value("round_trip_ns", int64_t{0})),
           .transit = Duration(json.value("transit_ns", int64_t{0})),
-          .slow_link = json.value("slow_link", false)};
+          .slow_link = json.value("slow_link", false),
+          .link_mbps = json.value("link_mbps", 0.0),
+          .both_holders = json.value("both_holders", false),
+          .shares_link = json.value("shares_link", false)};
 }
 
 Json json_of(const EventInfo& info, size_t /*index*/) {
@@ -176,6 +182,7 @@ std::string to_json(const RunInfo& run) {
                   {"finished_ns", run.finished ? to_ns(*run.finished) : kUnused},
                   {"nodes", run.nodes},
                   {"history_ms", milliseconds(run.history)},
+                  {"capped_nodes", run.capped_nodes},
                   {"outputs", list_of(run.outputs)},
                   {"events", list_of(run.events)},
                   {"cameras", list_of(run.cameras)},
@@ -193,6 +200,7 @@ Result<RunInfo> parse_run_json(std::string_view text) {
                 .end = time_in(json.at("end_ns")),
                 .nodes = json.value("nodes", RunInfo().nodes),
                 .history = duration_in(json.value("history_ms", to_ms(RunInfo().history))),
+                .capped_nodes = json.value("capped_nodes", false),
                 .cameras = list_in(json.at("cameras"), camera_in),
                 .outputs = list_in(json.at("outputs"), output_in),
                 .events = list_in(json.at("events"), event_in),

@@ -200,6 +200,30 @@ TEST(Checker, ANarrowLinkExcusesOnlyWhatCouldNotCrossIt) {
   EXPECT_TRUE(excuses_withholding(event("change_drift", "machine:0", 10, "ppm = 150")));
 }
 
+TEST(Checker, AnOutputsShortLinkExcusesOnlyItsLastCamerasOnceItHasHadTimeToShed) {
+  const auto excuses = [](uint32_t camera, double at_s) {
+    IdealShow show = show_with(event("throttle", "output:0", at_s, "mbps = 24"));
+    show.replace_with_gap(kLive, camera, 600, 659, GapReason::shed);
+    return show.judge().count(Breach::withheld) == 0;
+  };
+  EXPECT_FALSE(excuses(0, 5));
+  EXPECT_FALSE(excuses(1, 5));
+  EXPECT_TRUE(excuses(2, 5));
+  EXPECT_TRUE(excuses(0, 10));
+}
+
+TEST(Checker, AnOutageIsNoReasonToShed) {
+  const auto accepts_shed = [](const std::string& events) {
+    IdealShow show = show_with(events);
+    show.replace_with_gap(kLive, 2, 600, 659, GapReason::shed);
+    return show.judge().count(Breach::mismarked) == 0;
+  };
+  EXPECT_FALSE(accepts_shed(event("pause", "output:0", 10)));
+  EXPECT_FALSE(accepts_shed(event("pause", "node:0", 10) + event("pause", "node:1", 10)));
+  EXPECT_TRUE(accepts_shed(event("pause", "node:0", 10) + event("throttle", "node:1", 10, "mbps = 5")));
+  EXPECT_TRUE(accepts_shed(event("throttle", "output:0", 10, "mbps = 24")));
+}
+
 TEST(Checker, ASecondFailureGetsTwoSecondsOnceTheFirstNodeIsReady) {
   EXPECT_TRUE(excuses_withholding(event("pause", "node:0", 8) + event("kill", "node:1", 9.5)));
   EXPECT_FALSE(excuses_withholding(event("pause", "node:0", 5) + event("kill", "node:1", 6.5)));

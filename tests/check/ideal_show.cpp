@@ -54,8 +54,10 @@ void IdealShow::release(const OutputPlan& output) {
     if (batch.rows.empty()) {
       const ClusterTime instant(row.captured.time_since_epoch() + kTimebaseOffset);
       batch = {output.index, true, row.seq, instant, instant + delay, row.captured + delay};
+      for (const uint32_t camera : output.cameras) {
+        if (row.seq == 0) batch.rows.push_back({.kind = RowKind::add, .camera = camera});
+      }
     }
-    if (row.seq == 0) batch.rows.push_back({.kind = RowKind::add, .camera = row.camera});
     batch.rows.push_back({.camera = row.camera, .run = kRun, .seq = row.seq, .hash = row.hash});
   }
   OutputBatch closing{output.index,
