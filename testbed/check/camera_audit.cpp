@@ -230,7 +230,7 @@ bool CameraAudit::is_timely(const Fact& fact) const {
   }
   burst = std::min<Duration>(burst, kMaxLiveAge);
   const std::optional<Duration> short_by = output_.faults.shortages.hold_up(
-      at_output, {output_.traffic, ranked_mbps_, output_.info.shares_link, burst}, faults_.cluster().one_node);
+      at_output, {output_.traffic, ranked_mbps_, output_.info.shares_link, burst > 0ns}, faults_.cluster().one_node);
   if (!short_by) return false;
   const double share = to_seconds(burst) / to_seconds(kMaxLiveAge);
   // TCP takes some round trips to reach a rate that nobody could foresee: a run's first frames', or a stall's burst's.

@@ -15,10 +15,9 @@ std::optional<Duration> Shortages::hold_up(Span span, const Demand& demand, cons
   for (const auto& [during, mbps] : shortages_) {
     if (during.from > span.until || during.until < span.from) continue;
     const Traffic& all = demand.all;
-    if (all.mbps == 0) return std::nullopt;
+    if (all.mbps == 0 || demand.after_stall) return std::nullopt;
     if (mbps >= kOrdinaryHeadroom * all.mbps) {
-      longest = std::max(longest, from_seconds(all.keyframe_megabits / (mbps - all.mbps) +
-                                               to_seconds(demand.burst) * all.mbps / mbps));
+      longest = std::max(longest, from_seconds(all.keyframe_megabits / (mbps - all.mbps)));
       continue;
     }
     const Span settled{span.from - kTimeToShed, span.until};

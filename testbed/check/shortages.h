@@ -15,7 +15,7 @@ class Shortages {
     Traffic all;
     double ranked_mbps = 0;  // of one camera and those that are more important
     bool shares_link = false;
-    Duration burst{};  // of frames, that a stalled encoder has just let go at once
+    bool after_stall = false;  // links share the burst unevenly, so some frames miss that could have fitted
   };
 
   void add(Span span, double mbps) { shortages_.push_back({span, mbps}); }

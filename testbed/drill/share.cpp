@@ -65,7 +65,7 @@ class TapeAudit : public Audit {
   }
   // An output that outlived the nodes would close with gaps.
   bool drained() const override {
-    constexpr Duration kNodesStay = 1s;
+    constexpr Duration kNodesStay = 3s;
     return board_.true_now() >= capture_end() + options_.drain + (options_.own_clients ? 0s : kNodesStay);
   }
 

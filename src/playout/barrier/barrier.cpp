@@ -159,7 +159,9 @@ class Barrier final : public Output, private Feeds::Observer {
     return {};
   }
 
-  void set_priority(int8_t priority) override { options_.priority = priority; }
+  void set_priority(int8_t priority) override {
+    if (std::exchange(options_.priority, priority) != priority) shedding_.note_new_priority();
+  }
   void set_join_time(Duration time) override { options_.join_time = time; }
 
   void fetch(const std::string& camera, RunId run, uint64_t seq, std::function<void(Result<Frame>)> done) override {

@@ -79,7 +79,7 @@ void CameraRate::note_frame(size_t bytes, FrameRate rate) {
 
 void CameraBudget::review(std::span<Camera> cameras, const Links& links, Duration long_wait, MachineTime now) {
   // A node has joined or returned, so what did not fit may now.
-  if (links.up > std::exchange(links_up_, links.up)) patient_until_ = MachineTime::min();
+  if (links.up > std::exchange(links_up_, links.up)) forget_relapses();
   if (is_short()) {
     ride_out_shortage(cameras, links, long_wait, now);
   } else {

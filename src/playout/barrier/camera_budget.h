@@ -49,6 +49,8 @@ class CameraBudget {
   // After their order has changed: the room that the cameras have now goes to those that come first.
   static void share_again(std::span<Camera> cameras);
 
+  void forget_relapses() { patient_until_ = MachineTime::min(); }
+
   bool is_short() const { return pace_ > 0; }
   double pace() const { return pace_; }  // bytes a second for all links together, while it is short
   bool on_trial() const { return trial_.has_value(); }

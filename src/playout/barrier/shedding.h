@@ -13,6 +13,7 @@ class Shedding {
  public:
   void review(Host& host, Feeds& feeds, Duration delay, MachineTime now);
   void note_new_ranking() { reranked_ = true; }
+  void note_new_priority() { budget_.forget_relapses(); }
   bool watchful() const { return budget_.is_short() || budget_.on_trial(); }  // so it wants a review at each tick
 
  private:
