@@ -158,12 +158,16 @@ void Shedding::share_pace(Feeds& feeds, MachineTime now) const {
   }
   const auto in_use = std::ranges::count_if(parts, [](const Part& part) { return part.link->subscriptions > 0; });
   const double least = std::max(kLeastShare * budget_.pace() / std::max(static_cast<double>(in_use), 1.0), kLeastPace);
+  // A trial looks for room on idle links too.
+  const double even = budget_.pads() ? std::max(spare, 0.0) / 2 / std::max(static_cast<double>(in_use), 1.0) : 0;
   double claims = 0;
   for (Part& part : parts) {
     const ReaderLink& link = *part.link;
     if (link.subscriptions == 0 || link.silent(now)) continue;
     const double wait = to_seconds(std::max(link.wait(now) - link.distance(), 0ns) + kLeastWait);
     claims += part.claim = (static_cast<double>(link.figures().backlog) + part.need * wait + 1) * wait;
+    part.need += even;
+    spare -= even;
   }
   std::ranges::sort(parts, std::greater(), &Part::claim);
   for (const Part& part : parts) {
