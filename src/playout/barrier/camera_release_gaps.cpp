@@ -287,7 +287,9 @@ void CameraRelease::name_hole_of_earlier_era(const Progress& progress, const Hol
   const uint64_t end = hole.resume.index;
   const uint64_t first =
       std::max(same_run ? progress.seq : 0, end - std::min(end, most_frames_in(subscribed_for, hole.rate)));
-  if (first < end) name_unseen(group, hole.resume.run, first, end - 1, GapReason::unsynced);
+  if (first >= end) return;
+  name_unseen(group, hole.resume.run, first, end - 1, GapReason::unsynced);
+  if (!last_era_) last_era_ = hole.era;  // so the next hole names the rest of this run, and not all of it again
 }
 
 // The frames [first, end) of a hole are late, apart from those that fell due in a lapse, or may not be due yet.
