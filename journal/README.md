@@ -25,7 +25,7 @@ One entry for each decision: the problem, the options with their numbers, and wh
 | [Camera names](camera-names.md) | The stores grant them, not the conductor |
 | [What an agent sends next](what-an-agent-sends-next.md) | One sender, by deadline; on a small uplink one copy, which a store relays |
 | [The spool](the-agents-spool.md) | Frames go to the agent's disk only once they have waited 1 s |
-| [The ring's format](ring-format.md) | Segments of indexed batches, so that recovery reads no payloads |
+| [The ring's format](ring-format.md) | Segments of indexed batches, so that recovery reads no payloads, and a node writes while it reads them |
 | [Rings that grow](rings-that-grow.md) | They grow to hold 2 minutes, with no setting |
 | [What counts as a copy](what-counts-as-a-copy.md) | Only what was just seen on a disk of another identity |
 | [After a node's death](no-resend-after-a-failure.md) | Stores repair at a pace, and agents do not send acknowledged frames again |

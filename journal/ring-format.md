@@ -43,6 +43,28 @@ Now each of 32 segments has its own requests, reads through small batches up to 
 | 15 minutes, 184 MB | 12.8 and 8.2 s | 0.9 s, twice |
 | 12 hours, 8.8 GB | not run | 4.6 s, twice |
 
-These are from the start until the status page shows the ring as read, on a busy machine. The node takes no frames until then. A
-240-camera show of 12 hours has 400 million entries on each node, which no scan can index in seconds. That needs a summary in each
-segment, and an index that is loaded when it is read.
+These are from the start until the status page shows the ring as read, on a busy machine. The node took no frames until then.
+
+## Writing before the ring is read
+
+| Option | Why not |
+| --- | --- |
+| A summary in each segment, and an index loaded on demand | A new format, with a full scan for old rings all the same, and every use of the index would have to wait for the disk. |
+| Write to a fresh segment at once | Each restart would cost 32 MB of history, so a node that keeps crashing would empty a small ring. |
+| Take frames, but serve nobody until it is read | Its copy would count, and be of no use to a live output if the other holder died. |
+| **Look at each segment's first batch; read the newest, and then the rest from the oldest** | Kept. The format is the same. |
+
+A first batch gives a lower bound for its segment's age, so the ring knows when the oldest segment that it has read is the oldest of all, and overwrites no other.
+Live outputs already discount a store that has just started, as its disk may be empty. Recorders, lookups and surveys take a lack for a fact, so they get Goodbye until the ring is read.
+
+| 12 hours at 60 fps, 8.9 GB, three runs on a busy machine | Takes frames | Serves an 11-hour rewind |
+| --- | --- | --- |
+| 4 cameras | 0.5 to 0.7 s | 3.1 to 3.7 s |
+| 16 cameras | 0.7 to 1.0 s | 7.9 to 9.6 s |
+| 16 cameras, indexed an entry at a time (one run) | 0.9 s | 11.5 s |
+| 16 cameras, release 0.1.0 (one run) | not within 150 s | not within 150 s |
+
+The rings were written directly, with a commit every 20 ms and frames of 8 bytes. Putting the newest segment first took every other entry off the index's fast path, hence the stretches.
+
+Left: taking frames still costs one read for each 32 MB of ring, which was not measured on terabytes. The conductor waits for the whole ring, since only that shows the highest time on the disk.
+A 240-camera show of 12 hours has 400 million entries on each node, so about 90 s and 15 GB to index. That needs the first option.

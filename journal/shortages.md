@@ -29,6 +29,7 @@ All of these are from the simulator.
 | Fetches are served in the order asked, 32 frames at a time | A recorder needs all its cameras, so it still stood for 2 to 3 s | Oldest first, and 3 at a time on a full wire: under 2 s |
 | A recorder asks again wherever a link shows no queue | An idle link to a full node shows none: 35,403 frames came twice | Only where the wait is far shorter: about 9,000, with the row above |
 | That holds wherever one store's wire is full | A store that lacked the frame, or trickled ones that had come from elsewhere, kept a recorder for 2 to 3.6 s beside an idle one: 20 of 160 runs of four shows | Only if the other holder's wire is full too, and a repeat is no progress: none of 400. On tight links 4,978 frames come twice, against 4,198 |
+| Every wire is full, so the source keeps its turn | An output's own congested link makes them all seem full. A recorder waited up to 70 s for a source that lacked the frame | A link with no queue has no such excuse |
 | The allowance falls to 80% and grows 2% in 50 ms | Recorders got 200 of 500 spare Mbps | 88%, and slower growth |
 | 88%, with 200 ms queued for each replay | That queue never drained, and a live link got one share in eleven | 25 ms on a full wire |
 | Probe half as often after each relapse | Cameras stayed out for up to 9.1 s after the shortage | Probe steadily, and distrust only modest or contended room: about 3 s |
