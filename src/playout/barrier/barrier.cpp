@@ -105,6 +105,9 @@ class Barrier final : public Output, private Feeds::Observer {
 
   const Group* close() override {
     if (std::exchange(closed_, true) || !started_) return nullptr;
+    // A recorder ends just past a camera that it is still waiting for, so that a gap names what did not come.
+    const auto is_awaited = [&](const Feed* feed) { return feed->patience.has_long_waited(host_.now()); };
+    if (std::ranges::any_of(feeds_.active(), is_awaited)) rules_.sealed += 1ns;
     begin_group(rules_.sealed + 1ns, rules_.sealed + 1ns + delay_, era_);
     for (Feed* feed : feeds_.active()) {
       follow_lapse(*feed, false, host_.now());

@@ -98,6 +98,10 @@ void GiveUpPolicy::watch_agent(const CameraFetcher& supply, ClusterTime watermar
   }
 }
 
+bool GiveUpPolicy::has_long_waited(MachineTime now) const {
+  return stuck_at_ && now - std::max(stuck_since_, last_news_) > kQuietWait;
+}
+
 Duration GiveUpPolicy::quiet_for(const StorePoll::Answers& answers, MachineTime now) const {
   return std::min(now - last_news_, answers.settled_for);
 }

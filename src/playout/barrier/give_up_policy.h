@@ -21,6 +21,7 @@ class GiveUpPolicy {
   enum class Outcome : uint8_t { waiting, ask_everyone, gave_up };
 
   Outcome review(CameraRelease& track, CameraFetcher& supply, const Moment& moment);
+  bool has_long_waited(MachineTime now) const;
 
  private:
   void watch_agent(const CameraFetcher& supply, ClusterTime watermark, MachineTime now);
