@@ -218,3 +218,7 @@ unless it meets the house signal or is the whole show. Each agent holds its came
 
 A new conductor corrects nothing until it has settled too, which takes at most 6 s if the beat runs at the wrong rate.
 If all of a family's genlocked cameras fall silent, its beat waits 70 s for them. A view holds up to 16 families.
+
+**A provisional beat that hops.** Five undeclared free-running cameras made the beat hop every 2.4 s until it settled, as two chance pairs took turns as the best guess: up to 5 hops, and more than
+one in 35 of 40 seeds (`ProvisionalBeat.DoesNotHopBetweenChancePairs`). Keeping the first guess cured that, but split `one-chance-match-outvotes-a-pair.toml`, even when ripeness still went by the best guess.
+So the guesses are left alone, and a provisional beat just does not hop to a mere pair. It may still hop once, as it settles.

@@ -159,7 +159,12 @@ std::optional<ClusterTime> when_apart(const Beat& beat, const Fit& fit, const Le
 // A first segment rests on too few samples to know the rate, and may have to last while slow agents lock.
 bool has_strayed(const Beat& beat, const Fit& fit, const Leader* leader, ClusterTime now) {
   const Duration age = now - beat.segments.back().start;
-  if (leader == nullptr) return age > kShortNotice && std::chrono::abs(error_of(beat, fit, now)) > kLeastTolerance;
+  if (leader == nullptr) {
+    const Duration error = std::chrono::abs(error_of(beat, fit, now));
+    // Chance pairs take turns as the best guess, and each hop can double or skip a recording's timecode.
+    const bool may_hop = fit.members > 2 || fit.majority || fit.on_house || fit.basis == Genlock::genlocked;
+    return age > kShortNotice && error > kLeastTolerance && (may_hop || error < kMostTolerance);
+  }
   const ClusterTime soon = now + 2 * kFirstNotice;
   return std::chrono::abs(error_of(beat, fit, soon) - error_of(leader->beat, leader->fit, soon)) > kLeaderTolerance;
 }
