@@ -24,6 +24,10 @@ Duration time_to_fail_over(const ReaderLink& link) {
   return kRetransmitTimeout + from_seconds(to_seconds(link.distance()) * (3 + 2 * repairs));
 }
 
+bool fails_over_too_slowly(const ReaderLink& link, Duration delay) {
+  return link.figures().lossy() && time_to_fail_over(link) > delay - kOrdinaryEncoder;
+}
+
 }  // namespace
 
 void Doubling::review(Host& host, Feeds& feeds, Duration delay, Duration long_queue, MachineTime now) {
@@ -33,7 +37,7 @@ void Doubling::review(Host& host, Feeds& feeds, Duration delay, Duration long_qu
   double loss = 0;
   for (const auto& link : feeds.links()) {
     if (link->subscriptions == 0 || link->silent(now)) continue;
-    slow += link->figures().lossy() && time_to_fail_over(*link) > delay - kOrdinaryEncoder ? 1 : 0;
+    slow += fails_over_too_slowly(*link, delay) ? 1 : 0;
     ++sending;
     troubled += link->overloaded(long_queue, now) ? 1 : 0;
     loss += link->figures().loss();
