@@ -2,3 +2,10 @@ add_executable(made_up_site made_up_site.cpp)
 target_include_directories(made_up_site PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(made_up_site PRIVATE fa_status)
 framealign_python_tests(page)
+
+# As in ../operations, but only for the Python that loads the library, since Chromium must not get the runtime.
+if(CMAKE_BUILD_TYPE STREQUAL Sanitize)
+  get_property(tests DIRECTORY PROPERTY TESTS)
+  set_property(TEST ${tests} APPEND PROPERTY ENVIRONMENT
+    "LIBRARY_ENVIRONMENT=LD_PRELOAD=libasan.so.8:libstdc++.so.6 ASAN_OPTIONS=detect_leaks=0")
+endif()

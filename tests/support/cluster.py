@@ -1,6 +1,7 @@
 """Real nodes and agents on loopback, started as a user would start them."""
 import json
 import os
+import shlex
 import subprocess
 import sys
 import tempfile
@@ -17,6 +18,7 @@ from ports import claim_port
 BUILD = Path(os.environ.get("FRAMEALIGN_BUILD", Path(__file__).parents[2] / "build"))
 PATIENCE = 90  # seconds; only a failing test waits this long
 STATUS_PORT_OFFSET = 1000
+LIBRARY_PYTHON = ["env", *shlex.split(os.environ.get("LIBRARY_ENVIRONMENT", "")), sys.executable]
 
 
 def wait_until(holds: Callable[[], object], what: str) -> None:
@@ -92,7 +94,7 @@ class Cluster:
 
     def start_cameras(self, count: int, frame_bytes: int = 1000) -> subprocess.Popen[str]:
         """Each payload holds its frame's number. It returns once they are all on air."""
-        cameras = self.start(sys.executable, Path(__file__).with_name("made_up_cameras.py"), str(count),
+        cameras = self.start(*LIBRARY_PYTHON, Path(__file__).with_name("made_up_cameras.py"), str(count),
                              str(frame_bytes))
         wait_until(lambda: [c["state"] for c in self.status()["cameras"]] == ["on_air"] * count, "cameras are on air")
         return cameras
