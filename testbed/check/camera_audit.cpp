@@ -222,7 +222,9 @@ bool CameraAudit::is_timely(const Fact& fact) const {
   if (ledger_.clock_in_doubt(at_source) || output_.faults.stoppages.overlaps(at_output)) return false;
   // B-frames cannot be numbered until the next frame is out, and a capped link is slow to clear a stall's burst.
   const CameraFaults& encoder = faults_.camera(ledger_.camera());
-  if (camera.b_frames > 0 && (encoder.stalls.overlaps(at_source) || encoder.silences.overlaps(at_source))) return false;
+  const Span unnumbered{fact.gop_start, fact.handed + 2 * ledger_.period() * (camera.b_frames + 1)};
+  if (camera.b_frames > 0 && (encoder.stalls.overlaps(unnumbered) || encoder.silences.overlaps(unnumbered)))
+    return false;
   Duration burst{};
   for (const Span& stall : encoder.stalls.all()) {
     if (stall.from <= at_source.until && stall.until >= at_source.from - kMachineRecovery)
@@ -235,7 +237,8 @@ bool CameraAudit::is_timely(const Fact& fact) const {
   const double share = to_seconds(burst) / to_seconds(kMaxLiveAge);
   // TCP takes some round trips to reach a rate that nobody could foresee: a run's first frames', or a stall's burst's.
   const Duration into_run = ledger_.period() * fact.name.seq - (fact.captured - fact.gop_start);
-  const bool speeds_up = camera.round_trip >= kFarPath && (into_run < kFirstFrames || burst > 0ns);
+  const bool speeds_up = camera.round_trip >= kFarPath && (into_run < kFirstFrames || burst > 0ns) &&
+                         camera.transit < kRoundTripsToResend * camera.round_trip;  // a lossy path has them already
   const Duration transit = camera.transit + output_.info.transit +
                            from_seconds(to_seconds(camera.burst_transit) * share) +
                            (speeds_up ? kRoundTripsToResend * camera.round_trip : 0ns);
@@ -293,9 +296,8 @@ std::string_view CameraAudit::objection_to(GapReason reason, const Fact& fact, c
     case GapReason::source_ended: {
       // An early acknowledgement proves that the frame reached a node in time, whatever befell the output.
       const Duration margin = kTimelyMargin + findings_.reference_error;
-      return unless(
-          !saved_whole || ledger_.bundle_saved_at(debt.place) + margin > due || !camera.can_lock || nodes_were_out,
-          "it was saved well before it was due");
+      return unless(!saved_whole || ledger_.bundle_saved_at(debt.place) + margin > due || nodes_were_out,
+                    "it was saved well before it was due");
     }
     case GapReason::slow_output: {
       // A machine in trouble may reach only the slow node in time, whose cable is then one of the output's links.
@@ -387,7 +389,8 @@ bool CameraAudit::recorder_excused(const Fact& fact, const Debt& debt, const Fra
   const Duration replays_limit = output_.info.rewind > 0s ? kSilenceLimit - kMachineRecovery : Duration::max();
   const Duration patience = std::min(replays_limit, findings_.run.history);
   const Span at_source{fact.captured, fact.handed + kTimeToSave};
-  if (beyond_reach(fact, debt.passed, findings_.run.history) || camera.slow_link || fact.worst_lag > patience ||
+  const bool crept = camera.slow_link && fact.saved_at - fact.captured > patience - kMachineRecovery;
+  if (beyond_reach(fact, debt.passed, findings_.run.history) || crept || fact.worst_lag > patience ||
       faults_.cut_off_too_long(ledger_.camera(), at_source, patience)) {
     return true;
   }
@@ -400,7 +403,8 @@ bool CameraAudit::recorder_excused(const Fact& fact, const Debt& debt, const Fra
     return fell_behind && debt.passed - fact.captured > findings_.run.history;
   }
   const bool unsynced = gap->reason == GapReason::unsynced || gap->reason == GapReason::awaiting_keyframe;
-  return unsynced && ledger_.clock_in_doubt(at_source);
+  return unsynced && ledger_.clock_in_doubt(at_source) &&
+         !faults_.must_coast(ledger_.camera(), fact.captured, at_source.until);
 }
 
 const FrameRanges::Range* CameraAudit::gap_of(const Fact& fact) const {

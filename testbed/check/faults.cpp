@@ -50,11 +50,10 @@ bool cuts_nothing(const Event& event) {
 
 Span span_of(const EventInfo& info, Duration recovery) { return {info.from, later_by(info.until, recovery)}; }
 
-// While a node's copies are gone, or out of reach for longer than a recorder need wait.
+// While a node's copies are gone. A disk that comes back whole has lost nothing, however long it was away.
 std::optional<Span> without_copies(const EventInfo& info) {
   if (!stops_traffic(info.event)) return std::nullopt;
-  if (info.event.disk != DiskFate::kept || span_of(info, 0s).longer_than(kRepairTime))
-    return span_of(info, kRepairTime);
+  if (info.event.disk != DiskFate::kept || info.until == kNever) return span_of(info, kRepairTime);
   return std::nullopt;
 }
 
@@ -278,6 +277,18 @@ bool Faults::coasted_too_long(uint32_t camera, Span span) const {
     measuring_since = std::max(measuring_since, earlier->until);
   return measuring_since > queue->from ||
          blind_until - queue->from > std::min(queue->from - measuring_since, kLongestCoast);
+}
+
+bool Faults::must_coast(uint32_t camera, TrueTime time, TrueTime until) const {
+  const CameraInfo& info = run_.cameras[camera];
+  bool coasts = info.well_locked && !info.slow_link && !cluster_.trouble.overlaps({TrueTime{}, until});
+  for_events_on(TargetKind::machine, info.machine, [&](const EventInfo& fault) {
+    const EventKind kind = fault.event.kind;
+    if (fault.from > until || kind == EventKind::step_clock || kind == EventKind::stall) return;
+    if (kind != EventKind::partition || time - fault.from >= std::min(fault.from - run_.start, kSurvivableCut))
+      coasts = false;
+  });
+  return coasts;
 }
 
 bool Faults::cut_off_too_long(uint32_t camera, Span span, Duration limit) const {

@@ -17,6 +17,9 @@ inline constexpr Duration kNodeRecovery = 3s;     // until a node that has retur
 inline constexpr Duration kClusterRecovery = 2s;  // the promise for resuming, once enough nodes are ready again
 inline constexpr Duration kBeatRecovery = 10s;    // for a new era's beats to settle
 
+// A machine that is cut off for this long loses nothing.
+inline constexpr Duration kSurvivableCut = 60s;
+
 struct MachineFaults {
   Spans trouble;  // it was stopped or cut off, or its clock changed too fast to follow: frames may be late or unsynced
   NarrowLink link;
@@ -63,6 +66,8 @@ class Faults {
   bool cut_off_too_long(uint32_t camera, Span span, Duration limit) const;
   // Whether a queue on the camera's machine has hidden the time for longer than its clock could coast.
   bool coasted_too_long(uint32_t camera, Span span) const;
+  // Whether nothing but cuts had befallen the camera's clock by `until`, and it had learnt enough to coast to `time`.
+  bool must_coast(uint32_t camera, TrueTime time, TrueTime until) const;
 
  private:
   template <class Visit>

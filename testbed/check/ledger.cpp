@@ -9,7 +9,8 @@ namespace {
 
 constexpr size_t kRunsKept = 64;  // beyond those that still have frames here
 constexpr Duration kLastRowsAfterDeath = 1s;
-static_assert(kLastRowsAfterDeath < kTimeToSave, "a spooled frame must not be taken for lost meanwhile");
+constexpr Duration kTimeToSpool = 1500ms;  // the promised second, and the write
+static_assert(kLastRowsAfterDeath < kTimeToSpool, "a spooled frame must not be taken for lost meanwhile");
 
 }  // namespace
 
@@ -103,9 +104,15 @@ bool Ledger::all_saving_decided() const {
   return std::ranges::none_of(facts_, [&](const Fact& fact) { return may_yet_be_saved(fact); });
 }
 
+// Until its clock has first locked, an agent holds each frame a while longer before it takes it.
+Duration Ledger::time_to_spool(const Fact& fact) const {
+  const bool has_locked = info_.can_lock && !machine_.deaths.overlaps({TrueTime{}, fact.handed});
+  return has_locked ? kTimeToSpool : kTimeToSave;
+}
+
 bool Ledger::agent_died_soon_after(const Fact& fact) const {
   const Duration settling = period_ * (info_.b_frames + 1);
-  return machine_.deaths.overlaps({fact.handed, fact.handed + settling + kTimeToSave + info_.transit});
+  return machine_.deaths.overlaps({fact.handed, fact.handed + settling + time_to_spool(fact) + info_.transit});
 }
 
 bool Ledger::bundle_may_be_broken(uint64_t place) const {
@@ -149,8 +156,8 @@ void Ledger::count_on_spool(const Span& death) {
     if (run == nullptr || agent_died_soon_after(fact)) continue;
     const TrueTime taken = std::max(fact.handed, run->first_saved_at);
     const auto pause = pauses.last_overlap({taken, death.from});
-    const bool had_time = later_by(taken, kTimeToSave) < death.from;
-    const bool slept = pause && later_by(pause->until, kTimeToSave) >= death.from;
+    const bool had_time = later_by(taken, time_to_spool(fact)) < death.from;
+    const bool slept = pause && later_by(pause->until, time_to_spool(fact)) >= death.from;
     if (!had_time || slept) continue;
     fact.saved = true;
     fact.saved_at = death.until;

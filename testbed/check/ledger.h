@@ -11,8 +11,6 @@ namespace framealign::checking {
 
 // An agent has this long to get a frame saved before it is killed, also while one node is down.
 inline constexpr Duration kTimeToSave = 3s;
-// A machine that is cut off for this long loses nothing.
-inline constexpr Duration kSurvivableCut = 60s;
 
 struct FrameName {
   RunId run = 0;
@@ -61,6 +59,7 @@ class Ledger {
   Duration period() const { return period_; }
   bool may_yet_be_saved(const Fact& fact) const;
   bool all_saving_decided() const;
+  Duration time_to_spool(const Fact& fact) const;
   bool agent_died_soon_after(const Fact& fact) const;
   bool bundle_may_be_broken(uint64_t place) const;  // a frame that is reordered with this one was not saved
   TrueTime bundle_saved_at(uint64_t place) const;   // when the last of those was, if all were

@@ -257,7 +257,7 @@ void OutputJudge::judge_row(const OutputRow& row, Span instant) {
     track.subscribe(instant);
   } else if (row.kind == RowKind::drop && track.subscribed()) {
     if (hears_requests_ && !std::exchange(track.may_drop, false) &&
-        !state_.faults.trouble.overlaps({{}, state_.received})) {
+        !state_.faults.restarts.overlaps({{}, state_.received})) {
       findings_.report(Breach::unheeded, state_.received, "output {} group {}: camera {} was dropped unasked",
                        state_.index, state_.group, row.camera);
     }
@@ -287,8 +287,10 @@ Span OutputJudge::true_time_of(const OutputBatch& group) const {
     if (troubled({findings_.run.start, group.received})) return {findings_.run.start - 1s, group.received + error};
     // The output's own clock, which gave `due`, is only roughly set while its probes queue.
     const bool rough = findings_.faults.cluster().one_node.overlaps({findings_.run.start, group.received});
-    return {latest - kHandOverSlack - error,
-            latest + error + std::max(rough ? kHandOverSlack : 0s, unavoidably_early(group.received))};
+    // A recorder may have waited long for its first group, while cluster time drifted against true time.
+    const Duration doubt = error + scaled(group.due - group.instant, state_.live() ? 0 : kMaxTimebaseError);
+    return {latest - kHandOverSlack - doubt,
+            latest + doubt + std::max(rough ? kHandOverSlack : 0s, unavoidably_early(group.received))};
   }
   const Duration since = group.instant - landmark_->instant;
   if (since != 0s && findings_.faults.cluster().unsettled.overlaps({landmark_->captured, group.received})) {

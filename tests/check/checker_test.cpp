@@ -308,6 +308,17 @@ TEST(Checker, AFrameLeftInARestartedAgentsSpoolIsOwedToRecorders) {
   EXPECT_THAT(breaches_of(show), testing::Contains("incomplete"));
 }
 
+TEST(Checker, AnAgentsDeathExcusesOnlyWhatHadNoTimeToReachItsSpool) {
+  const auto owed_after_a_kill_at = [](double at_s) {
+    IdealShow show = show_with(event("kill", "machine:0", at_s), ", buffer_jitter_ms = 0, buffer_ms = 20");
+    show.replace_with_gap(kRecorder, 0, 600, 659, GapReason::source_ended);
+    for (uint64_t seq = 600; seq < 660; ++seq) show.captured(0, seq).saved = false;
+    return show.judge().count(Breach::incomplete) > 0;
+  };
+  EXPECT_FALSE(owed_after_a_kill_at(11.2));
+  EXPECT_TRUE(owed_after_a_kill_at(12));
+}
+
 TEST(Checker, AnAgentCannotExcuseItselfByTakingNothing) {
   const auto stops_early = [](const std::string& events) {
     IdealShow show = show_with(events);
@@ -332,7 +343,9 @@ TEST(Checker, ARecorderMustGetEverySavedFrame) {
   EXPECT_TRUE(incomplete(GapReason::expired, event("kill", "output:1", 10)));
   EXPECT_TRUE(incomplete(GapReason::lost, event("power_loss", "node:all", 11)));
   EXPECT_TRUE(incomplete(GapReason::lost, event("kill", "node:0", 11, wiped)));
-  EXPECT_FALSE(incomplete(GapReason::unsynced, event("partition", "machine:0", 9)));
+  EXPECT_TRUE(incomplete(GapReason::lost, event("power_loss", "node:0-1", 11, "for_s = 31")));
+  EXPECT_TRUE(incomplete(GapReason::unsynced, event("partition", "machine:0", 9)));
+  EXPECT_FALSE(incomplete(GapReason::unsynced, event("partition", "machine:0", 2, "for_s = 8")));
   EXPECT_FALSE(incomplete(GapReason::lost, event("kill", "node:0-1", 11, wiped)));
 }
 

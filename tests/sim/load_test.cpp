@@ -74,13 +74,11 @@ outputs = [{}]
 
 // With a round trip of 100 ms, one connection's window carries about 330 Mbps.
 TEST(Load, AnOutputWiderThanOneConnectionToEachNodeGetsWholeGroups) {
-  const Outcome outcome = held_run(R"(
-duration_s = 8
-machines = [{count = 45}]
-outputs = [{}]
-events = [{at_s = 1, do = "congest", target = "node:all", direction = "down", floor_ms = 100, clean_share = 1}]
-)");
-  EXPECT_EQ(outcome.verdict.figures.delivered.fraction(), 1);
+  const std::string show = "duration_s = 8\nmachines = [{count = 45}]\n";
+  for (const char* path : {"outputs = [{rtt_ms = 100}]", R"(outputs = [{}]
+events = [{at_s = 1, do = "congest", target = "node:all", direction = "down", floor_ms = 100, clean_share = 1}])"}) {
+    EXPECT_EQ(held_run(show + path).verdict.figures.delivered.fraction(), 1) << path;
+  }
 }
 
 // That is a third of this output, but not half.
