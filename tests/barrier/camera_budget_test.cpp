@@ -107,6 +107,13 @@ TEST_F(CameraBudgetTest, ABacklogThatIsDrainingShedsNothing) {
   EXPECT_EQ(changes_, 0);
 }
 
+TEST_F(CameraBudgetTest, AShortQueueThatStandsOnASharedWireShedsNothing) {
+  behind_ = 0.4;
+  run_for(1s, 8, {.contended = true});
+  run_for(10s, 8);
+  EXPECT_EQ(changes_, 0);
+}
+
 TEST_F(CameraBudgetTest, AfterAFalseAlarmCamerasReturnBeforeTheirFramesAreDue) {
   while (!budget_.is_short()) run_for(kReview, 5);
   run_for(400ms, 100);

@@ -32,6 +32,13 @@ TEST_F(Steering, BbrNeverRunsLongEnoughToPause) {
   }
 }
 
+TEST_F(Steering, BbrIsRestartedWhenItSinksUnderItsLimit) {
+  facts.unsent_bytes = 100000;
+  EXPECT_EQ(next_order(1s), none);
+  steering.note_limit(1e6);
+  EXPECT_EQ(next_order(300ms), restart_bbr);
+}
+
 TEST_F(Steering, ARestartWaitsForARepairToEndButNotPastThePause) {
   facts.repairing = true;
   EXPECT_EQ(next_order(9s), none);

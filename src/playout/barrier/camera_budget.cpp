@@ -110,14 +110,16 @@ void CameraBudget::watch_for_shortage(std::span<Camera> cameras, const Links& li
     *this = {};
     return;
   }
+  was_contended_ |= links.contended;
   if (follow_trial(links, now)) ++trials_in_a_row_;
   if (!trial_) trial_ = Trial{now, true};
   // Links that have room to catch up still need a pace, if they crowd each other out meanwhile.
   const bool fits = kept_rate(cameras) <= kTooTight * most_carried();
   if (trials_in_a_row_ == 0 || (fits && !links.crowded)) return;
   // A wire that others share will have more room once they have drained their backlogs.
-  const Duration too_long = trials_in_a_row_ < kLastingTrials ? long_wait : long_wait / 3;
-  if (links.behind <= (fits || speeding_up() || links.contended ? 2 * long_wait : too_long)) return;
+  const bool lasting = trials_in_a_row_ >= kLastingTrials && kept_rate(cameras) > most_carried();
+  const Duration too_long = lasting ? long_wait / 3 : long_wait;
+  if (links.behind <= (fits || speeding_up() || was_contended_ ? 2 * long_wait : too_long)) return;
   shed(cameras, links, long_wait, now);
   pads_ = true;
   settled_at_ = now + kTimeToSettle;

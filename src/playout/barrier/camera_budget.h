@@ -77,6 +77,7 @@ class CameraBudget {
   std::array<double, 2> carried_{};  // bytes a second, in the latest trial and the one before
   int trials_in_a_row_ = 0;
   size_t links_up_ = 0;
+  bool was_contended_ = false;  // since the links fell behind
   bool pads_ = false;
   double pace_ = 0;
   double base_ = 0;  // what the links are thought to carry
