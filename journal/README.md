@@ -46,6 +46,7 @@ One entry for each decision: the problem, the options with their numbers, and wh
 | [Far and lossy at once](far-and-lossy.md) | Trust the kernel's counts only once they are traced; warm links early; pace those that overflow |
 | [Joining over a cold link](joining-over-a-cold-link.md) | A camera begins 12 round trips later, and a gateway pads its first heartbeats |
 | [Shortages](shortages.md) | The node schedules its wire, the output sheds whole cameras by what it measures, and padding finds room again |
+| [Shedding](shedding-by-trials.md) | An output measures its links while they are kept full, and sets the pace of each |
 | [Full links](full-links.md) | Pass over a full link only for one with room, or second copies keep every queue full |
 | [A queue behind a switch](a-queue-behind-a-switch.md) | A node calls its wire full when most of its links wait for acknowledgements, and recorders always get a trickle. |
 | [Failover on lossy paths](lossy-paths.md) | A second connection for live outputs, and cameras leave a queued link early |

@@ -204,7 +204,7 @@ void Faults::rebuild_output(uint32_t index) {
   const OutputInfo& output = run_.outputs[index];
   const auto note_shortage = [&](Span span, double mbps) {
     faults.trouble.add(span);
-    faults.shortages.add(span, mbps / (output.both_holders || output.shares_link ? kCopies : 1));
+    faults.shortages.add(span, mbps / (output.both_holders || output.shares_link ? double{kCopies} : 1));
   };
   if (output.slow_link) note_shortage({run_.start + output.start, kNever}, output.link_mbps);
   if (output.slow_link) faults.trouble.add({TrueTime{}, kNever});

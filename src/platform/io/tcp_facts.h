@@ -4,7 +4,7 @@
 
 #include "base/core/host.h"
 
-struct tcp_info;
+struct tcp_info;  // NOLINT(readability-identifier-naming): the kernel's
 
 namespace framealign::io {
 

@@ -132,29 +132,37 @@ void CameraBudget::watch_for_shortage(std::span<Camera> cameras, const Links& li
 void CameraBudget::ride_out_shortage(std::span<Camera> cameras, const Links& links, Duration long_wait,
                                      MachineTime now) {
   const bool draining = links.behind > long_wait;
-  if (follow_trial(links, now)) {
-    trials_in_a_row_ = 0;
-    const double growth = carried_[0] / base_ - 1;
-    const bool grew = growth > kNoise;
-    const bool in_bursts = draining && links.lossy;  // as lost packets are repaired, so one trial proves little
-    if (!draining || !shed(cameras, links, long_wait, now)) {
-      const double sure =
-          grew && !in_bursts && carried_[0] > kPaceReached * pace_ ? carried_[0] : std::ranges::min(carried_);
-      admit(cameras, (kReturnsWithin - share_for_draining(links, long_wait)) * sure, links.contended, now);
-    }
-    if (!(draining && links.crowded) && std::ranges::none_of(cameras, &Camera::shed) &&
-        carried_[0] >= kPlenty * whole_rate(cameras)) {
-      *this = {};
-      return;
-    }
-    base_ = grew ? carried_[0] : (carried_[0] + carried_[1]) / 2;
-    step_ = grew ? kFirstStep + (in_bursts ? 0 : kStepGrowth * growth) : (draining ? 1 / kPaceReached - 1 : kFirstStep);
-    next_trial_ = grew ? now : now + kRest;
-  }
+  if (follow_trial(links, now)) conclude_trial(cameras, links, long_wait, now);
+  if (!is_short()) return;
   pads_ = !draining || trials_in_a_row_ > 0;
   if (trial_) return;
   if (now >= next_trial_ || draining) return begin_trial(cameras, links, now);
   pace_ = std::max({base_, kept_rate(cameras) / kFits, 1.0}) / kPaceReached;
+}
+
+void CameraBudget::conclude_trial(std::span<Camera> cameras, const Links& links, Duration long_wait, MachineTime now) {
+  trials_in_a_row_ = 0;
+  const bool draining = links.behind > long_wait;
+  const double growth = carried_[0] / base_ - 1;
+  const bool grew = growth > kNoise;
+  const bool in_bursts = draining && links.lossy;  // as lost packets are repaired, so one trial proves little
+  if (!draining || !shed(cameras, links, long_wait, now)) {
+    const bool kept_pace = grew && !in_bursts && carried_[0] > kPaceReached * pace_;
+    const double sure = kept_pace ? carried_[0] : std::ranges::min(carried_);
+    admit(cameras, (kReturnsWithin - share_for_draining(links, long_wait)) * sure, links.contended, now);
+  }
+  const bool plenty = std::ranges::none_of(cameras, &Camera::shed) && carried_[0] >= kPlenty * whole_rate(cameras);
+  if (plenty && !(draining && links.crowded)) {
+    *this = {};
+  } else if (grew) {
+    base_ = carried_[0];
+    step_ = kFirstStep + (in_bursts ? 0 : kStepGrowth * growth);
+    next_trial_ = now;
+  } else {
+    base_ = (carried_[0] + carried_[1]) / 2;
+    step_ = draining ? 1 / kPaceReached - 1 : kFirstStep;
+    next_trial_ = now + kRest;
+  }
 }
 
 bool CameraBudget::speeding_up() const { return carried_[0] > (1 + kNoise) * carried_[1]; }

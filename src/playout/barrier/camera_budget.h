@@ -66,6 +66,7 @@ class CameraBudget {
   bool follow_trial(const Links& links, MachineTime now);  // whether it has just ended
   void watch_for_shortage(std::span<Camera> cameras, const Links& links, Duration long_wait, MachineTime now);
   void ride_out_shortage(std::span<Camera> cameras, const Links& links, Duration long_wait, MachineTime now);
+  void conclude_trial(std::span<Camera> cameras, const Links& links, Duration long_wait, MachineTime now);
   bool shed(std::span<Camera> cameras, const Links& links, Duration long_wait, MachineTime now);
   void admit(std::span<Camera> cameras, double room, bool contended, MachineTime now);
   void begin_trial(std::span<const Camera> cameras, const Links& links, MachineTime now);

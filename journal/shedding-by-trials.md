@@ -1,0 +1,50 @@
+# How an output finds what its link can carry
+
+## Problem
+
+Shedding worked in the simulator and failed over real packets. Behind a 58 Mbps port with 20 ms of buffer, an output with 76 Mbps of cameras kept
+about the right number, and yet its most important camera broke every half second. We took that for shedding too little.
+
+A trace showed something else. The output's links, one to each store, share the port's queue, and BBR ignores loss. They overfilled it, and one starved:
+13 Mbps for 38 of cameras, while its neighbours had no queue at all. In the simulator they lost half their packets. The stores' figures came through the same queues
+and were up to two seconds old, and every rule read those: that a link is overloaded, that another has room, what they all carry. Padding, asked for 58% of the time,
+kept the queue overfilled.
+
+## Choice
+
+- **One fact.** What arrives while the links are kept full is what they can carry. The output counts that itself, in trials of 300 ms. Cameras go by the better of the last two, and return by the worse.
+- **The output sets each link's pace**, and the store hands it to the kernel. Each link gets what its cameras need, and the spare goes where frames wait longest. The queue then forms in the stores, by deadline.
+- **A slow node is told from a small link by experiment.** While one link is behind, the other holders are asked for padding. If the total then exceeds the need, nothing is shed.
+- **Shedding begins as a pause.** A shed camera's frames stay at the store until they are nearly due, so a false alarm that the next trial ends usually costs nothing.
+
+Cameras unbroken from 3 s into the shortage, on three seeds in the simulator, and the gaps of kept cameras that were called `slow_output`. The model of TCP also changed a little in between.
+
+| Link | Before | Gaps | Now | Gaps |
+| --- | --- | --- | --- | --- |
+| 78% of 16 cameras, 30 ms of buffer | 0, 7, 0 | 203 | 11, 11, 11 | 0 |
+| One camera of 20 Mbps and thirty of 2, on 60 | 11, 10, 6 | 118 | 14, 14, 17 | 0 |
+| 128 Mbps for 24 cameras, a buffer with no limit | 8, 4, 12 | 138 | 12, 12, 13 | 0 |
+
+## What failed
+
+| Tried | Result | Now |
+| --- | --- | --- |
+| Shed only when no other holder has room | The starved link's neighbours had room, so the output acted a second late | Any source that is behind begins a trial |
+| Pad the other holders by just the waiting cameras' rate | The total only equalled the need, give or take 15%, and one trickling node shed cameras | 40% of the whole on top |
+| Judge by one trial | A far link that was still speeding up lost 11% of its frames | Wait twice as long while trials improve |
+| Wait until frames would soon miss their time | No false alarms, but kept cameras broke: 8 of 13 unbroken in the worst run | 300 ms, once two trials agree |
+| A pace 5% above the last trial | TCP stays 10% under a limit, so each trial measured less than the one before | 14%, and 25% when looking for room |
+| Leave BBR alone under its limit | At a few Mbps it took its own gaps for the path's, and links stood still for 2 s | It is restarted when it falls short |
+| Count a paced link's queue as a sign of a full wire | The node lowered its allowance, outputs shed more, and 200 Mbps carried 75 | Only a long queue, of the highest priority |
+| Padding waits for the node's allowance | An allowance set in a shortage hid the room after it, for 3 s and more | The highest priority's does not wait |
+| Any lag is a queue | A cut in one direction shed cameras for the rest of a run | Only while payloads come |
+| A short output fetches only where the wait is far shorter | A source that lacked a frame had no wait, so the frame was never fetched | A source with no queue has had its chance |
+| Shed every camera if none fits | 200 outputs of one hot camera gave it up just before its mirrors came | The last camera stays |
+
+## Still wrong
+
+- Equals on a full wire each see the same room. About one camera in four is then shed for only part of the shortage, and shares are uneven. Letting padding pass the allowance made this worse, from one in eight.
+- Clients of one gateway each measure and pace for themselves. With two on a link that is too small, most cameras broke in two runs of three.
+- With 2 ms of buffer at 100 Mbps, TCP's own bursts overflow it, and the output keeps only half of what would fit.
+- A deep buffer holds up to 300 ms that no pace can reorder. After a stall's burst, or on a quarter of the link that is needed, kept cameras can break for a few seconds.
+- A node that is short of CPU does not favour live frames. Its late timers would be the sign, but a busy host gives the same one, and recorders would then starve for nothing.
