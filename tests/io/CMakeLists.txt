@@ -1,1 +1,1 @@
-framealign_tests(io fa_io)
+framealign_tests(io fa_io fa_media_router)

@@ -1,0 +1,24 @@
+# Where CI's time goes
+
+**Problem.** With a warm compiler cache, `.ci/run` took 22 minutes on 32 cores, and new real-time tests were about to add five. The aim is 15.
+
+| Step | Before | Why |
+| --- | --- | --- |
+| Virtual time | 100 s | Eight tests at a time, though each uses one core. |
+| Virtual time, sanitized | 460 s | The same. It is about 50 CPU-minutes. |
+| Real time | 577 s | Four tests had the machine alone for 341 s, and the longest files started last. |
+| Real time, sanitized | 169 s | One file of four cases took 166 s. |
+
+**Chosen.** Tests in virtual time get a core each. Each Python case is a test of its own, the longest start first, and the four that ran alone get eight cores
+each, as the other shows do. The whole real-time step averages under two cores, and with the new tests it took 320 s. Tests that once ran alone chose their ports in three
+ways, so all now claim them by one name.
+
+| Rejected | Why |
+| --- | --- |
+| Real-time tests beside the linters | With every core busy, three of the eight tests of `ingest` failed, their encoders having stamped late. Those eight also still take turns. |
+| More real-time tests at once | Each would have fewer cores to itself than before. |
+
+**A wrong guess.** We took every C++ test outside `io`, `client` and `drill` to be safe from a busy machine. The test of 96 SRT readers failed when it was starved, as SRT drops
+what is late, so it is now in `io`.
+
+**What is left** is CPU: about 19 s a file for clang-tidy, and 70 CPU-minutes for a sanitizer build with no cache.
