@@ -71,7 +71,8 @@ the seat's pause. A handover now always announces some doubt, so none marks a se
 The stand-in forbids everything between the last frame on the conductor's disk and the latest time in use. It is in the era's first view, so it races with nothing, and the real
 skip replaces it wherever that is still known. The price in that show: two thirds of the recorder's frames are gaps.
 
-**Still open.** A jump that no live process and no disk remembers, but a spool has frames of, is not seen.
+**Still open.** Of 100 other seeds of that show, 45 went back in time before, and 2 still do, by 3.2 s (`--seed 3` and `--seed 45`). The stand-in was published in both, and the cause is not known.
+A jump that no live process and no disk remembers, but a spool has frames of, is not seen.
 Two halves that both conduct are in order only to within their lines' drift.
 
 ## Two eras at one instant
