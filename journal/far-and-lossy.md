@@ -36,4 +36,6 @@ We built the pace for the tight far link, and were wrong about that: once false 
 - An outage of 500 ms on a path of 50 ms. The second timeout ends it after 0.9 s, and the window then grows from one packet. A spare connection that is kept warm might cure it.
 - 1 ms of buffer on a link of 288 Mbps, with half as much again as needed. That is 24 packets, the kernel's bursts overflow it at any pace, and a third of the cameras are shed.
 - A path that grows longer and loses packets at once, or grows by 200 ms.
-- An agent on a tight link tries two copies again now and then, and overfills it for most of a second.
+- An agent on a tight link tries two copies now and then, and overfills it. Counting heavy loss as a full link took simulated failures from 6 of 120 to 1, and one real run in five still lost a GOP.
+- At 20 ms the shortest delays fail on a show's first frames. An agent pads only at each 50 ms tick, which is probably too seldom to warm such a link.
+- The explorer fails 15 of 300 shows on such paths: five by clocks, and most others at outputs with tight or far links.
