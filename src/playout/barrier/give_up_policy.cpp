@@ -36,8 +36,8 @@ bool agent_will_not_send(const CameraFetcher& supply, Position first, Position e
          end <= Position{first_run_of(tenure_of(supply.newest_run())), 0};
 }
 
-bool off_air(const CameraFetcher& supply, RunId last_run) {
-  const AgentState agent = supply.agent();
+// `agent` is the last word that any store gave: one that restarts forgets an agent that is only paused or cut off.
+bool off_air(const CameraFetcher& supply, AgentState agent, RunId last_run) {
   return agent != AgentState::silent && (agent != AgentState::alive || supply.newest_run() <= last_run);
 }
 
@@ -177,7 +177,8 @@ GiveUpPolicy::Outcome GiveUpPolicy::judge_answers(CameraRelease& track, const Ca
   // An agent that was paused or cut off ends the old run before it can tell of those that began meanwhile.
   const bool just_back = between_runs && back_at_ && moment.now - *back_at_ < kQuietWait;
   if (!outlook.hole && just_back && outlook.watermark >= answers.at_risk) return Outcome::waiting;
-  const bool is_off_air = between_runs && heard_enough && !agent_may_call && off_air(supply, outlook.stop.run);
+  const bool is_off_air =
+      between_runs && heard_enough && !agent_may_call && off_air(supply, last_known_agent_, outlook.stop.run);
   if (!outlook.hole && (abandoned_ || is_off_air)) {
     track.give_up_through(moment.cluster_now - kEncoderAllowance);
     return Outcome::gave_up;
