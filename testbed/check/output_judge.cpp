@@ -364,7 +364,13 @@ bool OutputJudge::drained() {
   if ((trouble && trouble->until != kNever) || state_.faults.restarts.overlaps({now, now})) return false;
   if (now < findings_.run.start + state_.info.start + kTimeToSubscribe) return false;
   // A live output has had its chance once everything is past due, and close() names the rest.
-  return state_.live() || std::ranges::all_of(tracks_, [](auto& entry) { return entry.second.all_accounted_for(); });
+  if (state_.live()) return true;
+  // Frames that are not yet judged may show that a subscription began earlier, and so is owed more.
+  const auto has_frames = [](const OutputBatch& batch) {
+    return std::ranges::any_of(batch.rows, [](const OutputRow& row) { return row.kind == RowKind::frame; });
+  };
+  return std::ranges::none_of(queue_, has_frames) &&
+         std::ranges::all_of(tracks_, [](auto& entry) { return entry.second.all_accounted_for(); });
 }
 
 }  // namespace framealign::checking
