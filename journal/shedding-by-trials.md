@@ -45,6 +45,7 @@ Cameras unbroken from 3 s into the shortage, on three seeds in the simulator, an
 
 - Equals on a full wire each see the same room. About one camera in four is then shed for only part of the shortage, and shares are uneven. Letting padding pass the allowance made this worse, from one in eight.
 - Clients of one gateway each measure and pace for themselves. With two on a link that is too small, most cameras broke in two runs of three.
+- Over real packets, 16 cameras on 90% of their link keep 12, where the simulator keeps 13. Packets' headers take about the room of the last one.
 - With 2 ms of buffer at 100 Mbps, TCP's own bursts overflow it, and the output keeps only half of what would fit.
 - A deep buffer holds up to 300 ms that no pace can reorder. After a stall's burst, or on a quarter of the link that is needed, kept cameras can break for a few seconds.
 - A node that is short of CPU does not favour live frames. Its late timers would be the sign, but a busy host gives the same one, and recorders would then starve for nothing.

@@ -14,6 +14,8 @@ frame that is late spoils the rest of its GOP.
   priority, which then shed as if their own link were narrow. So there is one mechanism for both shortages.
 - **Room is found with padding**, not with trial frames, so a failed trial never flickers.
 
+How an output measures its link has since [changed](shedding-by-trials.md), so some rows below describe rules that are gone.
+
 ## What failed
 
 All of these are from the simulator.
