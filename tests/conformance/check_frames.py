@@ -188,7 +188,7 @@ def check_marked_late(view: View, excuses: Excuses, verdict: Verdict) -> None:
         for frame in inside:
             due, instants = frame.sent.capture + view.output.delay + WINDOW, marks[frame.camera.name]
             if frame.taken and frame.sent.at > due and not (
-                    excuses.source(frame, due) or excuses.output(view, view.due(frame), due)
+                    excuses.outage(frame.sent.capture, due) or excuses.output(view, view.due(frame), due)
                     or excuses.stopped_while_waiting(view, frame)
                     or excuses.paths.disturbed(view.output.name, view.due(frame), due)):
                 last = frame.instant + frame.camera.period + WINDOW

@@ -62,7 +62,7 @@ def check(record: Record) -> Verdict:
     if strict.breaches:
         verdict = judge(ledger, Excuses(ledger, starvation=True))
         for promise, breaches in strict.breaches.items():
-            verdict.starved[promise] = len(breaches) - len(verdict.breaches.get(promise, []))
+            verdict.starved[promise] = max(len(breaches) - len(verdict.breaches.get(promise, [])), 0)
         verdict.checked = strict.checked - verdict.starved
     for promise in ledger.plan.aims:
         if not strict.checked[promise]:

@@ -141,6 +141,8 @@ class PlantedFaults(unittest.TestCase):
         for seq in range(50, 53):
             self.group("live", seq).late.clear()
         self.expect("marked late")
+        self.fault("cut", "m", 0, 6)
+        self.expect("marked late")
 
     def test_a_timely_frame_that_is_withheld_whatever_the_reason(self) -> None:
         self.withhold("live", LAST_OF_GOP, "slow_output")
