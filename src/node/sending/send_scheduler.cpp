@@ -141,8 +141,8 @@ SendScheduler::SendScheduler(Host& host)
 bool SendScheduler::wire_takes(Precedence precedence, MachineTime now) {
   const bool in_turn = precedence > first_in_line_ && (is_live(precedence) || !live_is_behind_);
   if (precedence >= never_limited_ || (in_turn && wire_free_at_ <= now)) return true;
-  // Padding is what would show that the wire has grown, so it does not wait for the estimate.
-  if (precedence_of_frames(precedence) >= never_limited_) return true;
+  // Padding is what would show that the wire has grown, so only a queue makes it wait for the estimate.
+  if (precedence_of_frames(precedence) >= never_limited_ && !wire_.full_now()) return true;
   if (may_trickle(precedence) && trickle_free_at_ <= now) return true;
   first_in_line_ = std::max(first_in_line_, precedence);
   limited_ = true;

@@ -22,6 +22,7 @@ class WireEstimate {
   void review(const Traffic& traffic, MachineTime now);
   double rate() const { return rate_; }
   bool full_lately(MachineTime now) const;
+  bool full_now() const { return busy_rate_ > 0; }
 
  private:
   double rate_ = std::numeric_limits<double>::infinity();
