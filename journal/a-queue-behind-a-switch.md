@@ -34,3 +34,16 @@ Two runs each. The first two rows have the shedding rules of 1ebe508.
 
 The explorer then found the cost of the new signal. Others' traffic on a node's link looks the same, and a yielding link's window shrank to nothing under a delay that it had not made.
 So the wait that all links share is not counted against any one link's window. Only the allowance answers it, and that grows again if half a second of holding back has not helped.
+
+## Padding
+
+Outputs that have shed ask for padding to find room. In `sim` it had to pass the allowance, or an allowance from a shortage hid the room after it.
+On the machines the same rule kept the wire full. The same show, up to ten clusters side by side:
+
+| The highest priority's padding passes the allowance | Live frames withheld | In `sim` |
+| --- | --- | --- |
+| Always (fd8fece) | 29,000 to 40,000 in each of nine runs | Holds |
+| Once the wire has had no queue for a second | 0, 0, 80, 1,207, 1,267 and 4,932 | Two tests fail: cameras return late |
+| Whenever the last review found no queue | 0 in five runs, 54 and 289 | Holds |
+
+We kept the last. Only two of its seven runs kept every promise. In four, recorders stood still for over 2 s (up to 3.8 where we looked) or a picture did, and one of those split 439 exposures.

@@ -36,14 +36,14 @@ Cameras unbroken from 3 s into the shortage, on three seeds in the simulator, an
 | A pace 5% above the last trial | TCP stays 10% under a limit, so each trial measured less than the one before | 14%, and 25% when looking for room |
 | Leave BBR alone under its limit | At a few Mbps it took its own gaps for the path's, and links stood still for 2 s | It is restarted when it falls short |
 | Count a paced link's queue as a sign of a full wire | The node lowered its allowance, outputs shed more, and 200 Mbps carried 75 | Only a long queue, of the highest priority |
-| Padding waits for the node's allowance | An allowance set in a shortage hid the room after it, for 3 s and more | The highest priority's does not wait |
+| Padding waits for the node's allowance | An allowance set in a shortage hid the room after it, for 3 s and more | The highest priority's waits [only while there is a queue](a-queue-behind-a-switch.md#padding) |
 | Any lag is a queue | A cut in one direction shed cameras for the rest of a run | Only while payloads come |
 | A short output fetches only where the wait is far shorter | A source that lacked a frame had no wait, so the frame was never fetched | A source with no queue has had its chance |
 | Shed every camera if none fits | 200 outputs of one hot camera gave it up just before its mirrors came | The last camera stays |
 
 ## Still wrong
 
-- Equals on a full wire each see the same room. About one camera in four is then shed for only part of the shortage, and shares are uneven. Letting padding pass the allowance made this worse, from one in eight.
+- Equals on a full wire each see the same room. About one camera in four is then shed for only part of the shortage, and shares are uneven. Letting padding pass the allowance at all times made this worse, from one in eight.
 - Clients of one gateway each measure and pace for themselves. With two on a link that is too small, most cameras broke in two runs of three.
 - Over real packets, 16 cameras on 90% of their link keep 12, where the simulator keeps 13. Packets' headers take about the room of the last one.
 - With 2 ms of buffer at 100 Mbps, TCP's own bursts overflow it, and the output keeps only half of what would fit.
