@@ -99,7 +99,7 @@ without pacing, in turn, each time with a node killed for 8 s of 24.
 Every failing run first lost frames at that one machine's outputs. So the path decides, and a sixth to spare is too little to catch up after a failure.
 Pacing cost the first cluster's nodes 9% more CPU.
 
-## What is still unexplained
+## What was unexplained
 
 On the last set, the larger shows lost a few hundred frames in most runs, with or without a fault, and at half the bit rate too. In nearly every case
 that we could look at, one machine of clients was retransmitting 80 to 900 packets a second, where it usually resent under 30, and it often sent a
@@ -114,3 +114,28 @@ the lead is gone; and a congestion window in the simulator, so that this can be 
 Plain clients lost frames in all five of their runs, in four of them from the first frames of the show. Each takes its whole show over one
 connection that has been idle until then, so slow start is the first suspect. The same shows hold in `sim`. That guess was not needed: with [frames sent ahead](sending-frames-ahead.md),
 four runs of four held on three nodes, at 86412c3.
+
+## With the deadline scheduler
+
+The stalls above did not come back once links were [scheduled by deadline](a-queue-behind-a-switch.md). Clocks are now what fails first. These are all the runs that we checked of
+2,400 cameras at 4 Mbps, in order, over two hours, on 30 nodes and 60 or so machines of clients with four cores each. Single paths carried 1.7 to 4.2 Gbps.
+
+| Build | Faults | Timely frames withheld | Freeze, and a bare timer's worst |
+| --- | --- | --- | --- |
+| 1ebe508 | None | 0 | 29 ms, 43 ms |
+| 1ebe508 | Four | 0 | 58 ms, 48 ms |
+| 36ff69b | None, three runs | 0, 0 and 6,804 | 59 and 27 ms in the first two; 20 and 21 ms |
+| 69acf1f | Four, three runs | 29,605, 141,633 and 212,208 | Over 2 s |
+| The same with less padding | Four | 3,225,788 | 38 s |
+| ff356c6 | None | 772,768 | 25 s, 26 ms |
+| 1ebe508, straight after | None | 5,828,482 | 38 s, 29 ms |
+
+We first blamed the changes between the builds, and padding above all. Taking that out did not help, and then the build that had held failed worst of all. That is one pair of runs, so a smaller regression could hide in it.
+The machines had changed under us. In the run with 3.2 million withheld, hosts took up to 0.57 of a core from a machine on average, and 1.2 at times. Nearly every withheld frame was `unsynced`,
+from before the first fault. Agents logged two causes: their own round trips were too long to vouch for (938 times), and the nodes that they asked were unsure themselves (1,686 times).
+
+No wrong time was certified: the worst spread stayed at 0.05 ms. So the bound is honest, and it is too wide, since above five nodes it is the sum of two hops that each wait for a busy host.
+We did not mend this. Two things to try are more probes while the bound is wide, and letting a machine whose rate is well known coast for longer.
+
+The nodes used 17.6 to 18.8 cores in the runs at 36ff69b. Ten Kestrels on the same nodes used 1.24 each, so a camera costs 1.46 times as much in the large show, where it was 1.19.
+We have not profiled the difference. Encryption became cheaper for each byte and not for each link, which would have this effect. The full 8 Mbps did not fit these machines even for Kestrel.
