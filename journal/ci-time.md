@@ -21,4 +21,7 @@ ways, so all now claim them by one name.
 **A wrong guess.** We took every C++ test outside `io`, `client` and `drill` to be safe from a busy machine. The test of 96 SRT readers failed when it was starved, as SRT drops
 what is late, so it is now in `io`.
 
+**Another.** `test_serve` and `test_streams` passed beside others once, at a load of 90, so we thought that they could share the machine. In the next whole run a case of each failed
+with `unsynced` frames, as their old comment had said they would. They have the machine alone again, which costs about two minutes.
+
 **What is left** is CPU: about 19 s a file for clang-tidy, and 70 CPU-minutes for a sanitizer build with no cache.

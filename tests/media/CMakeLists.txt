@@ -11,6 +11,10 @@ framealign_python_tests(media)
 # Real encoders stamp frames as they are scheduled, so each of these runs gets eight cores, or all that there are.
 get_property(shows DIRECTORY PROPERTY TESTS)
 set_tests_properties(${shows} PROPERTIES PROCESSORS 2 COST 2)
+# A late stamp costs a mosaic a picture, and uneven arrivals keep a stream off air, so these get the machine alone.
+set(alone ${shows})
+list(FILTER alone INCLUDE REGEX "^media.test_(serve|streams)")
+set_tests_properties(${alone} PROPERTIES RUN_SERIAL ON)
 # These measure their encoders' stamps to a millisecond, so they take turns. That is the longest run, so it starts first.
 list(FILTER shows INCLUDE REGEX "^media.test_inputs")
 set_tests_properties(${shows} PROPERTIES RESOURCE_LOCK stamps COST 4)
