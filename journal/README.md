@@ -95,6 +95,7 @@ One entry for each decision: the problem, the options with their numbers, and wh
 | [The simulator](simulator.md) | The shipped logic in virtual time, with stand-in payloads |
 | [Faults without root](faults-without-root.md) | A layer above the sockets, steered through shared memory |
 | [Links that tell the truth](links-that-tell-the-truth.md) | Real packets in drills, and a model of Linux's TCP in the simulator |
+| [CI's time](ci-time.md) | A core for each test in virtual time, and real-time tests side by side, apart from those that a late stamp fails |
 | [Drills across machines](a-reference-clock-for-separate-machines.md) | Shares with no leader, which measure a reference clock apart from the product |
 
 ## Records, and designs that are gone
