@@ -81,4 +81,7 @@ The bare relay, with one thread a node and no fault, carried 21 such outputs on 
 | 720 of 8 Mbps, three runs | 1.44 | 0.9 to 1.1 | 43 to 59 s | 1.7, 1.1 and 0.6 million withheld; 1,911, 771 and 400 missed a recorder |
 | 960 | 1.92 | | | 2.5 million violations; stopped after 110 s, still draining |
 
-`fio` wrote 1.7 to 2.0 GB/s there (two jobs, direct 1 MiB writes at depth 8, a sync every 16). So the show that holds uses about half of the disk. Saving gives out first, and at 720 it takes the live picture with it.
+`fio` wrote 1.7 to 2.0 GB/s there (two jobs, direct 1 MiB writes at depth 8, a sync every 16). So the show that holds uses about half of the disk. Saving gives out first, and at 720 the live picture does too.
+
+One more run of each commit at 720 cameras, on a busier host, showed that this is not new: c8317ca withheld 1.9 million frames and eab37ac 1.5. Every frame was saved in the end, but 1,932 and 739 missed a recorder, whose gaps mostly began as `late`.
+Live gaps were `slow_output` before and are `shed` now. They begin 0.4 s into the capture, before the fault and on loopback, so the disk may not be their cause. We have not found it.
