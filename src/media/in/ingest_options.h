@@ -16,7 +16,10 @@ struct IngestOptions {
   Trim trim;
   Genlock genlock = Genlock::undeclared;
   bool with_sound = true;
-  bool trust_habit = false;  // see PictureCutter
+  // --no-hold: cuts the wait for each picture from a frame period to 0.3 ms. It is off because a picture is damaged if
+  // the encoder ever stops starting a packet for each frame. Turn it on for an encoder that is known to keep doing so,
+  // where that period matters. See PictureCutter and journal/ordinary-streams.md.
+  bool trust_habit = false;
 };
 
 }  // namespace framealign::media
