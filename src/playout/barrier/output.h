@@ -32,9 +32,12 @@ struct OutputOptions {
   Duration patience = kWhileHistoryLasts;  // complete: how long to wait for a camera that makes no progress
   Duration join_time = 150ms;              // live: for a new camera's first frames to get here
   bool decode_order = false;
-  bool instant_picture = false;           // implies decode_order
-  bool keep_unaligned = false;            // complete only
-  bool both_holders = false;              // have both holders send every frame, at twice the traffic
+  bool instant_picture = false;  // implies decode_order
+  bool keep_unaligned = false;   // complete only
+  // Both holders always send every frame, so a failure takes no round trip to hide. It is off because nodes then send
+  // 70% more for the same freeze, and Doubling does so by itself where a path needs it. Turn it on if links have
+  // that room and the delay leaves no time for a fetch. See journal/hiding-a-dead-node.md.
+  bool both_holders = false;
   int8_t priority = 0;                    // live: where a node's link is too small for all outputs, the higher go first
   std::map<std::string, int> importance;  // of its first cameras, as for Output::set_importance()
   bool listed = true;                     // in the status
