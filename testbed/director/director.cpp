@@ -27,6 +27,7 @@ void add_cable(Conditions& sum, std::optional<double> link_mbps, const CableKeys
   if (link_mbps) sum.link_mbps = least_of(sum.link_mbps, *link_mbps);
   if (cable.link_queue_ms) sum.link_queue = from_ms(*cable.link_queue_ms);
   for (Conditions::Queueing* lane : {&sum.sending, &sum.receiving}) {
+    lane->queue += from_ms(cable.jitter_ms);
     lane->burst = from_ms(cable.loss_burst_ms);
     if (lane->burst > 0ns) {
       lane->burst_loss = cable.loss;

@@ -23,11 +23,12 @@ bool restores_old_disk(const PlannedEvent& planned) {
 
 bool needs_impaired_network(const Plan& plan) {
   using enum EventKind;
-  const auto conditioned = [](const auto& party) {
-    return party.link_mbps || party.cable.loss > 0 || has_added_delay(party);
+  const auto impairs = [](const CableKeys& cable) { return cable.loss > 0 || cable.jitter_ms > 0; };
+  const auto conditioned = [&](const auto& party) {
+    return party.link_mbps || impairs(party.cable) || has_added_delay(party);
   };
   const ClusterBlock& cluster = plan.scenario.cluster;
-  return cluster.link_mbps || cluster.cable.loss > 0 || std::ranges::any_of(plan.machines, conditioned) ||
+  return cluster.link_mbps || impairs(cluster.cable) || std::ranges::any_of(plan.machines, conditioned) ||
          std::ranges::any_of(plan.outputs, conditioned) ||
          count_events(plan, {power_loss, partition, congest, throttle}) > 0;
 }

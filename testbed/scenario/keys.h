@@ -28,6 +28,7 @@ template <class Keys>
 void list(Keys& keys, CableKeys& cable) {
   keys.read("loss", cable.loss, 0, 1);
   keys.read("loss_burst_ms", cable.loss_burst_ms, 0, kMaxDelayMs);
+  keys.read("jitter_ms", cable.jitter_ms, 0, kMaxDelayMs);
   keys.read("link_queue_ms", cable.link_queue_ms, 0, kMaxDelayMs);
 }
 

@@ -25,6 +25,7 @@ inline constexpr auto kOutputModeNames = std::to_array<std::string_view>({"live"
 struct CableKeys {
   double loss = 0;
   double loss_burst_ms = 0;
+  double jitter_ms = 0;
   std::optional<double> link_queue_ms;
   bool operator==(const CableKeys&) const = default;
 };

@@ -510,6 +510,42 @@ TEST_F(Clocks, ADistantSiteSoonLeavesANodeWhoseQueueIsShort) {
   expect_locked_for(10s);
 }
 
+TEST_F(Clocks, ADistantSiteLocksWithinSecondsThroughJitterThatNeverStops) {
+  machine.up.delay = 31ms;
+  machine.down.delay = 29ms;
+  machine.up.congestion = machine.down.congestion = {.queue = 4ms, .loss = 0.01};
+  start({.declared_asymmetry = 2ms});
+  world.run_for(5s);
+  expect_locked_for(60s);
+}
+
+TEST_F(Clocks, ADistantSiteDoesNotTakeAOneWayQueueForDistance) {
+  machine.up.delay = machine.down.delay = 30ms;
+  machine.up.congestion = {.floor = 10ms, .queue = 5ms};
+  start({.declared_asymmetry = 2ms});
+  EXPECT_FALSE(world.run_until([&] { return certified(); }, 120s));
+}
+
+TEST_F(Clocks, ADistantSiteDoesNotTakeASmoothlyGrowingQueueForDistance) {
+  machine.up.delay = machine.down.delay = 30ms;
+  machine.up.congestion.floor = 10ms;
+  start({.declared_asymmetry = 2ms});
+  for (int step = 0; step < 200; ++step) {
+    machine.up.congestion.floor += 100us;
+    ASSERT_FALSE(world.run_until([&] { return certified(); }, 100ms));
+  }
+}
+
+TEST_F(Clocks, ADistantOutputDoesNotComplainOfItsRoundTrip) {
+  machine.up.delay = machine.down.delay = 30ms;
+  start({.coarse = true});
+  world.run_for(20s);
+  EXPECT_EQ(world.count_of("clock_unsynced"), 0);
+  machine.cut_off();
+  world.run_for(20s);
+  EXPECT_EQ(world.count_of("clock_unsynced"), 1);
+}
+
 TEST_F(Clocks, AYoungClockTimesThePastAsTightlyAsThePresent) {
   machine.up.delay = machine.down.delay = 20ms;
   start({.declared_asymmetry = 3ms});

@@ -377,7 +377,8 @@ class ProbingClock final : public ClusterClock {
   void log_changes() {
     constexpr int kSecondsBeforeWarning = 5;
     const MachineTime now = host_.now();
-    if (is_certified(now)) {
+    // An output uses any reading, so a long round trip is no news.
+    if (is_certified(now) || (options_.coarse && now - last_answer_ <= kOverdue)) {
       if (uncertified_seconds_ >= kSecondsBeforeWarning) host_.log(Severity::info, "the clock is locked again");
       uncertified_seconds_ = 0;
     } else if (++uncertified_seconds_ == kSecondsBeforeWarning) {
@@ -422,7 +423,7 @@ class ProbingClock final : public ClusterClock {
   std::optional<timing::FormerLine> former_line_;
   std::optional<FormerEra> former_;
   Duration era_allowance_ = kMostOutOfTouch;  // for being out of touch
-  std::optional<double> idle_round_trip_;     // as the last estimator knew it
+  timing::IdleRoundTrip idle_round_trip_;     // as the last estimator knew it
   bool has_locked_ = false;
   UsedTime used_;
 

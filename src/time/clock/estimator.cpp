@@ -1,6 +1,5 @@
 #include "time/clock/estimator.h"
 
-#include <limits>
 #include <utility>
 
 namespace framealign::timing {
@@ -10,8 +9,6 @@ using Outcome = OffsetRange::Outcome;
 
 constexpr double kCleanRoundTrip = 2 * kMs;
 
-constexpr int kLeastIdleSeconds = 3;
-constexpr double kIdleJitter = 500 * kUs;
 constexpr double kIdleSlack = 100 * kUs;
 constexpr double kComfortableExcess = 300 * kUs;
 
@@ -28,12 +25,11 @@ Cone cone_around(const OffsetRange& range, double offset, double rate) {
 
 }  // namespace
 
-Estimator::Estimator(std::optional<Duration> declared_asymmetry, const RoundTrip& first,
-                     std::optional<double> idle_round_trip)
+Estimator::Estimator(std::optional<Duration> declared_asymmetry, const RoundTrip& first, IdleRoundTrip idle_round_trip)
     : declared_asymmetry_(declared_asymmetry),
       origin_(first.sent),
       cluster_origin_(first.received),
-      idle_round_trip_(idle_round_trip) {
+      idle_round_trip_(std::move(idle_round_trip)) {
   add(first);
 }
 
@@ -47,6 +43,7 @@ Estimator Estimator::following(std::optional<Duration> declared_asymmetry, const
   for (MachineTime time = line.machine - kReplayed + 1s; time <= line.machine; time += 1s) {
     estimator.add(exact_at(time));
   }
+  estimator.idle_round_trip_ = {};  // those trips crossed no path
   return estimator;
 }
 
@@ -58,8 +55,7 @@ void Estimator::add(const RoundTrip& trip) {
               Point{returned, to_seconds((trip.returned - origin_) - (trip.answered - cluster_origin_))}},
       .node_bound = to_seconds(trip.node_bound)};
   advance(returned);
-  least_round_trip_ = std::min(least_round_trip_, sample.round_trip());
-  if (idle_round_trip_) idle_round_trip_ = std::min(*idle_round_trip_, sample.round_trip());
+  note_round_trip(sample.round_trip());
   if (!measure(sample)) {
     restart_after_step(std::min(last_heard_, sent) - kStaleAnchor);
     measure(sample);
@@ -76,7 +72,7 @@ void Estimator::add(const RoundTrip& trip) {
 
 // A distant site's bound starts near the limit, so it has no time to wait for a lucky probe.
 bool Estimator::calm() const {
-  if (!declared_asymmetry_ || !idle_round_trip_) return calm_;
+  if (!declared_asymmetry_ || !idle_round_trip_.value()) return calm_;
   return calm_ && history_.current().witnessed.error < to_seconds(*declared_asymmetry_) / 2 + kComfortableExcess;
 }
 
@@ -103,28 +99,26 @@ bool Estimator::measure(const Sample& sample) {
 
 // What a declared asymmetry says that each direction takes at least.
 double Estimator::least_delay() const {
-  if (!idle_round_trip_ || !declared_asymmetry_) return 0;
-  return std::max(0.0, (*idle_round_trip_ - to_seconds(*declared_asymmetry_)) / 2 - kIdleSlack);
+  const std::optional<double> idle = idle_round_trip_.value();
+  if (!idle || !declared_asymmetry_) return 0;
+  return std::max(0.0, (*idle - to_seconds(*declared_asymmetry_)) / 2 - kIdleSlack);
 }
 
-// The least round trip seen is the idle one only once round trips have shown no queue for a while. A full
-// link can be as steady as an idle one, but the first probes left before the machine's own frames filled it.
-void Estimator::learn_idle_round_trip(const Second& second) {
-  if (idle_round_trip_) return;
-  const bool steady = second.round_trip - second.least_round_trip < kIdleJitter;
-  held_up_ = !steady && std::isfinite(second.round_trip) && declared_asymmetry_;
-  steady_round_trip_seconds_ = steady ? steady_round_trip_seconds_ + 1 : 0;
-  if (steady_round_trip_seconds_ >= kLeastIdleSeconds)
-    idle_round_trip_ = std::min(least_round_trip_, second.least_round_trip);
+// A round trip that is shorter than the idle one shows that every limit so far was tightened too much.
+void Estimator::note_round_trip(double round_trip) {
+  const double assumed = least_delay();
+  const bool disproves = assumed > 0 && round_trip < *idle_round_trip_.value() - 2 * kIdleSlack;
+  idle_round_trip_.add(round_trip);
+  if (!disproves) return;
+  measured_.loosen(assumed - least_delay(), 0);
+  drop_witnesses();
 }
 
 void Estimator::restart_after_step(double since) {
   ++counts_.clock_steps;
   history_.withdraw_since(since, measured_.now());
   measured_ = OffsetRange(measured_.now());
-  idle_round_trip_.reset();
-  least_round_trip_ = std::numeric_limits<double>::infinity();
-  steady_round_trip_seconds_ = 0;
+  idle_round_trip_ = {};
   drop_witnesses();
 }
 
@@ -160,10 +154,10 @@ void Estimator::end_second(MachineTime now) {
   if (const Second* ended = path_.end_second(known())) {
     const Second second = *ended;
     const bool clean = second.round_trip + 2 * second.node_bound < kCleanRoundTrip;
-    learn_idle_round_trip(second);
+    held_up_ = idle_round_trip_.end_second(second) && declared_asymmetry_;
     // Among ten probes, a keyframe's burst can pass for a queue, and the idle round trip takes three seconds more.
-    const bool learning = declared_asymmetry_ && !idle_round_trip_;
-    calm_ = clean || (second.quiet[up] && second.quiet[down] && !learning);
+    const bool learning = declared_asymmetry_ && !idle_round_trip_.value();
+    calm_ = clean || (second.quiet(up) && second.quiet(down) && !learning);
     if (clean) {
       reset_witnesses();
       support_ = Support::round_trips;

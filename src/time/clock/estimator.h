@@ -6,6 +6,7 @@
 #include "base/core/time.h"
 #include "time/clock/fix.h"
 #include "time/clock/holdover.h"
+#include "time/clock/idle_round_trip.h"
 #include "time/clock/path.h"
 #include "time/clock/timebase.h"
 #include "time/clock/witnesses.h"
@@ -47,8 +48,7 @@ class Estimator {
   };
 
   // An earlier estimator may have learned the idle round trip.
-  Estimator(std::optional<Duration> declared_asymmetry, const RoundTrip& first,
-            std::optional<double> idle_round_trip = {});
+  Estimator(std::optional<Duration> declared_asymmetry, const RoundTrip& first, IdleRoundTrip idle_round_trip = {});
   // As if it had been following a line that is known exactly, until `line.machine`.
   static Estimator following(std::optional<Duration> declared_asymmetry, const Timebase& line);
 
@@ -66,7 +66,7 @@ class Estimator {
   bool calm() const;
   // Whether a queue in the last second put off learning the idle round trip, which a distant site needs to lock.
   bool held_up() const { return held_up_; }
-  std::optional<double> idle_round_trip() const { return idle_round_trip_; }
+  const IdleRoundTrip& idle_round_trip() const { return idle_round_trip_; }
   Support support() const { return support_; }
   const Counts& counts() const { return counts_; }
 
@@ -76,7 +76,7 @@ class Estimator {
   void advance(double now);
   Known known() const;
   double least_delay() const;
-  void learn_idle_round_trip(const Second& second);
+  void note_round_trip(double round_trip);
   bool measure(const Sample& sample);
   void restart_after_step(double since);
   Support hear_witnesses(const Second& second);
@@ -104,9 +104,7 @@ class Estimator {
   Path path_;
   FloorWitness floors_;
   bool leaning_on_floors_ = false;
-  std::optional<double> idle_round_trip_;
-  double least_round_trip_ = std::numeric_limits<double>::infinity();
-  int steady_round_trip_seconds_ = 0;
+  IdleRoundTrip idle_round_trip_;
 
   bool calm_ = false;
   bool held_up_ = false;

@@ -6,7 +6,6 @@ namespace framealign::timing {
 namespace {
 
 constexpr double kInfinity = std::numeric_limits<double>::infinity();
-constexpr double kQuietSpread = 200 * kUs;
 constexpr size_t kLeastLegs = 3;
 constexpr size_t kFewLegs = 10;
 
@@ -40,7 +39,7 @@ Second summarise(const std::vector<Sample>& samples, const Known& known) {
     const auto lowest = std::ranges::min_element(values);
     const double lowest_value = *lowest;
     second.lowest[direction] = samples[static_cast<size_t>(lowest - values.begin())].leg[direction];
-    second.quiet[direction] = lowest_third(values) - lowest_value < kQuietSpread;
+    second.spread[direction] = lowest_third(values) - lowest_value;
   }
   std::ranges::transform(samples, values.begin(), &Sample::round_trip);
   second.least_round_trip = std::ranges::min(values);
@@ -107,8 +106,8 @@ bool Path::shows_clock_step(double rate) const {
   };
   const double up_rise = rise_of(up);
   const double down_rise = rise_of(down);
-  const auto& was_quiet = seconds_[between - 1].quiet;
-  const bool queue_changed_sides = was_quiet[up] != newest.quiet[up] && was_quiet[down] != newest.quiet[down];
+  const Second& before = seconds_[between - 1];
+  const bool queue_changed_sides = before.quiet(up) != newest.quiet(up) && before.quiet(down) != newest.quiet(down);
   // A node that corrects its own time, or a move to another node, looks just the same.
   const auto widest_node_bound = [&](size_t first, size_t end) {
     double widest = 0;

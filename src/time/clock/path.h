@@ -26,12 +26,14 @@ struct Known {
 
 // What one second of probes to one node showed.
 struct Second {
-  std::array<Point, 2> lowest;  // each direction's least delayed leg
-  std::array<bool, 2> quiet{};  // a third of the direction's legs were hardly more delayed than that
-  double round_trip = 0;        // a third of the round trips took at most this
+  std::array<Point, 2> lowest;     // each direction's least delayed leg
+  std::array<double, 2> spread{};  // a third of the direction's legs were delayed by at most this much more
+  double round_trip = 0;           // a third of the round trips took at most this
   double least_round_trip = 0;
   double node_bound = 0;
   Known known;
+
+  bool quiet(Direction direction) const { return spread[direction] < 200 * kUs; }
 };
 
 // The level that each direction's legs never go under, which is its least delay plus its signed offset.

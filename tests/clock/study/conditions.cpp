@@ -75,6 +75,52 @@ void add_clear_paths(Conditions& list) {
   remote(add(list, "wan both", both));
 }
 
+// The scoring begins five seconds after the first probe, so staying on air means locking by then.
+Condition& young_remote(Conditions& list, const std::string& name, Congested congested, std::optional<Target> target) {
+  Condition& condition = remote(add(list, "young wan, " + name, congested, target));
+  condition.clean_s = 5;
+  condition.trouble_from_s = -condition.clean_s;
+  condition.scored_s = 600;
+  condition.loss = 0.01;
+  return condition;
+}
+
+void add_jittery_sites(Conditions& list) {
+  const auto jittery = [&](const std::string& name, QueueShape shape, double up_ms, double down_ms) -> Condition& {
+    Condition& condition = young_remote(list, name, neither, mostly_within(2.4, 0.998));
+    condition.shape = shape;
+    condition.jitter_ms = {up_ms, down_ms};
+    return condition;
+  };
+  for (const double ms : {1, 3, 5}) {
+    jittery(fmt::format("{} ms even", ms), QueueShape::uniform, ms, ms);
+    jittery(fmt::format("{} ms exponential", ms), QueueShape::exponential, ms, ms);
+    // No probe gets near this floor, so a millisecond of the declaration must cover it.
+    Condition& bell = jittery(fmt::format("{} ms bell", ms), QueueShape::bell, ms, ms);
+    bell.asymmetry_ms = 2;
+    bell.target->on_share = 0.99;
+  }
+  jittery("5 ms bell, lopsided", QueueShape::bell, 5, 5).target = Target{.error_ms = 2.4, .on_share = 0.99};
+  jittery("2 ms up only", QueueShape::uniform, 2, 0);
+  jittery("3 ms, handover", QueueShape::uniform, 3, 3).handover = true;
+  changing(jittery("3 ms, 100 ppm", QueueShape::uniform, 3, 3), 100);
+
+  for (const double queue_ms : {5, 20}) {
+    Condition& standing = young_remote(list, fmt::format("up {} ms deep", queue_ms), up, mostly_within(2.4, 0.88));
+    standing.queue_ms = {queue_ms, queue_ms};
+    standing.trouble_until_s = 60;
+  }
+  Condition& both_ways = young_remote(list, "both", both, kRightOrGap);
+  both_ways.floor_ms = {8, 30};
+  // A queue with no jitter passes for distance, until it ends.
+  Condition& smooth = young_remote(list, "smooth queue has ended", up, mostly_within(2.4, 0.99));
+  smooth.floor_ms = {0.5, 10};
+  smooth.queue_ms = {0, 0};
+  smooth.clean_s = 20;
+  smooth.trouble_from_s = -20;
+  smooth.trouble_until_s = -1;
+}
+
 void add_one_direction(Conditions& list) {
   add(list, "up", up, always_within(1.1)).floor_ms = {0, 30};
   add(list, "down", down, always_within(1.1));
@@ -152,6 +198,7 @@ void add_clock_steps(Conditions& list) {
 std::vector<Condition> all_conditions() {
   Conditions list;
   add_clear_paths(list);
+  add_jittery_sites(list);
   add_one_direction(list);
   add_both_directions(list);
   add_clock_steps(list);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <limits>
 #include <optional>
 #include <string>
@@ -24,7 +25,9 @@ struct Target {
 // Both clocks are within 200 ppm and wander by 1 ppm. Each packet gets some noise, and 2% get up to 3 ms more.
 struct Condition {
   std::string name;
-  double clean_s = 300;  // before the trouble, and not scored
+  double clean_s = 300;       // before the trouble, and not scored
+  double trouble_from_s = 0;  // when the queues come and go
+  double trouble_until_s = std::numeric_limits<double>::infinity();
   double scored_s = 3600;
 
   NumberRange round_trip_ms{0.2, 0.2};
@@ -32,6 +35,7 @@ struct Condition {
   std::optional<double> declared_ms;
 
   double noise_ms = 0.02;
+  std::array<double, 2> jitter_ms{};  // of `shape`, up and down, from the very start
 
   Congested congested = Congested::neither;
   NumberRange down_during_s{0, std::numeric_limits<double>::infinity()};  // limits the downlink's congestion

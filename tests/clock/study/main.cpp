@@ -35,17 +35,17 @@ Score run_seeds(const Condition& condition, const Options& options) {
 // Returns whether every target was met.
 bool print_table(const Options& options) {
   bool all_met = true;
-  fmt::print("{:34} {:>8} {:>8} {:>9} {:>7} {:>7} {:>7} {:>7} {:>7} {:>8}\n", "condition", "error ms", "bound ms",
-             "any error", "on %", "lapse s", "outside", "wrong", "wrong s", "probes/s");
+  fmt::print("{:34} {:>8} {:>8} {:>9} {:>7} {:>7} {:>7} {:>7} {:>7} {:>7} {:>8}\n", "condition", "error ms", "bound ms",
+             "any error", "on %", "lapse s", "outside", "by ms", "wrong", "wrong s", "probes/s");
   for (const Condition& condition : all_conditions()) {
     if (condition.name.find(options.only) == std::string::npos) continue;
     const Score score = run_seeds(condition, options);
     const bool met = !condition.target || score.meets(*condition.target);
     all_met &= met;
-    fmt::print("{:34} {:8.2f} {:8.2f} {:9.2f} {:7.2f} {:>7.0f} {:7} {:7} {:7.2f} {:8.0f}{}\n", condition.name,
+    fmt::print("{:34} {:8.2f} {:8.2f} {:9.2f} {:7.2f} {:>7.0f} {:7} {:7.2f} {:7} {:7.2f} {:8.0f}{}\n", condition.name,
                score.error_ms, score.bound_ms, score.any_error_ms, 100 * score.on_share(), score.first_lapse_s,
-               score.out_of_bound_seeds, score.wrong_seeds, score.wrong_s, score.probe_rate_sum / score.seeds,
-               met ? "" : "  MISSED");
+               score.out_of_bound_seeds, score.out_by_ms, score.wrong_seeds, score.wrong_s,
+               score.probe_rate_sum / score.seeds, met ? "" : "  MISSED");
     std::fflush(stdout);
   }
   return all_met;

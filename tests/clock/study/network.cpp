@@ -68,7 +68,8 @@ class Leg {
     double delay_ms = idle_ms_ + condition_.noise_ms * exponential();
     if (random_.chance(0.02)) delay_ms += random_.between(0, 3);
     if (condition_.handover && time >= kHandoverAt) delay_ms += 0.1;
-    if (time < 0) return delay_ms * kMs;
+    if (const double jitter_ms = condition_.jitter_ms[direction_]; jitter_ms > 0) delay_ms += jitter_ms * queue_share();
+    if (time < condition_.trouble_from_s || time > condition_.trouble_until_s) return delay_ms * kMs;
     if (is_congested(time) && !finds_no_queue) delay_ms += floor_ms(time) + queue_ms_ * queue_share();
     return delay_ms * kMs + time * kPpm * (direction_ == up ? condition_.up_creep_ppm : condition_.down_creep_ppm);
   }

@@ -76,7 +76,8 @@ class Trial {
     const Duration allowance = condition_.handover && !heard_of_handover_ ? kHandoverAllowance : 0ms;
     score_.error_ms = std::max(score_.error_ms, error_ms);
     score_.bound_ms = std::max(score_.bound_ms, to_ms(estimate.bound));
-    if (error_ms > to_ms(estimate.bound + allowance)) score_.out_of_bound_seeds = 1;
+    score_.out_by_ms = std::max(score_.out_by_ms, error_ms - to_ms(estimate.bound + allowance));
+    if (score_.out_by_ms > 0) score_.out_of_bound_seeds = 1;
     if (error_ms > condition_.target.value_or(Target{}).error_ms) score_.wrong_s += kReadingInterval;
   }
 
@@ -103,6 +104,7 @@ void Score::add(const Score& other) {
   on_share_sum += other.on_share_sum;
   first_lapse_s = std::min(first_lapse_s, other.first_lapse_s);
   out_of_bound_seeds += other.out_of_bound_seeds;
+  out_by_ms = std::max(out_by_ms, other.out_by_ms);
   wrong_seeds += other.wrong_seeds;
   wrong_s = std::max(wrong_s, other.wrong_s);
   probe_rate_sum += other.probe_rate_sum;

@@ -15,6 +15,7 @@ struct Score {
   double on_share_sum = 0;
   double first_lapse_s = std::numeric_limits<double>::infinity();
   int out_of_bound_seeds = 0;
+  double out_by_ms = 0;
   int wrong_seeds = 0;
   double wrong_s = 0;  // the worst seed's time certified with an error over its target
   double probe_rate_sum = 0;

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "time/clock/path.h"
+
+namespace framealign::timing {
+
+// What a round trip takes when it meets no queue. With a declared asymmetry, that gives each direction's least delay.
+//
+// Jitter only adds to a delay, so the least round trips close in on it, and their spacing shows how far they may still
+// be from it. A queue that never empties cannot be seen that way, so a path must first look like one that has none.
+class IdleRoundTrip {
+ public:
+  // Of any node. The nearest one's is the safest guess for all.
+  void add(double round_trip);
+  // Returns whether the second showed a queue that puts off the answer.
+  bool end_second(const Second& second);
+
+  // Errs short. Empty until the path has looked idle for a few seconds.
+  std::optional<double> value() const;
+
+ private:
+  std::vector<double> least_;        // in order
+  std::deque<double> idle_seconds_;  // the least round trip of each of the latest seconds that looked idle
+  std::optional<double> doubt_;      // how far under the least round trip it may be
+};
+
+}  // namespace framealign::timing
