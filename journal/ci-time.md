@@ -23,6 +23,6 @@ what is late, so it is now in `io`.
 
 **Another.** `test_serve` and `test_streams` passed beside others once, at a load of 90, so we thought that they could share the machine. In the next whole run a case of each failed
 with `unsynced` frames, as their old comment had said they would. They have the machine alone again, which costs about two minutes.
-That was not the whole cause: the case with seven tracks then failed alone, and has failed two runs of four. `ingest` finds its arrivals too uneven. We suspect the pacing of `ffmpeg -re`, and have not shown it.
+That was not the whole cause. Two faults of `ingest` were: [a period that stuck, and pictures that wait for sound](pacing-stock-stamps.md).
 
 **What is left** is CPU: about 19 s a file for clang-tidy, and 70 CPU-minutes for a sanitizer build with no cache.

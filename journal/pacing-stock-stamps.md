@@ -31,6 +31,20 @@ dropped frames. Both cost time:
 - It also took any 12 late frames in a row for a new phase. A busy machine can do that, so a distance that is no whole number of
   periods now needs 36.
 
+## A period that stuck
+
+Real-time tests lost a GOP or two now and then, and we blamed the machine. But the stamps of 16 encoders on four crowded cores, replayed offline, were all recoverable: a fifth were on time.
+The period was read every 16 frames from a median, which late stamps put out by more than the 1 in 850 that changes it. It could come back only from 1 in 200. So the smoother restarted, and then the stamps
+"kept no rate" for seconds, by the wrong period. Now the earliest stamps are asked first, and a period that they keep is kept.
+
+| Frames doubted after the first 2 s | With 6 spinning processes | With 12 |
+| --- | --- | --- |
+| Before | 5,231 of 78,177 | 32,470 of 128,908 |
+| The earliest stamps decide the period | 0 | 3,840 |
+| And a camera that starts on a busy machine is steady once a sixth of its stamps are within 0.5 ms of the earliest | 0 | 0 |
+
+The worst live frame went from 2.9 to 0.8 ms off.
+
 ## A mux delay
 
 ffmpeg's mux delay moves every PTS ahead by twice its length. That shows as frames from the future only if the encoder buffers less; otherwise
@@ -73,6 +87,26 @@ draining keeps the line, or every stall would be a gap.
 
 With B-frames, arrival minus PTS depends on each frame's type, so a window's least value moves with the content. Pairing the Nth arrival with the
 Nth capture gives a constant. The deepest reordering seen is then subtracted, to keep the meaning of the declared figure.
+
+### Pictures that wait for sound
+
+ffmpeg's muxer holds each picture until every track of sound has passed it. With AC-3 at 30 fps that is a sawtooth of 32 ms, every 0.8 s. With six tracks and `-re`, the quickest frame of each tooth varied by 9 ms.
+The line then took up to 7 s to prove, swung with its window, and was dropped whenever a quicker frame came or a tooth outlasted the hold. Twenty simulated minutes, with four rates of sound and 10 ms of polling:
+
+| | Times off air | Worst error | Least live share of 78 real starts of 10 s |
+| --- | --- | --- | --- |
+| Before | 111 | 17.6 ms | 23% |
+| All of the changes below | 0 | 11.4 ms | 85% |
+
+Added in turn, over a like run that began with 116 times off air:
+
+- A window that grows with the usual lateness: 60.
+- A frame that is early by less than half the tolerance moves the line, and does not drop it: 14.
+- A tolerance at the third quartile, but under a period so that a hidden drop still shows: 1. Adding the usual 2 ms to it let stamps at a wrong rate go 7.5 ms off.
+- The line goes as far below the quickest frame as the fourth is above it, so a spread of 6 ms can be accepted. That raised the least live share from 40% to 85%.
+  It needs a longer first look, or half a tooth passes for the whole, 17 ms off.
+
+Shrinking the slope toward none gained 1 ms more, but would cost stamps that count 60 for 59.94. The errors that are left come early, before a truly quick frame has: 2 to 5 ms with one track of sound, and 6 to 9 if the sender polls too.
 
 What cannot be known is a quicker frame that has not come yet. ffmpeg's `rtp_mpegts` sends most frames 30 or 60 ms after its quickest. `ingest` can
 only warn when one shows up.

@@ -19,6 +19,7 @@ struct Sent {
   double capture = 0;
   double stamp = 0;
   double lateness = 0;  // beyond the declared delay
+  bool reads_clock = false;
 };
 
 struct Verdict {
@@ -54,7 +55,10 @@ Verdict with_declared_delay(int frames, const std::function<Sent(int)>& sent_as)
     const Sent sent = sent_as(frame);
     now = std::max(now,
                    captures.emplace_back(origin + from_seconds(sent.capture)) + kDelay + from_seconds(sent.lateness));
-    retimer.add({.timing = {TimelineTime(from_seconds(sent.stamp))}, .arrival = {now}, .key = frame == 0});
+    const Stamp stamp{.reading = sent.reads_clock ? read_clock(SenderClock::wall) : 0ns};
+    retimer.add({.timing = {.pts = TimelineTime(from_seconds(sent.stamp)), .stamp = stamp},
+                 .arrival = {now},
+                 .key = frame == 0});
     judge();
   }
   retimer.flush();
@@ -121,6 +125,50 @@ TEST(DeclaredDelay, JitterStallsAndAVariableRateDoNoHarm) {
   }
 }
 
+// As ffmpeg's muxer holds a picture: until every track of sound has a frame past it.
+double wait_for_sound(double capture, std::span<const double> sound_periods, uint64_t seed) {
+  double wait = 0;
+  for (const double period : sound_periods)
+    wait = std::max(wait, period - std::fmod(capture + static_cast<double>(seed), period));
+  return wait;
+}
+
+TEST(DeclaredDelay, PicturesThatWaitForManyTracksOfSoundStayLive) {
+  constexpr std::array kSoundPeriods{1024 / 48e3, 1152 / 48e3, 1536 / 48e3, 960 / 48e3};
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    std::mt19937_64 random(seed);
+    std::uniform_real_distribution polling(0.0, 0.01);
+    const Verdict verdict = with_declared_delay(3600, [&](int frame) {
+      const double capture = frame / 30.0;
+      return Sent{capture, capture, wait_for_sound(capture * (1 + 50e-6), kSoundPeriods, seed) + polling(random)};
+    });
+    EXPECT_GT(verdict.live_share, 0.98) << seed;
+  }
+}
+
+TEST(DeclaredDelay, ADropThatTheStampsHideShowsThoughPicturesWaitForSound) {
+  constexpr std::array kSoundPeriods{1024 / 48e3};
+  const Verdict verdict = with_declared_delay(3600, [&](int frame) {
+    const double capture = (frame + (frame > 1200 ? 1 : 0)) / 60.0;
+    return Sent{capture, frame / 60.0, wait_for_sound(capture, kSoundPeriods, 0)};
+  });
+  EXPECT_LT(verdict.worst_live_ms, 4);
+  EXPECT_GT(verdict.live_share, 0.8);
+}
+
+TEST(Retimer, LateStampsDoNotChangeThePeriod) {
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    std::mt19937_64 random(seed);
+    std::uniform_real_distribution late(-0.004, 0.007);
+    const Verdict verdict = with_declared_delay(3550, [&](int frame) {
+      const bool busy = frame / 70 % 2 == 1;
+      return Sent{frame / 60.0, frame / 60.0 + (busy ? std::max(late(random), 0.0) : 0), 0, true};
+    });
+    EXPECT_EQ(verdict.last_doubt, "") << seed;
+    EXPECT_LT(verdict.worst_live_ms, 1) << seed;
+  }
+}
+
 TEST(Cadence, ABusyMachineIsNoVariableRate) {
   std::mt19937_64 random(1);
   const Duration period = FrameRate().period();
@@ -134,6 +182,21 @@ TEST(Cadence, ABusyMachineIsNoVariableRate) {
   EXPECT_FALSE(busy.read(96, 0s).value_or(Cadence::Reading{}).steady);
   EXPECT_TRUE(busy.keeps_to(period, 96));
   EXPECT_FALSE(varying.keeps_to(period, 96));
+}
+
+TEST(Cadence, ABusyMachineProvesItsPeriodAndARateThatVariesAboutItDoesNot) {
+  std::mt19937_64 random(1);
+  std::uniform_real_distribution late_ms(-4.0, 10.0);
+  const Duration period = FrameRate().period();
+  Cadence busy;
+  Cadence varying;
+  for (int frame = 0; frame < 5000; ++frame) {
+    busy.add(TimelineTime(frame * period + from_ms(std::max(late_ms(random), 0.0))));
+    varying.add(TimelineTime(frame * period + from_ms(late_ms(random))));
+    ASSERT_TRUE(frame < 96 || !varying.proves(period, 96)) << frame;
+  }
+  EXPECT_FALSE(busy.read(96, 0s).value_or(Cadence::Reading{}).steady);
+  EXPECT_TRUE(busy.proves(period, 96));
 }
 
 TEST(Cadence, UnevenFirstFramesDoNotOverruleAStatedRate) {

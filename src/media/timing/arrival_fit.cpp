@@ -8,12 +8,18 @@
 namespace framealign::media {
 namespace {
 
-constexpr Duration kWindow = 10s;
+// A muxer holds each picture until every track of sound has passed it, so few frames of such a stream are quick. The
+// later they usually are, the longer it is watched: for so many times that lateness.
+constexpr Duration kShortestWindow = 10s;
+constexpr int kWindowPerLateness = 5000;
+constexpr int kProofSpanPerLateness = 80;
 constexpr double kMaxDrift = 1500e-6;  // 59.94 frames counted as 60, and two crystals
-// A line is proved by so many frames so near it, over so long.
+// A line is proved by so many quick frames, over so long.
 constexpr int kProof = 4;
 constexpr Duration kNear = 3ms;
-constexpr Duration kProofSpan = 400ms;
+constexpr Duration kMostSpread = 6ms;  // among the quickest, when they are few
+constexpr Duration kShortestProof = 400ms;
+constexpr Duration kLongestProof = 1400ms;
 constexpr Duration kOnLine = 2ms;
 constexpr Duration kFitInterval = 100ms;
 constexpr Duration kTooEarly = 4ms;
@@ -55,7 +61,8 @@ void ArrivalFit::flush(std::deque<Captured>& out) {
 
 void ArrivalFit::follow(const Line& line, const Point& point, std::deque<Captured>& out) {
   const Duration lateness = line.lateness(point);
-  if (lateness < -kTooEarly) return measure_afresh();  // without this frame, whose stamp may be a stray
+  // Too early to be one of an uneven stream's rare quick frames. It is left out, since its stamp may be a stray.
+  if (lateness < -std::max(kTooEarly, tolerance_ / 2)) return measure_afresh();
   if (lateness <= tolerance_) {
     // After a stall, the frames that were late say nothing of the usual lateness.
     for (const Frame& frame : held_) {
@@ -64,11 +71,7 @@ void ArrivalFit::follow(const Line& line, const Point& point, std::deque<Capture
     }
     const bool refits = lateness < -kOnLine / 4 || point.arrival > fitted_at_ + kFitInterval;
     const Line fitted = refits ? fit() : line;
-    if (refits) {
-      line_ = fitted;
-      tolerance_ = kOnLine + usual_lateness(fitted);
-      fitted_at_ = point.arrival;
-    }
+    if (refits) adopt(fitted, point);
     last_on_line_ = point.arrival;
     while (!held_.empty()) release(fitted.at(held_.front().stamp.time), "", out);
     return;
@@ -84,24 +87,28 @@ void ArrivalFit::follow(const Line& line, const Point& point, std::deque<Capture
 void ArrivalFit::measure_afresh() {
   following_ = false;
   points_.clear();
+  usual_lateness_ = {};
 }
 
 void ArrivalFit::measure(const Point& point, std::deque<Captured>& out) {
   remember(point);
   const Line line = fit();
-  const auto is_near = [&](const Point& other) { return line.lateness(other) <= kNear; };
-  const MachineTime first_near = std::ranges::find_if(points_, is_near)->stamp;
-  if (!is_near(point) || std::ranges::count_if(points_, is_near) < kProof || point.stamp - first_near < kProofSpan) {
+  const auto is_near = [&](const Point& other) {
+    return line.lateness(other) <= std::max(kNear, line.spread) + line.spread;
+  };
+  const auto first_near = std::ranges::find_if(points_, is_near);
+  const Duration usual = nth_lateness(line, first_near, (points_.end() - first_near) * 3 / 4);
+  const bool watched = point.stamp - first_near->stamp >= kShortestProof &&
+                       point.stamp - points_.front().stamp >= std::min(usual * kProofSpanPerLateness, kLongestProof);
+  if (!watched || points_.size() < kProof || line.spread > kMostSpread || !is_near(point)) {
     while (held_.size() >= kProof && has_waited(kHoldWhileMeasuring, point.arrival))
       release(guess(), why_no_line(), out);
     return;
   }
-  moved_earlier_ = moved_earlier_ || (line_ && line.at(point.stamp) < line_->at(point.stamp) - kTooEarly);
-  line_ = line;
   following_ = true;
   last_on_line_ = point.arrival;
-  while (points_.front().stamp < first_near) points_.pop_front();
-  tolerance_ = kOnLine + usual_lateness(line);
+  points_.erase(points_.begin(), first_near);
+  adopt(line, point);
   // A drop among the frames held would have made those before it early, and not late.
   while (!held_.empty()) {
     const Frame& frame = held_.front();
@@ -110,10 +117,24 @@ void ArrivalFit::measure(const Point& point, std::deque<Captured>& out) {
   }
 }
 
+void ArrivalFit::adopt(const Line& line, const Point& point) {
+  moved_earlier_ = moved_earlier_ || (line_ && line.at(point.stamp) < line_->at(point.stamp) - kTooEarly);
+  line_ = line;
+  fitted_at_ = point.arrival;
+  const auto count = std::ssize(points_);
+  usual_lateness_ = nth_lateness(line, points_.begin(), count * 3 / 4);
+  // Sound's frames beat against the pictures, which are then slow for long stretches. But a hidden drop must still
+  // show.
+  const Duration period = (points_.back().stamp - points_.front().stamp) / std::max<int64_t>(count - 1, 1);
+  tolerance_ =
+      std::max(kOnLine + nth_lateness(line, points_.begin(), count / 2), std::min(usual_lateness_, period - kTooEarly));
+}
+
 void ArrivalFit::remember(const Point& point) {
   if (!points_.empty() && point.stamp <= points_.back().stamp) return;
   points_.push_back(point);
-  while (points_.front().stamp < point.stamp - kWindow || points_.size() > kMaxFrames) points_.pop_front();
+  const Duration window = std::max(kShortestWindow, usual_lateness_ * kWindowPerLateness);
+  while (points_.front().stamp < point.stamp - window || points_.size() > kMaxFrames) points_.pop_front();
 }
 
 // Of the lines under every point, the one nearest to them is the edge of their lower hull that is under their middle.
@@ -134,16 +155,17 @@ ArrivalFit::Line ArrivalFit::fit() const {
       std::ranges::lower_bound(hull.begin() + 1, hull.end() - 1, points_[points_.size() / 2].stamp, {}, &Point::stamp);
   line.drift = std::clamp(drift_between(*std::prev(edge_end), *edge_end), -kMaxDrift, kMaxDrift);
   line.through = std::ranges::min(hull, {}, [&](const Point& point) { return line.lateness(point); });
+  // The quickest frame that could come is about as far below the quickest that has, as the next few are above it.
+  line.spread = nth_lateness(line, points_.begin(), std::min<int64_t>(kProof, std::ssize(points_)) - 1);
+  line.through.arrival -= std::min(line.spread, kMostSpread);
   return line;
 }
 
-Duration ArrivalFit::usual_lateness(const Line& line) const {
-  std::vector<Duration> all;
-  all.reserve(points_.size());
-  for (const Point& point : points_) all.push_back(line.lateness(point));
-  const auto middle = all.begin() + std::ssize(all) / 2;
-  std::ranges::nth_element(all, middle);
-  return *middle;
+Duration ArrivalFit::nth_lateness(const Line& line, const std::deque<Point>::const_iterator& from, int64_t rank) const {
+  std::vector<Duration> all(points_.end() - from);
+  std::transform(from, points_.end(), all.begin(), [&](const Point& point) { return line.lateness(point); });
+  std::ranges::nth_element(all, all.begin() + rank);
+  return all[rank];
 }
 
 bool ArrivalFit::catching_up(const Line& line) const {

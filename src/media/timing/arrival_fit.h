@@ -32,6 +32,7 @@ class ArrivalFit {
   struct Line {
     Point through;
     double drift = 0;
+    Duration spread{};  // of the few quickest frames
 
     MachineTime at(MachineTime stamp) const;
     Duration lateness(const Point& point) const { return point.arrival - at(point.stamp); }
@@ -40,9 +41,10 @@ class ArrivalFit {
   void follow(const Line& line, const Point& point, std::deque<Captured>& out);
   void measure(const Point& point, std::deque<Captured>& out);
   void measure_afresh();
+  void adopt(const Line& line, const Point& point);
   void remember(const Point& point);
   Line fit() const;
-  Duration usual_lateness(const Line& line) const;
+  Duration nth_lateness(const Line& line, const std::deque<Point>::const_iterator& from, int64_t rank) const;
   bool catching_up(const Line& line) const;
   bool has_waited(Duration span, MachineTime now) const;
   MachineTime guess() const;
@@ -54,6 +56,7 @@ class ArrivalFit {
   std::optional<Line> line_;  // the last that was proved
   bool following_ = false;
   bool moved_earlier_ = false;
+  Duration usual_lateness_{};  // three frames in four are quicker
   Duration tolerance_{};
   MachineTime last_on_line_{};
   MachineTime fitted_at_{};

@@ -10,6 +10,8 @@ namespace {
 
 constexpr size_t kMaxStamps = 512;
 constexpr Duration kUsualDelay = 1500us;
+constexpr Duration kPrompt = 500us;
+constexpr size_t kPromptOneIn = 6;
 constexpr Duration kShortestPeriod = 2ms;  // closer stamps are from a burst
 constexpr Duration kLongestPeriod = 100s;
 constexpr size_t kBaselineFrames = 30;
@@ -80,15 +82,19 @@ std::optional<Cadence::Reading> Cadence::read(size_t frames, Duration span) cons
   return reading;
 }
 
-bool Cadence::keeps_to(Duration period, size_t frames) const {
+Cadence::Floor Cadence::floor_at(Duration period, size_t frames) const {
   frames = std::min(frames, stamps_.size());
   std::array earliest{TimelineTime::max(), TimelineTime::max(), TimelineTime::max()};  // in each third
-  if (frames < earliest.size()) return false;
-  for (size_t back = 0; back < frames; ++back) {
-    TimelineTime& third = earliest[back * earliest.size() / frames];
-    third = std::min(third, stamps_[stamps_.size() - 1 - back] + period * static_cast<int64_t>(back));
-  }
-  return std::ranges::max(earliest) - std::ranges::min(earliest) < 2 * kUsualDelay;
+  if (frames < earliest.size()) return {};
+  const auto moved_up = [&](size_t back) {
+    return stamps_[stamps_.size() - 1 - back] + period * static_cast<int64_t>(back);
+  };
+  const auto earliest_near = [&](size_t back) -> TimelineTime& { return earliest[back * earliest.size() / frames]; };
+  for (size_t back = 0; back < frames; ++back) earliest_near(back) = std::min(earliest_near(back), moved_up(back));
+  size_t on_time = 0;
+  for (size_t back = 0; back < frames; ++back) on_time += moved_up(back) < earliest_near(back) + kPrompt ? 1 : 0;
+  const bool level = std::ranges::max(earliest) - std::ranges::min(earliest) < 2 * kUsualDelay;
+  return {.level = level, .firm = level && on_time * kPromptOneIn >= frames};
 }
 
 FrameRate nominal_rate(std::optional<Cadence::Reading> reading, std::span<const std::optional<FrameRate>> stated) {

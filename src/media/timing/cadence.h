@@ -24,10 +24,19 @@ class Cadence {
   void add(TimelineTime pts);  // in capture order
   // Over the latest stamps: at least so many, spanning at least so long.
   std::optional<Reading> read(size_t frames, Duration span) const;
-  // Whether the earliest of the latest stamps still keep this period. On a busy machine, most of the rest may be late.
-  bool keeps_to(Duration period, size_t frames) const;
+  // However late most stamps are, the earliest show whether the camera has this period.
+  bool keeps_to(Duration period, size_t frames) const { return floor_at(period, frames).level; }
+  // So many are as early as those that a rate which varies about this period is ruled out too.
+  bool proves(Duration period, size_t frames) const { return floor_at(period, frames).firm; }
 
  private:
+  struct Floor {
+    bool level = false;
+    bool firm = false;
+  };
+
+  Floor floor_at(Duration period, size_t frames) const;
+
   std::deque<TimelineTime> stamps_;
 };
 

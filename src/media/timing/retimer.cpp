@@ -17,7 +17,8 @@ constexpr size_t kMostFirstFrames = 512;
 constexpr int64_t kFramesBetweenReadings = 16;
 constexpr size_t kLaterFrames = 32;
 constexpr Duration kLaterSpan = 1500ms;
-constexpr int kSmootherFollows = 850;  // a period that differs by one part in this many
+constexpr int kSmootherFollows = 850;           // a period that differs by one part in this many
+constexpr size_t kFramesThatShowAPeriod = 192;  // one that the smoother could not follow
 constexpr int kSameRate = 200;
 constexpr Duration kWrongRateFor = 5s;
 
@@ -146,15 +147,12 @@ void Retimer::judge_turns() {
 
 void Retimer::follow_cadence(const Turn& turn) {
   const auto reading = ++turns_ % kFramesBetweenReadings == 0 ? cadence_.read(kLaterFrames, kLaterSpan) : std::nullopt;
-  const bool only_busy = reading && !reading->steady && reading_.steady && software_stamps_ &&
-                         cadence_.keeps_to(reading_.period, 3 * kLaterFrames);
+  const bool only_busy = reading && !reading->steady && software_stamps_ &&
+                         (reading_.steady ? cadence_.keeps_to(reading_.period, 3 * kLaterFrames)
+                                          : reading->full && cadence_.proves(reading_.period, 3 * kLaterFrames));
+  if (only_busy) reading_.steady = true;
   if (reading && reading->full && !only_busy) {
-    // A camera that leaves out frames keeps its period, and so does one that is nearly as it was.
-    const int64_t periods = std::max<int64_t>(nearest_periods(reading->period, reading_.period), 1);
-    const Duration error = reading->period / periods - reading_.period;
-    if (reading->steady && (error > reading_.period / kSmootherFollows || error < -reading_.period / kSameRate)) {
-      reading_.period = reading->period;
-    }
+    if (reading->steady) reading_.period = period_after(reading->period);
     reading_.steady = reading->steady;
     wrong_rate_since_ = contradicts_rate(*reading) ? std::optional(wrong_rate_since_.value_or(turn.pts)) : std::nullopt;
   }
@@ -164,6 +162,17 @@ void Retimer::follow_cadence(const Turn& turn) {
     smoother_.reset();
   }
   if (smooths && !smoother_) smoother_.emplace(reading_.period);
+}
+
+Duration Retimer::period_after(Duration measured) const {
+  // Late stamps put a measurement out, but leave the earliest ones where they were.
+  for (const Duration period : {rate().period(), reading_.period}) {
+    if (cadence_.keeps_to(period, kFramesThatShowAPeriod)) return period;
+  }
+  // A camera that leaves out frames keeps its period, and so does one that is nearly as it was.
+  const Duration period = reading_.period;
+  const Duration error = measured / std::max<int64_t>(nearest_periods(measured, period), 1) - period;
+  return error > period / kSmootherFollows || error < -period / kSameRate ? measured : period;
 }
 
 // A slower camera only leaves ticks empty. One that is faster would have two frames on a tick.

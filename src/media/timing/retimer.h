@@ -67,6 +67,7 @@ class Retimer {
   bool find_rate(bool must);
   void judge_turns();
   void follow_cadence(const Turn& turn);
+  Duration period_after(Duration measured) const;
   bool contradicts_rate(const Cadence::Reading& reading) const;
   void pass_smoothed();
   std::string_view timeline_fault() const;
