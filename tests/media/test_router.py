@@ -134,6 +134,35 @@ class RouterTest(unittest.TestCase):
         self.assertIn("revoked", router.route("red-monitor", "red-1", "--key", str(coach)).stderr)
         director.wait_for(1)
 
+    def test_a_new_first_camera_overrules_a_route_on_a_reload_and_on_a_restart(self) -> None:
+        router = Router(self.studio, "--destination program=red-1")
+        self.assertEqual(router.route("program", "blue-1").returncode, 0)
+        for first_camera in ("red-2", "red-1"):
+            router.process.terminate()
+            router.process.wait()
+            router.options = f"--destination program={first_camera}"
+            router.start()
+            self.assertEqual(router.route().stdout, f"program shows {first_camera}\n")
+        router.process.terminate()
+        router.process.wait()
+
+        def write_show(program: str) -> None:
+            (self.studio.folder / "show.toml").write_text(
+                f'[[output]]\nname = "r"\nmachine = "truck"\nrun = "router"\nlisten = "{router.at}"\n'
+                f'routes = "routes"\ndestination = {{ program = "{program}", preview = "red-1" }}\n')
+
+        write_show("red-1")
+        self.addCleanup((self.studio.folder / "show.toml").unlink)
+        gateway = self.studio.shell(f"exec framealign gateway --name truck --listen unix:{self.studio.folder}/g")
+        wait_until(lambda: router.route("preview", "red-2").returncode == 0, "the gateway's router answers")
+        decoder = Decoder(self.studio, router.url("program"))
+        decoder.wait_for(1)
+        write_show("blue-1")
+        gateway.send_signal(signal.SIGHUP)
+        wait_until(lambda: decoder.pictures[-1].mark == self.marks["blue-1"], "the reader has the new camera")
+        self.assertEqual(router.route().stdout, "preview shows red-2\nprogram shows blue-1\n")
+        self.assert_unbroken(decoder, {})
+
     def test_routes_survive_a_crash_and_bad_ones_change_nothing(self) -> None:
         router = Router(self.studio, "--destination program=red-1")
         self.assertEqual(router.route("program", "blue-1").returncode, 0)

@@ -9,9 +9,10 @@
 namespace framealign::media {
 namespace {
 
-Result<> write_routes(const std::filesystem::path& path, const Routes& routes) {
+Result<> write_routes(const std::filesystem::path& path, const std::map<std::string, RouteFile::Entry>& routes) {
   std::string text;
-  for (const auto& [destination, camera] : routes) text += fmt::format("{}\t{}\n", destination, camera);
+  for (const auto& [destination, entry] : routes)
+    text += fmt::format("{}\t{}\t{}\n", destination, entry.camera, entry.first_camera);
   return write_private_file(path, text, IfExists::replace);
 }
 
@@ -23,16 +24,26 @@ Result<> RouteFile::open() {
   if (!text) return tl::unexpected(text.error());
   std::istringstream lines(*text);
   for (std::string line; std::getline(lines, line);) {
-    const size_t tab = line.find('\t');
-    if (tab == std::string::npos || !check_name(line.substr(0, tab)) || !check_name(line.substr(tab + 1)))
+    std::istringstream fields(line);
+    std::string destination;
+    Entry entry;
+    for (std::string* field : {&destination, &entry.camera, &entry.first_camera}) std::getline(fields, *field, '\t');
+    if (!check_name(destination) || !check_name(entry.camera))
       return failure("{} is not a file of routes; remove it, or give another with --routes", path_.string());
-    routes_[line.substr(0, tab)] = line.substr(tab + 1);
+    routes_[destination] = entry;
   }
   return make_folder(path_.parent_path()).and_then([this] { return write_routes(path_, routes_); });
 }
 
-void RouteFile::save(const std::string& destination, const std::string& camera, std::function<void(Result<>)> done) {
-  routes_[destination] = camera;
+std::string RouteFile::camera_of(const std::string& destination, const std::string& first_camera) const {
+  const auto found = routes_.find(destination);
+  if (found == routes_.end()) return first_camera;
+  const Entry& entry = found->second;
+  return entry.first_camera.empty() || entry.first_camera == first_camera ? entry.camera : first_camera;
+}
+
+void RouteFile::save(const std::string& destination, const Entry& entry, std::function<void(Result<>)> done) {
+  routes_[destination] = entry;
   asio::post(saver_, [this, routes = routes_, done = std::move(done)] {
     host_.post([done, saved = write_routes(path_, routes)] { done(saved); });
   });

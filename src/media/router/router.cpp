@@ -32,10 +32,12 @@ struct Stream {
   };
 
   Splicer splicer;
-  bool is_destination = false;
+  std::string first_camera;            // of a destination, as the options last named it
   std::map<size_t, Channel> channels;  // by how many tracks they have
   std::optional<Request> request;
   Group inbox;  // its cameras' part of the present group
+
+  bool is_destination() const { return !first_camera.empty(); }
 };
 
 using Takers = std::map<std::string, std::vector<Stream*>>;  // of each track that is pulled
@@ -89,7 +91,10 @@ class Router {
     const Result<> taken = stream.splicer.take(stream.inbox, !stream.channels.empty(), emit);
     stream.inbox.to_decode.clear();
     stream.inbox.gaps.clear();
-    if (!taken) refuse(stream, taken.error());
+    if (!taken) {
+      host_.log(Severity::warning, fmt::format("{} stays on {}: {}", name, stream.splicer.on_air(), taken.error()));
+      refuse(stream, taken.error());
+    }
     if (stream.splicer.on_air() == before) return;
     host_.log(Severity::info, fmt::format("{} shows {}", name, stream.splicer.on_air()));
     save_route(name, stream);
@@ -110,7 +115,7 @@ class Router {
       refuse_if_overdue(stream);
     }
     std::erase_if(streams_,
-                  [](const auto& entry) { return !entry.second.is_destination && entry.second.channels.empty(); });
+                  [](const auto& entry) { return !entry.second.is_destination() && entry.second.channels.empty(); });
     subscribe();
   }
 
@@ -124,7 +129,7 @@ class Router {
   Routes routes() const {
     Routes routes;
     for (const auto& [name, stream] : streams_) {
-      if (stream.is_destination) routes.emplace(name, stream.splicer.on_air());
+      if (stream.is_destination()) routes.emplace(name, stream.splicer.on_air());
     }
     return routes;
   }
@@ -133,14 +138,27 @@ class Router {
     for (auto& [name, stream] : streams_) {
       if (!destinations.contains(name)) refuse(stream, name + " is no longer a destination");
     }
-    std::erase_if(streams_,
-                  [&](const auto& entry) { return entry.second.is_destination != destinations.contains(entry.first); });
+    std::erase_if(streams_, [&](const auto& entry) {
+      return entry.second.is_destination() != destinations.contains(entry.first);
+    });
     for (const auto& [name, first_camera] : destinations) {
-      const auto saved = saved_.routes().find(name);
-      const bool routed = saved != saved_.routes().end() && doorkeeper_.offers(saved->second);
-      streams_.try_emplace(name, Stream{Splicer(routed ? saved->second : first_camera), true});
+      const std::string saved = saved_.camera_of(name, first_camera);
+      const Splicer splicer(doorkeeper_.offers(saved) ? saved : first_camera);
+      const auto [entry, is_new] = streams_.try_emplace(name, Stream{splicer, first_camera});
+      Stream& stream = entry->second;
+      if (std::exchange(stream.first_camera, first_camera) != first_camera) follow_options(name, stream);
+      // So that a route which the options have overruled cannot come back with their old camera.
+      if (is_new) save_route(name, stream);
     }
     subscribe();
+  }
+
+  // Unlike a route, it waits as long as it takes: the same reload may only just be starting that camera.
+  void follow_options(const std::string& name, Stream& stream) {
+    refuse(stream, "a reload has pointed it at " + stream.first_camera);
+    stream.splicer.point_at(stream.first_camera);
+    if (stream.splicer.settled()) return save_route(name, stream);
+    host_.log(Severity::info, fmt::format("{} goes to {} at its next keyframe", name, stream.first_camera));
   }
 
   // Each camera is pulled once, and only while a stream needs it.
@@ -256,7 +274,7 @@ class Router {
     const Route route{name, stream.splicer.on_air()};
     RouteDesk::Answer answer;
     if (stream.request && stream.splicer.settled()) answer = std::exchange(stream.request, std::nullopt)->answer;
-    saved_.save(name, route.camera, [this, route, answer](const Result<>& saved) {
+    saved_.save(name, {route.camera, stream.first_camera}, [this, route, answer](const Result<>& saved) {
       Result<RouteAnswer> result = RouteAnswer{{route}};
       if (!saved) {
         result =
