@@ -14,6 +14,9 @@ constexpr Duration kLookBack = 2s;          // from where a subscription certain
 constexpr Duration kFirstFrames = 500ms;    // of a run
 constexpr uint64_t kNoHole = UINT64_MAX;
 
+// The reference that a B-frame lacks may be the one that was unsynced.
+bool blames_clock(GapReason reason) { return reason == GapReason::unsynced || reason == GapReason::awaiting_keyframe; }
+
 }  // namespace
 
 void OutputState::note_delay(Duration in_force) {
@@ -163,8 +166,13 @@ void CameraAudit::pass(const Fact& fact, bool released) {
     tally(findings_.figures().recorded, true);
   }
   if (subscription != nullptr && !released) {
-    debts_.push_back(
-        {next_, findings_.now, !output_.live() && releasable && !after_hole, frozen_since_ && !was_frozen, after_hole});
+    const bool owed = releasable && !after_hole;
+    debts_.push_back({.place = next_,
+                      .passed = findings_.now,
+                      .owed_to_recorder = owed && !output_.live(),
+                      .began_freeze = frozen_since_ && !was_frozen,
+                      .after_hole = after_hole,
+                      .owed_if_synced = owed && output_.live() && !is_timely(fact) && left_in_time(fact)});
   }
   while (!subscriptions_.empty() && subscriptions_.front().until < fact.captured - kLookBack) {
     subscriptions_.erase(subscriptions_.begin());
@@ -214,12 +222,24 @@ void CameraAudit::judge_live(const Fact& fact, bool releasable, bool released) {
   }
 }
 
+Span CameraAudit::time_at_source(const Fact& fact) const {
+  return {fact.gop_start, fact.needs_until + output_.delay_for(fact.captured)};
+}
+
 bool CameraAudit::is_timely(const Fact& fact) const {
+  return !ledger_.clock_in_doubt(time_at_source(fact)) && left_in_time(fact);
+}
+
+bool CameraAudit::left_in_time(const Fact& fact) const {
   const CameraInfo& camera = ledger_.info();
   const Duration delay = output_.delay_for(fact.captured);
-  const Span at_source{fact.gop_start, fact.needs_until + delay};
+  const Span at_source = time_at_source(fact);
   const Span at_output{fact.gop_start + delay, at_source.until + kHandOverSlack};
-  if (ledger_.clock_in_doubt(at_source) || output_.faults.stoppages.overlaps(at_output)) return false;
+  const MachineFaults& machine = faults_.machine(camera.machine);
+  const ClusterFaults& cluster = faults_.cluster();
+  if (machine.stoppages.overlaps(at_source) || cluster.trouble.overlaps(at_source) ||
+      output_.faults.stoppages.overlaps(at_output))
+    return false;
   // B-frames cannot be numbered until the next frame is out, and a capped link is slow to clear a stall's burst.
   const CameraFaults& encoder = faults_.camera(ledger_.camera());
   const Span unnumbered{fact.gop_start, fact.handed + 2 * ledger_.period() * (camera.b_frames + 1)};
@@ -231,9 +251,14 @@ bool CameraAudit::is_timely(const Fact& fact) const {
       burst += stall.until - stall.from;
   }
   burst = std::min<Duration>(burst, kMaxLiveAge);
+  // Where the nodes' links set an output's share, the loss of one shrinks it.
+  const bool share_shrank =
+      findings_.run.capped_nodes && cluster.one_node.overlaps({at_output.from - kTimeToShed, at_output.until});
   const std::optional<Duration> short_by = output_.faults.shortages.hold_up(
-      at_output, {output_.traffic, ranked_mbps_, output_.info.shares_link, burst > 0ns}, faults_.cluster().one_node);
-  if (!short_by) return false;
+      at_output, {output_.traffic, ranked_mbps_, output_.info.shares_link || share_shrank, burst});
+  const std::optional<Duration> short_at_source =
+      machine.shortages.hold_up(at_source, {machine.traffic, encoder.ranked_mbps, false, burst});
+  if (!short_by || !short_at_source) return false;
   const double share = to_seconds(burst) / to_seconds(kMaxLiveAge);
   // TCP takes some round trips to reach a rate that nobody could foresee: a run's first frames', or a stall's burst's.
   const Duration into_run = ledger_.period() * fact.name.seq - (fact.captured - fact.gop_start);
@@ -242,8 +267,8 @@ bool CameraAudit::is_timely(const Fact& fact) const {
   const Duration transit = camera.transit + output_.info.transit +
                            from_seconds(to_seconds(camera.burst_transit) * share) +
                            (speeds_up ? kRoundTripsToResend * camera.round_trip : 0ns);
-  const Duration hold_up =
-      faults_.machine(camera.machine).link.hold_up(at_source) + output_.faults.link.hold_up(at_source) + *short_by;
+  const Duration hold_up = machine.link.hold_up(at_source) + output_.faults.link.hold_up(at_source) + *short_by +
+                           *short_at_source + cluster.hold_up(at_source);
   return fact.worst_lag + kTimelyMargin + transit + hold_up + findings_.reference_error <= delay;
 }
 
@@ -354,6 +379,11 @@ bool CameraAudit::close_debt(const Debt& debt, bool overdue) {
   }
   if (released_.find(fact.name) != nullptr) return true;
   if (gap != nullptr) check_reason(fact, debt, gap->reason);
+  if (gap != nullptr && debt.owed_if_synced && !blames_clock(gap->reason)) {
+    findings_.report(Breach::withheld, due_time(fact),
+                     "{} left {:.0f} ms early with only its clock in doubt, but got {}", describe(fact),
+                     to_ms(due_time(fact) - fact.handed), describe_gap(fact));
+  }
   if (!fact.saved) return true;
   // An output that is killed for good says nothing more, and its cursor tells how far it had got.
   if (gap == nullptr && output_.faults.dead_from == kNever) {
@@ -402,8 +432,7 @@ bool CameraAudit::recorder_excused(const Fact& fact, const Debt& debt, const Fra
                              faults_.cluster().cannot_save.overlaps(waiting);
     return fell_behind && debt.passed - fact.captured > findings_.run.history;
   }
-  const bool unsynced = gap->reason == GapReason::unsynced || gap->reason == GapReason::awaiting_keyframe;
-  return unsynced && ledger_.clock_in_doubt(at_source) &&
+  return blames_clock(gap->reason) && ledger_.clock_in_doubt(at_source) &&
          !faults_.must_coast(ledger_.camera(), fact.captured, at_source.until);
 }
 

@@ -64,6 +64,7 @@ class CameraAudit {
     bool owed_to_recorder = false;
     bool began_freeze = false;
     bool after_hole = false;
+    bool owed_if_synced = false;  // only its clock could excuse it
   };
 
   const Span* subscription_of(const Fact& fact) const;
@@ -71,6 +72,8 @@ class CameraAudit {
   void pass(const Fact& fact, bool released);
   bool follow_gop(const Fact& fact, bool released);
   void judge_live(const Fact& fact, bool releasable, bool released);
+  Span time_at_source(const Fact& fact) const;
+  bool left_in_time(const Fact& fact) const;
   bool is_timely(const Fact& fact) const;
   void check_late_mark(const Fact& fact);
   void check_reason(const Fact& fact, const Debt& debt, GapReason reason);

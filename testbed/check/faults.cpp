@@ -1,7 +1,5 @@
 #include "testbed/check/faults.h"
 
-#include <map>
-
 #include "cluster/links/placement.h"
 
 namespace framealign::checking {
@@ -9,7 +7,6 @@ namespace {
 
 constexpr Duration kRepairTime = 30s;
 constexpr uint32_t kNodesForFailover = 3;
-constexpr double kChokingDelayMs = 200;
 constexpr Duration kLongestCoast = 40s;
 // Round trips follow a drift that changes this slowly, or by this little.
 constexpr double kFollowedPpmPerSecond = 100.0 / 60;
@@ -21,11 +18,8 @@ using SpansByNode = std::map<uint32_t, Spans>;
 bool is_death(EventKind kind) { return kind == EventKind::kill || kind == EventKind::power_loss; }
 bool is_bad_disk(EventKind kind) { return kind == EventKind::slow_disk || kind == EventKind::full_disk; }
 
-// A short queue delays packets, but still carries the show.
-bool stops_traffic(const Event& event) {
-  if (event.kind == EventKind::congest) return event.loss > 0 || event.floor_ms + event.queue_ms > kChokingDelayMs;
-  return is_death(event.kind) || event.kind == EventKind::pause || event.kind == EventKind::partition ||
-         event.kind == EventKind::throttle;
+bool hinders_traffic(EventKind kind) {
+  return is_death(kind) || kind == EventKind::pause || kind == EventKind::partition || NarrowLink::narrows(kind);
 }
 
 bool outruns_probes(const EventInfo& info) {
@@ -52,10 +46,38 @@ Span span_of(const EventInfo& info, Duration recovery) { return {info.from, late
 
 // While a node's copies are gone. A disk that comes back whole has lost nothing, however long it was away.
 std::optional<Span> without_copies(const EventInfo& info) {
-  if (!stops_traffic(info.event)) return std::nullopt;
+  if (!hinders_traffic(info.event.kind)) return std::nullopt;
   if (info.event.disk != DiskFate::kept || info.until == kNever) return span_of(info, kRepairTime);
   return std::nullopt;
 }
+
+struct NodeSpans {
+  SpansByNode disturbed;  // down, or behind an ordinary queue
+  SpansByNode down;
+  SpansByNode unready;
+  SpansByNode not_saving;
+  SpansByNode emptied;
+
+  // Says for how long the event counts as the node's fault, if it does.
+  std::optional<Span> add(const EventInfo& info) {
+    const Event& event = info.event;
+    const uint32_t node = event.target.first;
+    const bool drains = event.kind == EventKind::drain_node;
+    const Span span = span_of(info, drains ? 0s : kNodeRecovery);
+    if (is_bad_disk(event.kind)) {
+      not_saving[node].add(span);
+      return span;
+    }
+    if (!drains && !hinders_traffic(event.kind)) return std::nullopt;
+    disturbed[node].add(span);
+    if (NarrowLink::is_ordinary(event)) return span;
+    down[node].add(span);
+    unready[node].add(is_death(event.kind) ? span : span_of(info, 0s));
+    not_saving[node].add(span);
+    if (const auto gone = without_copies(info)) emptied[node].add(*gone);
+    return span;
+  }
+};
 
 // When two nodes were down at once, or one was during `fragile`.
 Spans too_many(const SpansByNode& nodes, const Spans& fragile, Duration recovery) {
@@ -78,6 +100,13 @@ void allow_for_resuming(const SpansByNode& unready, const Spans& shaken, Spans& 
       if (shaken.overlaps({span.from, span.from})) trouble.add({span.from, span.from + kClusterRecovery});
     }
   }
+}
+
+Duration longest_round_trip(const RunInfo& run) {
+  Duration longest{};
+  for (const CameraInfo& camera : run.cameras) longest = std::max(longest, camera.round_trip);
+  for (const OutputInfo& output : run.outputs) longest = std::max(longest, output.round_trip);
+  return longest;
 }
 
 Spans with_a_narrow_node(const RunInfo& run) {
@@ -130,8 +159,16 @@ Spans without_a_majority(const RunInfo& run, const SpansByNode& down) {
 
 }  // namespace
 
+Duration ClusterFaults::hold_up(Span span) const {
+  Duration longest{};
+  if (!crowded.overlaps(span)) return longest;
+  for (const auto& [node, link] : queues) longest = std::max(longest, link.hold_up(span));
+  return 2 * longest;
+}
+
 Faults::Faults(const RunInfo& run)
     : run_(run), machines_(run.machines()), cameras_(run.cameras.size()), outputs_(run.outputs.size()) {
+  for (uint32_t machine = 0; machine < machines_.size(); ++machine) rebuild_machine(machine);
   for (uint32_t output = 0; output < outputs_.size(); ++output) rebuild_output(output);
   for (size_t event = 0; event < run.events.size(); ++event) update(event);
   rebuild_cluster();
@@ -161,6 +198,7 @@ bool Faults::is_brief_outage(const EventInfo& info) const {
   if (info.event.kind != EventKind::partition || span_of(info, 0s).longer_than(kOrdinaryOutage)) return false;
   bool alone = true;
   for_events_on(info.event.target.kind, info.event.target.first, [&](const EventInfo& other) {
+    if (other.event.kind == EventKind::step_clock || other.event.kind == EventKind::change_drift) return;
     if (&other != &info && other.from <= info.until && later_by(other.until, kMachineRecovery) > info.from)
       alone = false;
   });
@@ -170,17 +208,26 @@ bool Faults::is_brief_outage(const EventInfo& info) const {
 void Faults::rebuild_machine(uint32_t index) {
   MachineFaults& faults = machines_[index] = {};
   const auto cameras = std::ranges::equal_range(run_.cameras, index, {}, &CameraInfo::machine);
+  faults.traffic = traffic_of(cameras, 1);
+  if (!cameras.empty() && cameras.front().slow_link)
+    faults.shortages.add({run_.start, kNever}, cameras.front().link_mbps);
   for_events_on(TargetKind::machine, index, [&](const EventInfo& info) {
     const EventKind kind = info.event.kind;
     const Span span = span_of(info, kMachineRecovery);
-    if (NarrowLink::narrows(kind)) {
+    const double mbps_for_a_copy = kOrdinaryHeadroom * faults.traffic.mbps;
+    if (kind == EventKind::throttle && info.event.mbps < kCopies * mbps_for_a_copy) {
+      faults.shortages.add(span_of(info, kTimeToResume), info.event.mbps);
+      faults.link.add_queue(span);
+      if (info.event.mbps < mbps_for_a_copy) faults.outages.add(span);
+    } else if (NarrowLink::narrows(kind)) {
       if (!faults.link.add(info, traffic_of(cameras, kCopies), kMachineRecovery)) faults.outages.add(span);
     } else if (is_brief_outage(info)) {
       faults.link.add_outage(info, traffic_of(cameras, kCopies).round_trip);
     } else if (kind == EventKind::change_drift) {
       (outruns_probes(info) ? faults.trouble : faults.drifts).add(span);
-    } else if (stops_traffic(info.event)) {
+    } else if (hinders_traffic(info.event.kind)) {
       faults.trouble.add(span);
+      faults.stoppages.add(is_death(kind) ? span : span_of(info, kTimeToResume));  // a new clock holds frames up
       faults.outages.add(span);
     }
     if (is_death(kind)) faults.deaths.add(span_of(info, 0s));
@@ -190,6 +237,10 @@ void Faults::rebuild_machine(uint32_t index) {
 
 void Faults::rebuild_camera(uint32_t index) {
   CameraFaults& faults = cameras_[index] = {};
+  const auto neighbours = std::ranges::equal_range(run_.cameras, run_.cameras[index].machine, {}, &CameraInfo::machine);
+  for (const CameraInfo& camera : neighbours) {
+    if (std::to_string(&camera - run_.cameras.data()) <= std::to_string(index)) faults.ranked_mbps += camera.mbps;
+  }
   const auto note = [&](const EventInfo& info) {
     if (info.event.kind == EventKind::stall)
       (info.until == kNever ? faults.silences : faults.stalls).add(span_of(info, 0s));
@@ -212,10 +263,10 @@ void Faults::rebuild_output(uint32_t index) {
     if (is_brief_outage(info)) return faults.link.add_outage(info, output.round_trip);
     Traffic traffic = traffic_of(run_.cameras, kCopies);  // it may be pulling from both holders
     traffic.round_trip = std::max(traffic.round_trip, output.round_trip);
-    const Span span = span_of(info, kOutputRecovery);
+    const Span span = span_of(info, kTimeToResume);
     if (info.event.kind == EventKind::throttle && info.event.mbps < kOrdinaryHeadroom * traffic.mbps)
       return note_shortage(span, info.event.mbps);
-    if (!NarrowLink::narrows(info.event.kind) || !faults.link.add(info, traffic, kOutputRecovery)) {
+    if (!NarrowLink::narrows(info.event.kind) || !faults.link.add(info, traffic, kTimeToResume)) {
       faults.trouble.add(span);
       faults.stoppages.add(span);
     }
@@ -226,26 +277,20 @@ void Faults::rebuild_output(uint32_t index) {
 }
 
 void Faults::rebuild_cluster() {
-  SpansByNode down;
-  SpansByNode unready;
-  SpansByNode not_saving;
-  SpansByNode emptied;
+  NodeSpans nodes;
   cluster_ = {};
   for (const EventInfo& info : run_.events) {
     const Event& event = info.event;
     if (event.target.kind != TargetKind::node) continue;
-    const bool drains = event.kind == EventKind::drain_node;
-    const bool disturbs = drains || stops_traffic(event) || event.kind == EventKind::congest;
-    const Span span = span_of(info, drains ? 0s : kNodeRecovery);
-    if (disturbs) down[event.target.first].add(span);
-    if (disturbs) unready[event.target.first].add(is_death(event.kind) ? span : span_of(info, 0s));
-    if (drains || stops_traffic(event) || is_bad_disk(event.kind)) not_saving[event.target.first].add(span);
-    if (disturbs || is_bad_disk(event.kind)) cluster_.one_node.add(span);
-    if (const auto gone = without_copies(info)) emptied[event.target.first].add(*gone);
+    if (const std::optional<Span> span = nodes.add(info)) cluster_.one_node.add(*span);
+    if (NarrowLink::is_ordinary(event))
+      cluster_.queues[event.target.first].add(info, {.round_trip = longest_round_trip(run_)}, 0s);
   }
+  const auto& [disturbed, down, unready, not_saving, emptied] = nodes;
   cluster_.narrow_node = with_a_narrow_node(run_);
   const Spans fragile = with_fewer_members(run_, kNodesForFailover);
   cluster_.trouble = too_many(unready, fragile, kClusterRecovery);
+  cluster_.crowded = too_many(disturbed, fragile, 0s);
   const Spans shaken = too_many(down, fragile, 0s);
   for (const Span& span : shaken.all()) cluster_.unsettled.add({span.from, later_by(span.until, kBeatRecovery)});
   allow_for_resuming(unready, shaken, cluster_.trouble);
@@ -269,7 +314,7 @@ bool Faults::coasted_too_long(uint32_t camera, Span span) const {
   if (!info.well_locked) return true;
   const TrueTime blind_until = std::min(span.until, queue->until);
   TrueTime measuring_since = run_.start;
-  for (const Spans* disturbances : {&machine.trouble, &machine.drifts, &cluster_.trouble}) {
+  for (const Spans* disturbances : {&machine.trouble, &machine.drifts, &cluster_.trouble, &cluster_.crowded}) {
     if (const auto last = disturbances->last_overlap({run_.start, blind_until}))
       measuring_since = std::max(measuring_since, last->until);
   }
@@ -292,7 +337,12 @@ bool Faults::must_coast(uint32_t camera, TrueTime time, TrueTime until) const {
 }
 
 bool Faults::cut_off_too_long(uint32_t camera, Span span, Duration limit) const {
-  Spans outages = machines_[run_.cameras[camera].machine].outages;
+  const CameraInfo& info = run_.cameras[camera];
+  const MachineFaults& machine = machines_[info.machine];
+  // A small uplink is as bad as a cut for the share of the time whose frames it cannot carry.
+  const double left_behind = info.slow_link ? 1 - (kUsableShare * info.link_mbps / machine.traffic.mbps) : 0;
+  if (left_behind * to_seconds(run_.end - run_.start) > to_seconds(limit)) return true;
+  Spans outages = machine.outages;
   for (const Span& stall : cameras_[camera].stalls.all()) outages.add(stall);
   for (const Span& outage : cluster_.cannot_save.all()) outages.add(outage);
   return std::ranges::any_of(outages.all(), [&](const Span& outage) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "testbed/check/narrow_link.h"
@@ -12,7 +13,7 @@ namespace framealign::checking {
 
 // How long a fault's effects may outlast it.
 inline constexpr Duration kMachineRecovery = 5s;  // to reconnect, and to lock a clock again
-inline constexpr Duration kOutputRecovery = 2s;   // the promise for resuming
+inline constexpr Duration kTimeToResume = 2s;     // as promised, for a machine or an output
 inline constexpr Duration kNodeRecovery = 3s;     // until a node that has returned can stand in for another
 inline constexpr Duration kClusterRecovery = 2s;  // the promise for resuming, once enough nodes are ready again
 inline constexpr Duration kBeatRecovery = 10s;    // for a new era's beats to settle
@@ -21,14 +22,20 @@ inline constexpr Duration kBeatRecovery = 10s;    // for a new era's beats to se
 inline constexpr Duration kSurvivableCut = 60s;
 
 struct MachineFaults {
-  Spans trouble;  // it was stopped or cut off, or its clock changed too fast to follow: frames may be late or unsynced
+  Spans trouble;    // it was stopped or cut off, or its clock changed too fast to follow: frames may be unsynced
+  Spans stoppages;  // it was stopped or cut off, and had yet to resume: frames may be late
   NarrowLink link;
+  Shortages shortages;
+  Traffic traffic;  // one copy of its cameras
   Spans drifts;
   Spans outages;  // its frames may be unable to reach the cluster
   Spans deaths;   // its agent was not running; no time is added for recovery
+
+  bool too_small(Span span) const { return shortages.too_small(span, traffic.mbps); }
 };
 
 struct CameraFaults {
+  double ranked_mbps = 0;  // of it and those of its machine whose names sort earlier, which are more important
   Spans stalls;
   Spans silences;  // its encoder was not running
 };
@@ -47,9 +54,13 @@ struct ClusterFaults {
   Spans one_node;     // excuses nothing; it is when failover is measured
   Spans narrow_node;  // a node's link was congested or throttled; it too excuses no frame
   Spans trouble;      // more than one node was down, or one of fewer than three
+  Spans crowded;      // more than one node was down or had an ordinary queue or loss, which frames may have to cross
   Spans unsettled;    // the same, until beats have settled
   Spans cannot_save;  // the same, with bad disks counted too
   Spans copies_lost;  // two nodes lost their disks with no time for repair in between
+  std::map<uint32_t, NarrowLink> queues;  // the ordinary ones, by node
+
+  Duration hold_up(Span span) const;  // on the way in to a node and out of it, where no node need be clear
 };
 
 class Faults {

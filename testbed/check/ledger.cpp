@@ -136,8 +136,8 @@ TrueTime Ledger::bundle_saved_at(uint64_t place) const {
 }
 
 bool Ledger::clock_in_doubt(Span span) const {
-  return !info_.can_lock || info_.slow_link || machine_.trouble.overlaps(span) ||
-         findings_.faults.cluster().trouble.overlaps(span) || findings_.faults.coasted_too_long(camera_, span);
+  return !info_.can_lock || machine_.trouble.overlaps(span) || findings_.faults.cluster().trouble.overlaps(span) ||
+         findings_.faults.coasted_too_long(camera_, span);
 }
 
 // The encoder never hears that such a frame is saved, but outputs owe it all the same. The record does not say when a
@@ -188,13 +188,13 @@ void Ledger::finish() {
 
 void Ledger::check_saved(const Fact& fact) {
   const bool repeats = std::exchange(last_was_unsaved_, false);
-  if (fact.saved || info_.slow_link || agent_died_soon_after(fact)) return;
+  if (fact.saved || agent_died_soon_after(fact)) return;
   const Faults& faults = findings_.faults;
   // The frames of a burst are recorded a nanosecond apart, so just after their stall.
   const Span saving{fact.handed - 1ms, fact.handed + kTimeToSave + info_.transit};
-  const bool held_up = machine_.outages.overlaps(saving) || faults.cluster().cannot_save.overlaps(saving) ||
-                       faults.camera(camera_).stalls.overlaps(saving) ||
-                       faults.camera(camera_).silences.overlaps(saving);
+  const bool held_up =
+      info_.slow_link || machine_.outages.overlaps(saving) || faults.cluster().cannot_save.overlaps(saving) ||
+      faults.camera(camera_).stalls.overlaps(saving) || faults.camera(camera_).silences.overlaps(saving);
   if (held_up && machine_.deaths.overlaps({fact.handed, findings_.now})) return;
   if (faults.cut_off_too_long(camera_, saving, kSurvivableCut)) return;
   last_was_unsaved_ = true;

@@ -5,8 +5,6 @@ namespace {
 
 // An ordinary network loses up to this share.
 constexpr double kOrdinaryLoss = 0.05;
-constexpr Duration kResendTimeouts = 600ms;  // two in a row
-constexpr Duration kResendTimeout = 200ms;
 constexpr double kChokingDelayMs = 200;
 constexpr Duration kQueueDrains = 1s;
 constexpr Duration kForGood = 24h;
@@ -19,7 +17,7 @@ std::optional<Duration> time_to_cross(const Event& event, const Traffic& traffic
   const double delay_ms = event.floor_ms + event.queue_ms;
   if (event.loss > kOrdinaryLoss || delay_ms > kChokingDelayMs) return std::nullopt;
   const Duration delay = from_seconds(delay_ms / 1000);
-  return event.loss == 0 ? delay : kResendTimeouts + kRoundTripsToResend * (traffic.round_trip + 2 * delay);
+  return event.loss == 0 ? delay : kRoundTripsToResend * (traffic.round_trip + 2 * delay);
 }
 
 }  // namespace
@@ -32,9 +30,13 @@ bool NarrowLink::add(const EventInfo& info, const Traffic& traffic, Duration rec
   return time.has_value();
 }
 
+bool NarrowLink::is_ordinary(const Event& event) {
+  return event.kind == EventKind::congest && time_to_cross(event, {}).has_value();
+}
+
 void NarrowLink::add_outage(const EventInfo& info, Duration round_trip) {
   const Span span{info.from, info.until + kQueueDrains};
-  hold_ups_.push_back({span, info.until - info.from + kResendTimeout + kRoundTripsToResend * round_trip});
+  hold_ups_.push_back({span, info.until - info.from + kRoundTripsToResend * round_trip});
   outages_.add(span);
 }
 

@@ -18,9 +18,11 @@ struct Traffic {
 class NarrowLink {
  public:
   static bool narrows(EventKind kind) { return kind == EventKind::congest || kind == EventKind::throttle; }
+  static bool is_ordinary(const Event& event);  // a queue or a loss that still lets the show through
 
   // Says whether the link can still carry the traffic. If not, it holds frames up for good, until `recovery` after.
   bool add(const EventInfo& info, const Traffic& traffic, Duration recovery);
+  void add_queue(Span span) { queues_.add(span); }  // whose hold-up is counted elsewhere
   void add_outage(const EventInfo& info, Duration round_trip);
   bool slowed(Span span) const { return queues_.overlaps(span) || outages_.overlaps(span); }
   Duration hold_up(Span span) const;

@@ -223,13 +223,13 @@ void OutputJudge::check_recorder_pause(const OutputBatch& group) {
   const Span waited{landmark_->captured, pause.until};
   const bool waited_for_a_camera = std::ranges::any_of(tracks_, [&](const auto& entry) {
     const Ledger& ledger = ledgers_[entry.first];
+    const MachineFaults& machine = findings_.faults.machine(ledger.info().machine);
     const CameraFaults& encoder = findings_.faults.camera(entry.first);
     // A camera that has closed is a silent one, and may have closed a period before the others.
     const bool had_closed = waited.from + 2 * ledger.period() >= findings_.run.end;
-    return had_closed || ledger.clock_in_doubt(waited) ||
-           findings_.faults.machine(ledger.info().machine).link.hold_up(waited) > kMaxFreeze / 2 ||
-           encoder.stalls.overlaps(waited) || encoder.silences.overlaps(waited) ||
-           ledger.period() * (ledger.info().b_frames + 1) > kMaxFreeze / 2;
+    return had_closed || ledger.clock_in_doubt(waited) || machine.too_small(waited) ||
+           machine.link.hold_up(waited) > kMaxFreeze / 2 || encoder.stalls.overlaps(waited) ||
+           encoder.silences.overlaps(waited) || ledger.period() * (ledger.info().b_frames + 1) > kMaxFreeze / 2;
   });
   if (waited_for_a_camera) return;
   raise_to(findings_.figures().recorder_pause, pause.until - pause.from);

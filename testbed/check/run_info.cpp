@@ -47,6 +47,7 @@ void describe_machine(const Plan& plan, const MachinePlan& machine, std::vector<
                        .round_trip = machine.uplink_delay + machine.downlink_delay,
                        .transit = std::max(transit - kUsualTransit, 0ns),
                        .burst_transit = from_seconds(to_seconds(kMaxLiveAge) * mbps / usable_mbps),
+                       .link_mbps = machine.link_mbps.value_or(0),
                        .slow_link = mbps > usable_mbps,
                        .can_lock = machine.can_lock,
                        .well_locked = machine.uplink_delay + machine.downlink_delay <= kTightRoundTrip});

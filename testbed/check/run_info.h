@@ -25,6 +25,7 @@ struct CameraInfo {
   Duration round_trip{};
   Duration transit{};        // what a long, lossy or capped link adds to the usual time from encoder to node
   Duration burst_transit{};  // and what a capped link adds when a stall hands over 1.5 s of frames at once
+  double link_mbps = 0;      // its machine's, if that is capped
   bool slow_link = false;    // its machine's link has less than half as much again as the machine's cameras need
   bool can_lock = true;      // round trips can vouch for its clock
   bool well_locked = true;   // and tightly so

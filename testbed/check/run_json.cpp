@@ -48,6 +48,7 @@ Json json_of(const CameraInfo& camera, size_t index) {
           {"round_trip_ns", camera.round_trip.count()},
           {"transit_ns", camera.transit.count()},
           {"burst_transit_ns", camera.burst_transit.count()},
+          {"link_mbps", camera.link_mbps},
           {"slow_link", camera.slow_link},
           {"can_lock", camera.can_lock},
           {"well_locked", camera.well_locked}};
@@ -64,6 +65,7 @@ CameraInfo camera_in(const Json& json) {
           .round_trip = Duration(json.value("round_trip_ns", int64_t{0})),
           .transit = Duration(json.value("transit_ns", int64_t{0})),
           .burst_transit = Duration(json.value("burst_transit_ns", int64_t{0})),
+          .link_mbps = json.value("link_mbps", 0.0),
           .slow_link = json.value("slow_link", false),
           .can_lock = json.value("can_lock", true),
           .well_locked = json.value("well_locked", true)};

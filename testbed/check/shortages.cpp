@@ -3,29 +3,24 @@
 #include <algorithm>
 
 namespace framealign::checking {
-namespace {
 
-constexpr Duration kTimeToShed = 3s;
-constexpr Duration kQueueOfAFullLink = 400ms;
-
-}  // namespace
-
-std::optional<Duration> Shortages::hold_up(Span span, const Demand& demand, const Spans& node_faults) const {
+std::optional<Duration> Shortages::hold_up(Span span, const Demand& demand) const {
   Duration longest{};
   for (const auto& [during, mbps] : shortages_) {
     if (during.from > span.until || during.until < span.from) continue;
     const Traffic& all = demand.all;
-    if (all.mbps == 0 || demand.after_stall) return std::nullopt;
+    if (all.mbps == 0) return std::nullopt;
     if (mbps >= kOrdinaryHeadroom * all.mbps) {
-      longest = std::max(longest, from_seconds(all.keyframe_megabits / (mbps - all.mbps)));
+      const double megabits_ahead = all.keyframe_megabits + (all.mbps * to_seconds(demand.burst));
+      longest = std::max(longest, from_seconds(megabits_ahead / (mbps - all.mbps)));
       continue;
     }
-    const Span settled{span.from - kTimeToShed, span.until};
-    if (demand.shares_link || demand.ranked_mbps > kUsableShare * mbps || settled.from < during.from ||
-        node_faults.overlaps(settled))
+    // Links share a stall's burst unevenly, so some frames miss that could have fitted.
+    if (demand.burst > 0ns || demand.share_unknown || demand.ranked_mbps > kUsableShare * mbps ||
+        span.from < during.from + kTimeToShed)
       return std::nullopt;
     const double share_sent = std::min(mbps / all.mbps, 1.0);
-    longest = std::max(longest, kQueueOfAFullLink + from_seconds(all.keyframe_megabits * share_sent / mbps));
+    longest = std::max(longest, from_seconds(all.keyframe_megabits * share_sent / mbps));
   }
   return longest;
 }

@@ -32,9 +32,9 @@ std::vector<std::string_view> breaches_of(IdealShow& show) {
 }
 
 // Whether these events excuse the loss of camera 0's eleventh second at the live output.
-bool excuses_withholding(const std::string& events) {
+bool excuses_withholding(const std::string& events, GapReason reason = GapReason::late) {
   IdealShow show = show_with(events);
-  show.replace_with_gap(kLive, 0, 600, 659, GapReason::late);
+  show.replace_with_gap(kLive, 0, 600, 659, reason);
   return show.judge().count(Breach::withheld) == 0;
 }
 
@@ -178,7 +178,7 @@ TEST(Checker, ExcusesWithholdingOnlyForOwnFaultsOrTwoNodes) {
   EXPECT_TRUE(excuses_withholding(event("kill", "node:0-1", 10)));
 
   EXPECT_FALSE(excuses_withholding(event("partition", "machine:1", 10)));
-  EXPECT_FALSE(excuses_withholding(event("partition", "machine:0", 2)));
+  EXPECT_FALSE(excuses_withholding(event("partition", "machine:0", 2), GapReason::unsynced));
   EXPECT_FALSE(excuses_withholding(event("partition", "machine:0", 13)));
   EXPECT_FALSE(excuses_withholding(event("step_clock", "machine:0", 10, "ms = 500")));
   EXPECT_FALSE(excuses_withholding(event("partition", "machine:0", 10, "from = 'outputs'")));
@@ -193,11 +193,10 @@ TEST(Checker, ANarrowLinkExcusesOnlyWhatCouldNotCrossIt) {
   EXPECT_FALSE(excuses_withholding(event("congest", "machine:0", 10, "queue_ms = 20, loss = 0.05")));
   EXPECT_FALSE(excuses_withholding(event("throttle", "machine:0", 10, "mbps = 100")));
   EXPECT_FALSE(excuses_withholding(event("throttle", "output:0", 11, "mbps = 200")));
-  EXPECT_FALSE(excuses_withholding(event("change_drift", "machine:0", 10, "ppm = 20")));
+  EXPECT_FALSE(excuses_withholding(event("change_drift", "machine:0", 10, "ppm = 20"), GapReason::unsynced));
 
   EXPECT_TRUE(excuses_withholding(event("congest", "machine:0", 10, "loss = 0.1")));
   EXPECT_TRUE(excuses_withholding(event("throttle", "machine:0", 10, "mbps = 10")));
-  EXPECT_TRUE(excuses_withholding(event("change_drift", "machine:0", 10, "ppm = 150")));
 }
 
 TEST(Checker, AnOutputsShortLinkExcusesOnlyItsLastCamerasOnceItHasHadTimeToShed) {
@@ -210,6 +209,40 @@ TEST(Checker, AnOutputsShortLinkExcusesOnlyItsLastCamerasOnceItHasHadTimeToShed)
   EXPECT_FALSE(excuses(1, 5));
   EXPECT_TRUE(excuses(2, 5));
   EXPECT_TRUE(excuses(0, 10));
+}
+
+TEST(Checker, AMachinesShortLinkExcusesOnlyItsLastCameras) {
+  for (const bool throttled : {false, true}) {
+    const auto excuses = [&](uint32_t camera) {
+      IdealShow show =
+          throttled ? show_with(event("throttle", "machine:0", 5, "mbps = 12")) : show_with("", ", link_mbps = 12");
+      show.replace_with_gap(kLive, camera, 600, 659, GapReason::late);
+      return show.judge().count(Breach::withheld) == 0;
+    };
+    EXPECT_FALSE(excuses(0));
+    EXPECT_TRUE(excuses(1));
+  }
+  EXPECT_FALSE(excuses_withholding(event("throttle", "machine:0", 10, "mbps = 25")));
+}
+
+TEST(Checker, ASmallUplinkMustStillSaveWhatTheBacklogHolds) {
+  IdealShow show = show_with("", ", link_mbps = 12");
+  show.captured(1, 600).saved = false;
+  EXPECT_EQ(show.judge().count(Breach::unsaved), 1);
+}
+
+TEST(Checker, NodesWithAnOrdinaryQueueAreNotDown) {
+  EXPECT_FALSE(excuses_withholding(event("congest", "node:all", 10, "queue_ms = 20, loss = 0.01")));
+  EXPECT_FALSE(excuses_withholding(event("congest", "node:0", 10, "queue_ms = 20") + event("kill", "node:1", 10)));
+  EXPECT_TRUE(excuses_withholding(event("congest", "node:0-1", 10, "loss = 0.1")));
+}
+
+TEST(Checker, AClockInDoubtExcusesOnlyUnsyncedFrames) {
+  for (const std::string& events :
+       {event("change_drift", "machine:0", 10, "ppm = 150"), event("partition", "machine:0", 6)}) {
+    EXPECT_TRUE(excuses_withholding(events, GapReason::unsynced));
+    EXPECT_FALSE(excuses_withholding(events, GapReason::late));
+  }
 }
 
 TEST(Checker, AnOutageIsNoReasonToShed) {

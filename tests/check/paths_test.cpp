@@ -39,7 +39,7 @@ TEST(OrdinaryNetwork, GivesAFarMachineRoundTripsOnlyForItsFirstFrames) {
 }
 
 TEST(OrdinaryNetwork, HasHalfAsMuchAgainAsItsCamerasNeed) {
-  EXPECT_TRUE(excused("link_mbps = 15", ""));
+  EXPECT_TRUE(excused("link_mbps = 9", ""));
   EXPECT_FALSE(excused("link_mbps = 24", ""));
 }
 

@@ -5,7 +5,7 @@ from collections import defaultdict
 from .cue import NEVER
 from .excuses import LAPSE_DOUBT, Excuses
 from .ledger import WINDOW, Frame, Ledger, View
-from .paths import KEYFRAMES_CROSS, SHORTAGE_NOTICED
+from .paths import SHORTAGE_NOTICED
 from .record import Audit
 from .store_reader import COPIES, lists
 from .verdict import Verdict
@@ -138,7 +138,7 @@ def owed_live(frame: Frame, view: View, excuses: Excuses) -> str | None:
     way_out = output.round_trip + paths.hold_up(output, capture, latest_due)
     way_in = frame.machine.round_trip + paths.hold_up(frame.machine, capture, latest_due)
     margin = earliest_due - frame.ready_at - way_in - way_out - waited
-    if excuses.machine(frame.machine.name, capture, latest_due) or paths.no_room(frame.machine.name, frame, latest_due):
+    if excuses.machine_kept(frame, view, latest_due) or paths.no_room(frame.machine.name, frame, latest_due):
         # Whatever befell its machine, an early acknowledgement proves that it reached a node in time.
         proven = acknowledged_in_time(frame, due - way_out - waited) and not view.unsynced(frame)
         return "timely" if proven and not excuses.outage(capture, latest_due) else None
@@ -248,7 +248,7 @@ def check_whole_cameras_go(view: View, excuses: Excuses, verdict: Verdict) -> No
     for gop, _inside in view.subscribed_gops:
         for frame in gop:
             settled = shortage.start + SHORTAGE_NOTICED <= frame.sent.capture and view.due(frame) <= shortage.end
-            if not settled or not acknowledged_in_time(frame, view.due(frame) - KEYFRAMES_CROSS):
+            if not settled or not acknowledged_in_time(frame, view.due(frame) - shortage.keyframes_cross):
                 continue
             reasons = {gap.reason for gap in view.gaps_naming(frame)}
             if frame in view.released or "shed" in reasons:

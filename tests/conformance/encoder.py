@@ -16,7 +16,6 @@ FORMAT = int.from_bytes(b"CONF", "little")
 NO_DECLARED_DELAY = -1
 GENLOCKED, FREE_RUNNING = 1, 2
 ALIGNED = 1
-KEYFRAME_WEIGHT = 6
 NOISE = random.Random(0).randbytes(4 << 20)
 LONGEST_WAIT = 50 * MS
 
@@ -105,9 +104,7 @@ class Source:
 
     def _payload(self, capture: int, key: bool) -> bytes:
         camera = self.camera
-        mean = camera.mbps * 1e6 / 8 * camera.rate[1] / camera.rate[0]
-        weight = (KEYFRAME_WEIGHT if key else 1) * camera.gop / (camera.gop + KEYFRAME_WEIGHT - 1)
-        size = min(len(NOISE), int(mean * weight * self._random.uniform(0.3, 1.7)))
+        size = min(len(NOISE), int(camera.mean_megabits(key) * 1e6 / 8 * self._random.uniform(0.3, 1.7)))
         start = self._random.randint(0, len(NOISE) - size)
         label = pack("q", capture) + pack_str(self._encoders.machine.name) + pack_str(camera.name)
         return label + NOISE[start:start + size]

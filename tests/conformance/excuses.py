@@ -67,6 +67,9 @@ class Excuses:
         self._node_faults = Spans([span for node in nodes for span in self._spans(node, NODE_RECOVERS)])
         self._lone_spans = self._find_lone_spans(nodes)
         self._machines = {machine.name: Spans(self._spans(machine.name, MACHINE_RECOVERS)) for machine in plan.machines}
+        # A new agent holds frames up until its clock has locked.
+        self._resuming = {machine.name: Spans(self._spans(machine.name, RESUMES_WITHIN) + self._spans(
+            machine.name, MACHINE_RECOVERS, but=STAYS_READY)) for machine in plan.machines}
         self._processes = {output.name: Spans(self._spans(output.name, OUTPUT_RECOVERS)) for output in plan.outputs}
         self._clocks = {machine.name: Spans(self._clock_spans(machine)) for machine in plan.machines}
         self._outputs = {output.name: Spans([(0, NEVER)] if output.nap else self._spans(output.name, OUTPUT_RECOVERS)
@@ -170,6 +173,11 @@ class Excuses:
 
     def machine(self, name: str, start: int, end: int) -> bool:
         return self._machines[name].touch(start, end)
+
+    def machine_kept(self, frame: Frame, view: View, due: int) -> bool:
+        """Its machine may have kept it from being live. Once that has had time to resume, only its clock can have."""
+        spans = self._machines if view.unsynced(frame) else self._resuming
+        return spans[frame.machine.name].touch(frame.sent.capture, due)
 
     def overflowed(self, frame: Frame) -> bool:
         """Its machine has a backlog too small for a fault that it suffered."""

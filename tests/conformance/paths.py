@@ -4,7 +4,7 @@ from collections import defaultdict
 from typing import NamedTuple
 
 from .ledger import Frame, Ledger
-from .plan import SEATS, Machine, Output, nanoseconds
+from .plan import SEATS, Camera, Machine, Output, nanoseconds
 from .record import Fault
 from .wire import MS, SECOND
 
@@ -12,9 +12,7 @@ CUTS = ("cut", "mute", "deafen")
 ROUND_TRIPS_TO_RESEND = 4
 BRIEF_OUTAGE_S = 0.5
 TIME_TO_APPLY = 150 * MS
-RESEND_TIMEOUT = 200 * MS
 QUEUE_DRAINS = SECOND
-KEYFRAMES_CROSS = 400 * MS  # One from each camera at once, on a link that is nearly full.
 SHORTAGE_NOTICED = 3 * SECOND
 ORDINARY_HEADROOM = 1.5
 USEFUL_SHARE = 0.8  # Of a link that is too small, after packets' headers and room for bursts.
@@ -25,6 +23,16 @@ class Shortage(NamedTuple):
     end: int
     fitting: list[str]  # The most important cameras, which must play unbroken.
     too_small: bool
+    keyframes_cross: int  # One from each camera that it carries, all at once.
+
+
+def shortage_of(fault: Fault, by_importance: list[Camera], mbps: float) -> Shortage:
+    totals = list(itertools.accumulate(camera.mbps for camera in by_importance))
+    fitting = [camera.name for camera, total in zip(by_importance, totals) if total <= USEFUL_SHARE * mbps]
+    too_small = mbps < ORDINARY_HEADROOM * totals[-1]
+    keyframes = sum(camera.mean_megabits(key=True) for camera in by_importance)
+    seconds = keyframes / (max(mbps, totals[-1]) if too_small else mbps - totals[-1])
+    return Shortage(fault.start, fault.end, fitting, too_small, nanoseconds(seconds))
 
 
 def is_brief_outage(fault: Fault, ledger: Ledger) -> bool:
@@ -38,7 +46,7 @@ class Paths:
         plan = ledger.plan
         self._outages: dict[str, list[Fault]] = defaultdict(list)
         self.shortages: dict[str, Shortage] = {}
-        rates = {camera.name: camera.mbps for camera in plan.cameras()}
+        cameras = {camera.name: camera for camera in plan.cameras()}
         by_importance = {output.name: output.cameras for output in plan.outputs} | {
             machine.name: sorted(camera.name for camera in machine.cameras) for machine in plan.machines}
         link_mbps = {event.target: event.mbps for event in plan.events if event.kind == "narrow"}
@@ -46,11 +54,8 @@ class Paths:
             if is_brief_outage(fault, ledger):
                 self._outages[fault.target].append(fault)
             elif fault.kind == "narrow":
-                cameras, mbps = by_importance[fault.target], link_mbps[fault.target]
-                totals = list(itertools.accumulate(rates[camera] for camera in cameras))
-                fitting = [camera for camera, total in zip(cameras, totals) if total <= USEFUL_SHARE * mbps]
-                self.shortages[fault.target] = Shortage(fault.start, fault.end, fitting,
-                                                        mbps < ORDINARY_HEADROOM * totals[-1])
+                carried = [cameras[name] for name in by_importance[fault.target]]
+                self.shortages[fault.target] = shortage_of(fault, carried, link_mbps[fault.target])
 
     def shortage(self, name: str, start: int, end: int) -> Shortage | None:
         """It lasts until the link has had a second to drain, and another for its cameras to return."""
@@ -66,9 +71,9 @@ class Paths:
     def hold_up(self, client: Machine | Output, start: int, end: int) -> int:
         """How much earlier than on a perfect path a frame must set out."""
         resending = ROUND_TRIPS_TO_RESEND * client.round_trip
-        outages = sum(outage.end - outage.start + RESEND_TIMEOUT + resending
-                      for outage in self._outages_in(client.name, start, end))
-        return outages + resending * bool(client.loss) + KEYFRAMES_CROSS * bool(self.shortage(client.name, start, end))
+        outages = sum(outage.end - outage.start + resending for outage in self._outages_in(client.name, start, end))
+        shortage = self.shortage(client.name, start, end)
+        return outages + resending * bool(client.loss) + (shortage.keyframes_cross if shortage else 0)
 
     def no_room(self, name: str, frame: Frame, until: int) -> bool:
         start = frame.sent.capture

@@ -8,6 +8,7 @@ LOCAL_GATEWAY = "gateway"
 TCP_GATEWAYS = ("gateway1", "gateway2")
 GATEWAYS = (LOCAL_GATEWAY, *TCP_GATEWAYS)
 SEATS = ("a", "b", "c")
+KEYFRAME_WEIGHT = 6
 
 
 def nanoseconds(seconds: float) -> int:
@@ -45,6 +46,10 @@ class Camera:
     def latency(self) -> int:
         """From capture until a frame's bundle has left the encoder, at most, and stalls aside."""
         return self.buffer + 2 * self.b_frames * self.period
+
+    def mean_megabits(self, key: bool) -> float:
+        weight = (KEYFRAME_WEIGHT if key else 1) * self.gop / (self.gop + KEYFRAME_WEIGHT - 1)
+        return weight * self.mbps * self.rate[1] / self.rate[0]
 
     def exposure_after(self, time: int) -> int:
         frames, seconds = self.rate

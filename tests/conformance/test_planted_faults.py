@@ -174,7 +174,9 @@ class PlantedFaults(unittest.TestCase):
         self.plan.events = [Event("cut", "live", 3.2, 0.5)]
         self.fault("cut", "live", 3.2, 3.7)
         self.expect("timely")
-        self.edit_sent("left", LAST_OF_GOP, lambda sent: sent._replace(at=sent.capture + 700 * MS))
+        self.edit_sent("left", LAST_OF_GOP, lambda sent: sent._replace(at=sent.capture + 770 * MS))
+        self.expect("timely")
+        self.edit_sent("left", LAST_OF_GOP, lambda sent: sent._replace(at=sent.capture + 850 * MS))
         self.expect()
 
     def test_loss_excuses_only_a_few_round_trips(self) -> None:
@@ -236,6 +238,12 @@ class PlantedFaults(unittest.TestCase):
         self.fault("power_loss", "a", 3.4, 6)
         self.rows["live"].append(Moved(START + 3400 * MS, START + 3700 * MS, "b", "silent"))
         self.expect("timely")
+
+    def test_two_seconds_after_a_cut_only_a_clock_excuses_a_machine(self) -> None:
+        self.fault("cut", "m", -2, -1)
+        self.withhold("live", LAST_OF_GOP, "late")
+        self.never_acknowledge(LAST_OF_GOP)
+        self.expect("timely", "acknowledged")
 
     def test_a_machines_fault_does_not_excuse_a_frame_that_was_acknowledged_in_time(self) -> None:
         self.fault("pause", "m", 1, 2)
