@@ -242,7 +242,7 @@ def check_reasons(view: View, excuses: Excuses, verdict: Verdict) -> None:
 
 def check_whole_cameras_go(view: View, excuses: Excuses, verdict: Verdict) -> None:
     """A link that is too small must not make the cameras that it leaves out come and go, or blame their source."""
-    if not (shortage := excuses.paths.shortages.get(view.output.name)):
+    if not (shortage := excuses.paths.shortages.get(view.output.name)) or not shortage.too_small:
         return
     on_air: dict[str, list[bool]] = defaultdict(list)
     for gop, _inside in view.subscribed_gops:

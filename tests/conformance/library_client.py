@@ -23,6 +23,10 @@ def watch_arguments(folder: Path, output: Output) -> list[str]:
         arguments += ["--rewind", str(output.rewind_s)]
     if output.keeps_cursor:
         arguments += ["--cursor", str(folder / f"{output.name}.cursor")]
+    if output.states_importance:
+        for importance, camera in enumerate(reversed(output.cameras)):
+            arguments += ["--importance", f"{camera}={importance}"]
+        return arguments + ["--", *reversed(output.cameras)]
     return arguments + output.cameras
 
 

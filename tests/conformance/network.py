@@ -27,7 +27,8 @@ def shell(script: str, prefix: list[str] | None = None) -> None:
 class Network:
     """Loopback, which needs no privilege and cannot be cut."""
 
-    def add_host(self, host: str, round_trip: int = 0, loss: float = 0, ordinary: bool = False) -> None:
+    def add_host(self, host: str, round_trip: int = 0, loss: float = 0, ordinary: bool = False,
+                 jitter: int = 0) -> None:
         pass
 
     def node_address(self, host: str, place: int = 0) -> str:
@@ -66,13 +67,15 @@ class Namespaces(Network):
         self._mtus: dict[str, int] = {}
         shell("echo 1 > /proc/sys/net/ipv4/ip_forward")
 
-    def add_host(self, host: str, round_trip: int = 0, loss: float = 0, ordinary: bool = False) -> None:
+    def add_host(self, host: str, round_trip: int = 0, loss: float = 0, ordinary: bool = False,
+                 jitter: int = 0) -> None:
         """An `ordinary` or lossy path has packets of the usual size."""
         mtu = self._mtus[host] = ORDINARY_MTU if ordinary or loss else LARGE_MTU
         address = self._addresses.setdefault(host, f"192.0.2.{len(self._addresses) + 1}")
         holder = self._holders[host] = self._start(["unshare", "--net", "sh", "-c", "echo; exec sleep infinity"])
         if round_trip or loss:
-            self._start([*python_module("delay_line"), str(round_trip // 2), str(loss), f"to-{host}", "cable"])
+            self._start([*python_module("delay_line"), str(round_trip // 2), str(jitter), str(loss), f"to-{host}",
+                         "cable"])
         else:
             shell(f"ip link add name to-{host} {SHARED_MAC} type veth peer name cable {SHARED_MAC}")
         shell(f"ip link set dev cable netns {holder.pid}; ip link set dev to-{host} {DEVICE_SETTINGS} {mtu};"

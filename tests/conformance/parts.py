@@ -17,6 +17,7 @@ CLOUD_ROUND_TRIP = 6 * MS // 10
 NAP = 20 * MS
 ORDINARY_LOSS = 0.05
 FAR_ROUND_TRIP = 100 * MS
+ORDINARY_JITTER = 2 * MS
 FULL_MBPS = 240
 FULL_HISTORY_S = 22
 SEGMENTS_IN_USE_GB = 0.14
@@ -264,6 +265,24 @@ def narrow(seed: int) -> Plan:
     return replace(plan, aims=("small links", "shed"))
 
 
+def tight(seed: int) -> Plan:
+    """Brief outages where they cost most: on far paths, one with jitter, and on links with little room to catch up."""
+    plan = show("tight", seed, 32, [], machines=4, cameras_each=4, mbps=30, switchers=0)
+    thin, far = plan.machines[2:]
+    far.round_trip, far.jitter = FAR_ROUND_TRIP, ORDINARY_JITTER
+    cameras = plan.cameras()[1:]
+    names = [camera.name for camera in cameras]
+    plan.outputs += [Output("thin", names, plain=False, own_host=True),
+                     Output("far", names, plain=False, own_host=True, round_trip=FAR_ROUND_TRIP),
+                     Output("ranked", names, plain=False, own_host=True, states_importance=True)]
+    plan.events = [Event("narrow", name, 1, 31, mbps=share * sum(camera.mbps for camera in carried))
+                   for name, carried, share in [(thin.name, thin.cameras, 1.6), ("thin", cameras, 1.6),
+                                                ("ranked", cameras, 0.75)]]
+    plan.events += [Event("cut", name, 7 + 6 * turn, BRIEF_OUTAGE_S)
+                    for turn, name in enumerate([thin.name, "thin", far.name, "far"])]
+    return replace(plan, aims=("ordinary paths", "small links", "shed"))
+
+
 def replays(seed: int) -> Plan:
     """Twelve replays start at once, on links that the show fills by a third. Then a node loses power."""
     plan = show("replays", seed, 36, [*(Event("cap", seat, 2, 34, mbps=300) for seat in ("a", "b")),
@@ -302,5 +321,5 @@ def across(seed: int) -> Plan:
 
 LONG: list[Callable[[int], Plan]] = [
     clients, disks, full, handovers, nodes, outage, halves, majority, overlap, wipes, limits, links, gateways, spool,
-    renewal, impostor, lossy, narrow, replays, expelled, ending]
+    renewal, impostor, lossy, narrow, tight, replays, expelled, ending]
 PARTS = {part.__name__: part for part in (*LONG, upgrade, load, short, across)}

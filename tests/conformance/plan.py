@@ -65,6 +65,7 @@ class Machine:
     undeclared: bool = False  # Its long path has no declared asymmetry, so its clock can never be vouched for.
     backlog_mb: int | None = None
     loss: float = 0  # The share of packets that its path loses, each way.
+    jitter: int = 0  # Each way. The round trip includes it.
 
 
 @dataclass
@@ -87,6 +88,7 @@ class Output:
     own_host: bool = False  # It is not in the studio, and has the path below.
     round_trip: int = 0
     loss: float = 0
+    states_importance: bool = False  # It names its cameras in the opposite order.
     changes: list[tuple[float, list[str], list[str]]] = field(default_factory=list)  # when, add, drop
 
 

@@ -43,7 +43,8 @@ class Stage:
             self.gateways[gateway] = self.network.node_address(STUDIO, number)
         narrowed = {event.target for event in plan.events if event.mbps}
         for machine in plan.machines:
-            self.network.add_host(machine.name, machine.round_trip, machine.loss, machine.name in narrowed)
+            self.network.add_host(machine.name, machine.round_trip, machine.loss, machine.name in narrowed,
+                                  machine.jitter)
         for output in plan.outputs:
             if output.own_host:
                 self.network.add_host(output.name, output.round_trip, output.loss, ordinary=True)
