@@ -56,3 +56,20 @@ On one core of a busy 32-core machine:
 The record has no requests, so `verify` is weaker than the live check on late subscriptions. A subscription's ends are
 instants, which the checker maps to true time through nearby frames, so frames within about 10 ms of an `add` or `drop`
 may go either way. For a camera whose clock is in doubt, that is 1 s.
+
+## Excuses that the design did not allow
+
+Each excuse was held against the design's rulings once more. We put each narrowing behind a switch, ran every committed scenario, 3,000 drawn shows and 600 with `--paths`,
+and for each new failure turned the switches one at a time. Drawn shows seldom have a frame at the edge of a rule, so we also wrote 17 shows that do, and ran each on 16 seeds.
+
+| Excuse | Verdict | What it had hidden |
+| --- | --- | --- |
+| 200 ms more after an outage | Removed. It was TCP's timer, which is ours to hide. | A frame with the outage and 120 ms to spare was lost, in 4 to 16 of 16 seeds. |
+| 600 ms for a lossy queue; 400 ms on a narrowed link | Removed | Nothing in the simulator. With real packets, a short uplink's first camera missed a delay of 500 ms. |
+| Two nodes with an ordinary queue or loss are down | Removed. Frames get the time to cross it, and a clock has not been measuring meanwhile. | 2 of 600 with `--paths` |
+| A small or throttled uplink excuses all its cameras, and their saving | Narrowed to the cameras that do not fit, and to a backlog of over 60 s | A camera that fitted was late, in 1 to 14 of 16 seeds. |
+| A node's fault, on an output's short link | Removed, but where the nodes' links set the output's share, which then really shrinks | 1 of 16 seeds |
+| A doubtful clock excuses any gap | Narrowed to `unsynced` | 1 of 600 with `--paths` |
+| 5 s for a machine to resume | Narrowed to 2 s. A new agent keeps 5 s: it holds frames while its clock locks, so they are `late` by the fault of that clock. With 2 s for it too, 13 of 3,000 failed. | Nothing |
+| 3 s to find out that a link is too small | Kept. Such a link is one of the design's own excuses. | |
+| One of two nodes down, or no majority | Kept, as the README's limits say. The second checker owes frames from a lone node. | |

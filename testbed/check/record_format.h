@@ -6,7 +6,7 @@
 #include <filesystem>
 #include <string_view>
 
-// The files of a record. docs/scenarios.md describes their columns.
+// The files of a record. README.md describes their columns.
 namespace framealign::record {
 
 inline constexpr std::string_view kCapturedHeader = "camera,run,seq,true_ns,key,bytes,hash,handed_ns,acked_ns";

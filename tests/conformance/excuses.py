@@ -1,4 +1,4 @@
-"""The only things that excuse a missed promise, as docs/conformance.md lists them. One node's fault is not one."""
+"""The only things that excuse a missed promise, as README.md lists them. One node's fault is not one."""
 import bisect
 import itertools
 from collections import defaultdict
