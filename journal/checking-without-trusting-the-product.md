@@ -69,7 +69,7 @@ and for each new failure turned the switches one at a time. Drawn shows seldom h
 | Two nodes with an ordinary queue or loss are down | Removed. Frames get the time to cross it, and a clock has not been measuring meanwhile. | 2 of 600 with `--paths` |
 | A small or throttled uplink excuses all its cameras, and their saving | Narrowed to the cameras that do not fit, and to a backlog of over 60 s | A camera that fitted was late, in 1 to 14 of 16 seeds. |
 | A node's fault, on an output's short link | Removed, but where the nodes' links set the output's share, which then really shrinks | 1 of 16 seeds |
-| A doubtful clock excuses any gap | Narrowed to `unsynced` | 1 of 600 with `--paths` |
-| 5 s for a machine to resume | Narrowed to 2 s. A new agent keeps 5 s: it holds frames while its clock locks, so they are `late` by the fault of that clock. With 2 s for it too, 13 of 3,000 failed. | Nothing |
+| A doubtful clock excuses any gap | Narrowed to `unsynced` | The throttled uplink above, whose own queue had excused its clock |
+| 5 s for a machine to resume | Narrowed to 2 s. A new agent keeps 5 s: it holds frames while its clock locks, so they are `late` by the fault of that clock. With 2 s for it too, 13 of 3,000 failed. | 1 of 600 with `--paths` |
 | 3 s to find out that a link is too small | Kept. Such a link is one of the design's own excuses. | |
 | One of two nodes down, or no majority | Kept, as the README's limits say. The second checker owes frames from a lone node. | |
