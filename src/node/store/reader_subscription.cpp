@@ -212,6 +212,7 @@ void ReaderSession::Subscription::deliver(const Entry& entry, ArrivalAge age, st
 
 void ReaderSession::Subscription::on_entry(Position position, ClusterTime time) {
   if (position >= next_) {
+    if (!at_end_ && position == camera.newest) return;  // it has stopped before an earlier one
     if (last_time_ > session_.credit_.until && time != last_time_) return;
     const MachineTime now = session_.host_.now();
     const Duration to_spare = time - session_.falling_due(now);

@@ -15,7 +15,6 @@ namespace {
 // What one link may do in one turn, so that a flood delays the others very little.
 constexpr size_t kReadBytesPerTurn = size_t{512} << 10;
 constexpr size_t kMessagesPerTurn = 1024;
-constexpr size_t kWriteBytesPerTurn = size_t{4} << 20;
 
 constexpr size_t kScratchBytes = size_t{128} << 10;
 constexpr size_t kHalfALocalSocket = size_t{104} << 10;
@@ -130,7 +129,7 @@ void Connection::abandon() {
 
 size_t Connection::weigh(size_t bytes) const { return transport_ ? bytes * transport_->cost_per_byte() : bytes; }
 
-size_t Connection::write_weight() const { return weigh(std::min(queue_.size(), kWriteBytesPerTurn)); }
+size_t Connection::write_weight() const { return weigh(std::min(queue_.size(), may_write_)); }
 
 bool Connection::read_much() const { return last_read_bytes_ >= kHalfALocalSocket || !reader_.between_messages(); }
 
@@ -219,7 +218,8 @@ void Connection::steer(MachineTime now) {
   if (ceiling_.review(facts, now)) limit_pacing(socket_.handle(), ceiling_.bytes_per_second());
 }
 
-bool Connection::begin_writing() {
+bool Connection::begin_writing(size_t most_bytes) {
+  may_write_ = most_bytes;
   writing_ = transport_ && !cannot_write_;
   if (writing_ && steering_) steer(board_.loop().turn_began());
   if (writing_) queue_.promote();
@@ -230,8 +230,8 @@ void Connection::write() {
   std::array<iovec, IOV_MAX> slots;  // NOLINT(*-member-init): front() fills what is used
   const auto has_more = [this] { return queue_.leaving_size() + transport_->held_bytes() > 0; };
   write_flow_ = Flow::open;
-  for (size_t sent = 0; write_flow_ == Flow::open && has_more() && sent < kWriteBytesPerTurn;) {
-    const Transfer transfer = transport_->write(queue_.front(slots, kWriteBytesPerTurn - sent));
+  for (size_t sent = 0; write_flow_ == Flow::open && has_more() && sent < may_write_;) {
+    const Transfer transfer = transport_->write(queue_.front(slots, may_write_ - sent));
     queue_.consume(transfer.bytes);
     sent += transfer.bytes;
     write_flow_ = transfer.flow;

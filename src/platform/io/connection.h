@@ -50,7 +50,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool begin_reading();
   void read(Inbox* inbox);  // with none, each payload is copied to a buffer of its own
   void finish_reading();
-  bool begin_writing();
+  bool begin_writing(size_t most_bytes);
   void write();
   void finish_writing();
   void abandon();  // closes it silently, once no thread is writing
@@ -91,6 +91,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   TcpFacts tcp_;
   SendQueue queue_;
   size_t held_bytes_ = 0;  // by the transport, after the last write
+  size_t may_write_ = 0;
   Flow write_flow_ = Flow::open;
   bool cannot_write_ = false;
   bool writing_ = false;

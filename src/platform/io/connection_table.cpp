@@ -13,10 +13,16 @@ namespace {
 constexpr size_t kHeavyWrite = size_t{2} << 20;
 constexpr size_t kLightWrite = size_t{64} << 10;
 
-// What the loop takes on itself. Past either limit on writes it keeps only light ones.
+// What the loop takes on itself. Past its share of time it keeps only light writes, since it alone can read and answer.
 constexpr size_t kReadWeight = size_t{8} << 20;  // each helper gets as much
-constexpr double kWriteBurst = 32e6;
-constexpr double kWritesPerSecond = 1.1e9;  // it must have time left to read and acknowledge
+constexpr int kTimeOverOwnWriting = 4;
+constexpr Duration kOwnWritingBurst = 10ms;
+constexpr Duration kCoreCountInterval = 100ms;
+
+// Links share what a thread writes in a turn. So turns stay short when the CPU is what runs short, and the backlog
+// forms in every link's queue, where its sender sees it just as it would a full wire.
+constexpr size_t kBytesPerThreadAndTurn = size_t{4} << 20;
+constexpr size_t kLeastBytesForALink = size_t{240} << 10;  // less would cost more for each byte
 
 constexpr Duration kPromptTime = 100ms;  // covers a heavy encoder's next frames
 // Past this, even a refusal is not worth its descriptor.
@@ -52,7 +58,8 @@ ConnectionTable::ConnectionTable(Loop& loop, Authorizer* authorizer, const HostO
       authorizer_(authorizer),
       punctual_(options.punctual),
       workers_(options.worker_threads),
-      last_written_(loop.turn_began()) {}
+      last_written_(loop.turn_began()),
+      cores_counted_at_(loop.turn_began()) {}
 
 ConnectionTable::~ConnectionTable() {
   workers_.finish();
@@ -138,29 +145,52 @@ void ConnectionTable::read_all() {
   in_step_.clear();
 }
 
+size_t ConnectionTable::bytes_for_each_link() const {
+  const auto is_busy = [](const Shared& connection) { return connection->queued_bytes() >= kLightWrite; };
+  const size_t links = writing_elsewhere_ + static_cast<size_t>(std::ranges::count_if(in_step_, is_busy));
+  const size_t share = kBytesPerThreadAndTurn * (workers_.size() + 1) / std::max<size_t>(links, 1);
+  return std::clamp(share, kLeastBytesForALink, kBytesPerThreadAndTurn);
+}
+
 void ConnectionTable::write_all() {
+  if (to_write_.empty()) return;
   in_step_.swap(to_write_);
-  const Duration elapsed = loop_.turn_began() - std::exchange(last_written_, loop_.turn_began());
-  own_writes_ = std::clamp(own_writes_ - to_seconds(elapsed) * kWritesPerSecond, 0.0, 2 * kWriteBurst);
+  const MachineTime now = loop_.turn_began();
+  own_writing_ = std::max(own_writing_ - (now - std::exchange(last_written_, now)) / kTimeOverOwnWriting, 0ns);
+  if (now >= cores_counted_at_ + kCoreCountInterval) {
+    cores_counted_at_ = now;
+    workers_.leave_a_core_for_the_caller();
+  }
+  const size_t most_bytes = bytes_for_each_link();
   for (const Shared& connection : in_step_) {
-    if (!connection->begin_writing()) continue;
+    if (!connection->begin_writing(most_bytes)) continue;
     if (punctual_) loop_.note_traffic();
-    const size_t weight = connection->write_weight();
-    if (workers_.size() > 0 && weight >= (own_writes_ < kWriteBurst ? kHeavyWrite : kLightWrite)) {
+    const size_t too_heavy = own_writing_ < kOwnWritingBurst ? kHeavyWrite : kLightWrite;
+    if (workers_.size() > 0 && connection->write_weight() >= too_heavy) {
       write_elsewhere(connection);
-      continue;
+    } else {
+      write_here(*connection);
     }
-    own_writes_ += static_cast<double>(weight);
-    connection->write();
-    connection->finish_writing();
   }
   in_step_.clear();
 }
 
+void ConnectionTable::write_here(Connection& connection) {
+  const bool timed = workers_.size() > 0 && connection.write_weight() >= kLightWrite;
+  const Duration began = timed ? raw_now() : 0ns;
+  connection.write();
+  if (timed) own_writing_ += raw_now() - began;
+  connection.finish_writing();
+}
+
 void ConnectionTable::write_elsewhere(Shared connection) {
-  workers_.hand_off([&loop = loop_, connection = std::move(connection)]() mutable {
+  ++writing_elsewhere_;
+  workers_.hand_off([this, connection = std::move(connection)]() mutable {
     connection->write();
-    loop.post([connection = std::move(connection)] { connection->finish_writing(); });
+    loop_.post([this, connection = std::move(connection)] {
+      --writing_elsewhere_;
+      connection->finish_writing();
+    });
   });
 }
 

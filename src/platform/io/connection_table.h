@@ -50,6 +50,8 @@ class ConnectionTable {
  private:
   Shared add();
   std::optional<std::string> reason_to_refuse(const Channel& channel) const;
+  size_t bytes_for_each_link() const;
+  void write_here(Connection& connection);
   void write_elsewhere(Shared connection);
 
   Loop& loop_;
@@ -62,8 +64,10 @@ class ConnectionTable {
   std::map<MachineTime, std::vector<Shared>> to_read_later_;
   std::vector<Shared> to_write_;
   std::vector<Shared> in_step_;
-  double own_writes_ = 0;  // the weight that the loop has written itself lately
+  size_t writing_elsewhere_ = 0;
+  Duration own_writing_{};  // that the loop has lately done beyond its share
   MachineTime last_written_;
+  MachineTime cores_counted_at_;
   MachineTime prompt_until_ = MachineTime::min();
 };
 

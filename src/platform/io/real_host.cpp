@@ -145,12 +145,12 @@ HostOptions HostOptions::tuned_for(Role role) {
   constexpr Duration kNodeCoalesce = 4ms;
   constexpr Duration kAgentCoalesce = 10ms;
   constexpr Duration kOutputCoalesce = 5ms;
-  constexpr unsigned kMaxThreads = 16;
+  constexpr unsigned kNodeThreads = 15;
   constexpr size_t kNodeHeapBytes = size_t{1024} << 20;
   switch (role) {
     case Role::node:
       return {.coalesce = kNodeCoalesce,
-              .worker_threads = std::clamp(std::thread::hardware_concurrency(), 1U, kMaxThreads) - 1,
+              .worker_threads = kNodeThreads,
               .huge_heap_bytes = kNodeHeapBytes};
     case Role::agent:
       return {.coalesce = kAgentCoalesce, .timers_gather = true};

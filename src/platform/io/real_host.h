@@ -40,7 +40,8 @@ struct HostOptions {
   bool timers_gather = false;  // a busy loop's timers wait for that look too
   // A timer that ends a sleep fires before any input is read, and the thread asks the scheduler to wake it promptly.
   bool punctual = false;
-  // Take over large writes, and share large reads, with their TLS. Links then leave in no fixed order.
+  // Take over large writes, and share large reads, with their TLS, if there are cores for them. Links then leave in no
+  // fixed order.
   unsigned worker_threads = 0;
   size_t huge_heap_bytes = 0;            // changes the whole process's malloc, so it is not for libraries
   Logger logger;                         // empty: warnings and errors go to stderr

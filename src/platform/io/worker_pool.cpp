@@ -1,11 +1,21 @@
 #include "platform/io/worker_pool.h"
 
-#include <asio/post.hpp>
+#include <sched.h>
+
+#include <algorithm>
 #include <atomic>
 #include <latch>
+#include <memory>
+#include <utility>
 
 namespace framealign::io {
 namespace {
+
+unsigned usable_cores() {
+  cpu_set_t cores;
+  if (sched_getaffinity(0, sizeof cores, &cores) != 0) return std::max(std::thread::hardware_concurrency(), 1U);
+  return static_cast<unsigned>(CPU_COUNT(&cores));
+}
 
 // A helper that wakes late finds no index left, and so never touches `job`.
 class Step {
@@ -30,20 +40,46 @@ class Step {
 
 }  // namespace
 
-asio::thread_pool& WorkerPool::pool() {
-  if (!pool_) pool_ = std::make_unique<asio::thread_pool>(threads_);
-  return *pool_;
+void WorkerPool::leave_a_core_for_the_caller() {
+  if (most_threads_ > 0) size_ = std::min(most_threads_, usable_cores() - 1);
 }
 
-void WorkerPool::hand_off(std::function<void()> job) { asio::post(pool(), std::move(job)); }
+void WorkerPool::hand_off(std::function<void()> job) {
+  {
+    const std::scoped_lock lock(mutex_);
+    jobs_.push_back(std::move(job));
+    if (awake_ >= std::max(size_, 1U)) return;
+    ++wake_ups_;
+    if (++awake_ > threads_.size()) threads_.emplace_back([this] { work(); });
+  }
+  has_work_.notify_one();
+}
+
+void WorkerPool::work() {
+  for (std::unique_lock lock(mutex_);; --awake_) {
+    has_work_.wait(lock, [this] { return wake_ups_ > 0 || finishing_; });
+    if (wake_ups_ == 0) return;
+    for (--wake_ups_; !jobs_.empty(); lock.lock()) {
+      const std::function<void()> job = std::move(jobs_.front());
+      jobs_.pop_front();
+      lock.unlock();
+      job();
+    }
+  }
+}
 
 void WorkerPool::finish() {
-  if (pool_) pool_->join();
+  {
+    const std::scoped_lock lock(mutex_);
+    finishing_ = true;
+  }
+  has_work_.notify_all();
+  for (std::thread& thread : std::exchange(threads_, {})) thread.join();
 }
 
 void WorkerPool::share(size_t count, size_t helpers, const std::function<void(size_t)>& job) {
   const auto step = std::make_shared<Step>(count, job);
-  for (size_t helper = 0; helper < helpers; ++helper) asio::post(pool(), [step] { step->work(); });
+  for (size_t helper = 0; helper < helpers; ++helper) hand_off([step] { step->work(); });
   step->work();
   step->wait();
 }
