@@ -13,10 +13,7 @@ namespace {
 constexpr size_t kHeavyWrite = size_t{2} << 20;
 constexpr size_t kLightWrite = size_t{64} << 10;
 
-// What the loop takes on itself. Past its share of time it keeps only light writes, since it alone can read and answer.
-constexpr size_t kReadWeight = size_t{8} << 20;  // each helper gets as much
-constexpr int kTimeOverOwnWriting = 4;
-constexpr Duration kOwnWritingBurst = 10ms;
+constexpr size_t kReadWeight = size_t{8} << 20;  // that the loop takes on itself; each helper gets as much
 constexpr Duration kCoreCountInterval = 100ms;
 
 // Links share what a thread writes in a turn. So turns stay short when the CPU is what runs short, and the backlog
@@ -58,7 +55,6 @@ ConnectionTable::ConnectionTable(Loop& loop, Authorizer* authorizer, const HostO
       authorizer_(authorizer),
       punctual_(options.punctual),
       workers_(options.worker_threads),
-      last_written_(loop.turn_began()),
       cores_counted_at_(loop.turn_began()) {}
 
 ConnectionTable::~ConnectionTable() {
@@ -156,7 +152,6 @@ void ConnectionTable::write_all() {
   if (to_write_.empty()) return;
   in_step_.swap(to_write_);
   const MachineTime now = loop_.turn_began();
-  own_writing_ = std::max(own_writing_ - (now - std::exchange(last_written_, now)) / kTimeOverOwnWriting, 0ns);
   if (now >= cores_counted_at_ + kCoreCountInterval) {
     cores_counted_at_ = now;
     workers_.leave_a_core_for_the_caller();
@@ -165,22 +160,19 @@ void ConnectionTable::write_all() {
   for (const Shared& connection : in_step_) {
     if (!connection->begin_writing(most_bytes)) continue;
     if (punctual_) loop_.note_traffic();
-    const size_t too_heavy = own_writing_ < kOwnWritingBurst ? kHeavyWrite : kLightWrite;
-    if (workers_.size() > 0 && connection->write_weight() >= too_heavy) {
+    if (is_for_another_thread(connection->write_weight())) {
       write_elsewhere(connection);
     } else {
-      write_here(*connection);
+      connection->write();
+      connection->finish_writing();
     }
   }
   in_step_.clear();
 }
 
-void ConnectionTable::write_here(Connection& connection) {
-  const bool timed = workers_.size() > 0 && connection.write_weight() >= kLightWrite;
-  const Duration began = timed ? raw_now() : 0ns;
-  connection.write();
-  if (timed) own_writing_ += raw_now() - began;
-  connection.finish_writing();
+// Only the loop can read and answer, so a busy one keeps just the writes that cost less than handing them over.
+bool ConnectionTable::is_for_another_thread(size_t weight) const {
+  return workers_.size() > 0 && weight >= kLightWrite && (weight >= kHeavyWrite || loop_.overworked());
 }
 
 void ConnectionTable::write_elsewhere(Shared connection) {

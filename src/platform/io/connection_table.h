@@ -51,7 +51,7 @@ class ConnectionTable {
   Shared add();
   std::optional<std::string> reason_to_refuse(const Channel& channel) const;
   size_t bytes_for_each_link() const;
-  void write_here(Connection& connection);
+  bool is_for_another_thread(size_t weight) const;
   void write_elsewhere(Shared connection);
 
   Loop& loop_;
@@ -65,8 +65,6 @@ class ConnectionTable {
   std::vector<Shared> to_write_;
   std::vector<Shared> in_step_;
   size_t writing_elsewhere_ = 0;
-  Duration own_writing_{};  // that the loop has lately done beyond its share
-  MachineTime last_written_;
   MachineTime cores_counted_at_;
   MachineTime prompt_until_ = MachineTime::min();
 };

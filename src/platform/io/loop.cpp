@@ -31,10 +31,14 @@ constexpr Duration kLargestRation = 8ms;
 constexpr size_t kMaxRationed =
     8192;  // more than there can be handshakes, so the oldest are cancelled and cost nothing
 constexpr Duration kHeldUp = 5ms;
+constexpr double kUsualShareOfTime = 0.45;  // leaves a node room for a failed one's work, and for catching up
+constexpr Duration kUsualBurst = 8ms;       // beyond that share
 // The kernel sleeps by a clock that a time daemon may slew. A long sleep stops short, and the rest is measured afresh.
 constexpr Duration kLongSleep = 100ms;
 constexpr Duration kLongestSleep = 1h;
 constexpr Duration kLongestSleepOnInjectedClock = 250ms;
+
+Duration usual_share_of(Duration time) { return from_seconds(kUsualShareOfTime * to_seconds(time)); }
 
 void log_problems_to_stderr(Severity severity, std::string_view text) {
   if (severity >= Severity::warning) std::fputs(fmt::format("framealign: {}\n", text).c_str(), stderr);
@@ -91,7 +95,8 @@ MachineTime Loop::next_timer() const { return timers_.empty() ? MachineTime::max
 
 void Loop::wait(MachineTime limit) {
   const MachineTime deadline = std::min(limit, next_timer());
-  const bool may_sleep = deferred_.empty() && rationed_.empty() && deadline > now();
+  const Duration turn_ended = raw_now();
+  const bool may_sleep = deferred_.empty() && rationed_.empty() && deadline > machine_time(turn_ended);
   if (!may_sleep) {
     context_.poll();
   } else if (std::exchange(busy_, false) && coalesce_ > Duration::zero() && prompt_readers_.use_count() == 1) {
@@ -101,10 +106,17 @@ void Loop::wait(MachineTime limit) {
   } else {
     sleep_until_event(deadline);
   }
-  last_poll_ = raw_now();
+  const Duration last_began = std::exchange(last_poll_, raw_now());
+  overwork_ += turn_ended - last_began - usual_share_of(last_poll_ - last_began);
+  overwork_ = std::clamp(overwork_, 0ns, 4 * kUsualBurst);
   turn_began_ = machine_time(last_poll_);
   // Reads that gave way to a timer get their turn before the next one.
   just_in_time_ = (may_sleep || !just_in_time_) && turn_began_ >= next_timer() && turn_began_ - next_timer() < kHeldUp;
+}
+
+bool Loop::overworked() const {
+  const Duration this_turn = raw_now() - last_poll_;
+  return overwork_ + this_turn - usual_share_of(this_turn) > kUsualBurst;
 }
 
 void Loop::sleep_until_event(MachineTime deadline) {

@@ -47,6 +47,7 @@ class Loop {
   bool just_in_time() const { return just_in_time_; }  // the turn began as a timer fell due
   bool timer_fell_due() const { return next_timer() > turn_began_ && next_timer() <= now(); }  // during this turn
   MachineTime turn_began() const { return turn_began_; }
+  bool overworked() const;  // it has lately been busy for more than its share of the time
   void run_deferred();
   void drop_deferred();
   void fire_timers();  // those that were due when the turn began
@@ -80,7 +81,8 @@ class Loop {
   bool busy_ = false;
   bool just_in_time_ = false;
   std::shared_ptr<const void> prompt_readers_ = std::make_shared<char>();
-  Duration last_poll_{};  // on the raw clock
+  Duration last_poll_ = raw_now();  // on the raw clock
+  Duration overwork_{};
   MachineTime turn_began_;
   asio::steady_timer alarm_{context_};
   std::optional<MachineTime> alarm_set_for_;

@@ -149,9 +149,7 @@ HostOptions HostOptions::tuned_for(Role role) {
   constexpr size_t kNodeHeapBytes = size_t{1024} << 20;
   switch (role) {
     case Role::node:
-      return {.coalesce = kNodeCoalesce,
-              .worker_threads = kNodeThreads,
-              .huge_heap_bytes = kNodeHeapBytes};
+      return {.coalesce = kNodeCoalesce, .worker_threads = kNodeThreads, .huge_heap_bytes = kNodeHeapBytes};
     case Role::agent:
       return {.coalesce = kAgentCoalesce, .timers_gather = true};
     case Role::output:
