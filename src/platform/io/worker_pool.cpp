@@ -44,11 +44,14 @@ void WorkerPool::leave_a_core_for_the_caller() {
   if (most_threads_ > 0) size_ = std::min(most_threads_, usable_cores() - 1);
 }
 
-void WorkerPool::hand_off(std::function<void()> job) {
+// Waking a thread costs as much as a small job, so each that is awake may have one more waiting for it.
+void WorkerPool::hand_off(std::function<void()> job) { add(std::move(job), true); }
+
+void WorkerPool::add(std::function<void()> job, bool may_wait) {
   {
     const std::scoped_lock lock(mutex_);
     jobs_.push_back(std::move(job));
-    if (awake_ >= std::max(size_, 1U)) return;
+    if (awake_ >= std::max(size_, 1U) || (may_wait && jobs_.size() <= awake_)) return;
     ++wake_ups_;
     if (++awake_ > threads_.size()) threads_.emplace_back([this] { work(); });
   }
@@ -79,7 +82,7 @@ void WorkerPool::finish() {
 
 void WorkerPool::share(size_t count, size_t helpers, const std::function<void(size_t)>& job) {
   const auto step = std::make_shared<Step>(count, job);
-  for (size_t helper = 0; helper < helpers; ++helper) hand_off([step] { step->work(); });
+  for (size_t helper = 0; helper < helpers; ++helper) add([step] { step->work(); }, false);
   step->work();
   step->wait();
 }

@@ -28,6 +28,7 @@ class WorkerPool {
   void finish();
 
  private:
+  void add(std::function<void()> job, bool may_wait);
   void work();
 
   unsigned most_threads_;
