@@ -1,6 +1,7 @@
 #include "node/store/reader_session.h"
 
 #include <algorithm>
+#include <array>
 #include <ranges>
 
 #include "base/core/limits.h"
@@ -71,7 +72,7 @@ Result<> ReaderSession::handle(const Subscribe& request) {
 
 Result<> ReaderSession::handle(const Unsubscribe& request) {
   if (subscriptions_.erase(request.slot) > 0) {
-    std::erase_if(queue_, [&](const Queued& item) { return item.slot == request.slot; });
+    queue_.erase_if([&](const Queued& item) { return item.slot == request.slot; });
   }
   return {};
 }
@@ -86,7 +87,7 @@ Result<> ReaderSession::handle(const ChooseSource& request) {
 
 // The reader turns to another store, and should not get these twice.
 void ReaderSession::withdraw_queued(uint32_t slot, Subscription& subscription) {
-  std::erase_if(queue_, [&](const Queued& item) {
+  queue_.erase_if([&](const Queued& item) {
     const Held* held = item.slot == slot ? subscription.camera.index.find(item.position) : nullptr;
     if (held != nullptr) subscription.notice(item.position, *held);
     return item.slot == slot;
@@ -120,11 +121,18 @@ void ReaderSession::catch_up_by(MachineTime time) {
 void ReaderSession::catch_up_all() {
   const MachineTime now = host_.now();
   if (std::exchange(catch_up_at_, MachineTime::max()) != MachineTime::max()) catch_up_timer_->cancel();
+  batched_from_ = ClusterTime::max();
   flow_.measure(now);
+  const auto some_from = [&](size_t first) {
+    return in_order_ | std::views::drop(first) | std::views::take(kPrefetchedSubscriptions);
+  };
+  for (const Subscription* subscription : some_from(0)) subscription->prefetch_itself();
   for (size_t first = 0; first < in_order_.size(); first += kPrefetchedSubscriptions) {
-    const auto some = in_order_ | std::views::drop(first) | std::views::take(kPrefetchedSubscriptions);
-    for (const Subscription* subscription : some) subscription->prefetch_index();
-    for (const Subscription* subscription : some) subscription->prefetch_entries();
+    const auto some = some_from(first);
+    for (const Subscription* next : some_from(first + kPrefetchedSubscriptions)) next->prefetch_itself();
+    std::array<LogIndex::Stretch, kPrefetchedSubscriptions> ahead;
+    std::ranges::transform(some, ahead.begin(), &Subscription::prefetch_index);
+    for (size_t i = 0; const Subscription* subscription : some) subscription->prefetch_entries(ahead[i++]);
     for (Subscription* subscription : some) subscription->catch_up(now);
   }
   send_queued(now);
@@ -155,7 +163,7 @@ void ReaderSession::offer(Subscription& subscription, uint32_t slot, const Held&
   if (in_turn && try_to_deliver(subscription, held, now)) return;
   const Position position = held.in_memory->header.position();
   if (!live() || queue_.size() == kMaxQueuedEntries) return subscription.notice(position, held);
-  queue_.insert({held.time, slot, position, now, held.payload_bytes});
+  queue_.insert({held.time, slot, held.payload_bytes, position, now, &subscription});
   subscription.tell_if_in_time(position, held);
 }
 
@@ -174,9 +182,9 @@ void ReaderSession::send_more() {
 }
 
 void ReaderSession::send_queued(MachineTime now) {
-  for (; !queue_.empty(); queue_.erase(queue_.begin())) {
-    const Queued& first = *queue_.begin();
-    Subscription& subscription = subscriptions_.at(first.slot);
+  for (; !queue_.empty(); queue_.pop_front()) {
+    const Queued& first = queue_.items().front();
+    Subscription& subscription = *first.subscription;
     const Held* held = subscription.camera.index.find(first.position);
     if (held != nullptr && held->in_memory != nullptr) {
       if (!try_to_deliver(subscription, *held, now)) return;
@@ -200,7 +208,7 @@ SenderFigures ReaderSession::figures(MachineTime now) {
   const LinkMeter& meter = flow_.meter();
   MachineTime oldest = fetches_.empty() ? now : fetches_.begin()->second.since;
   uint64_t backlog = meter.facts().unsent_bytes + meter.held_on_path(kUntoldDelay);
-  for (const Queued& item : queue_) {
+  for (const Queued& item : queue_.items()) {
     oldest = std::min(oldest, item.since);
     backlog += item.bytes;
   }

@@ -2,10 +2,10 @@
 
 #include <map>
 #include <memory>
-#include <set>
 
 #include "base/core/lifetime.h"
 #include "cluster/links/session.h"
+#include "node/store/live_queue.h"
 #include "node/store/store.h"
 
 namespace framealign {
@@ -29,8 +29,9 @@ class ReaderSession : public Session {
 
     void set_source(bool is_source);
     // These start loading what catch_up() will need, so that the cache misses of many subscriptions overlap.
-    void prefetch_index() const;
-    void prefetch_entries() const;
+    void prefetch_itself() const;
+    LogIndex::Stretch prefetch_index() const;
+    void prefetch_entries(const LogIndex::Stretch& ahead) const;
     void catch_up(MachineTime now);
     bool began() const { return began_; }
     bool wants_payload_at(ClusterTime time) const;
@@ -49,6 +50,7 @@ class ReaderSession : public Session {
     void on_presence() override;
     bool in_a_hurry() const override;
     void count_if_live_source();
+    LogIndex::Stretch stretch_ahead() const;
     void walk_until(ClusterTime until, MachineTime now);
     void tell_of_run(RunId run);
     void tell_of_arrivals(Range range);
@@ -78,9 +80,10 @@ class ReaderSession : public Session {
   struct Queued {
     ClusterTime time;
     uint32_t slot = 0;
+    uint32_t bytes = 0;
     Position position;
     MachineTime since;
-    uint32_t bytes = 0;
+    Subscription* subscription = nullptr;
     bool operator<(const Queued& other) const {
       return std::tie(time, slot, position) < std::tie(other.time, other.slot, other.position);
     }
@@ -110,6 +113,7 @@ class ReaderSession : public Session {
   }
 
   void warm_up();
+  bool batches(ClusterTime time);
   void catch_up_by(MachineTime time);
   void catch_up_all();
   void offer(Subscription& subscription, uint32_t slot, const Held& held, MachineTime now);
@@ -135,7 +139,7 @@ class ReaderSession : public Session {
   Advance credit_;
   Notices notices_;
   MachineTime credit_time_;
-  std::set<Queued> queue_;
+  LiveQueue<Queued> queue_;
   std::multimap<ClusterTime, OpenFetch> fetches_;  // the oldest frames first, since a reader needs all its cameras
   size_t reading_bytes_ = 0;
   size_t open_lookups_ = 0;
@@ -146,6 +150,7 @@ class ReaderSession : public Session {
   MachineTime opened_at_ = host_.now();
   std::unique_ptr<Timer> warm_up_timer_ = host_.make_timer([this] { warm_up(); });
   MachineTime catch_up_at_ = MachineTime::max();
+  ClusterTime batched_from_ = ClusterTime::max();  // the earliest entry that waits for that
   SendScheduler::Flow flow_;
   size_t sources_ = 0;
   std::vector<Subscription*> in_order_;  // of subscribing; quicker to walk than the map

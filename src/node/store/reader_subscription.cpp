@@ -67,25 +67,34 @@ void ReaderSession::Subscription::count_if_live_source() {
   if (std::exchange(live_source_, is) != is) camera.demand.live_sources += is ? 1 : -1;
 }
 
-void ReaderSession::Subscription::prefetch_index() const {
-  for (const Held& held : camera.index.stretch_from(next_).entries | std::views::take(kPrefetchedEntries)) {
-    __builtin_prefetch(&held);
-  }
+void ReaderSession::Subscription::prefetch_itself() const {
+  for (const void* field : std::initializer_list<const void*>{this, &next_, &keyframe_found_})
+    __builtin_prefetch(field);
 }
 
-void ReaderSession::Subscription::prefetch_entries() const {
-  if (!source) return;
-  for (const Held& held : camera.index.stretch_from(next_).entries | std::views::take(kPrefetchedEntries)) {
+LogIndex::Stretch ReaderSession::Subscription::stretch_ahead() const {
+  return next_ > camera.newest ? LogIndex::Stretch{} : camera.index.stretch_from(next_);
+}
+
+LogIndex::Stretch ReaderSession::Subscription::prefetch_index() const {
+  const LogIndex::Stretch ahead = stretch_ahead();
+  for (const Held& held : ahead.entries | std::views::take(kPrefetchedEntries)) __builtin_prefetch(&held);
+  return ahead;
+}
+
+void ReaderSession::Subscription::prefetch_entries(const LogIndex::Stretch& ahead) const {
+  for (const Held& held : ahead.entries | std::views::take(kPrefetchedEntries)) {
     if (held.in_memory == nullptr || held.time > session_.credit_.until) break;
+    __builtin_prefetch(&held.in_memory->header.bundle_size);
+    if (!source) continue;
     __builtin_prefetch(&held.in_memory->header);
-    __builtin_prefetch(&held.in_memory->header.era);
     __builtin_prefetch(&held.in_memory->payload);
   }
 }
 
 void ReaderSession::Subscription::want(const Want& request) {
   if (!std::exchange(shed_, request.shed) && shed_) {
-    std::erase_if(session_.queue_, [&](const Queued& item) {
+    session_.queue_.erase_if([&](const Queued& item) {
       if (item.slot == slot_ && item.position < next_) std::tie(next_, last_time_) = std::tie(item.position, item.time);
       return item.slot == slot_;
     });
@@ -117,8 +126,7 @@ void ReaderSession::Subscription::catch_up(MachineTime now) {
 
 void ReaderSession::Subscription::walk_until(ClusterTime until, MachineTime now) {
   if (last_time_ < from_time_) next_ = std::max(next_, camera.index.last_before(from_time_, from_keyframe_));
-  for (auto stretch = camera.index.stretch_from(next_); !stretch.entries.empty();
-       stretch = camera.index.stretch_from(next_)) {
+  for (auto stretch = stretch_ahead(); !stretch.entries.empty(); stretch = stretch_ahead()) {
     Position position = stretch.start;
     for (const Held& held : stretch.entries) {
       if (last_time_ > until && held.time != last_time_) return set_at_end(false);
@@ -148,7 +156,7 @@ void ReaderSession::Subscription::tell_if_in_time(Position position, const Held&
   if (held.age >= session_.credit_.in_time_below) return;
   Range range = Range::of(position);
   // The rest of its bundle may have been noticed before it was whole.
-  if (const Entry* entry = held.in_memory)
+  if (const Entry* entry = held.in_memory; entry != nullptr && entry->header.bundle_size > 1)
     range = part_in_time(entry->header, held.age, session_.credit_.in_time_below);
   if (range.end == position.index + 1) append_range(session_.notices_.in_time, slot_, range);
 }
@@ -210,17 +218,24 @@ void ReaderSession::Subscription::deliver(const Entry& entry, ArrivalAge age, st
                 left_out ? Bytes() : entry.payload);
 }
 
+// Whether an entry has time to wait for others. If so, it goes with the next catch_up_all().
+bool ReaderSession::batches(ClusterTime time) {
+  if (time >= batched_from_ && time - falling_due(catch_up_at_) > kUrgent) return true;
+  const MachineTime now = host_.now();
+  const Duration to_spare = time - falling_due(now);
+  if (to_spare <= kUrgent) return false;
+  batched_from_ = std::min(batched_from_, time);
+  catch_up_by(now + longest_batching(to_spare));
+  return true;
+}
+
 void ReaderSession::Subscription::on_entry(Position position, ClusterTime time) {
   if (position >= next_) {
     if (!at_end_ && position == camera.newest) return;  // it has stopped before an earlier one
     if (last_time_ > session_.credit_.until && time != last_time_) return;
-    const MachineTime now = session_.host_.now();
-    const Duration to_spare = time - session_.falling_due(now);
-    if (session_.live() && to_spare > kUrgent && is_young(*camera.index.find(position), session_.credit_)) {
-      set_at_end(false);
-      return session_.catch_up_by(now + longest_batching(to_spare));
-    }
-    catch_up(now);
+    if (session_.live() && is_young(*camera.index.find(position), session_.credit_) && session_.batches(time))
+      return set_at_end(false);
+    catch_up(session_.host_.now());
   } else if (position >= from_ || time >= from_time_) {
     notice(position, *camera.index.find(position));
     // An older run can turn up after the reader has subscribed, from the disk or by repair.
