@@ -73,12 +73,25 @@ TEST_P(Eras, AHundredHandoversKeepOneEraAndItsRate) {
 TEST_P(Eras, ANewOneStartsAboveTheDisks) {
   witness_process->kill();
   const ClusterTime last = cut_all_power();
-  nodes[2].stored_era = 7;
+  nodes[2].stored_era = 70'000;
   nodes[2].stored_time = last;
   start_all();
   ASSERT_TRUE(await_leader(2s));
-  EXPECT_EQ((*leader())->view().era, 8U);
+  EXPECT_TRUE(is_begun_afresh((*leader())->view().era));
+  EXPECT_GT((*leader())->view().era, nodes[2].stored_era);
   EXPECT_GE((*leader())->now()->estimate, last + 10s);
+}
+
+TEST_P(Eras, OneThatEverybodyHasForgottenIsNotBegunAgain) {
+  witness_process->kill();
+  std::set<uint32_t> eras;
+  for (int outage = 0; outage < 3; ++outage) {
+    nodes[2].stored_time = cut_all_power();
+    nodes[2].stored_era = 1;
+    start_all();
+    ASSERT_TRUE(await_leader(2s));
+    EXPECT_TRUE(eras.insert((*leader())->view().era).second);
+  }
 }
 
 TEST_P(Eras, ANewOneStartsAboveTheAgentsWhenTheDisksAreEmpty) {
@@ -86,10 +99,10 @@ TEST_P(Eras, ANewOneStartsAboveTheAgentsWhenTheDisksAreEmpty) {
   run_for(5min);
   start_all();
   ASSERT_TRUE(await_leader(2s));
-  EXPECT_EQ((*leader())->view().era, 2U);
+  EXPECT_TRUE(is_begun_afresh((*leader())->view().era));
   EXPECT_GE((*leader())->now()->estimate, last + 5min + 9s);
   run_for(2s);
-  EXPECT_EQ(witness_reading().era, 2U);
+  EXPECT_EQ(witness_reading().era, (*leader())->view().era);
 }
 
 TEST_P(Eras, AWitnessThatWasMissedMovesTheClusterAboveIt) {

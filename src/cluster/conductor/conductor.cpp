@@ -360,7 +360,7 @@ class NodeConductor final : public Conductor {
     const uint32_t new_era = leads_by_order_ ? next_promoted_era(highest, member_index()) : next_elected_era(highest);
     const bool may_have_rival = leads_by_order_ || (!was_in_office && may_be_led_by_order(era_before, next));
     const bool continued = (!may_have_rival && time_.continue_era(next)) || branch_era(next, new_era);
-    if (!continued) begin_era(next, new_era);
+    if (!continued) begin_era(next, leads_by_order_ ? new_era : next_begun_era(highest, host_.wall_now()));
     unfollowed_since_ = continued ? std::nullopt : std::optional(host_.now());
 
     const auto own_line = time_.timebase();

@@ -1,23 +1,36 @@
 #include "cluster/conductor/eras.h"
 
+#include "time/clock/era_change.h"
+
 namespace framealign::conductor {
 namespace {
 
-constexpr uint32_t kPromotedEvery = 16;
 constexpr uint32_t kMembersApart = 128;
+constexpr uint32_t kSecondsApart = kInstantGrain.count() / kEraStride - 1;  // so instants still tell the two apart
+static_assert(kFirstFreshEra % kEraStride != 0);
 
 }  // namespace
 
-bool is_promoted_era(uint32_t era) { return era % kPromotedEvery == 0; }
+bool is_promoted_era(uint32_t era) { return era % kEraStride == 0; }
 
 uint32_t next_elected_era(uint32_t highest_known) {
-  return highest_known + (is_promoted_era(highest_known + 1) ? 2 : 1);
+  uint32_t era = highest_known + 1;
+  while (is_begun_afresh(era) || is_promoted_era(era)) ++era;
+  return era;
+}
+
+uint32_t next_begun_era(uint32_t highest_known, WallTime now) {
+  if (highest_known == 0) return 1;
+  const auto second = static_cast<uint32_t>(now.time_since_epoch() / 1s) % kSecondsApart;
+  uint32_t era = std::max(highest_known + 1, kFirstFreshEra);
+  while (!is_begun_afresh(era)) ++era;
+  return era + second * kEraStride;
 }
 
 uint32_t next_promoted_era(uint32_t highest_known, size_t member) {
-  uint32_t turn = highest_known / kPromotedEvery + 1;
+  uint32_t turn = highest_known / kEraStride + 1;
   while (turn % kMembersApart != (member + 1) % kMembersApart) ++turn;
-  return turn * kPromotedEvery;
+  return turn * kEraStride;
 }
 
 bool may_be_led_by_order(uint32_t era, const View& view) {

@@ -8,6 +8,9 @@ namespace framealign::conductor {
 
 bool is_promoted_era(uint32_t era);
 uint32_t next_elected_era(uint32_t highest_known);
+// For a time that starts afresh. An era that every node has forgotten may have begun from the same `highest_known`, and
+// its frames may yet turn up, so the number also counts the seconds of the day.
+uint32_t next_begun_era(uint32_t highest_known, WallTime now);
 // No other member, elected or promoted, can choose this number.
 uint32_t next_promoted_era(uint32_t highest_known, size_t member);
 

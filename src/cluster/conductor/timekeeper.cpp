@@ -20,7 +20,7 @@ constexpr Duration kHighWaterError = 100ms;  // a clock that is not certified ca
 constexpr Duration kConfirmationGap = 100ms;
 constexpr Duration kConfirmationPatience = 2s;  // a client that gets no answers probes each node about once a second
 constexpr size_t kMaxUnconfirmed = 64;
-constexpr uint32_t kMostErasMissed = 65'536;
+constexpr uint32_t kMostErasMissed = uint32_t{1} << 22;
 constexpr Duration kFurthestWitness = std::chrono::years(1);
 constexpr uint32_t kLastEra = uint32_t{1} << 31;
 constexpr ClusterTime kLatestStart = kLatestClusterTime - std::chrono::years(10);
@@ -223,9 +223,11 @@ bool Timekeeper::branch_era(const View& view, uint32_t era) {
 void Timekeeper::stand_in_for_lost_skips(View& view) const {
   revise_skips(view);
   auto& skips = view.skips.items;
-  if (jumped_era_ <= (skips.empty() ? 1 : skips.back().era)) return;
+  const Skip last = skips.empty() ? Skip{.era = 1} : skips.back();
+  if (jumped_era_ <= last.era) return;
   host_.count("conductor_skip_was_lost");
-  const ClusterTime known_until = stored_.era < jumped_era_ ? stored_.time : ClusterTime{};
+  // A store takes frames before it has a view, so its newest may be from after a jump that it never heard of.
+  const ClusterTime known_until = stored_.era <= last.era ? stored_.time : last.to;
   merge_skips(skips, std::array{stand_in_skip(jumped_era_, known_until, high_water_.time)});
 }
 
@@ -239,8 +241,9 @@ void Timekeeper::begin_era(View& view, uint32_t era) {
     // A node that has restarted cannot tell an outage, which did pass, from a skip of more than the usual gap.
     const auto before = now(false);
     const Duration guess = before ? std::max(start - before->estimate, kEraGap) : kEraGap;
-    merge_skips(view.skips.items,
-                std::array{Skip{start, guess, era, false, start - high_water_.time + kHighWaterError}});
+    // The latest time in use may be that of a forgotten era, which ran ahead of the last one.
+    const Duration longest = std::max(start - high_water_.time, guess) + kHighWaterError;
+    merge_skips(view.skips.items, std::array{Skip{start, guess, era, false, longest}});
   }
   change_ = {};
   host_.count("conductor_new_era");

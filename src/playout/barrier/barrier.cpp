@@ -191,7 +191,7 @@ class Barrier final : public Output, private Feeds::Observer {
     if (live()) {
       if (now.cluster.change.jumps || rules_.coming_era != 0) heed_jump(now.machine);
     } else {
-      if (now.cluster.change.jumps && view().era < now.cluster.era) return false;  // only its view tells its skip
+      if (view().era < std::max(now.cluster.era, newest_era_)) return false;  // only its view tells its skip
       judge_again_if(rules_.order.note_present(now.cluster.estimate));
     }
     rules_.present_era = now.cluster.era;
@@ -205,7 +205,7 @@ class Barrier final : public Output, private Feeds::Observer {
     if (options_.rewind == 0ns) return present;
     uint32_t reached = 0;
     for (const Skip& skip : view().skips.items) {
-      if (rules_.sealed < skip.to) return reached;
+      if (rules_.sealed < skip.to) return is_stand_in(skip) ? skip.era : reached;  // the rewind may have fallen short
       reached = skip.era;
     }
     return present;
@@ -292,7 +292,7 @@ class Barrier final : public Output, private Feeds::Observer {
     }
     with_time([this](const Now& now) {
       if (closed_) return;
-      if (const auto skip = clock_->measure_skip()) judge_again_if(rules_.order.learn({&*skip, 1}));
+      if (const auto skip = clock_->measure_skip()) judge_again_if(rules_.order.note_measured(*skip));
       const bool renew_credit = !to_add_.empty() || !woken_ || ticks_ % ticks_per_credit() == 0;
       add_waiting_cameras(now);
       schedule_->tick(now);
@@ -359,6 +359,7 @@ class Barrier final : public Output, private Feeds::Observer {
   }
 
   void on_entry(const Entry& entry) override {
+    newest_era_ = std::max(newest_era_, entry.header.era);
     // Reading the clock for each frame is costly, and a recent reading tells due times just as well.
     if (!recent_) return;
     if (const auto ready = schedule_->ready_time(entry.header, *recent_)) ready_.set_no_later_than(*ready);
@@ -466,6 +467,7 @@ class Barrier final : public Output, private Feeds::Observer {
   ClusterTime away_until_{};  // it took no group until then, so its lapses stand whatever the stores say
   uint64_t next_group_ = 0;
   uint32_t era_ = 0;
+  uint32_t newest_era_ = 0;  // of any frame that has come
   std::map<std::string, uint64_t> holes_;
   uint64_t frames_released_ = 0;
   uint64_t ticks_ = 0;

@@ -20,7 +20,8 @@ constexpr size_t kFetchLimit = 128;
 // A rewind counts only time that really passed.
 ClusterTime rewound(const View& view, ClusterTime now, Duration rewind) {
   ClusterTime start = now - rewind;
-  for (const Skip& skip : view.skips.items | std::views::reverse) {
+  const std::vector<Skip> skips = without_overlaps(view.skips.items);
+  for (const Skip& skip : skips | std::views::reverse) {
     if (start < skip.to && skip.to <= now)
       start -= std::clamp(skip.length, 0ns, std::max(start.time_since_epoch(), 0ns));
   }

@@ -16,19 +16,32 @@ constexpr bool precedes(const Skip& skip, ClusterTime time) {
   return time + most_of(skip) < takes_over_at(skip) + kHalfWindow;
 }
 
+// The frames of one exposure change era together, by their instant in the later era.
+constexpr bool follows(const Skip& skip, const EntryHeader& frame) {
+  return frame.instant + kInstantGrain >= takes_over_at(skip);
+}
+
 }  // namespace
 
-bool TrueOrder::learn(std::span<const Skip> skips) {
-  const bool changed = merge_skips(skips_, skips);
-  if (skips_.size() == kMaxSkips) known_from_era_ = std::max(known_from_era_, skips_.front().era);
-  return changed;
+bool TrueOrder::learn(std::span<const Skip> published) { return merge_skips(published_, published) && combine(); }
+bool TrueOrder::note_measured(const Skip& skip) { return merge_skips(measured_, {&skip, 1}) && combine(); }
+
+bool TrueOrder::combine() {
+  std::vector<Skip> all = published_;
+  for (const Skip& own : measured_) {
+    const auto same = std::ranges::find(all, own.era, &Skip::era);
+    if (same == all.end() || !is_stand_in(*same)) merge_skips(all, {&own, 1});
+  }
+  if (all.size() == kMaxSkips) known_from_era_ = std::max(known_from_era_, all.front().era);
+  const std::vector<Skip> before = std::exchange(skips_, without_overlaps(std::move(all)));
+  return skips_ != before;
 }
 
 bool TrueOrder::note_present(ClusterTime now) {
   const ClusterTime before = std::exchange(present_, std::max(present_, now));
-  return std::ranges::any_of(skips_, [&](const Skip& skip) {
-    return !skip.measured && before < measured_by(skip) && measured_by(skip) <= now;
-  });
+  return before == ClusterTime{} || std::ranges::any_of(skips_, [&](const Skip& skip) {
+           return !skip.measured && before < measured_by(skip) && measured_by(skip) <= now;
+         });
 }
 
 bool TrueOrder::note_released(uint32_t era, ClusterTime instant) {
@@ -40,8 +53,19 @@ bool TrueOrder::note_released(uint32_t era, ClusterTime instant) {
 
 bool TrueOrder::admits(const EntryHeader& frame) const {
   if (released_era_ != 0 && frame.era != released_era_ && frame.era < known_from_era_) return false;
+  if (is_unlisted(frame.era)) return false;
   return std::ranges::all_of(
       skips_, [&](const Skip& skip) { return frame.era < skip.era ? is_before(skip, frame) : is_after(skip, frame); });
+}
+
+bool TrueOrder::reaches_back(const EntryHeader& frame) const {
+  return std::ranges::any_of(skips_, [&](const Skip& skip) { return skip.era <= frame.era && !follows(skip, frame); });
+}
+
+// Only a recorder can tell, since it waits for the view of any era that it meets.
+bool TrueOrder::is_unlisted(uint32_t era) const {
+  if (present_ == ClusterTime{} || !is_begun_afresh(era) || era == released_era_ || era < known_from_era_) return false;
+  return std::ranges::find(skips_, era, &Skip::era) == skips_.end();
 }
 
 bool TrueOrder::precedes_jumps(uint32_t era, ClusterTime time, uint32_t jumped_era) const {
@@ -62,9 +86,8 @@ bool TrueOrder::is_before(const Skip& skip, const EntryHeader& frame) const {
   return precedes(skip, frame.capture);
 }
 
-// The frames of one exposure change era together, by their instant in the later era.
 bool TrueOrder::is_after(const Skip& skip, const EntryHeader& frame) const {
-  if (frame.instant + kInstantGrain >= takes_over_at(skip)) return true;
+  if (follows(skip, frame)) return true;
   if (skip.measured) return false;
   // As between two shows, nobody knew both times. The new era may reach back, but not past what has been released.
   if (released_era_ == 0) return true;

@@ -14,22 +14,28 @@ namespace framealign {
 // Each call that changes it returns whether the frames in hand must be judged again.
 class TrueOrder {
  public:
-  bool learn(std::span<const Skip> skips);
+  bool learn(std::span<const Skip> published);
+  bool note_measured(const Skip& skip);  // by this output's own clock
   // These two are for a recorder. A live output has one era at a time, so unmeasured skips do not concern it.
   bool note_present(ClusterTime now);
   bool note_released(uint32_t era, ClusterTime instant);
 
   bool admits(const EntryHeader& frame) const;
+  bool reaches_back(const EntryHeader& frame) const;  // to before its era took over
   // Whether this time of `era` was surely over before each later jump, of which the clock knows one into `jumped_era`.
   bool precedes_jumps(uint32_t era, ClusterTime time, uint32_t jumped_era) const;
   // An instant between two eras comes after all of the earlier one, so in true time it is where the later one begins.
   ClusterTime true_place_of(ClusterTime instant) const;
 
  private:
+  bool combine();
+  bool is_unlisted(uint32_t era) const;
   bool is_before(const Skip& skip, const EntryHeader& frame) const;
   bool is_after(const Skip& skip, const EntryHeader& frame) const;
 
-  std::vector<Skip> skips_;
+  std::vector<Skip> published_;
+  std::vector<Skip> measured_;
+  std::vector<Skip> skips_;      // both together
   uint32_t known_from_era_ = 0;  // the skips into earlier ones may have been forgotten
   ClusterTime present_{};
   uint32_t released_era_ = 0;

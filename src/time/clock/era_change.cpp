@@ -15,11 +15,9 @@ bool is_plausible(const Skip& skip) {
   return plausible_time(skip.to) && fits(skip.length) && fits(skip.longest);
 }
 
-bool is_stand_in(const Skip& skip) { return !skip.measured && skip.length == 0ns; }
-
-// A measurement spans any era that was replaced before it took over.
 bool spans(const Skip& later, const Skip& earlier) {
-  return later.measured && !earlier.measured && later.era > earlier.era && earlier.to > later.to - later.length;
+  return later.measured && !earlier.measured && !is_stand_in(earlier) && later.era > earlier.era &&
+         earlier.to > later.to - later.length;
 }
 
 // Frames between the former era's last and this skip's takeover are out of order.
@@ -63,12 +61,16 @@ bool merge_skips(std::vector<Skip>& skips, std::span<const Skip> news) {
       place->longest = std::max(place->longest, skip.longest);
     }
   }
-  const std::vector<Skip> all = skips;
-  std::erase_if(skips, [&](const Skip& earlier) {
-    return std::ranges::any_of(all, [&](const Skip& later) { return spans(later, earlier); });
-  });
   while (skips.size() > kMaxSkips) shorten(skips);
   return skips != before;
+}
+
+std::vector<Skip> without_overlaps(std::vector<Skip> skips) {
+  for (Skip& earlier : skips) {
+    if (std::ranges::any_of(skips, [&](const Skip& later) { return spans(later, earlier); }))
+      earlier = {.to = earlier.to, .era = earlier.era, .measured = true};
+  }
+  return skips;
 }
 
 }  // namespace framealign

@@ -24,6 +24,13 @@ struct EraChange {
   bool leaves_to(uint32_t era, ClusterTime instant) const { return era == former_era && instant < from; }
 };
 
+// An elected conductor gives such a number to an era that jumps, and to no other, so a lost skip cannot go unnoticed.
+inline constexpr uint32_t kEraStride = 16;
+inline constexpr uint32_t kFirstFreshEra = 1000;  // the rings of earlier releases have lower ones, of either kind
+constexpr bool is_begun_afresh(uint32_t era) {
+  return era >= kFirstFreshEra && (era - kFirstFreshEra) % kEraStride == 0;
+}
+
 inline constexpr size_t kMaxSkips = 16;
 constexpr ClusterTime takes_over_at(const Skip& skip) { return skip.to + kJumpNotice; }
 constexpr Duration most_of(const Skip& skip) {
@@ -31,8 +38,12 @@ constexpr Duration most_of(const Skip& skip) {
 }
 // For the jumps into `era` and any before it, if their skips are lost: no frame between two times can be put in order.
 Skip stand_in_skip(uint32_t era, ClusterTime from, ClusterTime until);
+constexpr bool is_stand_in(const Skip& skip) { return !skip.measured && skip.length == 0ns; }
 // Adds what is news to a list that is in order of era, and says whether anything was. The first measurement stands.
+// A list accounts for every jump up to its last, so only another whole list may replace a stand-in.
 bool merge_skips(std::vector<Skip>& skips, std::span<const Skip> news);
+// A clock that missed an era measures two jumps as one. The first then has no length, and its era no frame in order.
+std::vector<Skip> without_overlaps(std::vector<Skip> skips);
 
 // Groups go by time and then by era, yet their instants must strictly increase. So an instant's last bits are its era.
 inline constexpr Duration kInstantGrain = 4096ns;
