@@ -96,7 +96,9 @@ struct KeptLogs final : CameraLogs {
     Log(KeptLogs& logs, std::string name) : logs(logs), name(std::move(name)) {}
     ~Log() override { logs.observers.erase(name); }
     RunId begin_run() override { return ++logs.last_run; }
-    void append(Entry entry, std::optional<RunId> /*drafted_as*/) override { logs.entries.push_back(entry.header); }
+    void append(Entry entry, MachineTime /*arrived*/, std::optional<RunId> /*drafted_as*/) override {
+      logs.entries.push_back(entry.header);
+    }
     void add_draft(Entry /*draft*/, MachineTime /*arrived*/) override {}
     void note_dropped(RunId /*take*/, Cause /*cause*/) override {}
 

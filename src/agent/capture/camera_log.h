@@ -25,8 +25,9 @@ class CameraLog {
   // Only while granted; it needs no network. Call it as soon as a timeline opens, so that recorders wait for it, and
   // close each run with an `end` entry, even one with no frames.
   virtual RunId begin_run() = 0;
-  // In `index` order, a whole bundle in one turn. `drafted_as`: its take, if it was given as a draft.
-  virtual void append(Entry entry, std::optional<RunId> drafted_as) = 0;
+  // In `index` order, a whole bundle in one turn. `arrived`: from the encoder. `drafted_as`: its take, if it was a
+  // draft.
+  virtual void append(Entry entry, MachineTime arrived, std::optional<RunId> drafted_as) = 0;
 
   // A frame that has to wait for the name is given here first, so that it survives the agent. Its header has no times,
   // and its `run` only tells its take from others. Each is then appended or dropped, oldest first.

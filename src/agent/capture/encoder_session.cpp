@@ -185,7 +185,8 @@ void EncoderSession::write_bundle(CameraLog& log, Stamper& stamper, MachineTime 
     report_.worst_age = std::max<Duration>(report_.worst_age, std::chrono::microseconds(header.age_us));
     if (link_ != nullptr) wire::send(*link_, FrameTaken{camera_.slot, frame.tag, run_, header.seq, header.index});
     Entry entry{header, frame.payload};
-    log.append(std::move(entry), pop_ready() ? std::optional(take_) : std::nullopt);
+    const MachineTime arrived = frame.arrival;
+    log.append(std::move(entry), arrived, pop_ready() ? std::optional(take_) : std::nullopt);
   }
   written_ += size;
 }
@@ -200,7 +201,7 @@ void EncoderSession::end_run(CameraLog& log, const Stamper& stamper, MachineTime
                      .format = camera_.format};
   // If the agent was paused, the take was opened long before it heard so.
   stamper.stamp_end(header, context_.began, now);
-  log.append({header, {}}, std::nullopt);
+  log.append({header, {}}, now, std::nullopt);
 }
 
 // Drops the oldest whole GOPs. They have no numbers yet, so the encoder never hears of them.

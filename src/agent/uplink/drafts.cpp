@@ -51,7 +51,7 @@ void Drafts::hand_over(Draft draft, const EntryHeader& header, Outbox& outbox) {
     numbered_[draft.entry.header.position()] = header;
     outbox.hold({header, std::move(draft.entry.payload)}, draft.payload_bytes);
   } else {
-    outbox.append({header, std::move(draft.entry.payload)}, host_.now());
+    outbox.append({header, std::move(draft.entry.payload)}, host_.now(), host_.now());
   }
 }
 
@@ -127,7 +127,7 @@ void Drafts::save_orphans(Outbox& outbox, const ClockReading& now, const std::fu
                     .rate = first.rate,
                     .format = first.format,
                     .kind = EntryKind::end}},
-                  machine);
+                  machine, machine);
   }
   orphans_.clear();
 }

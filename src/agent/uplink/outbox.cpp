@@ -57,12 +57,13 @@ void Outbox::take_in(const Waiting& waiting) {
   }
 }
 
-void Outbox::append(Entry entry, MachineTime now) {
+void Outbox::append(Entry entry, MachineTime left_encoder, MachineTime now) {
   invariant(entry.header.position() >= end_);
   const MachineTime live_until = now + kMaxLiveAge - std::chrono::microseconds(entry.header.age_us);
   const auto payload_bytes = static_cast<uint32_t>(entry.payload.size());
   unspooled_.add(Range::of(entry.header.position()));
   take_in(waiting_.emplace_back(Waiting{std::move(entry), now, live_until, std::nullopt, payload_bytes}));
+  waiting_.back().at_risk_since = std::max(left_encoder, now - uplink::kSpoolAfter + uplink::kUsualTimeToSave);
   if (live_until > now) {
     last_live_until_ = now + kMaxLiveAge;
   } else if (live_until + uplink::kSlowEncoderGrace > now) {
@@ -186,7 +187,7 @@ bool Outbox::offer_to_spool(const std::string& camera, MachineTime arrived_by, b
   Position from;
   while (const auto range = unspooled_.first_from(from)) {
     const Waiting& waiting = *first_at(range->start());
-    if (waiting.arrived > arrived_by) break;
+    if (waiting.at_risk_since > arrived_by) break;
     if (room == 0) return true;
     from = after(range->start());
     if (one_disk_is_all && waiting.copies.saved_anywhere()) {

@@ -30,6 +30,7 @@ class Outbox {
     bool in_memory = true;
     bool acknowledged = false;
     bool relay_failed = false;
+    MachineTime at_risk_since;  // earlier than `arrived` if it has already waited for its stamp
 
     Position position() const { return entry.header.position(); }
   };
@@ -39,7 +40,7 @@ class Outbox {
       : slot_(slot), spool_(spool), on_loaded_(std::move(on_loaded)) {}
 
   void route_to(Route route, MachineTime now);
-  void append(Entry entry, MachineTime now);
+  void append(Entry entry, MachineTime left_encoder, MachineTime now);
   void recover(std::vector<SpoolScan::Found> left_behind);
   // Takes an entry that may go to no store until let_go(). It can be without its payload, if the spool has that.
   void hold(Entry entry, uint32_t payload_bytes);

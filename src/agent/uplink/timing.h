@@ -19,6 +19,8 @@ static_assert(kBacklogQueue > 4 * kRoomPoll, "or polling would hold the backlog 
 
 // Longer than a node's failure or an ordinary outage delays an acknowledgement, so that neither costs a write.
 inline constexpr Duration kSpoolAfter = 1s;
+// A frame that has spent that time waiting for the clock still gets this long to be acknowledged first.
+inline constexpr Duration kUsualTimeToSave = 100ms;
 // Stores that have just started listen for 2 s before they grant a name, and that should cost no write either.
 inline constexpr Duration kNameComesWithin = 3s;
 // A copy that one store was to pass to another is sent directly if it has not been confirmed by then.

@@ -31,8 +31,8 @@ class Uplink::Log : public CameraLog {
     camera_.run_is_open = true;
     return camera_.lease.begin_run();
   }
-  void append(Entry entry, std::optional<RunId> drafted_as) override {
-    uplink_.append(camera_, std::move(entry), drafted_as);
+  void append(Entry entry, MachineTime arrived, std::optional<RunId> drafted_as) override {
+    uplink_.append(camera_, std::move(entry), arrived, drafted_as);
   }
   void add_draft(Entry draft, MachineTime arrived) override { camera_.drafts.add(std::move(draft), arrived); }
   void note_dropped(RunId take, Cause cause) override { camera_.drafts.note_dropped(take, cause); }
@@ -120,14 +120,14 @@ Result<std::unique_ptr<CameraLog>> Uplink::open(const std::string& name, CameraL
   return std::make_unique<Log>(*this, camera);
 }
 
-void Uplink::append(CameraUplink& camera, Entry entry, std::optional<RunId> drafted_as) {
+void Uplink::append(CameraUplink& camera, Entry entry, MachineTime arrived, std::optional<RunId> drafted_as) {
   const MachineTime now = host_.now();
   if (camera.outbox.unsaved().empty()) last_saved_ = now;
   camera.run_is_open = entry.header.kind != EntryKind::end;
   if (drafted_as) {
     camera.drafts.number(*drafted_as, entry.header, camera.outbox);
   } else {
-    camera.outbox.append(std::move(entry), now);
+    camera.outbox.append(std::move(entry), arrived, now);
   }
   sender_.on_append(camera.outbox);
 }

@@ -59,7 +59,7 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   void on_dropped(const Outbox& outbox, const RangeSet& dropped);
   void maintain_drafts(CameraUplink& camera, const std::optional<ClockReading>& reading, MachineTime now);
   void maintain_cameras(MachineTime now);
-  void append(CameraUplink& camera, Entry entry, std::optional<RunId> drafted_as);
+  void append(CameraUplink& camera, Entry entry, MachineTime arrived, std::optional<RunId> drafted_as);
   Duration distance(MachineTime now);
   void tick();
   bool assess_stores(MachineTime now);
