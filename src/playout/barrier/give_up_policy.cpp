@@ -173,7 +173,7 @@ GiveUpPolicy::Outcome GiveUpPolicy::judge_answers(CameraRelease& track, const Ca
   const Duration waited =
       answers.given > 0 ? std::max(quiet, answers.missing_for) : std::min(quiet, answers.absent_for);
   const bool must_move_on = outlook.watermark < answers.at_risk && answers.missing_for > kQuietWait;
-  if (!heard_enough && waited < std::min(moment.limit, kLeastHistory) && !must_move_on) return Outcome::waiting;
+  if (!heard_enough && waited < moment.limit && !must_move_on) return Outcome::waiting;
   // An agent that was paused or cut off ends the old run before it can tell of those that began meanwhile.
   const bool just_back = between_runs && back_at_ && moment.now - *back_at_ < kQuietWait;
   if (!outlook.hole && just_back && outlook.watermark >= answers.at_risk) return Outcome::waiting;
