@@ -216,7 +216,7 @@ TEST(CameraRelease, AHoleIsTheOutputsFaultFromWhereItStoppedHearingTheStores) {
   EXPECT_EQ(live.story, "0 1 2 3 [4-11 late] [12-29 slow_output] 30 ");
 }
 
-TEST(CameraRelease, AStallsBacklogIsLateThoughItsBurstComesDuringALapse) {
+TEST(CameraRelease, NobodyIsBlamedForAStallsBacklogThatComesDuringALapse) {
   LiveTrack live;
   live.set_delay(100ms);
   live.give(0, 4);
@@ -226,7 +226,7 @@ TEST(CameraRelease, AStallsBacklogIsLateThoughItsBurstComesDuringALapse) {
   first_of_burst.age_us = 110'000;
   live.give(first_of_burst);
   live.seal_before(33);
-  EXPECT_EQ(live.story, "0 1 2 3 [4-30 late] ");
+  EXPECT_EQ(live.story, "0 1 2 3 [4-11 late] [12-29 lost] [30-30 late] ");
 }
 
 TEST(CameraRelease, ALapseStandsForWhatTheStoresHaveOverwritten) {

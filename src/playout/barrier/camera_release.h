@@ -5,6 +5,7 @@
 
 #include "base/wire/store_messages.h"
 #include "playout/barrier/cursor.h"
+#include "playout/barrier/encoder_lag.h"
 #include "playout/barrier/group.h"
 #include "playout/barrier/true_order.h"
 
@@ -100,7 +101,8 @@ class CameraRelease {
   void note_store_began(Duration ago);
   bool in_lapse() const { return state_.lapse.open(); }
   bool came_in_time(ClusterTime instant) const;  // the frame of this instant, by some store's word
-  bool encoder_is_slow() const { return encoder_is_slow_; }
+  bool encoder_is_slow() const { return past_due_.lasts(); }
+  bool sends_in_time() const { return !past_promise_.lasts(); }
 
   const Outlook& outlook();
   // The output has gone past all that it can judge here, so the next group would name those frames and make room.
@@ -186,7 +188,8 @@ class CameraRelease {
   std::deque<InHand> hand_;        // by position, from the current bundle on
   std::vector<RunId> runs_ahead_;  // that some store holds entries of, in order
   RangeSet dropped_;
-  RangeSet in_time_;  // seqs, by some store's word
+  RangeSet in_time_;     // seqs, by some store's word
+  RangeSet unpromised_;  // came with less than the promised margin, while this output kept up
   Position given_up_before_;
   GapReason given_up_reason_ = GapReason::late;
   ClusterTime given_up_through_{};
@@ -202,8 +205,8 @@ class CameraRelease {
   RunId next_forgetting_ = 0;
   uint32_t runs_may_turn_up_until_ = 0;  // by `seconds_in_touch_`
   ClusterTime forgotten_until_{};
-  std::optional<EntryHeader> first_sent_late_;  // of the latest entries, if all left their encoder after they were due
-  bool encoder_is_slow_ = false;
+  EncoderLag past_due_;
+  EncoderLag past_promise_;  // beyond `oldest_in_time`
   ClusterTime marked_late_at_{};
   ClusterTime latest_missed_{};  // of the frames that the present group names as late
   std::optional<Outlook> outlook_;

@@ -2,12 +2,18 @@
 
 #include "base/core/limits.h"
 #include "playout/barrier/camera_release.h"
+#include "playout/barrier/timing.h"
 
 // Whose fault it is that a frame was missed: its source's, or this output's.
 namespace framealign {
 
 void CameraRelease::note_arrival(const EntryHeader& header, ArrivalAge age) {
   in_time_.add(part_in_time(header, age, arrival_age(rules_.oldest_in_time)));
+  // Under a very short delay, "in time" is less than was promised, and a healthy output can miss such a frame.
+  const Duration oldest_promised = rules_.due_at_age - kPromisedMargin;
+  if (oldest_promised >= rules_.oldest_in_time || in_lapse()) return;
+  const Range promised = part_in_time(header, age, arrival_age(oldest_promised));
+  unpromised_.add({header.run, header.bundle_first(), promised.first});
 }
 
 // The stores have had time to speak of a lapse that is long over, and what fell due since is no fault of ours.
@@ -27,23 +33,13 @@ void CameraRelease::end_lapse(ClusterTime horizon) {
   state_.lapse = horizon > state_.lapse.from ? Lapse{state_.lapse.from, horizon} : Lapse{};
 }
 
-// After a stall, each frame is younger than the last by a whole period. A slow encoder's frames all stay old.
 void CameraRelease::follow_encoder(const EntryHeader& header) {
-  constexpr Duration kTimeToTell = 200ms;
-  if (header.kind != EntryKind::aligned) return;
-  const Duration age = std::chrono::microseconds(header.age_us);
-  if (!sent_late(header)) {
-    first_sent_late_.reset();
-  } else if (!first_sent_late_) {
-    first_sent_late_ = header;
-  }
-  const EntryHeader& first = first_sent_late_ ? *first_sent_late_ : header;
-  const Duration span = header.capture - first.capture;
-  encoder_is_slow_ = span > kTimeToTell && age + span / 2 > std::chrono::microseconds(first.age_us);
+  past_due_.follow(header, rules_.due_at_age);
+  past_promise_.follow(header, rules_.oldest_in_time);
 }
 
 // A slow encoder's frames are late, whatever befalls the output.
-Lapse CameraRelease::blamed_lapse() const { return encoder_is_slow_ ? Lapse{} : state_.lapse; }
+Lapse CameraRelease::blamed_lapse() const { return sends_in_time() ? state_.lapse : Lapse{}; }
 
 bool CameraRelease::came_in_time(ClusterTime instant) const {
   if (latest_missed_ != ClusterTime{}) return false;
@@ -96,7 +92,7 @@ GapReason CameraRelease::reason_for_later_runs() const {
 }
 
 void CameraRelease::name_by_arrival(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const {
-  while (reason == GapReason::late || reason == GapReason::source_ended) {
+  while (reason == GapReason::late || reason == GapReason::source_ended || (reason == GapReason::lost && live())) {
     const auto in_time = in_time_.first_from({run, first});
     if (!in_time || in_time->run != run || in_time->first > last) break;
     if (in_time->first > first) add_gap(group, run, first, in_time->first - 1, reason);

@@ -131,6 +131,7 @@ void CameraRelease::retire_windows(Group& group, RunId newest_run, bool blind) {
     name_unheard_runs(group);
     hand_.clear();
     in_time_.clear();
+    unpromised_.clear();
     runs_ahead_.clear();
     last_era_.reset();
   }
@@ -159,6 +160,7 @@ void CameraRelease::name_the_rest(Group& group, RunId newest_run) {
 }
 
 void CameraRelease::account_through(ClusterTime time, Group& group) {
+  in_time_.remove(unpromised_);
   Walk walk{state_.progress};
   std::optional<Hole> hole;
   for (;;) {
@@ -188,6 +190,7 @@ void CameraRelease::account_through(ClusterTime time, Group& group) {
   for (; walk.at > 0; --walk.at) hand_.pop_front();
   if (!dropped_.empty()) dropped_.remove_before(state_.progress.next());
   in_time_.remove_before(state_.progress.next());
+  unpromised_.remove_before(state_.progress.next());
 }
 
 void CameraRelease::carry_out(Walk& walk, const InHand& item, Verdict verdict, Group& group) {
@@ -302,11 +305,11 @@ void CameraRelease::name_late_part(const Hole& hole, uint64_t first, uint64_t en
     if (time >= hole.due) return end;
     return hole.first_in_hand - std::min(hole.first_in_hand, frames_in(hole.due - time, hole.rate));
   };
-  // After a stall, an agent sends first the frames that could still be live. The older ones are no less late.
-  const Lapse lapse = hole.sent_late && in_lapse() ? Lapse{} : blamed_lapse();
-  if (lapse.through > state_.progress.last_time) {
+  if (const Lapse lapse = blamed_lapse(); lapse.through > state_.progress.last_time) {
+    // The encoder stalled at some time, and only a store that is still unheard can tell which frames came before that.
+    const GapReason reason = hole.sent_late && lapse.open() ? GapReason::lost : GapReason::slow_output;
     name_until(first_since(lapse.from, most_frames_in), GapReason::late);
-    name_until(first_since(lapse.through, least_frames_in), GapReason::slow_output);
+    name_until(first_since(lapse.through, least_frames_in), reason);
   }
   if (live() && hole.doubt > 0ns) {
     name_until(first_since(hole.due - hole.doubt, most_frames_in), GapReason::late);
@@ -327,7 +330,10 @@ void CameraRelease::name_rest_of_run(const Progress& progress, GapReason reason,
     if (lapse.open()) {
       reason = GapReason::slow_output;
     } else {
-      name_until(lapse.through + 2 * kHalfWindow + progress.rate.period(), GapReason::slow_output);
+      // Across a jump of the time, its length does not tell how many frames fell due in it.
+      const bool counts_frames = entered_era_at_ <= progress.last_time;
+      name_until(lapse.through + 2 * kHalfWindow + progress.rate.period(),
+                 counts_frames ? GapReason::slow_output : GapReason::lost);
     }
   }
   name_unseen(group, progress.run, first, Gap::kToEndOfRun, reason);

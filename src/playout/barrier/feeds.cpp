@@ -13,6 +13,7 @@ constexpr Duration kTimeToFindOut = 2s;   // that stores are not heard
 constexpr Duration kLiveSilence = 400ms;  // beyond a few frames' time
 constexpr Duration kAmpleTime = 600ms;    // for two retransmission timeouts, or to spread a burst of keyframes
 constexpr int kFramesOfSilence = 4;
+constexpr Duration kTimeToLookElsewhere = kPromisedMargin + 3 * kAdvanceInterval;  // credits can be that far apart
 // A store that new members push down a camera's ranking still holds frames that are not yet due.
 constexpr Duration kOldHolderTime = 3s;
 
@@ -60,6 +61,7 @@ Feed& Feeds::add(TrackState state) {
 
 void Feeds::activate(Feed& feed) {
   feed.start_put_off = {};
+  feed.activated_at = host_.now();
   auto number = [](const Feed* each) { return each->track.camera().number; };
   const auto place_in_order = std::ranges::lower_bound(active_, number(&feed), {}, number);
   if (place_in_order == active_.end() || *place_in_order != &feed) active_.insert(place_in_order, &feed);
@@ -172,7 +174,24 @@ void Feeds::review_placement(MachineTime now) {
   }
 }
 
+// An agent that wakes, or is let through again, sends first to the stores that owed it no answer. A live output looks
+// there after a long silence, or after a short one if the camera's next frame is nearly due.
+bool Feeds::may_be_elsewhere(const Feed& feed, ClusterTime falling_due, MachineTime now) const {
+  const Duration usual_gap = kFramesOfSilence * feed.track.state().progress.rate.period();
+  const bool has_begun = feed.last_delivery > feed.activated_at;
+  const Duration silence = now - std::max(feed.last_delivery, feed.activated_at) - usual_gap;
+  if (silence <= kAdvanceInterval || feed.track.owes_nothing()) return false;
+  const bool long_silent = silence > std::min(kLiveSilence, rules_.oldest_in_time / 2);
+  const ClusterTime reached =
+      std::max(feed.track.time_before({UINT64_MAX, 0}), feed.track.state().windows.front().from);
+  const bool nearly_due = reached < falling_due + kTimeToLookElsewhere && feed.track.sends_in_time();
+  return (has_begun ? long_silent || nearly_due : long_silent && nearly_due) && !feed.supply.seems_cut_off({}, now);
+}
+
 void Feeds::advance(const Advance& credit, MachineTime now) {
+  for (Feed* feed : active_) {
+    if (credit.since != ClusterTime{} && may_be_elsewhere(*feed, credit.since, now)) widen(*feed, now);
+  }
   for (const auto& store : sets_.links()) store->advance(credit, now);
 }
 
@@ -181,12 +200,8 @@ void Feeds::maintain_links(MachineTime now) {
   for (Feed* feed : active_) {
     if (std::exchange(feed->spread, feed->supply.spread()) != feed->supply.spread()) place(*feed);
     feed->balance.review(feed->supply, host_, now);
-    // An agent that wakes, or is let through again, sends first to the stores that owed it no answer.
-    const Duration silence = std::min(kLiveSilence, rules_.oldest_in_time / 2) +
-                             kFramesOfSilence * feed->track.state().progress.rate.period();
-    const bool fell_silent = feed->last_delivery != MachineTime::min() && now > feed->last_delivery + silence;
     const bool went_elsewhere = feed->track.has_hole_in_hand() && !feed->supply.first_on_offer();
-    if ((fell_silent || went_elsewhere) && !feed->supply.seems_cut_off({}, now)) widen(*feed, now);
+    if (went_elsewhere && !feed->supply.seems_cut_off({}, now)) widen(*feed, now);
   }
   pursue_searches();
 }

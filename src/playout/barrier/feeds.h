@@ -33,6 +33,7 @@ struct Feed {
   LoadBalance balance;
   CameraRate rate;
   MachineTime added_at;
+  MachineTime activated_at;
   Duration start_put_off{};  // live: while its first frames are still on their way
   MachineTime last_delivery = MachineTime::min();
   uint64_t deliveries_then = 0;
@@ -90,6 +91,7 @@ class Feeds : private ReaderLink::Observer {
   Result<> on_received(ReaderLink& store, const Found& found, Bytes& payload) override;
 
   bool still_needed(const Feed& feed, const ReaderLink& store) const;
+  bool may_be_elsewhere(const Feed& feed, ClusterTime falling_due, MachineTime now) const;
   const Member* mirror_for(const Feed& feed) const;
   size_t newcomers_for(const Feed& feed) const;
   void place(Feed& feed);

@@ -69,7 +69,7 @@ class LiveSchedule final : public Schedule {
     const ClusterTime latest_due = now.cluster.estimate - parts_.delay;
     put_off_starts(latest_due, now.machine);
     const ClusterTime instant = next_instant(latest_due);
-    if (instant > latest_due) return {.retry = now.when(instant + parts_.delay)};
+    if (instant > latest_due) return {.retry = now.machine + (instant - latest_due)};
 
     const ClusterTime too_old = too_old_at(now.cluster);
     if (instant > too_old) {
@@ -181,10 +181,15 @@ class LiveSchedule final : public Schedule {
     return std::min(release <= tick + period / 4 ? release : tick, start);
   }
 
+  // The stores will judge what it has missed by the delay of that time, so that must not be a shorter one.
+  bool awaits_word() const {
+    return std::ranges::any_of(parts_.feeds.active(), [](const Feed* feed) { return feed->track.in_lapse(); });
+  }
+
   // An automatic delay moves a little with each group, so it takes no step after a pause.
   Seal seal_on_time(ClusterTime instant) {
     const Seal seal{instant, instant + parts_.delay};
-    if (parts_.options.auto_delay) {
+    if (parts_.options.auto_delay && (target_delay_ > parts_.delay || !awaits_word())) {
       parts_.delay = slew_delay(parts_.delay, target_delay_, std::min(instant - parts_.rules.sealed, kAdvanceInterval));
     }
     return seal;
