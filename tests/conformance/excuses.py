@@ -185,14 +185,15 @@ class Excuses:
         return bool(machine.backlog_mb) and self.machine(machine.name, at, at + SECOND)
 
     def backlog_was_full(self, keyframe: Frame) -> bool:
-        """At least half a backlog of frames came after this one before its machine was heard again."""
+        """The oldest go first. At least half a backlog of newer frames came before its machine was heard again."""
         machine = keyframe.machine
-        half_s = (machine.backlog_mb or 0) * 8 / 2 / sum(camera.mbps for camera in machine.cameras)
         healed_at = min((fault.end for fault in self._faults[machine.name]
                          if fault.kind != "starved" and fault.end > keyframe.sent.at), default=0)
         acks = self._ledger.ack_times[machine.name]
         heard_at = acks[min(bisect.bisect(acks, healed_at), len(acks) - 1)]
-        return heard_at - keyframe.sent.at >= half_s * SECOND
+        newer_megabits = sum(camera.mbps * max(0, heard_at - keyframe.sent.capture - camera.buffer) / SECOND
+                             for camera in machine.cameras)
+        return newer_megabits / 8 >= (machine.backlog_mb or 0) / 2
 
     def past_history(self, frame: Frame, at: int) -> bool:
         history_s = self._ledger.plan.history_s
