@@ -47,7 +47,7 @@ TEST(SrtPort, NinetySixReadersShareOnePortWithOneThatNeverReads) {
     std::string received;
     std::array<std::byte, SrtSocket::kLargestMessage> message{};
     for (Duration waited{}; received.size() < kBytesEach && waited < 1min;) {
-      const size_t size = callers[reader].receive(message).value();
+      const size_t size = callers[reader].receive(message).value().size;
       received += text_of(ByteView(message).first(size));
       if (size > 0) continue;
       callers[reader].await_input(kLook, {});

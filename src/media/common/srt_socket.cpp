@@ -175,10 +175,13 @@ std::string SrtSocket::peer() const {
   return Address{address.address().to_string(), address.port()}.text();
 }
 
-Result<size_t> SrtSocket::receive(std::span<std::byte> into) const {
-  const int size = srt_recvmsg(handle_, reinterpret_cast<char*>(into.data()), static_cast<int>(into.size()));
-  if (size > 0) return static_cast<size_t>(size);
-  if (size < 0 && would_wait()) return 0;
+Result<SrtSocket::Received> SrtSocket::receive(std::span<std::byte> into) const {
+  SRT_MSGCTRL control = srt_msgctrl_default;
+  const int size = srt_recvmsg2(handle_, reinterpret_cast<char*>(into.data()), static_cast<int>(into.size()), &control);
+  // A sender may have turned timed delivery off.
+  const int64_t waited_us = control.srctime == 0 ? 0 : std::max<int64_t>(now() - control.srctime, 0);
+  if (size > 0) return Received{static_cast<size_t>(size), waited_us * 1us};
+  if (size < 0 && would_wait()) return Received{};
   return failure("the SRT connection has ended");
 }
 

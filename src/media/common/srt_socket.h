@@ -19,6 +19,11 @@ class SrtSocket {
   // threads.
   using Admit = std::function<std::optional<std::string>(std::string_view stream_id)>;
 
+  struct Received {
+    size_t size = 0;    // zero if no message is due
+    Duration waited{};  // since it fell due
+  };
+
   static Result<SrtSocket> listen(const Endpoint& at);
   // Listeners on one port, for callers who only read. libsrt gives each its own threads, and the kernel deals callers
   // out among them. `admit` must outlive them.
@@ -35,7 +40,7 @@ class SrtSocket {
 
   SrtSocket accept() const;                                 // empty if nobody has called
   Duration receive_latency() const;                         // as the two ends agreed it
-  Result<size_t> receive(std::span<std::byte> into) const;  // one message, or zero; fails once the connection is over
+  Result<Received> receive(std::span<std::byte> into) const;  // fails once the connection is over
   Result<> send(ByteView transport_stream, const KeepWaiting& keep_waiting) const;  // waits for room
 
   // As much as there is room for, which it returns. Readers that share `sent_at` get it at the same moment.

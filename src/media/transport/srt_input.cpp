@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <array>
 #include <thread>
 #include <utility>
@@ -13,6 +14,10 @@ namespace {
 // one that has fallen silent, and is turned away if the old one goes on.
 constexpr Duration kSilentAfter = 250ms;
 constexpr Duration kCallerWaits = 2s;
+// Waking costs more than reading, and libsrt says when each message fell due, however much later it is read. So messages
+// gather for as long again as the latency that the user chose, within these limits.
+constexpr Duration kLeastGathering = 5ms;
+constexpr Duration kMostGathering = 40ms;
 constexpr int kMessagesAtOnce = 64;
 
 class SrtInput final : public Input {
@@ -56,11 +61,11 @@ class SrtInput final : public Input {
     std::array<std::byte, SrtSocket::kLargestMessage> buffer{};
     int messages = 0;
     for (; messages < kMessagesAtOnce; ++messages) {
-      const Result<size_t> size = connection.receive(buffer);
-      if (!size) return false;
-      if (*size == 0) break;
+      const Result<SrtSocket::Received> message = connection.receive(buffer);
+      if (!message) return false;
+      if (message->size == 0) break;
       last_heard_ = host_.now();
-      reader_.add(ByteView(buffer).first(*size), {last_heard_, latency});
+      reader_.add(ByteView(buffer).first(message->size), {last_heard_ - message->waited, latency});
     }
     drained_ = messages < kMessagesAtOnce;
     return true;
@@ -68,7 +73,8 @@ class SrtInput final : public Input {
 
   bool await_more(const SrtSocket& connection, Duration latency) {
     if (caller_ && host_.now() - last_heard_ > kSilentAfter) return false;
-    if (connection.await_input(kInputPollInterval, listener_)) answer();
+    std::this_thread::sleep_for(std::clamp(latency, kLeastGathering, kMostGathering));
+    if (connection.await_input(0ms, listener_)) answer();
     if (caller_ && host_.now() - called_at_ > kCallerWaits + latency) {
       sink_.remark("a second encoder called while the first was sending, and was turned away");
       caller_ = {};
