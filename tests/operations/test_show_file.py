@@ -77,6 +77,8 @@ class ReadingTest(unittest.TestCase):
                 (CAMERA + 'from = "rtsp://a:hunter2@10.0.1.010/"', 4, "octal"),
                 (CAMERA + 'from = "rtsp://a:hunter2@h/{nmae}"', 4, "braces here hold"),
                 (CAMERA + 'from = "rtsp://a:hunter2@h/', 4, "string"),
+                ("", 1, "the file is empty"),
+                (CAMERA + OUTPUT.replace("pc", "PC") + 'run = "router"', 4, "PC is spelt pc above"),
                 (CAMERA + CAMERA, 5, "line 1 has a a already"),
                 (CAMERA.replace('"a"', '"a{1,2}"') + 'from = "udp://127.0.0.1:1"', 4, "a1 on pc has udp://127.0.0.1:1"),
                 (CAMERA + '[[camera]]\nname = "b"\noffset_ms = 1', 5, 'no camera above is "b"'),

@@ -223,6 +223,9 @@ WallTime last_changed(const std::filesystem::path& file) {
 
 Result<Plan> make_plan(const std::filesystem::path& file) {
   Plan plan{last_changed(file)};
+  // A failed copy or a full disk leaves this, and it would retire every camera.
+  if (std::error_code reported_by_reading; std::filesystem::file_size(file, reported_by_reading) == 0)
+    return failure("{}:1: the file is empty; for a show of nothing, leave a comment in it", file.string());
   const Result<std::vector<Member>> members = read_members(file);
   if (!members) return tl::unexpected(members.error());
   std::set<std::string> cameras;
@@ -230,11 +233,15 @@ Result<Plan> make_plan(const std::filesystem::path& file) {
     if (member.runner == Runner::agent) cameras.insert(member.name());
   }
   std::map<std::pair<std::string, std::string>, std::string> holders;  // by machine and place
+  std::map<std::string, std::string> machines;  // as first spelt, by the name in lower case
   for (const Member& member : *members) {
     if (member.off) continue;
     TaskPlanner planner(file, member, cameras);
     const Result<Task> task = planner.plan();
     if (!task) return tl::unexpected(task.error());
+    const std::string& spelt = machines.try_emplace(CLI::detail::to_lower(task->machine), task->machine).first->second;
+    if (spelt != task->machine)
+      return planner.complaint("machine", fmt::format("{} is spelt {} above, and case matters", task->machine, spelt));
     plan.tasks.push_back(*task);
     if (!planner.claim()) continue;
     const auto& [key, place] = *planner.claim();
