@@ -196,9 +196,10 @@ class Studio:
         for right, wrong in camera.mistakes.items():
             assert right in command
             command = command.replace(right, wrong)
-        if self.punctual:
-            command = f"chrt --rr --pid 1 $$ 2>/dev/null; {command}"
-        self.encoders[camera.name] = self.shell(command, (camera.machine or self.machine).clocks)
+        self.encoders[camera.name] = self.shell(self.in_real_time(command), (camera.machine or self.machine).clocks)
+
+    def in_real_time(self, command: str) -> str:
+        return f"chrt --rr --pid 1 $$ 2>/dev/null; {command}" if self.punctual else command
 
     def ffmpeg(self, camera: Camera) -> str:
         tuning = f"fps={FPS}:keyint={camera.gop}:bframes={camera.b_frames}:rc-lookahead={camera.lookahead}:scenecut=0"
@@ -251,7 +252,7 @@ def roll_copies(studio: Studio, count: int) -> list[str]:
         studio.start_ingest(camera)
     encoder = studio.cluster.run("ingest", "any", "--print-command", "ffmpeg").stdout.strip()
     encoder = encoder.replace("ffmpeg", "ffmpeg -v fatal").replace(",realtime", ",noise=alls=12:allf=t,realtime")
-    studio.shell(f"{encoder} | tee {' '.join(map(studio.address_of, cameras))} >/dev/null")
+    studio.shell(f"{studio.in_real_time(encoder)} | tee {' '.join(map(studio.address_of, cameras))} >/dev/null")
     names = [camera.name for camera in cameras]
     studio.wait_until_aligned(names)
     return names

@@ -233,7 +233,7 @@ Result<Plan> make_plan(const std::filesystem::path& file) {
     if (member.runner == Runner::agent) cameras.insert(member.name());
   }
   std::map<std::pair<std::string, std::string>, std::string> holders;  // by machine and place
-  std::map<std::string, std::string> machines;  // as first spelt, by the name in lower case
+  std::map<std::string, std::string> machines;                         // as first spelt, by the name in lower case
   for (const Member& member : *members) {
     if (member.off) continue;
     TaskPlanner planner(file, member, cameras);

@@ -38,9 +38,9 @@ class SrtSocket {
   ~SrtSocket();
   explicit operator bool() const { return handle_ != kNone; }
 
-  SrtSocket accept() const;                                 // empty if nobody has called
-  Duration receive_latency() const;                         // as the two ends agreed it
-  Result<Received> receive(std::span<std::byte> into) const;  // fails once the connection is over
+  SrtSocket accept() const;                                                         // empty if nobody has called
+  Duration receive_latency() const;                                                 // as the two ends agreed it
+  Result<Received> receive(std::span<std::byte> into) const;                        // fails once the connection is over
   Result<> send(ByteView transport_stream, const KeepWaiting& keep_waiting) const;  // waits for room
 
   // As much as there is room for, which it returns. Readers that share `sent_at` get it at the same moment.

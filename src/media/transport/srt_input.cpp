@@ -14,8 +14,8 @@ namespace {
 // one that has fallen silent, and is turned away if the old one goes on.
 constexpr Duration kSilentAfter = 250ms;
 constexpr Duration kCallerWaits = 2s;
-// Waking costs more than reading, and libsrt says when each message fell due, however much later it is read. So messages
-// gather for as long again as the latency that the user chose, within these limits.
+// Waking costs more than reading, and libsrt says when each message fell due, however much later it is read. So
+// messages gather for as long again as the latency that the user chose, within these limits.
 constexpr Duration kLeastGathering = 5ms;
 constexpr Duration kMostGathering = 40ms;
 constexpr int kMessagesAtOnce = 64;

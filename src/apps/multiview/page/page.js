@@ -172,9 +172,10 @@ function drawTransport() {
   if (!holdsScrubber && Math.abs(scrubber.valueAsNumber - share) > 2e-4) scrubber.valueAsNumber = share;
 }
 
-function onFrame() {
+/** @param {number} paintTime */
+function onFrame(paintTime) {
   requestAnimationFrame(onFrame);
-  player.tick(layout.wishes(), lead());
+  player.tick(layout.wishes(), lead(), paintTime);
   drawTransport();
 }
 
@@ -240,7 +241,7 @@ arrange();
 if ('VideoDecoder' in window) {
   player.link.password = sessionStorage.getItem('password') ?? '';
   if (!document.hidden) player.link.open();
-  onFrame();
+  onFrame(performance.now());
 } else {
   mark(document.body, 'data-mode', 'stale');
   write(byId('stale', HTMLElement), isSecureContext ? 'This browser has no WebCodecs.' : 'Open this page with https.');

@@ -12,6 +12,7 @@ const EXCUSED_MS = 3000;
 const MOST_CUEING_MS = 1500;
 const STALE_AFTER_MS = 1000;
 const CLOCK_DRIFT = 1e-3;
+const CLOCK_SLACK = 8e3; // the live clock keeps the screen's pace until it is this far out, since the offset wavers
 const CREDIT_STEP = 0.5e6;
 const [PLAYING_AHEAD, PAUSED_AHEAD, REPLAY_KEPT] = [2e6, 0.5e6, 2e6];
 
@@ -110,9 +111,9 @@ export class Player {
     return true;
   }
 
-  /** @param {{camera: string | null, full: boolean}[]} wishes one for each tile @param {Tile} lead */
-  tick(wishes, lead) {
-    const now = performance.now();
+  // `now` is the paint's own time. This script runs up to a frame after it, which would repeat and skip pictures.
+  /** @param {{camera: string | null, full: boolean}[]} wishes one for each tile @param {Tile} lead @param {number} now */
+  tick(wishes, lead, now) {
     this.advanceClock(now);
     this.tiles.forEach((tile, place) => this.tune(tile, wishes[place].camera, wishes[place].full));
     const until = this.live ? 0 : this.clock + (this.paused ? PAUSED_AHEAD : PLAYING_AHEAD);
@@ -140,11 +141,12 @@ export class Player {
 
   /** @param {number} now */
   advanceClock(now) {
-    const elapsed = 1e3 * (now - this.tickedAt);
+    const elapsed = 1e3 * Math.max(now - this.tickedAt, 0);
     this.tickedAt = now;
     this.offset -= elapsed * CLOCK_DRIFT;
     if (this.live) {
-      if (this.offset > -Infinity) this.clock = Math.min(1e3 * now + this.offset - LIVE_LAG, this.edge);
+      const [due, steady] = [1e3 * now + this.offset - LIVE_LAG, this.clock + elapsed];
+      if (due > -Infinity) this.clock = Math.min(Math.abs(due - steady) < CLOCK_SLACK ? steady : due, this.edge);
     } else if (!this.paused && this.cueing === null) {
       // It waits only if no camera at all has got further.
       const feeds = this.tiles.flatMap(({feed}) => (feed?.request.full && !feed.troubleAt(this.clock) ? [feed] : []));
