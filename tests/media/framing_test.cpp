@@ -60,6 +60,30 @@ TEST(Framing, EveryKeyframeGetsTheParameterSetsThatCameApartOrOnce) {
   }
 }
 
+TEST(Framing, FramesThatWereStampedInABurstKeepTheOrderInWhichTheyAreShown) {
+  for (const Codec codec : {Codec::h264, Codec::hevc}) {
+    const std::vector<Frame> frames = video(codec, 60, "keyint=20:bframes=3:b-adapt=0");
+    for (const int64_t ticks_apart : {0, 1}) {
+      Collector out;
+      int64_t burst = 40 * kPeriodTicks;
+      for (const Frame& frame : frames) {
+        const bool in_burst = frame.pts > 10 * kPeriodTicks && frame.pts <= 40 * kPeriodTicks;
+        Piece piece = piece_of(frame.bytes, in_burst ? burst += ticks_apart : frame.pts, codec);
+        if (piece.timing && in_burst) piece.timing->decode_lead = 1ms - 10us * (&frame - frames.data());
+        out.add(piece);
+      }
+      out.end_of_stream();
+      ASSERT_EQ(out.pictures.size(), frames.size());
+      for (size_t one = 0; one < frames.size(); ++one) {
+        for (size_t other = 0; other < frames.size(); ++other) {
+          ASSERT_EQ(out.pictures[one].timing.pts < out.pictures[other].timing.pts, frames[one].pts < frames[other].pts)
+              << one << " and " << other;
+        }
+      }
+    }
+  }
+}
+
 TEST(Framing, AnOpenGopWithNoIdrOrRecoveryPointStartsAtItsIntraFrames) {
   const std::vector<Frame> frames = video(Codec::h264, 60, "keyint=12:bframes=2:b-adapt=0:open-gop=1");
   Collector out;

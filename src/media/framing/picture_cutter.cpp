@@ -112,13 +112,13 @@ void PictureCutter::take_stamp(ptrdiff_t first, ptrdiff_t slice, ptrdiff_t end, 
     if (mark.start >= end) break;
     const bool holds_start = mark.start <= first && mark.end > start;
     const bool within = mark.start > first && mark.end <= end;
-    const bool fresh = mark.timing && mark.timing->pts != last_pts_;
+    const bool fresh = mark.timing && std::pair(mark.timing->pts, mark.timing->dts()) != last_stamp_;
     if (holds_start && !picture.timing) picture.arrival = mark.arrival;
     if (fresh && (holds_start || (within && mark.start <= slice))) picture.timing = mark.timing;
     if (fresh && picture.timing && mark.timing->pts == picture.timing->pts) picture.arrival = mark.arrival;
     if (holds_start) mark.timing.reset();
   }
-  if (picture.timing) last_pts_ = picture.timing->pts;
+  if (picture.timing) last_stamp_ = {picture.timing->pts, picture.timing->dts()};
 }
 
 void PictureCutter::cut_rest(std::vector<CutPicture>& out) {
@@ -134,7 +134,7 @@ void PictureCutter::pause(std::vector<CutPicture>& out) {
 void PictureCutter::finish(std::vector<CutPicture>& out) {
   pause(out);
   start_afresh();
-  last_pts_.reset();
+  last_stamp_.reset();
   lost_ = true;
 }
 

@@ -51,8 +51,8 @@ class PictureCutter {
   std::vector<std::byte> held_;
   std::deque<Mark> marks_;
   ptrdiff_t parsed_ = 0;  // where in `held_` the parser's next picture starts
-  std::optional<TimelineTime> last_pts_;
-  int pictures_ = 0;     // up to what makes a habit
+  std::optional<std::pair<TimelineTime, TimelineTime>> last_stamp_;  // PTS and DTS, since a burst may share a PTS
+  int pictures_ = 0;                                                 // up to what makes a habit
   bool untidy_ = false;  // the sender has paused within a picture, or not at its end
   bool lost_ = false;
 };

@@ -61,7 +61,7 @@ void StampFiller::flush(std::deque<Packet>& out) {
 }
 
 void StampFiller::release(Frame frame, std::deque<Packet>& out) {
-  last_ = frame.packet.timing;
+  last_ = frame.packet.timing = bursts_.sort(frame.packet.timing, frame.restarts_order, frame.order_count);
   last_order_count_ = frame.order_count;
   greatest_pts_ = frame.packet.key ? last_->pts : std::max(greatest_pts_, last_->pts);
   if (std::exchange(lost_, false)) frame.packet.after_loss = true;

@@ -3,6 +3,7 @@
 #include <deque>
 #include <vector>
 
+#include "media/framing/burst_sorter.h"
 #include "media/framing/packet.h"
 
 namespace framealign::media {
@@ -27,6 +28,7 @@ class StampFiller {
   void learn_order_step(const Frame& stamped);
   void release(Frame frame, std::deque<Packet>& out);
 
+  BurstSorter bursts_;
   std::vector<Frame> held_;
   std::optional<Timing> last_;
   int last_order_count_ = 0;
