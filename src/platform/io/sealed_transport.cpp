@@ -10,6 +10,11 @@ using Length = uint16_t;
 constexpr size_t kOverhead = sizeof(Length) + RecordCipher::kTagBytes;
 constexpr size_t kLargestRecord = SealedTransport::kMostPlainBytes + kOverhead;
 constexpr size_t kWorthNoCopy = 512;
+// A node's frames have left the cache, and the cipher alone loads them too slowly. So it goes in steps, while the next
+// step is on its way.
+constexpr size_t kStepBytes = 3072;
+constexpr size_t kCacheLine = 64;
+static_assert(kStepBytes % RecordCipher::kBlockBytes == 0);
 
 // One buffer, warm in the cache, serves every link of a thread.
 std::span<std::byte> workspace() {
@@ -44,6 +49,13 @@ class SealedTransport::Slots {
     return taken;
   }
 
+  void prefetch_until(size_t end) {
+    while (passed_ < end && left_ > 0) {
+      const ByteView bytes = take(end - passed_);
+      for (size_t at = 0; at < bytes.size(); at += kCacheLine) __builtin_prefetch(&bytes[at]);
+    }
+  }
+
   // Returns what did not fit.
   ByteView fill_with(ByteView bytes) {
     while (!bytes.empty() && left_ > 0) {
@@ -68,8 +80,10 @@ Transfer SealedTransport::write(std::span<iovec> from) {
   if (!unsent_.empty()) return socket_.write_and_erase(unsent_);
   Slots slots(from);
   const std::span<std::byte> records = workspace();
+  Slots ahead = slots;
   size_t filled = 0;
-  while (slots.left() > 0 && filled + kLargestRecord <= records.size()) filled += seal_record(slots, &records[filled]);
+  while (slots.left() > 0 && filled + kLargestRecord <= records.size())
+    filled += seal_record(slots, ahead, &records[filled]);
   if (filled == 0) return {};
   iovec all{records.data(), filled};
   Transfer sent = socket_.write({&all, 1});
@@ -79,7 +93,7 @@ Transfer SealedTransport::write(std::span<iovec> from) {
 }
 
 // The cipher takes whole blocks until a record's last part, so small pieces and the ends of large ones are gathered.
-size_t SealedTransport::seal_record(Slots& from, std::byte* record) {
+size_t SealedTransport::seal_record(Slots& from, Slots& ahead, std::byte* record) {
   constexpr size_t kBlock = RecordCipher::kBlockBytes;
   const auto length = static_cast<Length>(std::min(from.left(), kMostPlainBytes));
   std::memcpy(record, &length, sizeof length);
@@ -91,7 +105,8 @@ size_t SealedTransport::seal_record(Slots& from, std::byte* record) {
     if (together >= kWorthNoCopy && gathered % kBlock == 0) {
       const std::span<std::byte> before = body.subspan(sealed, gathered - sealed);
       sending_.encrypt(before, before.data());
-      const ByteView blocks = from.take(together - together % kBlock);
+      const ByteView blocks = from.take(std::min(together - together % kBlock, kStepBytes));
+      ahead.prefetch_until(from.passed() + kStepBytes);
       sending_.encrypt(blocks, &body[gathered]);
       sealed = gathered += blocks.size();
     } else {

@@ -26,7 +26,7 @@ class SealedTransport final : public Transport {
  private:
   class Slots;
 
-  size_t seal_record(Slots& from, std::byte* record);
+  size_t seal_record(Slots& from, Slots& ahead, std::byte* record);
   Result<size_t> open_records(std::span<std::byte> received, Slots& into);
 
   PlainTransport socket_;
