@@ -53,10 +53,18 @@ ImpairedStream::ImpairedStream(Vantage& vantage, Address to, StationId peer)
 ImpairedStream::ImpairedStream(Vantage& vantage, std::unique_ptr<Link> accepted)
     : vantage_(vantage), timer_(vantage.host.make_timer([this] { pump(); })), socket_(std::move(accepted)) {}
 
+// Reading a whole path for each message would cost a node a tenth of its loop.
+bool ImpairedStream::path_is_clear(StationId peer) {
+  const uint64_t version = vantage_.version_of_path_to(peer);
+  if (version != clear_at_version_ && !vantage_.path_to(peer).clear()) return false;
+  clear_at_version_ = version;
+  return true;
+}
+
 void ImpairedStream::send(uint8_t type, ByteView body, Bytes payload) {
   if (over_) return;
   const bool nothing_held = socket_ && !closed_ && !holding();
-  if (nothing_held && (!peer_ || vantage_.path_to(*peer_).clear())) {
+  if (nothing_held && (!peer_ || path_is_clear(*peer_))) {
     socket_->send(type, body, std::move(payload));
     return;
   }

@@ -45,6 +45,7 @@ class ImpairedStream : public Link::Handler {
     Duration arrival{};
   };
 
+  bool path_is_clear(StationId peer);
   void pump();
   std::optional<Duration> advance(Duration now);  // each of these gives the time at which to go on
   std::optional<Duration> transmit(const Path& path, Duration now);
@@ -58,6 +59,7 @@ class ImpairedStream : public Link::Handler {
   Address to_;
   std::optional<StationId> peer_;  // nothing for a stranger, whose traffic is left alone
   uint32_t peer_power_losses_ = 0;
+  std::optional<uint64_t> clear_at_version_;
   Link::Handler* handler_ = nullptr;
   std::function<void()> finished_;
   Duration linger_until_{};

@@ -20,6 +20,10 @@ struct Vantage {
   std::mt19937_64 random;
 
   Path path_to(StationId peer) const { return {stations[self], stations[peer]}; }
+  // It grows whenever that path changes.
+  uint64_t version_of_path_to(StationId peer) const {
+    return stations[self].wiring.version() + stations[peer].wiring.version();
+  }
   uint32_t power_losses(StationId station) const { return stations[station].wiring.load().power_losses; }
 
   // Nothing for a local socket, or for this station itself: that traffic crosses no network.
