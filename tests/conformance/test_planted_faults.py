@@ -465,7 +465,7 @@ class PlantedFaults(unittest.TestCase):
 
     def test_an_overflow_that_is_early_or_misnamed(self) -> None:
         self.plan.machines[0].backlog_mb = 1
-        self.fault("cut", "m", 2, 4)
+        self.fault("cut", "m", 2, 4.5)
         self.never_acknowledge(LAST_OF_GOP)
         for output in "live", "recorder":
             self.withhold(output, LAST_OF_GOP, "agent_overflow")
