@@ -42,6 +42,7 @@ void list(Keys& keys, ClusterBlock& block) {
   keys.read("tls", block.tls);
   keys.read("rtt_ms", block.rtt_ms, 0, kMaxDelayMs);
   keys.read("cloud", block.cloud);
+  keys.read("cloud_wait_ms", block.cloud_wait_ms, 0, kMaxDelayMs);
   keys.read("bbr", block.bbr);
 }
 

@@ -40,6 +40,7 @@ struct ClusterBlock {
   double rtt_ms = 0.1;  // between two nodes
   bool cloud = false;
   bool bbr = true;
+  NumberRange cloud_wait_ms;
   bool operator==(const ClusterBlock&) const = default;
 };
 

@@ -9,6 +9,8 @@ constexpr double kQueuedShare = 0.65;  // of spells
 constexpr NumberRange kQueueMs{0, 10};
 constexpr double kStandingShare = 0.15;
 constexpr NumberRange kFloorMs{0, 3};
+constexpr NumberRange kWaitFloor{1, 2};  // times the least wait
+constexpr NumberRange kWaitJitter{2, 6};
 constexpr NumberRange kSlewSeconds{10, 60};
 constexpr NumberRange kSlewPpm{-50, 50};
 
@@ -23,7 +25,8 @@ CloudHost::CloudHost(World& world, Computer& computer, Random random, std::funct
   world_.at(world_.now() + from_seconds(random_.between(0, kSlewSeconds.high)), [this] { vary_slew(); });
 }
 
-void CloudHost::load(TrueTime from, TrueTime until) {
+void CloudHost::load(TrueTime from, TrueTime until, NumberRange least_wait_ms) {
+  if (least_wait_ms.high > 0) least_wait_ms_ = random_.within(least_wait_ms);
   for (LinkDirection* lane : {&computer_.up, &computer_.down}) {
     world_.at(from, [this, lane, until] { vary_queue(*lane, lane->delay, until); });
   }
@@ -35,6 +38,10 @@ void CloudHost::vary_queue(LinkDirection& lane, Duration idle_delay, TrueTime un
   if (world_.now() >= until) return;
   if (random_.chance(kQueuedShare)) lane.jitter += from_ms(random_.within(kQueueMs));
   if (random_.chance(kStandingShare)) lane.delay += from_ms(random_.within(kFloorMs));
+  if (least_wait_ms_ > 0) {
+    lane.delay += from_ms(least_wait_ms_ * random_.within(kWaitFloor));
+    lane.jitter += from_ms(least_wait_ms_ * random_.within(kWaitJitter));
+  }
   world_.at(world_.now() + from_seconds(random_.within(kSpellSeconds)),
             [this, &lane, idle_delay, until] { vary_queue(lane, idle_delay, until); });
 }

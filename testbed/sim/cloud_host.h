@@ -15,7 +15,8 @@ class CloudHost {
 
   CloudHost(World& world, Computer& computer, Random random, std::function<void(double ppm)> change_drift);
 
-  void load(TrueTime from, TrueTime until);
+  // On a busy host, every packet also waits for a core: for `least_wait_ms`, and a few times that at most.
+  void load(TrueTime from, TrueTime until, NumberRange least_wait_ms);
 
  private:
   void vary_queue(LinkDirection& lane, Duration idle_delay, TrueTime until);
@@ -26,6 +27,7 @@ class CloudHost {
   Random random_;
   std::function<void(double)> change_drift_;
   double slew_ppm_ = 0;
+  double least_wait_ms_ = 0;
 };
 
 }  // namespace framealign::sim

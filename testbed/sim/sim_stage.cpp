@@ -255,7 +255,7 @@ void SimStage::change_drift(Party party, Duration over, double ppm) {
 
 void SimStage::capture(TrueTime start, TrueTime end) {
   capture_start_ = start;
-  for (CloudHost& host : cloud_) host.load(start, end);
+  for (CloudHost& host : cloud_) host.load(start, end, plan_.scenario.cluster.cloud_wait_ms);
   for (const MachineSite& machine : machines_) machine.generator->capture(start, end);
 }
 
