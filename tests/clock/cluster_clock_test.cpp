@@ -22,7 +22,7 @@ struct TimeNode {
         process(computer.start_process()),
         clock(*ClusterClock::start(process, {.own_node = name})),
         socket(*process.open_datagrams({.bind = computer.address()}, [this](const Datagram& datagram) {
-          const auto told = answer_probe(process, datagram, own ? own : clock->timebase(process.now()));
+          const auto told = server.answer(datagram, own ? own : clock->timebase(process.now()));
           if (told) used = std::max(used, UsedTime{told->era, told->used});
         })) {}
 
@@ -30,6 +30,7 @@ struct TimeNode {
   sim::Process& process;
   std::optional<Timebase> own;
   UsedTime used;
+  ProbeServer server{process};
   std::unique_ptr<ClusterClock> clock;
   std::unique_ptr<DatagramSocket> socket;
 };
@@ -453,6 +454,64 @@ TEST_F(Clocks, ClientsTwoWideHopsAwayAskTheConductorAtABoundedRate) {
   for (const auto& client : clients) EXPECT_LT(client->at(process.now())->bound, 1800us);
 }
 
+struct BusyCloud : Clocks {
+  // Each of a round trip's four lanes now has a floor that keeps moving, under a queue.
+  void load(Duration least_floor) {
+    for (TimeNode& node : nodes) load(node.computer, least_floor);
+    load(machine, least_floor);
+  }
+  void load(sim::Computer& computer, Duration least_floor) {
+    for (sim::LinkDirection* lane : {&computer.up, &computer.down}) {
+      lane->congestion = {.floor = least_floor + world.scheduler().up_to(400us), .queue = 3ms};
+    }
+  }
+  // Returns the probes that the conductor got in the last second.
+  uint64_t run_loaded(int seconds, Duration least_floor) {
+    uint64_t before = 0;
+    for (int second = 0; second < seconds; ++second) {
+      before = nodes[0].computer.received.datagrams;
+      load(least_floor);
+      clock ? void(expect_locked_for(1s)) : world.run_for(1s);
+    }
+    return nodes[0].computer.received.datagrams - before;
+  }
+  void grow_to_thirty() {
+    while (nodes.size() < 30) add_node(0);
+    lead(0, *nodes[0].own);
+  }
+};
+
+TEST_F(BusyCloud, AClockStaysLockedThoughNoRoundTripIsUnderFiveMilliseconds) {
+  start();
+  world.run_for(20s);
+  run_loaded(300, 1200us);
+}
+
+TEST_F(BusyCloud, AClockThatStartsUnderLoadLocks) {
+  load(1ms);
+  start();
+  world.run_for(20s);
+  run_loaded(60, 1ms);
+}
+
+TEST_F(BusyCloud, OneHopKeepsAClockLockedWhereTwoAreTooWide) {
+  grow_to_thirty();
+  start();
+  world.run_for(20s);
+  run_loaded(120, 1ms);
+}
+
+TEST_F(BusyCloud, NeedyClientsTogetherKeepToWhatTheConductorCanAnswer) {
+  grow_to_thirty();
+  world.run_for(5s);
+  load(2ms);
+  std::vector<std::unique_ptr<ClusterClock>> clients;
+  for (int count = 0; count < 300; ++count) clients.emplace_back(*ClusterClock::start(process, {}))->follow(view);
+  const uint64_t probes = run_loaded(8, 2ms);
+  EXPECT_GT(probes, 8'000);
+  EXPECT_LT(probes, 11'000);
+}
+
 TEST_F(Clocks, AWallClockStepChangesNothing) {
   start();
   world.run_for(5s);
@@ -597,7 +656,7 @@ TEST_F(Clocks, CountsAReplyOnceAndRefusesNonsense) {
     TimeReply wrong{.nonce = wire::decode<TimeProbe>(probe.bytes)->nonce, .lineage = nodes[0].own->lineage};
     wrong.received = wrong.sent = truth() + 1s;
     if (++count % 2 == 0) {
-      answer_probe(nodes[0].process, probe, nodes[0].own);
+      nodes[0].server.answer(probe, nodes[0].own);
     } else {
       faults[count / 2 % faults.size()](wrong);
     }

@@ -79,6 +79,8 @@ TYPED_TEST(Codec, RefusesEveryShortenedMessage) {
         of_an_earlier_release = size == through_load || size + sizeof(wire::Appended) == through_load;
       }
       if constexpr (std::is_same_v<TypeParam, OpenCamera>) of_an_earlier_release = size + 1 == encoded.size();
+      if constexpr (std::is_same_v<TypeParam, TimeReply>)
+        of_an_earlier_release = size + sizeof(wire::Appended) == encoded.size();
       if constexpr (std::is_same_v<TypeParam, Cursor>) {
         of_an_earlier_release = size + wire::encoded_size(wire::decode<Cursor>(encoded)->unused) == encoded.size();
       }

@@ -31,7 +31,8 @@ struct TimeReply {
   ClusterTime received{};  // may be late, never early
   ClusterTime sent{};      // may be early, never late
   Duration bound{};        // the answering node's own, on both stamps
-  FRAMEALIGN_FIELDS(type, nonce, lineage, received, sent, bound, lineage.steady_rate_jumps)
+  wire::Appended load;     // the probes that it gets a second
+  FRAMEALIGN_FIELDS(type, nonce, lineage, received, sent, bound, lineage.steady_rate_jumps, load)
 };
 
 // How far an era's time lies above the time before it, by a clock that knows both. Era 0: nothing to tell.

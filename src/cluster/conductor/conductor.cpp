@@ -233,7 +233,7 @@ class NodeConductor final : public Conductor {
 
   void on_probe(const Datagram& datagram) {
     const auto timebase = time_.timebase();
-    const auto probe = answer_probe(host_, datagram, timebase);
+    const auto probe = probe_server_.answer(datagram, timebase);
     // A later era would interrupt a running show, so only those who write frames can call for one.
     if (!probe || (timebase && !datagram.sender.may(Action::publish))) return;
     time_.note_hearsay({probe->era, probe->used});
@@ -435,6 +435,7 @@ class NodeConductor final : public Conductor {
   Peers peers_;
   Election election_;
   Timekeeper time_;
+  ProbeServer probe_server_{host_};
   ViewLinks links_;
   DayKeeper day_;
   beat::Fitter fitter_;

@@ -222,7 +222,8 @@ class ProbingClock final : public ClusterClock {
     const UsedTime used = newest_used();
     std::vector<std::byte> bytes = wire::encode(TimeProbe{
         .nonce = ++nonce_, .era = used.era, .used = used.time, .skip = skip_to_tell(), .jumped_era = jumped_era()});
-    bytes.resize(wire::encoded_size(TimeReply{}));
+    // The reply is no longer than the probe, and its last field is of use only for a ration.
+    bytes.resize(wire::encoded_size(TimeReply{}) - (picker_.is_rationed(*node) ? 0 : sizeof TimeReply::load));
     const MachineTime now = host_.now();
     socket_->send(*node, bytes);
     sent_.push_back({nonce_, now, std::move(*node)});
@@ -275,6 +276,7 @@ class ProbingClock final : public ClusterClock {
     last_answer_ = host_.now();
     if (trip.on_usual_path) note_touch(reply->lineage);
     least_round_trip_ = std::min(least_round_trip_, trip.delay());
+    if (estimator_ && reply->bound == 0ns) picker_.on_conductors_load(reply->load.value, estimator_->proven_bound());
     if (estimator_) return estimator_->add(trip);
     estimator_.emplace(options_.declared_asymmetry, trip, idle_round_trip_);
     if (first_answer_ == MachineTime::min()) first_answer_ = last_answer_;

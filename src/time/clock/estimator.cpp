@@ -16,6 +16,8 @@ constexpr double kLongestSilence = to_seconds(kLongestCoast);
 constexpr double kStaleAnchor = 3;
 constexpr double kLargestBound = 1e6;
 
+constexpr double kQueueMemory = 5;
+
 constexpr double kLongestBridge = 15;
 constexpr double kUnprovenDisagreement = 2 * kMs;
 
@@ -76,6 +78,10 @@ bool Estimator::calm() const {
   return calm_ && history_.current().witnessed.error < to_seconds(*declared_asymmetry_) / 2 + kComfortableExcess;
 }
 
+Duration Estimator::proven_bound() const {
+  return from_seconds(std::min(history_.current().measured.error, kLargestBound));
+}
+
 void Estimator::advance(double now) {
   measured_.advance(now);
   witnessed_.advance(now);
@@ -84,7 +90,7 @@ void Estimator::advance(double now) {
 // Every packet is a hard limit, since none arrives before it was sent. False if the limits contradict earlier ones.
 bool Estimator::measure(const Sample& sample) {
   const auto is_wide = [](const OffsetRange& range) { return range.offset().half_width() >= kWidestBound; };
-  const bool had_lapsed = is_wide(witnessed_) && !history_.current().at(witnessed_.now()).certified;
+  const bool had_lapsed = is_wide(witnessed_) && !history_.current().at(witnessed_.now()).tight();
   for (const Direction direction : kDirections) {
     Point limit = sample.leg[direction];
     limit.value += sample.node_bound - least_delay();
@@ -155,9 +161,11 @@ void Estimator::end_second(MachineTime now) {
     const Second second = *ended;
     const bool clean = second.round_trip + 2 * second.node_bound < kCleanRoundTrip;
     held_up_ = idle_round_trip_.end_second(second) && declared_asymmetry_;
+    for (const Direction direction : kDirections) {
+      if (!second.quiet(direction) && std::isfinite(second.spread[direction])) last_queued_[direction] = last_heard_;
+    }
     // Among ten probes, a keyframe's burst can pass for a queue, and the idle round trip takes three seconds more.
-    const bool learning = declared_asymmetry_ && !idle_round_trip_.value();
-    calm_ = clean || (second.quiet(up) && second.quiet(down) && !learning);
+    calm_ = clean || (second.quiet(up) && second.quiet(down) && !learns_idle_round_trip());
     if (clean) {
       reset_witnesses();
       support_ = Support::round_trips;
@@ -240,6 +248,7 @@ void Estimator::publish() {
   }
   Fix fix = best_line();
   fix.off_centre = fix.offset - measured_.offset().middle();
+  fix.may_be_loose = may_be_loose();
   fix.measured = fix.witnessed = cone_around(measured_, fix.offset, fix.rate);
   if (holdover_.started()) {
     // Until floors have proved themselves they may confirm the coasting line, but not overrule it.
@@ -251,6 +260,11 @@ void Estimator::publish() {
   }
   fix.witnessed = cone_around(witnessed_, fix.offset, fix.rate);
   history_.update(fix);
+}
+
+// A queue in one direction alone draws the middle of the range off the tick, and a path with none needs a declaration.
+bool Estimator::may_be_loose() const {
+  return std::ranges::min(last_queued_) > last_heard_ - kQueueMemory && !learns_idle_round_trip();
 }
 
 // The middle of a range drifts aside while only one direction narrows it, so the holdover is the better guess.
@@ -283,7 +297,7 @@ Timebase Estimator::line_at(MachineTime now) const {
   const Fix& fix = history_.current();
   const double moment = seconds_at(now);
   const Fix::Value value = fix.at(moment);
-  const double bound = fix.witnessed_bound_at(moment);
+  const double bound = value.loose ? value.bound : fix.witnessed_bound_at(moment);
   const double rate_change = kMaxRateChange * std::abs(moment - fix.time);
   return {.machine = now,
           .cluster = cluster_time(now, value.offset),

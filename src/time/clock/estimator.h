@@ -64,6 +64,8 @@ class Estimator {
   Timebase line_at(MachineTime now) const;
   // Whether the last second's probes met so little queueing that more of them would tell nothing new.
   bool calm() const;
+  // How far the truth may be from the latest estimate, by round trips alone.
+  Duration proven_bound() const;
   // Whether a queue in the last second put off learning the idle round trip, which a distant site needs to lock.
   bool held_up() const { return held_up_; }
   const IdleRoundTrip& idle_round_trip() const { return idle_round_trip_; }
@@ -71,11 +73,14 @@ class Estimator {
   const Counts& counts() const { return counts_; }
 
  private:
+  static constexpr double kNever = -std::numeric_limits<double>::infinity();
+
   double seconds_at(MachineTime time) const { return to_seconds(time - origin_); }
   ClusterTime cluster_time(MachineTime time, double offset) const;
   void advance(double now);
   Known known() const;
   double least_delay() const;
+  bool learns_idle_round_trip() const { return declared_asymmetry_ && !idle_round_trip_.value(); }
   void note_round_trip(double round_trip);
   bool measure(const Sample& sample);
   void restart_after_step(double since);
@@ -86,6 +91,7 @@ class Estimator {
   void drop_witnesses();
   void distrust_holdover();
   void publish();
+  bool may_be_loose() const;
   Fix best_line() const;
 
   std::optional<Duration> declared_asymmetry_;
@@ -99,6 +105,7 @@ class Estimator {
   double last_heard_ = 0;
   double last_in_touch_ = 0;
   double silent_until_ = 0;
+  std::array<double, 2> last_queued_{kNever, kNever};
   FixHistory history_{{}};
 
   Path path_;

@@ -40,6 +40,14 @@ Fix::Value Fix::at(double moment) const {
             .certified = true,
             .limits = limits};
   }
+  if (const double half = limits.half_width(); !withdrawn && may_be_loose && half < kWidestLooseBound) {
+    return {.offset = estimate + limits.middle(),
+            .bound = half,
+            .steady_bound = half,
+            .certified = true,
+            .loose = true,
+            .limits = {{half, half}}};
+  }
   return {.offset = estimate, .bound = hard_bound, .steady_bound = hard_bound, .limits = limits};
 }
 
@@ -49,7 +57,8 @@ void FixHistory::update(const Fix& fix) {
   current_ = fix;
   if (!past_.empty()) {
     const Fix& last = past_.back();
-    const bool is_news = fix.witnessed.error < std::min(last.witnessed_bound_at(fix.time) - kLeastNews, kWidestBound);
+    const bool is_news =
+        fix.witnessed.error < std::min(last.witnessed_bound_at(fix.time) - kLeastNews, kWidestLooseBound);
     if (fix.time - last.time < kKeepEvery && !is_news) return;
   }
   past_.push_back(fix);
@@ -69,12 +78,20 @@ void FixHistory::withdraw_since(double time, double now) {
 Fix::Value FixHistory::at(double moment) const {
   if (past_.empty() || moment > past_.back().time) return current_.at(moment);
   const auto next = std::ranges::lower_bound(past_, moment, {}, &Fix::time);
-  for (auto fix = next; fix != past_.end(); ++fix) {
-    if (fix->withdrawn || fix->time > moment + kHindsightSeconds) return next->at(moment);
-    if (const Fix::Value value = fix->at(moment); value.certified) return value;
+  Fix::Value best = next->at(moment);
+  const auto consider = [&](const Fix& fix) {
+    const Fix::Value value = fix.at(moment);
+    if (value.certified && (!best.certified || !value.loose || value.bound < best.bound)) best = value;
+  };
+  for (auto fix = next; !best.tight(); ++fix) {
+    if (fix == past_.end()) {
+      consider(current_);
+      break;
+    }
+    if (fix->withdrawn || fix->time > moment + kHindsightSeconds) break;
+    consider(*fix);
   }
-  const Fix::Value latest = current_.at(moment);
-  return latest.certified ? latest : next->at(moment);
+  return best;
 }
 
 }  // namespace framealign::timing

@@ -11,6 +11,10 @@ namespace framealign::timing {
 // With the handover allowance and an anchor's error, a wider bound would fit no window on the finest grid of instants.
 inline constexpr double kWidestBound = 2.4 * kMs;
 
+// A clock that round trips alone hold this close is *loosely* certified. Its frames still fit a window, and a genlocked
+// one nearly always fits its tick, since each side of the range is just one direction's delay.
+inline constexpr double kWidestLooseBound = 3.4 * kMs;
+
 // An error that grows with the distance from the moment at which it was stated.
 struct Cone {
   double error = std::numeric_limits<double>::infinity();
@@ -24,7 +28,10 @@ struct Fix {
     double bound = 0;
     double steady_bound = 0;  // if the rate has held steady; at most `bound`
     bool certified = false;
+    bool loose = false;
     Span limits;  // how far from `offset` round trips alone leave the truth
+
+    bool tight() const { return certified && !loose; }
   };
 
   double time = 0;
@@ -36,6 +43,7 @@ struct Fix {
   Cone coasting;                                                   // if the rate holds steady
   double silent_until = -std::numeric_limits<double>::infinity();  // coasting needs no other support before this
   bool withdrawn = false;
+  bool may_be_loose = false;
 
   Value at(double moment) const;
   double witnessed_bound_at(double moment) const;

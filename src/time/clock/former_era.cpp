@@ -11,7 +11,7 @@ constexpr Duration kLongestStandIn = 8s;
 }  // namespace
 
 ClockReading reading_of(const Estimate& estimate, uint32_t era, Duration allowance) {
-  invariant(estimate.bound >= 0ns && (!estimate.certified || estimate.bound <= from_seconds(kWidestBound)));
+  invariant(estimate.bound >= 0ns && (!estimate.certified || estimate.bound <= from_seconds(kWidestLooseBound)));
   // The room that is kept for a change of rate counts toward an allowance that is larger than usual.
   const Duration bound = std::max(estimate.bound + kHandoverAllowance, estimate.steady_bound + allowance);
   const auto spare = [&](Duration limit) {

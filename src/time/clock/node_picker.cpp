@@ -8,8 +8,6 @@ namespace {
 
 // In a cluster this small the conductor can answer everybody, and its answers are the tightest.
 constexpr size_t kSmallCluster = 5;
-// For each node that shares the clients. With 20 agents a node, that is at most 3,000 probes a second in all.
-constexpr Duration kRationInterval = 7ms;
 constexpr Duration kSilence = 600ms;
 constexpr uint64_t kScoutEvery = 8;
 constexpr uint64_t kScoutEveryInSilence = 2;
@@ -76,7 +74,7 @@ std::optional<Address> NodePicker::next() {
   const bool silent = usual_is_silent();
   const bool wants_ration = silent || (!coarse_ && usual_width() > kGoodWidth);
   if (rationed_ && wants_ration && host_.now() >= next_ration_ && probes_ != probes_at_ration_) {
-    next_ration_ = host_.now() + kRationInterval * std::ssize(nodes_);
+    next_ration_ = host_.now() + ration_.interval(nodes_.size());
     probes_at_ration_ = probes_;  // never twice in a row, or a client that probes slowly would ask nobody else
     return rationed_;
   }

@@ -6,6 +6,7 @@
 
 #include "base/core/host.h"
 #include "base/wire/view.h"
+#include "time/clock/ration.h"
 
 namespace framealign::timing {
 
@@ -25,6 +26,8 @@ class NodePicker {
   // `width` is how much room the answer left for the offset. It shows who `conducts` a second before a view does,
   // if views came from the node that has failed. Returns whether the node is the usual one.
   bool on_answer(const Address& node, Duration width, bool conducts);
+  bool is_rationed(const Address& node) const { return node == rationed_; }
+  void on_conductors_load(uint64_t load, Duration own_bound) { ration_.adjust(host_.now(), load, own_bound); }
   // The last conductor may still lead, and hears of an era that it did not elect only from probes.
   void note_rival_era();
   // A clock that has yet to lock has no witness to lose, and tries the other nodes in turn, at once if a queue
@@ -44,6 +47,7 @@ class NodePicker {
   bool wants_conductor_ = false;
   std::vector<Address> nodes_;
   std::optional<Address> rationed_;  // the conductor of a large cluster, which is not among `nodes_`
+  Ration ration_;
   MachineTime next_ration_ = MachineTime::min();
   std::string conductor_;
   std::optional<Address> first_asked_;  // a large cluster's new conductor

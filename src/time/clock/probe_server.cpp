@@ -14,24 +14,26 @@ bool is_valid(const TimeProbe& probe) {
 
 }  // namespace
 
-std::optional<TimeProbe> answer_probe(const Host& host, const Datagram& datagram,
-                                      const std::optional<Timebase>& timebase) {
+std::optional<TimeProbe> ProbeServer::answer(const Datagram& datagram, const std::optional<Timebase>& timebase) {
   TimeReply reply;
-  const size_t least_size = wire::encoded_size(reply) - sizeof reply.lineage.steady_rate_jumps;
+  const size_t least_size = wire::encoded_size(reply) - sizeof reply.lineage.steady_rate_jumps - sizeof reply.load;
   if (datagram.bytes.size() < least_size || !datagram.sender.may(Action::read_time)) return {};
   auto probe = wire::decode<TimeProbe>(datagram.bytes);
   if (!probe || !is_valid(*probe)) return {};
 
   reply.nonce = probe->nonce;
+  const MachineTime now = host_.now();
+  load_.note(++answered_, now);
+  reply.load.value = static_cast<uint64_t>(load_.per_second());
   if (timebase) {
-    const MachineTime now = host.now();
     reply.lineage = timebase->lineage;
     reply.received = timebase->at(std::clamp(datagram.received, now - kOldestStamp, now));
     reply.sent = timebase->at(now);
     reply.bound = timebase->bound;
   }
   std::vector<std::byte> bytes = wire::encode(reply);
-  if (datagram.bytes.size() < bytes.size()) bytes.resize(least_size);
+  // A shorter probe asks for fewer fields.
+  bytes.resize(std::min(bytes.size(), datagram.bytes.size()));
   datagram.reply(bytes);
   return probe;
 }

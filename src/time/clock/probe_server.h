@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/core/host.h"
+#include "base/core/recent_rate.h"
 #include "time/clock/timebase.h"
 
 namespace framealign {
@@ -15,12 +16,21 @@ struct UsedTime {
   auto operator<=>(const UsedTime&) const = default;
 };
 
-// Answers a datagram for which `is_time_message` holds, and returns the probe, so that a new era can start above
-// what its sender has used. Without a timebase the reply says so, and the prober turns to another node. Returns
-// nothing, and sends nothing, for a malformed probe or a sender that may not read the time.
-//
-// The conductor passes its own line while its lease holds; any other node passes `ClusterClock::timebase(now)`.
-std::optional<TimeProbe> answer_probe(const Host& host, const Datagram& datagram,
-                                      const std::optional<Timebase>& timebase);
+class ProbeServer {
+ public:
+  explicit ProbeServer(const Host& host) : host_(host) {}
+
+  // Answers a datagram for which `is_time_message` holds, and returns the probe, so that a new era can start above
+  // what its sender has used. Without a timebase the reply says so, and the prober turns to another node. Returns
+  // nothing, and sends nothing, for a malformed probe or a sender that may not read the time.
+  //
+  // The conductor passes its own line while its lease holds; any other node passes `ClusterClock::timebase(now)`.
+  std::optional<TimeProbe> answer(const Datagram& datagram, const std::optional<Timebase>& timebase);
+
+ private:
+  const Host& host_;
+  uint64_t answered_ = 0;
+  RecentRate load_;
+};
 
 }  // namespace framealign
