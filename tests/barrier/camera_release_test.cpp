@@ -229,6 +229,19 @@ TEST(CameraRelease, NobodyIsBlamedForAStallsBacklogThatComesDuringALapse) {
   EXPECT_EQ(live.story, "0 1 2 3 [4-11 late] [12-29 lost] [30-30 late] ");
 }
 
+TEST(CameraRelease, ALapseTakesTheFirstFrameOfAHoleThatEndsItsRun) {
+  LiveTrack live;
+  live.give(0, 4);
+  live.seal_before(4);
+  live.track().begin_lapse(instant_of(3) + 1ms);
+  EntryHeader end{kRun, 10, 10, instant_of(9), instant_of(9)};
+  end.rate = kRate;
+  end.kind = EntryKind::end;
+  live.give(end);
+  live.seal_before(12);
+  EXPECT_EQ(live.story, "0 1 2 3 [4-9 slow_output] ");
+}
+
 TEST(CameraRelease, ALapseStandsForWhatTheStoresHaveOverwritten) {
   LiveTrack live;
   live.give(0, 4);

@@ -120,6 +120,7 @@ class CameraRelease {
   size_t in_hand_before(Position position) const;
   bool has_hole_in_hand() const;                     // in the run that it has reached
   ClusterTime time_before(Position position) const;  // of the last entry in hand before it
+  ClusterTime reach_of_hand() const;                 // the latest instant of its last bundle
 
  private:
   struct InHand {

@@ -78,10 +78,12 @@ GapReason CameraRelease::reason_for_shed(const EntryHeader& header, bool came_la
   return reason == GapReason::slow_output || !came_late ? GapReason::shed : reason;
 }
 
+// Frames of unknown instants may have fallen due in a lapse that takes only part of that time, or outside it.
 GapReason CameraRelease::reason_for_unseen(GapReason reason, ClusterTime from, ClusterTime through) const {
   const Lapse lapse = blamed_lapse();
-  const bool in_a_lapse = lapse.from <= through && from < lapse.through;
-  return reason == GapReason::late && in_a_lapse ? GapReason::slow_output : reason;
+  if (reason != GapReason::late || through < lapse.from || from >= lapse.through) return reason;
+  const bool takes_it_all = lapse.from <= from + state_.progress.rate.period() && through < lapse.through;
+  return takes_it_all ? GapReason::slow_output : GapReason::lost;
 }
 
 // If the camera was behind before the lapse, a run that we have not seen may have begun with late frames.

@@ -98,6 +98,13 @@ void CameraRelease::offer_pending_references(Group& group) const {
   }
 }
 
+ClusterTime CameraRelease::reach_of_hand() const {
+  ClusterTime reach = state_.progress.last_time;
+  for (const InHand& item : hand_ | std::views::reverse | std::views::take(kMaxBundleFrames))
+    reach = std::max(reach, item.entry.header.instant);
+  return reach;
+}
+
 bool CameraRelease::knows_next_frame(RunId newest_run) const {
   const Progress& progress = state_.progress;
   if (rules_.era != 0 && !hand_.empty()) {
@@ -301,9 +308,11 @@ void CameraRelease::name_late_part(const Hole& hole, uint64_t first, uint64_t en
     until = std::min(until, end);
     if (first < until) name_unseen(group, hole.resume.run, std::exchange(first, until), until - 1, reason);
   };
+  // The end of a run has the instant of its last frame.
+  const ClusterTime after_hole = hole.due + (hole.ends_run ? hole.rate.period() : 0ns);
   const auto first_since = [&](ClusterTime time, const auto& frames_in) {
-    if (time >= hole.due) return end;
-    return hole.first_in_hand - std::min(hole.first_in_hand, frames_in(hole.due - time, hole.rate));
+    if (time >= after_hole) return end;
+    return hole.first_in_hand - std::min(hole.first_in_hand, frames_in(after_hole - time, hole.rate));
   };
   if (const Lapse lapse = blamed_lapse(); lapse.through > state_.progress.last_time) {
     // The encoder stalled at some time, and only a store that is still unheard can tell which frames came before that.

@@ -118,9 +118,7 @@ class CompleteSchedule final : public Schedule {
     if (!last_on_air_ || std::ranges::any_of(feeds, on_air)) last_on_air_ = now.machine;
     if (now.machine - *last_on_air_ <= moment.limit) return moment;
     for (Feed* feed : feeds) {
-      // The last bundle's references come after its time.
-      const ClusterTime last =
-          std::max(feed->track.time_before({UINT64_MAX, 0}), feed->track.outlook().release.value_or(ClusterTime{}));
+      const ClusterTime last = feed->track.reach_of_hand();
       if (last <= moment.sealed) continue;
       // Gaps alone wait for a heartbeat.
       const ClusterTime enough = std::max(last, moment.sealed + kHeartbeatInterval);
