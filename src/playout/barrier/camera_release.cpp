@@ -240,7 +240,9 @@ bool CameraRelease::references_are_given(const Walk& walk, const EntryHeader& he
   // References that are shown later have not been judged yet.
   for (size_t at = walk.at; at < walk.at + header.bundle_offset; ++at) {
     const EntryHeader& reference = hand_[at].entry.header;
-    const bool aligned = reference.kind == EntryKind::aligned && admits_era(walk, reference);
+    // Other cameras' frames of the earlier era may yet overtake one that reaches back.
+    const bool keeps_its_place = reference.era == header.era || !rules_.order.reaches_back(reference);
+    const bool aligned = reference.kind == EntryKind::aligned && keeps_its_place && admits_era(walk, reference);
     const bool given = (unaligned_too || aligned) && hand_[at].has_payload;
     if (reference.seq > header.seq && !given) return false;
   }

@@ -23,16 +23,16 @@ ClockReading leaning_early(ClockReading now, Duration delay) {
   return now;
 }
 
-}  // namespace
-
-ClockReading LiveEras::last_time_at(MachineTime now) const {
-  ClockReading reading = last_->cluster;
-  reading.estimate += now - last_->machine;
+ClockReading carried_on(const Now& last, MachineTime now) {
+  ClockReading reading = last.cluster;
+  reading.estimate += now - last.machine;
   return reading;
 }
 
+}  // namespace
+
 std::optional<ClockReading> LiveEras::time_behind(MachineTime now) const {
-  return parts_.rules.coming_era != 0 ? std::optional(last_time_at(now)) : std::nullopt;
+  return parts_.rules.coming_era != 0 ? std::optional(carried_on(*last_, now)) : std::nullopt;
 }
 
 bool LiveEras::stays_behind(const ClockReading& present, Duration skip) const {
@@ -48,16 +48,26 @@ bool LiveEras::stays_behind(const ClockReading& present, Duration skip) const {
 
 Now LiveEras::follow(const Now& by_clock) {
   const Now present{by_clock.machine, leaning_early(by_clock.cluster, parts_.delay)};
+  // The time may jump again before we have made the first jump, whose era can hold references that we owe.
+  if (coming_ && !on_one_line(coming_->cluster, present.cluster)) {
+    const Now now = head_for({present.machine, carried_on(*coming_, present.machine)});
+    if (coming_) return now;
+  }
+  return head_for(present);
+}
+
+Now LiveEras::head_for(const Now& present) {
   Now now = present;
   uint32_t coming_era = 0;
   if (last_ && !on_one_line(last_->cluster, present.cluster)) {
-    const ClockReading behind = last_time_at(present.machine);
+    const ClockReading behind = carried_on(*last_, present.machine);
     if (const Duration skip = present.cluster.estimate - behind.estimate; stays_behind(present.cluster, skip)) {
       now = {present.machine, behind, std::max(skip, 0ns)};
       coming_era = present.cluster.era;
     }
   }
   last_ = now;
+  coming_ = coming_era != 0 ? std::optional(present) : std::nullopt;
 
   ReleaseRules& rules = parts_.rules;
   rules.change = now.cluster.change;

@@ -17,11 +17,12 @@ class LiveEras {
   std::optional<ClockReading> time_behind(MachineTime now) const;
 
  private:
-  ClockReading last_time_at(MachineTime now) const;
+  Now head_for(const Now& present);
   bool stays_behind(const ClockReading& present, Duration skip) const;
 
   Schedule::Parts parts_;
   std::optional<Now> last_;
+  std::optional<Now> coming_;  // the last reading of the era that it is about to enter
 };
 
 }  // namespace framealign
