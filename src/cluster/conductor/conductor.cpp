@@ -172,7 +172,8 @@ class NodeConductor final : public Conductor {
         .jumped_era = time_.jumped_era()};
     const bool resting = host_.now() < rest_until_;
     // The seats wait for a peer that knows the time, so it must be able to conduct or else to teach them.
-    const bool is_of_use = (election_.is_seat() && intent_ != Intent::leave) || time_.can_be_followed();
+    const bool can_teach = member_index() < view_.members.size() && time_.can_be_followed();  // clocks probe members
+    const bool is_of_use = (election_.is_seat() && intent_ != Intent::leave) || can_teach;
     own.time_grade = resting || !is_of_use ? 0 : time_.grade();
     if (!own.has_time() && time_.awaits_confirmation()) own.may_vote = false;
     if (!has_voted_ && knows_less_than_its_peers()) own.may_vote = false;

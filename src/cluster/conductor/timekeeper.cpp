@@ -7,7 +7,6 @@
 
 #include "cluster/conductor/allowance.h"
 #include "cluster/conductor/eras.h"
-#include "time/clock/fix.h"
 
 namespace framealign::conductor {
 namespace {
@@ -26,6 +25,7 @@ constexpr uint32_t kLastEra = uint32_t{1} << 31;
 constexpr ClusterTime kLatestStart = kLatestClusterTime - std::chrono::years(10);
 // About two seconds of probes. An agent that is cut off coasts on the old rate, so a guess at it must not be continued.
 constexpr double kWidestRateBound = 160e-6;
+constexpr Duration kLongestLesson = 8s;  // in which seats must learn that rate from another node, before they go on
 // Past this an agent's frames stop fitting windows, and a branch costs less.
 constexpr Duration kWidestBoundWithAllowance = 3ms;
 constexpr double kDoubtSeconds = 10;
@@ -170,7 +170,7 @@ uint8_t Timekeeper::grade() const {
 
 bool Timekeeper::can_be_followed() const {
   const auto line = timebase();
-  return line && to_seconds(line->bound) < timing::kWidestBound;
+  return line && 2 * line->bound < from_seconds(kWidestRateBound * to_seconds(kLongestLesson));
 }
 
 std::optional<ClockReading> Timekeeper::now(bool lease_holds) const {
