@@ -314,6 +314,10 @@ class NodeConductor final : public Conductor {
     const Peer* leader = in_office() ? nullptr : election_.live_leader();
     links_.keep_following(leader != nullptr ? leader : better_informed_peer());
     if (ticks_ % kTicksPerSlowCall != 0) return;
+    if (leader != nullptr && leader->status.name == view_.conductor &&
+        std::exchange(briefed_epoch_, view_.epoch) != view_.epoch) {
+      for (const beat::PhaseBatch& batch : to_relay_.taken_lately()) links_.pass_phases_up({view_.era, batch});
+    }
     const PhaseRelay relay{view_.era, to_relay_.take(), time_.skips_missing_from(view_)};
     const bool has_news = relay.batch.more_are_coming || !relay.batch.samples.empty() || !relay.skips.empty();
     if (leader != nullptr && has_news) links_.pass_phases_up(relay);
@@ -326,7 +330,7 @@ class NodeConductor final : public Conductor {
 
   void take_phases(uint32_t era, beat::PhaseBatch batch) {
     if (era != view_.era) batch.samples.clear();
-    if (const auto reading = now(); leading()) return fitter_.hear(batch, reading->estimate);
+    if (const auto reading = now(); leading()) fitter_.hear(batch, reading->estimate);
     const size_t share = kRelayedCameras / std::max<size_t>(view_.members.size(), 1);
     to_relay_.add(batch, std::max(share, kLeastRelayedCameras));
   }
@@ -368,6 +372,7 @@ class NodeConductor final : public Conductor {
     invariant(own_line && own_line->bound == 0ns);
     const Timebase& line = *own_line;
     fitter_ = {};
+    for (const beat::PhaseBatch& batch : to_relay_.taken_lately()) fitter_.hear(batch, line.at(host_.now()));
     if (!continued || era_before != next.era) start_beats_and_day(next, line);
     next.era = line.lineage.era;
     next.epoch = line.lineage.epoch;
@@ -441,6 +446,7 @@ class NodeConductor final : public Conductor {
   DayKeeper day_;
   beat::Fitter fitter_;
   beat::SampleBox to_relay_;
+  uint64_t briefed_epoch_ = 0;  // whose conductor has been told the recent phases
   Intent intent_ = Intent::stay;
   bool wants_to_leave_ = false;
   std::optional<MachineTime> left_at_;

@@ -17,6 +17,7 @@ constexpr size_t kStrangersPerFamily = 16;
 constexpr int kWholeRateLevel = 4;  // 16 times a base rate is a whole number, unless it is one of the 1001ths
 constexpr Duration kOldestSample = 8s;
 constexpr Duration kFurthestAhead = 2s;
+constexpr Duration kLeastListening = 1s;  // for every node to pass on what it remembers
 constexpr Duration kLeastRollCall = 10s;
 
 bool plausible(const CameraPhase& phase, ClusterTime now) {
@@ -43,8 +44,10 @@ std::vector<Camera> envoys_of(std::span<const Camera> cameras) {
 // Earlier beats keep their ticks, and later ones come to them. So while no instant depends on the order yet, those that
 // cannot move go first and then the best timed, and those that meet the others only by chance, such as 59.94 fps, go
 // last. A party that may be no party goes ahead only if there are no two others that it could draw apart.
-void order_unsettled(std::vector<Beat>& beats, const std::map<uint64_t, Fit>& fits) {
-  const auto first = std::ranges::find_if(std::views::reverse(beats), is_settled).base();
+void order_unsettled(std::vector<Beat>& beats, size_t fixed_places, const std::map<uint64_t, Fit>& fits) {
+  const auto after_settled = std::ranges::find_if(std::views::reverse(beats), is_settled).base();
+  const auto first =
+      std::max(after_settled, beats.begin() + static_cast<ptrdiff_t>(std::min(fixed_places, beats.size())));
   std::ranges::stable_sort(first, beats.end(), {}, [&](const Beat& beat) {
     const auto found = fits.find(beat.family);
     const Fit fit = found != fits.end() ? found->second : Fit{};
@@ -53,6 +56,16 @@ void order_unsettled(std::vector<Beat>& beats, const std::map<uint64_t, Fit>& fi
     return std::tuple(!goes_ahead, fit.can_move(), !fit.credible, fit.doubt_grade(),
                       std::abs(std::remainder(rate, 1)) > 1e-4);
   });
+}
+
+// A new order also changes the instants of frames that slow encoders still hold. Declared beats gain too little from
+// it.
+size_t places_through_last_declared(const View& view) {
+  const auto is_declared = [&](const Beat& beat) {
+    return sharing_at(view, beat.family, ClusterTime::max()).basis == Genlock::genlocked;
+  };
+  return static_cast<size_t>(std::ranges::find_if(std::views::reverse(view.beats), is_declared).base() -
+                             view.beats.begin());
 }
 
 }  // namespace
@@ -83,7 +96,8 @@ std::map<uint64_t, Fit> Fitter::fit_families(View& view, ClusterTime now) {
   std::vector<Beat>& beats = view.beats;
   // Families that start together settle together, so that those on one house signal start with one rate.
   const bool knows_rate = std::ranges::any_of(families_, [](const auto& entry) { return entry.second.knows_rate(); });
-  const bool all_ripe = now >= expecting_more_until_ && std::ranges::all_of(families_, [&](const auto& entry) {
+  const bool all_are_heard = now >= std::max(expecting_more_until_, started_ + kLeastListening);
+  const bool all_ripe = all_are_heard && std::ranges::all_of(families_, [&](const auto& entry) {
                           return entry.second.is_ripe(knows_rate);
                         });
   // A beat at the wrong rate cannot wait for the slowest family, since this conductor may not last that long.
@@ -119,7 +133,10 @@ std::map<uint64_t, Fit> Fitter::fit_families(View& view, ClusterTime now) {
 
 void Fitter::revise(View& view, ClusterTime now) {
   std::vector<Beat>& beats = view.beats;
-  if (started_ == ClusterTime{}) started_ = now;
+  if (started_ == ClusterTime{}) {
+    started_ = now;
+    fixed_places_ = places_through_last_declared(view);
+  }
   const auto awaits_beat = [&](const auto& entry) {
     const auto beat = std::ranges::find(beats, entry.first, &Beat::family);
     return beat == beats.end() || !is_settled(*beat);
@@ -132,7 +149,7 @@ void Fitter::revise(View& view, ClusterTime now) {
   for (auto& [id, family] : families_) family.forget_the_silent(now);
   std::erase_if(families_, [](const auto& entry) { return entry.second.empty(); });
   const std::map<uint64_t, Fit> fits = fit_families(view, now);
-  order_unsettled(beats, fits);
+  order_unsettled(beats, fixed_places_, fits);
   std::vector<Party> parties;
   for (Beat& beat : beats) {
     if (const auto fit = fits.find(beat.family); fit != fits.end()) parties.push_back({&beat, fit->second});

@@ -23,6 +23,7 @@ class Fitter {
 
   std::map<uint64_t, Family> families_;
   Houses houses_;
+  size_t fixed_places_ = 0;  // of the beats that an earlier conductor left
   ClusterTime started_{};
   ClusterTime reach_back_until_{};
   ClusterTime last_fit_{};

@@ -31,6 +31,7 @@ PhaseFit::PhaseFit(const PhaseSample& first, ClusterTime now)
 void PhaseFit::add(const PhaseSample& sample, ClusterTime now) {
   heard_ = now;
   const CameraPhase& phase = sample.phase;
+  if (phase.exposure < first_ - kLeastGap) *this = PhaseFit(sample, now);  // a node tells a longer story from its start
   if (phase.exposure - latest_.phase.exposure < kLeastGap) return;
   const Line expected = line();
   const double gap = to_seconds(phase.exposure - latest_.phase.exposure);

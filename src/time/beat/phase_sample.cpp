@@ -31,11 +31,14 @@ void SampleBox::add(const PhaseBatch& batch, size_t cameras_per_family) {
 }
 
 PhaseBatch SampleBox::take() {
+  constexpr size_t kRemembered = 35;  // at least 7 s of relays
   std::vector<PhaseSample> samples;
   for (const auto& [family, cameras] : families_) {
     for (const auto& [camera, sample] : cameras) samples.push_back(sample);
   }
   families_.clear();
+  if (!samples.empty()) taken_.push_back({samples});
+  if (taken_.size() > kRemembered) taken_.pop_front();
   return {std::move(samples), std::exchange(more_are_coming_, false)};
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <vector>
 
@@ -24,15 +25,18 @@ struct PhaseBatch {
 
 PhaseBatch samples_of(uint64_t agent_instance, const PhaseReport& report);
 
-// Keeps the latest sample of a bounded number of cameras in each family.
+// Keeps the latest sample of a bounded number of cameras in each family. It also remembers what was taken from it
+// lately, so that a new conductor need not listen for seconds before it knows the cameras' rate.
 class SampleBox {
  public:
   void add(const PhaseBatch& batch, size_t cameras_per_family);
   PhaseBatch take();
+  const std::deque<PhaseBatch>& taken_lately() const { return taken_; }  // oldest first
 
  private:
   std::map<uint64_t, std::map<uint64_t, PhaseSample>> families_;
   bool more_are_coming_ = false;
+  std::deque<PhaseBatch> taken_;
 };
 
 }  // namespace framealign::beat
