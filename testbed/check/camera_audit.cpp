@@ -172,7 +172,8 @@ void CameraAudit::pass(const Fact& fact, bool released) {
                       .owed_to_recorder = owed && !output_.live(),
                       .began_freeze = frozen_since_ && !was_frozen,
                       .after_hole = after_hole,
-                      .owed_if_synced = owed && output_.live() && !is_timely(fact) && left_in_time(fact)});
+                      .owed_if_synced =
+                          owed && output_.live() && ledger_.info().can_lock && !is_timely(fact) && left_in_time(fact)});
   }
   while (!subscriptions_.empty() && subscriptions_.front().until < fact.captured - kLookBack) {
     subscriptions_.erase(subscriptions_.begin());

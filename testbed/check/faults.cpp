@@ -208,6 +208,9 @@ bool Faults::is_brief_outage(const EventInfo& info) const {
 void Faults::rebuild_machine(uint32_t index) {
   MachineFaults& faults = machines_[index] = {};
   const auto cameras = std::ranges::equal_range(run_.cameras, index, {}, &CameraInfo::machine);
+  for_events_on(TargetKind::machine, index, [&](const EventInfo& info) {
+    if (is_death(info.event.kind)) faults.deaths.add(span_of(info, 0s));
+  });
   faults.traffic = traffic_of(cameras, 1);
   if (!cameras.empty() && cameras.front().slow_link)
     faults.shortages.add({run_.start, kNever}, cameras.front().link_mbps);
@@ -227,10 +230,11 @@ void Faults::rebuild_machine(uint32_t index) {
       (outruns_probes(info) ? faults.trouble : faults.drifts).add(span);
     } else if (hinders_traffic(info.event.kind)) {
       faults.trouble.add(span);
-      faults.stoppages.add(is_death(kind) ? span : span_of(info, kTimeToResume));  // a new clock holds frames up
+      // A new agent holds frames up until its clock has locked.
+      const bool is_new = faults.deaths.overlaps({info.from - kMachineRecovery, info.until});
+      faults.stoppages.add(is_new ? span : span_of(info, kTimeToResume));
       faults.outages.add(span);
     }
-    if (is_death(kind)) faults.deaths.add(span_of(info, 0s));
   });
   for (const CameraInfo& camera : cameras) rebuild_camera(static_cast<uint32_t>(&camera - run_.cameras.data()));
 }

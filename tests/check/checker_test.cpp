@@ -245,6 +245,12 @@ TEST(Checker, AClockInDoubtExcusesOnlyUnsyncedFrames) {
   }
 }
 
+TEST(Checker, AnAgentThatStartedInACutGetsTimeToLockAfterIt) {
+  const std::string cut = event("partition", "machine:0", 1, "for_s = 6");
+  EXPECT_FALSE(excuses_withholding(cut));
+  EXPECT_TRUE(excuses_withholding(cut + event("kill", "machine:0", 2)));
+}
+
 TEST(Checker, AnOutageIsNoReasonToShed) {
   const auto accepts_shed = [](const std::string& events) {
     IdealShow show = show_with(events);
