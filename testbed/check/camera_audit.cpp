@@ -327,8 +327,10 @@ std::string_view CameraAudit::objection_to(GapReason reason, const Fact& fact, c
     }
     case GapReason::slow_output: {
       // A machine in trouble may reach only the slow node in time, whose cable is then one of the output's links.
-      const bool at_a_slow_node =
-          fact.handed + kTimelyMargin <= due && faults_.cluster().narrow_node.overlaps({fact.handed, due});
+      // So is every node's, if none is clear.
+      const Span on_its_way{fact.handed, due};
+      const Duration margin = faults_.cluster().crowded.overlaps(on_its_way) ? 0ns : kTimelyMargin;
+      const bool at_a_slow_node = fact.handed + margin <= due && faults_.cluster().narrow_node.overlaps(on_its_way);
       // With two nodes out of reach, an output cannot tell their fault from its own link's.
       return unless(output_.faults.link.slowed(until_missed) || (output_.info.transit > 0ns && fact.handed < due) ||
                         output_.faults.trouble.overlaps(until_missed) || nodes_were_out || at_a_slow_node,
