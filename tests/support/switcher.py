@@ -35,7 +35,8 @@ class Decoder:
         self.pictures: list[Picture] = []
         self.times, self.log = (Path(tempfile.mkdtemp(dir=studio.folder), name) for name in ("times", "log"))
         output = ["-map", "0:v", "-vf", f"format=gray,scale={NUMBER_BITS}:{ROWS}:flags=area", "-fps_mode",
-                  "passthrough", "-enc_time_base", "1:90000", "-flush_packets", "1", "-f"]
+                  "passthrough", "-enc_time_base", "1:90000", "-flush_packets", "1",
+                  "-threads", "1", "-f"]  # with more, even the raw encoder holds pictures back
         with self.log.open("w") as log:
             self.process = subprocess.Popen(
                 [*FFMPEG, "-nostdin", "-v", "error", "-copyts", "-analyzeduration", "300000", "-i", source, *output,

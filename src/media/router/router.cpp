@@ -15,7 +15,7 @@ namespace {
 
 constexpr Duration kUpkeepInterval = 50ms;
 // A keyframe that falls due this soon after a route is missed. If one is late all the same, the old camera plays on.
-constexpr Duration kRouteJoinTime = 25ms;
+constexpr Duration kRouteJoinTime = 10ms;
 constexpr Duration kPicturesShowWithin = 3s;
 constexpr Duration kKeyframeShowsWithin = 15s;
 static_assert(kKeyframeShowsWithin < kRouteWithin);

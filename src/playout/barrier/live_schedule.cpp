@@ -126,7 +126,7 @@ class LiveSchedule final : public Schedule {
     };
     auto starting = parts_.feeds.active() | std::views::filter(is_due);
     if (std::ranges::all_of(starting, [&](Feed* feed) { return may_begin(*feed, latest_due, now); })) return;
-    const ClusterTime later = tick_after(pace(), latest_due + kAdvanceInterval);
+    const ClusterTime later = tick_after(pace(), latest_due + std::min(kAdvanceInterval, parts_.options.join_time));
     for (Feed* feed : starting) {
       feed->start_put_off += later - feed->track.unannounced_start().value_or(later);
       if (feed->start_put_off > parts_.delay - join_time()) continue;
