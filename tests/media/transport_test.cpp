@@ -6,6 +6,7 @@
 #include "io/harness.h"
 #include "made_streams.h"
 #include "media/transport/rtp_stream.h"
+#include "media/transport/srt_arrivals.h"
 
 namespace framealign::media {
 namespace {
@@ -305,6 +306,24 @@ TEST(Transport, AReadErrorIsNotTheEndOfTheInput) {
   const Result<> outcome = must(open_input({must(Endpoint::parse("/", {}))}, out, *host))->run([] { return true; });
   ASSERT_FALSE(outcome);
   EXPECT_THAT(outcome.error(), HasSubstr("directory"));
+}
+
+TEST(SrtArrivals, ALateHandshakeMovesNoArrivalBeforeOrAfterLibsrtCorrectsIt) {
+  constexpr Duration kLatency = 120ms;
+  constexpr MachineTime kCorrectedAt(15s);
+  SrtArrivals arrivals(kLatency);
+  std::deque<MachineTime> buffer;
+  MachineTime next(1s);
+  for (MachineTime now(1s); now < MachineTime(30s); now += arrivals.pause()) {
+    for (; next <= now; next += 16667us) buffer.push_back(next);
+    arrivals.look(buffer.size(), now);
+    const Duration held = kLatency + (now < kCorrectedAt ? 9ms : 0ms);
+    for (; !buffer.empty() && buffer.front() + held <= now; buffer.pop_front()) {
+      const Duration error = arrivals.take(buffer.front() + held).at_machine() - buffer.front();
+      ASSERT_TRUE(error >= 0ns && error <= 1ms) << to_ms(error);
+    }
+  }
+  EXPECT_EQ(arrivals.pause(), 40ms);
 }
 
 TEST(Endpoint, KeepsPasswordsAndKeysOutOfItsName) {

@@ -153,6 +153,8 @@ SrtSocket SrtSocket::accept() const { return SrtSocket(srt_accept(handle_, nullp
 
 Duration SrtSocket::receive_latency() const { return get(SRTO_RCVLATENCY) * 1ms; }
 
+size_t SrtSocket::messages_buffered() const { return static_cast<size_t>(std::max(get(SRTO_RCVDATA), 0)); }
+
 bool SrtSocket::connected() const { return srt_getsockstate(handle_) == SRTS_CONNECTED; }
 
 bool SrtSocket::encrypted() const { return get(SRTO_SNDKMSTATE) == SRT_KM_S_SECURED; }

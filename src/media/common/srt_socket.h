@@ -49,6 +49,7 @@ class SrtSocket {
   // Until the other end has played what was sent, since hanging up would discard that.
   void await_delivery(const KeepWaiting& keep_waiting) const;
 
+  size_t messages_buffered() const;  // due or not, up to the first that is missing
   bool connected() const;
   bool encrypted() const;
   std::string stream_id() const;

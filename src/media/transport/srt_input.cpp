@@ -1,10 +1,10 @@
-#include <algorithm>
 #include <array>
 #include <thread>
 #include <utility>
 
 #include "media/common/srt_socket.h"
 #include "media/transport/inputs.h"
+#include "media/transport/srt_arrivals.h"
 #include "media/transport/ts_reader.h"
 
 namespace framealign::media {
@@ -14,10 +14,6 @@ namespace {
 // one that has fallen silent, and is turned away if the old one goes on.
 constexpr Duration kSilentAfter = 250ms;
 constexpr Duration kCallerWaits = 2s;
-// Waking costs more than reading, and libsrt says when each message fell due, however much later it is read. So
-// messages gather for as long again as the latency that the user chose, within these limits.
-constexpr Duration kLeastGathering = 5ms;
-constexpr Duration kMostGathering = 40ms;
 constexpr int kMessagesAtOnce = 64;
 
 class SrtInput final : public Input {
@@ -35,7 +31,8 @@ class SrtInput final : public Input {
       if (!connection) continue;
       const Duration latency = connection.receive_latency();
       last_heard_ = host_.now() + latency;
-      reader_.run([&] { return receive(connection, latency) && keep_waiting(); });
+      SrtArrivals arrivals(latency);
+      reader_.run([&] { return receive(connection, latency, arrivals) && keep_waiting(); });
     }
     return {};
   }
@@ -56,8 +53,10 @@ class SrtInput final : public Input {
   }
 
   // False once this connection is over.
-  bool receive(const SrtSocket& connection, Duration latency) {
-    if (drained_ && !await_more(connection, latency)) return false;
+  bool receive(const SrtSocket& connection, Duration latency, SrtArrivals& arrivals) {
+    if (drained_ && !await_more(connection, latency, arrivals.pause())) return false;
+    const size_t buffered = connection.messages_buffered();
+    arrivals.look(buffered, host_.now());
     std::array<std::byte, SrtSocket::kLargestMessage> buffer{};
     int messages = 0;
     for (; messages < kMessagesAtOnce; ++messages) {
@@ -65,15 +64,15 @@ class SrtInput final : public Input {
       if (!message) return false;
       if (message->size == 0) break;
       last_heard_ = host_.now();
-      reader_.add(ByteView(buffer).first(message->size), {last_heard_ - message->waited, latency});
+      reader_.add(ByteView(buffer).first(message->size), arrivals.take(last_heard_ - message->waited));
     }
     drained_ = messages < kMessagesAtOnce;
     return true;
   }
 
-  bool await_more(const SrtSocket& connection, Duration latency) {
+  bool await_more(const SrtSocket& connection, Duration latency, Duration pause) {
     if (caller_ && host_.now() - last_heard_ > kSilentAfter) return false;
-    std::this_thread::sleep_for(std::clamp(latency, kLeastGathering, kMostGathering));
+    std::this_thread::sleep_for(pause);
     if (connection.await_input(0ms, listener_)) answer();
     if (caller_ && host_.now() - called_at_ > kCallerWaits + latency) {
       sink_.remark("a second encoder called while the first was sending, and was turned away");
