@@ -15,6 +15,17 @@ constexpr Duration kNoLag = 1h;
 constexpr Duration kLongestOwnQueue = 500ms;
 constexpr int kOwnQueueFading = 8;  // times its length
 
+// Frames that have waited since `began` may be stamped by an era that has since ended, and orphans must precede them.
+ClockReading by_earliest_era(const ClusterClock& clock, ClockReading reading, MachineTime began, MachineTime now) {
+  while (reading.change.jumps && reading.estimate - (now - began) < reading.change.from) {
+    std::optional<ClockReading> former = clock.before_jump(reading.era, began);
+    if (!former) break;
+    reading = *former;
+    reading.estimate += now - began;
+  }
+  return reading;
+}
+
 }  // namespace
 
 class Uplink::Log : public CameraLog {
@@ -257,7 +268,8 @@ void Uplink::maintain_drafts(CameraUplink& camera, const std::optional<ClockRead
   if (!camera.drafts.has_orphans()) return;
   if (state == ClaimState::granted && reading && !camera.run_is_open) {
     host_.count("spool_orphans_saved");
-    camera.drafts.save_orphans(camera.outbox, *reading, [&] { return camera.lease.begin_run(); });
+    camera.drafts.save_orphans(camera.outbox, by_earliest_era(clock_, *reading, began_, now),
+                               [&] { return camera.lease.begin_run(); });
     last_saved_ = now;
   } else if (now - camera.last_unrefused > uplink::kRefusalIsFinal) {
     host_.log(Severity::warning, fmt::format("camera {}: frames that were waiting for its name are given up: {}",
@@ -272,7 +284,10 @@ void Uplink::maintain_cameras(MachineTime now) {
   for (const auto& [name, store] : stores_) at_risk = std::max(at_risk, store->at_risk());
   for (auto next = cameras_.begin(); next != cameras_.end();) {
     CameraUplink& camera = next->second;
-    camera.must_tell_state |= camera.lease.update(now, reading ? std::optional(reading->estimate) : std::nullopt);
+    if (camera.lease.update(now, reading ? std::optional(reading->estimate) : std::nullopt)) {
+      camera.must_tell_state = true;
+      route(next->first, camera, now);  // a grant opens the stores that have yet to answer too
+    }
     maintain_drafts(camera, reading, now);
     if (std::exchange(camera.must_tell_state, false) && camera.observer != nullptr) {
       camera.observer->on_claim(camera.lease.state(), camera.lease.reason());
