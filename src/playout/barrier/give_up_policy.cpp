@@ -139,9 +139,11 @@ GiveUpPolicy::Outcome GiveUpPolicy::review(CameraRelease& track, CameraFetcher& 
     abandoned_ = false;
   }
   const StorePoll::Answers answers = poll_.collect(supply, moment.now);
-  // Stores that have restarted know of no agent until it calls again.
-  const bool agent_may_call = last_known_agent_ != AgentState::unknown && supply.agent() == AgentState::unknown &&
-                              answers.settled_for < kQuietWait;
+  // Stores that have restarted know of no agent until it calls again, or until they grant a new one its name.
+  const bool stores_are_new = last_known_agent_ != AgentState::unknown
+                                  ? answers.settled_for < kQuietWait
+                                  : answers.given > 0 && answers.longest_uptime < kQuietWait;
+  const bool agent_may_call = supply.agent() == AgentState::unknown && stores_are_new;
   // What the agent has saved since the stores answered is not in their answers.
   const bool never_coming = outlook.hole && agent_will_not_send(supply, next, outlook.hole->resume, agent_may_call);
   if (!std::exchange(never_coming_, never_coming) && never_coming && stuck_since_ < moment.now) {
@@ -194,7 +196,7 @@ GiveUpPolicy::Outcome GiveUpPolicy::judge_loss(CameraRelease& track, const Camer
   // Cluster time jumps at a new era, and that is no time spent waiting.
   const Duration age = std::min(moment.cluster_now - last_time, age_when_stuck_ + (moment.now - stuck_since_));
   const Duration quiet = quiet_for(answers, moment.now);
-  const bool nobody_has_it = answers.absent_were_waited_for(age);
+  const bool nobody_has_it = answers.absent_were_waited_for(age, moment.limit);
 
   const bool is_lost = (hole ? never_coming_ : supply.agent() == AgentState::released) && nobody_has_it;
   // Waiting any longer would cost the other cameras their frames, even if this one is slowly getting on.

@@ -8,14 +8,15 @@ namespace framealign {
 namespace {
 
 constexpr Duration kAbsenceWait = 10s;   // for one store, which seldom holds an only copy
-constexpr Duration kOnlyCopyWait = 30s;  // if another has restarted, and so may have lost its own
+constexpr Duration kOnlyCopyWait = 30s;  // at least, if another has restarted, and so may have lost its own
 
 }  // namespace
 
-bool StorePoll::Answers::absent_were_waited_for(Duration age) const {
+bool StorePoll::Answers::absent_were_waited_for(Duration age, Duration patience) const {
   // Once every node has restarted, those that joined are not even listed until they return.
   if (given > 0 && longest_uptime < (given + missing < kCopies ? kOnlyCopyWait : kAbsenceWait)) return false;
-  return missing == 0 || absent_for > (shortest_uptime < age ? kOnlyCopyWait : kAbsenceWait);
+  const Duration only_copy_wait = std::clamp<Duration>(patience, kOnlyCopyWait, kDefaultHistory);
+  return missing == 0 || absent_for > (shortest_uptime < age ? only_copy_wait : kAbsenceWait);
 }
 
 StorePoll::Answers StorePoll::collect(const CameraFetcher& supply, MachineTime now) {

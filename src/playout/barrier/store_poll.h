@@ -21,7 +21,7 @@ class StorePoll {
     ClusterTime horizon{};
     ClusterTime at_risk{};
 
-    bool absent_were_waited_for(Duration age) const;  // for frames that old
+    bool absent_were_waited_for(Duration age, Duration patience) const;  // for frames that old
   };
 
   void restart() { questions_.clear(); }
