@@ -9,14 +9,15 @@
 namespace framealign {
 namespace {
 
-constexpr uint64_t kMaxQueuedBytes = uint64_t{96} << 20;
 constexpr uint64_t kMaxBatchBytes = uint64_t{16} << 20;
-constexpr uint64_t kMaxQueuedRepairBytes = uint64_t{48} << 20;
+// A batch this large is worth a sync of its own, so the disk gets it without waiting to hear from a busy loop.
+constexpr uint64_t kLargeBatchBytes = uint64_t{4} << 20;
+constexpr size_t kMostCommitsAtOnce = 8;
 constexpr uint64_t kMaxRepairBatchBytes = uint64_t{8} << 20;  // agents' entries may have to wait for one
 constexpr size_t kRiskyShare = 8;                             // the oldest eighth of a full ring
 constexpr int kWatchedShare = 4;  // it grows by what is in the oldest quarter, so before any of that is at risk
 constexpr uint64_t kGrowthBytes = 16 * kSegmentBytes;
-static_assert(kMaxFrameBytes + Disk::kBlockBytes <= kSegmentBytes && kSegmentBytes <= kMaxQueuedRepairBytes);
+static_assert(kMaxFrameBytes + Disk::kBlockBytes <= kSegmentBytes);
 
 // With its share of the batch's index.
 uint64_t cost_of(const Entry& entry) {
@@ -33,8 +34,8 @@ Ring::Ring(Host& host, Disk& disk, RingOwner owner, Observer& observer)
       label_{{owner.cluster}, {host.random() | 1}},
       accepted_(owner.adopts),
       segments_(disk.size() / kSegmentBytes),
-      from_agents_{.max_queued_bytes = kMaxQueuedBytes, .max_batch_bytes = kMaxBatchBytes},
-      from_repair_{.max_queued_bytes = kMaxQueuedRepairBytes, .max_batch_bytes = kMaxRepairBatchBytes},
+      from_agents_{.max_batch_bytes = kMaxBatchBytes},
+      from_repair_{.max_batch_bytes = kMaxRepairBatchBytes},
       scan_(host, disk, *this) {}
 
 void Ring::on_first_batch(uint64_t segment, const BatchIndex* index) {
@@ -116,19 +117,10 @@ void Ring::on_scanned(Result<> result) {
   observer_.on_recovered(std::move(result));
 }
 
-bool Ring::has_room_for(const Entry& entry, Origin origin) const {
-  const WriteQueue& lane = lane_of(origin);
-  return lane.queued_bytes + cost_of(entry) <= lane.max_queued_bytes;
-}
-
-bool Ring::has_room_to_spare(Origin origin) const {
-  const WriteQueue& lane = lane_of(origin);
-  return lane.queued_bytes <= lane.max_queued_bytes / 2;
-}
-
 void Ring::append(Write write, Origin origin) {
   WriteQueue& lane = lane_of(origin);
   lane.queued_bytes += cost_of(write.entry);
+  lane.waiting_bytes += cost_of(write.entry);
   lane.queue.push_back(std::move(write));
 }
 
@@ -145,50 +137,57 @@ size_t Ring::count_that_fit(const WriteQueue& lane, uint64_t room) {
 
 void Ring::commit() {
   if (!writable_) return;
-  for (WriteQueue* lane : {&from_agents_, &from_repair_}) lane->due = lane->writing.empty();
+  for (WriteQueue* lane : {&from_agents_, &from_repair_})
+    lane->due = std::ranges::find(commits_, lane, &Commit::lane) == commits_.end();
   write_next();
 }
 
 void Ring::write_next() {
-  if (!from_agents_.writing.empty() || !from_repair_.writing.empty()) return;
   for (WriteQueue* lane : {&from_agents_, &from_repair_}) {
-    if (std::exchange(lane->due, false) && !lane->queue.empty()) return write_batch(*lane);
+    if (commits_.empty() && std::exchange(lane->due, false) && !lane->queue.empty()) write_batch(*lane);
+  }
+  // Each segment that a failing disk opened would cost its history.
+  while (!commits_.empty() && commits_.size() < kMostCommitsAtOnce && !failing_ &&
+         from_agents_.waiting_bytes >= kLargeBatchBytes && write_batch(from_agents_)) {
   }
 }
 
-void Ring::write_batch(WriteQueue& lane) {
+bool Ring::write_batch(WriteQueue& lane) {
   if (!std::exchange(resumed_, true) && !order_.empty()) from_agents_.segment = order_.back();
   size_t count = lane.segment ? count_that_fit(lane, kSegmentBytes - segments_[*lane.segment].used) : 0;
   if (count == 0) {
-    if (!knows_next_segment()) return;
+    if (!knows_next_segment()) return false;
     open_segment(lane);
     count = count_that_fit(lane, kSegmentBytes);
   }
-  const auto taken = lane.queue.begin() + static_cast<ptrdiff_t>(count);
-  lane.writing.assign(std::make_move_iterator(lane.queue.begin()), std::make_move_iterator(taken));
-  lane.queue.erase(lane.queue.begin(), taken);
-
   const uint64_t number = lane.segment.value_or(0);
-  const Segment& segment = segments_[number];
-  const uint64_t offset = number * kSegmentBytes + segment.used;
+  Segment& segment = segments_[number];
+  const auto commit =
+      commits_.insert(commits_.end(), {&lane, number, segment.used, segment.last_checksum, host_.now()});
+  const auto taken = lane.queue.begin() + static_cast<ptrdiff_t>(count);
+  commit->writes.assign(std::make_move_iterator(lane.queue.begin()), std::make_move_iterator(taken));
+  lane.queue.erase(lane.queue.begin(), taken);
+  for (const Write& write : commit->writes) lane.waiting_bytes -= cost_of(write.entry);
+
   BatchIndex index{.header{.sequence = segment.sequence, .salt = host_.random(), .horizon = horizon_},
                    .label = label_,
                    .skips = {skips_}};
-  std::vector<Bytes> pieces = lay_out(lane, index, offset, segment.last_checksum);
+  std::vector<Bytes> pieces = lay_out(*commit, index);
   raise_rank(number, index.header.newest);
-  commit_started_ = host_.now();
-  auto finish = [this, &lane, number, header = index.header](const Result<>& result) {
-    finish_commit(lane, segments_[number], header, result);
-  };
-  disk_.write(offset, std::move(pieces), lifetime_.guard(std::move(finish)));
+  commit->bytes = index.header.total_bytes;
+  segment.used += index.header.total_bytes;
+  segment.last_checksum = index.header.checksum;
+  disk_.write((number * kSegmentBytes) + commit->used_before, std::move(pieces),
+              lifetime_.guard([this, commit](const Result<>& result) { finish_commit(commit, result); }));
+  return true;
 }
 
-std::vector<Bytes> Ring::lay_out(WriteQueue& lane, BatchIndex& index, uint64_t offset, uint64_t previous_checksum) {
+std::vector<Bytes> Ring::lay_out(Commit& commit, BatchIndex& index) {
   const auto headers = std::make_shared<std::vector<std::byte>>();
-  headers->reserve(lane.writing.size() * kRecordHeaderBytes);
-  index.records.reserve(lane.writing.size());
+  headers->reserve(commit.writes.size() * kRecordHeaderBytes);
+  index.records.reserve(commit.writes.size());
   ClusterTime newest{};
-  for (const Write& write : lane.writing) {
+  for (const Write& write : commit.writes) {
     const EntryHeader& header = write.entry.header;
     index.records.push_back({*write.camera, header.position(), header.bundle_time,
                              static_cast<uint32_t>(write.entry.payload.size()), header.key});
@@ -199,14 +198,14 @@ std::vector<Bytes> Ring::lay_out(WriteQueue& lane, BatchIndex& index, uint64_t o
   newest_ = std::max(newest_, newest);
   index.header.era = era_;
   // An agent's backlog counts as new, since no recorder has had it yet.
-  index.header.newest = &lane == &from_repair_ ? newest : newest_;
+  index.header.newest = commit.lane == &from_repair_ ? newest : newest_;
 
   std::vector<Bytes> pieces;
-  pieces.reserve(1 + 2 * lane.writing.size());
-  pieces.push_back(Bytes::adopt(encode_batch_index(index, previous_checksum)));
-  offset += index.header.index_bytes;
+  pieces.reserve(1 + 2 * commit.writes.size());
+  pieces.push_back(Bytes::adopt(encode_batch_index(index, commit.checksum_before)));
+  uint64_t offset = (commit.segment * kSegmentBytes) + commit.used_before + index.header.index_bytes;
   ByteView rest(*headers);
-  for (Write& write : lane.writing) {
+  for (Write& write : commit.writes) {
     write.offset = offset;
     offset += kRecordHeaderBytes + write.entry.payload.size();
     pieces.emplace_back(headers, rest.first(kRecordHeaderBytes));
@@ -216,27 +215,38 @@ std::vector<Bytes> Ring::lay_out(WriteQueue& lane, BatchIndex& index, uint64_t o
   return pieces;
 }
 
-void Ring::finish_commit(WriteQueue& lane, Segment& segment, const BatchHeader& header, const Result<>& result) {
-  commit_time_ = host_.now() - commit_started_;
-  for (const Write& write : lane.writing) {
+void Ring::finish_commit(std::list<Commit>::iterator place, const Result<>& written) {
+  const Commit commit = std::move(*place);
+  const auto later = commits_.erase(place);
+  const Result<>& result = commit.earlier ? written : commit.earlier;
+  WriteQueue& lane = *commit.lane;
+  Segment& segment = segments_[commit.segment];
+  commit_time_ = host_.now() - commit.started;
+  failing_ = !result;
+  for (const Write& write : commit.writes) {
     lane.queued_bytes -= cost_of(write.entry);
     if (!result) continue;
     note_entry(segment, write.camera_id, write.entry.header.position(), write.entry.header.bundle_time);
   }
   if (result) {
-    segment.used += header.total_bytes;
-    segment.last_checksum = header.checksum;
-    written_ += header.total_bytes;
+    written_ += commit.bytes;
+  } else if (commit.earlier) {
+    segment.used = commit.used_before;
+    segment.last_checksum = commit.checksum_before;
+    for (Commit& other : std::ranges::subrange(later, commits_.end())) {
+      if (other.segment == commit.segment) other.earlier = result;
+    }
   }
-  observer_.on_committed(lane.writing, result);
-  lane.writing.clear();
+  observer_.on_committed(commit.writes, result);
   // What did not fit in this batch has waited long enough.
-  lane.due = !lane.queue.empty() && lane.queue.front().queued_at < commit_started_;
+  lane.due = !lane.queue.empty() && lane.queue.front().queued_at < commit.started;
   write_next();
 }
 
 bool Ring::knows_next_segment() const {
-  return !unused_.empty() || (!order_.empty() && segments_[order_.front()].rank <= scan_.unread_from());
+  if (!unused_.empty()) return true;
+  return !order_.empty() && segments_[order_.front()].rank <= scan_.unread_from() &&
+         std::ranges::find(commits_, order_.front(), &Commit::segment) == commits_.end();
 }
 
 void Ring::open_segment(WriteQueue& lane) {
@@ -287,7 +297,8 @@ void Ring::assess_risk() {
 
 Duration Ring::oldest_wait(MachineTime now, Origin origin) const {
   const WriteQueue& lane = lane_of(origin);
-  if (!lane.writing.empty()) return now - lane.writing.front().queued_at;
+  if (const auto first = std::ranges::find(commits_, &lane, &Commit::lane); first != commits_.end())
+    return now - first->writes.front().queued_at;
   return lane.queue.empty() ? Duration{} : now - lane.queue.front().queued_at;
 }
 

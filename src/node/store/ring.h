@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <memory>
 #include <optional>
 #include <span>
@@ -45,8 +46,7 @@ class Ring : private RingScan::Observer {
 
   Ring(Host& host, Disk& disk, RingOwner owner, Observer& observer);
 
-  bool has_room_for(const Entry& entry, Origin origin) const;
-  bool has_room_to_spare(Origin origin) const;
+  uint64_t queued_bytes(Origin origin) const { return lane_of(origin).queued_bytes; }
   void append(Write write, Origin origin);
   void commit();  // has what is queued written, agents' entries first
 
@@ -80,7 +80,7 @@ class Ring : private RingScan::Observer {
   };
   struct Segment {
     uint64_t sequence = 0;  // 0: unused
-    uint64_t used = 0;
+    uint64_t used = 0;      // this and the next: with the commits that are under way
     uint64_t last_checksum = 0;
     ClusterTime oldest = ClusterTime::max();
     ClusterTime newest{};
@@ -88,13 +88,22 @@ class Ring : private RingScan::Observer {
     std::vector<Stretch> stretches;
   };
   struct WriteQueue {
-    uint64_t max_queued_bytes = 0;
     uint64_t max_batch_bytes = 0;  // unless one frame is larger
     std::vector<Write> queue;
-    std::vector<Write> writing;
-    uint64_t queued_bytes = 0;  // in both
+    uint64_t waiting_bytes = 0;  // in the queue
+    uint64_t queued_bytes = 0;   // there, or being written
     std::optional<uint64_t> segment;
     bool due = false;
+  };
+  struct Commit {
+    WriteQueue* lane = nullptr;
+    uint64_t segment = 0;
+    uint64_t used_before = 0;
+    uint64_t checksum_before = 0;
+    MachineTime started;
+    std::vector<Write> writes;
+    uint64_t bytes = 0;
+    Result<> earlier;  // a batch cannot be found behind one that failed
   };
 
   WriteQueue& lane_of(Origin origin) { return origin == Origin::agent ? from_agents_ : from_repair_; }
@@ -108,7 +117,7 @@ class Ring : private RingScan::Observer {
   void begin_writing();
   void note_entry(Segment& segment, uint32_t camera_id, Position position, ClusterTime time);
   void write_next();
-  void write_batch(WriteQueue& lane);
+  bool write_batch(WriteQueue& lane);
   bool knows_next_segment() const;
   void open_segment(WriteQueue& lane);
   bool is_reused_before(uint64_t segment, uint64_t other) const;
@@ -116,8 +125,8 @@ class Ring : private RingScan::Observer {
   ClusterTime newest_within(size_t segments) const;
   void assess_risk();
   static size_t count_that_fit(const WriteQueue& lane, uint64_t room);
-  std::vector<Bytes> lay_out(WriteQueue& lane, BatchIndex& index, uint64_t offset, uint64_t previous_checksum);
-  void finish_commit(WriteQueue& lane, Segment& segment, const BatchHeader& header, const Result<>& result);
+  std::vector<Bytes> lay_out(Commit& commit, BatchIndex& index);
+  void finish_commit(std::list<Commit>::iterator place, const Result<>& written);
 
   Host& host_;
   Disk& disk_;
@@ -131,9 +140,10 @@ class Ring : private RingScan::Observer {
   std::vector<uint32_t> last_stretch_;  // by camera id: where its segment probably has it
   WriteQueue from_agents_;
   WriteQueue from_repair_;
+  std::list<Commit> commits_;  // under way
+  bool failing_ = false;
   uint64_t last_sequence_ = 0;
   uint64_t written_ = 0;
-  MachineTime commit_started_;
   Duration commit_time_{};
   std::vector<Skip> skips_;
   uint32_t era_ = 0;

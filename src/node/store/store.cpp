@@ -15,6 +15,12 @@ constexpr Duration kDiskRest = 1s;        // before it asks for frames again
 constexpr Duration kDiskWellAgain = 10s;  // before the problem is no longer reported
 constexpr Duration kOwnPause = 1s;
 constexpr size_t kManyWriters = 128;
+// Agents' frames may always queue up to this. A large show's go past it for as long as they are in memory anyway.
+constexpr uint64_t kQueueBytes = uint64_t{96} << 20;
+constexpr Duration kLongestQueue = 1s;
+constexpr uint64_t kRepairQueueBytes = uint64_t{48} << 20;
+constexpr std::string_view kTooSlow = "the disk is too slow for the show";
+static_assert(kLongestQueue < kMaxLiveAge && kMaxFrameBytes < kRepairQueueBytes);
 
 Held describe(const Entry& entry) {
   return {.time = entry.header.bundle_time,
@@ -130,13 +136,21 @@ void Store::save(StoredCamera& camera, const Entry& entry, Ring::Origin origin, 
     tell_writer(writer, slot, position, false);
   } else if (!is_new && held->saved() && !held->recovered) {
     tell_writer(writer, slot, position, true);
-  } else if (ring_.has_room_for(entry, origin)) {
+  } else if (admit(entry, origin)) {
     ring_.append({&camera.name, camera.id, entry, writer, slot, host_.now()}, origin);
   } else {
-    if (origin == Ring::Origin::agent) note_disk_problem("the disk is too slow for the show");
     tell_writer(writer, slot, position, false);
   }
   if (!is_new) host_.count("store_duplicate");
+}
+
+bool Store::admit(const Entry& entry, Ring::Origin origin) {
+  const uint64_t bytes = ring_.queued_bytes(origin) + entry.payload.size();
+  if (origin == Ring::Origin::repair) return bytes <= kRepairQueueBytes;
+  const bool fits =
+      bytes <= kQueueBytes || (bytes <= memory_limit_ && ring_.oldest_wait(host_.now(), origin) < kLongestQueue);
+  if (!fits) note_disk_problem(std::string(kTooSlow));
+  return fits;
 }
 
 void Store::hold(StoredCamera& camera, Entry entry, bool live, Duration age) {
@@ -179,21 +193,27 @@ void Store::evict_before(MachineTime time, std::deque<InMemory>& queue) {
 void Store::tick() {
   const MachineTime now = host_.now();
   tick_timer_->set(next_multiple(now, kCommitInterval));
-  if (now - std::exchange(last_tick_, now) > kOwnPause) listening_since_ = now;
+  const Duration elapsed = now - std::exchange(last_tick_, now);
+  if (elapsed > kOwnPause) listening_since_ = now;
   ring_.commit();
   evict_before(now - kMaxLiveAge, live_);
   evict_before(now - kPassingHold, passing_);
-
-  if (ring_.oldest_wait(now, Ring::Origin::agent) > kSlowDisk && now - listening_since_ > kSlowDisk) {
-    note_disk_problem("the disk is too slow for the show");
-  }
-  if (ring_is_lost()) note_disk_problem(ring_loss_);
-  if (now - last_disk_problem_ > kDiskRest) saving_ = true;
-  if (now - last_disk_problem_ > kDiskWellAgain) disk_problem_.clear();
+  review_disk(now);
   for (const auto& [id, writer] : writers_) writer->on_tick(now);
   if (now - last_measured_ < kDemandInterval) return;
   measure_demand(now);
   verify_ring();
+}
+
+void Store::review_disk(MachineTime now) {
+  const Duration wait = ring_.oldest_wait(now, Ring::Origin::agent);
+  if (wait > kSlowDisk && now - listening_since_ > kSlowDisk) {
+    note_disk_problem(std::string(kTooSlow));
+  } else if (now - last_disk_problem_ > kDiskRest) {
+    saving_ = true;
+  }
+  if (ring_is_lost()) note_disk_problem(ring_loss_);
+  if (now - last_disk_problem_ > kDiskWellAgain) disk_problem_.clear();
 }
 
 // A write would find out too, but after a show there is none.
@@ -237,10 +257,13 @@ void Store::note_disk_problem(std::string problem) {
 }
 
 bool Store::disk_has_room_for_repair() const {
-  const auto keeps_up = [&](Ring::Origin origin) {
-    return ring_.oldest_wait(host_.now(), origin) < kBusyDisk && ring_.has_room_to_spare(origin);
-  };
-  return saving_ && keeps_up(Ring::Origin::agent) && keeps_up(Ring::Origin::repair);
+  return disk_has_room_for_backlog() && ring_.oldest_wait(host_.now(), Ring::Origin::repair) < kBusyDisk &&
+         ring_.queued_bytes(Ring::Origin::repair) <= kRepairQueueBytes / 2;
+}
+
+bool Store::disk_has_room_for_backlog() const {
+  const Duration wait = ring_.oldest_wait(host_.now(), Ring::Origin::agent);
+  return saving_ && wait < kBusyDisk;
 }
 
 Duration Store::listening_for() const {

@@ -57,6 +57,7 @@ class Store : private Ring::Observer {
   bool draining() const { return draining_; }
   bool saving() const { return saving_; }
   bool disk_has_room_for_repair() const;  // so that repair never pushes live frames' commits into a backlog
+  bool disk_has_room_for_backlog() const;
   const std::string& disk_problem() const { return disk_problem_; }
   // Its file was deleted or cut short. It still serves what it can read, but none of that counts as a copy.
   bool ring_is_lost() const { return !ring_loss_.empty(); }
@@ -93,6 +94,8 @@ class Store : private Ring::Observer {
 
   StoredCamera& add_camera(const std::string& name);
   void save(StoredCamera& camera, const Entry& entry, Ring::Origin origin, uint64_t writer, uint32_t slot);
+  bool admit(const Entry& entry, Ring::Origin origin);
+  void review_disk(MachineTime now);
   void read_again(const std::vector<Wanted>& wanted, const std::vector<size_t>& places,
                   std::vector<std::optional<Entry>> entries, const ReadDone& done);
   void tick();
