@@ -6,96 +6,12 @@
 #include "base/core/limits.h"
 #include "base/files/descriptor.h"
 #include "node/store/scrub.h"
-#include "testbed/world/world.h"
+#include "store/store_fixture.h"
 
 namespace framealign {
 namespace {
 
 using testing::HasSubstr;
-
-constexpr RunId kRun = first_run_of(1);
-constexpr uint64_t kRingBytes = 8 * kSegmentBytes;
-
-Entry make_entry(uint64_t index, size_t size) {
-  Entry entry{.payload = Bytes::stand_in(wire::encode(index), size)};
-  const ClusterTime time(1s + 10ms * index);
-  entry.header = {.run = kRun, .index = index, .seq = index, .bundle_time = time, .instant = time};
-  entry.header.hash = hash_of(entry.payload.view());
-  entry.header.era = 1;
-  return entry;
-}
-
-class StoreTest : public testing::Test, private Store::Writer {
- protected:
-  StoreTest() { restart(); }
-
-  void restart(RingOwner owner = {}) {
-    begin_restart(owner);
-    ASSERT_TRUE(world_.run_until([this] { return recovery_.has_value(); }, 5s));
-  }
-
-  void begin_restart(RingOwner owner = {}) {
-    computer_.lose_power();
-    store_.reset();
-    computer_.restore_power();
-    process_ = &computer_.start_process();
-    recovery_.reset();
-    store_ = std::make_unique<Store>(
-        *process_, process_->open(drive_), size_t{64} << 20, [this](Result<> result) { recovery_ = std::move(result); },
-        owner);
-    camera_ = store_->open_camera("camera", Store::Use::writing).value();
-    writer_ = store_->add_writer(*this);
-  }
-
-  void put(size_t count, size_t size = 8) {
-    for (size_t i = 0; i < count; ++i) {
-      store_->put(*camera_, make_entry(next_index_++, size), true, writer_, 0);
-      world_.run_for(10ms);
-    }
-  }
-
-  // Reads back all that the store says it has saved, and returns what came out intact.
-  RangeSet readable() {
-    std::vector<Store::Wanted> wanted;
-    for (const Range& range : camera_->saved.ranges()) {
-      for (uint64_t index = range.first; index < range.end; ++index) wanted.push_back({camera_, {kRun, index}});
-    }
-    RangeSet intact;
-    store_->read(wanted, [&](const std::vector<std::optional<Entry>>& entries) {
-      for (const auto& entry : entries) {
-        if (entry && entry->header.hash == make_entry(entry->header.index, 8).header.hash) {
-          intact.add(Range::of(entry->header.position()));
-        }
-      }
-    });
-    world_.run_for(1s);
-    return intact;
-  }
-
-  void overwrite_start_of_disk(std::vector<std::byte> bytes) {
-    process_->open(drive_).write(0, {Bytes::adopt(std::move(bytes))}, [](const Result<>& /*result*/) {});
-    world_.run_for(1s);
-  }
-
-  sim::World world_;
-  sim::Computer& computer_ = world_.add_computer("node");
-  sim::Drive& drive_ = computer_.add_drive(kRingBytes);
-  sim::Process* process_ = nullptr;
-  std::unique_ptr<Store> store_;
-  std::optional<Result<>> recovery_;
-  StoredCamera* camera_ = nullptr;
-  uint64_t writer_ = 0;
-  uint64_t next_index_ = 0;
-  RangeSet confirmed_;
-  RangeSet refused_;
-
- private:
-  void on_outcome(uint32_t /*slot*/, Position position, bool saved) override {
-    (saved ? confirmed_ : refused_).add(Range::of(position));
-  }
-  void on_commit() override {}
-  void on_tick(MachineTime /*now*/) override {}
-};
 
 TEST_F(StoreTest, KeepsEveryConfirmedFrameThroughPowerLossesMidWrite) {
   drive_.write_latency = 20ms;
@@ -106,6 +22,28 @@ TEST_F(StoreTest, KeepsEveryConfirmedFrameThroughPowerLossesMidWrite) {
   }
   EXPECT_GT(confirmed_.size(), 100);
   EXPECT_LT(confirmed_.size(), next_index_);
+}
+
+TEST_F(StoreTest, KeepsUpWithAShowThatFillsSeveralBatchesInEachCommit) {
+  drive_.write_latency = 200us;
+  for (int commit = 0; commit < 100; ++commit) put_at_once(36, size_t{1} << 20);  // 1.9 GB/s, on a disk of 2
+  world_.run_for(200ms);
+  EXPECT_EQ(confirmed_.size(), next_index_);
+  EXPECT_EQ(world_.count_of("store_stopped_saving"), 0);
+}
+
+TEST_F(StoreTest, ConfirmsNoBatchThatWasWrittenBehindAFailedOne) {
+  put_at_once(30, size_t{1} << 20);  // two batches, of 9 ms each
+  drive_.full = true;
+  ASSERT_TRUE(world_.run_until([this] { return !refused_.empty(); }, 1s));
+  drive_.full = false;
+  ASSERT_LT(refused_.size(), 30);
+  world_.run_for(1s);
+  put_at_once(30, size_t{1} << 20);
+  world_.run_for(1s);
+  restart();
+  EXPECT_TRUE(confirmed_.contains({kRun, 30, 60}));
+  EXPECT_TRUE(confirmed_.without(readable()).empty());
 }
 
 TEST_F(StoreTest, OverwritesTheOldestAndRemembersItsHorizon) {
@@ -141,6 +79,18 @@ TEST_F(StoreTest, RepairedCopiesDoNotOutlastNewerFramesEvenAfterARestart) {
     put(10, kFrameBytes);
   }
   EXPECT_TRUE(refused_.empty());
+}
+
+TEST_F(StoreTest, RestartsUseUpNoHistory) {
+  for (int round = 0; round < 30; ++round) {
+    for (int turn = round; turn < round + 2; ++turn) {
+      turn % 2 == 0 ? put(1) : store_->put_copy(*camera_, make_entry(next_index_++, 8), writer_, 0);
+      world_.run_for(100ms);
+    }
+    restart();
+  }
+  EXPECT_EQ(store_->ring().used(), 2 * kSegmentBytes);
+  EXPECT_EQ(readable().size(), next_index_);
 }
 
 TEST_F(StoreTest, AFloodOfRepairNeitherRefusesNorHoldsUpAnAgentsFrames) {

@@ -74,7 +74,7 @@ class ClusterNode final : public Node {
   std::vector<std::string> cameras_since(ClusterTime time) override {
     std::vector<std::string> names;
     for (const StoredCamera& camera : store_.cameras()) {
-      if (!camera.index.empty() && camera.index.last_time() >= time) names.push_back(camera.name);
+      if (camera.last_time() >= time) names.push_back(camera.name);
     }
     return names;
   }

@@ -9,8 +9,6 @@
 namespace framealign {
 namespace {
 
-constexpr size_t kMaxKeyframeSearch = 1200;
-
 template <class Container>
 auto at(Container& container, uint64_t index) {
   return container.begin() + static_cast<ptrdiff_t>(index);
@@ -151,6 +149,13 @@ std::vector<Position> LogIndex::bundles_around(Position position) const {
     }
   }
   return places;
+}
+
+std::optional<Position> LogIndex::first_reaching(ClusterTime time) const {
+  const auto span = std::ranges::find_if(spans_, [&](const Span& each) { return each.entries.back().time >= time; });
+  if (span == spans_.end()) return std::nullopt;
+  const auto before = std::ranges::lower_bound(span->entries, time, {}, &Held::time) - span->entries.begin();
+  return Position{span->start.run, span->start.index + static_cast<uint64_t>(before)};
 }
 
 Position LogIndex::last_before(ClusterTime time, bool keyframe) const {

@@ -118,6 +118,14 @@ void ReaderSession::catch_up_by(MachineTime time) {
   if (time < catch_up_at_) catch_up_timer_->set(catch_up_at_ = time);
 }
 
+void ReaderSession::catch_up_after_loading(uint64_t segment) {
+  if (!loading_.insert(segment).second) return;
+  store_.chapters().load({segment}, lifetime_.guard([this, segment] {
+    loading_.erase(segment);
+    catch_up_all();
+  }));
+}
+
 void ReaderSession::catch_up_all() {
   const MachineTime now = host_.now();
   if (std::exchange(catch_up_at_, MachineTime::max()) != MachineTime::max()) catch_up_timer_->cancel();
@@ -238,8 +246,8 @@ void ReaderSession::open_fetch(const OpenFetch& fetch) {
   const auto& [slot, range] = fetch.entries;
   const auto found = subscriptions_.find(slot);
   if (found == subscriptions_.end() || range.first >= range.end) return;
-  const auto first = found->second.camera.index.first_from(range.start());
-  fetches_.emplace(first && first->position < range.limit() ? first->held->time : ClusterTime{}, fetch);
+  const auto first = found->second.camera.first_from(range.start());
+  fetches_.emplace(first && first->position < range.limit() ? first->held.time : ClusterTime{}, fetch);
 }
 
 void ReaderSession::serve_fetches() {
@@ -267,25 +275,25 @@ void ReaderSession::serve_fetches() {
 
 uint64_t ReaderSession::serve_start_of(Range range, uint32_t slot, Subscription& subscription,
                                        std::vector<Store::Wanted>& from_disk) {
-  const LogIndex& index = subscription.camera.index;
-  const auto item = index.first_from(range.start());
+  const StoredCamera& camera = subscription.camera;
+  const auto item = camera.first_from(range.start());
   // A reader can name frames that are too old for it only once it has seen a later header, so the last is always read.
   const auto is_last = [&](Position position) {
-    const auto after = index.first_from({position.run, position.index + 1});
+    const auto after = camera.first_from({position.run, position.index + 1});
     return !after || after->position.run != position.run;
   };
   Position next = range.limit();
   if (item && item->position != range.start()) {
     next = std::min(next, item->position);
-  } else if (item && item->held->in_memory != nullptr) {
-    offer(subscription, slot, *item->held, host_.now());
+  } else if (item && item->held.in_memory != nullptr) {
+    offer(subscription, slot, item->held, host_.now());
     return range.first + 1;
-  } else if (item && (subscription.wants_payload_at(item->held->time) || is_last(range.start()))) {
+  } else if (item && (subscription.wants_payload_at(item->held.time) || is_last(range.start()))) {
     from_disk.push_back({&subscription.camera, item->position});
-    reading_bytes_ += kRecordHeaderBytes + item->held->payload_bytes;
+    reading_bytes_ += kRecordHeaderBytes + item->held.payload_bytes;
     return range.first + 1;
   } else if (item) {
-    next = std::min(next, index.end_of_cold_stretch(item->position, credit_.since));
+    next = std::min(next, camera.end_of_cold_stretch(item->position, credit_.since));
     if (is_last({next.run, next.index - 1})) --next.index;
   }
   append_range(notices_.gone, slot, {range.run, range.first, next.index});
@@ -319,10 +327,18 @@ Result<> ReaderSession::handle(const Lookup& request) {
   if (auto read = store_.require_history(); !read) return read;
   if (open_lookups_ >= kMaxOpenLookups) return failure("a link has at most {} open lookups", kMaxOpenLookups);
   ++open_lookups_;
-  const StoredCamera* camera = store_.find_camera(request.camera);
-  look_through(request,
-               camera != nullptr ? camera->index.bundles_around({request.run, request.seq}) : std::vector<Position>());
+  look_up(request);
   return {};
+}
+
+void ReaderSession::look_up(const Lookup& request) {
+  const StoredCamera* camera = store_.find_camera(request.camera);
+  if (camera == nullptr) return look_through(request, {});
+  const uint64_t from = request.seq - std::min<uint64_t>(request.seq, kMaxBundleFrames);
+  const Shelf::Piece* piece = camera->shelf.first_from({request.run, from});
+  if (piece != nullptr && piece->entries.start() <= Position{request.run, from + (2 * kMaxBundleFrames)})
+    return store_.chapters().load({piece->segment}, lifetime_.guard([this, request] { look_up(request); }));
+  look_through(request, camera->index.bundles_around({request.run, request.seq}));
 }
 
 void ReaderSession::look_through(const Lookup& request, std::vector<Position> places) {
@@ -337,8 +353,7 @@ void ReaderSession::look_through(const Lookup& request, std::vector<Position> pl
     const Position position = places.back();
     places.pop_back();
     const Held* held = camera->index.find(position);
-    if (held == nullptr) continue;
-    if (held->in_memory == nullptr) {
+    if (held == nullptr || held->in_memory == nullptr) {
       auto examine = [this, request, places, answer_with](const std::vector<std::optional<Entry>>& entries) {
         const std::optional<Entry>& entry = entries.front();
         if (!entry || !answer_with(*entry)) look_through(request, places);
@@ -358,7 +373,7 @@ void ReaderSession::send_notices_soon() {
 
 void ReaderSession::send_notices() {
   if (std::exchange(notices_scheduled_, false)) notice_timer_->cancel();
-  notices_.answered = credit_.number;
+  if (loading_.empty()) notices_.answered = credit_.number;
   notices_.horizon = store_.ring().horizon();
   notices_.at_risk = store_.ring().at_risk();
   // Other readers give way to live ones, which would otherwise crowd onto the store that those have had to leave.

@@ -51,6 +51,7 @@ class ReaderSession : public Session {
     bool in_a_hurry() const override;
     void count_if_live_source();
     LogIndex::Stretch stretch_ahead() const;
+    bool find_start();
     void walk_until(ClusterTime until, MachineTime now);
     void tell_of_run(RunId run);
     void tell_of_arrivals(Range range);
@@ -115,6 +116,7 @@ class ReaderSession : public Session {
   void warm_up();
   bool batches(ClusterTime time);
   void catch_up_by(MachineTime time);
+  void catch_up_after_loading(uint64_t segment);
   void catch_up_all();
   void offer(Subscription& subscription, uint32_t slot, const Held& held, MachineTime now);
   bool try_to_deliver(Subscription& subscription, const Held& held, MachineTime now);
@@ -129,6 +131,7 @@ class ReaderSession : public Session {
   uint64_t serve_start_of(Range range, uint32_t slot, Subscription& subscription,
                           std::vector<Store::Wanted>& from_disk);
   void read_for(uint32_t slot, std::vector<Store::Wanted> wanted);
+  void look_up(const Lookup& request);
   void look_through(const Lookup& request, std::vector<Position> places);
   void send_notices();
   void send_notices_soon();
@@ -142,6 +145,7 @@ class ReaderSession : public Session {
   LiveQueue<Queued> queue_;
   std::multimap<ClusterTime, OpenFetch> fetches_;  // the oldest frames first, since a reader needs all its cameras
   size_t reading_bytes_ = 0;
+  std::set<uint64_t> loading_;  // segments whose chapters subscriptions are waiting for
   size_t open_lookups_ = 0;
   bool notices_scheduled_ = false;
   std::unique_ptr<Timer> notice_timer_;

@@ -124,9 +124,28 @@ void ReaderSession::Subscription::catch_up(MachineTime now) {
   began_ = true;
 }
 
+// A live reader never waits for the disk. It is told of some frames that are too old for it.
+bool ReaderSession::Subscription::find_start() {
+  const auto [start, shelved_in] = camera.last_before(from_time_, from_keyframe_, next_);
+  if (shelved_in && !session_.live()) {
+    session_.catch_up_after_loading(*shelved_in);
+    return false;
+  }
+  next_ = start;
+  return true;
+}
+
 void ReaderSession::Subscription::walk_until(ClusterTime until, MachineTime now) {
-  if (last_time_ < from_time_) next_ = std::max(next_, camera.index.last_before(from_time_, from_keyframe_));
-  for (auto stretch = stretch_ahead(); !stretch.entries.empty(); stretch = stretch_ahead()) {
+  if (last_time_ < from_time_ && !find_start()) return;
+  while (next_ <= camera.newest) {
+    const LogIndex::Stretch stretch = stretch_ahead();
+    const Shelf::Piece* piece = camera.shelf.first_from(next_);
+    if (piece != nullptr && (stretch.entries.empty() || std::max(next_, piece->entries.start()) < stretch.start)) {
+      if (last_time_ > until && piece->oldest != last_time_) return set_at_end(false);
+      notice_cold_stretch(std::max(next_, piece->entries.start()));
+      continue;
+    }
+    if (stretch.entries.empty()) break;
     Position position = stretch.start;
     for (const Held& held : stretch.entries) {
       if (last_time_ > until && held.time != last_time_) return set_at_end(false);
@@ -134,11 +153,7 @@ void ReaderSession::Subscription::walk_until(ClusterTime until, MachineTime now)
         notice_cold_stretch(position);
         break;
       }
-      if (source) {
-        session_.offer(*this, slot_, held, now);
-      } else {
-        notice(position, held);
-      }
+      source ? session_.offer(*this, slot_, held, now) : notice(position, held);
       ++position.index;
       next_ = position;
       last_time_ = held.time;
@@ -162,13 +177,19 @@ void ReaderSession::Subscription::tell_if_in_time(Position position, const Held&
 }
 
 void ReaderSession::Subscription::notice_cold_stretch(Position start) {
-  next_ = camera.index.end_of_cold_stretch(start, session_.credit_.until);
-  last_time_ = camera.index.find({next_.run, next_.index - 1})->time;
+  next_ = camera.end_of_cold_stretch(start, session_.credit_.until);
+  last_time_ = camera.first_from({next_.run, next_.index - 1}).value_or(StoredCamera::Item{}).held.time;
   append_range(session_.notices_.held, slot_, {next_.run, start.index, next_.index});
   tell_of_arrivals({next_.run, start.index, next_.index});
 }
 
 void ReaderSession::Subscription::tell_of_arrivals(Range range) {
+  for (const Shelf::Piece* piece = camera.shelf.first_from(range.start());
+       piece != nullptr && piece->entries.start() < range.limit();
+       piece = camera.shelf.first_from(piece->entries.limit())) {
+    if (piece->worst_age < session_.credit_.in_time_below)
+      append_range(session_.notices_.in_time, slot_, piece->entries);
+  }
   for (Position next = range.start(); next < range.limit();) {
     const auto [start, entries] = camera.index.stretch_from(next);
     if (entries.empty() || start >= range.limit()) return;

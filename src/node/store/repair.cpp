@@ -13,15 +13,15 @@ constexpr Duration kUpkeepInterval = 200ms;
 constexpr size_t kSettlingRounds = 3;  // until then the agent sees to the second copy
 
 // Copying what is past the horizon would only push newer frames out.
-RangeSet entries_within(ClusterTime horizon, const StoredCamera& camera) {
+RangeSet entries_within(ClusterTime horizon, StoredCamera& camera, Chapters& chapters) {
   RangeSet entries = camera.saved;
   if (horizon == ClusterTime{}) return entries;
-  const Position last_expired = camera.index.last_before(horizon + 1ns, false);
-  entries.remove_before(last_expired);
-  for (auto item = camera.index.first_from(last_expired); item && item->held->time <= horizon;
-       item = camera.index.first_from({item->position.run, item->position.index + 1})) {
-    entries.remove(Range::of(item->position));
-  }
+  const auto [first, shelved_in] = camera.first_reaching(horizon + 1ns);
+  entries.remove_before(first);
+  // Later rounds need the chapter that the horizon is in.
+  if (shelved_in) chapters.load({*shelved_in}, [] {});
+  const Held* last_expired = camera.index.find({first.run, first.index - 1});
+  if (last_expired != nullptr && last_expired->saved()) chapters.note_use(last_expired->offset / kSegmentBytes);
   return entries;
 }
 
@@ -91,7 +91,8 @@ void Repair::round() {
     const std::vector<Peer> peers = peers_for(camera);
     for (const Peer& peer : peers) surveys[peer.member->name].push_back(camera.name);
     const RangeSet settled = settled_entries(camera);
-    RangeSet lacking = entries_within(horizon, camera).without(confirmed_elsewhere(camera, peers, as_of));
+    RangeSet lacking =
+        entries_within(horizon, camera, store_.chapters()).without(confirmed_elsewhere(camera, peers, as_of));
     if (lacking.empty()) continue;
     RangeSet overdue = lacking.shared_with(settled);
     census_.short_of_copies += overdue.size();

@@ -17,7 +17,8 @@ constexpr uint64_t kMaxRepairBatchBytes = uint64_t{8} << 20;  // agents' entries
 constexpr size_t kRiskyShare = 8;                             // the oldest eighth of a full ring
 constexpr int kWatchedShare = 4;  // it grows by what is in the oldest quarter, so before any of that is at risk
 constexpr uint64_t kGrowthBytes = 16 * kSegmentBytes;
-static_assert(kMaxFrameBytes + Disk::kBlockBytes <= kSegmentBytes);
+constexpr uint64_t kMostDigestBytes = uint64_t{1} << 20;  // in one batch
+static_assert(kMaxFrameBytes + kMostDigestBytes + Disk::kBlockBytes <= kSegmentBytes);
 
 // With its share of the batch's index.
 uint64_t cost_of(const Entry& entry) {
@@ -36,21 +37,49 @@ Ring::Ring(Host& host, Disk& disk, RingOwner owner, Observer& observer)
       segments_(disk.size() / kSegmentBytes),
       from_agents_{.max_batch_bytes = kMaxBatchBytes},
       from_repair_{.max_batch_bytes = kMaxRepairBatchBytes},
-      scan_(host, disk, *this) {}
+      scan_(host, reader_, segments_.size(), *this) {}
 
 void Ring::on_first_batch(uint64_t segment, const BatchIndex* index) {
   index != nullptr ? note_batch(*index) : unused_.push_back(segment);
 }
 
-void Ring::on_segment(uint64_t number, const std::vector<RingScan::Batch>& batches) {
+void Ring::on_chapter(const ChapterDigest& digest) {
+  for (const auto& [number, sequence, oldest, newest, rank] : digest.segments) {
+    segments_[number] = {
+        .sequence = sequence, .used = kSegmentBytes, .oldest = oldest, .newest = newest, .rank = rank, .shelved = true};
+    add_to_order(number);
+  }
+  observer_.on_found_shelved(digest);
+}
+
+void Ring::on_segment(uint64_t number, const std::vector<SegmentReader::Batch>& batches) {
   Segment& segment = segments_[number];
-  std::vector<std::vector<Held>> found;  // for each of its stretches
   for (const auto& [start, index] : batches) {
     note_batch(index);
     segment.sequence = index.header.sequence;
     segment.used += index.header.total_bytes;
     segment.last_checksum = index.header.checksum;
     segment.rank = std::max(segment.rank, index.header.newest);
+  }
+  const std::vector<std::vector<Held>> found = note_entries(segment, batches);
+  for (size_t i = 0; i < found.size(); ++i)
+    observer_.on_found(segment.stretches[i].camera_id, segment.stretches[i].entries.start(), found[i]);
+  if (segment.used > 0) {
+    const uint64_t last = writable_ && !order_.empty() ? order_.back() : number;
+    add_to_order(number);
+    offer_to_repair(order_.back() == number ? last : number);
+    observer_.on_new_segment(number);
+  } else {
+    unused_.push_back(number);
+  }
+  // Whoever wrote last left its label in a first batch or in the newest segment.
+  if (is_ours()) begin_writing();
+}
+
+// Returns the entries of each of its stretches.
+std::vector<std::vector<Held>> Ring::note_entries(Segment& segment, const std::vector<SegmentReader::Batch>& batches) {
+  std::vector<std::vector<Held>> found;
+  for (const auto& [start, index] : batches) {
     uint64_t offset = start + index.header.index_bytes;
     for (const RecordSummary& record : index.records) {
       const uint32_t id = observer_.id_of_found(record.camera);
@@ -60,15 +89,73 @@ void Ring::on_segment(uint64_t number, const std::vector<RingScan::Batch>& batch
       offset += kRecordHeaderBytes + record.payload_bytes;
     }
   }
-  for (size_t i = 0; i < found.size(); ++i)
-    observer_.on_found(segment.stretches[i].camera_id, segment.stretches[i].entries.start(), found[i]);
-  if (segment.used > 0) {
-    order_.insert(std::ranges::upper_bound(order_, number, std::bind_front(&Ring::is_reused_before, this)), number);
-  } else {
-    unused_.push_back(number);
+  return found;
+}
+
+// Repair goes on where it stopped too, or each start would cost a segment of history.
+void Ring::offer_to_repair(uint64_t segment) {
+  if (segment == order_.back() || segment == from_agents_.segment) return;
+  if (!from_repair_.segment || segments_[*from_repair_.segment].sequence < segments_[segment].sequence)
+    from_repair_.segment = segment;
+}
+
+void Ring::add_to_order(uint64_t segment) {
+  order_.insert(std::ranges::upper_bound(order_, segment, std::bind_front(&Ring::is_reused_before, this)), segment);
+}
+
+bool Ring::is_finished(uint64_t segment) const {
+  return segment != order_.back() && segment != from_agents_.segment && segment != from_repair_.segment &&
+         std::ranges::find(commits_, segment, &Commit::segment) == commits_.end();
+}
+
+std::vector<uint64_t> Ring::next_to_be_reused(size_t segments) const {
+  const size_t count = std::min(segments - std::min(segments, unused_.size()), order_.size());
+  return {order_.begin(), order_.begin() + static_cast<ptrdiff_t>(count)};
+}
+
+SegmentDigest Ring::digest_of(uint64_t segment) const {
+  const Segment& facts = segments_[segment];
+  return {segment, facts.sequence, facts.oldest, facts.newest, facts.rank};
+}
+
+void Ring::add_digest(ChapterDigest digest) {
+  if (wire::encoded_size(digest) <= kMostDigestBytes) digests_.push_back(std::move(digest));
+}
+
+std::vector<ChapterDigest> Ring::take_digests() {
+  std::vector<ChapterDigest> taken;
+  for (size_t bytes = 0; !digests_.empty(); digests_.pop_front()) {
+    bytes += wire::encoded_size(digests_.front());
+    if (bytes > kMostDigestBytes) break;
+    taken.push_back(std::move(digests_.front()));
   }
-  // Whoever wrote last left its label in a first batch or in the newest segment.
-  if (is_ours()) begin_writing();
+  return taken;
+}
+
+void Ring::shelve(uint64_t segment) {
+  segments_[segment].entries = 0;
+  segments_[segment].stretches = std::vector<Stretch>();
+  segments_[segment].shelved = true;
+}
+
+void Ring::load(const std::vector<uint64_t>& segments, std::function<void()> done) {
+  struct Load {
+    std::vector<uint64_t> segments;
+    size_t unread = 0;
+    std::function<void()> done;
+  };
+  const auto load = std::make_shared<Load>(Load{segments, segments.size(), std::move(done)});
+  for (const uint64_t number : segments) {
+    reader_.read(number, [this, number, load](const SegmentReader::Batches& batches) {
+      Segment& segment = segments_[number];
+      const auto found = batches ? note_entries(segment, *batches) : std::vector<std::vector<Held>>();
+      for (size_t i = 0; i < found.size(); ++i)
+        observer_.on_found_again(segment.stretches[i].camera_id, segment.stretches[i].entries.start(), found[i]);
+      if (--load->unread > 0) return;
+      for (const uint64_t each : load->segments) segments_[each].shelved = false;
+      load->done();
+    });
+  }
 }
 
 void Ring::note_batch(const BatchIndex& index) {
@@ -91,6 +178,7 @@ void Ring::begin_writing() {
 uint64_t Ring::identity() const { return hash_of(wire::encode(label_.ring), disk_.file_identity()); }
 
 void Ring::note_entry(Segment& segment, uint32_t camera_id, Position position, ClusterTime time) {
+  ++segment.entries;
   segment.oldest = std::min(segment.oldest, time);
   segment.newest = std::max(segment.newest, time);
   if (camera_id >= last_stretch_.size()) last_stretch_.resize(camera_id + 1);
@@ -155,10 +243,13 @@ void Ring::write_next() {
 bool Ring::write_batch(WriteQueue& lane) {
   if (!std::exchange(resumed_, true) && !order_.empty()) from_agents_.segment = order_.back();
   size_t count = lane.segment ? count_that_fit(lane, kSegmentBytes - segments_[*lane.segment].used) : 0;
+  wire::AppendedList<ChapterDigest> digests;
   if (count == 0) {
     if (!knows_next_segment()) return false;
     open_segment(lane);
-    count = count_that_fit(lane, kSegmentBytes);
+    // Repair's segments may be reused before the ones described.
+    if (&lane == &from_agents_) digests.items = take_digests();
+    count = count_that_fit(lane, kSegmentBytes - wire::encoded_size(digests));
   }
   const uint64_t number = lane.segment.value_or(0);
   Segment& segment = segments_[number];
@@ -168,10 +259,14 @@ bool Ring::write_batch(WriteQueue& lane) {
   commit->writes.assign(std::make_move_iterator(lane.queue.begin()), std::make_move_iterator(taken));
   lane.queue.erase(lane.queue.begin(), taken);
   for (const Write& write : commit->writes) lane.waiting_bytes -= cost_of(write.entry);
+  commit->first_queued_at = commit->writes.front().queued_at;
+  // Whoever reads one camera would otherwise read its machine's others too.
+  std::ranges::stable_sort(commit->writes, {}, &Write::camera_id);
 
   BatchIndex index{.header{.sequence = segment.sequence, .salt = host_.random(), .horizon = horizon_},
                    .label = label_,
-                   .skips = {skips_}};
+                   .skips = {skips_},
+                   .digests = std::move(digests)};
   std::vector<Bytes> pieces = lay_out(*commit, index);
   raise_rank(number, index.header.newest);
   commit->bytes = index.header.total_bytes;
@@ -246,6 +341,7 @@ void Ring::finish_commit(std::list<Commit>::iterator place, const Result<>& writ
 bool Ring::knows_next_segment() const {
   if (!unused_.empty()) return true;
   return !order_.empty() && segments_[order_.front()].rank <= scan_.unread_from() &&
+         !segments_[order_.front()].shelved &&
          std::ranges::find(commits_, order_.front(), &Commit::segment) == commits_.end();
 }
 
@@ -264,6 +360,7 @@ void Ring::open_segment(WriteQueue& lane) {
   horizon_ = std::max(horizon_, old.newest);
   if (old.used > 0) host_.count("ring_segment_reused");
   for (const auto& [camera_id, entries] : old.stretches) observer_.on_overwriting(camera_id, entries, number);
+  observer_.on_new_segment(number);
   assess_risk();
 }
 
@@ -276,7 +373,7 @@ void Ring::raise_rank(uint64_t segment, ClusterTime rank) {
   if (rank <= segments_[segment].rank && segments_[segment].used > 0) return;
   segments_[segment].rank = rank;
   order_.erase(std::ranges::find(std::views::reverse(order_), segment).base() - 1);
-  order_.insert(std::ranges::upper_bound(order_, segment, std::bind_front(&Ring::is_reused_before, this)), segment);
+  add_to_order(segment);
 }
 
 // The newest time that writing so many more segments would overwrite, or zero.
@@ -298,7 +395,7 @@ void Ring::assess_risk() {
 Duration Ring::oldest_wait(MachineTime now, Origin origin) const {
   const WriteQueue& lane = lane_of(origin);
   if (const auto first = std::ranges::find(commits_, &lane, &Commit::lane); first != commits_.end())
-    return now - first->writes.front().queued_at;
+    return now - first->first_queued_at;
   return lane.queue.empty() ? Duration{} : now - lane.queue.front().queued_at;
 }
 

@@ -34,10 +34,29 @@ class Ring : private RingScan::Observer {
     uint64_t offset = 0;  // set by the ring
   };
 
+  struct Stretch {
+    uint32_t camera_id = 0;
+    Range entries;
+  };
+  struct Segment {
+    uint64_t sequence = 0;  // 0: unused
+    uint64_t used = 0;      // this and the next: with the commits that are under way
+    uint64_t last_checksum = 0;
+    ClusterTime oldest = ClusterTime::max();
+    ClusterTime newest{};
+    ClusterTime rank{};  // the highest `newest` in its batches' headers
+    uint64_t entries = 0;
+    std::vector<Stretch> stretches;
+    bool shelved = false;  // so those two are empty
+  };
+
   struct Observer {
     virtual ~Observer() = default;
     virtual uint32_t id_of_found(const std::string& camera) = 0;
     virtual void on_found(uint32_t camera_id, Position first, std::span<const Held> entries) = 0;
+    virtual void on_found_again(uint32_t camera_id, Position first, std::span<const Held> entries) = 0;  // by load()
+    virtual void on_found_shelved(const ChapterDigest& digest) = 0;
+    virtual void on_new_segment(uint64_t segment) = 0;  // it was found, or is about to be written
     virtual void on_writable() = 0;
     virtual void on_recovered(Result<> result) = 0;
     virtual void on_committed(std::span<const Write> writes, const Result<>& result) = 0;
@@ -53,6 +72,15 @@ class Ring : private RingScan::Observer {
   // Each batch from now on repeats them.
   void note_skips(std::span<const Skip> skips) { merge_skips(skips_, skips); }
   const std::vector<Skip>& skips() const { return skips_; }
+
+  const Segment& segment(uint64_t number) const { return segments_[number]; }
+  bool is_finished(uint64_t segment) const;                        // nothing more will be written to it in this lap
+  std::vector<uint64_t> next_to_be_reused(size_t segments) const;  // for writing that many more
+  SegmentDigest digest_of(uint64_t segment) const;
+  void add_digest(ChapterDigest digest);  // to a later segment
+  // The ring forgets what is in it, and does not reuse it until load() has read it again.
+  void shelve(uint64_t segment);
+  void load(const std::vector<uint64_t>& segments, std::function<void()> done);
 
   bool writable() const { return writable_; }
   bool recovered() const { return recovered_; }  // every entry has been found
@@ -74,19 +102,6 @@ class Ring : private RingScan::Observer {
   ClusterTime at_risk() const { return at_risk_; }
 
  private:
-  struct Stretch {
-    uint32_t camera_id = 0;
-    Range entries;
-  };
-  struct Segment {
-    uint64_t sequence = 0;  // 0: unused
-    uint64_t used = 0;      // this and the next: with the commits that are under way
-    uint64_t last_checksum = 0;
-    ClusterTime oldest = ClusterTime::max();
-    ClusterTime newest{};
-    ClusterTime rank{};  // the highest `newest` in its batches' headers
-    std::vector<Stretch> stretches;
-  };
   struct WriteQueue {
     uint64_t max_batch_bytes = 0;  // unless one frame is larger
     std::vector<Write> queue;
@@ -101,6 +116,7 @@ class Ring : private RingScan::Observer {
     uint64_t used_before = 0;
     uint64_t checksum_before = 0;
     MachineTime started;
+    MachineTime first_queued_at;
     std::vector<Write> writes;
     uint64_t bytes = 0;
     Result<> earlier;  // a batch cannot be found behind one that failed
@@ -110,8 +126,13 @@ class Ring : private RingScan::Observer {
   const WriteQueue& lane_of(Origin origin) const { return origin == Origin::agent ? from_agents_ : from_repair_; }
 
   void on_first_batch(uint64_t segment, const BatchIndex* index) override;
-  void on_segment(uint64_t number, const std::vector<RingScan::Batch>& batches) override;
+  void on_chapter(const ChapterDigest& digest) override;
+  void on_segment(uint64_t number, const std::vector<SegmentReader::Batch>& batches) override;
   void on_scanned(Result<> result) override;
+  std::vector<std::vector<Held>> note_entries(Segment& segment, const std::vector<SegmentReader::Batch>& batches);
+  void offer_to_repair(uint64_t segment);
+  void add_to_order(uint64_t segment);
+  std::vector<ChapterDigest> take_digests();
   void note_batch(const BatchIndex& index);
   bool is_ours() const { return accepted_ || !has_foreign_label_; }
   void begin_writing();
@@ -146,6 +167,7 @@ class Ring : private RingScan::Observer {
   uint64_t written_ = 0;
   Duration commit_time_{};
   std::vector<Skip> skips_;
+  std::deque<ChapterDigest> digests_;  // yet to be written
   uint32_t era_ = 0;
   ClusterTime newest_{};
   ClusterTime horizon_{};
@@ -153,6 +175,7 @@ class Ring : private RingScan::Observer {
   bool writable_ = false;
   bool resumed_ = false;  // the last segment from before the start
   bool recovered_ = false;
+  SegmentReader reader_{disk_};
   RingScan scan_;
   Lifetime lifetime_;
 };

@@ -3,14 +3,14 @@
 #include <string>
 #include <vector>
 
-#include "base/wire/entry.h"
+#include "base/wire/store_messages.h"
 #include "base/wire/view.h"
 
 // The ring is a file of segments, reused by the age of their frames. A segment holds batches, each from a block
 // boundary:
 //
-//   BatchHeader, a list of RecordSummary, RingLabel, a list of Skip, and for each record
-//   its EntryHeader, its checksum, the payload.
+//   BatchHeader, a list of RecordSummary, RingLabel, a list of Skip, a list of ChapterDigest,
+//   and for each record its EntryHeader, its checksum, the payload.
 //
 // A batch's checksum is seeded with the one before it, so nothing left from an earlier lap can pass as its successor.
 namespace framealign {
@@ -50,12 +50,45 @@ struct RingLabel {
   FRAMEALIGN_FIELDS(cluster, ring)
 };
 
+// Entries of one camera that follow each other.
+struct Passage {
+  Range entries;
+  ClusterTime oldest{};
+  ClusterTime newest{};
+  uint32_t mean_payload_bytes = 0;
+  ArrivalAge worst_age = kNoAge;
+  FRAMEALIGN_FIELDS(entries, oldest, newest, mean_payload_bytes, worst_age)
+};
+
+struct CameraDigest {
+  std::string camera;
+  std::vector<Passage> passages;
+  FRAMEALIGN_FIELDS(camera, passages)
+};
+
+struct SegmentDigest {
+  uint64_t number = 0;
+  uint64_t sequence = 0;
+  ClusterTime oldest{};
+  ClusterTime newest{};
+  ClusterTime rank{};
+  FRAMEALIGN_FIELDS(number, sequence, oldest, newest, rank)
+};
+
+// What some full segments hold, so that a start need not read them. It only saves time: nothing is lost with it.
+struct ChapterDigest {
+  std::vector<SegmentDigest> segments;
+  std::vector<CameraDigest> cameras;
+  FRAMEALIGN_FIELDS(segments, cameras)
+};
+
 struct BatchIndex {
   BatchHeader header;
   std::vector<RecordSummary> records;
   RingLabel label;
   wire::AppendedList<Skip> skips;  // of cluster time, without which a replay could not order two eras' frames
-  FRAMEALIGN_FIELDS(header, records, label, skips)
+  wire::AppendedList<ChapterDigest> digests;  // only in a segment's first batch
+  FRAMEALIGN_FIELDS(header, records, label, skips, digests)
 };
 
 inline const size_t kBatchHeaderBytes = wire::encoded_size(BatchHeader{});

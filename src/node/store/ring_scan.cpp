@@ -6,20 +6,14 @@
 namespace framealign {
 namespace {
 
+constexpr size_t kFirstBatchesAtOnce = 256;
 constexpr size_t kSegmentsAtOnce = 32;
 constexpr size_t kSegmentsForWriting = 2;  // the newest and the oldest, which have the disk to themselves
-// Each batch says where the next one is, so a segment is a chain of reads. Reading through batches this small is
-// cheaper than a request for each.
-constexpr uint64_t kSmallBatchBytes = uint64_t{64} << 10;
-constexpr uint64_t kMostReadAhead = uint64_t{1} << 20;
-
-uint64_t room_for_index_after(const BatchHeader& header) {
-  return whole_blocks(header.index_bytes + (header.index_bytes / 2));
-}
 
 }  // namespace
 
-RingScan::RingScan(Host& host, Disk& disk, Observer& observer) : host_(host), disk_(disk), observer_(observer) {
+RingScan::RingScan(Host& host, SegmentReader& reader, uint64_t segments, Observer& observer)
+    : host_(host), reader_(reader), observer_(observer), segments_(segments) {
   go_on();
 }
 
@@ -29,84 +23,70 @@ void RingScan::go_on() {
 }
 
 void RingScan::look_at_first_batches() {
-  for (; !walks_.empty() && walks_.front().finished; walks_.pop_front()) {
-    const Walk& walk = walks_.front();
-    observer_.on_first_batch(walk.segment, walk.batches.empty() ? nullptr : &walk.batches.front().index);
-    if (walk.batches.empty()) continue;
-    const BatchHeader& header = walk.batches.front().index.header;
-    unread_.push_back({header.newest, header.sequence, walk.segment});
-    usual_index_bytes_ = room_for_index_after(header);
+  for (; !readings_.empty() && readings_.front().batches; readings_.pop_front()) {
+    auto& [segment, batches] = readings_.front();
+    BatchIndex* index = batches && !batches->empty() ? &batches->front().index : nullptr;
+    observer_.on_first_batch(segment, index);
+    if (index == nullptr) continue;
+    unread_.push_back({index->header.newest, index->header.sequence, segment});
+    std::ranges::move(index->digests.items, std::back_inserter(digests_));
   }
-  while (walks_.size() < kSegmentsAtOnce && looked_at_ < segments_)
-    read_next(walks_.emplace_back(Walk{.segment = looked_at_++, .read_ahead = usual_index_bytes_}));
-  if (!walks_.empty()) return;
+  for (; readings_.size() < kFirstBatchesAtOnce && looked_at_ < segments_; ++looked_at_)
+    reader_.read_first_batch(looked_at_, begin_reading(looked_at_));
+  if (!readings_.empty()) return;
   first_batches_only_ = false;
+  pass_on_chapters();
   std::ranges::sort(unread_, {}, [](const Used& used) { return std::pair(used.newest, used.sequence); });
   if (!unread_.empty()) std::ranges::rotate(unread_, unread_.end() - 1);
 }
 
+// A digest is good while all its segments are the ones that it was made from.
+void RingScan::pass_on_chapters() {
+  std::vector<uint64_t> undescribed(segments_);  // their sequences
+  for (const Used& used : unread_) undescribed[used.segment] = used.sequence;
+  const auto is_there = [&](const SegmentDigest& segment) {
+    return segment.number < segments_ && segment.sequence != 0 && undescribed[segment.number] == segment.sequence;
+  };
+  std::erase_if(digests_, [](const ChapterDigest& digest) { return digest.segments.empty(); });
+  std::ranges::sort(digests_, {}, [](const ChapterDigest& digest) { return digest.segments.front().rank; });
+  for (const ChapterDigest& digest : std::exchange(digests_, {})) {
+    if (!std::ranges::all_of(digest.segments, is_there)) continue;
+    for (const SegmentDigest& segment : digest.segments) undescribed[segment.number] = 0;
+    observer_.on_chapter(digest);
+  }
+  std::erase_if(unread_, [&](const Used& used) { return undescribed[used.segment] != used.sequence; });
+}
+
 // One segment in each turn, since live frames may be passing meanwhile.
 void RingScan::read_segments() {
-  if (!walks_.empty() && walks_.front().finished) {
-    ++passed_;
-    observer_.on_segment(walks_.front().segment, walks_.front().batches);
-    walks_.pop_front();
-    timer_->set(host_.now());
+  if (!readings_.empty()) {
+    if (const auto& [segment, batches] = readings_.front(); batches) {
+      ++passed_;
+      observer_.on_segment(segment, *batches);
+      readings_.pop_front();
+      timer_->set(host_.now());
+    }
   }
   const size_t at_once = passed_ < kSegmentsForWriting ? kSegmentsForWriting : kSegmentsAtOnce;
-  while (walks_.size() < at_once && passed_ + walks_.size() < unread_.size())
-    read_next(walks_.emplace_back(Walk{unread_[passed_ + walks_.size()].segment}));
-  if (walks_.empty()) finish({});
+  while (readings_.size() < at_once && passed_ + readings_.size() < unread_.size()) {
+    const uint64_t segment = unread_[passed_ + readings_.size()].segment;
+    reader_.read(segment, begin_reading(segment));
+  }
+  if (readings_.empty()) finish({});
+}
+
+SegmentReader::Done RingScan::begin_reading(uint64_t segment) {
+  return [this, &reading = readings_.emplace_back(Reading{segment})](SegmentReader::Batches batches) {
+    if (finished_) return;
+    if (!batches) return finish(tl::unexpected(batches.error()));
+    reading.batches = std::move(*batches);
+    go_on();
+  };
 }
 
 void RingScan::finish(Result<> result) {
   finished_ = true;
   observer_.on_scanned(std::move(result));
-}
-
-void RingScan::read_next(Walk& walk) {
-  const uint64_t size = std::min(std::max(walk.needed, walk.read_ahead), walk.end - walk.offset);
-  const auto take = [this, &walk, size](const std::vector<Bytes>& results) {
-    if (finished_) return;
-    if (results.front().empty()) {
-      // A bad block among the payloads must not hide the indexes around it.
-      walk.finished = size <= walk.needed;
-      walk.read_ahead = 0;
-    } else if (Result<> advanced = advance(walk, results.front().view()); !advanced) {
-      return finish(std::move(advanced));
-    }
-    walk.finished ? go_on() : read_next(walk);
-  };
-  disk_.read({{walk.offset, static_cast<uint32_t>(size)}}, lifetime_.guard(take));
-}
-
-// Takes every batch whose index is within `bytes`.
-Result<> RingScan::advance(Walk& walk, ByteView bytes) const {
-  const uint64_t was_read = bytes.size();
-  while (!walk.finished && bytes.size() >= walk.needed) {
-    const uint64_t room = walk.end - walk.offset;
-    const std::optional<BatchHeader> header = decode_batch_header(bytes, room);
-    walk.finished = !header;
-    if (!header) break;
-    walk.needed = header->index_bytes;
-    if (bytes.size() < walk.needed) break;
-
-    Result<std::optional<BatchIndex>> decoded = decode_batch_index(bytes.first(walk.needed), walk.previous_checksum);
-    if (!decoded) return tl::unexpected(decoded.error());
-    std::optional<BatchIndex>& index = *decoded;
-    walk.finished = !index || header->total_bytes > room;
-    if (!index || walk.finished) break;
-    walk.batches.push_back({walk.offset, std::move(*index)});
-    walk.offset += header->total_bytes;
-    walk.previous_checksum = header->checksum;
-    walk.needed = kBatchHeaderBytes;
-    walk.read_ahead = header->total_bytes <= kSmallBatchBytes
-                          ? std::clamp(2 * was_read, kSmallBatchBytes, kMostReadAhead)
-                          : room_for_index_after(*header);
-    walk.finished = walk.offset == walk.end || first_batches_only_;
-    bytes = bytes.subspan(std::min<size_t>(bytes.size(), header->total_bytes));
-  }
-  return {};
 }
 
 }  // namespace framealign

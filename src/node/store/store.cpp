@@ -28,31 +28,6 @@ Held describe(const Entry& entry) {
           .key = entry.header.key};
 }
 
-// The entry may have come again, or be on the disk twice.
-void add_copy(StoredCamera& camera, Position position, const Held& found) {
-  Held* held = camera.index.find(position);
-  if (held == nullptr) {
-    camera.index.insert(position, found);
-  } else if (held->saved()) {
-    camera.spare_copies.emplace(position, found.offset);
-  } else {
-    held->offset = found.offset;
-    held->payload_bytes = found.payload_bytes;
-    held->recovered = true;
-  }
-}
-
-void forget_copy(StoredCamera& camera, Position position, Held& held) {
-  if (const auto spare = camera.spare_copies.extract(position)) {
-    held.offset = spare.mapped();
-    held.recovered = true;
-    return;
-  }
-  camera.saved.remove(Range::of(position));
-  held.offset = Held::kUnsaved;
-  if (held.in_memory == nullptr) camera.index.erase(position);
-}
-
 }  // namespace
 
 Store::Store(Host& host, Disk& disk, size_t memory_bytes, std::function<void(Result<>)> on_recovered, RingOwner owner)
@@ -132,14 +107,11 @@ void Store::save(StoredCamera& camera, const Entry& entry, Ring::Origin origin, 
   const Position position = entry.header.position();
   const Held* held = camera.index.find(position);
   const bool is_new = held == nullptr;
-  if (ring_is_lost()) {
-    tell_writer(writer, slot, position, false);
-  } else if (!is_new && held->saved() && !held->recovered) {
-    tell_writer(writer, slot, position, true);
-  } else if (admit(entry, origin)) {
+  const bool is_saved = !is_new && held->saved() && !held->recovered;
+  if (!ring_is_lost() && !is_saved && admit(entry, origin)) {
     ring_.append({&camera.name, camera.id, entry, writer, slot, host_.now()}, origin);
   } else {
-    tell_writer(writer, slot, position, false);
+    tell_writer(writer, slot, position, is_saved && !ring_is_lost());
   }
   if (!is_new) host_.count("store_duplicate");
 }
@@ -196,6 +168,7 @@ void Store::tick() {
   const Duration elapsed = now - std::exchange(last_tick_, now);
   if (elapsed > kOwnPause) listening_since_ = now;
   ring_.commit();
+  chapters_.maintain();
   evict_before(now - kMaxLiveAge, live_);
   evict_before(now - kPassingHold, passing_);
   review_disk(now);
@@ -272,25 +245,43 @@ Duration Store::listening_for() const {
 }
 
 uint32_t Store::id_of_found(const std::string& camera) {
-  const StoredCamera* known = find_camera(camera);
-  return (known != nullptr ? *known : add_camera(camera)).id;
+  StoredCamera* known = find_camera(camera);
+  StoredCamera& found = known != nullptr ? *known : add_camera(camera);
+  found.written = true;
+  return found.id;
+}
+
+void Store::note_found(StoredCamera& camera, Range entries, ClusterTime newest) {
+  found_until_ = std::max(found_until_, newest);
+  saved_until_ = std::max(saved_until_, newest);
+  camera.saved.add(entries);
+  camera.note_entry({entries.run, entries.end - 1}, newest);
 }
 
 void Store::on_found(uint32_t camera_id, Position first, std::span<const Held> entries) {
   StoredCamera& camera = cameras_[camera_id];
-  const Range range{first.run, first.index, first.index + entries.size()};
-  const ClusterTime newest = std::ranges::max(entries, {}, &Held::time).time;
-  found_until_ = std::max(found_until_, newest);
-  saved_until_ = std::max(saved_until_, newest);
-  camera.written = true;
-  camera.saved.add(range);
-  camera.note_entry({range.run, range.end - 1}, newest);
-  if (const auto next = camera.index.first_from(first); !next || next->position >= range.limit())
-    return camera.index.insert_all(first, entries);
-  for (const Held& found : entries) {
-    add_copy(camera, first, found);
-    ++first.index;
+  note_found(camera, {first.run, first.index, first.index + entries.size()},
+             std::ranges::max(entries, {}, &Held::time).time);
+  camera.add_copies(first, entries);
+}
+
+// Any that were found damaged stay forgotten.
+void Store::on_found_again(uint32_t camera_id, Position first, std::span<const Held> entries) {
+  StoredCamera& camera = cameras_[camera_id];
+  const Position limit{first.run, first.index + entries.size()};
+  for (auto kept = camera.saved.first_from(first); kept && kept->start() < limit;
+       kept = camera.saved.first_from(kept->limit()))
+    camera.add_copies(kept->start(),
+                      entries.subspan(kept->first - first.index, std::min(kept->end, limit.index) - kept->first));
+}
+
+void Store::on_found_shelved(const ChapterDigest& digest) {
+  std::vector<uint32_t> ids;
+  for (const auto& [name, passages] : digest.cameras) {
+    StoredCamera& camera = cameras_[ids.emplace_back(id_of_found(name))];
+    for (const Passage& passage : passages) note_found(camera, passage.entries, passage.newest);
   }
+  chapters_.adopt(digest, ids);
 }
 
 Result<> Store::require_history() const {
@@ -320,26 +311,26 @@ void Store::on_committed(std::span<const Ring::Write> writes, const Result<>& re
 
 void Store::on_overwriting(uint32_t camera_id, Range entries, uint64_t segment) {
   StoredCamera& camera = cameras_[camera_id];
-  auto& spares = camera.spare_copies;
-  for (auto spare = spares.lower_bound(entries.start()); spare != spares.end() && spare->first < entries.limit();) {
-    spare = spare->second / kSegmentBytes == segment ? spares.erase(spare) : std::next(spare);
-  }
-  for (Position position = entries.start(); position < entries.limit(); ++position.index) {
-    Held* held = camera.index.find(position);
-    if (held != nullptr && held->offset / kSegmentBytes == segment) forget_copy(camera, position, *held);
-  }
+  camera.forget_copies_in(segment, entries);
   if (!camera.saved.empty()) camera.dropped.remove_before({camera.saved.ranges().front().run, 0});
 }
 
 void Store::read(std::vector<Wanted> wanted, ReadDone done) {
   std::vector<Disk::Extent> extents;
   extents.reserve(2 * wanted.size());
-  for (const Wanted& item : wanted) {
-    const Held* held = item.camera->index.find(item.position);
-    invariant(held != nullptr && held->saved());
-    extents.push_back({held->offset, static_cast<uint32_t>(kRecordHeaderBytes)});
-    extents.push_back({held->offset + kRecordHeaderBytes, held->payload_bytes});
+  std::set<uint64_t> shelved;
+  for (const auto& [camera, position] : wanted) {
+    const Held* held = camera->index.find(position);
+    if (held != nullptr && held->saved()) {
+      chapters_.note_use(held->offset / kSegmentBytes);
+      extents.push_back({held->offset, static_cast<uint32_t>(kRecordHeaderBytes)});
+      extents.push_back({held->offset + kRecordHeaderBytes, held->payload_bytes});
+      continue;
+    }
+    if (const Shelf::Piece* piece = camera->shelf.find(position)) shelved.insert(piece->segment);
+    extents.resize(extents.size() + 2);  // or it went while others were being loaded
   }
+  if (!shelved.empty()) return chapters_.load(shelved, [this, wanted, done] { read(wanted, done); });
   auto finish = [this, wanted = std::move(wanted), extents, done = std::move(done)](std::vector<Bytes> pieces) {
     std::vector<std::optional<Entry>> entries;
     entries.reserve(wanted.size());
@@ -350,7 +341,7 @@ void Store::read(std::vector<Wanted> wanted, ReadDone done) {
       Held* held = entries.back() ? nullptr : camera->index.find(position);
       if (held != nullptr && held->offset == extents[2 * i].offset) {
         host_.count("store_record_damaged");
-        forget_copy(*camera, position, *held);
+        camera->forget_copy(position, *held);
       }
       if (!entries.back() && camera->saved.contains(Range::of(position))) elsewhere.push_back(i);
     }
@@ -385,14 +376,14 @@ StoreReport Store::report() const {
   report.commit_time = ring_.commit_time();
   report.oldest = ring_.oldest();
   report.horizon = ring_.horizon();
-  for (const StoredCamera& camera : cameras_) report.cameras += camera.index.empty() ? 0 : 1;
+  for (const StoredCamera& camera : cameras_) report.cameras += camera.last_time() ? 1 : 0;
   return report;
 }
 
 size_t size_on_disk(const std::vector<Store::Wanted>& entries) {
   size_t bytes = 0;
   for (const auto& [camera, position] : entries)
-    bytes += kRecordHeaderBytes + camera->index.find(position)->payload_bytes;
+    bytes += kRecordHeaderBytes + camera->about_saved(position).value_or(Held{}).payload_bytes;
   return bytes;
 }
 

@@ -10,6 +10,7 @@
 #include "base/core/lifetime.h"
 #include "base/wire/reports.h"
 #include "node/sending/send_scheduler.h"
+#include "node/store/chapters.h"
 #include "node/store/ring.h"
 #include "node/store/stored_camera.h"
 
@@ -52,6 +53,7 @@ class Store : private Ring::Observer {
   void hold(StoredCamera& camera, Entry entry, bool live, Duration age);  // in memory only
   // Reads saved entries from disk. One with no intact copy is forgotten, so that repair replaces it.
   void read(std::vector<Wanted> wanted, ReadDone done);
+  Chapters& chapters() { return chapters_; }
 
   void begin_draining() { draining_ = true; }
   bool draining() const { return draining_; }
@@ -87,11 +89,15 @@ class Store : private Ring::Observer {
 
   uint32_t id_of_found(const std::string& camera) override;
   void on_found(uint32_t camera_id, Position first, std::span<const Held> entries) override;
+  void on_found_again(uint32_t camera_id, Position first, std::span<const Held> entries) override;
+  void on_found_shelved(const ChapterDigest& digest) override;
+  void on_new_segment(uint64_t segment) override { chapters_.note_new_segment(segment); }
   void on_writable() override { listening_since_ = host_.now(); }
   void on_recovered(Result<> result) override { on_recovered_(std::move(result)); }
   void on_committed(std::span<const Ring::Write> writes, const Result<>& result) override;
   void on_overwriting(uint32_t camera_id, Range entries, uint64_t segment) override;
 
+  void note_found(StoredCamera& camera, Range entries, ClusterTime newest);
   StoredCamera& add_camera(const std::string& name);
   void save(StoredCamera& camera, const Entry& entry, Ring::Origin origin, uint64_t writer, uint32_t slot);
   bool admit(const Entry& entry, Ring::Origin origin);
@@ -136,10 +142,12 @@ class Store : private Ring::Observer {
   MachineTime listening_since_;
   SendScheduler scheduler_{host_};
   Ring ring_;
+  Chapters chapters_{host_, ring_, cameras_};
   std::unique_ptr<Timer> tick_timer_;
   Lifetime lifetime_;
 };
 
+// An estimate for those that are on a shelf.
 size_t size_on_disk(const std::vector<Store::Wanted>& entries);
 
 }  // namespace framealign

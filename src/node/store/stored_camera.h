@@ -8,6 +8,7 @@
 #include "base/wire/store_messages.h"
 #include "node/store/demand.h"
 #include "node/store/log_index.h"
+#include "node/store/shelf.h"
 
 namespace framealign {
 
@@ -38,6 +39,15 @@ class NameClaim {
 };
 
 struct StoredCamera {
+  struct Item {
+    Position position;
+    Held held;
+  };
+  struct Start {
+    Position position;
+    std::optional<uint64_t> shelved_in;  // if set, the position is too early until that segment's chapter is loaded
+  };
+
   struct Watcher {
     virtual ~Watcher() = default;
     virtual void on_entry(Position position, ClusterTime time) = 0;
@@ -49,7 +59,8 @@ struct StoredCamera {
   std::string name;
   uint32_t id = 0;
   LogIndex index;
-  RangeSet saved;
+  Shelf shelf;
+  RangeSet saved;  // in the index, or on the shelf
   // The offsets of entries that a start found more than once. Either may be the damaged one.
   std::multimap<Position, uint64_t> spare_copies;
   RangeSet dropped;
@@ -63,8 +74,22 @@ struct StoredCamera {
   Position newest;               // of all that it ever held
   bool written = false;          // otherwise only readers have named it
 
-  void note_entry(Position position, ClusterTime time);  // without telling watchers of it
-  void announce(Position position, ClusterTime time);    // of an entry that is new in the index
+  void note_entry(Position position, ClusterTime time);            // without telling watchers of it
+  void announce(Position position, ClusterTime time);              // of an entry that is new in the index
+  void add_copies(Position first, std::span<const Held> entries);  // that were found on the disk
+  void forget_copy(Position position, Held& held);
+  void forget_copies_in(uint64_t segment, Range entries);
+  void add_saved_in(uint64_t segment, Range entries, RangeSet& found);
+  void take_off_shelf(uint64_t segment);  // once that chapter is in the index
+
+  // These two say of one that is on the shelf: its chapter's last place and time, and its camera's usual size there.
+  std::optional<Held> about_saved(Position position);
+  std::optional<Item> first_from(Position position) const;
+  // The rest are as the index's. One that is on the shelf ends its stretch only where its piece does.
+  Position end_of_cold_stretch(Position from, ClusterTime time) const;
+  Start first_reaching(ClusterTime time) const;
+  Start last_before(ClusterTime time, bool keyframe, Position from) const;  // never before `from`
+  std::optional<ClusterTime> last_time() const;
   bool awaited() const;
   // Starts loading what a new entry touches, so that the cache misses of many cameras overlap.
   void prefetch_ends() const;

@@ -10,8 +10,8 @@ Position last_of(const RangeSet& entries) { return {entries.ranges().back().run,
 }  // namespace
 
 uint64_t Sweep::place_of_last(const Stretch& stretch) const {
-  const Held* held = stretch.camera->index.find(last_of(stretch.entries));
-  return held != nullptr && held->saved() ? ring_.written_before(held->offset) : UINT64_MAX;
+  const std::optional<Held> held = stretch.camera->about_saved(last_of(stretch.entries));
+  return held ? ring_.written_before(held->offset) : UINT64_MAX;
 }
 
 void Sweep::add(StoredCamera& camera, RangeSet entries) {
@@ -27,7 +27,7 @@ std::vector<Store::Wanted> Sweep::take(size_t bytes) {
     auto next = stretches_.extract(stretches_.begin());
     auto& [camera, entries] = next.mapped();
     const Position position = last_of(entries);
-    if (const Held* held = camera->index.find(position); held != nullptr && held->saved()) {
+    if (const std::optional<Held> held = camera->about_saved(position)) {
       wanted.push_back({camera, position});
       total += held->payload_bytes;
     } else {

@@ -213,7 +213,7 @@ bool WriterSession::wants_more() const { return from_agent_ ? store_.saving() : 
 void WriterSession::send_receipt() {
   receipt_.saving = wants_more();
   receipt_.draining = store_.draining();
-  receipt_.room_to_spare = store_.disk_has_room_for_repair();
+  receipt_.room_to_spare = store_.disk_has_room_for_backlog();
   receipt_.at_risk = store_.ring().at_risk();
   if (receipt_.problem.empty()) receipt_.problem = store_.disk_problem();
   wire::send(link_, receipt_);

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <vector>
+
+#include "base/core/host.h"
+#include "base/core/lifetime.h"
+#include "node/store/ring_format.h"
+
+namespace framealign {
+
+// Finds the sound batches in a ring's segments. It reads their indexes, and skips all but small payloads.
+class SegmentReader {
+ public:
+  struct Batch {
+    uint64_t offset = 0;
+    BatchIndex index;
+  };
+  using Batches = Result<std::vector<Batch>>;  // an error if one is from a later release
+  using Done = std::function<void(Batches)>;
+
+  explicit SegmentReader(Disk& disk) : disk_(disk) {}
+
+  void read(uint64_t segment, Done done);
+  void read_first_batch(uint64_t segment, Done done);
+
+ private:
+  struct Walk {
+    uint64_t offset = 0;  // of the next batch
+    Done done;
+    bool first_only = false;
+    uint64_t read_ahead = 0;
+    uint64_t end = offset + kSegmentBytes;
+    uint64_t previous_checksum = 0;
+    uint64_t needed = kBatchHeaderBytes;  // from `offset`, to get any further
+    std::vector<Batch> batches;
+    bool finished = false;
+  };
+
+  void read_next(std::list<Walk>::iterator walk);
+  Result<> advance(Walk& walk, ByteView bytes);
+
+  Disk& disk_;
+  uint64_t usual_index_bytes_ = Disk::kBlockBytes;
+  std::list<Walk> walks_;
+  Lifetime lifetime_;
+};
+
+}  // namespace framealign
