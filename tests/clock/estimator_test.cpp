@@ -59,6 +59,11 @@ TEST(Squeeze, ARangeThatWasLedAstrayIsNotCertifiedAsALimitClosesIn) {
   EXPECT_LT(run_trial(condition_named("both step, 100 ppm at 0 s"), kSeedThatCertifiedTwelveMs).error_ms, 4);
 }
 
+TEST(BlurredFloors, DoNotPutTheTruthOutsideTheBound) {
+  constexpr uint64_t kSeedThatWasOneMsOutside = 90023;
+  EXPECT_EQ(run_trial(condition_named("both bell"), kSeedThatWasOneMsOutside).out_of_bound_seeds, 0);
+}
+
 // A young clock meets queues, in which the downlink has no jitter for four seconds, but one small step.
 timing::RoundTrip trip_with_a_quiet_spell(Duration time, Duration step, std::mt19937& random) {
   const auto queue = [&] { return from_ms(std::uniform_real_distribution(0.0, 5.0)(random)); };

@@ -11,6 +11,7 @@ constexpr size_t kFewLegs = 10;
 
 constexpr double kWindowSeconds = 18.5;
 constexpr size_t kLeastSecondsEachSide = 4;
+constexpr double kSharpScatter = 0.04;  // of the spread: twice what a hundred legs over a sharp floor usually show
 
 constexpr size_t kSecondsAfterStep = 3;
 constexpr size_t kSecondsBeforeStep = 8;
@@ -63,6 +64,23 @@ double hull_at(const std::deque<Second>& seconds, Direction direction, double ti
   return lowest;
 }
 
+// How much more the seconds' lowest legs scatter than a sharp floor explains. Neither a rate nor one step shows in
+// this.
+double blur_of(const std::deque<Second>& seconds, Direction direction) {
+  const Known& known = seconds.back().known;
+  const auto lowest = [&](size_t index) {
+    return without_drift(direction, seconds[index].lowest[direction], known.best_rate, known.time);
+  };
+  std::vector<double> scatter;
+  for (size_t index = 1; index + 1 < seconds.size(); ++index) {
+    const double off_line = std::abs(lowest(index) - (lowest(index - 1) + lowest(index + 1)) / 2);
+    scatter.push_back(std::max(0.0, off_line - seconds[index].spread[direction] * kSharpScatter));
+  }
+  const auto median = scatter.begin() + std::ssize(scatter) / 2;
+  std::ranges::nth_element(scatter, median);
+  return *median;
+}
+
 }  // namespace
 
 const Second* Path::end_second(const Known& known) {
@@ -85,6 +103,7 @@ std::optional<Floors> Path::floors() const {
     floors.level[direction] = hull_at(seconds_, direction, middle.known.time);
   floors.node_bound = std::ranges::max(seconds_, {}, &Second::node_bound).node_bound;
   if (!std::isfinite(floors.sum())) return {};
+  floors.blur = std::max(blur_of(seconds_, up), blur_of(seconds_, down));
   return floors;
 }
 

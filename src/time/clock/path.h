@@ -41,6 +41,7 @@ struct Floors {
   double time = 0;
   double earliest = 0;  // of the seconds that they are drawn from
   std::array<double, 2> level{};
+  double blur = 0;  // how far above its true floor a level may be, since few legs come near that
   double node_bound = 0;
   Span offset;  // as far as it was known at `time`
 

@@ -41,7 +41,7 @@ std::optional<Testimony> FloorWitness::observe(const Floors& floors, double now)
   most_sum_ = std::max(most_sum_, floors.sum());
 
   // Whatever the sum is above its least may belong to either floor. The lead cancels out of the reading's own rate.
-  const auto noise_of = [&](const Floors& some) { return (some.sum() - least_sum_) / 2 + some.node_bound; };
+  const auto noise_of = [&](const Floors& some) { return (some.sum() - least_sum_ + some.blur) / 2 + some.node_bound; };
   if (!follow(midway_, {floors.time, midway(floors)}, noise_of(floors) + kFloorSlack)) base_.reset();
   if (!base_ || floors.time - base_->time < kLeastSteadySeconds) return {};
 

@@ -153,6 +153,11 @@ void add_both_directions(Conditions& list) {
   add(list, "both exponential", both, always_within(0.5)).shape = QueueShape::exponential;
   add(list, "both pareto", both, always_within(0.5)).shape = QueueShape::pareto;
   add(list, "both bell", both).shape = QueueShape::bell;
+  for (const double queue_ms : {3, 6, 12}) {
+    Condition& blurred = add(list, fmt::format("both bell of {} ms", queue_ms), both, kRightOrGap);
+    blurred.shape = QueueShape::bell;
+    blurred.queue_ms = {queue_ms, queue_ms};
+  }
   light(add(list, "both after 2 s", both, Target{.error_ms = 1, .on_share = 0.99})).clean_s = 2;
   add(list, "both, 20% loss", both, always_within(0.7)).loss = 0.2;
   light(add(list, "both, 1% clean", both, always_within(0.5))).clean_share = 0.01;
