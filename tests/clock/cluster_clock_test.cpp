@@ -336,6 +336,15 @@ TEST_F(Clocks, AJitteryRemoteSiteStaysLockedThroughHandoversThatNoViewTellsItOf)
   }
 }
 
+TEST_F(Clocks, AYoungRemoteSiteOutlastsAnElectionOnItsHardLimits) {
+  machine.up.delay = machine.down.delay = 20ms;
+  start({.declared_asymmetry = 3ms});
+  ASSERT_TRUE(world.run_until([&] { return certified(); }, 6s));
+  world.run_for(100ms);
+  machine.cut_off();
+  expect_locked_for(1500ms);
+}
+
 TEST_F(Clocks, SaysHowMuchOfItsBoundIsOwedToBeingOutOfTouch) {
   view.era = 1;
   view.allowance = kMostOutOfTouch;
@@ -583,6 +592,7 @@ TEST_F(Clocks, ADistantSiteDoesNotTakeAOneWayQueueForDistance) {
   machine.up.congestion = {.floor = 10ms, .queue = 5ms};
   start({.declared_asymmetry = 2ms});
   EXPECT_FALSE(world.run_until([&] { return certified(); }, 120s));
+  EXPECT_THAT(clock->report().problem, HasSubstr("declared_round_trip_ms"));
 }
 
 TEST_F(Clocks, ADistantSiteDoesNotTakeASmoothlyGrowingQueueForDistance) {
@@ -593,6 +603,16 @@ TEST_F(Clocks, ADistantSiteDoesNotTakeASmoothlyGrowingQueueForDistance) {
     machine.up.congestion.floor += 100us;
     ASSERT_FALSE(world.run_until([&] { return certified(); }, 100ms));
   }
+}
+
+TEST_F(Clocks, ADeclaredRoundTripLocksThroughAnyJitterAndNeverThroughAStandingQueue) {
+  machine.up.delay = machine.down.delay = 30ms;
+  machine.up.congestion.floor = 10ms;
+  start({.declared_asymmetry = 2ms, .declared_round_trip = 60ms});
+  EXPECT_FALSE(world.run_until([&] { return certified(); }, 30s));
+  machine.up.congestion = {.queue = 15ms};
+  world.run_for(10s);
+  expect_locked_for(60s);
 }
 
 TEST_F(Clocks, ADistantOutputDoesNotComplainOfItsRoundTrip) {

@@ -98,6 +98,11 @@ TEST(AgentSetup, ProbesTakeTheirClassAndSourceFromTheSettings) {
   EXPECT_EQ(probes.bind, (Address{"10.1.0.7", 0}));
 }
 
+TEST(AgentSetup, TheClockGetsTheDeclaredRoundTrip) {
+  const Settings settings = read_text("[clock]\ndeclared_asymmetry_ms = 2\ndeclared_round_trip_ms = 60.5").value();
+  EXPECT_EQ(agent_options(settings).clock.declared_round_trip, 60'500us);
+}
+
 TEST(NodeSetup, ASeatGivesTheAddresses) {
   Settings settings = read_text(kThreeSeats).value();
   settings.node.name = "b";

@@ -134,6 +134,7 @@ AgentOptions agent_options(const Settings& settings) {
                        .encoders = agent_socket(settings),
                        .backlog = backlog_limit(settings.agent)};
   if (const auto declared = settings.clock.declared_asymmetry_ms) options.clock.declared_asymmetry = from_ms(*declared);
+  if (const auto idle = settings.clock.declared_round_trip_ms) options.clock.declared_round_trip = from_ms(*idle);
   options.clock.probes = {.bind = {settings.clock.probe_from, 0}, .dscp = settings.clock.probe_dscp};
   return options;
 }

@@ -97,6 +97,7 @@ class SettingsReader {
 
   static void read(TableReader& table, ClockSettings& clock) {
     table.read("declared_asymmetry_ms", clock.declared_asymmetry_ms, 0.0, 1000.0);
+    table.read("declared_round_trip_ms", clock.declared_round_trip_ms, 0.0, 5000.0);
     table.retire("trust_quiet_paths", "is gone, since trusting a quiet path certified wrong times; delete this line");
     table.read("probe_dscp", clock.probe_dscp, 0, 63);
     table.read("probe_from", clock.probe_from);

@@ -59,6 +59,7 @@ struct GatewaySettings {
 
 struct ClockSettings {
   std::optional<double> declared_asymmetry_ms;
+  std::optional<double> declared_round_trip_ms;
   uint8_t probe_dscp = kProbeDscp;
   std::string probe_from;
   bool operator==(const ClockSettings&) const = default;

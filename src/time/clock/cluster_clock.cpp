@@ -133,7 +133,7 @@ class ProbingClock final : public ClusterClock {
   void resume_from(const Timebase& own) override {
     if (own.lineage.era != lineage_.era) former_.reset();
     enter(own.lineage);
-    estimator_ = Estimator::following(options_.declared_asymmetry, own);
+    estimator_ = Estimator::following(options_.declared_asymmetry, own, idle_round_trip_.unlearned());
     former_line_.reset();
     counted_ = {};
     last_answer_ = last_usual_answer_ = own.machine;
@@ -276,7 +276,7 @@ class ProbingClock final : public ClusterClock {
     last_answer_ = host_.now();
     if (trip.on_usual_path) note_touch(reply->lineage);
     least_round_trip_ = std::min(least_round_trip_, trip.delay());
-    if (estimator_ && reply->bound == 0ns) picker_.on_conductors_load(reply->load.value, estimator_->proven_bound());
+    if (estimator_ && reply->bound == 0ns) picker_.on_conductors_load(reply->load.value, estimator_->bound_to_mend());
     if (estimator_) return estimator_->add(trip);
     estimator_.emplace(options_.declared_asymmetry, trip, idle_round_trip_);
     if (first_answer_ == MachineTime::min()) first_answer_ = last_answer_;
@@ -404,6 +404,12 @@ class ProbingClock final : public ClusterClock {
           "most that its two directions can differ; if it is congestion, give probes a clear path",
           round_trip);
     }
+    if (!estimator_->idle_round_trip().value()) {
+      return fmt::format(
+          "the round trip of {:.1f} ms has not yet looked free of queues; if it varies this much even when idle, set "
+          "declared_round_trip_ms to the least that ping shows then",
+          round_trip);
+    }
     return fmt::format(
         "the round trip of {:.1f} ms is too congested to vouch for, or declared_asymmetry_ms is over about 4; give "
         "probes a clear path",
@@ -424,8 +430,8 @@ class ProbingClock final : public ClusterClock {
   std::optional<Estimator> estimator_;
   std::optional<timing::FormerLine> former_line_;
   std::optional<FormerEra> former_;
-  Duration era_allowance_ = kMostOutOfTouch;  // for being out of touch
-  timing::IdleRoundTrip idle_round_trip_;     // as the last estimator knew it
+  Duration era_allowance_ = kMostOutOfTouch;                             // for being out of touch
+  timing::IdleRoundTrip idle_round_trip_{options_.declared_round_trip};  // as the last estimator knew it
   bool has_locked_ = false;
   UsedTime used_;
 

@@ -17,6 +17,7 @@ inline constexpr uint8_t kProbeDscp = 46;
 
 struct ClockOptions {
   std::optional<Duration> declared_asymmetry;
+  std::optional<Duration> declared_round_trip;  // when idle, or less; it then need not be learned
   DatagramOptions probes{.dscp = kProbeDscp};
   bool coarse = false;   // an output needs only a millisecond or so, and probes less
   std::string own_node;  // on a node, its name: it never probes itself, and takes its time from the conductor if it can

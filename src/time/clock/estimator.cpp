@@ -17,6 +17,7 @@ constexpr double kStaleAnchor = 3;
 constexpr double kLargestBound = 1e6;
 
 constexpr double kQueueMemory = 5;
+constexpr double kHopelessDelay = 2 * kWidestLooseBound;
 
 constexpr double kLongestBridge = 15;
 constexpr double kUnprovenDisagreement = 2 * kMs;
@@ -35,7 +36,8 @@ Estimator::Estimator(std::optional<Duration> declared_asymmetry, const RoundTrip
   add(first);
 }
 
-Estimator Estimator::following(std::optional<Duration> declared_asymmetry, const Timebase& line) {
+Estimator Estimator::following(std::optional<Duration> declared_asymmetry, const Timebase& line,
+                               IdleRoundTrip idle_round_trip) {
   constexpr Duration kReplayed = 30s;
   constexpr Duration kRounding = 20us;
   const auto exact_at = [&](MachineTime time) {
@@ -45,7 +47,7 @@ Estimator Estimator::following(std::optional<Duration> declared_asymmetry, const
   for (MachineTime time = line.machine - kReplayed + 1s; time <= line.machine; time += 1s) {
     estimator.add(exact_at(time));
   }
-  estimator.idle_round_trip_ = {};  // those trips crossed no path
+  estimator.idle_round_trip_ = std::move(idle_round_trip);  // those trips crossed no path
   return estimator;
 }
 
@@ -70,6 +72,7 @@ void Estimator::add(const RoundTrip& trip) {
     silent_until_ = returned + (history_.current().witnessed.error < kWidestBound ? kLongestSilence : 0);
   }
   publish();
+  tight_when_heard_ = history_.current().measured.error < kWidestBound;
 }
 
 // A distant site's bound starts near the limit, so it has no time to wait for a lucky probe.
@@ -78,7 +81,8 @@ bool Estimator::calm() const {
   return calm_ && history_.current().witnessed.error < to_seconds(*declared_asymmetry_) / 2 + kComfortableExcess;
 }
 
-Duration Estimator::proven_bound() const {
+Duration Estimator::bound_to_mend() const {
+  if (far_too_queued_) return 0ns;
   return from_seconds(std::min(history_.current().measured.error, kLargestBound));
 }
 
@@ -124,7 +128,7 @@ void Estimator::restart_after_step(double since) {
   ++counts_.clock_steps;
   history_.withdraw_since(since, measured_.now());
   measured_ = OffsetRange(measured_.now());
-  idle_round_trip_ = {};
+  idle_round_trip_ = idle_round_trip_.unlearned();
   drop_witnesses();
 }
 
@@ -161,6 +165,7 @@ void Estimator::end_second(MachineTime now) {
     const Second second = *ended;
     const bool clean = second.round_trip + 2 * second.node_bound < kCleanRoundTrip;
     held_up_ = idle_round_trip_.end_second(second) && declared_asymmetry_;
+    far_too_queued_ = second.least_round_trip / 2 - least_delay() > kHopelessDelay;
     for (const Direction direction : kDirections) {
       if (!second.quiet(direction) && std::isfinite(second.spread[direction])) last_queued_[direction] = last_heard_;
     }
@@ -262,9 +267,11 @@ void Estimator::publish() {
   history_.update(fix);
 }
 
-// A queue in one direction alone draws the middle of the range off the tick, and a path with none needs a declaration.
+// Silence and queues both ways widen a range about its middle. A queue in one direction draws that off the tick, and a
+// long path with no queue needs a declaration.
 bool Estimator::may_be_loose() const {
-  return std::ranges::min(last_queued_) > last_heard_ - kQueueMemory && !learns_idle_round_trip();
+  const bool queued_both_ways = std::ranges::min(last_queued_) > last_heard_ - kQueueMemory;
+  return (tight_when_heard_ || queued_both_ways) && !learns_idle_round_trip();
 }
 
 // The middle of a range drifts aside while only one direction narrows it, so the holdover is the better guess.

@@ -50,7 +50,8 @@ class Estimator {
   // An earlier estimator may have learned the idle round trip.
   Estimator(std::optional<Duration> declared_asymmetry, const RoundTrip& first, IdleRoundTrip idle_round_trip = {});
   // As if it had been following a line that is known exactly, until `line.machine`.
-  static Estimator following(std::optional<Duration> declared_asymmetry, const Timebase& line);
+  static Estimator following(std::optional<Duration> declared_asymmetry, const Timebase& line,
+                             IdleRoundTrip idle_round_trip);
 
   void add(const RoundTrip& trip);
   void end_second(MachineTime now);  // call about once a second
@@ -64,8 +65,9 @@ class Estimator {
   Timebase line_at(MachineTime now) const;
   // Whether the last second's probes met so little queueing that more of them would tell nothing new.
   bool calm() const;
-  // How far the truth may be from the latest estimate, by round trips alone.
-  Duration proven_bound() const;
+  // How far the truth may be from the latest estimate, by round trips alone. Zero under a queue so deep that only
+  // floors can help, which need the probes for themselves.
+  Duration bound_to_mend() const;
   // Whether a queue in the last second put off learning the idle round trip, which a distant site needs to lock.
   bool held_up() const { return held_up_; }
   const IdleRoundTrip& idle_round_trip() const { return idle_round_trip_; }
@@ -105,6 +107,7 @@ class Estimator {
   double last_heard_ = 0;
   double last_in_touch_ = 0;
   double silent_until_ = 0;
+  bool tight_when_heard_ = false;
   std::array<double, 2> last_queued_{kNever, kNever};
   FixHistory history_{{}};
 
@@ -115,6 +118,7 @@ class Estimator {
 
   bool calm_ = false;
   bool held_up_ = false;
+  bool far_too_queued_ = false;
   Support support_ = Support::round_trips;
   Counts counts_;
 };

@@ -26,7 +26,7 @@ void IdleRoundTrip::add(double round_trip) {
 }
 
 bool IdleRoundTrip::end_second(const Second& second) {
-  if (doubt_) return false;
+  if (value()) return false;
   if (!looks_idle(second)) {
     idle_seconds_.clear();
     return std::isfinite(second.round_trip);
@@ -43,6 +43,7 @@ bool IdleRoundTrip::end_second(const Second& second) {
 }
 
 std::optional<double> IdleRoundTrip::value() const {
+  if (declared_) return std::min(to_seconds(*declared_), least_.empty() ? to_seconds(*declared_) : least_.front());
   if (!doubt_) return {};
   return least_.front() - *doubt_;
 }

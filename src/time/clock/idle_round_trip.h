@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/core/time.h"
 #include "time/clock/path.h"
 
 namespace framealign::timing {
@@ -14,15 +15,20 @@ namespace framealign::timing {
 // be from it. A queue that never empties cannot be seen that way, so a path must first look like one that has none.
 class IdleRoundTrip {
  public:
+  IdleRoundTrip() = default;
+  explicit IdleRoundTrip(std::optional<Duration> declared) : declared_(declared) {}
+  IdleRoundTrip unlearned() const { return IdleRoundTrip(declared_); }
+
   // Of any node. The nearest one's is the safest guess for all.
   void add(double round_trip);
   // Returns whether the second showed a queue that puts off the answer.
   bool end_second(const Second& second);
 
-  // Errs short. Empty until the path has looked idle for a few seconds.
+  // Errs short. Unless it was declared, empty until the path has looked idle for a few seconds.
   std::optional<double> value() const;
 
  private:
+  std::optional<Duration> declared_;
   std::vector<double> least_;        // in order
   std::deque<double> idle_seconds_;  // the least round trip of each of the latest seconds that looked idle
   std::optional<double> doubt_;      // how far under the least round trip it may be
