@@ -52,7 +52,9 @@ The third was chosen, in a pool of workers: our loop aliases and must know each 
 | 30, replaying one moment | 1.2 Gbps | 0.9 | 540 MB | none |
 | 10, each replaying its own | 0.4 Gbps | 1.0 | 1.4 GB | none |
 
-With `--browser --cameras 26` it measures Chromium. Four tiles ran at 60 fps, live and in replay, and stood still for 28 ms at most through the power loss.
+With `--browser --cameras 26` it measures Chromium. Four tiles ran at 60 fps, live and in replay, and every paint had a new picture, through the power loss too.
+The "freeze" of 20 to 39 ms that we first reported is how unevenly the busy browser ran our script, and is the same with no fault. But the wall read its clock in that script, so one paint in 500 repeated a picture.
+It now goes by the paint's own time, and none of 1,086 did.
 With a keyframe each second, a swap took 0.3 to 0.75 s, going back 0.4 s, and locking all 16 tiles at a pause 0.6 s.
 
 A replay tile takes about 8 MB, and operators who replay one moment share them. A browser that takes nothing for 5 s is disconnected.

@@ -19,9 +19,20 @@ Only the last was built. It needed no new stamping code: the clock that keeps a 
 - A route to a silent camera left the sound's PID empty, and readers that interleave wait for it. The destination now fills in silence from libavcodec. The first version filled only once
   sound was 40 ms overdue, and left a hole of 38 ms when real sound came back. It now also fills up to each real frame.
 
-**Time.** The library starts a new camera 150 ms after it is added, which alone would miss the goal. Pulling every camera in advance costs the whole show's traffic. So the router asks for 25 ms:
+**Time.** The library starts a new camera 150 ms after it is added, which alone would miss the goal. Pulling every camera in advance costs the whole show's traffic. So the router asked for 25 ms:
 if frames are late, the old camera simply plays on. Over 160 routes to cameras that were not being pulled, one first frame was late. At first, readers' cameras joined that quickly too. When 24 began
 together, half of the runs had `slow_output` gaps, which blamed the router for nothing, so only routes hurry.
 
 Of 100 routes, the slowest took a GOP and 53 ms by the new picture's place in the stream. ffmpeg shows *any* picture 125 ms after it leaves (40 for SRT, the rest in its parser and reordering),
 so at its output the slowest took a GOP and 181 ms, and 16 were over 100. Taking a keyframe up to 100 ms old would hide that, but would squeeze stale pictures into cuts that are now clean. We left it.
+
+**Where the rest went.** Starting `route` takes 15 to 25 ms, nearly all of it the process and OpenSSL; a router that reads its sockets at once saved 3. A start that had to be put off waited 50 ms, which made the slow tail. It now waits a tick,
+so the join time can be 10 ms (at 1 ms, a first frame in 80 was late). And 50 of ffmpeg's 125 ms were our measuring: its raw encoder holds pictures back when it has threads.
+
+| Beyond a GOP, of 200 routes | Third slowest in the stream | At ffmpeg | Over 100 ms at ffmpeg |
+| --- | --- | --- | --- |
+| 25 ms to join, measured without those threads | 48 ms | 143 ms | 14 |
+| 10 ms, and a retry each tick, beside it | 34 ms | 139 ms | 9 |
+| The same, when the machine did not stall | 25 ms | 111 ms | 4 |
+
+The floor at ffmpeg is the command, the join, and the reader's own 75 ms: about 105.

@@ -84,8 +84,27 @@ RTMP made 20,000 reads in 2 s. libavformat's listener announces chunks of 128 by
 it, and no buffer can be put under that protocol. So once the handshake is over we write one Set Chunk Size on its socket, and RTMP takes 1.9%. A listener of our own would also help senders that
 keep to 128 bytes, but would have to be proved against encoders that we do not have. GStreamer's two RTMP sinks still delivered 600 of 600 frames.
 
-SRT cannot reach the goal with libsrt: its receiving and timing threads alone took 2.0 to 2.9%, before any of our work. Sparing one failing read, which is an exception in libsrt, saved 0.3 of 5.8.
-Turning off its timed delivery would save under 1%, and would lose the steady latency that a declared delay rests on, so it was not tried.
+SRT cannot reach the goal with libsrt: its receiving and timing threads alone take 1.5 to 2.1%, in some 400 wakings a second. Our thread's cost is wakings too. libsrt says when each message fell due,
+so it can be read later. Side by side, with UDP at 1.5%:
+
+| Messages gather for | Our thread | All |
+| --- | --- | --- |
+| No time | 2.2% | 3.9% |
+| 16, 33, 50 and 100 ms | 2.1, 1.3, 1.0 and 0.7% | 3.8, 3.0, 2.6 and 2.2% |
+| 40 ms (chosen; less if the user's latency is), in a run where no time took 4.3% | 1.1% | 3.2% |
+
+Sparing libsrt's exception at each empty read gained nothing more. Turning off timed delivery would save 0.5%, and lose the steady latency that a declared delay rests on. What is left needs an SRT of our own.
+
+## SRT's one handshake
+
+libsrt times every message by when it handled the handshake, and corrects that only after a thousand acknowledgements. So a handshake that waited 5 ms for a core put a declared delay 5 ms out, for over 10 s.
+
+| Option | Result |
+| --- | --- |
+| Short time slices for libsrt's threads | No gain: the worst of 60 connections was 4.0 ms off, against 3.9 |
+| Measure the error once, and subtract it | Not built. It is subtracted twice once libsrt corrects it, and nothing says when that is. |
+| The kernel's stamp of the socket's last datagram | Not built. That is mostly an acknowledgement's, up to 10 ms later. |
+| Look at the buffer each millisecond, until most messages come when libsrt says (chosen) | Of 40 connections at a load of 110, 3 had a frame 4 ms off or more, against 10. The worst was 6.5 ms, against 10.3. |
 
 ## Delays in full
 

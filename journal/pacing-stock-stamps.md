@@ -45,6 +45,12 @@ The period was read every 16 frames from a median, which late stamps put out by 
 
 The worst live frame went from 2.9 to 0.8 ms off.
 
+## Pictures that swapped places
+
+Once, two neighbouring pictures of a multiview's tile came in the wrong order. After a stall ffmpeg reads several frames within one tick of 90 kHz, and its muxer moves equal stamps apart in *decode* order.
+Ranked by PTS, B-frames then took each other's instants, and were reported as aligned. Stamps within 1 ms of each other are now put in the order of the pictures' own counts.
+Stopping eight encoders 28 times each, 11 frames were 17 ms off before, and none was 1 ms off after.
+
 ## A mux delay
 
 ffmpeg's mux delay moves every PTS ahead by twice its length. That shows as frames from the future only if the encoder buffers less; otherwise
@@ -74,7 +80,7 @@ The first version tied the timeline to its quickest frame, and let that loosen b
 
 It now fits the line under the last 10 s of arrivals, with a slope of up to 1,500 ppm. Frames wait until four have come within 3 ms of it over
 0.4 s, and from then on until they or a later one arrive on it. Through stock ffmpeg over UDP, SRT at three latencies, RTSP and RTMP, the worst of
-7,700 frames was 1.6 ms off. In busier runs SRT reached 3.9 ms, probably because it times its delivery by one handshake.
+7,700 frames was 1.6 ms off. In busier runs SRT reached 3.9 ms, because it times its delivery by [one handshake](ordinary-streams.md#srts-one-handshake).
 
 | Frames come steadily later | Right if the path slowed | Right if the camera dropped a frame that its stamps hide |
 | --- | --- | --- |
