@@ -53,7 +53,7 @@ class Uplink::Log : public CameraLog {
   CameraUplink& camera_;
 };
 
-Uplink::Uplink(Host& host, Hello hello, const View& view, const ClusterClock& clock, BacklogLimit backlog, Spool* spool)
+Uplink::Uplink(Host& host, Hello hello, const View& view, ClusterClock& clock, BacklogLimit backlog, Spool* spool)
     : host_(host),
       hello_(std::move(hello)),
       view_(view),
@@ -110,7 +110,11 @@ void Uplink::take_over_spool() {
     const RunId own = camera.lease.run() != 0 ? camera.lease.run() : camera.outbox.end().run;
     std::erase_if(entries, [&](const SpoolScan::Found& found) { return own != 0 && found.record.header.run >= own; });
     RunId last_run = 0;
-    for (const SpoolScan::Found& found : entries) last_run = std::max(last_run, found.record.header.run);
+    for (const SpoolScan::Found& found : entries) {
+      last_run = std::max(last_run, found.record.header.run);
+      // Stores refuse a later era than their own, so a cluster that has forgotten it must be told.
+      clock_.note_used(found.record.header.era, found.record.header.instant);
+    }
     camera.lease.inherit(last_run);
     camera.outbox.recover(std::move(entries));
     if (camera.drafts.has_orphans()) camera.lease.ask_for_name();

@@ -16,7 +16,7 @@ namespace framealign {
 class Uplink : public CameraLogs, private StoreLink::Observer {
  public:
   // `view` is kept current by the caller, who then calls on_view(). `spool` may be null.
-  Uplink(Host& host, Hello hello, const View& view, const ClusterClock& clock, BacklogLimit backlog, Spool* spool);
+  Uplink(Host& host, Hello hello, const View& view, ClusterClock& clock, BacklogLimit backlog, Spool* spool);
 
   Result<std::unique_ptr<CameraLog>> open(const std::string& name, CameraLog::Observer& observer) override;
   void on_view();
@@ -70,7 +70,7 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   Host& host_;
   Hello hello_;
   const View& view_;
-  const ClusterClock& clock_;
+  ClusterClock& clock_;
   Spool* spool_;
   bool spool_taken_over_;
   MemberLinks<StoreLink> stores_;
