@@ -196,7 +196,7 @@ CameraRelease::Hole CameraRelease::hole_at(const EntryHeader& head, Position res
           .era = head.era,
           .ends_run = head.kind == EntryKind::end,
           .vouched_for = rules_.vouch_for(head),
-          .sent_late = std::chrono::microseconds(head.age_us) > rules_.oldest_in_time,
+          .sent_late = sent_late(head),
           .doubt = latest_time_of(head) - head.instant,
           .followed = hand_.back().entry.header.position() >= resume};
 }

@@ -315,8 +315,8 @@ void CameraRelease::name_late_part(const Hole& hole, uint64_t first, uint64_t en
     return hole.first_in_hand - std::min(hole.first_in_hand, frames_in(after_hole - time, hole.rate));
   };
   if (const Lapse lapse = blamed_lapse(); lapse.through > state_.progress.last_time) {
-    // The encoder stalled at some time, and only a store that is still unheard can tell which frames came before that.
-    const GapReason reason = hole.sent_late && lapse.open() ? GapReason::lost : GapReason::slow_output;
+    // The encoder stalled at some time, and only a store's word can tell which frames came before that.
+    const GapReason reason = hole.sent_late ? GapReason::lost : GapReason::slow_output;
     name_until(first_since(lapse.from, most_frames_in), GapReason::late);
     name_until(first_since(lapse.through, least_frames_in), reason);
   }

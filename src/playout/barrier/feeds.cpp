@@ -190,19 +190,17 @@ bool Feeds::may_be_elsewhere(const Feed& feed, ClusterTime falling_due, MachineT
 
 // A frame that came in time only to a node that was out of reach, while the others were not, is no fault of ours.
 void Feeds::note_lone_silence(MachineTime now) {
-  const Address* silent = nullptr;
-  bool alone = true;
+  if (now > out_of_reach_until_) out_of_reach_.reset();
   for (const auto& store : sets_.links()) {
     if (store->subscriptions == 0 || !store->silent(now)) continue;
-    alone &= silent == nullptr || *silent == store->address();
-    silent = &store->address();
-  }
-  if (silent != nullptr && alone) {
-    out_of_reach_ = *silent;
+    out_of_reach_ = store->address();
     out_of_reach_until_ = now + kMaxLiveAge;
-  } else if (now > out_of_reach_until_) {
-    out_of_reach_.reset();
   }
+  const auto also_lags = [&](const auto& store) {
+    return store->subscriptions > 0 && out_of_reach_ != store->address() &&
+           (store->silent(now) || store->extra_lag(now) > kPromisedMargin);
+  };
+  if (out_of_reach_ && std::ranges::any_of(sets_.links(), also_lags)) out_of_reach_.reset();
 }
 
 bool Feeds::takes_word_of(const ReaderLink& store, const Feed& feed) const {
@@ -300,9 +298,11 @@ Result<> Feeds::on_received(ReaderLink& store, const Presence& presence, Bytes& 
     return failure("its news is malformed");
   Feed& feed = feeds_[presence.slot];
   const size_t newcomers = newcomers_for(feed);
-  // A run that begins while we watch is owed a gap, even if every copy of it is lost and a later one takes its place.
+  // A run that is open while we watch is owed a gap, even if we get none of it before a later one takes its place.
   const RunId reached = feed.track.state().progress.run;
-  if ((reached != 0 || feed.supply.heard_enough()) && presence.newest_run > std::max(reached, feed.supply.newest_run()))
+  const bool just_began =
+      (reached != 0 || feed.supply.heard_enough()) && presence.newest_run > feed.supply.newest_run();
+  if ((just_began || presence.agent == AgentState::alive) && presence.newest_run > reached)
     feed.track.note_run(presence.newest_run);
   feed.supply.on_presence(store, presence);
   if (const Duration listening(presence.listening_ns.value); listening > 0ns) feed.track.note_store_began(listening);
