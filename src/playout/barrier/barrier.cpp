@@ -188,9 +188,7 @@ class Barrier final : public Output, private Feeds::Observer {
 
   // Says whether frames can be judged yet.
   bool follow_eras(const Now& now) {
-    if (live()) {
-      if (now.cluster.change.jumps || rules_.coming_era != 0) heed_jump(now.machine);
-    } else {
+    if (!live()) {
       if (view().era < std::max(now.cluster.era, newest_era_)) return false;  // only its view tells its skip
       judge_again_if(rules_.order.note_present(now.cluster.estimate));
     }
@@ -252,16 +250,6 @@ class Barrier final : public Output, private Feeds::Observer {
       if (store->up() && store->asked() == 0) on_store_up(*store);  // it came up before there was a view
     }
     judge_again_if(rules_.order.learn(view().skips.items));
-  }
-
-  void heed_jump(MachineTime machine) {
-    const ClockReading present = clock_->at(machine).value_or(ClockReading{});
-    if (!present.change.jumps ||
-        std::tie(present.era, present.change.from) == std::tie(rules_.jumped_era, rules_.jumped_at))
-      return;
-    rules_.jumped_era = present.era;
-    rules_.jumped_at = present.change.from;
-    judge_again_if(true);
   }
 
   void judge_again_if(bool rules_have_changed) {

@@ -32,7 +32,8 @@ struct ReleaseRules {
   bool admit_era_of(const EntryHeader& frame) const {
     const bool in_force =
         era == 0 || frame.era == era || frame.era == coming_era || change.leaves_to(frame.era, frame.instant);
-    const bool backdated = frame.era == jumped_era && frame.instant + kInstantGrain < jumped_at;
+    const bool backdated = (frame.era == jumped_era && frame.instant + kInstantGrain < jumped_at) ||
+                           (frame.era == era && change.jumps && frame.instant + kInstantGrain < change.from);
     return in_force && !backdated && order.admits(frame);
   }
   // Whether such a frame may have been timed by an era that had ended. Otherwise we have merely gone past it.

@@ -42,6 +42,7 @@ bool LiveEras::stays_behind(const ClockReading& present, Duration skip) const {
   return std::ranges::any_of(parts_.feeds.active(), [&](Feed* feed) {
     const auto release = feed->track.outlook().release;
     if (!release || (announced && *release + kInstantGrain >= from)) return false;
+    if (*release + skip > present.estimate + kMaxLiveAge) return false;  // it is not of the era that we are in
     return feed->track.state().progress.inside_bundle() || (announced && *release + skip < from + 2 * kHalfWindow);
   });
 }
@@ -71,7 +72,11 @@ Now LiveEras::head_for(const Now& present) {
 
   ReleaseRules& rules = parts_.rules;
   rules.change = now.cluster.change;
-  const bool is_announced = std::exchange(rules.coming_era, coming_era) != coming_era;
+  bool is_announced = std::exchange(rules.coming_era, coming_era) != coming_era;
+  if (const EraChange& change = present.cluster.change; change.jumps) {
+    is_announced |= std::exchange(rules.jumped_era, present.cluster.era) != present.cluster.era;
+    is_announced |= std::exchange(rules.jumped_at, change.from) != change.from;
+  }
   const bool is_entered = std::exchange(rules.era, now.cluster.era) != now.cluster.era;
   if (!is_announced && !is_entered) return now;
   for (Feed* feed : parts_.feeds.active()) {

@@ -10,7 +10,10 @@ namespace framealign {
 namespace {
 
 // Until then a recorder has nothing that was captured after the jump, and the measurement may be on its way.
-constexpr ClusterTime measured_by(const Skip& skip) { return takes_over_at(skip) + kRecorderTrail - 2 * kHalfWindow; }
+constexpr bool awaits_measurement(const Skip& skip, ClusterTime present) {
+  if (present < skip.to) present += most_of(skip);  // its clock has yet to hear of the jump
+  return !skip.measured && present < takes_over_at(skip) + kRecorderTrail - 2 * kHalfWindow;
+}
 
 constexpr bool precedes(const Skip& skip, ClusterTime time) {
   return time + most_of(skip) < takes_over_at(skip) + kHalfWindow;
@@ -40,7 +43,7 @@ bool TrueOrder::combine() {
 bool TrueOrder::note_present(ClusterTime now) {
   const ClusterTime before = std::exchange(present_, std::max(present_, now));
   return before == ClusterTime{} || std::ranges::any_of(skips_, [&](const Skip& skip) {
-           return !skip.measured && before < measured_by(skip) && measured_by(skip) <= now;
+           return awaits_measurement(skip, before) != awaits_measurement(skip, present_);
          });
 }
 
@@ -82,8 +85,8 @@ ClusterTime TrueOrder::true_place_of(ClusterTime instant) const {
 }
 
 bool TrueOrder::is_before(const Skip& skip, const EntryHeader& frame) const {
-  if (!skip.measured && present_ < measured_by(skip)) return true;
-  return precedes(skip, frame.capture);
+  const bool is_live = present_ == ClusterTime{};
+  return (is_live ? !skip.measured : awaits_measurement(skip, present_)) || precedes(skip, frame.capture);
 }
 
 bool TrueOrder::is_after(const Skip& skip, const EntryHeader& frame) const {
