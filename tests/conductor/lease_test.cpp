@@ -219,6 +219,25 @@ TEST_P(Lease, AMajorityDoesNotContinueAnEraThatAPromotedNodeMayStillLead) {
   EXPECT_EQ(eras.count(promoted->now()->era), 1U);
 }
 
+TEST_P(Lease, SeatsThatOnlyHearOfAMistakenPromotionKeepTheirTime) {
+  settle(5);
+  witness_process->kill();
+  TestNode& conductor = *leader();
+  TestNode& promoted = follower(0);
+  promoted.computer.cut_off();
+  world.run_for(3s);
+  ASSERT_TRUE(promoted->promote());
+  world.run_for(10s);
+  // Only the conductor meets it, and passes the news on as it resigns.
+  promoted.computer.heal();
+  for (TestNode& node : nodes) {
+    if (&node != &conductor && &node != &promoted) promoted.computer.cut_off_from(node.computer);
+  }
+  const ClusterTime before = promoted->now()->estimate;
+  world.run_for(10s);
+  for (const TestNode& node : nodes) EXPECT_LT(node->now()->estimate, before + 10s + 100ms) << node.name;
+}
+
 void Lease::expect_three_eras_from_promotions_after(Duration cut) {
   settle(5);
   const std::array apart{&follower(0), &follower(1)};

@@ -175,7 +175,7 @@ class NodeConductor final : public Conductor {
     const bool can_teach = member_index() < view_.members.size() && time_.can_be_followed();  // clocks probe members
     const bool is_of_use = (election_.is_seat() && intent_ != Intent::leave) || can_teach;
     own.time_grade = resting || !is_of_use ? 0 : time_.grade();
-    if (!own.has_time() && time_.awaits_confirmation()) own.may_vote = false;
+    if (!own.has_time() && (time_.awaits_confirmation() || time_.is_learning_a_promoted_time())) own.may_vote = false;
     if (!has_voted_ && knows_less_than_its_peers()) own.may_vote = false;
     if (own.may_vote && !resting && election_.hears_majority(own) && better_informed_peer() == nullptr) {
       own.fitness = would_rather_follow() ? Fitness::departing : Fitness::fit;

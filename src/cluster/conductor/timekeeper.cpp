@@ -84,6 +84,8 @@ bool Timekeeper::awaits_confirmation() const {
                                           });
 }
 
+bool Timekeeper::is_learning_a_promoted_time() const { return is_promoted_era(high_water_.era) && can_be_followed(); }
+
 void Timekeeper::note_skip(const MeasuredSkip& skip) {
   const bool plausible = skip.length > -kFurthestWitness && skip.length < kLatestStart.time_since_epoch();
   if (plausible && skip.era == unmeasured_era_ && skip.era > skip_.era) skip_ = skip;
@@ -144,8 +146,11 @@ std::optional<Timebase> Timekeeper::timebase() const {
 
 std::optional<Timebase> Timekeeper::continuable() const {
   // A node that was promoted by mistake takes a higher era, but leaves this line as good as it was.
-  if (own_ && is_promoted_era(high_water_.era) && high_water_.time < own_->at(host_.now()) + kBranchNotice) return own_;
   auto line = timebase();
+  if (const auto last = own_ ? own_ : clock_->timebase(host_.now());
+      !line && last && is_promoted_era(high_water_.era) && high_water_.time < last->at(host_.now()) + kBranchNotice) {
+    line = last;
+  }
   return line && line->steady_rate_bound <= kWidestRateBound ? line : std::nullopt;
 }
 

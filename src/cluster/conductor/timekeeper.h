@@ -19,7 +19,8 @@ class Timekeeper {
   void note_stored(HighWater newest);
   // For what a probe says. One stray datagram must not move the cluster, so it counts once a later probe agrees.
   void note_hearsay(HighWater used);
-  bool awaits_confirmation() const;  // of a probe that would put a new era higher
+  bool awaits_confirmation() const;          // of a probe that would put a new era higher
+  bool is_learning_a_promoted_time() const;  // it has left its old line for that, and will soon know the rate
   // The first measurement of the view's last skip stands, so that every output draws the line in one place.
   void note_skip(const MeasuredSkip& skip);
   const MeasuredSkip& skip() const { return skip_; }
