@@ -28,6 +28,7 @@ bool Houses::admit(Party& leader, const Party& party, ClusterTime now) {
   }
   leader.fit.fastest_in_house = std::max(leader.fit.fastest_in_house, party.fit.fastest);
   leader.fit.widest_bound = std::max(leader.fit.widest_bound, party.fit.widest_bound);
+  leader.fit.spare_in_house = std::min(leader.fit.spare_in_house, party.fit.spare);
   leader.fit.someone_missing |= party.fit.someone_missing;
   return true;
 }

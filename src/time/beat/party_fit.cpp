@@ -126,6 +126,7 @@ class PartyFitter {
     fit_.phase_doubt = from_seconds(fit_.line.drift_error * kYoungFitSeconds);
     fit_.majority = 2 * fit_.members > family_.size();
     fit_.fastest_in_house = fit_.fastest;
+    fit_.spare_in_house = fit_.spare;
     return fit_;
   }
 

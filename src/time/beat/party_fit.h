@@ -25,6 +25,7 @@ struct Fit {
   Duration sure_earliest = -Duration::max();
   Duration sure_latest = Duration::max();
   Duration spare{};  // how much every sure member's usual bound may grow before one misses the tick
+  Duration spare_in_house{};
   Genlock basis = Genlock::undeclared;
   BeatFindings findings;
   size_t members = 0;

@@ -47,7 +47,9 @@ Duration doubt_at(const Fit& fit, ClusterTime time) {
 // hold a correction back while some camera's agent cannot be told.
 Duration tolerance_of(const Fit& fit) {
   const Duration furthest_reach = 2 * fit.widest_bound - kPaddingInBounds;
-  const Duration by_window = kHalfWindow - kLeastRoom - kFitLag - furthest_reach;
+  Duration by_window = kHalfWindow - kLeastRoom - kFitLag - furthest_reach;
+  // A correction would surely part us from an agent that cannot be told, so the room that was measured counts then.
+  if (fit.someone_missing) by_window = std::max(by_window, fit.spare_in_house - kDriftBetweenConductors - kFitLag);
   const Duration by_neighbours = spacing_at(fit.family, std::max(fit.fastest_in_house, 0)) * 2 / 5 - kFitLag;
   const Duration most = std::clamp(std::min(by_window, by_neighbours), kLeastTolerance, kMostTolerance);
   return fit.someone_missing ? most : most * 2 / 3;
@@ -203,6 +205,15 @@ Sharing sharing_for(const Fit& fit, const Sharing& last, bool last_is_settled) {
   return wanted;
 }
 
+// Any beat counts, since those of one house copy each other's errors.
+bool ticks_move(const View& view, ClusterTime since, ClusterTime now) {
+  return std::ranges::any_of(view.beats, [&](const Beat& beat) {
+    return std::ranges::any_of(beat.segments, [&](const BeatSegment& segment) {
+      return segment.start > since + kSameMoment && segment.start < now + 2 * kShortNotice;
+    });
+  });
+}
+
 // Drops segments that no waiting frame can need.
 void trim(Beat& beat, ClusterTime now) {
   auto& segments = beat.segments;
@@ -250,10 +261,13 @@ void revise_sharing(View& view, const Fit& fit, bool beat_is_settled, ClusterTim
   const bool differs = change > kLeaderTolerance || wanted.basis != last.basis || wanted.is_sure != last.is_sure;
   const bool is_surer = standing_of(wanted.basis) > standing_of(sharing_at(view, fit.family, now + kShortNotice).basis);
   const Duration least_doubt = std::min(last.doubt, sharing_at(view, fit.family, now + kShortNotice).doubt);
+  // Ticks that a missing camera has placed are no more in doubt until they move.
+  const bool doubt_is_urgent =
+      wanted.doubt > least_doubt + kLeaderTolerance &&
+      (!fit.someone_missing || is_new || ticks_move(view, sharing_at(view, fit.family, now).start, now));
   if (!beat_is_settled && (is_new || fit.settled || wanted.level != last.level || differs)) {
     wanted.start = now + kFirstNotice;
-  } else if (fit.settled &&
-             (is_new || is_surer || wanted.level > last.level || wanted.doubt > least_doubt + kLeaderTolerance)) {
+  } else if (fit.settled && (is_new || is_surer || wanted.level > last.level || doubt_is_urgent)) {
     wanted.start = now + kShortNotice;
   } else if (fit.settled && standing_of(wanted.basis) > standing_of(last.basis)) {
     wanted.start = last.start;  // a planned loss of standing is called off
