@@ -226,16 +226,18 @@ bool Connection::begin_writing(size_t most_bytes) {
   return writing_;
 }
 
-void Connection::write() {
+size_t Connection::write() {
   std::array<iovec, IOV_MAX> slots;  // NOLINT(*-member-init): front() fills what is used
   const auto has_more = [this] { return queue_.leaving_size() + transport_->held_bytes() > 0; };
   write_flow_ = Flow::open;
-  for (size_t sent = 0; write_flow_ == Flow::open && has_more() && sent < may_write_;) {
+  size_t sent = 0;
+  while (write_flow_ == Flow::open && has_more() && sent < may_write_) {
     const Transfer transfer = transport_->write(queue_.front(slots, may_write_ - sent));
     queue_.consume(transfer.bytes);
     sent += transfer.bytes;
     write_flow_ = transfer.flow;
   }
+  return sent;
 }
 
 void Connection::finish_writing() {

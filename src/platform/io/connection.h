@@ -51,7 +51,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void read(Inbox* inbox);  // with none, each payload is copied to a buffer of its own
   void finish_reading();
   bool begin_writing(size_t most_bytes);
-  void write();
+  size_t write();  // returns how many bytes
   void finish_writing();
   void abandon();  // closes it silently, once no thread is writing
   // About how long read() and write() will take, in plain bytes.

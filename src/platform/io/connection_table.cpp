@@ -11,15 +11,18 @@ namespace {
 // Weights are in plain bytes, and a megabyte takes about half a millisecond. Waking a thread for little costs more than
 // it saves.
 constexpr size_t kHeavyWrite = size_t{2} << 20;
+constexpr size_t kWorthAThread = size_t{512} << 10;  // of one link or several
 constexpr size_t kLightWrite = size_t{64} << 10;
 
 constexpr size_t kReadWeight = size_t{8} << 20;  // that the loop takes on itself; each helper gets as much
 constexpr Duration kCoreCountInterval = 100ms;
 
-// Links share what a thread writes in a turn. So turns stay short when the CPU is what runs short, and the backlog
-// forms in every link's queue, where its sender sees it just as it would a full wire.
-constexpr size_t kBytesPerThreadAndTurn = size_t{4} << 20;
-constexpr size_t kLeastBytesForALink = size_t{240} << 10;  // less would cost more for each byte
+// Links share what can be written in this time. So when the CPU is what runs short, each link is still served often,
+// and the backlog forms in its queue, where its sender sees it just as it would a full wire.
+constexpr Duration kLongestWriting = 35ms;
+constexpr size_t kLeastBytesForALink = size_t{240} << 10;  // less would cost far more for each byte
+constexpr size_t kMostBytesForALink = size_t{4} << 20;
+constexpr double kRememberedBytes = 64e6;
 
 constexpr Duration kPromptTime = 100ms;  // covers a heavy encoder's next frames
 // Past this, even a refusal is not worth its descriptor.
@@ -144,8 +147,9 @@ void ConnectionTable::read_all() {
 size_t ConnectionTable::bytes_for_each_link() const {
   const auto is_busy = [](const Shared& connection) { return connection->queued_bytes() >= kLightWrite; };
   const size_t links = writing_elsewhere_ + static_cast<size_t>(std::ranges::count_if(in_step_, is_busy));
-  const size_t share = kBytesPerThreadAndTurn * (workers_.size() + 1) / std::max<size_t>(links, 1);
-  return std::clamp(share, kLeastBytesForALink, kBytesPerThreadAndTurn);
+  const auto by_a_thread = static_cast<size_t>(to_seconds(kLongestWriting) / seconds_per_byte_);
+  const size_t share = by_a_thread * (workers_.size() + 1) / std::max<size_t>(links, 1);
+  return std::clamp(share, kLeastBytesForALink, kMostBytesForALink);
 }
 
 void ConnectionTable::write_all() {
@@ -157,31 +161,46 @@ void ConnectionTable::write_all() {
     workers_.leave_a_core_for_the_caller();
   }
   const size_t most_bytes = bytes_for_each_link();
+  std::vector<Shared> batch;
+  size_t batch_weight = 0;
   for (const Shared& connection : in_step_) {
     if (!connection->begin_writing(most_bytes)) continue;
     if (punctual_) loop_.note_traffic();
-    if (is_for_another_thread(connection->write_weight())) {
-      write_elsewhere(connection);
-    } else {
-      connection->write();
-      connection->finish_writing();
+    const size_t weight = connection->write_weight();
+    if (!is_for_another_thread(weight)) {
+      write_here(*connection);
+      continue;
     }
+    batch.push_back(connection);
+    batch_weight += weight;
+    if (batch_weight < kWorthAThread) continue;
+    write_elsewhere(std::exchange(batch, {}));
+    batch_weight = 0;
   }
+  for (const Shared& connection : batch) write_here(*connection);
   in_step_.clear();
 }
 
-// Only the loop can read and answer, so a busy one keeps just the writes that cost less than handing them over.
+// Only the loop can read and answer, so a busy one keeps just the light writes, which are mostly such answers.
 bool ConnectionTable::is_for_another_thread(size_t weight) const {
   return workers_.size() > 0 && weight >= kLightWrite && (weight >= kHeavyWrite || loop_.overworked());
 }
 
-void ConnectionTable::write_elsewhere(Shared connection) {
-  ++writing_elsewhere_;
-  workers_.hand_off([this, connection = std::move(connection)]() mutable {
-    connection->write();
-    loop_.post([this, connection = std::move(connection)] {
-      --writing_elsewhere_;
-      connection->finish_writing();
+void ConnectionTable::write_here(Connection& connection) {
+  const bool timed = connection.write_weight() >= kLightWrite;
+  const Duration began = timed ? raw_now() : 0ns;
+  const auto bytes = static_cast<double>(connection.write());
+  if (timed) seconds_per_byte_ += (to_seconds(raw_now() - began) - bytes * seconds_per_byte_) / kRememberedBytes;
+  connection.finish_writing();
+}
+
+void ConnectionTable::write_elsewhere(std::vector<Shared> batch) {
+  writing_elsewhere_ += batch.size();
+  workers_.hand_off([this, batch = std::move(batch)]() mutable {
+    for (const Shared& connection : batch) connection->write();
+    loop_.post([this, batch = std::move(batch)] {
+      writing_elsewhere_ -= batch.size();
+      for (const Shared& connection : batch) connection->finish_writing();
     });
   });
 }

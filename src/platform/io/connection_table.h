@@ -52,7 +52,8 @@ class ConnectionTable {
   std::optional<std::string> reason_to_refuse(const Channel& channel) const;
   size_t bytes_for_each_link() const;
   bool is_for_another_thread(size_t weight) const;
-  void write_elsewhere(Shared connection);
+  void write_here(Connection& connection);
+  void write_elsewhere(std::vector<Shared> batch);
 
   Loop& loop_;
   Authorizer* authorizer_;
@@ -65,6 +66,7 @@ class ConnectionTable {
   std::vector<Shared> to_write_;
   std::vector<Shared> in_step_;
   size_t writing_elsewhere_ = 0;
+  double seconds_per_byte_ = 1e-9;  // of the loop's own large writes, lately
   MachineTime cores_counted_at_;
   MachineTime prompt_until_ = MachineTime::min();
 };
