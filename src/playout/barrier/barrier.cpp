@@ -379,8 +379,11 @@ class Barrier final : public Output, private Feeds::Observer {
       const Duration unnoticed = kTimeToNoticeALapse - (live() ? delay_ - rules_.oldest_in_time : 0ns);
       track.begin_lapse(std::max(rules_.sealed - unnoticed, ClusterTime{}));
     }
-    if (track.in_lapse() && !just_woke && !feed.supply.unheard_at(instant, now, follower_.in_touch()))
-      track.end_lapse(std::max(feed.supply.horizon(), away_until_));
+    if (!track.in_lapse() || just_woke || feed.supply.unheard_at(instant, now, follower_.in_touch())) return;
+    // A horizon is the time of a bundle's first frame.
+    const Duration longest_bundle = track.state().progress.rate.period() * static_cast<int64_t>(kMaxBundleFrames);
+    const ClusterTime horizon = feed.supply.horizon();
+    track.end_lapse(std::max(horizon == ClusterTime{} ? horizon : horizon + longest_bundle, away_until_));
   }
 
   void begin_group(ClusterTime instant, ClusterTime due, uint32_t era) {

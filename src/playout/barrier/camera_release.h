@@ -56,7 +56,7 @@ class CameraRelease {
     uint32_t era = 0;            // of that entry
     bool ends_run = false;
     bool vouched_for = true;
-    bool sent_late = false;  // that entry left its encoder too late to be in time
+    bool sent_late = false;  // that entry left its encoder after it was due
     Duration doubt{};        // how much later than `due` it may have been captured
     bool followed = true;    // by an entry in hand; the rest of a bundle may just be on its way
   };

@@ -11,7 +11,7 @@ void CameraRelease::note_arrival(const EntryHeader& header, ArrivalAge age) {
   in_time_.add(part_in_time(header, age, arrival_age(rules_.oldest_in_time)));
   // Under a very short delay, "in time" is less than was promised, and a healthy output can miss such a frame.
   const Duration oldest_promised = rules_.due_at_age - kPromisedMargin;
-  if (oldest_promised >= rules_.oldest_in_time || in_lapse()) return;
+  if (oldest_promised >= oldest_in_time(rules_.due_at_age) || age == kNoAge || in_lapse()) return;
   const Range promised = part_in_time(header, age, arrival_age(oldest_promised));
   unpromised_.add({header.run, header.bundle_first(), promised.first});
 }
