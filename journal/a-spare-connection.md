@@ -35,3 +35,19 @@ to a wire of 0.9, and 41,000 frames were withheld in place of 700 to 9,000. So t
 frames have under 600 ms in hand.
 
 Past 25 ms an idle connection takes as long to speed up as the timer takes to run out, so far links get no spare.
+
+## Outages
+
+After an outage TCP waits for its next timer, 200 or 600 ms after the first loss, so a frame with the outage and 120 ms to spare was lost in 39 or 40 simulated runs of 40.
+A spare did not help: the link moved to it during the outage, both then waited, and both sent the same backlog afterwards.
+
+| Option | Why not, or the result |
+| --- | --- |
+| Keep raising `TCP_USER_TIMEOUT`, which also bounds the timer | A process that is 40 ms late loses its connection. Not tried. |
+| Connect afresh, as after a node's death | An output would be sent again all that it has in hand, and an agent would send again all that is not yet due. Not tried. |
+| **While nothing is acknowledged, dial every 25 ms, and move to the first connection that opens** | 0 of 24 on a LAN, for agents and outputs, at 250 and 500 ms. On an uplink of 1.5 times the need, from 17 of 40 to 0. |
+
+So every link of an agent or an output now keeps what is unacknowledged, and gets its token before the Welcome. Moves go only to newer connections. That lets each side tell alone that an older one is
+done with, and reset it, so that it sends no repeats. Each direction moves by itself, or a stall of the credits would cost the frames their warm window.
+
+A new connection starts cold. At 50 ms on a tight link, 18 of 40 agents and 3 of 24 outputs still lose frames (37 of 40 and 5 of 40 before), and 3 of 24 outputs at 100 ms (19 of 40).

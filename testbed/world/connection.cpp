@@ -18,6 +18,7 @@ class Connection::Handle final : public Link {
     invariant(body.size() <= kMaxBodyBytes);
     if (!end_.gone) end_.peer->incoming.write(type, body, std::move(payload));
   }
+  void discard_unsent() override { end_.peer->incoming.truncate(false); }
   size_t queued_bytes() const override { return end_.peer->incoming.queued_bytes(); }
   LinkFacts facts() const override { return end_.peer->incoming.facts(); }
   void limit_rate(std::optional<double> bytes_per_second) override { end_.peer->incoming.limit_rate(bytes_per_second); }

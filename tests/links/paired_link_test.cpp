@@ -62,17 +62,19 @@ struct PairedLinks : testing::Test, Link::Handler {
   void on_message(Message& message) override { client.take(message); }
   void on_closed(const std::string& reason) override { client.closed = reason; }
 
-  void connect(bool with_spare) {
+  void connect(bool with_spare, bool resumable = true) {
     link = std::make_unique<PairedLink>(dialer, *this);
     link->connect(b.address());
-    wire::send(*link, Hello{.name = "client"});
+    wire::send(*link, ResumableHello{{.name = "client"}, resumable});
     world.run_for(1s);
+    keeps_a_spare = with_spare;
     if (with_spare) link->ask_for_spare();
     world.run_for(1s);
   }
   // Small bursts each way, whose last packets are the ones that leave TCP stuck.
   void exchange(Duration span) {
     for (const TrueTime end = world.now() + span; world.now() < end; world.run_for(5ms)) {
+      if (keeps_a_spare) link->ask_for_spare();
       client.send(*link, 6000);
       server.send(*accepted, 6000);
     }
@@ -80,7 +82,7 @@ struct PairedLinks : testing::Test, Link::Handler {
   }
   std::unique_ptr<Link> dial_bare(Process& from, Listener& listener, const Hello& hello) {
     std::unique_ptr<Link> bare = from.connect(b.address(), listener);
-    wire::send(*bare, hello);
+    wire::send(*bare, ResumableHello{hello});
     world.run_for(100ms);
     return bare;
   }
@@ -92,6 +94,7 @@ struct PairedLinks : testing::Test, Link::Handler {
   Process& node = b.start_process();
   End client{world};
   End server{world};
+  bool keeps_a_spare = false;
   Link* accepted = nullptr;
   Sessions sessions{node, [this](Link& opened, const Hello& /*hello*/) -> Result<std::unique_ptr<Session>> {
                       accepted = &opened;
@@ -106,7 +109,7 @@ struct PairedLinks : testing::Test, Link::Handler {
 TEST_F(PairedLinks, ASpareCarriesOnWhileTheOtherWaitsForItsTimer) {
   const auto held_up = [&](bool with_spare) {
     a.up.congestion.loss = a.down.congestion.loss = 0;
-    connect(with_spare);
+    connect(with_spare, with_spare);
     a.up.congestion.loss = a.down.congestion.loss = 0.02;
     exchange(120s);
     return std::exchange(client.held_up, 0) + std::exchange(server.held_up, 0);
@@ -128,6 +131,24 @@ TEST_F(PairedLinks, EachMessageComesOnceAndInOrderThroughHeavyLossAndOutages) {
   EXPECT_FALSE(client.closed || server.closed);
 }
 
+// TCP's own timer would next try 100 ms after each of them.
+TEST_F(PairedLinks, BothWaysGoOnAsSoonAsAnOutageEnds) {
+  connect(false);
+  for (int outage = 0; outage < 20; ++outage) {
+    a.up.congestion.loss = a.down.congestion.loss = 1;
+    for (int burst = 0; burst < 10; ++burst, world.run_for(50ms)) {
+      client.send(*link, 6000);
+      server.send(*accepted, 6000);
+    }
+    a.up.congestion.loss = a.down.congestion.loss = 0;
+    world.run_for(60ms);
+    EXPECT_EQ(client.received, server.sent);
+    EXPECT_EQ(server.received, client.sent);
+    world.run_for(1s);
+  }
+  EXPECT_FALSE(client.closed || server.closed);
+}
+
 TEST_F(PairedLinks, ClosingSendsWhatWasQueued) {
   connect(true);
   client.send(*link, 500000);
@@ -140,30 +161,28 @@ TEST_F(PairedLinks, ClosingSendsWhatWasQueued) {
 TEST_F(PairedLinks, ASpareNeedsTheTokenAndTheSameKey) {
   Listener first;
   const auto bare = dial_bare(dialer, first, {.name = "client"});
-  wire::send(*bare, Spare{});
-  world.run_for(100ms);
   const uint64_t token = first.spare.value_or(Spare{}).token;
   const auto is_taken = [&](Process& from, uint64_t offered) {
     Listener second;
     const auto spare = dial_bare(from, second, {.purpose = Purpose::spare, .name = "spare", .instance = offered});
-    EXPECT_NE(second.spare.has_value(), second.goodbye.has_value());
-    return second.spare.has_value();
+    EXPECT_EQ(second.closed, second.goodbye.has_value());
+    return !second.closed;
   };
   EXPECT_FALSE(is_taken(dialer, 0));
-  EXPECT_FALSE(is_taken(dialer, token + 1));
-  EXPECT_FALSE(is_taken(a.start_process("other", {.key_name = "theirs", .role = Role::agent}), token));
+  EXPECT_FALSE(is_taken(dialer, token));
+  EXPECT_FALSE(is_taken(dialer, token + (1 << 20) + 1));
+  EXPECT_FALSE(is_taken(a.start_process("other", {.key_name = "theirs", .role = Role::agent}), token + 1));
   EXPECT_FALSE(first.closed);
-  EXPECT_TRUE(is_taken(dialer, token));
+  EXPECT_TRUE(is_taken(dialer, token + 1));
 }
 
 TEST_F(PairedLinks, MessagesThatNeverComeInTurnEndTheLink) {
   Listener first;
   const auto bare = dial_bare(dialer, first, {.name = "client"});
-  wire::send(*bare, Spare{});
-  world.run_for(100ms);
   Listener second;
-  const auto spare = dial_bare(
-      dialer, second, {.purpose = Purpose::spare, .name = "spare", .instance = first.spare.value_or(Spare{}).token});
+  const auto spare =
+      dial_bare(dialer, second,
+                {.purpose = Purpose::spare, .name = "spare", .instance = first.spare.value_or(Spare{}).token + 1});
   wire::send(*spare, Resume{1000});
   for (int count = 0; count < 8; ++count) client.send(*spare, size_t{10} << 20);
   world.run_for(5s);

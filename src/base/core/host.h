@@ -59,6 +59,7 @@ class Link {
   // Copies the body and shares the payload. What one turn of the loop sends leaves together, after that turn, link
   // by link in the order of their first send. Sending before the link is up queues; after it closed, does nothing.
   virtual void send(uint8_t type, ByteView body, Bytes payload) = 0;
+  virtual void discard_unsent() {}          // just before it is destroyed, so that not even the kernel goes on sending
   virtual size_t queued_bytes() const = 0;  // sent, but not yet taken by the network
   // Costs a system call, so it is for each link's tick and not for each message.
   virtual LinkFacts facts() const { return {.unsent_bytes = queued_bytes()}; }

@@ -90,7 +90,7 @@ enum class Purpose : uint8_t {
   control = 5,
   encode = 6,
   conduct = 7,
-  spare = 9,  // for another link, whose token is the Hello's instance
+  spare = 9,  // for another link, whose ticket is the Hello's instance
 };
 
 // The first message on every link.
@@ -132,15 +132,14 @@ struct FollowView {
   FRAMEALIGN_FIELDS(follow)
 };
 
-// The side that dialed asks for a second connection, and gets the token to open it with. The same message on that
-// connection says that it is taken.
+// The link may go on by further connections. The nth is opened with the ticket `token` + n.
 struct Spare {
   static constexpr auto kType = MessageType::spare;
   uint64_t token = 0;
   FRAMEALIGN_FIELDS(token)
 };
 
-// On either of a link's two connections: the next message here has this number, counting each way from 0.
+// The sender moves to this connection: the next message here has this number, counting each way from 0.
 struct Resume {
   static constexpr auto kType = MessageType::resume;
   uint64_t number = 0;

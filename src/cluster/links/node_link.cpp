@@ -29,7 +29,7 @@ NodeLink::NodeLink(Host& host, Address address, Hello hello)
 void NodeLink::dial() {
   link_ = std::make_unique<PairedLink>(host_, static_cast<Link::Handler&>(*this));
   link_->connect(address_);
-  wire::send(*link_, hello_);
+  wire::send(*link_, ResumableHello{hello_, hello_.purpose == Purpose::publish || hello_.purpose == Purpose::read});
 }
 
 void NodeLink::note_lossy_path() {
@@ -121,7 +121,8 @@ void Lag::asked(uint64_t number, MachineTime now) { open_.push_back({number, now
 
 void Lag::answered(uint64_t number, MachineTime now) {
   for (; !open_.empty() && open_.front().number <= number; open_.pop_front()) {
-    last_round_trip_ = now - open_.front().time;
+    answered_as_of_ = open_.front().time;
+    last_round_trip_ = now - answered_as_of_;
     least_round_trip_ = std::min(least_round_trip_.value_or(last_round_trip_), last_round_trip_);
   }
 }

@@ -93,6 +93,7 @@ class Lag {
 
   Duration waiting(MachineTime now) const { return open_.empty() ? Duration{} : now - open_.front().time; }
   Duration current(MachineTime now) const { return std::max(waiting(now), last_round_trip_); }
+  MachineTime answered_as_of() const { return answered_as_of_; }  // when the last answered request was made
   Duration last_round_trip() const { return last_round_trip_; }
   Duration distance() const { return least_round_trip_.value_or(0ns); }  // the part of it that is no queue
 
@@ -102,6 +103,7 @@ class Lag {
     MachineTime time;
   };
   std::deque<Request> open_;
+  MachineTime answered_as_of_;
   Duration last_round_trip_{};
   std::optional<Duration> least_round_trip_;
 };

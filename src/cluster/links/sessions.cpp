@@ -43,16 +43,18 @@ void Sessions::Accepted::on_message(Message& message) {
 void Sessions::Accepted::greet(const Message& message) {
   const Result<Hello> hello = read_hello(message);
   if (hello && hello->purpose == Purpose::spare) return join_as_spare(hello->instance);
+  if (const auto more = wire::decode<ResumableHello>(message.body); hello && more && more->resumable)
+    link.offer_spares();
   auto opened = hello.and_then([this](const Hello& valid) { return owner.open_(link, valid); });
   if (!opened) return refuse(opened.error());
   session = std::move(*opened);
 }
 
-void Sessions::Accepted::join_as_spare(uint64_t token) {
+void Sessions::Accepted::join_as_spare(uint64_t ticket) {
   const auto first =
-      std::ranges::find_if(owner.accepted_, [&](const Accepted& other) { return other.link.awaits(link, token); });
+      std::ranges::find_if(owner.accepted_, [&](const Accepted& other) { return other.link.awaits(link, ticket); });
   if (first == owner.accepted_.end()) return refuse("no link awaits this spare");
-  first->link.adopt(link);
+  first->link.adopt(link, ticket);
   owner.accepted_.erase(place);
 }
 

@@ -35,7 +35,7 @@ class Sessions {
     void on_message(Message& message) override;
     void on_closed(const std::string& reason) override;  // destroys it
     void greet(const Message& message);                  // may destroy it
-    void join_as_spare(uint64_t token);                  // destroys it
+    void join_as_spare(uint64_t ticket);                 // destroys it
     Result<> check();
     void refuse(const std::string& reason);  // destroys it
 

@@ -103,6 +103,12 @@ void Connection::release() {
   want_write();
 }
 
+void Connection::discard() {
+  handler_ = nullptr;
+  if (transport_) socket_.discard_unsent();
+  close({});
+}
+
 void Connection::close(const std::string& reason) {
   if (writing_) close_put_off_ = reason;
   if (closed_ || writing_) return;

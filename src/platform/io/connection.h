@@ -36,6 +36,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void refuse(const std::string& reason);
   // Nobody listens any more: send what is queued, then close.
   void release();
+  void discard();  // the same, but nothing more is sent
   void close(const std::string& reason);
 
   size_t queued_bytes() const { return queue_.size() + held_bytes_; }

@@ -37,6 +37,7 @@ class ConnectionLink final : public Link {
   ~ConnectionLink() override { connection_->release(); }
 
   void send(uint8_t type, ByteView body, Bytes payload) override { connection_->send(type, body, std::move(payload)); }
+  void discard_unsent() override { connection_->discard(); }
   size_t queued_bytes() const override { return connection_->queued_bytes(); }
   LinkFacts facts() const override { return connection_->facts(); }
   void limit_rate(std::optional<double> bytes_per_second) override { connection_->limit_rate(bytes_per_second); }
