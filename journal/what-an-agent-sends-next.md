@@ -59,6 +59,23 @@ If live frames have waited through four spans of 250 ms, and none carried nothin
 was carried. A span that carried nothing is an outage, after which all may still be in time. The others' backlog fills the rest of the link, and so
 keeps measuring it: a camera returns, at a keyframe, when it fits in 80%. The backlog pauses 120 ms a second for clock probes.
 
+## A queue on a narrow uplink
+
+Over real packets, cameras that fitted lost frames with 375 to 640 ms to spare. Simulated runs that failed, of 40:
+
+| Step | Slow encoders on 0.75 of the need | On 1.25 | 100 ms away, deep buffer |
+| --- | --- | --- | --- |
+| Before | 16 | 14 | 3 |
+| A retry of two copies ends at the first sign of a queue, on the path too | 16 | 11 | 0 |
+| A socket holds 50 ms, or 25 with one copy, in place of 100 | 6 | 8 | 2 |
+| A show's start counts as such a try | 2 | 2 | 0 |
+| Two ticks with a queue are a sign, and a frame that has waited 50 ms is sent once | 0 | 0 | 0 |
+
+- Counting one link's queue, or the round trip at the start, put agents on one copy for a slow node's sake. Neither counts now, and the start is only half a second.
+- The left-out cameras' backlog kept a real link full, with 15% loss and live frames 150 to 340 ms behind. It now waits until all links together are nearly idle.
+  Doing that at all times kept a camera out for 16 s after the shortage, since the backlog then drained at little over the show's rate. So it applies only while packets are being lost.
+- A camera was left out in the middle of a bundle, so frames were acknowledged in time and could not be shown. It now goes between bundles.
+
 ## Left
 
 A queue inside the network is seen only once it backs up into the socket. With CUBIC and a deep buffer that was late: on a real 50 Mbps
@@ -72,4 +89,4 @@ path nothing was withheld, but acknowledgements took up to 0.8 s. We did not use
 | One copy | Sends one, which that store **relays**. A frame with under about 0.5 s in hand can miss its time if that store dies. |
 | Less | Keeps as many cameras live as fit, in the order of their names. The rest wait as backlog. |
 
-At most 100 ms of the show waits in a socket.
+At most 50 ms of the show waits in a socket.

@@ -116,7 +116,9 @@ Outbox::Waiting* Outbox::next_live(MachineTime now) {
   for (auto it = first_at(next_live_); it != waiting_.end(); next_live_ = after(it->position()), ++it) {
     if (it->entry.header.key) awaits_keyframe_ = false;
     if (it->live_until <= it->arrived || !it->in_memory || it->copies.served()) continue;
-    if (it->live_until > now && !left_out_ && !awaits_keyframe_) return &*it;
+    // Half a bundle would be acknowledged, and yet could not be shown.
+    const bool left_out = left_out_ && it->entry.header.bundle_offset == 0;
+    if (it->live_until > now && !left_out && !awaits_keyframe_) return &*it;
     awaits_keyframe_ |= it->copies.never_sent();
   }
   return nullptr;

@@ -109,15 +109,16 @@ Sender::Outcome Sender::send_one(Outbox& outbox, Outbox::Waiting& waiting, Urgen
   if (urgency == Urgency::backlog && !std::ranges::all_of(targets, &StoreLink::room_to_spare))
     return Outcome::disk_busy;
 
-  const auto queue =
-      std::max(static_cast<size_t>(input_rate_ * to_seconds(urgent ? kLiveQueue : kBacklogQueue)), kLeastQueueBytes);
+  if (!urgent && uplink_overflows(now)) return Outcome::no_room;
+  const size_t live_queue = bytes_in(shortage_.one_copy() ? kShortLiveQueue : kLiveQueue);
   const auto has_room = [&](StoreLink* store) {
-    return urgent ? store->has_less_unsent_than(queue, now) : store->has_room_for_backlog(queue, now);
+    return urgent ? store->has_room_for_live(live_queue, now)
+                  : store->has_room_for_backlog(bytes_in(kBacklogQueue), now);
   };
   const auto first = std::ranges::find_if(targets, has_room);
   if (first == targets.end()) return Outcome::no_room;
   std::iter_swap(targets.begin(), first);
-  const bool relay = shortage_.one_copy() && targets.size() >= kCopies && !waiting.relay_failed;
+  const bool relay = targets.size() >= kCopies && sends_once(waiting, urgent, now);
   const std::span<StoreLink*> direct = targets.subspan(relay ? kCopies : 0);
   // A store that has just died has no room, and must not hold up a live frame's other copy.
   if (!urgent && !std::ranges::all_of(direct, has_room)) return Outcome::no_room;
@@ -140,18 +141,47 @@ Sender::Outcome Sender::send_one(Outbox& outbox, Outbox::Waiting& waiting, Urgen
   return Outcome::done;
 }
 
+size_t Sender::bytes_in(Duration span) const {
+  return std::max(static_cast<size_t>(input_rate_ * to_seconds(span)), kLeastQueueBytes);
+}
+
+// All links share the uplink, so once it drops packets, a backlog on one link crowds out live frames on the others.
+bool Sender::uplink_overflows(MachineTime now) const {
+  const auto lost_lately = [&](const auto& item) { return item.second->lost_packets_lately(now); };
+  if (!shortage_.live_limit() || std::ranges::none_of(stores_, lost_lately)) return false;
+  size_t bytes = 0;
+  Duration round_trip{};
+  for (const auto& [name, store] : stores_) {
+    if (!store->answers()) continue;
+    bytes += store->undelivered(now);
+    round_trip = std::max(round_trip, store->least_round_trip());
+  }
+  return bytes >= bytes_in(kBacklogQueue + 2 * round_trip);
+}
+
+// Once live frames queue, as after an outage, a second copy would cost another frame its first.
+bool Sender::sends_once(const Outbox::Waiting& waiting, bool urgent, MachineTime now) const {
+  return !waiting.relay_failed &&
+         (shortage_.one_copy() || (urgent && live_waits_ && now - waiting.arrived > kLiveQueue));
+}
+
 // One store that takes nothing is that store's fault. Two are our uplink's.
 Shortage::Sample Sender::sample(MachineTime now) {
   Shortage::Sample sample{.live_waits = live_waits_};
   size_t in_use = 0;
   size_t queued = 0;
+  size_t unsent = 0;
+  size_t most_unsent = 0;
   for (const auto& [name, store] : stores_) {
     const StoreLink::Flow flow = store->take_flow(now);
     sample.carried += flow.carried;
     if (!store->answers() || !store->carries_frames(now)) continue;
-    ++in_use;
+    sample.path_queue = in_use++ == 0 ? store->path_queue() : std::min(sample.path_queue, store->path_queue());
     queued += flow.queued ? 1 : 0;
+    unsent += flow.unsent;
+    most_unsent = std::max(most_unsent, flow.unsent);
   }
+  sample.brimming = unsent - most_unsent > bytes_in(kBacklogQueue);
   sample.full = !std::exchange(had_room_, false) || (queued > 0 && queued >= std::min(in_use, kCopies));
   input_rate_ = 0;
   for (const Outbox* outbox : outboxes_) {

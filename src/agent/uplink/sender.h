@@ -35,6 +35,9 @@ class Sender {
   void send(std::span<Outbox* const> outboxes, bool live_only);
   Outcome serve(Urgency urgency, std::span<Outbox* const> outboxes, MachineTime now);
   Outcome send_one(Outbox& outbox, Outbox::Waiting& waiting, Urgency urgency, MachineTime now);
+  size_t bytes_in(Duration span) const;  // of the cameras' frames
+  bool uplink_overflows(MachineTime now) const;
+  bool sends_once(const Outbox::Waiting& waiting, bool urgent, MachineTime now) const;
   Shortage::Sample sample(MachineTime now);
   void choose_live_cameras(MachineTime now);
 

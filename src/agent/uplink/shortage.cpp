@@ -21,11 +21,18 @@ void Shortage::update(const Sample& sample, MachineTime now) {
 void Shortage::choose_copies(const Sample& sample, MachineTime now) {
   // Sockets fill in an outage too, but one copy would be no help then, and would leave frames exposed afterwards.
   full_for_ = !sample.full ? 0ns : full_for_ + (sample.carried > 0 ? kTick : 0ns);
-  const bool is_short = full_for_ > kFullAfter;
-  if (is_short && !one_copy_) {
-    const bool failed_again = two_copies_since_ && now - *two_copies_since_ < kLeastOneCopyHold;
-    hold_ = failed_again ? std::min(2 * hold_, kMostOneCopyHold) : kLeastOneCopyHold;
-    one_copy_ = true;
+  if (!two_copies_since_ && sample.live_rate > 0) two_copies_since_ = now;
+  if (one_copy_) usual_path_queue_ = sample.path_queue;
+  // Until two copies have shown that they fit, the first sign of a queue ends them.
+  const Duration trial = hold_ > 0ns ? kLeastOneCopyHold : kFirstTrial;
+  const bool on_trial = !one_copy_ && two_copies_since_ && now - *two_copies_since_ < trial;
+  const bool queues = std::exchange(was_brimming_, sample.brimming) && sample.brimming && sample.carried > 0;
+  // The round trip also grows when the nodes' links are full, so it counts only on an uplink that has been short.
+  const bool queues_on_path = hold_ > 0ns && sample.path_queue > usual_path_queue_ + kPathQueue;
+  const bool failed = on_trial && (queues || queues_on_path || full_for_ > kTick);
+  const bool is_short = failed || full_for_ > kFullAfter;
+  if (is_short && !std::exchange(one_copy_, true)) {
+    hold_ = on_trial ? std::clamp<Duration>(2 * hold_, kLeastOneCopyHold, kMostOneCopyHold) : kLeastOneCopyHold;
   }
   if (is_short || (sample.full && sample.behind) || live_limit_) last_short_ = now;
   if (one_copy_ && now - last_short_ > hold_) {

@@ -12,6 +12,8 @@ class Shortage {
  public:
   struct Sample {
     bool full = false;        // the sockets in use have had a queue since the last sample
+    bool brimming = false;    // they have one just now
+    Duration path_queue{};    // what their round trips have grown by
     bool live_waits = false;  // live frames are waiting for room in them
     bool behind = false;      // there is a backlog to send
     uint64_t carried = 0;     // bytes that have left the sockets since the last sample
@@ -37,9 +39,11 @@ class Shortage {
 
   bool one_copy_ = false;
   Duration full_for_{};
+  bool was_brimming_ = false;
   MachineTime last_short_;
   std::optional<MachineTime> two_copies_since_;
-  Duration hold_ = uplink::kLeastOneCopyHold;
+  Duration usual_path_queue_{};  // as two copies began
+  Duration hold_{};
   std::optional<double> live_limit_;
   std::deque<Span> spans_;
   MachineTime span_began_;

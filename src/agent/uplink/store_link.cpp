@@ -14,6 +14,7 @@ constexpr uint64_t kPacketsToJudge = 100;
 constexpr double kWeightOfLatest = 0.1;
 constexpr uint64_t kFewLosses = 3;
 constexpr uint64_t kPacketsPerLoss = 333;
+constexpr Duration kLossMemory = 700ms;
 constexpr int kStallRatio = 3;
 constexpr Duration kRestAfterRefusal = 300ms;
 constexpr Duration kMeasureInterval = 1ms;  // it costs a system call
@@ -37,7 +38,9 @@ bool StoreLink::assess(MachineTime now, Duration quickest_lag, Duration least_si
 }
 
 void StoreLink::measure() {
-  path_ = facts();
+  const uint64_t resent = std::exchange(path_, facts()).packets_resent;
+  if (path_.packets_resent > resent) lost_packet_at_ = host().now();
+  stretched_bytes_ = 0;
   // Over the link's whole life, so that one squeeze does not double every agent's connections.
   if (path_.packets_resent >= kFewLosses && path_.packets_resent * kPacketsPerLoss > path_.packets_sent)
     note_lossy_path();
@@ -74,12 +77,25 @@ void StoreLink::note_queued(size_t bytes) {
 void StoreLink::measure_unsent(MachineTime now) {
   if (now - measured_at_ < kMeasureInterval) return;
   measured_at_ = now;
-  unsent_ = facts().unsent_bytes;
+  const LinkFacts path = facts();
+  unsent_ = path.unsent_bytes;
+  in_flight_ = path.in_flight_bytes;
 }
 
 bool StoreLink::has_less_unsent_than(size_t bytes, MachineTime now) {
   if (unsent_ >= bytes) measure_unsent(now);
   return unsent_ < bytes;
+}
+
+size_t StoreLink::undelivered(MachineTime now) {
+  measure_unsent(now);
+  return unsent_ + in_flight_;
+}
+
+bool StoreLink::lost_packets_lately(MachineTime now) const { return now < lost_packet_at_ + kLossMemory; }
+
+bool StoreLink::has_room_for_live(size_t bytes, MachineTime now) {
+  return has_less_unsent_than(bytes + stretched_bytes_, now);
 }
 
 bool StoreLink::has_room_for_backlog(size_t bytes, MachineTime now) {
@@ -88,6 +104,7 @@ bool StoreLink::has_room_for_backlog(size_t bytes, MachineTime now) {
     stretch_ = std::clamp<size_t>(unsent_ < bytes / 2 ? 2 * stretch_ : stretch_ / 2, 1, uplink::kMostStretch);
     found_full_at_ = {};
   }
+  stretched_bytes_ = bytes * (stretch_ - 1);
   const bool has_room = has_less_unsent_than(bytes * stretch_, now);
   if (!has_room && found_full_at_ == MachineTime{}) found_full_at_ = now;
   return has_room;
@@ -97,7 +114,7 @@ StoreLink::Flow StoreLink::take_flow(MachineTime now) {
   if (uncarried_ > 0) measure_unsent(now);
   const size_t carried = uncarried_ - std::min(uncarried_, unsent_);
   uncarried_ -= carried;
-  return {carried, std::exchange(left_over_, uncarried_) > carried || overflows_};
+  return {carried, std::exchange(left_over_, uncarried_) > carried || overflows_, uncarried_};
 }
 
 LinkReport StoreLink::take_report(MachineTime now) {

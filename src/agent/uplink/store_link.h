@@ -26,6 +26,7 @@ class StoreLink : public WriterLink {
   struct Flow {
     size_t carried = 0;   // bytes of frames that have left the socket
     bool queued = false;  // some have been in it all the while, or the path drops them
+    size_t unsent = 0;
   };
 
   StoreLink(Host& host, const Address& address, const Hello& hello, Observer& observer)
@@ -35,6 +36,8 @@ class StoreLink : public WriterLink {
   // Returns whether its health changed.
   bool assess(MachineTime now, Duration quickest_lag, Duration least_silence);
   void measure();  // each tick, before any store is assessed
+  Duration least_round_trip() const { return path_.least_round_trip; }
+  Duration path_queue() const { return path_.round_trip - path_.least_round_trip; }
   Duration silence() const { return path_.kernel_silence; }
   StoreHealth health() const { return health_; }
   bool saves_as_it_drains() const { return health_ == StoreHealth::live_only && draining() && saving(); }
@@ -46,8 +49,10 @@ class StoreLink : public WriterLink {
   void put(uint32_t slot, const Entry& entry, bool live, MachineTime now);
   // The entry crosses our uplink once. This store passes it to the other, which confirms it to us itself.
   void relay(uint32_t slot, const Entry& entry, bool live, StoreLink& other, MachineTime now);
-  bool has_less_unsent_than(size_t bytes, MachineTime now);
-  // The same, but `bytes` is stretched while the socket keeps running empty, as when we are woken late.
+  size_t undelivered(MachineTime now);
+  bool lost_packets_lately(MachineTime now) const;
+  bool has_room_for_live(size_t bytes, MachineTime now);  // whether less is unsent, beyond what a backlog stretched
+  // Here `bytes` is stretched while the socket keeps running empty, as when we are woken late.
   bool has_room_for_backlog(size_t bytes, MachineTime now);
   Flow take_flow(MachineTime now);          // since the last call
   LinkReport take_report(MachineTime now);  // likewise
@@ -59,6 +64,7 @@ class StoreLink : public WriterLink {
   bool is_dark(MachineTime now, Duration least_silence) const;
   void note_queued(size_t bytes);
   void measure_unsent(MachineTime now);
+  bool has_less_unsent_than(size_t bytes, MachineTime now);
 
   Observer& observer_;
   StoreHealth health_ = StoreHealth::down;
@@ -72,9 +78,12 @@ class StoreLink : public WriterLink {
   bool room_to_spare_ = true;
   ClusterTime at_risk_{};
   size_t unsent_ = 0;  // as last measured, and what was put since
+  size_t in_flight_ = 0;
+  MachineTime lost_packet_at_ = MachineTime::min();
   MachineTime measured_at_;
   MachineTime found_full_at_;
   size_t stretch_ = 1;
+  size_t stretched_bytes_ = 0;  // until the next tick
   size_t uncarried_ = 0;
   size_t left_over_ = 0;    // of those, at the last take_flow()
   Duration worst_queue_{};  // these three: since, or as of, the last report

@@ -10,11 +10,12 @@ inline constexpr Duration kRoomPoll = 2ms;     // while a frame waits for room i
 inline constexpr Duration kBudgetPoll = 10ms;  // while the backlog waits for its budget
 
 // What a socket may hold unsent, in time of the machine's cameras. What is in a socket can no longer be overtaken.
-inline constexpr Duration kLiveQueue = 100ms;  // takes a burst of keyframes in one turn
+inline constexpr Duration kLiveQueue = 50ms;
+inline constexpr Duration kShortLiveQueue = 25ms;  // on an uplink that has no room for two copies
 inline constexpr Duration kBacklogQueue = 10ms;
 inline constexpr size_t kLeastQueueBytes = size_t{16} << 10;
 inline constexpr int kMostStretch = 8;  // of the latter, in a socket that keeps running empty
-static_assert(kMostStretch * kBacklogQueue < kLiveQueue, "a backlog must leave room for live frames");
+static_assert(kBacklogQueue < kShortLiveQueue, "a backlog must leave room for live frames");
 static_assert(kBacklogQueue > 4 * kRoomPoll, "or polling would hold the backlog below its budget");
 
 // Longer than a node's failure or an ordinary outage delays an acknowledgement, so that neither costs a write.
@@ -29,6 +30,8 @@ inline constexpr Duration kTellOutstanding = 1s;
 
 // Sockets that have a queue for this long mean a full uplink. A burst of keyframes is over sooner.
 inline constexpr Duration kFullAfter = 300ms;
+inline constexpr Duration kPathQueue = 30ms;    // the same for a queue that a deep buffer hides from the sockets
+inline constexpr Duration kFirstTrial = 500ms;  // an uplink that is too small for two copies shows it at once
 // Two copies are tried again after this long with room. The wait doubles each time that they do not fit.
 inline constexpr Duration kLeastOneCopyHold = 2s;
 inline constexpr Duration kMostOneCopyHold = 64s;
