@@ -41,11 +41,25 @@ Cameras unbroken from 3 s into the shortage, on three seeds in the simulator, an
 | A short output fetches only where the wait is far shorter | A source that lacked a frame had no wait, so the frame was never fetched | A source with no queue has had its chance |
 | Shed every camera if none fits | 200 outputs of one hot camera gave it up just before its mirrors came | The last camera stays |
 
+## Shortages of our own making
+
+The explorer failed 104 of 2,000 shows on ordinary paths, 28 of them at outputs with at most twice the link that they needed. We expected TCP to be at fault. Traces showed links with no cameras carrying half the path.
+
+| What the trace showed | Now |
+| --- | --- |
+| One late frame made the output fetch all that its source had queued, since an idle link always shows room | From a source with a queue, only the overdue frames. None while the links together bring more than the cameras need, unless frames are in a hurry. |
+| "It has no queue, so it lacks the frame" read figures from before the keyframe that held them up | A store lacks a frame once it has answered a later credit, and its queue is younger than the frame. |
+| A source that no longer got the camera kept it, since its idle link was the quickest. Every frame was fetched, over a link paced for none. | It is replaced after 300 ms. |
+| A backlog was paced to drain in 300 ms, at twice the link's rate | At most 1.5 times what the link carries. A fixed second instead made trials measure our own pace, and shed cameras on links with no limit. |
+| Cameras were shed while the wait was falling, or just after an outage | Neither a link at its pace nor the 12 round trips after an outage count as a trial. |
+
+Together these took the 28 to 16, and [spares after an outage](a-spare-connection.md#outages) to 12. Waiting for a busy source until the deadline gained nothing, and lost frames behind a throttled node.
+
 ## Still wrong
 
 - Equals on a full wire each see the same room. About one camera in four is then shed for only part of the shortage, and shares are uneven. Letting padding pass the allowance at all times made this worse, from one in eight.
-- Clients of one gateway each measure and pace for themselves. With two on a link that is too small, most cameras broke in two runs of three.
 - Over real packets, 16 cameras on 90% of their link keep 12, where the simulator keeps 13. Packets' headers take about the room of the last one.
+  Keeping 97% of the link in place of 95% gave 13 in two runs of six, but 11 in two others, so it stays.
 - With 2 ms of buffer at 100 Mbps, TCP's own bursts overflow it, and the output keeps only half of what would fit.
 - A deep buffer holds up to 300 ms that no pace can reorder. After a stall's burst, or on a quarter of the link that is needed, kept cameras can break for a few seconds.
 - A node that is short of CPU does not favour live frames. Its late timers would be the sign, but a busy host gives the same one, and recorders would then starve for nothing.

@@ -44,12 +44,6 @@ double kept_rate(Cameras cameras) {
   return rate;
 }
 
-double whole_rate(Cameras cameras) {
-  double rate = 0;
-  for (const CameraBudget::Camera& camera : cameras) rate += camera.rate;
-  return rate;
-}
-
 void keep_what_fits(std::span<CameraBudget::Camera> cameras, double room) {
   double left = room;
   for (CameraBudget::Camera& camera : cameras) {
@@ -75,6 +69,12 @@ void CameraRate::note_frame(size_t bytes, FrameRate rate) {
   const double kept = std::max(1 - period / to_seconds(kRateMemory), 0.0);
   bytes_ = bytes_ * kept + static_cast<double>(bytes);
   seconds_ = seconds_ * kept + period;
+}
+
+double CameraBudget::whole_rate(Cameras cameras) {
+  double rate = 0;
+  for (const Camera& camera : cameras) rate += camera.rate;
+  return rate;
 }
 
 void CameraBudget::review(std::span<Camera> cameras, const Links& links, Duration long_wait, MachineTime now) {
@@ -111,15 +111,21 @@ void CameraBudget::watch_for_shortage(std::span<Camera> cameras, const Links& li
     return;
   }
   was_contended_ |= links.contended;
-  if (follow_trial(links, now)) ++trials_in_a_row_;
-  if (!trial_) trial_ = Trial{now, true};
+  if (follow_trial(links, now)) {
+    ++trials_in_a_row_;
+    gaining_ = links.behind < behind_at_trial_ * 3 / 4;
+  }
+  if (!trial_) {
+    trial_ = Trial{now, true};
+    behind_at_trial_ = links.behind;
+  }
   // Links that have room to catch up still need a pace, if they crowd each other out meanwhile.
   const bool fits = kept_rate(cameras) <= kTooTight * most_carried();
   if (trials_in_a_row_ == 0 || (fits && !links.crowded)) return;
   // A wire that others share will have more room once they have drained their backlogs.
   const bool lasting = trials_in_a_row_ >= kLastingTrials && kept_rate(cameras) > most_carried();
   const Duration too_long = lasting ? long_wait / 3 : long_wait;
-  if (links.behind <= (fits || speeding_up() || was_contended_ ? 2 * long_wait : too_long)) return;
+  if (links.behind <= (fits || gaining_ || speeding_up() || was_contended_ ? 2 * long_wait : too_long)) return;
   shed(cameras, links, long_wait, now);
   pads_ = true;
   settled_at_ = now + kTimeToSettle;

@@ -49,6 +49,8 @@ class CameraBudget {
   // After their order has changed: the room that the cameras have now goes to those that come first.
   static void share_again(std::span<Camera> cameras);
 
+  static double whole_rate(std::span<const Camera> cameras);
+
   void forget_relapses() { patient_until_ = MachineTime::min(); }
 
   bool is_short() const { return pace_ > 0; }
@@ -77,6 +79,8 @@ class CameraBudget {
   std::optional<Trial> trial_;
   std::array<double, 2> carried_{};  // bytes a second, in the latest trial and the one before
   int trials_in_a_row_ = 0;
+  Duration behind_at_trial_{};
+  bool gaining_ = false;  // the wait fell clearly during the last trial
   size_t links_up_ = 0;
   bool was_contended_ = false;  // since the links fell behind
   bool pads_ = false;

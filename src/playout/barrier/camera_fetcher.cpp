@@ -23,6 +23,7 @@ constexpr Duration kPromptLag = 40ms;
 constexpr Duration kBlindLag = 500ms;
 constexpr Duration kHopelessQueue = 1s;
 constexpr Duration kYieldingWait = 500ms;
+constexpr Duration kStoppedSource = 300ms;
 constexpr Duration kLeastShun = 2s;
 constexpr Duration kMostShun = 30s;
 constexpr Duration kLongAgo = 24h;
@@ -36,6 +37,12 @@ bool is_heard(const CameraFetcher::Holder& holder, ClusterTime instant, MachineT
 // One that has just restarted may have lost the frame, so its word counts for nothing.
 bool lags(const CameraFetcher::Holder& holder, ClusterTime instant, MachineTime now) {
   return !is_heard(holder, instant, now) || (holder.listening_since && now - *holder.listening_since < kMaxLiveAge);
+}
+
+// They probably wait in a queue, or behind a lost packet. Asking another store for them all would fill the link.
+bool frames_are_on_their_way(const ReaderLink& source, bool live, MachineTime now) {
+  const bool queued = source.figures().queue > 0ns || source.extra_lag(now) >= 2 * kPromptLag;
+  return (live && queued && source.flowing(now)) || (source.far() && source.figures().lossy() && !source.silent(now));
 }
 
 // Any two stores may be the camera's holders.
@@ -122,12 +129,14 @@ void CameraFetcher::choose_source(ReaderLink* store) {
     }
   }
   source_ = store;
+  if (Holder* holder = holder_at(store)) holder->delivered_at = host_.now();
 }
 
 bool CameraFetcher::on_delivered(const ReaderLink& store, Position position) {
   const Range range = Range::of(position);
   if (Holder* holder = holder_at(&store)) {
     holder->reached = std::max(holder->reached, range.limit());
+    holder->delivered_at = store.last_message();
     if (!holder->asked.empty() && holder->asked.contains(range)) {
       holder->asked.remove(range);
       // A disk that makes progress gets more time. A queue's length is counted already, and a repeat is no progress.
@@ -228,7 +237,7 @@ MachineTime CameraFetcher::chance_ends(const Holder& holder, MachineTime since, 
     if_heard = store.figures().lossy() ? until_it_says : std::min(usual, until_it_says);
   const Duration delay = silent ? 0ns : if_heard;
   const MachineTime end = std::clamp(needed_by, since + kLeastGrace, since + grace + delay);
-  const bool lacks_it = live && store.figures().queue == 0ns && store.extra_lag(now) < 2 * kPromptLag;
+  const bool lacks_it = live && store.caught_up_to() > since;
   const bool yielding = live ? store.output_is_short : !store.has_room(now) && every_wire_is_full(holder);
   const bool worth_a_copy = silent || (yielding ? lacks_it || another_is_far_quicker(holder, now)
                                                 : store.has_room(now) || another_has_room(holder, now));
@@ -263,8 +272,7 @@ std::optional<MachineTime> CameraFetcher::fetch_missing(MachineTime now, Machine
   if (source_failed && source.subscribed) {
     const MachineTime end = chance_ends(source, missing_since_, sources_grace(), needed_by, now);
     if (now < end) return std::min(end, now + kUsualGrace);
-    // Its frames probably wait behind a lost packet. Asking for them all at once would fill the link.
-    if (source_->far() && source_->figures().lossy() && !source_->silent(now)) {
+    if (frames_are_on_their_way(*source_, needed_by != MachineTime::max(), now)) {
       const auto overdue = static_cast<size_t>((now - end + kUsualGrace) / track_.state().progress.rate.period());
       limit = std::min(limit, track_.in_hand_before(*first) + overdue + 1);
     }
@@ -334,11 +342,14 @@ bool CameraFetcher::no_slower_than_source(const Holder& holder, MachineTime now)
 
 void CameraFetcher::replace_source(const Holder& holder, MachineTime now) {
   // Before its first frame, a camera's deadline is unknown and taken to be now, so the source has had no fair chance.
-  if (!no_slower_than_source(holder, now) || (deliveries_ == 0 && !source_->silent(now))) return;
+  if (holder.store->silent(now) || (deliveries_ == 0 && !source_->silent(now))) return;
   // A source that is only queued keeps the camera. Otherwise outputs move together, and fill the next node's link.
   const Duration queued =
       source_->silent(now) ? 0ns : std::max(source_->usual_wait() - 3 * source_->distance(), source_->extra_lag(now));
-  if (queued > kPromptLag && queued < kHopelessQueue) return;
+  const bool only_queued = !no_slower_than_source(holder, now) || (queued > kPromptLag && queued < kHopelessQueue);
+  // One that no longer gets the camera has an idle link, which only seems quick.
+  const bool has_stopped = source_->caught_up_to() > holder_at(source_)->delivered_at + kStoppedSource;
+  if (only_queued && !has_stopped) return;
   shun_time_ = now > shunned_until_ + kMostShun ? kLeastShun : std::clamp(2 * shun_time_, kLeastShun, kMostShun);
   shunned_until_ = now + shun_time_;
   shunned_ = source_;

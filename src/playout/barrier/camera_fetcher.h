@@ -20,6 +20,7 @@ class CameraFetcher {
     Position reached;  // it has delivered or noticed up to here
     RangeSet offered;
     RangeSet asked;
+    MachineTime delivered_at;   // or became the source
     MachineTime waiting_since;  // for something that we asked it for
   };
 

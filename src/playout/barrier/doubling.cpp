@@ -45,7 +45,7 @@ void Doubling::review(Host& host, Feeds& feeds, Duration delay, Duration long_qu
   if (2 * slow > sending) needed_until_ = now + (on() ? kLossMemory : 0s);
   loss /= static_cast<double>(std::max<size_t>(sending, 1));
   const bool sheds = std::ranges::any_of(feeds.active(), [](const Feed* feed) { return feed->supply.shed(); });
-  const bool full = sheds || loss > PacingCeiling::kLossOfAFullLink || 2 * troubled > sending ||
+  const bool full = sheds || loss > PacingCeiling::kLossOfAFullLink || (on() ? troubled > 0 : 2 * troubled > sending) ||
                     (on() && loss > paths_loss_ + kLossOfAFullLink);
   if (full) may_begin_at_ = std::max(may_begin_at_, now + (on() ? kShortageMemory : kSettlingTime));
   if (now > needed_until_) may_begin_at_ = std::max(may_begin_at_, now + kSettlingTime);

@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kAveragingTime = 1s;
 constexpr Duration kEveningTime = 800ms;  // several times the age of a store's figure, or outputs would overshoot
 constexpr double kEvenEnough = 0.05;
-constexpr double kAtPace = 0.6;
+constexpr double kAtPace = 0.8;
 constexpr Duration kLongQueue = 100ms;     // more than a burst of keyframes makes
 constexpr Duration kQueueToLeave = 750ms;  // within the evening time
 

@@ -10,6 +10,7 @@ constexpr Duration kStoppedCamera = 1s;
 constexpr Duration kTimeToBegin = 30s;
 constexpr double kOrdinaryCamera = 1e6;  // bytes a second, which a camera is taken to send before its first frame
 constexpr double kPace = 1.4;            // of a link's cameras: with headers, nearly the room that a path must have
+constexpr double kGrowth = 1.5;          // of what it carries, while it has a backlog
 constexpr Duration kLongestHeldBack = 300ms;
 constexpr Duration kLossMemory = 1min;  // since a pace that cures the loss must not be lifted for that
 
@@ -46,7 +47,9 @@ void set_pace_and_padding(Feeds& feeds, MachineTime now) {
     if (link->far()) link->padding_rate = std::max(std::max(even_share / 2, load.awaited) - load.frames, 0.0);
     // BBR would send a backlog at many times the path's rate, and what is lost of it would take seconds to repair.
     if (now < link->last_overfilled() + kLossMemory && !load.urgent) {
-      const double to_drain = static_cast<double>(link->figures().backlog) / to_seconds(kLongestHeldBack);
+      const SenderFigures& figures = link->figures();
+      const double to_drain = std::min(static_cast<double>(figures.backlog) / to_seconds(kLongestHeldBack),
+                                       kGrowth * static_cast<double>(figures.carried));
       link->pace = std::max({kPace * (load.frames + load.awaited), even_share, 2 * kOrdinaryCamera, to_drain});
     }
   }

@@ -38,6 +38,8 @@ class ReaderLink : public NodeLink {
   Duration wait(MachineTime now) const { return std::max(lag(now), distance() + figures_.queue); }
   // The same by past answers alone, with time to repair losses. It does not grow while a store fails to answer.
   Duration usual_wait() const { return std::max(lag_.last_round_trip(), distance() + figures_.queue) + 2 * distance(); }
+  // Whatever the store had to send us at this time has come.
+  MachineTime caught_up_to() const { return lag_.answered_as_of() - figures_.queue - kJitter; }
   // It owes an answer, and not a packet has come. A link that waits for a lost packet to be resent is not silent.
   bool silent(MachineTime now) const;
   // As the store last said. Unlike lag, its queue shows only that too little is carried.
@@ -53,6 +55,7 @@ class ReaderLink : public NodeLink {
   // A far link needs some round trips to speed up, so cameras that could stay where they are come one at a time.
   bool takes_another_camera(MachineTime now) const;
   void note_camera_moved_here(MachineTime now) { camera_moved_at_ = now; }
+  MachineTime last_message() const { return last_message_; }
   uint64_t asked() const { return asked_; }
   uint64_t answered() const { return answered_; }
   ClusterTime useful_from() const { return useful_from_; }        // `since`, had the link no queue
@@ -72,6 +75,7 @@ class ReaderLink : public NodeLink {
 
  private:
   static constexpr uint64_t kMaxUnanswered = 32;
+  static constexpr Duration kJitter = 20ms;
 
   void on_up() override;
   void on_down() override { observer_.on_connection_change(*this); }

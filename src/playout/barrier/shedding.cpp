@@ -13,7 +13,10 @@ namespace {
 constexpr Duration kLongWait = 300ms;
 constexpr Duration kOthersQueue = 200ms;  // on a path, and no sign that our own links are full
 constexpr int kRoundTripsToRepair = 2;
-constexpr int kRoundTripsOfBadLuck = 8;  // for a packet that is lost again and again
+constexpr int kRoundTripsOfBadLuck = 8;   // for a packet that is lost again and again
+constexpr int kRoundTripsToRecover = 12;  // from an outage
+constexpr double kCatchingUp = 1.1;       // of what the cameras need
+constexpr double kAtPace = 0.85;
 constexpr Duration kCrowded = 60ms;
 constexpr double kClearSurplus = 0.4;  // more than cameras vary by
 constexpr double kOthersLoad = 1.1;
@@ -36,6 +39,12 @@ Position first_undecodable(const CameraRelease& track) {
 Duration wait_on(const ReaderLink& link, MachineTime now) {
   const int repairs = link.figures().lossy() ? kRoundTripsOfBadLuck : kRoundTripsToRepair;
   return std::max(link.figures().queue, link.extra_lag(now) - kOthersQueue - repairs * link.distance());
+}
+
+// What it brings then says nothing of what its path could carry.
+bool is_held_by_pace(const ReaderLink& link, MachineTime now) {
+  return link.pace > 0 && wait_on(link, now) >= CameraBudget::kFull &&
+         static_cast<double>(link.figures().carried) > kAtPace * link.pace;
 }
 
 bool all_links_lag(Feeds& feeds, MachineTime now) {
@@ -82,15 +91,19 @@ void Shedding::review(Host& host, Feeds& feeds, Duration delay, MachineTime now)
     feed.supply.want(shed, shed ? Position{} : first_undecodable(feed.track));
   }
 
+  // Its links are then full of frames that it needs, so padding or second copies would only take their room.
+  arrivals_.note(arrived_ += links.arrived, now);
+  const bool catching_up = links.behind >= CameraBudget::kFull && std::ranges::none_of(ranked_, &Feed::in_a_hurry) &&
+                           arrivals_.per_second() > kCatchingUp * CameraBudget::whole_rate(cameras_);
   for (const auto& link : feeds.links()) {
     link->padding_rate = link->pace = 0;
-    link->output_is_short = budget_.is_short() || links.crowded;
+    link->output_is_short = budget_.is_short() || links.crowded || catching_up;
   }
   if (budget_.is_short()) {
     share_pace(feeds, now);
   } else if (!doubling_.on()) {
     set_pace_and_padding(feeds, now);
-    if (budget_.on_trial()) pad_stand_ins(feeds, now);
+    if (budget_.on_trial() && !catching_up) pad_stand_ins(feeds, now);
   }
 }
 
@@ -111,22 +124,24 @@ void Shedding::rank_cameras(Feeds& feeds, MachineTime now) {
 CameraBudget::Links Shedding::measure_links(Feeds& feeds, MachineTime now) {
   CameraBudget::Links links;
   bool flowing = false;
-  double whole_rate = 0;
-  for (const CameraBudget::Camera& camera : cameras_) whole_rate += camera.rate;
+  const double need = CameraBudget::whole_rate(cameras_);
   for (const auto& link : feeds.links()) {
     links.arrived += link->take_received();
     links.up += link->up() ? 1 : 0;
     if (link->subscriptions == 0 || link->silent(now)) continue;
     flowing |= link->flowing(now);
     links.interrupted |= link->warming_up(now);
+    links.interrupted |= !budget_.is_short() && is_held_by_pace(*link, now);
     links.lossy |= link->figures().lossy();
     links.backlog += link->figures().backlog;
     links.round_trip = std::max(links.round_trip, link->distance());
     // An output that is alone on a node makes its wire look full, wherever the shortage is.
-    links.contended |= link->figures().wire_full && static_cast<double>(link->load()) > kOthersLoad * whole_rate;
+    links.contended |= link->figures().wire_full && static_cast<double>(link->load()) > kOthersLoad * need;
   }
   links.crowded = all_links_lag(feeds, now);
-  links.interrupted |= now > std::exchange(reviewed_at_, now) + kOwnPause || !flowing || doubling_.lately(now);
+  if (!flowing) stood_still_at_ = now;
+  links.interrupted |= now > std::exchange(reviewed_at_, now) + kOwnPause || doubling_.lately(now) ||
+                       now <= stood_still_at_ + kRoundTripsToRecover * links.round_trip;
   for (const Feed* feed : ranked_) {
     const ReaderLink* source = feed->supply.source();
     if (source != nullptr && !feed->supply.shed() && wait_on(*source, now) > links.behind && source->flowing(now))

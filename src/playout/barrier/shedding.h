@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/core/recent_rate.h"
 #include "playout/barrier/camera_budget.h"
 #include "playout/barrier/doubling.h"
 
@@ -23,7 +24,10 @@ class Shedding {
 
   Doubling doubling_;
   CameraBudget budget_;
+  RecentRate arrivals_;
+  uint64_t arrived_ = 0;
   MachineTime reviewed_at_;
+  MachineTime stood_still_at_ = MachineTime::min();  // TCP then needs some round trips to speed up again
   bool reranked_ = false;
   std::vector<Feed*> ranked_;
   std::vector<CameraBudget::Camera> cameras_;
