@@ -42,7 +42,11 @@ node already knew. So resuming from a cursor at a lone node gave 66 of the next 
 | One client's barrier has the source, and the others listen in | Not built. Credits are renewed up to 150 ms apart, and a noticed frame is fetched after 100 ms, so the listeners would fetch it too. It also needs an election whenever that client stalls. |
 | **Stores only notice a shared camera, each barrier fetches it, and the gateway joins equal requests** | Kept. The barrier and the store are unchanged, a lone client is exactly the library, and no client has a role that another must take over. It costs a round trip. |
 
-25 outputs with eleven delays and both modes took one camera's 10 MB from the stores, within 2%. In the show above, with more clients on each gateway's cameras:
+That failed on narrow links. Each barrier judged the network by links that carried a random part of its frames, so with two clients on 78% of their need no camera of 16 played unbroken.
+So the third option was built on top of the fourth. The client with the shortest delay leads, and the others' requests wait for it in the gateway, which answers the objection above. Ten cameras then
+play unbroken, in three simulated runs of three. The price is that the leader's ranking decides for clients of no higher priority.
+
+Before that, 25 outputs with eleven delays and both modes took one camera's 10 MB from the stores, within 2%. In the show above, with more clients on each gateway's cameras:
 
 | Other clients | A node's Mbit/s out | Its messages a second |
 | --- | --- | --- |

@@ -18,12 +18,13 @@ struct FakeTap final : CameraTap {
 
   uint64_t output() const override { return output_; }
   bool live() const override { return live_; }
-  ClusterTime useful_from() const override { return {}; }
+  const Advance& credit() const override { return last_credit; }
   MachineTime last_answer() const override { return answered_at; }
   void allow_pushing(bool allowed) override { may_push = allowed; }
   void ask_store(const Fetch& request) override { asked.push_back(request.entries.range); }
   void give_output(const DeliveredFrame& frame) override { given.push_back(frame.message.header.index); }
 
+  Advance last_credit;  // with none, it cannot lead
   MachineTime answered_at;
   bool may_push = false;
   std::vector<Range> asked;
@@ -91,6 +92,25 @@ TEST_F(SharedCameraTest, NobodyWaitsLongForALinkThatHasStoppedAnswering) {
   EXPECT_THAT(second_.asked, IsEmpty());
   camera_.maintain(kNow + 2 * kLongestSharedWait + 1ms);
   EXPECT_THAT(second_.asked, ElementsAre(frames(5, 6)));
+}
+
+TEST_F(SharedCameraTest, OthersGetWhatTheOutputWithTheShortestDelayIsSentOrSheds) {
+  first_.last_credit = {.number = 1, .in_time_below = 1300};
+  second_.last_credit = {.number = 1, .in_time_below = 400};
+  FakeTap recorder(camera_, 3, false);
+  EXPECT_TRUE(second_.may_push);
+  EXPECT_FALSE(first_.may_push);
+  deliver(second_, 4);
+  fetch(first_, frames(5, 8));
+  fetch(recorder, frames(5, 8));
+  deliver(second_, 5);
+  camera_.on_left_out(second_, {.header = {.run = kRun, .index = 6}, .left_out = LeftOut::shed});
+  EXPECT_THAT(first_.given, ElementsAre(5, 6));
+  EXPECT_THAT(first_.asked, IsEmpty());
+  EXPECT_THAT(recorder.given, ElementsAre(5));
+  EXPECT_THAT(recorder.asked, ElementsAre(frames(6, 7)));
+  camera_.on_left_out(second_, {.header = {.run = kRun, .index = 7}, .left_out = LeftOut::too_late});
+  EXPECT_THAT(first_.asked, ElementsAre(frames(7, 8)));
 }
 
 TEST_F(SharedCameraTest, HistoryPassesInOnePieceAndRecentFramesComeFromMemory) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "base/wire/store_messages.h"
@@ -18,7 +19,7 @@ class CameraTap {
   virtual ~CameraTap() = default;
   virtual uint64_t output() const = 0;
   virtual bool live() const = 0;
-  virtual ClusterTime useful_from() const = 0;  // its store decides whether an earlier frame needs its payload
+  virtual const Advance& credit() const = 0;    // the latest on its link
   virtual MachineTime last_answer() const = 0;  // to a request on its link; a store that cannot hear still pushes
 
   virtual void allow_pushing(bool allowed) = 0;  // whether its store may be the output's source
@@ -28,8 +29,9 @@ class CameraTap {
 
 // Makes each frame of one camera cross the network once, however many outputs want it.
 //
-// While one output has the camera, nothing is changed. With more, the stores only say what they have. Each output then
-// fetches every frame, as it would from a congested store, and all but the first request are answered here.
+// One live output leads: the one with the shortest delay, then the highest priority. It gets the camera just as if it
+// were alone, so only one output judges the network and sheds. Stores only tell the others what they have. Those then
+// fetch every frame, and are answered here with what the leader, or the first of them to ask, has been sent.
 class SharedCamera {
  public:
   void add(CameraTap& tap);
@@ -39,6 +41,7 @@ class SharedCamera {
   void fetch(CameraTap& tap, const Fetch& request, MachineTime now);
   // Returns whether the frame answers a request.
   bool on_delivered(const CameraTap& from, const DeliveredFrame& frame, MachineTime now);
+  void on_left_out(const CameraTap& from, const Delivery& header);
   void on_refused(const CameraTap& from, Range range);  // its store will not send these payloads
   void maintain(MachineTime now);
 
@@ -57,12 +60,17 @@ class SharedCamera {
   };
 
   void review_sharing();
-  static bool must_send(const Asks& earlier, const CameraTap& tap);
+  void note_leader_reached(Position position);
+  bool left_to_leader(const CameraTap& tap, Position position) const;
+  bool must_send(const Asks& earlier, const CameraTap& tap, Position position) const;
+  void send_unsent(Asks& asks, Position position);
   static void send(Ask& ask);
   void withdraw(const CameraTap& tap, Position from, Position to);
 
   std::vector<CameraTap*> taps_;
   bool shared_ = false;
+  std::optional<uint64_t> leader_;
+  std::optional<Position> leader_reached_;
   std::map<Position, Kept> kept_;
   std::map<Position, Asks> open_;
 };

@@ -1,6 +1,7 @@
 #include "playout/gateway/shared_pull.h"
 
 #include "base/core/lifetime.h"
+#include "cluster/links/paired_link.h"
 #include "playout/barrier/barrier.h"
 #include "playout/gateway/timing.h"
 
@@ -22,12 +23,12 @@ class SharedPull::TappedLink final : public Link, private Link::Handler {
         pull_(pull),
         live_(live),
         output_(output),
-        link_(host.connect(to, *this)),
-        hand_over_(host.make_timer([this] { hand_over(); })) {}
+        link_(std::make_unique<PairedLink>(host, static_cast<Link::Handler&>(*this))),
+        hand_over_(host.make_timer([this] { hand_over(); })) {
+    link_->connect(to);
+  }
 
   void send(uint8_t type, ByteView body, Bytes payload) override {
-    // A spare connection needs both ends to count the same messages, and this link adds some and keeps others.
-    if (type == static_cast<uint8_t>(Spare::kType)) return;
     if (const auto fetch = decode_if<Fetch>(type, body)) {
       if (Slot* slot = slot_at(fetch->entries.slot)) return slot->camera.fetch(*slot, *fetch, host_.now());
     } else if (const auto choice = decode_if<ChooseSource>(type, body)) {
@@ -37,7 +38,7 @@ class SharedPull::TappedLink final : public Link, private Link::Handler {
     } else if (const auto unsubscribe = decode_if<Unsubscribe>(type, body)) {
       slots_.erase(unsubscribe->slot);
     } else if (const auto advance = decode_if<Advance>(type, body)) {
-      useful_from_ = advance->since;
+      credit_ = *advance;
     } else if (const auto hello = decode_if<Hello>(type, body)) {
       instance_ = hello->instance;
     }
@@ -71,7 +72,7 @@ class SharedPull::TappedLink final : public Link, private Link::Handler {
 
     uint64_t output() const override { return link_.instance_; }
     bool live() const override { return link_.live_; }
-    ClusterTime useful_from() const override { return link_.useful_from_; }
+    const Advance& credit() const override { return link_.credit_; }
     MachineTime last_answer() const override { return link_.last_answer_; }
     void ask_store(const Fetch& request) override { wire::send(*link_.link_, request); }
 
@@ -124,6 +125,8 @@ class SharedPull::TappedLink final : public Link, private Link::Handler {
     if (delivery.with_payload && entry.header.well_formed() && entry.intact()) {
       const MachineTime now = host_.now();
       if (slot->camera.on_delivered(*slot, {delivery, payload}, now)) last_answer_ = now;
+    } else if (!delivery.with_payload && entry.header.well_formed()) {
+      slot->camera.on_left_out(*slot, delivery);
     } else {
       slot->camera.on_refused(*slot, Range::of(entry.header.position()));
     }
@@ -150,9 +153,9 @@ class SharedPull::TappedLink final : public Link, private Link::Handler {
   bool live_;
   Link::Handler& output_;
   uint64_t instance_ = 0;
-  ClusterTime useful_from_{};
+  Advance credit_;
   MachineTime last_answer_ = MachineTime::min();
-  std::unique_ptr<Link> link_;
+  std::unique_ptr<PairedLink> link_;     // below the tap, since both its ends must count the same messages
   std::vector<DeliveredFrame> waiting_;  // came by another link, for this one's slots
   std::unique_ptr<Timer> hand_over_;
   std::map<uint32_t, Slot> slots_;
