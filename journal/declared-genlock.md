@@ -84,3 +84,37 @@ Letting them count wherever they keep step gave the beat to a chance party. A fa
 
 After an agent's restart, a family of one camera has a stale track and a young one. The party was centred on the stale one, and the young one was carried back 4 s without a rate:
 0.7 ms off at 200 ppm, so the beat glided there and back (`restarted-camera-has-two-tracks.toml`). No camera was a member of that fit, and a settled beat now ignores such a fit.
+
+## Conductors that change before the beats settle
+
+We drew truthfully declared shows with a blackout and then a change of conductor every 3 to 10 s. Each conductor began to listen anew, so the beats stayed provisional. Each also put them in
+another order, which decides whose tick twins take, and so changed the instants of frames that slow encoders still held. On 600 such shows:
+
+| Way | Exposures that split with locked clocks |
+| --- | --- |
+| Before | 207, in 21 shows |
+| A new conductor calls declared beats settled | On 1,000 shows, 9 split in place of 36, but by up to 404 exposures: a beat with no rate was frozen. |
+| Nodes replay their last 7 s of samples to a new conductor | 4, in 1 show |
+| And inherited declared beats keep their order (kept) | 0 |
+
+Agents report to two nodes, so a survivor has every camera's samples, and no message changed.
+
+## While a machine is cut off
+
+A correction at 2 s of notice surely parts a cut-off machine from the rest. With a distant site, one came as soon as a tick was 0.5 ms off, since the site *might* err by its whole bound. And a family's doubt
+rose at once when its near camera went missing, though the ticks had not moved. Of 200 shows with two machines cut off for a minute, these exposures left in two groups:
+
+| Way | Exposures |
+| --- | --- |
+| Before | 16,817 |
+| While someone is missing, go by the room that was measured | 6,222 |
+| Raise the doubt only when ticks move | 14,110 |
+| Both (kept) | 3,304 |
+
+The price: of 1,200 shows with a blackout and constant handovers, 6 split in place of 3. `TicksStayWhereACutOffMachineKnowsThem` keeps one case; 4 of 30 seeds of it still split, where 12 of 12 did.
+
+## Splits that remain
+
+Of 48,000 seeds of `sim --explore`, 11 split. All had undeclared or falsely declared cameras in the family: two or three genlocked ones among as many free-running ones, or a party that came back after over 70 s.
+Truthfully declared cameras can still split in the first second of a rate that has no beat yet, and when a beat is corrected while their machine is away.
+Where queues leave a clock over 2 ms unsure, a frame may not fit its tick. It then takes the nearest instant that does fit, since the other choices are a gap or a group that may be too wide.

@@ -155,6 +155,9 @@ meanwhile stays in the old era, and its frames leave in groups of their own. An 
 | The allowance would raise agents' bounds past 3 ms, or cost a distant camera its tick. Over 1 ms paths that takes about four handovers in 81 s, or one to three with such a site. | Stays locked |
 | It is promoted, or hears of a promotion, or succeeds a promoted node that no majority backed | May be `unsynced` until a clean probe gets through |
 
+Seats that restart wait up to 8 s to learn the time from a node that has no seat, but only if it is a member, which their clocks ask, and its bound is under 0.64 ms, which gives them the rate by then.
+Before, they also waited for one that could not teach them, and pictures froze for those 8 s. Seats that only hear of a mistaken promotion branch from their own line. They once took it for overtaken, and jumped 10 s.
+
 `framealign promote` makes a survivor lead without a majority, until one returns. It refuses while it can see a conductor or a majority,
 unless given `--force`. The other seats may still be running out of sight, so the node leads an era whose number no other would choose.
 Two halves that both conduct never share a group, and when they meet, the later era goes on. Their times drift apart meanwhile, and so does the order between them.

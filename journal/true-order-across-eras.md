@@ -71,8 +71,34 @@ the seat's pause. A handover now always announces some doubt, so none marks a se
 The stand-in forbids everything between the last frame on the conductor's disk and the latest time in use. It is in the era's first view, so it races with nothing, and the real
 skip replaces it wherever that is still known. The price in that show: two thirds of the recorder's frames are gaps.
 
-**Still open.** Of 100 other seeds of that show, 45 went back in time before, and 2 still do, by 3.2 s (`--seed 3` and `--seed 45`). The stand-in was published in both, and the cause is not known.
-A jump that no live process and no disk remembers, but a spool has frames of, is not seen.
+## Knowledge that only grows
+
+Of 400 other seeds of that show, 4 still went back in time, by up to 5.7 s. We had looked for a race in publishing the stand-in. In fact it was published and then *erased*: a paused machine
+measured two jumps as one, and a measurement deleted every unmeasured skip that it spanned. So we drew shows of nothing but blackouts, lost disks and absent clients. 6 of the first 2,000 went back in time.
+All were of one kind: where an output knew nothing, everything passed.
+
+| What was unknown | Now | Scenario |
+| --- | --- | --- |
+| The jumps that a stand-in covered | A list never loses a skip to a measurement. An output works out the overlap when it judges. | `measurement-hides-a-lost-skip` |
+| The skip of a frame's era, since the stores had no view | A recorder waits for the view of any era that it meets. | `recorder-meets-an-era-before-its-view` |
+| That an era number had been used: two lines 11 s apart were both era 2 | The number of an era that jumps also counts the wall clock's seconds, modulo 255. | `forgotten-era-is-begun-again` |
+| Whether an unlisted era jumped or branched | Only eras that jump are numbered 1,000 plus a multiple of 16, and a recorder refuses an unlisted one. | `frames-outlive-every-record-of-their-era` |
+| That a recorder had already passed the jump | New frames must also follow what it released. | `recorder-has-passed-the-jump` |
+| That a new era had begun *below* a coasting machine's time | The overlap belongs to the old era. | `new-era-begins-below-the-old-time` |
+
+| Other ways to tell eras apart | Why not |
+| --- | --- |
+| Each skip names the era before it | On paper: sound for forked histories too, but it changes the ring's format. |
+| Write each era to disk before it begins | On paper: no help with old or empty disks, and an election would wait for a disk. |
+| Number eras by the wall clock alone | On paper: 31 bits last four years, and wall clocks may be hours apart. |
+
+The price is that era numbers grow by up to 4,080 at a blackout. `skips-reach-no-disk.toml` now holds on 1,000 seeds.
+
+**Wrong turns.** Letting the published measurement replace an output's own seemed to put every output's line in one place. But frames had been judged by the first, and 4 of 5,000 shows went back in time.
+Making a live output pass through each of two quick jumps, for the references that it owed, let it wait 10 s for one that the next era had timed. Only the drawn shows found either.
+
+**Still open.** If every node forgets an era, and the next begins below it, the latest time in use belongs to the forgotten one, and a skip's upper limit can be too low. That took three blackouts
+in 7 s, with every machine and output cut off at the right moments. A rewind across a jump that was measured twice reaches up to 10 s too far.
 Two halves that both conduct are in order only to within their lines' drift.
 
 ## Two eras at one instant

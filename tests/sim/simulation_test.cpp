@@ -78,6 +78,25 @@ events = [{at_s = 0, do = "congest", target = "node:all", direction = "both", fl
   }
 }
 
+// The checker excuses a machine that is cut off. Here it holds the only well-timed camera of one rate.
+TEST(Simulation, TicksStayWhereACutOffMachineKnowsThem) {
+  const Scenario scenario = parse_scenario(R"(
+duration_s = 70
+machines = [{cameras = 1, mbps = 1, declared = "genlock", fps = "50"},
+            {count = 2, cameras = 1, mbps = 1, declared = "genlock", fps = "120"},
+            {cameras = 1, mbps = 1, declared = "genlock", fps = "50", rtt_ms = 40, declared_asymmetry_ms = 3}]
+outputs = [{mode = "complete"}]
+events = [{at_s = 5, do = "partition", target = "machine:0-1", for_s = 60},
+          {at_s = 9, do = "power_loss", target = "node:timebase", for_s = 3},
+          {at_s = 33, do = "kill", target = "machine:2", for_s = 2}]
+)",
+                                           "cut")
+                                .value();
+  const Outcome outcome = simulate(scenario).value();
+  EXPECT_TRUE(outcome.verdict.held()) << outcome.text();
+  EXPECT_EQ(outcome.verdict.figures.together.fraction(), 1) << outcome.text();
+}
+
 TEST(Simulation, MeasuresClocksAndTraffic) {
   const Outcome outcome = simulate(parse_scenario("duration_s = 5\n[[machines]]\n[[outputs]]", "calm").value()).value();
   EXPECT_TRUE(outcome.verdict.held()) << outcome.text();

@@ -21,19 +21,29 @@ constexpr bool precedes(const Skip& skip, ClusterTime time) {
 
 // The frames of one exposure change era together, by their instant in the later era.
 constexpr bool follows(const Skip& skip, const EntryHeader& frame) {
-  return frame.instant + kInstantGrain >= takes_over_at(skip);
+  const Duration overlap = std::max(-most_of(skip), 0ns);  // it began below a time that nobody had heard of
+  return frame.instant + kInstantGrain >= takes_over_at(skip) + overlap;
 }
 
 }  // namespace
 
 bool TrueOrder::learn(std::span<const Skip> published) { return merge_skips(published_, published) && combine(); }
-bool TrueOrder::note_measured(const Skip& skip) { return merge_skips(measured_, {&skip, 1}) && combine(); }
+
+// Frames have been judged by whichever measurement came first, so that one stands.
+bool TrueOrder::note_measured(const Skip& skip) {
+  const auto known = std::ranges::find(published_, skip.era, &Skip::era);
+  return (known == published_.end() || !known->measured) && merge_skips(measured_, {&skip, 1}) && combine();
+}
 
 bool TrueOrder::combine() {
   std::vector<Skip> all = published_;
   for (const Skip& own : measured_) {
     const auto same = std::ranges::find(all, own.era, &Skip::era);
-    if (same == all.end() || !is_stand_in(*same)) merge_skips(all, {&own, 1});
+    if (same == all.end()) {
+      merge_skips(all, {&own, 1});
+    } else if (!is_stand_in(*same) && std::chrono::abs(own.to - same->to) < kJumpNotice) {
+      *same = own;
+    }
   }
   if (all.size() == kMaxSkips) known_from_era_ = std::max(known_from_era_, all.front().era);
   const std::vector<Skip> before = std::exchange(skips_, without_overlaps(std::move(all)));
@@ -90,7 +100,11 @@ bool TrueOrder::is_before(const Skip& skip, const EntryHeader& frame) const {
 }
 
 bool TrueOrder::is_after(const Skip& skip, const EntryHeader& frame) const {
-  if (follows(skip, frame)) return true;
+  if (follows(skip, frame)) {
+    // A recorder that hears of a jump late has released frames from after it.
+    const bool may_have_overrun = released_era_ != 0 && released_era_ < skip.era && !is_stand_in(skip);
+    return !may_have_overrun || frame.instant + kInstantGrain + 2 * kHalfWindow >= released_ + most_of(skip);
+  }
   if (skip.measured) return false;
   // As between two shows, nobody knew both times. The new era may reach back, but not past what has been released.
   if (released_era_ == 0) return true;
