@@ -65,8 +65,8 @@ frames older than that. It failed a correct run: a backlog that is larger than a
 | The frames may still come | Until the other cameras' history is about to go. It then gives up only that oldest part. | `late`, `expired` |
 | Nothing has come for 5 minutes, and waiting would save nothing | It takes the machine for dead, and catches up | `lost`, `late` |
 
-It asks every member first. It waits 10 s for one that is absent, or 30 s if another has restarted and so may have lost its copy,
-and 75 s for more. While it can reach no member, it gives up nothing. After every node has restarted, it allows 10 s for
+It asks every member first. It waits 10 s for one that is absent, or 2 minutes if another has restarted and so may have lost its copy.
+For more, it waits while the history lasts, up to 5 minutes. Those waits were 30 s and 75 s, until simulated nodes came back with only copies after 40 s and 80 s. While it can reach no member, it gives up nothing. After every node has restarted, it allows 10 s for
 those that had joined to be listed again, or 30 s while only one is listed.
 
 A cursor lists the runs that it has passed, so that one which turns up afterwards gets a gap: a camera's last 16, and any others until it has heard the stores for

@@ -38,8 +38,11 @@ void CameraRelease::follow_encoder(const EntryHeader& header) {
   past_promise_.follow(header, rules_.oldest_in_time);
 }
 
-// A slow encoder's frames are late, whatever befalls the output.
-Lapse CameraRelease::blamed_lapse() const { return sends_in_time() ? state_.lapse : Lapse{}; }
+// A slow encoder's frames are late, whatever befalls the output. Those of one that is only never in time are too, but
+// not where the lapse stands after the stores have spoken: that one was real.
+Lapse CameraRelease::blamed_lapse() const {
+  return encoder_is_slow() || (in_lapse() && !sends_in_time()) ? Lapse{} : state_.lapse;
+}
 
 bool CameraRelease::came_in_time(ClusterTime instant) const {
   if (latest_missed_ != ClusterTime{}) return false;

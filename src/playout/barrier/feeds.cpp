@@ -160,7 +160,10 @@ void Feeds::review_placement(MachineTime now) {
     CameraFetcher& supply = feed->supply;
     if (!supply.blind(now)) {
       feed->track.note_second_in_touch();
-      feed->unheard_since.reset();
+      // The last store to answer, or to be listed again, may be the second that has restarted.
+      const auto has_answered = [](const CameraFetcher::Holder& holder) { return holder.presence.has_value(); };
+      if (supply.holders().size() >= kCopies && std::ranges::all_of(supply.holders(), has_answered))
+        feed->unheard_since.reset();
     } else if (!feed->unheard_since) {
       feed->unheard_since = now - kTimeToFindOut;
     }
