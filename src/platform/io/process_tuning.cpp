@@ -9,6 +9,19 @@
 #include <cstdint>
 
 namespace framealign::io {
+namespace {
+
+// A policy that the user has chosen stays.
+void change_usual_scheduling(uint32_t policy, uint64_t slice_ns) {
+  sched_attr attributes{};
+  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0) return;
+  if (attributes.sched_policy != SCHED_NORMAL) return;
+  attributes.sched_policy = policy;
+  attributes.sched_runtime = slice_ns;
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
+}  // namespace
 
 void raise_open_file_limit() {
   rlimit limit{};
@@ -19,11 +32,9 @@ void raise_open_file_limit() {
 
 void ask_for_short_time_slices() {
   constexpr uint64_t kSliceNs = 300'000;
-  sched_attr attributes{};
-  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0) return;
-  if (attributes.sched_policy != SCHED_NORMAL) return;
-  attributes.sched_runtime = kSliceNs;
-  syscall(SYS_sched_setattr, 0, &attributes, 0);
+  change_usual_scheduling(SCHED_NORMAL, kSliceNs);
 }
+
+void wait_for_a_turn_on_waking() { change_usual_scheduling(SCHED_BATCH, 0); }
 
 }  // namespace framealign::io

@@ -9,4 +9,7 @@ void raise_open_file_limit();
 // Its share of the CPU stays the same.
 void ask_for_short_time_slices();
 
+// The opposite: it never takes a core from the thread that woke it.
+void wait_for_a_turn_on_waking();
+
 }  // namespace framealign::io

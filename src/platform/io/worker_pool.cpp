@@ -8,6 +8,8 @@
 #include <memory>
 #include <utility>
 
+#include "platform/io/process_tuning.h"
+
 namespace framealign::io {
 namespace {
 
@@ -59,6 +61,7 @@ void WorkerPool::add(std::function<void()> job, bool may_wait) {
 }
 
 void WorkerPool::work() {
+  wait_for_a_turn_on_waking();
   for (std::unique_lock lock(mutex_);; --awake_) {
     has_work_.wait(lock, [this] { return wake_ups_ > 0 || finishing_; });
     if (wake_ups_ == 0) return;
