@@ -9,6 +9,8 @@ namespace {
 
 constexpr double kWire = 400e6;
 
+WireEstimate::Share all_queued(double rate) { return {rate, rate}; }
+
 class WireEstimateTest : public testing::Test {
  protected:
   void review(const WireEstimate::Traffic& traffic) { wire_.review(traffic, now_ += WireEstimate::kReviewInterval); }
@@ -18,7 +20,7 @@ class WireEstimateTest : public testing::Test {
     std::pair<double, double> range{INFINITY, 0};
     for (const MachineTime end = now_ + span; now_ < end;) {
       const double rate = std::min(wire_.rate(), capacity);
-      review({.rate = rate, .latest_rate = rate, .queued = wire_.rate() > capacity, .limited = true});
+      review({.links = {rate, wire_.rate() > capacity ? rate : 0}, .latest_rate = rate, .limited = true});
       range = {std::min(range.first, wire_.rate()), std::max(range.second, wire_.rate())};
     }
     return range;
@@ -29,7 +31,7 @@ class WireEstimateTest : public testing::Test {
 };
 
 TEST_F(WireEstimateTest, NothingIsLimitedUntilLinksQueue) {
-  review({.rate = kWire});
+  review({.links = {kWire}});
   EXPECT_TRUE(std::isinf(wire_.rate()));
   EXPECT_FALSE(wire_.full_lately(now_));
 }
@@ -43,9 +45,9 @@ TEST_F(WireEstimateTest, StaysNearAFullWiresRateAndGoesUnderIt) {
 }
 
 TEST_F(WireEstimateTest, ABurstShowsTheWiresRateAndNotTheAverage) {
-  review({.rate = kWire / 2, .queued = true});
+  review({.links = all_queued(kWire / 2)});
   EXPECT_TRUE(std::isinf(wire_.rate()));
-  review({.rate = kWire / 2, .latest_rate = kWire, .queued = true});
+  review({.links = all_queued(kWire / 2), .latest_rate = kWire});
   EXPECT_GT(wire_.rate(), 0.85 * kWire);
   EXPECT_LT(wire_.rate(), kWire);
 }
@@ -60,7 +62,7 @@ TEST_F(WireEstimateTest, FollowsAWireThatShrinksAndGrowsAgain) {
 TEST_F(WireEstimateTest, OneNarrowLinkDoesNotHoldTheOthersDown) {
   saturate(kWire / 10, 100ms);
   for (int step = 0; step < 80; ++step) {
-    review({.rate = wire_.rate(), .latest_rate = wire_.rate(), .queued = true, .limited = true});
+    review({.links = all_queued(wire_.rate()), .latest_rate = wire_.rate(), .limited = true});
   }
   EXPECT_GT(wire_.rate(), kWire);
 }

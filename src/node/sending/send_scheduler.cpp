@@ -25,26 +25,18 @@ constexpr int kWireOverTrickle = 30;  // recorders always get a trickle, since t
 
 constexpr Duration kQueued = 30ms;
 static_assert(kQueued > WireEstimate::kReviewInterval, "links that are queued were busy ever since the last review");
-constexpr Duration kCommonQueue = 15ms;
-constexpr Duration kStandingQueue = 70ms;  // outlasts the burst that answers a round of credits
 constexpr Duration kMeasuredLately = 250ms;
-constexpr double kQueuedShareOfLive = 0.25;     // a fair wire squeezes only its widest links
-constexpr double kQueuedShareNearLimit = 0.03;  // and at first just one
 constexpr double kLittleToGiveWay = 0.1;
-constexpr double kQueuedShareOfAll = 0.5;
 
-struct Share {
-  double all = 0;
-  double queued = 0;
+constexpr Duration kLongestWaitForTurn = 150ms;  // well under the wait for which an output sheds
 
-  void add(const LinkMeter& meter, bool outranked) {
-    all += meter.rate();
-    // A paced link queues for many reasons, and one that gives way could gain nothing from a lower allowance.
-    const bool tells_of_wire =
-        meter.pace() == 0 || (!outranked && !meter.held_by_pace() && meter.queue_time() > 2 * kPacedWindow);
-    if (meter.queue_time() > kQueued && tells_of_wire) queued += meter.rate();
-  }
-};
+void add_link(WireEstimate::Share& share, const LinkMeter& meter, bool outranked) {
+  share.all += meter.rate();
+  // A paced link queues for many reasons, and one that gives way could gain nothing from a lower allowance.
+  const bool tells_of_wire =
+      meter.pace() == 0 || (!outranked && !meter.held_by_pace() && meter.queue_time() > 2 * kPacedWindow);
+  if (meter.queue_time() > kQueued && tells_of_wire) share.queued += meter.rate();
+}
 
 bool may_trickle(Precedence precedence) { return precedence >= Precedence::replay && !is_live(precedence); }
 
@@ -78,13 +70,13 @@ bool SendScheduler::Flow::gives_way() const {
 }
 
 size_t SendScheduler::Flow::window() const {
-  if (gives_way()) {
-    return std::max(static_cast<size_t>(meter_.rate() * to_seconds(kYieldingWindow)), kLeastWindow / 4);
-  }
-  if (meter_.pace() > 0)
-    return std::max(static_cast<size_t>(meter_.pace() * to_seconds(kPacedWindow)), kLeastWindow / 4);
-  const double bytes = meter_.rate() * to_seconds(is_live(precedence_) ? kLiveWindow : kOtherWindow);
-  return std::clamp(std::max(static_cast<size_t>(bytes), drained_window_), kLeastWindow, kLargestWindow);
+  const auto bytes_in = [](Duration span, double rate) {
+    return std::max(static_cast<size_t>(rate * to_seconds(span)), kLeastWindow / 4);
+  };
+  if (gives_way()) return bytes_in(kYieldingWindow, meter_.rate());
+  if (meter_.pace() > 0) return bytes_in(kPacedWindow, meter_.pace());
+  const size_t bytes = bytes_in(is_live(precedence_) ? kLiveWindow : kOtherWindow, meter_.rate());
+  return std::clamp(std::max(bytes, drained_window_), kLeastWindow, kLargestWindow);
 }
 
 void SendScheduler::Flow::measure(MachineTime now) {
@@ -99,7 +91,8 @@ void SendScheduler::Flow::measure_afresh(MachineTime now) {
   unsent_ = meter_.facts().unsent_bytes;
 }
 
-bool SendScheduler::Flow::may_send(Precedence precedence, MachineTime now) {
+bool SendScheduler::Flow::may_send(Precedence precedence, MachineTime now, std::optional<Wait> frame) {
+  if (frame && precedence >= scheduler_.never_limited_) waiting_since_ = now - frame->so_far;
   precedence_ = precedence_of_frames(precedence);
   const auto link_is_full = [&] {
     if (precedence != precedence_) return unsent_ + meter_.held_on_path(kQueued) >= window() / kPaddingWindows;
@@ -112,18 +105,19 @@ bool SendScheduler::Flow::may_send(Precedence precedence, MachineTime now) {
     scheduler_.wait(*this, precedence, now + std::min(meter_.queue_time() / 32, kSlowestPoll));
     return false;
   }
-  if (!scheduler_.wire_takes(precedence, now)) {
+  if (!scheduler_.wire_takes(precedence, frame, now)) {
     if (precedence_ < scheduler_.never_limited_) yielded_at_ = now;
     scheduler_.wait(*this, precedence, now);
     return false;
   }
-  last_allowed_ = now;
+  waiting_since_ = now;
   return true;
 }
 
 void SendScheduler::Flow::note_sent(size_t bytes, MachineTime now) {
   meter_.note_sent(bytes, now);
   unsent_ += bytes;
+  scheduler_.on_wire_ += static_cast<double>(bytes);
   const Duration on_the_wire = from_seconds(static_cast<double>(bytes) / scheduler_.wire_.rate());
   occupy(scheduler_.wire_free_at_, on_the_wire, now);
   if (may_trickle(precedence_)) occupy(scheduler_.trickle_free_at_, kWireOverTrickle * on_the_wire, now);
@@ -134,18 +128,28 @@ SendScheduler::SendScheduler(Host& host)
       wire_free_at_(host.now()),
       trickle_free_at_(host.now()),
       reviewed_at_(host.now()),
-      wire_was_clear_at_(host.now()),
       serve_timer_(host.make_timer([this] { serve_waiting(); })),
       reviewer_(host, WireEstimate::kReviewInterval, [this] { review(); }) {}
 
-bool SendScheduler::wire_takes(Precedence precedence, MachineTime now) {
-  const bool in_turn = precedence > first_in_line_ && (is_live(precedence) || !live_is_behind_);
-  if (precedence >= never_limited_ || (in_turn && wire_free_at_ <= now)) return true;
-  // Padding is what would show that the wire has grown, so only a queue makes it wait for the estimate.
-  if (precedence_of_frames(precedence) >= never_limited_ && !wire_.full_now()) return true;
-  if (may_trickle(precedence) && trickle_free_at_ <= now) return true;
+bool SendScheduler::has_turn(Precedence precedence, MachineTime now) const {
+  return !links_take_turns(now) || (first_in_line_ < precedence && on_wire_ < wire_.window_bytes());
+}
+
+bool SendScheduler::wire_takes(Precedence precedence, std::optional<Wait> frame, MachineTime now) {
+  if (precedence >= never_limited_) {
+    if (has_turn(precedence, now) || !frame || frame->so_far >= std::min(kLongestWaitForTurn, frame->until_due / 4))
+      return true;
+    took_turns_ = true;
+  } else {
+    const bool in_turn = precedence > first_in_line_ && (is_live(precedence) || !live_is_behind_);
+    if (in_turn && wire_free_at_ <= now) return true;
+    // Padding is what would show that the wire has grown, so only a queue makes it wait for the estimate.
+    if (precedence_of_frames(precedence) >= never_limited_ && !wire_.full_now() && first_in_line_ < never_limited_)
+      return true;
+    if (may_trickle(precedence) && trickle_free_at_ <= now) return true;
+    limited_ = true;
+  }
   first_in_line_ = std::max(first_in_line_, precedence);
-  limited_ = true;
   return false;
 }
 
@@ -161,9 +165,10 @@ void SendScheduler::wait(Flow& flow, Precedence precedence, MachineTime until) {
 void SendScheduler::serve_waiting() {
   const MachineTime now = host_.now();
   first_in_line_ = Precedence::none;
+  if (links_take_turns(now)) measure_on_wire(now);
   serving_.swap(waiting_);
   std::ranges::stable_sort(serving_, [](const Flow* one, const Flow* other) {
-    return std::pair(other->waiting_as_, one->last_allowed_) < std::pair(one->waiting_as_, other->last_allowed_);
+    return std::pair(other->waiting_as_, one->waiting_since_) < std::pair(one->waiting_as_, other->waiting_since_);
   });
   for (Flow* flow : serving_) {
     if (flow == nullptr) continue;
@@ -175,6 +180,17 @@ void SendScheduler::serve_waiting() {
     }
   }
   serving_.clear();
+}
+
+void SendScheduler::measure_on_wire(MachineTime now) {
+  on_wire_ = 0;
+  for (Flow* flow : flows_) {
+    if (flow->meter_.rate() == 0) continue;
+    flow->measure_afresh(now);
+    // A link that is stuck, or has a queue of its own further on, must not use up the others' window.
+    const double fair = 2 * flow->meter_.rate() * to_seconds(wire_.window());
+    on_wire_ += std::min(static_cast<double>(flow->unsent_ + flow->meter_.held_on_path(0ns)), fair);
+  }
 }
 
 // What all links have delivered since the last review, in bytes a second. A calm node saves the system calls.
@@ -207,30 +223,25 @@ Precedence SendScheduler::find_contested(double all) const {
 
 void SendScheduler::review() {
   const MachineTime now = host_.now();
-  Share all;
-  Share live;
+  WireEstimate::Traffic traffic{.latest_rate = measure_together(now), .limited = std::exchange(limited_, false)};
+  traffic.took_turns = std::exchange(took_turns_, false);
   std::vector<Duration> waits;
+  peers_at_top_ = 0;
   const Precedence highest = std::exchange(never_limited_, Precedence::least_live);
-  const double latest_rate = measure_together(now);
   for (const Flow* flow : flows_) {
     if (now > flow->meter_.measured_at() + kMeasuredLately) continue;
-    all.add(flow->meter_, flow->precedence_ < highest);
+    add_link(traffic.links, flow->meter_, flow->precedence_ < highest);
     if (flow->meter_.rate() > 0 && !flow->meter_.held_by_pace()) waits.push_back(flow->meter_.whole_wait());
     if (!is_live(flow->precedence_)) continue;
-    live.add(flow->meter_, flow->precedence_ < highest);
+    add_link(traffic.live, flow->meter_, flow->precedence_ < highest);
     never_limited_ = std::max(never_limited_, flow->precedence_);
+    if (flow->precedence_ == highest) ++peers_at_top_;
   }
-  const double share_of_live = limited_ ? kQueuedShareNearLimit : kQueuedShareOfLive;
-  // Behind a switch or a shaper the queue is not in the sockets, but then nearly every link waits in it.
-  common_wait_ = median(waits);
-  if (common_wait_ <= kCommonQueue) wire_was_clear_at_ = now;
-  const bool queued = live.queued > share_of_live * live.all || all.queued > kQueuedShareOfAll * all.all ||
-                      now > wire_was_clear_at_ + kStandingQueue;
-  // Links that have lost packets in that queue leave some of the allowance unused, and need it back.
-  live_is_behind_ = common_wait_ > kCommonQueue && live.queued > kQueuedShareNearLimit * live.all;
-  contested_up_to_ = find_contested(all.all);
+  traffic.common_wait = common_wait_ = median(waits);
+  live_is_behind_ = traffic.live_is_behind();
+  contested_up_to_ = find_contested(traffic.links.all);
   const double before = wire_.rate();
-  wire_.review({all.all, latest_rate, queued, std::exchange(limited_, false)}, now);
+  wire_.review(traffic, now);
   if (wire_.rate() < before) host_.count("wire_was_full");
   if (waiting_.empty()) first_in_line_ = Precedence::none;
 }

@@ -13,9 +13,16 @@
 namespace framealign {
 
 // Decides which of a node's links may send. They share one wire, and little is queued on any of them, so what is more
-// urgent can always go next. The most important live outputs are never held back for anything but their own links.
+// urgent can always go next. The most important live outputs are never held to an estimate of that wire. They only take
+// turns on a full one, the longest waiting first.
 class SendScheduler {
  public:
+  // Of the frame that a live link would send next.
+  struct Wait {
+    Duration so_far;
+    Duration until_due;
+  };
+
   // One link's place in the schedule.
   class Flow {
    public:
@@ -25,7 +32,7 @@ class SendScheduler {
     Flow& operator=(const Flow&) = delete;
     ~Flow();
 
-    bool may_send(Precedence precedence, MachineTime now);
+    bool may_send(Precedence precedence, MachineTime now, std::optional<Wait> frame = std::nullopt);
     // Count everything that the link is given, whether or not it had to ask.
     void note_sent(size_t bytes, MachineTime now);
     void note_pace(double bytes_per_second) { meter_.note_pace(bytes_per_second); }
@@ -55,7 +62,7 @@ class SendScheduler {
     Precedence waiting_as_ = Precedence::none;
     MachineTime next_try_;
     MachineTime yielded_at_ = MachineTime::min();
-    MachineTime last_allowed_ = MachineTime::min();
+    MachineTime waiting_since_ = MachineTime::min();
   };
 
   explicit SendScheduler(Host& host);
@@ -64,9 +71,12 @@ class SendScheduler {
   bool wire_is_full(MachineTime now) const { return wire_.full_lately(now); }
 
  private:
-  bool wire_takes(Precedence precedence, MachineTime now);
+  bool wire_takes(Precedence precedence, std::optional<Wait> frame, MachineTime now);
+  bool links_take_turns(MachineTime now) const { return peers_at_top_ > 1 && wire_.full_lately(now); }
+  bool has_turn(Precedence precedence, MachineTime now) const;
   void wait(Flow& flow, Precedence precedence, MachineTime until);
   void serve_waiting();
+  void measure_on_wire(MachineTime now);
   double measure_together(MachineTime now);
   Precedence find_contested(double all) const;
   void review();
@@ -75,14 +85,16 @@ class SendScheduler {
   WireEstimate wire_;
   MachineTime wire_free_at_;  // if it carried just the allowance
   MachineTime trickle_free_at_;
+  double on_wire_ = 0;  // bytes that all links were given, beyond what their paths hold without a queue
   Precedence never_limited_ = Precedence::least_live;
+  size_t peers_at_top_ = 0;                      // links of that precedence
   Precedence first_in_line_ = Precedence::none;  // the highest that waits for the wire
   bool limited_ = false;
+  bool took_turns_ = false;
   bool live_is_behind_ = false;
   Precedence contested_up_to_ = Precedence::none;
   MachineTime reviewed_at_;
   Duration common_wait_{};
-  MachineTime wire_was_clear_at_;
   std::vector<Flow*> flows_;
   std::vector<Flow*> waiting_;
   std::vector<Flow*> serving_;

@@ -16,26 +16,65 @@ constexpr Duration kCarefulTime = 1s;  // long enough to find the same limit aga
 constexpr double kQuickGrowth = 1.07;
 constexpr double kLeastRate = 1e6;
 
+constexpr double kBestRateKept = 0.995;
+constexpr double kKeptBusy = 0.8;  // of the best rate
+constexpr double kSlowOpening = 1.01;
+constexpr double kQuickOpening = 2;
+constexpr Duration kWidestWindow = 1s;
+
+constexpr Duration kCommonQueue = 15ms;
+constexpr Duration kStandingQueue = 70ms;       // outlasts the burst that answers a round of credits
+constexpr double kQueuedShareOfLive = 0.25;     // a fair wire squeezes only its widest links
+constexpr double kQueuedShareNearLimit = 0.03;  // and at first just one
+constexpr double kQueuedShareOfAll = 0.5;
+
 }  // namespace
 
+bool WireEstimate::Traffic::live_is_behind() const {
+  return common_wait > kCommonQueue && live.queued > kQueuedShareNearLimit * live.all;
+}
+
+// On so many links that their common wire may be the cause.
+bool WireEstimate::is_queued(const Traffic& traffic, MachineTime now) {
+  // Behind a switch or a shaper the queue is not in the sockets, but then nearly every link waits in it.
+  if (!clear_at_ || traffic.common_wait <= kCommonQueue) clear_at_ = now;
+  const double share_of_live = traffic.limited ? kQueuedShareNearLimit : kQueuedShareOfLive;
+  return traffic.live.queued > share_of_live * traffic.live.all ||
+         traffic.links.queued > kQueuedShareOfAll * traffic.links.all || now > *clear_at_ + kStandingQueue;
+}
+
 void WireEstimate::review(const Traffic& traffic, MachineTime now) {
+  const bool queued = is_queued(traffic, now);
   const bool measured_afresh = now > lowered_at_ + RecentRate::kWindow;
-  const bool draining = traffic.queued && now < lowered_at_ + kTimeToDrain;
-  if (traffic.queued) {
+  const bool draining = queued && now < lowered_at_ + kTimeToDrain;
+  if (queued) {
     queued_at_ = now;
     busy_rate_ += (busy_rate_ == 0 ? 1 : kWeightOfAReview) * (traffic.latest_rate - busy_rate_);
   } else {
     busy_rate_ = 0;
   }
   // A burst fills a wire only briefly, so an average would take the wire for smaller than it is.
-  const double when_busy = std::max(traffic.rate, busy_rate_);
+  const double when_busy = std::max(traffic.links.all, busy_rate_);
   if (busy_rate_ > 0 && measured_afresh && when_busy < kShortfall * rate_) {
     rate_ = std::max(kAfterQueue * when_busy, kLeastRate);
     lowered_at_ = now;
   } else if (traffic.limited && !draining) {
     rate_ *= now < lowered_at_ + kCarefulTime ? kCarefulGrowth : kQuickGrowth;
   }
-  if (measured_afresh && !traffic.queued) rate_ = std::max(rate_, traffic.rate);
+  if (measured_afresh && !queued) rate_ = std::max(rate_, traffic.links.all);
+  review_window(traffic, now);
+}
+
+// A queue that others have made uses the window up too. That shows as a wire that the window does not keep busy, or as
+// a backlog that never drains.
+void WireEstimate::review_window(const Traffic& traffic, MachineTime now) {
+  best_rate_ = std::max(traffic.links.all, kBestRateKept * best_rate_);
+  if (!full_lately(now)) {
+    window_ = kFirstWindow;
+  } else if (traffic.took_turns && traffic.latest_rate > 0) {
+    const bool busy = std::max(busy_rate_, traffic.latest_rate) >= kKeptBusy * best_rate_;
+    window_ = std::min(from_seconds(to_seconds(window_) * (busy ? kSlowOpening : kQuickOpening)), kWidestWindow);
+  }
 }
 
 bool WireEstimate::full_lately(MachineTime now) const { return now < queued_at_ + kCarefulTime; }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <limits>
+#include <optional>
 
 #include "base/core/time.h"
 
@@ -12,21 +13,43 @@ class WireEstimate {
  public:
   static constexpr Duration kReviewInterval = 25ms;
 
+  // Bytes a second that some links deliver.
+  struct Share {
+    double all = 0;
+    double queued = 0;  // those among them that have bytes waiting unsent
+  };
+
   struct Traffic {
-    double rate = 0;         // bytes a second that all links deliver
-    double latest_rate = 0;  // the same since the last review, or zero if that is unknown
-    bool queued = false;     // on so many links that their common wire may be the cause
-    bool limited = false;    // something has waited for this estimate since the last review
+    Share links;
+    Share live;
+    double latest_rate = 0;   // of all links since the last review, or zero if that is unknown
+    Duration common_wait{};   // for an acknowledgement, beyond a round trip
+    bool limited = false;     // something has waited for this estimate since the last review
+    bool took_turns = false;  // or for the window
+
+    // Links that have lost packets in the wire's queue leave some of the allowance unused, and need it back.
+    bool live_is_behind() const;
   };
 
   void review(const Traffic& traffic, MachineTime now);
   double rate() const { return rate_; }
+  // How much all links together may queue on a full wire. Past that they lose packets, and it carries a tenth less.
+  Duration window() const { return window_; }
+  double window_bytes() const { return best_rate_ * to_seconds(window_); }
   bool full_lately(MachineTime now) const;
   bool full_now() const { return busy_rate_ > 0; }
 
  private:
+  static constexpr Duration kFirstWindow = 30ms;
+
+  bool is_queued(const Traffic& traffic, MachineTime now);
+  void review_window(const Traffic& traffic, MachineTime now);
+
+  Duration window_ = kFirstWindow;
+  double best_rate_ = 0;  // delivered in the last few seconds
   double rate_ = std::numeric_limits<double>::infinity();
   double busy_rate_ = 0;  // delivered while the present queue has stood
+  std::optional<MachineTime> clear_at_;
   MachineTime queued_at_ = MachineTime::min();
   MachineTime lowered_at_ = MachineTime::min();
 };

@@ -156,7 +156,11 @@ ClusterTime ReaderSession::too_late_before(MachineTime now) const {
 }
 
 bool ReaderSession::may_send(MachineTime now) {
-  if (live()) return flow_.may_send(precedence_of_live(credit_.priority), now);
+  if (live()) {
+    const Queued next = queue_.empty() ? Queued{.time = credit_.until, .since = now} : queue_.items().front();
+    return flow_.may_send(precedence_of_live(credit_.priority), now,
+                          {{now - next.since, next.time - falling_due(now)}});
+  }
   const ClusterTime at_risk = store_.ring().at_risk();
   if (at_risk != ClusterTime{} && credit_.until < at_risk + kExpiryWarning) {
     return flow_.may_send(Precedence::expiring, now);
