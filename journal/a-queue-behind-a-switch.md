@@ -47,3 +47,27 @@ On the machines the same rule kept the wire full. The same show, up to ten clust
 | Whenever the last review found no queue | 0 in five runs, 54 and 289 | Holds |
 
 We kept the last. Only two of its seven runs kept every promise. In four, recorders stood still for over 2 s (up to 3.8 where we looked) or a picture did, and one of those split 439 exposures.
+
+## One window for the wire
+
+The most important live links were never held back. At full size, on 8-core nodes shaped to 3.6 Gbps, a node's loss still made switchers shed. With one node gone live frames need 3.1 Gbps,
+and the shaper passes about 3.55, so the backlog of 200 to 300 ms that a failover makes should drain in about a second.
+
+A trace every 100 ms showed why it did not. Thirty-six links pushed their backlogs into the shaper together, the common wait rose to 100 or 200 ms, and up to 6% of the packets were lost.
+TCP gives each link an equal share, so a switcher, which is three times as wide as an operator, fell 600 ms behind while operators had caught up. Then it shed.
+
+Now equal links share one window of 30 ms while the wire is full, and the frame that has waited longest goes first. A window needs no estimate of the wire's rate, where holding these links to the allowance would have cost an eighth of it.
+We halved the show and the links, since the machines' own network could not be trusted with more. Each run cut a node off for 8 s.
+
+| At 4 Mbps a camera and 1.8 Gbps a node | Every promise held | Common wait while draining | Links that their outputs had begun to pace |
+| --- | --- | --- | --- |
+| No window | 1 of 3. One run withheld 500 frames, and recorders stood still for 2.6 s in two. | 50 to 100 ms | 4 to 10 |
+| A fixed window, alternated with those | 3 of 3 | 30 to 60 ms | 0 |
+| A window that opens, with a bug that doubled it at once | 5 of 5 | 40 to 80 ms | 0 to 6 |
+
+The fixed window failed four tests in `sim`. Others' traffic on the path, or a path that grows longer, uses it up too, and the links then get a fraction of a wire that has room.
+So it opens by 1% at each review in which a link waited for it, and doubles if the wire is not kept busy. No frame waits over 150 ms for it. A lone top link takes no turns: that only upset the links that it outranks.
+On 3,000 drawn shows 6 failed with it and 7 without, and on 200 with `--paths`, 11 and 10.
+
+**At full size it proves nothing.** Runs that withheld nothing were 5 of 10 without a window and 3 of 14 with one; of those that were alternated, 2 of 5 and 2 of 4. In each run that withheld over 10,000 frames and that we traced,
+a node's wire fell for a time to between 1.1 and 2.6 Gbps, with or without the window, and that grew more common during the hour. We put it down to the machines' hosts, but did not measure them apart from the show.
