@@ -29,10 +29,12 @@ constexpr bool follows(const Skip& skip, const EntryHeader& frame) {
 
 bool TrueOrder::learn(std::span<const Skip> published) { return merge_skips(published_, published) && combine(); }
 
-// Frames have been judged by whichever measurement came first, so that one stands.
+// Frames have been judged by whichever measurement came first, so that one stands. Ours may also span two jumps.
 bool TrueOrder::note_measured(const Skip& skip) {
-  const auto known = std::ranges::find(published_, skip.era, &Skip::era);
-  return (known == published_.end() || !known->measured) && merge_skips(measured_, {&skip, 1}) && combine();
+  const auto covers_it = [&](const Skip& known) {
+    return known.measured && (known.era == skip.era || (known.era < skip.era && known.to > skip.to - skip.length));
+  };
+  return std::ranges::none_of(published_, covers_it) && merge_skips(measured_, {&skip, 1}) && combine();
 }
 
 bool TrueOrder::combine() {
