@@ -194,7 +194,9 @@ class ClusterNode final : public Node {
 
   void continue_draining(MachineTime now) {
     if (now - draining_since_ < kHandOverTime) return;
-    if (departure_ == Departure::restart || (left_at_ && now - *left_at_ >= kFarewellTime)) {
+    // It saves frames for as long as it is a member, so only a later count shows that it holds no second copy.
+    const bool is_done = left_at_ && now - *left_at_ >= kFarewellTime && repair_->census().all_copied_at > left_at_;
+    if (departure_ == Departure::restart || is_done) {
       stop({});
     } else if (!left_at_ && repair_ && repair_->census().all_copied_at) {
       conductor_->leave();
