@@ -11,7 +11,8 @@ One entry for each decision: the problem, the options with their numbers, and wh
 | [The clock](clock-range-and-witnesses.md) | A range that every packet narrows, carried through standing queues by each direction's least delay |
 | [Wrong times that no probe can show](clock-cases-that-no-probe-can-show.md) | Close each case that can be seen, and state the rest as assumptions |
 | [Two hops in a cloud](two-hops-in-a-cloud.md) | Ration probes to the conductor, and move the line only as far as coasting allows |
-| [Jitter or a queue](jitter-or-a-queue.md) | A distant agent waits for steady round trips, though a jittery path then never locks |
+| [Jitter or a queue](jitter-or-a-queue.md) | Put the doubt that jitter leaves into the bound, and refuse only what looks like a one-way queue |
+| [Busy hosts](clocks-on-busy-hosts.md) | Certify any hard bound that fits a window, and let needy clocks share the conductor's spare answers |
 | [Elections](elections-off-the-frame-path.md) | A lease with no disk, and a conductor that decides nothing about any frame |
 | [Handovers](eras-and-handovers.md) | Continue the time with an announced allowance, and branch when that grows too large |
 | [Order across eras](true-order-across-eras.md) | Change era by capture time, after a notice, and let clocks measure the skip |

@@ -22,6 +22,8 @@ healthy case, except for one seed. [The manual](../docs/clocks.md) has the curre
   cleared the path's past, which hid a clock step from its check, and certified 5 ms for 50 minutes. The study caught it.
 - *A hard limit closes in on a range that witnesses led astray.* Fresh seeds certified 12.7 ms for 4 s, just before the range emptied. A lock
   that was lost now returns only by a witness or by round trips alone (a0e04ca).
+- *Queues with no sharp floor.* Both levels then float far above their floors, and their sum can hold still by chance. That put the truth up to 1.1 ms outside the bound on 7 of 40 seeds. The scatter of the
+  seconds' lowest legs, beyond what a sharp floor gives, now counts as doubt, and no seed is outside. Their heights above the hull did as well, but took one step for scatter: on air 35 to 50% after a queue's end.
 
 **Nearly closed.** *Both floors step, and the rate changes by 100 ppm.* Coasting ends when such a change could have reached 3.4 ms, not
 after a fixed time. That took the row from 9 wrong seeds of 200 to one, at 4.49 ms for 5 s. There the floors' last seconds bent the rate before

@@ -2,7 +2,7 @@
 
 [The manual](../docs/clocks.md#figures) has the summary. The runs of whole clusters were made before links got their deadline scheduler, and before the simulator ran TCP.
 
-**The estimator alone**, simulated: `build/tests/clock/clock_study --first-seed 60000 --seeds 40`, an hour for each seed and
+**The estimator alone**, simulated: `build/tests/clock/clock_study --first-seed 110000 --seeds 40`, an hour for each seed and
 condition. A row of several shows the worst. It prints more rows; `tests/clock/study/conditions.cpp` defines them. A congested
 direction has a floor of 8 to 30 ms under a queue of 20 to 80 ms, and no clean probe. Errors are the worst of any seed while certified.
 
@@ -10,21 +10,22 @@ direction has a floor of 8 to 30 ms under a queue of 20 to 80 ms, and no clean p
 | --- | --- | --- |
 | Idle LAN | 0.01 | 100% |
 | Idle LAN, drift changes by 100 ppm | 0.10 | 100% |
-| Virtual machines (1.1 ms round trip), idle or loaded | 0.25 | 100% |
-| 30 to 190 ms with 3 ms declared, idle or uplink congested | 1.86 | 100% |
-| The same, congested both ways | 1.50 | 21.5% |
-| The same, idle, but both delays creep 5 to 50 us a second | 1.50 | 0.6% |
-| One direction congested, change of conductor included | 0.66 | 100% |
-| Uplink congested, drift changes by 100 ppm | 0.62 | 99.2% |
-| Uplink's floor steps or walks | 2.30 | 3.0% |
-| Uplink congested on any floor, downlink creeps 2 to 50 us a second | 2.04 | 1.3% |
-| Both congested, change of conductor included | 0.35 | 100% |
-| Both, drift changes by up to 100 ppm | 1.00 | 97.6% |
-| Both, with no sharp floor, or floors that step or walk | 2.01 | 1.2% |
-| Floors that step or walk, and 100 ppm | 3.26 | 1.4% |
-| Both floors creep oppositely at 2 us a second | 7.29 | 100% |
-| The clock steps 5 ms on a clear path (wrong for one reading) | 5.11 | 100% |
-| The same under standing queues (wrong for up to 4 s) | 5.39 | 16.7% |
+| Virtual machines (1.1 ms round trip), idle or loaded | 0.26 | 100% |
+| 30 to 190 ms with 3 ms declared, idle or uplink congested | 1.83 | 97.5% |
+| The same with 1 to 5 ms of jitter each way, for ten minutes from 5 s after its start | 1.92 | 100% |
+| The same, congested both ways | 1.54 | 6.8% |
+| The same, idle, but both delays creep 5 to 50 us a second | 1.47 | 0.6% |
+| One direction congested, change of conductor included | 0.86 | 100% |
+| Uplink congested, drift changes by 100 ppm | 0.74 | 99.2% |
+| Uplink's floor steps or walks | 2.33 | 2.8% |
+| Uplink congested on any floor, downlink creeps 2 to 50 us a second | 2.06 | 1.3% |
+| Both congested, change of conductor included | 0.36 | 100% |
+| Both, drift changes by up to 100 ppm | 0.98 | 97.6% |
+| Both, with no sharp floor, or floors that step or walk | 2.02 | 0.9% |
+| Floors that step or walk, and 100 ppm | 3.99 | 1.5% |
+| Both floors creep oppositely at 2 us a second | 7.28 | 100% |
+| The clock steps 5 ms on a clear path (wrong for one reading) | 5.18 | 100% |
+| The same under standing queues (wrong for up to 4 s) | 5.45 | 16.7% |
 
 The rows over 4 ms break an assumption in a way that no probe can show, or only until one does. Floors that step or walk can put the truth
 outside the bound before the gap begins, and on rare seeds over 5 ms out. [The journal](clock-cases-that-no-probe-can-show.md) has the

@@ -43,7 +43,7 @@ seeds of three went dark until it ended.
 
 ## The resulting behaviour in full
 
-A clock is certified while its bound is at most 2.4 ms each way, plus the allowance for changes of conductor.
+A clock is certified while its bound is at most 2.4 ms each way, plus the allowance for changes of conductor. [Hard limits of up to 3.4 ms](clocks-on-busy-hosts.md) were admitted later.
 
 | Situation | The clock |
 | --- | --- |
