@@ -46,4 +46,7 @@ A busy conductor keeps office while one answer in 8 s takes under 4.8 ms.
 With six cuts of the conductor in a minute (`conductor-cuts-in-a-cloud.toml`, seeds 1001 to 1400), 34 seeds have `unsynced` frames, and 57 without the wide bound. Either way about 45% break some promise, mostly by splits.
 Each heir measures its rate over a few seconds of queues and can be 200 ppm out, so the beat drifts off the exposures.
 
+On 4 of 1,600 more seeds, 40 readings were outside their bound, by up to about 0.5 ms. The allowance is the heir's *estimate* of its jump, and a clock that keeps its former line trusts it for 2 s.
+It now leaves that line once the new one's estimate is outside it, which left 13 readings on the same 4 seeds. Announcing the hard limit as the allowance would close this, and branch far more often.
+
 A machine two hops and 1.5 ms away can coast for 23 s behind a deep queue, and its floors speak after 29 s. Starting them from the first 8 s did not close that gap, and put the truth outside the bound more often.

@@ -150,6 +150,20 @@ TEST_F(Clocks, DoesNotMistakeAHandoversJumpForARate) {
   EXPECT_NEAR(clock->report().drift_ppm, drift_ppm, 5);
 }
 
+TEST_F(Clocks, LeavesItsFormerLineOnceAnswersShowAJumpBeyondTheAllowance) {
+  machine.up.delay = machine.down.delay = 300us;
+  start();
+  world.run_for(30s);
+  machine.up.delay = machine.down.delay = 700us;  // so the former line is the tighter
+  Timebase next = *nodes[1].clock->timebase(nodes[1].process.now());
+  next.bound = 2500us;
+  next.cluster += next.bound;
+  nodes[0].computer.cut_off();
+  lead(1, next.taken_over(2));
+  world.run_for(300ms);
+  expect_locked_for(3s);
+}
+
 // Followers take the announcement for a hard limit, so an estimate of the doubt will not do.
 TEST_F(Clocks, AHandoverAnnouncesAllThatItCanMoveTheRate) {
   sim::Computer& heir = nodes[1].computer;

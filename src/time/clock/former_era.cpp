@@ -31,6 +31,8 @@ ClockReading FormerLine::or_better(const ClockReading& later, MachineTime time) 
   if ((later.certified && !in_touch) || time > in_touch_until + kLongestStandIn) return later;
   const ClockReading own =
       reading_of(estimator.at(time), later.era, in_touch ? allowance : std::max(allowance, out_of_touch_allowance));
+  // The allowance only estimates the jump, and the new conductor's answers can show that it was more.
+  if (later.estimate < own.earliest() || later.estimate > own.latest()) return later;
   return own.certified && (!later.certified || own.narrowed().bound < later.narrowed().bound) ? own : later;
 }
 
