@@ -111,6 +111,9 @@ rose at once when its near camera went missing, though the ticks had not moved. 
 | Raise the doubt only when ticks move | 14,110 |
 | Both (kept) | 3,304 |
 
+That first form cost a cloud dearly, where handovers need the same room: `sweeps/conductor-cuts-in-a-cloud.toml` failed 35 of 60 seeds in place of 25. The room now leaves out
+the era's allowance. That sweep then held on 53 of 100 seeds, against 50 before either rule, and with the clock changes made meanwhile the figure above was 897.
+
 The price: of 1,200 shows with a blackout and constant handovers, 6 split in place of 3. `TicksStayWhereACutOffMachineKnowsThem` keeps one case; 4 of 30 seeds of it still split, where 12 of 12 did.
 
 ## Splits that remain

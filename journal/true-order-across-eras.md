@@ -95,9 +95,10 @@ All were of one kind: where an output knew nothing, everything passed.
 The price is that era numbers grow by up to 4,080 at a blackout. `skips-reach-no-disk.toml` now holds on 1,000 seeds.
 
 **Wrong turns.** Letting the published measurement replace an output's own seemed to put every output's line in one place. But frames had been judged by the first, and 4 of 5,000 shows went back in time.
-Making a live output pass through each of two quick jumps, for the references that it owed, let it wait 10 s for one that the next era had timed. Only the drawn shows found either. None of those 5,000 goes back in time now.
+Making a live output pass through each of two quick jumps, for the references that it owed, let it wait 10 s for one that the next era had timed. Only the drawn shows found either. Of 10,000, two still do.
 
-**Still open.** If every node forgets an era, and the next begins below it, the latest time in use belongs to the forgotten one, and a skip's upper limit can be too low. That took three blackouts
+**Still open.** Those two: a recorder went back 7 s after some 16 blackouts in 40 s with lost disks, which we have not traced. And where a new era begins *below* the time of a live output, because the only seat
+was paused as it started, that output hands over the old era's last frames late by the difference. If every node forgets an era, and the next begins below it, the latest time in use belongs to the forgotten one, and a skip's upper limit can be too low. That took three blackouts
 in 7 s, with every machine and output cut off at the right moments. A rewind across a jump that nobody measured, or that was measured twice, can reach 10 s too far.
 Two halves that both conduct are in order only to within their lines' drift.
 

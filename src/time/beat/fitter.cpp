@@ -6,6 +6,7 @@
 
 #include "base/core/limits.h"
 #include "time/beat/schedule.h"
+#include "time/clock/timebase.h"
 
 namespace framealign::beat {
 namespace {
@@ -155,6 +156,7 @@ void Fitter::revise(View& view, ClusterTime now) {
     if (const auto fit = fits.find(beat.family); fit != fits.end()) parties.push_back({&beat, fit->second});
   }
   houses_.join(parties, now);
+  for (Party& party : parties) party.fit.spare_in_house -= out_of_touch_allowance_of(view);  // handovers may need it
   for (const Party& party : parties) {
     const auto leader = party.leader ? std::optional(Leader{*party.leader->beat, party.leader->fit}) : std::nullopt;
     revise_sharing(view, party.fit, is_settled(*party.beat), now);

@@ -49,7 +49,7 @@ Duration tolerance_of(const Fit& fit) {
   const Duration furthest_reach = 2 * fit.widest_bound - kPaddingInBounds;
   Duration by_window = kHalfWindow - kLeastRoom - kFitLag - furthest_reach;
   // A correction would surely part us from an agent that cannot be told, so the room that was measured counts then.
-  if (fit.someone_missing) by_window = std::max(by_window, fit.spare_in_house - kDriftBetweenConductors - kFitLag);
+  if (fit.someone_missing) by_window = std::max(by_window, fit.spare_in_house - kFitLag);
   const Duration by_neighbours = spacing_at(fit.family, std::max(fit.fastest_in_house, 0)) * 2 / 5 - kFitLag;
   const Duration most = std::clamp(std::min(by_window, by_neighbours), kLeastTolerance, kMostTolerance);
   return fit.someone_missing ? most : most * 2 / 3;
