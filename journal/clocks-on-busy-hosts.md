@@ -41,7 +41,7 @@ New seeds, 101 to 108. No reading was outside its bound.
 | Up to 0.5 ms, 600 agents for 45 s, seeds 1 to 4 | 91.6% | 99.94% | 99.8% | 864 of 1,800 |
 
 **Still weak.** Frames at the widest bounds miss their tick, so gaps have become splits. A handover adds about 1 ms for some seconds, which such a clock has no room for.
-A busy conductor keeps office while one answer in 8 s takes under 4.8 ms.
+A busy conductor keeps office while one answer in 8 s takes under 4.8 ms. If no other node has the time at all, it gives way to a new era after 2 s without one.
 
 With six cuts of the conductor in a minute (`conductor-cuts-in-a-cloud.toml`, seeds 1001 to 1400), 34 seeds have `unsynced` frames, and 57 without the wide bound. Either way about 45% break some promise, mostly by splits.
 Each heir measures its rate over a few seconds of queues and can be 200 ppm out, so the beat drifts off the exposures.

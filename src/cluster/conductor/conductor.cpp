@@ -215,7 +215,7 @@ class NodeConductor final : public Conductor {
       note_round_trip(datagram.received - heard->beacon.echo.time);
     }
     if (heard->believed && in_office() && theirs.has_time() && theirs.edition.era == view_.era)
-      unfollowed_since_.reset();
+      last_followed_ = host_.now();
     if (heard->believed && in_office() && theirs.edition > Edition::of(view_)) resign("a later conductor has led");
 
     const Status own = status();
@@ -266,11 +266,11 @@ class NodeConductor final : public Conductor {
     call_peers();
   }
 
-  // Nobody can lock to a new era through a queue. Only once, since the seats may simply be far apart.
+  // Nobody who lacks the time can learn it through a queue. Only once, since the seats may simply be far apart.
   void abdicate_if_unfollowed() {
     const MachineTime now = host_.now();
-    if (!in_office() || gave_up_an_era_ || !unfollowed_since_) return;
-    if (now - std::max(*unfollowed_since_, last_quick_answer_) < kUnfollowedPatience) return;
+    if (!in_office() || gave_up_an_era_) return;
+    if (now - std::max(last_followed_, last_quick_answer_) < kUnfollowedPatience) return;
     if (election_.promoted() || !election_.hears_majority(Status{})) return;
     gave_up_an_era_ = true;
     abdicate();
@@ -366,7 +366,7 @@ class NodeConductor final : public Conductor {
     const bool may_have_rival = leads_by_order_ || (!was_in_office && may_be_led_by_order(era_before, next));
     const bool continued = (!may_have_rival && time_.continue_era(next)) || branch_era(next, new_era);
     if (!continued) begin_era(next, leads_by_order_ ? new_era : next_begun_era(highest, host_.wall_now()));
-    unfollowed_since_ = continued ? std::nullopt : std::optional(host_.now());
+    last_followed_ = host_.now();
 
     const auto own_line = time_.timebase();
     invariant(own_line && own_line->bound == 0ns);
@@ -453,7 +453,7 @@ class NodeConductor final : public Conductor {
   Duration least_round_trip_ = Duration::max();  // to any other node
   MachineTime last_quick_answer_ = host_.now();
   MachineTime clear_since_ = host_.now();
-  std::optional<MachineTime> unfollowed_since_;  // in an era of its own beginning
+  MachineTime last_followed_{};  // or when it took office
   bool gave_up_an_era_ = false;
   bool leads_by_order_ = false;  // in this epoch
   MachineTime rest_until_ = MachineTime::min();
