@@ -78,6 +78,8 @@ double CameraBudget::whole_rate(Cameras cameras) {
 }
 
 void CameraBudget::review(std::span<Camera> cameras, const Links& links, Duration long_wait, MachineTime now) {
+  // Cut off from every store, it may come back to any path.
+  if (links.up == 0 && links_up_ > 0) *this = {};
   // A node has joined or returned, so what did not fit may now.
   if (links.up > std::exchange(links_up_, links.up)) forget_relapses();
   if (is_short()) {

@@ -238,7 +238,9 @@ MachineTime CameraFetcher::chance_ends(const Holder& holder, MachineTime since, 
   const Duration delay = silent ? 0ns : if_heard;
   const MachineTime end = std::clamp(needed_by, since + kLeastGrace, since + grace + delay);
   const bool lacks_it = live && store.caught_up_to() > since;
-  const bool yielding = live ? store.output_is_short : !store.has_room(now) && every_wire_is_full(holder);
+  // A new subscription's backlog seems overdue, but its start can still be put off.
+  const bool joining = track_.unannounced_start().has_value();
+  const bool yielding = live ? store.output_is_short || joining : !store.has_room(now) && every_wire_is_full(holder);
   const bool worth_a_copy = silent || (yielding ? lacks_it || another_is_far_quicker(holder, now)
                                                 : store.has_room(now) || another_has_room(holder, now));
   return worth_a_copy ? end : std::max(end, now + kFetchTimeout);
