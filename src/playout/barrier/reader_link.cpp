@@ -113,6 +113,7 @@ Result<> ReaderLink::handle(Message& message) {
   received_bytes_ += message.payload.size();
   if (!message.payload.empty()) last_payload_ = last_message_;
   if (message.type == static_cast<uint8_t>(Padding::kType)) return {};
+  frame_bytes_ += message.payload.size();
   return wire::dispatch<Delivery, Notices, Presence, Found>(message, [&]<class T>(const T& body) -> Result<> {
     if constexpr (std::is_same_v<T, Notices>) {
       if (body.answered > asked_ || !plausible_time(body.horizon) || !plausible_time(body.at_risk) ||

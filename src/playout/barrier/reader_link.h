@@ -45,6 +45,7 @@ class ReaderLink : public NodeLink {
   // As the store last said. Unlike lag, its queue shows only that too little is carried.
   const SenderFigures& figures() const { return figures_; }
   size_t take_received() { return std::exchange(received_bytes_, 0); }  // payloads and padding, since the last call
+  uint64_t frame_bytes() const { return frame_bytes_; }                 // in all, without padding
   bool warming_up(MachineTime now) const;  // it is new, and its queue says nothing yet of what the path can carry
   MachineTime last_overfilled() const { return last_overfilled_; }  // it lost more than an ordinary path does
   // Payloads are coming, so its lag is a queue and no outage.
@@ -99,6 +100,7 @@ class ReaderLink : public NodeLink {
   MachineTime camera_moved_at_ = MachineTime::min();
   SenderFigures figures_;
   size_t received_bytes_ = 0;
+  uint64_t frame_bytes_ = 0;
   uint64_t asked_ = 0;
   uint64_t answered_ = 0;
   ClusterTime useful_from_{};

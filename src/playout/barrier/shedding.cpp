@@ -91,10 +91,14 @@ void Shedding::review(Host& host, Feeds& feeds, Duration delay, MachineTime now)
     feed.supply.want(shed, shed ? Position{} : first_undecodable(feed.track));
   }
 
-  // Its links are then full of frames that it needs, so padding or second copies would only take their room.
+  uint64_t frame_bytes = 0;
+  for (const auto& link : feeds.links()) frame_bytes += link->frame_bytes();
+  frames_.note(frame_bytes, now);
   arrivals_.note(arrived_ += links.arrived, now);
-  const bool catching_up = links.behind >= CameraBudget::kFull && std::ranges::none_of(ranked_, &Feed::in_a_hurry) &&
-                           arrivals_.per_second() > kCatchingUp * CameraBudget::whole_rate(cameras_);
+  const bool can_wait = links.behind >= CameraBudget::kFull && std::ranges::none_of(ranked_, &Feed::in_a_hurry);
+  const double ample = kCatchingUp * CameraBudget::whole_rate(cameras_);
+  const bool catching_up = can_wait && frames_.per_second() > ample;  // so second copies would only take their room
+  const bool room_is_proven = can_wait && arrivals_.per_second() > ample;
   for (const auto& link : feeds.links()) {
     link->padding_rate = link->pace = 0;
     link->output_is_short = budget_.is_short() || links.crowded || catching_up;
@@ -103,7 +107,7 @@ void Shedding::review(Host& host, Feeds& feeds, Duration delay, MachineTime now)
     share_pace(feeds, now);
   } else if (!doubling_.on()) {
     set_pace_and_padding(feeds, now);
-    if (budget_.on_trial() && !catching_up) pad_stand_ins(feeds, now);
+    if (budget_.on_trial() && !room_is_proven) pad_stand_ins(feeds, now);
   }
 }
 

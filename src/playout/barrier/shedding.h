@@ -24,7 +24,8 @@ class Shedding {
 
   Doubling doubling_;
   CameraBudget budget_;
-  RecentRate arrivals_;
+  RecentRate frames_;
+  RecentRate arrivals_;  // with padding
   uint64_t arrived_ = 0;
   MachineTime reviewed_at_;
   MachineTime stood_still_at_ = MachineTime::min();  // TCP then needs some round trips to speed up again
