@@ -121,3 +121,6 @@ The price: of 1,200 shows with a blackout and constant handovers, 6 split in pla
 Of 48,000 seeds of `sim --explore`, 11 split. All had undeclared or falsely declared cameras in the family: two or three genlocked ones among as many free-running ones, or a party that came back after over 70 s.
 Truthfully declared cameras can still split in the first second of a rate that has no beat yet, and when a beat is corrected while their machine is away.
 Where queues leave a clock over 2 ms unsure, a frame may not fit its tick. It then takes the nearest instant that does fit, since the other choices are a gap or a group that may be too wide.
+
+`scripts/conformance clients --seed 59971` still splits about 40 exposures of a machine that is cut off, from soon after a spare takes over from another. Only two of every twelve ticks at 120 fps differ.
+So we suspect a Sharing entry at short notice, which lets those ticks join another family's. We have not confirmed it.
