@@ -67,7 +67,7 @@ frames older than that. It failed a correct run: a backlog that is larger than a
 
 It asks every member first. It waits 10 s for one that is absent, or 2 minutes if another has restarted and so may have lost its copy.
 For more, it waits while the history lasts, up to 5 minutes. Those waits were 30 s and 75 s, until simulated nodes came back with only copies after 40 s and 80 s. While it can reach no member, it gives up nothing. After every node has restarted, it allows 10 s for
-those that had joined to be listed again, or 30 s while only one is listed.
+those that had joined to be listed again, or 2 minutes while only one is listed.
 
 A cursor lists the runs that it has passed, so that one which turns up afterwards gets a gap: a camera's last 16, and any others until it has heard the stores for
 two more minutes. A store remembers a camera's last 256 runs.

@@ -13,9 +13,9 @@ constexpr Duration kOnlyCopyWait = 30s;  // at least, if another has restarted, 
 }  // namespace
 
 bool StorePoll::Answers::absent_were_waited_for(Duration age, Duration patience) const {
-  // Once every node has restarted, those that joined are not even listed until they return.
-  if (given > 0 && longest_uptime < (given + missing < kCopies ? kOnlyCopyWait : kAbsenceWait)) return false;
   const Duration only_copy_wait = std::clamp<Duration>(patience, kOnlyCopyWait, kDefaultHistory);
+  // Once every node has restarted, those that joined are not even listed until they return.
+  if (given > 0 && longest_uptime < (given + missing < kCopies ? only_copy_wait : kAbsenceWait)) return false;
   return missing == 0 || absent_for > (shortest_uptime < age ? only_copy_wait : kAbsenceWait);
 }
 
