@@ -14,14 +14,17 @@ namespace framealign::io {
 namespace {
 
 constexpr size_t kStepBytes = size_t{2} << 20;
-constexpr size_t kStepsAhead = 24;
+constexpr size_t kLeastStepsAhead = 24;
+constexpr size_t kShareAhead = 3;  // a third more than is in use, since a large show also grows quickly
+constexpr size_t kThreads = 4;     // in a virtual machine, one warms about 300 MB a second
 
 std::atomic<char*> heap = nullptr;
 std::atomic<size_t> steps = 0;
 std::atomic<size_t> wanted_steps = 0;
+std::atomic<size_t> next_step = 0;
 
 void warm_as_wanted() {
-  for (size_t step = 0; step < steps; ++step) {
+  for (size_t step = next_step++; step < steps; step = next_step++) {
     for (size_t wanted = wanted_steps; wanted <= step; wanted = wanted_steps) wanted_steps.wait(wanted);
     madvise(heap + step * kStepBytes, kStepBytes, MADV_POPULATE_WRITE);  // it leaves the contents alone
   }
@@ -31,7 +34,7 @@ void keep_heap_warm(char* start, size_t bytes) {
   char* none = nullptr;
   if (!heap.compare_exchange_strong(none, start)) return;
   steps = bytes / kStepBytes;
-  std::thread(warm_as_wanted).detach();
+  for (size_t thread = 0; thread < kThreads; ++thread) std::thread(warm_as_wanted).detach();
 }
 
 }  // namespace
@@ -64,9 +67,10 @@ void warm_heap_for_ring(uint64_t ring_bytes) {
 
 void note_heap_use(const void* address) {
   const size_t step = (reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(heap.load())) / kStepBytes;
-  if (step >= steps || step + kStepsAhead <= wanted_steps) return;
-  wanted_steps = step + kStepsAhead;
-  wanted_steps.notify_one();
+  const size_t wanted = step + std::max(kLeastStepsAhead, step / kShareAhead);
+  if (step >= steps || wanted <= wanted_steps) return;
+  wanted_steps = wanted;
+  wanted_steps.notify_all();
 }
 
 }  // namespace framealign::io

@@ -7,10 +7,10 @@
 // one's work grows by hundreds of megabytes in a second. So a node's heap is faulted in ahead of its use.
 namespace framealign::io {
 
-// Backs the heap's next `bytes` with huge pages, keeps what is freed for reuse, and starts a thread that warms them.
+// Backs the heap's next `bytes` with huge pages, keeps what is freed for reuse, and starts threads that warm them.
 void grow_heap_on_huge_pages(size_t bytes);
 // Warms what the show will take from its start, before returning. The ring's size is the best hint of that.
 void warm_heap_for_ring(uint64_t ring_bytes);
-void note_heap_use(const void* address);  // the thread keeps ahead of this
+void note_heap_use(const void* address);  // the threads keep ahead of this
 
 }  // namespace framealign::io

@@ -146,7 +146,7 @@ HostOptions HostOptions::tuned_for(Role role) {
   constexpr Duration kAgentCoalesce = 10ms;
   constexpr Duration kOutputCoalesce = 5ms;
   constexpr unsigned kNodeThreads = 15;
-  constexpr size_t kNodeHeapBytes = size_t{1024} << 20;
+  constexpr size_t kNodeHeapBytes = size_t{2000} << 20;  // reserved, and used only as needed
   switch (role) {
     case Role::node:
       return {.coalesce = kNodeCoalesce, .worker_threads = kNodeThreads, .huge_heap_bytes = kNodeHeapBytes};
