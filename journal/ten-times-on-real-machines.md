@@ -139,3 +139,26 @@ We did not mend this. Two things to try are more probes while the bound is wide,
 
 The nodes used 17.6 to 18.8 cores in the runs at 36ff69b. Ten Kestrels on the same nodes used 1.24 each, so a camera costs 1.46 times as much in the large show, where it was 1.19.
 We have not profiled the difference. Encryption became cheaper for each byte and not for each link, which would have this effect. The full 8 Mbps did not fit these machines even for Kestrel.
+
+## With clocks that allow for busy hosts
+
+The same show on another set of 30 nodes and 60 machines of clients, after [the clock's changes](two-hops-in-a-cloud.md). Single paths carried 0.4 to 2.1 Gbps, most of them under 0.8, so cameras sent 2 Mbps.
+These are all the runs, in order. The first seven are of 235e495 with a draft of [the wire's window](a-queue-behind-a-switch.md#one-window-for-the-wire), and the last two of c4f4fcc.
+
+| Faults | Timely frames withheld | Freeze, and a bare timer's worst | Node cores |
+| --- | --- | --- | --- |
+| None | 0 | 28 ms, 12 ms | 12.8 |
+| None, at 1 Mbps | 0 | 26 ms, 16 ms | 10.9 |
+| None | 0 | 22 ms, 16 ms | 12.8 |
+| None | 0 | 23 ms, 18 ms | 13.3 |
+| Four | 0, but one recorder stood still for 3 s | 54 ms, 52 ms | 0.44 each |
+| Three; the fourth came too late | 0 | 25 ms, 28 ms | 0.43 each |
+| Only a node that joined late | 0 | 44 ms, 26 ms | 0.40 each |
+| Four | 44 of 41 million: one camera was called `late` at one output, as a node's partition ended | 734 ms, 42 ms | 0.55 each |
+| Four | 0 | 37 ms, 26 ms | 0.55 each |
+
+No frame was `unsynced` in any of them. But we did not run the older build on this set, so that does not show by itself that the changes were the cure.
+We did not find out whether the last two runs' CPU is the build's doing or the hosts'.
+
+Ten Kestrels on the same nodes used 0.88 cores each, so a camera still costs 1.47 times as much in the large show. Going from 1 to 2 Mbps added only 2 cores to 10.9, so about 9 of the 13 go with links and messages, not bytes.
+A node has ten times Kestrel's links, each with a tenth of the frames. The cure is fewer links: placing a machine's cameras together, or one gateway for a room's outputs. Neither is built.
