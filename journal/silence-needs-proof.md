@@ -20,7 +20,7 @@ The first attempt also named old frames at a rewind that had gone back past the 
 
 ## Runs whose names are gone
 
-An output now remembers each run that it hears begin. That leaves runs that it never heard of: every store forgot them while it was cut
+An output now remembers each run that it hears begin, or whose agent is alive. That leaves runs that it never heard of: every store forgot them while it was cut
 off, or they still wait in a spool when it drops the camera. Numbers have no holes only within one agent's tenure, so nothing can list them.
 It says so with a gap of run 0 and the reason `lost`.
 
@@ -32,4 +32,4 @@ them apart is whether the stores restarted after the last frame that the output 
 ## Gaps of run 0
 
 With the reason `lost`, such a gap stands for runs that the output never mentions, if there were any: two nodes restarted while it was cut off or dead, a camera was dropped soon after its agent was replaced,
-or it was behind before the cut.
+or it was behind before the cut. The output looks for restarts until every store has answered: stopping at the first lost a run silently in 1 seed in 20,000.

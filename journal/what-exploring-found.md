@@ -127,36 +127,48 @@ The last was no rare chance: with genlocked cameras, `agent-restarts-as-an-era-b
 second frame off by 1 ns. That failed 11 of the 24, since outputs with different frames in hand gave one frame two instants. The agent finds the branch by
 the shift in the view's beats. A field in the view would be plainer, but this needs no change to a message.
 
+## The tail, again
+
+Another 120,000 seeds, and some thousands of shows with repeated blackouts, found these losses. [False reasons](whose-fault-a-gap-is.md#three-answers) and
+[disorder](true-order-across-eras.md) have their own entries.
+
+| Symptom | Cause | Now |
+| --- | --- | --- |
+| A drain left frames with one copy, which was then lost (16 of 60 seeds, now none) | The node went on acknowledging after its last count, while another was down. | It counts again after it has left the view. |
+| An agent saved nothing, for good | Its name was granted before the second of two stores had answered, and nothing routed to that one. | A grant routes afresh. |
+| A killed agent lost frames that were 2 s old | They had waited 1.2 s for the clock, and the second before spooling began only then. | That wait counts. |
+| Stores refused a spool as from the future | Every disk was lost, and the cluster began at an earlier era. | The agent tells of its spool's eras. |
+| A recorder passed well-timed frames | Orphans before them were dated by a later era, or the camera was taken for off air while restarted stores could grant no name. | Orphans take the earliest era, and young stores prove nothing. |
+| A recorder called an only copy `lost` | Its node came back after 40 to 80 s, and the waits were 30 s and 75 s. | [It waits 2 minutes or more](when-a-recorder-stops-waiting.md). |
+| Neither release nor gap | A run was known only by its agent's presence; two restarted stores answered a second apart; or the show ended in a bundle that could not be decoded. | Each is named. |
+
 ## What still fails
 
-Most failures are [splits](grouping-and-beats.md#what-is-left). Of the others, these were traced:
+The aim is no failure in 20,000 seeds, and it has not been met. `framealign sim --explore 20000 --seed 97000001` at 489fbc0 failed 58, in 4,000 core-seconds. The checker
+had just dropped several excuses: under the one before, 48,000 seeds failed 94.
 
-- A distant agent that restarts is `unsynced` for about 2 s, or up to 5.6 s if the conductor's link is nearly full. That was 8.4 s, until it left a node after
-  one queued second and probed 100 times a second from the start. While its own link stays full it cannot lock at all. Keeping the idle round trip across a restart
-  would cure that, but would certify a wrong time if the path had become shorter.
-- With two nodes or more out, a plain client can get a B-frame whose reference never comes. The explorer draws no plain clients; with every
-  output made one, 67 of 2,000 seeds failed so.
-- A frame that trickles to an output can be [called `late`](whose-fault-a-gap-is.md) before its link is seen to lag.
+| Seeds | Breach | What is known |
+| --- | --- | --- |
+| 29 | `withheld`, `frozen` | Live pictures on links with queues, loss or bursts. Not all were traced. |
+| 15 | `mismarked` | 7 `slow_output`, 3 `shed`, 3 `unsynced`, 1 `late` and a missing mark |
+| 11 | `split` | [Undeclared or falsely declared cameras](grouping-and-beats.md#what-is-left), in those that were traced |
+| 2 | `missing`, `undecodable` | A recorder is closed behind a fault that never ends (below) |
+| 1 | `incomplete` | An only copy on an unlisted node, since fixed |
+
+These causes were traced in that sweep or the ones before it:
+
+- A burst of keyframes, or what follows a machine's cut, fills a healthy output's link or finds it cold. A frame with about 100 ms to spare is missed, as `slow_output` (seeds 92029946, 95008785).
+- A frame's only timely copy is on a node that is cut off just after it has said so, and the output takes the blame (92025546). A camera added just after an output's cut opens no lapse, so its frames are called `late` (95012647).
+- After a restart behind a standing queue, no clock locks (92000457, 96001280).
+- An output whose clock is unsure by seconds can step between a B-frame and its reference (93007190). Seed 96019949 breaks the same promise after two nodes were apart for a minute.
+- A machine that has not heard of a jump stamps frames behind a recorder, which calls them `late` (96019500).
+- No node may know of a camera whose first frame had not left when they all lost power. A recorder then does not wait for its paused machine (29303527).
+- A fixed ring that backlogs flood holds less than `history_s`, so frames expire early (92022881).
 - A store remembers 256 runs of a camera. If more pass while an output is cut off, the earliest get no gap.
-- The list of members and of skips lives in memory. After every node has restarted, a recorder waits only 10 s for one that is not a seat to
-  be listed again, and a rewind falls short across an earlier era. It also does if the new conductor's wall clock is far ahead and it has lost the time.
-- A recorder waits 75 s at a hole in a working agent's run, though both copies are gone (seed 1104775). The agent could say what it no longer has.
-- Before a slow encoder's first frame, an output does not know its rate, and can give a 240 fps camera too few late marks (seed 1214344).
-- A machine on a capped link stays late for 8 s or more after a long throttle (seed 1201770, whose scenario fails with all of 100 seeds). Each link that
-  reconnects looks quick, so the others look stalled and live frames queue for all five stores. Allowing the agent's own queue 1.5 s in place of 0.5 s
-  left 97 failing, and halving the lag at which it stops sending left 100, so we kept neither.
-- A restarted agent can be refused its camera's name for over 16 s (seed 1302963). One node is throttled, and we think that it still hears the dead agent's queued
-  frames. Letting other stores outvote it would let a spare displace a working agent that reaches only one node.
-- A camera's first frame was called `late` in seed 3301552, which we have not traced.
 
-In two cases we think that the checker is wrong, and have left it as it is:
-
-- Seeds 1111943 and 1200211 are `frozen`. As the show ends, a recorder stands still for 4 s during a node's slow disk. It seems to be trailing cameras that have closed.
-
-Three earlier ranges of 20,000 seeds, from 1000001, 1100001 and 1200001, failed 14, 12 and 14 while these fixes were being made.
-
-A node that has had notice stops by itself shortly before its `kill`, and the checker is not told. With several nodes at once that
-gave false alarms, so storms no longer draw `notice_s`. Single faults still do.
+One kind is a false alarm, in about 1 seed in 7,000. Every disk is full for good, or a link stays too small, and a recorder waits for frames that are still in a spool. No history is running out, so it would get them all
+if the fault ended. The run closes it, and what it had not reached counts as `missing` or `undecodable` (79000161, 95008697). Moving on after 5 minutes would pass, but would give up frames that
+the cluster can still get. Any rule that excused it would also excuse a recorder that is really stuck, so both are as they were.
 
 ## Planted bugs
 

@@ -77,3 +77,28 @@ Sweeps of 21,000 seeds left these causes. Each was a reason given where the outp
 
 We considered holding back every gap until the stores have spoken past it, which would replace most of the lapse. A gap must precede the camera's next frame
 and be in the last group, so the guess would still be needed for those, and waiting gaps would have to go into the cursor.
+
+## Three answers
+
+In 48,000 further seeds, 34 had a false reason, and about 20 of those were the output's guesses between `late` and `slow_output`. It had two answers where there are three. Now
+a frame of which it has no word and no sign of its own is `lost`: on no node that answers.
+
+| Symptom | Cause | Now |
+| --- | --- | --- |
+| `late` for timely frames, after a cut | The hole ended in a stall's frame, so all of it was late | The part in the lapse is `lost` |
+| `slow_output` for frames long after a lapse | The lapse touched a run of unknown times, or spanned a jump and so seemed 10 s longer | `lost` |
+| `late` after a cut, at an automatic delay (4 seeds) | The delay fell meanwhile, and the stores judged by the new one | It does not fall in a lapse |
+| `slow_output` at a healthy output with a delay of 150 ms | "In time" was 50 ms, which nothing promises | Under 100 ms counts only in a lapse |
+| `slow_output` as a node returned or was cut off | Only that node had the frame in time, and the agent had found it first | A node that alone was silent is no witness |
+| `slow_output` or `late` after an agent's pause | Its frames were at unusual stores, and were due before half a second of silence | The output looks there once the next frame is 250 ms from due |
+| `slow_output` in a false lapse | The encoder was never in time, though not past due | An open lapse takes nothing from it |
+| `late` for one frame at a lapse's edge | A run's end has its last frame's instant, and a horizon its bundle's first | Both are allowed for |
+
+| Tried | Result |
+| --- | --- |
+| `lost` for any hole that ends in a frame with under 100 ms to spare | It cured 1 seed in 13,000 and broke 2 in 3,300: a node had those frames. Taken back. |
+| Set aside the word of any one silent node | A throttled output has one silent link and another with a queue: a false `late` within 6,000 seeds. The others must be prompt. |
+| An encoder that is never in time takes no blame from any lapse | With jitter a few frames are in time, and once overwritten nobody says so. A lapse that stands now takes them. |
+
+We considered asking for two stores' word before blaming an output that saw no trouble. That would cure most of [what is left](what-exploring-found.md#what-still-fails), but only by calling a frame `late`
+that did reach a node in time, and so would hide a miss of ours.
