@@ -28,6 +28,8 @@ One entry for each decision: the problem, the options with their numbers, and wh
 | [What an agent sends next](what-an-agent-sends-next.md) | One sender, by deadline; on a small uplink one copy, which a store relays |
 | [The spool](the-agents-spool.md) | Frames go to the agent's disk only once they have waited 1 s |
 | [The ring's format](ring-format.md) | Segments of indexed batches, so that recovery reads no payloads, and a node writes while it reads them |
+| [A long history](chapters.md) | Chapters of segments have digests, and their index is read only when it is needed |
+| [A disk that falls behind](a-disk-that-falls-behind.md) | Keep it busy and the heap warm; saving in the order of capture stops a recorder's loss |
 | [Rings that grow](rings-that-grow.md) | They grow to hold 2 minutes, with no setting |
 | [What counts as a copy](what-counts-as-a-copy.md) | Only what was just seen on a disk of another identity |
 | [After a node's death](no-resend-after-a-failure.md) | Stores repair at a pace, and agents do not send acknowledged frames again |

@@ -67,4 +67,4 @@ Live outputs already discount a store that has just started, as its disk may be 
 The rings were written directly, with a commit every 20 ms and frames of 8 bytes. Putting the newest segment first took every other entry off the index's fast path, hence the stretches.
 
 Left: taking frames still costs one read for each 32 MB of ring, which was not measured on terabytes. The conductor waits for the whole ring, since only that shows the highest time on the disk.
-A 240-camera show of 12 hours has 400 million entries on each node, so about 90 s and 15 GB to index. That needs the first option.
+A 240-camera show of 12 hours has 400 million entries on each node, so about 90 s and 15 GB to index. [Chapters](chapters.md) have since done that.
