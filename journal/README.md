@@ -87,6 +87,7 @@ One entry for each decision: the problem, the options with their numbers, and wh
 | [CPU](cpu-for-a-show.md) | Let input gather, read in large blocks, and pass payloads by reference |
 | [Cheap encryption](cheap-encryption.md) | Keep each link's own keys, with a faster cipher and no copies, and do not encrypt a frame once for all |
 | [Threads](threads-for-large-shows.md) | Logic keeps one thread, and hands large writes to others |
+| [A node short of CPU](a-node-short-of-cpu.md) | Keep the loop for logic, and share each turn's writing so that a short CPU looks like a full wire |
 | [A node's memory](a-nodes-memory.md) | Frames are cut from shared blocks, and the show bounds their total |
 
 ## Testing

@@ -39,6 +39,8 @@ payload turned off, the case held in 3 of 3. So we think that the limit is that 
 A shorter lead, a lower rate for the loop, and waiting longer before a blocked queue copies its payloads each held in 1 of 3. The last kept
 a failing node at 660 MB in place of 1.2 to 3 GB, but would let stalled outputs pin more of the reference show.
 
+That guess was wrong, or not the whole cause: see [a node that is short of CPU](a-node-short-of-cpu.md).
+
 ## What threads cost
 
 A thread writes frames that another core has just read, so TLS costs about 15% more with them: 2.3 to 2.6 cores, against 2.1 to 2.3
