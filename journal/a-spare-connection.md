@@ -50,4 +50,7 @@ A spare did not help: the link moved to it during the outage, both then waited, 
 So every link of an agent or an output now keeps what is unacknowledged, and gets its token before the Welcome. Moves go only to newer connections. That lets each side tell alone that an older one is
 done with, and reset it, so that it sends no repeats. Each direction moves by itself, or a stall of the credits would cost the frames their warm window.
 
-A new connection starts cold. At 50 ms on a tight link, 18 of 40 agents and 3 of 24 outputs still lose frames (37 of 40 and 5 of 40 before), and 3 of 24 outputs at 100 ms (19 of 40).
+A new connection starts cold. At 50 ms on a tight link, 25 of 40 agents and 6 of 40 outputs still lose frames (37 and 5 before), and 3 outputs at 100 ms (19 before).
+
+The case that spares were built for may have paid for this. With a delay of 250 ms and 2% loss, 3 of 12 runs over real packets lost 10 to 27 frames, where none of five had before. The machine was busier, and we did not trace them.
+Our best guess is that a link now needs a new spare after each move, and asks for one at most once a second.

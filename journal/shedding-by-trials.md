@@ -53,7 +53,7 @@ The explorer failed 104 of 2,000 shows on ordinary paths, 28 of them at outputs 
 | A backlog was paced to drain in 300 ms, at twice the link's rate | At most 1.5 times what the link carries. A fixed second instead made trials measure our own pace, and shed cameras on links with no limit. |
 | Cameras were shed while the wait was falling, or just after an outage | Neither a link at its pace nor the 12 round trips after an outage count as a trial. |
 
-Together these took the 28 to 16, and [spares after an outage](a-spare-connection.md#outages) to 12. A joining output also took its whole backlog for overdue: on a link of 1.5 times the need, 33 and 56 of 60 joins lost frames, and 12 and 13 still do.
+Together these took the 28 to 16, and [spares after an outage](a-spare-connection.md#outages) to 12, though a later sweep had 21, with 70 failures in all. A joining output also took its whole backlog for overdue: on a link of 1.5 times the need, 33 and 56 of 60 joins lost frames, and 12 and 13 still do.
 Waiting for a busy source until the deadline gained nothing, and lost frames behind a throttled node.
 
 ## Still wrong
