@@ -46,6 +46,23 @@ TEST_F(StoreTest, ConfirmsNoBatchThatWasWrittenBehindAFailedOne) {
   EXPECT_TRUE(confirmed_.without(readable()).empty());
 }
 
+TEST_F(StoreTest, ADiskThatIsBehindSavesOlderFramesBeforeNewOnes) {
+  drive_.set_write_mbps(400);  // half of the show
+  put(300, size_t{1} << 20);
+  ASSERT_FALSE(refused_.empty());
+  const uint64_t first_refused = refused_.ranges().front().first;
+  EXPECT_EQ(refused_.ranges(), (std::vector<Range>{{kRun, first_refused, 300}}));
+  ASSERT_TRUE(world_.run_until([this] { return store_->saves_until() > make_entry(250, 8).header.bundle_time; }, 5s));
+  store_->put(*camera_, make_entry(first_refused, 8), false, writer_, 0);
+  put(1);
+  world_.run_for(100ms);
+  EXPECT_EQ(confirmed_.ranges(), (std::vector<Range>{{kRun, 0, first_refused + 1}}));
+
+  world_.run_for(2s);
+  EXPECT_FALSE(store_->saves_until());
+  EXPECT_TRUE(store_->saving());
+}
+
 TEST_F(StoreTest, OverwritesTheOldestAndRemembersItsHorizon) {
   put(600, size_t{1} << 20);
   world_.run_for(2s);

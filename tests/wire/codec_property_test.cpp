@@ -78,6 +78,8 @@ TYPED_TEST(Codec, RefusesEveryShortenedMessage) {
             encoded.size() - wire::encoded_size(notices.link) - wire::encoded_size(notices.in_time);
         of_an_earlier_release = size == through_load || size + sizeof(wire::Appended) == through_load;
       }
+      if constexpr (std::is_same_v<TypeParam, Receipt>)
+        of_an_earlier_release = size + sizeof(ClusterTime) == encoded.size();
       if constexpr (std::is_same_v<TypeParam, OpenCamera>) of_an_earlier_release = size + 1 == encoded.size();
       if constexpr (std::is_same_v<TypeParam, TimeReply>)
         of_an_earlier_release = size + sizeof(wire::Appended) == encoded.size();

@@ -16,6 +16,16 @@ Route::Route(std::vector<StoreLink*> ranked)
                            [](const StoreLink* store) { return std::pair(store->health(), store->warming_up()); });
 }
 
+void Route::defer_if_missing(Position position, const Copies& copies, bool live) {
+  if (std::ranges::none_of(stores, &StoreLink::behind)) return;
+  Copies::Targets missing = copies.missing(*this, live);
+  for (const StoreLink* store : missing.stores()) {
+    auto place = std::ranges::find(deferred, store, &decltype(deferred)::value_type::first);
+    if (place == deferred.end()) place = deferred.insert(place, {store, {}});
+    place->second.add(Range::of(position));
+  }
+}
+
 // After a reconnection the store may have lost its disk, so an older copy does not count.
 bool Copies::Copy::valid() const {
   if (store == nullptr || !store->up() || store->connection() != connection) return false;
@@ -26,6 +36,8 @@ bool Copies::Copy::counts(bool live) const {
   if (!valid() || refused) return false;
   return saved ? !live || store->answers() : store->health() == StoreHealth::good;
 }
+
+bool Copies::Copy::saved_or_queued() const { return counts(false) || (serves() && !refused && store->behind()); }
 
 Copies::Copy* Copies::copy_at(const StoreLink& store) {
   auto* const found =
@@ -45,9 +57,11 @@ Copies::Targets Copies::missing(const Route& route, bool live) const {
   for (StoreLink* store : route.stores) {
     if (std::ranges::count_if(trial.copies_, [&](const Copy& copy) { return copy.counts(live); }) >= enough) break;
     const bool good = store->health() == StoreHealth::good;
-    if (!good && !(live ? std::ranges::count_if(trial.copies_, &Copy::serves) < enough : store->saves_as_it_drains()))
-      break;
-    if (const Copy* copy = trial.copy_at(*store); copy == nullptr || (copy->refused && good)) add(store);
+    const bool saves =
+        good || (store->behind() && std::ranges::count_if(trial.copies_, &Copy::saved_or_queued) < enough);
+    if (!saves && !(live ? std::ranges::count_if(trial.copies_, &Copy::serves) < enough : store->saves_as_it_drains()))
+      continue;
+    if (const Copy* copy = trial.copy_at(*store); copy == nullptr || (copy->refused && saves)) add(store);
   }
   // Bad disks can push copies so far down the ranking that no output is looking there.
   const auto has_it = [&](const StoreLink* store) { return trial.copy_at(*store) != nullptr; };
@@ -55,6 +69,15 @@ Copies::Targets Copies::missing(const Route& route, bool live) const {
     if (!live || std::ranges::count_if(route.watched, has_it) >= enough) break;
     if (!has_it(store)) add(store);
   }
+  return targets;
+}
+
+Copies::Targets Copies::missing_and_ready(const Route& route, bool live, ClusterTime time) const {
+  Targets targets = missing(route, live);
+  const auto has_no_use = [&](const StoreLink* store) {
+    return !store->would_save(time) && (!live || refused_by(*store));
+  };
+  targets.count -= std::ranges::remove_if(targets.stores(), has_no_use).size();
   return targets;
 }
 
@@ -91,6 +114,11 @@ bool Copies::forget_unconfirmed_relays() {
     found = true;
   }
   return found;
+}
+
+bool Copies::refused_by(const StoreLink& store) const {
+  return std::ranges::any_of(copies_,
+                             [&](const Copy& copy) { return copy.store == &store && copy.valid() && copy.refused; });
 }
 
 bool Copies::served() const { return std::ranges::any_of(copies_, &Copy::serves); }

@@ -8,13 +8,19 @@
 
 namespace framealign {
 
+class Copies;
+
 // The stores that answer for one camera.
 struct Route {
   Route() = default;
   explicit Route(std::vector<StoreLink*> ranked);  // in the camera's order of preference
 
+  void defer_if_missing(Position position, const Copies& copies, bool live);
+
   std::vector<StoreLink*> stores;   // best first
   std::vector<StoreLink*> watched;  // those that outputs subscribe at
+  // What each store whose disk is behind the show is to be sent once it is ready.
+  std::vector<std::pair<const StoreLink*, RangeSet>> deferred;
 };
 
 // Where one entry has been sent, and what became of it there.
@@ -29,6 +35,8 @@ class Copies {
 
   // Where it should go now, best first.
   Targets missing(const Route& route, bool live) const;
+  // Of those, the stores that have a use just now for a frame of that time.
+  Targets missing_and_ready(const Route& route, bool live, ClusterTime time) const;
   // `via`: the store that is to pass it on, if it does not go directly.
   void note_sent(const StoreLink& store, bool live, const StoreLink* via = nullptr);
   bool note_saved(const StoreLink& store);  // whether another disk has it too
@@ -36,6 +44,7 @@ class Copies {
   bool forget_unconfirmed_relays();  // whether there were any
 
   bool never_sent() const { return copies_.front().store == nullptr; }
+  bool refused_by(const StoreLink& store) const;
   bool served() const;  // some store that answers has it, or soon will
   bool saved_anywhere() const;
 
@@ -51,6 +60,7 @@ class Copies {
     bool valid() const;
     bool serves() const { return valid() && store->answers(); }
     bool counts(bool live) const;  // toward the two that a frame needs
+    bool saved_or_queued() const;
   };
 
   Copy* copy_at(const StoreLink& store);

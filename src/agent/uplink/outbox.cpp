@@ -136,6 +136,7 @@ void Outbox::note_sent(Waiting& waiting, bool relayed, MachineTime now) {
   backlog_.remove(range);
   to_save_.remove(range);
   if (next_live_ <= range.start()) next_live_ = range.limit();
+  route_.defer_if_missing(range.start(), waiting.copies, waiting.live_until > now);
   if (relayed) relayed_.push_back({range.start(), now});
   shed_payload(waiting, now);
   // The next read overlaps the sending of this one.
@@ -256,6 +257,17 @@ void Outbox::maintain(MachineTime now, ClusterTime at_risk) {
     if (waiting == nullptr || waiting->acknowledged || !waiting->copies.forget_unconfirmed_relays()) continue;
     waiting->relay_failed = true;
     to_save_.add(Range::of(waiting->position()));
+  }
+  // Each store goes at its own pace, so the quicker disk has the frames in order for recorders.
+  for (auto& [store, entries] : route_.deferred) {
+    while (!entries.empty()) {
+      const Range first = Range::of(entries.ranges().front().start());
+      if (const Waiting* waiting = find(first.start()); waiting != nullptr && !waiting->acknowledged) {
+        if (!store->would_save(waiting->entry.header.bundle_time)) break;
+        backlog_.add(first);
+      }
+      entries.remove(first);
+    }
   }
   skip_ahead_of_recorders(at_risk);
 }

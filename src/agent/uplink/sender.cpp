@@ -97,7 +97,7 @@ Sender::Outcome Sender::serve(Urgency urgency, std::span<Outbox* const> outboxes
 
 Sender::Outcome Sender::send_one(Outbox& outbox, Outbox::Waiting& waiting, Urgency urgency, MachineTime now) {
   const bool live = waiting.live_until > now;
-  Copies::Targets missing = waiting.copies.missing(outbox.route(), live);
+  Copies::Targets missing = waiting.copies.missing_and_ready(outbox.route(), live, waiting.entry.header.bundle_time);
   const std::span<StoreLink*> targets = missing.stores();
   if (targets.empty()) {
     if (urgency == Urgency::live || (urgency == Urgency::backlog && waiting.copies.never_sent())) return Outcome::stuck;

@@ -34,7 +34,8 @@ bool StoreLink::assess(MachineTime now, Duration quickest_lag, Duration least_si
   }
   if (health == StoreHealth::stalled && health_ != health) host().count("store_stalled");
   const bool warmed_up = std::exchange(was_warming_up_, warming_up()) != warming_up();
-  return std::exchange(health_, health) != health || warmed_up;
+  const bool fell_behind = !std::exchange(was_behind_, behind()) && behind();
+  return std::exchange(health_, health) != health || warmed_up || fell_behind;
 }
 
 void StoreLink::measure() {
@@ -141,7 +142,7 @@ void StoreLink::on_up() {
 void StoreLink::on_down() {
   health_ = StoreHealth::down;
   unsent_ = uncarried_ = left_over_ = 0;
-  at_risk_ = {};
+  at_risk_ = saves_until_ = {};
   observer_.on_connection_change(*this);
 }
 
@@ -151,6 +152,7 @@ Result<> StoreLink::handle(Message& message) {
       note_receipt(answer);
       store_problem_ = answer.problem;
       room_to_spare_ = answer.room_to_spare;
+      saves_until_ = answer.saves_until;
       at_risk_ = plausible_time(answer.at_risk) ? answer.at_risk : ClusterTime{};
       if (!answer.unsaved.empty()) rest_until_ = host().now() + kRestAfterRefusal;
       observer_.on_receipt(*this, answer);

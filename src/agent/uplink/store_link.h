@@ -44,6 +44,9 @@ class StoreLink : public WriterLink {
   bool answers() const { return health_ < StoreHealth::stalled; }
   const std::string& store_problem() const { return store_problem_; }
   bool room_to_spare() const { return room_to_spare_; }
+  // Its disk works, but is slower than the show, and takes frames in the order of their capture.
+  bool behind() const { return saves_until_ != ClusterTime{}; }
+  bool would_save(ClusterTime time) const { return !behind() || (room_to_spare_ && time <= saves_until_); }
   ClusterTime at_risk() const { return at_risk_; }
 
   void put(uint32_t slot, const Entry& entry, bool live, MachineTime now);
@@ -76,6 +79,8 @@ class StoreLink : public WriterLink {
   MachineTime rest_until_;
   std::string store_problem_;
   bool room_to_spare_ = true;
+  bool was_behind_ = false;
+  ClusterTime saves_until_{};
   ClusterTime at_risk_{};
   size_t unsent_ = 0;  // as last measured, and what was put since
   size_t in_flight_ = 0;

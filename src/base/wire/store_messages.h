@@ -116,7 +116,9 @@ struct Receipt {
   std::string problem;
   ClusterTime at_risk{};      // as in Notices
   bool room_to_spare = true;  // the disk could take more than live frames
-  FRAMEALIGN_FIELDS(received, saving, draining, saved, unsaved, problem, at_risk, room_to_spare)
+  ClusterTime saves_until{};  // unless zero: the disk is behind the show, and takes only frames up to here
+  FRAMEALIGN_FIELDS(received, saving, draining, saved, unsaved, problem, at_risk, room_to_spare, wire::kMayEnd,
+                    saves_until)
 };
 
 struct Survey {

@@ -122,7 +122,7 @@ bool Store::admit(const Entry& entry, Ring::Origin origin) {
   const bool fits =
       bytes <= kQueueBytes || (bytes <= memory_limit_ && ring_.oldest_wait(host_.now(), origin) < kLongestQueue);
   if (!fits) note_disk_problem(std::string(kTooSlow));
-  return fits;
+  return line_.admit(entry.header.bundle_time, fits);
 }
 
 void Store::hold(StoredCamera& camera, Entry entry, bool live, Duration age) {
@@ -171,18 +171,20 @@ void Store::tick() {
   chapters_.maintain();
   evict_before(now - kMaxLiveAge, live_);
   evict_before(now - kPassingHold, passing_);
-  review_disk(now);
+  review_disk(now, elapsed);
   for (const auto& [id, writer] : writers_) writer->on_tick(now);
   if (now - last_measured_ < kDemandInterval) return;
   measure_demand(now);
   verify_ring();
 }
 
-void Store::review_disk(MachineTime now) {
+void Store::review_disk(MachineTime now, Duration elapsed) {
   const Duration wait = ring_.oldest_wait(now, Ring::Origin::agent);
-  if (wait > kSlowDisk && now - listening_since_ > kSlowDisk) {
+  const bool was_behind = line_.until().has_value();
+  line_.advance(elapsed, wait);
+  if (line_.until() || (wait > kSlowDisk && now - listening_since_ > kSlowDisk)) {
     note_disk_problem(std::string(kTooSlow));
-  } else if (now - last_disk_problem_ > kDiskRest) {
+  } else if (was_behind || now - last_disk_problem_ > kDiskRest) {
     saving_ = true;
   }
   if (ring_is_lost()) note_disk_problem(ring_loss_);
@@ -230,13 +232,14 @@ void Store::note_disk_problem(std::string problem) {
 }
 
 bool Store::disk_has_room_for_repair() const {
-  return disk_has_room_for_backlog() && ring_.oldest_wait(host_.now(), Ring::Origin::repair) < kBusyDisk &&
+  return !line_.until() && disk_has_room_for_backlog() &&
+         ring_.oldest_wait(host_.now(), Ring::Origin::repair) < kBusyDisk &&
          ring_.queued_bytes(Ring::Origin::repair) <= kRepairQueueBytes / 2;
 }
 
 bool Store::disk_has_room_for_backlog() const {
   const Duration wait = ring_.oldest_wait(host_.now(), Ring::Origin::agent);
-  return saving_ && wait < kBusyDisk;
+  return line_.until() ? wait < kSlowDisk && !ring_is_lost() : saving_ && wait < kBusyDisk;
 }
 
 Duration Store::listening_for() const {

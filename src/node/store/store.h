@@ -12,6 +12,7 @@
 #include "node/sending/send_scheduler.h"
 #include "node/store/chapters.h"
 #include "node/store/ring.h"
+#include "node/store/saving_line.h"
 #include "node/store/stored_camera.h"
 
 namespace framealign {
@@ -60,6 +61,7 @@ class Store : private Ring::Observer {
   bool saving() const { return saving_; }
   bool disk_has_room_for_repair() const;  // so that repair never pushes live frames' commits into a backlog
   bool disk_has_room_for_backlog() const;
+  std::optional<ClusterTime> saves_until() const { return line_.until(); }  // set while the disk is behind the show
   const std::string& disk_problem() const { return disk_problem_; }
   // Its file was deleted or cut short. It still serves what it can read, but none of that counts as a copy.
   bool ring_is_lost() const { return !ring_loss_.empty(); }
@@ -101,7 +103,7 @@ class Store : private Ring::Observer {
   StoredCamera& add_camera(const std::string& name);
   void save(StoredCamera& camera, const Entry& entry, Ring::Origin origin, uint64_t writer, uint32_t slot);
   bool admit(const Entry& entry, Ring::Origin origin);
-  void review_disk(MachineTime now);
+  void review_disk(MachineTime now, Duration elapsed);
   void read_again(const std::vector<Wanted>& wanted, const std::vector<size_t>& places,
                   std::vector<std::optional<Entry>> entries, const ReadDone& done);
   void tick();
@@ -141,6 +143,7 @@ class Store : private Ring::Observer {
   MachineTime last_measured_;
   MachineTime listening_since_;
   SendScheduler scheduler_{host_};
+  SavingLine line_;
   Ring ring_;
   Chapters chapters_{host_, ring_, cameras_};
   std::unique_ptr<Timer> tick_timer_;

@@ -189,7 +189,8 @@ void WriterSession::on_tick(MachineTime now) {
   if (!silent_ && std::min(now - last_heard_, store_.listening_for()) > kAgentSilence) set_silent(true);
   if (!expected_.empty()) on_commit();
   const bool has_news = receipt_.received > confirmed_ || !receipt_.unsaved.empty() ||
-                        receipt_.saving != wants_more() || receipt_.draining != store_.draining();
+                        receipt_.saving != wants_more() || receipt_.draining != store_.draining() ||
+                        (from_agent_ && store_.saves_until());
   if (has_news && now - last_receipt_ > store_.intake_interval() + kCommitAllowance) send_receipt();
   bytes_since_tick_ = 0;
   link_.read_every(can_wait_for_commit(now) ? store_.intake_interval() : 0ns);
@@ -214,6 +215,7 @@ void WriterSession::send_receipt() {
   receipt_.saving = wants_more();
   receipt_.draining = store_.draining();
   receipt_.room_to_spare = store_.disk_has_room_for_backlog();
+  receipt_.saves_until = store_.saves_until().value_or(ClusterTime{});
   receipt_.at_risk = store_.ring().at_risk();
   if (receipt_.problem.empty()) receipt_.problem = store_.disk_problem();
   wire::send(link_, receipt_);

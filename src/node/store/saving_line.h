@@ -1,0 +1,26 @@
+#pragma once
+
+#include <optional>
+
+#include "base/core/time.h"
+
+namespace framealign {
+
+// Has a disk that is slower than the show save it in the order of capture. If live frames went first, the ring would
+// overwrite them while recorders still waited for older ones. So once the queue overflows, only frames up to a line are
+// saved, and the line moves on whenever the disk has room, until it meets the show again.
+class SavingLine {
+ public:
+  // Whether to save a frame of that time. `fits`: the disk's queue has room for it.
+  bool admit(ClusterTime time, bool fits);
+  // `wait`: of the oldest frame in the disk's queue.
+  void advance(Duration elapsed, Duration wait);
+  std::optional<ClusterTime> until() const { return until_; }  // empty while the disk keeps up
+
+ private:
+  std::optional<ClusterTime> until_;
+  ClusterTime newest_offered_{};
+  Duration idle_for_{};
+};
+
+}  // namespace framealign
