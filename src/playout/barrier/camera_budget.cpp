@@ -149,12 +149,14 @@ void CameraBudget::ride_out_shortage(std::span<Camera> cameras, const Links& lin
 }
 
 void CameraBudget::conclude_trial(std::span<Camera> cameras, const Links& links, Duration long_wait, MachineTime now) {
-  trials_in_a_row_ = 0;
   const bool draining = links.behind > long_wait;
+  // Behind one node's full wire a backlog leaves the other links idle, so the trial is run again with padding.
+  const bool unproven = draining && links.contended && trials_in_a_row_ == 0 && links.behind <= 2 * long_wait;
+  trials_in_a_row_ = unproven ? 1 : 0;
   const double growth = carried_[0] / base_ - 1;
   const bool grew = growth > kNoise;
   const bool in_bursts = draining && links.lossy;  // as lost packets are repaired, so one trial proves little
-  if (!draining || !shed(cameras, links, long_wait, now)) {
+  if (!draining || unproven || !shed(cameras, links, long_wait, now)) {
     const bool kept_pace = grew && !in_bursts && carried_[0] > kPaceReached * pace_;
     const double sure = kept_pace ? carried_[0] : std::ranges::min(carried_);
     admit(cameras, (kReturnsWithin - share_for_draining(links, long_wait)) * sure, links.contended, now);
