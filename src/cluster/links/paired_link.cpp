@@ -53,17 +53,6 @@ void add_totals(LinkFacts& totals, const LinkFacts& more) {
 
 }  // namespace
 
-void PairedLink::Backlog::push(uint8_t type, ByteView body, Bytes payload) {
-  bytes += messages.emplace_back(Kept{type, {body.begin(), body.end()}, std::move(payload)}).size();
-}
-
-PairedLink::Kept PairedLink::Backlog::pop() {
-  Kept first = std::move(messages.front());
-  messages.pop_front();
-  bytes -= first.size();
-  return first;
-}
-
 PairedLink::PairedLink(Host& host, Handler& handler)
     : host_(host), handler_(handler), sending_((connections_[0] = std::make_unique<Connection>(*this)).get()) {
   sending_->next_number = 0;
@@ -149,7 +138,7 @@ LinkFacts PairedLink::facts() const {
 void PairedLink::send(uint8_t type, ByteView body, Bytes payload) {
   ++sent_;
   if (token_ != 0) {
-    if (unconfirmed_.messages.empty()) {
+    if (unconfirmed_.empty()) {
       moving_at_ = host_.now();
       look_soon();
     }
@@ -179,15 +168,10 @@ void PairedLink::look() {
   if (dialed_ && cut && &newest() == sending_) dial_until_ = moving_at_ + kLongestDialing;
   dial_spare(path, now);
   if (&newest() != sending_ && (cut || is_stuck(path, now - moving_at_))) move_to(newest());
-  if (!unconfirmed_.messages.empty() || now < dial_until_ || !dialing_.empty()) look_soon();
+  if (!unconfirmed_.empty() || now < dial_until_ || !dialing_.empty()) look_soon();
 }
 
-void PairedLink::forget_confirmed(size_t owed) {
-  while (!unconfirmed_.messages.empty() &&
-         (owed == 0 || unconfirmed_.bytes >= owed + kTlsRecordBytes + unconfirmed_.messages.front().size())) {
-    unconfirmed_.pop();
-  }
-}
+void PairedLink::forget_confirmed(size_t owed) { unconfirmed_.keep_last(owed == 0 ? 0 : owed + kTlsRecordBytes); }
 
 void PairedLink::dial_spare(const LinkFacts& path, MachineTime now) {
   const auto is_open = [](const auto& each) { return each->link->facts().least_round_trip > 0ns; };
@@ -213,8 +197,8 @@ void PairedLink::move_to(Connection& connection) {
   sending_ = &connection;
   moving_at_ = host_.now();
   delivered_bytes_ = connection.link->facts().delivered_bytes;
-  wire::send(*connection.link, Resume{sent_ - unconfirmed_.messages.size()});
-  for (const Kept& kept : unconfirmed_.messages) connection.link->send(kept.type, kept.body, kept.payload);
+  wire::send(*connection.link, Resume{sent_ - unconfirmed_.count()});
+  unconfirmed_.send_all(*connection.link);
   drop_finished_connections();
 }
 
@@ -241,7 +225,7 @@ void PairedLink::receive(Connection& from, Message& message) {
     from.next_number = wire::decode<Resume>(message.body).value_or(Resume{UINT64_MAX}).number;
   } else if (*from.next_number > received_) {
     from.early.push(message.type, message.body, std::move(message.payload));
-    if (from.early.bytes > kMostEarlyBytes) handler_.on_closed("its connections are too far apart");
+    if (from.early.bytes() > kMostEarlyBytes) handler_.on_closed("its connections are too far apart");
     return;
   } else {
     const auto alive = lifetime_.token();
@@ -259,12 +243,12 @@ void PairedLink::take(Connection& from, Message& message) {
 
 void PairedLink::take_early_messages() {
   const auto is_ready = [&](const auto& item) {
-    return !item.second->early.messages.empty() && item.second->next_number <= received_;
+    return !item.second->early.empty() && item.second->next_number <= received_;
   };
   for (const auto alive = lifetime_.token(); !alive.expired();) {
     const auto ready = std::ranges::find_if(connections_, is_ready);
     if (ready == connections_.end()) return drop_finished_connections();
-    Kept kept = ready->second->early.pop();
+    MessageBacklog::Taken kept = ready->second->early.pop();
     Message message{kept.type, kept.body, std::move(kept.payload)};
     take(*ready->second, message);
   }
@@ -278,7 +262,7 @@ void PairedLink::on_closed(Connection& connection, const std::string& reason) {
   if (connections_.size() == 1) return handler_.on_closed(reason);
   // The peer closes those that it has no more use for. If it is gone, the one that we send by closes too.
   if (&connection != sending_) {
-    if (connection.early.messages.empty()) remove(connection);
+    if (connection.early.empty()) remove(connection);
     return;
   }
   closing_ = true;

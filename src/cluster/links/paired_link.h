@@ -9,6 +9,7 @@
 #include "base/core/host.h"
 #include "base/core/lifetime.h"
 #include "base/wire/session.h"
+#include "cluster/links/message_backlog.h"
 
 namespace framealign {
 
@@ -50,18 +51,6 @@ class PairedLink final : public Link {
   void limit_rate(std::optional<double> bytes_per_second) override;
 
  private:
-  struct Kept {
-    uint8_t type = 0;
-    std::vector<std::byte> body;
-    Bytes payload;
-    size_t size() const { return kEnvelopeBytes + body.size() + payload.size(); }
-  };
-  struct Backlog {
-    std::deque<Kept> messages;
-    size_t bytes = 0;
-    void push(uint8_t type, ByteView body, Bytes payload);
-    Kept pop();
-  };
   struct Connection : Handler {
     explicit Connection(PairedLink& pair) : pair(&pair) {}
     void on_message(Message& message) override { pair->receive(*this, message); }
@@ -71,7 +60,7 @@ class PairedLink final : public Link {
     std::unique_ptr<Link> link;
     uint64_t ordinal = 0;                 // among the link's connections
     std::optional<uint64_t> next_number;  // of the next message that comes by it, once the peer has moved to it
-    Backlog early;                        // messages that have overtaken others
+    MessageBacklog early;                 // messages that have overtaken others
     MachineTime dialed_at;
   };
 
@@ -105,7 +94,7 @@ class PairedLink final : public Link {
   LinkFacts past_;     // the totals of connections that are gone
   uint64_t sent_ = 0;  // messages
   uint64_t received_ = 0;
-  Backlog unconfirmed_;  // the last that were sent
+  MessageBacklog unconfirmed_;  // the last that were sent
   uint64_t delivered_bytes_ = 0;
   MachineTime moving_at_;  // when the connection in use last had no queue, or delivered something
   MachineTime look_at_ = MachineTime::max();
