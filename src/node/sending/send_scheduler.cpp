@@ -95,9 +95,9 @@ bool SendScheduler::Flow::may_send(Precedence precedence, MachineTime now, std::
   if (frame && precedence >= scheduler_.never_limited_) waiting_since_ = now - frame->so_far;
   precedence_ = precedence_of_frames(precedence);
   const auto link_is_full = [&] {
-    if (precedence != precedence_) return unsent_ + meter_.held_on_path(kQueued) >= window() / kPaddingWindows;
     // Others' traffic may have made the queue that all links share, so only the allowance holds a link back for it.
     const Duration if_yielding = std::min(kQueued + scheduler_.common_wait_, LinkMeter::kOthersQueue);
+    if (precedence != precedence_) return unsent_ + meter_.held_on_path(if_yielding) >= window() / kPaddingWindows;
     return unsent_ + meter_.held_on_path(gives_way() ? if_yielding : LinkMeter::kOthersQueue) >= window();
   };
   if (link_is_full() || now > meter_.measured_at() + kLiveWindow) measure(now);
