@@ -34,7 +34,7 @@ void add_link(WireEstimate::Share& share, const LinkMeter& meter, bool outranked
   share.all += meter.rate();
   // A paced link queues for many reasons, and one that gives way could gain nothing from a lower allowance.
   const bool tells_of_wire =
-      meter.pace() == 0 || (!outranked && !meter.held_by_pace() && meter.queue_time() > 2 * kPacedWindow);
+      meter.pace() == 0 || (!outranked && !meter.held_by_pace() && meter.queue_time() > kPacedWindow);
   if (meter.queue_time() > kQueued && tells_of_wire) share.queued += meter.rate();
 }
 
