@@ -128,7 +128,9 @@ void CameraBudget::watch_for_shortage(std::span<Camera> cameras, const Links& li
   const bool lasting = trials_in_a_row_ >= kLastingTrials && kept_rate(cameras) > most_carried();
   const Duration too_long = lasting ? long_wait / 3 : long_wait;
   if (links.behind <= (fits || gaining_ || speeding_up() || was_contended_ ? 2 * long_wait : too_long)) return;
-  shed(cameras, links, long_wait, now);
+  // Cameras are still leaving that node, and what has arrived says nothing of the room at the others.
+  const bool only_one_node = links.contended && links.has_idle && links.behind <= 3 * long_wait;
+  if (!only_one_node) shed(cameras, links, long_wait, now);
   pads_ = true;
   settled_at_ = now + kTimeToSettle;
   // Links that were overfilled lose packets, and seem smaller than they are.

@@ -40,6 +40,7 @@ class CameraBudget {
     size_t up = 0;
     bool interrupted = false;  // by an outage, or a pause of this output, so `arrived` says nothing of their size
     bool crowded = false;      // every one of them lags
+    bool has_idle = false;     // some store that it uses has no frame waiting
     bool lossy = false;
     bool contended = false;  // some node's wire is full, so other outputs may have seen the same room
   };

@@ -136,6 +136,7 @@ CameraBudget::Links Shedding::measure_links(Feeds& feeds, MachineTime now) {
     flowing |= link->flowing(now);
     links.interrupted |= link->warming_up(now);
     links.interrupted |= !budget_.is_short() && is_held_by_pace(*link, now);
+    links.has_idle |= wait_on(*link, now) == 0ns;
     links.lossy |= link->figures().lossy();
     links.backlog += link->figures().backlog;
     links.round_trip = std::max(links.round_trip, link->distance());
