@@ -86,3 +86,17 @@ Nodes took 6 cores at 8 GB/s, as the relay does at 10, and outputs took 13. The 
 - **Many links.** Three nodes with the links of the ten-times show (240 agents, 336 outputs) used about 1.8 times Kestrel's CPU. Nearly all of the extra is the kernel's work for each message: `epoll_ctl` and `TCP_INFO` are 1.5% together.
   Only fewer messages would help: keep a machine's cameras on one pair of stores, and send no credit to a store that is only a stand-in.
 - **Outputs** spend a fifth of their time on cache misses while they look for missing frames, over all cameras, for each notice. They also touch 15 GB of new memory in the show's first 1.3 s, which a guest whose host has not yet backed it did at 3.8 GB/s.
+
+## Where the later cost came from
+
+We suspected [resuming after an outage](a-spare-connection.md#outages), since every link now keeps what it sends and looks at its socket each 25 ms. A profile gave those looks 1.6% of the nodes' time, and allocation about 3%.
+The kept bodies now share one buffer. With that, 10 s of Kestrel, three times in turn on an idle guest:
+
+| Build | Node cores | Acknowledgement p99, ms |
+| --- | --- | --- |
+| 235e495 | 0.89, 0.96, 0.99 | 41 to 42 |
+| With everything since, and the shared buffer | 0.98, 1.04, 1.01 | 48 to 49 |
+| The same, but links never resume | 0.95, 1.12, 0.98 | 45 to 48 |
+| The same, but writing threads are scheduled as usual | 1.03, 1.14, 1.03 | 49 to 50 |
+
+So the later builds cost about 5 to 10% more here, where two different guests had suggested 23%. Resuming explains at most 3 points of it, and neither suspect explains the slower acknowledgements. The relay was not run beside these.

@@ -67,6 +67,7 @@ We halved the show and the links, since the machines' own network could not be t
 
 The fixed window failed four tests in `sim`. Others' traffic on the path, or a path that grows longer, uses it up too, and the links then get a fraction of a wire that has room.
 So it opens by 1% at each review in which a link waited for it, and doubles if the wire is not kept busy. No frame waits over 150 ms for it. A lone top link takes no turns: that only upset the links that it outranks.
+On another set of machines, at 03b151f, four runs of five held and one withheld 179 frames as `slow_output`.
 On 3,000 drawn shows 6 failed with it and 7 without, and on 200 with `--paths`, 11 and 10.
 
 **At full size it proves nothing.** Runs that withheld nothing were 5 of 10 without a window and 3 of 14 with one; of those that were alternated, 2 of 5 and 2 of 4. In each run that withheld over 10,000 frames and that we traced,

@@ -56,6 +56,22 @@ The explorer failed 104 of 2,000 shows on ordinary paths, 28 of them at outputs 
 Together these took the 28 to 16, and [spares after an outage](a-spare-connection.md#outages) to 12, though a later sweep had 21, with 70 failures in all. A joining output also took its whole backlog for overdue: on a link of 1.5 times the need, 33 and 56 of 60 joins lost frames, and 12 and 13 still do.
 Waiting for a busy source until the deadline gained nothing, and lost frames behind a throttled node.
 
+## Trials that were not full
+
+A trial means something only if the links were kept full. Two tests in `sim` kept flipping with changes that had nothing to do with them, such as a receipt that grew by 8 bytes.
+One has a throttled node among three, all behind others' queues. It failed 17 of 150 seeds, and traces showed three ways in which the other two links were idle during a trial.
+The other test raises an output's priority on full node links, and that output then kept losing cameras.
+
+| Change, each on top of the last | First test's show fails | Second test |
+| --- | --- | --- |
+| None | 17 of 150; 14 of the first 96 | Passes |
+| While one full node's backlog drains, every other trial is padded | 14 of 150; 12 of 96 | Fails |
+| The queue that all of a node's links share does not hold padding back | 5 of 96 | Fails |
+| A paced link of the highest priority shows a full wire after 50 ms, not 100. With a window of 50 ms of its pace, it had to get under half of that to count. | 5 of 96 | Passes |
+| Nothing is shed before a padded trial, if a node is contended and another link is idle | 4 of 96 | Passes |
+
+The first test's own seed failed at the first and fourth rows, and passed at the second and the last, where we stopped. So both tests are still near their edge. None of these four changes was timed or run over real packets by itself.
+
 ## Still wrong
 
 - Equals on a full wire each see the same room. About one camera in four is then shed for only part of the shortage, and shares are uneven. Letting padding pass the allowance at all times made this worse, from one in eight.

@@ -155,7 +155,9 @@ had just dropped several excuses: under the one before, 48,000 seeds failed 94.
 | 2 | `missing`, `undecodable` | A recorder is closed behind a fault that never ends (below) |
 | 1 | `incomplete` | An only copy on an unlisted node, since fixed |
 
-These causes were traced in that sweep or the ones before it:
+At 03b151f, seeds 61000001 to 61020000 failed 47: 24 `withheld` or `frozen`, 13 `mismarked`, 7 `split`, 1 `scattered` and 2 `missing` (61011921 and 61012140). Those were not traced.
+
+These causes were traced in the first sweep or the ones before it:
 
 - A burst of keyframes, or what follows a machine's cut, fills a healthy output's link or finds it cold. A frame with about 100 ms to spare is missed, as `slow_output` (seeds 92029946, 95008785).
 - A frame's only timely copy is on a node that is cut off just after it has said so, and the output takes the blame (92025546). A camera added just after an output's cut opens no lapse, so its frames are called `late` (95012647).
