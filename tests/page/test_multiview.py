@@ -132,6 +132,17 @@ class MultiviewTest(unittest.TestCase):
         self.desk.press("l")
         self.assertGreater(self.desk.wait_for("live", LIVE).locked["a"], number + FPS)
 
+    def test_a_camera_that_was_taken_off_the_wall_is_no_newcomer(self) -> None:
+        cameras = self.browser.execute_async_script("""
+            import('./layout.js').then(({Layout}) => {
+              const layout = new Layout(null);
+              layout.placeNewcomers(['a', 'b']);
+              layout.cameras[1] = 'a';
+              layout.placeNewcomers(['a', 'b', 'c']);
+              arguments[0](layout.cameras.slice(0, 4));
+            })""")
+        self.assertEqual(cameras, ["a", "a", "c", ""])
+
     def test_a_swap_is_live_and_the_layout_survives_a_reload(self) -> None:
         self.go_on_air()
         self.assertEqual(self.browser.find_elements(By.TAG_NAME, "img"), [])

@@ -15,6 +15,8 @@ export class Layout {
     this.chosenShape = null;
     /** @type {(string | null)[]} '': the next camera to appear goes here; null: left empty */
     this.cameras = Array(MOST_TILES).fill('');
+    /** @type {Set<string | null>} each camera that has had a tile, so one that the operator took off stays off */
+    this.placed = new Set();
     this.full = [3, 2, 1, 0]; // places; the first gives way to a new one
     this.selected = 0;
     this.zoomed = false;
@@ -55,8 +57,9 @@ export class Layout {
 
   /** @param {string[]} names */
   placeNewcomers(names) {
-    const unplaced = names.filter((name) => !this.cameras.includes(name));
+    const unplaced = names.filter((name) => !this.cameras.includes(name) && !this.placed.has(name));
     this.cameras = this.cameras.map((camera) => (camera === '' ? unplaced.shift() ?? '' : camera));
+    for (const camera of this.cameras) this.placed.add(camera);
   }
 
   /** @param {number} place */
