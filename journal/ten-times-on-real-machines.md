@@ -162,3 +162,5 @@ We did not find out whether the last two runs' CPU is the build's doing or the h
 
 Ten Kestrels on the same nodes used 0.88 cores each, so a camera still costs 1.47 times as much in the large show. Going from 1 to 2 Mbps added only 2 cores to 10.9, so about 9 of the 13 go with links and messages, not bytes.
 A node has ten times Kestrel's links, each with a tenth of the frames. The cure is fewer links: placing a machine's cameras together, or one gateway for a room's outputs. Neither is built.
+
+Kestrel at 3 Mbps, through the same four faults, withheld nothing in ten runs of ten on 4-core nodes before these changes, with freezes of 7.3 to 12.0 ms in nine and 20.4 ms in one. At 03b151f it held in four of four on 8-core nodes, with 9.5 to 14.5 ms.
