@@ -96,6 +96,23 @@ TEST(Fragments, AFilePlaysAfterEveryStepOfTakingALateTrack) {
   EXPECT_THAT(read_back("mov", file), ElementsAre(ElementsAre(0, period), ElementsAre(1600)));
 }
 
+TEST(Fragments, OneHoldsABacklogOfAnyLength) {
+  constexpr size_t kBacklog = 20'000;
+  const MovieLayout layout{{{0, TrackFormat::of(kH264, {30, 1}, keyframe().view()).value_or(TrackFormat{})}}};
+  const int64_t period = layout.ticks_per_frame();
+  Fragments fragments;
+  Buffer file;
+  int64_t time = 0;
+  for (int fragment = 0; fragment < 2; ++fragment) {
+    std::vector<Sample> samples;
+    for (; samples.size() < kBacklog; time += period + static_cast<int64_t>(samples.size() % 2))
+      samples.push_back({keyframe(), time, time, period, true});
+    const Buffer appended = must(fragments.next(Container::mp4, layout, samples)).appended;
+    file.insert(file.end(), appended.begin(), appended.end());
+  }
+  EXPECT_THAT(read_back("mov", file), ElementsAre(::testing::SizeIs(2 * kBacklog)));
+}
+
 TEST(CameraFileWriter, AFrameWithNoSliceCostsOnlyItsGop) {
   const Camera camera{"cam"};
   const View view;

@@ -1,5 +1,6 @@
 #include "media/common/libav.h"
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 #include <utility>
@@ -64,13 +65,25 @@ MemoryFile::MemoryFile() {
   constexpr int kBufferBytes = 1 << 15;
   // The pointer became const in FFmpeg 7.
   const auto write = [](void* self, auto* data, int size) {
-    const ByteView bytes = std::as_bytes(std::span(data, static_cast<size_t>(size)));
-    std::vector<std::byte>& written = static_cast<MemoryFile*>(self)->written_;
-    written.insert(written.end(), bytes.begin(), bytes.end());
+    static_cast<MemoryFile*>(self)->put(std::as_bytes(std::span(data, static_cast<size_t>(size))));
     return size;
   };
-  io_ = avio_alloc_context(static_cast<uint8_t*>(av_malloc(kBufferBytes)), kBufferBytes, 1, this, {}, write, {});
+  const auto seek = [](void* self, int64_t offset, int whence) -> int64_t {
+    MemoryFile& file = *static_cast<MemoryFile*>(self);
+    if (whence != SEEK_SET || offset < file.taken_) return AVERROR(ESPIPE);
+    file.place_ = static_cast<size_t>(offset - file.taken_);
+    return offset;
+  };
+  io_ = avio_alloc_context(static_cast<uint8_t*>(av_malloc(kBufferBytes)), kBufferBytes, 1, this, {}, write, seek);
   invariant(io_ != nullptr && io_->buffer != nullptr);
+  // Muxers must still write as for a stream. Even then they go back for the size of a box that outgrows the buffer.
+  io_->seekable = 0;
+}
+
+void MemoryFile::put(ByteView bytes) {
+  written_.resize(std::max(written_.size(), place_ + bytes.size()));
+  std::ranges::copy(bytes, written_.begin() + static_cast<ptrdiff_t>(place_));
+  place_ += bytes.size();
 }
 
 MemoryFile::~MemoryFile() {
@@ -80,6 +93,8 @@ MemoryFile::~MemoryFile() {
 
 std::vector<std::byte> MemoryFile::take() {
   avio_flush(io_);
+  taken_ += std::ssize(written_);
+  place_ = 0;
   return std::exchange(written_, {});
 }
 

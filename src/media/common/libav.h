@@ -80,8 +80,12 @@ class MemoryFile {
   std::vector<std::byte> take();  // all since the last call
 
  private:
+  void put(ByteView bytes);
+
   AVIOContext* io_;
+  int64_t taken_ = 0;
   std::vector<std::byte> written_;
+  size_t place_ = 0;  // in `written_`
 };
 
 inline constexpr AVRational kNanoseconds{1, 1'000'000'000};
