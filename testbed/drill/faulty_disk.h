@@ -37,6 +37,10 @@ class FaultyDisk : public Disk {
   void read(std::vector<Extent> extents, std::function<void(std::vector<Bytes>)> done) override {
     disk_.read(std::move(extents), std::move(done));
   }
+  Result<Bytes> side_file() const override { return disk_.side_file(); }
+  void replace_side_file(Bytes contents, std::function<void(Result<>)> done) override {
+    disk_.replace_side_file(std::move(contents), std::move(done));
+  }
 
  private:
   struct Queued {

@@ -94,7 +94,9 @@ class Drive::Handle final : public Disk {
       : drive_(drive),
         owner_(owner),
         report_(drive.scheduler_, *this, &owner),
-        read_(drive.scheduler_, *this, &owner) {}
+        read_(drive.scheduler_, *this, &owner),
+        replace_(drive.scheduler_, *this, &owner),
+        side_file_(drive.contents_.side_file) {}
 
   uint64_t size() const override { return drive_.size_; }
   uint64_t size_limit() const override { return drive_.full ? size() : std::max(size(), drive_.size_limit); }
@@ -116,7 +118,19 @@ class Drive::Handle final : public Disk {
     if (!read_.scheduled()) read_.schedule(reads_.front().due);
   }
 
+  Result<Bytes> side_file() const override { return side_file_; }
+
+  void replace_side_file(Bytes contents, std::function<void(Result<>)> done) override {
+    replacements_.push_back({drive_.scheduler_.now() + drive_.write_latency, std::move(contents), std::move(done)});
+    if (!replace_.scheduled()) replace_.schedule(replacements_.front().due);
+  }
+
  private:
+  struct Replacement {
+    TrueTime due;
+    Bytes contents;
+    std::function<void(Result<>)> done;
+  };
   struct Write {
     std::function<void(Result<>)> done;
     Result<> result;
@@ -146,13 +160,25 @@ class Drive::Handle final : public Disk {
     read.done(std::move(results));
   }
 
+  void finish_replacement() {
+    const Replacement replacement = std::move(replacements_.front());
+    replacements_.pop_front();
+    if (!replacements_.empty()) replace_.schedule(replacements_.front().due);
+    if (drive_.full) return replacement.done(failure("No space left on device"));
+    drive_.contents_.side_file = replacement.contents;
+    replacement.done({});
+  }
+
   Drive& drive_;
   const RunState& owner_;
   std::deque<Write> writes_;
   size_t writes_finished_ = 0;
   std::deque<Read> reads_;
+  std::deque<Replacement> replacements_;
   MethodEvent<Handle, &Handle::report_write> report_;
   MethodEvent<Handle, &Handle::finish_read> read_;
+  MethodEvent<Handle, &Handle::finish_replacement> replace_;
+  Bytes side_file_;
 };
 
 std::unique_ptr<Disk> Drive::open(const RunState& owner) { return std::make_unique<Handle>(*this, owner); }

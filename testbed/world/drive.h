@@ -29,6 +29,8 @@ class Platter {
   // Overwrites a few bytes or blocks at each of `places` places that hold data.
   void corrupt(Scheduler& scheduler, size_t places);
 
+  Bytes side_file;
+
  private:
   struct Span {
     uint64_t end;

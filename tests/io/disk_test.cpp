@@ -53,6 +53,20 @@ TEST_F(DiskTest, AnExtentPastTheEndFailsAlone) {
   EXPECT_THAT(read({{kSize - 1, 2}, {0, 2}, {UINT64_MAX, 2}}), ::testing::ElementsAre("", std::string(2, '\0'), ""));
 }
 
+TEST_F(DiskTest, TheSideFileLastsAsLongAsTheDisk) {
+  bool replaced = false;
+  disk->replace_side_file(Bytes::copy_of(bytes_of("facts")),
+                          [&](const Result<>& done) { replaced = done.has_value(); });
+  ASSERT_TRUE(run_until({host.get()}, [&] { return replaced; }));
+  disk.reset();
+  disk = must(host->open_disk(folder / "ring", {kSize}));
+  EXPECT_EQ(text_of(must(disk->side_file()).view()), "facts");
+  disk.reset();
+  std::filesystem::remove(folder / "ring");
+  disk = must(host->open_disk(folder / "ring", {kSize}));
+  EXPECT_TRUE(must(disk->side_file()).empty());
+}
+
 TEST_F(DiskTest, IsLockedWhileOpenAndNeverCut) {
   write(kSize - Disk::kBlockBytes, {Bytes::copy_of(bytes_of("saved"))});
   EXPECT_THAT(host->open_disk(folder / "ring", {kSize}).error(), HasSubstr("in use"));

@@ -129,6 +129,12 @@ class Disk {
   virtual void write(uint64_t offset, std::vector<Bytes> pieces, std::function<void(Result<>)> done) = 0;
   // Any alignment. Gives one Bytes for each extent, empty where the read failed. Reads do not wait for writes.
   virtual void read(std::vector<Extent> extents, std::function<void(std::vector<Bytes>)> done) = 0;
+
+  // A small file beside this one, and lost with it, as it was when this was opened. Empty if there was none.
+  virtual Result<Bytes> side_file() const { return Bytes(); }
+  // Reports once it is durable. A crash leaves the old one or the new one. A disk that has none need never answer.
+  // NOLINTNEXTLINE(performance-unnecessary-value-param)
+  virtual void replace_side_file(Bytes /*contents*/, std::function<void(Result<>)> /*done*/) {}
 };
 
 enum class Severity : uint8_t { debug, info, warning, error };

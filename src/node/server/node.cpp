@@ -7,6 +7,7 @@
 #include "node/server/conduct_session.h"
 #include "node/server/control_session.h"
 #include "node/store/catch_up.h"
+#include "node/store/lasting_facts.h"
 #include "node/store/mirrors.h"
 #include "node/store/reader_session.h"
 #include "node/store/repair.h"
@@ -29,6 +30,7 @@ class ClusterNode final : public Node {
       : host_(host),
         options_(std::move(options)),
         on_stop_(std::move(on_stop)),
+        facts_(host, disk),
         store_(
             host, disk, options_.memory_bytes, [this](Result<> result) { on_recovered(std::move(result)); },
             options_.ring_owner),
@@ -219,6 +221,7 @@ class ClusterNode final : public Node {
   std::optional<Departure> departure_;
   MachineTime draining_since_;
   std::optional<MachineTime> left_at_;
+  LastingFacts facts_;
   Store store_;
   Mirrors mirrors_{host_, store_, view_, options_.name};
   Relays relays_{host_, view_, options_.name};

@@ -173,6 +173,12 @@ uint64_t identity_of(int file) {
   return hash_of(std::as_bytes(std::span(marks)));
 }
 
+Result<Bytes> read_side_file(const std::filesystem::path& disk) {
+  std::error_code reported_by_reading;
+  if (!std::filesystem::exists(side_file_of(disk), reported_by_reading) && !reported_by_reading) return Bytes();
+  return read_file(side_file_of(disk)).map([](const std::string& text) { return Bytes::copy_of(bytes_of(text)); });
+}
+
 class FileDisk final : public Disk {
  public:
   FileDisk(Loop& loop, std::string path, Descriptor file, uint64_t size, DiskSize allowed)
@@ -237,6 +243,14 @@ class FileDisk final : public Disk {
     });
   }
 
+  Result<Bytes> side_file() const override { return side_file_; }
+
+  void replace_side_file(Bytes contents, std::function<void(Result<>)> done) override {
+    run(writer_, std::move(done), [this, contents = std::move(contents)] {
+      return write_private_file(side_file_of(path_), text_of(contents.view()), IfExists::replace);
+    });
+  }
+
  private:
   // On the writing thread. What was lost stays lost, even if the file regains its size.
   Result<> still_whole(uint64_t size) {
@@ -263,6 +277,7 @@ class FileDisk final : public Disk {
   uint64_t size_;
   DiskSize allowed_;
   uint64_t identity_;
+  Result<Bytes> side_file_ = read_side_file(path_);
   Result<> whole_;
   bool growing_ = false;
   std::map<uint64_t, Loop::Work> callbacks_;
@@ -278,6 +293,9 @@ Result<std::unique_ptr<Disk>> open_file_disk(Loop& loop, const std::filesystem::
   Descriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!file) return failure("cannot open {}: {}", path.string(), errno_text());
   if (flock(file.get(), LOCK_EX | LOCK_NB) != 0) return failure("{} is in use by another process", path.string());
+  if (lseek(file.get(), 0, SEEK_END) == 0 && unlink(side_file_of(path).c_str()) != 0 && errno != ENOENT) {
+    return failure("cannot remove {}, whose ring is gone: {}", side_file_of(path).string(), errno_text());
+  }
   const Result<uint64_t> reserved = reserve(file.get(), path, 0, size.at_first);
   if (!reserved) return tl::unexpected(reserved.error());
   if (fcntl(file.get(), F_SETFL, O_DIRECT) != 0) {

@@ -8,6 +8,8 @@
 
 namespace framealign::io {
 
+inline std::filesystem::path side_file_of(const std::filesystem::path& disk) { return disk.string() + ".facts"; }
+
 Result<std::unique_ptr<Disk>> open_file_disk(Loop& loop, const std::filesystem::path& path, DiskSize size);
 
 }  // namespace framealign::io

@@ -1,0 +1,62 @@
+#include "node/store/lasting_facts.h"
+
+namespace framealign {
+namespace {
+
+constexpr uint32_t kFactsMagic = 0x54434146;  // "FACT"
+constexpr uint32_t kFactsVersion = 1;
+constexpr Duration kRetryInterval = 1s;
+
+struct FactsHeader {
+  uint32_t magic = kFactsMagic;
+  uint32_t version = kFactsVersion;
+  uint64_t hash = 0;  // of the rest
+  FRAMEALIGN_FIELDS(magic, version, hash)
+};
+
+Result<Facts> decode_facts(const Bytes& file) {
+  if (file.empty()) return Facts{};
+  ByteView rest = file.view();
+  FactsHeader header;
+  Facts facts;
+  if (!wire::take(rest, header) || header.magic != kFactsMagic || header.version != kFactsVersion ||
+      header.hash != hash_of(rest) || !wire::take(rest, facts)) {
+    return failure("the file of facts beside the ring is damaged, or from a later release");
+  }
+  return facts;
+}
+
+}  // namespace
+
+LastingFacts::LastingFacts(Host& host, Disk& disk)
+    : host_(host), disk_(disk), retry_(host.make_timer([this] { save(); })) {
+  const Result<Facts> found = disk.side_file().and_then(decode_facts);
+  were_damaged_ = !found;
+  if (!found)
+    host.log(Severity::warning, fmt::format("{}; this node learns them again from the others", found.error()));
+  facts_ = found.value_or(Facts{});
+  saved_ = wire::encode(facts_);
+}
+
+void LastingFacts::save() {
+  if (writing_) return;
+  std::vector<std::byte> body = wire::encode(facts_);
+  if (body == saved_) return;
+  std::vector<std::byte> file = wire::encode(FactsHeader{.hash = hash_of(body)});
+  file.insert(file.end(), body.begin(), body.end());
+  writing_ = true;
+  auto finish = [this, body = std::move(body)](const Result<>& written) {
+    writing_ = false;
+    const bool was_failing = std::exchange(failing_, !written);
+    if (written) {
+      saved_ = body;
+      return save();
+    }
+    saved_.clear();  // either may be on the disk
+    if (!was_failing) host_.log(Severity::warning, written.error());
+    retry_->set(host_.now() + kRetryInterval);
+  };
+  disk_.replace_side_file(Bytes::adopt(std::move(file)), lifetime_.guard(std::move(finish)));
+}
+
+}  // namespace framealign

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/core/lifetime.h"
+#include "base/wire/view.h"
+
+namespace framealign {
+
+// What a node must not forget in a restart. A new field goes at the end, after kMayEnd, and its default is "unknown".
+struct Facts {
+  std::vector<DaySegment> day;
+  FRAMEALIGN_FIELDS(day, wire::kMayEnd)
+};
+
+// Keeps the facts in the disk's side file. Each change is written in the background, and again until that succeeds.
+class LastingFacts {
+ public:
+  LastingFacts(Host& host, Disk& disk);
+
+  const Facts& get() const { return facts_; }
+  template <class Change>
+  void change(Change change) {
+    change(facts_);
+    save();
+  }
+  bool are_saved() const { return !writing_ && wire::encode(facts_) == saved_; }
+  bool were_damaged() const { return were_damaged_; }  // so it began without them
+
+ private:
+  void save();
+
+  Host& host_;
+  Disk& disk_;
+  Facts facts_;
+  std::vector<std::byte> saved_;
+  bool writing_ = false;
+  bool failing_ = false;
+  bool were_damaged_ = false;
+  std::unique_ptr<Timer> retry_;
+  Lifetime lifetime_;
+};
+
+}  // namespace framealign
