@@ -4,6 +4,7 @@
 #include <map>
 
 #include "testbed/explore/draw.h"
+#include "testbed/explore/draw_blackouts.h"
 #include "testbed/explore/shrink.h"
 
 namespace framealign::sim {
@@ -61,6 +62,7 @@ Result<bool> explore(const ExploreOptions& options) {
     Scenario scenario =
         options.scenario ? *options.scenario : draw_scenario(options.first_seed + n, options.hard_paths);
     scenario.seed = options.first_seed + n;
+    if (options.blackouts) draw_blackouts(scenario);
     return scenario;
   };
   Tally tally;

@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "testbed/explore/draw_blackouts.h"
+
 namespace framealign::sim {
 namespace {
 
@@ -15,6 +17,18 @@ TEST(Draw, EveryScenarioIsValidAndSurvivesBeingPrinted) {
     const Result<Scenario> parsed = parse_scenario(to_toml(drawn), "drawn");
     ASSERT_TRUE(parsed) << parsed.error() << "\n" << to_toml(drawn);
     ASSERT_TRUE(*parsed == drawn) << to_toml(drawn);
+  }
+}
+
+TEST(Draw, AShowOfBlackoutsIsValidAndHasSeveral) {
+  const Target all_nodes{.selection = Selection::all};
+  for (uint64_t seed = 1; seed <= kSeeds; ++seed) {
+    Scenario drawn = draw_scenario(seed);
+    draw_blackouts(drawn);
+    const Result<Scenario> parsed = parse_scenario(to_toml(drawn), "drawn");
+    ASSERT_TRUE(parsed) << parsed.error() << "\n" << to_toml(drawn);
+    ASSERT_TRUE(*parsed == drawn) << to_toml(drawn);
+    ASSERT_GE(std::ranges::count(drawn.events, all_nodes, &Event::target), 2);
   }
 }
 

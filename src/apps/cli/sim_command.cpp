@@ -18,6 +18,7 @@ struct SimArguments {
   size_t jobs = std::max(1U, std::thread::hardware_concurrency());
   std::optional<std::string> keep;
   bool paths = false;
+  bool blackouts = false;
   bool no_shrink = false;
   bool stop_at_first = false;
 };
@@ -51,6 +52,7 @@ Result<int> run_sim(const SimArguments& arguments) {
                        .jobs = arguments.jobs,
                        .scenario = scenario,
                        .hard_paths = arguments.paths,
+                       .blackouts = arguments.blackouts,
                        .shrink = !arguments.no_shrink,
                        .stop_at_first = arguments.stop_at_first,
                        .keep = arguments.keep})
@@ -78,6 +80,8 @@ Run configure(CLI::App& app) {
       ->needs(explore);
   app.add_option("--keep", arguments->keep, "Write each failing seed's scenario to this folder")->needs(explore);
   app.add_flag("--paths", arguments->paths, "Draw shows on distant, lossy and narrow paths")->needs(explore);
+  app.add_flag("--blackouts", arguments->blackouts, "Draw faults in which all nodes stop, again and again")
+      ->needs(explore);
   app.add_flag("--no-shrink", arguments->no_shrink, "Print the first failure as it was drawn")->needs(explore);
   app.add_flag("--stop-at-first", arguments->stop_at_first, "Stop at the first failure")->needs(explore);
   return [arguments] { return run_sim(*arguments); };
