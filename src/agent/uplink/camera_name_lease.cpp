@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "time/clock/timebase.h"
+
 namespace framealign {
 namespace {
 
@@ -9,6 +11,16 @@ constexpr Duration kAskAgain = 250ms;  // and up to as much again, so that two r
 constexpr Duration kWaitForOthers = 700ms;
 constexpr Duration kDeadAgentsHold = 2500ms;  // stores notice its silence sooner
 constexpr int kRandomBits = 10;  // so that two agents that cannot hear of each other pick different tenures
+
+// A run id has room for milliseconds only until 2039. From 2035 on it counts longer steps, which outlast cluster time.
+constexpr uint64_t moment_of(ClusterTime time) {
+  constexpr uint64_t kLastFineMoment = (uint64_t{1} << 41) - (uint64_t{1} << 37);
+  constexpr uint64_t kCoarseStep = 32;
+  const auto milliseconds = static_cast<uint64_t>(time.time_since_epoch() / 1ms);
+  const uint64_t fine = std::min(milliseconds, kLastFineMoment);
+  return fine + (milliseconds - fine) / kCoarseStep;
+}
+static_assert(moment_of(kLatestClusterTime) < uint64_t{1} << (63 - kRunCountBits - kRandomBits));
 
 }  // namespace
 
@@ -103,8 +115,7 @@ bool CameraNameLease::all_agree(MachineTime now) const {
 
 bool CameraNameLease::update(MachineTime now, std::optional<ClusterTime> cluster_now) {
   if (run_ == 0 && cluster_now && all_agree(now)) {
-    const auto milliseconds = static_cast<uint64_t>(to_ns(*cluster_now) / 1'000'000);
-    const uint64_t moment = std::max(milliseconds, (tenure_of(newest_known_) >> kRandomBits) + 1);
+    const uint64_t moment = std::max(moment_of(*cluster_now), (tenure_of(newest_known_) >> kRandomBits) + 1);
     run_ = first_run_of((moment << kRandomBits) | (host_.random() % (1U << kRandomBits))) - 1;
     state_ = ClaimState::granted;
     ever_granted_ = true;
