@@ -76,6 +76,10 @@ class Barrier final : public Output, private Feeds::Observer {
   const Group* next() override {
     const auto now = read_time();
     if (!now || !started_ || closed_ || !follow_eras(*now)) return nullptr;
+    if (!live() && !to_add_.empty()) {
+      add_waiting_cameras(*now);
+      advance(*now);
+    }
     const Schedule::Next next = schedule_->next(*now);
     if (next.retry) ready_.set_no_later_than(*next.retry);
     if (!next.seal) return nullptr;
@@ -131,10 +135,17 @@ class Barrier final : public Output, private Feeds::Observer {
     cursor_ = {next_group_, rules_.sealed, era_, delay_, std::move(cursor_.tracks)};
     cursor_.tracks.resize(feeds_.all().size());
     for (const Feed& feed : feeds_.all()) cursor_.tracks[feed.track.camera().number] = feed.track.state();
+    for (const auto& [feed, since] : to_add_) {
+      CameraRelease added(feed->track.state(), feed->track.camera().number, rules_);
+      added.subscribe(start_of(added, rules_.sealed + 1ns, since));
+      cursor_.tracks[added.camera().number] = added.state();
+    }
     return encode_cursor(cursor_);
   }
 
-  Result<> add_camera(const std::string& name) override {
+  Result<> add_camera(const std::string& name) override { return add_camera_since(name, ClusterTime::max()); }
+
+  Result<> add_camera_since(const std::string& name, ClusterTime since) override {
     if (auto valid = check_name(name); !valid) return failure("the camera's name: {}", valid.error());
     Feed* feed = feeds_.find(name);
     if (feed == nullptr) {
@@ -143,7 +154,8 @@ class Barrier final : public Output, private Feeds::Observer {
       feed = &feeds_.add({.camera = name});
       schedule_->prepare(feed->track);
     }
-    if (std::ranges::find(to_add_, feed) == to_add_.end()) to_add_.push_back(feed);
+    if (std::ranges::find(to_add_, feed, &Addition::feed) == to_add_.end())
+      to_add_.push_back({feed, live() ? ClusterTime::max() : since});
     tick_.set_no_later_than(host_.now());
     return {};
   }
@@ -151,7 +163,7 @@ class Barrier final : public Output, private Feeds::Observer {
   void drop_camera(const std::string& name) override {
     Feed* feed = feeds_.find(name);
     if (feed == nullptr) return;
-    std::erase(to_add_, feed);
+    std::erase_if(to_add_, [&](const Addition& each) { return each.feed == feed; });
     feed->track.unsubscribe();
   }
 
@@ -184,7 +196,17 @@ class Barrier final : public Output, private Feeds::Observer {
   }
 
  private:
+  struct Addition {
+    Feed* feed = nullptr;
+    ClusterTime since;
+  };
+
   bool live() const { return options_.mode == OutputMode::live; }
+
+  static ClusterTime start_of(const CameraRelease& track, ClusterTime usual, ClusterTime since) {
+    const ClusterTime earliest = track.owes_nothing() ? ClusterTime(1ns) : track.state().windows.back().to;
+    return std::min(usual, std::max(since, earliest));
+  }
 
   // Says whether frames can be judged yet.
   bool follow_eras(const Now& now) {
@@ -200,7 +222,7 @@ class Barrier final : public Output, private Feeds::Observer {
   // A recorder that has rewound past a jump goes by the time before it.
   uint32_t subscribing_era(uint32_t present) const {
     if (options_.start) return 0;
-    if (options_.rewind == 0ns) return present;
+    if (live()) return present;
     uint32_t reached = 0;
     for (const Skip& skip : view().skips.items) {
       if (rules_.sealed < skip.to) return is_stand_in(skip) ? skip.era : reached;  // the rewind may have fallen short
@@ -245,7 +267,7 @@ class Barrier final : public Output, private Feeds::Observer {
   void on_view() {
     clock_->follow(follower_.view());
     feeds_.on_view();
-    for (const Feed* feed : to_add_) feeds_.connect_ahead(*feed);
+    for (const Addition& addition : to_add_) feeds_.connect_ahead(*addition.feed);
     for (const auto& store : feeds_.links()) {
       if (store->up() && store->asked() == 0) on_store_up(*store);  // it came up before there was a view
     }
@@ -311,11 +333,12 @@ class Barrier final : public Output, private Feeds::Observer {
 
   void add_waiting_cameras(const Now& now) {
     if (started_ && to_add_.empty()) return;
-    if (!started_ && options_.rewind > 0ns && view().era < now.cluster.era) return;  // only its view tells its skip
+    if (!started_ && !live() && !options_.start && view().era < now.cluster.era)
+      return;  // only its view tells its skip
     const ClusterTime start = schedule_->start_for_camera(now, !started_);
     if (!std::exchange(started_, true)) rules_.sealed = start - 1ns;
-    for (Feed* feed : std::exchange(to_add_, {})) {
-      feed->track.subscribe(start);
+    for (const auto& [feed, since] : std::exchange(to_add_, {})) {
+      feed->track.subscribe(start_of(feed->track, start, since));
       feeds_.activate(*feed);
     }
   }
@@ -451,7 +474,7 @@ class Barrier final : public Output, private Feeds::Observer {
   Feeds feeds_;
   std::unique_ptr<Schedule> schedule_;
   Shedding shedding_;
-  std::vector<Feed*> to_add_;
+  std::vector<Addition> to_add_;
   std::optional<Now> recent_;
   Group group_;
   mutable Cursor cursor_;     // kept only for its memory: a gateway asks for a cursor with every group

@@ -90,6 +90,7 @@ void CameraFetcher::subscribe(Holder& holder) {
   holder.store->send(Subscribe{slot(), state.camera, state.progress.next(), from, skip_ahead && from_keyframe_,
                                everyone_sends_ || holder.store == source_});
   holder.subscribed = true;
+  holder.asked_before = holder.store->asked();
   if (want_.shed) holder.store->send(want_);
 }
 
@@ -209,7 +210,7 @@ std::optional<Position> CameraFetcher::first_on_offer() {
   std::optional<Position> first;
   for (Holder& holder : holders_) {
     if (holder.offered.empty()) continue;
-    holder.offered.remove_before(track_.state().progress.next());
+    holder.offered.remove_before(track_.first_needed());
     holder.offered.remove(received_);
     if (holder.offered.empty()) continue;
     const Position start = holder.offered.ranges().front().start();
@@ -276,7 +277,7 @@ std::optional<MachineTime> CameraFetcher::fetch_missing(MachineTime now, Machine
     if (now < end) return std::min(end, now + kUsualGrace);
     if (frames_are_on_their_way(*source_, needed_by != MachineTime::max(), now)) {
       const auto overdue = static_cast<size_t>((now - end + kUsualGrace) / track_.state().progress.rate.period());
-      limit = std::min(limit, track_.in_hand_before(*first) + overdue + 1);
+      limit = std::min(limit, track_.read_ahead_before(*first) + overdue + 1);
     }
   }
 
@@ -301,7 +302,7 @@ RangeSet CameraFetcher::on_offer_from(Position first, size_t limit) const {
   RangeSet offered;
   for (const Holder& holder : holders_) offered.add(holder.offered);
   RangeSet wanted;
-  uint64_t room = limit - std::min(limit, track_.in_hand_before(first));
+  uint64_t room = limit - std::min(limit, track_.read_ahead_before(first));
   for (Range range : offered.ranges()) {
     range.end = range.first + std::min(range.size(), room);
     room -= range.size();
@@ -406,6 +407,12 @@ ClusterTime CameraFetcher::horizon() const {
   ClusterTime horizon{};
   for (const Holder& holder : holders_) horizon = std::max(horizon, holder.store->horizon());
   return horizon;
+}
+
+size_t CameraFetcher::told_where_to_start() const {
+  return static_cast<size_t>(std::ranges::count_if(holders_, [](const Holder& holder) {
+    return holder.presence && holder.store->answered() > holder.asked_before;
+  }));
 }
 
 bool CameraFetcher::heard_enough() const {

@@ -17,7 +17,8 @@ class CameraFetcher {
     std::optional<Presence> presence;            // once it has confirmed the subscription
     std::optional<MachineTime> listening_since;  // earlier releases do not say
     bool subscribed = false;
-    Position reached;  // it has delivered or noticed up to here
+    uint64_t asked_before = 0;  // the link's last credit before the subscription
+    Position reached;           // it has delivered or noticed up to here
     RangeSet offered;
     RangeSet asked;
     MachineTime delivered_at;   // or became the source
@@ -66,7 +67,8 @@ class CameraFetcher {
   bool seems_cut_off(ClusterTime instant, MachineTime now) const;
   // So many stores lag that both its holders may. Unless the view is current, one may be a member that it lacks.
   bool unheard_at(ClusterTime instant, MachineTime now, bool view_is_current = true) const;
-  bool heard_enough() const;  // so many stores have answered that one of them must hold the camera
+  bool heard_enough() const;           // so many stores have answered that one of them must hold the camera
+  size_t told_where_to_start() const;  // how many stores have answered a credit since they were asked for the camera
 
  private:
   Holder* holder_at(const ReaderLink* store);

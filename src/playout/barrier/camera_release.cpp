@@ -1,6 +1,7 @@
 #include "playout/barrier/camera_release.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/core/limits.h"
@@ -30,7 +31,10 @@ CameraRelease::CameraRelease(TrackState state, uint32_t number, const ReleaseRul
 void CameraRelease::subscribe(ClusterTime from) {
   state_.drop_wanted = false;
   if (subscribed()) return;
-  if (owes_nothing()) state_.lapse = {};
+  if (owes_nothing()) {
+    state_.lapse = {};
+    lead_in_from_ = {};
+  }
   if (!owes_nothing() && state_.windows.back().to > from) {
     state_.windows.back().to = from;
     dropped_in_era_ = 0;
@@ -61,7 +65,26 @@ std::optional<ClusterTime> CameraRelease::unannounced_start() const {
   return state_.announced ? std::nullopt : std::optional(state_.windows.back().from);
 }
 
+// Inside a bundle, frames already released still need their references.
+std::optional<ClusterTime> CameraRelease::drop_possible_at() {
+  if (!state_.drop_wanted) return std::nullopt;
+  if (!state_.progress.inside_bundle() || hand_.empty()) return rules_.sealed + 1ns;
+  const Outlook& ahead = outlook();
+  if (ahead.release || ahead.stop.inside_bundle()) return std::nullopt;
+  return std::max(rules_.sealed, ahead.stop.last_time + 1ns) + 1ns;
+}
+
+// A store with holes in its log, or one that is being repaired, also offers frames from long before that keyframe.
+void CameraRelease::note_keyframe(const EntryHeader& header) {
+  if (!rules_.instant_picture || state_.announced || state_.windows.size() > 1) return;
+  if (header.instant >= state_.windows.back().from || !rules_.vouch_for(header) || may_be_subscribed_in(header.era))
+    return;
+  lead_in_from_ = std::max(lead_in_from_, {header.run, header.bundle_first()});
+  outlook_.reset();
+}
+
 void CameraRelease::accept(Entry entry, std::optional<LeftOut> left_out) {
+  if (entry.header.key && !left_out) note_keyframe(entry.header);
   const Position position = entry.header.position();
   const bool has_payload = !left_out;
   const bool shed = left_out == LeftOut::shed;
@@ -85,6 +108,15 @@ size_t CameraRelease::in_hand_before(Position position) const {
   const auto found =
       std::ranges::lower_bound(hand_, position, {}, [](const InHand& item) { return item.entry.header.position(); });
   return static_cast<size_t>(found - hand_.begin());
+}
+
+// No group takes a lead-in until all of it is in hand.
+size_t CameraRelease::read_ahead_before(Position position) const {
+  const auto before = hand_ | std::views::take(in_hand_before(position));
+  const std::optional<ClusterTime> start = unannounced_start();
+  if (!start) return before.size();
+  return static_cast<size_t>(
+      std::ranges::count_if(before, [&](const InHand& item) { return item.entry.header.bundle_time > *start; }));
 }
 
 bool CameraRelease::has_hole_in_hand() const {
@@ -259,7 +291,8 @@ CameraRelease::Verdict CameraRelease::judge(const Walk& walk, const InHand& item
   const Window* window = first_window_in(header.instant - 1ns, latest_time_of(header) + 1ns);
   if (window == nullptr) {
     if (may_be_subscribed_in(header.era)) return {Fate::gap, GapReason::unsynced};
-    const bool leads_in = rules_.instant_picture && subscribed() && header.instant < state_.windows.back().from;
+    const bool leads_in = rules_.instant_picture && subscribed() && header.instant < state_.windows.back().from &&
+                          header.position() >= lead_in_from_;
     return {leads_in && item.has_payload && references_are_given(walk, header, rules_.keep_unaligned)
                 ? Fate::decode_only
                 : Fate::ignore};
@@ -299,6 +332,7 @@ void CameraRelease::step_over(Walk& walk, const EntryHeader& header, Fate fate) 
 }
 
 bool CameraRelease::holds_overtaken_entries() {
+  if (unannounced_start() > rules_.sealed) return false;  // a frame may be at the very start
   const Outlook& ahead = outlook();
   if (ahead.release || ahead.stop.next() == state_.progress.next()) return false;
   // Guessed instants can pile up on one moment.

@@ -76,6 +76,8 @@ class CameraRelease {
   bool has_closed_window() const { return !state_.windows.empty() && !state_.windows.front().open(); }
   bool owes_nothing() const { return state_.windows.empty(); }
   std::optional<ClusterTime> unannounced_start() const;
+  // The first instant at which a wanted drop can take effect, unless that depends on frames still to be released.
+  std::optional<ClusterTime> drop_possible_at();
 
   void accept(Entry entry, std::optional<LeftOut> left_out);
   // Some store holds entries of it. It is `owed` if they are known to reach into the subscription.
@@ -118,10 +120,13 @@ class CameraRelease {
   const Camera& camera() const { return camera_; }
   const TrackState& state() const { return state_; }
   const RangeSet& dropped() const { return dropped_; }
+  Position first_needed() const { return std::max(state_.progress.next(), lead_in_from_); }
+  bool has_first_keyframe() const { return lead_in_from_ != Position{}; }
   size_t in_hand_before(Position position) const;
-  bool has_hole_in_hand() const;                     // in the run that it has reached
-  ClusterTime time_before(Position position) const;  // of the last entry in hand before it
-  ClusterTime reach_of_hand() const;                 // the latest instant of its last bundle
+  size_t read_ahead_before(Position position) const;  // of those, the ones that groups can take without further entries
+  bool has_hole_in_hand() const;                      // in the run that it has reached
+  ClusterTime time_before(Position position) const;   // of the last entry in hand before it
+  ClusterTime reach_of_hand() const;                  // the latest instant of its last bundle
 
  private:
   struct InHand {
@@ -173,6 +178,7 @@ class CameraRelease {
   bool may_be_subscribed_in(uint32_t era) const;
   void stretch_window_over(const EntryHeader& next, ClusterTime present);
   void name_hole_of_earlier_era(const Progress& progress, const Hole& hole, Group& group);
+  void note_keyframe(const EntryHeader& header);
   void follow_encoder(const EntryHeader& header);
   Lapse blamed_lapse() const;
   GapReason lateness_at(ClusterTime time) const;
@@ -190,8 +196,9 @@ class CameraRelease {
   std::deque<InHand> hand_;        // by position, from the current bundle on
   std::vector<RunId> runs_ahead_;  // that some store holds entries of, in order
   RangeSet dropped_;
-  RangeSet in_time_;     // seqs, by some store's word
-  RangeSet unpromised_;  // came with less than the promised margin, while this output kept up
+  RangeSet in_time_;       // seqs, by some store's word
+  RangeSet unpromised_;    // came with less than the promised margin, while this output kept up
+  Position lead_in_from_;  // the last keyframe before the subscription, for an instant picture
   Position given_up_before_;
   GapReason given_up_reason_ = GapReason::late;
   ClusterTime given_up_through_{};

@@ -34,7 +34,7 @@ bool CameraRelease::seal(Group& group, RunId newest_run, bool blind) {
   if (const auto start = unannounced_start()) {
     if (instant < *start && state_.windows.size() == 1) return false;
     if (instant >= *start) {
-      state_.windows.back().from = instant;
+      if (live()) state_.windows.back().from = instant;
       state_.announced = true;
       group.added.push_back(&camera_);
       outlook_.reset();

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "cluster/links/placement.h"
 #include "playout/barrier/schedule.h"
 #include "playout/barrier/timing.h"
 
@@ -36,8 +37,8 @@ class CompleteSchedule final : public Schedule {
   ClusterTime start_for_camera(const Now& now, bool first) override {
     if (!first) return parts_.rules.sealed + 1ns;
     const OutputOptions& options = parts_.options;
-    return std::max(options.start.value_or(rewound(parts_.view, now.cluster.estimate, options.rewind)),
-                    ClusterTime(1ns));
+    const Duration back = options.rewind + (now.machine - parts_.opened_at);
+    return std::max(options.start.value_or(rewound(parts_.view, now.cluster.estimate, back)), ClusterTime(1ns));
   }
 
   void prepare(CameraRelease& /*track*/) override {}
@@ -68,14 +69,22 @@ class CompleteSchedule final : public Schedule {
     Duration least_step = kHeartbeatInterval;
     for (Feed* feed : parts_.feeds.active()) {
       if (!feed->track.subscribed()) continue;
-      if (awaits_lead_in(*feed)) return {};
+      if (const auto drop = feed->track.drop_possible_at()) {
+        event = std::min(event, *drop);
+        continue;
+      }
+      if (awaits_lead_in(*feed, now.machine)) return {};
       const CameraRelease::Outlook& outlook = feed->track.outlook();
       const bool sweep = feed->track.holds_overtaken_entries();
       if (sweep) least_step = kSweepStep;
       watermark = std::min(watermark, sweep ? std::max(outlook.watermark, sealed + kSweepStep) : outlook.watermark);
       event = std::min({event, outlook.release.value_or(event), feed->track.unannounced_start().value_or(event)});
     }
-    if (watermark == ClusterTime::max()) watermark = now.cluster.estimate - kEncoderAllowance;
+    if (watermark != ClusterTime::max() || event != ClusterTime::max()) {
+      idle_since_.reset();
+    } else {
+      watermark = watermark_without_cameras(now);
+    }
     event = std::max(event, sealed + 1ns);
     if (event <= watermark) return {Seal{event, now.cluster.estimate}};
     if (watermark >= sealed + least_step) return {Seal{watermark, now.cluster.estimate}};
@@ -83,13 +92,29 @@ class CompleteSchedule final : public Schedule {
   }
 
  private:
+  struct Place {
+    MachineTime machine;
+    ClusterTime sealed;
+  };
+
+  // One that has dropped its cameras keeps its distance from the present, so that the next one goes on from there.
+  ClusterTime watermark_without_cameras(const Now& now) {
+    const ClusterTime latest = now.cluster.estimate - kEncoderAllowance;
+    if (parts_.feeds.all().empty()) return latest;
+    if (!idle_since_) idle_since_ = Place{now.machine, parts_.rules.sealed};
+    return std::min(latest, idle_since_->sealed + (now.machine - idle_since_->machine));
+  }
+
   // The frames that lead up to an instant picture are not owed, so the watermark passes any that have yet to come.
   // Those on a store's disk come after later ones from its memory, and are known of only from its answer.
-  bool awaits_lead_in(Feed& feed) const {
+  bool awaits_lead_in(Feed& feed, MachineTime now) const {
     const std::optional<ClusterTime> start = feed.track.unannounced_start();
     if (!parts_.rules.instant_picture || !start) return false;
-    const auto has_answered = [](const auto& holder) { return holder.presence && holder.store->answered() > 0; };
-    if (feed.supply.deliveries() > 0 && std::ranges::none_of(feed.supply.holders(), has_answered)) return true;
+    const size_t told = feed.supply.told_where_to_start();
+    const bool holders_may_be_unheard = feed.supply.holders().size() - told >= kCopies;
+    const bool may_be_untold = told == 0 || (holders_may_be_unheard && !feed.track.has_first_keyframe());
+    if (may_be_untold && now - feed.activated_at < kAbsenceWait) return true;
+    if (told == 0 && feed.supply.deliveries() > 0) return true;
     const std::optional<Position> offer = feed.supply.first_on_offer();
     return offer && feed.track.time_before(*offer) < *start;
   }
@@ -143,6 +168,7 @@ class CompleteSchedule final : public Schedule {
   Parts parts_;
   ClusterTime asked_until_{};
   std::optional<ClusterTime> began_at_;
+  std::optional<Place> idle_since_;
   std::optional<MachineTime> last_on_air_;  // any camera
 };
 

@@ -61,6 +61,8 @@ bool may_yet_release(CameraRelease& track, const CameraFetcher& supply, ClusterT
 
 bool no_run_between(const CameraFetcher& supply, const Progress& stop, Position resume, bool never_coming) {
   if (resume.index != 0) return false;
+  // An agent that has yet to read its spool has said nothing.
+  if (stop.run == 0 && supply.agent() == AgentState::alive) return never_coming;
   if (stop.run == 0) return !agent_has_said(supply, &Outstanding::lists_any, stop.next(), resume);
   return never_coming && resume.run == first_run_of(tenure_of(resume.run));
 }

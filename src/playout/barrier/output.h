@@ -61,6 +61,8 @@ class Output {
   virtual std::vector<std::byte> cursor() const = 0;  // the place just after the last group given
 
   virtual Result<> add_camera(const std::string& name) = 0;
+  // For a recorder that finds a camera late. Its frames from `since` that the output has passed come in gaps.
+  virtual Result<> add_camera_since(const std::string& name, ClusterTime /*since*/) { return add_camera(name); }
   virtual void drop_camera(const std::string& name) = 0;
   // Where its links are too small, a live output sheds its least important cameras. Among equals, the later go first.
   virtual Result<> set_importance(const std::string& /*camera*/, int /*importance*/) { return {}; }

@@ -7,7 +7,6 @@
 namespace framealign {
 namespace {
 
-constexpr Duration kAbsenceWait = 10s;   // for one store, which seldom holds an only copy
 constexpr Duration kOnlyCopyWait = 30s;  // at least, if another has restarted, and so may have lost its own
 
 }  // namespace

@@ -1,0 +1,98 @@
+#include "show/encoder.h"
+
+namespace framealign::rig {
+namespace {
+
+constexpr FrameRate kRate{Encoder::kFramesPerSecond, 1};
+constexpr uint64_t kTicksPerFrame = 1800;
+constexpr uint64_t kFramesPerAnchor = 25;
+
+}  // namespace
+
+Encoder::Encoder(Machine& machine, std::string camera, Options options)
+    : host_(machine.computer.start_process()),
+      camera_(std::move(camera)),
+      options_(options),
+      timer_(host_.make_timer([this] { hand_over(); })) {}
+
+void Encoder::begin_take() {
+  link_ = host_.connect({"agent.sock"}, *this);
+  wire::send(*link_, Hello{.purpose = Purpose::encode, .name = camera_});
+  start_ = host_.now();
+  frames_ = 0;
+  wire::send(*link_, OpenCamera{.name = camera_, .rate = kRate});
+  timer_->set(start_ + options_.buffering);
+}
+
+void Encoder::begin_run() {
+  start_ += kRate.period() * frames_;
+  frames_ = 0;
+  wire::send(*link_, OpenCamera{.name = camera_, .rate = kRate});
+}
+
+void Encoder::end_take() {
+  timer_->cancel();
+  wire::send(*link_, CloseCamera{});
+}
+
+// One bundle at a time, with its last frame first.
+void Encoder::hand_over() {
+  const bool key = frames_ % options_.gop == 0;
+  const uint64_t size = key ? 1 : options_.b_frames + 1;
+  const uint64_t lead = options_.b_frames > 0 ? 1 : 0;
+  for (uint64_t place = 0; place < size; ++place) {
+    const uint64_t index = frames_ + place;
+    const uint64_t seq = frames_ + (place + size - 1) % size;
+    if (index % kFramesPerAnchor == 0)
+      wire::send(*link_, Anchor{.ticks = (index + lead) * kTicksPerFrame, .time = start_ + kRate.period() * index});
+    const Bytes payload = Bytes::stand_in(bytes_of(fmt::format("{} {}", camera_, seq)), options_.frame_bytes);
+    wire::send(
+        *link_,
+        EncodedFrame{0, seq, (seq + lead) * kTicksPerFrame, index * kTicksPerFrame, key, hash_of(payload.view())},
+        payload);
+  }
+  frames_ += size;
+  timer_->set(start_ + kRate.period() * frames_ + options_.buffering);
+}
+
+void Encoder::on_message(Message& message) {
+  const auto understood =
+      wire::dispatch<Welcome, CameraState, FrameTaken, FramesSaved>(message, [this]<class T>(const T& body) {
+        if constexpr (std::is_same_v<T, FrameTaken>) {
+          const Position frame{body.run, body.seq};
+          taken.insert(std::ranges::upper_bound(taken, frame), frame);
+        }
+        if constexpr (std::is_same_v<T, FramesSaved>) saved += body.end - body.first;
+        return Result<>();
+      });
+  invariant(understood.has_value());
+}
+
+Fates::Fates(const std::vector<Group>& groups, const std::vector<Position>& frames) {
+  std::multiset<Position> members;
+  std::multiset<Position> kept;
+  std::vector<Gap> gaps;
+  for (const Group& group : groups) {
+    for (const Frame& frame : group.frames) members.insert({frame.header.run, frame.header.seq});
+    for (const Frame& frame : group.unaligned) kept.insert({frame.header.run, frame.header.seq});
+    gaps.insert(gaps.end(), group.gaps.begin(), group.gaps.end());
+  }
+  blanket_gaps = static_cast<size_t>(std::ranges::count(gaps, Gap::kLaterRuns, &Gap::run));
+  for (const Position frame : frames) {
+    size_t mentions = members.count(frame);
+    for (const Gap& gap : gaps) {
+      if (gap.run != frame.run || frame.index < gap.first_seq || gap.last_seq < frame.index) continue;
+      ++mentions;
+      reasons.insert(gap.reason);
+    }
+    if (mentions != 1) {
+      ++(mentions == 0 ? unmentioned : repeated);
+    } else if (members.contains(frame)) {
+      ++released;
+    } else {
+      ++(kept.contains(frame) ? unaligned : only_named);
+    }
+  }
+}
+
+}  // namespace framealign::rig

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <set>
+
+#include "show/rig.h"
+
+namespace framealign::rig {
+
+// Another camera of a machine, at 50 fps, which can run in takes and reorder its frames.
+class Encoder : private Link::Handler {
+ public:
+  struct Options {
+    uint64_t gop = 25;
+    uint64_t b_frames = 0;  // in each bundle; a GOP must be a keyframe and whole bundles
+    Duration buffering = 100ms;
+    size_t frame_bytes = 5000;
+  };
+  static constexpr int64_t kFramesPerSecond = 50;
+
+  Encoder(Machine& machine, std::string camera, Options options);
+  Encoder(Machine& machine, std::string camera) : Encoder(machine, std::move(camera), {}) {}
+
+  void begin_take();  // on a new connection
+  void begin_run();   // a new timeline, on the same one
+  void end_take();
+
+  std::vector<Position> taken;  // by seq
+  size_t saved = 0;
+
+ private:
+  void on_message(Message& message) override;
+  void on_closed(const std::string& /*reason*/) override {}
+  void hand_over();
+
+  Host& host_;
+  std::string camera_;
+  Options options_;
+  std::unique_ptr<Link> link_;
+  std::unique_ptr<Timer> timer_;
+  MachineTime start_;
+  uint64_t frames_ = 0;
+};
+
+// What became of some frames at an output.
+struct Fates {
+  Fates(const std::vector<Group>& groups, const std::vector<Position>& frames);
+
+  size_t released = 0;
+  size_t unaligned = 0;  // named in a gap, and given all the same
+  size_t only_named = 0;
+  size_t unmentioned = 0;
+  size_t repeated = 0;
+  size_t blanket_gaps = 0;  // of run 0
+  std::set<GapReason> reasons;
+};
+
+}  // namespace framealign::rig
