@@ -150,6 +150,9 @@ typedef enum { FA_UNDECLARED = 0, FA_GENLOCKED = 1, FA_FREE_RUNNING = 2 } fa_gen
 
 /* It succeeds while the agent is not running too, and reconnects by itself. */
 fa_publisher* fa_publish(const fa_publisher_options* options);
+/* It fails, and the other cameras go on, unless the rate is from one an hour to 10,000 a second, the timeline has at
+ * most 10^9 ticks a second and runs for an hour before it wraps, the offset is within 10 s and the delay within 60 s.
+ */
 fa_result fa_open_camera(fa_publisher* publisher, const fa_camera_options* options, uint32_t* camera);
 /* The same, for a camera that is known to be genlocked or free-running. */
 fa_result fa_open_camera_as(fa_publisher* publisher, const fa_camera_options* options, fa_genlock genlock,
@@ -164,8 +167,8 @@ fa_result fa_restart_timeline(fa_publisher* publisher, uint32_t camera);
 fa_result fa_close_camera(fa_publisher* publisher, uint32_t camera);
 /* Why the camera is not aligned, or "". */
 const char* fa_camera_problem(fa_publisher* publisher, uint32_t camera);
-/* Closes every camera, and waits. FA_YES once all is on two nodes' disks, unless frames were lost for want of an agent.
- */
+/* Closes every camera, and waits. FA_YES once all that fa_send() accepted is on two nodes' disks, unless frames were
+ * left out for want of an agent. FA_NO too if the agent dropped some, as it does while a camera is refused. */
 fa_result fa_finish(fa_publisher* publisher, int64_t timeout_ns);
 void fa_publisher_free(fa_publisher* publisher);
 

@@ -331,6 +331,17 @@ TEST_F(IntakeTest, ASecondEncoderWaitsForTheName) {
   EXPECT_EQ(logs.entries.back().run, 2);
 }
 
+TEST_F(IntakeTest, AnEncoderMaySendWhatEveryLinkMay) {
+  start_granted();
+  encoder->send(Heartbeat{});
+  play(kGop);
+  EXPECT_EQ(count(EntryKind::aligned), kGop);
+  encoder->send(Goodbye{"done"});
+  EXPECT_FALSE(encoder->connected);
+  EXPECT_EQ(count(EntryKind::end), 1);
+  EXPECT_TRUE(encoder->heard<Goodbye>().empty());
+}
+
 TEST_F(IntakeTest, BadInputClosesOnlyItsOwnLink) {
   start_granted();
   const auto refusal = [&](const auto& message) {
@@ -347,7 +358,7 @@ TEST_F(IntakeTest, BadInputClosesOnlyItsOwnLink) {
   EXPECT_THAT(refusal(OpenCamera{.name = "x", .wrap_bits = 16}), HasSubstr("wraps"));
   EXPECT_THAT(refusal(OpenCamera{.name = "x", .offset = 1h}), HasSubstr("offset"));
   EXPECT_THAT(refusal(OpenCamera{.name = "x", .genlock = std::bit_cast<Genlock>(uint8_t{3})}), HasSubstr("genlock"));
-  EXPECT_THAT(refusal(Heartbeat{}), HasSubstr("unexpected"));
+  EXPECT_THAT(refusal(FramesSaved{}), HasSubstr("unexpected"));
 
   ScriptedEncoder& newer = encoders.emplace_back(host);
   newer.send(Hello{.version = 99, .purpose = Purpose::encode, .name = "newer"});

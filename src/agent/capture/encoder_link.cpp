@@ -1,6 +1,5 @@
 #include "agent/capture/encoder_link.h"
 
-#include <algorithm>
 #include <utility>
 
 #include "base/core/limits.h"
@@ -9,9 +8,7 @@ namespace framealign {
 namespace {
 
 constexpr Duration kHelloWithin = 10s;
-constexpr Duration kMaxAnchorError = 10s;
 constexpr size_t kMaxUnreadBytes = size_t{16} << 20;
-constexpr size_t kMaxReasonBytes = 400;
 
 }  // namespace
 
@@ -26,7 +23,9 @@ EncoderLink::EncoderLink(Host& host, std::unique_ptr<Link> link, FindFeed find_f
 void EncoderLink::on_message(Message& message) {
   const auto route = [&](const auto& decoded) { return handle(decoded, message.payload); };
   const Result<> result =
-      greeted_ ? wire::dispatch<EncodedFrame, Anchor, OpenCamera, Doubt, CloseCamera>(message, route) : greet(message);
+      greeted_
+          ? wire::dispatch<EncodedFrame, Anchor, OpenCamera, Doubt, CloseCamera, Heartbeat, Goodbye>(message, route)
+          : greet(message);
   if (!result) refuse(result.error());
 }
 
@@ -68,7 +67,7 @@ Result<> EncoderLink::greet(const Message& message) {
 }
 
 Result<> EncoderLink::handle(const OpenCamera& camera, Bytes& /*payload*/) {
-  if (auto valid = check_name(camera.name).and_then([&] { return Timeline::check(camera); }); !valid) {
+  if (auto valid = check(camera); !valid) {
     return failure("cannot open the camera in slot {}: {}", camera.slot, valid.error());
   }
   if (!link_->peer().may(Action::publish, camera.name)) return failure("this key may not publish {}", camera.name);
@@ -84,9 +83,7 @@ Result<> EncoderLink::handle(const OpenCamera& camera, Bytes& /*payload*/) {
 }
 
 Result<> EncoderLink::handle(const Anchor& anchor, Bytes& /*payload*/) {
-  if (anchor.error < 0ns || anchor.error > kMaxAnchorError) {
-    return failure("an anchor's error must be between 0 and {} s", to_seconds(kMaxAnchorError));
-  }
+  if (auto valid = check(anchor); !valid) return valid;
   return find_slot(anchor.slot).map([&](Slot* slot) {
     if (attach(*slot)) slot->take->add_anchor(anchor);
   });
@@ -104,10 +101,7 @@ Result<> EncoderLink::handle(const EncodedFrame& frame, Bytes& payload) {
 }
 
 Result<> EncoderLink::handle(const Doubt& doubt, Bytes& /*payload*/) {
-  const auto is_control = [](unsigned char byte) { return byte < ' ' || byte == 0x7f; };
-  if (doubt.reason.size() > kMaxReasonBytes || std::ranges::any_of(doubt.reason, is_control)) {
-    return failure("a reason is one line of at most {} bytes", kMaxReasonBytes);
-  }
+  if (auto valid = check(doubt); !valid) return valid;
   return find_slot(doubt.slot).map([&](Slot* slot) {
     slot->doubt = doubt.reason;
     if (attach(*slot)) slot->take->set_doubt(doubt.reason);
@@ -119,6 +113,11 @@ Result<> EncoderLink::handle(const CloseCamera& camera, Bytes& /*payload*/) {
     detach(*slot, !camera.unplanned);
     slots_.erase(camera.slot);
   });
+}
+
+Result<> EncoderLink::handle(const Goodbye& goodbye, Bytes& /*payload*/) {
+  on_closed(goodbye.reason);
+  return {};
 }
 
 Result<EncoderLink::Slot*> EncoderLink::find_slot(uint32_t number) {

@@ -40,6 +40,8 @@ class EncoderLink final : public Link::Handler {
   Result<> handle(const EncodedFrame& frame, Bytes& payload);
   Result<> handle(const Doubt& doubt, Bytes& payload);
   Result<> handle(const CloseCamera& camera, Bytes& payload);
+  Result<> handle(const Goodbye& goodbye, Bytes& payload);
+  static Result<> handle(const Heartbeat& /*heartbeat*/, Bytes& /*payload*/) { return {}; }
   Result<Slot*> find_slot(uint32_t number);
   bool attach(Slot& slot);
   void detach(Slot& slot, bool on_purpose);

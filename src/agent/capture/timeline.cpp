@@ -1,19 +1,12 @@
 #include "agent/capture/timeline.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "base/core/limits.h"
 
 namespace framealign {
 namespace {
 
-constexpr Duration kMinPeriod = 100us;
-constexpr Duration kMaxPeriod = 1h;
-constexpr uint32_t kMaxTicksPerSecond = 1'000'000'000;
-constexpr Duration kShortestWrap = 1h;
-constexpr Duration kMaxOffset = 10s;
-constexpr Duration kMaxDeclaredDelay = 60s;
 constexpr Duration kMaxFrameAge = 20min;  // no stall is this long; the stamp is from some other clock
 constexpr Duration kMaxAnchorLead = 1s;   // an encoder may announce an exposure a little ahead
 constexpr Duration kStampSlack = 1ms;     // a frame may seem to arrive this much before its capture
@@ -33,27 +26,6 @@ constexpr std::string_view kInTheFuture = "frames are stamped later than they ar
 constexpr std::string_view kTooOld = "frames are stamped many minutes before they arrive";
 
 }  // namespace
-
-Result<> Timeline::check(const OpenCamera& camera) {
-  if (!camera.rate.valid() || camera.rate.period() < kMinPeriod || camera.rate.period() > kMaxPeriod) {
-    return failure("the frame rate must be between one an hour and 10,000 a second");
-  }
-  if (camera.ticks_per_second == 0 || camera.ticks_per_second > kMaxTicksPerSecond) {
-    return failure("a timeline needs 1 to {} ticks a second", kMaxTicksPerSecond);
-  }
-  if (camera.wrap_bits > 64 ||
-      std::ldexp(1.0, camera.wrap_bits) / camera.ticks_per_second < to_seconds(kShortestWrap)) {
-    return failure("a timeline has at most 64 bits, and must run for an hour before it wraps");
-  }
-  if (camera.offset < -kMaxOffset || camera.offset > kMaxOffset) {
-    return failure("an offset can be at most {} s either way", to_seconds(kMaxOffset));
-  }
-  if (camera.declared_delay > kMaxDeclaredDelay) {
-    return failure("a declared delay can be at most {} s", to_seconds(kMaxDeclaredDelay));
-  }
-  if (camera.genlock > Genlock::free_running) return failure("genlock is 0 (undeclared), 1 (genlocked) or 2 (free)");
-  return {};
-}
 
 Timeline::Timeline(const OpenCamera& camera)
     : counter_(camera.ticks_per_second, camera.wrap_bits),

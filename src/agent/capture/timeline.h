@@ -24,7 +24,6 @@ struct CaptureTime {
 // One encoder timeline, and its tie to the machine's clock: anchors, or else a declared delay.
 class Timeline {
  public:
-  static Result<> check(const OpenCamera& camera);
   explicit Timeline(const OpenCamera& camera);
 
   TimelineTime unwrap(uint64_t ticks) { return counter_.unwrap(ticks); }

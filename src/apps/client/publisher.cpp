@@ -1,6 +1,7 @@
 #include "apps/client/publisher.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "apps/client/deadline.h"
 #include "base/core/limits.h"
@@ -10,6 +11,10 @@ namespace {
 constexpr Duration kFirstContactWait = 1s;
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kBusyAgentWait = 5ms;  // well inside a frame period, so that the encoder keeps its pace
+
+bool precedes(uint64_t ticks, uint64_t other, uint8_t wrap_bits) {
+  return static_cast<int64_t>((ticks - other) << (64 - wrap_bits)) < 0;
+}
 }  // namespace
 
 Publisher::Publisher(PublisherOptions options, std::unique_ptr<RealHost> host)
@@ -29,9 +34,7 @@ Result<std::unique_ptr<Publisher>> Publisher::open(PublisherOptions options, Hos
 }
 
 Result<Publisher::Slot> Publisher::add_camera(OpenCamera camera) {
-  if (auto named = check_name(camera.name); !named) return tl::unexpected(named.error());
-  if (!camera.rate.valid()) return failure("camera {} needs a frame rate above zero", camera.name);
-  if (camera.ticks_per_second == 0) return failure("camera {} needs ticks_per_second above zero", camera.name);
+  if (auto valid = check(camera); !valid) return failure("cannot open the camera: {}", valid.error());
   // finish() still waits for a closed camera's last frames.
   std::erase_if(sources_, [](const auto& entry) { return entry.second.closed && entry.second.unanswered_tag == 0; });
   if (std::ranges::count_if(sources_, [](const auto& entry) { return !entry.second.closed; }) == kMaxCamerasPerAgent) {
@@ -61,15 +64,16 @@ Result<> Publisher::close_camera(Slot slot) {
 }
 
 Result<> Publisher::anchor(Slot slot, uint64_t ticks, MachineTime time, Duration error) {
-  return find(slot).map([&](Source* source) {
-    source->last_anchor = Anchor{slot, ticks, time, error};
+  const Anchor anchor{slot, ticks, time, error};
+  return check(anchor).and_then([&] { return find(slot); }).map([&](Source* source) {
+    source->last_anchor = anchor;
     if (link_) wire::send(*link_, *source->last_anchor);
     push();
   });
 }
 
 Result<> Publisher::doubt(Slot slot, std::string_view reason) {
-  return find(slot).map([&](Source* source) {
+  return check(Doubt{slot, std::string(reason)}).and_then([&] { return find(slot); }).map([&](Source* source) {
     if (source->doubt == reason) return;
     source->doubt = reason;
     if (link_) wire::send(*link_, Doubt{slot, source->doubt});
@@ -82,18 +86,27 @@ Result<bool> Publisher::send(Slot slot, FrameTiming timing, Bytes payload) {
   }
   return find(slot).map([&](Source* source) {
     const uint64_t tag = ++counts_.offered;
-    if (!link_) poll();
+    poll();
+    const uint64_t connection = connections_;
     const bool usable = link_ && (timing.key || !source->awaits_keyframe);
     frames_lost_ |= !usable && (!link_ || source->cut_off);
     if (usable) {
-      source->awaits_keyframe = source->cut_off = false;
-      source->unanswered_tag = tag;
+      source->note_sent(tag, timing);
       const EncodedFrame frame{slot, tag, timing.pts, timing.dts, timing.key, hash_of(payload.view())};
       wire::send(*link_, frame, std::move(payload));
     }
     push();
-    return usable && link_;
+    return usable && link_ && connections_ == connection;
   });
+}
+
+// In an open GOP, the frames shown just before a run's first keyframe cannot be decoded, and the agent leaves them out.
+void Publisher::Source::note_sent(uint64_t tag, FrameTiming timing) {
+  cut_off = false;
+  if (first_key && !awaits_keyframe && !timing.key && precedes(timing.pts, *first_key, setup.wrap_bits)) return;
+  first_key = std::exchange(awaits_keyframe, false) ? std::optional(timing.pts) : std::nullopt;
+  unanswered_tag = tag;
+  ++untaken;
 }
 
 bool Publisher::finish(Duration timeout) {
@@ -101,7 +114,19 @@ bool Publisher::finish(Duration timeout) {
   for (const auto& [slot, source] : sources_) {
     if (!source.closed) invariant(close_camera(slot).has_value());
   }
-  return host_->run_until([this] { return all_answered(); }, deadline) && !frames_lost_;
+  // The agent takes nothing of a camera that it has refused, and says no more about it once it is closed.
+  const auto over = [this] {
+    return in_flight_ == 0 && std::ranges::all_of(sources_ | std::views::values, [](const Source& source) {
+             return source.unanswered_tag == 0 || source.state.condition == CameraCondition::refused;
+           });
+  };
+  return host_->run_until(over, deadline) && all_answered() && !frames_lost_;
+}
+
+// A link that died while the encoder made no call shows only now, and the agent may long be back.
+void Publisher::poll() {
+  host_->run_until(MachineTime::min());
+  if (!link_ && now() >= next_connection_at_) connect();
 }
 
 Result<CameraState> Publisher::state(Slot slot) const {
@@ -117,6 +142,9 @@ Result<Publisher::Source*> Publisher::find(Slot slot) {
 }
 
 void Publisher::connect() {
+  retry_->cancel();
+  next_connection_at_ = now() + kRetryInterval;
+  ++connections_;
   link_ = host_->connect(options_.agent, *this);
   wire::send(*link_, Hello{.purpose = Purpose::encode, .name = options_.name, .instance = host_->random()});
   for (auto& [slot, source] : sources_) {
@@ -159,11 +187,11 @@ void Publisher::on_closed(const std::string& reason) {
   problem_ = fmt::format("no agent at {}: {}", options_.agent.text(), reason);
   in_flight_ = 0;
   for (auto& [slot, source] : sources_) {
-    source.unanswered_tag = 0;
+    source.unanswered_tag = source.untaken = 0;
     source.cut_off |= !source.awaits_keyframe;
   }
   link_.reset();
-  retry_->set(now() + kRetryInterval);
+  retry_->set(next_connection_at_);
 }
 
 void Publisher::on(const Welcome& /*welcome*/) { problem_.clear(); }
@@ -178,7 +206,12 @@ void Publisher::on(const FrameTaken& taken) {
   ++counts_.taken;
   ++in_flight_;
   const auto found = sources_.find(taken.slot);
-  if (found != sources_.end() && found->second.unanswered_tag == taken.tag) found->second.unanswered_tag = 0;
+  if (found == sources_.end()) return;
+  Source& source = found->second;
+  source.untaken -= std::min<uint64_t>(source.untaken, 1);
+  if (source.unanswered_tag != taken.tag) return;
+  source.unanswered_tag = 0;
+  frames_lost_ |= std::exchange(source.untaken, 0) > 0;
 }
 
 void Publisher::on(const FramesSaved& saved) {

@@ -51,9 +51,10 @@ class Publisher final : private Link::Handler {
   // In decode order. False if it was left out: there is no agent, or the camera awaits a keyframe. It waits only a
   // moment for a busy agent.
   Result<bool> send(Slot slot, FrameTiming timing, Bytes payload);
-  // Closes every camera, and waits. True if all is saved, and no frame was lost for want of an agent.
+  // Closes every camera, and waits. True if all that send() accepted is saved, and no frame was left out for want of an
+  // agent.
   bool finish(Duration timeout);
-  void poll() { host_->run_until(MachineTime::min()); }  // for an idle encoder: hears the agent, and reconnects
+  void poll();  // for an idle encoder: hears the agent, and reconnects
 
   MachineTime now() const { return host_->now(); }
   Result<CameraState> state(Slot slot) const;
@@ -70,7 +71,11 @@ class Publisher final : private Link::Handler {
     bool awaits_keyframe = true;
     bool cut_off = false;         // it lost its agent in the middle of a GOP
     uint64_t unanswered_tag = 0;  // the last frame sent, until the agent takes it
+    uint64_t untaken = 0;  // up to that one. The agent takes frames in order, and says nothing of those that it drops.
+    std::optional<uint64_t> first_key;  // its PTS, until a frame that is shown later has been sent
     bool closed = false;
+
+    void note_sent(uint64_t tag, FrameTiming timing);
   };
 
   Publisher(PublisherOptions options, std::unique_ptr<RealHost> host);
@@ -93,12 +98,15 @@ class Publisher final : private Link::Handler {
   std::unique_ptr<RealHost> host_;
   std::unique_ptr<Timer> retry_;
   std::unique_ptr<Link> link_;
+  uint64_t connections_ = 0;
+  MachineTime next_connection_at_;
   std::map<Slot, Source> sources_;
   Slot next_slot_ = 0;
   PublisherCounts counts_;
   uint64_t in_flight_ = 0;  // taken on this link, and not yet saved
   bool closings_are_planned_ = true;
-  bool frames_lost_ = false;  // there was no agent, or one went away with frames that it had not confirmed
+  bool frames_lost_ =
+      false;  // there was no agent, or one dropped frames, or went away with some that it had not confirmed
   std::string problem_;
 };
 

@@ -57,6 +57,11 @@ struct Doubt {
   FRAMEALIGN_FIELDS(slot, reason)
 };
 
+// An agent closes the link over one that fails, which ends all of that encoder's cameras. So the library asks first.
+Result<> check(const OpenCamera& camera);
+Result<> check(const Anchor& anchor);
+Result<> check(const Doubt& doubt);
+
 struct CloseCamera {
   static constexpr auto kType = MessageType::close_camera;
   uint32_t slot = 0;

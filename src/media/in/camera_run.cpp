@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "agent/capture/timeline.h"
-
 namespace framealign::media {
 namespace {
 
@@ -20,9 +18,8 @@ uint64_t ticks_of(auto time) { return static_cast<uint64_t>(to_ns(time)); }
 
 Result<std::unique_ptr<CameraRun>> CameraRun::open(Publisher& publisher, OpenCamera camera, int reorder_depth) {
   camera.ticks_per_second = 1s / 1ns;
-  return Timeline::check(camera).and_then([&] { return publisher.add_camera(camera); }).map([&](Publisher::Slot slot) {
-    return std::make_unique<CameraRun>(publisher, slot, camera, reorder_depth);
-  });
+  return publisher.add_camera(camera).map(
+      [&](Publisher::Slot slot) { return std::make_unique<CameraRun>(publisher, slot, camera, reorder_depth); });
 }
 
 CameraRun::CameraRun(Publisher& publisher, Publisher::Slot slot, const OpenCamera& camera, int reorder_depth)

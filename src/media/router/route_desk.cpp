@@ -13,6 +13,7 @@ class RouteDesk::Caller final : public Link::Handler, public std::enable_shared_
 
  private:
   void on_message(Message& message) override {
+    if (greeted_ && message.type == static_cast<uint8_t>(Heartbeat::kType)) return;
     const Result<> taken = std::exchange(greeted_, true)
                                ? wire::dispatch<RouteRequest>(message, std::bind_front(&Caller::ask, this))
                                : read_hello(message).map([](const Hello& /*hello*/) {});

@@ -1,0 +1,84 @@
+#include "apps/client/publisher.h"
+
+#include <gmock/gmock.h>
+
+#include "io/harness.h"
+
+namespace framealign {
+namespace {
+
+using namespace framealign::testing;
+using ::testing::HasSubstr;
+
+// The test plays the agent.
+class PublisherTest : public ::testing::Test {
+ protected:
+  PublisherTest() { await_connection(1); }
+
+  void await_connection(size_t number) {
+    ASSERT_TRUE(run_until({host.get()}, [&] { return agent.peers.size() >= number; }));
+  }
+  bool send(uint64_t pts, bool key) {
+    return publisher->send(camera, {pts, 0, key}, Bytes::copy_of(bytes_of("frame"))).value();
+  }
+  template <class T>
+  void answer(const T& message) {
+    wire::send(*agent.peers.back().link, message);
+  }
+  void save(const std::vector<uint64_t>& tags) {
+    for (const uint64_t tag : tags) answer(FrameTaken{.slot = camera, .tag = tag});
+    answer(FramesSaved{.slot = camera, .end = tags.size()});
+    ASSERT_TRUE(run_until({host.get(), &publisher->host()}, [&] { return publisher->counts().saved == tags.size(); }));
+  }
+
+  TempFolder folder;
+  std::unique_ptr<RealHost> host = RealHost::create().value();
+  Server agent{*host, {folder / "agent"}};
+  std::unique_ptr<Publisher> publisher = Publisher::open({.agent = agent.address}).value();
+  Publisher::Slot camera = publisher->add_camera({.name = "cam", .wrap_bits = 33}).value();
+};
+
+TEST_F(PublisherTest, ALaterFrameThatIsSavedDoesNotHideThoseThatTheAgentDropped) {
+  for (uint64_t pts = 0; pts < 3; ++pts) ASSERT_TRUE(send(pts, true));
+  save({3});
+  EXPECT_FALSE(publisher->finish(0s));
+}
+
+TEST_F(PublisherTest, WhatIsShownBeforeTheFirstKeyframeIsNoLoss) {
+  ASSERT_TRUE(send(0, true));
+  ASSERT_TRUE(send((uint64_t{1} << 33) - 1500, false));
+  ASSERT_TRUE(send(1500, false));
+  save({1, 3});
+  EXPECT_TRUE(publisher->finish(0s));
+}
+
+TEST_F(PublisherTest, FinishDoesNotWaitForTheFramesOfARefusedCamera) {
+  ASSERT_TRUE(send(0, true));
+  answer(CameraState{camera, CameraCondition::refused, "taken"});
+  host->run_until(host->now() + 10ms);
+  const MachineTime began = host->now();
+  EXPECT_FALSE(publisher->finish(30s));
+  EXPECT_LT(host->now() - began, 20s);
+}
+
+TEST_F(PublisherTest, WhatTheAgentWouldHangUpOverIsRefusedAlone) {
+  const auto fast = publisher->add_camera({.name = "fast", .ticks_per_second = 10'000'000, .wrap_bits = 32});
+  ASSERT_FALSE(fast);
+  EXPECT_THAT(fast.error(), HasSubstr("before it wraps"));
+  EXPECT_FALSE(publisher->add_camera({.name = "far", .offset = 11s}));
+  EXPECT_FALSE(publisher->anchor(camera, 0, publisher->now(), -1us));
+  EXPECT_FALSE(publisher->doubt(camera, "two\nlines"));
+  EXPECT_TRUE(send(0, true));
+}
+
+TEST_F(PublisherTest, OneThatWasIdleWhileItsAgentRestartedLosesNothing) {
+  agent.peers.front().link.reset();
+  host->run_until(host->now() + 200ms);
+  ASSERT_TRUE(send(0, true));
+  await_connection(2);
+  save({1});
+  EXPECT_TRUE(publisher->finish(0s));
+}
+
+}  // namespace
+}  // namespace framealign
