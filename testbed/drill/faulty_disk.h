@@ -33,6 +33,7 @@ class FaultyDisk : public Disk {
   uint64_t file_identity() const override { return disk_.file_identity(); }
   void verify(std::function<void(Result<>)> done) override { disk_.verify(std::move(done)); }
   void grow_by(uint64_t bytes) override { disk_.grow_by(bytes); }
+  std::string growth_problem() const override { return disk_.growth_problem(); }
   void write(uint64_t offset, std::vector<Bytes> pieces, std::function<void(Result<>)> done) override;
   void read(std::vector<Extent> extents, std::function<void(std::vector<Bytes>)> done) override {
     disk_.read(std::move(extents), std::move(done));

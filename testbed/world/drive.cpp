@@ -155,7 +155,10 @@ class Drive::Handle final : public Disk {
     std::vector<Bytes> results;
     results.reserve(read.extents.size());
     for (const Extent& extent : read.extents) {
-      results.push_back(extent.offset + extent.size <= drive_.size_ ? drive_.contents_.read(extent) : Bytes());
+      const uint64_t end = extent.offset + extent.size;
+      const Extent bad = drive_.bad_blocks;
+      const bool is_bad = drive_.unreadable || (extent.offset < bad.offset + bad.size && bad.offset < end);
+      results.push_back(end <= drive_.size_ && !is_bad ? drive_.contents_.read(extent) : Bytes());
     }
     read.done(std::move(results));
   }

@@ -165,9 +165,17 @@ void Rig::start_node(size_t index, const std::string& name) {
   seat.node.reset();
   seat.computer->restore_power();
   sim::Process& process = seat.computer->start_process();
-  const NodeOptions options{name.empty() ? seat.computer->name() : name, seat.computer->address(),
-                            seat.computer->address(), members()};
+  NodeOptions options{name.empty() ? seat.computer->name() : name, seat.computer->address(), seat.computer->address(),
+                      members()};
+  options.ring_owner = seat.ring_owner;
   seat.node = Node::start(process, process.open(*seat.drive), options, [](const Result<>& /*why*/) {}).value();
+}
+
+size_t Rig::add_node(const std::string& name) {
+  sim::Computer& computer = world.add_computer(name);
+  seats.push_back({&computer, &computer.add_drive(seats.front().drive->size())});
+  start_node(seats.size() - 1);
+  return seats.size() - 1;
 }
 
 Machine& Rig::add_machine(const std::string& camera, BacklogLimit backlog) {

@@ -84,6 +84,7 @@ class Rig {
  public:
   explicit Rig(uint64_t ring_bytes = kMinRingBytes);
   void start_node(size_t index, const std::string& name = {});  // by default, its seat's
+  size_t add_node(const std::string& name);                     // with no seat, at the end of `seats`
   Machine& add_machine(const std::string& camera = "camera", BacklogLimit backlog = {});
   Viewer& add_viewer(OutputOptions options);
   Caller& call_node(const Hello& hello, const std::optional<Address>& node = {});
@@ -94,6 +95,7 @@ class Rig {
     sim::Computer* computer = nullptr;
     sim::Drive* drive = nullptr;
     std::unique_ptr<Node> node;
+    RingOwner ring_owner;  // for its next start
   };
   std::vector<Seat> seats;
 

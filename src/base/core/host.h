@@ -125,6 +125,7 @@ class Disk {
   virtual void verify(std::function<void(Result<>)> /*done*/) {}  // NOLINT(performance-unnecessary-value-param)
   // Reserves more in the background, as far as the limit allows. size() shows it once that is done.
   virtual void grow_by(uint64_t bytes) = 0;
+  virtual std::string growth_problem() const { return {}; }  // why the last such attempt failed, if it did
   // Writes the pieces end to end from a block boundary, pads the last block, and reports once they are durable.
   virtual void write(uint64_t offset, std::vector<Bytes> pieces, std::function<void(Result<>)> done) = 0;
   // Any alignment. Gives one Bytes for each extent, empty where the read failed. Reads do not wait for writes.

@@ -54,8 +54,9 @@ struct ClaimAnswer {
   ClaimVerdict verdict = ClaimVerdict::granted;
   RunId newest_run = 0;
   std::string reason;
-  wire::Appended namesake;  // 1 if an agent of the asker's own name has taken it
-  FRAMEALIGN_FIELDS(slot, run, verdict, newest_run, reason, namesake)
+  wire::Appended namesake;   // 1 if an agent of the asker's own name has taken it
+  wire::Appended newest_ns;  // the time of the camera's last frame at this store
+  FRAMEALIGN_FIELDS(slot, run, verdict, newest_run, reason, namesake, newest_ns)
 };
 
 // Gives up the name and frees the slot.
@@ -114,11 +115,13 @@ struct Receipt {
   std::vector<SlotRange> saved;
   std::vector<SlotRange> unsaved;  // to be sent again, here or elsewhere
   std::string problem;
-  ClusterTime at_risk{};      // as in Notices
-  bool room_to_spare = true;  // the disk could take more than live frames
-  ClusterTime saves_until{};  // unless zero: the disk is behind the show, and takes only frames up to here
+  ClusterTime at_risk{};                  // as in Notices
+  bool room_to_spare = true;              // the disk could take more than live frames
+  ClusterTime saves_until{};              // unless zero: the disk is behind the show, and takes only frames up to here
+  bool knows_its_past = false;            // it has read its ring, so the next is complete
+  std::vector<uint64_t> former_clusters;  // those that its ring was adopted from
   FRAMEALIGN_FIELDS(received, saving, draining, saved, unsaved, problem, at_risk, room_to_spare, wire::kMayEnd,
-                    saves_until)
+                    saves_until, wire::kMayEnd, knows_its_past, former_clusters)
 };
 
 struct Survey {

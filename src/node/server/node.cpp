@@ -30,10 +30,9 @@ class ClusterNode final : public Node {
       : host_(host),
         options_(std::move(options)),
         on_stop_(std::move(on_stop)),
-        facts_(host, disk),
-        store_(
-            host, disk, options_.memory_bytes, [this](Result<> result) { on_recovered(std::move(result)); },
-            options_.ring_owner),
+        facts_(host, disk, options_.ring_owner),
+        store_(host, disk, options_.memory_bytes, [this](Result<> result) { on_recovered(std::move(result)); },
+               {options_.ring_owner.cluster, options_.ring_owner.adopts, facts_.get().former_clusters}),
         upkeep_(host, Sessions::kCheckInterval, [this] { maintain(); }) {}
 
   Result<> open() {
@@ -114,6 +113,7 @@ class ClusterNode final : public Node {
       stop(failure("node {} cannot start: {}", options_.name, result.error()));
       return;
     }
+    facts_.take_over(store_.ring().former_clusters());
     conductor_->note_stored(store_.ring().era(), store_.ring().newest());
     conductor_->note_skips(store_.ring().skips());
     scrub_.emplace(host_, store_);
@@ -185,7 +185,8 @@ class ClusterNode final : public Node {
   void maintain() {
     sessions_.check();
     if (repair_) conductor_->note_stored(store_.ring().era(), store_.ring().newest());
-    if (catch_up_ && conductor_->could_take_over() && catch_up_->awaited().empty()) {
+    const bool is_adopting = options_.ring_owner.adopts && !facts_.are_saved();
+    if (catch_up_ && !is_adopting && conductor_->could_take_over() && catch_up_->awaited().empty()) {
       catch_up_.reset();
       store_.note_caught_up();
     }

@@ -28,7 +28,7 @@ Result<Facts> decode_facts(const Bytes& file) {
 
 }  // namespace
 
-LastingFacts::LastingFacts(Host& host, Disk& disk)
+LastingFacts::LastingFacts(Host& host, Disk& disk, const RingOwner& owner)
     : host_(host), disk_(disk), retry_(host.make_timer([this] { save(); })) {
   const Result<Facts> found = disk.side_file().and_then(decode_facts);
   were_damaged_ = !found;
@@ -36,10 +36,23 @@ LastingFacts::LastingFacts(Host& host, Disk& disk)
     host.log(Severity::warning, fmt::format("{}; this node learns them again from the others", found.error()));
   facts_ = found.value_or(Facts{});
   saved_ = wire::encode(facts_);
+  may_write_ = facts_.cluster == owner.cluster;
+  if (!may_write_ && facts_.cluster != 0) {
+    const bool went_back = std::erase(facts_.former_clusters, owner.cluster) > 0;
+    facts_.former_clusters.push_back(facts_.cluster);
+    if (!owner.adopts && !went_back) facts_ = {};
+  }
+  facts_.cluster = owner.cluster;
+}
+
+void LastingFacts::take_over(const std::vector<uint64_t>& former_clusters) {
+  facts_.former_clusters = former_clusters;
+  may_write_ = true;
+  save();
 }
 
 void LastingFacts::save() {
-  if (writing_) return;
+  if (!may_write_ || writing_) return;
   std::vector<std::byte> body = wire::encode(facts_);
   if (body == saved_) return;
   std::vector<std::byte> file = wire::encode(FactsHeader{.hash = hash_of(body)});

@@ -5,19 +5,24 @@
 
 #include "base/core/lifetime.h"
 #include "base/wire/view.h"
+#include "node/store/ring_owner.h"
 
 namespace framealign {
 
 // What a node must not forget in a restart. A new field goes at the end, after kMayEnd, and its default is "unknown".
 struct Facts {
   std::vector<DaySegment> day;
-  FRAMEALIGN_FIELDS(day, wire::kMayEnd)
+  uint64_t cluster = 0;                   // whose facts these are
+  std::vector<uint64_t> former_clusters;  // those that its ring was adopted from
+  FRAMEALIGN_FIELDS(day, wire::kMayEnd, cluster, former_clusters, wire::kMayEnd)
 };
 
 // Keeps the facts in the disk's side file. Each change is written in the background, and again until that succeeds.
 class LastingFacts {
  public:
-  LastingFacts(Host& host, Disk& disk);
+  // Another cluster's are not used unless `owner` adopts them. Nothing is written over them before take_over().
+  LastingFacts(Host& host, Disk& disk, const RingOwner& owner = {});
+  void take_over(const std::vector<uint64_t>& former_clusters);  // the ring has turned out to be the owner's
 
   const Facts& get() const { return facts_; }
   template <class Change>
@@ -35,6 +40,7 @@ class LastingFacts {
   Disk& disk_;
   Facts facts_;
   std::vector<std::byte> saved_;
+  bool may_write_ = false;
   bool writing_ = false;
   bool failing_ = false;
   bool were_damaged_ = false;

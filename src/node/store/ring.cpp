@@ -34,6 +34,8 @@ Ring::Ring(Host& host, Disk& disk, RingOwner owner, Observer& observer)
       observer_(observer),
       label_{{owner.cluster}, {host.random() | 1}},
       accepted_(owner.adopts),
+      former_clusters_(std::move(owner.former_clusters)),
+      adopted_before_(former_clusters_),
       segments_(disk.size() / kSegmentBytes),
       from_agents_{.max_batch_bytes = kMaxBatchBytes},
       from_repair_{.max_batch_bytes = kMaxRepairBatchBytes},
@@ -167,7 +169,10 @@ void Ring::note_batch(const BatchIndex& index) {
   if (index.label.ring.value == 0) return;
   if (!writable_) label_.ring = index.label.ring;
   // A ring that was adopted has the labels of both clusters, until it has gone round.
-  (index.label.cluster == label_.cluster ? accepted_ : has_foreign_label_) = true;
+  const uint64_t cluster = index.label.cluster.value;
+  const bool is_own = cluster == label_.cluster.value;
+  (is_own || std::ranges::count(adopted_before_, cluster) > 0 ? accepted_ : has_foreign_label_) = true;
+  if (!is_own && std::ranges::count(former_clusters_, cluster) == 0) former_clusters_.push_back(cluster);
 }
 
 void Ring::begin_writing() {

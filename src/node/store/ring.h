@@ -86,6 +86,7 @@ class Ring : private RingScan::Observer {
   bool recovered() const { return recovered_; }  // every entry has been found
   // Copies count as two only if this differs. Known once it is writable.
   uint64_t identity() const;
+  const std::vector<uint64_t>& former_clusters() const { return former_clusters_; }  // complete once it has recovered
   Duration oldest_wait(MachineTime now, Origin origin) const;
   Duration commit_time() const { return commit_time_; }
   uint64_t capacity() const { return segments_.size() * kSegmentBytes; }
@@ -155,6 +156,8 @@ class Ring : private RingScan::Observer {
   RingLabel label_;
   bool accepted_;  // as this cluster's, whatever other labels it has
   bool has_foreign_label_ = false;
+  std::vector<uint64_t> former_clusters_;
+  std::vector<uint64_t> adopted_before_;  // those of them that were known at the start
   std::vector<Segment> segments_;
   std::deque<uint64_t> order_;  // the used segments that have been read, in the order of their reuse
   std::deque<uint64_t> unused_;

@@ -1,13 +1,15 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 namespace framealign {
 
 // The cluster that opens a ring. It refuses one that only other clusters have written.
 struct RingOwner {
   uint64_t cluster = 0;
-  bool adopts = false;  // takes it all the same, as after a change of keys
+  bool adopts = false;                    // takes it all the same, as after a change of keys
+  std::vector<uint64_t> former_clusters;  // whose ring it has adopted before
 };
 
 }  // namespace framealign

@@ -38,7 +38,7 @@ Store::Store(Host& host, Disk& disk, size_t memory_bytes, std::function<void(Res
       last_tick_(host.now()),
       last_measured_(last_tick_),
       listening_since_(last_tick_),
-      ring_(host, disk, owner, *this),
+      ring_(host, disk, std::move(owner), *this),
       tick_timer_(host.make_timer([this] { tick(); })) {
   tick_timer_->set(next_multiple(last_tick_, kCommitInterval));
 }

@@ -15,6 +15,7 @@ constexpr Duration kHurryTime = 200ms;
 constexpr size_t kMaxDroppedRanges = 1024;
 constexpr Duration kExpectFor = 3s;  // by then the agent has sent it directly
 constexpr size_t kMostExpected = 16384;
+constexpr size_t kMaxAgentSlots = 2 * kMaxCamerasPerAgent;  // those that run, and those that its spool holds
 
 }  // namespace
 
@@ -53,7 +54,7 @@ Result<> WriterSession::handle(const Claim& claim, Bytes& /*payload*/) {
     return {};
   }
   const Result<Slot*> bound = find_slot(claim.slot);
-  const size_t limit = from_agent_ ? kMaxCamerasPerAgent : kMaxCamerasPerNode;
+  const size_t limit = from_agent_ ? kMaxAgentSlots : kMaxCamerasPerNode;
   if (slots_.size() >= limit && !bound) return failure("a link has at most {} cameras", limit);
   if (claim.run >= uint64_t{1} << 63) return failure("a run id must be below 2^63");
   const auto opened = store_.open_camera(claim.camera, Store::Use::writing);
@@ -62,7 +63,9 @@ Result<> WriterSession::handle(const Claim& claim, Bytes& /*payload*/) {
   if (bound && (*bound)->camera != &camera) return failure("slot {} already has another camera", claim.slot);
   if (!bound) slots_.insert(std::ranges::lower_bound(slots_, claim.slot, {}, &Slot::number), {claim.slot, &camera});
   if (from_agent_) {
-    wire::send(link_, camera.claim.decide(claim, claimant_, store_.listening_for() > kAgentSilence));
+    ClaimAnswer answer = camera.claim.decide(claim, claimant_, store_.listening_for() > kAgentSilence);
+    answer.newest_ns.value = static_cast<uint64_t>(camera.last_time().value_or(ClusterTime{}).time_since_epoch() / 1ns);
+    wire::send(link_, answer);
     camera.tell_presence();
   }
   return {};
@@ -217,6 +220,8 @@ void WriterSession::send_receipt() {
   receipt_.room_to_spare = store_.disk_has_room_for_backlog();
   receipt_.saves_until = store_.saves_until().value_or(ClusterTime{});
   receipt_.at_risk = store_.ring().at_risk();
+  receipt_.knows_its_past = store_.ring().recovered();
+  receipt_.former_clusters = store_.ring().former_clusters();
   if (receipt_.problem.empty()) receipt_.problem = store_.disk_problem();
   wire::send(link_, receipt_);
   confirmed_ = receipt_.received;

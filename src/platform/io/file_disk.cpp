@@ -217,6 +217,7 @@ class FileDisk final : public Disk {
     if (wanted <= size_ || std::exchange(growing_, true)) return;
     const auto done = [this](const Result<uint64_t>& reserved) {
       size_ = reserved.value_or(size_);
+      growth_problem_ = reserved ? "" : reserved.error();
       growing_ = false;
     };
     run<Result<uint64_t>>(readers_, done, [this, from = size_, wanted] {
@@ -225,6 +226,8 @@ class FileDisk final : public Disk {
       return reserve(buffered.get(), path_, from, wanted);
     });
   }
+
+  std::string growth_problem() const override { return growth_problem_; }
 
   void write(uint64_t offset, std::vector<Bytes> pieces, std::function<void(Result<>)> done) override {
     const uint64_t end = std::accumulate(pieces.begin(), pieces.end(), offset,
@@ -280,6 +283,7 @@ class FileDisk final : public Disk {
   Result<Bytes> side_file_ = read_side_file(path_);
   Result<> whole_;
   bool growing_ = false;
+  std::string growth_problem_;
   std::map<uint64_t, Loop::Work> callbacks_;
   uint64_t jobs_started_ = 0;
   asio::thread_pool writer_{1};
