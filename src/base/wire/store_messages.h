@@ -278,7 +278,9 @@ struct Presence {
   wire::Appended listening_ns;  // since the store started or was last paused; at least 1
   wire::Appended catching_up;   // 1 while a frame that the store lacks may be one that it has lost
   Outstanding outstanding;      // for complete readers
-  FRAMEALIGN_FIELDS(slot, agent, newest_run, spread, sole, listening_ns, catching_up, outstanding)
+  // Unless 0: how long the agent that released the name has been silent, or any agent if the state is `unknown`.
+  wire::Appended unheard_ns;
+  FRAMEALIGN_FIELDS(slot, agent, newest_run, spread, sole, listening_ns, catching_up, outstanding, unheard_ns)
 };
 
 inline constexpr size_t kMaxOpenLookups = 16;

@@ -110,6 +110,10 @@ Result<> ReaderSession::handle(const Advance& request) {
   if (request.padding > 0) warm_up_timer_->cancel();
   credit_ = request;
   credit_time_ = host_.now();
+  if (const uint64_t edition = store_.agents().edition(credit_time_);
+      std::exchange(roll_edition_, edition) != edition) {
+    for (Subscription* subscription : in_order_) subscription->on_presence();
+  }
   catch_up_all();
   return {};
 }

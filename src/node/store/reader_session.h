@@ -40,6 +40,7 @@ class ReaderSession : public Session {
     void deliver(const Entry& entry, ArrivalAge age, std::optional<LeftOut> left_out, MachineTime now);
     void notice(Position position, const Held& held);
     void tell_if_in_time(Position position, const Held& held);
+    void on_presence() override;
 
     StoredCamera& camera;
     bool source = false;
@@ -47,13 +48,15 @@ class ReaderSession : public Session {
    private:
     void on_entry(Position position, ClusterTime time) override;
     void on_dropped(Range range) override;
-    void on_presence() override;
     bool in_a_hurry() const override;
     void count_if_live_source();
     LogIndex::Stretch stretch_ahead() const;
     bool find_start();
     void walk_until(ClusterTime until, MachineTime now);
     void tell_of_run(RunId run);
+    void tell_of_earlier_runs();
+    void tell_of_lost_end();
+    std::optional<MachineTime> silence_while_idle() const;
     void tell_of_arrivals(Range range);
     ClusterTime limit(MachineTime now) const;
     bool undecodable(Position position);
@@ -71,7 +74,9 @@ class ReaderSession : public Session {
     Position next_;
     ClusterTime last_time_{};  // of the entry before `next_`
     std::optional<Presence> told_;
+    std::optional<MachineTime> told_silence_;
     RunId told_run_ = 0;
+    Position told_lost_;
     bool shed_ = false;
     Position broken_from_;
     Position broken_until_;
@@ -147,6 +152,7 @@ class ReaderSession : public Session {
   size_t reading_bytes_ = 0;
   std::set<uint64_t> loading_;  // segments whose chapters subscriptions are waiting for
   size_t open_lookups_ = 0;
+  uint64_t roll_edition_ = 0;
   bool notices_scheduled_ = false;
   std::unique_ptr<Timer> notice_timer_;
   std::unique_ptr<Timer> fetch_timer_;

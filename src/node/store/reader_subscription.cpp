@@ -55,6 +55,24 @@ void ReaderSession::Subscription::tell_of_run(RunId run) {
   if (run < from_.run) tell_of_arrivals({run, 0, UINT64_MAX});
 }
 
+// A whole run can pass, or be overwritten, while a reader cannot hear its holders. It is owed a gap all the same.
+void ReaderSession::Subscription::tell_of_earlier_runs() {
+  const bool gets_them_anyway = !session_.live() && session_.store_.ring().horizon() < from_time_;
+  if (camera.last_forgotten_run > from_.run && camera.forgotten_runs_end >= from_time_ && !gets_them_anyway)
+    session_.notices_.gone.push_back({slot_, {}});
+  for (const auto& [run, end] : camera.run_ends) {
+    if (run != from_.run && end >= from_time_) tell_of_run(run);
+  }
+}
+
+// With no later entry to leave a hole before it, a reader could not tell that it has missed anything.
+void ReaderSession::Subscription::tell_of_lost_end() {
+  const auto run = camera.run_ends.find(camera.newest.run);
+  const Range last = Range::of(camera.newest);
+  if (session_.live() || run == camera.run_ends.end() || run->second < from_time_) return;
+  if (std::exchange(told_lost_, last.limit()) != last.limit()) session_.notices_.gone.push_back({slot_, last});
+}
+
 void ReaderSession::Subscription::set_source(bool is_source) {
   if (std::exchange(source, is_source) == is_source) return;
   camera.demand.sources += is_source ? 1 : -1;
@@ -115,10 +133,7 @@ void ReaderSession::Subscription::catch_up(MachineTime now) {
   if (until == ClusterTime{}) return;
   if (!began_) {
     count_if_live_source();
-    // A whole run can pass, or be overwritten, while a reader cannot hear its holders. It is owed a gap all the same.
-    for (const auto& [run, end] : camera.run_ends) {
-      if (run != from_.run && end >= from_time_) tell_of_run(run);
-    }
+    tell_of_earlier_runs();
   }
   walk_until(until, now);
   began_ = true;
@@ -145,7 +160,10 @@ void ReaderSession::Subscription::walk_until(ClusterTime until, MachineTime now)
       notice_cold_stretch(std::max(next_, piece->entries.start()));
       continue;
     }
-    if (stretch.entries.empty()) break;
+    if (stretch.entries.empty()) {
+      tell_of_lost_end();
+      break;
+    }
     Position position = stretch.start;
     for (const Held& held : stretch.entries) {
       if (last_time_ > until && held.time != last_time_) return set_at_end(false);
@@ -273,6 +291,12 @@ void ReaderSession::Subscription::on_dropped(Range range) {
   session_.send_notices_soon();
 }
 
+std::optional<MachineTime> ReaderSession::Subscription::silence_while_idle() const {
+  const AgentRoll& agents = session_.store_.agents();
+  if (camera.claim.state() == AgentState::released) return agents.silent_since(camera.claim.released_by());
+  return camera.claim.state() == AgentState::unknown ? agents.any_silent_since() : std::nullopt;
+}
+
 void ReaderSession::Subscription::on_presence() {
   Presence presence{slot_,
                     camera.claim.state(),
@@ -281,8 +305,12 @@ void ReaderSession::Subscription::on_presence() {
                     {camera.claim.sole_store() ? 1U : 0U}};
   presence.catching_up.value = session_.store_.caught_up() ? 0 : 1;
   if (session_.credit_.since == ClusterTime{}) presence.outstanding = camera.outstanding;
-  if (told_ && told_->fields() == presence.fields()) return;
+  const std::optional<MachineTime> silence = silence_while_idle();
+  if (told_ && told_->fields() == presence.fields() && told_silence_ == silence) return;
   told_ = presence;
+  told_silence_ = silence;
+  if (silence)
+    presence.unheard_ns.value = static_cast<uint64_t>(std::max(session_.host_.now() - *silence, 1ns).count());
   presence.listening_ns.value = static_cast<uint64_t>(std::max(session_.store_.listening_for(), 1ns).count());
   session_.send(presence, session_.host_.now());
 }

@@ -10,6 +10,7 @@
 #include "base/core/lifetime.h"
 #include "base/wire/reports.h"
 #include "node/sending/send_scheduler.h"
+#include "node/store/agent_roll.h"
 #include "node/store/chapters.h"
 #include "node/store/ring.h"
 #include "node/store/saving_line.h"
@@ -55,6 +56,7 @@ class Store : private Ring::Observer {
   // Reads saved entries from disk. One with no intact copy is forgotten, so that repair replaces it.
   void read(std::vector<Wanted> wanted, ReadDone done);
   Chapters& chapters() { return chapters_; }
+  AgentRoll& agents() { return agents_; }
 
   void begin_draining() { draining_ = true; }
   bool draining() const { return draining_; }
@@ -123,6 +125,7 @@ class Store : private Ring::Observer {
   std::vector<uint32_t> free_ids_;
   std::map<uint64_t, Writer*> writers_;
   uint64_t last_writer_ = 0;
+  AgentRoll agents_;
   std::deque<InMemory> live_;
   std::deque<InMemory> passing_;  // backlog and repair, kept only briefly
   size_t memory_bytes_ = 0;

@@ -38,6 +38,7 @@ ClaimAnswer NameClaim::decide(const Claim& claim, const Claimant& claimant, bool
 }
 
 void NameClaim::note_run(RunId run) {
+  if (state_ == AgentState::released && tenure_of(run) > tenure_of(newest_)) state_ = AgentState::unknown;
   newest_ = std::max(newest_, run);
   if (run >= first_run_of(tenure_of(run))) newest_begun_ = std::max(newest_begun_, run);
 }
@@ -45,14 +46,18 @@ void NameClaim::note_run(RunId run) {
 void NameClaim::set_state(uint64_t writer, AgentState state) {
   if (owner_.writer != writer) return;
   state_ = state;
-  if (state == AgentState::released) owner_ = {};
+  if (state == AgentState::released) released_by_ = std::exchange(owner_, {}).name;
 }
 
 void StoredCamera::note_entry(Position position, ClusterTime time) {
   constexpr size_t kRememberedRuns = 256;
   ClusterTime& run_end = run_ends[position.run];
   run_end = std::max(run_end, time);
-  if (run_ends.size() > kRememberedRuns) run_ends.erase(run_ends.begin());
+  if (run_ends.size() > kRememberedRuns) {
+    const auto oldest = run_ends.extract(run_ends.begin());
+    last_forgotten_run = std::max(last_forgotten_run, oldest.key());
+    forgotten_runs_end = std::max(forgotten_runs_end, oldest.mapped());
+  }
 
   const RunId newest_run = claim.newest_run();
   claim.note_run(position.run);

@@ -29,9 +29,11 @@ class NameClaim {
   AgentState state() const { return state_; }
   bool sole_store() const { return sole_store_; }  // the agent writes nowhere else
   RunId newest_run() const { return newest_begun_; }
+  const std::string& released_by() const { return released_by_; }  // an agent's name, while the state is `released`
 
  private:
   Claimant owner_;
+  std::string released_by_;
   AgentState state_ = AgentState::unknown;
   bool sole_store_ = false;
   RunId newest_ = 0;  // it may be a claim whose tenure has had no run yet
@@ -66,6 +68,8 @@ struct StoredCamera {
   RangeSet dropped;
   Outstanding outstanding;                // the word of the latest agent
   std::map<RunId, ClusterTime> run_ends;  // the last time of each of the latest runs, even once they are overwritten
+  RunId last_forgotten_run = 0;           // of those before them
+  ClusterTime forgotten_runs_end{};
   NameClaim claim;
   Demand demand;
   std::function<void(const Entry&)> mirror;  // set while it is hot

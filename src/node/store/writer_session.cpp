@@ -27,7 +27,9 @@ WriterSession::WriterSession(Host& host, Store& store, Relays& relays, Link& lin
       from_agent_(hello.purpose == Purpose::publish),
       age_of_(std::move(age_of)),
       claimant_{hello.instance, hello.name, store.add_writer(*this)},
-      last_heard_(host.now()) {}
+      last_heard_(host.now()) {
+  set_silent(false);
+}
 
 WriterSession::~WriterSession() {
   set_silent(true);
@@ -37,7 +39,7 @@ WriterSession::~WriterSession() {
 Result<> WriterSession::on_message(Message& message) {
   ++receipt_.received;
   if (silent_) set_silent(false);
-  return wire::dispatch<Put, Relay, Expect, Account, Heartbeat, Claim, Release, Dropped, Survey, Padding>(
+  return wire::dispatch<Put, Relay, Expect, Account, Heartbeat, Claim, Release, Dropped, Survey, Padding, Goodbye>(
       message, [&](const auto& body) { return handle(body, message.payload); });
 }
 
@@ -167,6 +169,11 @@ Result<> WriterSession::handle(const Heartbeat& /*heartbeat*/, Bytes& /*payload*
   return {};
 }
 
+Result<> WriterSession::handle(const Goodbye& /*goodbye*/, Bytes& /*payload*/) {
+  if (std::exchange(on_roll_, false)) store_.agents().note_left(claimant_.name);
+  return {};
+}
+
 void WriterSession::set_state(StoredCamera& camera, AgentState state) const {
   camera.claim.set_state(claimant_.writer, state);
   camera.tell_presence();
@@ -175,6 +182,8 @@ void WriterSession::set_state(StoredCamera& camera, AgentState state) const {
 void WriterSession::set_silent(bool silent) {
   silent_ = silent;
   if (!from_agent_) return;
+  if (std::exchange(on_roll_, !silent) == silent)
+    silent ? store_.agents().note_silent(claimant_.name, host_.now()) : store_.agents().note_heard(claimant_.name);
   for (const Slot& slot : slots_) set_state(*slot.camera, silent ? AgentState::silent : AgentState::alive);
 }
 

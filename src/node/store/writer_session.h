@@ -48,6 +48,7 @@ class WriterSession : public Session, private Store::Writer {
   Result<> handle(const Dropped& dropped, Bytes& payload);
   Result<> handle(const Survey& survey, Bytes& payload);
   Result<> handle(const Heartbeat& heartbeat, Bytes& payload);
+  Result<> handle(const Goodbye& goodbye, Bytes& payload);
   static Result<> handle(const Padding& /*padding*/, Bytes& /*payload*/) { return {}; }
 
   Result<> take(const Put& put, Bytes& payload, const Relay* relay);
@@ -76,6 +77,7 @@ class WriterSession : public Session, private Store::Writer {
   MachineTime last_heard_;
   MachineTime last_receipt_;
   bool silent_ = false;
+  bool on_roll_ = false;  // as heard
 };
 
 }  // namespace framealign
