@@ -2,6 +2,7 @@
 
 #include "playout/barrier/cursor.h"
 #include "show/encoder.h"
+#include "show/gateways.h"
 
 // How a complete output begins, and how it adds and drops cameras.
 namespace framealign::rig {
@@ -57,6 +58,21 @@ TEST_F(CompleteOutput, AddsACameraDeepInsideALongGop) {
   rig.world.run_for(3s);
   expect_whole_start(recorder, "long");
   EXPECT_GT(recorder.groups.back().instant, now() - 1s);
+}
+
+TEST(LargeGroup, AGatewaySendsMoreThanALinkMayQueue) {
+  Rig rig(uint64_t{4} << 30);
+  Encoder encoder(rig.on_air(rig.add_machine()), "long", {.gop = 1200, .frame_bytes = 250'000});
+  encoder.begin_take();
+  rig.world.run_for(23s);
+  GatewaySite site(rig, "gateway");
+  site.computer.set_link_mbps(1000);
+  const Viewer& replay =
+      add_plain_viewer(rig, {.cameras = {"long"}, .mode = kComplete, .instant_picture = true}, {site.address()});
+  rig.world.run_for(12s);
+  ASSERT_GT(replay.frames(), 100);
+  EXPECT_GT(replay.groups.front().to_decode.size(), 1100);
+  EXPECT_EQ(rig.world.count_of("link_refused"), 0);
 }
 
 TEST_F(CompleteOutput, StartsWhileRepairCopiesOldFrames) {

@@ -9,6 +9,7 @@ namespace framealign {
 namespace {
 
 constexpr size_t kMaxQueuedBytes = size_t{32} << 20;
+constexpr Duration kFullLinkPoll = 2ms;
 constexpr size_t kMaxCameras = 4096;  // a larger group would hold up the other clients' for over half a frame
 
 std::vector<std::string> names_of(const std::vector<const Camera*>& cameras) {
@@ -64,7 +65,9 @@ void ClientSession::warm_up() {
   warm_up_timer_->set(now + kWarmUpInterval);
 }
 
-bool ClientSession::can_send() const { return !ready_times_.empty() && link_.queued_bytes() < kMaxQueuedBytes; }
+bool ClientSession::can_send() const {
+  return !ready_times_.empty() && !unsent_seal_ && link_.queued_bytes() < kMaxQueuedBytes;
+}
 
 // A live output goes on pulling frames whether or not its groups are taken, and would hold them all.
 void ClientSession::rest_if_stalled() {
@@ -221,8 +224,7 @@ void ClientSession::send(const Group& group, const ClockReading& now) {
   for (const auto& [frames, use] :
        {std::pair(&group.to_decode, FrameUse::to_decode), std::pair(&group.unaligned, FrameUse::unaligned),
         std::pair(&group.frames, FrameUse::member)}) {
-    for (const Frame& frame : *frames)
-      wire::send(link_, GroupFrame{frame.camera->name, use, frame.header}, frame.payload);
+    for (const Frame& frame : *frames) unsent_.push_back({{frame.camera->name, use, frame.header}, frame.payload});
   }
   sent_a_frame_ = sent_a_frame_ || !group.frames.empty();
   const MachineTime sent_at = host_.now();
@@ -244,7 +246,16 @@ void ClientSession::send(const Group& group, const ClockReading& now) {
     seal.gaps.push_back({gap.camera->name, gap.run, gap.first_seq, gap.last_seq, gap.reason});
   }
   ready_times_.pop_front();
-  wire::send(link_, seal);
+  unsent_seal_ = std::move(seal);
+  send_rest_of_group();
+}
+
+void ClientSession::send_rest_of_group() {
+  for (; !unsent_.empty(); unsent_.pop_front()) {
+    if (link_.queued_bytes() >= 2 * kMaxQueuedBytes) return rest_of_group_timer_->set(host_.now() + kFullLinkPoll);
+    wire::send(link_, unsent_.front().frame, std::move(unsent_.front().payload));
+  }
+  if (const auto seal = std::exchange(unsent_seal_, std::nullopt)) wire::send(link_, *seal);
 }
 
 }  // namespace framealign

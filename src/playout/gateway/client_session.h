@@ -26,6 +26,11 @@ class ClientSession final : public Session {
   bool needs_heartbeats() const override { return false; }
 
  private:
+  struct Unsent {
+    GroupFrame frame;
+    Bytes payload;
+  };
+
   Result<> handle(const Watch& request);
   Result<> handle(const ChangeCameras& request);
   Result<> handle(const Rank& request);
@@ -43,6 +48,7 @@ class ClientSession final : public Session {
   Result<> look_up(std::list<Lookup>::iterator request);
   void send_groups();
   void send(const Group& group, const ClockReading& now);
+  void send_rest_of_group();
 
   Host& host_;
   Link& link_;
@@ -58,6 +64,8 @@ class ClientSession final : public Session {
   bool held_back_ = true;  // the output is not waiting for anything, so it will not call when a group is ready
   bool resting_ = false;
   bool started_since_check_ = false;  // each start costs the nodes some handshakes
+  std::deque<Unsent> unsent_;         // a group with lead-ins or a backlog can be larger than a link may queue
+  std::optional<GroupSeal> unsent_seal_;
   View passed_on_;
   std::string trouble_;
   std::list<Lookup> open_lookups_;
@@ -66,6 +74,10 @@ class ClientSession final : public Session {
   MachineTime began_ = host_.now();
   bool sent_a_frame_ = false;
   std::unique_ptr<Timer> warm_up_timer_ = host_.make_timer([this] { warm_up(); });
+  std::unique_ptr<Timer> rest_of_group_timer_ = host_.make_timer([this] {
+    send_rest_of_group();
+    if (output_) send_groups();
+  });
 };
 
 }  // namespace framealign
