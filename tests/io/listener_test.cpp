@@ -1,7 +1,9 @@
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 
 #include "io/failing_accept.h"
 #include "io/harness.h"
+#include "platform/io/local_user.h"
 
 namespace framealign::testing {
 namespace {
@@ -32,6 +34,19 @@ TEST(Listener, WithoutKeysItTakesOnlyItsOwnUser) {
   EXPECT_EQ(server.peers.size(), 1U);
   std::array<std::byte, 1000> answer{};
   EXPECT_THAT(text_of(ByteView(answer).first(must(other->read(answer)))), ::testing::HasSubstr("framealign init"));
+}
+
+TEST(LocalUser, NobodyIsTrustedWhileTheKernelCannotBeAsked) {
+  const auto host = must(RealHost::create());
+  const Server server(*host);
+  const Descriptor own = raw_connection(server.address);
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit none{0, usual.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &none);
+  const bool trusted = io::is_from_own_user(own.get());
+  setrlimit(RLIMIT_NOFILE, &usual);
+  EXPECT_FALSE(trusted);
 }
 
 TEST(Datagrams, WithoutKeysOnlyItsOwnUsersAreHeard) {

@@ -165,9 +165,10 @@ Result<Endpoint> endpoint_for(ConnectionTable& board, const Address& at) {
 Result<std::unique_ptr<Listener>> open_listener(ConnectionTable& board, const Address& at, Listener::Accept accept) {
   raise_open_file_limit();
   if (board.tls() == nullptr && !at.is_local_socket() && !can_tell_local_users()) {
-    board.loop().log(Severity::warning, fmt::format("any user of this machine can connect to {}, since the kernel does "
-                                                    "not say who they are; make keys with `framealign init`",
-                                                    at.text()));
+    return failure(
+        "listening at {} needs keys, since the kernel does not say which user connects; make them with `framealign "
+        "init`",
+        at.text());
   }
   auto listener = std::make_unique<SocketListener>(board, at, std::move(accept));
   return endpoint_for(board, at)

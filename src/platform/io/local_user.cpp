@@ -74,17 +74,13 @@ bool is_own(const std::optional<inet_diag_msg>& peer) {
 }  // namespace
 
 bool can_tell_local_users() {
-  static const bool can = finds_own_socket(SOCK_STREAM, IPPROTO_TCP) && finds_own_socket(SOCK_DGRAM, IPPROTO_UDP);
-  return can;
+  return finds_own_socket(SOCK_STREAM, IPPROTO_TCP) && finds_own_socket(SOCK_DGRAM, IPPROTO_UDP);
 }
 
 bool is_from_own_user(int tcp_socket) {
-  return !can_tell_local_users() ||
-         is_own(look_up(IPPROTO_TCP, end_of(tcp_socket, getpeername), end_of(tcp_socket, getsockname)));
+  return is_own(look_up(IPPROTO_TCP, end_of(tcp_socket, getpeername), end_of(tcp_socket, getsockname)));
 }
 
-bool is_from_own_user(const End& sender, const End& receiver) {
-  return !can_tell_local_users() || is_own(look_up(IPPROTO_UDP, sender, receiver));
-}
+bool is_from_own_user(const End& sender, const End& receiver) { return is_own(look_up(IPPROTO_UDP, sender, receiver)); }
 
 }  // namespace framealign::io

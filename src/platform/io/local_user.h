@@ -2,7 +2,7 @@
 
 #include <asio/ip/udp.hpp>
 
-// Whether a peer on this machine is this process's own user, or root. True where there is no telling.
+// Whether a peer on this machine is this process's own user, or root. False where there is no telling.
 
 namespace framealign::io {
 
