@@ -6,6 +6,8 @@ import socket
 import subprocess
 import time
 import unittest
+import urllib.error
+import urllib.request
 from pathlib import Path
 from typing import Any
 
@@ -104,6 +106,18 @@ class KeysTest(unittest.TestCase):
         self.assertRegex(cluster.run("check").stdout, r'FAIL  revoked keys.*\n.*node1 still takes 1 .*"guest"')
         cluster.run("key", "revoke", "guest").check_returncode()
         self.assertIn("ok    revoked keys", cluster.run("check").stdout)
+
+    def test_a_revoked_password_stays_refused_when_a_running_node_loses_its_data_folder(self) -> None:
+        cluster = self.cluster
+        guest = cluster.run("key", "issue", "guest", "--role", "viewer").stdout.strip()
+        password = cluster.run("status", "--password", "--key", guest).stdout.strip()
+        # Under another name than loopback's, not even the node's own user gets in without a password.
+        request = urllib.request.Request(cluster.page("node1") + "status.json",
+                                         headers={"Host": "node1", "Authorization": f"Bearer {password}"})
+        urllib.request.urlopen(request).close()
+        cluster.run("key", "revoke", "guest").check_returncode()
+        shutil.rmtree(cluster.folder / "data/node1")
+        self.assertRaisesRegex(urllib.error.HTTPError, "401", urllib.request.urlopen, request)
 
     def test_one_node_without_encryption_gets_no_frames_and_the_show_goes_on(self) -> None:
         cluster = self.cluster

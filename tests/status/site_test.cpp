@@ -10,7 +10,6 @@
 #include "apps/web/password.h"
 #include "io/failing_accept.h"
 #include "io/harness.h"
-#include "platform/access/revocations.h"
 #include "status/made_up_show.h"
 
 namespace framealign {
@@ -18,6 +17,8 @@ namespace {
 
 using namespace framealign::testing;
 using ::testing::HasSubstr;
+
+bool is_never_revoked(const KeyId& /*key*/) { return false; }
 
 class SiteTest : public ::testing::Test {
  protected:
@@ -81,9 +82,9 @@ TEST_F(SiteTest, WithoutAKeyOnlyLoopbackNamesAreAnswered) {
 
 TEST_F(SiteTest, ALockedSiteOpensOnlyToAViewersUnrevokedKey) {
   const Issuer issuer = Issuer::for_new_cluster();
-  const std::string revoked_file = ::testing::TempDir() + fmt::format("revoked-{}", getpid());
-  serve(SiteLock{issuer, revoked_file});
   const Key viewer = issuer.issue({"desk", Role::viewer}).value();
+  std::atomic<bool> revoked = false;
+  serve(SiteLock{issuer, [&](const KeyId& key) { return revoked && key == viewer.grant.id(); }});
 
   EXPECT_EQ(get("/").status, 401);
   EXPECT_EQ(get("/status.json", {{"Authorization", "Basic !"}}).status, 401);
@@ -93,15 +94,23 @@ TEST_F(SiteTest, ALockedSiteOpensOnlyToAViewersUnrevokedKey) {
   EXPECT_EQ(status_with(issuer.issue({"pc", Role::agent}).value()), 401);
   EXPECT_EQ(status_with(Issuer::for_new_cluster().issue({"desk", Role::viewer}).value()), 401);
 
-  ASSERT_TRUE(save_revoked_keys(revoked_file, {viewer.grant.id()}));
+  revoked = true;
   EXPECT_EQ(status_with(viewer), 401);
-  std::filesystem::remove(revoked_file);
+}
+
+TEST_F(SiteTest, TheSchemeOfAnAuthorizationMayBeInLowerCase) {
+  const Issuer issuer = Issuer::for_new_cluster();
+  serve(SiteLock{issuer, is_never_revoked});
+  auto header =
+      httplib::make_basic_authentication_header("me", page_password(issuer.issue({"desk", Role::viewer}).value()));
+  header.second[0] = 'b';
+  EXPECT_EQ(get("/metrics", {header}).status, 200);
 }
 
 TEST_F(SiteTest, OnlyAnAdminDismissesAndOnlyFromThePage) {
   show.add_output("desk").silence = 5s;
   const Issuer issuer = Issuer::for_new_cluster();
-  serve(SiteLock{issuer});
+  serve(SiteLock{issuer, is_never_revoked});
   const std::string path = "/" + dismissal_path(show.step().problems.at(0));
   const auto post = [&](const std::string& where, Role role, const std::string& header) {
     const std::string password = page_password(issuer.issue({"desk", role}).value());
@@ -124,7 +133,7 @@ TEST_F(SiteTest, AnotherMachineIsAskedForThePasswordOnlyOverTls) {
   const Certificate certificate =
       must(Certificate::load_or_make(folder / "status.pem", {"127.0.0.1", "node1.example"}));
   EXPECT_EQ(must(Certificate::load_or_make(folder / "status.pem", {})).fingerprint, certificate.fingerprint);
-  serve(SiteLock{issuer}, certificate);
+  serve(SiteLock{issuer, is_never_revoked}, certificate);
   const std::string password = page_password(issuer.issue({"desk", Role::viewer}).value());
   const std::string address = fmt::format("127.0.0.1:{}", server->port());
   const auto from_afar = [&](const std::string& scheme, const std::string& path, const std::string& token) {
@@ -152,7 +161,7 @@ TEST_F(SiteTest, OnLoopbackOnlyTheNodesOwnUserNeedsNoPassword) {
   as_another_user([&] { EXPECT_EQ(get("/").status, 403); });
   server.reset();
   const Issuer issuer = Issuer::for_new_cluster();
-  serve(SiteLock{.issuer = issuer, .open_to_own_user = true});
+  serve(SiteLock{.issuer = issuer, .is_revoked = is_never_revoked, .open_to_own_user = true});
   EXPECT_EQ(get("/").status, 200);
   as_another_user([&] {
     EXPECT_EQ(get("/").status, 401);

@@ -70,7 +70,8 @@ std::optional<WebResponse> Site::refusal_of(const WebRequest& request) const {
   if (!lock_)
     return WebResponse{403, "Open this page as localhost or 127.0.0.1, and as the user that runs the node.\n"};
   const Action action = request.is_post ? Action::administer : Action::view_status;
-  if (opens_page(request.password, lock_->issuer, lock_->revoked_file, action)) return std::nullopt;
+  const std::optional<Grant> grant = grant_behind(request.password, lock_->issuer);
+  if (grant && grant->identity.may(action) && !lock_->is_revoked(grant->id())) return std::nullopt;
   if (request.is_post) return WebResponse{401, "That takes an admin's password, or `framealign dismiss`.\n"};
   return WebResponse{401, "Give any user name, and the password that `framealign status --password` prints.\n"};
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -14,7 +15,7 @@ namespace framealign {
 // Who must show a password, and how it is checked.
 struct SiteLock {
   Issuer issuer;
-  std::filesystem::path revoked_file;
+  std::function<bool(const KeyId&)> is_revoked;
   bool open_to_own_user = false;  // on loopback
 };
 

@@ -79,7 +79,7 @@ Result<std::unique_ptr<StatusServer>> StatusServer::start(RealHost& node_host, c
   std::optional<SiteLock> lock;
   const bool on_loopback = is_loopback_name(listen.host);
   if (*key && (*key)->cluster_secret)
-    lock = SiteLock{Issuer(*(*key)->cluster_secret), host_options.revoked_file, on_loopback};
+    lock = SiteLock{Issuer(*(*key)->cluster_secret), std::bind_front(&RealHost::is_revoked, &node_host), on_loopback};
   if (!on_loopback && !lock)
     return failure("a status page on {} needs keys; make them with `framealign init`", listen.host);
   const Result<Certificate> certificate =

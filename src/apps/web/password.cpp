@@ -1,7 +1,6 @@
 #include "apps/web/password.h"
 
 #include "platform/access/crypto.h"
-#include "platform/access/revocations.h"
 
 namespace framealign {
 namespace {
@@ -25,14 +24,6 @@ std::optional<Grant> grant_behind(const std::string& password, const Issuer& iss
   if (!grant) return std::nullopt;
   const std::string expected = password_of(*grant, issuer.secret_of(grant->id()));
   return equal_in_constant_time(bytes_of(expected), bytes_of(password)) ? grant : std::nullopt;
-}
-
-bool opens_page(const std::string& password, const Issuer& issuer, const std::filesystem::path& revoked_file,
-                Action action) {
-  const std::optional<Grant> grant = grant_behind(password, issuer);
-  if (!grant || !grant->identity.may(action)) return false;
-  const Result<RevokedKeys> revoked = revoked_file.empty() ? RevokedKeys() : load_revoked_keys(revoked_file);
-  return revoked && !revoked->contains(grant->id());
 }
 
 }  // namespace framealign

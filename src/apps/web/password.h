@@ -1,6 +1,5 @@
 #pragma once
 
-#include <filesystem>
 #include <string>
 
 #include "platform/access/keys.h"
@@ -11,7 +10,5 @@ namespace framealign {
 
 std::string page_password(const Key& key);
 std::optional<Grant> grant_behind(const std::string& password, const Issuer& issuer);  // revoked or not
-bool opens_page(const std::string& password, const Issuer& issuer, const std::filesystem::path& revoked_file,
-                Action action = Action::view_status);
 
 }  // namespace framealign

@@ -81,7 +81,7 @@ std::optional<RequestHead> read_head(WebStream& stream) {
 std::string password_in(const std::string& authorization) {
   const size_t space = authorization.find(' ');
   std::string given = authorization.substr(space + 1);
-  if (!authorization.starts_with("Basic ")) return given;
+  if (strcasecmp(authorization.substr(0, space).c_str(), "Basic") != 0) return given;
   std::string pair(given.size(), '\0');
   EVP_DecodeBlock(reinterpret_cast<unsigned char*>(pair.data()), reinterpret_cast<const unsigned char*>(given.data()),
                   static_cast<int>(given.size()));

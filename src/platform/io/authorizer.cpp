@@ -102,7 +102,13 @@ std::optional<DatagramSeal::Opened> Authorizer::open(ByteView datagram) {
   return is_revoked(opened->node->key) ? std::nullopt : opened;
 }
 
+bool Authorizer::is_revoked_from_any_thread(const KeyId& key) const {
+  const std::scoped_lock held(revoked_mutex_);
+  return is_revoked(key);
+}
+
 bool Authorizer::add(const KeyId& key) {
+  const std::scoped_lock held(revoked_mutex_);
   if (!revoked_.insert(key).second) return false;
   if (role_of(key) == Role::node) revoked_nodes_.push_back(key);
   return true;

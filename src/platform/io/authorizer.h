@@ -2,6 +2,7 @@
 
 #include <asio/thread_pool.hpp>
 #include <map>
+#include <mutex>
 #include <set>
 
 #include "platform/access/datagram_seal.h"
@@ -30,6 +31,7 @@ class Authorizer {
   bool is_node() const { return is_node_; }
   const TlsContext& tls() const { return tls_; }
   const RevokedKeys& revoked() const { return revoked_; }
+  bool is_revoked_from_any_thread(const KeyId& key) const;
   std::optional<std::string> reason_to_refuse(const PeerKey& key, const std::string& key_name) const;
 
   void on_opened(Connection& connection);
@@ -54,6 +56,7 @@ class Authorizer {
   bool encrypts_;
   TlsContext tls_;
   DatagramSeal seal_;
+  mutable std::mutex revoked_mutex_;  // the loop is the only writer, so it reads without this
   RevokedKeys revoked_;
   std::vector<KeyId> revoked_nodes_;  // those of `revoked_`
   size_t next_to_announce_ = 0;

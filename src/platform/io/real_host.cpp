@@ -60,6 +60,9 @@ class Driver final : public RealHost {
   }
   void log(Severity severity, std::string_view text) override { loop_.log(severity, text); }
   void count(std::string_view event) override { loop_.count(event); }
+  bool is_revoked(const KeyId& key) const override {
+    return authorizer_ && authorizer_->is_revoked_from_any_thread(key);
+  }
   RevokedKeys revoked_keys() const override { return authorizer_ ? authorizer_->revoked() : RevokedKeys(); }
   const Counters& counters() const override { return loop_.counters(); }
 

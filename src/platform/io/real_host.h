@@ -72,6 +72,7 @@ class RealHost : public Host {
   // From any thread.
   virtual void stop() = 0;  // ends the current run, or else the next one
   virtual void post(std::function<void()> work) = 0;
+  virtual bool is_revoked(const KeyId& key) const = 0;
 
   virtual std::unique_ptr<WatchHandle> watch_signals(const std::vector<int>& signals,
                                                      std::function<void(int)> caught) = 0;
