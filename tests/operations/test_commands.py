@@ -62,6 +62,16 @@ class WholeShowTest(ShowTest):
         cluster.agent.terminate()
         self.assertEqual(cluster.agent.wait(PATIENCE), 0)
 
+    def test_names_in_square_brackets_are_taken_as_they_are(self) -> None:
+        watched = self.cluster.run("watch", "[cam-0]", "[a,b]", "cam-1", "--json", "--count", "60")
+        added = {name for group in groups_in(watched.stdout) for name in group["added"]}
+        self.assertEqual(added, {"[cam-0]", "[a,b]", "cam-1"})
+
+    def test_spaces_around_a_keys_patterns_are_no_part_of_them(self) -> None:
+        key = self.cluster.run("key", "issue", "guest", "--role", "output", "--cameras", "x, cam-1").stdout.strip()
+        watched = self.cluster.run("watch", "cam-1", "--count", "60", "--for", "10", "--key", key)
+        self.assertIn("cam-1#", watched.stdout)
+
     def test_a_camera_that_the_key_does_not_cover_is_named_though_groups_come(self) -> None:
         key = self.cluster.run("key", "issue", "guest", "--role", "output", "--cameras", "cam-0").stdout.strip()
         watched = self.cluster.run("watch", "cam-0", "cam-1", "--count", "60", "--key", key)

@@ -11,6 +11,7 @@ from cluster import BUILD, Cluster, free_node_port, processes_under, wait_until
 
 CAMERA = '[[camera]]\nname = "a"\nmachine = "pc"\n'
 OUTPUT = '[[output]]\nname = "o"\nmachine = "pc"\n'
+FEED = OUTPUT + 'run = "serve"\ncameras = ["a"]\n'
 ARENA = """
 [[camera]]
 name = "player-{01..60}-{face,screen,hands,wide}"
@@ -77,7 +78,15 @@ class ReadingTest(unittest.TestCase):
                 (CAMERA + 'from = "rtsp://a:hunter2@10.0.1.010/"', 4, "octal"),
                 (CAMERA + 'from = "rtsp://a:hunter2@h/{nmae}"', 4, "braces here hold"),
                 (CAMERA + 'from = "rtsp://a:hunter2@h/', 4, "string"),
-                ("", 1, "the file is empty"),
+                *((blank, 1, "the file is empty") for blank in ("", "\n", " \r\n\t", "\ufeff", "\ufeff\n")),
+                (CAMERA + 'passphrase_file = "p"', 1, "only SRT and RTSP"),
+                (CAMERA + 'from = "srt://0.0.0.0:1"', 4, "needs passphrase_file"),
+                (CAMERA + 'from = "rtsp://a:hunter2@h/"\npassphrase_file = "p"', 4, "with a password in a file"),
+                (CAMERA + 'from = "rtp://127.0.0.1:65535"', 4, "the next port up"),
+                (FEED + 'to = "rtp://127.0.0.1:1"', 6, "it can send to"),
+                (FEED + 'to = "udp://127.0.0.1:1"\ndelay_ms = 40', 7, "the delay must be"),
+                (FEED + 'to = "udp://127.0.0.1:1"\nimportance = { b = 1 }', 7, "b is not among"),
+                (OUTPUT + 'run = "router"\ndelay_ms = 500\nsrt_latency_ms = 500', 5, "the delay must be"),
                 (CAMERA + OUTPUT.replace("pc", "PC") + 'run = "router"', 4, "PC is spelt pc above"),
                 (CAMERA + CAMERA, 5, "line 1 has a a already"),
                 (CAMERA.replace('"a"', '"a{1,2}"') + 'from = "udp://127.0.0.1:1"', 4, "a1 on pc has udp://127.0.0.1:1"),

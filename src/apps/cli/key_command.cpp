@@ -29,6 +29,7 @@ Result<int> issue(const KeyOptions& options, const KeyFolder& keys, const Resolv
   if (!options.cameras.empty()) {
     if (*role != Role::agent && *role != Role::output) return failure("--cameras limits only agents and outputs");
     identity.cameras = options.cameras;
+    for (std::string& pattern : identity.cameras) CLI::detail::trim(pattern);
   }
   return keys.issue(identity, options.output).map([](const std::filesystem::path& file) {
     fmt::print("{}\n", file.string());

@@ -120,7 +120,7 @@ Run configure_dismiss(CLI::App& app) {
   auto names = std::make_shared<std::vector<std::string>>();
   auto* which = app.add_option_group("Which");
   which->require_option(1);
-  which->add_option("names", *names, "Machines, cameras or outputs")->type_name("NAME");
+  add_names(*which, "names", *names, "Machines, cameras or outputs");
   which->add_flag("--all")->description("Everything that is missing now");
   cluster->add_to(app, Role::admin);
   app.footer("The history keeps it, and one that comes back and goes missing again is a new problem.");

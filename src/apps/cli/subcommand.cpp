@@ -33,6 +33,16 @@ Subcommand::Subcommand(std::string_view name, std::string_view summary, Configur
   invariant(definitions().emplace(name, Definition{summary, configure}).second);
 }
 
+// An option that allows extra words reads "[a]" as a list. So this one is always short of words, and takes any number.
+CLI::Option* add_names(CLI::App& app, const std::string& title, std::vector<std::string>& names,
+                       const std::string& description) {
+  return app.add_option(title, names, description)
+      ->expected(CLI::detail::expected_max_vector_size, CLI::detail::expected_max_vector_size)
+      ->allow_extra_args(false)
+      ->take_all()
+      ->type_name("NAME");
+}
+
 bool declare_subcommand(std::string_view name, CLI::App& app, Run& run) {
   const auto found = definitions().find(name);
   if (found != definitions().end()) run = found->second.configure(app);

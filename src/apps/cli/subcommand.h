@@ -30,6 +30,18 @@ class Subcommand {
   Subcommand(std::string_view name, std::string_view summary, Configure configure) noexcept;
 };
 
+// For CLI::App::callback(), where a command judges all that its words alone decide, so that a show file is refused
+// before anything is stopped.
+template <class T>
+T require_valid(const std::string& option, const Result<T>& result) {
+  if (!result) throw CLI::ValidationError(option, result.error());
+  if constexpr (!std::is_void_v<T>) return *result;
+}
+
+// Takes all positional words as they are.
+CLI::Option* add_names(CLI::App& app, const std::string& title, std::vector<std::string>& names,
+                       const std::string& description);
+
 // Gives `app` the options of one subcommand, if the program has it. They are good for as long as `run` is kept.
 bool declare_subcommand(std::string_view name, CLI::App& app, Run& run);
 

@@ -106,7 +106,7 @@ Result<int> run_watch(const WatchArguments& arguments) {
 Run configure_watch(CLI::App& app) {
   auto arguments = std::make_shared<WatchArguments>();
   const auto seconds = CLI::Range(0.0, kLongestSeconds).description("");
-  app.add_option("cameras", arguments->output.cameras, "The cameras' names")->type_name("NAME");
+  add_names(app, "cameras", arguments->output.cameras, "The cameras' names");
   app.add_flag("--json", arguments->json, "Print a line of JSON for each group");
   app.add_flag("--heartbeats", arguments->heartbeats, "Print empty groups too");
   app.add_option("--delay", arguments->delay, "From capture to hand-over, 20 to 1480. Default: 1400")

@@ -67,6 +67,7 @@ void declare(CLI::App& app, Arguments& arguments) {
       ->type_name("FILE");
   app.add_option("--socket", arguments.socket, "The agent's socket, in place of the one in the settings")
       ->type_name("PATH");
+  app.callback([&arguments] { arguments.from.outline(); });
 }
 
 Result<media::IngestOptions> resolve(const Arguments& arguments) {

@@ -45,7 +45,7 @@ Result<int> run(const Arguments& arguments, ClusterOptions::Resolved setup) {
 const Subcommand kMultiview(kMultiviewCommand.name, kMultiviewCommand.summary, [](CLI::App& app) -> Run {
   const auto arguments = std::make_shared<Arguments>();
   multiview::Options& options = arguments->multiview;
-  app.add_option("cameras", options.cameras, "The cameras to offer, such as 'stage-*'. Default: all")
+  add_names(app, "cameras", options.cameras, "The cameras to offer, such as 'stage-*'. Default: all")
       ->type_name("PATTERN");
   app.add_option("--listen", arguments->listen, "Where browsers connect. Beyond loopback, it serves HTTPS")
       ->type_name("HOST:PORT")

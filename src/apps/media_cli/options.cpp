@@ -12,13 +12,8 @@ constexpr double kMaxSrtLatencyMs = 1000;
 }  // namespace
 
 void EndpointOptions::add_to(CLI::App& app, const std::string& name, const std::string& description) {
-  app.add_option(name, text_, description)
-      ->type_name("WHERE")
-      ->capture_default_str()
-      ->check([](const std::string& text) {
-        const Result<> valid = media::Endpoint::check_form(text);
-        return valid ? "" : valid.error();
-      });
+  option_ = name;
+  app.add_option(name, text_, description)->type_name("WHERE")->capture_default_str();
   app.add_option("--passphrase-file", passphrase_file_,
                  "A file whose first line is SRT's passphrase, or the RTSP user's password")
       ->type_name("FILE");
@@ -30,6 +25,12 @@ void add_srt_latency_option(CLI::App& app, double& latency_ms) {
   app.add_option("--srt-latency-ms", latency_ms, "SRT: its buffer for resending")
       ->check(CLI::Range(0.0, kMaxSrtLatencyMs))
       ->capture_default_str();
+}
+
+media::Endpoint EndpointOptions::outline() const {
+  constexpr auto kAnyPassphrase = "not read until the command runs";
+  return require_valid(option_, media::Endpoint::outline(text_, {call_, from_ms(latency_ms_),
+                                                                 passphrase_file_.empty() ? "" : kAnyPassphrase}));
 }
 
 Result<media::Endpoint> EndpointOptions::resolve() const {
@@ -45,7 +46,7 @@ Result<media::Endpoint> EndpointOptions::resolve() const {
 
 void SelectionOptions::add_to(CLI::App& app) {
   name_ = app.get_name();
-  app.add_option("cameras", cameras_, "The cameras' names")->type_name("NAME")->required();
+  add_names(app, "cameras", cameras_, "The cameras' names")->required();
   app.add_option("--name", name_, "This output's name on the status page")->capture_default_str();
   app.add_flag("--no-audio", no_audio_, "Leave out the cameras' audio");
   cluster_.add_to(app, Role::output);

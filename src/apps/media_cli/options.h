@@ -13,9 +13,11 @@ namespace framealign::cli {
 class EndpointOptions {
  public:
   void add_to(CLI::App& app, const std::string& name, const std::string& description);
+  media::Endpoint outline() const;  // for CLI::App::callback(): it reads no file, and throws at a mistake
   Result<media::Endpoint> resolve() const;
 
  private:
+  std::string option_;
   std::string text_ = "-";
   std::string passphrase_file_;
   bool call_ = false;
@@ -29,6 +31,7 @@ class SelectionOptions {
   void add_to(CLI::App& app);
   void add_patterns_to(CLI::App& app);  // in place of add_to(), for a command whose users choose the cameras
   const std::vector<std::string>& cameras() const { return cameras_; }
+  media::Selection outline() const { return {cameras_, !no_audio_}; }  // with no cluster
   Result<media::Selection> resolve(KeyOf key = KeyOf::output) const;
 
  private:

@@ -2,6 +2,7 @@
 #include "apps/cli/reload.h"
 #include "apps/media_cli/options.h"
 #include "base/wire/route_messages.h"
+#include "media/out/serve.h"
 #include "media/router/router.h"
 
 namespace framealign::cli {
@@ -45,10 +46,10 @@ void declare(CLI::App& app, Arguments& arguments) {
   arguments.stream.add_to(app);
   add_srt_latency_option(app, arguments.srt_latency_ms);
   app.callback([&arguments] {
-    if (const auto address = parse_network_address(arguments.listen); !address)
-      throw CLI::ValidationError("--listen", address.error());
-    if (const auto routes = destinations_of(arguments); !routes)
-      throw CLI::ValidationError("--destination", routes.error());
+    require_valid("--listen", media::Endpoint::outline("udp://" + arguments.listen, {}));
+    require_valid("--destination", destinations_of(arguments));
+    const media::Endpoint at{.kind = media::Endpoint::Kind::srt, .srt = {.latency = from_ms(arguments.srt_latency_ms)}};
+    require_valid("--delay-ms", live_stream_options({}, at, arguments.stream.delay()));
   });
   app.footer("It needs a node's key, to check its readers' keys. `framealign srt-url` gives each reader its address.");
 }

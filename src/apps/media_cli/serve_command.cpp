@@ -18,6 +18,22 @@ struct Arguments {
   bool replays() const { return !span.start.empty() || span.ago > 0ns; }
 };
 
+void judge(const Arguments& arguments) {
+  const media::Endpoint to = arguments.to.outline();
+  media::Selection selection = arguments.selection.outline();
+  arguments.stream.rank_into(selection);
+  require_valid("--to", media::check_stream(selection, to));
+  const auto places = require_valid("cameras", selection.places());
+  for (const auto& [camera, importance] : selection.output.importance) {
+    if (!places.contains(camera))
+      throw CLI::ValidationError("--importance", camera + " is not among the output's cameras");
+  }
+  if (arguments.replays()) return;
+  if (arguments.speed != 1 || !arguments.span.end.empty())
+    throw CLI::ValidationError("--speed and --end need --start or --rewind-s");
+  require_valid("--delay-ms", live_stream_options(selection, to, arguments.stream.delay()));
+}
+
 Result<int> run(const Arguments& arguments) {
   const Result<media::Endpoint> to = arguments.to.resolve();
   if (!to) return tl::unexpected(to.error());
@@ -47,10 +63,7 @@ const Subcommand kServe(kServeCommand.name, kServeCommand.summary, [](CLI::App& 
   app.add_option("--speed", arguments->speed, "Of a replay; there is sound only at 1")
       ->check(CLI::Range(media::kSlowestReplay, media::kFastestReplay))
       ->capture_default_str();
-  app.callback([arguments] {
-    if (!arguments->replays() && (arguments->speed != 1 || !arguments->span.end.empty()))
-      throw CLI::ValidationError("--speed and --end need --start or --rewind-s");
-  });
+  app.callback([arguments] { judge(*arguments); });
   return [arguments] { return run(*arguments); };
 });
 

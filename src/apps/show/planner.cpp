@@ -9,6 +9,7 @@
 #include "apps/cli/reload.h"
 #include "apps/show/blocks.h"
 #include "base/core/name_pattern.h"
+#include "platform/access/files.h"
 
 namespace framealign::show {
 namespace {
@@ -142,6 +143,7 @@ class TaskPlanner {
       const Result<std::string> word = fill_in(written, member_.fillings);
       if (!word) return tl::unexpected(word.error());
       if (word->empty()) return failure("is empty");
+      if (key == "importance" && ranks_another_feeds_camera(*word)) continue;
       add(flag + "=" + *word);
       if (std::ranges::count(kPlaceKeys, key) == 0) continue;
       if (*word == "-") return failure("a show has no standard input or output; give an address or a named pipe");
@@ -150,6 +152,12 @@ class TaskPlanner {
       if (!calls) claim_.emplace(key, task_.place);
     }
     return {};
+  }
+
+  // One block can make several feeds, each with cameras of its own.
+  bool ranks_another_feeds_camera(const std::string& setting) const {
+    const std::string camera = setting.substr(0, setting.rfind('='));
+    return task_.command == "serve" && cameras_.contains(camera) && !listed_.contains(camera);
   }
 
   bool is_set(const std::string& flag) const { return options_.contains(flag) && !options_.at(flag).words.empty(); }
@@ -213,6 +221,12 @@ class TaskPlanner {
   std::optional<std::pair<std::string, std::string>> claim_;
 };
 
+bool is_blank(std::string_view text) {
+  constexpr std::string_view kByteOrderMark = "\uFEFF";
+  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+  return text.find_first_not_of(" \t\r\n") == std::string_view::npos;
+}
+
 WallTime last_changed(const std::filesystem::path& file) {
   std::error_code reported_by_reading;
   const auto time = std::filesystem::last_write_time(file, reported_by_reading);
@@ -223,8 +237,8 @@ WallTime last_changed(const std::filesystem::path& file) {
 
 Result<Plan> make_plan(const std::filesystem::path& file) {
   Plan plan{last_changed(file)};
-  // A failed copy or a full disk leaves this, and it would retire every camera.
-  if (std::error_code reported_by_reading; std::filesystem::file_size(file, reported_by_reading) == 0)
+  // A failed copy, a full disk or an unset variable leaves this, and it would retire every camera.
+  if (read_file(file).map(is_blank).value_or(false))
     return failure("{}:1: the file is empty; for a show of nothing, leave a comment in it", file.string());
   const Result<std::vector<Member>> members = read_members(file);
   if (!members) return tl::unexpected(members.error());

@@ -21,7 +21,7 @@ constexpr Duration kTimeToPlan = 60s;
 bool says_nothing(const fs::path& file) {
   if (std::error_code error; !fs::exists(file, error) && !error) return true;
   const Result<std::string> text = read_file(file);
-  return text && !text->empty() &&
+  return text && text->find('#') != std::string::npos &&
          std::ranges::all_of(std::views::split(*text, '\n'), [](auto line) { return line.empty() || line[0] == '#'; });
 }
 

@@ -69,7 +69,7 @@ Result<> read_with_path(Endpoint& endpoint, std::string_view text) {
   if (auto read = read_address(endpoint, host); !read) return read;
   if (!rtsp || endpoint.srt.passphrase.empty()) return {};
   if (endpoint.login.empty() || endpoint.login.find(':') != std::string::npos) {
-    return failure("with a password in a file, give rtsp://USER@HOST");
+    return failure("with a password in a file, give only the user before the @");
   }
   endpoint.login += ':';
   for (const char letter : std::exchange(endpoint.srt.passphrase, {})) endpoint.login += escaped(letter);
@@ -98,6 +98,7 @@ Result<Endpoint> read_endpoint(std::string_view text, Endpoint::Srt srt) {
     const auto read = kind == Kind::rtsp || kind == Kind::rtmp ? read_with_path : read_address;
     if (auto done = read(endpoint, text.substr(scheme.size())); !done) return tl::unexpected(done.error());
   }
+  if (endpoint.kind == Kind::rtp && endpoint.address.port == UINT16_MAX) return failure("{}", kNoPortForReports);
   if (endpoint.kind == Kind::pipe && text != "-") {
     if (const size_t scheme_end = text.find("://"); scheme_end != std::string_view::npos) {
       return failure("{}:// is not a udp, srt, rtp, rtsp or rtmp address", text.substr(0, scheme_end));
@@ -120,8 +121,13 @@ Result<Endpoint> Endpoint::parse(std::string_view text, Srt srt) {
   });
 }
 
-Result<> Endpoint::check_form(std::string_view text) {
-  return read_endpoint(text, {}).map([](const Endpoint& /*endpoint*/) {});
+Result<Endpoint> Endpoint::outline(std::string_view text, Srt srt) {
+  return read_endpoint(text, std::move(srt)).and_then([](Endpoint endpoint) {
+    std::error_code is_a_name;
+    const asio::ip::address address = asio::ip::make_address(endpoint.address.host, is_a_name);
+    endpoint.on_this_machine = is_a_name || address.is_loopback();
+    return check_passphrase(endpoint).map([&] { return endpoint; });
+  });
 }
 
 std::string Endpoint::url() const {

@@ -11,6 +11,8 @@
 
 namespace framealign::media {
 
+inline constexpr std::string_view kNoPortForReports = "RTP needs the next port up for its sender reports";
+
 // Where a stream comes from or goes to: "-", a path, or an address such as udp://HOST:PORT.
 struct Endpoint {
   enum class Kind : uint8_t { pipe, udp, srt, rtp, sdp, rtsp, rtmp };
@@ -29,8 +31,9 @@ struct Endpoint {
 
   // Fails for SRT beyond loopback without a passphrase. For RTSP, the passphrase is the user's password.
   static Result<Endpoint> parse(std::string_view text, Srt srt);
-  static Result<> check_form(std::string_view text);  // with no name server
-  std::string url() const;                            // with no secret in it
+  // The same with no name server, so a host's name may stand for loopback.
+  static Result<Endpoint> outline(std::string_view text, Srt srt);
+  std::string url() const;  // with no secret in it
   // A pipe or UDP. `keep_waiting` must outlive what it returns.
   Result<Owned<AVIOContext>> open_to_write(const KeepWaiting& keep_waiting) const;
 };

@@ -60,8 +60,7 @@ class DatagramInput final : public Input {
     const Result<Endpoint> at = Endpoint::parse("udp://" + medium.address.text(), {});
     if (!at) return tl::unexpected(at.error());
     const bool has_reports = options_.from.kind != Endpoint::Kind::udp;
-    if (has_reports && at->address.port == UINT16_MAX)
-      return failure("RTP needs the next port up for its sender reports");
+    if (has_reports && at->address.port == UINT16_MAX) return failure("{}", kNoPortForReports);
     if (!at->on_this_machine && options_.from.on_this_machine && options_.expect_reports) {
       return failure("{} is beyond loopback, so its stream needs --declared-delay-ms", at->address.text());
     }
