@@ -1,14 +1,16 @@
 """framealign.h, for ctypes."""
 import os
 import threading
+from collections.abc import Callable
 from ctypes import CDLL, POINTER, Structure, c_bool, c_char_p, c_int, c_int64, c_size_t, c_uint32, c_uint64, c_void_p
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, Self, TypeVar
 
 FA_ERROR = -1
 FA_AUTO_DELAY = -1
 FA_TO_END_OF_RUN = 2**64 - 1
 
+T = TypeVar("T")
 Text = str | os.PathLike[str]
 
 
@@ -138,23 +140,42 @@ class Owner:
     """Holds one of the library's handles, until close() or the end of a `with` block."""
 
     _pointer: int | None = None
+    _closed = False
+    _uses = 0
 
     def __init__(self, pointer: int, free: Any) -> None:
         self._pointer, self._free = pointer, free
         self._lock = threading.RLock()
 
     def _call(self, function: Any, *arguments: Any) -> Any:
-        """Calls release the interpreter's lock, so threads that share a handle take turns here."""
+        return self._use(lambda: function(self._pointer, *arguments))
+
+    def _use(self, work: Callable[[], T]) -> T:
+        """Calls release the interpreter's lock, so threads that share a handle take turns here.
+
+        A signal's handler can still get in. If it closes the handle, that is freed only once `work` is over.
+        """
         with self._lock:
-            if self._pointer is None:
-                raise Error("it is closed")
-            return function(self._pointer, *arguments)
+            self._require_open()
+            try:
+                self._uses += 1
+                return work()
+            finally:
+                self._uses -= 1
+                if self._closed:
+                    self.close()
+
+    def _require_open(self) -> None:
+        if self._closed:
+            raise Error("it is closed")
 
     def close(self) -> None:
         if self._pointer is not None:
             with self._lock:
-                pointer, self._pointer = self._pointer, None
-                self._free(pointer)
+                self._closed = True
+                if self._uses == 0 and self._pointer is not None:
+                    pointer, self._pointer = self._pointer, None
+                    self._free(pointer)
 
     def __enter__(self) -> Self:
         return self

@@ -68,6 +68,14 @@ def group_of(group: _c.Group) -> Group:
                  frames_of(group.to_decode), frames_of(group.unaligned))
 
 
+def joined(unseen: Group | None, last: Group) -> Group:
+    """The last group takes in one that the program did not get."""
+    if not unseen:
+        return last
+    return unseen._replace(**{field: getattr(unseen, field) + getattr(last, field)
+                              for field in ("frames", "gaps", "dropped", "to_decode", "unaligned")})
+
+
 class Subscriber(_c.Owner):
     """A subscription to some cameras. Iterate over it for their groups. Spans of time are in seconds."""
 
@@ -86,6 +94,11 @@ class Subscriber(_c.Owner):
             encode(key_file), delay_ns, to_ns(rewind), cursor, len(cursor), complete, decode_order, instant_picture,
             keep_unaligned)
         super().__init__(library.fa_subscribe(options), library.fa_subscriber_free)
+        # A signal's handler can run, and raise, between the library's giving a group and the program's getting it.
+        self._taking = False
+        self._given = POINTER(_c.Group)()  # by the library, and not yet copied
+        self._unseen: Group | None = None  # copied, and not yet returned
+        self._cursor_before = b""
         self.set_priority(priority)
 
     def __exit__(self, *exception: object) -> None:
@@ -131,18 +144,45 @@ class Subscriber(_c.Owner):
 
     def cursor(self) -> bytes:
         """The place just after the last group. A new Subscriber can go on from it."""
-        size = c_size_t()
-        with self._lock:
-            return string_at(self._call(library.fa_cursor, byref(size)), size.value)
+        return self._use(lambda: self._cursor_before if self._given or self._unseen else self._library_cursor())
 
     def problem(self) -> str:
         """Why no node can be used, or nothing."""
         return decode(self._call(library.fa_subscriber_problem))
 
+    def _library_cursor(self) -> bytes:
+        size = c_size_t()
+        return self._use(lambda: string_at(self._call(library.fa_cursor, byref(size)), size.value))
+
     def _take(self, function: Any, *arguments: Any) -> Group | None:
-        group = POINTER(_c.Group)()
-        with self._lock:
-            return group_of(group.contents) if self._call(function, *arguments, byref(group)) else None
+        group = None
+        try:
+            with self._lock:
+                if self._taking:
+                    raise _c.Error("a signal's handler cannot take a group while the program does")
+                try:
+                    self._taking = True
+                    self._use(lambda: self._fetch(function, *arguments))
+                finally:
+                    self._taking = False
+                self._require_open()
+                group, self._unseen = self._unseen, None
+        except BaseException:
+            self._unseen = group or self._unseen
+            raise
+        return group
+
+    def _fetch(self, function: Any, *arguments: Any) -> None:
+        self._copy_given()
+        if not self._unseen:
+            self._cursor_before = self._library_cursor()
+        if not self._unseen or function is library.fa_last:
+            self._call(function, *arguments, byref(self._given))
+            self._copy_given()
+
+    def _copy_given(self) -> None:
+        if self._given:
+            self._unseen, self._given = joined(self._unseen, group_of(self._given.contents)), POINTER(_c.Group)()
 
 
 @atexit.register

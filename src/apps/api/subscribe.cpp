@@ -153,7 +153,9 @@ fa_result fa_set_importance(fa_subscriber* subscriber, const char* camera, int i
 
 const void* fa_cursor(fa_subscriber* subscriber, size_t* size) {
   return guarded<const void*>(nullptr, [&] {
-    subscriber->cursor = subscriber->inner->output().cursor();
+    // A signal's handler in Python may ask while the program is still copying the last answer.
+    if (auto fresh = subscriber->inner->output().cursor(); fresh != subscriber->cursor)
+      subscriber->cursor = std::move(fresh);
     *size = subscriber->cursor.size();
     return *size > 0 ? static_cast<const void*>(subscriber->cursor.data()) : "";
   });

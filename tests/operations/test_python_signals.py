@@ -1,0 +1,85 @@
+"""Python's signal handlers run, and raise, in the middle of the package's own code."""
+import sys
+import unittest
+from contextlib import suppress
+
+import framealign
+from cluster import PATIENCE, Cluster
+
+
+class AsAGroupIsCopied:
+    """Runs `handler` once, where a signal that came during the library's wait is handled: before it has returned."""
+
+    def __init__(self, handler):
+        self.handler = handler
+
+    def __enter__(self):
+        sys.settrace(self.trace)
+
+    def __exit__(self, *_exception):
+        sys.settrace(None)
+
+    def trace(self, frame, _event, _argument):
+        if frame.f_code.co_name == "frames_of" and frame.f_locals["frames"].count > 0:
+            sys.settrace(None)
+            self.handler()
+
+
+def interrupt():
+    raise KeyboardInterrupt
+
+
+class SignalTest(unittest.TestCase):
+    def setUp(self):
+        self.cluster = self.enterContext(Cluster())
+        self.cluster.start_cameras(1)
+        self.numbers = []
+
+    def subscribe(self, cursor=b""):
+        return self.enterContext(framealign.Subscriber(["cam-0"], settings=self.cluster.settings, complete=True,
+                                                       cursor=cursor))
+
+    def take(self, subscriber, count):
+        for _ in range(count):
+            while not (frames := subscriber.next(PATIENCE).frames):
+                pass
+            self.numbers.append(frames[0].seq)
+
+    def be_interrupted(self, subscriber):
+        with AsAGroupIsCopied(interrupt), self.assertRaises(KeyboardInterrupt):
+            self.take(subscriber, 1)
+
+    def assert_none_is_missing(self):
+        self.assertEqual(self.numbers, list(range(self.numbers[0], self.numbers[0] + len(self.numbers))))
+
+    def test_ctrl_c_loses_no_group_whichever_way_the_program_goes_on(self):
+        subscriber = self.subscribe()
+        self.take(subscriber, 3)
+        self.be_interrupted(subscriber)
+        self.take(subscriber, 3)
+        self.be_interrupted(subscriber)
+        subscriber = self.subscribe(subscriber.cursor())
+        self.take(subscriber, 3)
+        self.be_interrupted(subscriber)
+        self.numbers += [frame.seq for frame in subscriber.last().frames]
+        self.assertEqual(len(self.numbers), 10)
+        self.assert_none_is_missing()
+
+    def test_a_handler_may_save_the_cursor_and_close(self):
+        subscriber, cursors = self.subscribe(), []
+        self.take(subscriber, 3)
+
+        def save_and_close():
+            cursors.append(subscriber.cursor())
+            with suppress(framealign.Error):
+                subscriber.next()
+            subscriber.close()
+
+        with AsAGroupIsCopied(save_and_close), self.assertRaisesRegex(framealign.Error, "closed"):
+            self.take(subscriber, 1)
+        self.take(self.subscribe(cursors[0]), 3)
+        self.assert_none_is_missing()
+
+
+if __name__ == "__main__":
+    unittest.main()
