@@ -46,6 +46,19 @@ TEST_P(LinkTest, CarriesEverySizeIntactAndInOrder) {
   EXPECT_EQ(peer.link->queued_bytes(), 0);
 }
 
+TEST_P(LinkTest, AnAnswerThatNoEnvelopeHoldsEndsOnlyItsLink) {
+  Peer peer(*client, server.address);
+  ASSERT_TRUE(run([&] { return server.peers.size() == 1; }));
+  Peer& answerer = server.peers.front();
+  answerer.link->send(1, std::vector<std::byte>(kMaxBodyBytes + 1), {});
+  answerer.link->send(2, {}, {});
+  EXPECT_FALSE(answerer.closed);
+  ASSERT_TRUE(run([&] { return answerer.closed && peer.closed; }));
+  EXPECT_THAT(*answerer.closed, HasSubstr("past the limit"));
+  ASSERT_EQ(peer.received.size(), 1U);
+  EXPECT_EQ(peer.received[0].type, static_cast<uint8_t>(Goodbye::kType));
+}
+
 TEST_P(LinkTest, WorkerThreadsKeepEachLinksOrder) {
   constexpr size_t kLinks = 12;
   constexpr size_t kMessages = 40;

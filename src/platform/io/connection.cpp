@@ -60,9 +60,20 @@ void Connection::open(Channel channel) {
 }
 
 void Connection::send(uint8_t type, ByteView body, Bytes payload) {
-  if (closed_ || linger_ || cannot_write_) return;
+  if (closed_ || linger_ || cannot_write_ || overlong_) return;
+  if (body.size() > kMaxBodyBytes) return refuse_to_send(body.size());
   queue_.push(type, body, std::move(payload));
   want_write();
+}
+
+// A peer can ask for an answer that no envelope holds. Its handler hears of that after this turn, as of any closing.
+void Connection::refuse_to_send(size_t body_bytes) {
+  overlong_ = board_.loop().make_timer([this, body_bytes] {
+    const auto self = shared_from_this();
+    const auto timer = std::move(overlong_);
+    refuse(fmt::format("an answer of {} bytes is past the limit of {}", body_bytes, kMaxBodyBytes));
+  });
+  overlong_->set(board_.loop().now());
 }
 
 LinkFacts Connection::facts() {
@@ -121,6 +132,7 @@ void Connection::close(const std::string& reason) {
   queue_.clear();
   held_bytes_ = 0;
   linger_.reset();
+  overlong_.reset();
   unpin_.reset();
   dialer_.reset();
   board_.on_closed(self);

@@ -64,6 +64,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
  private:
   size_t weigh(size_t bytes) const;
+  void refuse_to_send(size_t body_bytes);
   void want_write();
   void steer(MachineTime now);
   void await_input();
@@ -100,8 +101,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::optional<std::string> close_put_off_;
   bool write_wanted_ = false;  // it is in the table's list, or waits for room in the socket
 
-  std::unique_ptr<Timer> unpin_;   // so that a peer that does not read cannot pin the inbox
-  std::unique_ptr<Timer> linger_;  // set once released
+  std::unique_ptr<Timer> unpin_;     // so that a peer that does not read cannot pin the inbox
+  std::unique_ptr<Timer> linger_;    // set once released
+  std::unique_ptr<Timer> overlong_;  // set until it has refused a message that is too long
   bool closed_ = false;
 };
 
