@@ -20,9 +20,17 @@ constexpr Duration kCallAgainAfter = 1s;
 constexpr std::string_view kNoCaptureTimes =
     "RTSP and RTMP cannot show when a frame was captured; declare the encoder's delay with --declared-delay-ms";
 
-// libavformat tells these two things only to its log: its RTMP listener takes any stream key, and it goes on after a
-// loss.
-thread_local bool heard_wrong_key = false;
+// libavformat's RTMP listener takes any caller, and logs the path that it gave only where that differs from its own.
+// So it listens at a path that is nobody's.
+constexpr std::string_view kNobodysPath = "/\x01/\x01";
+
+struct CallersPath {
+  std::optional<std::string> application;
+  std::optional<std::string> stream_key;
+};
+
+// libavformat tells these things only to its log. It goes on after a loss.
+thread_local CallersPath heard_path;
 thread_local bool heard_of_loss = false;
 
 void watch_log() {
@@ -30,7 +38,9 @@ void watch_log() {
   std::call_once(once, av_log_set_callback, [](void* source, int level, const char* format, va_list arguments) {
     if (std::string_view(format).starts_with("RTP: missed")) heard_of_loss = true;
     if (std::string_view(format).starts_with("Unexpected stream %s")) {
-      heard_wrong_key = true;
+      heard_path.stream_key = va_arg(arguments, const char*);
+    } else if (std::string_view(format).starts_with("App field don't match up: %s")) {
+      heard_path.application = va_arg(arguments, const char*);
     } else {
       av_log_default_callback(source, level, format, arguments);
     }
@@ -66,13 +76,13 @@ class SessionInput final : public Input {
   Result<> run(const KeepWaiting& keep_waiting) override {
     while (keep_waiting()) {
       Demuxer demuxer;
-      heard_wrong_key = false;
+      heard_path = {};
       const int code = open(demuxer, keep_waiting);
       if (!keep_waiting()) break;
       if (code == AVERROR(EADDRINUSE) || code == AVERROR(EADDRNOTAVAIL) || code == AVERROR(EACCES)) {
         if (!is_rtsp()) return check(code, "listen at " + from_.url());
       }
-      if (heard_wrong_key && has_key()) {
+      if (!is_rtsp() && (code >= 0 || heard_path.stream_key) && !admits(heard_path)) {
         sink_.remark("an encoder with the wrong stream key was turned away");
       } else if (code >= 0) {
         if (!is_rtsp()) announce_large_chunks(from_.address);
@@ -88,12 +98,18 @@ class SessionInput final : public Input {
 
  private:
   bool is_rtsp() const { return from_.kind == Endpoint::Kind::rtsp; }
-  bool has_key() const { return std::ranges::count(from_.path, '/') > 1 && !from_.path.ends_with('/'); }
+
+  // The key is the path's last part. Where that is its only part, encoders send it as the application's name.
+  bool admits(const CallersPath& caller) const {
+    const size_t last_slash = from_.path.rfind('/');
+    const std::string key = from_.path.substr(last_slash + 1);
+    return key.empty() || caller.stream_key == key || (last_slash == 0 && caller.application == key);
+  }
 
   int open(Demuxer& demuxer, const KeepWaiting& keep_waiting) const {
     const std::string patience = std::to_string(kSilentAfter / 1us);
     if (!is_rtsp()) {
-      return demuxer.open_url("flv", from_.url() + (from_.path.empty() ? "/live" : from_.path),
+      return demuxer.open_url("flv", from_.url() + std::string(kNobodysPath),
                               {{"rtmp_listen", "1"}, {"rw_timeout", patience}, {"protocol_whitelist", "rtmp,tcp"}},
                               keep_waiting);
     }
