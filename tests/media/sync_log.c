@@ -1,4 +1,5 @@
 // Preloaded, this appends the path of everything that is synced to the file that $SYNC_LOG names.
+// Each sync then takes $SYNC_DELAY_MS longer, if that is set.
 #define _GNU_SOURCE  // NOLINT(bugprone-reserved-identifier,readability-identifier-naming)
 #include <limits.h>
 #include <stdio.h>
@@ -15,5 +16,7 @@ int fsync(int fd) {
   if (log == NULL || readlink(entry, target, sizeof target - 1) < 0) abort();
   fprintf(log, "%s\n", target);
   fclose(log);
+  const char* delay = getenv("SYNC_DELAY_MS");
+  if (delay != NULL) usleep(1000 * (useconds_t)strtol(delay, NULL, 10));
   return (int)syscall(SYS_fsync, fd);
 }

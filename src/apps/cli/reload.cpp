@@ -19,6 +19,7 @@ constexpr Duration kLookInterval = 50ms;
 
 struct Supervision {
   bool active = false;
+  bool retired = false;
   Duration next_look{};
 };
 
@@ -33,7 +34,10 @@ std::optional<std::vector<std::string>> receive(int flags) {
   std::vector<std::byte> message(static_cast<size_t>(size));
   if (::recv(STDIN_FILENO, message.data(), message.size(), 0) != size) return std::nullopt;
   auto words = wire::decode<std::vector<std::string>>(message);
-  if (words) std::ranges::reverse(*words);
+  if (!words) return std::nullopt;
+  std::ranges::reverse(*words);
+  supervision().retired = !words->empty() && words->back() == kRetiredWord;
+  if (supervision().retired) words->pop_back();
   return words;
 }
 
@@ -44,6 +48,12 @@ CLI::Option* reloadable(CLI::Option* option) { return option->group(kReloadableG
 bool is_reloadable(const CLI::Option& option) { return option.get_group() == kReloadableGroup; }
 
 bool is_supervised() { return supervision().active; }
+
+bool is_retired() { return supervision().retired; }
+
+void report_begun() {
+  if (is_supervised()) ::send(STDIN_FILENO, "", 1, MSG_DONTWAIT | MSG_NOSIGNAL);
+}
 
 std::vector<std::string> become_supervised() {
   supervision().active = true;

@@ -27,6 +27,8 @@ std::optional<std::vector<std::string>> take_new_cameras() {
 
 Result<int> run(const Arguments& arguments) {
   media::RecordOptions options{arguments.to.resolve(), from_seconds(arguments.rewind_s)};
+  options.is_retired = is_retired;
+  options.on_begun = report_begun;
   if (is_supervised()) options.take_new_cameras = take_new_cameras;
   return arguments.selection.resolve()
       .and_then([&](const media::Selection& selection) { return record(selection, options); })

@@ -90,6 +90,11 @@ bool Child::tell(const std::vector<std::string>& words) const {
   return ::send(input_.get(), message.data(), message.size(), MSG_DONTWAIT | MSG_NOSIGNAL) >= 0;
 }
 
+bool Child::has_answered() const {
+  char answer = 0;
+  return ::recv(input_.get(), &answer, 1, MSG_DONTWAIT | MSG_PEEK) > 0;
+}
+
 void Child::signal(int number) const { ::kill(-id_, number); }
 
 void Child::drop_priority() const {

@@ -29,6 +29,7 @@ class Child {
   ~Child();  // kills the whole group
 
   bool tell(const std::vector<std::string>& words) const;  // false if it has no room for them just now
+  bool has_answered() const;
   void signal(int number) const;
   void drop_priority() const;  // to the usual, if ours is above that
 

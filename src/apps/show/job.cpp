@@ -41,7 +41,9 @@ void Job::tend() {
   const bool winds_down = child_ && kill_at_ && now < *kill_at_ && !child_->group_has_gone();
   if (const auto ending = child_ && !winds_down ? child_->ending() : std::nullopt) {
     child_.reset();
-    const bool asks_for_restart = was_reloaded_ && !ending->by_signal && ending->number == 0;
+    const bool succeeded = !ending->by_signal && ending->number == 0;
+    if (succeeded && running_.runs_to_its_end && wanted_ && wanted_->runs_to_its_end) want(std::nullopt);
+    const bool asks_for_restart = was_reloaded_ && succeeded;
     if (!std::exchange(kill_at_, std::nullopt) && wanted_ && !asks_for_restart)
       fail(describe(*ending, last_line_), now);
   }

@@ -10,6 +10,7 @@ struct Program {
   std::vector<std::string> fixed_words;
   std::filesystem::path folder;
   int output = -1;
+  bool runs_to_its_end = false;  // it is wanted only until it exits with 0
 
   bool is_ours() const { return !words.empty(); }
   bool can_become(const Program& other) const;  // with no restart
@@ -32,6 +33,7 @@ class Job {
   void want(std::optional<Program> program, Duration not_for = {});
   void tend();
   bool is_idle() const { return !wanted_ && !child_; }
+  bool has_begun() const { return child_ && child_->has_answered(); }  // by its own word; see apps/cli/reload.h
 
   const std::string& failure() const { return failure_; }  // empty, or why it ended lately
   MachineTime failing_since() const { return failing_since_; }

@@ -62,13 +62,14 @@ void ShowRunner::finish(RealHost& callers_host, const std::function<bool()>& hur
 }
 
 void ShowRunner::run() {
-  supervisor_.emplace(*host_, Supervisor::Options{cli::media_program(), options_.file.parent_path(),
-                                                  options_.agent_socket, options_.words});
+  supervisor_.emplace(*host_,
+                      Supervisor::Options{cli::media_program(), options_.file.parent_path(), options_.agent_socket,
+                                          options_.words, options_.last_good.string() + ".takes"});
   while (phase_ == Phase::running) {
     if (std::exchange(must_load_, false)) load();
     tend();
   }
-  supervisor_->follow({});
+  supervisor_->stop();
   while (phase_ == Phase::finishing && !supervisor_->is_idle()) tend();
   report_.process.goodbye = supervisor_->is_idle();
   report_.tasks = supervisor_->report();

@@ -7,7 +7,7 @@
 
 #include "apps/cli/media_subcommands.h"
 #include "apps/cli/reload.h"
-#include "base/files/durable.h"
+#include "platform/access/files.h"
 
 namespace framealign::show {
 namespace {
@@ -16,7 +16,7 @@ namespace fs = std::filesystem;
 
 constexpr Duration kInputsHeadStart = 500ms;  // an encoder that calls in would otherwise find nobody there
 constexpr Duration kRetiredAreReportedFor = 1min;
-constexpr Duration kTakesOverlap = 2s;  // for a new recorder to start
+constexpr Duration kTakesOverlap = 2s;  // at least
 constexpr int kPipeBytes = 1 << 20;     // a second of a camera, for while its input restarts
 constexpr auto kForTheGroup =
     fs::perms::owner_read | fs::perms::owner_write | fs::perms::group_read | fs::perms::group_write;
@@ -47,9 +47,15 @@ Result<Descriptor> open_pipe(const fs::path& path) {
 }  // namespace
 
 Supervisor::Running::Running(RealHost& host, const Task& first)
-    : name(first.name), records(is_recording(first)), command(host, name), encoder(host, name + "'s encoder") {}
+    : name(first.name),
+      records(is_recording(first)),
+      last_task(first),
+      command(host, name),
+      encoder(host, name + "'s encoder") {}
 
 void Supervisor::follow(const std::vector<Task>& tasks) {
+  if (!saved_takes_) load_takes();
+  const MachineTime now = host_.now();
   std::map<std::string, const Task*> wanted;
   for (const Task& task : tasks) {
     wanted[key_of(task)] = &task;
@@ -57,9 +63,70 @@ void Supervisor::follow(const std::vector<Task>& tasks) {
   }
   for (auto& [key, running] : running_) {
     const auto task = wanted.find(key);
-    if (running.task.has_value() != (task != wanted.end())) running.since = host_.now();
+    if (running.task.has_value() != (task != wanted.end())) {
+      running.since = now;
+      running.is_finishing = running.has_begun = false;
+    }
     running.task = task != wanted.end() ? std::optional(*task->second) : std::nullopt;
+    if (running.task) running.last_task = *running.task;
     set_up(running);
+  }
+}
+
+void Supervisor::stop() {
+  is_stopping_ = true;
+  follow({});
+}
+
+// The show file may have changed while this was not running, or just before it stopped.
+void Supervisor::load_takes() {
+  const std::string saved = read_private_file(options_.takes).value_or("");
+  const auto takes = wire::decode<std::vector<Task>>(bytes_of(saved)).value_or(std::vector<Task>());
+  saved_takes_ = wire::encode(takes);
+  for (const Task& task : takes) {
+    Running& running = running_.try_emplace(key_of(task), host_, task).first->second;
+    running.since = host_.now();
+    running.is_unfinished = true;
+  }
+}
+
+void Supervisor::save_takes() {
+  std::vector<Task> takes;
+  for (const auto& [key, running] : running_) {
+    if (running.is_unfinished) takes.push_back(running.last_task);
+  }
+  const std::vector<std::byte> bytes = wire::encode(takes);
+  if (!saved_takes_ || std::exchange(*saved_takes_, bytes) == bytes) return;
+  const Result<> kept = make_private_folder(options_.takes.parent_path()).and_then([&] {
+    return write_private_file(options_.takes, text_of(bytes), IfExists::replace);
+  });
+  if (!kept) host_.log(Severity::warning, "cannot keep the list of recordings: " + kept.error());
+}
+
+// A recording goes on until those that replace it have begun. It is then run, again if need be, until it has reached
+// that moment: it may be minutes behind, waiting for a silent machine.
+void Supervisor::wind_down(Running& running) {
+  const bool overlaps = running.records && host_.now() - running.since < kTakesOverlap;
+  // A retired camera's input outlasts its encoder, and so gets its last frames.
+  if (overlaps || !running.encoder.is_idle()) return;
+  const auto folder_of = [this](const Running& each) {
+    std::error_code reported_by_the_recorder;
+    return fs::weakly_canonical(options_.folder / each.last_task.place / "", reported_by_the_recorder) / "";
+  };
+  bool awaits_successor = false;
+  for (const auto& [key, other] : running_) {
+    if (!running.is_unfinished || !other.task || !other.records) continue;
+    if (folder_of(other) == folder_of(running)) running.is_unfinished = false;  // under another name
+    awaits_successor |= !other.has_begun && (other.name == running.name || other.since >= running.since);
+  }
+  if (!running.is_unfinished || is_stopping_) return running.command.want(std::nullopt);
+  if (running.is_finishing) {
+    running.is_unfinished = !running.command.is_idle();
+  } else if (!awaits_successor || running.command.is_idle()) {
+    Program program = command_for(running.last_task);
+    program.words.emplace(program.words.begin(), cli::kRetiredWord);
+    program.runs_to_its_end = running.is_finishing = true;
+    running.command.want(std::move(program));
   }
 }
 
@@ -101,9 +168,8 @@ fs::path Supervisor::pipe_of(const Task& task) const { return camera_pipe(option
 
 void Supervisor::tend() {
   for (auto& [key, running] : running_) {
-    // A retired camera's input outlasts its encoder, and so gets its last frames.
-    const bool overlaps = running.records && host_.now() - running.since < kTakesOverlap;
-    if (!running.task && running.encoder.is_idle() && !overlaps) running.command.want(std::nullopt);
+    if (running.task && running.command.has_begun()) running.is_unfinished = running.has_begun = true;
+    if (!running.task) wind_down(running);
     running.command.tend();
     running.encoder.tend();
     const bool needs_pipe = (running.task && running.task->reads_pipe) || !running.encoder.is_idle();
@@ -111,8 +177,10 @@ void Supervisor::tend() {
   }
   std::erase_if(running_, [this](const auto& entry) {
     const Running& running = entry.second;
-    return !running.task && running.command.is_idle() && host_.now() - running.since > kRetiredAreReportedFor;
+    return !running.task && !running.is_unfinished && running.command.is_idle() &&
+           host_.now() - running.since > kRetiredAreReportedFor;
   });
+  save_takes();
 }
 
 bool Supervisor::is_idle() const {
@@ -124,8 +192,10 @@ std::vector<TaskReport> Supervisor::report() const {
   const MachineTime now = host_.now();
   std::vector<TaskReport> reports;
   for (const auto& [key, running] : running_) {
+    // Status passes over a retired task, and must tell of a recording that cannot be finished.
+    const bool is_retired = !running.task && (!running.is_unfinished || running.command.failure().empty());
     TaskReport& report =
-        reports.emplace_back(TaskReport{running.name, now - running.since, !running.task, running.pipe_problem});
+        reports.emplace_back(TaskReport{running.name, now - running.since, is_retired, running.pipe_problem});
     if (!running.command.failure().empty()) {
       report.failure = running.command.failure();
       report.failing_for = now - running.command.failing_since();

@@ -18,11 +18,13 @@ class Supervisor {
     std::filesystem::path folder;   // where relative paths start
     Address agent_socket;
     std::vector<std::string> words;  // for every command, unless its task has that option
+    std::filesystem::path takes;     // where it lists the recordings that have yet to reach their ends
   };
 
   Supervisor(RealHost& host, Options options) : host_(host), options_(std::move(options)) {}
 
   void follow(const std::vector<Task>& tasks);  // touches only what has changed
+  void stop();                                  // all, within seconds; recordings are finished after the next start
   void tend();
   bool is_idle() const;
   std::vector<TaskReport> report() const;
@@ -33,6 +35,10 @@ class Supervisor {
     std::string name;
     bool records;
     std::optional<Task> task;  // empty once it is retired
+    Task last_task;
+    bool is_unfinished = false;  // a recording that has begun, and has not been seen to reach its end
+    bool is_finishing = false;
+    bool has_begun = false;  // since it was last given its task
     MachineTime since{};
     Descriptor pipe;  // held open, so that neither end notices when the other restarts
     std::string pipe_problem;
@@ -41,12 +47,17 @@ class Supervisor {
   };
 
   void set_up(Running& running);
+  void wind_down(Running& running);
+  void load_takes();
+  void save_takes();
   Program command_for(const Task& task) const;
   std::filesystem::path pipe_of(const Task& task) const;
 
   RealHost& host_;
   Options options_;
   std::map<std::string, Running> running_;
+  std::optional<std::vector<std::byte>> saved_takes_;  // empty until they are loaded
+  bool is_stopping_ = false;
 };
 
 }  // namespace framealign::show

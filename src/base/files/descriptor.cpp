@@ -46,6 +46,18 @@ Result<size_t> Descriptor::read(std::span<std::byte> into) const {
   return static_cast<size_t>(size);
 }
 
+Result<std::vector<std::byte>> Descriptor::read_at(uint64_t offset, size_t size) const {
+  std::vector<std::byte> bytes(size);
+  for (size_t done = 0; done < size;) {
+    const ssize_t more =
+        TEMP_FAILURE_RETRY(::pread(handle_, &bytes[done], size - done, static_cast<off_t>(offset + done)));
+    if (more < 0) return last_error("read");
+    if (more == 0) return failure("cannot read: it shrank");
+    done += static_cast<size_t>(more);
+  }
+  return bytes;
+}
+
 Result<> Descriptor::write(ByteView bytes) const {
   while (!bytes.empty()) {
     const ssize_t size = TEMP_FAILURE_RETRY(::write(handle_, bytes.data(), bytes.size()));

@@ -4,6 +4,7 @@
 #include <span>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "base/core/bytes.h"
 #include "base/core/result.h"
@@ -28,6 +29,7 @@ class Descriptor {
 
   bool readable_within(Duration wait) const;
   Result<size_t> read(std::span<std::byte> into) const;
+  Result<std::vector<std::byte>> read_at(uint64_t offset, size_t size) const;  // all of them
   Result<> write(ByteView bytes) const;
   Result<> cut_to(uint64_t length) const;  // and go on from there; fails if the file is shorter
   Result<> sync() const;

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "cluster/links/placement.h"
+
 namespace framealign {
 namespace {
 constexpr Duration kTimeToConnect = 2s;
@@ -51,6 +53,14 @@ std::optional<MachineTime> CameraDirectory::complete_at() const {
     oldest = std::min(oldest.value_or(MachineTime::max()), *source->names_asked_at);
   }
   return oldest;
+}
+
+bool CameraDirectory::may_have_missed_cameras() const {
+  const auto is_unheard = [this](const Member& member) {
+    const Source* source = sources_.find(member.name);
+    return source == nullptr || !source->names_asked_at;
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(sources_.members(), is_unheard), kCopies);
 }
 
 }  // namespace framealign

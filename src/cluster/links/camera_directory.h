@@ -22,6 +22,8 @@ class CameraDirectory {
   std::set<std::string> names() const;
   // The names include every camera that a working node had by then. Empty until those nodes have answered.
   std::optional<MachineTime> complete_at() const;
+  // So many members have never answered that they may have all copies of a camera.
+  bool may_have_missed_cameras() const;
 
  private:
   class Source : public NodeLink {

@@ -38,6 +38,8 @@ std::optional<Codec> codec_of(AVCodecID id) {
   return std::nullopt;
 }
 
+bool is_sound(uint32_t format) { return !is_video(codec_of(format).value_or(Codec::h264)); }
+
 AVCodecID id_of(Codec codec) {
   for (const auto& [its_codec, id] : kCodecs) {
     if (its_codec == codec) return id;
@@ -47,6 +49,14 @@ AVCodecID id_of(Codec codec) {
 
 std::string track_name(const std::string& camera, size_t track) {
   return track == 0 ? camera : camera + ".audio" + (track == 1 ? "" : std::to_string(track));
+}
+
+std::string camera_of(const std::string& name) {
+  std::string camera = name.substr(0, name.rfind('.'));
+  for (size_t track = 1; track < kMaxTracks && !camera.empty(); ++track) {
+    if (track_name(camera, track) == name) return camera;
+  }
+  return name;
 }
 
 std::optional<TrackFormat> TrackFormat::of(uint32_t format, FrameRate rate, ByteView keyframe) {

@@ -30,6 +30,7 @@ enum class Codec : uint32_t {
 constexpr bool is_video(Codec codec) { return codec == Codec::h264 || codec == Codec::hevc; }
 std::optional<Codec> codec_of(uint32_t format);
 std::optional<Codec> codec_of(AVCodecID id);
+bool is_sound(uint32_t format);
 AVCodecID id_of(Codec codec);
 uint32_t opus_format(int channels);
 
@@ -37,6 +38,7 @@ uint32_t opus_format(int channels);
 inline constexpr size_t kMaxSoundTracks = 8;
 inline constexpr size_t kMaxTracks = 1 + kMaxSoundTracks;
 std::string track_name(const std::string& camera, size_t track);
+std::string camera_of(const std::string& name);  // of a track; any other name is its own
 
 // What a muxer must know of a track before its first frame.
 struct TrackFormat {

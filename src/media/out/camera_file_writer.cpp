@@ -1,45 +1,55 @@
 #include "media/out/camera_file_writer.h"
 
 #include <algorithm>
-#include <array>
-#include <utility>
+#include <ranges>
 
-#include "media/common/video_syntax.h"
 #include "media/out/selection.h"
 #include "media/out/timecode.h"
 #include "time/clock/time_of_day.h"
 
+// When a file starts and ends. Its samples are made in the two files beside this one.
 namespace framealign::media {
 namespace {
 
-constexpr Duration kLongestPause = 2s;        // between two frames of a camera that is running
-constexpr Duration kPictureShowsWithin = 3s;  // of its sound, if there is one
-constexpr Duration kStepBack = 500ms;
-constexpr Duration kLongestHole = 1h;  // a sample's duration has 32 bits
+constexpr Duration kLongestPause = 2s;    // between two frames of a camera that is running
+constexpr Duration kLongestHole = 1h;     // a sample's duration has 32 bits
+constexpr Duration kLeastStep = 4ms;      // of the time of day, that moves a picture
+constexpr Duration kEraShowsWithin = 1s;  // in the time of day
+constexpr Duration kLongestGop = 30s;     // that sound waits out; it holds the cursor back meanwhile
 
-std::optional<TrackFormat> format_of(const Frame& frame) {
-  return TrackFormat::of(frame.header.format, frame.header.rate, frame.payload.view());
-}
+}  // namespace
 
-PictureHead head_of(const Frame& frame) {
+PictureHead CameraFileWriter::head_of(const Frame& frame) {
   const std::optional<Codec> codec = codec_of(frame.header.format);
   return codec && is_video(*codec) ? read_picture_head(*codec, frame.payload.view()) : PictureHead{};
 }
 
 // With intra refresh, how long a decoder that starts at this keyframe takes to have a whole picture.
-Duration refresh_time(const Frame& keyframe) {
+Duration CameraFileWriter::refresh_time(const Frame& keyframe) {
   return head_of(keyframe).recovers_after.value_or(0) * keyframe.header.rate.period();
 }
 
-}  // namespace
-
 CameraFileWriter::CameraFileWriter(State state, std::optional<Bounds> bounds, const View& view, GapIndex& gaps)
-    : state_(std::move(state)), bounds_(bounds), view_(view), gaps_(gaps) {
+    : state_(std::move(state)), bounds_(bounds), view_(view), gaps_(gaps), anchor_(state_.slots.known_tick) {
   for (const State::Track& track : state_.tracks) orders_.emplace_back(track.order);
 }
 
+// How far clocks were set between the anchor and `time`. At a new era it is cluster time that jumps.
+Duration CameraFileWriter::steps_until(ClusterTime time) const {
+  Duration total{};
+  for (const DaySegment& segment : view_.day) {
+    if (anchor_ == ClusterTime{} || (segment.start <= anchor_) == (segment.start <= time)) continue;
+    const auto begins_era = [&](const Skip& skip) {
+      return skip.to - skip.length <= segment.start && segment.start <= skip.to + kEraShowsWithin;
+    };
+    const Duration step = segment.wall - *time_of_day(view_, segment.start - 1ns);
+    if (std::chrono::abs(step) > kLeastStep && std::ranges::none_of(view_.skips.items, begins_era)) total += step;
+  }
+  return time < anchor_ ? -total : total;
+}
+
 WallTime CameraFileWriter::time_of_day_at(ClusterTime time) const {
-  return time_of_day(view_, time).value_or(WallTime{});
+  return time_of_day(view_, time).value_or(WallTime{}) - steps_until(time);
 }
 
 std::string CameraFileWriter::timecode_at(ClusterTime time) const {
@@ -47,14 +57,22 @@ std::string CameraFileWriter::timecode_at(ClusterTime time) const {
   return timecode_of(frame_number_at(time_of_day_at(time), rate), rate);
 }
 
+void CameraFileWriter::add_early(const Frame& frame, uint64_t group) {
+  has_pictures_ = true;
+  orders_[0].forget_lead_in_before(frame.header.instant - kLongestPause);
+  orders_[0].add_early(frame, group);
+}
+
 void CameraFileWriter::add(const Frame& frame, size_t track, uint64_t group) {
+  if (track == 0) add_early(frame, group);
   DecodeOrder& order = orders_[track];
   const uint64_t since = order.oldest_group().value_or(group);
-  pending_since_ = pending_.empty() ? since : std::min(pending_since_, since);
   DecodeOrder::Released released;
   order.add_in_capture_order(frame, group, released);
   for (Frame& next : released.decodable) {
-    if (!bounds_ || next.header.bundle_time <= bounds_->end) pending_.push_back({std::move(next), track});
+    const EntryHeader& header = next.header;
+    if (bounds_ && (header.bundle_time > bounds_->end || (track != 0 && header.capture < bounds_->start))) continue;
+    (track == 0 ? pictures_ : sounds_).push_back({std::move(next), track, since});
   }
   for (const EntryHeader& header : released.undecodable) {
     if (bounds_ && header.capture < bounds_->start) continue;
@@ -63,44 +81,74 @@ void CameraFileWriter::add(const Frame& frame, size_t track, uint64_t group) {
 }
 
 std::optional<uint64_t> CameraFileWriter::oldest_group() const {
-  const std::optional<uint64_t> held = orders_[0].oldest_group();
-  return pending_.empty() ? held : std::min(held.value_or(pending_since_), pending_since_);
+  std::optional<uint64_t> oldest = orders_[0].oldest_group();
+  for (const auto* waiting : {&pictures_, &sounds_}) {
+    for (const Pending& pending : *waiting) oldest = std::min(oldest.value_or(pending.group), pending.group);
+  }
+  return oldest;
 }
 
 std::vector<CameraFileWriter::Passage> CameraFileWriter::cut(ClusterTime now, bool last) {
   orders_[0].forget_lead_in_before(now - kLongestPause);
+  for (Pending& sound : sounds_) sound.since = std::min(sound.since, now);
   if (state_.part == 0 && !ready_to_start(now, last)) return {};
-  std::vector<Passage> passages;
-  for (; !pending_.empty(); pending_.pop_front()) {
-    const auto& [frame, track] = pending_.front();
-    std::optional<Sample> sample =
-        track == 0 ? picture_sample(frame, state_.slots.pick(frame.header)) : sound_sample(frame, track);
-    if (!sample) continue;
-    if (passages.empty() || passages.back().part != state_.part) passages.push_back({state_.part});
-    if (passages.back().layout.tracks.size() != state_.layout.tracks.size()) passages.back().layout = state_.layout;
-    passages.back().samples.push_back(std::move(*sample));
+  while (!pictures_.empty()) {
+    if (!pictures_.front().frame.header.key) {
+      write_picture();
+    } else if (!write_keyframe(now, last)) {
+      break;
+    }
   }
-  for (size_t track = 0; track < kMaxTracks; ++track) state_.tracks[track].order = orders_[track].progress();
-  return passages;
+  write_sound_before(pictures_.empty() ? ClusterTime::max() : pictures_.front().frame.header.capture,
+                     last ? now : now - kLongestGop);
+  if (last && bounds_ && shows_pictures_)
+    note_hole_before(frame_number_at(time_of_day_at(bounds_->end), state_.layout.rate()), 1);
+  note_progress();
+  return std::exchange(passages_, {});
 }
 
+// What still waits must come again after a restart. That is sound, or pictures from a keyframe on.
+void CameraFileWriter::note_progress() {
+  for (size_t track = 0; track < kMaxTracks; ++track) state_.tracks[track].order = orders_[track].progress();
+  for (const Pending& sound : sounds_ | std::views::reverse)
+    state_.tracks[sound.track].order = {.next = sound.frame.header.position(), .intact = true};
+  if (pictures_.empty()) return;
+  state_.tracks[0].order = {.next = pictures_.front().frame.header.position(),
+                            .intact = pictures_.front().frame.header.position() == next_picture_};
+}
+
+void CameraFileWriter::emit(Sample sample) {
+  if (passages_.empty() || passages_.back().part != state_.part) passages_.push_back({state_.part});
+  if (passages_.back().layout.tracks.size() != state_.layout.tracks.size()) passages_.back().layout = state_.layout;
+  passages_.back().samples.push_back(std::move(sample));
+}
+
+bool CameraFileWriter::is_shown(const EntryHeader& picture) const {
+  return !bounds_ || picture.capture + picture.rate.period() > bounds_->start;
+}
+
+// A backlog comes track by track, so sound's wait for a picture counts from when it came. A clip can wait to its end.
 bool CameraFileWriter::ready_to_start(ClusterTime now, bool last) {
+  if (std::ranges::none_of(pictures_, [&](const Pending& picture) { return is_shown(picture.frame.header); })) {
+    if (last) pictures_.clear();
+    return last || (!bounds_ && (sounds_.empty() || now >= sounds_.front().since + kOtherTracksShowWithin));
+  }
   const ClusterTime start = bounds_ ? bounds_->start : ClusterTime{};
-  const auto picture = std::ranges::find(pending_, 0U, &Pending::track);
-  sound_is_alone_ = picture == pending_.end();
-  if (pending_.empty()) return true;
-  const ClusterTime first = std::max((sound_is_alone_ ? pending_.front() : *picture).frame.header.instant, start);
-  if (!last && now < first + (sound_is_alone_ ? kPictureShowsWithin : kSoundShowsWithin)) return false;
+  if (!last && now < std::max(pictures_.front().frame.header.instant, start) + kSoundShowsWithin) return false;
   if (bounds_) drop_needless_lead_in(start);
   return true;
 }
 
 // A clip's pictures are decoded from the last keyframe that makes the first of them whole.
 void CameraFileWriter::drop_needless_lead_in(ClusterTime start) {
+  const auto shown = std::ranges::find_if(pictures_, [&](const Pending& each) { return is_shown(each.frame.header); });
+  if (const EntryHeader& header = shown->frame.header; header.key && header.index == 0)
+    pictures_.erase(pictures_.begin(), shown);
   const Frame* first = nullptr;
   bool is_whole = false;
-  for (const auto& [frame, track] : pending_) {
-    if (track != 0 || !frame.header.key || frame.header.capture > start) continue;
+  for (const Pending& picture : pictures_) {
+    const Frame& frame = picture.frame;
+    if (!frame.header.key || frame.header.capture > start) continue;
     const bool makes_whole = frame.header.capture + refresh_time(frame) <= start;
     if (makes_whole || first == nullptr) first = &frame;
     is_whole = is_whole || makes_whole;
@@ -109,140 +157,47 @@ void CameraFileWriter::drop_needless_lead_in(ClusterTime start) {
   if (!is_whole) lead_needed_ = refresh_time(*first) + 2 * first->header.rate.period();
   const ClusterTime from = first->header.capture;
   const Position position = first->header.position();
-  std::erase_if(pending_, [&](const Pending& pending) {
-    return pending.track == 0 && (pending.frame.header.position() < position || pending.frame.header.capture < from);
+  std::erase_if(pictures_, [&](const Pending& picture) {
+    return picture.frame.header.position() < position || picture.frame.header.capture < from;
   });
   // Readers start at the last keyframe before the first picture that is shown.
-  for (auto& [frame, track] : pending_) {
-    if (track == 0 && frame.header.capture > from && frame.header.capture <= start + frame.header.rate.period() &&
-        refresh_time(frame) > 0ns) {
-      frame.header.key = false;
-    }
+  for (Pending& picture : pictures_) {
+    EntryHeader& header = picture.frame.header;
+    if (header.capture > from && header.capture <= start + header.rate.period() && refresh_time(picture.frame) > 0ns)
+      header.key = false;
   }
 }
 
-bool CameraFileWriter::takes(size_t track, const TrackFormat& sound) const {
-  const TrackFormat* known = state_.layout.format_of(track);
-  return known == nullptr ? state_.takes_new_sound : sound.continues(*known);
-}
-
-bool CameraFileWriter::sound_has_changed(ClusterTime from) const {
-  std::array<bool, kMaxTracks> seen{true};
-  return std::ranges::any_of(pending_, [&](const Pending& pending) {
-    if (pending.frame.header.capture < from || std::exchange(seen[pending.track], true)) return false;
-    const std::optional<TrackFormat> format = format_of(pending.frame);
-    return format && !is_video(format->codec) && !takes(pending.track, *format);
-  });
+// From the end of the file so far.
+Duration CameraFileWriter::step_to(ClusterTime time) const {
+  const MovieLayout& layout = state_.layout;
+  const size_t track = layout.tracks.front().number;
+  const Duration length(av_rescale_q(state_.tracks[track].clock.greatest_pts, layout.tick_of(track), kNanoseconds));
+  return time_of_day_at(time) - time_of_frame(layout.first_frame, layout.rate()) - length;
 }
 
 bool CameraFileWriter::goes_on_at(ClusterTime time) const {
   const MovieLayout& layout = state_.layout;
-  const size_t track = layout.tracks.front().number;
-  const Duration length(av_rescale_q(state_.tracks[track].clock.greatest_pts, layout.tick_of(track), kNanoseconds));
-  const Duration step = time_of_day_at(time) - time_of_frame(layout.first_frame, layout.rate()) - length;
-  return step > -kStepBack && step < kLongestHole;
+  const Duration step = step_to(time);
+  return !part_is_over_ && steps_until(time) == 0ns && step > -kStepBack && step < kLongestHole &&
+         timecode_counts_on(layout.first_frame, frame_number_at(time_of_day_at(time), layout.rate()), layout.rate());
 }
 
-void CameraFileWriter::start_part(MovieLayout::Track first, ClusterTime time) {
-  const bool is_picture = first.number == 0;
-  const ClusterTime start = bounds_ && state_.part == 0 ? bounds_->start : time;
+// `time` is the first track's start, and `earliest` that of all.
+void CameraFileWriter::start_part(MovieLayout::Track first, ClusterTime time, ClusterTime earliest) {
+  const bool starts_a_clip = bounds_ && state_.part == 0;
+  const bool starts_with_sound = !starts_a_clip && (first.number != 0 || earliest < time);
   ++state_.part;
+  part_is_over_ = false;
+  anchor_ = time;
   state_.takes_new_sound = true;
   state_.layout = {{std::move(first)}};
   // Sound is not moved to a frame's tick, so its file starts at the tick before.
-  const Duration early = is_picture || start != time ? 0ns : state_.layout.rate().period() / 2;
-  state_.layout.first_frame = frame_number_at(time_of_day_at(start) - early, state_.layout.rate());
+  const Duration early = starts_with_sound ? state_.layout.rate().period() / 2 : 0ns;
+  state_.layout.first_frame =
+      frame_number_at(time_of_day_at(starts_a_clip ? bounds_->start : earliest) - early, state_.layout.rate());
   for (State::Track& track : state_.tracks) track.clock = {};
   next_picture_.reset();
-}
-
-// False if no file can hold this keyframe.
-bool CameraFileWriter::start_part_if_needed(const Frame& keyframe, ClusterTime slot) {
-  const std::optional<TrackFormat> picture = format_of(keyframe);
-  if (!picture || !is_video(picture->codec)) return false;
-  const TrackFormat* known = state_.layout.format_of(0);
-  const bool goes_on = known != nullptr && picture->continues(*known) && goes_on_at(slot) &&
-                       !sound_has_changed(slot + picture->rate.period());
-  if (!goes_on) start_part({0, *picture}, slot);
-  return true;
-}
-
-void CameraFileWriter::note_refresh(const Frame& keyframe, ClusterTime slot) {
-  const Duration period = keyframe.header.rate.period();
-  const ClusterTime from = bounds_ ? std::max(slot, bounds_->start) : slot;
-  const int64_t frames = (slot + refresh_time(keyframe) - from) / period;
-  if (frames > 0) gaps_.add_refresh(state_.camera, timecode_at(from), frames);
-}
-
-std::optional<Sample> CameraFileWriter::picture_sample(const Frame& frame, ClusterTime slot) {
-  const EntryHeader& header = frame.header;
-  if (header.key) {
-    state_.fits = start_part_if_needed(frame, slot);
-    gop_is_damaged_ = false;
-  }
-  // A sample with no slice would be empty in the file, which some readers then refuse whole.
-  if (state_.fits && !head_of(frame).slice_at) {
-    state_.fits = false;
-    gop_is_damaged_ = true;
-  }
-  if (!state_.fits) {
-    gaps_.add_left_out(state_.camera, header, timecode_at(slot), gop_is_damaged_ ? "undecodable" : "unknown_format");
-    return std::nullopt;
-  }
-  const bool follows_on =
-      next_picture_ ? *next_picture_ == header.position() : state_.tracks[0].clock.greatest_pts != TrackClock::kNever;
-  if (header.key && !follows_on) note_refresh(frame, slot);
-  next_picture_ = {header.run, header.index + 1};
-  const int64_t duration = state_.layout.ticks_per_frame();
-  const int64_t number = frame_number_at(time_of_day_at(slot), header.rate);
-  note_hole(header, number);
-  return state_.tracks[0].clock.next(header, frame.payload, (number - state_.layout.first_frame) * duration, duration);
-}
-
-// Then a skipped timecode is no hole: it comes from drift, or from a guessed time.
-bool CameraFileWriter::follows_last_picture(const EntryHeader& header) const {
-  if (!last_picture_ || last_picture_->run != header.run || last_picture_->seq + 1 != header.index) return false;
-  if (header.kind != EntryKind::aligned || last_picture_->kind != EntryKind::aligned) return true;
-  const Duration period = header.rate.period();
-  const auto periods = static_cast<int64_t>(header.seq - last_picture_->seq);
-  return header.capture - last_picture_->capture < (period * periods) + (period / 2);
-}
-
-void CameraFileWriter::note_hole(const EntryHeader& header, int64_t number) {
-  const bool follows_on = follows_last_picture(header);
-  if (!last_picture_ || last_picture_->run != header.run || last_picture_->seq < header.seq) last_picture_ = header;
-  if (follows_on || header.bundle_offset != 0 || state_.tracks[0].clock.greatest_pts == TrackClock::kNever) return;
-  const MovieLayout& layout = state_.layout;
-  const int64_t expected = layout.first_frame + state_.tracks[0].clock.greatest_pts / layout.ticks_per_frame() + 1;
-  const int64_t missing = number - static_cast<int64_t>(header.seq - header.index) - expected;
-  if (missing > 0) gaps_.add_hole(state_.camera, timecode_of(expected, header.rate), missing);
-}
-
-std::optional<Sample> CameraFileWriter::sound_sample(const Frame& frame, size_t track) {
-  const EntryHeader& header = frame.header;
-  if (bounds_ && header.capture < bounds_->start) return std::nullopt;
-  std::optional<TrackFormat> format = format_of(frame);
-  if (format && is_video(format->codec)) format.reset();
-  MovieLayout& layout = state_.layout;
-  const bool is_alone = state_.part == 0 ? sound_is_alone_ : layout.format_of(0) == nullptr;
-  if (format && is_alone && (state_.part == 0 || !takes(track, *format) || !goes_on_at(header.capture))) {
-    start_part({static_cast<uint32_t>(track), *format}, header.capture);
-  }
-  if (state_.part == 0 && format) return std::nullopt;  // a file starts at its first keyframe
-  if (!format || !takes(track, *format)) {
-    gaps_.add_left_out(frame.camera->name, header, timecode_at(header.capture), "unknown_format");
-    return std::nullopt;
-  }
-  const Duration into_file = time_of_day_at(header.capture) - time_of_frame(layout.first_frame, layout.rate());
-  if (into_file < 0ns && !is_alone) return std::nullopt;
-  if (layout.format_of(track) == nullptr) {
-    layout.tracks.insert(std::ranges::upper_bound(layout.tracks, track, {}, &MovieLayout::Track::number),
-                         {static_cast<uint32_t>(track), *format});
-  }
-  Sample sample = state_.tracks[track].clock.next(
-      header, frame.payload, to_ticks(std::max(into_file, 0ns), layout.tick_of(track)), format->rate.seconds);
-  sample.track = track;
-  return sample;
 }
 
 }  // namespace framealign::media

@@ -3,17 +3,22 @@
 #include <deque>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/wire/view.h"
+#include "media/common/video_syntax.h"
 #include "media/out/decode_order.h"
 #include "media/out/gap_index.h"
 #include "media/out/movie.h"
 
 namespace framealign::media {
 
+inline constexpr Duration kOtherTracksShowWithin = 3s;  // of a source's first, if it has any
+inline constexpr Duration kStepBack = 500ms;            // of the time of day: a file can absorb less
+
 // Turns one camera's frames and its sound into the samples of its files. A camera starts another part, in another file,
-// only when its format changes or the time of day steps back.
+// only when a format changes, or its timecode could not count on.
 class CameraFileWriter {
  public:
   // All that is needed to go on after a restart.
@@ -47,10 +52,12 @@ class CameraFileWriter {
   CameraFileWriter(State state, std::optional<Bounds> bounds, const View& view, GapIndex& gaps);
 
   void add(const Frame& frame, size_t track, uint64_t group);
-  void add_early(const Frame& frame, uint64_t group) { orders_[0].add_early(frame, group); }
-  // Everything that is ready, unless a file is about to start and its other tracks may yet come.
+  void add_early(const Frame& frame, uint64_t group);
+  // Everything that is ready. A keyframe that may start a file waits a little for its sound, and sound that this file
+  // cannot take waits for the next. Nothing waits past the `last` cut: it is written, or gets a row.
   std::vector<Passage> cut(ClusterTime now, bool last);
-  void fix_tracks() { state_.takes_new_sound = false; }
+  bool end_part() { return !std::exchange(part_is_over_, true); }  // its file can take no more; false if that is known
+  void renumber_part(uint32_t part) { state_.part = part; }
 
   const State& state() const { return state_; }  // as of the last cut that gave anything
   std::optional<uint64_t> oldest_group() const;  // of the frames that state() does not cover
@@ -58,36 +65,60 @@ class CameraFileWriter {
   std::string timecode_at(ClusterTime time) const;
   // With intra refresh: how much earlier a clip's frames must start, for its first picture to be whole.
   Duration lead_needed() const { return lead_needed_; }
+  bool missed_its_pictures() const { return has_pictures_ && !shows_pictures_; }  // for a clip: none is in its bounds
 
  private:
   struct Pending {
     Frame frame;
     size_t track = 0;
+    uint64_t group = 0;                      // it came in this one, or later
+    ClusterTime since = ClusterTime::max();  // the first cut that saw it
   };
 
+  // camera_file_writer.cpp
+  static PictureHead head_of(const Frame& frame);
+  static Duration refresh_time(const Frame& keyframe);
+  Duration steps_until(ClusterTime time) const;
   WallTime time_of_day_at(ClusterTime time) const;
   bool ready_to_start(ClusterTime now, bool last);
+  bool is_shown(const EntryHeader& picture) const;
   void drop_needless_lead_in(ClusterTime start);
-  bool takes(size_t track, const TrackFormat& sound) const;
-  bool sound_has_changed(ClusterTime from) const;
+  Duration step_to(ClusterTime time) const;
   bool goes_on_at(ClusterTime time) const;
-  void start_part(MovieLayout::Track first, ClusterTime time);
-  bool start_part_if_needed(const Frame& keyframe, ClusterTime slot);
-  std::optional<Sample> picture_sample(const Frame& frame, ClusterTime slot);
-  std::optional<Sample> sound_sample(const Frame& frame, size_t track);
+  void start_part(MovieLayout::Track first, ClusterTime time, ClusterTime earliest);
+  void emit(Sample sample);
+  void note_progress();
+
+  // camera_file_writer_pictures.cpp
+  bool write_keyframe(ClusterTime now, bool last);
+  size_t leading_frames() const;
+  void write_picture();
+  void write_picture(const Frame& frame, ClusterTime slot);
   void note_refresh(const Frame& keyframe, ClusterTime slot);
   bool follows_last_picture(const EntryHeader& header) const;
   void note_hole(const EntryHeader& header, int64_t number);
+  void note_hole_before(int64_t number, int64_t slack);
+
+  // camera_file_writer_sound.cpp
+  bool takes(size_t track, const TrackFormat& sound) const;
+  bool has_heard_all_sound() const;
+  bool sound_has_changed() const;
+  void write_sound_before(ClusterTime until, ClusterTime give_up_through);
+  bool write_sound(const Pending& sound, bool may_wait);
 
   State state_;
   std::optional<Bounds> bounds_;
   const View& view_;
   GapIndex& gaps_;
   std::vector<DecodeOrder> orders_;
-  std::deque<Pending> pending_;
-  uint64_t pending_since_ = 0;
-  bool sound_is_alone_ = false;
+  std::deque<Pending> pictures_;
+  std::deque<Pending> sounds_;  // each track's in order
+  std::vector<Passage> passages_;
+  ClusterTime anchor_;  // the file keeps the time of day of this moment, its last keyframe, through any step
+  bool part_is_over_ = false;
   bool gop_is_damaged_ = false;
+  bool has_pictures_ = false;
+  bool shows_pictures_ = false;
   std::optional<Position> next_picture_;
   Duration lead_needed_{};
   std::optional<EntryHeader> last_picture_;  // in capture order

@@ -9,20 +9,17 @@ namespace framealign::media {
 // have turned up.
 class CameraScout {
  public:
-  // The recording goes on from `since`, or if that is zero, starts `rewind` ago.
-  CameraScout(Feed& feed, const std::string& name, ClusterTime since, Duration rewind)
-      : feed_(feed), directory_(feed.host(), name), since_(since), rewind_(rewind) {}
+  CameraScout(Feed& feed, const std::string& name) : feed_(feed), directory_(feed.host(), name) {}
 
-  std::vector<std::string> look();  // each camera once, under its picture's name
+  std::vector<std::string> look(ClusterTime since);  // each name once
   void forget() { seen_.clear(); }
   bool has_seen_past(ClusterTime instant) const { return instant < seen_until_; }
-  void wait();
+  bool may_have_missed_cameras() const { return directory_.may_have_missed_cameras(); }
+  void wait() { feed_.wait_until(next_look_); }
 
  private:
   Feed& feed_;
   CameraDirectory directory_;
-  ClusterTime since_;
-  Duration rewind_;
   std::set<std::string> seen_;
   ClusterTime seen_until_{};
   MachineTime next_look_{};

@@ -3,9 +3,11 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/files/descriptor.h"
 #include "base/files/durable.h"
+#include "media/out/sample_store.h"
 
 namespace framealign::media {
 namespace {
@@ -14,24 +16,15 @@ constexpr Duration kAnswerWithin = 10s;
 constexpr Duration kCutInterval = 250ms;
 constexpr Duration kLongestBundle = 3s;
 constexpr Duration kLongestLead = 20s;
-// A file's tracks are fixed once it is begun, so samples wait in memory while they fit, in case sound starts late.
 constexpr size_t kMaxHeldBytes = size_t{256} << 20;
-
-std::vector<CameraFileWriter::State> fresh_states(const Selection& selection) {
-  std::vector<CameraFileWriter::State> states;
-  states.reserve(selection.cameras.size());
-  for (const std::string& camera : selection.cameras) states.push_back({.camera = camera});
-  return states;
-}
 
 class Clipper {
  public:
   Clipper(const Selection& selection, Feed& feed, const Destination& to, CameraFileWriter::Bounds bounds)
-      : feed_(feed),
-        to_(to),
-        bounds_(bounds),
-        reels_(feed, fresh_states(selection), bounds, bounds.start - 1ns),
-        files_(selection.cameras.size()) {}
+      : feed_(feed), to_(to), bounds_(bounds), reels_(feed, bounds), parts_(selection.cameras.size()) {
+    reels_.skip_gaps_through(bounds.start - 1ns);
+    for (const std::string& camera : selection.cameras) reels_.add_reel({.camera = camera});
+  }
 
   // If `may_ask_for_lead`, it stops before it writes anything once lead_needed() says that it began too late.
   Result<> run(Duration patience, bool may_ask_for_lead) {
@@ -51,7 +44,7 @@ class Clipper {
       if (instant_ < next_cut) continue;
       next_cut = instant_ + kCutInterval;
       stop_waiting_for_sound(feed_, bounds_.start, instant_);
-      if (auto written = write(false); !written || lead_needed_ > 0ns) return written;
+      if (auto held = cut(false); !held || lead_needed_ > 0ns) return held;
     }
     return finish();
   }
@@ -59,11 +52,12 @@ class Clipper {
   Duration lead_needed() const { return lead_needed_; }
 
  private:
-  struct File {
-    std::vector<CameraFileWriter::Passage> held;
-    uint32_t part = 0;
-    std::unique_ptr<Movie> movie;
+  // A file's tracks are fixed once it is begun, and sound may start at any time. So files are written at the end.
+  struct Part {
+    MovieLayout layout;
+    SampleStore samples;
   };
+  using Parts = std::map<uint32_t, Part>;
 
   // B-frames before the end need the frame after it.
   bool complete() {
@@ -72,40 +66,35 @@ class Clipper {
            (instant_ > bounds_.end && std::ranges::none_of(reels_.all(), unfinished));
   }
 
-  Result<> write(bool last) {
-    for (size_t camera = 0; camera < files_.size(); ++camera) {
+  Result<> cut(bool last) {
+    for (size_t camera = 0; camera < parts_.size(); ++camera) {
       CameraFileWriter& reel = reels_.all()[camera];
-      for (CameraFileWriter::Passage& passage : reel.cut(instant_, last)) hold(std::move(passage), files_[camera]);
+      for (CameraFileWriter::Passage& passage : reel.cut(instant_, last)) hold(std::move(passage), parts_[camera]);
       if (may_ask_for_lead_) lead_needed_ = std::max(lead_needed_, reel.lead_needed());
     }
-    if (lead_needed_ > 0ns || (!last && bytes_ < kMaxHeldBytes)) return {};
-    may_ask_for_lead_ = false;
-    for (size_t camera = 0; camera < files_.size(); ++camera) {
-      CameraFileWriter& reel = reels_.all()[camera];
-      reel.fix_tracks();
-      for (const CameraFileWriter::Passage& passage : std::exchange(files_[camera].held, {})) {
-        if (auto written = write(reel.state().camera, passage, files_[camera]); !written) return written;
-      }
+    if (bytes_ < kMaxHeldBytes) return {};
+    bytes_ = 0;
+    for (Part& part : parts_ | std::views::join | std::views::values) {
+      if (auto spilt = part.samples.spill(to_.folder); !spilt) return spilt;
     }
     return {};
   }
 
-  void hold(CameraFileWriter::Passage passage, File& file) {
-    for (const Sample& sample : passage.samples) bytes_ += sample.payload.size();
-    if (file.held.empty() || file.held.back().part != passage.part) file.held.push_back({passage.part});
-    file.held.back().layout = std::move(passage.layout);
-    std::ranges::move(passage.samples, std::back_inserter(file.held.back().samples));
+  void hold(CameraFileWriter::Passage passage, Parts& parts) {
+    Part& part = parts[passage.part];
+    part.layout = std::move(passage.layout);
+    for (Sample& sample : passage.samples) {
+      bytes_ += sample.payload.size();
+      part.samples.add(std::move(sample));
+    }
   }
 
-  Result<> write(const std::string& camera, const CameraFileWriter::Passage& passage, File& file) {
-    if (passage.part != file.part) {
-      if (auto finished = file.movie ? file.movie->finish() : Result<>(); !finished) return finished;
-      auto movie = Movie::create(to_.file_of(camera, passage.part), to_.container, passage.layout);
-      if (!movie) return tl::unexpected(movie.error());
-      file.part = passage.part;
-      file.movie = std::move(*movie);
-    }
-    return file.movie->write(passage.samples);
+  Result<> write(const std::filesystem::path& file, const Part& part) const {
+    return Movie::create(file, to_.container, part.layout).and_then([&](const std::unique_ptr<Movie>& movie) {
+      return part.samples.for_each(std::bind_front(&Movie::write, movie.get())).and_then([&] {
+        return movie->finish();
+      });
+    });
   }
 
   Result<> finish_short(std::string_view why) {
@@ -114,13 +103,14 @@ class Clipper {
   }
 
   Result<> finish() {
-    if (auto written = write(true); !written || lead_needed_ > 0ns) return written;
+    if (auto held = cut(true); !held || lead_needed_ > 0ns) return held;
     std::string absent;
-    for (size_t camera = 0; camera < files_.size(); ++camera) {
-      if (!files_[camera].movie) {
-        absent += (absent.empty() ? "" : ", ") + reels_.all()[camera].state().camera;
-      } else if (auto finished = files_[camera].movie->finish(); !finished) {
-        return finished;
+    for (size_t camera = 0; camera < parts_.size(); ++camera) {
+      const CameraFileWriter& reel = reels_.all()[camera];
+      if (parts_[camera].empty() || reel.missed_its_pictures())
+        absent += (absent.empty() ? "" : ", ") + reel.state().camera;
+      for (const auto& [number, part] : std::exchange(parts_[camera], {})) {
+        if (auto written = write(to_.file_of(reel.state().camera, number), part); !written) return written;
       }
     }
     const std::string rows = std::string(GapIndex::kHeader) + reels_.gaps().take();
@@ -136,7 +126,7 @@ class Clipper {
   const Destination& to_;
   CameraFileWriter::Bounds bounds_;
   RecordingFolder reels_;
-  std::vector<File> files_;
+  std::vector<Parts> parts_;  // of each camera
   ClusterTime instant_{};
   size_t bytes_ = 0;
   bool may_ask_for_lead_ = false;
@@ -145,7 +135,9 @@ class Clipper {
 
 }  // namespace
 
-Result<> clip(const Selection& selection, const Destination& to, const ClipTimes& times) {
+Result<> clip(const Selection& named, const Destination& to, const ClipTimes& times) {
+  Selection selection = named;
+  std::erase_if(selection.cameras, [&](const std::string& name) { return named.has_with_its_picture(name); });
   const Result<CameraFileWriter::Bounds> bounds = find_span(selection, times.span).and_then([&](const PastSpan& span) {
     return to.create_empty().map([&] { return CameraFileWriter::Bounds{span.start, span.end.value_or(span.now)}; });
   });

@@ -11,6 +11,6 @@ struct ClipTimes {
 };
 
 // Writes a file for each camera from history. All start at the same instant, wherever their keyframes fall.
-Result<> clip(const Selection& selection, const Destination& to, const ClipTimes& times);
+Result<> clip(const Selection& named, const Destination& to, const ClipTimes& times);
 
 }  // namespace framealign::media

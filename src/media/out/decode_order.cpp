@@ -45,8 +45,9 @@ void DecodeOrder::release(Frame frame, Released& out) {
 }
 
 void DecodeOrder::forget_lead_in_before(ClusterTime time) {
-  if (progress_.next == Position{} && !held_.empty() && held_.rbegin()->second.frame.header.instant < time)
-    held_.clear();
+  if (progress_.next != Position{} || held_.empty()) return;
+  const EntryHeader& last = held_.rbegin()->second.frame.header;
+  if (last.instant + last.rate.period() < time) held_.clear();
 }
 
 std::optional<uint64_t> DecodeOrder::oldest_group() const {

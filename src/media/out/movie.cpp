@@ -46,7 +46,11 @@ Result<> MovieMuxer::start(const TrackIds& ids, bool with_timecode, Dictionary::
     stream.id = ids[number];
     indexes_[number] = stream.index;
     if (format.codec == Codec::hevc) stream.codecpar->codec_tag = MKTAG('h', 'v', 'c', '1');
-    if (number == 0 && !timecode.empty()) av_dict_set(&stream.metadata, "timecode", timecode.c_str(), 0);
+    if (number != 0 || timecode.empty()) continue;
+    av_dict_set(&stream.metadata, "timecode", timecode.c_str(), 0);
+    // The muxer uses this rate only for the timecode's track.
+    const FrameRate counted = timecode_rate(format.rate);
+    stream.avg_frame_rate = {static_cast<int>(counted.frames), static_cast<int>(counted.seconds)};
   }
   // A timecode track must belong to a picture.
   if (ids[0] == 0 && !timecode.empty()) av_dict_set(&muxer_.context().metadata, "comment", timecode.c_str(), 0);
@@ -70,13 +74,6 @@ Result<std::unique_ptr<Movie>> Movie::create(const std::filesystem::path& file, 
   MovieMuxer::TrackIds ids{};
   std::iota(ids.begin(), ids.end(), 1);
   return movie->muxer_.start(ids, true, {{"use_editlist", "1"}}).map([&] { return std::move(movie); });
-}
-
-Result<> Movie::write(std::span<const Sample> samples) {
-  for (const Sample& sample : samples) {
-    if (auto written = muxer_.write(sample); !written) return written;
-  }
-  return {};
 }
 
 Result<> Movie::finish() {

@@ -56,7 +56,7 @@ class Movie {
   Movie(std::filesystem::path path, Owned<AVIOContext> file, Container container, const MovieLayout& layout)
       : path_(std::move(path)), file_(std::move(file)), muxer_(container, layout, *file_) {}
 
-  Result<> write(std::span<const Sample> samples);
+  Result<> write(const Sample& sample) { return muxer_.write(sample); }
   Result<> finish();  // once it is on the disk
 
  private:

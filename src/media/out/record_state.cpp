@@ -1,9 +1,19 @@
 #include "media/out/record_state.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
+
+#include "base/files/descriptor.h"
+#include "base/files/durable.h"
 
 namespace framealign::media {
 namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kStateFile = "record.state";
+constexpr std::string_view kDraftFile = "record.state.new";
 
 // Version 1 had one track of sound at most, and its files have no room for another.
 struct FirstFileState {
@@ -43,6 +53,8 @@ FileState migrate(const FirstFileState& old) {
   return file;
 }
 
+}  // namespace
+
 bool well_formed(const FileState& file) {
   const auto is_track = [](const MovieLayout::Track& track) {
     return track.number < kMaxTracks && track.format.rate.valid();
@@ -50,8 +62,6 @@ bool well_formed(const FileState& file) {
   return file.reel.tracks.size() == kMaxTracks && file.fragments.tracks.size() == kMaxTracks &&
          std::ranges::all_of(file.reel.layout.tracks, is_track);
 }
-
-}  // namespace
 
 std::optional<Checkpoint> decode_checkpoint(ByteView bytes) {
   using First = CheckpointOf<FirstFileState, 1>;
@@ -69,6 +79,28 @@ std::optional<Checkpoint> decode_checkpoint(ByteView bytes) {
     for (const FirstFileState& file : old->files) checkpoint->files.push_back(migrate(file));
   }
   return checkpoint && std::ranges::all_of(checkpoint->files, well_formed) ? checkpoint : std::nullopt;
+}
+
+Result<std::optional<Checkpoint>> load_checkpoint(const fs::path& folder) {
+  std::error_code error;
+  fs::remove(folder / kDraftFile, error);
+  if (!fs::exists(folder / kStateFile, error) && !error) return std::nullopt;
+  return read_file(folder / kStateFile).and_then([&](const std::string& saved) -> Result<std::optional<Checkpoint>> {
+    if (auto checkpoint = decode_checkpoint(bytes_of(saved))) return checkpoint;
+    return failure("{} is damaged, or from another version", (folder / kStateFile).string());
+  });
+}
+
+Result<> save_checkpoint(const fs::path& folder, const Checkpoint& checkpoint, bool must_last) {
+  const Result<> drafted =
+      Descriptor::open(folder / kDraftFile, O_WRONLY | O_CREAT | O_TRUNC).and_then([&](const Descriptor& draft) {
+        return draft.write(wire::encode(checkpoint)).and_then([&] { return draft.sync(); });
+      });
+  if (!drafted) return failure("{}: {}", (folder / kDraftFile).string(), drafted.error());
+  std::error_code error;
+  fs::rename(folder / kDraftFile, folder / kStateFile, error);
+  if (error) return failure("cannot replace {}: {}", kStateFile, error.message());
+  return must_last ? sync_folder_of(folder / kStateFile) : Result<>();
 }
 
 }  // namespace framealign::media

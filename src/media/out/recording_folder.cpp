@@ -1,5 +1,7 @@
 #include "media/out/recording_folder.h"
 
+#include <algorithm>
+
 #include "base/files/durable.h"
 
 namespace framealign::media {
@@ -24,34 +26,55 @@ OutputOptions RecordingFolder::options_for(const Selection& selection) {
   return options;
 }
 
-RecordingFolder::RecordingFolder(Feed& feed, const std::vector<CameraFileWriter::State>& states,
-                                 std::optional<CameraFileWriter::Bounds> bounds, ClusterTime noted_until)
-    : feed_(feed), noted_until_(noted_until) {
-  gaps_.on_hole = std::bind_front(&Output::note_hole, &feed.output());
-  for (const CameraFileWriter::State& state : states) reels_.emplace_back(state, bounds, feed.output().view(), gaps_);
+std::vector<const Frame*> frames_in_order(const Group& group) {
+  std::vector<const Frame*> all;
+  for (const auto* frames : {&group.unaligned, &group.frames}) {
+    for (const Frame& frame : *frames) all.push_back(&frame);
+  }
+  std::ranges::sort(all, {}, [](const Frame* frame) {
+    return std::tuple(frame->camera->number, frame->header.run, frame->header.seq);
+  });
+  return all;
 }
 
-void RecordingFolder::add_reel(const std::string& camera) {
-  reels_.emplace_back(CameraFileWriter::State{.camera = camera}, std::nullopt, feed_.output().view(), gaps_);
+RecordingFolder::RecordingFolder(Feed& feed, std::optional<CameraFileWriter::Bounds> bounds)
+    : feed_(feed), bounds_(bounds) {
+  gaps_.on_hole = std::bind_front(&Output::note_hole, &feed.output());
+}
+
+CameraFileWriter& RecordingFolder::add_reel(CameraFileWriter::State state) {
+  return reels_.emplace_back(std::move(state), bounds_, feed_.output().view(), gaps_);
 }
 
 void RecordingFolder::take(const Group& group) {
+  if (group.instant > noted_until_) {
+    for (const Gap& gap : group.gaps) note(gap, group);
+  }
+  const auto place_of = [&](const Frame& frame) {
+    return feed_.place_of(*frame.camera).for_format(frame.header.format);
+  };
   for (const Frame& frame : group.to_decode) {
-    const Selection::Place place = feed_.place_of(*frame.camera);
+    const Selection::Place place = place_of(frame);
     if (place.track == 0) reels_[place.camera].add_early(frame, group.number);
   }
-  for (const auto* frames : {&group.unaligned, &group.frames}) {
-    for (const Frame& frame : *frames) {
-      const Selection::Place place = feed_.place_of(*frame.camera);
-      reels_[place.camera].add(frame, place.track, group.number);
-    }
+  for (const Frame* frame : frames_in_order(group)) {
+    const Selection::Place place = place_of(*frame);
+    reels_[place.camera].add(*frame, place.track, group.number);
   }
-  if (group.instant <= noted_until_) return;
-  for (const Gap& gap : group.gaps) {
-    // Such frames are in the file, unless the reel itself lists them as undecodable.
-    if (gap.reason == GapReason::awaiting_keyframe) continue;
-    gaps_.add_gap(gap, group.kept_of(gap), reels_[feed_.place_of(*gap.camera).camera].timecode_at(group.instant));
+}
+
+void RecordingFolder::note(Gap gap, const Group& group) {
+  // Such frames are in the file, unless the reel itself lists them as undecodable.
+  if (gap.reason == GapReason::awaiting_keyframe) return;
+  const Selection::Place place = feed_.place_of(*gap.camera);
+  const CameraFileWriter& reel = reels_[place.camera];
+  // A file can be ahead of the cursor, with frames that the history has lost since.
+  if (gap.reason == GapReason::expired && gap.run != Gap::kLaterRuns) {
+    const Position written = reel.state().tracks[place.track].order.next;
+    if (Position{gap.run, gap.last_seq} < written) return;
+    if (gap.run == written.run) gap.first_seq = std::max(gap.first_seq, written.index);
   }
+  gaps_.add_gap(gap, group.kept_of(gap), reel.timecode_at(group.instant));
 }
 
 }  // namespace framealign::media

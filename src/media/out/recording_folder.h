@@ -17,26 +17,31 @@ struct Destination {
   Result<> create_empty() const;  // fails if the folder holds anything, so that nothing is ever overwritten
 };
 
+// A group's frames, aligned or not, each camera's in capture order.
+std::vector<const Frame*> frames_in_order(const Group& group);
+
 // Deals a complete output's groups out to a reel for each camera.
 class RecordingFolder {
  public:
   // Has the output give every saved frame, from the keyframe before its start.
   static OutputOptions options_for(const Selection& selection);
 
-  // Gaps up to `noted_until` are in the index already.
-  RecordingFolder(Feed& feed, const std::vector<CameraFileWriter::State>& states,
-                  std::optional<CameraFileWriter::Bounds> bounds, ClusterTime noted_until);
+  RecordingFolder(Feed& feed, std::optional<CameraFileWriter::Bounds> bounds);
   RecordingFolder(const RecordingFolder&) = delete;
   RecordingFolder& operator=(const RecordingFolder&) = delete;
 
-  void add_reel(const std::string& camera);
+  CameraFileWriter& add_reel(CameraFileWriter::State state);
+  void skip_gaps_through(ClusterTime time) { noted_until_ = std::max(noted_until_, time); }
   void take(const Group& group);
   std::deque<CameraFileWriter>& all() { return reels_; }
   GapIndex& gaps() { return gaps_; }
 
  private:
+  void note(Gap gap, const Group& group);
+
   Feed& feed_;
-  ClusterTime noted_until_;
+  std::optional<CameraFileWriter::Bounds> bounds_;
+  ClusterTime noted_until_{};
   GapIndex gaps_;
   std::deque<CameraFileWriter> reels_;
 };

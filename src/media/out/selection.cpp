@@ -4,6 +4,7 @@
 #include <csignal>
 #include <utility>
 
+#include "base/core/name_pattern.h"
 #include "media/common/codec.h"
 
 namespace framealign::media {
@@ -28,6 +29,18 @@ Result<std::map<std::string, Selection::Place>> Selection::places() const {
     }
   }
   return places;
+}
+
+Selection::Place Selection::Place::for_format(uint32_t format) const {
+  return {camera, track == 0 && is_sound(format) ? 1 : track};
+}
+
+bool Selection::selects(const std::string& camera) const {
+  return std::ranges::any_of(cameras, [&](const std::string& each) { return framealign::selects(each, camera); });
+}
+
+bool Selection::has_with_its_picture(const std::string& sound) const {
+  return with_sound && camera_of(sound) != sound && selects(camera_of(sound));
 }
 
 Result<std::unique_ptr<Feed>> Feed::open(const Selection& selection, OutputOptions options) {
@@ -67,7 +80,7 @@ const Group* Feed::next() {
   return group;
 }
 
-Result<> Feed::add_camera(const Selection& selection, const std::string& name, size_t camera) {
+Result<> Feed::add_camera(const Selection& selection, const std::string& name, size_t camera, ClusterTime since) {
   Selection alone = selection;
   alone.cameras = {name};
   const auto places = alone.places();
@@ -75,9 +88,14 @@ Result<> Feed::add_camera(const Selection& selection, const std::string& name, s
   for (const auto& [track, place] : *places) {
     // Sound that is named as a camera of its own has a file of its own.
     if (place.track == 0 || !places_.contains(track)) places_[track] = {camera, place.track};
-    if (auto added = output().add_camera(track); !added) return added;
+    if (auto added = output().add_camera_since(track, since); !added) return added;
   }
   return {};
+}
+
+void Feed::wait_until(MachineTime time) {
+  host().run_until(time);
+  log_problem();
 }
 
 void Feed::drop_camera(size_t camera) {

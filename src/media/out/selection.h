@@ -21,9 +21,13 @@ struct Selection {
   struct Place {
     size_t camera = 0;
     size_t track = 0;
+
+    Place for_format(uint32_t format) const;  // sound that is named as a camera must not take the place of a picture
   };
   // Of every name to subscribe to. Fails for a bad or repeated name.
   Result<std::map<std::string, Place>> places() const;
+  bool selects(const std::string& camera) const;              // by name or by pattern
+  bool has_with_its_picture(const std::string& sound) const;  // so a file of its own would only take it from there
 };
 
 // A subscriber to a selection, until SIGINT or SIGTERM.
@@ -35,7 +39,8 @@ class Feed {
   // Null after a short wait, so that the caller can look about. It logs what keeps frames from coming.
   const Group* next();
   // For a selection that changes. `camera` is its place among the files.
-  Result<> add_camera(const Selection& selection, const std::string& name, size_t camera);
+  // It is owed from `since`, if the output has gone past that.
+  Result<> add_camera(const Selection& selection, const std::string& name, size_t camera, ClusterTime since);
   void drop_camera(size_t camera);
   // Stops asking for the sound that has not come so far. A complete output waits some seconds
   // for a camera that does not exist, in case its first frames are still in an encoder.
@@ -43,6 +48,7 @@ class Feed {
   bool stopping() const { return signals_caught_ > 0; }
   bool stopping_at_once() const { return signals_caught_ > 1; }
   Selection::Place place_of(const Camera& camera) const { return places_.at(camera.name); }
+  void wait_until(MachineTime time);  // without taking a group
   void log_problem() { subscriber_->log_problem(); }
   Output& output() { return subscriber_->output(); }
   RealHost& host() { return subscriber_->host(); }

@@ -19,7 +19,8 @@ struct Sample {
 };
 
 // Puts each of a camera's frames on a tick of its beat, so that cameras of one rate share their PTSs. A free-running
-// camera keeps its place until it has drifted well past the next, and then slips by one frame.
+// camera keeps its place until it has drifted well past the next, and then slips by one frame. Each keyframe starts
+// afresh, so that files and streams which began at different ones agree.
 struct SlotPicker {
   ClusterTime pick(const EntryHeader& header);  // in decode order
 

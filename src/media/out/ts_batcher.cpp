@@ -46,7 +46,8 @@ TsBatcher::TsBatcher(const std::vector<std::string>& cameras, PlaceOf place_of, 
 std::optional<TsBatch> TsBatcher::take(const Group& group, const View& view) {
   for (const Gap& gap : group.gaps) note_gap(gap);
   for (const Frame& frame : group.to_decode) {
-    const std::optional<Selection::Place> place = place_of_(*frame.camera);
+    std::optional<Selection::Place> place = place_of_(*frame.camera);
+    if (place) place = place->for_format(frame.header.format);
     if (place && learn_format(*place, frame, group.instant))
       batch_.samples.emplace_back(place->camera, sample_of(*place, frame, view));
   }

@@ -1,0 +1,122 @@
+#include <algorithm>
+
+#include "media/out/camera_file_writer.h"
+#include "media/out/timecode.h"
+
+namespace framealign::media {
+
+// The next picture, which may start a part. False if that cannot be decided yet.
+bool CameraFileWriter::write_keyframe(ClusterTime now, bool last) {
+  const Frame keyframe = pictures_.front().frame;
+  const EntryHeader& header = keyframe.header;
+  SlotPicker slots = state_.slots;
+  const ClusterTime slot = slots.pick(header);
+  const auto format = TrackFormat::of(header.format, rate_for_files(header.rate), keyframe.payload.view());
+  const bool fits = format && is_video(format->codec);
+  if (fits && state_.part > 0) write_sound_before(slot, {});
+  const TrackFormat* known = state_.layout.format_of(0);
+  const bool continues = fits && known != nullptr && format->continues(*known);
+  const bool starts_part = fits && !(continues && goes_on_at(slot) && !sound_has_changed());
+
+  // An encoder that has restarted may have other sound, which shows later than its picture.
+  const RunId last_run = next_picture_.value_or(state_.tracks[0].order.next).run;
+  const bool may_start_part = state_.part > 0 && (starts_part || header.run != last_run);
+  const bool knows_enough = has_heard_all_sound() && pictures_.size() >= header.bundle_size;
+  if (may_start_part && !knows_enough && !last && now < header.instant + kOtherTracksShowWithin) return false;
+
+  // In an open GOP, the frames shown just before a keyframe need both it and the old file.
+  const size_t leading = starts_part ? leading_frames() : 0;
+  const bool ends_old_part = leading > 0 && continues && state_.fits && !part_is_over_;
+  if (ends_old_part) {
+    for (size_t each = 0; each <= leading; ++each) write_picture();
+  } else {
+    pictures_.pop_front();
+    state_.slots = slots;
+  }
+  if (starts_part) {
+    ClusterTime earliest = slot;
+    for (const Pending& sound : sounds_) earliest = std::min(earliest, sound.frame.header.capture);
+    start_part({0, *format}, slot, state_.part > 0 ? earliest : slot);
+  }
+  state_.fits = fits;
+  if (fits) anchor_ = slot;
+  gop_is_damaged_ = false;
+  write_picture(keyframe, slot);
+  if (ends_old_part) next_picture_ = {header.run, header.index + 1 + leading};
+  for (size_t each = 0; !ends_old_part && each < leading; ++each, pictures_.pop_front()) {
+    const EntryHeader& lost = pictures_.front().frame.header;
+    gaps_.add_left_out(state_.camera, lost, timecode_at(lost.capture), "undecodable");
+  }
+  return true;
+}
+
+// That follow the next picture, a keyframe, and are shown before it.
+size_t CameraFileWriter::leading_frames() const {
+  const EntryHeader& key = pictures_.front().frame.header;
+  if (state_.part == 0 || key.index == 0) return 0;
+  const auto rest = std::find_if(pictures_.begin() + 1, pictures_.end(), [&](const Pending& picture) {
+    return picture.frame.header.run != key.run || picture.frame.header.seq > key.seq;
+  });
+  return static_cast<size_t>(rest - pictures_.begin()) - 1;
+}
+
+void CameraFileWriter::write_picture() {
+  write_picture(pictures_.front().frame, state_.slots.pick(pictures_.front().frame.header));
+  pictures_.pop_front();
+}
+
+void CameraFileWriter::write_picture(const Frame& frame, ClusterTime slot) {
+  const EntryHeader& header = frame.header;
+  // A sample with no slice would be empty in the file, which some readers then refuse whole.
+  if (state_.fits && (part_is_over_ || !head_of(frame).slice_at)) {
+    state_.fits = false;
+    gop_is_damaged_ = true;
+  }
+  if (!state_.fits)
+    return gaps_.add_left_out(state_.camera, header, timecode_at(slot),
+                              gop_is_damaged_ ? "undecodable" : "unknown_format");
+  const bool follows_on =
+      next_picture_ ? *next_picture_ == header.position() : state_.tracks[0].clock.greatest_pts != TrackClock::kNever;
+  if (header.key && !follows_on) note_refresh(frame, slot);
+  next_picture_ = {header.run, header.index + 1};
+  const int64_t duration = state_.layout.ticks_per_frame();
+  const int64_t number = frame_number_at(time_of_day_at(slot), state_.layout.rate());
+  note_hole(header, number);
+  shows_pictures_ = shows_pictures_ || is_shown(header);
+  emit(state_.tracks[0].clock.next(header, frame.payload, (number - state_.layout.first_frame) * duration, duration));
+}
+
+void CameraFileWriter::note_refresh(const Frame& keyframe, ClusterTime slot) {
+  const Duration period = keyframe.header.rate.period();
+  const ClusterTime from = bounds_ ? std::max(slot, bounds_->start) : slot;
+  const int64_t frames = (slot + refresh_time(keyframe) - from) / period;
+  if (frames > 0) gaps_.add_refresh(state_.camera, timecode_at(from), frames);
+}
+
+// Then a skipped timecode is no hole: it comes from drift, or from a guessed time.
+bool CameraFileWriter::follows_last_picture(const EntryHeader& header) const {
+  if (!last_picture_ || last_picture_->run != header.run || last_picture_->seq + 1 != header.index) return false;
+  if (header.kind != EntryKind::aligned || last_picture_->kind != EntryKind::aligned) return true;
+  const Duration period = header.rate.period();
+  const auto periods = static_cast<int64_t>(header.seq - last_picture_->seq);
+  return header.capture - last_picture_->capture < (period * periods) + (period / 2);
+}
+
+void CameraFileWriter::note_hole(const EntryHeader& header, int64_t number) {
+  const bool follows_on = follows_last_picture(header);
+  if (!last_picture_ || last_picture_->run != header.run || last_picture_->seq < header.seq) last_picture_ = header;
+  const bool is_first = state_.tracks[0].clock.greatest_pts == TrackClock::kNever;
+  // A clip's first picture is the first captured in it, which may have the slot after.
+  if (follows_on || header.bundle_offset != 0 || (is_first && (!bounds_ || state_.part > 1))) return;
+  note_hole_before(number - static_cast<int64_t>(header.seq - header.index), is_first ? 1 : 0);
+}
+
+// Unless it is no longer than `slack` frames.
+void CameraFileWriter::note_hole_before(int64_t number, int64_t slack) {
+  const MovieLayout& layout = state_.layout;
+  const int64_t filled = std::max<int64_t>(state_.tracks[0].clock.greatest_pts / layout.ticks_per_frame() + 1, 0);
+  const int64_t expected = layout.first_frame + filled;
+  if (number - expected > slack) gaps_.add_hole(state_.camera, timecode_of(expected, layout.rate()), number - expected);
+}
+
+}  // namespace framealign::media

@@ -1,0 +1,80 @@
+#include <algorithm>
+#include <array>
+
+#include "media/out/camera_file_writer.h"
+#include "media/out/timecode.h"
+
+namespace framealign::media {
+namespace {
+
+std::optional<TrackFormat> sound_format_of(const Frame& frame) {
+  const EntryHeader& header = frame.header;
+  return is_sound(header.format) ? TrackFormat::of(header.format, header.rate, frame.payload.view()) : std::nullopt;
+}
+
+}  // namespace
+
+bool CameraFileWriter::takes(size_t track, const TrackFormat& sound) const {
+  const TrackFormat* known = state_.layout.format_of(track);
+  return known == nullptr ? state_.takes_new_sound : sound.continues(*known);
+}
+
+// Each of the file's tracks has a frame waiting.
+bool CameraFileWriter::has_heard_all_sound() const {
+  return std::ranges::all_of(state_.layout.tracks, [this](const MovieLayout::Track& track) {
+    return track.number == 0 || std::ranges::find(sounds_, track.number, &Pending::track) != sounds_.end();
+  });
+}
+
+bool CameraFileWriter::sound_has_changed() const {
+  std::array<bool, kMaxTracks> seen{};
+  return std::ranges::any_of(sounds_, [&](const Pending& sound) {
+    const auto format = std::exchange(seen[sound.track], true) ? std::nullopt : sound_format_of(sound.frame);
+    return format && !takes(sound.track, *format);
+  });
+}
+
+// What has waited since `give_up_through` waits no more.
+void CameraFileWriter::write_sound_before(ClusterTime until, ClusterTime give_up_through) {
+  std::array<bool, kMaxTracks> waits{};
+  for (Pending& sound : std::exchange(sounds_, {})) {
+    bool& its_track_waits = waits[sound.track];
+    its_track_waits =
+        its_track_waits || sound.frame.header.capture >= until || !write_sound(sound, sound.since > give_up_through);
+    if (its_track_waits) sounds_.push_back(std::move(sound));
+  }
+}
+
+// False if it waits for the next part.
+bool CameraFileWriter::write_sound(const Pending& sound, bool may_wait) {
+  const EntryHeader& header = sound.frame.header;
+  const auto leave_out = [&](std::string_view reason) {
+    gaps_.add_left_out(sound.frame.camera->name, header, timecode_at(header.capture), reason);
+    return true;
+  };
+  const std::optional<TrackFormat> format = sound_format_of(sound.frame);
+  if (!format) return leave_out("unknown_format");
+  const auto track = static_cast<uint32_t>(sound.track);
+  MovieLayout& layout = state_.layout;
+  const bool is_alone = layout.format_of(0) == nullptr;
+  if (is_alone && (state_.part == 0 || !takes(track, *format) || !goes_on_at(header.capture)))
+    start_part({track, *format}, header.capture, header.capture);
+  const Duration into_file = time_of_day_at(header.capture) - time_of_frame(layout.first_frame, layout.rate());
+  if (!is_alone) {
+    const ClusterTime latest = std::max(header.capture, last_picture_.value_or(header).capture);
+    const bool is_for_next_part = part_is_over_ || step_to(latest) <= -kStepBack || !takes(track, *format);
+    const bool is_too_early = into_file < 0ns && step_to(latest) > -kStepBack;
+    if (is_for_next_part && !is_too_early && may_wait) return false;
+    if (is_for_next_part || is_too_early) return leave_out(name_of(GapReason::awaiting_keyframe));
+  }
+  if (layout.format_of(track) == nullptr)
+    layout.tracks.insert(std::ranges::upper_bound(layout.tracks, track, {}, &MovieLayout::Track::number),
+                         {track, *format});
+  Sample sample = state_.tracks[track].clock.next(
+      header, sound.frame.payload, to_ticks(std::max(into_file, 0ns), layout.tick_of(track)), format->rate.seconds);
+  sample.track = track;
+  emit(std::move(sample));
+  return true;
+}
+
+}  // namespace framealign::media

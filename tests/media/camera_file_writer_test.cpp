@@ -1,0 +1,262 @@
+#include "media/out/camera_file_writer.h"
+
+#include <gmock/gmock.h>
+
+#include "io/harness.h"
+#include "made_streams.h"
+#include "media/common/sound_syntax.h"
+#include "media/out/fragments.h"
+#include "media/out/timecode.h"
+
+namespace framealign::media {
+namespace {
+
+using namespace framealign::testing;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+constexpr ClusterTime kStart(1000s);
+constexpr WallTime kNoon(500'004h);  // in UTC
+constexpr Duration kSoundPeriod = 20ms;
+
+class InZone {
+ public:
+  explicit InZone(const char* zone) {
+    setenv("TZ", zone, 1);
+    tzset();
+  }
+  InZone(const InZone&) = delete;
+  InZone& operator=(const InZone&) = delete;
+  ~InZone() {
+    unsetenv("TZ");
+    tzset();
+  }
+};
+
+// A camera with a keyframe every two seconds, and sound. Times count from kStart.
+struct Shoot {
+  explicit Shoot(std::optional<CameraFileWriter::Bounds> its_bounds = {}, FrameRate its_rate = {25, 1})
+      : bounds(its_bounds), rate(its_rate) {}
+
+  void add_picture(Duration at) {
+    static const Bytes bytes = Bytes::adopt(made::video(Codec::h264, 1, "bframes=0").at(0).bytes);
+    const auto gop = static_cast<uint64_t>(2s / rate.period());
+    EntryHeader header = header_at(at, pictures++, static_cast<uint32_t>(Codec::h264), rate);
+    header.key = header.index % gop == 0;
+    writer->add({&camera, header, bytes}, 0, ++group);
+  }
+  void add_sound(Duration at) {
+    const EntryHeader header = header_at(at, sounds++, opus_format(channels), {50, 1});
+    writer->add({&sound, header, Bytes::copy_of(bytes_of("\xf8\xff\xfe"))}, 1, ++group);
+  }
+  EntryHeader header_at(Duration at, uint64_t index, uint32_t format, FrameRate its_rate) const {
+    const ClusterTime time = kStart + at;
+    return {run, index, index, time, time, time, time, 0, 1, 0, 0, 0, its_rate, format, EntryKind::aligned, true};
+  }
+
+  // In the order of capture, with a cut every half second.
+  void play(Duration from, Duration until, Duration sound_from = Duration::max()) {
+    Duration picture = from;
+    for (Duration now = from; now < until; now += kSoundPeriod) {
+      for (; picture <= now; picture += rate.period()) add_picture(picture);
+      if (now >= sound_from) add_sound(now);
+      if (now % 500ms == 0ns) cut(now);
+    }
+  }
+  void restart_encoder() {
+    ++run;
+    pictures = sounds = 0;
+  }
+  void cut(Duration now, bool last = false) {
+    for (CameraFileWriter::Passage& passage : writer->cut(kStart + now, last)) {
+      files.resize(passage.part);
+      files.back().layout = passage.layout;
+      std::ranges::move(passage.samples, std::back_inserter(files.back().samples));
+    }
+  }
+  std::vector<size_t> counts(size_t track) const {
+    std::vector<size_t> all;
+    all.reserve(files.size());
+    for (const auto& file : files) all.push_back(std::ranges::count(file.samples, track, &Sample::track));
+    return all;
+  }
+
+  InZone zone{"UTC"};
+  std::optional<CameraFileWriter::Bounds> bounds;
+  FrameRate rate;
+  Camera camera{"cam"};
+  Camera sound{"cam.audio"};
+  View view{.day = {{kStart, kNoon}}};
+  GapIndex gaps;
+  std::optional<CameraFileWriter> writer{std::in_place, CameraFileWriter::State{.camera = "cam"}, bounds, view, gaps};
+  std::vector<CameraFileWriter::Passage> files;
+  RunId run = 1;
+  uint64_t pictures = 0;
+  uint64_t sounds = 0;
+  uint64_t group = 0;
+  int channels = 1;
+};
+
+TEST(CameraFileWriter, AnEncoderThatReturnsWithOtherSoundStartsAFileWithAllOfIt) {
+  Shoot shoot;
+  shoot.play(0s, 4s, 0s);
+  shoot.restart_encoder();
+  shoot.channels = 2;
+  shoot.play(5s, 11s, 5600ms);
+  shoot.cut(11s, true);
+  EXPECT_THAT(shoot.counts(0), ElementsAre(100, 150));
+  EXPECT_THAT(shoot.counts(1), ElementsAre(200, 270));
+}
+
+TEST(CameraFileWriter, SoundThatChangesWithinAGopWaitsForTheNextFile) {
+  Shoot shoot;
+  shoot.play(0s, 3s, 0s);
+  shoot.channels = 2;
+  const uint64_t first_waiting = shoot.sounds;
+  shoot.play(3s, 3600ms, 0s);
+  EXPECT_EQ(shoot.writer->state().tracks[1].order.next.index, first_waiting);
+  EXPECT_TRUE(shoot.writer->oldest_group());
+  shoot.play(3600ms, 6s, 0s);
+  shoot.cut(6s, true);
+  EXPECT_THAT(shoot.counts(1), ElementsAre(150, 150));
+  EXPECT_THAT(shoot.gaps.take(), IsEmpty());
+}
+
+TEST(CameraFileWriter, ABacklogsSoundMayComeBeforeItsPictures) {
+  for (const bool is_clip : {false, true}) {
+    Shoot shoot(is_clip ? std::optional(CameraFileWriter::Bounds{kStart, kStart + 2s}) : std::nullopt);
+    for (Duration at = 0s; at < 2s; at += kSoundPeriod) shoot.add_sound(at);
+    shoot.cut(60s);
+    for (Duration at = 0s; at < 2s; at += shoot.rate.period()) shoot.add_picture(at);
+    shoot.cut(60s, true);
+    EXPECT_THAT(shoot.counts(1), ElementsAre(100));
+  }
+}
+
+TEST(CameraFileWriter, SoundFromBeforeAFilesFirstKeyframeGetsRows) {
+  Shoot shoot;
+  shoot.add_sound(0s);
+  shoot.play(1s, 2s, 1s);
+  EXPECT_THAT(shoot.gaps.take(), HasSubstr("1,no,awaiting_keyframe,1,0,0"));
+}
+
+TEST(CameraFileWriter, AClipListsWhatItLacksAtItsStartAndItsEnd) {
+  Shoot shoot(CameraFileWriter::Bounds{kStart + 2s, kStart + 10s});
+  shoot.play(0s, 1s);
+  shoot.restart_encoder();
+  shoot.play(5s, 8s);
+  shoot.cut(11s, true);
+  EXPECT_EQ(shoot.gaps.take(), "\"cam\",12:00:02:00,75,no,hole,,,\n\"cam\",12:00:08:00,50,no,hole,,,\n");
+}
+
+TEST(CameraFileWriter, ALeadInAloneMakesNoClip) {
+  Shoot shoot(CameraFileWriter::Bounds{kStart + 1200ms, kStart + 1900ms});
+  shoot.play(0s, 1s);
+  shoot.restart_encoder();
+  shoot.play(2s, 3s);
+  shoot.cut(3s, true);
+  EXPECT_THAT(shoot.files, IsEmpty());
+}
+
+TEST(CameraFileWriter, AStepOfTheTimeOfDayMovesNothingWithinAFile) {
+  for (const Duration step : {-60'000ms, -400ms, 5000ms}) {
+    Shoot shoot;
+    shoot.view.day.push_back({kStart + 3s, kNoon + 3s + step});
+    shoot.play(0s, 6s, 0s);
+    shoot.cut(6s, true);
+    ASSERT_THAT(shoot.counts(0), ElementsAre(100, 50));
+    EXPECT_THAT(shoot.counts(1), ElementsAre(200, 100));
+    const auto& [part, layout, samples] = shoot.files[0];
+    for (int64_t due = 0; const Sample& sample : samples) {
+      if (sample.track != 0) continue;
+      ASSERT_EQ(sample.pts, layout.ticks_per_frame() * due++);
+    }
+    EXPECT_EQ(time_of_frame(shoot.files[1].layout.first_frame, shoot.rate), kNoon + 4s + step);
+  }
+}
+
+TEST(CameraFileWriter, ANewErasJumpStartsNoFile) {
+  Shoot shoot;
+  shoot.view.day.push_back({kStart + 13s, kNoon + 3s});
+  shoot.view.skips.items.push_back({.to = kStart + 13s, .length = 10s, .era = 2});
+  shoot.play(0s, 3s, 0s);
+  shoot.play(13s, 16s, 0s);
+  shoot.cut(16s, true);
+  EXPECT_THAT(shoot.counts(0), ElementsAre(150));
+}
+
+TEST(CameraFileWriter, AFileEndsWhereItsTimecodeCouldNotCountOn) {
+  const auto files_across = [](WallTime moment, FrameRate rate) {
+    Shoot shoot({}, rate);
+    const InZone zone("CET-1CEST,M3.5.0,M10.5.0/3");
+    shoot.view.day[0].wall = moment - 3s;
+    shoot.play(0s, 6s);
+    return shoot.files.size();
+  };
+  constexpr WallTime kSummerTime(1'774'746'000s);
+  EXPECT_EQ(files_across(kSummerTime, {25, 1}), 2);
+  EXPECT_EQ(files_across(kSummerTime - 2h, {25, 1}), 1);
+  EXPECT_EQ(files_across(kSummerTime - 2h, {60000, 1001}), 2);
+  EXPECT_EQ(files_across(kSummerTime - 3h, {60000, 1001}), 1);
+}
+
+TEST(CameraFileWriter, AnOpenGopLosesNoPictureWhereAFileEnds) {
+  Shoot shoot;
+  shoot.view.day.push_back({kStart + 1s, kNoon - 5s});
+  shoot.play(0s, 1920ms);
+  const Bytes bytes = shoot.files.at(0).samples.at(0).payload;
+  for (const uint8_t rank : {0, 1, 2}) {
+    EntryHeader header =
+        shoot.header_at(1920ms + rank * 40ms, 48 + rank, static_cast<uint32_t>(Codec::h264), shoot.rate);
+    header.key = rank == 2;
+    header.bundle_offset = (rank + 1) % 3;
+    header.bundle_size = 3;
+    header.index = 48 + header.bundle_offset;
+    shoot.writer->add({&shoot.camera, header, bytes}, 0, ++shoot.group);
+  }
+  shoot.cut(2s, true);
+  EXPECT_THAT(shoot.counts(0), ElementsAre(51, 1));
+}
+
+TEST(CameraFileWriter, APauseFitsAFileWhateverNumbersStateTheRate) {
+  Shoot shoot({}, {1'000'000'000, 33'333'333});
+  shoot.play(0s, 1s);
+  shoot.restart_encoder();
+  shoot.play(30min, 30min + 1s);
+  shoot.cut(31min, true);
+  ASSERT_EQ(shoot.files.size(), 1);
+  EXPECT_TRUE(Fragments().next(Container::mp4, shoot.files[0].layout, shoot.files[0].samples));
+}
+
+TEST(Timecode, IsTheTimeOfDayAtAnyRate) {
+  const InZone zone("UTC");
+  for (const FrameRate rate : {FrameRate{24000, 1001}, {25, 2}, {151, 5}, {48000, 1001}, {60000, 1001}}) {
+    EXPECT_THAT(timecode_of(frame_number_at(kNoon + 8h + 5500ms, rate), rate), ::testing::StartsWith("20:00:05"));
+  }
+}
+
+TEST(Timecode, OfTwoMomentsWithOneTimeTheNearerIsMeant) {
+  const InZone zone("CET-1CEST,M3.5.0,M10.5.0/3");
+  constexpr WallTime kWinterTime(1'792'890'000s);  // 03:00 becomes 02:00
+  EXPECT_EQ(must(parse_time_of_day("02:59:50", kWinterTime + 10s)), kWinterTime - 10s);
+  EXPECT_EQ(must(parse_time_of_day("02:00:05", kWinterTime - 10s)), kWinterTime + 5s);
+}
+
+TEST(SlotPicker, AgreesWithOneThatBeganAtALaterKeyframe) {
+  constexpr Duration kPeriod = FrameRate{}.period();
+  for (const Duration drift : {-3us, 3us}) {
+    SlotPicker recording;
+    SlotPicker clip;
+    for (int frame = 0; frame < 6000; ++frame) {
+      const Duration since = (kPeriod + drift) * (frame + 60);
+      const EntryHeader header{
+          .tick = ClusterTime(since / kPeriod * kPeriod), .capture = ClusterTime(since), .key = frame % 30 == 0};
+      if (header.key) clip = {};
+      ASSERT_EQ(recording.pick(header), clip.pick(header)) << frame;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace framealign::media

@@ -1,0 +1,212 @@
+"""A recording keeps its start, its end and what it has written, through crashes, reloads and trouble with its disk."""
+import csv
+import shutil
+import signal
+import subprocess
+import time
+import unittest
+from datetime import datetime
+from pathlib import Path
+
+from cluster import PATIENCE, Cluster, processes_under, wait_until
+from studio import FFMPEG, FPS, Camera, Machine, Studio, numbers_in, preloading
+
+
+def sound_frames_in(file: Path) -> int:
+    listing = subprocess.run([*FFMPEG, "-v", "fatal", "-i", file, "-map", "0:a", "-c", "copy", "-f", "framecrc", "-"],
+                             capture_output=True, text=True).stdout
+    return sum(not line.startswith("#") for line in listing.splitlines())
+
+
+class TakesTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.cluster = self.enterContext(Cluster(ring_gb=1 if "large_clip" in self.id() else 0.3))
+        self.cluster.environment["XDG_STATE_HOME"] = str(self.cluster.folder)
+        self.studio = Studio(self.cluster)
+        self.take = self.cluster.folder / "take"
+
+    def roll(self, *cameras: Camera) -> None:
+        self.studio.roll(cameras)
+        self.studio.wait_until_aligned([camera.name for camera in cameras])
+
+    def record(self, cameras: str) -> "subprocess.Popen[bytes]":
+        return self.studio.shell(f"exec framealign record --to take {cameras}")
+
+    def stop(self, recorder: "subprocess.Popen[bytes] | subprocess.Popen[str]") -> int:
+        """Gives a picture that must be in the files."""
+        last = self.studio.number_now() - FPS // 2
+        recorder.terminate()
+        self.assertEqual(recorder.wait(PATIENCE), 0)
+        return last
+
+    def wait_until_it_grows(self, file: Path, times: int = 1) -> None:
+        for _ in range(times):
+            before = file.stat().st_size if file.exists() else 0
+            wait_until(lambda: file.exists() and file.stat().st_size > before, f"{file.name} grows")
+
+    def assert_has_each_once(self, file: Path, first: int, last: int) -> None:
+        self.assertEqual([number for number in numbers_in(file) if first <= number <= last], [*range(first, last + 1)])
+
+    def test_a_recorder_that_dies_before_its_first_group_keeps_its_start(self) -> None:
+        self.roll(Camera("cam"))
+        recorder = self.record("cam")
+        wait_until(lambda: self.cluster.status()["outputs"], "it has the cluster's time")
+        first = self.studio.number_now()
+        time.sleep(1)
+        recorder.kill()
+        time.sleep(2)
+        recorder = self.record("cam")
+        self.wait_until_it_grows(self.take / "cam.mp4")
+        self.assert_has_each_once(self.take / "cam.mp4", first, self.stop(recorder))
+
+    def test_a_checkpoint_older_than_its_file_costs_nothing_that_was_written(self) -> None:
+        self.roll(Camera("cam", audio=True))
+        file, state = self.take / "cam.mp4", self.take / "record.state"
+        recorder = self.record("cam")
+        self.wait_until_it_grows(file, 2)
+        older = state.read_bytes()
+        self.wait_until_it_grows(file, 3)
+        self.stop(recorder)
+        written = file.read_bytes()
+        state.write_bytes(older)
+        recorder = self.record("cam")
+        wait_until(lambda: file.stat().st_size > len(written), "it has gone on")
+        last = self.stop(recorder)
+        self.assertTrue(file.read_bytes().startswith(written))
+        self.assert_has_each_once(file, numbers_in(file)[0], last)
+
+    def test_moving_one_file_away_stops_no_camera(self) -> None:
+        self.roll(Camera("moved"), Camera("kept"))
+        recorder = self.record("moved kept")
+        self.wait_until_it_grows(self.take / "moved.mp4", 2)
+        time.sleep(0.3)
+        away = shutil.move(self.take / "moved.mp4", self.cluster.folder)
+        wait_until(lambda: recorder.poll() is not None or (self.take / "moved.2.mp4").exists(), "it has noticed")
+        last = self.stop(recorder)
+        self.assert_has_each_once(self.take / "kept.mp4", numbers_in(self.take / "kept.mp4")[0], last)
+        before, after = numbers_in(Path(away)), numbers_in(self.take / "moved.2.mp4")
+        rows = csv.DictReader((self.take / "gaps.csv").read_text().splitlines())
+        listed = sum(int(row["frames"]) for row in rows if row["camera"] == "moved" and row["in_file"] == "no")
+        self.assertEqual(after[0] - before[-1] - 1, listed)
+
+    def test_a_full_disk_leaves_a_file_that_plays_and_goes_on(self) -> None:
+        self.roll(Camera("cam", audio=True))
+        limit_kb, file = 150, self.take / "cam.mp4"
+        full = self.studio.shell(f"trap '' XFSZ; ulimit -f {limit_kb}; exec framealign record --to take cam 2>/dev/null")
+        self.assertEqual(full.wait(PATIENCE), 2)
+        self.assertLess(file.stat().st_size, limit_kb * 1024)
+        first = numbers_in(file)[0]
+        recorder = self.record("cam")
+        self.wait_until_it_grows(file)
+        self.assert_has_each_once(file, first, self.stop(recorder))
+
+    def test_a_disk_that_is_slow_to_sync_keeps_up_with_many_files(self) -> None:
+        cameras = [Camera(f"cam-{number}") for number in range(6)]
+        self.roll(*cameras)
+        slow = preloading("sync_log", sync_log=self.cluster.folder / "syncs", sync_delay_ms=500)
+        recorder = self.studio.shell("exec framealign record --to take 'cam-*'", slow)
+        self.wait_until_it_grows(self.take / "cam-0.mp4", 5)
+        self.stop(recorder)
+
+    def test_sound_may_be_named(self) -> None:
+        self.roll(Camera("cam", audio=True))
+        both = self.record("cam cam.audio")
+        alone = self.studio.shell("exec framealign record --to alone cam.audio")
+        self.wait_until_it_grows(self.take / "cam.mp4", 3)
+        self.stop(both)
+        self.stop(alone)
+        self.assertGreater(sound_frames_in(self.take / "cam.mp4"), 100)
+        self.assertGreater(sound_frames_in(self.cluster.folder / "alone/cam%2Eaudio.mp4"), 100)
+
+    def test_a_pattern_takes_a_camera_that_turns_up_late_from_its_first_frame(self) -> None:
+        early, late = Camera("cam-early"), Camera("cam-late", "udp", mistakes={"-b:v 500k": "-b:v 30k"})
+        self.studio.start_exposing([early, late])
+        for camera in early, late:
+            self.studio.start_ingest(camera)
+            wait_until(lambda: "waiting for a keyframe" in self.studio.log_of(camera.name), "it listens")
+        self.studio.start_encoder(early)
+        recorder = self.record("'cam-*'")
+        self.wait_until_it_grows(self.take / "cam-early.mp4")
+        self.studio.signal(self.studio.ingests[late.name], signal.SIGSTOP)
+        self.studio.start_encoder(late)
+        held_from = self.studio.number_now()
+        time.sleep(8)
+        self.studio.signal(self.studio.ingests[late.name], signal.SIGCONT)
+        self.wait_until_it_grows(self.take / "cam-late.mp4")
+        self.stop(recorder)
+        self.assertLess(numbers_in(self.take / "cam-late.mp4")[0], held_from + 2 * FPS)
+
+    def write_show(self, to: str) -> None:
+        (self.cluster.folder / "show.toml").write_text(
+            f'[[output]]\nname = "iso"\nmachine = "truck"\nrun = "record"\nto = "{to}"\ncameras = ["cam-*"]\n')
+
+    def start_gateway(self) -> "subprocess.Popen[str]":
+        return self.cluster.start(self.cluster.program, "gateway", "--name", "truck", "--listen",
+                                  f"unix:{self.cluster.folder}/g")
+
+    def test_an_old_take_reaches_the_new_one_though_a_machine_is_silent_and_the_gateway_dies(self) -> None:
+        booth = self.studio.shell("exec framealign agent --name booth --socket booth.sock")
+        wait_until((self.cluster.folder / "booth.sock").exists, "the second agent listens")
+        self.roll(Camera("cam-well"), Camera("cam-silent", machine=Machine(self.cluster.folder / "booth.sock")))
+        self.write_show("take")
+        gateway = self.start_gateway()
+        file = self.take / "cam-well.mp4"
+        self.wait_until_it_grows(file)
+        self.studio.signal(booth, signal.SIGSTOP)
+        time.sleep(3)
+        last = self.studio.number_now()
+        self.write_show("next")
+        gateway.send_signal(signal.SIGHUP)
+        time.sleep(3)
+        gateway.kill()
+        gateway.wait()
+        gateway = self.start_gateway()
+        self.studio.signal(booth, signal.SIGCONT)
+        self.wait_until_it_grows(self.cluster.folder / "next/cam-well.mp4", 2)
+        self.stop(gateway)
+        numbers = numbers_in(file)
+        self.assert_has_each_once(file, numbers[0], max(last, numbers_in(self.cluster.folder / "next/cam-well.mp4")[0]))
+
+    def test_an_old_take_goes_on_until_a_new_one_can_start(self) -> None:
+        self.roll(Camera("cam-1"))
+        self.write_show("take")
+        gateway = self.start_gateway()
+        self.wait_until_it_grows(self.take / "cam-1.mp4")
+        obstacle = self.cluster.folder / "next/other"
+        obstacle.parent.mkdir()
+        obstacle.touch()
+        self.write_show("next")
+        gateway.send_signal(signal.SIGHUP)
+        time.sleep(5)
+        obstacle.unlink()
+        self.wait_until_it_grows(self.cluster.folder / "next/cam-1.mp4")
+        wait_until(lambda: len(processes_under(gateway.pid)) == 1, "the old recorder has ended")
+        self.stop(gateway)
+        self.assertGreaterEqual(numbers_in(self.take / "cam-1.mp4")[-1],
+                                numbers_in(self.cluster.folder / "next/cam-1.mp4")[0])
+
+    def test_a_large_clip_keeps_sound_that_starts_late_in_the_same_file(self) -> None:
+        camera = Camera("cam")
+        self.roll(camera)
+        start = datetime.now().strftime("%H:%M:%S.%f")
+        heavy = self.studio.shell(
+            f"{' '.join(FFMPEG)} -v fatal -re -f lavfi -i color=s=640x360:r=30,noise=alls=100:allf=t -frames:v 600 "
+            "-c:v libx264 -preset ultrafast -qp 0 -g 30 -threads 2 -f mpegts - | "
+            "framealign ingest heavy --declared-delay-ms 100 2>/dev/null")
+        self.assertEqual(heavy.wait(PATIENCE), 0)
+        self.studio.signal(self.studio.encoders["cam"], signal.SIGKILL)
+        time.sleep(0.5)
+        camera.audio = True
+        self.studio.start_encoder(camera)
+        time.sleep(8)
+        clip = self.cluster.folder / "clip"
+        clipped = self.cluster.run("clip", "cam", "heavy", "--to", str(clip), "--start", start, "--end",
+                                   datetime.now().strftime("%H:%M:%S.%f"))
+        self.assertEqual(clipped.returncode, 0, clipped.stderr)
+        self.assertGreater((clip / "heavy.mp4").stat().st_size, 256 << 20)
+        self.assertEqual({file.name for file in clip.iterdir()}, {"cam.mp4", "heavy.mp4", "gaps.csv"})
+        self.assertGreater(sound_frames_in(clip / "cam.mp4"), 100)
+
+
+if __name__ == "__main__":
+    unittest.main()
