@@ -51,6 +51,34 @@ TEST_F(ReportBoardTest, AMachineThatWentSilentHoursAgoIsStillAwaited) {
   EXPECT_TRUE(first_look().went_silent.empty());
 }
 
+TEST_F(ReportBoardTest, AnAgentThatRestartsInsideACutTakesItsOwnPlace) {
+  const auto report_a_second_later = [&] {
+    ++agent.number;
+    agent.process.uptime += 1s;
+    board.post(agent);
+  };
+  report_a_second_later();
+  world.run_for(6s);
+  report_a_second_later();  // these two waited in its socket, and it was killed after them
+  report_a_second_later();
+  AgentReport successor{.name = agent.name, .instance = agent.instance + 1, .process = {.uptime = 3800ms}};
+  for (int second = 0; second < 5; ++second) {
+    board.post(successor);
+    world.run_for(1s);
+    successor.process.uptime += 1s;
+  }
+  EXPECT_THAT(first_look().went_silent, testing::IsEmpty());
+}
+
+TEST_F(ReportBoardTest, AMachineWhoseClockStoodStillIsOnlineAgain) {
+  for (const Duration wait : {1s, 60s, 1s}) {
+    world.run_for(wait);
+    agent.process.uptime += 1s;
+    board.post(agent);
+  }
+  EXPECT_TRUE(first_look().machines.at(0).online);
+}
+
 TEST_F(ReportBoardTest, AClosedCameraIsOfflineUntilItOpensAgain) {
   board.post(agent);
   AgentReport fewer = agent;

@@ -200,7 +200,8 @@ Run configure_finish(CLI::App& app) {
       ->capture_default_str()
       ->check(CLI::Range(0.0, kLongestSeconds).description(""));
   auto given_up = std::make_shared<std::set<std::string>>();
-  app.add_option("--without", *given_up, "Do not wait for these silent machines or nodes")->type_name("NAME");
+  app.add_option("--without", *given_up, "Do not wait for these silent machines, recorders or nodes")
+      ->type_name("NAME");
   cluster->add_to(app, Role::viewer);
   app.footer("Stop the encoders first, and leave agents and recorders running.");
   return [cluster, seconds, given_up] {

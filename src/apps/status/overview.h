@@ -167,7 +167,8 @@ struct Overview {
   Duration history{};           // how far back the cluster reaches now
   std::vector<NodeStatus> nodes;
   std::vector<MachineStatus> machines;
-  std::set<std::string> went_silent;  // machines, in mid-show; also those that are no longer listed
+  std::set<std::string> went_silent;       // machines, in mid-show; also those that are no longer listed
+  std::set<std::string> silent_recorders;  // the same, of complete outputs
   std::vector<CameraStatus> cameras;
   std::vector<OutputStatus> outputs;
   std::vector<RunnerStatus> runners;

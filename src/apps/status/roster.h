@@ -37,6 +37,7 @@ class Roster {
     LinkMemory links;
 
     bool online(MachineTime now) const { return !report.process.goodbye && now - at < kOfflineAfter; }
+    bool went_silent(MachineTime now) const { return !online(now) && !report.process.goodbye && !replaced; }
     MachineTime began() const { return at - std::clamp<Duration>(report.process.uptime, 0ns, 24h * 3650); }
   };
 
@@ -68,8 +69,10 @@ class Roster {
     for (auto& [instance, known] : known_) {
       known.seen_online |= known.online(now);
       const bool fresh_news = now - known.at < kept_for_ && overview.majority_answers();
-      known.missed_for_good =
-          has_vanished(known, overview, now) && (known.missed_for_good || known.from_logbook || fresh_news);
+      // A dismissal only clears the page. `finish` still has to know.
+      const bool matters =
+          has_vanished(known, overview, now) || (known.went_silent(now) && now - known.at < kRememberAgents);
+      known.missed_for_good = matters && (known.missed_for_good || known.from_logbook || fresh_news);
     }
     std::erase_if(
         known_, [&](const auto& entry) { return now - entry.second.at > kept_for_ && !entry.second.missed_for_good; });
@@ -77,8 +80,7 @@ class Roster {
   }
 
   bool has_vanished(const Known& known, const Overview& overview, MachineTime now) const {
-    return !known.online(now) && !known.report.process.goodbye && !known.replaced &&
-           !overview.is_dismissed(known.report.name, now - known.at);
+    return known.went_silent(now) && !overview.is_dismissed(known.report.name, now - known.at);
   }
 
   // Processes that share a name are "name", "name #2" and so on, by `uses`.

@@ -277,6 +277,8 @@ void Tracker::add_outputs(MachineTime now, Overview& overview) {
   std::map<std::string, int> uses;
   for (const auto* known : outputs_.all()) {
     const OutputReport& report = known->report;
+    if (report.complete && report.cameras > 0 && known->went_silent(now)) overview.silent_recorders.insert(report.name);
+    if (now - known->at > kRememberOffline && !outputs_.has_vanished(*known, overview, now)) continue;
     if (known->replaced && report.gaps.empty() && report.holes.empty()) continue;
     OutputStatus output{outputs_.status_of(*known, overview, now, uses), report};
     if (output.online && report.last_instant != ClusterTime{}) {

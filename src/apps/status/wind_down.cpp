@@ -18,11 +18,8 @@ std::vector<std::string> WindDown::awaited(const Overview& overview) {
   }
   if (!awaited.empty() || !show_end_) show_end_ = overview.now;
 
-  for (const OutputStatus& output : overview.outputs) {
-    if (output.online && output.report.complete && output.report.last_instant < *show_end_) {
-      awaited.push_back(fmt::format("recorder {} is reading to the end", output.label));
-    }
-  }
+  std::ranges::move(awaited_recorders(overview, *show_end_), std::back_inserter(awaited));
+  std::ranges::move(awaited_by_the_show_file(overview), std::back_inserter(awaited));
   std::ranges::move(awaited_nodes(overview), std::back_inserter(awaited));
 
   std::vector<NodeState> states;
@@ -34,6 +31,47 @@ std::vector<std::string> WindDown::awaited(const Overview& overview) {
   };
   if (awaited.empty() && !std::ranges::all_of(overview.nodes, has_counted)) awaited.emplace_back(kCounting);
   return awaited;
+}
+
+std::vector<std::string> WindDown::awaited_recorders(const Overview& overview, ClusterTime show_end) const {
+  std::vector<std::string> awaited;
+  for (const OutputStatus& output : overview.outputs) {
+    if (output.online && output.report.complete && output.report.last_instant < show_end) {
+      awaited.push_back(fmt::format("recorder {} is reading to the end", output.label));
+    }
+  }
+  for (const std::string& name : overview.silent_recorders) {
+    if (given_up_.contains(name)) continue;
+    awaited.push_back(
+        fmt::format("recorder {} went silent before the end; run it again, or give it up with --without", name));
+  }
+  return awaited;
+}
+
+// What has never been heard from may be a recorder, or hold unsaved frames.
+std::vector<std::string> WindDown::awaited_by_the_show_file(const Overview& overview) const {
+  std::set<std::string> unheard;
+  for (const ShowPart& part : overview.roll.parts) {
+    const auto runs_it = [&](const RunnerStatus& runner) {
+      return runner.report.runner == part.runner && runner.report.name == part.machine;
+    };
+    if (std::ranges::none_of(overview.runners, runs_it) && !overview.went_silent.contains(part.machine))
+      unheard.insert(part.machine);
+  }
+  for (const RunnerStatus& runner : overview.runners) {
+    if (runner.report.runner != Runner::gateway) continue;
+    for (const TaskReport& task : runner.report.tasks) {
+      const auto is_it = [&](const OutputStatus& output) {
+        return output.report.name == task.name && (output.online || !output.report.complete);
+      };
+      if (!task.failure.empty() && std::ranges::none_of(overview.outputs, is_it) &&
+          !overview.silent_recorders.contains(task.name))
+        unheard.insert(task.name);
+    }
+  }
+  std::erase_if(unheard, [this](const std::string& name) { return given_up_.contains(name); });
+  if (unheard.empty()) return {};
+  return {fmt::format("the show file expects {}; start each, or give it up with --without", fmt::join(unheard, ", "))};
 }
 
 std::vector<std::string> WindDown::awaited_nodes(const Overview& overview) const {

@@ -16,7 +16,7 @@ class WindDown {
   // The last thing awaited, once nothing is known to be amiss.
   static constexpr std::string_view kCounting = "the nodes are counting their copies";
 
-  // It does not wait for the machines and nodes in `given_up` if they are silent.
+  // It does not wait for the machines, recorders and nodes in `given_up` if they are silent.
   explicit WindDown(std::set<std::string> given_up = {}) : given_up_(std::move(given_up)) {}
 
   // What is still awaited after this look. Empty once it is safe.
@@ -24,6 +24,8 @@ class WindDown {
 
  private:
   std::vector<std::string> awaited_machines(const Overview& overview) const;
+  std::vector<std::string> awaited_recorders(const Overview& overview, ClusterTime show_end) const;
+  std::vector<std::string> awaited_by_the_show_file(const Overview& overview) const;
   std::vector<std::string> awaited_nodes(const Overview& overview) const;
 
   std::set<std::string> given_up_;
@@ -32,7 +34,7 @@ class WindDown {
   ClusterTime count_from_{};  // a count of copies from before this may be out of date
 };
 
-// Those that went without closing. They hold nothing up, since the rings keep their frames through a power cut.
+// Those that went without closing, whether they said goodbye or were given up.
 std::vector<std::string> unfinished_recorders(const Overview& overview);
 
 }  // namespace framealign

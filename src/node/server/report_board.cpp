@@ -28,11 +28,25 @@ void trim(Posts& posts, Duration kept_for, size_t most_bytes, MachineTime now) {
   }
 }
 
+// Reports that waited in a socket, as through a cut, come late and then together. Their sender may have died since,
+// so they are dated by its own uptime.
+template <class Posted>
+MachineTime date_after(const Posted& last, Duration uptime, MachineTime now) {
+  const auto plausible = [](Duration span) { return std::clamp<Duration>(span, 0ns, 24h * 3650); };
+  const Duration sent_apart = plausible(uptime) - plausible(last.report.process.uptime);
+  const Duration came_apart = now - last.came;
+  const bool came_as_sent = std::chrono::abs(came_apart - sent_apart) < sent_apart / 2;
+  return sent_apart <= 0ns || came_as_sent ? now : std::min(now, last.at + sent_apart);
+}
+
 template <class Posts, class Report>
 void put(Posts& posts, Report report, MachineTime now) {
   const uint64_t instance = report.instance;
+  const auto last = posts.find(instance);
+  if (last != posts.end() && report.number < last->second.report.number) return;
+  const MachineTime at = last != posts.end() ? date_after(last->second, report.process.uptime, now) : now;
   const size_t bytes = wire::encoded_size(report);
-  posts[instance] = {std::move(report), now, bytes};
+  posts[instance] = {std::move(report), at, bytes, now};
 }
 
 template <class Posts, class Report>

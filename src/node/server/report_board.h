@@ -31,6 +31,7 @@ class ReportBoard {
     Report report;
     MachineTime at;
     size_t bytes = 0;
+    MachineTime came{};  // which can be after `at`
   };
 
   const Host& host_;

@@ -1,0 +1,64 @@
+#include <gmock/gmock.h>
+
+#include "apps/status/wind_down.h"
+#include "status/made_up_show.h"
+
+// Whoever is expected and unheard keeps `finish` from saying safe.
+namespace framealign {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+auto awaits_nobody() { return ElementsAre(WindDown::kCounting); }
+
+TEST(Finish, WaitsForASilentRecorderUntilItRunsAgainOrIsGivenUp) {
+  MadeUpShow show(0);
+  show.outputs.push_back({.name = "iso", .instance = 1, .complete = true, .cameras = 4, .silence = 20s});
+  EXPECT_THAT(WindDown().awaited(show.step()), ElementsAre(HasSubstr("recorder iso went silent")));
+  EXPECT_THAT(WindDown({"iso"}).awaited(show.step()), awaits_nobody());
+  show.outputs.push_back({.name = "iso", .instance = 2, .complete = true, .last_instant = show.cluster_now() + 1h});
+  EXPECT_THAT(WindDown().awaited(show.step()), awaits_nobody());
+}
+
+TEST(Finish, ARecorderOfTheSameNameThatRanBesideASilentOneIsNoStandIn) {
+  MadeUpShow show(0);
+  show.outputs.push_back({.name = "record", .instance = 1, .complete = true, .cameras = 4, .silence = 20s});
+  show.outputs.push_back({.name = "record",
+                          .instance = 2,
+                          .complete = true,
+                          .last_instant = show.cluster_now() + 1h,
+                          .process = {.uptime = 1h}});
+  EXPECT_THAT(WindDown().awaited(show.step()), ElementsAre(HasSubstr("recorder record went silent")));
+}
+
+TEST(Finish, WhatWasDismissedIsStillAwaitedOnceOnlyALogbookTellsOfIt) {
+  MadeUpShow show(1);
+  show.outputs.push_back({.name = "iso", .instance = 1, .complete = true, .cameras = 4});
+  show.step();
+  show.agents[0].silence = show.outputs[0].silence = 1s;
+  show.step(5);
+  show.dismiss({"pc-0", "stage-0", "stage-1", "stage-2", "stage-3", "iso"});
+  show.step(5);
+  show.agents.clear();
+  show.outputs.clear();
+  show.step(1000);
+  const Overview overview = show.first_look();
+  EXPECT_THAT(overview.problems, testing::IsEmpty());
+  EXPECT_THAT(WindDown().awaited(overview), ElementsAre(HasSubstr("pc-0 went silent"), HasSubstr("recorder iso")));
+}
+
+TEST(Finish, WaitsForWhatTheShowFileExpectsAndHasNeverRun) {
+  MadeUpShow show(0);
+  show.runners.push_back({.name = "truck",
+                          .instance = 1,
+                          .runner = Runner::gateway,
+                          .tasks = {{.name = "iso", .failure = "no space left"}}});
+  show.nodes[0].roll = {show.time_of_day(), {{"truck", Runner::gateway}, {"stage", Runner::agent}}};
+  EXPECT_THAT(WindDown().awaited(show.step()), Contains(HasSubstr("the show file expects iso, stage;")));
+  EXPECT_THAT(WindDown({"iso", "stage"}).awaited(show.step()), awaits_nobody());
+}
+
+}  // namespace
+}  // namespace framealign
