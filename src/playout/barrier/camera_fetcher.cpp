@@ -192,17 +192,52 @@ void CameraFetcher::on_presence(const ReaderLink& store, const Presence& presenc
   merge_presence();
 }
 
+bool CameraFetcher::speaks_of_latest_tenure(const Presence& presence) const {
+  return tenure_of(presence.newest_run) == tenure_of(newest_run_);
+}
+
 void CameraFetcher::merge_presence() {
-  agent_ = AgentState::unknown;
   spread_ = 0;
   for (const Holder& holder : holders_) {
     if (!holder.presence) continue;
-    agent_ = std::max(agent_, holder.presence->agent);
     newest_run_ = std::max(newest_run_, holder.presence->newest_run);
     // By the time that a recorder gets there, every disk that knew of this run may be gone.
     if (const RunId run = track_.state().progress.run; run != 0 && newest_run_ > run) track_.note_run(newest_run_);
     spread_ = std::max(spread_, holder.presence->spread.value);
   }
+  agent_ = AgentState::unknown;
+  for (const Holder& holder : holders_) {
+    // A store that the next agent never called says `released` for good.
+    if (holder.presence &&
+        (holder.presence->agent != AgentState::released || speaks_of_latest_tenure(*holder.presence)))
+      agent_ = std::max(agent_, holder.presence->agent);
+  }
+  track_.note_agent(agent_, newest_run_);
+  if (const auto silence = present_silence()) {
+    silence_ = silence;
+    silence_counts_until_ = MachineTime::max();
+  } else {
+    silence_counts_until_ = std::min(silence_counts_until_, host_.now() + kQuietWait);
+  }
+}
+
+// One store alone may be the one that is cut off.
+std::optional<CameraFetcher::Silence> CameraFetcher::present_silence() const {
+  if (agent_ == AgentState::silent) return Silence{host_.now() - kLongAgo, true};
+  size_t witnesses = 0;
+  std::vector<MachineTime> silences;
+  for (const Holder& holder : holders_) {
+    if (!holder.presence || holder.presence->agent != agent_) continue;
+    if (agent_ == AgentState::released && !speaks_of_latest_tenure(*holder.presence)) continue;
+    ++witnesses;
+    if (holder.unheard_since) silences.push_back(*holder.unheard_since);
+  }
+  if (silences.empty() || silences.size() < std::min(witnesses, kCopies)) return std::nullopt;
+  return Silence{std::ranges::min(silences), agent_ == AgentState::released};
+}
+
+std::optional<CameraFetcher::Silence> CameraFetcher::silence(MachineTime now) const {
+  return now < silence_counts_until_ ? silence_ : std::nullopt;
 }
 
 std::optional<Position> CameraFetcher::first_on_offer() {

@@ -16,6 +16,7 @@ class CameraFetcher {
     ReaderLink* store = nullptr;
     std::optional<Presence> presence;            // once it has confirmed the subscription
     std::optional<MachineTime> listening_since;  // earlier releases do not say
+    std::optional<MachineTime> unheard_since;    // the machine that its presence speaks of
     bool subscribed = false;
     uint64_t asked_before = 0;  // the link's last credit before the subscription
     Position reached;           // it has delivered or noticed up to here
@@ -23,6 +24,12 @@ class CameraFetcher {
     RangeSet asked;
     MachineTime delivered_at;   // or became the source
     MachineTime waiting_since;  // for something that we asked it for
+  };
+
+  // The stores do not hear a machine that may be capturing the camera.
+  struct Silence {
+    MachineTime since;
+    bool of_its_own = false;  // the camera was last there; otherwise nobody knows where it is
   };
 
   CameraFetcher(Host& host, CameraRelease& track, bool everyone_sends, bool from_keyframe)
@@ -55,6 +62,7 @@ class CameraFetcher {
   const std::vector<Holder>& holders() const { return holders_; }
   ReaderLink* source() const { return source_; }
   AgentState agent() const { return agent_; }
+  std::optional<Silence> silence(MachineTime now) const;  // it lasts until the machine has had time to tell of its runs
   RunId newest_run() const { return newest_run_; }
   uint64_t spread() const { return spread_; }
   uint64_t deliveries() const { return deliveries_; }
@@ -73,7 +81,9 @@ class CameraFetcher {
  private:
   Holder* holder_at(const ReaderLink* store);
   void subscribe(Holder& holder);
+  bool speaks_of_latest_tenure(const Presence& presence) const;
   void merge_presence();
+  std::optional<Silence> present_silence() const;
   bool sole_store_keeps_up(ClusterTime instant, MachineTime now) const;
   bool another_has_room(const Holder& holder, MachineTime now) const;
   bool every_wire_is_full(const Holder& holder) const;
@@ -108,6 +118,8 @@ class CameraFetcher {
   MachineTime shunned_until_;
   Duration shun_time_{};
   AgentState agent_ = AgentState::unknown;
+  std::optional<Silence> silence_;
+  MachineTime silence_counts_until_;
   RunId newest_run_ = 0;
   uint64_t spread_ = 0;
 };

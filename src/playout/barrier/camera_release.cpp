@@ -33,7 +33,8 @@ void CameraRelease::subscribe(ClusterTime from) {
   if (subscribed()) return;
   if (owes_nothing()) {
     state_.lapse = {};
-    lead_in_from_ = {};
+    lead_in_from_ = log_reaches_ = {};
+    lost_end_ = {};
   }
   if (!owes_nothing() && state_.windows.back().to > from) {
     state_.windows.back().to = from;
@@ -110,14 +111,21 @@ size_t CameraRelease::in_hand_before(Position position) const {
   return static_cast<size_t>(found - hand_.begin());
 }
 
-// No group takes a lead-in until all of it is in hand.
-size_t CameraRelease::read_ahead_before(Position position) const {
-  const auto before = hand_ | std::views::take(in_hand_before(position));
-  const std::optional<ClusterTime> start = unannounced_start();
-  if (!start) return before.size();
-  return static_cast<size_t>(
-      std::ranges::count_if(before, [&](const InHand& item) { return item.entry.header.bundle_time > *start; }));
+// No group takes a lead-in until all of it is in hand, or the frames behind a hole that the output has gone past.
+size_t CameraRelease::read_ahead_before(Position position) {
+  const size_t before = in_hand_before(position);
+  const auto through = [&](ClusterTime time) {
+    const auto is_by_then = [&](const InHand& item) { return item.entry.header.bundle_time <= time; };
+    return std::min(before, static_cast<size_t>(std::ranges::partition_point(hand_, is_by_then) - hand_.begin()));
+  };
+  if (const auto start = unannounced_start()) return before - through(*start);
+  const std::optional<Hole> hole = rules_.keep_unaligned ? outlook().hole : std::nullopt;
+  if (!hole) return before;
+  const size_t overtaken = through(rules_.sealed);
+  return before - (overtaken - std::min(overtaken, in_hand_before(hole->resume)));
 }
+
+bool CameraRelease::hand_is_filling_up() const { return hand_.size() > kMaxEntriesInHand / 4; }
 
 bool CameraRelease::has_hole_in_hand() const {
   const Position next = state_.progress.next();
@@ -141,6 +149,23 @@ void CameraRelease::give_up_through(ClusterTime time) {
   given_up_through_ = std::max(given_up_through_, time);
   outlook_.reset();
 }
+
+void CameraRelease::wait_again() {
+  given_up_through_ = std::min(given_up_through_, rules_.sealed);
+  outlook_.reset();
+}
+
+void CameraRelease::note_gone(Range range) {
+  if (range.first < range.end) log_reaches_ = std::max(log_reaches_, range.limit());
+}
+
+std::optional<Position> CameraRelease::missing_end() {
+  const Outlook& ahead = outlook();
+  if (ahead.release || ahead.hole || log_reaches_ <= std::max(ahead.stop.next(), lost_end_.limit)) return std::nullopt;
+  return log_reaches_;
+}
+
+void CameraRelease::give_up_end(GapReason reason, bool run_is_over) { lost_end_ = {log_reaches_, reason, run_is_over}; }
 
 // A machine may have entered the era before we did, so frames from before the last drop can have any instant up to now.
 void CameraRelease::enter_era(ClusterTime present) {
@@ -241,7 +266,9 @@ const Window* CameraRelease::first_window_in(ClusterTime after, ClusterTime befo
 
 bool CameraRelease::may_pass(const Progress& progress, const Hole& hole) const {
   // Nothing waits for a live output's hole until a later entry comes, and by then the store has said whose fault it is.
-  if ((hole.due <= given_up_through_ && (hole.followed || !live())) || hole.resume <= given_up_before_) return true;
+  // An output that keeps unaligned frames still has a use for those whose time it has gone past.
+  const bool is_too_late = hole.due <= given_up_through_ && (live() ? hole.followed : !rules_.keep_unaligned);
+  if (is_too_late || hole.resume <= given_up_before_) return true;
   // Frames before the window are not owed, but an instant picture needs the rest of a bundle that is still arriving.
   const bool leads_in = rules_.instant_picture && subscribed() && !hole.followed;
   return !leads_in && first_window_in(progress.last_time, hole.reach) == nullptr;

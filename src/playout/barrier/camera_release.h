@@ -74,6 +74,7 @@ class CameraRelease {
   void unsubscribe();
   bool subscribed() const { return !state_.windows.empty() && state_.windows.back().open(); }
   bool has_closed_window() const { return !state_.windows.empty() && !state_.windows.front().open(); }
+  bool keeps_unaligned() const { return rules_.keep_unaligned; }
   bool owes_nothing() const { return state_.windows.empty(); }
   std::optional<ClusterTime> unannounced_start() const;
   // The first instant at which a wanted drop can take effect, unless that depends on frames still to be released.
@@ -82,6 +83,14 @@ class CameraRelease {
   void accept(Entry entry, std::optional<LeftOut> left_out);
   // Some store holds entries of it. It is `owed` if they are known to reach into the subscription.
   void note_run(RunId run, bool owed = false);
+  void note_forgotten_runs();   // a store no longer knows which runs it held during the subscription
+  void note_gone(Range range);  // a store had these entries
+  void note_agent(AgentState agent, RunId newest_run);
+  // A silent machine may have captured runs from then on. It is `its_own` if the camera was last there.
+  void note_unheard_from(ClusterTime time, bool its_own) {
+    unheard_from_ = time;
+    own_machine_is_unheard_ = its_own;
+  }
   // Call for each second in which enough stores are heard. Runs that were passed long before are then forgotten.
   void note_second_in_touch();
   // Two stores restarted unheard, so all word of a run from before then may be gone.
@@ -90,6 +99,10 @@ class CameraRelease {
   // Stops waiting for missing entries: those before a place, or those up to a time.
   void give_up_before(Position position, GapReason reason);
   void give_up_through(ClusterTime time);
+  void wait_again();  // for whatever has not been sealed
+  // Where the log is known to reach, if no store offers the entries up to there and they have not been given up.
+  std::optional<Position> missing_end();
+  void give_up_end(GapReason reason, bool run_is_over);
   void note_forfeited_through(ClusterTime time, bool expired);  // to keep ahead of the history's end
   void enter_era(ClusterTime present);
   void judge_again() { outlook_.reset(); }  // the rules have changed
@@ -123,10 +136,11 @@ class CameraRelease {
   Position first_needed() const { return std::max(state_.progress.next(), lead_in_from_); }
   bool has_first_keyframe() const { return lead_in_from_ != Position{}; }
   size_t in_hand_before(Position position) const;
-  size_t read_ahead_before(Position position) const;  // of those, the ones that groups can take without further entries
-  bool has_hole_in_hand() const;                      // in the run that it has reached
-  ClusterTime time_before(Position position) const;   // of the last entry in hand before it
-  ClusterTime reach_of_hand() const;                  // the latest instant of its last bundle
+  size_t read_ahead_before(Position position);  // of those, the ones that groups can take without further entries
+  bool hand_is_filling_up() const;
+  bool has_hole_in_hand() const;                     // in the run that it has reached
+  ClusterTime time_before(Position position) const;  // of the last entry in hand before it
+  ClusterTime reach_of_hand() const;                 // the latest instant of its last bundle
 
  private:
   struct InHand {
@@ -138,6 +152,11 @@ class CameraRelease {
   struct Walk {
     Progress progress;
     size_t at = 0;  // the current bundle's place in `hand_`
+  };
+  struct LostEnd {
+    Position limit;
+    GapReason reason = GapReason::lost;
+    bool run_is_over = false;
   };
   enum class Fate : uint8_t { ignore, decode_only, gap, release };
   struct Verdict {
@@ -161,6 +180,7 @@ class CameraRelease {
   void carry_out(Walk& walk, const InHand& item, Verdict verdict, Group& group);
   uint64_t first_owed(const Progress& progress, const Hole& hole, const Window& window);
   void name_hole(const Progress& progress, const Hole& hole, Group& group);
+  void name_lost_end(Progress& progress, Group& group);
   void name_late_part(const Hole& hole, uint64_t first, uint64_t end, Group& group) const;
   void name_rest_of_run(const Progress& progress, GapReason reason, Group& group) const;
   void name_runs_before(RunId end, RunId after, GapReason reason, Group& group);
@@ -170,6 +190,7 @@ class CameraRelease {
   void name_by_arrival(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const;
   void add_gap(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const;
   void note_new_agent(const Progress& progress, const Hole& hole, Group& group);
+  bool was_released(RunId run) const;
   void name_unheard_runs(Group& group);
   bool may_have_missed_a_run_after(const Progress& progress);  // true only once for each cause
   void remember_run(RunId run);
@@ -188,6 +209,7 @@ class CameraRelease {
   GapReason reason_for_unseen(GapReason reason, ClusterTime from, ClusterTime through) const;
   GapReason reason_for_later_runs() const;
   bool knows_next_frame(RunId newest_run) const;
+  bool may_have_unheard_runs() const;
   void retire_windows(Group& group, RunId newest_run, bool blind);
 
   TrackState state_;
@@ -202,6 +224,12 @@ class CameraRelease {
   Position given_up_before_;
   GapReason given_up_reason_ = GapReason::late;
   ClusterTime given_up_through_{};
+  Position log_reaches_;
+  LostEnd lost_end_;
+  bool agent_is_alive_ = false;
+  std::vector<RunId> released_runs_;  // each is the last of its tenure; from the one that has been reached
+  ClusterTime unheard_from_ = ClusterTime::max();
+  bool own_machine_is_unheard_ = false;
   ClusterTime expired_through_{};
   ClusterTime forfeited_through_{};
   ClusterTime ages_forgotten_through_{};

@@ -41,7 +41,7 @@ bool CameraRelease::seal(Group& group, RunId newest_run, bool blind) {
     }
   }
   for (const RunId run : std::exchange(state_.strays, {}))
-    name_by_arrival(group, run, 0, Gap::kToEndOfRun, GapReason::late);
+    name_by_arrival(group, run, 0, Gap::kToEndOfRun, run == Gap::kLaterRuns ? GapReason::lost : GapReason::late);
   latest_missed_ = {};
   if (state_.drop_wanted) {
     account_through(instant - 1ns, group);
@@ -116,7 +116,14 @@ bool CameraRelease::knows_next_frame(RunId newest_run) const {
   const bool between_runs = progress.run == 0 || progress.ended;
   std::optional<Hole> hole;
   if (next_entry({progress}, hole) != nullptr) return true;
-  return between_runs && (hole ? hole->resume.index == 0 : newest_run <= progress.run);
+  if (hole) return between_runs && hole->resume.index == 0;
+  return between_runs && newest_run <= progress.run && !(own_machine_is_unheard_ && unheard_from_ <= rules_.sealed);
+}
+
+// A run can begin on a machine that is cut off, or inside an encoder that is too slow for a live output.
+bool CameraRelease::may_have_unheard_runs() const {
+  const bool is_behind = reach_of_hand() + state_.progress.rate.period() < rules_.sealed;
+  return is_behind && (unheard_from_ <= rules_.sealed || (live() && agent_is_alive_));
 }
 
 // A window that cannot be accounted for stays until the output closes. A gap to the end of the run would settle it, but
@@ -128,9 +135,9 @@ void CameraRelease::retire_windows(Group& group, RunId newest_run, bool blind) {
   const Duration wait = newest_run == 0 ? kDefaultHistory : kEncoderAllowance;
   while (has_closed_window()) {
     const ClusterTime to = state_.windows.front().to;
-    const bool accounted_for =
-        state_.progress.last_time >= to - 1ns ||
-        (instant > std::max(to, entered_era_at_) + wait && !blind && knows_next_frame(newest_run));
+    const bool accounted_for = state_.progress.last_time >= to - 1ns ||
+                               (instant > std::max(to, entered_era_at_) + wait && !blind &&
+                                knows_next_frame(newest_run) && (unheard_from_ >= to || !hand_.empty()));
     if (!accounted_for) return;
     state_.windows.erase(state_.windows.begin());
   }
@@ -158,7 +165,8 @@ void CameraRelease::name_the_rest(Group& group, RunId newest_run) {
     if (newest_run > progress.run) note_run(newest_run);
     if (!runs_ahead_.empty()) name_runs_before(runs_ahead_.back() + 1, progress.run, reason, group);
   }
-  if (lapsed) add_gap(group, Gap::kLaterRuns, 0, Gap::kToEndOfRun, reason_for_later_runs());
+  if (lapsed || (may_owe && may_have_unheard_runs()))
+    add_gap(group, Gap::kLaterRuns, 0, Gap::kToEndOfRun, lapsed ? reason_for_later_runs() : GapReason::late);
   if (!owes_nothing()) name_unheard_runs(group);
   state_.windows.clear();
   runs_ahead_.clear();
@@ -183,6 +191,8 @@ void CameraRelease::account_through(ClusterTime time, Group& group) {
       name_hole(walk.progress, *hole, group);
       if (tenure_of(hole->resume.run) != tenure_of(walk.progress.run)) note_new_agent(walk.progress, *hole, group);
       pass(walk, *hole);
+    } else if (!hole && walk.progress.next() < lost_end_.limit) {
+      name_lost_end(walk.progress, group);
     } else {
       break;
     }
@@ -278,6 +288,23 @@ void CameraRelease::name_hole(const Progress& progress, const Hole& hole, Group&
   name_late_part(hole, first, end, group);
   const bool ends_late = !group.gaps.empty() && group.gaps.back().reason != GapReason::slow_output;
   if (ends_late) latest_missed_ = hole.due - hole.rate.period();
+}
+
+// Nothing tells these frames' instants, so it names them all.
+void CameraRelease::name_lost_end(Progress& progress, Group& group) {
+  const auto [limit, reason, run_is_over] = std::exchange(lost_end_, {});
+  const bool same_run = limit.run == progress.run;
+  if (!same_run) {
+    name_rest_of_run(progress, reason, group);
+    name_runs_before(limit.run, progress.run, reason, group);
+  }
+  name_unseen(group, limit.run, same_run ? progress.seq : 0, run_is_over ? Gap::kToEndOfRun : limit.index - 1, reason);
+  progress = {.run = limit.run,
+              .bundle = limit.index,
+              .seq = limit.index,
+              .ended = run_is_over,
+              .last_time = progress.last_time,
+              .rate = progress.rate};
 }
 
 // An earlier era's instants do not tell which frames the subscription covers, only that it has lasted so long.
@@ -394,13 +421,23 @@ void CameraRelease::add_gap(Group& group, RunId run, uint64_t first, uint64_t la
 // The agent before may have had runs that we never heard of. A recorder has waited for word of them.
 void CameraRelease::note_new_agent(const Progress& progress, const Hole& hole, Group& group) {
   if (may_have_missed_a_run_after(progress)) add_gap(group, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::lost);
-  if (last_era_ && hole.resume > given_up_before_) runs_may_turn_up_until_ = seconds_in_touch_ + kSecondsToTurnUp;
+  if (last_era_ && hole.resume > given_up_before_ && !was_released(progress.run))
+    runs_may_turn_up_until_ = seconds_in_touch_ + kSecondsToTurnUp;
 }
+
+void CameraRelease::note_agent(AgentState agent, RunId newest_run) {
+  agent_is_alive_ = agent == AgentState::alive;
+  std::erase_if(released_runs_, [&](RunId run) { return run < state_.progress.run; });
+  if (agent == AgentState::released && !was_released(newest_run) && released_runs_.size() < kMaxRuns)
+    released_runs_.push_back(newest_run);
+}
+
+bool CameraRelease::was_released(RunId run) const { return std::ranges::count(released_runs_, run) > 0; }
 
 // We are about to stop listening, so a run that turns up afterwards would get no gap of its own.
 void CameraRelease::name_unheard_runs(Group& group) {
-  const bool new_agent_ahead =
-      last_era_ && !hand_.empty() && tenure_of(hand_.front().entry.header.run) != tenure_of(state_.progress.run);
+  const bool new_agent_ahead = last_era_ && !hand_.empty() && !was_released(state_.progress.run) &&
+                               tenure_of(hand_.front().entry.header.run) != tenure_of(state_.progress.run);
   const bool may_turn_up = std::exchange(runs_may_turn_up_until_, 0) > seconds_in_touch_ || new_agent_ahead;
   if (may_have_missed_a_run_after(state_.progress) || may_turn_up)
     add_gap(group, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::lost);
@@ -430,10 +467,16 @@ void CameraRelease::note_second_in_touch() {
   forget_runs_before(std::exchange(next_forgetting_, runs.size() > kKeptRuns ? runs[runs.size() - kKeptRuns] : 0));
 }
 
+void CameraRelease::note_forgotten_runs() {
+  if (std::ranges::count(state_.strays, Gap::kLaterRuns) == 0) state_.strays.push_back(Gap::kLaterRuns);
+}
+
 void CameraRelease::note_run(RunId run, bool owed) {
   if (run > state_.progress.run) {
     const auto place = std::ranges::lower_bound(runs_ahead_, run);
-    if ((place == runs_ahead_.end() || *place != run) && runs_ahead_.size() < kMaxRuns) runs_ahead_.insert(place, run);
+    if (place != runs_ahead_.end() && *place == run) return;
+    if (runs_ahead_.size() == kMaxRuns) return note_forgotten_runs();
+    runs_ahead_.insert(place, run);
     return;
   }
   // A displaced agent can come back with runs that began while it was cut off.

@@ -284,8 +284,10 @@ Result<> Feeds::on_received(ReaderLink& store, const Notices& notices, Bytes& /*
   }
   const MachineTime now = host_.now();
   for (const auto& [slot, range] : notices.gone) {
+    CameraRelease& track = feeds_[slot].track;
     feeds_[slot].supply.on_gone(store, range);
-    feeds_[slot].track.note_run(range.run, range.end == 0);
+    track.note_gone(range);
+    range.run == Gap::kLaterRuns ? track.note_forgotten_runs() : track.note_run(range.run, range.end == 0);
   }
   for (const auto& [slot, range] : notices.held) feeds_[slot].supply.on_held(store, range, now);
   for (const auto& [slot, range] : notices.dropped) feeds_[slot].track.note_dropped(range);

@@ -7,7 +7,6 @@
 namespace framealign {
 namespace {
 
-constexpr Duration kQuietWait = 5s;  // agents reconnect sooner than this
 constexpr Duration kWidenAfter = 1s;
 constexpr Duration kHorizonSlack = 1s;  // from the last frame overwritten to the first one kept
 
@@ -67,25 +66,54 @@ bool no_run_between(const CameraFetcher& supply, const Progress& stop, Position 
   return never_coming && resume.run == first_run_of(tenure_of(resume.run));
 }
 
+// An output that keeps unaligned frames gets a silent machine's anyway, so it waits only while they could be aligned.
+// If nobody knows where the camera is, the silent machine is most likely another's, and only a recorder waits.
+Duration wait_for_idle_camera(const CameraFetcher::Silence& silence, bool keeps_unaligned,
+                              const GiveUpPolicy::Moment& moment) {
+  if (!silence.of_its_own) return moment.waits_for_history ? kLeastHistory : 0ns;
+  return keeps_unaligned ? std::min(moment.limit, kLeastHistory) : moment.limit;
+}
+
+// A camera that is off the air may begin a run at any moment, and on a silent machine nobody would hear of it.
+ClusterTime idle_through(const CameraRelease& track, const CameraFetcher& supply, ClusterTime at_risk,
+                         const GiveUpPolicy::Moment& moment) {
+  const ClusterTime if_heard = moment.cluster_now - kEncoderAllowance;
+  const auto silence = supply.silence(moment.now);
+  if (!silence || moment.now - silence->since > wait_for_idle_camera(*silence, track.keeps_unaligned(), moment))
+    return if_heard;
+  return std::clamp(at_risk, if_heard - (moment.now - silence->since), if_heard);
+}
+
+}  // namespace
+
+// An output that keeps unaligned frames can move on in time, and leave the hole open. If the machine is silent, the
+// entries behind the hole must not wait for it.
+bool GiveUpPolicy::keeps_hole(CameraRelease& track, const CameraFetcher& supply) const {
+  const std::optional<CameraRelease::Hole>& hole = track.outlook().hole;
+  return hole && track.keeps_unaligned() && !never_coming_ && !track.hand_is_filling_up() &&
+         (supply.agent() == AgentState::alive || !hole->followed);
+}
+
 // No further than the hole, if there is one: the stores have what follows it.
-void forfeit_through(ClusterTime time, bool expired, CameraRelease& track) {
+void GiveUpPolicy::forfeit_through(ClusterTime time, bool expired, CameraRelease& track,
+                                   const CameraFetcher& supply) const {
   track.note_forfeited_through(time, expired);
   const std::optional<CameraRelease::Hole> hole = track.outlook().hole;
-  if (hole && hole->due <= time + (expired ? kHorizonSlack : 0s)) {
+  if (hole && hole->due <= time + (expired ? kHorizonSlack : 0s) && !keeps_hole(track, supply)) {
     track.give_up_before(hole->resume, expired ? GapReason::expired : GapReason::late);
   } else {
     track.give_up_through(time);
   }
 }
 
-}  // namespace
-
 // However old its last frame is, a camera gets the whole wait when a run begins, and while its agent is silent: that
 // one may be cut off with a backlog. An agent that comes and goes with nothing to show for it gets the wait only once.
-void GiveUpPolicy::watch_agent(const CameraFetcher& supply, ClusterTime watermark, MachineTime now) {
+void GiveUpPolicy::watch_agent(CameraRelease& track, const CameraFetcher& supply, MachineTime now) {
+  const ClusterTime watermark = track.outlook().watermark;
   if (newest_run_ && *newest_run_ < supply.newest_run()) {
     run_began_at_ = now;
     abandoned_ = false;
+    track.wait_again();
   }
   if (newest_run_ || supply.heard_enough()) newest_run_ = supply.newest_run();
   const AgentState agent = supply.agent();
@@ -93,7 +121,10 @@ void GiveUpPolicy::watch_agent(const CameraFetcher& supply, ClusterTime watermar
   const AgentState before = std::exchange(last_known_agent_, agent);
   if (agent != AgentState::silent) {
     if (std::exchange(fell_silent_at_, std::nullopt)) last_news_ = now;
-    if (before == AgentState::silent) back_at_ = now;
+    if (before == AgentState::silent) {
+      back_at_ = now;
+      track.wait_again();
+    }
   } else if (before == AgentState::alive && std::exchange(watermark_when_lost_, watermark) != watermark) {
     fell_silent_at_ = now;
     abandoned_ = false;
@@ -117,11 +148,13 @@ bool GiveUpPolicy::shows_no_life(const CameraFetcher& supply, const StorePoll::A
 }
 
 GiveUpPolicy::Outcome GiveUpPolicy::review(CameraRelease& track, CameraFetcher& supply, const Moment& moment) {
+  watch_agent(track, supply, moment.now);
   const CameraRelease::Outlook outlook = track.outlook();
   const auto on_offer = supply.first_on_offer();
-  watch_agent(supply, outlook.watermark, moment.now);
+  const std::optional<Position> missing_until = outlook.hole ? outlook.hole->resume : track.missing_end();
+  const bool was_gone_past = outlook.hole ? outlook.hole->due <= outlook.watermark : missing_until.has_value();
   // Quiet counts from a camera's last entry, not from its turn to be waited for, or dead cameras' waits would add up.
-  const bool keeps_up = outlook.watermark >= moment.asked_until;
+  const bool keeps_up = outlook.watermark >= moment.asked_until && !was_gone_past;
   if (std::exchange(deliveries_, supply.deliveries()) != supply.deliveries() || keeps_up) last_news_ = moment.now;
   if (outlook.release || keeps_up || (on_offer && (!outlook.hole || *on_offer < outlook.hole->resume))) {
     if (outlook.release || on_offer) stuck_at_.reset();
@@ -131,7 +164,8 @@ GiveUpPolicy::Outcome GiveUpPolicy::review(CameraRelease& track, CameraFetcher& 
   // A backlog that is coming in keeps starting the poll afresh, and the history does not wait for that.
   if (outlook.watermark < at_risk(supply) && next_is_in_backlog(supply, next) &&
       moment.now - last_news_ < kWidenAfter) {
-    forfeit_through(at_risk(supply), false, track);
+    never_coming_ = false;
+    forfeit_through(at_risk(supply), false, track, supply);
     return Outcome::gave_up;
   }
   if (std::exchange(stuck_at_, next) != next) {
@@ -147,7 +181,7 @@ GiveUpPolicy::Outcome GiveUpPolicy::review(CameraRelease& track, CameraFetcher& 
                                   : answers.given > 0 && answers.longest_uptime < kQuietWait;
   const bool agent_may_call = supply.agent() == AgentState::unknown && stores_are_new;
   // What the agent has saved since the stores answered is not in their answers.
-  const bool never_coming = outlook.hole && agent_will_not_send(supply, next, outlook.hole->resume, agent_may_call);
+  const bool never_coming = missing_until && agent_will_not_send(supply, next, *missing_until, agent_may_call);
   if (!std::exchange(never_coming_, never_coming) && never_coming && stuck_since_ < moment.now) {
     poll_.restart();
     return Outcome::waiting;
@@ -183,8 +217,8 @@ GiveUpPolicy::Outcome GiveUpPolicy::judge_answers(CameraRelease& track, const Ca
   if (!outlook.hole && just_back && outlook.watermark >= answers.at_risk) return Outcome::waiting;
   const bool is_off_air =
       between_runs && heard_enough && !agent_may_call && off_air(supply, last_known_agent_, outlook.stop.run);
-  if (!outlook.hole && (abandoned_ || is_off_air)) {
-    track.give_up_through(moment.cluster_now - kEncoderAllowance);
+  if (outlook.hole ? abandoned_ && keeps_hole(track, supply) : (abandoned_ || is_off_air) && !track.missing_end()) {
+    track.give_up_through(idle_through(track, supply, answers.at_risk, moment));
     return Outcome::gave_up;
   }
   return judge_loss(track, supply, answers, moment);
@@ -213,12 +247,22 @@ GiveUpPolicy::Outcome GiveUpPolicy::judge_loss(CameraRelease& track, const Camer
 
   const bool expired = next_has_expired(track, supply, answers.horizon);
   const ClusterTime too_old = moment.cluster_now - moment.limit;
-  if (hole && (is_lost || (out_of_patience && hole->due < too_old))) {
+  if (const auto end = track.missing_end()) {
+    const bool overwritten = last_time < answers.horizon;
+    const bool silent = supply.agent() != AgentState::alive;
+    if (out_of_patience || (nobody_has_it && (never_coming_ || (overwritten && silent)))) {
+      const bool run_is_over = supply.agent() == AgentState::released;
+      track.give_up_end(overwritten ? GapReason::expired : GapReason::lost, run_is_over);
+      return Outcome::gave_up;
+    }
+  }
+  const bool may_pass = hole && !keeps_hole(track, supply);
+  if (may_pass && (is_lost || (out_of_patience && hole->due < too_old))) {
     track.give_up_before(hole->resume, expired ? GapReason::expired : GapReason::lost);
-  } else if (!hole && (is_lost || out_of_patience)) {
+  } else if (!may_pass && (is_lost || out_of_patience)) {
     abandoned_ = true;
   } else if (history_runs_out) {
-    forfeit_through(answers.at_risk, expired, track);
+    forfeit_through(answers.at_risk, expired, track, supply);
   } else if (out_of_patience) {
     track.give_up_through(too_old);  // the hole's later frames have not been waited for
   } else if (overdue && outlook.watermark < moment.ended_show_reaches) {

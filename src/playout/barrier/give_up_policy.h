@@ -24,7 +24,9 @@ class GiveUpPolicy {
   bool has_long_waited(MachineTime now) const;
 
  private:
-  void watch_agent(const CameraFetcher& supply, ClusterTime watermark, MachineTime now);
+  void watch_agent(CameraRelease& track, const CameraFetcher& supply, MachineTime now);
+  bool keeps_hole(CameraRelease& track, const CameraFetcher& supply) const;
+  void forfeit_through(ClusterTime time, bool expired, CameraRelease& track, const CameraFetcher& supply) const;
   Outcome judge_answers(CameraRelease& track, const CameraFetcher& supply, const StorePoll::Answers& answers,
                         const Moment& moment, bool agent_may_call);
   bool shows_no_life(const CameraFetcher& supply, const StorePoll::Answers& answers, const Moment& moment) const;
@@ -36,7 +38,7 @@ class GiveUpPolicy {
   std::optional<Position> stuck_at_;
   MachineTime stuck_since_;
   Duration age_when_stuck_{};
-  bool never_coming_ = false;  // the hole that it is stuck at, from the agent
+  bool never_coming_ = false;  // the entries that it is stuck at, from the agent
   std::optional<uint64_t> deliveries_;
   MachineTime last_news_;
   std::optional<RunId> newest_run_;

@@ -27,6 +27,8 @@ constexpr Duration oldest_in_time(Duration delay) { return delay - std::min(kPro
 inline constexpr Duration kRecorderTrail = 450ms;
 // A camera with no open run may still produce frames this old: 2 s in an encoder, and 2 s until a cut is noticed.
 inline constexpr Duration kEncoderAllowance = 4500ms;
+// Agents reconnect, and tell of their runs, sooner than this.
+inline constexpr Duration kQuietWait = 5s;
 // For one store, which seldom holds an only copy.
 inline constexpr Duration kAbsenceWait = 10s;
 // A recorder waits for a silent camera while the history lasts. After this long it moves on, if that loses nothing.
