@@ -16,10 +16,11 @@ Pictures and sound have a queue each, and sound is placed by its capture time. T
 Sound that the file cannot take waits for the next part, which then starts early enough for it. The checkpoint stays before whatever waits. What still cannot be written gets a row.
 
 ## Test
-`CameraFileWriter.AnEncoderThatReturnsWithOtherSound…`, `SoundThatChangesWithinAGop…`, `ABacklogsSoundMayComeBeforeItsPictures` and `SoundFromBeforeAFilesFirstKeyframeGetsRows`.
+`CameraFileWriter.AnEncoderThatReturnsWithOtherSound…`, `SoundThatChangesWithinAGop…`, `ABacklogsSoundMayComeBeforeItsPictures` and `SoundFromBeforeAFilesFirstKeyframe…`.
 
 ## What was tried
-Starting every camera's first file at its first sound would keep that too. But an editor that ignores an empty edit would then give each picture a wrong timecode, so that sound gets rows.
+Starting every camera's first file at its first sound would have an editor that ignores an empty edit give each picture a wrong timecode.
+We first gave such sound rows, but most encoders have a few frames of it. It now goes before the file's start, as an encoder's priming does.
 
 ## Cost
 After an encoder's restart, its file can be 3 s further behind for a moment.

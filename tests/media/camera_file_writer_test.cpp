@@ -12,6 +12,7 @@ namespace framealign::media {
 namespace {
 
 using namespace framealign::testing;
+using made::Buffer;
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
@@ -39,11 +40,12 @@ struct Shoot {
   explicit Shoot(std::optional<CameraFileWriter::Bounds> its_bounds = {}, FrameRate its_rate = {25, 1})
       : bounds(its_bounds), rate(its_rate) {}
 
-  void add_picture(Duration at) {
+  void add_picture(Duration at, bool leads_in = false) {
     static const Bytes bytes = Bytes::adopt(made::video(Codec::h264, 1, "bframes=0").at(0).bytes);
     const auto gop = static_cast<uint64_t>(2s / rate.period());
     EntryHeader header = header_at(at, pictures++, static_cast<uint32_t>(Codec::h264), rate);
     header.key = header.index % gop == 0;
+    if (leads_in) return writer->add_early({&camera, header, bytes}, ++group);
     writer->add({&camera, header, bytes}, 0, ++group);
   }
   void add_sound(Duration at) {
@@ -134,11 +136,46 @@ TEST(CameraFileWriter, ABacklogsSoundMayComeBeforeItsPictures) {
   }
 }
 
-TEST(CameraFileWriter, SoundFromBeforeAFilesFirstKeyframeGetsRows) {
-  Shoot shoot;
-  shoot.add_sound(0s);
-  shoot.play(1s, 2s, 1s);
-  EXPECT_THAT(shoot.gaps.take(), HasSubstr("1,no,awaiting_keyframe,1,0,0"));
+TEST(CameraFileWriter, SoundFromBeforeAFilesFirstKeyframeLeadsInOrGetsARow) {
+  Shoot in_time;
+  in_time.add_sound(900ms);
+  in_time.play(1s, 2s, 1s);
+  in_time.cut(2s, true);
+  EXPECT_THAT(in_time.counts(1), ElementsAre(51));
+  Shoot late;
+  late.play(1s, 2s);
+  late.add_sound(900ms);
+  late.cut(2s, true);
+  EXPECT_THAT(late.gaps.take(), HasSubstr("1,no,awaiting_keyframe,1,0,0"));
+}
+
+TEST(CameraFileWriter, AClipKeepsTheLeadInOfACameraThatShowsAStill) {
+  Shoot shoot(CameraFileWriter::Bounds{kStart + 10s, kStart + 13s});
+  shoot.add_picture(0s, true);
+  shoot.add_picture(40ms, true);
+  shoot.cut(10s);
+  EXPECT_FALSE(shoot.writer->oldest_group());
+  shoot.play(12s, 13s);
+  shoot.cut(13s, true);
+  EXPECT_THAT(shoot.counts(0), ElementsAre(27));
+}
+
+TEST(CameraFileWriter, ADecoderIsNotMisledByAnOpenGopAfterAGap) {
+  for (const Codec codec : {Codec::h264, Codec::hevc}) {
+    const std::vector<made::Frame> frames = made::video(codec, 30, "keyint=12:bframes=2:b-adapt=0:open-gop=1");
+    const Buffer& open = std::find_if(frames.begin() + 1, frames.end(), std::mem_fn(&made::Frame::key))->bytes;
+    Shoot shoot;
+    for (const Duration at : {0s, 5s}) {
+      EntryHeader header = shoot.header_at(at, 0, static_cast<uint32_t>(codec), shoot.rate);
+      header.decode_lead_us = 80'000;
+      shoot.writer->add({&shoot.camera, header, Bytes::copy_of(at == 0s ? frames[0].bytes : open)}, 0, ++shoot.group);
+      shoot.cut(at + 4s);
+      shoot.restart_encoder();
+    }
+    ASSERT_EQ(shoot.files.size(), codec == Codec::hevc ? 1 : 2);
+    const Buffer marked = codec == Codec::hevc ? hevc_with_broken_link(open) : open;
+    EXPECT_TRUE(std::ranges::equal(shoot.files.back().samples.back().payload.view(), marked));
+  }
 }
 
 TEST(CameraFileWriter, AClipListsWhatItLacksAtItsStartAndItsEnd) {

@@ -11,7 +11,7 @@
 namespace framealign::media {
 namespace {
 
-constexpr Duration kLongestPause = 2s;    // between two frames of a camera that is running
+constexpr Duration kLongestPause = 2s;    // between two frames of most cameras that are running
 constexpr Duration kLongestHole = 1h;     // a sample's duration has 32 bits
 constexpr Duration kLeastStep = 4ms;      // of the time of day, that moves a picture
 constexpr Duration kEraShowsWithin = 1s;  // in the time of day
@@ -59,7 +59,7 @@ std::string CameraFileWriter::timecode_at(ClusterTime time) const {
 
 void CameraFileWriter::add_early(const Frame& frame, uint64_t group) {
   has_pictures_ = true;
-  orders_[0].forget_lead_in_before(frame.header.instant - kLongestPause);
+  lead_in_is_stale_ = false;
   orders_[0].add_early(frame, group);
 }
 
@@ -81,7 +81,7 @@ void CameraFileWriter::add(const Frame& frame, size_t track, uint64_t group) {
 }
 
 std::optional<uint64_t> CameraFileWriter::oldest_group() const {
-  std::optional<uint64_t> oldest = orders_[0].oldest_group();
+  std::optional<uint64_t> oldest = lead_in_is_stale_ ? std::nullopt : orders_[0].oldest_group();
   for (const auto* waiting : {&pictures_, &sounds_}) {
     for (const Pending& pending : *waiting) oldest = std::min(oldest.value_or(pending.group), pending.group);
   }
@@ -89,7 +89,7 @@ std::optional<uint64_t> CameraFileWriter::oldest_group() const {
 }
 
 std::vector<CameraFileWriter::Passage> CameraFileWriter::cut(ClusterTime now, bool last) {
-  orders_[0].forget_lead_in_before(now - kLongestPause);
+  lead_in_is_stale_ = orders_[0].holds_only_a_lead_in_before(now - kLongestPause);
   for (Pending& sound : sounds_) sound.since = std::min(sound.since, now);
   if (state_.part == 0 && !ready_to_start(now, last)) return {};
   while (!pictures_.empty()) {
@@ -104,17 +104,18 @@ std::vector<CameraFileWriter::Passage> CameraFileWriter::cut(ClusterTime now, bo
   if (last && bounds_ && shows_pictures_)
     note_hole_before(frame_number_at(time_of_day_at(bounds_->end), state_.layout.rate()), 1);
   note_progress();
+  part_is_new_ = false;
   return std::exchange(passages_, {});
 }
 
 // What still waits must come again after a restart. That is sound, or pictures from a keyframe on.
 void CameraFileWriter::note_progress() {
+  const bool is_intact = !pictures_.empty() && follows_on(pictures_.front().frame.header);
   for (size_t track = 0; track < kMaxTracks; ++track) state_.tracks[track].order = orders_[track].progress();
   for (const Pending& sound : sounds_ | std::views::reverse)
     state_.tracks[sound.track].order = {.next = sound.frame.header.position(), .intact = true};
   if (pictures_.empty()) return;
-  state_.tracks[0].order = {.next = pictures_.front().frame.header.position(),
-                            .intact = pictures_.front().frame.header.position() == next_picture_};
+  state_.tracks[0].order = {.next = pictures_.front().frame.header.position(), .intact = is_intact};
 }
 
 void CameraFileWriter::emit(Sample sample) {
@@ -190,6 +191,7 @@ void CameraFileWriter::start_part(MovieLayout::Track first, ClusterTime time, Cl
   ++state_.part;
   part_is_over_ = false;
   anchor_ = time;
+  part_is_new_ = true;
   state_.takes_new_sound = true;
   state_.layout = {{std::move(first)}};
   // Sound is not moved to a frame's tick, so its file starts at the tick before.

@@ -61,7 +61,7 @@ class CameraFileWriter {
 
   const State& state() const { return state_; }  // as of the last cut that gave anything
   std::optional<uint64_t> oldest_group() const;  // of the frames that state() does not cover
-  bool within_bundle(ClusterTime end) const { return orders_[0].holds_bundle_begun_by(end); }
+  bool within_bundle(ClusterTime end) const { return !lead_in_is_stale_ && orders_[0].holds_bundle_begun_by(end); }
   std::string timecode_at(ClusterTime time) const;
   // With intra refresh: how much earlier a clip's frames must start, for its first picture to be whole.
   Duration lead_needed() const { return lead_needed_; }
@@ -92,6 +92,7 @@ class CameraFileWriter {
   // camera_file_writer_pictures.cpp
   bool write_keyframe(ClusterTime now, bool last);
   size_t leading_frames() const;
+  bool follows_on(const EntryHeader& picture) const;
   void write_picture();
   void write_picture(const Frame& frame, ClusterTime slot);
   void note_refresh(const Frame& keyframe, ClusterTime slot);
@@ -116,6 +117,8 @@ class CameraFileWriter {
   std::vector<Passage> passages_;
   ClusterTime anchor_;  // the file keeps the time of day of this moment, its last keyframe, through any step
   bool part_is_over_ = false;
+  bool part_is_new_ = false;       // this cut has started it
+  bool lead_in_is_stale_ = false;  // it is kept, in case its camera only shows a still, but holds nothing back
   bool gop_is_damaged_ = false;
   bool has_pictures_ = false;
   bool shows_pictures_ = false;

@@ -7,7 +7,7 @@ namespace framealign::media {
 
 // The next picture, which may start a part. False if that cannot be decided yet.
 bool CameraFileWriter::write_keyframe(ClusterTime now, bool last) {
-  const Frame keyframe = pictures_.front().frame;
+  Frame keyframe = pictures_.front().frame;
   const EntryHeader& header = keyframe.header;
   SlotPicker slots = state_.slots;
   const ClusterTime slot = slots.pick(header);
@@ -16,7 +16,12 @@ bool CameraFileWriter::write_keyframe(ClusterTime now, bool last) {
   if (fits && state_.part > 0) write_sound_before(slot, {});
   const TrackFormat* known = state_.layout.format_of(0);
   const bool continues = fits && known != nullptr && format->continues(*known);
-  const bool starts_part = fits && !(continues && goes_on_at(slot) && !sound_has_changed());
+  // After a gap, a decoder would misplace the pictures of an open GOP among the old ones. Only HEVC can warn it.
+  const bool breaks_in = continues && !follows_on(header);
+  if (breaks_in && format->codec == Codec::hevc)
+    keyframe.payload = Bytes::adopt(hevc_with_broken_link(keyframe.payload.view()));
+  const bool misleads = breaks_in && !head_of(keyframe).instant_refresh && header.decode_lead_us > 0;
+  const bool starts_part = fits && (!continues || misleads || !goes_on_at(slot) || sound_has_changed());
 
   // An encoder that has restarted may have other sound, which shows later than its picture.
   const RunId last_run = next_picture_.value_or(state_.tracks[0].order.next).run;
@@ -60,6 +65,14 @@ size_t CameraFileWriter::leading_frames() const {
   return static_cast<size_t>(rest - pictures_.begin()) - 1;
 }
 
+// From the last picture in this file.
+bool CameraFileWriter::follows_on(const EntryHeader& picture) const {
+  if (next_picture_) return *next_picture_ == picture.position();
+  const State::Track& before_restart = state_.tracks[0];
+  return before_restart.clock.greatest_pts != TrackClock::kNever && before_restart.order.intact &&
+         before_restart.order.next == picture.position();
+}
+
 void CameraFileWriter::write_picture() {
   write_picture(pictures_.front().frame, state_.slots.pick(pictures_.front().frame.header));
   pictures_.pop_front();
@@ -75,9 +88,7 @@ void CameraFileWriter::write_picture(const Frame& frame, ClusterTime slot) {
   if (!state_.fits)
     return gaps_.add_left_out(state_.camera, header, timecode_at(slot),
                               gop_is_damaged_ ? "undecodable" : "unknown_format");
-  const bool follows_on =
-      next_picture_ ? *next_picture_ == header.position() : state_.tracks[0].clock.greatest_pts != TrackClock::kNever;
-  if (header.key && !follows_on) note_refresh(frame, slot);
+  if (header.key && !follows_on(header)) note_refresh(frame, slot);
   next_picture_ = {header.run, header.index + 1};
   const int64_t duration = state_.layout.ticks_per_frame();
   const int64_t number = frame_number_at(time_of_day_at(slot), state_.layout.rate());
@@ -103,11 +114,11 @@ bool CameraFileWriter::follows_last_picture(const EntryHeader& header) const {
 }
 
 void CameraFileWriter::note_hole(const EntryHeader& header, int64_t number) {
-  const bool follows_on = follows_last_picture(header);
+  const bool is_next = follows_last_picture(header);
   if (!last_picture_ || last_picture_->run != header.run || last_picture_->seq < header.seq) last_picture_ = header;
   const bool is_first = state_.tracks[0].clock.greatest_pts == TrackClock::kNever;
   // A clip's first picture is the first captured in it, which may have the slot after.
-  if (follows_on || header.bundle_offset != 0 || (is_first && (!bounds_ || state_.part > 1))) return;
+  if (is_next || header.bundle_offset != 0 || (is_first && (!bounds_ || state_.part > 1))) return;
   note_hole_before(number - static_cast<int64_t>(header.seq - header.index), is_first ? 1 : 0);
 }
 

@@ -63,7 +63,8 @@ bool CameraFileWriter::write_sound(const Pending& sound, bool may_wait) {
   if (!is_alone) {
     const ClusterTime latest = std::max(header.capture, last_picture_.value_or(header).capture);
     const bool is_for_next_part = part_is_over_ || step_to(latest) <= -kStepBack || !takes(track, *format);
-    const bool is_too_early = into_file < 0ns && step_to(latest) > -kStepBack;
+    // Only a file's first write can have samples from before its start.
+    const bool is_too_early = into_file < 0ns && !part_is_new_ && step_to(latest) > -kStepBack;
     if (is_for_next_part && !is_too_early && may_wait) return false;
     if (is_for_next_part || is_too_early) return leave_out(name_of(GapReason::awaiting_keyframe));
   }
@@ -71,7 +72,8 @@ bool CameraFileWriter::write_sound(const Pending& sound, bool may_wait) {
     layout.tracks.insert(std::ranges::upper_bound(layout.tracks, track, {}, &MovieLayout::Track::number),
                          {track, *format});
   Sample sample = state_.tracks[track].clock.next(
-      header, sound.frame.payload, to_ticks(std::max(into_file, 0ns), layout.tick_of(track)), format->rate.seconds);
+      header, sound.frame.payload, to_ticks(is_alone ? std::max(into_file, 0ns) : into_file, layout.tick_of(track)),
+      format->rate.seconds);
   sample.track = track;
   emit(std::move(sample));
   return true;

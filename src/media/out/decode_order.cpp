@@ -6,10 +6,13 @@
 namespace framealign::media {
 
 void DecodeOrder::add_early(const Frame& frame, uint64_t group) {
-  // The first keyframe is the last one that history leads up to without a hole.
-  if (frame.header.key && progress_.next == Position{} && !held_.empty()) {
+  // The first keyframe is the last one that history leads up to without a hole. A run that has stopped leads to
+  // nothing.
+  if (progress_.next == Position{} && !held_.empty()) {
     const Position last = held_.rbegin()->first;
-    if (Position{last.run, last.index + 1} < frame.header.position()) held_.clear();
+    if (last.run < frame.header.run ||
+        (frame.header.key && Position{last.run, last.index + 1} < frame.header.position()))
+      held_.clear();
   }
   if (frame.header.position() >= progress_.next) held_.try_emplace(frame.header.position(), Held{frame, group});
 }
@@ -44,10 +47,8 @@ void DecodeOrder::release(Frame frame, Released& out) {
   }
 }
 
-void DecodeOrder::forget_lead_in_before(ClusterTime time) {
-  if (progress_.next != Position{} || held_.empty()) return;
-  const EntryHeader& last = held_.rbegin()->second.frame.header;
-  if (last.instant + last.rate.period() < time) held_.clear();
+bool DecodeOrder::holds_only_a_lead_in_before(ClusterTime time) const {
+  return progress_.next == Position{} && !held_.empty() && held_.rbegin()->second.frame.header.instant < time;
 }
 
 std::optional<uint64_t> DecodeOrder::oldest_group() const {

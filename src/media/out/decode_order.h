@@ -30,11 +30,10 @@ class DecodeOrder {
   // `group` is the number of the group that gave the frame.
   void add_in_capture_order(const Frame& frame, uint64_t group, Released& out);
   void add_early(const Frame& frame, uint64_t group);
-  // The lead-in of a camera that had already stopped leads to nothing.
-  void forget_lead_in_before(ClusterTime time);
 
   const Progress& progress() const { return progress_; }
   std::optional<uint64_t> oldest_group() const;  // of the frames held
+  bool holds_only_a_lead_in_before(ClusterTime time) const;
   bool holds_bundle_begun_by(ClusterTime time) const;
 
  private:

@@ -69,7 +69,7 @@ void RecordingFolder::note(Gap gap, const Group& group) {
   const Selection::Place place = feed_.place_of(*gap.camera);
   const CameraFileWriter& reel = reels_[place.camera];
   // A file can be ahead of the cursor, with frames that the history has lost since.
-  if (gap.reason == GapReason::expired && gap.run != Gap::kLaterRuns) {
+  if ((gap.reason == GapReason::expired || gap.reason == GapReason::lost) && gap.run != Gap::kLaterRuns) {
     const Position written = reel.state().tracks[place.track].order.next;
     if (Position{gap.run, gap.last_seq} < written) return;
     if (gap.run == written.run) gap.first_seq = std::max(gap.first_seq, written.index);
