@@ -50,7 +50,7 @@ TEST(SrtPort, NinetySixReadersShareOnePortWithOneThatNeverReads) {
       const size_t size = callers[reader].receive(message).value().size;
       received += text_of(ByteView(message).first(size));
       if (size > 0) continue;
-      callers[reader].await_input(kLook, {});
+      callers[reader].await_input(kLook);
       waited += kLook;
     }
     ASSERT_TRUE(received == stream_for(reader)) << reader;

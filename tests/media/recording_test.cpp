@@ -128,6 +128,18 @@ TEST(CameraFileWriter, AFrameWithNoSliceCostsOnlyItsGop) {
   EXPECT_THAT(gaps.take(), ::testing::HasSubstr("no,undecodable,1,3,3"));
 }
 
+TEST(TsMuxer, NewTablesCostNoSound) {
+  Program program{"cam"};
+  program.tracks[1].format = opus_track();
+  TsMuxer muxer;
+  const auto write = [&](std::vector<std::pair<size_t, Sample>> samples) {
+    return must(muxer.write({std::make_shared<const std::vector<Program>>(1, program), std::move(samples)}));
+  };
+  Buffer stream = write({{0, {opus_silence(), 90000, 90000, 0, true, 1}}});
+  std::ranges::copy(write({}), std::back_inserter(stream));
+  EXPECT_FALSE(std::ranges::search(stream, opus_silence().view()).empty());
+}
+
 TEST(TsMuxer, NothingInAProgramIsEarlierThanItsFirstKeyframe) {
   Program program{"cam"};
   program.tracks[0].format = TrackFormat{};

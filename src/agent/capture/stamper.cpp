@@ -9,9 +9,6 @@
 namespace framealign {
 namespace {
 
-// A guess that is too late would shut out the well-timed frames after it, since instants never go back. One that is
-// too early harms nothing. So guesses err early: by the clock's bound, and by the deepest buffering that we expect.
-constexpr Duration kLongestBuffering = 2100ms;
 constexpr Duration kMaxCaution = 1s;
 constexpr int kBriefDoubt = 64;  // frames; so few are placed by their neighbours alone, even in a stall's burst
 

@@ -10,6 +10,10 @@
 
 namespace framealign {
 
+// A guess that is too late would shut out the well-timed frames after it, since instants never go back. One that is
+// too early harms nothing. So guesses err early: by the clock's bound, and by the deepest buffering that we expect.
+inline constexpr Duration kLongestBuffering = 2100ms;
+
 // Gives one camera's frames their cluster times, in capture order, and keeps those from running backwards.
 class Stamper {
  public:

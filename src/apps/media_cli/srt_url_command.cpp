@@ -34,7 +34,8 @@ Result<int> run(const Arguments& arguments) {
   } else if (arguments.name.find_first_of("&+%#? ") != std::string::npos) {
     return failure("programs disagree on how to write that name in a URL; use --fields");
   } else {
-    fmt::print("srt://{}?latency={}&passphrase={}&streamid={}\n", router->text(), latency / 1us, passphrase, *id);
+    // ffmpeg reads this as microseconds, but SRT takes the router's latency where that is the greater.
+    fmt::print("srt://{}?latency={}&passphrase={}&streamid={}\n", router->text(), latency / 1ms, passphrase, *id);
   }
   return kSuccess;
 }

@@ -133,6 +133,16 @@ int aac_channels(const AVCodecParameters& parameters) {
 
 }  // namespace
 
+Reservoir reservoir_of(uint32_t format, ByteView frame) {
+  if (codec_of(format) != Codec::mpeg_audio || mpeg_layer(frame) != 3) return {};
+  const bool is_low = (byte_at(frame, 1) & 0x08) == 0;
+  const bool is_mono = byte_at(frame, 3) >> 6 == 3;
+  const size_t header = (byte_at(frame, 1) & 1) != 0 ? 4 : 6;
+  constexpr std::array<size_t, 3> kSideBytes{32, 17, 9};
+  const size_t side = kSideBytes[(is_low ? 1 : 0) + (is_mono ? 1 : 0)];
+  return {BitReader(frame).skip(8 * header).bits(is_low ? 8 : 9), frame.size() - std::min(frame.size(), header + side)};
+}
+
 int opus_channels_of(uint32_t format) {
   for (int channels = 1; channels <= kMaxOpusChannels; ++channels) {
     if (format == opus_format(channels)) return channels;

@@ -23,6 +23,13 @@ std::vector<std::byte> sound_setup(uint32_t format, ByteView frame);
 void describe_sound(Codec codec, ByteView setup, AVCodecParameters& parameters);
 ByteView sample_for_movie(Codec codec, ByteView frame);  // without an ADTS header
 
+// An MP3 frame's data may begin in room that earlier frames left free.
+struct Reservoir {
+  size_t reaches_back = 0;  // in bytes of such room
+  size_t room = 0;          // of this frame
+};
+Reservoir reservoir_of(uint32_t format, ByteView frame);  // zeros for any other sound
+
 int opus_channels_of(uint32_t format);  // zero unless it is Opus
 // Of a stream whose channels are mapped in the usual way.
 std::optional<uint32_t> opus_format_of(const AVCodecParameters& parameters);

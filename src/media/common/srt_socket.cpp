@@ -143,7 +143,7 @@ Result<SrtSocket> SrtSocket::call(const Endpoint& to, const KeepWaiting& keep_wa
     return failure("cannot call {}: {}", to.url(), srt_getlasterror_str());
   }
   while (srt_getsockstate(socket->handle_) == SRTS_CONNECTING && keep_waiting()) {
-    socket->await(SRT_EPOLL_OUT, kPollInterval, {});
+    socket->await(SRT_EPOLL_OUT, kPollInterval);
   }
   if (srt_getsockstate(socket->handle_) == SRTS_CONNECTED) return socket;
   return failure("cannot call {}: {}", to.url(), srt_rejectreason_str(srt_getrejectreason(socket->handle_)));
@@ -182,13 +182,13 @@ Result<SrtSocket::Received> SrtSocket::receive(std::span<std::byte> into) const 
   const int size = srt_recvmsg2(handle_, reinterpret_cast<char*>(into.data()), static_cast<int>(into.size()), &control);
   // A sender may have turned timed delivery off.
   const int64_t waited_us = control.srctime == 0 ? 0 : std::max<int64_t>(now() - control.srctime, 0);
-  if (size > 0) return Received{static_cast<size_t>(size), waited_us * 1us};
+  if (size > 0) return Received{static_cast<size_t>(size), waited_us * 1us, control.pktseq};
   if (size < 0 && would_wait()) return Received{};
   return failure("the SRT connection has ended");
 }
 
 Result<> SrtSocket::send(ByteView transport_stream, const KeepWaiting& keep_waiting) const {
-  for (ByteView rest = transport_stream;; await(SRT_EPOLL_OUT, kPollInterval, {})) {
+  for (ByteView rest = transport_stream;; await(SRT_EPOLL_OUT, kPollInterval)) {
     const Result<size_t> sent = send_some(rest);
     if (!sent) return tl::unexpected(sent.error());
     rest = rest.subspan(*sent);
@@ -213,18 +213,16 @@ Result<size_t> SrtSocket::send_some(ByteView transport_stream, int64_t sent_at) 
   return sent;
 }
 
-bool SrtSocket::await_input(Duration most, const SrtSocket& other) const { return await(SRT_EPOLL_IN, most, other); }
+void SrtSocket::await_input(Duration most) const { await(SRT_EPOLL_IN, most); }
 
-bool SrtSocket::await(int events, Duration most, const SrtSocket& other) const {
+// libsrt 1.5.1 does not report a caller that was waiting before this call, so accept() must be tried anyway.
+void SrtSocket::await(int events, Duration most) const {
   const int poller = srt_epoll_create();
   events |= SRT_EPOLL_ERR;
-  for (const int handle : {handle_, other.handle_}) {
-    if (handle != kNone) srt_epoll_add_usock(poller, handle, &events);
-  }
-  std::array<SRT_EPOLL_EVENT, 2> ready{};
-  srt_epoll_uwait(poller, ready.data(), ready.size(), most / 1ms);
+  srt_epoll_add_usock(poller, handle_, &events);
+  SRT_EPOLL_EVENT ready{};
+  srt_epoll_uwait(poller, &ready, 1, most / 1ms);
   srt_epoll_release(poller);
-  return other && std::ranges::find(ready, other.handle_, &SRT_EPOLL_EVENT::fd) != ready.end();
 }
 
 }  // namespace framealign::media

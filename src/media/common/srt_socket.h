@@ -22,6 +22,11 @@ class SrtSocket {
   struct Received {
     size_t size = 0;    // zero if no message is due
     Duration waited{};  // since it fell due
+    int32_t sequence = 0;
+
+    bool follows(const Received& last) const {
+      return sequence == (last.sequence == INT32_MAX ? 0 : last.sequence + 1);
+    }
   };
 
   static Result<SrtSocket> listen(const Endpoint& at);
@@ -55,8 +60,7 @@ class SrtSocket {
   std::string stream_id() const;
   std::string peer() const;
 
-  // Until this or `other` has a message, a caller or an error. True if `other` has.
-  bool await_input(Duration most, const SrtSocket& other) const;
+  void await_input(Duration most) const;  // until it has a message, a caller or an error
 
  private:
   static constexpr int kNone = -1;
@@ -66,7 +70,7 @@ class SrtSocket {
   template <class T>
   bool set(int option, T value) const;
   int get(int option) const;
-  bool await(int events, Duration most, const SrtSocket& other) const;
+  void await(int events, Duration most) const;
 
   int handle_ = kNone;
 };

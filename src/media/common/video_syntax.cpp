@@ -7,8 +7,6 @@ extern "C" {
 #include <algorithm>
 #include <cstring>
 
-#include "media/common/bit_reader.h"
-
 namespace framealign::media {
 namespace {
 
@@ -58,17 +56,6 @@ Unit classify(Codec codec, ByteView unit) {
 
 size_t header_bytes(Codec codec) { return codec == Codec::hevc ? 2 : 1; }
 
-// After the unit's header, and without the bytes that keep start codes out of it.
-std::vector<std::byte> body_of(Codec codec, ByteView unit) {
-  std::vector<std::byte> body;
-  int zeros = 0;
-  for (const std::byte byte : unit.subspan(std::min(header_bytes(codec), unit.size()))) {
-    if (zeros < 2 || byte != std::byte{3}) body.push_back(byte);
-    zeros = byte == std::byte{0} ? zeros + 1 : 0;
-  }
-  return body;
-}
-
 std::optional<int> recovery_point_in(Codec codec, ByteView sei) {
   const std::vector<std::byte> body = body_of(codec, sei);
   BitReader reader(body);
@@ -90,6 +77,18 @@ std::optional<int> recovery_point_in(Codec codec, ByteView sei) {
   return std::nullopt;
 }
 
+}  // namespace
+
+std::vector<std::byte> body_of(Codec codec, ByteView unit) {
+  std::vector<std::byte> body;
+  int zeros = 0;
+  for (const std::byte byte : unit.subspan(std::min(header_bytes(codec), unit.size()))) {
+    if (zeros < 2 || byte != std::byte{3}) body.push_back(byte);
+    zeros = byte == std::byte{0} ? zeros + 1 : 0;
+  }
+  return body;
+}
+
 void skip_to_hevc_sequence_id(BitReader& reader) {
   constexpr size_t kProfileBits = 88;
   constexpr size_t kLevelBits = 8;
@@ -102,8 +101,6 @@ void skip_to_hevc_sequence_id(BitReader& reader) {
   }
   reader.skip(sub_layer_bits);
 }
-
-}  // namespace
 
 ByteView from_start_code(ByteView bytes) {
   const void* found = bytes.empty() ? nullptr : memmem(bytes.data(), bytes.size(), "\0\0\1", kStartCodeBytes);
@@ -178,6 +175,8 @@ ParameterSetId id_of_parameter_set(Codec codec, ByteView unit) {
 }
 
 bool is_picture_set(ParameterSetId id) { return id.first == static_cast<unsigned>(Unit::picture_set); }
+
+bool is_sequence_set(ParameterSetId id) { return id.first == static_cast<unsigned>(Unit::sequence_set); }
 
 int reorder_depth(Codec codec, ByteView keyframe) {
   const AVCodec* decoder = avcodec_find_decoder(id_of(codec));

@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "media/common/bit_reader.h"
 #include "media/common/codec.h"
 
 // The little that the edges must know about the inside of an H.264 or HEVC frame. A unit is a NAL unit, without its
@@ -28,14 +29,19 @@ PictureHead read_picture_head(Codec codec, ByteView frame);
 // From the next start code on; empty if there is none.
 ByteView from_start_code(ByteView bytes);
 void append_unit(std::vector<std::byte>& frame, ByteView unit);
+// After the unit's header, and without the bytes that keep start codes out of it.
+std::vector<std::byte> body_of(Codec codec, ByteView unit);
 bool is_all_intra_h264(ByteView frame);
 // An open GOP's keyframe (CRA) as one that may follow another stream's pictures (BLA).
 std::vector<std::byte> hevc_with_broken_link(ByteView keyframe);
 
+void skip_to_hevc_sequence_id(BitReader& reader);  // from the start of an SPS's body
+
 // A parameter set's type and number. Their order is the one in which a decoder needs them.
 using ParameterSetId = std::pair<unsigned, unsigned>;
 ParameterSetId id_of_parameter_set(Codec codec, ByteView unit);
-bool is_picture_set(ParameterSetId id);  // a PPS
+bool is_picture_set(ParameterSetId id);   // a PPS
+bool is_sequence_set(ParameterSetId id);  // an SPS
 
 // How many frames may precede a frame in decode order and follow it in capture order.
 int reorder_depth(Codec codec, ByteView keyframe);

@@ -58,6 +58,7 @@ struct Piece {
   Arrival arrival;
   End end = End::unknown;
   bool after_loss = false;     // something is missing between the track's last piece and this one
+  bool may_hide_loss = false;  // its transport cannot always tell
   bool with_pictures = false;  // of sound: its program has a picture that can be carried
 };
 

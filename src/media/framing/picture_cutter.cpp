@@ -10,6 +10,8 @@ namespace framealign::media {
 namespace {
 
 constexpr int kHabit = 60;
+constexpr int kHabitOfSplitting = 8;
+constexpr ptrdiff_t kHeadersDiffer = 16;  // in size, between packets of one size
 constexpr size_t kMaxPieces = 1 << 16;
 
 bool all_zero(ByteView bytes) {
@@ -19,7 +21,10 @@ bool all_zero(ByteView bytes) {
 }  // namespace
 
 PictureCutter::PictureCutter(Codec codec, bool trust_habit)
-    : codec_(codec), trust_habit_(trust_habit), context_(avcodec_alloc_context3(avcodec_find_decoder(id_of(codec)))) {
+    : codec_(codec),
+      trust_habit_(trust_habit),
+      context_(avcodec_alloc_context3(avcodec_find_decoder(id_of(codec)))),
+      losses_(codec) {
   start_afresh();
 }
 
@@ -33,6 +38,7 @@ void PictureCutter::start_afresh() {
 
 void PictureCutter::add(const Piece& piece, std::vector<CutPicture>& out) {
   if (piece.after_loss) finish(out);
+  may_hide_loss_ = piece.may_hide_loss;
   if (held_.size() + piece.bytes.size() > kMaxFrameBytes || marks_.size() == kMaxPieces) {
     start_afresh();
     lost_ = true;
@@ -44,7 +50,8 @@ void PictureCutter::add(const Piece& piece, std::vector<CutPicture>& out) {
                     piece.end != Piece::End::unknown});
   parse_from(start, out);
   if (piece.end == Piece::End::of_frame) return cut_rest(out);
-  if (trust_habit_ && pictures_ == kHabit) pause(out);
+  // A muxer that has never split a picture may yet split a larger one.
+  if (trust_habit_ && pictures_ == kHabit && splits_ == 0 && std::ssize(held_) < largest_picture_) pause(out);
 }
 
 void PictureCutter::parse_from(size_t start, std::vector<CutPicture>& out) {
@@ -87,12 +94,15 @@ void PictureCutter::cut(ptrdiff_t end, std::vector<CutPicture>& out) {
   if (head.has_top) {
     const auto slice = static_cast<ptrdiff_t>(head.slice_at.value_or(0));
     take_stamp(first, slice, end, picture);
-    untidy_ = untidy_ || std::ranges::any_of(marks_, [&](const Mark& mark) {
-                const bool paused_within = mark.ends_sending && mark.end > slice && mark.end < end;
-                return paused_within || (mark.start < end && end < mark.end);
-              });
-    pictures_ = std::min(pictures_ + 1, kHabit);
-    picture.after_loss = std::exchange(lost_, false);
+    learn_habit(slice, end);
+    if (lost_) losses_.forget();
+    const bool follows_a_loss = may_hide_loss_ && losses_.follows_a_loss(picture.bytes, picture.timing);
+    picture.after_loss = std::exchange(lost_, false) || follows_a_loss;
+    // A loss that began within this picture has given it the end of another.
+    if (may_hide_loss_ && losses_.will_follow_a_loss(ByteView(held_).subspan(end))) {
+      out.pop_back();
+      lost_ = true;
+    }
   }
 
   held_.erase(held_.begin(), held_.begin() + end);
@@ -102,6 +112,26 @@ void PictureCutter::cut(ptrdiff_t end, std::vector<CutPicture>& out) {
     mark.start -= end;
     mark.end -= end;
   }
+}
+
+void PictureCutter::learn_habit(ptrdiff_t slice, ptrdiff_t end) {
+  for (const Mark& mark : marks_) {
+    untidy_ = untidy_ || (mark.start < end && end < mark.end);
+    if (!mark.ends_sending || mark.end <= slice || mark.end >= end) continue;
+    splits_ = std::min(splits_ + 1, kHabitOfSplitting);
+    least_split_ = std::min(least_split_, mark.end - mark.start);
+    greatest_split_ = std::max(greatest_split_, mark.end - mark.start);
+  }
+  largest_picture_ = std::max(largest_picture_, end);
+  pictures_ = std::min(pictures_ + 1, kHabit);
+}
+
+// A muxer that splits pictures at one size has ended a picture with a packet of any other.
+bool PictureCutter::seems_whole() const {
+  if (pictures_ == 0 || untidy_ || marks_.empty() || !marks_.back().ends_sending) return false;
+  const ptrdiff_t size = marks_.back().end - marks_.back().start;
+  return splits_ == 0 || (splits_ == kHabitOfSplitting && greatest_split_ - least_split_ <= kHeadersDiffer &&
+                          std::abs(size - greatest_split_) > 2 * kHeadersDiffer);
 }
 
 // A stamp is for the first picture that starts in its piece. But parameter sets that were sent apart may have any
@@ -128,7 +158,7 @@ void PictureCutter::cut_rest(std::vector<CutPicture>& out) {
 }
 
 void PictureCutter::pause(std::vector<CutPicture>& out) {
-  if (pictures_ > 0 && !untidy_ && !marks_.empty() && marks_.back().ends_sending) cut_rest(out);
+  if (seems_whole()) cut_rest(out);
 }
 
 void PictureCutter::finish(std::vector<CutPicture>& out) {

@@ -3,6 +3,7 @@
 #include <deque>
 #include <vector>
 
+#include "media/framing/loss_watch.h"
 #include "media/framing/packet.h"
 
 namespace framealign::media {
@@ -41,6 +42,8 @@ class PictureCutter {
   ptrdiff_t snap_to_piece(ptrdiff_t end) const;
   void cut(ptrdiff_t end, std::vector<CutPicture>& out);
   void take_stamp(ptrdiff_t first, ptrdiff_t slice, ptrdiff_t end, CutPicture& picture);
+  void learn_habit(ptrdiff_t slice, ptrdiff_t end);
+  bool seems_whole() const;
   void cut_rest(std::vector<CutPicture>& out);
   void start_afresh();
 
@@ -53,7 +56,13 @@ class PictureCutter {
   ptrdiff_t parsed_ = 0;  // where in `held_` the parser's next picture starts
   std::optional<std::pair<TimelineTime, TimelineTime>> last_stamp_;  // PTS and DTS, since a burst may share a PTS
   int pictures_ = 0;                                                 // up to what makes a habit
-  bool untidy_ = false;  // the sender has paused within a picture, or not at its end
+  bool untidy_ = false;                                              // the sender has not paused at a picture's end
+  int splits_ = 0;                       // its pauses within pictures, up to what makes a habit
+  ptrdiff_t least_split_ = PTRDIFF_MAX;  // the pieces before those
+  ptrdiff_t greatest_split_ = 0;
+  ptrdiff_t largest_picture_ = 0;
+  LossWatch losses_;
+  bool may_hide_loss_ = false;
   bool lost_ = false;
 };
 

@@ -2,13 +2,16 @@
 
 #include <algorithm>
 
+#include "agent/capture/stamper.h"
+
 namespace framealign::media {
 namespace {
 
 constexpr Duration kAnchorSpacing = 250ms;
 constexpr Duration kStampError = 300us;
 constexpr Duration kMaxLag = 8s;
-constexpr int kFallBehind = 500;  // by one part in this many
+constexpr Duration kTracksApart = 3s;  // at most, as they arrive
+constexpr int kFallBehind = 500;       // by one part in this many
 constexpr Duration kMaxDecodeLead = 5s;
 constexpr std::string_view kOutOfOrder = "the timestamps ran backwards";
 
@@ -40,8 +43,21 @@ void CameraRun::place(Captured& captured, MachineTime arrival) {
   last_ = captured.time;
 }
 
-Result<> CameraRun::send(TimedBundle bundle) {
-  for (Captured& captured : bundle.times) place(captured, bundle.frames.front().arrival.time);
+Result<> CameraRun::send(TimedBundle bundle, const CameraRun* picture) {
+  const MachineTime arrival = bundle.frames.front().arrival.time;
+  const Duration stamp = bundle.frames.front().timing.pts.time_since_epoch();
+  MachineTime& first = bundle.times[bundle.ranks.front()].time;
+  if (first == MachineTime{} && picture != nullptr && picture->timeline_lead_) {
+    const MachineTime guess(stamp + *picture->timeline_lead_);
+    if (guess <= arrival && guess > arrival - kMaxLag - kTracksApart) first = guess;
+  }
+  const bool is_guessed = first == MachineTime{};
+  for (Captured& captured : bundle.times) place(captured, arrival);
+  // The agent puts frames with no time no earlier than this, and keeps their pace from there.
+  const MachineTime earliest = publisher_.now() - kLongestBuffering;
+  const Duration lead = (is_guessed ? std::max(first, earliest) : first).time_since_epoch() - stamp;
+  const bool keeps_pace = is_guessed && timeline_lead_ && *timeline_lead_ - lead < kTracksApart;
+  timeline_lead_ = keeps_pace ? std::max(*timeline_lead_, lead) : lead;
   delay_ = bundle.frames.front().arrival.time - bundle.times.back().time;
   for (size_t i = 0; i < bundle.frames.size(); ++i) {
     const Captured& captured = bundle.times[bundle.ranks[i]];

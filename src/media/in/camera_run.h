@@ -20,7 +20,8 @@ class CameraRun {
   CameraRun(const CameraRun&) = delete;
   CameraRun& operator=(const CameraRun&) = delete;
 
-  Result<> send(TimedBundle bundle);
+  // A frame with no time keeps its distance on the timeline from the last frame of its `picture`, if it has one.
+  Result<> send(TimedBundle bundle, const CameraRun* picture);
   Result<> refuse(std::string_view cause) { return publisher_.doubt(slot_, cause); }  // for a run with no frames
 
   const OpenCamera& camera() const { return camera_; }
@@ -36,6 +37,7 @@ class CameraRun {
   OpenCamera camera_;
   DecodeClock decode_clock_;
   std::optional<MachineTime> last_;
+  std::optional<Duration> timeline_lead_;  // the time of the last frame minus its PTS
   MachineTime next_anchor_{};
   std::string_view doubt_;
   Duration delay_{};

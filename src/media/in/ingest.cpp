@@ -108,7 +108,7 @@ void Ingest::send_sound(MachineTime now) {
     if (run == nullptr || run->camera().format != frame.format || run->camera().rate.frames != rate.frames) {
       note(outlet.start_run(frame.format, rate, 0));
     }
-    if (outlet.run() != nullptr) note(outlet.send({{std::move(frame)}, {0}, {time}}));
+    if (outlet.run() != nullptr) note(outlet.send({{std::move(frame)}, {0}, {time}}, pictures_.outlet().run()));
   }
 }
 

@@ -25,13 +25,13 @@ Result<> TrackOutlet::start_run(uint32_t format, FrameRate rate, int reorder_dep
   });
 }
 
-Result<> TrackOutlet::send(TimedBundle bundle) {
+Result<> TrackOutlet::send(TimedBundle bundle, const CameraRun* picture) {
   invariant(run() != nullptr);
   last_used_ = publisher_.now();
   for (Captured& captured : bundle.times) {
     if (captured.time != MachineTime{}) captured.time -= trim_.at(captured.time);
   }
-  return run_->send(std::move(bundle));
+  return run_->send(std::move(bundle), picture);
 }
 
 void TrackOutlet::end_run() {

@@ -15,7 +15,7 @@ class TrackOutlet {
   TrackOutlet(Publisher& publisher, const IngestOptions& options, size_t track);
 
   Result<> start_run(uint32_t format, FrameRate rate, int reorder_depth);
-  Result<> send(TimedBundle bundle);
+  Result<> send(TimedBundle bundle, const CameraRun* picture = nullptr);
   void end_run();
   Result<> refuse(const std::string& cause);  // ends any run
   void tend(MachineTime now);                 // about once a second

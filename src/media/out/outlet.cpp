@@ -51,7 +51,7 @@ struct Outlet::Queue {
     const Result<SrtSocket> listener = to.srt.call ? Result<SrtSocket>() : SrtSocket::listen(to);
     if (!listener) return tl::unexpected(listener.error());
     while (!stopping) {
-      if (*listener) listener->await_input(kPollInterval, {});
+      if (*listener) listener->await_input(kPollInterval);
       const Result<SrtSocket> reader = *listener ? listener->accept() : SrtSocket::call(to, keep_waiting);
       if (!reader) await_retry({});
       if (!reader || !*reader) continue;

@@ -51,6 +51,7 @@ Result<> TsMuxer::write(const TsBatch& batch, const Take& take) {
 
 Result<> TsMuxer::start_tables() {
   streams_.resize(programs_->size());
+  if (auto finished = muxer_ ? muxer_->finish() : Result<>(); !finished) return finished;  // it may hold some sound
   Muxer& muxer = muxer_.emplace("mpegts", memory_.io());
   muxer.context().max_delay = static_cast<int>(kDecoderLead / 1us);
   size_t table_bytes = 0;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/core/limits.h"
+#include "media/common/sound_syntax.h"
 #include "media/timing/cadence.h"
 
 namespace framealign::media {
@@ -15,6 +16,8 @@ constexpr int kFramesNearBurst = 4;
 constexpr int kProof = 6;
 constexpr double kCrystalError = 400e-6;
 constexpr Duration kAgeWindow = 3s;
+constexpr size_t kMostReservoirFrames = 32;
+constexpr Duration kLongestHolding = 1s;
 
 }  // namespace
 
@@ -49,9 +52,22 @@ bool ClockEvidence::has_drifted() const {
   return off_standard < ticks * kCrystalError && off_typed > 1.5 * static_cast<double>(stretch_.rounding);
 }
 
-void AgeWatch::add(MachineTime capture, MachineTime arrival) {
-  const Duration age = arrival - capture;
-  least_ = std::min(least_, age);
+// The earliest frame that holds some of this one's data left the encoder after this one was made.
+Holding ReservoirWatch::add(const Packet& frame) {
+  const Reservoir reservoir = reservoir_of(frame.format, frame.payload.view());
+  earlier_.push_front({reservoir.room, frame.timing.pts, frame.arrival.time});
+  earlier_.resize(std::min(earlier_.size(), kMostReservoirFrames));
+  auto first = earlier_.begin();
+  for (size_t room = 0; room < reservoir.reaches_back && std::next(first) != earlier_.end();) room += (++first)->room;
+  const Duration span = frame.timing.pts - first->pts;
+  if (span < 0ns || span > kLongestHolding) return {.most = most_};
+  most_ = std::max(most_, span);
+  return {std::min(frame.arrival.time - first->arrival, span), most_};
+}
+
+void AgeWatch::add(MachineTime capture, MachineTime arrival, Holding held) {
+  least_ = std::min(least_, arrival - capture - held.least);
+  const Duration age = arrival - capture - held.most;
   while (!least_lately_.empty() && least_lately_.back().age >= age) least_lately_.pop_back();
   least_lately_.push_back({arrival, age});
   while (least_lately_.front().arrival < arrival - kAgeWindow) least_lately_.pop_front();

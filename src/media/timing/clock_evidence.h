@@ -35,10 +35,31 @@ class ClockEvidence {
   bool found_ = false;
 };
 
+// How long an encoder must have kept a frame for later frames to fill it, as MP3's do.
+struct Holding {
+  Duration least{};
+  Duration most{};
+};
+
+class ReservoirWatch {
+ public:
+  Holding add(const Packet& frame);
+
+ private:
+  struct Earlier {
+    size_t room = 0;
+    TimelineTime pts{};
+    MachineTime arrival{};
+  };
+
+  std::deque<Earlier> earlier_;  // the newest first
+  Duration most_{};              // so far: ffmpeg never makes up for it
+};
+
 // For stamps that rightly count, as sound's do, or a test source's. They must not fall behind their own arrival.
 class AgeWatch {
  public:
-  void add(MachineTime capture, MachineTime arrival);
+  void add(MachineTime capture, MachineTime arrival, Holding held = {});
   bool falling_behind() const;
 
  private:

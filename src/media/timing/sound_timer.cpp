@@ -1,5 +1,6 @@
 #include "media/timing/sound_timer.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace framealign::media {
@@ -29,6 +30,7 @@ void SoundTimer::add(size_t track_number, Packet frame, bool alone) {
   const bool jumped = track.last && stamps_jumped(*track.last, frame, kSoundMayStepBack);
   if (jumped) track.since = frame.arrival.time;
   track.last = {.timing = frame.timing, .arrival = frame.arrival};
+  track.held = track.reservoir.add(frame);
   const Captured time = options_.declared_delay ? Captured{} : stamps_.read(frame, false);
   track.waiting.push_back({{track_number, std::move(frame), time}, alone, track.since});
   if (alone && leader_.value_or(track_number) == track_number) lead(track.waiting.back(), jumped);
@@ -49,7 +51,10 @@ void SoundTimer::lead(const Waiting& frame, bool jumped) {
     fit_.add({{MachineTime(packet.timing.pts.time_since_epoch())}, packet.arrival.at_machine()}, fitted_);
     return take_fitted();
   }
-  if (frame.timed.time.doubt.empty()) ages_.add(frame.timed.time.time, packet.arrival.time);
+  // A muxer keeps every track waiting for the slowest.
+  Holding held = tracks_[*leader_].held;
+  for (const Track& track : tracks_) held.most = std::max(held.most, track.held.most);
+  if (frame.timed.time.doubt.empty()) ages_.add(frame.timed.time.time, packet.arrival.time, held);
   tie_ = tie;
   tie_->doubt = ages_.falling_behind() ? kFallingBehind : "";
 }

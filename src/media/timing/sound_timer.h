@@ -34,6 +34,8 @@ class SoundTimer {
     std::optional<Packet> last;  // without its payload
     MachineTime since{};
     std::deque<Waiting> waiting;
+    ReservoirWatch reservoir;
+    Holding held;
   };
 
   void lead(const Waiting& frame, bool jumped);

@@ -31,6 +31,7 @@ class SrtInput final : public Input {
       if (!connection) continue;
       const Duration latency = connection.receive_latency();
       last_heard_ = host_.now() + latency;
+      last_message_.reset();
       SrtArrivals arrivals(latency);
       reader_.run([&] { return receive(connection, latency, arrivals) && keep_waiting(); });
     }
@@ -40,7 +41,7 @@ class SrtInput final : public Input {
  private:
   SrtSocket await_caller() {
     if (caller_) return std::exchange(caller_, {});
-    listener_.await_input(kInputPollInterval, {});
+    listener_.await_input(kInputPollInterval);
     return listener_.accept();
   }
 
@@ -54,7 +55,7 @@ class SrtInput final : public Input {
 
   // False once this connection is over.
   bool receive(const SrtSocket& connection, Duration latency, SrtArrivals& arrivals) {
-    if (drained_ && !await_more(connection, latency, arrivals.pause())) return false;
+    if (drained_ && !await_more(latency, arrivals.pause())) return false;
     const size_t buffered = connection.messages_buffered();
     arrivals.look(buffered, host_.now());
     std::array<std::byte, SrtSocket::kLargestMessage> buffer{};
@@ -64,16 +65,19 @@ class SrtInput final : public Input {
       if (!message) return false;
       if (message->size == 0) break;
       last_heard_ = host_.now();
+      // SRT gives up on what is too late, and the stream's own counters may not show that.
+      if (last_message_ && !message->follows(*last_message_)) reader_.note_loss();
+      last_message_ = *message;
       reader_.add(ByteView(buffer).first(message->size), arrivals.take(last_heard_ - message->waited));
     }
     drained_ = messages < kMessagesAtOnce;
     return true;
   }
 
-  bool await_more(const SrtSocket& connection, Duration latency, Duration pause) {
+  bool await_more(Duration latency, Duration pause) {
     if (caller_ && host_.now() - last_heard_ > kSilentAfter) return false;
     std::this_thread::sleep_for(pause);
-    if (connection.await_input(0ms, listener_)) answer();
+    if (listener_) answer();
     if (caller_ && host_.now() - called_at_ > kCallerWaits + latency) {
       sink_.remark("a second encoder called while the first was sending, and was turned away");
       caller_ = {};
@@ -82,7 +86,9 @@ class SrtInput final : public Input {
   }
 
   void answer() {
-    caller_ = listener_.accept();
+    SrtSocket caller = listener_.accept();
+    if (!caller) return;
+    caller_ = std::move(caller);
     called_at_ = host_.now();
   }
 
@@ -94,6 +100,7 @@ class SrtInput final : public Input {
   SrtSocket caller_;
   MachineTime called_at_{};
   MachineTime last_heard_{};
+  std::optional<SrtSocket::Received> last_message_;
   bool drained_ = false;
 };
 

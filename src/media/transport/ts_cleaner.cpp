@@ -47,7 +47,6 @@ struct TsHeader {
 
 namespace {
 
-// Only such a datagram can rightly equal a recent one.
 bool is_filler(ByteView datagram) {
   constexpr size_t kPattern = 3;
   const ByteView payload = TsHeader(datagram.first(std::min(datagram.size(), kTsPacketBytes))).payload;
@@ -69,17 +68,26 @@ void TsCleaner::note_loss() {
   for (auto& [pid, stream] : streams_) stream.lose();
 }
 
-bool TsCleaner::continues_its_stream(ByteView packet) const {
+// Within its PES packet, if its counter follows on.
+std::optional<size_t> TsCleaner::place_in_its_stream(ByteView packet) const {
   const TsHeader header(packet);
   const auto stream = streams_.find(header.pid);
-  return stream != streams_.end() && header.counter == counter_after(stream->second.last);
+  if (!between_packets() || stream == streams_.end() || header.counter != counter_after(stream->second.last))
+    return std::nullopt;
+  return header.starts ? 0 : stream->second.packets;
 }
 
+// A datagram can rightly equal a recent one if it is filler, or the same part of an equal frame, as of a steady tone.
+// A frame's start has a stamp, so that never does.
 void TsCleaner::add_datagram(ByteView bytes, Arrival arrival) {
-  const uint64_t hash = hash_of(bytes);
-  const bool seen = std::ranges::find(recent_datagrams_, hash) != recent_datagrams_.end();
-  if (seen && !(between_packets() && continues_its_stream(bytes) && is_filler(bytes))) return;
-  recent_datagrams_[datagrams_++ % recent_datagrams_.size()] = hash;
+  const Datagram datagram{hash_of(bytes), place_in_its_stream(bytes)};
+  const auto is_equal = [&](const Datagram& other) { return other.hash == datagram.hash; };
+  const auto is_same_part = [&](const Datagram& other) { return is_equal(other) && other.place == datagram.place; };
+  const bool is_meant =
+      datagram.place &&
+      (is_filler(bytes) || (datagram.place > 0U && std::ranges::any_of(recent_datagrams_, is_same_part)));
+  if (!is_meant && std::ranges::any_of(recent_datagrams_, is_equal)) return;
+  recent_datagrams_[datagrams_++ % recent_datagrams_.size()] = datagram;
   add(bytes, arrival);
 }
 
@@ -123,6 +131,7 @@ void TsCleaner::add_to_stream(Stream& stream, const TsHeader& header, ByteView p
     if (!announced) stream.lose();
   }
   std::ranges::copy(packet, stream.last.begin());
+  stream.packets = header.starts ? 1 : stream.packets + 1;
   if (header.starts) {
     if (stream.notes.size() == kMaxNotes) stream.notes.pop_front();
     stream.notes.push_back({.position = end_position(),

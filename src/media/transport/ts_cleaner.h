@@ -48,6 +48,7 @@ class TsCleaner {
     unsigned next_counter = 0;  // as we pass it on
     bool lost = false;
     bool skipping = false;
+    size_t packets = 0;  // of this PES packet so far
     std::deque<PesNotes> notes;
 
     void lose();
@@ -56,7 +57,7 @@ class TsCleaner {
   void add_packet(ByteView packet, Arrival arrival);
   void add_to_stream(Stream& stream, const TsHeader& header, ByteView packet, Arrival arrival);
   void add_table(ByteView packet, ByteView payload);
-  bool continues_its_stream(ByteView packet) const;
+  std::optional<size_t> place_in_its_stream(ByteView packet) const;
   int64_t end_position() const { return read_position_ + static_cast<int64_t>(clean_.size() - read_); }
 
   std::vector<std::byte> unread_;
@@ -68,7 +69,11 @@ class TsCleaner {
   std::map<int, Stream> streams_;  // those of PES packets
   std::map<int, uint64_t> kinds_;  // by PID
   std::vector<std::byte> association_table_;
-  std::array<uint64_t, 8> recent_datagrams_{};
+  struct Datagram {
+    uint64_t hash = 0;
+    std::optional<size_t> place;
+  };
+  std::array<Datagram, 8> recent_datagrams_{};
   size_t datagrams_ = 0;
 };
 

@@ -66,11 +66,13 @@ int TsReader::read(std::span<std::byte> into, const Pump& pump) {
 
 void TsReader::add(ByteView bytes, Arrival arrival) {
   note_bytes(bytes, arrival.time);
+  is_bare_udp_ = false;
   cleaner_.add(bytes, arrival);
 }
 
 void TsReader::add_datagram(ByteView bytes, Arrival arrival) {
   note_bytes(bytes, arrival.time);
+  is_bare_udp_ = true;
   cleaner_.add_datagram(bytes, arrival);
 }
 
@@ -147,6 +149,7 @@ void TsReader::pass(const AVFormatContext& demuxer, const AVPacket& packet) {
               .arrival = notes->arrival,
               .end = notes->has_length || notes->padded ? Piece::End::of_sending : Piece::End::unknown,
               .after_loss = std::exchange(track.lost, false) || notes->after_loss,
+              .may_hide_loss = is_bare_udp_,
               .with_pictures = picture != nullptr && can_carry_picture(*picture)};
   if (packet.pts != AV_NOPTS_VALUE) piece.timing = timing_of(packet, *notes);
   if (track.reader) track.reader->pass(stream, packet, piece, sink_);

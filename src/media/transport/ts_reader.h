@@ -49,6 +49,7 @@ class TsReader {
   MachineTime last_heard_{};
   std::optional<MachineTime> puzzled_since_;  // bytes have come since then, and no program
   std::vector<std::byte> first_bytes_;
+  bool is_bare_udp_ = false;
   bool ended_ = false;
 };
 
