@@ -15,6 +15,7 @@ constexpr Duration kLeastDeclaredRoom = 100us;  // in place of kLeastRoom, which
 constexpr Duration kHandoverReserve = 1500us;
 constexpr Duration kSureTicksReach = 200us;
 constexpr size_t kMostTicks = 20;
+constexpr int kUsualFinestLevel = 2;  // cameras of up to 256 fps
 
 struct Room {
   ClusterTime first;
@@ -208,7 +209,7 @@ Sharing sharing_at(const View& view, uint64_t family, ClusterTime time) {
   for (const Sharing& entry : view.sharing.items) {
     if (entry.family == family && (found == nullptr || entry.start <= time)) found = &entry;
   }
-  Sharing sharing = found != nullptr ? *found : Sharing{.family = family, .level = kFinestSharedLevel};
+  Sharing sharing = found != nullptr ? *found : Sharing{.family = family, .level = kUsualFinestLevel};
   sharing.level = std::min<uint8_t>(sharing.level, kFinestSharedLevel);
   sharing.doubt = std::clamp(sharing.doubt, 0ns, kMostRoom);
   sharing.earliest = std::clamp(sharing.earliest, -kMostRoom, 0ns);

@@ -10,7 +10,7 @@ inline constexpr Duration kSharingReach = 400us;  // between two ticks, to which
 // Any tick may move this far. Further would crowd free-running cameras into five groups a period.
 inline constexpr Duration kLeastRoom = 500us;
 inline constexpr Duration kMostRoom = 3ms;
-inline constexpr int kFinestSharedLevel = 2;  // cameras of up to 256 fps
+inline constexpr int kFinestSharedLevel = 8;  // above the fastest rate that a frame may have
 
 Sharing sharing_at(const View& view, uint64_t family, ClusterTime time);
 
