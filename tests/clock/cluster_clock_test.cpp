@@ -555,6 +555,26 @@ TEST_F(Clocks, WithdrawsTheMomentsAroundAStepOfTheMachineClock) {
   EXPECT_TRUE(clock->at(well_before)->certified);
 }
 
+TEST_F(Clocks, VouchesForAPauseAsLongAsForACut) {
+  start();
+  world.run_for(20s);
+  std::vector<std::pair<MachineTime, ClusterTime>> moments;
+  process.pause();
+  for (Duration paused{}; paused < 90s; paused += 1s) {
+    moments.emplace_back(process.now(), truth());
+    world.run_for(1s);
+  }
+  process.resume();
+  for (const Duration since_resuming : {0ms, 100ms, 3000ms}) {
+    world.run_for(since_resuming);
+    for (const auto& [moment, time] : moments) {
+      const ClockReading reading = clock->at(moment).value();
+      EXPECT_TRUE(reading.certified || moment > moments.front().first + 70s);
+      EXPECT_LE(abs(reading.estimate - time), reading.bound);
+    }
+  }
+}
+
 TEST_F(Clocks, VouchesForNothingAcrossASuspend) {
   start();
   world.run_for(20s);

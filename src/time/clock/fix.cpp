@@ -9,6 +9,7 @@ constexpr double kWorstCoastingError = 3.4 * kMs;
 constexpr double kLeastBound = 150 * kUs;
 constexpr double kHistorySeconds = 300;
 constexpr double kHindsightSeconds = 60;
+constexpr double kCoastsBack = 2;
 constexpr double kKeepEvery = 1;
 constexpr double kLeastNews = 50 * kUs;
 
@@ -30,7 +31,7 @@ Fix::Value Fix::at(double moment) const {
   const double bound = witnessed_bound_at(moment);
   const double coasted = coasting.error + coasting.growth * distance;
   const bool may_coast =
-      coasted < kWidestBound && (bound < kWorstCoastingError || (moment < silent_until && moment > time - 2));
+      coasted < kWidestBound && (bound < kWorstCoastingError || (moment < silent_until && moment > time - kCoastsBack));
   const double hard_bound = with_rate_change(measured, distance);
   const Span limits{{hard_bound - 2 * std::max(off_centre, 0.0), hard_bound + 2 * std::min(off_centre, 0.0)}};
   if (!withdrawn && (bound < kWidestBound || may_coast)) {
@@ -90,6 +91,13 @@ Fix::Value FixHistory::at(double moment) const {
     }
     if (fix->withdrawn || fix->time > moment + kHindsightSeconds) break;
     consider(*fix);
+  }
+  // A paused process makes no fixes, so its last one coasts, unless the answers after the pause speak against it.
+  if (!best.tight() && next != past_.begin() && !next->withdrawn && next->time - moment > kCoastsBack) {
+    const Fix& before = *std::prev(next);
+    const Fix::Value later = current_.at(moment);
+    const double difference = before.at(moment).offset - later.offset;
+    if (difference <= later.limits.most[up] && -difference <= later.limits.most[down]) consider(before);
   }
   return best;
 }
