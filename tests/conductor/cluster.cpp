@@ -28,7 +28,8 @@ struct TestNode::Greeter final : Link::Handler {
 void TestNode::start(const std::vector<Member>& seats, Identity identity) {
   computer.restore_power();
   process = &computer.start_process(name, std::move(identity));
-  const ConductorOptions options{name, computer.address(), computer.address(), seats};
+  ConductorOptions options{name, computer.address(), computer.address(), seats};
+  options.declared_asymmetry = declared_asymmetry;
   conductor = Conductor::start(*process, options, [this](const View&) { ++views_seen; }).value();
   conductor->note_stored(stored_era, stored_time);
   listener_ =

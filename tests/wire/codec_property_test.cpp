@@ -67,9 +67,10 @@ TYPED_TEST(Codec, RefusesEveryShortenedMessage) {
       bool of_an_earlier_release = false;
       if constexpr (std::is_same_v<TypeParam, View>) {
         const View view = *wire::decode<View>(encoded);
-        const size_t without_skips = encoded.size() - wire::encoded_size(view.skips);
+        const size_t without_lines = encoded.size() - wire::encoded_size(view.day_lines);
+        const size_t without_skips = without_lines - wire::encoded_size(view.skips);
         const size_t without_sharing = without_skips - wire::encoded_size(view.sharing);
-        of_an_earlier_release = size == without_skips || size == without_sharing ||
+        of_an_earlier_release = size == without_lines || size == without_skips || size == without_sharing ||
                                 size + wire::encoded_size(view.handovers) == without_sharing;
       }
       if constexpr (std::is_same_v<TypeParam, Notices>) {

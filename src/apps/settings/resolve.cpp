@@ -119,6 +119,7 @@ Result<NodeSetup> plan_node(const Settings& settings) {
   for (const Seat& seat : settings.seats) options.seats.push_back({seat.name, seat.address});
   options.memory_bytes = node.memory_mb ? *node.memory_mb << kMegabyteBits : usable_memory_bytes() / 2;
   options.probe_dscp = settings.clock.probe_dscp;
+  if (const auto declared = settings.clock.declared_asymmetry_ms) options.declared_asymmetry = from_ms(*declared);
 
   plan.folder = (node.data.empty() ? state_folder() : node.data) / folder_name_for(options.name);
   plan.ring = ring_size(settings, options);

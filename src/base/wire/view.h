@@ -79,6 +79,24 @@ struct DaySegment {
   bool operator==(const DaySegment&) const = default;
 };
 
+// The day's segments from `start` until the next line's belong to one unbroken stretch of cluster time.
+struct DayLine {
+  ClusterTime start{};
+  ClusterTime reaches_back_to{};  // into the time that was skipped before it
+  ClusterTime revised{};          // when a conductor last changed it, or took it over
+  uint32_t era = 0;               // that it began in
+  bool is_fresh_start = false;    // no node remembered an earlier time
+  FRAMEALIGN_FIELDS(start, reaches_back_to, revised, era, is_fresh_start)
+  bool operator==(const DayLine&) const = default;
+};
+
+struct DayMap {
+  std::vector<DaySegment> segments;
+  std::vector<DayLine> lines;
+  FRAMEALIGN_FIELDS(segments, lines)
+  bool operator==(const DayMap&) const = default;
+};
+
 struct Handover {
   ClusterTime at{};
   Duration jumps_before{};  // of the lineage
@@ -103,7 +121,7 @@ struct View {
   static constexpr auto kType = MessageType::view;
   uint32_t era = 0;      // 0: there is no timebase yet
   uint64_t epoch = 0;    // one conductor's time in office
-  uint64_t version = 0;  // within the epoch
+  uint64_t version = 0;  // within the epoch; before any, how recent the `day` from a node's disk is
   std::string conductor;
   std::vector<Member> members;  // before any election, a node lists the seats that it was configured with
   std::vector<Beat> beats;      // oldest first; where ticks nearly coincide, the older beat's wins
@@ -112,7 +130,9 @@ struct View {
   wire::AppendedList<Handover> handovers;  // the recent ones, oldest first
   wire::AppendedList<Sharing> sharing;     // each family's by start; its first also reaches back
   wire::AppendedList<Skip> skips;          // the recent ones, oldest first
-  FRAMEALIGN_FIELDS(era, epoch, version, conductor, members, beats, allowance, day, handovers, sharing, skips)
+  wire::AppendedList<DayLine> day_lines;   // by start
+  FRAMEALIGN_FIELDS(era, epoch, version, conductor, members, beats, allowance, day, handovers, sharing, skips,
+                    day_lines)
 
   bool newer_than(const View& other) const {
     return std::tie(era, epoch, version) > std::tie(other.era, other.epoch, other.version);

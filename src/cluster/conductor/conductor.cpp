@@ -12,6 +12,7 @@
 #include "cluster/conductor/view_links.h"
 #include "time/beat/fitter.h"
 #include "time/beat/instants.h"
+#include "time/clock/day_map.h"
 #include "time/clock/probe_server.h"
 
 namespace framealign::conductor {
@@ -27,6 +28,7 @@ constexpr size_t kLeastRelayedCameras = 8;
 // No clock locks over a longer round trip.
 constexpr Duration kLongestUsefulRoundTrip = 4800us;
 constexpr Duration kUnfollowedPatience = 2s;
+constexpr Duration kDistantUnfollowedPatience = 15s;  // a distant clock first learns its idle round trip
 constexpr Duration kSlowLinkPatience = 8s;  // far longer than a busy spell, and far shorter than clocks can coast
 constexpr Duration kQuickAnswerGap = 1s;    // a clear link has none longer
 constexpr Duration kClearFor = 3s;
@@ -65,6 +67,10 @@ class NodeConductor final : public Conductor {
                 .on_phases = [this](const PhaseRelay& relay) { take_relay(relay); }}),
         timer_(host.make_timer([this] { tick(); })) {
     if (options_.advertise.host.empty()) options_.advertise = options_.listen;
+    // Only the best informed seat stands, so the first view after a blackout already times the past.
+    note_day(options.day);
+    set_day_map(view_, known_day_);
+    for (const DayLine& line : known_day_.lines) view_.version = std::max<uint64_t>(view_.version, to_ns(line.revised));
     tell_clock();
     tick_soon();
   }
@@ -81,6 +87,7 @@ class NodeConductor final : public Conductor {
     time_.note_stored({era, newest});
   }
 
+  void note_horizon(ClusterTime horizon) override { horizon_ = horizon; }
   void note_skips(std::span<const Skip> skips) override { time_.note_skips(skips); }
 
   void on_phase_report(uint64_t agent_instance, const PhaseReport& report) override {
@@ -114,6 +121,7 @@ class NodeConductor final : public Conductor {
   }
 
   const View& view() const override { return view_; }
+  const DayMap& day() const override { return known_day_; }
   bool view_is_current() const override {
     const Peer* leader = election_.live_leader();
     return leading() || (leader != nullptr && leader->status.edition <= Edition::of(view_));
@@ -169,7 +177,10 @@ class NodeConductor final : public Conductor {
         .heirs = election_.seats().heirs(),
         .skip = time_.skip(),
         .has_clear_link = host_.now() < last_quick_answer_ + kQuickAnswerGap && host_.now() > clear_since_ + kClearFor,
-        .jumped_era = time_.jumped_era()};
+        .jumped_era = time_.jumped_era(),
+        .highest_era_used_until = time_.highest_era_used_until(),
+        .horizon = horizon_,
+        .keeps_the_day = keeps_the_day_};
     const bool resting = host_.now() < rest_until_;
     // The seats wait for a peer that knows the time, so it must be able to conduct or else to teach them.
     const bool can_teach = member_index() < view_.members.size() && time_.can_be_followed();  // clocks probe members
@@ -207,7 +218,7 @@ class NodeConductor final : public Conductor {
     if (!heard) return;
     const Status& theirs = heard->beacon.status;
     if (heard->believed) {
-      time_.note_used(theirs.high_water);
+      time_.note_used(theirs.high_water, theirs.highest_era_used_until);
       time_.note_skip(theirs.skip);
       time_.note_jump(theirs.jumped_era);
     }
@@ -252,6 +263,8 @@ class NodeConductor final : public Conductor {
     resign_if_lapsed();
     invariant(in_office() == time_.defines_the_time());
     time_.note_present(election_.live_leader() != nullptr);
+    const auto reading = time_.now(true);
+    keeps_the_day_ = reading && DayKeeper::is_kept_by(view_, reading->estimate, host_.wall_now());
     peers_.forget_the_long_silent();
     if (!election_.won() || in_office()) election_.campaign(status());
     if (election_.promoted() && time_.has_heard_of_a_later_era()) resign("other nodes are conducting after all");
@@ -270,7 +283,11 @@ class NodeConductor final : public Conductor {
   void abdicate_if_unfollowed() {
     const MachineTime now = host_.now();
     if (!in_office() || gave_up_an_era_) return;
-    if (now - std::max(last_followed_, last_quick_answer_) < kUnfollowedPatience) return;
+    const bool all_are_distant =
+        options_.declared_asymmetry &&
+        std::ranges::none_of(peers_.live(), [](const Peer& peer) { return peer.status.has_clear_link; });
+    const Duration patience = all_are_distant ? kDistantUnfollowedPatience : kUnfollowedPatience;
+    if (now - std::max(last_followed_, last_quick_answer_) < patience) return;
     if (election_.promoted() || !election_.hears_majority(Status{})) return;
     gave_up_an_era_ = true;
     abdicate();
@@ -318,12 +335,45 @@ class NodeConductor final : public Conductor {
         std::exchange(briefed_epoch_, view_.epoch) != view_.epoch) {
       for (const beat::PhaseBatch& batch : to_relay_.taken_lately()) links_.pass_phases_up({view_.era, batch});
     }
-    const PhaseRelay relay{view_.era, to_relay_.take(), time_.skips_missing_from(view_)};
-    const bool has_news = relay.batch.more_are_coming || !relay.batch.samples.empty() || !relay.skips.empty();
+    const PhaseRelay relay{view_.era, to_relay_.take(), time_.skips_missing_from(view_), day_missing_from_view()};
+    const bool has_news =
+        relay.batch.more_are_coming || !relay.batch.samples.empty() || !relay.skips.empty() || !relay.day.lines.empty();
     if (leader != nullptr && has_news) links_.pass_phases_up(relay);
   }
 
+  // The oldest frames that any node in touch may hold. One that is away brings back the day for its own.
+  ClusterTime common_horizon() const {
+    ClusterTime horizon = horizon_;
+    for (const Peer& peer : peers_.live()) horizon = std::min(horizon, peer.status.horizon);
+    return horizon;
+  }
+
+  DayMap with_known_day(const DayMap& day) const { return trimmed(merged(day, known_day_), common_horizon()); }
+
+  void note_day(const DayMap& day) {
+    known_day_ = with_known_day(day);
+    for (const DayLine& line : known_day_.lines) time_.note_used({line.era, line.revised});
+  }
+
+  DayMap day_missing_from_view() const {
+    const DayMap published = trimmed(day_map_of(view_), common_horizon());
+    DayMap all = with_known_day(published);
+    // A conductor of an earlier release lists no lines, and takes none.
+    return published.lines.empty() || all == published ? DayMap{} : all;
+  }
+
+  bool others_keep_the_day() const {
+    size_t nodes = 1;
+    size_t keepers = 0;
+    for (const Peer& peer : peers_.live()) {
+      ++nodes;
+      keepers += peer.status.keeps_the_day ? 1 : 0;
+    }
+    return 2 * keepers >= nodes;
+  }
+
   void take_relay(const PhaseRelay& relay) {
+    if (!relay.day.lines.empty()) note_day(relay.day);
     time_.note_skips(relay.skips);
     take_phases(relay.era, relay.batch);
   }
@@ -338,17 +388,19 @@ class NodeConductor final : public Conductor {
   void conduct() {
     invariant(election_.office() != Office::none);
     View next = view_;
+    set_day_map(next, with_known_day(day_map_of(next)));
     if (!in_office() || !time_.timebase() || leads_by_order_ != election_.promoted()) open_epoch(next);
     const ClockReading present = *time_.now(true);
     invariant(present.era == next.era && next.conductor == options_.name);
     const ClusterTime cluster_now = present.estimate;
-    day_.revise(next, cluster_now, host_.wall_now());
     next.members = revise_members(next.members, status(), peers_, host_.now(), host_.now() >= judge_silence_from_);
     fitter_.revise(next, cluster_now);
     time_.revise_skips(next);
+    day_.revise(next, cluster_now, host_.wall_now(), others_keep_the_day());
 
     if (next.epoch == view_.epoch && next.members == view_.members && next.beats == view_.beats &&
-        next.sharing.items == view_.sharing.items && next.day == view_.day && next.skips.items == view_.skips.items) {
+        next.sharing.items == view_.sharing.items && day_map_of(next) == day_map_of(view_) &&
+        next.skips.items == view_.skips.items) {
       return;
     }
     ++next.version;
@@ -361,7 +413,7 @@ class NodeConductor final : public Conductor {
     const uint32_t era_before = time_.era_of_line();
     election_.take_office();
     leads_by_order_ = election_.promoted();
-    const uint32_t highest = time_.high_water().era;
+    const auto [highest, last_used] = time_.high_water();
     const uint32_t new_era = leads_by_order_ ? next_promoted_era(highest, member_index()) : next_elected_era(highest);
     const bool may_have_rival = leads_by_order_ || (!was_in_office && may_be_led_by_order(era_before, next));
     const bool continued = (!may_have_rival && time_.continue_era(next)) || branch_era(next, new_era);
@@ -373,7 +425,12 @@ class NodeConductor final : public Conductor {
     const Timebase& line = *own_line;
     fitter_ = {};
     for (const beat::PhaseBatch& batch : to_relay_.taken_lately()) fitter_.hear(batch, line.at(host_.now()));
-    if (!continued || era_before != next.era) start_beats_and_day(next, line);
+    if (!continued || era_before != next.era) {
+      start_beats(next, line);
+      if (!continued && next.era != 0 && next.era < highest) DayKeeper::disown_fresh_start(next);
+      DayKeeper::begin_line(next, line.lineage.era, line.cluster, host_.wall_now() - (host_.now() - line.machine),
+                            highest != 0 ? std::optional(last_used) : std::nullopt);
+    }
     next.era = line.lineage.era;
     next.epoch = line.lineage.epoch;
     next.version = 0;
@@ -393,15 +450,19 @@ class NodeConductor final : public Conductor {
     next.handovers = {};
   }
 
-  void start_beats_and_day(View& next, const Timebase& line) {
+  void start_beats(View& next, const Timebase& line) {
     const ClusterTime present = line.at(host_.now());
     if (line.lineage.era > 1) fitter_.reach_back_until(present + kFirstBeatWithin);
     next.beats.clear();
     next.sharing = {};
-    DayKeeper::restart(next, present, host_.wall_now());
   }
 
   void resign_if_lapsed() {
+    if (time_.line_has_stood_still()) {
+      const bool was_promoted = election_.promoted();
+      resign("this machine was suspended");
+      if (was_promoted) election_.promote();
+    }
     if (!in_office() || election_.won()) return;
     host_.count("conductor_lease_lapsed");
     resign("no majority of the seats renewed the lease");
@@ -422,6 +483,7 @@ class NodeConductor final : public Conductor {
 
   void publish(View view) {
     view_ = std::move(view);
+    note_day(day_map_of(view_));
     tell_clock();
     links_.pass_view_down();
     if (on_view_) on_view_(view_);
@@ -444,6 +506,9 @@ class NodeConductor final : public Conductor {
   ProbeServer probe_server_{host_};
   ViewLinks links_;
   DayKeeper day_;
+  DayMap known_day_;
+  ClusterTime horizon_{};
+  bool keeps_the_day_ = false;
   beat::Fitter fitter_;
   beat::SampleBox to_relay_;
   uint64_t briefed_epoch_ = 0;  // whose conductor has been told the recent phases
@@ -475,7 +540,9 @@ namespace framealign {
 Result<std::unique_ptr<Conductor>> Conductor::start(Host& host, const ConductorOptions& options,
                                                     std::function<void(const View&)> on_view) {
   if (auto valid = conductor::check(options); !valid) return tl::unexpected(valid.error());
-  auto clock = ClusterClock::start(host, {.probes = {.dscp = options.probe_dscp}, .own_node = options.name});
+  auto clock = ClusterClock::start(host, {.declared_asymmetry = options.declared_asymmetry,
+                                          .probes = {.dscp = options.probe_dscp},
+                                          .own_node = options.name});
   if (!clock) return tl::unexpected(clock.error());
   auto started = std::make_unique<conductor::NodeConductor>(host, options, std::move(*clock), std::move(on_view));
   if (auto opened = started->open(); !opened) return tl::unexpected(opened.error());

@@ -18,6 +18,8 @@ struct ConductorOptions {
   Address advertise;          // how others reach this node
   std::vector<Member> seats;  // the 1, 3 or 5 voters; a node that is not among them just joins
   uint8_t probe_dscp = kProbeDscp;
+  std::optional<Duration> declared_asymmetry;  // of its paths to other nodes
+  DayMap day;                                  // from this node's disk
 };
 
 // Every node's part in the lease, the timebase, the member list and the beats. It also answers clock probes.
@@ -29,6 +31,7 @@ class Conductor {
 
   // The newest era and time on this node's disk. It does not vote before the first call.
   virtual void note_stored(uint32_t era, ClusterTime newest) = 0;
+  virtual void note_horizon(ClusterTime horizon) = 0;        // its ring has overwritten the frames before this
   virtual void note_skips(std::span<const Skip> skips) = 0;  // that its disk has kept
   virtual void on_phase_report(uint64_t agent_instance, const PhaseReport& report) = 0;
   // Takes over a link whose Hello said Purpose::conduct; its peer may act as a node. Null if the link was dropped.
@@ -40,6 +43,7 @@ class Conductor {
   virtual Result<> promote() = 0;  // an engineer's order to lead without a majority
 
   virtual const View& view() const = 0;
+  virtual const DayMap& day() const = 0;          // the view's, and whatever else this node knows of the past
   virtual bool view_is_current() const = 0;       // the conductor is heard, and has no newer one
   virtual std::vector<Member> seats() const = 0;  // those who hold them now
   // It is a member, with the view and the time. If it has a seat, it can also vote, and continue that time.

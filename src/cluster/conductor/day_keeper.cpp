@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "time/clock/day_map.h"
+#include "time/clock/era_change.h"
 #include "time/clock/time_of_day.h"
 
 namespace framealign::conductor {
@@ -14,34 +16,81 @@ constexpr Duration kNotice = 2s;
 constexpr Duration kSlewTime = 60s;
 constexpr Duration kLeastBaseline = 20s;
 constexpr double kMaxWallRate = 1000e-6;
-constexpr size_t kMaxSegments = 64;
+constexpr Duration kFirstReach = 5s;  // for frames that waited in their encoders, or for the clock, as the time began
+
+void mark_revised(View& view, ClusterTime now) {
+  ClusterTime& revised = view.day_lines.items.back().revised;
+  revised = std::max(now, revised + 1ns);
+}
 
 void append(View& view, ClusterTime start, WallTime wall, double rate) {
-  auto& segments = view.day;
-  std::erase_if(segments, [&](const DaySegment& planned) { return planned.start >= start; });
-  segments.push_back({start, wall, static_cast<int32_t>(rate * 1e9)});
-  if (segments.size() > kMaxSegments) segments.erase(segments.begin());
+  std::erase_if(view.day, [&](const DaySegment& planned) { return planned.start >= start; });
+  view.day.push_back({start, wall, static_cast<int32_t>(rate * 1e9)});
+}
+
+void add_line(View& view, const DayLine& line, ClusterTime now, WallTime wall) {
+  set_day_map(view, merged(day_map_of(view), {{{line.start, wall + (line.start - now)}}, {line}}));
+}
+
+// A clock that the conductor had not heard may show that the old time went on for longer.
+void leave_room_for_the_old_time(View& view) {
+  if (view.skips.items.empty()) return;
+  const Skip& skip = view.skips.items.back();
+  DayLine& line = view.day_lines.items.back();
+  if (!skip.measured || skip.era != line.era) return;
+  const ClusterTime old_time_ends = takes_over_at(skip) - skip.length + kStep;
+  line.reaches_back_to = std::max(line.reaches_back_to, std::min(old_time_ends, line.start));
 }
 
 }  // namespace
 
-void DayKeeper::restart(View& view, ClusterTime now, WallTime wall) { append(view, now, wall, 0); }
+void DayKeeper::begin_line(View& view, uint32_t era, ClusterTime now, WallTime wall,
+                           std::optional<ClusterTime> last_used) {
+  // A frame between the two times belongs to the nearer one.
+  const DayLine line = last_used ? DayLine{now + kJumpNotice, now - (now - *last_used) / 2, now, era}
+                                 : DayLine{now, now - kFirstReach, now, era, true};
+  add_line(view, line, now, wall);
+}
 
-void DayKeeper::revise(View& view, ClusterTime now, WallTime wall) {
-  if (view.day.empty()) restart(view, now, wall);
-  const Reading reading{now, wall.time_since_epoch() - now.time_since_epoch()};
-  const Duration difference = wall - *time_of_day(view, now);
-  const Duration moved = reading.lead - std::exchange(last_lead_, reading.lead);
-  if (!reference_) {
-    reference_ = reading;
-    if (std::chrono::abs(difference) > kStep) own_error_ = difference;
-    return;
+void DayKeeper::disown_fresh_start(View& view) {
+  if (view.day_lines.items.empty() || !std::exchange(view.day_lines.items.back().is_fresh_start, false)) return;
+  mark_revised(view, {});
+}
+
+bool DayKeeper::is_kept_by(const View& view, ClusterTime now, WallTime wall) {
+  const auto published = time_of_day(view, now);
+  return published && std::chrono::abs(wall - *published) <= kStep;
+}
+
+void DayKeeper::revise(View& view, ClusterTime now, WallTime wall, bool others_keep_it) {
+  const std::vector<DayLine>& lines = view.day_lines.items;
+  // A line that has turned up from some forgotten era must not time the present.
+  if (lines.empty() || lines.back().start != line_.value_or(lines.back().start)) {
+    const ClusterTime start = lines.empty() ? now : std::max(now, lines.back().start + 1ns);
+    add_line(view, {start, start, now, view.era}, now, wall);
+    *this = {};
   }
-  if (std::chrono::abs(moved) > kTolerance) reference_ = reading;
-  const ClusterTime start = now + kNotice;
-  if (std::chrono::abs(moved) > kStep) {
+  const DayMap before = day_map_of(view);
+  leave_room_for_the_old_time(view);
+  follow_wall_clock(view, now, wall, others_keep_it);
+  // A new conductor's word outranks whatever the last one wrote to its own disk alone.
+  if (!std::exchange(line_, lines.back().start) || day_map_of(view) != before) mark_revised(view, now);
+}
+
+void DayKeeper::follow_wall_clock(View& view, ClusterTime now, WallTime wall, bool others_keep_it) {
+  const Reading reading{now, wall.time_since_epoch() - now.time_since_epoch()};
+  const ClusterTime start = std::max(now + kNotice, view.day_lines.items.back().start + 1ns);
+  const Duration difference = wall + (start - now) - *time_of_day(view, start);
+  const Duration moved = reading.lead - std::exchange(last_lead_, reading.lead);
+  if (!reference_ || std::chrono::abs(moved) > kStep) {
+    own_error_ = std::chrono::abs(difference) > kStep ? difference : 0ns;
+    was_set_ = reference_ && own_error_ != 0ns;
+  }
+  if (!reference_ || std::chrono::abs(moved) > kTolerance) reference_ = reading;
+  if (was_set_ && !others_keep_it) {
+    was_set_ = false;
     own_error_ = {};
-    return append(view, start, wall + kNotice, 0);
+    return append(view, start, wall + (start - now), 0);
   }
 
   const Duration error = std::clamp(difference - own_error_, -kStep, kStep);

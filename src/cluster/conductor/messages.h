@@ -64,11 +64,15 @@ struct Status {
   bool may_vote = false;
   uint8_t time_grade = 0;  // 0: it could not continue the time. Each grade above that halves the doubt.
   std::vector<Heir> heirs;
-  MeasuredSkip skip;            // that a prober told this node of
-  bool has_clear_link = false;  // its calls have been answered quickly, again and again
-  uint32_t jumped_era = 0;      // the latest that a prober told of
+  MeasuredSkip skip;                                        // that a prober told this node of
+  bool has_clear_link = false;                              // its calls have been answered quickly, again and again
+  uint32_t jumped_era = 0;                                  // the latest that a prober told of
+  ClusterTime highest_era_used_until = ClusterTime::max();  // as far as it knows
+  ClusterTime horizon{};                                    // its ring has overwritten the frames before this
+  bool keeps_the_day = false;                               // its wall clock agrees with the published time of day
   FRAMEALIGN_FIELDS(name, address, seats_hash, edition, high_water, office, fitness, intent, disk_read, may_vote,
-                    time_grade, heirs, skip, has_clear_link, jumped_era)
+                    time_grade, heirs, skip, has_clear_link, jumped_era, wire::kMayEnd, highest_era_used_until, horizon,
+                    keeps_the_day)
 
   bool has_time() const { return time_grade > 0; }
 };
@@ -93,7 +97,8 @@ struct PhaseRelay {
   uint32_t era = 0;
   beat::PhaseBatch batch;
   std::vector<Skip> skips;  // from the follower's disk, if the view lacks any of them
-  FRAMEALIGN_FIELDS(era, batch, skips)
+  DayMap day;               // the same
+  FRAMEALIGN_FIELDS(era, batch, skips, wire::kMayEnd, day)
 };
 
 }  // namespace framealign::conductor

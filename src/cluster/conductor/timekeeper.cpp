@@ -7,6 +7,7 @@
 
 #include "cluster/conductor/allowance.h"
 #include "cluster/conductor/eras.h"
+#include "time/clock/day_map.h"
 
 namespace framealign::conductor {
 namespace {
@@ -22,7 +23,9 @@ constexpr size_t kMaxUnconfirmed = 64;
 constexpr uint32_t kMostErasMissed = uint32_t{1} << 22;
 constexpr Duration kFurthestWitness = std::chrono::years(1);
 constexpr uint32_t kLastEra = uint32_t{1} << 31;
+// A wall clock that is wrong by a century still leaves the time room to run.
 constexpr ClusterTime kLatestStart = kLatestClusterTime - std::chrono::years(10);
+constexpr ClusterTime kLatestUsed = kLatestClusterTime - kFurthestWitness;
 // About two seconds of probes. An agent that is cut off coasts on the old rate, so a guess at it must not be continued.
 constexpr double kWidestRateBound = 160e-6;
 constexpr Duration kLongestLesson = 8s;  // in which seats must learn that rate from another node, before they go on
@@ -42,14 +45,18 @@ Timebase rebased(Timebase timebase, MachineTime time) {
 
 }  // namespace
 
-void Timekeeper::note_used(HighWater used) {
-  if (used.era == 0 || used.era >= kLastEra || used.time > kLatestStart) return;
+void Timekeeper::note_used(HighWater used, ClusterTime era_used_until) {
+  if (used.era == 0 || used.era >= kLastEra || used.time > kLatestUsed) return;
+  if (used.era > high_water_.era) highest_era_used_until_ = {};
+  if (used.era >= high_water_.era)
+    highest_era_used_until_ = std::max(highest_era_used_until_, std::min(used.time, era_used_until));
   high_water_ = {std::max(high_water_.era, used.era), std::max(high_water_.time, used.time)};
 }
 
 void Timekeeper::note_stored(HighWater newest) {
+  // A running store may be taking frames of a lower era than its ring's.
+  note_used(newest, newest.era > stored_.era ? newest.time : ClusterTime{});
   stored_ = newest;
-  note_used(newest);
 }
 
 void Timekeeper::note_jump(uint32_t era) {
@@ -58,7 +65,7 @@ void Timekeeper::note_jump(uint32_t era) {
 
 void Timekeeper::note_hearsay(HighWater used) {
   if (used.era <= high_water_.era && used.time <= high_water_.time) return;
-  const ClusterTime latest = std::max(high_water_.time, ClusterTime(host_.wall_now().time_since_epoch()));
+  const ClusterTime latest = std::max(high_water_.time, kLatestStart);
   if (used.era > high_water_.era + kMostErasMissed || used.time - kFurthestWitness > latest) return;
 
   const MachineTime now = host_.now();
@@ -110,6 +117,7 @@ std::vector<Skip> Timekeeper::skips_missing_from(const View& view) const {
 void Timekeeper::note_present(bool conductor_is_heard) {
   const MachineTime now = host_.now();
   if (own_ || conductor_is_heard) conductor_heard_ = now;
+  if (!own_) suspended_ = std::max(suspended_, host_.time_suspended());
   if (own_) {
     note_used({own_->lineage.era, own_->at(now)});
   } else if (const auto estimate = clock_->timebase(now)) {
@@ -119,8 +127,10 @@ void Timekeeper::note_present(bool conductor_is_heard) {
 
 void Timekeeper::follow(const View& view) {
   // A branch's epoch is announced ahead, and only a time that has come may count as used.
-  note_used({view.era, std::min(time_of_epoch(view.epoch) - kBranchNotice, kLatestStart)});
+  note_used({view.era, std::min(time_of_epoch(view.epoch) - kBranchNotice, kLatestUsed)});
   view_ = {.allowance = view.allowance, .handovers = view.handovers};
+  const std::vector<ClusterTime> starts = fresh_starts(view);
+  fresh_start_ = starts.empty() ? ClusterTime{} : starts.back();
   unmeasured_era_ = view.skips.items.empty() || view.skips.items.back().measured ? 0 : view.skips.items.back().era;
   merge_skips(skips_, view.skips.items);
   clock_->follow(view);
@@ -144,11 +154,15 @@ std::optional<Timebase> Timekeeper::timebase() const {
   return timebase;
 }
 
+// An old disk has told of an era that was over before the eras began to count from 1 again.
+bool Timekeeper::highest_era_is_bygone() const { return highest_era_used_until_ < fresh_start_; }
+
 std::optional<Timebase> Timekeeper::continuable() const {
-  // A node that was promoted by mistake takes a higher era, but leaves this line as good as it was.
+  // Such an era, or that of a node that was promoted by mistake, is higher, but leaves this line as good as it was.
+  const bool is_harmless = is_promoted_era(high_water_.era) || highest_era_is_bygone();
   auto line = timebase();
   if (const auto last = own_ ? own_ : clock_->timebase(host_.now());
-      !line && last && is_promoted_era(high_water_.era) && high_water_.time < last->at(host_.now()) + kBranchNotice) {
+      !line && last && is_harmless && high_water_.time < last->at(host_.now()) + kBranchNotice) {
     line = last;
   }
   return line && line->steady_rate_bound <= kWidestRateBound ? line : std::nullopt;
@@ -256,11 +270,17 @@ void Timekeeper::begin_era(View& view, uint32_t era) {
   own_ = Timebase::begin_era(era, epoch_at(start, view.epoch), conductor_heard_, start);
 }
 
+bool Timekeeper::line_has_stood_still() const { return own_ && host_.time_suspended() > suspended_ + kShortestSleep; }
+
 void Timekeeper::stop_leading() {
   // Doubt grows from the last moment when the line was known to be the definition, which a pause may leave far back.
   if (!own_) return;
-  own_->lineage.allowance = allowance(*own_);
-  clock_->resume_from(rebased(*own_, conductor_heard_));
+  if (line_has_stood_still()) {
+    note_used({own_->lineage.era, own_->at(host_.now() + (host_.time_suspended() - suspended_))});
+  } else {
+    own_->lineage.allowance = allowance(*own_);
+    clock_->resume_from(rebased(*own_, conductor_heard_));
+  }
   own_.reset();
 }
 

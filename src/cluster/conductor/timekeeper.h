@@ -15,7 +15,8 @@ class Timekeeper {
   Timekeeper(Host& host, std::unique_ptr<ClusterClock> clock) : host_(host), clock_(std::move(clock)) {}
 
   const HighWater& high_water() const { return high_water_; }
-  void note_used(HighWater used);
+  ClusterTime highest_era_used_until() const { return highest_era_used_until_; }
+  void note_used(HighWater used, ClusterTime era_used_until = ClusterTime::max());
   void note_stored(HighWater newest);
   // For what a probe says. One stray datagram must not move the cluster, so it counts once a later probe agrees.
   void note_hearsay(HighWater used);
@@ -52,6 +53,8 @@ class Timekeeper {
   uint32_t era_of_line() const { return continuable().value_or(Timebase{}).lineage.era; }
   bool has_heard_of_a_later_era() const { return own_ && high_water_.era > own_->lineage.era; }
   bool defines_the_time() const { return own_.has_value(); }
+  // The machine was suspended, so its line has fallen behind every other clock's idea of it, and its lease may be over.
+  bool line_has_stood_still() const;
   void stop_leading();
 
  private:
@@ -60,6 +63,7 @@ class Timekeeper {
   bool leaves_frames_their_ticks(const View& view, const Timebase& line) const;
   Duration allowance(const Timebase& line) const;
   bool is_overtaken(const Timebase& timebase) const;
+  bool highest_era_is_bygone() const;
   void stand_in_for_lost_skips(View& view) const;
 
   Host& host_;
@@ -69,6 +73,9 @@ class Timekeeper {
   MachineTime conductor_heard_ = host_.now();
   View view_;  // its allowance and handovers alone
   HighWater high_water_;
+  ClusterTime highest_era_used_until_{};
+  ClusterTime fresh_start_{};  // the latest
+  Duration suspended_{};       // when it took up `own_`
   HighWater stored_;
   uint32_t jumped_era_ = 0;
   uint32_t unmeasured_era_ = 0;

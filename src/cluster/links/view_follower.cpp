@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "time/clock/day_map.h"
+
 namespace framealign {
 namespace {
 
@@ -41,6 +43,7 @@ ViewFollower::ViewFollower(Host& host, std::vector<Address> seeds, Hello hello, 
 
 void ViewFollower::take(View view) {
   if (!view.newer_than(view_) && !view_.members.empty()) return;
+  keep_the_past(view, view_);
   view_ = std::move(view);
   on_view_();
 }

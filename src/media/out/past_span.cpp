@@ -58,7 +58,8 @@ Result<PastSpan> find_span(const Selection& selection, const PastTimes& times) {
     };
     return parse_time(text, *time_of_day(output.view(), near), camera_rate).map(on_cluster);
   };
-  const Result<ClusterTime> start = times.start.empty() ? span.now - times.ago : find(times.start, span.now);
+  const Result<ClusterTime> start =
+      times.start.empty() ? rewound(output.view(), span.now, times.ago) : find(times.start, span.now);
   if (!start) return tl::unexpected(start.error());
   if (*start <= ClusterTime{}) return failure("that is before the cluster started");
   span.start = *start;

@@ -36,8 +36,14 @@ class ClusterNode final : public Node {
         upkeep_(host, Sessions::kCheckInterval, [this] { maintain(); }) {}
 
   Result<> open() {
-    const ConductorOptions conducting{options_.name, options_.listen, options_.advertise, options_.seats,
-                                      options_.probe_dscp};
+    const ConductorOptions conducting{.name = options_.name,
+                                      .listen = options_.listen,
+                                      .advertise = options_.advertise,
+                                      .seats = options_.seats,
+                                      .probe_dscp = options_.probe_dscp,
+                                      .declared_asymmetry = options_.declared_asymmetry,
+                                      .day = {facts_.get().day, facts_.get().day_lines}};
+    store_.note_skips(facts_.get().skips);
     return Conductor::start(host_, conducting, [this](const View& view) { on_view(view); })
         .and_then([this](std::unique_ptr<Conductor> conductor) {
           conductor_ = std::move(conductor);
@@ -125,6 +131,10 @@ class ClusterNode final : public Node {
   void on_view(const View& view) {
     view_ = view;
     store_.note_skips(view.skips.items);
+    facts_.change([&](Facts& facts) {
+      std::tie(facts.day, facts.day_lines) = conductor_->day().fields();
+      facts.skips = store_.ring().skips();
+    });
     offer_view();
   }
 
@@ -185,6 +195,7 @@ class ClusterNode final : public Node {
   void maintain() {
     sessions_.check();
     if (repair_) conductor_->note_stored(store_.ring().era(), store_.ring().newest());
+    conductor_->note_horizon(store_.ring().horizon());
     const bool is_adopting = options_.ring_owner.adopts && !facts_.are_saved();
     if (catch_up_ && !is_adopting && conductor_->could_take_over() && catch_up_->awaited().empty()) {
       catch_up_.reset();

@@ -23,6 +23,7 @@ struct NodeOptions {
   // The most for frames that can still be live, which is all that it holds. Those that do not fit depend on the disk.
   size_t memory_bytes = size_t{8} << 30;
   uint8_t probe_dscp = kProbeDscp;
+  std::optional<Duration> declared_asymmetry;
   RingOwner ring_owner;
   Capacity capacity;  // only reported
 };

@@ -14,7 +14,9 @@ struct Facts {
   std::vector<DaySegment> day;
   uint64_t cluster = 0;                   // whose facts these are
   std::vector<uint64_t> former_clusters;  // those that its ring was adopted from
-  FRAMEALIGN_FIELDS(day, wire::kMayEnd, cluster, former_clusters, wire::kMayEnd)
+  std::vector<DayLine> day_lines;
+  std::vector<Skip> skips;  // a ring notes them only with its next frames
+  FRAMEALIGN_FIELDS(day, wire::kMayEnd, cluster, former_clusters, wire::kMayEnd, day_lines, skips, wire::kMayEnd)
 };
 
 // Keeps the facts in the disk's side file. Each change is written in the background, and again until that succeeds.

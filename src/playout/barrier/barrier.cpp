@@ -8,6 +8,7 @@
 #include "playout/barrier/schedule.h"
 #include "playout/barrier/shedding.h"
 #include "time/beat/instants.h"
+#include "time/clock/day_map.h"
 
 namespace framealign {
 namespace {
@@ -133,6 +134,9 @@ class Barrier final : public Output, private Feeds::Observer {
   std::vector<std::byte> cursor() const override {
     if (!started_) return {};
     cursor_ = {next_group_, rules_.sealed, era_, delay_, std::move(cursor_.tracks)};
+    const auto [released_era, released] = rules_.order.last_released();
+    std::tie(cursor_.released_era, cursor_.released) =
+        live() ? std::tie(era_, rules_.sealed) : std::tie(released_era, released);
     cursor_.tracks.resize(feeds_.all().size());
     for (const Feed& feed : feeds_.all()) cursor_.tracks[feed.track.camera().number] = feed.track.state();
     for (const auto& [feed, since] : to_add_) {
@@ -212,7 +216,7 @@ class Barrier final : public Output, private Feeds::Observer {
   bool follow_eras(const Now& now) {
     if (!live()) {
       if (view().era < std::max(now.cluster.era, newest_era_)) return false;  // only its view tells its skip
-      judge_again_if(rules_.order.note_present(now.cluster.estimate));
+      judge_again_if(rules_.order.note_present(now.cluster.era, now.cluster.estimate));
     }
     rules_.present_era = now.cluster.era;
     rules_.subscribing_era = subscribing_era(now.cluster.era);
@@ -238,7 +242,7 @@ class Barrier final : public Output, private Feeds::Observer {
     if (live()) {
       rules_.era = era_;
     } else {
-      rules_.order.note_released(era_, rules_.sealed);
+      rules_.order.note_released(cursor.released_era, cursor.released);
     }
     delay_ = options_.auto_delay ? std::min(cursor.delay, options_.delay) : cursor.delay;
     clock_->note_used(era_, rules_.sealed);
@@ -271,6 +275,7 @@ class Barrier final : public Output, private Feeds::Observer {
     for (const auto& store : feeds_.links()) {
       if (store->up() && store->asked() == 0) on_store_up(*store);  // it came up before there was a view
     }
+    judge_again_if(rules_.order.learn_fresh_starts(fresh_starts(view())));
     judge_again_if(rules_.order.learn(view().skips.items));
   }
 

@@ -1,9 +1,9 @@
 #include <algorithm>
-#include <ranges>
 
 #include "cluster/links/placement.h"
 #include "playout/barrier/schedule.h"
 #include "playout/barrier/timing.h"
+#include "time/clock/time_of_day.h"
 
 namespace framealign {
 namespace {
@@ -17,17 +17,6 @@ constexpr Duration kLeastReadAhead = 250ms;
 constexpr Duration kMostReadAhead = 1s;
 constexpr Duration kReadAheadOfAllCameras = 64s;
 constexpr size_t kFetchLimit = 128;
-
-// A rewind counts only time that really passed.
-ClusterTime rewound(const View& view, ClusterTime now, Duration rewind) {
-  ClusterTime start = now - rewind;
-  const std::vector<Skip> skips = without_overlaps(view.skips.items);
-  for (const Skip& skip : skips | std::views::reverse) {
-    if (start < skip.to && skip.to <= now)
-      start -= std::clamp(skip.length, 0ns, std::max(start.time_since_epoch(), 0ns));
-  }
-  return start;
-}
 
 // Seals an instant once every camera's watermark has passed it.
 class CompleteSchedule final : public Schedule {

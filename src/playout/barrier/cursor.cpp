@@ -47,6 +47,10 @@ std::optional<Cursor> take_cursor(ByteView bytes) {
   Cursor cursor;
   Supplements supplements;
   if (!wire::take(bytes, cursor) || !wire::take(bytes, supplements)) return std::nullopt;
+  // Earlier releases did not keep it, so it may have been the very last group.
+  std::tie(cursor.released_era, cursor.released) = std::tie(cursor.era, cursor.last_instant);
+  if (!bytes.empty() && (!wire::take(bytes, cursor.released_era) || !wire::take(bytes, cursor.released)))
+    return std::nullopt;
   for (TrackState& track : cursor.tracks) track.forgotten_before = implied_forgotten_before(track);
   for (const auto& [number, forgotten_before, lapse, wound_back_from] : supplements.items) {
     if (number >= cursor.tracks.size()) return std::nullopt;
@@ -74,8 +78,9 @@ std::vector<std::byte> encode_cursor(const Cursor& cursor) {
   std::vector<std::byte> bytes = wire::encode(Seal{});
   const size_t seal_size = bytes.size();
   wire::append(bytes, cursor);
-  if (const Supplements supplements = supplements_of(cursor); !supplements.items.empty())
-    wire::append(bytes, supplements);
+  wire::append(bytes, supplements_of(cursor));
+  wire::append(bytes, cursor.released_era);
+  wire::append(bytes, cursor.released);
   wire::encode_into(Seal{.checksum = hash_of(ByteView(bytes).subspan(seal_size))}, bytes.data());
   return bytes;
 }
@@ -88,8 +93,8 @@ Result<Cursor> decode_cursor(ByteView bytes) {
   }
   auto cursor = take_cursor(bytes);
   if (seal.checksum != hash_of(bytes) || !cursor || !plausible_time(cursor->last_instant) ||
-      cursor->delay < kMinDelay || cursor->delay > kMaxDelay || cursor->tracks.size() > kMaxCamerasPerOutput ||
-      !std::ranges::all_of(cursor->tracks, sound)) {
+      !plausible_time(cursor->released) || cursor->delay < kMinDelay || cursor->delay > kMaxDelay ||
+      cursor->tracks.size() > kMaxCamerasPerOutput || !std::ranges::all_of(cursor->tracks, sound)) {
     return failure("the cursor is damaged");
   }
   return std::move(*cursor);

@@ -71,6 +71,10 @@ struct Cursor {
   std::vector<TrackState> tracks;
   wire::AppendedList<ClusterTime> unused;  // version 1 has a place for it
   FRAMEALIGN_FIELDS(next_group, last_instant, era, delay, tracks, unused)
+
+  // A recorder's last group that had frames, which may be long before `last_instant`. It goes after the supplements.
+  uint32_t released_era = 0;  // 0 if none had
+  ClusterTime released{};
 };
 
 std::vector<std::byte> encode_cursor(const Cursor& cursor);

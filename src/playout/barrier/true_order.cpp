@@ -29,6 +29,10 @@ constexpr bool follows(const Skip& skip, const EntryHeader& frame) {
 
 bool TrueOrder::learn(std::span<const Skip> published) { return merge_skips(published_, published) && combine(); }
 
+bool TrueOrder::learn_fresh_starts(std::vector<ClusterTime> starts) {
+  return std::exchange(fresh_starts_, std::move(starts)) != fresh_starts_;
+}
+
 // Frames have been judged by whichever measurement came first, so that one stands. Ours may also span two jumps.
 bool TrueOrder::note_measured(const Skip& skip) {
   const auto covers_it = [&](const Skip& known) {
@@ -52,7 +56,8 @@ bool TrueOrder::combine() {
   return skips_ != before;
 }
 
-bool TrueOrder::note_present(ClusterTime now) {
+bool TrueOrder::note_present(uint32_t era, ClusterTime now) {
+  if (era > after_release_.era) after_release_ = {era, now};
   const ClusterTime before = std::exchange(present_, std::max(present_, now));
   return before == ClusterTime{} || std::ranges::any_of(skips_, [&](const Skip& skip) {
            return awaits_measurement(skip, before) != awaits_measurement(skip, present_);
@@ -62,6 +67,7 @@ bool TrueOrder::note_present(ClusterTime now) {
 bool TrueOrder::note_released(uint32_t era, ClusterTime instant) {
   released_era_ = era;
   released_ = instant;
+  after_release_ = {};
   return era < known_from_era_ ||
          std::ranges::any_of(skips_, [&](const Skip& skip) { return !skip.measured && skip.era > era; });
 }
@@ -69,8 +75,15 @@ bool TrueOrder::note_released(uint32_t era, ClusterTime instant) {
 bool TrueOrder::admits(const EntryHeader& frame) const {
   if (released_era_ != 0 && frame.era != released_era_ && frame.era < known_from_era_) return false;
   if (is_unlisted(frame.era)) return false;
-  return std::ranges::all_of(
-      skips_, [&](const Skip& skip) { return frame.era < skip.era ? is_before(skip, frame) : is_after(skip, frame); });
+  return std::ranges::all_of(skips_, [&](const Skip& skip) {
+    if (is_of_another_history(skip, frame.instant)) return frame.era != skip.era;
+    return frame.era < skip.era ? is_before(skip, frame) : is_after(skip, frame);
+  });
+}
+
+// Across a fresh start, eras' numbers say nothing of their order. An old disk can bring both sides together.
+bool TrueOrder::is_of_another_history(const Skip& skip, ClusterTime time) const {
+  return std::ranges::any_of(fresh_starts_, [&](ClusterTime start) { return (skip.to < start) != (time < start); });
 }
 
 bool TrueOrder::reaches_back(const EntryHeader& frame) const {
@@ -85,7 +98,9 @@ bool TrueOrder::is_unlisted(uint32_t era) const {
 
 bool TrueOrder::precedes_jumps(uint32_t era, ClusterTime time, uint32_t jumped_era) const {
   if (era < jumped_era && (skips_.empty() || skips_.back().era < jumped_era)) return false;
-  return std::ranges::all_of(skips_, [&](const Skip& skip) { return skip.era <= era || precedes(skip, time); });
+  return std::ranges::all_of(skips_, [&](const Skip& skip) {
+    return skip.era <= era || precedes(skip, time) || is_of_another_history(skip, time);
+  });
 }
 
 ClusterTime TrueOrder::true_place_of(ClusterTime instant) const {
@@ -105,7 +120,9 @@ bool TrueOrder::is_after(const Skip& skip, const EntryHeader& frame) const {
   if (follows(skip, frame)) {
     // A recorder that hears of a jump late has released frames from after it.
     const bool may_have_overrun = released_era_ != 0 && released_era_ < skip.era && !is_stand_in(skip);
-    return !may_have_overrun || frame.instant + kInstantGrain + 2 * kHalfWindow >= released_ + most_of(skip);
+    const bool is_captured_since = after_release_.era >= skip.era && frame.instant >= after_release_.time;
+    return !may_have_overrun || is_captured_since ||
+           frame.instant + kInstantGrain + 2 * kHalfWindow >= released_ + most_of(skip);
   }
   if (skip.measured) return false;
   // As between two shows, nobody knew both times. The new era may reach back, but not past what has been released.

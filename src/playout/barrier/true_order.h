@@ -5,6 +5,7 @@
 
 #include "base/wire/entry.h"
 #include "time/clock/era_change.h"
+#include "time/clock/probe_server.h"
 
 namespace framealign {
 
@@ -15,10 +16,12 @@ namespace framealign {
 class TrueOrder {
  public:
   bool learn(std::span<const Skip> published);
+  bool learn_fresh_starts(std::vector<ClusterTime> starts);
   bool note_measured(const Skip& skip);  // by this output's own clock
   // These two are for a recorder. A live output has one era at a time, so unmeasured skips do not concern it.
-  bool note_present(ClusterTime now);
+  bool note_present(uint32_t era, ClusterTime now);
   bool note_released(uint32_t era, ClusterTime instant);
+  UsedTime last_released() const { return {released_era_, released_}; }
 
   bool admits(const EntryHeader& frame) const;
   bool reaches_back(const EntryHeader& frame) const;  // to before its era took over
@@ -29,6 +32,7 @@ class TrueOrder {
 
  private:
   bool combine();
+  bool is_of_another_history(const Skip& skip, ClusterTime time) const;
   bool is_unlisted(uint32_t era) const;
   bool is_before(const Skip& skip, const EntryHeader& frame) const;
   bool is_after(const Skip& skip, const EntryHeader& frame) const;
@@ -40,6 +44,8 @@ class TrueOrder {
   ClusterTime present_{};
   uint32_t released_era_ = 0;
   ClusterTime released_{};
+  UsedTime after_release_;  // the first reading since then, in the present era
+  std::vector<ClusterTime> fresh_starts_;
 };
 
 }  // namespace framealign

@@ -23,7 +23,6 @@ constexpr Duration kOverdue = 3s;
 constexpr Duration kSecondOpinion = 120ms;
 constexpr Duration kLockWithin = 15s;
 constexpr Duration kLongestQuiet = 6s;  // a clear path needs four seconds, and a move to another node one more
-constexpr Duration kShortestSleep = 10ms;
 // A skip is measured this near to the jump, where the two rates matter least, and still before any output gets there.
 constexpr Duration kMeasureAhead = 200ms;
 
@@ -121,7 +120,10 @@ class ProbingClock final : public ClusterClock {
     return host_.now() < first_answer_ + (has_locked_ ? kLockWithin : kLongestQuiet) && expects_lock();
   }
 
-  void note_used(uint32_t era, ClusterTime time) override { used_ = std::max(used_, UsedTime{era, time}); }
+  void note_used(uint32_t era, ClusterTime time) override {
+    used_ = {std::max(used_.era, era), std::max(used_.time, time)};
+    if (time > stamped_.time) stamped_ = {era, time};
+  }
 
   std::optional<Timebase> timebase(MachineTime now) const override {
     if (!is_certified(now)) return {};
@@ -241,6 +243,9 @@ class ProbingClock final : public ClusterClock {
     return options_.coarse ? 2 * interval : interval;
   }
 
+  // The conductor begins a new era when it hears of a higher one.
+  void end_era(uint32_t era) { used_ = {std::max(used_.era, era + 1), newest_used().time}; }
+
   UsedTime newest_used() const {
     const auto reading = at(host_.now());
     UsedTime used = used_;
@@ -260,7 +265,7 @@ class ProbingClock final : public ClusterClock {
     // Only a conductor with no memory of this era's start can be behind a view for so long. Its era must end.
     const bool behind_view = reply->lineage.era == view_era_ && reply->lineage.epoch < view_epoch_;
     if (behind_view && reply->bound == 0ns && sent_[index].time > view_epoch_since_ + kOverdue) {
-      note_used(view_era_ + 1, newest_used().time);
+      end_era(view_era_);
     }
 
     RoundTrip trip{sent_[index].time, reply->received, reply->sent, datagram.received, reply->bound};
@@ -288,7 +293,7 @@ class ProbingClock final : public ClusterClock {
   bool refuses_second_beginning(const Lineage& offered, const RoundTrip& trip) {
     if (offered.era != lineage_.era || offered.epoch <= lineage_.epoch || offered.jumps > 0ns) return false;
     if (std::exchange(refused_epoch_, offered.epoch) != offered.epoch) refused_since_ = trip.returned;
-    if (!options_.coarse) note_used(offered.era + 1, newest_used().time);
+    if (!options_.coarse) end_era(offered.era);
     return !options_.coarse || trip.returned < refused_since_ + kOverdue;
   }
 
@@ -363,6 +368,11 @@ class ProbingClock final : public ClusterClock {
     picker_.end_second(has_locked_, estimator_ && estimator_->held_up());
     if (least_round_trip_ != Duration::max()) round_trip_ = std::exchange(least_round_trip_, Duration::max());
     if (!estimator_) return;
+    // An era that began below the spool must end, or new frames would wait until the time had caught up with it.
+    const auto reading = at(host_.now());
+    const bool began_below = reading && reading->certified && reading->era > stamped_.era &&
+                             stamped_.time > reading->latest() + timing::kNearBranch;
+    if (began_below && !options_.coarse) end_era(reading->era);
     count_rare_paths();
     if (probing_) log_changes();
   }
@@ -434,6 +444,7 @@ class ProbingClock final : public ClusterClock {
   timing::IdleRoundTrip idle_round_trip_{options_.declared_round_trip};  // as the last estimator knew it
   bool has_locked_ = false;
   UsedTime used_;
+  UsedTime stamped_;  // the latest, by this process, or one whose frames it has taken over
 
   uint32_t view_era_ = 0;
   uint64_t view_epoch_ = 0;

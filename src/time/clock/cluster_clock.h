@@ -14,6 +14,7 @@ namespace framealign {
 
 // Expedited forwarding, the class in which broadcast networks already carry their clocks.
 inline constexpr uint8_t kProbeDscp = 46;
+inline constexpr Duration kShortestSleep = 10ms;  // of a machine, that can be told from noise
 
 struct ClockOptions {
   std::optional<Duration> declared_asymmetry;

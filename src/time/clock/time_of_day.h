@@ -6,8 +6,11 @@
 
 namespace framealign {
 
-// Empty while there is no timebase. A past time's answer is the same under every later view.
+// Empty until the cluster has had a timebase. A past time's answer is the same under every later view.
 std::optional<WallTime> time_of_day(const View& view, ClusterTime time);
 std::optional<ClusterTime> cluster_time_of(const View& view, WallTime time_of_day);
+
+// The time that lies `span` before `now`, counting only time that really passed.
+ClusterTime rewound(const View& view, ClusterTime now, Duration span);
 
 }  // namespace framealign

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "base/wire/view.h"
+
+// The map from cluster time to the time of day outlives every view, so nodes keep it on disk and pool what they know.
+namespace framealign {
+
+DayMap day_map_of(const View& view);
+void set_day_map(View& view, DayMap map);
+
+// Has the lines of both. Of one line, the later revision wins, and `ours` wins a tie.
+DayMap merged(const DayMap& ours, const DayMap& theirs);
+// Leaves out segments that ended long before `horizon`, which is the time of the oldest frames.
+DayMap trimmed(DayMap map, ClusterTime horizon);
+// Adds what an earlier view told of the past, in case every node has forgotten it.
+void keep_the_past(View& view, const View& earlier);
+
+// Where the cluster began with no memory of any time before. Eras count from 1 again there.
+std::vector<ClusterTime> fresh_starts(const View& view);
+
+}  // namespace framealign

@@ -1,0 +1,59 @@
+#include "conductor/cluster.h"
+#include "time/clock/time_of_day.h"
+
+namespace framealign::test {
+namespace {
+
+// The nodes' wall clocks agree, as under NTP.
+class Day : public Cluster {
+ protected:
+  void SetUp() override {
+    start(3);
+    const WallTime right = nodes[0].computer.clock.wall_now();
+    for (TestNode& node : nodes) node.computer.clock.step_wall(right - node.computer.clock.wall_now());
+    run_for(8s);
+  }
+  WallTime published() { return *time_of_day(follower()->view(), follower()->now()->estimate); }
+};
+
+TEST_P(Day, AStepOfTheConductorsClockAloneChangesNothing) {
+  for (const Duration step : {-400ms, 5000ms, -5000ms, 400ms}) {
+    const WallTime before = published();
+    leader()->computer.clock.step_wall(step);
+    run_for(5s);
+    EXPECT_LT(std::chrono::abs(published() - before - 5s), 30ms);
+  }
+}
+
+TEST_P(Day, ItFollowsOnceMostClocksHaveBeenSet) {
+  leader()->computer.clock.step_wall(1h);
+  run_for(10s);
+  follower(1).computer.clock.step_wall(1h);
+  run_for(3s);
+  EXPECT_LT(std::chrono::abs(published() - leader()->computer.clock.wall_now()), 3ms);
+}
+
+TEST_P(Day, NoTimecodeChangesWhileARingHasItsFrame) {
+  std::vector<std::pair<ClusterTime, WallTime>> told;
+  for (int step = 0; step < 100; ++step) {
+    for (TestNode& node : nodes) node.computer.clock.step_wall(1s);
+    run_for(3s);
+    const ClusterTime now = witness_reading().estimate;
+    told.emplace_back(now, *time_of_day(follower()->view(), now));
+  }
+  for (const auto& [time, wall] : told) ASSERT_EQ(time_of_day(follower()->view(), time), wall);
+
+  for (TestNode& node : nodes) node->note_horizon(told[90].first);
+  run_for(2s);
+  const View trimmed = follower()->view();
+  EXPECT_LT(trimmed.day.size(), 50U);
+  for (size_t kept = 90; kept < told.size(); ++kept)
+    EXPECT_EQ(time_of_day(trimmed, told[kept].first), told[kept].second);
+  run_for(2s);
+  EXPECT_EQ(follower()->view().version, trimmed.version);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Day, testing::Range<uint64_t>(1, 6));
+
+}  // namespace
+}  // namespace framealign::test
