@@ -150,7 +150,7 @@ class Part : public Link::Handler, public RowSink {
     auto disk = real_host_->open_disk(fmt::format("machine-{}.spool", index_), kSpoolSize);
     if (!disk) return tl::unexpected(disk.error());
     real_disk_ = std::move(*disk);
-    options.spool = real_disk_.get();
+    options.spools = {SpoolSource::of(*real_disk_)};
     return Agent::start(host(), options).map([&](auto agent) {
       agent_ = std::move(agent);
       reporter_.emplace(*real_host_, kClockInterval,

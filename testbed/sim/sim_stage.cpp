@@ -143,7 +143,7 @@ void SimStage::start_machine(uint32_t index) {
   MachineSite& site = machines_[index];
   site.process = &site.computer->start_process({}, {.key_name = "agent", .role = Role::agent});
   AgentOptions options = agent_options(plan_, index, addresses_, encoder_socket());
-  options.spool = &site.process->open(*site.spool);
+  options.spools = {SpoolSource::of(site.process->open(*site.spool))};
   auto agent = Agent::start(*site.process, options);
   if (agent) {
     site.agent = std::move(*agent);

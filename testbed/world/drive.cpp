@@ -100,7 +100,10 @@ class Drive::Handle final : public Disk {
 
   uint64_t size() const override { return drive_.size_; }
   uint64_t size_limit() const override { return drive_.full ? size() : std::max(size(), drive_.size_limit); }
-  void grow_by(uint64_t bytes) override { drive_.size_ = std::min(size() + bytes, size_limit()); }
+  void grow_by(uint64_t bytes) override {
+    if (drive_.growth_problem.empty()) drive_.size_ = std::min(size() + bytes, size_limit());
+  }
+  std::string growth_problem() const override { return drive_.growth_problem; }
 
   void write(uint64_t offset, std::vector<Bytes> pieces, std::function<void(Result<>)> done) override {
     if (owner_ == RunState::dead) return;

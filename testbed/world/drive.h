@@ -46,10 +46,11 @@ class Drive {
 
   Duration write_latency = 1ms;  // with its sync
   Duration read_latency = 200us;
-  bool full = false;        // writes fail
-  uint64_t size_limit = 0;  // it may grow to this
-  bool unreadable = false;  // reads fail
-  Disk::Extent bad_blocks;  // and so do those that touch these bytes
+  bool full = false;           // writes fail
+  uint64_t size_limit = 0;     // it may grow to this
+  std::string growth_problem;  // unless it has one
+  bool unreadable = false;     // reads fail
+  Disk::Extent bad_blocks;     // and so do those that touch these bytes
 
   static constexpr double kDefaultMbps = 16000;
   void set_write_mbps(double mbps);

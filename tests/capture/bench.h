@@ -100,7 +100,9 @@ struct KeptLogs final : CameraLogs {
       logs.entries.push_back(entry.header);
     }
     void add_draft(Entry /*draft*/, MachineTime /*arrived*/) override {}
-    void note_dropped(RunId /*take*/, Cause /*cause*/) override {}
+    bool note_dropped(RunId /*take*/, Cause /*cause*/) override { return false; }
+    void note_overflow(Range frames) override { logs.overflowed.add(frames); }
+    bool has_yet_to_save(Range /*frames*/) const override { return true; }
 
     KeptLogs& logs;
     std::string name;
@@ -113,6 +115,7 @@ struct KeptLogs final : CameraLogs {
 
   std::map<std::string, CameraLog::Observer*> observers;
   std::vector<EntryHeader> entries;
+  RangeSet overflowed;
   RunId last_run = 0;
 };
 

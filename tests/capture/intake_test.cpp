@@ -69,8 +69,10 @@ class IntakeTest : public ::testing::Test {
     std::map<Position, EntryHeader> by_seq;
     for (const EntryHeader& entry : logs.entries) {
       ASSERT_TRUE(entry.well_formed());
+      const bool follows_on = entry.index > 0 && !logs.overflowed.contains(Range::of(expected));
+      while (logs.overflowed.contains(Range::of(expected))) ++expected.index;
       ASSERT_EQ(entry.position(), expected);
-      ASSERT_TRUE(entry.index > 0 || entry.key || entry.kind == EntryKind::end);
+      ASSERT_TRUE(follows_on || entry.key || entry.kind == EntryKind::end);
       ASSERT_TRUE(entry.index == 0 || entry.bundle_time >= bundle_time);
       ASSERT_TRUE(by_seq.emplace(Position{entry.run, entry.seq}, entry).second);
       bundle_time = entry.bundle_time;
@@ -175,6 +177,29 @@ TEST_F(IntakeTest, WaitingFramesAreBoundedAndTheNewestGopsStay) {
   ASSERT_FALSE(taken.empty());
   EXPECT_LT(taken.size(), 10 * kGop);
   EXPECT_EQ(taken.front().tag + taken.size(), 50 * kGop);
+  EXPECT_EQ(logs.overflowed.ranges(), (std::vector<Range>{{1, 0, taken.front().tag}}));
+}
+
+TEST_F(IntakeTest, FramesThatThereIsNoRoomForAreNumberedEvenIfNoneIsLeft) {
+  start(1);
+  play(2 * kGop);
+  encoder->vanish();
+  claim(ClaimState::granted);
+  EXPECT_EQ(logs.overflowed.size(), 2 * kGop);
+}
+
+TEST_F(IntakeTest, AcknowledgementsComeHoweverManyRunsLater) {
+  constexpr RunId kRuns = 300;
+  start_granted();
+  for (RunId run = 1; run <= kRuns; ++run) {
+    next_anchor = sent;
+    play(kGop);
+    run < kRuns ? encoder->send(camera) : encoder->send(CloseCamera{0});
+  }
+  host.run_until(host.now() + 1min);
+  ASSERT_TRUE(logs.observers.contains("wide"));
+  for (RunId run = 1; run <= kRuns; ++run) logs.observers.at("wide")->on_saved(run, 0, kGop);
+  EXPECT_EQ(encoder->heard<FramesSaved>().size(), kRuns);
 }
 
 TEST_F(IntakeTest, FramesWaitForAFirstLockOnlyWhileTheyCanBeOnTime) {

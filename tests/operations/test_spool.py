@@ -1,4 +1,6 @@
 """An agent's spool, with real processes and files."""
+import contextlib
+import fcntl
 import signal
 import time
 import unittest
@@ -11,6 +13,12 @@ FPS = 60
 
 class SpoolTest(unittest.TestCase):
     def test_frames_that_waited_in_a_killed_agent_reach_a_recorder(self) -> None:
+        self.crash_and_restart()
+
+    def test_they_do_so_if_the_next_agent_has_another_socket(self) -> None:
+        self.crash_and_restart("--socket", "other.sock")
+
+    def crash_and_restart(self, *options: str) -> None:
         cluster = self.enterContext(Cluster())
         cameras = cluster.start_cameras(1)
         [spool] = (cluster.folder / "data").glob("stage.*spool")
@@ -34,7 +42,8 @@ class SpoolTest(unittest.TestCase):
         for node in cluster.nodes.values():
             node.send_signal(signal.SIGCONT)
 
-        agent = cluster.start(cluster.program, "agent", "--name", "stage")
+        self.enterContext(contextlib.chdir(cluster.folder))
+        agent = cluster.start(cluster.program, "agent", "--name", "stage", *options)
         record_until(7 * FPS)
         self.assertEqual(numbers[:7 * FPS], list(range(numbers[0], numbers[0] + 7 * FPS)))
         agent.terminate()
@@ -53,6 +62,24 @@ class SpoolTest(unittest.TestCase):
         agent.terminate()
         agent.wait(PATIENCE)
         self.assertEqual(spool.read_bytes(), b"notes\n" * 1000)
+
+    def test_an_agent_runs_without_a_spool_that_it_cannot_open_and_takes_it_once_it_can(self) -> None:
+        cluster = self.enterContext(Cluster())
+        [spool] = (cluster.folder / "data").glob("stage.*spool")
+        cluster.agent.kill()
+        cluster.agent.wait()
+        with spool.open() as held:
+            fcntl.flock(held, fcntl.LOCK_EX)
+            cluster.start(cluster.program, "agent", "--name", "stage")
+            cluster.start_cameras(1)
+            wait_until(lambda: spool.name in cluster.run("status").stdout, "status names the file")
+        wait_until(lambda: spool.name not in cluster.run("status").stdout, "the agent has its spool")
+
+    def test_a_data_folder_that_cannot_be_one_is_refused(self) -> None:
+        cluster = self.enterContext(Cluster())
+        refusal = cluster.run("agent", "--socket", str(cluster.folder / "other.sock"), "--data", str(cluster.settings))
+        self.assertEqual(refusal.returncode, 2)
+        self.assertIn("give another folder with --data", refusal.stderr)
 
 
 if __name__ == "__main__":

@@ -11,7 +11,6 @@ constexpr FrameRate kRate{50, 1};
 constexpr uint64_t kTicksPerFrame = 1800;
 constexpr uint64_t kGop = 25;
 constexpr Duration kBuffering = 100ms;
-constexpr size_t kFrameBytes = 20'000;
 
 std::vector<Member> members() {
   std::vector<Member> seats;
@@ -52,13 +51,14 @@ Machine::Machine(sim::World& world, const std::string& name, std::string camera,
 void Machine::start_encoder() {
   link_ = host_.connect({"agent.sock"}, *this);
   wire::send(*link_, Hello{.purpose = Purpose::encode, .name = "encoder"});
-  wire::send(*link_, OpenCamera{.name = camera_, .rate = kRate});
+  wire::send(*link_, OpenCamera{.name = camera_, .rate = declared_rate});
 }
 
 void Machine::start_agent() {
   process_ = &computer.start_process();
   AgentOptions options{agent_name, addresses(), {"agent.sock"}, backlog_};
-  options.spool = &process_->open(spool);
+  options.spools = {SpoolSource::of(process_->open(spool))};
+  if (stray_spool != nullptr) options.spools.push_back(SpoolSource::of(process_->open(*stray_spool)));
   agent = Agent::start(*process_, options).value();
 }
 
@@ -72,7 +72,7 @@ void Machine::kill_agent() {
 }
 
 Bytes Machine::payload_of(uint64_t frame) const {
-  return Bytes::stand_in(bytes_of(fmt::format("{} {}", computer.name(), frame)), kFrameBytes);
+  return Bytes::stand_in(bytes_of(fmt::format("{} {}", computer.name(), frame)), frame_bytes);
 }
 
 void Machine::hand_over() {

@@ -42,6 +42,9 @@ class Machine : private Link::Handler {
   sim::Computer& computer;
   std::string agent_name = computer.name();
   sim::Drive& spool;  // with no room, unless a test gives it some
+  sim::Drive* stray_spool = nullptr;
+  FrameRate declared_rate{50, 1};
+  size_t frame_bytes = 20'000;
   std::unique_ptr<Agent> agent;
   CameraState state;
   std::map<Position, uint64_t> taken;  // the hash of each

@@ -60,8 +60,7 @@ void CameraFeed::pump(MachineTime now) {
     EncoderSession& take = *takes_.front();
     if (claim_ == ClaimState::granted) take.write(*log_, stamper_, now);
     if (!take.finished()) break;
-    if (written_.size() == kMaxTakes) written_.pop_front();
-    written_.push_back(std::move(takes_.front()));
+    if (take.owes_acknowledgements(*log_)) written_.push_back(std::move(takes_.front()));
     takes_.pop_front();
     last_busy_ = now;
   }
@@ -75,7 +74,7 @@ void CameraFeed::pump(MachineTime now) {
 
 void CameraFeed::tick(MachineTime now) {
   if (EncoderSession* take = open_take()) update_condition(*take, now);
-  std::erase_if(written_, [](const auto& take) { return !take->owes_acknowledgements(); });
+  std::erase_if(written_, [&](const auto& take) { return !take->owes_acknowledgements(*log_); });
   if (!log_) return;
   if (!takes_.empty()) {
     pump(now);
@@ -83,6 +82,12 @@ void CameraFeed::tick(MachineTime now) {
     written_.clear();
     log_.reset();
   }
+}
+
+size_t CameraFeed::unlogged_frames() const {
+  size_t frames = 0;
+  for (const auto& take : takes_) frames += take->unlogged_frames();
+  return frames;
 }
 
 void CameraFeed::on_claim(ClaimState state, const std::string& reason) {
@@ -94,8 +99,8 @@ void CameraFeed::on_claim(ClaimState state, const std::string& reason) {
 
 void CameraFeed::on_saved(RunId run, uint64_t first, uint64_t end) {
   if (!takes_.empty() && takes_.front()->run() == run) return takes_.front()->note_saved(first, end);
-  const auto take = std::ranges::find(written_, run, &EncoderSession::run);
-  if (take != written_.end()) (*take)->note_saved(first, end);
+  const auto take = std::ranges::lower_bound(written_, run, {}, &EncoderSession::run);
+  if (take != written_.end() && (*take)->run() == run) (*take)->note_saved(first, end);
 }
 
 void CameraFeed::update_condition(EncoderSession& take, MachineTime now) {

@@ -23,6 +23,7 @@ class CameraFeed final : CameraLog::Observer {
 
   EncoderSession* open_take() const { return !takes_.empty() && takes_.back()->open() ? takes_.back().get() : nullptr; }
   std::optional<CameraPhase> phase(MachineTime now) const;
+  size_t unlogged_frames() const;
   // How long nothing has used the name. Until then the feed remembers the last instant, for the next run to follow.
   Duration idle_for(MachineTime now) const { return log_ ? 0ns : now - last_busy_; }
 

@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "base/wire/entry.h"
+#include "base/wire/range_set.h"
 
 namespace framealign {
 
@@ -33,7 +33,11 @@ class CameraLog {
   // and its `run` only tells its take from others. Each is then appended or dropped, oldest first.
   virtual void add_draft(Entry draft, MachineTime arrived) = 0;
   enum class Cause : uint8_t { no_room, refused };
-  virtual void note_dropped(RunId take, Cause cause) = 0;
+  virtual bool note_dropped(RunId take, Cause cause) = 0;  // true if it will still be saved, from the spool
+
+  // These numbers of the open run are those of frames that there was no room for.
+  virtual void note_overflow(Range frames) = 0;
+  virtual bool has_yet_to_save(Range frames) const = 0;  // any of them
 };
 
 class CameraLogs {

@@ -99,6 +99,12 @@ void EncoderSession::write(CameraLog& log, Stamper& stamper, MachineTime now) {
     written_ = saved_ = 0;
     stamper.start_run();
   }
+  shed_until_keyframe(log);
+  if (const uint64_t frames = std::exchange(overflowed_, 0); frames > 0) {
+    log.note_overflow({run_, written_, written_ + frames});
+    written_ += frames;
+    saved_ += frames;
+  }
   while (!ready_.empty() && context_.clock_answered && !worth_waiting(ready_.front(), now)) {
     write_bundle(log, stamper, now);
   }
@@ -200,20 +206,32 @@ void EncoderSession::end_run(CameraLog& log, const Stamper& stamper, MachineTime
                      .rate = camera_.rate,
                      .format = camera_.format};
   // If the agent was paused, the take was opened long before it heard so.
-  stamper.stamp_end(header, context_.began, now);
+  stamper.stamp_end(header, std::max(context_.began, last_shed_), now);
   log.append({header, {}}, now, std::nullopt);
 }
 
-// Drops the oldest whole GOPs. They have no numbers yet, so the encoder never hears of them.
+// Drops the oldest whole GOPs. Those that the spool does not have take the run's first numbers, so that a gap names
+// them.
 void EncoderSession::shed_overflow(CameraLog& log, MachineTime now) {
+  shed_until_keyframe(log);
   while (!ready_.empty() && context_.waiting_limit.exceeded_by(context_.waiting_bytes, now - ready_.front().arrival)) {
-    do {
-      for (size_t left = ready_.front().bundle_size; left > 0; --left) {
-        if (pop_ready()) log.note_dropped(take_, CameraLog::Cause::no_room);
-      }
-    } while (!ready_.empty() && !ready_.front().key);
-    if (ready_.empty()) discard(log);
+    shed_bundle(log);
+    gop_is_shed_ = true;
+    shed_until_keyframe(log);
     context_.host.count("intake_overflow");
+  }
+}
+
+void EncoderSession::shed_until_keyframe(CameraLog& log) {
+  while (gop_is_shed_ && !ready_.empty() && !ready_.front().key) shed_bundle(log);
+  gop_is_shed_ &= ready_.empty();
+}
+
+void EncoderSession::shed_bundle(CameraLog& log) {
+  last_shed_ = ready_.front().arrival;
+  for (size_t left = ready_.front().bundle_size; left > 0; --left) {
+    const bool kept = pop_ready() && log.note_dropped(take_, CameraLog::Cause::no_room);
+    overflowed_ += kept ? 0 : 1;
   }
 }
 
@@ -223,6 +241,8 @@ void EncoderSession::discard(CameraLog& log) {
   }
   bundler_ = Bundler(period_);
   awaiting_key_ = true;
+  gop_is_shed_ = false;
+  overflowed_ = 0;
 }
 
 void EncoderSession::count_waiting(size_t from) {
@@ -233,6 +253,10 @@ bool EncoderSession::pop_ready() {
   context_.waiting_bytes -= weight_of(ready_.front());
   ready_.pop_front();
   return std::exchange(drafted_, drafted_ - std::min<size_t>(drafted_, 1)) > 0;
+}
+
+bool EncoderSession::owes_acknowledgements(const CameraLog& log) const {
+  return link_ != nullptr && saved_ < written_ && log.has_yet_to_save({run_, 0, written_});
 }
 
 void EncoderSession::note_saved(uint64_t first, uint64_t end) {

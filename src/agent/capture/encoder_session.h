@@ -48,8 +48,9 @@ class EncoderSession {
   RunId run() const { return run_; }
   bool open() const { return open_; }
   bool has_waiting_frames() const { return !ready_.empty(); }
-  bool finished() const { return !open_ && ready_.empty() && !run_open_; }
-  bool owes_acknowledgements() const { return link_ != nullptr && saved_ < written_; }
+  bool finished() const { return !open_ && ready_.empty() && !run_open_ && overflowed_ == 0; }
+  size_t unlogged_frames() const { return ready_.size() - drafted_; }
+  bool owes_acknowledgements(const CameraLog& log) const;
 
  private:
   bool accepts(const RawFrame& frame);
@@ -58,6 +59,8 @@ class EncoderSession {
   bool worth_waiting(const RawFrame& frame, MachineTime now) const;
   CaptureTime capture_of(const RawFrame& frame) const;
   void write_bundle(CameraLog& log, Stamper& stamper, MachineTime now);
+  void shed_until_keyframe(CameraLog& log);
+  void shed_bundle(CameraLog& log);
   void count_waiting(size_t from);
   bool pop_ready();  // whether it had a draft
   EntryHeader untimed_header(const RawFrame& frame, RunId run, uint64_t bundle_first, uint8_t offset) const;
@@ -73,6 +76,9 @@ class EncoderSession {
   RunId take_ = 0;      // its drafts' run
   size_t drafted_ = 0;  // at the front of `ready_`
   uint64_t drafts_made_ = 0;
+  uint64_t overflowed_ = 0;  // frames that were shed, and have yet to be numbered
+  MachineTime last_shed_ = MachineTime::min();
+  bool gop_is_shed_ = false;
 
   bool open_ = true;
   MachineTime opened_;

@@ -56,6 +56,12 @@ class IntakeImpl final : public Intake {
     return reports;
   }
 
+  size_t unlogged_frames() const override {
+    size_t frames = 0;
+    for (const auto& [name, feed] : feeds_) frames += feed.unlogged_frames();
+    return frames;
+  }
+
   std::vector<ClosedCamera> closed_cameras() const override {
     std::vector<ClosedCamera> closed;
     for (const auto& [name, parting] : partings_) {

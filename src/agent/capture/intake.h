@@ -27,6 +27,7 @@ class Intake {
 
   virtual PhaseReport phases() const = 0;
   virtual std::vector<CameraReport> take_reports() = 0;
+  virtual size_t unlogged_frames() const = 0;  // they wait for a clock or an anchor
   virtual std::vector<ClosedCamera> closed_cameras() const = 0;
 };
 

@@ -13,10 +13,10 @@ constexpr uint64_t kTicksPerReport = 4;
 constexpr uint64_t kTicksBeforeComplaining = 16;
 
 std::unique_ptr<Spool> open_spool(Host& host, const AgentOptions& options) {
-  if (options.spool == nullptr) return nullptr;
+  if (options.spools.empty()) return nullptr;
   uint64_t destination = 0;
   for (const Address& node : options.nodes) destination += hash_of(wire::encode(node));
-  return std::make_unique<Spool>(host, *options.spool, options.spool_name, destination);
+  return std::make_unique<Spool>(host, options.spools, SpoolOwner{destination, options.key});
 }
 
 class CaptureAgent final : public Agent {
@@ -57,6 +57,7 @@ class CaptureAgent final : public Agent {
 
   UplinkReport uplink_report() const override {
     UplinkReport report = uplink_.report();
+    if (intake_) report.unsaved_frames += intake_->unlogged_frames();
     if (report.problem.empty()) report.problem = follower_.problem();
     return report;
   }
@@ -73,7 +74,9 @@ class CaptureAgent final : public Agent {
     if (intake_ && ticks_ % kTicksPerPhaseReport == 0) follower_.report(intake_->phases());
     const bool finished = on_finished_ && uplink_.idle();
     if (finished || ticks_ % kTicksPerReport == 0) report(finished);
-    if (finished) std::exchange(on_finished_, nullptr)();
+    if (!finished) return;
+    uplink_.say_goodbye();
+    std::exchange(on_finished_, nullptr)();
   }
 
   void report(bool goodbye) {
@@ -88,12 +91,15 @@ class CaptureAgent final : public Agent {
     }
     uplink_.complete(report);
     const std::string shortfall = uplink_.warning();
+    const std::string spool = uplink_.spool_problem();
     if (ticks_ >= kTicksBeforeComplaining) {
       log_change(uplink_problem_, report.uplink.problem, "frames are being saved again");
       log_change(clock_problem_, report.clock.problem, "the clock is locked again");
       log_change(backlog_problem_, shortfall, "the uplink and the backlog have room again");
+      log_change(spool_problem_, spool, "the spool has no problem now");
     }
     if (report.uplink.problem.empty()) report.uplink.problem = shortfall;
+    if (!spool.empty()) report.uplink.problem += (report.uplink.problem.empty() ? "" : "; ") + spool;
     follower_.report(report);
   }
 
@@ -117,9 +123,10 @@ class CaptureAgent final : public Agent {
   MachineTime finish_began_;
   std::vector<ClosedCamera> closed_;  // as of then
   uint64_t ticks_ = 0;
-  std::string uplink_problem_;  // these three: as last logged, without their digits
+  std::string uplink_problem_;  // these four: as last logged, without their digits
   std::string clock_problem_;
   std::string backlog_problem_;
+  std::string spool_problem_;
   Ticker upkeep_;
 };
 

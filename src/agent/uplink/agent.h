@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "agent/capture/backlog_limit.h"
+#include "agent/uplink/spool_source.h"
 #include "base/core/host.h"
 #include "time/clock/cluster_clock.h"
 
@@ -18,8 +19,9 @@ struct AgentOptions {
   Address encoders;            // the local socket that encoders connect to
   BacklogLimit backlog;
   ClockOptions clock;
-  Disk* spool = nullptr;  // of at least a block. Without one, waiting frames die with the agent.
-  std::string spool_name = "the spool";
+  // Its own, and then any that other agents of its name left. Without one, waiting frames die with the agent.
+  std::vector<std::shared_ptr<SpoolSource>> spools;
+  uint64_t key = 0;  // stands for its key, if it has one
 };
 
 // One capture machine's part: names and times its cameras' frames, and gets them saved.

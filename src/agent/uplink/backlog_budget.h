@@ -13,12 +13,15 @@ class BacklogBudget {
   explicit BacklogBudget(MachineTime now) : last_refill_(now) {}
 
   void spend(size_t bytes) { budget_ -= static_cast<double>(bytes); }
-  // `input_rate`: the cameras' bytes a second. `lag`: how long the stores take to confirm what we send.
+  void note_input(size_t bytes) { recent_input_ += static_cast<double>(bytes); }
+  // `input_rate`: the cameras' bytes a second, by their declared rates. `lag`: how long the stores take to confirm what
+  // we send.
   void refill(MachineTime now, double input_rate, Duration lag);
   bool allows_backlog() const { return budget_ > 0; }
 
  private:
   double budget_ = 0;
+  double recent_input_ = 0;  // bytes, fading
   Duration usual_lag_ = 50ms;
   MachineTime last_refill_;
 };

@@ -19,11 +19,12 @@ void BacklogKeeper::maintain(bool one_disk_is_all, bool a_store_answers) {
 }
 
 void BacklogKeeper::fill_spool() {
-  if (spool_ == nullptr || !spool_->can_write()) return;
-  for (const auto& [camera, drafts] : drafts_) drafts->note_no_write_is_under_way(*outboxes_.at(camera));
-  if (spool_->has_numbers())
-    return spool_->write_numbers(
-        lifetime_.guard([this](const std::vector<SpoolRecord>& records) { on_numbers_written(records); }));
+  if (spool_ == nullptr) return;
+  if (spool_->can_write()) {
+    for (const auto& [camera, drafts] : drafts_) drafts->note_no_write_is_under_way(*outboxes_.at(camera));
+  }
+  const auto numbered = [this](const std::vector<SpoolRecord>& records) { on_numbers_written(records); };
+  if (spool_->write_numbers(lifetime_.guard(numbered)) || !spool_->can_write()) return;
   const MachineTime arrived_by = host_.now() - (at_once_ ? 0s : uplink::kSpoolAfter);
   const MachineTime drafted_by = a_store_answers_ && !at_once_ ? host_.now() - uplink::kNameComesWithin : arrived_by;
   std::vector<Spool::Item> items;
@@ -76,7 +77,7 @@ void BacklogKeeper::enforce_limit() {
     };
     return std::ranges::min_element(outboxes_, {}, time_of)->second;
   };
-  for (;;) {
+  for (bool dropped_any = false;; dropped_any = true) {
     size_t total = 0;
     for (const auto& [camera, outbox] : outboxes_) total += outbox->bytes();
     const bool too_much = total > limit_.with_spool;
@@ -87,6 +88,9 @@ void BacklogKeeper::enforce_limit() {
     Outbox& outbox = *oldest(unspooled);
     const std::optional<RangeSet> dropped = outbox.drop_oldest(unspooled);
     if (!dropped) return;
+    if (!dropped_any) {
+      for (const auto& [camera, each] : outboxes_) each->unspool_oldest_ends();
+    }
     host_.count("agent_overflow");
     dropped_(outbox, *dropped);
   }

@@ -28,8 +28,9 @@ void CameraNameLease::ask_for_name() {
   if (!std::exchange(asks_, true)) claim_everywhere();
 }
 
-void CameraNameLease::inherit(RunId run) {
-  inherited_run_ = run;
+void CameraNameLease::inherit(RunId run, ClusterTime until) {
+  inherited_run_ = std::max(inherited_run_, run);
+  earlier_frames_until_ = std::max(earlier_frames_until_, until);
   newest_known_ = std::max(newest_known_, run);
   for (const Standing& standing : standings_) {
     if (standing.current()) tell_of_inherited_run(*standing.store);
@@ -78,6 +79,8 @@ void CameraNameLease::on_answer(StoreLink& store, const ClaimAnswer& answer) {
   if (tenure_of(answer.run) != tenure_of(run_)) return;
   standing->verdict = answer.verdict;
   newest_known_ = std::max(newest_known_, answer.newest_run);
+  const ClusterTime newest(Duration(static_cast<int64_t>(answer.newest_ns.value)));
+  if (run_ == 0 && plausible_time(newest)) earlier_frames_until_ = std::max(earlier_frames_until_, newest);
   const MachineTime now = host_.now();
   if (answer.verdict == ClaimVerdict::granted) {
     if (!first_grant_) first_grant_ = now;
@@ -114,9 +117,16 @@ bool CameraNameLease::all_agree(MachineTime now) const {
 }
 
 bool CameraNameLease::update(MachineTime now, std::optional<ClusterTime> cluster_now) {
-  if (run_ == 0 && cluster_now && all_agree(now)) {
+  if (run_ != 0 && inherited_run_ > run_) {
+    // The stores had forgotten that run when they granted the name, and outputs would end this one at its first frame.
+    refuse("its spool holds a later run of this camera, so it asks for the name again");
+    ask_again_at_ = now;
+  } else if (run_ == 0 && cluster_now && all_agree(now)) {
     const uint64_t moment = std::max(moment_of(*cluster_now), (tenure_of(newest_known_) >> kRandomBits) + 1);
-    run_ = first_run_of((moment << kRandomBits) | (host_.random() % (1U << kRandomBits))) - 1;
+    // It is odd, which keeps the one below for earlier runs.
+    const uint64_t tenure = (moment << kRandomBits) | (host_.random() % (1U << kRandomBits)) | 1;
+    run_ = first_run_of(tenure) - 1;
+    next_earlier_run_ = first_run_of(tenure - 1);
     state_ = ClaimState::granted;
     ever_granted_ = true;
     reason_.clear();
@@ -140,6 +150,8 @@ RunId CameraNameLease::begin_run() {
   claim_everywhere();
   return run_;
 }
+
+RunId CameraNameLease::begin_earlier_run() { return has_earlier_runs() ? next_earlier_run_++ : 0; }
 
 void CameraNameLease::claim_everywhere() {
   for (const Standing& standing : standings_) {

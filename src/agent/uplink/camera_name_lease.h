@@ -18,7 +18,7 @@ class CameraNameLease {
 
   // Until then it only binds the slot, so that saving what an earlier agent left takes the name from nobody.
   void ask_for_name();
-  void inherit(RunId run);  // the last run that an earlier agent left in the spool
+  void inherit(RunId run, ClusterTime until);  // the last run and time that an earlier agent left in the spool
   // Binds the slot at this store, if its present connection does not have it yet. True if it did so.
   bool introduce_to(StoreLink& store);
   // Tells a store when it becomes the only one that answers, and when it no longer is.
@@ -28,11 +28,15 @@ class CameraNameLease {
   // Returns whether the state or its reason changed.
   bool update(MachineTime now, std::optional<ClusterTime> cluster_now);
   RunId begin_run();
+  // Once it has begun a run: one that comes before all of those, in a tenure of its own. 0 if it has no more.
+  RunId begin_earlier_run();
   void release();
 
   ClaimState state() const { return state_; }
   const std::string& reason() const { return reason_; }
   RunId run() const { return run_; }
+  bool has_earlier_runs() const { return is_begun(run_) && is_begun(next_earlier_run_); }
+  ClusterTime earlier_frames_until() const { return earlier_frames_until_; }  // of other tenures
 
  private:
   struct Standing {
@@ -43,6 +47,7 @@ class CameraNameLease {
     bool current() const { return store->up() && store->connection() == connection; }
   };
 
+  static bool is_begun(RunId run) { return run >= first_run_of(tenure_of(run)); }
   void claim_at(StoreLink& store) const;
   void claim_everywhere();
   void tell_of_inherited_run(StoreLink& store) const;
@@ -60,6 +65,8 @@ class CameraNameLease {
   RunId run_ = 0;  // as in Claim
   RunId newest_known_ = 0;
   RunId inherited_run_ = 0;
+  RunId next_earlier_run_ = 0;
+  ClusterTime earlier_frames_until_{};
   bool asks_ = false;
   bool ever_granted_ = false;
   std::optional<MachineTime> first_grant_;

@@ -16,16 +16,26 @@ void Drafts::add(Entry draft, MachineTime arrived) {
   waiting_.push_back({std::move(draft), arrived, payload_bytes});
 }
 
-void Drafts::recover(std::vector<SpoolScan::Found> left_behind, MachineTime agent_began) {
-  if (left_behind.empty()) return;
-  std::ranges::sort(left_behind, {}, [](const SpoolScan::Found& found) { return found.record.header.position(); });
-  // If the time of day has been set back, they still came before we did.
-  const ClusterTime today(host_.wall_now().time_since_epoch());
-  const ClusterTime last = left_behind.back().record.header.capture;
-  const MachineTime last_arrived = std::min(host_.now() - (today - last), agent_began);
-  for (const auto& [record, offset, cluster] : left_behind | std::views::reverse) {
-    const Duration before_last = std::max(last - record.header.capture, 0ns);
-    orphans_.push_front({{record.header}, last_arrived - before_last, record.payload_bytes, offset});
+void Drafts::recover(const std::vector<SpoolScan::Found>& left_behind, MachineTime agent_began) {
+  agent_began_ = agent_began;
+  for (const auto& [record, offset, cluster, key] : left_behind)
+    orphans_.push_front({{record.header}, {}, record.payload_bytes, offset, /*offered=*/true, /*recovered=*/true});
+  std::ranges::sort(recovered(), {}, [](const Draft& draft) { return draft.entry.header.position(); });
+}
+
+std::ranges::subrange<std::deque<Drafts::Draft>::iterator> Drafts::recovered() {
+  return {orphans_.begin(), std::ranges::partition_point(orphans_, &Draft::recovered)};
+}
+
+// Counts back from this agent's start, since they all came before that.
+void Drafts::date_recovered(Duration longest_pause) {
+  MachineTime next_arrived = agent_began_;
+  ClusterTime next_day_time(host_.wall_now().time_since_epoch() - (host_.now() - agent_began_));
+  for (Draft& draft : recovered() | std::views::reverse) {
+    const EntryHeader& header = draft.entry.header;
+    const Duration pause = std::exchange(next_day_time, header.capture) - header.capture;
+    const bool believed = pause >= 0ns && pause <= header.rate.period() + longest_pause;
+    draft.arrived = next_arrived -= believed ? pause : header.rate.period();
   }
 }
 
@@ -51,22 +61,27 @@ void Drafts::hand_over(Draft draft, const EntryHeader& header, Outbox& outbox) {
     numbered_[draft.entry.header.position()] = header;
     outbox.hold({header, std::move(draft.entry.payload)}, draft.payload_bytes);
   } else {
-    outbox.append({header, std::move(draft.entry.payload)}, host_.now(), host_.now());
+    outbox.append({header, std::move(draft.entry.payload)}, draft.arrived, host_.now());
   }
 }
 
-void Drafts::note_dropped(RunId take, CameraLog::Cause cause) {
+bool Drafts::note_dropped(RunId take, CameraLog::Cause cause) {
   std::optional<Draft> draft = take_oldest(take);
-  if (!draft || !draft->spooled_at) return;
-  if (cause == CameraLog::Cause::refused) return release(*draft);
+  if (!draft || !draft->spooled_at) return false;
+  if (cause == CameraLog::Cause::refused) {
+    release(*draft);
+    return false;
+  }
   draft->entry.payload = {};
   orphans_.push_back(std::move(*draft));
+  return true;
 }
 
 void Drafts::orphan_all() { std::ranges::move(std::exchange(waiting_, {}), std::back_inserter(orphans_)); }
 
-void Drafts::discard_orphans() {
-  for (const Draft& draft : std::exchange(orphans_, {})) release(draft);
+uint64_t Drafts::discard_orphans() {
+  for (const Draft& draft : orphans_) release(draft);
+  return std::exchange(orphans_, {}).size();
 }
 
 void Drafts::release(const Draft& draft) {
@@ -81,16 +96,22 @@ size_t Drafts::whole_bundle_at(size_t place) const {
   return whole ? first.bundle_size : 0;
 }
 
-void Drafts::save_orphans(Outbox& outbox, const ClockReading& now, const std::function<RunId()>& begin_run) {
+void Drafts::save_orphans(Outbox& outbox, const ClockReading& now, ClusterTime after,
+                          const std::function<RunId()>& begin_run) {
   const MachineTime machine = host_.now();
+  date_recovered(uplink::kLongestOrphanPause);
+  if (now.estimate - (machine - orphans_.front().arrived) < after - uplink::kOrphanSlack)
+    date_recovered(uplink::kShortOrphanPause);
   ClusterTime instant(1ns);
-  for (size_t place = 0; place < orphans_.size();) {
+  size_t place = 0;
+  while (place < orphans_.size()) {
     const EntryHeader first = orphans_[place].entry.header;
     if (whole_bundle_at(place) == 0) {
       release(orphans_[place++]);
       continue;
     }
     const RunId run = begin_run();
+    if (run == 0) break;
     uint64_t written = 0;
     while (place < orphans_.size() && whole_bundle_at(place) > 0 &&
            orphans_[place].entry.header.position() == Position{first.run, first.index + written}) {
@@ -129,15 +150,18 @@ void Drafts::save_orphans(Outbox& outbox, const ClockReading& now, const std::fu
                     .kind = EntryKind::end}},
                   machine, machine);
   }
-  orphans_.clear();
+  orphans_.erase(orphans_.begin(), orphans_.begin() + static_cast<ptrdiff_t>(place));
 }
 
 bool Drafts::offer_to_spool(MachineTime arrived_by, size_t room, std::vector<Spool::Item>& items) {
   for (std::deque<Draft>* drafts : {&orphans_, &waiting_}) {
     auto draft = drafts->end();
     while (draft != drafts->begin() && !std::prev(draft)->spooled_at) --draft;
-    for (; draft != drafts->end() && draft->arrived <= arrived_by; ++draft) {
-      if (room == 0) return true;
+    for (bool first = true; draft != drafts->end(); ++draft, first = false) {
+      // Half a bundle would be of no use to the next agent.
+      const bool may_stop = first || draft->entry.header.bundle_offset == 0;
+      if (may_stop && draft->arrived > arrived_by) break;
+      if (may_stop && room == 0) return true;
       draft->offered = true;
       items.push_back({camera_, draft->entry});
       room -= std::min(room, sizeof(Draft) + draft->payload_bytes);

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <ranges>
 
 #include "agent/capture/camera_log.h"
 #include "agent/uplink/outbox.h"
@@ -20,15 +21,16 @@ class Drafts {
   Drafts(Host& host, Spool* spool, std::string camera) : host_(host), spool_(spool), camera_(std::move(camera)) {}
 
   void add(Entry draft, MachineTime arrived);
-  void recover(std::vector<SpoolScan::Found> left_behind, MachineTime agent_began);
+  void recover(const std::vector<SpoolScan::Found>& left_behind, MachineTime agent_began);
   // These two are about the oldest draft of that take.
   void number(RunId take, const EntryHeader& header, Outbox& outbox);
-  void note_dropped(RunId take, CameraLog::Cause cause);
+  bool note_dropped(RunId take, CameraLog::Cause cause);  // as in CameraLog
   void orphan_all();
-  void discard_orphans();
+  uint64_t discard_orphans();  // how many
 
-  // Gives each stretch of orphans a run of its own.
-  void save_orphans(Outbox& outbox, const ClockReading& now, const std::function<RunId()>& begin_run);
+  // Gives each stretch of orphans a run of its own, until `begin_run` has none. `after`: the camera's earlier frames.
+  void save_orphans(Outbox& outbox, const ClockReading& now, ClusterTime after,
+                    const std::function<RunId()>& begin_run);
 
   // As in Outbox.
   bool offer_to_spool(MachineTime arrived_by, size_t room, std::vector<Spool::Item>& items);
@@ -46,9 +48,12 @@ class Drafts {
     MachineTime arrived;
     uint32_t payload_bytes = 0;
     std::optional<uint64_t> spooled_at;
-    bool offered = false;  // so it may be on its way to the spool
+    bool offered = false;    // so it may be on its way to the spool
+    bool recovered = false;  // from an earlier agent, so `arrived` is a guess
   };
 
+  std::ranges::subrange<std::deque<Draft>::iterator> recovered();  // the first of the orphans
+  void date_recovered(Duration longest_pause);
   std::optional<Draft> take_oldest(RunId take);
   void hand_over(Draft draft, const EntryHeader& header, Outbox& outbox);
   size_t whole_bundle_at(size_t place) const;  // its size, or 0
@@ -57,6 +62,7 @@ class Drafts {
   Host& host_;
   Spool* spool_;
   std::string camera_;
+  MachineTime agent_began_;
   std::deque<Draft> orphans_;  // these two: oldest first
   std::deque<Draft> waiting_;
   std::map<Position, EntryHeader> numbered_;  // while they were on their way to the spool

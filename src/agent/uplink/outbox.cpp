@@ -1,6 +1,7 @@
 #include "agent/uplink/outbox.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "agent/uplink/timing.h"
 
@@ -43,7 +44,11 @@ void Outbox::route_to(Route route, MachineTime now) {
   backlog_ = free_to_go.without(to_save_);
 }
 
-void Outbox::take_in(const Waiting& waiting) {
+Outbox::Waiting& Outbox::take_in(Waiting added) {
+  const Place place = first_at(added.position());
+  invariant(place == waiting_.end() || place->position() != added.position());
+  Waiting& waiting = *waiting_.insert(place, std::move(added));
+  on_a_disk_before_ = std::min(on_a_disk_before_, waiting.position());
   const Range range = Range::of(waiting.position());
   unsaved_.add(range);
   backlog_.add(range);
@@ -55,19 +60,19 @@ void Outbox::take_in(const Waiting& waiting) {
     frames_in_rate_ = std::min(frames_in_rate_ + 1, kFramesInRate);
     input_rate_ += (waiting.payload_bytes / to_seconds(rate.period()) - input_rate_) / frames_in_rate_;
   }
+  return waiting;
 }
 
 void Outbox::append(Entry entry, MachineTime left_encoder, MachineTime now) {
-  invariant(entry.header.position() >= end_);
   const MachineTime live_until = now + kMaxLiveAge - std::chrono::microseconds(entry.header.age_us);
   const auto payload_bytes = static_cast<uint32_t>(entry.payload.size());
   unspooled_.add(Range::of(entry.header.position()));
-  take_in(waiting_.emplace_back(Waiting{std::move(entry), now, live_until, std::nullopt, payload_bytes}));
-  waiting_.back().at_risk_since = std::max(left_encoder, now - uplink::kSpoolAfter + uplink::kUsualTimeToSave);
+  Waiting& waiting = take_in({std::move(entry), now, live_until, std::nullopt, payload_bytes});
+  waiting.at_risk_since = std::max(left_encoder, now - uplink::kSpoolAfter + uplink::kUsualTimeToSave);
   if (live_until > now) {
     last_live_until_ = now + kMaxLiveAge;
   } else if (live_until + uplink::kSlowEncoderGrace > now) {
-    const Range range = Range::of(waiting_.back().position());
+    const Range range = Range::of(waiting.position());
     backlog_.remove(range);
     to_save_.add(range);
   }
@@ -75,22 +80,18 @@ void Outbox::append(Entry entry, MachineTime left_encoder, MachineTime now) {
 
 void Outbox::recover(std::vector<SpoolScan::Found> left_behind) {
   std::ranges::sort(left_behind, {}, [](const SpoolScan::Found& found) { return found.record.header.position(); });
-  for (const auto& [record, offset, cluster] : left_behind) {
-    const Position position = record.header.position();
-    if (find(position) != nullptr) {
+  for (const auto& [record, offset, cluster, key] : left_behind) {
+    if (find(record.header.position()) != nullptr) {
       spool_->release(offset);
       continue;
     }
-    const Waiting waiting{
-        .entry{record.header}, .spooled_at = offset, .payload_bytes = record.payload_bytes, .in_memory = false};
-    take_in(*waiting_.insert(first_at(position), waiting));
+    take_in({.entry{record.header}, .spooled_at = offset, .payload_bytes = record.payload_bytes, .in_memory = false});
   }
 }
 
 void Outbox::hold(Entry entry, uint32_t payload_bytes) {
   const Range range = Range::of(entry.header.position());
-  invariant(range.start() >= end_);
-  take_in(waiting_.emplace_back(Waiting{.entry = std::move(entry), .payload_bytes = payload_bytes}));
+  take_in({.entry = std::move(entry), .payload_bytes = payload_bytes});
   backlog_.remove(range);
   held_.add(range);
 }
@@ -156,6 +157,7 @@ void Outbox::load(const Waiting& first) {
   size_t bytes = 0;
   for (auto it = first_at(first.position()); it != waiting_.end() && bytes < kLoadBytes; ++it) {
     if (!it->spooled_at || !is_wanted_from_spool(*it)) break;
+    if (!extents.empty() && !Spool::in_one_file(extents.front().offset, *it->spooled_at)) break;
     positions.push_back(it->position());
     extents.push_back({*it->spooled_at, it->payload_bytes});
     bytes += std::max<size_t>(it->payload_bytes, kLoadBytes / kLoadEntries);
@@ -171,6 +173,7 @@ void Outbox::load(const Waiting& first) {
 void Outbox::on_loaded(const std::vector<Position>& positions, std::vector<Bytes> payloads) {
   loading_ = false;
   uint64_t damaged = 0;
+  uint64_t damaged_at = 0;
   for (size_t i = 0; i < positions.size(); ++i) {
     Waiting* waiting = find(positions[i]);
     if (waiting == nullptr || waiting->acknowledged) continue;
@@ -178,10 +181,11 @@ void Outbox::on_loaded(const std::vector<Position>& positions, std::vector<Bytes
     waiting->in_memory = true;
     if (waiting->entry.intact()) continue;
     ++damaged;
+    damaged_at = waiting->spooled_at.value_or(damaged_at);
     const auto place = first_at(positions[i]);
     erase(place, std::next(place));
   }
-  if (damaged > 0) spool_->note_damaged(damaged);
+  if (damaged > 0) spool_->note_damaged(damaged_at, damaged);
   on_loaded_();
 }
 
@@ -303,6 +307,14 @@ Outbox::Place Outbox::first_frame(bool unspooled) {
 std::optional<MachineTime> Outbox::oldest_frame(bool unspooled) {
   const auto first = first_frame(unspooled);
   return first == waiting_.end() ? std::nullopt : std::optional(first->live_until);
+}
+
+// The frames before them are gone, and each would keep a whole segment from being used again.
+void Outbox::unspool_oldest_ends() {
+  for (Waiting& end : waiting_ | std::views::take_while(is_end)) {
+    if (const auto offset = std::exchange(end.spooled_at, std::nullopt)) spool_->release(*offset);
+    end.in_memory = true;
+  }
 }
 
 std::optional<RangeSet> Outbox::drop_oldest(bool unspooled) {

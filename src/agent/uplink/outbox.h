@@ -53,6 +53,7 @@ class Outbox {
   // Drops the oldest group of pictures, and returns what was not saved of it. Empty if there is nothing to drop.
   // `unspooled`: the oldest that is not all in the spool.
   std::optional<RangeSet> drop_oldest(bool unspooled);
+  void unspool_oldest_ends();
 
   // The entry of that urgency that should go next, or null. It is valid until the outbox changes.
   Waiting* next(Urgency urgency, MachineTime now);
@@ -92,7 +93,7 @@ class Outbox {
   Place first_at(Position position);
   Waiting* find(Position position);
   Place first_frame(bool unspooled);
-  void take_in(const Waiting& waiting);
+  Waiting& take_in(Waiting added);
   Waiting* next_live(MachineTime now);
   Waiting* next_of_backlog();
   void skip_ahead_of_recorders(ClusterTime at_risk);

@@ -21,6 +21,7 @@ class Sender {
 
   void on_cameras();
   void on_append(Outbox& outbox);
+  void note_input(size_t bytes) { budget_.note_input(bytes); }
   void send_all();
   // Call it every tick. `lag`: how long the stores take to confirm what we send, beyond their distance.
   void review(Duration lag);

@@ -1,92 +1,83 @@
 #pragma once
 
-#include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "agent/uplink/spool_scan.h"
+#include "agent/uplink/spool_file.h"
+#include "agent/uplink/spool_source.h"
 
 namespace framealign {
 
-// An agent's file of entries that have waited long for their acknowledgement. It is not written while there are none.
+// What an agent keeps on its disk: its own file, and any strays that agents of its name left under other paths. Only
+// its own takes new entries. An offset here also tells the file.
 class Spool {
  public:
-  struct Item {
-    std::string camera;
-    Entry entry;
+  using Item = SpoolFile::Item;
+  using Entries = std::vector<SpoolScan::Found>;
+  // What the stores have said.
+  struct Cluster {
+    uint64_t identity = 0;
+    std::vector<uint64_t> former;  // before a change of keys
+    bool is_complete = false;      // they have all read their rings
   };
-  // Gets the payload's offset for each of the first items. There are none if the write failed.
-  using Written = std::function<void(const std::vector<uint64_t>&)>;
 
-  // `name`: the file's, for messages. `destination` stands for the cluster until a node has said which that is.
-  Spool(Host& host, Disk& disk, std::string name, uint64_t destination);
+  // The first of `sources` is its own.
+  Spool(Host& host, const std::vector<std::shared_ptr<SpoolSource>>& sources, SpoolOwner owner);
 
-  bool scanned() const { return scanned_; }
-  const std::vector<SpoolScan::Found>& left_behind() const { return left_behind_; }  // until join()
-  // Call it once, after the scan. Returns what earlier agents left for this cluster. Other clusters' entries stay.
-  std::vector<SpoolScan::Found> join(uint64_t cluster);
-
-  bool can_write() const { return scanned_ && !writing_to_ && unusable_.empty() && host_.now() >= retry_at_; }
+  // Call it every tick, with the cluster if a store is in reach. Other clusters' entries stay where they are.
+  void maintain(const std::optional<Cluster>& cluster);
   bool joined() const { return cluster_.has_value(); }
-  // Drafts or, once joined, entries. Writes as many as fit in one batch. If there is no room just now, `done` is not
-  // called.
-  void write(const std::vector<Item>& items, const Written& done);
-  // A draft's number is written in the draft's own segment, so no agent can find the draft without it.
-  void number(const std::string& camera, uint64_t draft_at, const EntryHeader& header);
-  bool has_numbers() const { return !numbers_.empty(); }
-  // Writes those of one segment. `done` gets them even if that fails: a bad disk must not keep frames from the stores.
-  void write_numbers(const std::function<void(const std::vector<SpoolRecord>&)>& done);
-  void read(std::vector<Disk::Extent> payloads, std::function<void(std::vector<Bytes>)> done);
-  void release(uint64_t offset);  // that entry is no longer needed
-  void note_damaged(uint64_t frames);
+  // Whether more of what earlier agents left may turn up. It is `expected` unless nothing has moved for a long time.
+  bool may_have_more() const { return in_doubt_since().has_value(); }
+  bool more_is_expected() const;
+  const std::map<std::string, Entries>& left_behind() const { return left_behind_; }  // by camera, until it is taken
+  Entries take(const std::string& camera) { return std::move(left_behind_.extract(camera).mapped()); }
+  uint64_t untaken_frames() const;  // another cluster's too, and at least one while a file is unread
 
-  bool empty() const;  // so that nothing would be lost with the file
-  bool full() const { return full_; }
+  // These are as in SpoolFile.
+  bool can_write() const { return own() != nullptr && own()->can_write(); }
+  void write(const std::vector<Item>& items, const SpoolFile::Written& done);
+  void number(const std::string& camera, uint64_t draft_at, const EntryHeader& header);
+  bool write_numbers(const SpoolFile::Numbered& done);  // false if there are none that it can write now
+  void read(std::vector<Disk::Extent> payloads, SpoolReader::Done done);  // from one file
+  static bool in_one_file(uint64_t offset, uint64_t other) { return offset / kFileSpan == other / kFileSpan; }
+  void release(uint64_t offset) { file_at(offset).release(offset % kFileSpan); }
+  void note_damaged(uint64_t offset, uint64_t frames) { file_at(offset).note_damaged(frames); }
+
+  bool empty() const { return own() != nullptr && own()->empty(); }  // so that nothing would be lost with its own file
+  bool full() const { return own() != nullptr && own()->full(); }
   uint64_t used_bytes() const;
-  uint64_t size_limit() const { return unusable_.empty() ? disk_.size_limit() : 0; }
+  uint64_t size_limit() const { return own() != nullptr ? own()->size_limit() : 0; }
   std::string problem() const;
 
  private:
-  struct Segment {
-    uint64_t used = 0;
-    uint64_t kept_for_numbers = 0;
-    uint64_t entries = 0;  // that are still needed
-    uint64_t lap = 0;
-    bool foreign = false;
+  static constexpr uint64_t kFileSpan = uint64_t{1} << 48;
+  struct Part {
+    std::shared_ptr<SpoolSource> source;
+    std::unique_ptr<SpoolFile> file;  // while it is open
+    MachineTime open_at;
+    std::string open_problem;
+    bool unread = true;  // it has not been opened, and may hold frames
+    bool done = false;
   };
 
-  void on_scanned(SpoolScan::Findings findings);
-  size_t count_that_fit(const std::vector<Item>& items, size_t segment) const;
-  bool open_segment(std::optional<size_t>& current);
-  using BatchWritten = std::function<void(const SpoolIndex&, std::optional<uint64_t> offset)>;
-  void write_batch(size_t segment, std::vector<SpoolRecord> records, std::vector<Bytes> pieces,
-                   const BatchWritten& done);
-  void free_if_finished(size_t segment);
-  void stop_filling(size_t segment);
+  SpoolFile* own() const { return parts_.front().file.get(); }
+  SpoolFile& file_at(uint64_t offset) { return *parts_.at(offset / kFileSpan).file; }
+  void open(Part& part);
+  void collect(size_t number);
+  void close_if_done(Part& stray);
+  std::optional<MachineTime> in_doubt_since(const Part& part) const;
+  std::optional<MachineTime> in_doubt_since() const;
 
   Host& host_;
-  Disk& disk_;
-  std::string name_;
-  std::vector<Segment> segments_;
-  uint64_t destination_;
-  // Drafts have segments of their own, with room for their numbers.
-  std::optional<size_t> for_entries_;
-  std::optional<size_t> for_drafts_;
-  std::optional<size_t> writing_to_;
-  std::map<size_t, std::vector<SpoolRecord>> numbers_;  // by segment, until they are written
-  std::vector<SpoolScan::Found> left_behind_;
-  std::optional<uint64_t> cluster_;
-  bool scanned_ = false;
-  bool full_ = false;  // it had no segment to spare when it last looked
-  MachineTime retry_at_;
-  uint64_t foreign_entries_ = 0;
-  std::string unusable_;       // why the file is left alone
-  std::string write_problem_;  // until a write works, or none has been needed for a while
-  MachineTime write_problem_at_;
-  SpoolScan scan_;
-  Lifetime lifetime_;
+  SpoolOwner owner_;
+  std::vector<Part> parts_;
+  std::optional<Cluster> cluster_;
+  MachineTime joined_at_;
+  std::map<std::string, Entries> left_behind_;
 };
 
 }  // namespace framealign

@@ -41,7 +41,8 @@ inline bool is_draft(const EntryHeader& header) {
 struct SpoolIndex {
   SpoolHead head;
   std::vector<SpoolRecord> records;
-  FRAMEALIGN_FIELDS(head, records)
+  wire::Appended key;  // stands for the agent's, if it has one
+  FRAMEALIGN_FIELDS(head, records, key)
 
   std::vector<std::byte> seal();       // fills in the sizes and the checksum
   static bool intact(ByteView bytes);  // the first `index_bytes` of a batch

@@ -4,35 +4,40 @@
 
 namespace framealign {
 
-SpoolScan::SpoolScan(Disk& disk, std::function<void(Findings)> done) : disk_(disk), done_(std::move(done)) {
-  invariant(disk.size() >= Disk::kBlockBytes);
-  for (uint64_t start = 0; start < disk.size(); start += kSpoolSegmentBytes) {
-    read_batch({start, std::min(start + kSpoolSegmentBytes, disk.size())});
+SpoolScan::SpoolScan(SpoolReader& reader, uint64_t file_bytes, std::function<void(Findings)> done)
+    : reader_(reader), done_(std::move(done)) {
+  invariant(file_bytes >= Disk::kBlockBytes);
+  for (uint64_t start = 0; start < file_bytes; start += kSpoolSegmentBytes) {
+    read_batch({start, std::min(start + kSpoolSegmentBytes, file_bytes)});
   }
 }
 
-void SpoolScan::read(uint64_t offset, uint32_t size, const std::function<void(ByteView)>& then) {
+void SpoolScan::read(Cursor cursor, uint32_t size, const std::function<void(ByteView)>& then) {
   ++open_reads_;
-  disk_.read({{offset, size}}, lifetime_.guard([this, then](const std::vector<Bytes>& pieces) {
-    if (pieces.front().empty()) {
-      ++findings_.damaged_batches;
-    } else {
-      then(pieces.front().view());
-    }
+  const auto on_read = [this, then](const std::vector<Bytes>& pieces) {
+    then(pieces.front().view());
     if (--open_reads_ > 0) return;
     drafts_.clear();
     done_(std::move(findings_));
-  }));
+  };
+  reader_.read({{cursor.offset, size}}, on_read, cursor.searching ? 0s : SpoolReader::kPatience);
 }
 
 void SpoolScan::read_batch(Cursor cursor) {
   if (cursor.offset + Disk::kBlockBytes > cursor.end) return;
-  read(cursor.offset, Disk::kBlockBytes, [this, cursor](ByteView block) { on_head(cursor, block); });
+  read(cursor, Disk::kBlockBytes, [this, cursor](ByteView block) { on_head(cursor, block); });
+}
+
+void SpoolScan::search_on(Cursor cursor) {
+  findings_.damaged_batches += std::exchange(cursor.searching, true) ? 0 : 1;
+  cursor.offset += Disk::kBlockBytes;
+  read_batch(cursor);
 }
 
 void SpoolScan::on_head(Cursor cursor, ByteView block) {
   const SpoolHead head = wire::decode<SpoolHead>(block).value_or(SpoolHead{.magic = 0});
   const bool first = !cursor.lap;
+  if (block.empty() || (cursor.searching && head.magic != kSpoolMagic)) return search_on(cursor);
   if (head.magic != kSpoolMagic) {
     const bool unwritten = std::ranges::all_of(block, [](std::byte byte) { return byte == std::byte{}; });
     findings_.strange_segments += first && !unwritten ? 1 : 0;
@@ -41,9 +46,10 @@ void SpoolScan::on_head(Cursor cursor, ByteView block) {
   if (!first && head.lap != cursor.lap) return;
   findings_.own_segments += first ? 1 : 0;
   cursor.lap = head.lap;
+  cursor.searching = false;
   if (head.index_bytes <= block.size()) return on_index(cursor, head, block.first(head.index_bytes));
   if (head.index_bytes > cursor.end - cursor.offset) return on_index(cursor, head, {});
-  read(cursor.offset, head.index_bytes, [this, cursor, head](ByteView bytes) { on_index(cursor, head, bytes); });
+  read(cursor, head.index_bytes, [this, cursor, head](ByteView bytes) { on_index(cursor, head, bytes); });
 }
 
 void SpoolScan::on_index(Cursor cursor, const SpoolHead& head, ByteView bytes) {
@@ -62,7 +68,7 @@ void SpoolScan::on_index(Cursor cursor, const SpoolHead& head, ByteView bytes) {
     for (SpoolRecord& record : index->records) {
       const uint64_t start = std::exchange(offset, offset + record.payload_bytes);
       if (offset <= cursor.end && record.header.well_formed() && check_name(record.camera)) {
-        take({std::move(record), std::min(start, cursor.end - 1), head.cluster});
+        take({std::move(record), std::min(start, cursor.end - 1), head.cluster, index->key.value});
       } else {
         ++findings_.damaged_batches;
       }

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "agent/uplink/spool_format.h"
-#include "base/core/lifetime.h"
+#include "agent/uplink/spool_reader.h"
 
 namespace framealign {
 
@@ -17,6 +17,7 @@ class SpoolScan {
     SpoolRecord record;
     uint64_t offset = 0;
     uint64_t cluster = 0;
+    uint64_t key = 0;
   };
   struct Tail {
     uint64_t used = 0;
@@ -31,27 +32,28 @@ class SpoolScan {
     std::optional<uint32_t> other_version;
   };
 
-  SpoolScan(Disk& disk, std::function<void(Findings)> done);
+  SpoolScan(SpoolReader& reader, uint64_t file_bytes, std::function<void(Findings)> done);
 
  private:
   struct Cursor {
     uint64_t offset = 0;
     uint64_t end = 0;
     std::optional<uint64_t> lap;
+    bool searching = false;  // for the next batch, after one whose size is unknown
   };
 
-  void read(uint64_t offset, uint32_t size, const std::function<void(ByteView)>& then);
+  void read(Cursor cursor, uint32_t size, const std::function<void(ByteView)>& then);  // empty for a bad block
   void read_batch(Cursor cursor);
+  void search_on(Cursor cursor);
   void on_head(Cursor cursor, ByteView block);
   void on_index(Cursor cursor, const SpoolHead& head, ByteView bytes);
   void take(Found found);
 
-  Disk& disk_;
+  SpoolReader& reader_;
   std::function<void(Findings)> done_;
   Findings findings_;
   std::multimap<std::pair<uint64_t, std::string>, size_t> drafts_;  // by offset and camera; empty frames share one
   size_t open_reads_ = 0;
-  Lifetime lifetime_;
 };
 
 }  // namespace framealign

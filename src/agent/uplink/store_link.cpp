@@ -135,6 +135,7 @@ void StoreLink::on_up() {
   start_afresh();
   health_ = StoreHealth::good;
   store_problem_.clear();
+  former_clusters_.reset();
   room_to_spare_ = true;
   observer_.on_connection_change(*this);
 }
@@ -151,6 +152,7 @@ Result<> StoreLink::handle(Message& message) {
     if constexpr (std::is_same_v<T, Receipt>) {
       note_receipt(answer);
       store_problem_ = answer.problem;
+      if (answer.knows_its_past) former_clusters_ = answer.former_clusters;
       room_to_spare_ = answer.room_to_spare;
       saves_until_ = answer.saves_until;
       at_risk_ = plausible_time(answer.at_risk) ? answer.at_risk : ClusterTime{};

@@ -43,6 +43,8 @@ class StoreLink : public WriterLink {
   bool saves_as_it_drains() const { return health_ == StoreHealth::live_only && draining() && saving(); }
   bool answers() const { return health_ < StoreHealth::stalled; }
   const std::string& store_problem() const { return store_problem_; }
+  // The clusters that its ring was adopted from. Empty until it has read that ring, and said so.
+  const std::optional<std::vector<uint64_t>>& former_clusters() const { return former_clusters_; }
   bool room_to_spare() const { return room_to_spare_; }
   // Its disk works, but is slower than the show, and takes frames in the order of their capture.
   bool behind() const { return saves_until_ != ClusterTime{}; }
@@ -78,6 +80,7 @@ class StoreLink : public WriterLink {
   bool overflows_ = false;
   MachineTime rest_until_;
   std::string store_problem_;
+  std::optional<std::vector<uint64_t>> former_clusters_;
   bool room_to_spare_ = true;
   bool was_behind_ = false;
   ClusterTime saves_until_{};

@@ -56,6 +56,11 @@ inline constexpr Duration kHeadStart = 3s;
 // would shut out the well-timed frames after it, which an encoder may have held for 2 s.
 inline constexpr Duration kOrphanCaution = 3500ms;
 inline constexpr Duration kOrphanSlack = 250ms;
+// The time of day dates them, and it may have been set since. A longer pause than the first of these is not believed,
+// for no recorder would still be waiting. Nor is one over the second, if it puts them before the camera's earlier
+// frames.
+inline constexpr Duration kLongestOrphanPause = kDefaultHistory;
+inline constexpr Duration kShortOrphanPause = 2500ms;
 // Such frames are given up once another agent has had the camera's name for this long. A dead one's hold ends sooner.
 inline constexpr Duration kRefusalIsFinal = 5s;
 

@@ -1,6 +1,7 @@
 #include "agent/uplink/uplink.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "agent/uplink/timing.h"
 #include "cluster/links/placement.h"
@@ -46,7 +47,16 @@ class Uplink::Log : public CameraLog {
     uplink_.append(camera_, std::move(entry), arrived, drafted_as);
   }
   void add_draft(Entry draft, MachineTime arrived) override { camera_.drafts.add(std::move(draft), arrived); }
-  void note_dropped(RunId take, Cause cause) override { camera_.drafts.note_dropped(take, cause); }
+  bool note_dropped(RunId take, Cause cause) override {
+    const bool kept = camera_.drafts.note_dropped(take, cause);
+    uplink_.dropped_frames_ += !kept && cause == Cause::no_room ? 1 : 0;
+    return kept;
+  }
+  void note_overflow(Range frames) override { uplink_.tell_dropped(camera_, frames); }
+  bool has_yet_to_save(Range frames) const override {
+    const std::optional<Range> unsaved = camera_.outbox.unsaved().first_from(frames.start());
+    return unsaved && unsaved->start() < frames.limit();
+  }
 
  private:
   Uplink& uplink_;
@@ -59,7 +69,6 @@ Uplink::Uplink(Host& host, Hello hello, const View& view, ClusterClock& clock, B
       view_(view),
       clock_(clock),
       spool_(spool),
-      spool_taken_over_(spool == nullptr),
       stores_([this, observer = static_cast<StoreLink::Observer*>(this)](const Address& address) {
         return std::make_unique<StoreLink>(host_, address, hello_, *observer);
       }),
@@ -88,48 +97,59 @@ Uplink::CameraUplink& Uplink::camera_named(const std::string& name) {
   return camera;
 }
 
-// A spool's frames go only to the cluster that they were taken for, and a store says which cluster this is.
+// A spool's frames go only to the cluster that they were taken for, and the stores say which cluster this is.
+std::optional<Spool::Cluster> Uplink::cluster_in_reach() const {
+  std::optional<Spool::Cluster> cluster;
+  for (const auto& [name, store] : stores_) {
+    if (!store->up()) continue;
+    if (!cluster) cluster = {.identity = store->cluster(), .is_complete = true};
+    const std::optional<std::vector<uint64_t>>& former = store->former_clusters();
+    cluster->is_complete &= former.has_value();
+    if (former) std::ranges::copy(*former, std::back_inserter(cluster->former));
+  }
+  return cluster;
+}
+
 void Uplink::take_over_spool() {
-  if (spool_taken_over_ || !spool_->scanned()) return;
-  const auto up = std::ranges::find_if(stores_, [](const auto& item) { return item.second->up(); });
-  if (up == stores_.end()) {
-    if (spool_->left_behind().empty()) return;
-    for (const Member* member : candidates_for(view_, spool_->left_behind().front().record.camera)) stores_.to(*member);
-    return;
+  if (spool_ == nullptr) return;
+  spool_->maintain(cluster_in_reach());
+  // A link has room for as many of these again as an agent may open. The others wait for a slot.
+  for (auto next = spool_->left_behind().begin(); next != spool_->left_behind().end();) {
+    const std::string name = (next++)->first;
+    if (outboxes_.contains(name) || cameras_.size() - opened_here_ < kMaxCamerasPerAgent)
+      recover(camera_named(name), spool_->take(name));
   }
-  spool_taken_over_ = true;
-  std::map<std::string, std::vector<SpoolScan::Found>> by_camera;
-  for (SpoolScan::Found& found : spool_->join(up->second->cluster())) by_camera[found.record.camera].push_back(found);
-  for (auto& [name, entries] : by_camera) {
-    CameraUplink& camera = camera_named(name);
-    const auto drafts =
-        std::ranges::partition(entries, [](const auto& found) { return !is_draft(found.record.header); });
-    camera.drafts.recover({drafts.begin(), drafts.end()}, began_);
-    entries.erase(drafts.begin(), drafts.end());
-    // Any that would not come before our own entries stay in the spool, for the next agent.
-    const RunId own = camera.lease.run() != 0 ? camera.lease.run() : camera.outbox.end().run;
-    std::erase_if(entries, [&](const SpoolScan::Found& found) { return own != 0 && found.record.header.run >= own; });
-    RunId last_run = 0;
-    for (const SpoolScan::Found& found : entries) {
-      last_run = std::max(last_run, found.record.header.run);
-      // Stores refuse a later era than their own, so a cluster that has forgotten it must be told.
-      clock_.note_used(found.record.header.era, found.record.header.instant);
-    }
-    camera.lease.inherit(last_run);
-    camera.outbox.recover(std::move(entries));
-    if (camera.drafts.has_orphans()) camera.lease.ask_for_name();
+}
+
+void Uplink::recover(CameraUplink& camera, Spool::Entries entries) {
+  const auto drafts = std::ranges::partition(entries, [](const auto& found) { return !is_draft(found.record.header); });
+  camera.drafts.recover({drafts.begin(), drafts.end()}, began_);
+  entries.erase(drafts.begin(), drafts.end());
+  RunId last_run = 0;
+  ClusterTime last_time{};
+  for (const SpoolScan::Found& found : entries) {
+    const EntryHeader& header = found.record.header;
+    last_run = std::max(last_run, header.run);
+    last_time = std::max(last_time, header.instant);
+    // Stores refuse a later era than their own, so a cluster that has forgotten it must be told.
+    clock_.note_used(header.era, header.instant);
   }
+  camera.lease.inherit(last_run, last_time);
+  camera.outbox.recover(std::move(entries));
+  if (camera.drafts.has_orphans()) camera.lease.ask_for_name();
   last_saved_ = host_.now();
 }
 
 Result<std::unique_ptr<CameraLog>> Uplink::open(const std::string& name, CameraLog::Observer& observer) {
   if (auto valid = check_name(name); !valid) return failure("the camera's name: {}", valid.error());
-  if (cameras_.size() >= kMaxCamerasPerAgent && !outboxes_.contains(name)) {
+  const auto known = outboxes_.find(name);
+  const bool counted = known != outboxes_.end() && cameras_.at(known->second->slot()).opened_here;
+  if (!counted && opened_here_ >= kMaxCamerasPerAgent)
     return failure("an agent has at most {} cameras", kMaxCamerasPerAgent);
-  }
   CameraUplink& camera = camera_named(name);
   if (camera.observer != nullptr) return failure("another encoder on this machine has the camera \"{}\"", name);
   camera.observer = &observer;
+  opened_here_ += std::exchange(camera.opened_here, true) ? 0 : 1;
   camera.lease.ask_for_name();
   camera.must_tell_state = camera.lease.state() != ClaimState::pending;
   return std::make_unique<Log>(*this, camera);
@@ -142,13 +162,23 @@ void Uplink::append(CameraUplink& camera, Entry entry, MachineTime arrived, std:
   if (drafted_as) {
     camera.drafts.number(*drafted_as, entry.header, camera.outbox);
   } else {
+    sender_.note_input(entry.payload.size());
     camera.outbox.append(std::move(entry), arrived, now);
   }
   sender_.on_append(camera.outbox);
 }
 
 void Uplink::on_view() {
-  if (stores_.follow(view_)) route_all();
+  if (!stores_.follow(view_)) return;
+  route_all();
+  if (!cameras_.empty()) return;
+  // Stores that have never heard it could not tell recorders of its silence, nor tell it whose frames its spool holds.
+  const std::vector<const Member*> ranked = rank_members(view_, hello_.name);
+  for (const Member* member : ranked | std::views::take(kCandidates)) stores_.to(*member);
+}
+
+void Uplink::say_goodbye() {
+  for (const auto& [name, store] : stores_) store->send(Goodbye{});
 }
 
 void Uplink::route_all() {
@@ -164,16 +194,19 @@ void Uplink::route(uint32_t slot, CameraUplink& camera, MachineTime now) {
   for (const Member* member : rank_members(view_, camera.name)) {
     if (promising == kCandidates) break;
     StoreLink& store = stores_.to(*member);
-    if (camera.lease.introduce_to(store) && camera.lease.may_write_to(store)) {
-      for (const Range& range : camera.dropped.ranges()) store.send(Dropped{{slot, range}});
-      camera.told = {};
-    }
+    if (camera.lease.introduce_to(store)) bring_up_to_date(camera, store);
     if (camera.lease.may_write_to(store)) route.push_back(&store);
     const bool connecting = store.connection() == 0 && now - store.changed_at() < 1s;
     promising += connecting || store.health() == StoreHealth::good ? 1 : 0;
   }
   camera.lease.note_route(route);
   camera.outbox.route_to(Route(std::move(route)), now);
+}
+
+void Uplink::bring_up_to_date(CameraUplink& camera, StoreLink& store) {
+  if (!camera.lease.may_write_to(store)) return;
+  for (const Range& range : camera.dropped.ranges()) store.send(Dropped{{camera.outbox.slot(), range}});
+  camera.told = {};
 }
 
 void Uplink::on_connection_change(StoreLink& /*store*/) {
@@ -188,7 +221,7 @@ void Uplink::on_answer(StoreLink& store, const ClaimAnswer& answer) {
   const bool could_write = camera.lease.may_write_to(store);
   camera.lease.on_answer(store, answer);
   if (camera.lease.may_write_to(store) != could_write) {
-    camera.told = {};
+    bring_up_to_date(camera, store);
     route(answer.slot, camera, host_.now());
   }
   // The observer must hear of a refusal before it can begin another run.
@@ -265,25 +298,30 @@ void Uplink::tick() {
   sender_.review(std::max(lag_of_best_stores(now) - distance(now), 0ns));
 }
 
-// Orphans' runs must not begin while another is open, so they usually come before the observer hears of the grant.
+// Orphans come before the camera's own runs, though the spool may be read only after those have begun.
 void Uplink::maintain_drafts(CameraUplink& camera, const std::optional<ClockReading>& reading, MachineTime now) {
   const ClaimState state = camera.lease.state();
   if (state != ClaimState::refused) camera.last_unrefused = now;
   if (!camera.drafts.has_orphans()) return;
-  if (state == ClaimState::granted && reading && !camera.run_is_open) {
+  CameraNameLease& lease = camera.lease;
+  const bool earlier = lease.has_earlier_runs();
+  if (state == ClaimState::granted && reading && (earlier || !camera.run_is_open)) {
     host_.count("spool_orphans_saved");
     camera.drafts.save_orphans(camera.outbox, by_earliest_era(clock_, *reading, began_, now),
-                               [&] { return camera.lease.begin_run(); });
+                               lease.earlier_frames_until(),
+                               [&] { return earlier ? lease.begin_earlier_run() : lease.begin_run(); });
     last_saved_ = now;
   } else if (now - camera.last_unrefused > uplink::kRefusalIsFinal) {
     host_.log(Severity::warning, fmt::format("camera {}: frames that were waiting for its name are given up: {}",
                                              camera.name, camera.lease.reason()));
-    camera.drafts.discard_orphans();
+    dropped_frames_ += camera.drafts.discard_orphans();
   }
 }
 
 void Uplink::maintain_cameras(MachineTime now) {
   const auto reading = clock_.at(now);
+  // Recorders take an Account or a Release for proof that no other frames will come.
+  const bool knows_all = spool_ == nullptr || !spool_->more_is_expected();
   ClusterTime at_risk{};
   for (const auto& [name, store] : stores_) at_risk = std::max(at_risk, store->at_risk());
   for (auto next = cameras_.begin(); next != cameras_.end();) {
@@ -297,13 +335,14 @@ void Uplink::maintain_cameras(MachineTime now) {
       camera.observer->on_claim(camera.lease.state(), camera.lease.reason());
     }
     camera.outbox.maintain(now, at_risk);
-    const bool finished = camera.observer == nullptr && camera.outbox.empty() && camera.drafts.empty();
-    tell_outstanding(camera, now, finished);
+    const bool finished = knows_all && camera.observer == nullptr && camera.outbox.empty() && camera.drafts.empty();
+    if (knows_all) tell_outstanding(camera, now, finished);
     if (!finished) {
       ++next;
       continue;
     }
     camera.lease.release();
+    opened_here_ -= camera.opened_here ? 1 : 0;
     outboxes_.erase(camera.name);
     drafts_.erase(camera.name);
     sender_.on_cameras();
@@ -322,7 +361,7 @@ void Uplink::tell_stores(const CameraUplink& camera, const T& message) {
 void Uplink::tell_outstanding(CameraUplink& camera, MachineTime now, bool at_once) {
   const Position before = std::max(camera.outbox.end(), Position{camera.lease.run(), 0});
   const bool due = at_once || before.run != camera.told.before.run || now - camera.told_at >= uplink::kTellOutstanding;
-  if (!due || !spool_taken_over_) return;
+  if (!due) return;
   Outstanding outstanding{before, camera.outbox.unsaved().ranges()};
   if (outstanding.ranges.size() > Outstanding::kMostRanges) {
     outstanding.before = outstanding.ranges[Outstanding::kMostRanges].start();
@@ -336,15 +375,17 @@ void Uplink::tell_outstanding(CameraUplink& camera, MachineTime now, bool at_onc
 void Uplink::on_dropped(const Outbox& outbox, const RangeSet& dropped) {
   CameraUplink& camera = cameras_.at(outbox.slot());
   dropped_frames_ += dropped.size();
-  camera.dropped.add(dropped);
-  for (const Range& range : dropped.ranges()) tell_stores(camera, Dropped{{outbox.slot(), range}});
+  for (const Range& range : dropped.ranges()) tell_dropped(camera, range);
+}
+
+void Uplink::tell_dropped(CameraUplink& camera, Range frames) {
+  camera.dropped.add(frames);
+  tell_stores(camera, Dropped{{camera.outbox.slot(), frames}});
 }
 
 std::string Uplink::warning() const {
-  for (const std::string& warning : {sender_.problem(), spool_ != nullptr ? spool_->problem() : std::string()}) {
-    if (!warning.empty()) return warning;
-  }
-  return keeper_.shortfall(sender_.input_rate());
+  const std::string left_out = sender_.problem();
+  return left_out.empty() && spool_problem().empty() ? keeper_.shortfall(sender_.input_rate()) : left_out;
 }
 
 uint64_t Uplink::unspooled_frames() const {
@@ -382,8 +423,10 @@ UplinkReport Uplink::report() const {
     report.unsaved_bytes += camera.outbox.unsaved_bytes();
     report.unsaved_frames += camera.outbox.unsaved().size();
   }
-  if (spool_ != nullptr) report.unsaved_frames += spool_->left_behind().size();
-  const bool alarm = report.unsaved_frames > 0 && now - last_saved_ >= kUnsavedAlarm;
+  const uint64_t untaken = spool_ != nullptr ? spool_->untaken_frames() : 0;
+  const bool awaits_stores = report.unsaved_frames > 0 || (untaken > 0 && !spool_->joined());
+  const bool alarm = awaits_stores && now - last_saved_ >= kUnsavedAlarm;
+  report.unsaved_frames += untaken;
   for (const auto& [slot, camera] : cameras_) report.unsaved_frames += camera.drafts.size();
   if (!alarm) return report;
   report.problem = "frames are not being saved: that takes two nodes with working disks";

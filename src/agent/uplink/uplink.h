@@ -20,14 +20,16 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
 
   Result<std::unique_ptr<CameraLog>> open(const std::string& name, CameraLog::Observer& observer) override;
   void on_view();
+  void say_goodbye();  // or else the stores take the machine to be cut off
   bool idle() const {
-    return cameras_.empty() && (spool_taken_over_ || (spool_->scanned() && spool_->left_behind().empty()));
+    return cameras_.empty() && (spool_ == nullptr || (!spool_->may_have_more() && spool_->left_behind().empty()));
   }
   MachineTime last_saved() const { return last_saved_; }
   UplinkReport report() const;
   // Adds its links, and where each of the report's cameras goes.
   void complete(AgentReport& report);
   std::string warning() const;  // of what may cost frames, or is keeping them off the air
+  std::string spool_problem() const { return spool_ != nullptr ? spool_->problem() : std::string(); }
   void spool_at_once() { keeper_.spool_at_once(); }
   uint64_t unspooled_frames() const;
 
@@ -44,6 +46,7 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
     MachineTime told_at;
     bool must_tell_state = false;
     bool run_is_open = false;
+    bool opened_here = false;  // otherwise it is only in the spool
   };
   class Log;
 
@@ -52,11 +55,15 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   void on_receipt(StoreLink& store, const Receipt& receipt) override;
 
   CameraUplink& camera_named(const std::string& name);
+  std::optional<Spool::Cluster> cluster_in_reach() const;
   void take_over_spool();
+  void recover(CameraUplink& camera, Spool::Entries entries);
+  static void bring_up_to_date(CameraUplink& camera, StoreLink& store);
   void tell_outstanding(CameraUplink& camera, MachineTime now, bool at_once);
   template <class T>
   void tell_stores(const CameraUplink& camera, const T& message);
   void on_dropped(const Outbox& outbox, const RangeSet& dropped);
+  void tell_dropped(CameraUplink& camera, Range frames);
   void maintain_drafts(CameraUplink& camera, const std::optional<ClockReading>& reading, MachineTime now);
   void maintain_cameras(MachineTime now);
   void append(CameraUplink& camera, Entry entry, MachineTime arrived, std::optional<RunId> drafted_as);
@@ -72,13 +79,13 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   const View& view_;
   ClusterClock& clock_;
   Spool* spool_;
-  bool spool_taken_over_;
   MemberLinks<StoreLink> stores_;
   std::map<uint32_t, CameraUplink> cameras_;  // by slot
   Outboxes outboxes_;
   DraftsByCamera drafts_;
   Sender sender_{host_, clock_, stores_, outboxes_};
   BacklogKeeper keeper_;
+  size_t opened_here_ = 0;
   uint32_t last_slot_ = 0;
   uint64_t dropped_frames_ = 0;
   MachineTime began_ = host_.now();

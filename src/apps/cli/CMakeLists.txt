@@ -6,7 +6,7 @@ target_compile_definitions(fa_cli PRIVATE FRAMEALIGN_VERSION="${PROJECT_VERSION}
 target_link_libraries(fa_cli PUBLIC fa_settings CLI11::CLI11)
 
 file(GLOB subcommands CONFIGURE_DEPENDS *_command.cpp)
-add_executable(framealign main.cpp ${subcommands})
+add_executable(framealign main.cpp spool_files.cpp ${subcommands})
 set_target_properties(framealign PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 target_link_libraries(framealign PRIVATE
   fa_check

@@ -1,8 +1,10 @@
 #include <csignal>
 
 #include "apps/cli/cluster_options.h"
+#include "apps/cli/spool_files.h"
 #include "apps/show/show_option.h"
 #include "platform/access/files.h"
+#include "platform/access/keys.h"
 
 namespace framealign::cli {
 namespace {
@@ -48,26 +50,25 @@ Result<int> run_agent(const AgentArguments& arguments) {
   if (!arguments.name.empty()) settings.name = arguments.name;
   if (!arguments.socket.empty()) settings.socket = arguments.socket;
   if (!arguments.data.empty()) settings.data = arguments.data;
-  AgentOptions options = agent_options(setup->settings);
-  options.nodes = setup->nodes;
-  const std::filesystem::path spool_file = agent_spool(setup->settings, options.name);
+  const AgentOptions given = agent_options(setup->settings);
   const auto host =
-      check_name(options.name)
-          .and_then([&] { return make_private_folder(std::filesystem::path(options.encoders.host).parent_path()); })
-          .and_then([&] { return make_private_folder(spool_file.parent_path()); })
+      check_name(given.name)
+          .and_then([&] { return make_private_folder(std::filesystem::path(given.encoders.host).parent_path()); })
           .and_then([&] { return RealHost::create(setup->host); });
   if (!host) return tl::unexpected(host.error());
-  const auto spool = (*host)->open_disk(spool_file, kSpoolSize);
-  if (!spool) return failure("the agent's spool: {}; give another folder with --data", spool.error());
-  options.spool = spool->get();
-  options.spool_name = spool_file.string();
+  AgentOptions options = given;  // it holds the files, which must close before the host
+  options.nodes = setup->nodes;
+  const auto spools = find_spools(**host, agent_spool(setup->settings, options.name), options.name);
+  if (!spools) return tl::unexpected(spools.error());
+  options.spools = *spools;
+  if (const auto key = Key::load(setup->host.key_file)) options.key = hash_of(key->grant.id());
   const auto agent = Agent::start(**host, options);
   if (!agent) return tl::unexpected(agent.error());
   (*host)->log(Severity::info, fmt::format("agent {} takes encoders at {}", options.name, options.encoders.host));
   const auto show = arguments.show.start(Runner::agent, options.name, arguments.cluster, *setup);
   if (!show) return tl::unexpected(show.error());
   const int exit_code = run_until_signalled(**host, **agent, **show, settings.finish_s);
-  if (std::error_code ignored; (*agent)->spool_is_empty()) std::filesystem::remove(spool_file, ignored);
+  if ((*agent)->spool_is_empty()) spools->front()->remove();
   return exit_code;
 }
 
