@@ -141,7 +141,10 @@ bool SendScheduler::wire_takes(Precedence precedence, std::optional<Wait> frame,
       return true;
     took_turns_ = true;
   } else {
-    const bool in_turn = precedence > first_in_line_ && (is_live(precedence) || !live_is_behind_);
+    const bool is_in_the_way = is_live(precedence)
+                                   ? top_is_crowded_out_ && precedence_of_frames(precedence) < never_limited_
+                                   : live_is_behind_;
+    const bool in_turn = precedence > first_in_line_ && !is_in_the_way;
     if (in_turn && wire_free_at_ <= now) return true;
     // Padding is what would show that the wire has grown, so only a queue makes it wait for the estimate.
     if (precedence_of_frames(precedence) >= never_limited_ && !wire_.full_now() && first_in_line_ < never_limited_)
@@ -221,6 +224,16 @@ Precedence SendScheduler::find_contested(double all) const {
   return Precedence::expiring;
 }
 
+// A link takes no more of the allowance than leaves it, so where the wire is shared evenly, others would have the rest.
+// Once the wire is no longer kept busy, what holds that link up is its own.
+bool SendScheduler::is_top_crowded_out(double latest_rate, MachineTime now) const {
+  return wire_.full_lately(now) && latest_rate >= wire_.rate() && std::ranges::any_of(flows_, [&](const Flow* flow) {
+           const LinkMeter& meter = flow->meter_;
+           return flow->precedence_ == never_limited_ && now <= meter.measured_at() + kMeasuredLately &&
+                  !meter.held_by_pace() && meter.queue_time() > kPacedWindow;
+         });
+}
+
 void SendScheduler::review() {
   const MachineTime now = host_.now();
   WireEstimate::Traffic traffic{.latest_rate = measure_together(now), .limited = std::exchange(limited_, false)};
@@ -242,6 +255,7 @@ void SendScheduler::review() {
   contested_up_to_ = find_contested(traffic.links.all);
   const double before = wire_.rate();
   wire_.review(traffic, now);
+  top_is_crowded_out_ = is_top_crowded_out(traffic.latest_rate, now);
   if (wire_.rate() < before) host_.count("wire_was_full");
   if (waiting_.empty()) first_in_line_ = Precedence::none;
 }

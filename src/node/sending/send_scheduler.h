@@ -79,6 +79,7 @@ class SendScheduler {
   void measure_on_wire(MachineTime now);
   double measure_together(MachineTime now);
   Precedence find_contested(double all) const;
+  bool is_top_crowded_out(double latest_rate, MachineTime now) const;
   void review();
 
   Host& host_;
@@ -91,6 +92,7 @@ class SendScheduler {
   Precedence first_in_line_ = Precedence::none;  // the highest that waits for the wire
   bool limited_ = false;
   bool took_turns_ = false;
+  bool top_is_crowded_out_ = false;
   bool live_is_behind_ = false;
   Precedence contested_up_to_ = Precedence::none;
   MachineTime reviewed_at_;
