@@ -72,8 +72,8 @@ class SpoolTest(unittest.TestCase):
             fcntl.flock(held, fcntl.LOCK_EX)
             cluster.start(cluster.program, "agent", "--name", "stage")
             cluster.start_cameras(1)
-            wait_until(lambda: spool.name in cluster.run("status").stdout, "status names the file")
-        wait_until(lambda: spool.name not in cluster.run("status").stdout, "the agent has its spool")
+            wait_until(lambda: spool.name in str(cluster.status()["problems"]), "status names the file")
+        wait_until(lambda: spool.name not in str(cluster.status()["problems"]), "the agent has its spool")
 
     def test_a_data_folder_that_cannot_be_one_is_refused(self) -> None:
         cluster = self.enterContext(Cluster())
