@@ -162,7 +162,8 @@ fa_result fa_anchor(fa_publisher* publisher, uint32_t camera, uint64_t ticks, in
 /* In decode order. The data is copied. FA_NO if it was left out, for want of an agent or a first keyframe. */
 fa_result fa_send(fa_publisher* publisher, uint32_t camera, const void* data, size_t size, uint64_t pts, uint64_t dts,
                   bool key);
-/* After the encoder restarted, or its timestamps jumped. */
+/* After the encoder restarted, or its timestamps jumped: before the first new anchor, or else before the first new
+ * frame. Frames that are inside the encoder then may be saved as unsynced. */
 fa_result fa_restart_timeline(fa_publisher* publisher, uint32_t camera);
 fa_result fa_close_camera(fa_publisher* publisher, uint32_t camera);
 /* Why the camera is not aligned, or "". */

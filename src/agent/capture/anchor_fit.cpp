@@ -28,7 +28,7 @@ void AnchorFit::add(TimelineTime stamp, Moment moment) {
     Point& last = points_.back();
     const Moment expected = last.project(stamp);
     const Duration miss = std::chrono::abs(moment.time - expected.time);
-    if (miss > expected.error + moment.error) {
+    if (miss > expected.error + moment.error + rounding_) {
       point.jump = miss;
       point.confirmed = false;
       while (!points_.empty() && points_.back().stamp >= stamp) points_.pop_back();
@@ -49,7 +49,7 @@ void AnchorFit::fit_drift(Point& point) const {
     if (earlier.jump > 0ns || point.stamp - earlier.stamp >= kBaseline) break;
   }
   const double span = to_seconds(point.stamp - base->stamp);
-  const double drift_error = to_seconds(point.moment.error + base->moment.error) / span + kMaxWander;
+  const double drift_error = to_seconds(point.moment.error + base->moment.error + rounding_) / span + kMaxWander;
   if (drift_error >= kMaxDrift) return;
   point.drift = to_seconds(point.moment.time - base->moment.time) / span - 1;
   point.drift_error = drift_error;
@@ -61,10 +61,12 @@ std::optional<Moment> AnchorFit::at(TimelineTime stamp) const {
   const Point& before = after == points_.begin() ? *after : *std::prev(after);
   Moment moment = before.project(stamp);
   if (!before.confirmed) moment.error += before.jump;
-  if (after == points_.end()) return moment;
-  if (after->jump > 0ns) return Moment{moment.time, moment.error + after->jump};
-  const Moment from_after = after->project(stamp);
-  return from_after.error < moment.error ? from_after : moment;
+  if (after != points_.end() && after->jump > 0ns) {
+    moment.error += after->jump;
+  } else if (after != points_.end()) {
+    moment = std::ranges::min(moment, after->project(stamp), {}, &Moment::error);
+  }
+  return Moment{moment.time, moment.error + rounding_};
 }
 
 void AnchorFit::forget_before(TimelineTime stamp) {

@@ -23,6 +23,8 @@ class AnchorFit {
   static constexpr double kMaxWander = 100e-6;  // of that drift against its recent mean
 
   void add(TimelineTime stamp, Moment moment);
+  // From now on, the distance between any two stamps may be off by this much.
+  void allow_for_rounding(Duration tick) { rounding_ = tick; }
   std::optional<Moment> at(TimelineTime stamp) const;
   bool empty() const { return points_.empty(); }
   // No later call asks about anything before `stamp`.
@@ -43,6 +45,7 @@ class AnchorFit {
   void fit_drift(Point& point) const;
 
   std::deque<Point> points_;  // by stamp
+  Duration rounding_{};
 };
 
 }  // namespace framealign

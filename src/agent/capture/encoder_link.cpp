@@ -76,9 +76,11 @@ Result<> EncoderLink::handle(const OpenCamera& camera, Bytes& /*payload*/) {
   }
   if (camera.declared_delay >= 0ns) link_->read_promptly();
   Slot& slot = slots_[camera.slot];
+  const bool restarts = slot.take != nullptr && slot.camera.name == camera.name;
+  const auto restarted = restarts ? std::optional(slot.take->timeline()) : std::nullopt;
   detach(slot, true);
   slot = {.camera = camera};
-  attach(slot);
+  if (attach(slot) && restarted) slot.take->follow(*restarted);
   return {};
 }
 

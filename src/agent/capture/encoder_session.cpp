@@ -33,17 +33,32 @@ EncoderSession::~EncoderSession() {
   while (!ready_.empty()) pop_ready();
 }
 
+void EncoderSession::add_anchor(const Anchor& anchor) {
+  timeline_.add_anchor(anchor, context_.host.now());
+  for (RawFrame& frame : ready_) frame.doubted |= timeline_.jumps().may_precede_jump(frame.pts);
+}
+
+void EncoderSession::doubt_held_frames(TimelineTime from) {
+  const size_t before = ready_.size();
+  bundler_.flush(ready_);
+  count_waiting(before);
+  for (RawFrame& frame : ready_) frame.doubted |= frame.pts >= from;
+}
+
 void EncoderSession::add_frame(const EncodedFrame& frame, Bytes payload, MachineTime now) {
   RawFrame raw{.tag = frame.tag,
                .hash = frame.hash,
                .payload = std::move(payload),
-               .pts = timeline_.unwrap(frame.pts),
+               .pts = timeline_.unwrap_exposure(frame.pts),
                .dts = timeline_.unwrap(frame.dts),
                .arrival = now,
                .key = frame.key,
                .doubted = !doubt_.empty()};
   tame(raw);
-  if (!raw.doubted) timeline_.note_arrival(raw.pts, now);
+  if (!raw.doubted) {
+    if (const auto reused_from = timeline_.note_arrival(raw.pts, raw.dts, now)) doubt_held_frames(*reused_from);
+    raw.doubted = timeline_.jumps().doubts_last_frame();
+  }
   if (!accepts(raw)) return;
   const size_t before = ready_.size();
   bundler_.add(std::move(raw), ready_);

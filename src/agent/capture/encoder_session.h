@@ -23,7 +23,8 @@ class EncoderSession {
   EncoderSession& operator=(const EncoderSession&) = delete;
 
   // From the encoder.
-  void add_anchor(const Anchor& anchor) { timeline_.add_anchor(anchor, context_.host.now()); }
+  void follow(const Timeline& restarted) { timeline_.follow(restarted); }
+  void add_anchor(const Anchor& anchor);
   void add_frame(const EncodedFrame& frame, Bytes payload, MachineTime now);
   void set_doubt(std::string reason) { doubt_ = std::move(reason); }
   void close();
@@ -45,6 +46,7 @@ class EncoderSession {
   CameraReport take_report();
 
   const OpenCamera& camera() const { return camera_; }
+  const Timeline& timeline() const { return timeline_; }
   RunId run() const { return run_; }
   bool open() const { return open_; }
   bool has_waiting_frames() const { return !ready_.empty(); }
@@ -55,6 +57,7 @@ class EncoderSession {
  private:
   bool accepts(const RawFrame& frame);
   void tame(RawFrame& frame);
+  void doubt_held_frames(TimelineTime from);
   bool expects_beat(const ClockReading& reading, MachineTime now) const;
   bool worth_waiting(const RawFrame& frame, MachineTime now) const;
   CaptureTime capture_of(const RawFrame& frame) const;

@@ -19,6 +19,8 @@ class TickCounter {
     last_ += static_cast<uint64_t>(difference(ticks, *origin_ + last_));
     return TimelineTime(span_of(static_cast<int64_t>(last_)));
   }
+  Duration tick() const { return span_of(1); }
+  int64_t last_count() const { return static_cast<int64_t>(last_); }
   Duration between(uint64_t from, uint64_t to) const { return span_of(difference(to, from)); }
 
  private:

@@ -1,6 +1,7 @@
 #include "agent/capture/timeline.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/core/limits.h"
 
@@ -22,39 +23,98 @@ constexpr std::string_view kNoAnchors =
     "the encoder sends no anchors; stamp frames before encoding, or declare the encoder's delay";
 constexpr std::string_view kForeignAnchors = "the anchors are not on this machine's clock";
 constexpr std::string_view kLooseAnchors = "the anchors have stopped, or contradict each other";
+constexpr std::string_view kCoarseTicks =
+    "the timestamps are rounded too coarsely; count at least 1,000 ticks a second";
 constexpr std::string_view kInTheFuture = "frames are stamped later than they arrive";
 constexpr std::string_view kTooOld = "frames are stamped many minutes before they arrive";
+
+int64_t whole_ticks_per_frame(const OpenCamera& camera) {
+  const uint64_t ticks = uint64_t{camera.ticks_per_second} * camera.rate.seconds;
+  return ticks % camera.rate.frames == 0 ? static_cast<int64_t>(ticks / camera.rate.frames) : 0;
+}
 
 }  // namespace
 
 Timeline::Timeline(const OpenCamera& camera)
     : counter_(camera.ticks_per_second, camera.wrap_bits),
+      period_(camera.rate.period()),
+      ticks_per_frame_(whole_ticks_per_frame(camera)),
       offset_(camera.offset),
-      declared_delay_(camera.declared_delay) {}
+      declared_delay_(camera.declared_delay),
+      jumps_(period_, counter_.tick()) {}
+
+void Timeline::follow(const Timeline& restarted) {
+  if (restarted.period_ != period_ || restarted.counter_.tick() != counter_.tick()) return;
+  former_counter_ = restarted.former_counter_.value_or(restarted.counter_);
+  jumps_ = restarted.jumps_;
+  jumps_.note_restart();
+}
+
+TimelineTime Timeline::unwrap(uint64_t ticks) {
+  if (auto former = std::exchange(former_counter_, std::nullopt))
+    jumps_.move_origin(former->unwrap(ticks).time_since_epoch());
+  return counter_.unwrap(ticks);
+}
+
+// Stamps that are all whole frames apart count frames, and are exact however long a tick is. Others were rounded.
+TimelineTime Timeline::unwrap_exposure(uint64_t ticks) {
+  const TimelineTime stamp = unwrap(ticks);
+  if (ticks_per_frame_ == 0 || counter_.last_count() % ticks_per_frame_ != 0) rounding_ = counter_.tick();
+  fit_.allow_for_rounding(rounding_);
+  return stamp;
+}
 
 void Timeline::add_anchor(const Anchor& anchor, MachineTime now) {
   foreign_anchors_ = anchor.time > now + kMaxAnchorLead || anchor.time < now - kMaxFrameAge;
   if (foreign_anchors_) return;
-  latest_exposure_ = unwrap(anchor.ticks);
+  latest_exposure_ = unwrap_exposure(anchor.ticks);
   fit_.add(latest_exposure_, {anchor.time, anchor.error});
+  jumps_.note_anchor(latest_exposure_, {anchor.time, anchor.error + rounding_});
 }
 
-void Timeline::note_arrival(TimelineTime pts, MachineTime arrival) {
-  if (!declared() || !fit_.empty()) return;
-  if (!quickest_) first_arrival_ = arrival;
+std::optional<TimelineTime> Timeline::note_arrival(TimelineTime pts, TimelineTime dts, MachineTime arrival) {
+  const bool went_back = jumps_.note_frame(pts, dts, arrival);
+  if (!declared() || !fit_.empty()) return went_back ? std::optional(dts) : std::nullopt;
+  if (went_back) quickest_ = before_silence_ = std::nullopt;
+  note_hand_over(pts, arrival);
+  return went_back ? std::optional(TimelineTime::min()) : std::nullopt;
+}
+
+// Frames that waited through a silence come in a burst, each quicker than the last. By then the leak is so wide that
+// one which still waited passes for the quickest, so none is believed until they have stopped gaining.
+void Timeline::note_hand_over(TimelineTime pts, MachineTime arrival) {
+  if (!quickest_) {
+    first_arrival_ = arrival;
+    quickest_ = {pts, arrival};
+  } else if (!before_silence_ && arrival - last_arrival_ > period_ + kQuickestSeenAfter) {
+    before_silence_ = quickest_;
+    last_gain_ = arrival;
+  }
   last_arrival_ = arrival;
   latest_exposure_ = pts;
-  const auto expected = [&] {
-    return quickest_->arrival + (pts - quickest_->pts) + (arrival - quickest_->arrival) / kQuickestLeak;
-  };
-  if (!quickest_ || arrival <= expected()) quickest_ = {pts, arrival};
+  const MachineTime expected = quickest_->hand_over_of(pts).time;
+  if (arrival <= expected + (arrival - quickest_->arrival) / kQuickestLeak) {
+    const bool ends_the_wait = before_silence_ && before_silence_->arrival == quickest_->arrival;
+    if (ends_the_wait || arrival < expected - kQuickestError) last_gain_ = arrival;
+    quickest_ = {pts, arrival};
+  }
+  if (arrival >= last_gain_ + kQuickestSeenAfter && quickest_->arrival >= last_gain_) before_silence_.reset();
 }
 
 bool Timeline::tied() const { return !fit_.empty() || last_arrival_ - first_arrival_ >= kQuickestSeenAfter; }
 
+Moment Timeline::Quickest::hand_over_of(TimelineTime frame) const {
+  const Duration span = frame - pts;
+  return {arrival + span, kQuickestError + std::chrono::abs(span) / kQuickestLeak};
+}
+
 Moment Timeline::by_declared_delay(TimelineTime pts) const {
-  const Duration span = pts - quickest_->pts;
-  return {quickest_->arrival + span - declared_delay_, kQuickestError + std::chrono::abs(span) / kQuickestLeak};
+  Moment handed = quickest_->hand_over_of(pts);
+  if (before_silence_) {
+    const Moment by_former = before_silence_->hand_over_of(pts);
+    handed.error = std::max(handed.error, handed.time - by_former.time + by_former.error);
+  }
+  return {handed.time - declared_delay_, handed.error + rounding_};
 }
 
 CaptureTime Timeline::capture_of(TimelineTime pts, MachineTime arrival) const {
@@ -62,7 +122,8 @@ CaptureTime Timeline::capture_of(TimelineTime pts, MachineTime arrival) const {
   Moment moment = fit_.empty() ? by_declared_delay(pts) : *fit_.at(pts);
   moment.time -= offset_;
   if (moment.error > kHalfWindow) {
-    return {.problem = foreign_anchors_ ? kForeignAnchors : kLooseAnchors,
+    const std::string_view looseness = rounding_ > kHalfWindow / 2 ? kCoarseTicks : kLooseAnchors;
+    return {.problem = foreign_anchors_ ? kForeignAnchors : looseness,
             .roughly = moment.error < kRoughError ? std::optional(moment.time - moment.error) : std::nullopt};
   }
   if (moment.time - moment.error > arrival + kStampSlack) return {.problem = kInTheFuture};

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "agent/capture/anchor_fit.h"
+#include "agent/capture/jump_watch.h"
 #include "agent/capture/tick_counter.h"
 #include "base/core/result.h"
 #include "base/wire/encoder_messages.h"
@@ -26,9 +27,15 @@ class Timeline {
  public:
   explicit Timeline(const OpenCamera& camera);
 
-  TimelineTime unwrap(uint64_t ticks) { return counter_.unwrap(ticks); }
+  // Frames of the timeline that this one restarts may still be inside the encoder.
+  void follow(const Timeline& restarted);
+
+  TimelineTime unwrap(uint64_t ticks);
+  TimelineTime unwrap_exposure(uint64_t ticks);  // a PTS
   void add_anchor(const Anchor& anchor, MachineTime now);
-  void note_arrival(TimelineTime pts, MachineTime arrival);
+  // In decode order. After a jump back, frames that came earlier can no longer be timed from the stamp that it gives.
+  std::optional<TimelineTime> note_arrival(TimelineTime pts, TimelineTime dts, MachineTime arrival);
+  const JumpWatch& jumps() const { return jumps_; }
 
   bool tied() const;
   CaptureTime capture_of(TimelineTime pts, MachineTime arrival) const;
@@ -40,18 +47,28 @@ class Timeline {
   struct Quickest {
     TimelineTime pts{};
     MachineTime arrival{};
+
+    Moment hand_over_of(TimelineTime frame) const;
   };
 
   bool declared() const { return declared_delay_ >= 0ns; }
+  void note_hand_over(TimelineTime pts, MachineTime arrival);
   Moment by_declared_delay(TimelineTime pts) const;
 
   TickCounter counter_;
+  std::optional<TickCounter> former_counter_;  // until the first stamp
+  Duration period_;
+  int64_t ticks_per_frame_;  // or 0, if that is no whole number
+  Duration rounding_{};
   Duration offset_;
   Duration declared_delay_;
 
   AnchorFit fit_;
+  JumpWatch jumps_;
   bool foreign_anchors_ = false;
   std::optional<Quickest> quickest_;
+  std::optional<Quickest> before_silence_;  // until the frames that waited through it have come
+  MachineTime last_gain_{};
   MachineTime first_arrival_{};
   MachineTime last_arrival_{};
   TimelineTime latest_exposure_{};

@@ -1,0 +1,166 @@
+#include <gmock/gmock.h>
+
+#include <cmath>
+
+#include "base/core/limits.h"
+#include "capture/bench.h"
+
+// Whatever an encoder's stamps do, a frame that is called aligned is where its header says.
+namespace framealign::test {
+namespace {
+
+enum class Restart : uint8_t { never, at_anchor, at_send };
+
+class WrongStamps : public ::testing::Test {
+ protected:
+  MachineTime captured(int64_t frame) const { return origin + from_seconds(static_cast<double>(frame) / true_fps); }
+
+  void play(int frames) {
+    const auto intake = Intake::start(host, {.waiting_limit{.most = size_t{1} << 24}}, clock, view, logs).value();
+    ScriptedEncoder encoder(host);
+    encoder.send(Hello{.purpose = Purpose::encode, .name = "encoder"});
+    encoder.send(camera);
+    logs.observers.at(camera.name)->on_claim(ClaimState::granted, "");
+    for (int frame = 0, exposed = 0; frame < frames; ++frame) {
+      const MachineTime handed = handed_over(frame);
+      for (; camera.declared_delay < 0ns && captured(exposed) <= handed; ++exposed) {
+        const bool restarts = exposed == jump_at && restart == Restart::at_anchor;
+        if (exposed % 60 != 0 && (exposed != jump_at || !anchors_the_jump)) continue;
+        host.run_until(captured(exposed));
+        if (restarts) encoder.send(camera);
+        encoder.send(Anchor{0, stamp(exposed), captured(exposed)});
+      }
+      host.run_until(handed);
+      if (frame == jump_at && restart == Restart::at_send) encoder.send(camera);
+      const Bytes payload = Bytes::copy_of(bytes_of(std::to_string(frame)));
+      frame_by_hash[hash_of(payload.view())] = frame;
+      encoder.send(EncodedFrame{0, 0, stamp(frame), stamp(frame), frame % 10 == 0, hash_of(payload.view())}, payload);
+    }
+  }
+
+  void jump_by(Duration jump) {
+    const auto ticks = static_cast<int64_t>(to_seconds(jump) * 90000);
+    stamp = [=, this](int64_t frame) { return 90'000'000'000 + frame * 1500 + (frame >= jump_at ? ticks : 0); };
+  }
+
+  size_t aligned_from(int first) const {
+    return std::ranges::count_if(logs.entries, [&](const EntryHeader& entry) {
+      return entry.kind == EntryKind::aligned && frame_by_hash.at(entry.hash) >= first;
+    });
+  }
+
+  void TearDown() override {
+    for (const EntryHeader& entry : logs.entries) {
+      if (entry.kind != EntryKind::aligned) continue;
+      const int frame = frame_by_hash.at(entry.hash);
+      ASSERT_LE(std::chrono::abs(entry.capture - ScriptedClock::truth(captured(frame))), entry.bound_us * 1us)
+          << "frame " << frame;
+    }
+  }
+
+  ManualHost host;
+  ScriptedClock clock;
+  View view{.era = 1};
+  KeptLogs logs;
+  OpenCamera camera{.name = "wide"};
+  MachineTime origin = host.now() + 10ms;
+  double true_fps = 60;
+  Duration buffering = 20ms;
+  std::function<uint64_t(int64_t)> stamp = [](int64_t frame) { return frame * 1500; };
+  std::function<MachineTime(int)> handed_over = [this](int frame) { return captured(frame) + buffering; };
+  int jump_at = 320;
+  bool anchors_the_jump = true;
+  Restart restart = Restart::never;
+  std::map<uint64_t, int> frame_by_hash;
+};
+
+class Jump : public WrongStamps, public ::testing::WithParamInterface<std::tuple<int, int, Restart>> {};
+
+TEST_P(Jump, MisplacesNoFrameAndTheCameraRecovers) {
+  jump_by(std::get<0>(GetParam()) * 1ms);
+  buffering = std::get<1>(GetParam()) * 1ms;
+  restart = std::get<2>(GetParam());
+  play(800);
+  EXPECT_EQ(aligned_from(jump_at + 180), 300U);
+}
+INSTANTIATE_TEST_SUITE_P(OfEverySize, Jump,
+                         ::testing::Combine(::testing::Values(-600'000, -1000, -100, 100, 1000),
+                                            ::testing::Values(20, 1200, 2000),
+                                            ::testing::Values(Restart::never, Restart::at_anchor, Restart::at_send)));
+
+TEST_F(WrongStamps, AJumpBackBetweenTwoAnchorsMisplacesNoFrame) {
+  jump_by(-100ms);
+  anchors_the_jump = false;
+  play(800);
+  EXPECT_EQ(aligned_from(500), 300U);
+}
+
+TEST_F(WrongStamps, AJumpBackUnderADeclaredDelayMisplacesNoFrame) {
+  jump_by(-100ms);
+  camera.declared_delay = buffering;
+  play(800);
+  EXPECT_EQ(aligned_from(400), 400U);
+}
+
+TEST_F(WrongStamps, AnEncoderThatStartsAgainFromZeroLosesNothing) {
+  stamp = [this](int64_t frame) {
+    return frame < jump_at ? (uint64_t{1} << 62) + frame * 1500 : (frame - jump_at) * 1500;
+  };
+  restart = Restart::at_anchor;
+  buffering = 5ms;
+  play(800);
+  EXPECT_EQ(aligned_from(0), 800U);
+}
+
+TEST_F(WrongStamps, ARestartWithNoJumpDoubtsNothing) {
+  restart = Restart::at_anchor;
+  buffering = 1200ms;
+  play(800);
+  EXPECT_EQ(aligned_from(250), 550U);
+}
+
+TEST_F(WrongStamps, StampsThatStopTimeOnlyTheirFirstFrame) {
+  stamp = [this](int64_t frame) { return std::min<int64_t>(frame, jump_at) * 1500; };
+  play(800);
+  EXPECT_EQ(aligned_from(jump_at), 1U);
+}
+
+TEST_F(WrongStamps, StampsThatCrawlOnByOneTickDoTheSame) {
+  stamp = [this](int64_t frame) { return std::min<int64_t>(frame, jump_at) * 1499 + frame; };
+  play(800);
+  EXPECT_EQ(aligned_from(jump_at), 1U);
+}
+
+TEST_F(WrongStamps, RoundingToMillisecondsIsInTheBound) {
+  clock.bound = 50us;
+  camera.rate = {60000, 1001};
+  camera.ticks_per_second = 1000;
+  true_fps = 60000 / 1001.0;
+  stamp = [this](int64_t frame) { return std::llround(static_cast<double>(frame) * 1000 / true_fps); };
+  play(1200);
+  EXPECT_EQ(aligned_from(0), 1200U);
+}
+
+TEST_F(WrongStamps, StampsThatCountFramesAreExact) {
+  camera.ticks_per_second = 60;
+  stamp = [](int64_t frame) { return frame; };
+  play(600);
+  EXPECT_EQ(aligned_from(0), 600U);
+}
+
+class Pause : public WrongStamps, public ::testing::WithParamInterface<double> {};
+
+TEST_P(Pause, OfTheAgentMisplacesNoFrameUnderADeclaredDelay) {
+  camera.declared_delay = buffering;
+  true_fps = 60 * GetParam();
+  handed_over = [this](int frame) {
+    const MachineTime sent = captured(frame) + buffering;
+    return frame < 300 ? sent : std::max(sent, captured(3900) + (frame - 300) * 7us);
+  };
+  play(4300);
+  EXPECT_EQ(aligned_from(4000), 300U);
+}
+INSTANTIATE_TEST_SUITE_P(WhateverTheDrift, Pause, ::testing::Values(0.9998, 1.0, 1.0002));
+
+}  // namespace
+}  // namespace framealign::test
