@@ -49,6 +49,20 @@ TEST(Finish, WhatWasDismissedIsStillAwaitedOnceOnlyALogbookTellsOfIt) {
   EXPECT_THAT(WindDown().awaited(overview), ElementsAre(HasSubstr("pc-0 went silent"), HasSubstr("recorder iso")));
 }
 
+TEST(Finish, ASpareUnderASilentMachinesNameDoesNotHaveItsFrames) {
+  MadeUpShow show(1);
+  show.agents[0].process.host = "10.0.0.1";
+  show.step();
+  show.agents[0].silence = 1s;
+  show.step(5);
+  show.agents.push_back({.name = "pc-0", .instance = 2, .process = {.host = "10.0.0.2"}});
+  EXPECT_THAT(show.step(2).went_silent, ElementsAre("pc-0"));
+  show.agents.erase(show.agents.begin());
+  EXPECT_THAT(show.first_look().went_silent, ElementsAre("pc-0"));
+  show.agents.push_back({.name = "pc-0", .instance = 3, .process = {.host = "10.0.0.1"}});
+  EXPECT_THAT(show.step(2).went_silent, testing::IsEmpty());
+}
+
 TEST(Finish, WaitsForWhatTheShowFileExpectsAndHasNeverRun) {
   MadeUpShow show(0);
   show.runners.push_back({.name = "truck",

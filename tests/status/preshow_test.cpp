@@ -28,6 +28,15 @@ TEST(Preshow, AHealthyShowPassesUnlessCamerasAreMissing) {
   EXPECT_THAT(reasons_against(show, {.cameras = 241}), ElementsAre("240 cameras are on air, and the show needs 241"));
 }
 
+TEST(Preshow, ACamerasSoundIsNoFurtherCamera) {
+  MadeUpShow show(1);
+  show.agents[0].cameras[1].name = "stage-0.audio";
+  show.agents[0].cameras[2].name = "stage-0.audio2";
+  show.agents[0].cameras[3].name = "commentary.audio";
+  EXPECT_THAT(reasons_against(show, {.cameras = 2}), IsEmpty());
+  EXPECT_THAT(reasons_against(show, {.cameras = 3}), ElementsAre("2 cameras are on air, and the show needs 3"));
+}
+
 TEST(Preshow, HeadroomAndHistoryAreJudgedWithOneNodeDown) {
   MadeUpShow show(60);  // 160 MB/s a node now, and 240 with one down
   show.nodes[0].capacity.disk = 250'000'000;

@@ -1,7 +1,6 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
-#include <regex>
 #include <utility>
 
 #include "apps/status/diagnosis.h"
@@ -15,10 +14,8 @@ constexpr Duration kUsualTrail = 6s;  // the most that a recorder stays behind w
 
 // Outputs ask for a camera's sound in case it has any.
 bool is_sound_of_another(const std::string& name, const OutputReport& report) {
-  static const std::regex kSound(R"((.+)\.audio\d*)");
-  std::smatch parts;
-  if (name.find(".audio") == std::string::npos || !std::regex_match(name, parts, kSound)) return false;
-  return std::ranges::count(report.watched, parts.str(1), &WatchedCamera::name) > 0;
+  const std::string camera = camera_of(name);
+  return camera != name && std::ranges::count(report.watched, camera, &WatchedCamera::name) > 0;
 }
 
 size_t edits_between(std::string_view one, std::string_view other) {

@@ -200,6 +200,7 @@ std::string_view name_of(NodeState state);
 std::string_view name_of(CameraAirState state);
 std::string_view name_of(Subject subject);
 
+std::string camera_of(const std::string& track);                       // "a" for "a.audio2", and for "a" itself
 bool naturally_before(std::string_view left, std::string_view right);  // "cam2" comes before "cam10"
 std::string describe(Duration span);                                   // such as "1.62 s" or "14 min"
 std::string describe_format(uint32_t format);                          // such as "H.264"

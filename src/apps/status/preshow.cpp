@@ -51,8 +51,12 @@ Finding check_cameras(const Overview& overview, size_t wanted) {
   Finding finding{"cameras", fmt::format("{} of {} anchored and on air; the slowest buffers {}", on_air,
                                          overview.cameras_expected(), describe(slowest))};
   add_problems(finding, overview, {Subject::camera});
-  if (on_air < wanted) {
-    finding.reasons.push_back(fmt::format("{} cameras are on air, and the show needs {}", on_air, wanted));
+  std::set<std::string> sources;  // a camera's sound is no further camera
+  for (const CameraStatus& camera : overview.cameras) {
+    if (camera.state == CameraAirState::on_air) sources.insert(camera_of(camera.name));
+  }
+  if (sources.size() < wanted) {
+    finding.reasons.push_back(fmt::format("{} cameras are on air, and the show needs {}", sources.size(), wanted));
   }
   return finding;
 }

@@ -32,6 +32,7 @@ class Roster {
     bool from_logbook = false;  // so the report has only its outline
     bool seen_online = false;
     bool replaced = false;
+    bool replaced_elsewhere = false;  // so what it had on its own disk is not accounted for
     bool has_replaced = false;
     bool missed_for_good = false;
     LinkMemory links;
@@ -59,7 +60,7 @@ class Roster {
     known.report = report;
     known.at = at;
     known.from_logbook = from_logbook;
-    known.replaced = known.missed_for_good = false;
+    known.replaced = known.replaced_elsewhere = known.missed_for_good = false;
     known.links.note(report.process.links, at);
   }
 
@@ -70,8 +71,8 @@ class Roster {
       known.seen_online |= known.online(now);
       const bool fresh_news = now - known.at < kept_for_ && overview.majority_answers();
       // A dismissal only clears the page. `finish` still has to know.
-      const bool matters =
-          has_vanished(known, overview, now) || (known.went_silent(now) && now - known.at < kRememberAgents);
+      const bool matters = has_vanished(known, overview, now) ||
+                           ((known.went_silent(now) || known.replaced_elsewhere) && now - known.at < kRememberAgents);
       known.missed_for_good = matters && (known.missed_for_good || known.from_logbook || fresh_news);
     }
     std::erase_if(
@@ -111,7 +112,7 @@ class Roster {
     constexpr Duration kReportsTravel = 500ms;
     std::multimap<MachineTime, Known*> gone;
     for (auto& [instance, known] : known_) {
-      if (!known.online(now) && !known.replaced) gone.emplace(known.at, &known);
+      if (!known.online(now) && (!known.replaced || known.replaced_elsewhere)) gone.emplace(known.at, &known);
     }
     if (gone.empty()) return {};
     std::multimap<std::string_view, Known*> by_name;
@@ -120,15 +121,20 @@ class Roster {
     }
     std::vector<const Known*> restarted;
     for (const auto& [at, old] : gone) {
+      const auto is_elsewhere = [&gone = *old](const Known* other) {
+        return other->report.process.host != gone.report.process.host;
+      };
+      const auto claim_of = [&](const Known* other) { return std::pair(is_elsewhere(other), other->began()); };
       Known* heir = nullptr;
       for (auto [each, end] = by_name.equal_range(old->report.name); each != end; ++each) {
         Known* other = each->second;
         if (other->has_replaced || other->at <= at || other->began() < at - kReportsTravel) continue;
-        if (heir == nullptr || other->began() < heir->began()) heir = other;
+        if (heir == nullptr || claim_of(other) < claim_of(heir)) heir = other;
       }
-      if (heir == nullptr) continue;
+      if (heir == nullptr || (old->replaced && is_elsewhere(heir))) continue;
+      if (old->seen_online && old->went_silent(now)) restarted.push_back(old);
       old->replaced = heir->has_replaced = true;
-      if (old->seen_online && !old->report.process.goodbye) restarted.push_back(old);
+      old->replaced_elsewhere = is_elsewhere(heir);
     }
     return restarted;
   }

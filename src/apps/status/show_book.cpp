@@ -5,8 +5,6 @@
 namespace framealign {
 namespace {
 
-std::string camera_of(const std::string& track) { return track.substr(0, track.rfind(".audio")); }
-
 void add_expected_cameras(Overview& overview) {
   std::map<std::string, size_t> places;
   std::set<std::string> heard;  // a camera may be sound alone

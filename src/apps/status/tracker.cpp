@@ -256,11 +256,11 @@ void Tracker::review(MachineTime now, Overview& overview) {
 void Tracker::add_machines(MachineTime now, Overview& overview) const {
   std::map<std::string, int> uses;
   for (const auto* agent : agents_.all()) {
-    if (agent->replaced) continue;
     const AgentReport& report = agent->report;
-    if (!agent->online(now) && (!report.cameras.empty() || report.uplink.unsaved_frames > 0)) {
+    const bool may_hold_frames = !report.cameras.empty() || report.uplink.unsaved_frames > 0;
+    if (!agent->online(now) && may_hold_frames && (!agent->replaced || agent->replaced_elsewhere))
       overview.went_silent.insert(report.name);
-    }
+    if (agent->replaced) continue;
     if (now - agent->at > kRememberOffline && !agents_.has_vanished(*agent, overview, now)) continue;
     MachineStatus machine{agents_.status_of(*agent, overview, now, uses), report.name, report.clock, report.uplink,
                           report.cameras.size()};
