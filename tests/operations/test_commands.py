@@ -1,5 +1,7 @@
 """What an engineer types, against real processes."""
+import os
 import re
+import signal
 import subprocess
 import tempfile
 import unittest
@@ -22,6 +24,17 @@ class UsageTest(unittest.TestCase):
                 self.assertIn("Usage:", framealign(name, "--help").stdout)
                 self.assertRegex(framealign(name, "--version").stdout, r"^framealign \d")
                 self.assertEqual(framealign(name, "--nonsense").returncode, 2)
+
+    def test_a_reload_while_an_agent_or_a_gateway_reads_its_settings_does_not_kill_it(self) -> None:
+        settings = Path(self.enterContext(tempfile.TemporaryDirectory())) / "framealign.toml"
+        os.mkfifo(settings)
+        for command in ("agent", "gateway"):
+            process = self.enterContext(subprocess.Popen([BUILD / "framealign", command, "--settings", settings]))
+            self.addCleanup(process.kill)
+            with settings.open("w") as file:
+                process.send_signal(signal.SIGHUP)
+                file.write("a mistake")
+            self.assertEqual(process.wait(PATIENCE), 2)
 
     def test_commands_say_so_when_no_node_answers(self) -> None:
         nowhere = ["--settings", "/dev/null", "--nodes", f"127.0.0.1:{free_node_port()}"]

@@ -11,10 +11,8 @@ void ClusterOptions::add_to(CLI::App& app, Role role) {
       ->type_name("FILE");
   app.add_option("--key", key_, "A key file, in place of the one in the settings")->type_name("FILE");
   if (role == Role::node) return;
-  app.add_option("--nodes", nodes_, "Any of the cluster's nodes, in place of the seats in the settings")
-      ->type_name("HOST:PORT,...")
-      ->delimiter(',')
-      ->allow_extra_args(false);
+  add_list(app, "--nodes", nodes_, "Any of the cluster's nodes, in place of the seats in the settings")
+      ->type_name("HOST:PORT,...");
 }
 
 Result<ClusterOptions::Resolved> ClusterOptions::resolve() const {

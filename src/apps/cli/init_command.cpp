@@ -152,12 +152,10 @@ Result<int> init(const InitOptions& options) {
 const Subcommand kInit("init", "Write a new cluster's settings, keys and show file", [](CLI::App& app) -> Run {
   const auto options = std::make_shared<InitOptions>();
   app.add_option("folder", options->folder, "Where to write them. Default: here")->type_name("FOLDER");
-  app.add_option("--nodes", options->seats, "The 1, 3 or 5 nodes that vote. Default: three on this machine")
-      ->type_name("[NAME=]HOST:PORT,...")
-      ->delimiter(',')
-      ->allow_extra_args(false);
+  add_list(app, "--nodes", options->seats, "The 1, 3 or 5 nodes that vote. Default: three on this machine")
+      ->type_name("[NAME=]HOST:PORT,...");
   const auto add_machines = [&](const char* option, std::vector<std::string>& names, const char* help) {
-    app.add_option(option, names, help)->type_name("NAME,...")->delimiter(',')->allow_extra_args(false);
+    add_list(app, option, names, help)->type_name("NAME,...");
   };
   add_machines("--agents", options->agents, "The capture machines, which each get a key");
   add_machines("--outputs", options->outputs, "The machines that watch or record, which each get a key");

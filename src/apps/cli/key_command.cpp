@@ -29,7 +29,6 @@ Result<int> issue(const KeyOptions& options, const KeyFolder& keys, const Resolv
   if (!options.cameras.empty()) {
     if (*role != Role::agent && *role != Role::output) return failure("--cameras limits only agents and outputs");
     identity.cameras = options.cameras;
-    for (std::string& pattern : identity.cameras) CLI::detail::trim(pattern);
   }
   return keys.issue(identity, options.output).map([](const std::filesystem::path& file) {
     fmt::print("{}\n", file.string());
@@ -168,10 +167,8 @@ const Subcommand kKey("key", "Issue, list, revoke and rotate keys", [](CLI::App&
         ->type_name("FOLDER");
   }
   issuing->add_option("--role", options->role, "node, agent, output, viewer or admin")->type_name("ROLE")->required();
-  issuing->add_option("--cameras", options->cameras, "Shell patterns of the cameras that it covers. Default: all")
-      ->type_name("PATTERN,...")
-      ->delimiter(',')
-      ->allow_extra_args(false);
+  add_list(*issuing, "--cameras", options->cameras, "Shell patterns of the cameras that it covers. Default: all")
+      ->type_name("PATTERN,...");
   issuing->add_option("--output", options->output, "Where to write it. Default: the keys' folder")->type_name("FILE");
   return [options, issuing, listing, rotating] {
     if (rotating->parsed()) return with_keys(*options, rotate);

@@ -33,6 +33,14 @@ Subcommand::Subcommand(std::string_view name, std::string_view summary, Configur
   invariant(definitions().emplace(name, Definition{summary, configure}).second);
 }
 
+CLI::Option* add_list(CLI::App& app, const std::string& option, std::vector<std::string>& words,
+                      const std::string& description) {
+  return app.add_option(option, words, description)
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->transform([](const std::string& word) { return CLI::detail::trim_copy(word); });
+}
+
 // An option that allows extra words reads "[a]" as a list. So this one is always short of words, and takes any number.
 CLI::Option* add_names(CLI::App& app, const std::string& title, std::vector<std::string>& names,
                        const std::string& description) {

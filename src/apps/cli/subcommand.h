@@ -38,6 +38,9 @@ T require_valid(const std::string& option, const Result<T>& result) {
   if constexpr (!std::is_void_v<T>) return *result;
 }
 
+// Takes words that commas separate, without the spaces around them.
+CLI::Option* add_list(CLI::App& app, const std::string& option, std::vector<std::string>& words,
+                      const std::string& description);
 // Takes all positional words as they are.
 CLI::Option* add_names(CLI::App& app, const std::string& title, std::vector<std::string>& names,
                        const std::string& description);

@@ -1,5 +1,7 @@
 #include "apps/show/show_option.h"
 
+#include <csignal>
+
 namespace framealign::show {
 
 namespace fs = std::filesystem;
@@ -11,6 +13,8 @@ fs::path usual_show_file(const fs::path& settings) {
 void ShowOption::add_to(CLI::App& app) {
   app.add_option("--show", file_, "The show file, which SIGHUP reloads. Default: show.toml beside the settings")
       ->type_name("FILE");
+  // A reload that comes before the runner has started needs nothing, since the file is yet to be read.
+  app.preparse_callback([](size_t /*words*/) { std::signal(SIGHUP, SIG_IGN); });
 }
 
 Result<std::unique_ptr<ShowRunner>> ShowOption::start(Runner runner, const std::string& machine,
