@@ -10,7 +10,7 @@ import subprocess
 import threading
 import time
 
-from faultlib import exit_code, note, read, spawn
+from faultlib import exit_code, read, spawn
 
 FFMPEG = 'ffmpeg -nostdin -v error -filter_threads 1 -threads 1'
 STAMP = 'realtime,settb=AVTB,setpts=RTCTIME'
@@ -149,16 +149,6 @@ def missing(sent, got, start, end):
     return [when for when, md5 in due if md5 not in have], len(due)
 
 
-def spans(times, origin):
-    out = []
-    for when in sorted(times):
-        if out and when - out[-1][1] < 0.15:
-            out[-1][1:] = [when, out[-1][2] + 1]
-        else:
-            out.append([when, when, 1])
-    return ' '.join(f'{a - origin:.2f}..{b - origin:.2f}({n})' for a, b, n in out[:12])
-
-
 def timecode(path):
     """(the file's first timecode, its frames a second)"""
     done = subprocess.run(
@@ -183,32 +173,6 @@ def clock(when, zone=0):
     return time.strftime('%H:%M:%S', time.gmtime(when + zone)) + f'{when % 1:.3f}'[1:].replace('1.', '.')
 
 
-def report(camera, folder, start, end, stem=None, origin=None):
-    """Prints and returns how many pictures and frames of sound are missing."""
-    out = []
-    for kind, sent in ((pictures, camera.pictures()), (sounds, camera.sounds())):
-        if not sent:
-            out.append((0, 0))
-            continue
-        got = recorded(folder, stem or camera.name, kind)
-        lost, due = missing(sent, got, start, end)
-        known = {md5 for _, md5 in sent}
-        note(
-            f'{os.path.basename(folder)}/{camera.name} {kind.__name__}: {len(lost)} of {due} missing'
-            f' {spans(lost, origin or start)}; {len(got) - len({m for _, m in got})} repeated,'
-            f' {sum(m not in known for _, m in got)} foreign; files'
-            f' {[os.path.basename(p) for p in files_of(folder, stem or camera.name)]}'
-        )
-        out.append((len(lost), due))
-    return out
-
-
-def timecode_seconds(text, rate):
-    """(the frame that a timecode counts, in seconds as it reads)"""
-    hours, minutes, seconds, frames = map(int, text.replace(';', ':').split(':'))
-    return hours * 3600 + minutes * 60 + seconds + frames / round(rate)
-
-
 def labels(path):
     """{MD5: the picture's timecode, as a count of frames since 00:00:00:00}, as an editor works it out."""
     text, rate = timecode(path)
@@ -218,23 +182,3 @@ def labels(path):
     first = (minutes * 60 + seconds) * whole + frames - skipped * (minutes - minutes // 10)
     day = 86400 * whole - skipped * 1296
     return {md5: (first + round(when * rate)) % day for when, md5 in pictures(path)}
-
-
-def offsets(camera, folder, zone=0, kind=pictures):
-    """For each file: runs of (first picture's capture time, pictures, its timecode minus its capture time)."""
-    sent = {md5: when for when, md5 in (camera.pictures() if kind is pictures else camera.sounds())}
-    out = {}
-    for path in files_of(folder, camera.name):
-        text, rate = timecode(path)
-        runs = out[os.path.basename(path)] = []
-        for when, md5 in kind(path):
-            if md5 in sent:
-                error = (timecode_seconds(text, rate) + when - sent[md5] - zone + 43200) % 86400 - 43200
-                if runs and abs(runs[-1][2] - error) < 0.08:
-                    runs[-1][1] += 1
-                    runs[-1][3].append(error)
-                else:
-                    runs.append([sent[md5], 1, error, [error]])
-        for run in runs:
-            run[2:] = [sorted(run[3])[run[1] // 2]]
-    return out
