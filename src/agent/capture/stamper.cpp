@@ -98,7 +98,13 @@ void Stamper::stamp_end(EntryHeader& header, MachineTime opened, MachineTime now
   // A run without frames has no last instant. Its end must be recent enough for the stores to keep, and yet before the
   // next run's frames, which may have waited.
   const MachineTime ended = std::max(opened - kLongestBuffering, now - kLeastHistory);
-  const auto reading = last_capture_ ? std::nullopt : clock_.at(ended);
+  auto reading = last_capture_ ? std::nullopt : clock_.at(ended);
+  // Those frames keep the earlier time if they were captured before a jump.
+  while (reading && reading->change.jumps && reading->estimate < reading->change.from) {
+    const auto former = clock_.before_jump(reading->era, ended);
+    if (!former) break;
+    reading = former;
+  }
   if (reading) {
     header.era = reading->era;
     header.instant = std::max(last_instant_, reading->estimate);

@@ -188,6 +188,8 @@ void CameraFetcher::on_presence(const ReaderLink& store, const Presence& presenc
     holder->presence = presence;
     if (const Duration listening(presence.listening_ns.value); listening > 0ns && listening < kLongAgo)
       holder->listening_since = host_.now() - listening;
+    const Duration unheard(std::min<uint64_t>(presence.unheard_ns.value, kLongAgo.count()));
+    holder->unheard_since = unheard > 0ns ? std::optional(host_.now() - unheard) : std::nullopt;
   }
   merge_presence();
 }

@@ -83,7 +83,7 @@ class CameraRelease {
   void accept(Entry entry, std::optional<LeftOut> left_out);
   // Some store holds entries of it. It is `owed` if they are known to reach into the subscription.
   void note_run(RunId run, bool owed = false);
-  void note_forgotten_runs();   // a store no longer knows which runs it held during the subscription
+  void note_forgotten_runs();   // there may have been some that no store can tell of
   void note_gone(Range range);  // a store had these entries
   void note_agent(AgentState agent, RunId newest_run);
   // A silent machine may have captured runs from then on. It is `its_own` if the camera was last there.
@@ -180,6 +180,8 @@ class CameraRelease {
   void carry_out(Walk& walk, const InHand& item, Verdict verdict, Group& group);
   uint64_t first_owed(const Progress& progress, const Hole& hole, const Window& window);
   void name_hole(const Progress& progress, const Hole& hole, Group& group);
+  uint64_t name_broken_bundle(const Hole& hole, uint64_t first, uint64_t end, Group& group) const;
+  void name_with_frame(const InHand& item, GapReason reason, Group& group) const;
   void name_lost_end(Progress& progress, Group& group);
   void name_late_part(const Hole& hole, uint64_t first, uint64_t end, Group& group) const;
   void name_rest_of_run(const Progress& progress, GapReason reason, Group& group) const;

@@ -223,9 +223,8 @@ void CameraRelease::carry_out(Walk& walk, const InHand& item, Verdict verdict, G
   if (verdict.fate == Fate::ignore) return;
   if (verdict.fate == Fate::gap) {
     if (Position{header.run, header.seq} < state_.wound_back_from) return;
-    add_gap(group, header.run, header.seq, header.seq, verdict.reason);
+    name_with_frame(item, verdict.reason, group);
     if (verdict.reason == GapReason::late) latest_missed_ = header.instant;
-    if (rules_.keep_unaligned && item.has_payload) group.unaligned.push_back({&camera_, header, item.entry.payload});
     return;
   }
   if (verdict.fate == Fate::release) {
@@ -271,13 +270,14 @@ void CameraRelease::name_hole(const Progress& progress, const Hole& hole, Group&
     name_runs_before(hole.resume.run, progress.run, reason_for_unseen(reason, progress.last_time, hole.reach), group);
   }
 
-  const uint64_t first = first_owed(progress, hole, *window);
+  uint64_t first = first_owed(progress, hole, *window);
   uint64_t end = hole.resume.index;
   if (const ClusterTime to = state_.windows.back().to; same_run && to < hole.reach) {
     // After passing a hole to reach this bundle, `last_time` is its first frame's own.
     const uint64_t at_last_time = hole.first_in_hand == progress.seq ? 1 : 0;
     end = std::min(end, progress.seq + at_last_time + most_frames_in(to - progress.last_time, hole.rate));
   }
+  if (reason == GapReason::lost && !live()) first = name_broken_bundle(hole, first, end, group);
   if (first >= end) return;
   if (reason != GapReason::late) return name_unseen(group, hole.resume.run, first, end - 1, reason);
   // Guessed instants err early, so a frame between two of them is given up before it is due.
@@ -288,6 +288,29 @@ void CameraRelease::name_hole(const Progress& progress, const Hole& hole, Group&
   name_late_part(hole, first, end, group);
   const bool ends_late = !group.gaps.empty() && group.gaps.back().reason != GapReason::slow_output;
   if (ends_late) latest_missed_ = hole.due - hole.rate.period();
+}
+
+// The frames that were saved of a bundle that will never be whole are not lost. Returns the seq after the last of them.
+uint64_t CameraRelease::name_broken_bundle(const Hole& hole, uint64_t first, uint64_t end, Group& group) const {
+  const RunId run = hole.resume.run;
+  std::vector<const InHand*> saved;
+  for (size_t at = in_hand_before({run, hole.first_in_hand}); at < in_hand_before(hole.resume); ++at)
+    saved.push_back(&hand_[at]);
+  std::ranges::sort(saved, {}, [](const InHand* item) { return item->entry.header.seq; });
+  for (const InHand* item : saved) {
+    const EntryHeader& header = item->entry.header;
+    if (header.seq < first || header.seq >= end) continue;
+    if (first < header.seq) name_unseen(group, run, first, header.seq - 1, GapReason::lost);
+    name_with_frame(*item, GapReason::awaiting_keyframe, group);
+    first = header.seq + 1;
+  }
+  return first;
+}
+
+void CameraRelease::name_with_frame(const InHand& item, GapReason reason, Group& group) const {
+  const EntryHeader& header = item.entry.header;
+  add_gap(group, header.run, header.seq, header.seq, reason);
+  if (rules_.keep_unaligned && item.has_payload) group.unaligned.push_back({&camera_, header, item.entry.payload});
 }
 
 // Nothing tells these frames' instants, so it names them all.

@@ -123,10 +123,12 @@ class CompleteSchedule final : public Schedule {
   GiveUpPolicy::Moment moment_at(const Now& now) {
     const OutputOptions& options = parts_.options;
     GiveUpPolicy::Moment moment{now.machine, now.cluster.estimate, asked_until_, parts_.rules.sealed, options.patience};
+    moment.is_replay = options.start || options.rewind > 0ns;
+    moment.view = &parts_.view;
     if (options.patience != kWhileHistoryLasts) return moment;
     moment.limit = kSilenceLimit;
     // One that keeps unaligned frames is given a backlog however late it comes, and somebody is waiting for a replay.
-    moment.waits_for_history = !options.keep_unaligned && !options.start && options.rewind == 0ns;
+    moment.waits_for_history = !options.keep_unaligned && !moment.is_replay;
     const std::vector<Feed*>& feeds = parts_.feeds.active();
     const auto on_air = [](const Feed* feed) { return feed->supply.agent() == AgentState::alive; };
     if (!last_on_air_ || std::ranges::any_of(feeds, on_air)) last_on_air_ = now.machine;
@@ -145,7 +147,8 @@ class CompleteSchedule final : public Schedule {
     GiveUpPolicy::Moment moment = moment_at(now);
     bool gave_up = false;
     for (Feed* feed : parts_.feeds.active()) {
-      if (!feed->track.subscribed() || (holes_only && !feed->track.outlook().hole)) continue;
+      const bool misses_entries = feed->track.outlook().hole || feed->track.missing_end();
+      if (!misses_entries && (holes_only || !feed->track.subscribed())) continue;
       moment.everyone_is_asked = parts_.feeds.at_every_member(*feed);
       const GiveUpPolicy::Outcome outcome = feed->patience.review(feed->track, feed->supply, moment);
       if (outcome == GiveUpPolicy::Outcome::ask_everyone) parts_.feeds.widen(*feed, now.machine);

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "cluster/links/placement.h"
 #include "playout/barrier/timing.h"
+#include "time/clock/time_of_day.h"
 
 namespace framealign {
 namespace {
@@ -77,11 +79,12 @@ Duration wait_for_idle_camera(const CameraFetcher::Silence& silence, bool keeps_
 // A camera that is off the air may begin a run at any moment, and on a silent machine nobody would hear of it.
 ClusterTime idle_through(const CameraRelease& track, const CameraFetcher& supply, ClusterTime at_risk,
                          const GiveUpPolicy::Moment& moment) {
-  const ClusterTime if_heard = moment.cluster_now - kEncoderAllowance;
+  const auto before_now = [&](Duration span) { return rewound(*moment.view, moment.cluster_now, span); };
+  const ClusterTime if_heard = before_now(kEncoderAllowance);
   const auto silence = supply.silence(moment.now);
   if (!silence || moment.now - silence->since > wait_for_idle_camera(*silence, track.keeps_unaligned(), moment))
     return if_heard;
-  return std::clamp(at_risk, if_heard - (moment.now - silence->since), if_heard);
+  return std::min(std::max(at_risk, before_now(kEncoderAllowance + (moment.now - silence->since))), if_heard);
 }
 
 }  // namespace
@@ -172,7 +175,7 @@ GiveUpPolicy::Outcome GiveUpPolicy::review(CameraRelease& track, CameraFetcher& 
     stuck_since_ = moment.now;
     age_when_stuck_ = moment.cluster_now - last_time_of(track);
     poll_.restart();
-    abandoned_ = false;
+    abandoned_ = doubt_is_named_ = false;
   }
   const StorePoll::Answers answers = poll_.collect(supply, moment.now);
   // Stores that have restarted know of no agent until it calls again, or until they grant a new one its name.
@@ -190,14 +193,26 @@ GiveUpPolicy::Outcome GiveUpPolicy::review(CameraRelease& track, CameraFetcher& 
   return judge_answers(track, supply, answers, moment, agent_may_call);
 }
 
+// A whole run may be on an absent store, if another has lost its disk. If two sound stores have no trace of one, there
+// is most likely none, and somebody is waiting for a replay.
+bool GiveUpPolicy::goes_on_in_doubt(CameraRelease& track, const CameraFetcher& supply,
+                                    const StorePoll::Answers& answers, const Moment& moment) {
+  const bool has_trace = !track.outlook().hole && supply.newest_run() > track.outlook().stop.run;
+  if (!moment.is_replay || has_trace || answers.given - answers.catching_up < kCopies) return false;
+  if (answers.missing != 1 || answers.missing_for < kAbsenceWait) return false;
+  if (!std::exchange(doubt_is_named_, true)) track.note_forgotten_runs();
+  return true;
+}
+
 GiveUpPolicy::Outcome GiveUpPolicy::judge_answers(CameraRelease& track, const CameraFetcher& supply,
                                                   const StorePoll::Answers& answers, const Moment& moment,
                                                   bool agent_may_call) {
   const CameraRelease::Outlook outlook = track.outlook();
   // A saved frame has two copies, so one silent store hides nothing, unless another may have lost its own.
   const bool between_runs = outlook.stop.run == 0 || outlook.stop.ended;
-  const bool heard_enough = answers.given > 0 && answers.missing <= (answers.catching_up > 0 ? 0 : 1) &&
-                            answers.missing_for > kAdvanceInterval;
+  const bool heard_enough = (answers.given > 0 && answers.missing <= (answers.catching_up > 0 ? 0 : 1) &&
+                             answers.missing_for > kAdvanceInterval) ||
+                            (between_runs && goes_on_in_doubt(track, supply, answers, moment));
   if (between_runs && heard_enough && outlook.hole &&
       no_run_between(supply, outlook.stop, outlook.hole->resume, never_coming_)) {
     track.give_up_before(outlook.hole->resume, GapReason::lost);

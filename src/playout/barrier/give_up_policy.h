@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/wire/view.h"
 #include "playout/barrier/store_poll.h"
 
 namespace framealign {
@@ -16,7 +17,9 @@ class GiveUpPolicy {
     Duration limit;
     bool waits_for_history = false;    // past `limit`, for frames that it would otherwise lose
     ClusterTime ended_show_reaches{};  // once no camera has been on air for `limit`: the latest entry in hand
-    bool everyone_is_asked = false;    // the supply is placed at every member
+    bool is_replay = false;
+    const View* view = nullptr;
+    bool everyone_is_asked = false;  // the supply is placed at every member
   };
   enum class Outcome : uint8_t { waiting, ask_everyone, gave_up };
 
@@ -29,6 +32,8 @@ class GiveUpPolicy {
   void forfeit_through(ClusterTime time, bool expired, CameraRelease& track, const CameraFetcher& supply) const;
   Outcome judge_answers(CameraRelease& track, const CameraFetcher& supply, const StorePoll::Answers& answers,
                         const Moment& moment, bool agent_may_call);
+  bool goes_on_in_doubt(CameraRelease& track, const CameraFetcher& supply, const StorePoll::Answers& answers,
+                        const Moment& moment);
   bool shows_no_life(const CameraFetcher& supply, const StorePoll::Answers& answers, const Moment& moment) const;
   Outcome judge_loss(CameraRelease& track, const CameraFetcher& supply, const StorePoll::Answers& answers,
                      const Moment& moment);
@@ -48,6 +53,7 @@ class GiveUpPolicy {
   std::optional<MachineTime> fell_silent_at_;
   std::optional<MachineTime> back_at_;
   bool abandoned_ = false;
+  bool doubt_is_named_ = false;
 };
 
 }  // namespace framealign

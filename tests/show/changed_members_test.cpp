@@ -1,0 +1,83 @@
+#include <gtest/gtest.h>
+
+#include "show/encoder.h"
+
+// Replays that begin before a camera's first run, so that no frame tells what they may have missed.
+namespace framealign::rig {
+namespace {
+
+class ChangedMembers : public testing::Test {
+ protected:
+  struct Joiner {
+    sim::Computer& computer;
+    std::unique_ptr<Node> node;
+  };
+
+  Joiner& add_node(const std::string& name) {
+    Joiner& joiner = joiners.emplace_back(rig.world.add_computer(name));
+    start_with_empty_disk(joiner);
+    return joiner;
+  }
+
+  void start_with_empty_disk(Joiner& joiner) {
+    joiner.node.reset();
+    sim::Computer& computer = joiner.computer;
+    computer.restore_power();
+    NodeOptions options{computer.name(), computer.address(), computer.address()};
+    for (const Rig::Seat& seat : rig.seats) options.seats.push_back({seat.computer->name(), seat.computer->address()});
+    sim::Process& process = computer.start_process();
+    joiner.node = Node::start(process, process.open(computer.add_drive(kMinRingBytes)), options, [](auto) {}).value();
+  }
+
+  void take() {
+    for (Encoder& encoder : encoders) encoder.begin_take();
+    rig.world.run_for(4s);
+    for (Encoder& encoder : encoders) encoder.end_take();
+    rig.world.run_for(3s);
+  }
+
+  void add_cameras(int count) {
+    for (int camera = 0; camera < count; ++camera)
+      encoders.emplace_back(machine, cameras.emplace_back(std::to_string(camera)));
+  }
+
+  std::vector<const Viewer*> replay_each_camera() {
+    std::vector<const Viewer*> replays;
+    for (const std::string& camera : cameras)
+      replays.push_back(&rig.add_viewer({.cameras = {camera}, .mode = OutputMode::complete, .rewind = 60s}));
+    return replays;
+  }
+
+  void expect_every_frame(const std::vector<const Viewer*>& replays) {
+    for (size_t camera = 0; camera < cameras.size(); ++camera) {
+      const std::vector<Position>& taken = encoders[camera].taken;
+      ASSERT_GT(taken.size(), 100);
+      EXPECT_EQ(Fates(replays[camera]->groups, taken).released, taken.size()) << camera;
+    }
+  }
+
+  Rig rig;
+  Machine& machine = rig.on_air(rig.add_machine());
+  std::deque<Joiner> joiners;
+  std::vector<std::string> cameras;
+  std::deque<Encoder> encoders;
+};
+
+TEST_F(ChangedMembers, AReplayDoesNotWaitLongForRunsThatMayNeverHaveBeen) {
+  Joiner& fourth = add_node("d");
+  rig.world.run_for(8s);
+  rig.seats[2].computer->lose_power();
+  rig.world.run_for(6s);
+  add_cameras(8);
+  take();
+  take();
+  fourth.computer.lose_power();
+  start_with_empty_disk(fourth);
+  rig.world.run_for(8s);
+  const auto replays = replay_each_camera();
+  rig.world.run_for(20s);
+  expect_every_frame(replays);
+}
+
+}  // namespace
+}  // namespace framealign::rig
