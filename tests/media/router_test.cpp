@@ -194,5 +194,23 @@ TEST(Doorkeeper, AdmitsAKeyOnlyToWhatItCovers) {
   EXPECT_THAT(admit(coach.grant, "red-1").error(), HasSubstr("revoked"));
 }
 
+TEST(Splicer, FillsMissingSoundBeforeAnyCut) {
+  const Camera track{"stage.audio"};
+  std::string payload("\xff\xf1\x4c\x80\x10\x1f\xfc"sv);
+  payload.resize(128);
+  EntryHeader header{.format = static_cast<uint32_t>(Codec::aac)};
+  header.rate = read_sound_head(header.format, bytes_of(payload))->rate;
+  header.capture = header.instant = exposure(0);
+  Splicer splicer("stage");
+  size_t frames = 0;
+  for (int number = 0; number <= 60; ++number) {
+    Group group{.instant = exposure(number)};
+    if (number == 0) group.to_decode.push_back({&track, header, Bytes::copy_of(bytes_of(payload))});
+    EXPECT_TRUE(splicer.take(
+        group, true, [&](const std::string& /*camera*/, const Group& passed) { frames += passed.to_decode.size(); }));
+  }
+  EXPECT_EQ(frames, 45);  // a second, less the 20 ms that it waits
+}
+
 }  // namespace
 }  // namespace framealign::media

@@ -10,8 +10,9 @@ namespace {
 constexpr Duration kWarningInterval = 10s;
 }  // namespace
 
-Channel::Channel(const std::string& name, size_t tracks, TsTimeline& timeline, Host& host)
+Channel::Channel(const std::string& name, Identity audience, size_t tracks, TsTimeline& timeline, Host& host)
     : name_(name),
+      audience_(std::move(audience)),
       tracks_(tracks),
       host_(host),
       batcher_({name}, std::bind_front(&Channel::place_of, this), timeline, host) {}
@@ -20,13 +21,17 @@ void Channel::add(SrtReader connection, const Doorkeeper::Admission& admission) 
   std::string label = fmt::format("the reader of {} at {} (key \"{}\")", name_, connection.socket().peer(),
                                   admission.identity.key_name);
   host_.log(Severity::info, label + " has joined");
-  readers_.push_back({std::move(connection), admission.identity, admission.key, std::move(label),
-                      tracks_covered(admission.identity, camera_)});
+  readers_.push_back({std::move(connection), admission.key, std::move(label)});
 }
 
 void Channel::take(const std::string& camera, const Group& frames, const View& view, int64_t sent_at) {
   if (camera != camera_) change_camera(camera);
-  const std::optional<TsBatch> batch = batcher_.take(frames, view);
+  if (covered_ == 0) {
+    readers_.remove_if([&](const Reader& reader) { return log_leaving(reader, "its key may not watch " + camera); });
+    return;
+  }
+  const std::optional<TsBatch> batch =
+      covered_ < tracks_ ? batcher_.take(as_covered(frames), view) : batcher_.take(frames, view);
   if (!batch) return;
   const Result<> written = muxer_.write(*batch, [&](const Sample& sample, std::vector<std::byte> bytes) {
     const Bytes packets = Bytes::adopt(std::move(bytes));
@@ -54,17 +59,25 @@ std::optional<Selection::Place> Channel::place_of(const Camera& track) const {
 void Channel::change_camera(const std::string& camera) {
   camera_ = camera;
   batcher_.change_camera(0);
-  for (Reader& reader : readers_) reader.tracks = tracks_covered(reader.identity, camera);
-  readers_.remove_if([&](const Reader& reader) {
-    return reader.tracks == 0 && log_leaving(reader, "its key may not watch " + camera);
-  });
+  covered_ = tracks_covered(audience_, camera);
+}
+
+Group Channel::as_covered(const Group& frames) {
+  Group covered{.instant = frames.instant, .gaps = frames.gaps};
+  for (const Frame& frame : frames.to_decode) {
+    const std::optional<Selection::Place> place = place_of(*frame.camera);
+    if (!place) continue;
+    if (auto kept = place->track < covered_ ? std::optional(frame) : muters_[place->track].mute(frame))
+      covered.to_decode.push_back(std::move(*kept));
+  }
+  return covered;
 }
 
 void Channel::send(Reader& reader, const Program& program, const Sample& sample, const Bytes& packets,
                    int64_t sent_at) {
   // An open GOP's first pictures are earlier than its keyframe, but to leave them out would look like packet loss.
   const bool started = reader.gate.admits(program, sample) || (sample.track == 0 && reader.gate.is_open());
-  if (!started || sample.track >= reader.tracks || reader.connection.send(packets, sent_at)) return;
+  if (!started || reader.connection.send(packets, sent_at)) return;
   reader.gate.close();
   if (host_.now() < reader.next_warning) return;
   reader.next_warning = host_.now() + kWarningInterval;

@@ -5,16 +5,17 @@
 
 #include "media/out/ts_batcher.h"
 #include "media/router/doorkeeper.h"
+#include "media/router/silence.h"
 #include "media/router/srt_port.h"
 
 namespace framealign::media {
 
-// One single-program MPEG-TS, muxed once for all of its readers. Each joins at a keyframe, and gets only the tracks
-// that its key covers.
+// One single-program MPEG-TS, muxed once for readers whose keys cover the same cameras. Each joins at a keyframe.
+// Silence takes the place of any sound that they may not hear.
 class Channel {
  public:
   // It announces only the first `tracks`, since readers wait for any that are announced.
-  Channel(const std::string& name, size_t tracks, TsTimeline& timeline, Host& host);
+  Channel(const std::string& name, Identity audience, size_t tracks, TsTimeline& timeline, Host& host);
   Channel(const Channel&) = delete;
   Channel& operator=(const Channel&) = delete;
 
@@ -28,21 +29,23 @@ class Channel {
  private:
   struct Reader {
     SrtReader connection;
-    Identity identity;
     KeyId key{};
     std::string label;
-    size_t tracks = 0;  // that it may have, of the camera on air
     StartGate gate;
     MachineTime next_warning = MachineTime::min();
   };
 
   std::optional<Selection::Place> place_of(const Camera& track) const;
   void change_camera(const std::string& camera);
+  Group as_covered(const Group& frames);
   void send(Reader& reader, const Program& program, const Sample& sample, const Bytes& packets, int64_t sent_at);
   bool log_leaving(const Reader& reader, std::string_view why);
 
   std::string name_;
+  Identity audience_;
   size_t tracks_;
+  size_t covered_ = 0;  // tracks of the camera on air
+  std::array<Muter, kMaxTracks> muters_;
   Host& host_;
   std::string camera_;
   TsBatcher batcher_;

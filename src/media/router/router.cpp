@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <tuple>
 #include <utility>
 
 #include "media/out/serve.h"
@@ -31,9 +32,11 @@ struct Stream {
     RouteDesk::Answer answer;
   };
 
+  using Audience = std::tuple<size_t, Role, std::vector<std::string>>;  // how many tracks, and what its keys cover
+
   Splicer splicer;
-  std::string first_camera;            // of a destination, as the options last named it
-  std::map<size_t, Channel> channels;  // by how many tracks they have
+  std::string first_camera;  // of a destination, as the options last named it
+  std::map<Audience, Channel> channels;
   std::optional<Request> request;
   Group inbox;  // its cameras' part of the present group
 
@@ -86,7 +89,7 @@ class Router {
   void play(const std::string& name, Stream& stream, int64_t sent_at) {
     const std::string before = stream.splicer.on_air();
     const auto emit = [&](const std::string& camera, const Group& frames) {
-      for (auto& [tracks, channel] : stream.channels) channel.take(camera, frames, feed_.output().view(), sent_at);
+      for (auto& [audience, channel] : stream.channels) channel.take(camera, frames, feed_.output().view(), sent_at);
     };
     const Result<> taken = stream.splicer.take(stream.inbox, !stream.channels.empty(), emit);
     stream.inbox.to_decode.clear();
@@ -110,7 +113,7 @@ class Router {
       if (const Result<> seated = seat(std::move(reader)); !seated) log_refusal(seated.error());
     }
     for (auto& [name, stream] : streams_) {
-      for (auto& [tracks, channel] : stream.channels) channel.dismiss_readers(doorkeeper_);
+      for (auto& [audience, channel] : stream.channels) channel.dismiss_readers(doorkeeper_);
       std::erase_if(stream.channels, [](const auto& entry) { return entry.second.readers() == 0; });
       refuse_if_overdue(stream);
     }
@@ -217,8 +220,9 @@ class Router {
     if (auto room = check_room(admission->key); !room) return room;
     const std::string& name = admission->name;
     Stream& stream = streams_.try_emplace(name, Stream{Splicer(name)}).first->second;
-    const size_t tracks = tracks_covered(admission->identity, stream.splicer.on_air());
-    stream.channels.try_emplace(tracks, name, tracks, timeline_, host_)
+    const Identity& identity = admission->identity;
+    const size_t tracks = tracks_covered(identity, stream.splicer.on_air());
+    stream.channels.try_emplace({tracks, identity.role, identity.cameras}, name, identity, tracks, timeline_, host_)
         .first->second.add(std::move(reader), *admission);
     return {};
   }
@@ -227,7 +231,7 @@ class Router {
     size_t all = 0;
     size_t with_key = 0;
     for (const auto& [name, stream] : streams_) {
-      for (const auto& [tracks, channel] : stream.channels) {
+      for (const auto& [audience, channel] : stream.channels) {
         all += channel.readers();
         with_key += channel.readers_with(key);
       }

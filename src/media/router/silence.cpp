@@ -53,4 +53,14 @@ Bytes silence_like(const Frame& sound) {
   return made && made->continues(*format) && made->rate == format->rate ? Bytes::adopt(std::move(silence)) : Bytes();
 }
 
+std::optional<Frame> Muter::mute(Frame sound) {
+  const std::optional<TrackFormat> format =
+      TrackFormat::of(sound.header.format, sound.header.rate, sound.payload.view());
+  if (!format) return std::nullopt;
+  if (!format_ || !format->continues(*format_) || format->rate != format_->rate) silence_ = silence_like(sound);
+  format_ = format;
+  sound.payload = silence_;
+  return silence_.empty() ? std::nullopt : std::optional(std::move(sound));
+}
+
 }  // namespace framealign::media

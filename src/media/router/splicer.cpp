@@ -108,7 +108,7 @@ void Splicer::pass_on(const Group& group, const Emit& emit) {
 
 void Splicer::add_silence(size_t track, ClusterTime until, Group& group) {
   Sound& sound = sounds_[track];
-  if (!first_keyframe_ || !sound.last || sound.sent_until + sound.last->header.rate.period() > until) return;
+  if (!sound.last || sound.sent_until + sound.last->header.rate.period() > until) return;
   if (!sound.silence) sound.silence = silence_like(*sound.last);
   if (sound.silence->empty()) return;
   silent_tracks_[track].name = track_name(on_air_, track);

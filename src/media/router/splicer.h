@@ -16,7 +16,7 @@ std::optional<size_t> track_of(const std::string& camera, const Camera& track);
 
 // Passes on one camera's frames in decode order, and cuts to another at that one's next keyframe. The old camera plays
 // until then. It also finishes a bundle of B-frames that it has begun, while the new one's first frames wait.
-// From then on it fills missing sound with silence, since readers hold their pictures until sound comes.
+// It fills missing sound with silence, since readers hold their pictures until sound comes.
 class Splicer {
  public:
   using Emit = std::function<void(const std::string& camera, const Group& frames)>;
