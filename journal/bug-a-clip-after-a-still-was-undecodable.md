@@ -11,9 +11,10 @@ The frames back to the keyframe were dropped on the guess that a camera which is
 
 ## Fix
 They are dropped only when a later run comes. After 2 s they just stop holding a recording's cursor back.
+A replay made the same guess. It now holds them until the camera's next frame (`LeadIns`), and does not wait out the part of the pause that is before its start.
 
 ## Test
-`CameraFileWriter.AClipKeepsTheLeadInOfACameraThatShowsAStill`.
+`CameraFileWriter.AClipKeepsTheLeadInOfACameraThatShowsAStill` and `LeadIns.AreKeptForAStillAndDroppedForARunThatStopped`.
 
 ## What was tried
 Letting them hold the cursor would pin a recording to its start for as long as a camera stayed off.

@@ -43,7 +43,8 @@ class Clipper {
       instant_ = group->instant;
       if (instant_ < next_cut) continue;
       next_cut = instant_ + kCutInterval;
-      stop_waiting_for_sound(feed_, bounds_.start, instant_);
+      // Until then, to trail the present does not make it finish any later.
+      if (instant_ + kWaitForAbsentSound > bounds_.end) stop_waiting_for_sound(feed_, bounds_.start, instant_);
       if (auto held = cut(false); !held || lead_needed_ > 0ns) return held;
     }
     return finish();

@@ -10,7 +10,6 @@ namespace {
 
 constexpr Duration kAnswerWithin = 10s;
 constexpr Duration kMaxWaitForEnd = 1h;
-constexpr Duration kWaitMargin = 500ms;
 constexpr Duration kRateLookBack = 1s;  // a gap's timecode can be a little after the camera's last frame
 
 // Of the camera's first saved frame from about that time on.
@@ -74,7 +73,7 @@ Result<PastSpan> find_span(const Selection& selection, const PastTimes& times) {
 
 void stop_waiting_for_sound(Feed& feed, ClusterTime start, ClusterTime reached) {
   const std::optional<ClockReading> now = feed.output().now();
-  const bool would_wait = now && reached + kEncoderAllowance + kWaitMargin > now->estimate;
+  const bool would_wait = now && reached + kWaitForAbsentSound > now->estimate;
   if (would_wait && reached > start + kSoundShowsWithin) feed.drop_absent_sound();
 }
 

@@ -23,6 +23,8 @@ struct PastSpan {
 // It asks the cluster for the time, and for a timecode, for the camera's rate then.
 Result<PastSpan> find_span(const Selection& selection, const PastTimes& times);
 
+inline constexpr Duration kWaitForAbsentSound = kEncoderAllowance + 500ms;
+
 // For a reader of history that has come this far. Near the present, it would wait for sound that does not exist.
 void stop_waiting_for_sound(Feed& feed, ClusterTime start, ClusterTime reached);
 

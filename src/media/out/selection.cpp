@@ -105,7 +105,13 @@ void Feed::drop_camera(size_t camera) {
 }
 
 void Feed::drop_absent_sound() {
-  for (const std::string& name : std::exchange(unheard_, {})) output().drop_camera(name);
+  for (const std::string& name : unheard_) output().drop_camera(name);
+  absent_.merge(unheard_);
+}
+
+Result<> Feed::expect(const std::string& name, ClusterTime since) {
+  unheard_.erase(name);
+  return absent_.erase(name) > 0 ? output().add_camera_since(name, since) : Result<>();
 }
 
 }  // namespace framealign::media

@@ -45,6 +45,8 @@ class Feed {
   // Stops asking for the sound that has not come so far. A complete output waits some seconds
   // for a camera that does not exist, in case its first frames are still in an encoder.
   void drop_absent_sound();
+  // This camera exists. If it is sound that was dropped as absent, it is asked for again, and owed from `since`.
+  Result<> expect(const std::string& name, ClusterTime since);
   bool stopping() const { return signals_caught_ > 0; }
   bool stopping_at_once() const { return signals_caught_ > 1; }
   Selection::Place place_of(const Camera& camera) const { return places_.at(camera.name); }
@@ -58,6 +60,7 @@ class Feed {
   std::unique_ptr<Subscriber> subscriber_;
   std::unique_ptr<WatchHandle> signals_;
   std::set<std::string, std::less<>> unheard_;
+  std::set<std::string> absent_;
   int signals_caught_ = 0;
 };
 

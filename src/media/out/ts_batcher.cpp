@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "media/common/video_syntax.h"
 #include "time/beat/instants.h"
 
 namespace framealign::media {
@@ -48,15 +49,48 @@ std::optional<TsBatch> TsBatcher::take(const Group& group, const View& view) {
   for (const Frame& frame : group.to_decode) {
     std::optional<Selection::Place> place = place_of_(*frame.camera);
     if (place) place = place->for_format(frame.header.format);
-    if (place && learn_format(*place, frame, group.instant))
-      batch_.samples.emplace_back(place->camera, sample_of(*place, frame, view));
+    if (!place || !is_known_format(*place, frame)) continue;
+    Source& source = sources_[place->camera];
+    if (place->track != 0 && !source.first_sound) source.first_sound = group.instant;
+    if (place->track == 0 || (source.early_sound.empty() && !awaits_picture(place->camera, group.instant))) {
+      add(*place, frame, view);
+    } else if (opening_ == Opening::kept) {
+      source.early_sound.emplace_back(place->track, frame);
+    }
   }
-  if (!batch_.samples.empty() && warmed_up(group.instant)) return take_kept();
+  add_early_sound(group.instant, view);
+  if (!batch_.samples.empty() && warmed_up(group.instant)) return take_batch();
   if (opening_ == Opening::dropped) batch_.samples.clear();
   return std::nullopt;
 }
 
-std::optional<TsBatch> TsBatcher::take_kept() {
+void TsBatcher::add(Selection::Place place, const Frame& frame, const View& view) {
+  if (learn_format(place, frame)) batch_.samples.emplace_back(place.camera, sample_of(place, frame, view));
+}
+
+bool TsBatcher::awaits_picture(size_t camera, ClusterTime instant) const {
+  const Source& source = sources_[camera];
+  if (programs_[camera].tracks[0].format) return false;
+  return source.has_picture || !source.first_sound || instant < *source.first_sound + kPictureShowsWithin;
+}
+
+void TsBatcher::add_early_sound(ClusterTime instant, const View& view) {
+  for (size_t camera = 0; camera < sources_.size(); ++camera) {
+    Source& source = sources_[camera];
+    if (awaits_picture(camera, instant)) {
+      if (source.has_picture) source.early_sound.clear();  // its program starts at a keyframe
+      continue;
+    }
+    for (const auto& [track, frame] : std::exchange(source.early_sound, {})) add({camera, track}, frame, view);
+  }
+}
+
+std::optional<TsBatch> TsBatcher::take_kept(const View& view) {
+  add_early_sound(ClusterTime::max(), view);
+  return take_batch();
+}
+
+std::optional<TsBatch> TsBatcher::take_batch() {
   if (batch_.samples.empty()) return std::nullopt;
   if (!announced_) announced_ = std::make_shared<const std::vector<Program>>(programs_);
   batch_.programs = announced_;
@@ -65,21 +99,19 @@ std::optional<TsBatch> TsBatcher::take_kept() {
 
 void TsBatcher::change_camera(size_t program) { sources_[program] = {.clocks = sources_[program].clocks}; }
 
-bool TsBatcher::learn_format(Selection::Place place, const Frame& frame, ClusterTime instant) {
-  Source& source = sources_[place.camera];
-  Program& program = programs_[place.camera];
+bool TsBatcher::is_known_format(Selection::Place place, const Frame& frame) {
   const std::optional<Codec> codec = codec_of(frame.header.format);
+  if (codec && is_video(*codec) == (place.track == 0)) return true;
+  if (!std::exchange(sources_[place.camera].warned, true))
+    host_.log(Severity::warning, frame.camera->name + " is in an unknown format, and is left out");
+  return false;
+}
+
+bool TsBatcher::learn_format(Selection::Place place, const Frame& frame) {
+  const std::optional<Codec> codec = codec_of(frame.header.format);
+  if (!codec) return false;
   const bool is_picture = place.track == 0;
-  if (!codec || is_video(*codec) != is_picture) {
-    if (!std::exchange(source.warned, true))
-      host_.log(Severity::warning, frame.camera->name + " is in an unknown format, and is left out");
-    return false;
-  }
-  if (!is_picture && !program.tracks[0].format) {
-    if (!source.first_sound) source.first_sound = instant;
-    if (source.has_picture || instant < *source.first_sound + kPictureShowsWithin) return false;
-  }
-  Program::Track& track = program.tracks[place.track];
+  Program::Track& track = programs_[place.camera].tracks[place.track];
   const bool states_channels = codec == Codec::opus;  // the other formats' frames do that themselves
   if (track.format && track.format->codec == *codec && !states_channels) return true;
   const std::optional<TrackFormat> format =
@@ -95,13 +127,18 @@ Sample TsBatcher::sample_of(Selection::Place place, const Frame& frame, const Vi
   const EntryHeader& header = frame.header;
   Source& source = sources_[place.camera];
   ClusterTime shown = header.capture;
+  Bytes payload = frame.payload;
   if (place.track == 0) {
+    // After a gap, a decoder would misplace the pictures of an open GOP among the old ones.
+    const std::optional<Position> expected = std::exchange(source.next_picture, Position{header.run, header.index + 1});
+    if (header.key && expected && *expected != header.position() && codec_of(header.format) == Codec::hevc)
+      payload = Bytes::adopt(hevc_with_broken_link(payload.view()));
     source.missing.reset();
     shown = source.slots.pick(header);
     if (shown != header.tick) shown = next_tick(view, header.rate, shown - header.rate.period() / 2);
     shown = timeline_.as_first_given(shown);
   }
-  Sample sample = source.clocks[place.track].next(header, frame.payload, timeline_.pts_of(shown),
+  Sample sample = source.clocks[place.track].next(header, std::move(payload), timeline_.pts_of(shown),
                                                   timeline_.length_of(header.rate.period()));
   sample.track = place.track;
   return sample;

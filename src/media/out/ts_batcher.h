@@ -40,7 +40,7 @@ class TsBatcher {
             Opening opening = Opening::dropped);
 
   std::optional<TsBatch> take(const Group& group, const View& view);
-  std::optional<TsBatch> take_kept();  // whether or not it knows every track yet
+  std::optional<TsBatch> take_kept(const View& view);  // whether or not it knows every track yet
   // Another camera goes on in this program. Its stamps follow the last one's.
   void change_camera(size_t program);
 
@@ -51,10 +51,17 @@ class TsBatcher {
     bool has_picture = false;  // though it may have shown only as gaps
     bool warned = false;
     std::optional<ClusterTime> first_sound;
+    std::vector<std::pair<size_t, Frame>> early_sound;  // by track; kept until it is known whether a picture comes
+    std::optional<Position> next_picture;
     std::optional<GapReason> missing;
   };
 
-  bool learn_format(Selection::Place place, const Frame& frame, ClusterTime instant);
+  void add(Selection::Place place, const Frame& frame, const View& view);
+  bool awaits_picture(size_t camera, ClusterTime instant) const;
+  void add_early_sound(ClusterTime instant, const View& view);
+  std::optional<TsBatch> take_batch();
+  bool is_known_format(Selection::Place place, const Frame& frame);
+  bool learn_format(Selection::Place place, const Frame& frame);
   Sample sample_of(Selection::Place place, const Frame& frame, const View& view);
   void note_gap(const Gap& gap);
   bool warmed_up(ClusterTime instant);
