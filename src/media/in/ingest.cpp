@@ -18,6 +18,7 @@ constexpr size_t kMaxRemarks = 64;
 
 Result<std::unique_ptr<Ingest>> Ingest::open(IngestOptions options, Publisher& publisher) {
   options.input.expect_reports = !options.timing.declared_delay;
+  options.input.expect_stills = options.timing.declared_delay.has_value();
   auto ingest = std::make_unique<Ingest>(std::move(options), publisher);
   return open_input(ingest->options_.input, *ingest, publisher.host()).map([&](std::unique_ptr<Input>&& input) {
     ingest->input_ = std::move(input);
@@ -58,8 +59,10 @@ void Ingest::note(Result<> result) {
 
 void Ingest::add(const Piece& piece) {
   if (!outcome_) return;
+  if (piece.with_pictures) pictures_.note_encoder_alive();
   if (piece.track == 0) {
     sound_since_.reset();
+    if (sound_timer_ && piece.timing) sound_timer_->note_picture(piece.timing->dts(), piece.arrival.time);
     note(pictures_.add(piece));
   } else if (SoundTrack* track = sound_track(piece.track)) {
     add_sound(piece, *track);
@@ -88,10 +91,10 @@ void Ingest::add_sound(const Piece& piece, SoundTrack& track) {
   const bool may_be_unannounced = options_.input.from.kind == Endpoint::Kind::rtmp;
   const bool none_comes = piece.arrival.time - *sound_since_ > kPictureShowsWithin;
   const bool none_expected = pictures_.outlet().refused() || (!piece.with_pictures && !may_be_unannounced);
-  const bool alone = none_comes || (none_expected && !pictures_.has_started());
-  if (!alone && !pictures_.has_started()) return;
+  sound_is_alone_ = none_comes || ((none_expected || sound_is_alone_) && !pictures_.has_started());
+  if (!sound_is_alone_ && !pictures_.has_started()) return;
   if (!sound_timer_) sound_timer_.emplace(stamps_, options_.timing);
-  for (Packet& frame : frames) sound_timer_->add(piece.track, std::move(frame), alone);
+  for (Packet& frame : frames) sound_timer_->add(piece.track, std::move(frame), sound_is_alone_);
 }
 
 void Ingest::send_sound(MachineTime now) {
@@ -127,6 +130,7 @@ void Ingest::end_of_stream() {
   send_sound(MachineTime::max());
   sound_timer_.reset();
   sound_since_.reset();
+  sound_is_alone_ = false;
   for (SoundTrack& track : sounds_) {
     track.framer.reset();
     if (!track.outlet.refused()) track.outlet.end_run();

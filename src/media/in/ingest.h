@@ -31,6 +31,7 @@ class Ingest final : private PieceSink {
   void add(const Piece& piece) override;
   void refuse(size_t track, const std::string& cause) override;
   void remark(const std::string& text) override;
+  void note_connected() override { pictures_.note_encoder_alive(); }
   void end_of_stream() override;
 
   SoundTrack* sound_track(size_t track);
@@ -49,6 +50,7 @@ class Ingest final : private PieceSink {
   std::deque<SoundTrack> sounds_;
   std::optional<SoundTimer> sound_timer_;
   std::optional<MachineTime> sound_since_;  // with no piece of a picture
+  bool sound_is_alone_ = false;
   std::set<std::string> remarks_;
   MachineTime next_tend_{};
   MachineTime next_report_{};

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kPausedAfter = 200ms;     // and no encoder restarts more quickly
 constexpr Duration kReorderSpan = 1s;        // RTP has no DTS, so its stamps may step back by this much
 constexpr Duration kDtsMayStepBack = 200ms;  // where a muxer leaves it out, and it is taken for the PTS
+constexpr Duration kStillAfter = 1s;
 constexpr int kUsualDepth = 2;
 constexpr Duration kLongGop = 2100ms;
 constexpr Duration kParameterSetsWithin = 12s;  // x264's default GOP is 10 s at 25 fps
@@ -33,9 +34,11 @@ Result<> PictureTrack::add(const Piece& piece) {
   const MachineTime now = host_.now();
   if (!framer_) {
     framer_.emplace(codec, options_.trust_habit);
-    last_usable_ = now;
+    last_usable_ = last_piece_ = now;
   }
-  last_piece_ = now;
+  // Time in which no pictures came does not count as a wait for a keyframe.
+  last_usable_ += std::max<Duration>(now - last_piece_ - kStillAfter, 0ns);
+  last_heard_ = last_piece_ = now;
   framer_->add(piece, framed_);
   if (auto taken = take_framed(); !taken) return taken;
   if (!framer_->has_parameter_sets() && now - last_usable_ > kParameterSetsWithin) {
@@ -53,9 +56,12 @@ Result<> PictureTrack::refuse(const std::string& cause) {
 
 Result<> PictureTrack::tend(MachineTime now) {
   if (!framer_ || now - last_piece_ < kPausedAfter) return {};
-  if (now - last_piece_ > kEncoderGoneAfter) return end_of_stream();
+  if (now - last_heard_ > kEncoderGoneAfter) return end_of_stream();
   framer_->pause(framed_);
-  return take_framed();
+  if (auto taken = take_framed(); !taken) return taken;
+  if (!retimer_ || now - last_piece_ <= kEncoderGoneAfter) return {};
+  retimer_->note_jump();  // the still itself must not wait for the pictures after it
+  return send_timed();
 }
 
 Result<> PictureTrack::end_of_stream() {

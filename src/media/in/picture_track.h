@@ -17,6 +17,7 @@ class PictureTrack {
 
   Result<> add(const Piece& piece);
   Result<> refuse(const std::string& cause);
+  void note_encoder_alive() { last_heard_ = host_.now(); }  // so a pause is a still picture, however long
   Result<> tend(MachineTime now);
   Result<> end_of_stream();
 
@@ -47,6 +48,7 @@ class PictureTrack {
   TimelineTime last_key_{};
   bool broken_ = true;  // since the last keyframe
   MachineTime last_piece_{};
+  MachineTime last_heard_{};  // on any track
   MachineTime last_usable_{};
 };
 

@@ -28,12 +28,32 @@ bool stamps_jumped(const Packet& earlier, const Packet& later, Duration may_step
 void SoundTimer::add(size_t track_number, Packet frame, bool alone) {
   Track& track = tracks_[track_number];
   const bool jumped = track.last && stamps_jumped(*track.last, frame, kSoundMayStepBack);
-  if (jumped) track.since = frame.arrival.time;
+  if (jumped) {
+    track.since = frame.arrival.time;
+    track.drift = {};
+  }
   track.last = {.timing = frame.timing, .arrival = frame.arrival};
   track.held = track.reservoir.add(frame);
   const Captured time = options_.declared_delay ? Captured{} : stamps_.read(frame, false);
   track.waiting.push_back({{track_number, std::move(frame), time}, alone, track.since});
+  if (!options_.declared_delay) watch_drift(track);
   if (alone && leader_.value_or(track_number) == track_number) lead(track.waiting.back(), jumped);
+}
+
+void SoundTimer::note_picture(TimelineTime dts, MachineTime arrival) {
+  for (Track& track : tracks_) track.drift.note_picture(dts, arrival);
+}
+
+// Judges its newest frame.
+void SoundTimer::watch_drift(Track& track) {
+  Waiting& frame = track.waiting.back();
+  Captured& time = frame.timed.time;
+  if (!time.doubt.empty()) return;
+  // A muxer keeps every track waiting for the slowest.
+  Holding held = track.held;
+  for (const Track& other : tracks_) held.most = std::max(held.most, other.held.most);
+  track.drift.add(frame.timed.frame, time.time, held, frame.alone);
+  if (track.drift.has_fallen_behind()) time.doubt = kFallingBehind;
 }
 
 void SoundTimer::lead(const Waiting& frame, bool jumped) {
@@ -43,7 +63,6 @@ void SoundTimer::lead(const Waiting& frame, bool jumped) {
     fit_.flush(fitted_);
     take_fitted();
     fit_ = {};
-    ages_ = {};
   }
   const Tie tie{.pts = packet.timing.pts, .since = frame.since};
   if (options_.declared_delay) {
@@ -51,12 +70,8 @@ void SoundTimer::lead(const Waiting& frame, bool jumped) {
     fit_.add({{MachineTime(packet.timing.pts.time_since_epoch())}, packet.arrival.at_machine()}, fitted_);
     return take_fitted();
   }
-  // A muxer keeps every track waiting for the slowest.
-  Holding held = tracks_[*leader_].held;
-  for (const Track& track : tracks_) held.most = std::max(held.most, track.held.most);
-  if (frame.timed.time.doubt.empty()) ages_.add(frame.timed.time.time, packet.arrival.time, held);
   tie_ = tie;
-  tie_->doubt = ages_.falling_behind() ? kFallingBehind : "";
+  tie_->doubt = tracks_[*leader_].drift.has_fallen_behind() ? kFallingBehind : "";
 }
 
 void SoundTimer::take_fitted() {

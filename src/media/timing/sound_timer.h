@@ -4,11 +4,12 @@
 #include <deque>
 
 #include "media/timing/retimer.h"
+#include "media/timing/sound_drift.h"
 
 namespace framealign::media {
 
 // Finds the capture times of a camera's sound. It shares the picture's timeline, and so the picture's verdict. Sound
-// alone is judged by its first track.
+// alone shares that of its first track. Each track must also keep up with its own arrival.
 class SoundTimer {
  public:
   struct Timed {
@@ -20,6 +21,7 @@ class SoundTimer {
   SoundTimer(StampReader& stamps, const TimingOptions& options) : stamps_(stamps), options_(options) {}
 
   void add(size_t track, Packet frame, bool alone);
+  void note_picture(TimelineTime dts, MachineTime arrival);
   void follow(const Tie& pictures) { tie_ = pictures; }
   // Whatever has a verdict, or has waited long enough for one. MachineTime::max() gives all.
   std::vector<Timed> take(MachineTime now);
@@ -36,8 +38,10 @@ class SoundTimer {
     std::deque<Waiting> waiting;
     ReservoirWatch reservoir;
     Holding held;
+    SoundDrift drift;
   };
 
+  void watch_drift(Track& track);
   void lead(const Waiting& frame, bool jumped);
   void take_fitted();
   bool has_verdict(const Waiting& frame, MachineTime now) const;
@@ -52,7 +56,6 @@ class SoundTimer {
   ArrivalFit fit_;
   std::deque<Tie> fitting_;
   std::deque<Captured> fitted_;
-  AgeWatch ages_;
 };
 
 // Whether two frames of one track, in decode order, are from different timelines.

@@ -23,6 +23,7 @@ class PieceSink {
   // Said again and again, for as long as something comes for this track that cannot be carried.
   virtual void refuse(size_t track, const std::string& cause) = 0;
   virtual void remark(const std::string& text) = 0;  // may be repeated too
+  virtual void note_connected() {}                   // the encoder is there, though it may send nothing
   virtual void end_of_stream() = 0;                  // whatever comes next is from another connection
 };
 
@@ -31,6 +32,7 @@ struct InputOptions {
   std::optional<int> program;  // of an MPEG-TS; otherwise the first
   Codec codec = Codec::h264;   // of RTP with no SDP, until its packets show otherwise
   bool expect_reports = true;  // RTP then waits a few seconds for its first sender report
+  bool expect_stills = false;  // silence then ends no stream whose transport would tell of its end
 };
 
 // A stock encoder's stream. It outlasts the encoder's restarts, unless it is standard input or a file.

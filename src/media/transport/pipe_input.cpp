@@ -13,7 +13,11 @@ namespace {
 class PipeInput final : public Input {
  public:
   PipeInput(Descriptor pipe, const InputOptions& options, PieceSink& sink, Host& host)
-      : pipe_(std::move(pipe)), name_(options.from.url()), host_(host), reader_(options.program, sink, host) {}
+      : pipe_(std::move(pipe)),
+        name_(options.from.url()),
+        waits_for_end_(options.expect_stills && options.from.path.empty()),
+        host_(host),
+        reader_(options.program, sink, host) {}
 
   Result<> run(const KeepWaiting& keep_waiting) override {
     Result<> outcome;
@@ -25,6 +29,7 @@ class PipeInput final : public Input {
         if (size.value_or(0) == 0) return false;
         reader_.add(ByteView(buffer).first(*size), {host_.now()});
       }
+      if (waits_for_end_) reader_.note_connected();
       return keep_waiting();
     });
     return outcome;
@@ -33,6 +38,7 @@ class PipeInput final : public Input {
  private:
   Descriptor pipe_;
   std::string name_;
+  bool waits_for_end_;  // a named pipe has none
   Host& host_;
   TsReader reader_;
 };

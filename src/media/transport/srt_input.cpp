@@ -21,6 +21,7 @@ class SrtInput final : public Input {
   SrtInput(SrtSocket listener, const InputOptions& options, PieceSink& sink, Host& host)
       : listener_(std::move(listener)),
         from_(options.from),
+        expect_stills_(options.expect_stills),
         sink_(sink),
         host_(host),
         reader_(options.program, sink, host) {}
@@ -70,6 +71,7 @@ class SrtInput final : public Input {
       last_message_ = *message;
       reader_.add(ByteView(buffer).first(message->size), arrivals.take(last_heard_ - message->waited));
     }
+    if (expect_stills_) reader_.note_connected();
     drained_ = messages < kMessagesAtOnce;
     return true;
   }
@@ -94,6 +96,7 @@ class SrtInput final : public Input {
 
   SrtSocket listener_;
   Endpoint from_;
+  bool expect_stills_;
   PieceSink& sink_;
   Host& host_;
   TsReader reader_;

@@ -60,8 +60,14 @@ int TsReader::read(std::span<std::byte> into, const Pump& pump) {
     if (ended_ || cleaner_.at_break()) return AVERROR_EOF;
     const MachineTime heard = last_heard_;
     ended_ = !pump();
-    if (first_heard_ && last_heard_ == heard && host_.now() - heard > kStreamEndsAfter) return AVERROR_EOF;
+    const Duration silence = host_.now() - std::max(heard, last_connected_);
+    if (first_heard_ && last_heard_ == heard && silence > kStreamEndsAfter) return AVERROR_EOF;
   }
+}
+
+void TsReader::note_connected() {
+  last_connected_ = host_.now();
+  sink_.note_connected();
 }
 
 void TsReader::add(ByteView bytes, Arrival arrival) {

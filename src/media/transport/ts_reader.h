@@ -23,6 +23,7 @@ class TsReader {
   void add(ByteView bytes, Arrival arrival);
   void add_datagram(ByteView bytes, Arrival arrival);
   void note_loss() { cleaner_.note_loss(); }
+  void note_connected();  // so silence is not the end
   bool between_packets() const { return cleaner_.between_packets(); }
 
  private:
@@ -47,6 +48,7 @@ class TsReader {
   MachineTime mux_delay_until_{};
   std::optional<MachineTime> first_heard_;
   MachineTime last_heard_{};
+  MachineTime last_connected_{};
   std::optional<MachineTime> puzzled_since_;  // bytes have come since then, and no program
   std::vector<std::byte> first_bytes_;
   bool is_bare_udp_ = false;

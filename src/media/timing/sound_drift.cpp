@@ -1,0 +1,39 @@
+#include "media/timing/sound_drift.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace framealign::media {
+namespace {
+
+constexpr Duration kLately = 3s;
+constexpr Duration kAtOnce = 2ms;
+constexpr ptrdiff_t kLeastFrames = 16;
+
+}  // namespace
+
+void SoundDrift::add(const Packet& frame, MachineTime capture, Holding held, bool alone) {
+  const MachineTime arrival = frame.arrival.time;
+  // A picture comes at once with the sound that it held only if it is later than the next frame of that sound too.
+  if (!alone) held.most += frame.stated_rate.value_or(FrameRate{}).period();
+  ages_.add(capture, arrival, held);
+  lately_.push_back({frame.timing.pts, arrival});
+  while (lately_.front().arrival < arrival - kLately) lately_.pop_front();
+  behind_ = ages_.falling_behind() && (behind_ || alone || comes_by_itself());
+}
+
+void SoundDrift::note_picture(TimelineTime dts, MachineTime arrival) {
+  last_picture_ = arrival;
+  for (Seen& frame : std::views::reverse(lately_)) {
+    if (frame.arrival < arrival - kAtOnce) break;
+    frame.was_held = frame.was_held || (frame.arrival <= arrival && frame.pts <= dts);
+  }
+}
+
+bool SoundDrift::comes_by_itself() const {
+  const ptrdiff_t free = std::ranges::count_if(
+      lately_, [this](const Seen& frame) { return !frame.was_held && frame.arrival < last_picture_; });
+  return free >= std::max(kLeastFrames, std::ssize(lately_) / 2);
+}
+
+}  // namespace framealign::media

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <deque>
+
+#include "media/timing/clock_evidence.h"
+
+namespace framealign::media {
+
+// Says whether one track's stamps have fallen behind their arrival. A muxer holds sound for its pictures, so sound that
+// is late only because they are shows nothing.
+class SoundDrift {
+ public:
+  void add(const Packet& frame, MachineTime capture, Holding held, bool alone);
+  void note_picture(TimelineTime dts, MachineTime arrival);
+  bool has_fallen_behind() const { return behind_; }
+
+ private:
+  struct Seen {
+    TimelineTime pts{};
+    MachineTime arrival{};
+    bool was_held = false;  // it came at once with a later picture
+  };
+
+  bool comes_by_itself() const;
+
+  AgeWatch ages_;
+  std::deque<Seen> lately_;
+  MachineTime last_picture_{};
+  bool behind_ = false;
+};
+
+}  // namespace framealign::media

@@ -1,0 +1,88 @@
+"""Pictures that pause, and sound that starts late, drifts or is withheld."""
+import re
+import shlex
+import subprocess
+import time
+import unittest
+from pathlib import Path
+
+import numpy
+
+from cluster import PATIENCE, Cluster, wait_until
+from studio import FFMPEG, TS_MUXER, Camera, Studio
+from switcher import Router
+
+PICTURE_PES, SOUND_PES = b"\0\0\1\xe0", b"\0\0\1\xc0"
+
+
+def packets(file: Path, kind: str) -> int:
+    return subprocess.run(["ffprobe", "-v", "quiet", "-select_streams", kind, "-show_entries", "packet=size", "-of",
+                           "flat", file], capture_output=True).stdout.count(b".size=")
+
+
+class PausesTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.cluster = self.enterContext(Cluster())
+        self.studio = Studio(self.cluster)
+        self.folder = self.cluster.folder
+
+    def test_a_long_still_picture_costs_no_frame(self) -> None:
+        ingest = self.studio.shell(
+            f"{shlex.join(FFMPEG)} -v error -re -f lavfi -i testsrc2=s=64x36:r=30:d=24 -re -f lavfi -i anoisesrc=d=24 "
+            "-vf \"select='not(between(t,4.2,21))'\" -fps_mode passthrough -c:v libx264 -tune zerolatency -g 200 "
+            f"-sc_threshold 0 -c:a aac -max_interleave_delta 100000 {TS_MUXER} - | tee sent.ts | "
+            "framealign ingest screen --declared-delay-ms 50 --fps 30 --free-running 2>ingest.log")
+        self.assertEqual(ingest.wait(24 + PATIENCE), 0)
+        sent = self.folder / "sent.ts"
+        saved = re.search(r"(\d+) of \1 frames are saved", (self.folder / "ingest.log").read_text())
+        assert saved
+        # Sound starts once the first picture is whole, which the second one shows.
+        before_pictures = b"".join(sent.read_bytes().split(PICTURE_PES)[:2]).count(SOUND_PES)
+        self.assertLessEqual(packets(sent, "v") + packets(sent, "a") - int(saved[1]), before_pictures)
+
+    def test_sound_that_drifts_beside_a_picture_is_not_aligned(self) -> None:
+        self.studio.roll([Camera("cam", audio=True, lookahead=0, b_frames=0,
+                                 mistakes={"arealtime": "arealtime=speed=0.99"})])
+        wait_until(lambda: "cam.audio: not aligned: the timestamps count samples" in self.studio.log_of("cam"),
+                   "the drift is found")
+
+    def test_a_replay_and_a_clip_get_sound_that_starts_later(self) -> None:
+        wide, close = Camera("wide"), Camera("close", audio=True)
+        self.studio.start_exposing([wide, close])
+        for camera in (wide, close):
+            self.studio.start_ingest(camera)
+        self.studio.start_encoder(wide)
+        self.studio.wait_until_aligned(["wide"])
+        time.sleep(3)
+        start, end = (time.strftime("%H:%M:%S", time.localtime(time.time() + offset)) for offset in (-2, 20))
+        commands = [self.studio.shell(f"exec framealign {command} wide close --start {start} --end {end} {to}")
+                    for command, to in (("serve", ">replay.ts"), ("clip", "--to clip"))]
+        time.sleep(8)
+        self.studio.start_encoder(close)
+        for command in commands:
+            self.assertEqual(command.wait(12 + PATIENCE), 0)
+        self.assertGreater(packets(self.folder / "clip/close.mp4", "a"), 100)
+        self.assertGreater((self.folder / "replay.ts").read_bytes().count(SOUND_PES), 100)
+
+    def test_a_reader_gets_silence_for_sound_that_its_key_does_not_cover(self) -> None:
+        self.studio.roll([Camera("stage", audio=True), Camera("crane", audio=True)])
+        for name in ("stage", "crane"):
+            wait_until(lambda: f"{name}.audio: aligned" in self.studio.log_of(name), f"{name} has sound")
+        router = Router(self.studio, "--destination program=stage")
+        key = self.cluster.run("key", "issue", "desk", "--role", "output", "--cameras", "stage,stage.audio,crane")
+        self.studio.shell(f"exec {shlex.join(FFMPEG)} -v error -analyzeduration 300000 "
+                          f"-i '{router.url('program', Path(key.stdout.strip()))}' -vn -flush_packets 1 -f s16le sound")
+        sound, second = self.folder / "sound", 2 * 48000
+
+        def last_two_seconds_after(seconds: int) -> numpy.ndarray:
+            size = (sound.stat().st_size if sound.exists() else 0) + seconds * second
+            wait_until(lambda: sound.exists() and sound.stat().st_size >= size, "sound comes")
+            return numpy.abs(numpy.frombuffer(sound.read_bytes()[size - 2 * second:size], numpy.int16))
+
+        self.assertGreater(last_two_seconds_after(3).max(), 2000)
+        self.assertEqual(router.route("program", "crane").returncode, 0)
+        self.assertEqual(last_two_seconds_after(5).max(), 0)
+
+
+if __name__ == "__main__":
+    unittest.main()
