@@ -26,6 +26,7 @@ Trial trial_of(const Outcome& outcome) {
               .worst_spread = verdict.figures.worst_spread,
               .simulated = outcome.simulated};
   for (const auto& [name, count] : outcome.rare_paths) trial.rare_paths.push_back(name);
+  if (outcome.clocks.outside_bound > 0) trial.rare_paths.emplace_back("clock_outside_its_bound");
   if (!verdict.violations.empty()) {
     // Breaches are listed gravest first.
     const Violation& gravest = *std::ranges::min_element(verdict.violations, {}, &Violation::breach);

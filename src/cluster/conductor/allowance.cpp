@@ -12,13 +12,14 @@ constexpr Duration kLongestUnaware = 2 * kOutOfTouchAfter + 2s;
 constexpr Duration kLongestOldTime = kLongestUnaware + kLongestCoast;
 constexpr size_t kMaxHandovers = 64;
 
-// The allowance is for clocks that coast on a steady rate, so it assumes one too.
-Duration jumps_since(const View& view, ClusterTime since) {
+enum class Rate : uint8_t { any, steady };
+
+Duration jumps_since(const View& view, ClusterTime since, Rate rate) {
   const auto& handovers = view.handovers.items;
   auto first = std::ranges::find_if(handovers, [&](const Handover& handover) { return handover.at > since; });
   if (first == handovers.end()) return 0ns;
   Duration jumps = handovers.back().jumps_after - first->jumps_before;
-  for (; first != handovers.end(); ++first) jumps -= first->unsteady;
+  for (; rate == Rate::steady && first != handovers.end(); ++first) jumps -= first->unsteady;
   return jumps;
 }
 
@@ -29,9 +30,10 @@ Duration allowance_out_of_touch(Duration least_round_trip) {
   return std::clamp(std::min(least_round_trip, kMostOutOfTouch) * 3 / 2, kLeastOutOfTouch, kMostOutOfTouch);
 }
 
+// A clock that has yet to notice a handover assumes nothing of the rate. One that coasts assumes that it is steady.
 Duration allowance_in_touch(const View& view, ClusterTime now) {
-  return std::max({kHandoverAllowance, jumps_since(view, now - kLongestUnaware) - kHandoverAllowance,
-                   jumps_since(view, now - kLongestOldTime) - out_of_touch_allowance_of(view)});
+  return std::max({kHandoverAllowance, jumps_since(view, now - kLongestUnaware, Rate::any) - kHandoverAllowance,
+                   jumps_since(view, now - kLongestOldTime, Rate::steady) - out_of_touch_allowance_of(view)});
 }
 
 Duration note_handover(View& view, const Timebase& estimate) {

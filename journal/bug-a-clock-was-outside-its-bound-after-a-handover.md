@@ -1,0 +1,23 @@
+# A clock was certified outside its bound after a change of conductor
+
+## Found by
+The simulator, in a sweep of `tests/scenarios/sweeps/conductor-cuts-in-a-cloud.toml`.
+
+## How it showed
+With six cuts of the conductor in a minute, behind a cloud's queues, a reading was up to 0.5 ms outside its bound: in 4 of 1,600 seeds once, and in 1 of seeds 1401 to 3000 (1856).
+
+## Cause
+The allowance for a handover was the new conductor's *estimate* of how far it had moved the time, which assumes a steady rate. After a few handovers the rate is not steady, and clocks that had yet to follow relied on that estimate.
+
+## Fix
+For the 6 s in which a clock may not have noticed a handover, the allowance covers the hard limit. The sum over 81 s, which is for clocks that coast, still assumes a steady rate, as coasting itself does.
+The clocks' first assumption no longer excuses a change of conductor.
+
+## Test
+`Allowance.CoversAllThatAHandoverMayHaveMoved…`. With `sim --explore 1600 --seed 1401` on that scenario, no seed reaches `clock_outside_its_bound`.
+
+## What was tried
+The hard limit for all 81 s made a quiet LAN branch within a hundred handovers, in 6 of 20 seeds of `Eras.AHundredHandoversKeepOneEraAndItsRate`.
+
+## Cost
+On those 1,600 seeds, frames on air fell from 99.97% to 99.93%, and exposures in one group from 99.13% to 98.90%. A show branches 1.4 times in place of 1.0, and 870 seeds have some split or gap in place of 767.
