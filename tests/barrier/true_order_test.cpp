@@ -28,5 +28,30 @@ TEST(TrueOrder, ARecorderThatIsFarBehindDoesNotCrossAJumpThatWasForgotten) {
   EXPECT_TRUE(order.admits(frame_of(kLastEra, 5s)));
 }
 
+TEST(TrueOrder, ItsOwnMeasurementDoesNotHideABriefEraThatTheListHasDropped) {
+  const auto skip_into = [](uint32_t era, bool measured) {
+    const Duration lifetime = era == kMaxSkips ? 2s : 4s;
+    return Skip{ClusterTime(1000s + era * 10s + (era - 1) * 4s + lifetime), 10s, era, measured, measured ? 0s : 10s};
+  };
+  TrueOrder order;
+  std::vector<Skip> published;
+  const auto publish = [&](const Skip& skip) {
+    merge_skips(published, {&skip, 1});
+    order.learn(published);
+  };
+  for (uint32_t era = 2; era < kMaxSkips; ++era) publish(skip_into(era, true));
+  publish(skip_into(kMaxSkips, false));
+  order.note_measured(skip_into(kMaxSkips, true));
+
+  // Its machine was cut off, and coasted through the brief era.
+  EntryHeader coasted;
+  coasted.era = kMaxSkips - 2;
+  coasted.capture = coasted.instant = skip_into(kMaxSkips - 1, true).to - 5s;
+  for (uint32_t era = kMaxSkips + 1; era < kMaxSkips + 4; ++era) {
+    publish(skip_into(era, true));
+    EXPECT_FALSE(order.admits(coasted)) << "in era " << era;
+  }
+}
+
 }  // namespace
 }  // namespace framealign

@@ -27,6 +27,11 @@ TEST(Skips, ARunOfBriefErasKeepsTheEndOfTheOneBefore) {
   }
 }
 
+TEST(Skips, AnEraThatNeverTookOverIsTheBriefestOfAll) {
+  const std::vector<Skip> skips = skips_of_eras(-500ms);
+  EXPECT_EQ(skips.front().to - most_of(skips.front()), kStart - 10s);
+}
+
 TEST(Skips, LongErasAreForgottenOldestFirstAndLoseNoFrame) {
   const std::vector<Skip> skips = skips_of_eras(1min);
   EXPECT_EQ(skips.front().era, 60 - kMaxSkips);

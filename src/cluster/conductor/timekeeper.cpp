@@ -47,6 +47,8 @@ Timebase rebased(Timebase timebase, MachineTime time) {
 
 void Timekeeper::note_used(HighWater used, ClusterTime era_used_until) {
   if (used.era == 0 || used.era >= kLastEra || used.time > kLatestUsed) return;
+  // A cursor or a spool tells of its era, but not of the jump into it.
+  if (is_begun_afresh(used.era)) jumped_era_ = std::max(jumped_era_, used.era);
   if (used.era > high_water_.era) highest_era_used_until_ = {};
   if (used.era >= high_water_.era)
     highest_era_used_until_ = std::max(highest_era_used_until_, std::min(used.time, era_used_until));

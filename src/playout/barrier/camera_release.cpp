@@ -289,8 +289,13 @@ void CameraRelease::pass(Walk& walk, const Hole& hole) const {
 // B-frames that have left need the rest of their bundle, though the output may have changed era since.
 bool CameraRelease::admits_era(const Walk& walk, const EntryHeader& header) const {
   const Progress& progress = walk.progress;
-  return rules_.admit_era_of(header) ||
-         (progress.inside_bundle() && progress.broken_from >= header.bundle_first() + header.bundle_size);
+  if (rules_.admit_era_of(header)) return true;
+  if (!progress.inside_bundle() || progress.broken_from < header.bundle_end()) return false;
+  // One that reaches back is out of order, so only a frame that has left and needs it can excuse it.
+  const auto decoded_later = hand_ | std::views::drop(walk.at + header.bundle_offset) |
+                             std::views::take(header.bundle_size - header.bundle_offset);
+  const auto is_shown_earlier = [&](const InHand& item) { return item.entry.header.seq < header.seq; };
+  return !rules_.order.reaches_back(header) || std::ranges::any_of(decoded_later, is_shown_earlier);
 }
 
 bool CameraRelease::references_are_given(const Walk& walk, const EntryHeader& header, bool unaligned_too) const {

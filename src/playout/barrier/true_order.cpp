@@ -48,7 +48,11 @@ bool TrueOrder::combine() {
     if (same == all.end()) {
       merge_skips(all, {&own, 1});
     } else if (!is_stand_in(*same) && std::chrono::abs(own.to - same->to) < kJumpNotice) {
+      // The published one may have come to stand for brief eras before it too.
+      const bool was_stretched = same->longest > same->length && (same->measured || all.size() == kMaxSkips);
+      const Duration longest = was_stretched && same + 1 != all.end() ? std::max(same->longest, own.length) : 0ns;
       *same = own;
+      same->longest = longest;
     }
   }
   if (all.size() == kMaxSkips) known_from_era_ = std::max(known_from_era_, all.front().era);

@@ -31,7 +31,7 @@ void shorten(std::vector<Skip>& skips) {
   for (size_t index = 1; index + 2 < skips.size(); ++index) {
     if (std::max(lifetime(index), 0ns) < std::max(lifetime(briefest), 0ns)) briefest = index;
   }
-  if (lifetime(briefest) > kLongestCoast / (kMaxSkips - 2)) {
+  if (lifetime(briefest) > kLongestCoast / static_cast<int64_t>(kMaxSkips - 2)) {
     skips.erase(skips.begin());
     return;
   }
