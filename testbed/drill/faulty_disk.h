@@ -30,7 +30,6 @@ class FaultyDisk : public Disk {
 
   uint64_t size() const override { return disk_.size(); }
   uint64_t size_limit() const override { return disk_.size_limit(); }
-  uint64_t file_identity() const override { return disk_.file_identity(); }
   void verify(std::function<void(Result<>)> done) override { disk_.verify(std::move(done)); }
   void grow_by(uint64_t bytes) override { disk_.grow_by(bytes); }
   std::string growth_problem() const override { return disk_.growth_problem(); }

@@ -32,5 +32,15 @@ TEST_F(AdoptionTest, OneStartAdoptsARingThoughNoFrameIsSaved) {
   EXPECT_TRUE(all_start_as({.cluster = 2}));
 }
 
+TEST_F(AdoptionTest, AClusterWithNoKeysKeepsItsRingsWhenOneSeatChanges) {
+  std::vector<Member> named = seats[0].node->report().view.members;
+  ASSERT_TRUE(all_start_as({.cluster = 1, .known_by_seats = named}));
+  world.run_for(1s);
+  named[2].name = "heir";
+  EXPECT_TRUE(all_start_as({.cluster = 2, .known_by_seats = named}));
+  named[1].name = "stranger";
+  EXPECT_FALSE(all_start_as({.cluster = 3, .known_by_seats = named}));
+}
+
 }  // namespace
 }  // namespace framealign::rig

@@ -257,7 +257,7 @@ TEST_F(StoreTest, KeepsItsIdentityAndRefusesAnotherClusterUnlessAdopted) {
   restart({.cluster = 1});
   put(10);
   world_.run_for(1s);
-  const uint64_t identity = store_->ring().identity();
+  const uint64_t identity = store_->ring().identity("node");
   restart({.cluster = 2});
   EXPECT_THAT(recovery_.value_or(Result<>()).error(), HasSubstr("another cluster"));
 
@@ -267,11 +267,11 @@ TEST_F(StoreTest, KeepsItsIdentityAndRefusesAnotherClusterUnlessAdopted) {
   restart({.cluster = 2});
   EXPECT_TRUE(recovery_.value_or(failure("none")));
   EXPECT_EQ(readable().size(), 20);
-  EXPECT_EQ(store_->ring().identity(), identity);
+  EXPECT_EQ(store_->ring().identity("node"), identity);
 
   drive_.contents() = {};
   restart({.cluster = 2});
-  EXPECT_NE(store_->ring().identity(), identity);
+  EXPECT_NE(store_->ring().identity("node"), identity);
 }
 
 // The first 16 blocks of a ring that a node of release 0.1.0 wrote, in a show of two cameras.

@@ -79,8 +79,15 @@ TYPED_TEST(Codec, RefusesEveryShortenedMessage) {
             encoded.size() - wire::encoded_size(notices.link) - wire::encoded_size(notices.in_time);
         of_an_earlier_release = size == through_load || size + sizeof(wire::Appended) == through_load;
       }
-      if constexpr (std::is_same_v<TypeParam, Receipt>)
-        of_an_earlier_release = size + sizeof(ClusterTime) == encoded.size();
+      if constexpr (std::is_same_v<TypeParam, Receipt>) {
+        const Receipt receipt = *wire::decode<Receipt>(encoded);
+        const size_t through_clusters = encoded.size() - wire::encoded_size(receipt.forgotten);
+        const size_t through_until = through_clusters - wire::encoded_size(receipt.former_clusters) - sizeof(bool);
+        of_an_earlier_release =
+            size == through_clusters || size == through_until || size + sizeof(ClusterTime) == through_until;
+      }
+      if constexpr (std::is_same_v<TypeParam, Holdings>)
+        of_an_earlier_release = size + sizeof(RingState) + sizeof(Duration) + sizeof(bool) == encoded.size();
       if constexpr (std::is_same_v<TypeParam, OpenCamera>) of_an_earlier_release = size + 1 == encoded.size();
       if constexpr (std::is_same_v<TypeParam, TimeReply>)
         of_an_earlier_release = size + sizeof(wire::Appended) == encoded.size();

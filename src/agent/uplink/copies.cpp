@@ -33,11 +33,13 @@ bool Copies::Copy::valid() const {
 }
 
 bool Copies::Copy::counts(bool live) const {
-  if (!valid() || refused) return false;
+  if (!valid() || refused || forgotten) return false;
   return saved ? !live || store->answers() : store->health() == StoreHealth::good;
 }
 
-bool Copies::Copy::saved_or_queued() const { return counts(false) || (serves() && !refused && store->behind()); }
+bool Copies::Copy::saved_or_queued() const {
+  return counts(false) || (serves() && !refused && !forgotten && store->behind());
+}
 
 Copies::Copy* Copies::copy_at(const StoreLink& store) {
   auto* const found =
@@ -62,6 +64,12 @@ Copies::Targets Copies::missing(const Route& route, bool live) const {
     if (!saves && !(live ? std::ranges::count_if(trial.copies_, &Copy::serves) < enough : store->saves_as_it_drains()))
       continue;
     if (const Copy* copy = trial.copy_at(*store); copy == nullptr || (copy->refused && saves)) add(store);
+  }
+  // A store that has forgotten it has a short ring. Sending it there again is of use only as the second copy.
+  for (StoreLink* store : route.stores) {
+    if (std::ranges::count_if(trial.copies_, [&](const Copy& copy) { return copy.counts(live); }) != enough - 1) break;
+    const Copy* copy = trial.copy_at(*store);
+    if (copy != nullptr && copy->forgotten && store->health() == StoreHealth::good) add(store);
   }
   // Bad disks can push copies so far down the ranking that no output is looking there.
   const auto has_it = [&](const StoreLink* store) { return trial.copy_at(*store) != nullptr; };
@@ -101,8 +109,16 @@ bool Copies::note_saved(const StoreLink& store) {
 
 bool Copies::note_refused(const StoreLink& store) {
   Copy* copy = copy_at(store);
-  if (copy == nullptr || copy->saved) return false;
+  if (copy == nullptr || copy->saved || copy->forgotten) return false;
   copy->refused = true;
+  return true;
+}
+
+bool Copies::note_forgotten(const StoreLink& store) {
+  Copy* copy = copy_at(store);
+  if (copy == nullptr || !copy->saved) return false;
+  copy->saved = false;
+  copy->forgotten = true;
   return true;
 }
 

@@ -41,7 +41,8 @@ class Copies {
   void note_sent(const StoreLink& store, bool live, const StoreLink* via = nullptr);
   bool note_saved(const StoreLink& store);  // whether another disk has it too
   bool note_refused(const StoreLink& store);
-  bool forget_unconfirmed_relays();  // whether there were any
+  bool note_forgotten(const StoreLink& store);  // whether that store had saved it
+  bool forget_unconfirmed_relays();             // whether there were any
 
   bool never_sent() const { return copies_.front().store == nullptr; }
   bool refused_by(const StoreLink& store) const;
@@ -55,7 +56,8 @@ class Copies {
     uint32_t connection = 0;
     uint32_t via_connection = 0;
     bool saved = false;
-    bool refused = false;  // the store will not save it, but still offers it to live outputs
+    bool refused = false;    // the store will not save it, but still offers it to live outputs
+    bool forgotten = false;  // the store saved it, and has since overwritten or lost it
 
     bool valid() const;
     bool serves() const { return valid() && store->answers(); }

@@ -61,16 +61,35 @@ Result<> check_can_leave(const Overview& overview, const std::string& name) {
   return failure("two other nodes must be up to take over its copies; to stop it for a while, send it SIGTERM");
 }
 
-int await_departure(Monitor& monitor, const std::string& name) {
+// Off the member list, it still counts its copies once more, and only then exits.
+void await_exit(RealHost& host, const Address& node) {
+  bool answers = true;
+  ControlLink link(host, node, {.closed = [&](const std::string& /*reason*/) { answers = false; }});
+  const Ticker asking(host, kRetryInterval, [&] { link.send(Heartbeat{}); });
+  host.run_until([&] { return !answers; });
+}
+
+int await_departure(RealHost& host, Monitor& monitor, const NodeStatus& node) {
+  const std::string& name = node.name;
   fmt::print(stderr, "{} is handing over its work and its history\n", name);
   Duration last_seen = raw_now();
+  Duration could_leave_at = raw_now();
   while (raw_now() - last_seen < kElectionWithin) {
     const Overview overview = monitor.look();
     if (std::ranges::count(overview.nodes, name, &NodeStatus::name) == 0) {
+      await_exit(host, node.address);
       fmt::print("{} has left\n", name);
       return kSuccess;
     }
     if (find_running(overview, name) != nullptr) last_seen = raw_now();
+    if (check_can_leave(overview, name)) could_leave_at = raw_now();
+    if (raw_now() - could_leave_at > kElectionWithin) {
+      fmt::print(
+          "{} cannot leave until two other nodes are up, and is still draining; keep its disk, and start "
+          "another node, or restart it to call this off\n",
+          name);
+      return kFailure;
+    }
   }
   fmt::print("{} went silent before it had left; keep its disk, and see `framealign status`\n", name);
   return kFailure;
@@ -103,7 +122,7 @@ Result<int> run_order(const OrderArguments& arguments, CommandKind kind) {
   const Result<> allowed = arguments.force ? Result<>() : advisable;
   const Result<> accepted = drains ? allowed.and_then(order_drain) : allowed.and_then(order_promotion);
   if (!accepted) return failure("{}: {}", node->name, accepted.error());
-  return drains ? await_departure(monitor, node->name) : await_promotion(monitor, node->name);
+  return drains ? await_departure(**host, monitor, *node) : await_promotion(monitor, node->name);
 }
 
 Run configure_order(CLI::App& app, CommandKind kind, const std::string& footer) {

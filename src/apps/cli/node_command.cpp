@@ -89,6 +89,7 @@ Result<int> run_node(const NodeArguments& arguments) {
   const Result<uint64_t> cluster = cluster_identity(setup->host, plan->options.seats);
   if (!cluster) return tl::unexpected(cluster.error());
   plan->options.ring_owner = {*cluster, arguments.adopt_ring};
+  if (setup->host.key_file.empty()) plan->options.ring_owner.known_by_seats = plan->options.seats;
   io::warm_heap_for_ring(plan->ring.at_first);
   const auto ring = (*host)->open_disk(plan->folder / "ring", plan->ring);
   if (!ring) return tl::unexpected(ring.error());

@@ -63,7 +63,11 @@ void diagnose_copies(const Overview& overview, ProblemList& problems) {
 
 void diagnose_serving(const NodeStatus& node, ProblemList& problems) {
   const std::string name = "node " + node.name;
-  if (node.state == NodeState::catching_up) {
+  if (node.state == NodeState::catching_up && node.store.catching_up_with == std::vector{node.name}) {
+    problems.add(Severity::warning, "node_catching_up",
+                 name + " is checking its ring, and that its frames have second copies",
+                 "stop no other node meanwhile");
+  } else if (node.state == NodeState::catching_up) {
     problems.add(Severity::warning, "node_catching_up",
                  fmt::format("{} is catching up with {}, which may hold only copies", name,
                              fmt::join(node.store.catching_up_with, ", ")),
@@ -94,7 +98,7 @@ void diagnose_node(const Overview& overview, const NodeStatus& node, ProblemList
         node.silence;
   } else if (node.state == NodeState::ring_lost) {
     problems.add(Severity::error, "ring_lost", fmt::format("{} has lost its ring: {}", name, node.store.ring_loss),
-                 "restart it once no frame lacks a second copy");
+                 "mend its disk, and restart it once no frame lacks a second copy");
   } else if (node.state == NodeState::draining) {
     problems.add(Severity::warning, "node_draining", name + " is draining", "let it end");
   } else if (node.state == NodeState::starting) {

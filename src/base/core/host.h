@@ -72,6 +72,8 @@ class Link {
   // The driver may leave input unread until the next multiple of `period`, and then reads it before the timers of that
   // moment fire. Zero ends this.
   virtual void read_every(Duration /*period*/) {}
+  // A message that declares more ends the link, rather than being gathered in memory.
+  virtual void limit_messages(size_t /*bytes*/) {}
 };
 
 class Listener {
@@ -119,8 +121,7 @@ class Disk {
 
   virtual ~Disk() = default;
   virtual uint64_t size() const = 0;
-  virtual uint64_t size_limit() const = 0;              // what it could grow to just now
-  virtual uint64_t file_identity() const { return 0; }  // a copy of the file has another
+  virtual uint64_t size_limit() const = 0;  // what it could grow to just now
   // Fails, from then on, once the file has been deleted or cut short. One that cannot be need never answer.
   virtual void verify(std::function<void(Result<>)> /*done*/) {}  // NOLINT(performance-unnecessary-value-param)
   // Reserves more in the background, as far as the limit allows. size() shows it once that is done.

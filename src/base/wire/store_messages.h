@@ -120,8 +120,9 @@ struct Receipt {
   ClusterTime saves_until{};              // unless zero: the disk is behind the show, and takes only frames up to here
   bool knows_its_past = false;            // it has read its ring, so the next is complete
   std::vector<uint64_t> former_clusters;  // those that its ring was adopted from
+  std::vector<SlotRange> forgotten;       // saved before, and since overwritten or lost
   FRAMEALIGN_FIELDS(received, saving, draining, saved, unsaved, problem, at_risk, room_to_spare, wire::kMayEnd,
-                    saves_until, wire::kMayEnd, knows_its_past, former_clusters)
+                    saves_until, wire::kMayEnd, knows_its_past, former_clusters, wire::kMayEnd, forgotten)
 };
 
 struct Survey {
@@ -136,12 +137,18 @@ struct CameraHoldings {
   FRAMEALIGN_FIELDS(camera, saved)
 };
 
+// Only what a checked ring lists counts as a copy.
+enum class RingState : uint8_t { checked = 0, unchecked = 1, unreadable = 2, gone = 3 };
+
 struct Holdings {
   static constexpr auto kType = MessageType::holdings;
   ClusterTime horizon{};
   std::vector<CameraHoldings> cameras;
   ClusterTime saved_until{};  // the newest frame that it has had on disk
-  FRAMEALIGN_FIELDS(horizon, cameras, saved_until)
+  RingState ring = RingState::checked;
+  Duration read_ago{};  // since its disk was last seen to work
+  bool caught_up = true;
+  FRAMEALIGN_FIELDS(horizon, cameras, saved_until, wire::kMayEnd, ring, read_ago, caught_up)
 };
 
 // From a node that has started to each other member, on a link opened with Purpose::control.
@@ -154,7 +161,10 @@ struct CatchUpAnswer {
   static constexpr auto kType = MessageType::catch_up_answer;
   bool all_copied = false;        // all that this store held at that process's first request has a second copy
   ClusterTime had_saved_until{};  // the newest frame that earlier processes of that name had on disk
-  FRAMEALIGN_FIELDS(all_copied, had_saved_until)
+  uint64_t had_disk = 0;          // and that disk's identity, if known
+  ClusterTime had_horizon{};
+  bool has_read_its_ring = true;  // otherwise the rest says nothing yet
+  FRAMEALIGN_FIELDS(all_copied, had_saved_until, wire::kMayEnd, had_disk, had_horizon, has_read_its_ring)
 };
 
 // Reading: barriers (Purpose::read). A store goes through each subscribed log in order, as far as the link's `until`

@@ -51,6 +51,15 @@ Result<> check(const ConductorOptions& options) {
   return check_name(options.name);
 }
 
+// One that was added may hold frames, so it is missed until it is back.
+std::vector<Member> members_at_start(const ConductorOptions& options) {
+  std::vector<Member> members = options.seats;
+  for (const Member& member : options.members) {
+    if (std::ranges::count(options.seats, member.name, &Member::name) == 0) members.push_back(member);
+  }
+  return members;
+}
+
 class NodeConductor final : public Conductor {
  public:
   NodeConductor(Host& host, const ConductorOptions& options, std::unique_ptr<ClusterClock> clock,
@@ -58,7 +67,8 @@ class NodeConductor final : public Conductor {
       : host_(host),
         options_(options),
         on_view_(std::move(on_view)),
-        view_{.members = options.seats},
+        view_{.version = static_cast<uint64_t>(options.members_as_of.time_since_epoch() / 1ns),
+              .members = members_at_start(options)},
         peers_(host, options.name),
         election_(host, peers_, options.name, options.seats),
         time_(host, std::move(clock)),

@@ -20,6 +20,8 @@ struct ConductorOptions {
   uint8_t probe_dscp = kProbeDscp;
   std::optional<Duration> declared_asymmetry;  // of its paths to other nodes
   DayMap day;                                  // from this node's disk
+  std::vector<Member> members;                 // as its disk remembers them
+  ClusterTime members_as_of{};
 };
 
 // Every node's part in the lease, the timebase, the member list and the beats. It also answers clock probes.

@@ -102,6 +102,7 @@ void PairedLink::add(std::unique_ptr<Connection> connection, uint64_t ordinal) {
   connection->ordinal = ordinal;
   connection->next_number.reset();
   connection->link->read_every(read_period_);
+  connection->link->limit_messages(message_limit_);
   connection->link->limit_rate(rate_limit_);
   connections_[ordinal] = std::move(connection);
 }
@@ -115,6 +116,11 @@ void PairedLink::remove(Connection& connection) {
 void PairedLink::read_every(Duration period) {
   read_period_ = period;
   for (const auto& [ordinal, connection] : connections_) connection->link->read_every(period);
+}
+
+void PairedLink::limit_messages(size_t bytes) {
+  message_limit_ = bytes;
+  for (const auto& [ordinal, connection] : connections_) connection->link->limit_messages(bytes);
 }
 
 void PairedLink::limit_rate(std::optional<double> bytes_per_second) {

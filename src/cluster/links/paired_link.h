@@ -48,6 +48,7 @@ class PairedLink final : public Link {
   std::string peer_address() const override { return sending_->link->peer_address(); }
   void read_promptly() override { sending_->link->read_promptly(); }
   void read_every(Duration period) override;
+  void limit_messages(size_t bytes) override;
   void limit_rate(std::optional<double> bytes_per_second) override;
 
  private:
@@ -90,6 +91,7 @@ class PairedLink final : public Link {
   uint64_t spares_dialed_ = 0;
   bool closing_ = false;
   Duration read_period_{};
+  size_t message_limit_ = SIZE_MAX;
   std::optional<double> rate_limit_;
   LinkFacts past_;     // the totals of connections that are gone
   uint64_t sent_ = 0;  // messages

@@ -10,6 +10,13 @@ namespace {
 constexpr Duration kHelloLimit = 5s;
 constexpr Duration kSilenceLimit = 15s;
 constexpr size_t kMaxQueuedBytes = size_t{192} << 20;
+constexpr size_t kMaxRequestBytes = size_t{1088} << 10;  // a little more than any session takes, which then says why
+
+size_t largest_message_for(Purpose purpose) {
+  if (purpose == Purpose::control || purpose == Purpose::read) return kMaxRequestBytes;
+  if (purpose == Purpose::publish) return kMaxFrameBytes + kMaxRequestBytes;
+  return purpose == Purpose::watch ? kMaxBodyBytes : SIZE_MAX;
+}
 
 }  // namespace
 
@@ -21,6 +28,7 @@ Result<std::unique_ptr<Listener>> Sessions::listen(const Address& at) {
     }
     const auto place = accepted_.emplace(accepted_.end(), *this);
     place->place = place;
+    link->limit_messages(kMaxRequestBytes);
     return &place->link.accept(std::move(link));
   });
 }
@@ -48,6 +56,7 @@ void Sessions::Accepted::greet(const Message& message) {
   auto opened = hello.and_then([this](const Hello& valid) { return owner.open_(link, valid); });
   if (!opened) return refuse(opened.error());
   session = std::move(*opened);
+  link.limit_messages(largest_message_for(hello->purpose));
 }
 
 void Sessions::Accepted::join_as_spare(uint64_t ticket) {

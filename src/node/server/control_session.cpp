@@ -113,7 +113,7 @@ Result<> ControlSession::handle(const Dismiss& request) {
 
 Result<> ControlSession::handle(const CatchUpRequest& /*request*/) {
   return require(Action::act_as_node, "act as a node").map([&] {
-    wire::send(link_, repair_ ? repair_->answer_newcomer(name_, instance_) : CatchUpAnswer{});
+    wire::send(link_, repair_ ? repair_->answer_newcomer(name_, instance_) : CatchUpAnswer{.has_read_its_ring = false});
   });
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/core/limits.h"
 #include "cluster/conductor/conductor.h"
+#include "cluster/links/placement.h"
 #include "cluster/links/sessions.h"
 #include "cluster/links/view_follower.h"
 #include "node/server/conduct_session.h"
@@ -42,7 +43,9 @@ class ClusterNode final : public Node {
                                       .seats = options_.seats,
                                       .probe_dscp = options_.probe_dscp,
                                       .declared_asymmetry = options_.declared_asymmetry,
-                                      .day = {facts_.get().day, facts_.get().day_lines}};
+                                      .day = {facts_.get().day, facts_.get().day_lines},
+                                      .members = facts_.get().members,
+                                      .members_as_of = facts_.get().members_as_of};
     store_.note_skips(facts_.get().skips);
     return Conductor::start(host_, conducting, [this](const View& view) { on_view(view); })
         .and_then([this](std::unique_ptr<Conductor> conductor) {
@@ -90,7 +93,7 @@ class ClusterNode final : public Node {
     const auto now = conductor_->now();
     NodeReport report;
     report.name = options_.name;
-    report.ready = store_.caught_up() && now && !departure_ && !store_.ring_is_lost();
+    report.ready = store_.caught_up() && store_.is_checked() && now && !departure_ && !store_.ring_is_lost();
     report.draining = departure_.has_value();
     report.now = now ? now->estimate : ClusterTime{};
     report.view = view_;
@@ -103,7 +106,11 @@ class ClusterNode final : public Node {
       if (now && census.all_copied_at)
         report.store.all_copied_at = now->estimate - (host_.now() - *census.all_copied_at);
     }
-    if (catch_up_) report.store.catching_up_with = catch_up_->awaited();
+    if (catch_up_) {
+      report.store.catching_up_with = catch_up_->awaited();
+    } else if (!store_.is_checked()) {
+      report.store.catching_up_with = {options_.name};
+    }
     report.seats = conductor_->seats();
     report.capacity = options_.capacity;
     report.ring_limit.value = store_.ring_limit();
@@ -123,8 +130,8 @@ class ClusterNode final : public Node {
     conductor_->note_stored(store_.ring().era(), store_.ring().newest());
     conductor_->note_skips(store_.ring().skips());
     scrub_.emplace(host_, store_);
-    repair_.emplace(host_, store_, view_, options_.name);
-    catch_up_.emplace(host_, store_, view_, Hello{.name = options_.name, .instance = instance_});
+    repair_.emplace(host_, store_, facts_, view_, options_.name);
+    catch_up_.emplace(host_, store_, *repair_, facts_, view_, Hello{.name = options_.name, .instance = instance_});
     if (departure_ == Departure::for_good) repair_->begin_leaving();
   }
 
@@ -170,7 +177,9 @@ class ClusterNode final : public Node {
   Result<std::unique_ptr<Session>> open_session(Link& link, const Hello& hello) {
     return admit(link.peer(), hello.purpose).map([&]() -> std::unique_ptr<Session> {
       if (hello.purpose == Purpose::conduct) return std::make_unique<ConductSession>(*conductor_, link, hello);
-      wire::send(link, Welcome{options_.name, {instance_}, {store_.ring().identity()}, {options_.ring_owner.cluster}});
+      wire::send(
+          link,
+          Welcome{options_.name, {instance_}, {store_.ring().identity(options_.name)}, {options_.ring_owner.cluster}});
       if (hello.purpose == Purpose::read) return std::make_unique<ReaderSession>(host_, store_, link);
       if (hello.purpose == Purpose::control) {
         return std::make_unique<ControlSession>(*this, *conductor_, repair_, board_, link, hello);
@@ -198,12 +207,29 @@ class ClusterNode final : public Node {
     conductor_->note_horizon(store_.ring().horizon());
     const bool is_adopting = options_.ring_owner.adopts && !facts_.are_saved();
     if (catch_up_ && !is_adopting && conductor_->could_take_over() && catch_up_->awaited().empty()) {
+      catch_up_->finish();
       catch_up_.reset();
-      store_.note_caught_up();
     }
+    remember_members();
     board_.forget_old();
     if (host_.now() - view_offered_at_ > kViewRenewal && conductor_->view_is_current()) offer_view();
     if (departure_) continue_draining(host_.now());
+  }
+
+  void remember_members() {
+    const auto now = conductor_->now();
+    if (!now || !conductor_->view_is_current()) return;
+    std::vector<Member> members = view_.members;
+    for (Member& member : members) member.state = MemberState::up;
+    if (members == facts_.get().members) return;
+    facts_.change([&](Facts& facts) {
+      facts.members = std::move(members);
+      facts.members_as_of = now->estimate;
+    });
+  }
+
+  bool enough_nodes_stay() const {
+    return std::cmp_greater_equal(std::ranges::count(view_.members, MemberState::up, &Member::state), kCopies);
   }
 
   void continue_draining(MachineTime now) {
@@ -212,7 +238,7 @@ class ClusterNode final : public Node {
     const bool is_done = left_at_ && now - *left_at_ >= kFarewellTime && repair_->census().all_copied_at > left_at_;
     if (departure_ == Departure::restart || is_done) {
       stop({});
-    } else if (!left_at_ && repair_ && repair_->census().all_copied_at) {
+    } else if (!left_at_ && repair_ && repair_->census().all_copied_at && enough_nodes_stay()) {
       conductor_->leave();
       if (conductor_->has_left()) left_at_ = now;
     }

@@ -16,16 +16,21 @@ void CatchUp::Witness::on_up() {
 
 Result<> CatchUp::Witness::handle(Message& message) {
   return wire::dispatch<CatchUpAnswer>(message, [this](const CatchUpAnswer& latest) -> Result<> {
-    answer = {latest.all_copied, std::max(answer.had_saved_until, latest.had_saved_until)};
+    answer.all_copied = latest.all_copied;
+    // Its first word counts, since after a restart of its own it could not tell this process from earlier ones.
+    if (!answer.has_read_its_ring) answer = latest;
     return {};
   });
 }
 
-CatchUp::CatchUp(Host& host, const Store& store, const View& view, Hello self)
+CatchUp::CatchUp(Host& host, Store& store, Repair& repair, LastingFacts& facts, const View& view, Hello self)
     : host_(host),
+      store_(store),
+      repair_(repair),
+      facts_(facts),
       view_(view),
       hello_(std::move(self)),
-      found_until_(store.found_until()),
+      found_until_(std::min(store.found_until(), facts.get().found_until)),
       witnesses_([this](const Address& address) { return std::make_unique<Witness>(host_, address, hello_); }),
       asking_(host, kAskInterval, [this] { ask(); }) {
   hello_.purpose = Purpose::control;
@@ -35,23 +40,54 @@ CatchUp::CatchUp(Host& host, const Store& store, const View& view, Hello self)
 void CatchUp::ask() {
   witnesses_.follow(view_);
   witnesses_.maintain(host_.now());
+  own_frames_copied_ = repair_.answer_newcomer(hello_.name, hello_.instance).all_copied;
+  bool has_heard_all = view_.era > 0;
   for (const Member& member : view_.members) {
     if (member.name == hello_.name) continue;
-    if (Witness& witness = witnesses_.to(member); !witness.answer.all_copied) witness.send(CatchUpRequest{});
+    Witness& witness = witnesses_.to(member);
+    if (!witness.answer.all_copied) witness.send(CatchUpRequest{});
+    has_heard_all &= witness.answer.has_read_its_ring || member.state == MemberState::absent;
+    store_.note_horizon(witness.answer.had_horizon);
   }
+  // Frames that it saves meanwhile would hide the loss from its next process.
+  facts_.change([&](Facts& facts) {
+    facts.has_lost_history = has_lost_history();
+    facts.found_until = has_heard_all ? ClusterTime::max() : found_until_;
+  });
+}
+
+void CatchUp::finish() {
+  for (const auto& [name, witness] : witnesses_) store_.note_horizon(witness->answer.had_horizon);
+  facts_.change([](Facts& facts) {
+    facts.has_lost_history = false;
+    facts.found_until = ClusterTime::max();
+  });
+  store_.note_caught_up();
+}
+
+bool CatchUp::has_lost_history() const {
+  const auto knows_of_more = [this](const auto& item) {
+    const CatchUpAnswer& answer = item.second->answer;
+    const bool had_another_ring = answer.had_disk != 0 && answer.had_disk != store_.ring().identity(hello_.name);
+    return answer.had_saved_until > (had_another_ring ? ClusterTime{} : found_until_);
+  };
+  return facts_.get().has_lost_history || facts_.were_damaged() || store_.found_damage() ||
+         std::ranges::any_of(witnesses_, knows_of_more);
 }
 
 // An absent member may hold the last copy of what this disk has lost. If it has lost nothing, that member's absence
 // must not keep a restarted node out of service.
 std::vector<std::string> CatchUp::awaited() const {
-  const bool lost_history = std::ranges::any_of(
-      witnesses_, [this](const auto& item) { return item.second->answer.had_saved_until > found_until_; });
+  const bool lost_history = has_lost_history();
+  bool is_alone = true;
   std::vector<std::string> names;
   for (const Member& member : view_.members) {
     if (member.name == hello_.name || (member.state == MemberState::absent && !lost_history)) continue;
+    is_alone = false;
     const Witness* witness = witnesses_.find(member.name);
     if (witness == nullptr || !witness->answer.all_copied) names.push_back(member.name);
   }
+  if (names.empty() && (!store_.is_checked() || (!is_alone && !own_frames_copied_))) names.push_back(hello_.name);
   return names;
 }
 

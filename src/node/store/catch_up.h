@@ -5,24 +5,27 @@
 
 #include "cluster/links/member_links.h"
 #include "cluster/links/node_link.h"
-#include "node/store/store.h"
+#include "node/store/lasting_facts.h"
+#include "node/store/repair.h"
 
 namespace framealign {
 
-// A node that starts cannot tell what its disk has lost. So it asks every other member whether all that it holds has a
-// second copy again. Only then can the cluster afford to lose another disk.
+// A node that starts cannot tell what its disk has lost. So it asks every member, itself too, whether all that it holds
+// has a second copy again. Only then can the cluster afford to lose another disk.
 class CatchUp {
  public:
   // `self` has the name and instance that this node's Welcome gives.
-  CatchUp(Host& host, const Store& store, const View& view, Hello self);
+  CatchUp(Host& host, Store& store, Repair& repair, LastingFacts& facts, const View& view, Hello self);
 
-  std::vector<std::string> awaited() const;  // the members that have yet to say so
+  // The members that have yet to say so. It names itself only if it is the last.
+  std::vector<std::string> awaited() const;
+  void finish();
 
  private:
   class Witness : public NodeLink {
    public:
     using NodeLink::NodeLink;
-    CatchUpAnswer answer;
+    CatchUpAnswer answer{.has_read_its_ring = false};
 
    private:
     void on_up() override;
@@ -30,11 +33,16 @@ class CatchUp {
   };
 
   void ask();
+  bool has_lost_history() const;
 
   Host& host_;
+  Store& store_;
+  Repair& repair_;
+  LastingFacts& facts_;
   const View& view_;
   Hello hello_;
   ClusterTime found_until_;  // the newest frame that was on the disk
+  bool own_frames_copied_ = false;
   MemberLinks<Witness> witnesses_;
   Ticker asking_;
 };

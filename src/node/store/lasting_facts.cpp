@@ -1,5 +1,7 @@
 #include "node/store/lasting_facts.h"
 
+#include <algorithm>
+
 namespace framealign {
 namespace {
 
@@ -26,6 +28,12 @@ Result<Facts> decode_facts(const Bytes& file) {
   return facts;
 }
 
+bool has_only_changed_seats(const Facts& facts, const RingOwner& owner) {
+  const auto was_a_member = [&](const Member& seat) { return std::ranges::count(facts.members, seat) > 0; };
+  return facts.is_keyless &&
+         2 * std::ranges::count_if(owner.known_by_seats, was_a_member) > std::ssize(owner.known_by_seats);
+}
+
 }  // namespace
 
 LastingFacts::LastingFacts(Host& host, Disk& disk, const RingOwner& owner)
@@ -40,9 +48,10 @@ LastingFacts::LastingFacts(Host& host, Disk& disk, const RingOwner& owner)
   if (!may_write_ && facts_.cluster != 0) {
     const bool went_back = std::erase(facts_.former_clusters, owner.cluster) > 0;
     facts_.former_clusters.push_back(facts_.cluster);
-    if (!owner.adopts && !went_back) facts_ = {};
+    if (!owner.adopts && !went_back && !has_only_changed_seats(facts_, owner)) facts_ = {};
   }
   facts_.cluster = owner.cluster;
+  facts_.is_keyless = !owner.known_by_seats.empty();
 }
 
 void LastingFacts::take_over(const std::vector<uint64_t>& former_clusters) {

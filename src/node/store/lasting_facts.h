@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "base/core/lifetime.h"
@@ -9,6 +10,15 @@
 
 namespace framealign {
 
+// What another member last had.
+struct MemberDisk {
+  std::string name;
+  uint64_t identity = 0;
+  ClusterTime saved_until{};
+  FRAMEALIGN_FIELDS(name, identity, saved_until)
+  bool operator==(const MemberDisk&) const = default;
+};
+
 // What a node must not forget in a restart. A new field goes at the end, after kMayEnd, and its default is "unknown".
 struct Facts {
   std::vector<DaySegment> day;
@@ -16,7 +26,15 @@ struct Facts {
   std::vector<uint64_t> former_clusters;  // those that its ring was adopted from
   std::vector<DayLine> day_lines;
   std::vector<Skip> skips;  // a ring notes them only with its next frames
-  FRAMEALIGN_FIELDS(day, wire::kMayEnd, cluster, former_clusters, wire::kMayEnd, day_lines, skips, wire::kMayEnd)
+  bool is_keyless = false;
+  std::vector<Member> members;
+  ClusterTime members_as_of{};
+  std::vector<MemberDisk> member_disks;
+  // Until it has caught up:
+  bool has_lost_history = false;
+  ClusterTime found_until = ClusterTime::max();  // at a start of which the others have yet to say what was missing
+  FRAMEALIGN_FIELDS(day, wire::kMayEnd, cluster, former_clusters, wire::kMayEnd, day_lines, skips, wire::kMayEnd,
+                    is_keyless, members, members_as_of, member_disks, has_lost_history, found_until, wire::kMayEnd)
 };
 
 // Keeps the facts in the disk's side file. Each change is written in the background, and again until that succeeds.

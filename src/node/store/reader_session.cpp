@@ -15,6 +15,7 @@ constexpr size_t kFetchStepsPerTurn = 32;
 constexpr size_t kFetchStepsOnFullWire = 3;  // so that a reader that gets little still moves on with all its cameras
 constexpr size_t kMaxFetchTurnsAtOnce = 128;
 constexpr size_t kMaxOpenFetches = 4 * kMaxCamerasPerOutput;
+constexpr size_t kManyCameras = 512;
 constexpr size_t kPrefetchedSubscriptions = 16;
 constexpr size_t kMaxQueuedEntries = size_t{1} << 18;
 constexpr size_t kPaddingBytes = size_t{32} << 10;
@@ -63,7 +64,8 @@ Result<> ReaderSession::handle(const Subscribe& request) {
     send(Presence{request.slot, AgentState::forbidden}, host_.now());
     return {};
   }
-  return store_.open_camera(request.camera, Store::Use::reading).map([&](StoredCamera* camera) {
+  const Store::Use use = subscriptions_.size() < kManyCameras ? Store::Use::reading : Store::Use::reading_many;
+  return store_.open_camera(request.camera, use).map([&](StoredCamera* camera) {
     subscriptions_.try_emplace(request.slot, *this, *camera, request).first->second.catch_up(host_.now());
     send_queued(host_.now());
     send_notices_soon();
@@ -333,10 +335,7 @@ void ReaderSession::read_for(uint32_t slot, std::vector<Store::Wanted> wanted) {
 Result<> ReaderSession::handle(const Lookup& request) {
   if (!link_.peer().may(Action::watch, request.camera)) return failure("this key may not watch that camera");
   if (auto read = store_.require_history(); !read) return read;
-  if (open_lookups_ >= kMaxOpenLookups) return failure("a link has at most {} open lookups", kMaxOpenLookups);
-  ++open_lookups_;
-  look_up(request);
-  return {};
+  return lookups_.add(request);
 }
 
 void ReaderSession::look_up(const Lookup& request) {
@@ -353,7 +352,7 @@ void ReaderSession::look_through(const Lookup& request, std::vector<Position> pl
   StoredCamera* camera = store_.find_camera(request.camera);
   const auto answer_with = [this, request](const Entry& entry) {
     if (entry.header.seq != request.seq || entry.header.kind == EntryKind::end) return false;
-    --open_lookups_;
+    lookups_.note_answered();
     send(Found{request.ticket, true, entry.header}, host_.now(), entry.payload);
     return true;
   };
@@ -371,7 +370,7 @@ void ReaderSession::look_through(const Lookup& request, std::vector<Position> pl
     }
     if (answer_with(*held->in_memory)) return;
   }
-  --open_lookups_;
+  lookups_.note_answered();
   send(Found{request.ticket}, host_.now());
 }
 

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/core/lifetime.h"
+#include "cluster/links/lookup_line.h"
 #include "cluster/links/session.h"
 #include "node/store/live_queue.h"
 #include "node/store/store.h"
@@ -151,7 +152,7 @@ class ReaderSession : public Session {
   std::multimap<ClusterTime, OpenFetch> fetches_;  // the oldest frames first, since a reader needs all its cameras
   size_t reading_bytes_ = 0;
   std::set<uint64_t> loading_;  // segments whose chapters subscriptions are waiting for
-  size_t open_lookups_ = 0;
+  LookupLine lookups_{host_, link_, [this](const Lookup& request) { look_up(request); }};
   uint64_t roll_edition_ = 0;
   bool notices_scheduled_ = false;
   std::unique_ptr<Timer> notice_timer_;

@@ -27,12 +27,15 @@ RangeSet entries_within(ClusterTime horizon, StoredCamera& camera, Chapters& cha
 
 }  // namespace
 
-Repair::Repair(Host& host, Store& store, const View& view, std::string name)
+Repair::Repair(Host& host, Store& store, LastingFacts& facts, const View& view, std::string name)
     : host_(host),
       store_(store),
       view_(view),
       hello_{.purpose = Purpose::repair, .name = std::move(name), .instance = host.random()},
-      links_([this](const Address& address) { return std::make_unique<RepairLink>(host_, store_, address, hello_); }),
+      memory_(host, facts),
+      links_([this](const Address& address) {
+        return std::make_unique<RepairLink>(host_, store_, memory_, address, hello_);
+      }),
       rounds_(host, kRoundInterval, [this] { round(); }),
       upkeep_(host, kUpkeepInterval, [this] { links_.maintain(host_.now()); }) {
   for (const StoredCamera& camera : store.cameras())
@@ -55,19 +58,39 @@ CatchUpAnswer Repair::answer_newcomer(const std::string& name, uint64_t instance
     for (const StoredCamera& camera : store_.cameras()) {
       if (!camera.saved.empty()) owed[camera.id] = camera.saved;
     }
-    newcomer = {instance, owed.empty() ? std::nullopt : std::optional(std::move(owed))};
+    newcomer = {instance, host_.now(), owed.empty() ? std::nullopt : std::optional(std::move(owed))};
   }
-  return {.all_copied = !newcomer.owed,
-          .had_saved_until = link != nullptr ? link->saved_until_before(instance) : ClusterTime{}};
+  CatchUpAnswer answer = memory_.before(name, instance);
+  answer.all_copied = !newcomer.owed;
+  return answer;
 }
 
+// The camera's candidates, and one more for each of them whose ring is lost.
 std::vector<Repair::Peer> Repair::peers_for(const StoredCamera& camera) {
   std::vector<Peer> peers;
-  for (const Member* member : candidates_for(view_, camera.name)) {
-    if (member->name == hello_.name || (leaving_ && member->state == MemberState::draining)) continue;
-    peers.push_back({member, &links_.to(*member)});
+  size_t candidates = 0;
+  for (const Member* member : rank_members(view_, camera.name)) {
+    if (candidates == kCandidates) break;
+    RepairLink* link = member->name != hello_.name ? &links_.to(*member) : nullptr;
+    const bool has_ring = link != nullptr ? !link->has_lost_its_ring() : !store_.ring_is_lost();
+    candidates += member->state == MemberState::up && has_ring ? 1 : 0;
+    if (link != nullptr && !(leaving_ && member->state == MemberState::draining)) peers.push_back({member, link});
   }
   return peers;
+}
+
+// Its history is as long as that of the two rings where its frames belong now. Other rings have no say.
+ClusterTime Repair::horizon_for(const StoredCamera& camera) const {
+  ClusterTime horizon{};
+  size_t homes = 0;
+  for (const Member* member : rank_members(view_, camera.name)) {
+    const bool is_self = member->name == hello_.name;
+    const RepairLink* link = links_.find(member->name);
+    if (is_self ? counts_for_nothing() : link == nullptr || !link->takes_copies(host_.now())) continue;
+    horizon = std::max(horizon, is_self ? store_.ring().horizon() : memory_.horizon_of(member->name));
+    if (++homes == kCopies) break;
+  }
+  return horizon;
 }
 
 void Repair::round() {
@@ -76,12 +99,9 @@ void Repair::round() {
   for (const Member& member : view_.members) {
     if (member.name != hello_.name) links_.to(member);
   }
-  MachineTime as_of = host_.now();
-  ClusterTime horizon = store_.ring().horizon();
-  for (const auto& [name, link] : links_) {
-    link->clear_jobs();
-    if (link->answering(as_of)) horizon = std::max(horizon, link->horizon());
-  }
+  memory_.keep_for(view_);
+  for (const auto& [name, link] : links_) link->clear_jobs();
+  MachineTime as_of = counts_for_nothing() ? host_.now() : store_.disk().last_read();
 
   std::map<std::string, std::vector<std::string>> surveys;
   Entries short_of_copies;
@@ -91,16 +111,18 @@ void Repair::round() {
     const std::vector<Peer> peers = peers_for(camera);
     for (const Peer& peer : peers) surveys[peer.member->name].push_back(camera.name);
     const RangeSet settled = settled_entries(camera);
-    RangeSet lacking =
-        entries_within(horizon, camera, store_.chapters()).without(confirmed_elsewhere(camera, peers, as_of));
+    RangeSet lacking = entries_within(horizon_for(camera), camera, store_.chapters())
+                           .without(confirmed_elsewhere(camera, peers, as_of));
     if (lacking.empty()) continue;
     RangeSet overdue = lacking.shared_with(settled);
     census_.short_of_copies += overdue.size();
-    plan(camera, std::move(overdue), peers);
+    if (store_.disk().readable()) plan(camera, std::move(overdue), peers);
     short_of_copies[camera.id] = std::move(lacking);
   }
-  if (short_of_copies.empty()) census_.all_copied_at = as_of;
-  release_newcomers(short_of_copies);
+  if (store_.is_checked() || store_.ring_is_lost()) {
+    if (short_of_copies.empty()) census_.all_copied_at = as_of;
+    release_newcomers(short_of_copies, as_of);
+  }
   for (const auto& [name, link] : links_) {
     link->survey(std::move(surveys[name]));
     link->send_more();
@@ -115,20 +137,20 @@ RangeSet Repair::settled_entries(const StoredCamera& camera) {
   return entries;
 }
 
-RangeSet Repair::held_elsewhere(const std::vector<const RangeSet*>& holdings, size_t peers) const {
+RangeSet Repair::held_elsewhere(const std::vector<const RangeSet*>& holdings) const {
   RangeSet once;
   RangeSet twice;
   for (const RangeSet* held : holdings) {
     twice.add(held->shared_with(once));
     once.add(*held);
   }
-  return store_.ring_is_lost() || (leaving_ && peers >= kCopies) ? twice : once;
+  return counts_for_nothing() ? twice : once;
 }
 
 // Lowers `as_of` to when the holders that it goes by were asked.
 RangeSet Repair::confirmed_elsewhere(const StoredCamera& camera, const std::vector<Peer>& peers,
                                      MachineTime& as_of) const {
-  std::set<uint64_t> disks{store_.ring().identity()};
+  std::set<uint64_t> disks{store_.ring().identity(hello_.name)};
   std::vector<const RangeSet*> holdings;
   for (const Peer& peer : peers) {
     const RangeSet* held = peer.link->holdings(camera, host_.now());
@@ -137,7 +159,7 @@ RangeSet Repair::confirmed_elsewhere(const StoredCamera& camera, const std::vect
     holdings.push_back(held);
     as_of = std::min(as_of, *asked);
   }
-  return held_elsewhere(holdings, peers.size());
+  return held_elsewhere(holdings);
 }
 
 // This goes by what a peer that has just fallen silent last had, since it will most likely be back with it.
@@ -148,21 +170,27 @@ void Repair::plan(StoredCamera& camera, RangeSet mine, const std::vector<Peer>& 
     holdings.push_back(peer.link->holdings(camera, now));
     if (holdings.back() == nullptr) return;
   }
-  mine.remove(held_elsewhere(holdings, peers.size()));
-  for (size_t place = 0; place < peers.size(); ++place) {
-    RepairLink& link = *peers[place].link;
-    if (!link.answering(now) || !link.saving() || link.draining()) continue;
+  mine.remove(held_elsewhere(holdings));
+  const auto offer_rest_to = [&](size_t place) {
     RangeSet share = mine.without(*holdings[place]);
     mine.remove(share);
-    link.copy(camera, std::move(share));
+    peers[place].link->copy(camera, std::move(share));
+  };
+  // A disk that is busy being refilled is worth waiting for: any other would give up history for these.
+  for (size_t place = 0; place < peers.size(); ++place) {
+    if (peers[place].link->takes_copies(now)) offer_rest_to(place);
+  }
+  for (size_t place = 0; place < peers.size(); ++place) {
+    const RepairLink& link = *peers[place].link;
+    if (link.answering(now) && link.saving() && !link.draining()) offer_rest_to(place);
   }
 }
 
-void Repair::release_newcomers(const Entries& short_of_copies) {
+void Repair::release_newcomers(const Entries& short_of_copies, MachineTime as_of) {
   std::erase_if(newcomers_,
                 [this](const auto& item) { return std::ranges::count(view_.members, item.first, &Member::name) == 0; });
   for (auto& [name, newcomer] : newcomers_) {
-    if (!newcomer.owed) continue;
+    if (!newcomer.owed || as_of < newcomer.asked_at) continue;
     const auto still_short = [&](const Entries::value_type& owed) {
       const auto lacking = short_of_copies.find(owed.first);
       return lacking != short_of_copies.end() && !lacking->second.shared_with(owed.second).empty();

@@ -16,9 +16,10 @@ constexpr Duration kQueueingLag = 12ms;
 
 }  // namespace
 
-RepairLink::RepairLink(Host& host, Store& store, const Address& address, const Hello& hello)
+RepairLink::RepairLink(Host& host, Store& store, PeerMemory& memory, const Address& address, const Hello& hello)
     : WriterLink(host, address, hello),
       store_(store),
+      memory_(memory),
       last_answer_(host.now()),
       jobs_(store.ring()),
       window_(kLeastWindow),
@@ -28,7 +29,7 @@ RepairLink::RepairLink(Host& host, Store& store, const Address& address, const H
 void RepairLink::on_up() {
   start_afresh();
   window_ = kLeastWindow;
-  saved_until_earlier_ = saved_until_before(instance());
+  has_lost_its_ring_ = has_disk_problem_ = false;
   if (std::exchange(instance_, instance()) != instance()) holdings_.clear();
 }
 
@@ -36,10 +37,6 @@ void RepairLink::forget_any_process_but(uint64_t instance) {
   if (instance_ == instance) return;
   holdings_.clear();
   if (up()) time_out();
-}
-
-ClusterTime RepairLink::saved_until_before(uint64_t instance) const {
-  return instance == instance_ ? saved_until_earlier_ : std::max(saved_until_earlier_, saved_until_);
 }
 
 void RepairLink::on_down() {
@@ -59,6 +56,11 @@ void RepairLink::survey(std::vector<std::string> cameras) {
 
 bool RepairLink::answering(MachineTime now) const { return up() && now - last_answer_ < kAbsenceGrace; }
 
+bool RepairLink::takes_copies(MachineTime now) const {
+  return answering(now) && !draining() && !has_lost_its_ring_ && !has_disk_problem_ &&
+         (saving() || now - had_room_at_ < kAbsenceGrace);
+}
+
 const RangeSet* RepairLink::holdings(const StoredCamera& camera, MachineTime now) const {
   static const RangeSet kNothing;
   if (now - last_answer_ > kAbsenceGrace) return &kNothing;
@@ -75,11 +77,14 @@ Result<> RepairLink::handle(Message& message) {
 
 void RepairLink::take(const Holdings& holdings) {
   if (open_surveys_.empty()) return;
-  confirmed_as_of_ = open_surveys_.front();
+  confirmed_as_of_ = open_surveys_.front() - std::clamp<Duration>(holdings.read_ago, 0ns, kAbsenceGrace);
   open_surveys_.pop_front();
+  if (holdings.ring != RingState::checked) confirmed_as_of_.reset();
+  memory_.note(member(), instance(), disk(), holdings);
+  has_lost_its_ring_ = holdings.ring >= RingState::unreadable;
+  // A disk that fails gets the same time to come back as a node does.
+  if (holdings.ring == RingState::unreadable) return;
   last_answer_ = host().now();
-  saved_until_ = holdings.saved_until;
-  horizon_ = holdings.horizon;
   holdings_.clear();
   for (const CameraHoldings& item : holdings.cameras) {
     const StoredCamera* camera = store_.find_camera(item.camera);
@@ -90,7 +95,9 @@ void RepairLink::take(const Holdings& holdings) {
 }
 
 void RepairLink::take(const Receipt& receipt) {
+  if (saving()) had_room_at_ = host().now();
   note_receipt(receipt);
+  has_disk_problem_ = !receipt.problem.empty();
   for (const auto& [slot, range] : receipt.saved) {
     copying_[slot].remove(range);
     if (const auto found = holdings_.find(slot); found != holdings_.end()) found->second.add(range);

@@ -6,6 +6,7 @@
 
 #include "base/core/lifetime.h"
 #include "cluster/links/writer_link.h"
+#include "node/store/peer_memory.h"
 #include "node/store/sweep.h"
 
 namespace framealign {
@@ -13,18 +14,18 @@ namespace framealign {
 // One store's link to another: learns what that one holds, and copies entries to it, newest first.
 class RepairLink : public WriterLink {
  public:
-  RepairLink(Host& host, Store& store, const Address& address, const Hello& hello);
+  RepairLink(Host& host, Store& store, PeerMemory& memory, const Address& address, const Hello& hello);
 
   void survey(std::vector<std::string> cameras);
   // What it last said that it holds, or nothing once it has long been silent. Null if we have yet to hear.
   const RangeSet* holdings(const StoredCamera& camera, MachineTime now) const;
-  // When it was asked for that. Empty unless it answered on this connection.
+  // When that was seen to be true. Empty unless it answered on this connection, for a disk that it has checked.
   std::optional<MachineTime> confirmed_as_of() const { return confirmed_as_of_; }
   // The node runs as this process now. One that lost power leaves its link open for a while.
   void forget_any_process_but(uint64_t instance);
-  ClusterTime saved_until_before(uint64_t instance) const;  // as its earlier processes said
   bool answering(MachineTime now) const;
-  ClusterTime horizon() const { return horizon_; }
+  bool has_lost_its_ring() const { return has_lost_its_ring_; }
+  bool takes_copies(MachineTime now) const;  // at once, or when its disk has a moment
 
   void clear_jobs() { jobs_.clear(); }
   void copy(StoredCamera& camera, RangeSet entries);
@@ -44,13 +45,14 @@ class RepairLink : public WriterLink {
   void send_read(const std::vector<Store::Wanted>& wanted, const std::vector<std::optional<Entry>>& entries);
 
   Store& store_;
+  PeerMemory& memory_;
   std::map<uint32_t, RangeSet> holdings_;  // by our camera id, which is also the slot
   std::map<uint32_t, RangeSet> copying_;
   std::set<uint32_t> bound_;
-  ClusterTime horizon_{};
-  uint64_t instance_ = 0;  // of the process that `holdings_` and `saved_until_` came from
-  ClusterTime saved_until_{};
-  ClusterTime saved_until_earlier_{};
+  uint64_t instance_ = 0;  // of the process that `holdings_` came from
+  bool has_lost_its_ring_ = false;
+  bool has_disk_problem_ = false;
+  MachineTime had_room_at_;
   std::deque<MachineTime> open_surveys_;
   std::optional<MachineTime> confirmed_as_of_;
   MachineTime last_answer_;

@@ -28,7 +28,7 @@ uint64_t cost_of(const Entry& entry) {
 
 }  // namespace
 
-Ring::Ring(Host& host, Disk& disk, RingOwner owner, Observer& observer)
+Ring::Ring(Host& host, Disk& disk, DiskWatch& watch, RingOwner owner, Observer& observer)
     : host_(host),
       disk_(disk),
       observer_(observer),
@@ -39,10 +39,13 @@ Ring::Ring(Host& host, Disk& disk, RingOwner owner, Observer& observer)
       segments_(disk.size() / kSegmentBytes),
       from_agents_{.max_batch_bytes = kMaxBatchBytes},
       from_repair_{.max_batch_bytes = kMaxRepairBatchBytes},
+      reader_(disk, watch),
       scan_(host, reader_, segments_.size(), *this) {}
 
 void Ring::on_first_batch(uint64_t segment, const BatchIndex* index) {
-  index != nullptr ? note_batch(*index) : unused_.push_back(segment);
+  if (index == nullptr) return unused_.push_back(segment);
+  has_gaps_ |= !unused_.empty();  // a first lap takes them in order
+  note_batch(*index);
 }
 
 void Ring::on_chapter(const ChapterDigest& digest) {
@@ -63,12 +66,22 @@ void Ring::on_segment(uint64_t number, const std::vector<SegmentReader::Batch>& 
     segment.last_checksum = index.header.checksum;
     segment.rank = std::max(segment.rank, index.header.newest);
   }
+  const Disk::Extent last_write =
+      batches.empty() ? Disk::Extent{} : Disk::Extent{batches.back().offset, batches.back().index.header.total_bytes};
+  if (!batches.empty() && last_write.offset + last_write.size > (number * kSegmentBytes) + segment.used) {
+    host_.count("ring_index_damaged");
+    has_gaps_ = true;
+    segment.used = kSegmentBytes;  // earlier releases would not find what was written behind the gap
+  }
   const std::vector<std::vector<Held>> found = note_entries(segment, batches);
   for (size_t i = 0; i < found.size(); ++i)
     observer_.on_found(segment.stretches[i].camera_id, segment.stretches[i].entries.start(), found[i]);
   if (segment.used > 0) {
     const uint64_t last = writable_ && !order_.empty() ? order_.back() : number;
     add_to_order(number);
+    if (order_.back() == number) last_writes_[0] = last_write;
+    if (segment.sequence > last_found_sequence_) last_writes_[1] = last_write;
+    last_found_sequence_ = std::max(last_found_sequence_, segment.sequence);
     offer_to_repair(order_.back() == number ? last : number);
     observer_.on_new_segment(number);
   } else {
@@ -179,8 +192,29 @@ void Ring::begin_writing() {
   if (!std::exchange(writable_, true)) observer_.on_writable();
 }
 
-// A copy of the file has the same label, and is another disk all the same.
-uint64_t Ring::identity() const { return hash_of(wire::encode(label_.ring), disk_.file_identity()); }
+// A copy of the file or of its volume has the same label, and at another node is another disk all the same.
+uint64_t Ring::identity(std::string_view node) const { return hash_of(bytes_of(node), label_.ring.value); }
+
+bool Ring::may_be_torn(uint64_t offset) const {
+  return std::ranges::any_of(last_writes_, [&](Disk::Extent write) { return offset - write.offset < write.size; });
+}
+
+// Space that was only reserved reads as zeros, even from a disk that has died.
+std::vector<uint64_t> Ring::written_places() const {
+  std::vector<uint64_t> places;
+  for (const size_t age : {size_t{0}, order_.size() / 2, order_.size() - 1}) {
+    if (age >= order_.size() || segments_[order_[age]].newest == ClusterTime{}) continue;
+    places.push_back((order_[age] * kSegmentBytes) +
+                     (age == 0 && places.empty() ? 0 : segments_[order_[age]].used / 2));
+  }
+  return places.empty() ? std::vector<uint64_t>{0, kSegmentBytes} : places;
+}
+
+void Ring::note_horizon(ClusterTime horizon) {
+  if (horizon <= horizon_) return;
+  horizon_ = horizon;
+  assess_risk();
+}
 
 void Ring::note_entry(Segment& segment, uint32_t camera_id, Position position, ClusterTime time) {
   ++segment.entries;
@@ -250,7 +284,9 @@ bool Ring::write_batch(WriteQueue& lane) {
   size_t count = lane.segment ? count_that_fit(lane, kSegmentBytes - segments_[*lane.segment].used) : 0;
   wire::AppendedList<ChapterDigest> digests;
   if (count == 0) {
-    if (!knows_next_segment()) return false;
+    for (; segments_.size() < disk_.size() / kSegmentBytes; segments_.emplace_back())
+      unused_.push_back(segments_.size());
+    if (!knows_next_segment() || (&lane == &from_repair_ && !is_worth_a_segment(lane))) return false;
     open_segment(lane);
     // Repair's segments may be reused before the ones described.
     if (&lane == &from_agents_) digests.items = take_digests();
@@ -350,8 +386,29 @@ bool Ring::knows_next_segment() const {
          std::ranges::find(commits_, order_.front(), &Commit::segment) == commits_.end();
 }
 
+// Copies can wait for the ring to grow. They never push out newer frames: the history ends where they no longer fit.
+bool Ring::is_worth_a_segment(WriteQueue& copies) {
+  if (!unused_.empty()) return true;
+  const ClusterTime overwritten = segments_[order_.front()].newest;
+  if (newest_ - overwritten < kDefaultHistory && disk_.size_limit() >= capacity() + kSegmentBytes &&
+      disk_.growth_problem().empty()) {
+    disk_.grow_by(kGrowthBytes);
+    return false;
+  }
+  const auto too_old = std::ranges::stable_partition(
+      copies.queue, [&](const Write& write) { return write.entry.header.bundle_time > overwritten; });
+  const std::vector<Write> declined(std::make_move_iterator(too_old.begin()), std::make_move_iterator(too_old.end()));
+  copies.queue.erase(too_old.begin(), too_old.end());
+  for (const Write& write : declined) {
+    copies.queued_bytes -= cost_of(write.entry);
+    copies.waiting_bytes -= cost_of(write.entry);
+    note_horizon(write.entry.header.bundle_time);
+  }
+  observer_.on_declined(declined);
+  return !copies.queue.empty();
+}
+
 void Ring::open_segment(WriteQueue& lane) {
-  for (; segments_.size() < disk_.size() / kSegmentBytes; segments_.emplace_back()) unused_.push_back(segments_.size());
   if (lane.segment) segments_[*lane.segment].stretches.shrink_to_fit();
   std::deque<uint64_t>& pool = unused_.empty() ? order_ : unused_;
   const uint64_t number = pool.front();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <list>
 #include <memory>
@@ -60,10 +61,11 @@ class Ring : private RingScan::Observer {
     virtual void on_writable() = 0;
     virtual void on_recovered(Result<> result) = 0;
     virtual void on_committed(std::span<const Write> writes, const Result<>& result) = 0;
+    virtual void on_declined(std::span<const Write> writes) = 0;  // copies older than all that the ring has room for
     virtual void on_overwriting(uint32_t camera_id, Range entries, uint64_t segment) = 0;
   };
 
-  Ring(Host& host, Disk& disk, RingOwner owner, Observer& observer);
+  Ring(Host& host, Disk& disk, DiskWatch& watch, RingOwner owner, Observer& observer);
 
   uint64_t queued_bytes(Origin origin) const { return lane_of(origin).queued_bytes; }
   void append(Write write, Origin origin);
@@ -72,6 +74,7 @@ class Ring : private RingScan::Observer {
   // Each batch from now on repeats them.
   void note_skips(std::span<const Skip> skips) { merge_skips(skips_, skips); }
   const std::vector<Skip>& skips() const { return skips_; }
+  void note_horizon(ClusterTime horizon);  // of the disk that this one replaces
 
   const Segment& segment(uint64_t number) const { return segments_[number]; }
   bool is_finished(uint64_t segment) const;                        // nothing more will be written to it in this lap
@@ -85,7 +88,10 @@ class Ring : private RingScan::Observer {
   bool writable() const { return writable_; }
   bool recovered() const { return recovered_; }  // every entry has been found
   // Copies count as two only if this differs. Known once it is writable.
-  uint64_t identity() const;
+  uint64_t identity(std::string_view node) const;
+  bool has_gaps() const { return has_gaps_; }    // the start found batches missing that had been written whole
+  bool may_be_torn(uint64_t offset) const;       // it was in the last write before the start
+  std::vector<uint64_t> written_places() const;  // a few, far apart
   const std::vector<uint64_t>& former_clusters() const { return former_clusters_; }  // complete once it has recovered
   Duration oldest_wait(MachineTime now, Origin origin) const;
   Duration commit_time() const { return commit_time_; }
@@ -141,6 +147,7 @@ class Ring : private RingScan::Observer {
   void write_next();
   bool write_batch(WriteQueue& lane);
   bool knows_next_segment() const;
+  bool is_worth_a_segment(WriteQueue& copies);
   void open_segment(WriteQueue& lane);
   bool is_reused_before(uint64_t segment, uint64_t other) const;
   void raise_rank(uint64_t segment, ClusterTime rank);
@@ -178,7 +185,10 @@ class Ring : private RingScan::Observer {
   bool writable_ = false;
   bool resumed_ = false;  // the last segment from before the start
   bool recovered_ = false;
-  SegmentReader reader_{disk_};
+  bool has_gaps_ = false;
+  uint64_t last_found_sequence_ = 0;
+  std::array<Disk::Extent, 2> last_writes_{};  // before the start: to the newest segment, and to the one opened last
+  SegmentReader reader_;
   RingScan scan_;
   Lifetime lifetime_;
 };

@@ -5,8 +5,8 @@
 
 namespace framealign {
 
-// Reads back everything that a restart found on disk, newest first, so that torn and corrupt records get repaired
-// before anyone needs them.
+// Reads back everything on disk, newest first, after a start and after each time that the disk has failed. Until it is
+// done, nothing there counts as a copy.
 class Scrub {
  public:
   Scrub(Host& host, Store& store);
@@ -17,6 +17,7 @@ class Scrub {
   Host& host_;
   Store& store_;
   Sweep unread_;
+  std::optional<uint64_t> began_after_;  // so many outages
   std::unique_ptr<Timer> timer_;
   Lifetime lifetime_;
 };

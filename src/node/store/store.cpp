@@ -14,6 +14,7 @@ constexpr Duration kSlowDisk = 500ms;
 constexpr Duration kDiskRest = 1s;        // before it asks for frames again
 constexpr Duration kDiskWellAgain = 10s;  // before the problem is no longer reported
 constexpr Duration kOwnPause = 1s;
+constexpr Duration kUnreadableForGood = 1min;  // on a disk whose other reads work
 constexpr size_t kManyWriters = 128;
 // Agents' frames may always queue up to this. A large show's go past it for as long as they are in memory anyway.
 constexpr uint64_t kQueueBytes = uint64_t{96} << 20;
@@ -38,7 +39,7 @@ Store::Store(Host& host, Disk& disk, size_t memory_bytes, std::function<void(Res
       last_tick_(host.now()),
       last_measured_(last_tick_),
       listening_since_(last_tick_),
-      ring_(host, disk, std::move(owner), *this),
+      ring_(host, disk, watch_, std::move(owner), *this),
       tick_timer_(host.make_timer([this] { tick(); })) {
   tick_timer_->set(next_multiple(last_tick_, kCommitInterval));
 }
@@ -62,14 +63,20 @@ StoredCamera& Store::add_camera(const std::string& name) {
 Result<StoredCamera*> Store::open_camera(const std::string& name, Use use) {
   StoredCamera* camera = find_camera(name);
   if (camera == nullptr) {
-    // Readers cannot crowd out cameras by naming ones that do not exist.
-    const size_t limit = use == Use::writing ? kMaxCamerasPerNode : kMaxCamerasPerNode / 2;
-    if (by_name_.size() >= limit) return failure("this node already knows {} camera names", limit);
     if (auto valid = check_name(name); !valid) return failure("{}", valid.error());
-    camera = &add_camera(name);
+    // The two kinds of name are counted apart, so that neither can crowd out the other.
+    if (use == Use::reading_many && by_name_.size() - written_names_ >= kMaxCamerasPerNode)
+      return failure("outputs already wait at this node for {} cameras that it does not know", kMaxCamerasPerNode);
   }
-  camera->written |= use == Use::writing;
+  if (use == Use::writing && (camera == nullptr || !camera->written) && written_names_ >= kMaxCamerasPerNode)
+    return failure("this node already knows {} camera names", kMaxCamerasPerNode);
+  if (camera == nullptr) camera = &add_camera(name);
+  if (use == Use::writing) note_written(*camera);
   return camera;
+}
+
+void Store::note_written(StoredCamera& camera) {
+  if (!std::exchange(camera.written, true)) ++written_names_;
 }
 
 void Store::forget_if_unused(StoredCamera& camera) {
@@ -89,6 +96,24 @@ Duration Store::intake_interval() const { return kCommitInterval * (writers_.siz
 void Store::tell_writer(uint64_t writer, uint32_t slot, Position position, bool saved) {
   if (const auto found = writers_.find(writer); found != writers_.end())
     found->second->on_outcome(slot, position, saved);
+}
+
+void Store::note_sender(const StoredCamera& camera, uint64_t writer, uint32_t slot) {
+  auto& senders = senders_[camera.id];
+  std::erase_if(senders, [this](const auto& sender) { return !writers_.contains(sender.first); });
+  senders.emplace(writer, slot);
+}
+
+void Store::forget_sender(const StoredCamera& camera, uint64_t writer, uint32_t slot) {
+  senders_[camera.id].erase({writer, slot});
+}
+
+void Store::tell_forgotten(const StoredCamera& camera, const RangeSet& entries) {
+  for (const auto& [id, slot] : senders_[camera.id]) {
+    const auto writer = writers_.find(id);
+    if (writer == writers_.end()) continue;
+    for (const Range& range : entries.ranges()) writer->second->on_forgotten(slot, range);
+  }
 }
 
 void Store::put(StoredCamera& camera, Entry entry, bool live, uint64_t writer, uint32_t slot, Duration age) {
@@ -175,7 +200,10 @@ void Store::tick() {
   for (const auto& [id, writer] : writers_) writer->on_tick(now);
   if (now - last_measured_ < kDemandInterval) return;
   measure_demand(now);
-  verify_ring();
+  watch_.probe(ring_.written_places(), listening_for());
+  if (std::exchange(ring_was_lost_, ring_is_lost()) || !ring_is_lost()) return;
+  unreadable_.clear();  // the scrub goes through all again
+  for (const StoredCamera& camera : cameras_) tell_forgotten(camera, camera.saved);
 }
 
 void Store::review_disk(MachineTime now, Duration elapsed) {
@@ -187,20 +215,8 @@ void Store::review_disk(MachineTime now, Duration elapsed) {
   } else if (was_behind || now - last_disk_problem_ > kDiskRest) {
     saving_ = true;
   }
-  if (ring_is_lost()) note_disk_problem(ring_loss_);
+  if (ring_is_lost()) note_disk_problem(watch_.problem());
   if (now - last_disk_problem_ > kDiskWellAgain) disk_problem_.clear();
-}
-
-// A write would find out too, but after a show there is none.
-void Store::verify_ring() {
-  if (ring_is_lost() || std::exchange(verifying_, true)) return;
-  disk_.verify(lifetime_.guard([this](const Result<>& whole) {
-    verifying_ = false;
-    if (whole) return;
-    ring_loss_ = whole.error();
-    host_.count("store_ring_lost");
-    host_.log(Severity::error, fmt::format("{}; this node saves nothing until it is restarted", ring_loss_));
-  }));
 }
 
 void Store::note_caught_up() {
@@ -250,7 +266,7 @@ Duration Store::listening_for() const {
 uint32_t Store::id_of_found(const std::string& camera) {
   StoredCamera* known = find_camera(camera);
   StoredCamera& found = known != nullptr ? *known : add_camera(camera);
-  found.written = true;
+  note_written(found);
   return found.id;
 }
 
@@ -306,15 +322,25 @@ void Store::on_committed(std::span<const Ring::Write> writes, const Result<>& re
     if (was_evicted) held = &camera.index.insert(position, describe(write.entry));
     held->offset = write.offset;
     held->recovered = false;
+    unreadable_.erase({camera.id, position});
     held->payload_bytes = static_cast<uint32_t>(write.entry.payload.size());
     if (was_evicted) camera.announce(position, held->time);
   }
   for (const auto& [id, writer] : writers_) writer->on_commit();
 }
 
+void Store::on_declined(std::span<const Ring::Write> writes) {
+  for (const Ring::Write& write : writes) tell_writer(write.writer, write.slot, write.entry.header.position(), false);
+}
+
 void Store::on_overwriting(uint32_t camera_id, Range entries, uint64_t segment) {
   StoredCamera& camera = cameras_[camera_id];
   camera.forget_copies_in(segment, entries);
+  unreadable_.erase(unreadable_.lower_bound({camera_id, entries.start()}),
+                    unreadable_.lower_bound({camera_id, entries.limit()}));
+  RangeSet gone;
+  gone.add(entries);
+  tell_forgotten(camera, gone.without(camera.saved));
   if (!camera.saved.empty()) camera.dropped.remove_before({camera.saved.ranges().front().run, 0});
 }
 
@@ -334,23 +360,71 @@ void Store::read(std::vector<Wanted> wanted, ReadDone done) {
     extents.resize(extents.size() + 2);  // or it went while others were being loaded
   }
   if (!shelved.empty()) return chapters_.load(shelved, [this, wanted, done] { read(wanted, done); });
-  auto finish = [this, wanted = std::move(wanted), extents, done = std::move(done)](std::vector<Bytes> pieces) {
+  auto finish = [this, wanted = std::move(wanted), extents, began = host_.now(),
+                 done = std::move(done)](std::vector<Bytes> pieces) {
     std::vector<std::optional<Entry>> entries;
     entries.reserve(wanted.size());
     std::vector<size_t> elsewhere;
     for (size_t i = 0; i < wanted.size(); ++i) {
       const auto [camera, position] = wanted[i];
+      const bool was_read = !pieces[2 * i].empty() && pieces[2 * i + 1].size() == extents[2 * i + 1].size;
+      if (was_read) watch_.note_read(began);
       entries.push_back(decode_record(pieces[2 * i].view(), std::move(pieces[2 * i + 1]), camera->name, position));
-      Held* held = entries.back() ? nullptr : camera->index.find(position);
-      if (held != nullptr && held->offset == extents[2 * i].offset) {
-        host_.count("store_record_damaged");
-        camera->forget_copy(position, *held);
+      if (entries.back()) {
+        unreadable_.erase({camera->id, position});
+        continue;
       }
-      if (!entries.back() && camera->saved.contains(Range::of(position))) elsewhere.push_back(i);
+      Held* held = camera->index.find(position);
+      if (held != nullptr && held->offset == extents[2 * i].offset) {
+        if (!was_read && may_be_read_later(*camera, position, *held)) continue;
+        forget_damaged(*camera, position, *held);
+      }
+      if (camera->saved.contains(Range::of(position))) elsewhere.push_back(i);
     }
     read_again(wanted, elsewhere, std::move(entries), done);
   };
   disk_.read(std::move(extents), lifetime_.guard(std::move(finish)));
+}
+
+// It may be the only copy, so it is kept. But it is not listed, so that it gets another.
+bool Store::may_be_read_later(const StoredCamera& camera, Position position, Held& held) {
+  if (!watch_.readable()) return !watch_.file_is_gone();
+  host_.count("store_record_unreadable");
+  held.recovered = true;
+  const MachineTime since = unreadable_.try_emplace({camera.id, position}, host_.now()).first->second;
+  return host_.now() - since < kUnreadableForGood && !watch_.file_is_gone();
+}
+
+void Store::forget_damaged(StoredCamera& camera, Position position, Held& held) {
+  host_.count("store_record_damaged");
+  const bool was_whole = !ring_.may_be_torn(held.offset);
+  unreadable_.erase({camera.id, position});
+  camera.forget_copy(position, held);
+  if (camera.saved.contains(Range::of(position))) return;
+  found_damage_ |= was_whole;
+  RangeSet gone;
+  gone.add(Range::of(position));
+  tell_forgotten(camera, gone);
+}
+
+Holdings Store::holdings(const std::vector<std::string>& cameras) {
+  Holdings holdings{.horizon = ring_.horizon(),
+                    .saved_until = saved_until_,
+                    .ring = is_checked() ? RingState::checked : RingState::unchecked,
+                    .read_ago = host_.now() - watch_.last_read(),
+                    .caught_up = caught_up_};
+  if (ring_is_lost()) holdings.ring = watch_.file_is_gone() ? RingState::gone : RingState::unreadable;
+  for (const std::string& name : cameras) {
+    RangeSet copies;
+    if (const StoredCamera* camera = ring_is_lost() ? nullptr : find_camera(name)) {
+      copies = camera->saved;
+      for (auto next = unreadable_.lower_bound({camera->id, {}});
+           next != unreadable_.end() && next->first.first == camera->id; ++next)
+        copies.remove(Range::of(next->first.second));
+    }
+    holdings.cameras.push_back({name, copies.ranges()});
+  }
+  return holdings;
 }
 
 void Store::read_again(const std::vector<Wanted>& wanted, const std::vector<size_t>& places,
@@ -369,7 +443,7 @@ StoreReport Store::report() const {
   StoreReport report;
   report.recovering = !ring_.recovered();
   report.saving = ring_.writable() && disk_problem_.empty();
-  report.ring_loss = ring_loss_;
+  report.ring_loss = watch_.problem();
   report.ring_bytes = ring_.capacity();
   report.used_bytes = ring_.used();
   report.memory_bytes = memory_bytes_;

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <unordered_map>
 
@@ -27,6 +28,7 @@ class Store : private Ring::Observer {
   struct Writer {
     virtual ~Writer() = default;
     virtual void on_outcome(uint32_t slot, Position position, bool saved) = 0;
+    virtual void on_forgotten(uint32_t /*slot*/, Range /*entries*/) {}  // of a camera that it is a sender of
     virtual void on_commit() = 0;
     virtual void on_tick(MachineTime now) = 0;
   };
@@ -34,7 +36,8 @@ class Store : private Ring::Observer {
     StoredCamera* camera = nullptr;
     Position position;
   };
-  enum class Use : uint8_t { reading, writing };
+  // Only a reader of many cameras is ever refused one that is unknown.
+  enum class Use : uint8_t { reading, reading_many, writing };
   using ReadDone = std::function<void(std::vector<std::optional<Entry>>)>;
 
   Store(Host& host, Disk& disk, size_t memory_bytes, std::function<void(Result<>)> on_recovered, RingOwner owner = {});
@@ -48,13 +51,16 @@ class Store : private Ring::Observer {
   uint64_t add_writer(Writer& writer);
   Duration intake_interval() const;  // how often it reads an agent whose frames nobody waits for
   void remove_writer(uint64_t id) { writers_.erase(id); }
+  void note_sender(const StoredCamera& camera, uint64_t writer, uint32_t slot);
+  void forget_sender(const StoredCamera& camera, uint64_t writer, uint32_t slot);
   // `age`: of the entry's bundle, now.
   void put(StoredCamera& camera, Entry entry, bool live, uint64_t writer, uint32_t slot, Duration age = {});
   // From a repairing store, with the age at which that one got it.
   void put_copy(StoredCamera& camera, Entry entry, uint64_t writer, uint32_t slot, ArrivalAge age = kNoAge);
   void hold(StoredCamera& camera, Entry entry, bool live, Duration age);  // in memory only
-  // Reads saved entries from disk. One with no intact copy is forgotten, so that repair replaces it.
+  // Reads saved entries from disk. One that is damaged is forgotten, so that repair replaces it.
   void read(std::vector<Wanted> wanted, ReadDone done);
+  Holdings holdings(const std::vector<std::string>& cameras);
   Chapters& chapters() { return chapters_; }
   AgentRoll& agents() { return agents_; }
 
@@ -65,10 +71,14 @@ class Store : private Ring::Observer {
   bool disk_has_room_for_backlog() const;
   std::optional<ClusterTime> saves_until() const { return line_.until(); }  // set while the disk is behind the show
   const std::string& disk_problem() const { return disk_problem_; }
-  // Its file was deleted or cut short. It still serves what it can read, but none of that counts as a copy.
-  bool ring_is_lost() const { return !ring_loss_.empty(); }
-  ClusterTime saved_until() const { return saved_until_; }  // the newest frame that it has had on disk
-  ClusterTime found_until() const { return found_until_; }  // the same, before it started
+  const DiskWatch& disk() const { return watch_; }
+  // Its file is gone, or its disk has failed. It still serves what it can read, but none of that counts as a copy.
+  bool ring_is_lost() const { return !watch_.problem().empty(); }
+  // All that it lists has been written or read back since it started, and since its disk last failed.
+  bool is_checked() const { return checked_after_ == watch_.outages(); }
+  void note_checked() { checked_after_ = watch_.outages(); }
+  bool found_damage() const { return found_damage_ || ring_.has_gaps() || !unreadable_.empty(); }
+  ClusterTime found_until() const { return found_until_; }  // the newest frame that was on disk when it started
   // It takes frames, and sends them live, before it has read its ring. Whoever would count on what it lacks must wait.
   Result<> require_history() const;
   // Until then, a frame that it lacks may be one that it has lost.
@@ -77,6 +87,7 @@ class Store : private Ring::Observer {
   Duration listening_for() const;
   uint64_t ring_limit() const { return disk_.size_limit(); }
   void note_skips(std::span<const Skip> skips) { ring_.note_skips(skips); }
+  void note_horizon(ClusterTime horizon) { ring_.note_horizon(horizon); }
   const Ring& ring() const { return ring_; }
   uint64_t load() const { return load_; }  // bytes a second that readers have it send
   uint64_t live_load() const { return live_load_; }
@@ -99,10 +110,12 @@ class Store : private Ring::Observer {
   void on_writable() override { listening_since_ = host_.now(); }
   void on_recovered(Result<> result) override { on_recovered_(std::move(result)); }
   void on_committed(std::span<const Ring::Write> writes, const Result<>& result) override;
+  void on_declined(std::span<const Ring::Write> writes) override;
   void on_overwriting(uint32_t camera_id, Range entries, uint64_t segment) override;
 
   void note_found(StoredCamera& camera, Range entries, ClusterTime newest);
   StoredCamera& add_camera(const std::string& name);
+  void note_written(StoredCamera& camera);
   void save(StoredCamera& camera, const Entry& entry, Ring::Origin origin, uint64_t writer, uint32_t slot);
   bool admit(const Entry& entry, Ring::Origin origin);
   void review_disk(MachineTime now, Duration elapsed);
@@ -112,7 +125,9 @@ class Store : private Ring::Observer {
   void measure_demand(MachineTime now);
   void evict_before(MachineTime time, std::deque<InMemory>& queue);
   void evict_oldest(std::deque<InMemory>& queue);
-  void verify_ring();
+  bool may_be_read_later(const StoredCamera& camera, Position position, Held& held);
+  void forget_damaged(StoredCamera& camera, Position position, Held& held);
+  void tell_forgotten(const StoredCamera& camera, const RangeSet& entries);
   void note_disk_problem(std::string problem);
   void tell_writer(uint64_t writer, uint32_t slot, Position position, bool saved);
 
@@ -123,8 +138,11 @@ class Store : private Ring::Observer {
   std::deque<StoredCamera> cameras_;
   std::unordered_map<std::string, StoredCamera*> by_name_;
   std::vector<uint32_t> free_ids_;
+  size_t written_names_ = 0;
   std::map<uint64_t, Writer*> writers_;
   uint64_t last_writer_ = 0;
+  std::unordered_map<uint32_t, std::set<std::pair<uint64_t, uint32_t>>> senders_;  // by camera id: writer and slot
+  std::map<std::pair<uint32_t, Position>, MachineTime> unreadable_;  // by camera id and position: since when
   AgentRoll agents_;
   std::deque<InMemory> live_;
   std::deque<InMemory> passing_;  // backlog and repair, kept only briefly
@@ -136,10 +154,11 @@ class Store : private Ring::Observer {
   bool draining_ = false;
   bool saving_ = true;
   bool caught_up_ = false;
-  bool verifying_ = false;
+  bool ring_was_lost_ = false;
+  bool found_damage_ = false;
+  std::optional<uint64_t> checked_after_;  // so many outages of the disk
   ClusterTime saved_until_{};
   ClusterTime found_until_{};
-  std::string ring_loss_;
   std::string disk_problem_;
   MachineTime last_disk_problem_;
   MachineTime last_tick_;
@@ -147,6 +166,7 @@ class Store : private Ring::Observer {
   MachineTime listening_since_;
   SendScheduler scheduler_{host_};
   SavingLine line_;
+  DiskWatch watch_{host_, disk_};
   Ring ring_;
   Chapters chapters_{host_, ring_, cameras_};
   std::unique_ptr<Timer> tick_timer_;

@@ -9,15 +9,16 @@ Position last_of(const RangeSet& entries) { return {entries.ranges().back().run,
 
 }  // namespace
 
-uint64_t Sweep::place_of_last(const Stretch& stretch) const {
+Sweep::Place Sweep::place_of_last(const Stretch& stretch) const {
   const std::optional<Held> held = stretch.camera->about_saved(last_of(stretch.entries));
-  return held ? ring_.written_before(held->offset) : UINT64_MAX;
+  if (!held) return {ClusterTime::max(), 0};
+  return {ring_.segment(held->offset / kSegmentBytes).rank, ring_.written_before(held->offset)};
 }
 
 void Sweep::add(StoredCamera& camera, RangeSet entries) {
   if (entries.empty()) return;
   Stretch stretch{&camera, std::move(entries)};
-  const uint64_t place = place_of_last(stretch);
+  const Place place = place_of_last(stretch);
   stretches_.emplace(place, std::move(stretch));
 }
 

@@ -7,8 +7,9 @@
 
 namespace framealign {
 
-// Goes through saved entries of many cameras from the newest on disk to the oldest. Cameras are interleaved there, so
-// this makes a few long reads where one camera at a time would make one for each frame.
+// Goes through saved entries of many cameras from the newest segment to the oldest, and by their place within each.
+// Cameras are interleaved there, so this makes a few long reads where one camera at a time would make one for each
+// frame.
 class Sweep {
  public:
   explicit Sweep(const Ring& ring) : ring_(ring) {}
@@ -25,10 +26,13 @@ class Sweep {
     RangeSet entries;
   };
 
-  uint64_t place_of_last(const Stretch& stretch) const;
+  // A ring that repair filled has its newest frames first, so the order of writing does not give their age.
+  using Place = std::pair<ClusterTime, uint64_t>;
+
+  Place place_of_last(const Stretch& stretch) const;
 
   const Ring& ring_;
-  std::multimap<uint64_t, Stretch, std::greater<>> stretches_;  // by the place of their last entry
+  std::multimap<Place, Stretch, std::greater<>> stretches_;  // by the place of their last entry
 };
 
 }  // namespace framealign

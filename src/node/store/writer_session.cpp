@@ -65,6 +65,7 @@ Result<> WriterSession::handle(const Claim& claim, Bytes& /*payload*/) {
   if (bound && (*bound)->camera != &camera) return failure("slot {} already has another camera", claim.slot);
   if (!bound) slots_.insert(std::ranges::lower_bound(slots_, claim.slot, {}, &Slot::number), {claim.slot, &camera});
   if (from_agent_) {
+    if (!bound) store_.note_sender(camera, claimant_.writer, claim.slot);
     ClaimAnswer answer = camera.claim.decide(claim, claimant_, store_.listening_for() > kAgentSilence);
     answer.newest_ns.value = static_cast<uint64_t>(camera.last_time().value_or(ClusterTime{}).time_since_epoch() / 1ns);
     wire::send(link_, answer);
@@ -75,6 +76,8 @@ Result<> WriterSession::handle(const Claim& claim, Bytes& /*payload*/) {
 
 Result<> WriterSession::handle(const Release& release, Bytes& /*payload*/) {
   if (const Result<Slot*> bound = find_slot(release.slot)) set_state(*(*bound)->camera, AgentState::released);
+  if (const Result<Slot*> bound = find_slot(release.slot))
+    store_.forget_sender(*(*bound)->camera, claimant_.writer, release.slot);
   std::erase_if(slots_, [&](const Slot& slot) { return slot.number == release.slot; });
   return {};
 }
@@ -153,11 +156,7 @@ Result<> WriterSession::handle(const Dropped& dropped, Bytes& /*payload*/) {
 Result<> WriterSession::handle(const Survey& survey, Bytes& /*payload*/) {
   if (from_agent_) return failure("only a node may survey a store");
   if (auto read = store_.require_history(); !read) return read;
-  Holdings holdings{.horizon = store_.ring().horizon(), .saved_until = store_.saved_until()};
-  for (const std::string& name : survey.cameras) {
-    const StoredCamera* camera = store_.ring_is_lost() ? nullptr : store_.find_camera(name);
-    holdings.cameras.push_back({name, camera != nullptr ? camera->saved.ranges() : std::vector<Range>()});
-  }
+  const Holdings holdings = store_.holdings(survey.cameras);
   if (wire::encoded_size(holdings) > kMaxBodyBytes) return failure("the survey's answer is too large");
   wire::send(link_, holdings);
   return {};
@@ -191,6 +190,8 @@ void WriterSession::on_outcome(uint32_t slot, Position position, bool saved) {
   append_range(saved ? receipt_.saved : receipt_.unsaved, slot, Range::of(position));
 }
 
+void WriterSession::on_forgotten(uint32_t slot, Range entries) { append_range(receipt_.forgotten, slot, entries); }
+
 void WriterSession::on_commit() {
   if (!expected_.empty()) confirm_expected();
   if (!receipt_.saved.empty()) send_receipt();
@@ -200,7 +201,7 @@ void WriterSession::on_tick(MachineTime now) {
   if (std::exchange(received_at_last_tick_, receipt_.received) != receipt_.received) last_heard_ = now;
   if (!silent_ && std::min(now - last_heard_, store_.listening_for()) > kAgentSilence) set_silent(true);
   if (!expected_.empty()) on_commit();
-  const bool has_news = receipt_.received > confirmed_ || !receipt_.unsaved.empty() ||
+  const bool has_news = receipt_.received > confirmed_ || !receipt_.unsaved.empty() || !receipt_.forgotten.empty() ||
                         receipt_.saving != wants_more() || receipt_.draining != store_.draining() ||
                         (from_agent_ && store_.saves_until());
   if (has_news && now - last_receipt_ > store_.intake_interval() + kCommitAllowance) send_receipt();
@@ -237,6 +238,7 @@ void WriterSession::send_receipt() {
   last_receipt_ = host_.now();
   receipt_.saved.clear();
   receipt_.unsaved.clear();
+  receipt_.forgotten.clear();
   receipt_.problem.clear();
 }
 

@@ -36,6 +36,7 @@ class WriterSession : public Session, private Store::Writer {
   };
 
   void on_outcome(uint32_t slot, Position position, bool saved) override;
+  void on_forgotten(uint32_t slot, Range entries) override;
   void on_commit() override;
   void on_tick(MachineTime now) override;
 

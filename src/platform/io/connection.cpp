@@ -182,6 +182,11 @@ void Connection::read(Inbox* inbox) {
 
 void Connection::finish_reading() {
   reader_.deliver([this](Message& message) { deliver(message); });
+  // Only now, since the messages before it may have changed the limit. One turn reads little.
+  if (!violation_ && reader_.size_of_next() > message_limit_) {
+    violation_ =
+        fmt::format("a message of {} bytes is over this link's limit of {}", reader_.size_of_next(), message_limit_);
+  }
   if (violation_ && handler_ != nullptr) {
     board_.loop().count("oversized_message");
     refuse(*violation_);

@@ -30,6 +30,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void set_handler(Link::Handler* handler) { handler_ = handler; }
 
   void read_every(Duration period) { read_period_ = period; }
+  void limit_messages(size_t bytes) { message_limit_ = bytes; }
 
   void send(uint8_t type, ByteView body, Bytes payload);
   // Tells the peer and the handler why, and closes.
@@ -84,6 +85,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Transfer last_read_;
   size_t last_read_bytes_ = 0;
   Duration read_period_{};
+  size_t message_limit_ = SIZE_MAX;
   bool read_by_the_clock_ = false;
   bool local_ = false;
   std::optional<std::string> violation_;  // after one, the stream is read and thrown away

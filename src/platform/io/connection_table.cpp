@@ -45,6 +45,7 @@ class ConnectionLink final : public Link {
   std::string peer_address() const override { return connection_->peer_address(); }
   void read_promptly() override { no_gathering_ = loop_.forbid_gathering(); }
   void read_every(Duration period) override { connection_->read_every(period); }
+  void limit_messages(size_t bytes) override { connection_->limit_messages(bytes); }
 
  private:
   Loop& loop_;

@@ -7,7 +7,6 @@
 #include <sys/statvfs.h>
 
 #include <algorithm>
-#include <array>
 #include <asio/post.hpp>
 #include <asio/thread_pool.hpp>
 #include <cstring>
@@ -165,14 +164,6 @@ Result<> check_whole(int file, const std::string& path, uint64_t size) {
   return {};
 }
 
-uint64_t identity_of(int file) {
-  struct statx facts{};
-  if (statx(file, "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &facts) != 0) return 0;
-  const std::array<uint64_t, 3> marks{facts.stx_ino, static_cast<uint64_t>(facts.stx_btime.tv_sec),
-                                      facts.stx_btime.tv_nsec};
-  return hash_of(std::as_bytes(std::span(marks)));
-}
-
 Result<Bytes> read_side_file(const std::filesystem::path& disk) {
   std::error_code reported_by_reading;
   if (!std::filesystem::exists(side_file_of(disk), reported_by_reading) && !reported_by_reading) return Bytes();
@@ -182,12 +173,7 @@ Result<Bytes> read_side_file(const std::filesystem::path& disk) {
 class FileDisk final : public Disk {
  public:
   FileDisk(Loop& loop, std::string path, Descriptor file, uint64_t size, DiskSize allowed)
-      : loop_(loop),
-        path_(std::move(path)),
-        file_(std::move(file)),
-        size_(size),
-        allowed_(allowed),
-        identity_(identity_of(file_.get())) {}
+      : loop_(loop), path_(std::move(path)), file_(std::move(file)), size_(size), allowed_(allowed) {}
   FileDisk(const FileDisk&) = delete;
   FileDisk& operator=(const FileDisk&) = delete;
 
@@ -198,8 +184,6 @@ class FileDisk final : public Disk {
   }
 
   uint64_t size() const override { return size_; }
-
-  uint64_t file_identity() const override { return identity_; }
 
   void verify(std::function<void(Result<>)> done) override {
     run(writer_, std::move(done), [this, size = size_] { return still_whole(size); });
@@ -249,7 +233,8 @@ class FileDisk final : public Disk {
   Result<Bytes> side_file() const override { return side_file_; }
 
   void replace_side_file(Bytes contents, std::function<void(Result<>)> done) override {
-    run(writer_, std::move(done), [this, contents = std::move(contents)] {
+    // Its syncs may wait for the whole file system, and commits must not wait for that.
+    run(readers_, std::move(done), [this, contents = std::move(contents)] {
       return write_private_file(side_file_of(path_), text_of(contents.view()), IfExists::replace);
     });
   }
@@ -279,7 +264,6 @@ class FileDisk final : public Disk {
   Descriptor file_;
   uint64_t size_;
   DiskSize allowed_;
-  uint64_t identity_;
   Result<Bytes> side_file_ = read_side_file(path_);
   Result<> whole_;
   bool growing_ = false;

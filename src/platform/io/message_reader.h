@@ -21,6 +21,7 @@ class MessageReader {
   void payload_written(size_t bytes);
 
   bool between_messages() const { return envelope_filled_ == 0; }
+  size_t size_of_next() const { return body_size_ + payload_size_; }  // the partial message, or zero
   size_t complete_count() const { return complete_.size(); }
 
   // Calls `handle(Message&)` for each complete message, and forgets them.

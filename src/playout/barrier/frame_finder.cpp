@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/links/placement.h"
+
 namespace framealign {
 namespace {
 
@@ -11,7 +13,7 @@ constexpr size_t kSearchesAtOnce = kMaxOpenLookups / 2;  // a slow store may sti
 }  // namespace
 
 void FrameFinder::find(const Camera* camera, RunId run, uint64_t seq, Done done) {
-  searches_.push_back({camera, {++last_ticket_, camera != nullptr ? camera->name : "", run, seq}, std::move(done)});
+  searches_.push_back({camera, {0, camera != nullptr ? camera->name : "", run, seq}, std::move(done)});
 }
 
 void FrameFinder::maintain(const std::vector<NodeLink*>& stores, MachineTime now) {
@@ -21,14 +23,20 @@ void FrameFinder::maintain(const std::vector<NodeLink*>& stores, MachineTime now
     search.started = started;
     if (search.camera == nullptr) {
       finish(place, failure("the output is not subscribed to that camera"));
-    } else if (!stores.empty() && search.refusals >= stores.size()) {
+    } else if (!stores.empty() && search.refused_by.size() >= stores.size()) {
       finish(place, failure("no node holds that frame"));
     } else if (now - started > kSearchLimit) {
-      finish(place, failure("no node that answered holds that frame, but some did not answer"));
+      const bool may_hide_it = stores.empty() || stores.size() - search.refused_by.size() >= kCopies;
+      finish(place, may_hide_it ? failure("{}", kTooFewAnswered)
+                                : failure("no node that answered holds that frame, but one did not answer"));
     } else {
       for (NodeLink* store : stores) {
-        if (!store->up() || std::ranges::find(search.asked, store->address()) != search.asked.end()) continue;
-        search.asked.push_back(store->address());
+        const auto is_put_to_it = [store](const Question& question) {
+          return question.store == store->address() && question.connection == store->connection();
+        };
+        if (!store->up() || std::ranges::any_of(search.asked, is_put_to_it)) continue;
+        search.request.ticket = ++last_ticket_;
+        search.asked.push_back({store->address(), store->connection(), search.request.ticket});
         store->send(search.request);
       }
       ++place;
@@ -37,11 +45,17 @@ void FrameFinder::maintain(const std::vector<NodeLink*>& stores, MachineTime now
 }
 
 Result<> FrameFinder::on_found(const Found& found, Bytes& payload) {
-  const auto search =
-      std::ranges::find(searches_, found.ticket, [](const Search& each) { return each.request.ticket; });
+  // Large answers wait for each other.
+  for (Search& waiting : searches_) {
+    if (found.held) waiting.started.reset();
+  }
+  const auto search = std::ranges::find_if(searches_, [&](const Search& each) {
+    return std::ranges::count(each.asked, found.ticket, &Question::ticket) > 0;
+  });
   if (search == searches_.end()) return {};
   if (!found.held) {
-    ++search->refusals;
+    const Address& store = std::ranges::find(search->asked, found.ticket, &Question::ticket)->store;
+    if (std::ranges::count(search->refused_by, store) == 0) search->refused_by.push_back(store);
     return {};
   }
   if (found.header.run != search->request.run || found.header.seq != search->request.seq ||

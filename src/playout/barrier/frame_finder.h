@@ -15,6 +15,8 @@ class FrameFinder {
  public:
   using Done = std::function<void(Result<Frame>)>;
 
+  static constexpr std::string_view kTooFewAnswered = "nodes that may hold that frame did not answer";
+
   // `camera` is null if the output has never had it.
   void find(const Camera* camera, RunId run, uint64_t seq, Done done);
   bool busy() const { return !searches_.empty(); }
@@ -23,13 +25,18 @@ class FrameFinder {
   Result<> on_found(const Found& found, Bytes& payload);
 
  private:
+  struct Question {
+    Address store;
+    uint32_t connection = 0;
+    uint64_t ticket = 0;
+  };
   struct Search {
     const Camera* camera = nullptr;
     Lookup request;
     Done done;
     std::optional<MachineTime> started;
-    std::vector<Address> asked;
-    size_t refusals = 0;
+    std::vector<Question> asked;
+    std::vector<Address> refused_by;
   };
 
   void finish(size_t place, Result<Frame> result);

@@ -3,6 +3,7 @@
 #include "cluster/links/warm_up.h"
 #include "playout/barrier/barrier.h"
 #include "playout/barrier/cursor.h"
+#include "playout/barrier/frame_finder.h"
 #include "playout/gateway/timing.h"
 
 namespace framealign {
@@ -183,24 +184,28 @@ Result<> ClientSession::handle(const Ready& /*ready*/) {
 }
 
 Result<> ClientSession::handle(const Lookup& request) {
-  if (open_lookups_.size() >= kMaxOpenLookups) return failure("a link has at most {} open lookups", kMaxOpenLookups);
-  return admit({request.camera}).and_then([&] { return look_up(open_lookups_.insert(open_lookups_.end(), request)); });
-}
-
-Result<> ClientSession::look_up(std::list<Lookup>::iterator request) {
+  if (auto admitted = admit({request.camera}); !admitted) return admitted;
   if (!finder_) {
     auto finder = pull_.open_output(
         {.name = options_.name, .nodes = options_.nodes, .listed = false, .clock = options_.clock}, [] {});
     if (!finder) return tl::unexpected(finder.error());
     finder_ = std::move(*finder);
   }
-  return finder_->add_camera(request->camera).map([&] {
-    finder_->drop_camera(request->camera);
-    finder_->fetch(request->camera, request->run, request->seq, [this, request](Result<Frame> frame) {
-      wire::send(link_, Found{request->ticket, frame.has_value(), frame ? frame->header : EntryHeader{}},
-                 frame ? frame->payload : Bytes());
-      open_lookups_.erase(request);
-    });
+  return finder_->add_camera(request.camera).and_then([&] {
+    finder_->drop_camera(request.camera);
+    return lookups_.add(request);
+  });
+}
+
+// A Found cannot say "unknown", so it asks until the nodes that matter have answered.
+void ClientSession::look_up(const Lookup& request) {
+  std::ignore = finder_->add_camera(request.camera);
+  finder_->drop_camera(request.camera);
+  finder_->fetch(request.camera, request.run, request.seq, [this, request](Result<Frame> frame) {
+    if (!frame && frame.error() == FrameFinder::kTooFewAnswered) return look_up(request);
+    wire::send(link_, Found{request.ticket, frame.has_value(), frame ? frame->header : EntryHeader{}},
+               frame ? frame->payload : Bytes());
+    lookups_.note_answered();
   });
 }
 

@@ -1,13 +1,13 @@
 #pragma once
 
 #include <deque>
-#include <list>
 #include <map>
 #include <memory>
 #include <set>
 
 #include "base/wire/group_messages.h"
 #include "base/wire/store_messages.h"
+#include "cluster/links/lookup_line.h"
 #include "cluster/links/session.h"
 #include "playout/gateway/shared_pull.h"
 
@@ -45,7 +45,7 @@ class ClientSession final : public Session {
   Result<> start_if_wanted();
   Result<> change_camera(const std::string& camera, bool wanted);
   void rest_if_stalled();
-  Result<> look_up(std::list<Lookup>::iterator request);
+  void look_up(const Lookup& request);
   void send_groups();
   void send(const Group& group, const ClockReading& now);
   void send_rest_of_group();
@@ -68,7 +68,7 @@ class ClientSession final : public Session {
   std::optional<GroupSeal> unsent_seal_;
   View passed_on_;
   std::string trouble_;
-  std::list<Lookup> open_lookups_;
+  LookupLine lookups_{host_, link_, [this](const Lookup& request) { look_up(request); }};
   std::unique_ptr<Output> output_;
   std::unique_ptr<Output> finder_;  // has no cameras, and makes the lookups, which outlast a rest
   MachineTime began_ = host_.now();

@@ -77,7 +77,9 @@ class IndexesOnly : public Disk {
     soon([done] { done({}); });
   }
   void read(std::vector<Extent> extents, std::function<void(std::vector<Bytes>)> done) override {
-    soon([done, count = extents.size()] { done(std::vector<Bytes>(count)); });
+    soon([done, count = extents.size()] {
+      done(std::vector<Bytes>(count, Bytes::copy_of(std::vector<std::byte>(kBlockBytes))));
+    });
   }
 
  private:

@@ -1,0 +1,103 @@
+// Nodes are replaced in turn, with no wait but for each to be ready, once their rings have gone round.
+#include <gtest/gtest.h>
+
+#include "base/core/limits.h"
+#include "show/rig.h"
+#include "show/ring_contents.h"
+
+namespace framealign::rig {
+namespace {
+
+using Entries = std::map<std::string, RangeSet>;
+
+// The parameter names the cameras, and so places them, and shifts the nodes' rounds against each other.
+class ReplacementTest : public testing::TestWithParam<int>, protected Rig {
+ protected:
+  ReplacementTest() {
+    for (int camera = 1; camera < 12; ++camera) machine_.add_camera(fmt::format("{}-{}", GetParam(), camera));
+  }
+
+  ClusterTime horizon() const {
+    ClusterTime latest{};
+    for (const Seat& seat : seats) latest = std::max(latest, seat.node->report().store.horizon);
+    return latest;
+  }
+
+  void replace(size_t index) {
+    seats[index].computer->lose_power();
+    seats[index].node.reset();
+    seats[index].drive = &seats[index].computer->add_drive(kMinRingBytes);
+    seats[index].drive->size_limit = size_limit_;
+    world.run_for(137ms * GetParam() % 3s);  // past 5 s the others would copy its frames, at the cost of their oldest
+    start_node(index);
+    ASSERT_TRUE(world.run_until([&] { return seats[index].node->report().ready; }, 1min));
+  }
+
+  Entries on_some_disk(ClusterTime from) {
+    Entries all;
+    for (const Seat& seat : seats) {
+      for (const auto& [camera, entries] : intact_entries_on(*seat.drive, from)) all[camera].add(entries);
+    }
+    return all;
+  }
+
+  uint64_t short_of_two_copies(const Entries& wanted) {
+    Entries once;
+    Entries twice;
+    for (const Seat& seat : seats) {
+      for (const auto& [camera, entries] : intact_entries_on(*seat.drive)) {
+        twice[camera].add(entries.shared_with(once[camera]));
+        once[camera].add(entries);
+      }
+    }
+    uint64_t count = 0;
+    for (const auto& [camera, entries] : wanted) count += entries.without(twice[camera]).size();
+    return count;
+  }
+
+  void expect_the_history_outlasts_every_disk(Duration show) {
+    world.run_for(show);
+    machine_.computer.lose_power();
+    const ClusterTime end = seats[0].node->report().now;
+    world.run_for(6s);
+    ASSERT_GT(horizon(), ClusterTime{});
+    const ClusterTime from = horizon() + (end - horizon()) / 10;
+    const Entries history = on_some_disk(from);
+    ASSERT_EQ(history.size(), 12);
+    for (size_t turn = 0; turn < 2 * seats.size(); ++turn) {
+      replace(turn % seats.size());
+      ASSERT_EQ(short_of_two_copies(history), 0) << "turn " << turn;
+      ASSERT_EQ(short_of_two_copies(on_some_disk(horizon() + 1ns)), 0) << "turn " << turn;
+    }
+  }
+
+  Machine& machine_ = on_air(add_machine());
+  uint64_t size_limit_ = 0;
+};
+
+TEST_P(ReplacementTest, KeepsTheHistoryOfWrappedRings) { expect_the_history_outlasts_every_disk(55s); }
+
+class GrowingReplacementTest : public ReplacementTest {};
+
+TEST_P(GrowingReplacementTest, KeepsTheHistoryOfRingsThatGrow) {
+  size_limit_ = uint64_t{1} << 40;
+  for (const Seat& seat : seats) seat.drive->size_limit = size_limit_;
+  expect_the_history_outlasts_every_disk(2 * kDefaultHistory);
+}
+
+TEST_P(ReplacementTest, KeepsTheNewestFramesInMidShow) {
+  world.run_for(55s);
+  for (size_t turn = 0; turn < 2 * seats.size(); ++turn) {
+    const ClusterTime now = seats[0].node->report().now;
+    Entries acknowledged = on_some_disk(now - 4s);
+    for (const auto& [camera, entries] : on_some_disk(now - 500ms)) acknowledged[camera].remove(entries);
+    replace(turn % seats.size());
+    ASSERT_EQ(short_of_two_copies(acknowledged), 0) << "turn " << turn;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Clusters, ReplacementTest, testing::Range(0, 30));
+INSTANTIATE_TEST_SUITE_P(Clusters, GrowingReplacementTest, testing::Range(0, 4));
+
+}  // namespace
+}  // namespace framealign::rig

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "base/wire/range_set.h"
+#include "testbed/world/drive.h"
+
+namespace framealign::rig {
+
+// The entries of each camera that are intact on a drive, from that time on. The drive is left as it is.
+std::map<std::string, RangeSet> intact_entries_on(sim::Drive& drive, ClusterTime from = {});
+
+}  // namespace framealign::rig
