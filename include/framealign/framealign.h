@@ -1,8 +1,8 @@
 /* The C interface: publish encoded frames to an agent, and subscribe to aligned groups from a cluster.
  *
  * A zeroed options struct means the defaults. Times are nanoseconds. One thread at a time may use a publisher or a
- * subscriber, and neither has a thread of its own, except to look up host names. A call that fails returns NULL or
- * FA_ERROR, and fa_error() says why.
+ * subscriber, and neither has a thread of its own, except to look up host names, or to write the rest of a frame that
+ * the agent's socket had no room for. A call that fails returns NULL or FA_ERROR, and fa_error() says why.
  */
 #ifndef FRAMEALIGN_H
 #define FRAMEALIGN_H

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "apps/client/courier.h"
+#include "base/core/limits.h"
 #include "io/harness.h"
 
 namespace framealign {
@@ -69,6 +71,15 @@ TEST_F(PublisherTest, WhatTheAgentWouldHangUpOverIsRefusedAlone) {
   EXPECT_FALSE(publisher->anchor(camera, 0, publisher->now(), -1us));
   EXPECT_FALSE(publisher->doubt(camera, "two\nlines"));
   EXPECT_TRUE(send(0, true));
+}
+
+TEST_F(PublisherTest, ALargeFrameLeavesWithoutAnotherCall) {
+  Courier courier(std::move(publisher));
+  ASSERT_TRUE(courier->send(camera, {.key = true}, Bytes::adopt(std::vector<std::byte>(kMaxFrameBytes))).value());
+  EXPECT_EQ(courier->counts().offered, 1U);  // a call while it is on its way
+  const auto& received = agent.peers.front().received;
+  EXPECT_TRUE(
+      run_until({host.get()}, [&] { return !received.empty() && received.back().payload.size() == kMaxFrameBytes; }));
 }
 
 TEST_F(PublisherTest, OneThatWasIdleWhileItsAgentRestartedLosesNothing) {

@@ -1,5 +1,5 @@
 #include "apps/api/failure.h"
-#include "apps/client/publisher.h"
+#include "apps/client/courier.h"
 #include "apps/settings/resolve.h"
 #include "base/core/limits.h"
 
@@ -7,7 +7,7 @@ using namespace framealign;
 using namespace framealign::api;
 
 struct fa_publisher {
-  std::unique_ptr<Publisher> inner;
+  Courier inner;
   std::string problem;
 };
 
@@ -40,7 +40,7 @@ fa_publisher* fa_publish(const fa_publisher_options* options) {
           if (given.socket != nullptr) settings.agent.socket = given.socket;
           return Publisher::open({.agent = agent_socket(settings)});
         })
-        .map([](std::unique_ptr<Publisher>&& inner) { return new fa_publisher{std::move(inner)}; });
+        .map([](std::unique_ptr<Publisher>&& inner) { return new fa_publisher{Courier(std::move(inner))}; });
   });
 }
 

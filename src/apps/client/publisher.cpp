@@ -161,10 +161,10 @@ void Publisher::announce(Source& source) {
   if (!source.doubt.empty()) wire::send(*link_, Doubt{source.setup.slot, source.doubt});
 }
 
-// Whatever stays queued here waits for the encoder's next call, so it is worth a short wait.
+// Whatever stays queued here needs a Courier or the encoder's next call, so it is worth a short wait.
 void Publisher::push() {
   poll();
-  host_->run_until([this] { return !link_ || link_->queued_bytes() == 0; }, now() + kBusyAgentWait);
+  host_->run_until([this] { return !has_unsent_bytes(); }, now() + kBusyAgentWait);
   if (link_ && link_->queued_bytes() > options_.max_queued_bytes) on_closed("it has stopped reading");
 }
 

@@ -60,6 +60,7 @@ class Publisher final : private Link::Handler {
   Result<CameraState> state(Slot slot) const;
   const PublisherCounts& counts() const { return counts_; }
   const std::string& problem() const { return problem_; }  // empty while the agent is connected
+  bool has_unsent_bytes() const { return link_ && link_->queued_bytes() > 0; }
   RealHost& host() { return *host_; }
 
  private:
