@@ -32,6 +32,7 @@ class Child {
   bool has_answered() const;
   void signal(int number) const;
   void drop_priority() const;  // to the usual, if ours is above that
+  void let_go() { id_ = 0; }   // so that it outlives us
 
   bool group_has_gone() const { return !watch_; }  // as far as its standard error tells
 

@@ -25,6 +25,10 @@ constexpr auto kForTheGroup =
 constexpr auto kEncoderScript =
     R"(exec 3<&0 </dev/null; { read -r _ <&3; kill -KILL 0; } >&- 2>&- & exec /bin/sh -c "$0" 3<&-)";
 
+// Holds a pipe open until a while after the supervisor has gone. An encoder that is not ours would die of a broken
+// pipe.
+constexpr auto kPipeKeeperScript = "exec 2>&-; read -r _; exec sleep 30";
+
 bool is_recording(const Task& task) { return task.command == cli::kRecordCommand.name; }
 
 // A recording that moves to another folder is a new one, which must not wait for the old one to end.
@@ -75,6 +79,11 @@ void Supervisor::follow(const std::vector<Task>& tasks) {
 
 void Supervisor::stop() {
   is_stopping_ = true;
+  for (auto& [key, running] : running_) {
+    if (!running.pipe_keeper) continue;
+    running.pipe_keeper->let_go();
+    last_pipe_keepers_.push_back(std::move(running.pipe_keeper));
+  }
   follow({});
 }
 
@@ -140,6 +149,7 @@ void Supervisor::set_up(Running& running) {
       host_.log(Severity::error, running.pipe_problem = pipe.error());
     }
   }
+  keep_pipe(running);
   const Task* task = running.task && running.pipe_problem.empty() ? &*running.task : nullptr;
   if (task != nullptr) running.command.want(task->command.empty() ? std::nullopt : std::optional(command_for(*task)));
   if (task == nullptr || task->encoder.empty()) return running.encoder.want(std::nullopt);
@@ -147,6 +157,21 @@ void Supervisor::set_up(Running& running) {
                                .folder = options_.folder,
                                .output = task->reads_pipe ? running.pipe.get() : -1},
                        kInputsHeadStart);
+}
+
+void Supervisor::keep_pipe(Running& running) {
+  const bool wanted = running.task && running.task->reads_pipe && running.task->encoder.empty() && running.pipe;
+  if (!wanted) running.pipe_keeper.reset();
+  if (!wanted || running.pipe_keeper) return;
+  auto keeper = Child::start(host_, {.arguments = {"/bin/sh", "-c", kPipeKeeperScript},
+                                     .folder = "/",
+                                     .output = running.pipe.get(),
+                                     .on_line = [](std::string_view /*line*/) {}});
+  if (keeper) {
+    running.pipe_keeper = std::move(*keeper);
+  } else {
+    host_.log(Severity::warning, fmt::format("{}'s pipe will close with the agent: {}", running.name, keeper.error()));
+  }
 }
 
 Program Supervisor::command_for(const Task& task) const {

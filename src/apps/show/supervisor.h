@@ -41,12 +41,14 @@ class Supervisor {
     bool has_begun = false;  // since it was last given its task
     MachineTime since{};
     Descriptor pipe;  // held open, so that neither end notices when the other restarts
+    std::unique_ptr<Child> pipe_keeper;
     std::string pipe_problem;
     Job command;
     Job encoder;
   };
 
   void set_up(Running& running);
+  void keep_pipe(Running& running);
   void wind_down(Running& running);
   void load_takes();
   void save_takes();
@@ -57,6 +59,7 @@ class Supervisor {
   Options options_;
   std::map<std::string, Running> running_;
   std::optional<std::vector<std::byte>> saved_takes_;  // empty until they are loaded
+  std::vector<std::unique_ptr<Child>> last_pipe_keepers_;
   bool is_stopping_ = false;
 };
 
