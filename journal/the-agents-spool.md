@@ -50,7 +50,7 @@ An agent that starts while cut off has no name and no cluster time, so its frame
 | Spool them as **drafts**, and number them as before | Kept. Only drafts that outlive their take are saved as `unsynced`, by an agent that has asked for the name in the usual way. |
 
 - A draft is dated by the machine's time of day, since its own clock may have restarted. Guesses err 3.5 s early, so they never shut out later frames.
-- Spooling them after 1 s made every cold start write, as new stores listen for 2 s. While a store answers, they wait 3 s.
+- While a store answers they wait 1.5 s, since a spooled draft cannot go live. A cold start writes a little, as new stores listen for 2 s.
 - No node has said which cluster this is, so a batch names the nodes that the agent was told to call.
 - A new agent also threw its frames away while stores still took its dead predecessor for alive. Stores now say when the rival has the asker's own name, and it then waits.
 

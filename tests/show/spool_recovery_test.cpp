@@ -280,6 +280,20 @@ TEST_F(NamelessAgent, NumbersThatTheDiskRefusedAreWrittenOnceItTakesThem) {
   expect_each_once(machine, end);
 }
 
+TEST_F(SpoolTest, AFrameThatWaitsForItsNameIsThereOnceItCannotBeLive) {
+  Machine& dead = start();
+  dead.computer.lose_power();
+  Machine& next = rig.add_machine();
+  next.spool.size_limit = kRoom;
+  next.kill_agent();
+  next.agent_name = dead.agent_name;
+  next.start_agent();
+  next.start_encoder();
+  rig.world.run_for(1950ms);
+  ASSERT_TRUE(next.taken.empty());
+  EXPECT_LE(next.agent->unspooled_frames(), kFramesPerSecond * 16 / 10);
+}
+
 TEST_F(SpoolTest, WhatOverflowsBeforeTheCameraHasItsNameIsNamedAndCounted) {
   const Viewer& viewer = rig.add_viewer({.mode = OutputMode::complete});
   rig.world.run_for(3s);

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kAskAgain = 250ms;  // and up to as much again, so that two rivals do not tie forever
 constexpr Duration kWaitForOthers = 700ms;
+constexpr Duration kAnswerWithin = 40ms;
 constexpr Duration kDeadAgentsHold = 2500ms;  // stores notice its silence sooner
 constexpr int kRandomBits = 10;  // so that two agents that cannot hear of each other pick different tenures
 
@@ -106,14 +107,17 @@ void CameraNameLease::refuse(const std::string& reason) {
 bool CameraNameLease::all_agree(MachineTime now) const {
   if (!first_grant_) return false;
   size_t grants = 0;
-  bool someone_is_quiet = false;
+  Duration worth_waiting{};
   for (const Standing& standing : standings_) {
     if (!standing.current()) continue;
     if (standing.verdict && standing.verdict > ClaimVerdict::too_soon) return false;
     grants += standing.verdict == ClaimVerdict::granted ? 1 : 0;
-    someone_is_quiet |= standing.verdict != ClaimVerdict::granted;
+    if (standing.verdict == ClaimVerdict::granted) continue;
+    // One that has said nothing in twice its round trip may have just died, and the camera's first frames are waiting.
+    const Duration answer_within = std::min(kAnswerWithin + 2 * standing.store->least_round_trip(), kWaitForOthers);
+    worth_waiting = std::max(worth_waiting, standing.verdict ? kWaitForOthers : answer_within);
   }
-  return grants > 0 && ((!someone_is_quiet && grants > 1) || now - *first_grant_ > kWaitForOthers);
+  return grants > 0 && now - *first_grant_ >= (grants > 1 ? worth_waiting : kWaitForOthers);
 }
 
 bool CameraNameLease::update(MachineTime now, std::optional<ClusterTime> cluster_now) {

@@ -22,8 +22,8 @@ static_assert(kBacklogQueue > 4 * kRoomPoll, "or polling would hold the backlog 
 inline constexpr Duration kSpoolAfter = 1s;
 // A frame that has spent that time waiting for the clock still gets this long to be acknowledged first.
 inline constexpr Duration kUsualTimeToSave = 100ms;
-// Stores that have just started listen for 2 s before they grant a name, and that should cost no write either.
-inline constexpr Duration kNameComesWithin = 3s;
+// While a store answers, the name may come at any moment. A frame that is spooled without it can no longer go live.
+inline constexpr Duration kNameComesWithin = kMaxLiveAge;
 // A copy that one store was to pass to another is sent directly if it has not been confirmed by then.
 inline constexpr Duration kRelayTimeout = 2s;
 inline constexpr Duration kTellOutstanding = 1s;
