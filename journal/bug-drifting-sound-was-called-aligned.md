@@ -11,7 +11,7 @@ Only the first track of sound alone was checked against its arrival. Any other t
 
 ## Fix
 Each track has its own check (`SoundDrift`). A muxer holds sound for its pictures, so the check counts only when most frames did not come at once with a later picture.
-This bounds the error, but not to a group's window: while the muxer holds the sound, its drift leaves no trace in the stream. In the case above it is found at about 160 ms. With a declared delay, sound still takes the picture's verdict.
+This bounds the error, but not to a group's window: while the muxer holds the sound, its drift leaves no trace in the stream. In the case above it is found at 140 ms. With a declared delay, sound still takes the picture's verdict.
 
 ## Test
 `SoundDrift.*` and `test_pauses.test_sound_that_drifts_beside_a_picture_is_not_aligned`.

@@ -51,7 +51,7 @@ std::vector<Sample> replayed(Codec codec, std::string_view payload, const std::v
       {camera.name}, [](const Camera& /*camera*/) { return Selection::Place{}; }, timeline,
       world.add_computer("output").start_process(), TsBatcher::Opening::kept);
   std::vector<Sample> samples;
-  const auto keep = [&](std::optional<TsBatch> batch) {
+  const auto keep = [&](const std::optional<TsBatch>& batch) {
     for (auto& [program, sample] : batch.value_or(TsBatch()).samples) samples.push_back(std::move(sample));
   };
   for (const uint64_t index : indexes) {
