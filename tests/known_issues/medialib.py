@@ -138,10 +138,6 @@ def gaps(folder):
         return []
 
 
-def listed_missing(folder, camera):
-    return sum(int(row['frames'] or 0) for row in gaps(folder) if row['camera'] == camera and row['in_file'] == 'no')
-
-
 def missing(sent, got, start, end):
     """(the times of those sent from `start` to `end` that are not in `got`, how many were sent)"""
     have = {md5 for _, md5 in got}
@@ -171,14 +167,3 @@ def wait_aligned(cluster, *names):
 
 def clock(when, zone=0):
     return time.strftime('%H:%M:%S', time.gmtime(when + zone)) + f'{when % 1:.3f}'[1:].replace('1.', '.')
-
-
-def labels(path):
-    """{MD5: the picture's timecode, as a count of frames since 00:00:00:00}, as an editor works it out."""
-    text, rate = timecode(path)
-    hours, minutes, seconds, frames = map(int, text.replace(';', ':').split(':'))
-    whole, minutes = round(rate), hours * 60 + minutes
-    skipped = whole // 15 if ';' in text else 0
-    first = (minutes * 60 + seconds) * whole + frames - skipped * (minutes - minutes // 10)
-    day = 86400 * whole - skipped * 1296
-    return {md5: (first + round(when * rate)) % day for when, md5 in pictures(path)}

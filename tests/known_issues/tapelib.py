@@ -1,6 +1,5 @@
 """Real H.264, HEVC and AAC, encoded beforehand and published through the library with exact capture times."""
 import collections
-import hashlib
 import heapq
 import shlex
 import subprocess
@@ -85,9 +84,6 @@ class Tape:
     def numbers(self):
         """{MD5 of a decoded picture: its number}"""
         return {md5: n for n, (_, md5) in enumerate(pictures(self.path))}
-
-    def sound_numbers(self):
-        return {hashlib.md5(data[7:]).hexdigest(): n for n, _, _, data in self.frames}
 
 
 class Player(threading.Thread):
