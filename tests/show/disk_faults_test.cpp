@@ -175,6 +175,30 @@ TEST_F(DiskFaultsTest, ACloneOfAnotherNodesVolumeIsADiskOfItsOwn) {
   EXPECT_GT(machine_.saved.size() + 25, machine_.taken.size());
 }
 
+TEST_F(DiskFaultsTest, ACopyThatWasOverwrittenDoesNotCountTowardAnAcknowledgement) {
+  for (const size_t index : {second_, third_}) {
+    seats[index].computer->lose_power();
+    seats[index].node.reset();
+    seats[index].drive = &seats[index].computer->add_drive(4 * kMinRingBytes);
+    start_node(index);
+    ASSERT_TRUE(becomes_ready(index));
+  }
+  machine_.spool.size_limit = uint64_t{1} << 40;
+  for (int camera = 1; camera < 8; ++camera) machine_.add_camera(fmt::format("camera-{}", camera));
+  world.run_for(5s);
+  for (const size_t index : {second_, third_}) seats[index].drive->full = true;
+  world.run_for(1s);
+  const size_t saved_before = std::exchange(machine_.saved, {}).size();
+  ASSERT_TRUE(world.run_until([&] { return report_of(first_).store.horizon > ClusterTime{}; }, 1min));
+  world.run_for(15s);
+  const size_t taken = machine_.taken.size();
+  seats[first_].drive->full = true;  // so that it overwrites nothing more
+  for (const size_t index : {second_, third_}) seats[index].drive->full = false;
+  world.run_for(20s);
+  EXPECT_GT(saved_before + machine_.saved.size(), taken);
+  EXPECT_EQ(short_of_two_among(order_), 0);
+}
+
 TEST_F(DiskFaultsTest, AShortRingDoesNotEndTheHistoryOfOtherNodesCameras) {
   for (const size_t index : {first_, second_}) seats[index].drive->size_limit = uint64_t{1} << 40;
   for (int camera = 1; camera < 12; ++camera) machine_.add_camera(fmt::format("camera-{}", camera));

@@ -23,12 +23,14 @@ class ReplacementTest : public testing::TestWithParam<int>, protected Rig {
     return latest;
   }
 
-  void replace(size_t index) {
+  void replace(size_t index) { replace_after(137ms * GetParam() % 3s, index); }
+
+  void replace_after(Duration absence, size_t index) {
     seats[index].computer->lose_power();
     seats[index].node.reset();
     seats[index].drive = &seats[index].computer->add_drive(kMinRingBytes);
     seats[index].drive->size_limit = size_limit_;
-    world.run_for(137ms * GetParam() % 3s);  // past 5 s the others would copy its frames, at the cost of their oldest
+    world.run_for(absence);
     start_node(index);
     ASSERT_TRUE(world.run_until([&] { return seats[index].node->report().ready; }, 1min));
   }
@@ -76,6 +78,20 @@ class ReplacementTest : public testing::TestWithParam<int>, protected Rig {
 };
 
 TEST_P(ReplacementTest, KeepsTheHistoryOfWrappedRings) { expect_the_history_outlasts_every_disk(55s); }
+
+// Once it has been silent for 5 s the others copy its frames to each other, at the cost of their oldest.
+TEST_P(ReplacementTest, KeepsWhatTwoRingsHoldThroughALongAbsence) {
+  world.run_for(55s);
+  machine_.computer.lose_power();
+  const ClusterTime end = seats[0].node->report().now;
+  world.run_for(6s);
+  const Entries newer_half = on_some_disk(horizon() + (end - horizon()) / 2);
+  for (size_t index = 0; index < seats.size(); ++index) {
+    replace_after(3s + 137ms * GetParam(), index);
+    ASSERT_EQ(short_of_two_copies(newer_half), 0) << "turn " << index;
+    ASSERT_EQ(short_of_two_copies(on_some_disk(horizon() + 1ns)), 0) << "turn " << index;
+  }
+}
 
 class GrowingReplacementTest : public ReplacementTest {};
 

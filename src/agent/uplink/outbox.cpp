@@ -248,6 +248,12 @@ void Outbox::on_unsaved(const StoreLink& store, Range range) {
   }
 }
 
+void Outbox::on_forgotten(const StoreLink& store, Range range) {
+  for (auto it = first_at(range.start()); it != waiting_.end() && it->position() < range.limit(); ++it) {
+    if (!it->acknowledged && it->copies.note_forgotten(store)) backlog_.add(Range::of(it->position()));
+  }
+}
+
 void Outbox::maintain(MachineTime now, ClusterTime at_risk) {
   for (auto it = first_at(past_due_); it != waiting_.end() && it->live_until <= now; ++it) {
     shed_payload(*it, now);

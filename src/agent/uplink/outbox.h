@@ -48,6 +48,7 @@ class Outbox {
   // Returns what now has two copies on disk for the first time.
   RangeSet on_saved(const StoreLink& store, Range range, MachineTime now);
   void on_unsaved(const StoreLink& store, Range range);
+  void on_forgotten(const StoreLink& store, Range range);
   // `at_risk`: recorders stop waiting for frames before this.
   void maintain(MachineTime now, ClusterTime at_risk);
   // Drops the oldest group of pictures, and returns what was not saved of it. Empty if there is nothing to drop.

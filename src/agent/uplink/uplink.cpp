@@ -242,6 +242,10 @@ void Uplink::on_receipt(StoreLink& store, const Receipt& receipt) {
   for (const auto& [slot, range] : receipt.unsaved) {
     if (const auto found = cameras_.find(slot); found != cameras_.end()) found->second.outbox.on_unsaved(store, range);
   }
+  for (const auto& [slot, range] : receipt.forgotten) {
+    if (const auto found = cameras_.find(slot); found != cameras_.end())
+      found->second.outbox.on_forgotten(store, range);
+  }
 }
 
 bool Uplink::assess_stores(MachineTime now) {
