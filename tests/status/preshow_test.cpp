@@ -44,7 +44,7 @@ TEST(Preshow, HeadroomAndHistoryAreJudgedWithOneNodeDown) {
   show.nodes[2].store.ring_bytes = 24'000'000'000;
   EXPECT_THAT(reasons_against(show),
               ElementsAre(HasSubstr("node2 needs 1920 Mbps of its link's 2000"),
-                          HasSubstr("node1 needs 240 MB/s of its disk's 250"), HasSubstr("set ring_gb to 29 or more")));
+                          HasSubstr("node1 needs 240 MB/s of its disk's 250"), HasSubstr("set ring_gb to 30 or more")));
 }
 
 TEST(Preshow, ARingThatGrowsCountsForTwoMinutesIfItsDiskHasTheRoom) {
@@ -52,9 +52,30 @@ TEST(Preshow, ARingThatGrowsCountsForTwoMinutesIfItsDiskHasTheRoom) {
   show.nodes[2].store.ring_bytes = 4'000'000'000;
   show.nodes[2].ring_limit.value = 900'000'000'000;
   EXPECT_THAT(reasons_against(show), IsEmpty());
-  EXPECT_THAT(reasons_against(show, {.history = 10min}), ElementsAre(HasSubstr("set ring_gb to 144 or more")));
+  EXPECT_THAT(reasons_against(show, {.history = 10min}), ElementsAre(HasSubstr("set ring_gb to 146 or more")));
   show.nodes[2].ring_limit.value = 15'000'000'000;
-  EXPECT_THAT(reasons_against(show), Contains(HasSubstr("give each node 29 GB of disk")));
+  EXPECT_THAT(reasons_against(show), Contains(HasSubstr("give each node 30 GB of disk")));
+}
+
+TEST(Preshow, TheHistoryIsThatOfTheBusiestNode) {
+  MadeUpShow show(1);
+  for (const char* name : {"node4", "node5"}) {
+    show.nodes.push_back(show.nodes.front());
+    show.nodes.back().name = name;
+    for (NodeReport& node : show.nodes) node.view.members.push_back({name, {name, 7400}});
+  }
+  show.agents[0].cameras[0].bytes = 20'000'000;
+  for (NodeReport& node : show.nodes) node.store.ring_bytes = 2'000'000'000;  // 174 s of the mean, and 100 of that one
+  const Overview overview = show.step(2);
+  ASSERT_EQ(std::ranges::count_if(overview.nodes, &NodeStatus::serving), 5);
+  EXPECT_LT(overview.history_capacity(1), 100s);
+}
+
+TEST(Preshow, TheHistoryAllowsForHeadersPaddingAndOpenSegments) {
+  MadeUpShow show(1);
+  for (CameraReport& camera : show.agents[0].cameras) camera.bytes = 250'000;
+  for (NodeReport& node : show.nodes) node.store.ring_bytes = 256 << 20;
+  EXPECT_LT(show.step(2).history_capacity(1), 224s);  // as a real ring lasted; its payloads alone would give 268 s
 }
 
 TEST(Preshow, AnUnknownSpeedIsNotTakenOnTrust) {

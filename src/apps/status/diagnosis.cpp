@@ -57,7 +57,7 @@ void diagnose_copies(const Overview& overview, ProblemList& problems) {
                              "the rings hold only {} of this show",
                              describe(*history)),
                  fmt::format("give each node {:.0f} GB of disk, and remove or raise ring_gb",
-                             std::ceil(overview.share_per_node(1) * to_seconds(kDefaultHistory) / 1e9)));
+                             std::ceil(overview.ring_bytes_for(kDefaultHistory) / 1e9)));
   }
 }
 

@@ -10,9 +10,6 @@
 #include "cluster/links/placement.h"
 
 namespace framealign {
-namespace {
-constexpr double kLongestHistorySeconds = 1e8;
-}  // namespace
 
 const RecentGap* OutputStatus::recent(GapReason reason) const {
   const auto found = std::ranges::find(recent_gaps, reason, &RecentGap::reason);
@@ -66,25 +63,6 @@ uint64_t Overview::single_copy_frames() const {
   uint64_t frames = 0;
   for (const NodeStatus& node : nodes) frames += node.store.single_copy_frames;
   return frames;
-}
-
-double Overview::share_per_node(size_t nodes_down) const {
-  const auto serving = static_cast<size_t>(std::ranges::count_if(nodes, &NodeStatus::serving));
-  const size_t holders = std::max(serving - std::min(serving, nodes_down), kCopies);
-  return bytes_per_second * kCopies / static_cast<double>(holders);
-}
-
-std::optional<Duration> Overview::history_capacity(size_t nodes_down) const {
-  if (bytes_per_second == 0) return std::nullopt;
-  const auto held_by = [&](uint64_t bytes) {
-    return from_seconds(std::min(static_cast<double>(bytes) / share_per_node(nodes_down), kLongestHistorySeconds));
-  };
-  std::optional<Duration> least;
-  for (const NodeStatus& node : nodes) {
-    const Duration held = std::max(held_by(node.store.ring_bytes), std::min(held_by(node.ring_limit), kDefaultHistory));
-    if (node.serving()) least = std::min(least.value_or(held), held);
-  }
-  return least;
 }
 
 std::string_view name_of(NodeState state) {

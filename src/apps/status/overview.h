@@ -190,9 +190,9 @@ struct Overview {
   std::optional<Duration> time_to_blackout() const;
   size_t count(CameraAirState state) const;
   uint64_t single_copy_frames() const;
-  // Bytes a second that each serving node stores of this show, with so many of them down.
-  double share_per_node(size_t nodes_down) const;
-  // How much of this show the smallest ring then holds, once it has grown. Empty without a show or a node.
+  std::map<std::string, double> shares_with_one_down() const;  // bytes a second that each serving node then stores
+  double ring_bytes_for(Duration history) const;               // that the busiest of them needs
+  // How much of this show the shortest ring holds once it has grown, with no node down or one. Empty without a show.
   std::optional<Duration> history_capacity(size_t nodes_down) const;
 };
 

@@ -100,12 +100,16 @@ struct Resource {
   double bytes_per_unit;
 };
 
-// `need` is in bytes a second, for each node.
-Finding check_headroom(const Overview& overview, const Resource& resource, double need) {
+// A node needs its share of the cameras, or `least_need` bytes a second.
+Finding check_headroom(const Overview& overview, const Resource& resource, double least_need) {
   Finding finding{fmt::format("{} headroom", resource.name)};
+  std::map<std::string, double> shares = overview.shares_with_one_down();
   double worst = 0;
+  double most_needed = 0;
   for (const NodeStatus& node : overview.nodes) {
     if (node.state != NodeState::up) continue;
+    const double need = std::max(shares[node.name], least_need);
+    most_needed = std::max(most_needed, need);
     const auto capacity = static_cast<double>(node.capacity.*resource.capacity);
     if (capacity == 0) {
       finding.reasons.push_back(
@@ -120,7 +124,7 @@ Finding check_headroom(const Overview& overview, const Resource& resource, doubl
         node.name, need / resource.bytes_per_unit, resource.unit, resource.name, capacity / resource.bytes_per_unit));
   }
   finding.summary = fmt::format("with one node down, {:.0f} {} a node, or {:.0f}% of the slowest",
-                                need / resource.bytes_per_unit, resource.unit, 100 * worst);
+                                most_needed / resource.bytes_per_unit, resource.unit, 100 * worst);
   return finding;
 }
 
@@ -128,12 +132,11 @@ Finding check_links(const Overview& overview) {
   double out = 0;
   for (const NodeStatus& node : overview.nodes) out += node.traffic.out;
   out /= static_cast<double>(std::max<size_t>(nodes_up(overview), 2) - 1);
-  return check_headroom(overview, {"link", &Capacity::link, "link_mbps", "Mbps", 1e6 / 8},
-                        std::max(out, overview.share_per_node(1)));
+  return check_headroom(overview, {"link", &Capacity::link, "link_mbps", "Mbps", 1e6 / 8}, out);
 }
 
 Finding check_disks(const Overview& overview) {
-  return check_headroom(overview, {"disk", &Capacity::disk, "disk_mb_per_s", "MB/s", 1e6}, overview.share_per_node(1));
+  return check_headroom(overview, {"disk", &Capacity::disk, "disk_mb_per_s", "MB/s", 1e6}, 0);
 }
 
 Finding check_history(const Overview& overview, Duration wanted) {
@@ -143,7 +146,7 @@ Finding check_history(const Overview& overview, Duration wanted) {
   if (*history < wanted) {
     finding.reasons.push_back(
         fmt::format("for {}, set ring_gb to {:.0f} or more on every node, and make room for that on its disk",
-                    describe(wanted), std::ceil(overview.share_per_node(1) * to_seconds(wanted) / 1e9)));
+                    describe(wanted), std::ceil(overview.ring_bytes_for(wanted) / 1e9)));
   }
   return finding;
 }
