@@ -42,6 +42,15 @@ TEST(LogIndex, FindsTheBundleAndTheKeyframeBeforeATime) {
   EXPECT_EQ(index.last_before(ClusterTime(31ms), true), (Position{1, 0}));
 }
 
+TEST(LogIndex, ATimeAmongAnOpenGopsLeadingFramesNeedsTheKeyframeBefore) {
+  LogIndex index;
+  // Bundles: {0}, {1, 2, 3}, {4, 5, 6}, {7}.
+  for (uint64_t at = 0; at < 8; ++at)
+    index.insert({1, at}, {.time = ClusterTime(10ms + 10ms * ((at + 2) / 3)), .key = at % 4 == 0});
+  EXPECT_EQ(index.last_before(ClusterTime(31ms), true), (Position{1, 0}));
+  EXPECT_EQ(index.last_before(ClusterTime(41ms), true), (Position{1, 4}));
+}
+
 TEST(LogIndex, ANewerRunWithEarlierTimesHidesNothing) {
   LogIndex index;
   for (uint64_t at = 0; at < 5; ++at) index.insert({1, at}, {.time = ClusterTime(100ms + 10ms * at)});

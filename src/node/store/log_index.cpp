@@ -168,7 +168,9 @@ Position LogIndex::last_before(ClusterTime time, bool keyframe) const {
   const auto& entries = span->entries;
   const ClusterTime last_time = std::prev(std::ranges::lower_bound(entries, time, {}, &Held::time))->time;
   auto index = static_cast<size_t>(std::ranges::lower_bound(entries, last_time, {}, &Held::time) - entries.begin());
-  for (size_t back = 0; keyframe && back <= std::min(index, kMaxKeyframeSearch); ++back) {
+  // In an open GOP, the rest of a keyframe's bundle is shown before it, and needs the GOP before.
+  const bool has_leading_frames = index + 1 < entries.size() && entries[index + 1].time == last_time;
+  for (size_t back = has_leading_frames ? 1 : 0; keyframe && back <= std::min(index, kMaxKeyframeSearch); ++back) {
     if (entries[index - back].key) return {span->start.run, span->start.index + index - back};
   }
   return {span->start.run, span->start.index + index};
