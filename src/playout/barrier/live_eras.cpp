@@ -9,7 +9,9 @@ namespace framealign {
 namespace {
 
 bool on_one_line(const ClockReading& earlier, const ClockReading& later) {
-  return earlier.era == later.era || (!later.change.jumps && earlier.era == later.change.former_era);
+  // A clock that is too unsure to measure a jump does not announce one.
+  const bool jumps = later.change.jumps || is_begun_afresh(later.era);
+  return earlier.era == later.era || (!jumps && earlier.era == later.change.former_era);
 }
 
 // A far output's clock is unsure by half its round trip. Where its groups could then be past the age limit when due, it
@@ -39,9 +41,11 @@ bool LiveEras::stays_behind(const ClockReading& present, Duration skip) const {
   const bool announced = present.change.jumps && skip > 0ns;
   const ClusterTime from = present.change.from;
   if (announced && present.estimate - parts_.delay < from) return true;
+  // An output that hears of a jump late has gone past it on the old time, and may owe references there.
+  const bool is_ahead = announced && parts_.rules.sealed < from;
   return std::ranges::any_of(parts_.feeds.active(), [&](Feed* feed) {
     const auto release = feed->track.outlook().release;
-    if (!release || (announced && *release + kInstantGrain >= from)) return false;
+    if (!release || (is_ahead && *release + kInstantGrain >= from)) return false;
     if (*release + skip > present.estimate + kMaxLiveAge) return false;  // it is not of the era that we are in
     return feed->track.state().progress.inside_bundle() || (announced && *release + skip < from + 2 * kHalfWindow);
   });
