@@ -79,15 +79,14 @@ class TakesTest(unittest.TestCase):
         self.roll(Camera("moved"), Camera("kept"))
         recorder = self.record("moved kept")
         self.wait_until_it_grows(self.take / "moved.mp4", 2)
-        time.sleep(0.3)
         away = shutil.move(self.take / "moved.mp4", self.cluster.folder)
         wait_until(lambda: recorder.poll() is not None or (self.take / "moved.2.mp4").exists(), "it has noticed")
         last = self.stop(recorder)
         self.assert_has_each_once(self.take / "kept.mp4", numbers_in(self.take / "kept.mp4")[0], last)
         before, after = numbers_in(Path(away)), numbers_in(self.take / "moved.2.mp4")
         rows = csv.DictReader((self.take / "gaps.csv").read_text().splitlines())
-        listed = sum(int(row["frames"]) for row in rows if row["camera"] == "moved" and row["in_file"] == "no")
-        self.assertEqual(after[0] - before[-1] - 1, listed)
+        listed = sum(row["camera"] == "moved" and row["reason"] == "undecodable" for row in rows)
+        self.assertEqual(len(set(range(before[0], after[0])) - set(before)), listed)
 
     def test_a_full_disk_leaves_a_file_that_plays_and_goes_on(self) -> None:
         self.roll(Camera("cam", audio=True))
