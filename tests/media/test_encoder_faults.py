@@ -72,8 +72,9 @@ class EncoderFaultsTest(unittest.TestCase):
         self.assertNotIn("fallen behind", self.studio.log_of("voice"))
 
     def test_sound_keeps_step_with_a_picture_whose_time_is_guessed(self) -> None:
-        self.studio.roll([Camera("cam", audio=True, lookahead=20, 
-                                 mistakes={"-muxdelay 0": "-muxdelay 0.1", "-c:a aac": "-af atrim=start_sample=24000 -c:a aac"})])
+        late_sound = {"-c:a aac": "-af atrim=start_sample=24000 -c:a aac"}
+        self.studio.roll([Camera("cam", audio=True, lookahead=20,
+                                 mistakes={"-muxdelay 0": "-muxdelay 0.1", **late_sound})])
         wall_at_zero = (self.studio.start_ns + time.time_ns() - raw_now()) / 1e9
         recorder = self.studio.shell("exec framealign record --to take --rewind-s 30 cam")
         file = self.cluster.folder / "take/cam.mp4"

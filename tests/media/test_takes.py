@@ -91,7 +91,8 @@ class TakesTest(unittest.TestCase):
     def test_a_full_disk_leaves_a_file_that_plays_and_goes_on(self) -> None:
         self.roll(Camera("cam", audio=True))
         limit_kb, file = 150, self.take / "cam.mp4"
-        full = self.studio.shell(f"trap '' XFSZ; ulimit -f {limit_kb}; exec framealign record --to take cam 2>/dev/null")
+        full = self.studio.shell(
+            f"trap '' XFSZ; ulimit -f {limit_kb}; exec framealign record --to take cam 2>/dev/null")
         self.assertEqual(full.wait(PATIENCE), 2)
         self.assertLess(file.stat().st_size, limit_kb * 1024)
         first = numbers_in(file)[0]
