@@ -58,8 +58,3 @@ It now goes by the paint's own time, and none of 1,086 did.
 With a keyframe each second, a swap took 0.3 to 0.75 s, going back 0.4 s, and locking all 16 tiles at a pause 0.6 s.
 
 A replay tile takes about 8 MB, and operators who replay one moment share them. A browser that takes nothing for 5 s is disconnected.
-
-## Still wrong
-
-A replay that starts while its camera's frames are still arriving can lose its first GOP if a node stalls just then. With late cameras and nodes stopped for 50 to 400 ms at random, 5 of 240 such replays said
-`awaiting_keyframe` from their first or second frame, against none of 256 with no stalls. We suspect that the barrier passes a hole in the frames that lead up to the start, which it does not owe (`may_pass`).

@@ -92,6 +92,27 @@ TEST_F(CompleteOutput, StartsWhileRepairCopiesOldFrames) {
   }
 }
 
+TEST_F(CompleteOutput, KeepsALateCamerasFirstGopWhileANodeStalls) {
+  Encoder encoder(machine, "late", {.gop = 52, .b_frames = 2, .buffering = 2s});
+  encoder.begin_take();
+  rig.world.run_for(8s);
+  for (int start = 0; start < 240; ++start) {
+    Viewer& replay = rig.add_viewer({.cameras = {"camera", "late"},
+                                     .mode = kComplete,
+                                     .rewind = 500ms + start % 7 * 600ms,
+                                     .instant_picture = true});
+    rig.world.run_for(start % 40 * 400us);
+    sim::Computer& node = *rig.seats[start % rig.seats.size()].computer;
+    node.cut_off();
+    rig.world.run_for(100ms + start % 11 * 150ms);
+    node.heal();
+    rig.world.run_for(4s);
+    SCOPED_TRACE(start);
+    expect_whole_start(replay, "late");
+    replay.output.reset();
+  }
+}
+
 TEST_F(CompleteOutput, StartsWithTheFrameWhoseInstantItIsGiven) {
   const Viewer& live = rig.add_viewer({});
   rig.world.run_for(8s);

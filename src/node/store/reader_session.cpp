@@ -110,8 +110,11 @@ Result<> ReaderSession::handle(const Advance& request) {
     flow_.note_pace(static_cast<double>(request.pace));
   }
   if (request.padding > 0) warm_up_timer_->cancel();
+  const bool moved_on = request.until > credit_.until;
   credit_ = request;
   credit_time_ = host_.now();
+  if (is_near_expiry() && (moved_on || credit_.until >= store_.ring().at_risk()))
+    store_.trailing_readers().note(this, credit_.until, credit_time_);
   if (const uint64_t edition = store_.agents().edition(credit_time_);
       std::exchange(roll_edition_, edition) != edition) {
     for (Subscription* subscription : in_order_) subscription->on_presence();
@@ -161,16 +164,18 @@ ClusterTime ReaderSession::too_late_before(MachineTime now) const {
   return falling_due(now) + std::min(flow_.meter().queue_time(), kLongestQueue);
 }
 
+bool ReaderSession::is_near_expiry() const {
+  const ClusterTime at_risk = store_.ring().at_risk();
+  return !live() && at_risk != ClusterTime{} && credit_.until < at_risk + kExpiryWarning;
+}
+
 bool ReaderSession::may_send(MachineTime now) {
   if (live()) {
     const Queued next = queue_.empty() ? Queued{.time = credit_.until, .since = now} : queue_.items().front();
     return flow_.may_send(precedence_of_live(credit_.priority), now,
                           {{now - next.since, next.time - falling_due(now)}});
   }
-  const ClusterTime at_risk = store_.ring().at_risk();
-  if (at_risk != ClusterTime{} && credit_.until < at_risk + kExpiryWarning) {
-    return flow_.may_send(Precedence::expiring, now);
-  }
+  if (is_near_expiry()) return flow_.may_send(Precedence::expiring, now);
   return flow_.may_send(credit_.replay ? Precedence::replay : Precedence::recorder, now);
 }
 

@@ -112,6 +112,7 @@ class ReaderSession : public Session {
   bool live() const { return credit_.since != ClusterTime{}; }  // only then are some frames too old
   ClusterTime falling_due(MachineTime now) const { return credit_.since + (now - credit_time_); }
   ClusterTime too_late_before(MachineTime now) const;
+  bool is_near_expiry() const;
   bool may_send(MachineTime now);
   template <class T>
   void send(const T& message, MachineTime now, Bytes payload = {}) {

@@ -248,6 +248,8 @@ void Store::note_disk_problem(std::string problem) {
 }
 
 bool Store::disk_has_room_for_repair() const {
+  // Copies would overwrite the history faster than such a reader can get away.
+  if (trailing_readers_.any_before(ring_.at_risk(), host_.now())) return false;
   return !line_.until() && disk_has_room_for_backlog() &&
          ring_.oldest_wait(host_.now(), Ring::Origin::repair) < kBusyDisk &&
          ring_.queued_bytes(Ring::Origin::repair) <= kRepairQueueBytes / 2;

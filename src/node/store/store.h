@@ -16,6 +16,7 @@
 #include "node/store/ring.h"
 #include "node/store/saving_line.h"
 #include "node/store/stored_camera.h"
+#include "node/store/trailing_readers.h"
 
 namespace framealign {
 
@@ -63,6 +64,7 @@ class Store : private Ring::Observer {
   Holdings holdings(const std::vector<std::string>& cameras);
   Chapters& chapters() { return chapters_; }
   AgentRoll& agents() { return agents_; }
+  TrailingReaders& trailing_readers() { return trailing_readers_; }
 
   void begin_draining() { draining_ = true; }
   bool draining() const { return draining_; }
@@ -144,6 +146,7 @@ class Store : private Ring::Observer {
   std::unordered_map<uint32_t, std::set<std::pair<uint64_t, uint32_t>>> senders_;  // by camera id: writer and slot
   std::map<std::pair<uint32_t, Position>, MachineTime> unreadable_;  // by camera id and position: since when
   AgentRoll agents_;
+  TrailingReaders trailing_readers_;
   std::deque<InMemory> live_;
   std::deque<InMemory> passing_;  // backlog and repair, kept only briefly
   size_t memory_bytes_ = 0;

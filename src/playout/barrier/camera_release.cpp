@@ -269,8 +269,11 @@ bool CameraRelease::may_pass(const Progress& progress, const Hole& hole) const {
   // An output that keeps unaligned frames still has a use for those whose time it has gone past.
   const bool is_too_late = hole.due <= given_up_through_ && (live() ? hole.followed : !rules_.keep_unaligned);
   if (is_too_late || hole.resume <= given_up_before_) return true;
-  // Frames before the window are not owed, but an instant picture needs the rest of a bundle that is still arriving.
-  const bool leads_in = rules_.instant_picture && subscribed() && !hole.followed;
+  // Frames before the window are not owed, but an instant picture needs those since its keyframe that may yet arrive.
+  const size_t next = in_hand_before(hole.resume);
+  const bool keyframe_follows = hole.resume <= lead_in_from_ || (hole.followed && hand_[next].entry.header.key);
+  const bool may_arrive = !hole.followed || (!live() && !state_.announced && agent_is_alive_ && !keyframe_follows);
+  const bool leads_in = rules_.instant_picture && subscribed() && may_arrive;
   return !leads_in && first_window_in(progress.last_time, hole.reach) == nullptr;
 }
 

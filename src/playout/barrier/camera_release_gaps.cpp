@@ -450,6 +450,7 @@ void CameraRelease::note_new_agent(const Progress& progress, const Hole& hole, G
 
 void CameraRelease::note_agent(AgentState agent, RunId newest_run) {
   agent_is_alive_ = agent == AgentState::alive;
+  outlook_.reset();
   std::erase_if(released_runs_, [&](RunId run) { return run < state_.progress.run; });
   if (agent == AgentState::released && !was_released(newest_run) && released_runs_.size() < kMaxRuns)
     released_runs_.push_back(newest_run);

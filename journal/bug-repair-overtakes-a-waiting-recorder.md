@@ -1,0 +1,29 @@
+# Repair overwrote what a waiting recorder had yet to read
+
+## Found by
+
+A model that tested the core.
+
+## How it showed
+
+A recorder waited for a dead machine, and so trailed at the history's end. Then one node of three died. In 30 s, 8,349 saved frames of its 14 working cameras became gaps.
+
+## Cause
+
+Such a recorder keeps only the rings' oldest eighth as its margin. Repair then wrote a third of the history again at up to 300 MB/s, far faster than the recorder's link could get away.
+
+## Fix
+
+A store takes no copies while a complete reader that is moving on has yet to leave its oldest eighth. One that stands still there counts for 2 s, so a paused replay does not stop repair.
+
+## Test
+
+`TrailingRecorder.RepairOverwritesNothingThatItHasYetToRead`, which loses 7,421 frames without the fix.
+
+## What was tried
+
+A wider margin was dropped: it would shorten every wait for a cut-off machine, and repair can outrun any margin.
+
+## Cost
+
+While a recorder trails at the history's end, repair goes only as fast as that recorder's link has room to spare, so old frames keep a single copy for longer.

@@ -1,0 +1,33 @@
+#include <gtest/gtest.h>
+
+#include "show/rig.h"
+
+namespace framealign::rig {
+namespace {
+
+// It waits for a dead machine, and so keeps just ahead of the history's end.
+TEST(TrailingRecorder, RepairOverwritesNothingThatItHasYetToRead) {
+  Rig rig(uint64_t{1} << 30);
+  Machine& healthy = rig.on_air(rig.add_machine("0"));
+  Machine& doomed = rig.on_air(rig.add_machine("doomed"));
+  std::vector<std::string> cameras{"doomed", "0"};
+  for (int camera = 1; camera < 12; ++camera) healthy.add_camera(cameras.emplace_back(std::to_string(camera)));
+  rig.world.run_for(3s);
+  Viewer& recorder = rig.add_viewer({.cameras = cameras, .mode = OutputMode::complete});
+  recorder.computer.set_link_mbps(2 * 12 * 8);
+  rig.world.run_for(3s);
+  doomed.computer.lose_power();
+  rig.world.run_for(150s);
+  const size_t frames_before = recorder.frames();
+  recorder.groups.clear();
+  rig.seats[1].computer->lose_power();
+  rig.world.run_for(40s);
+
+  ASSERT_GT(frames_before, 10'000);
+  EXPECT_GT(recorder.frames(), 20'000);
+  EXPECT_EQ(recorder.gapped(GapReason::expired), 0);
+  EXPECT_GT(rig.world.count_of("frame_repaired"), 0);
+}
+
+}  // namespace
+}  // namespace framealign::rig
