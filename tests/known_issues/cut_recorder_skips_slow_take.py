@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""When: A recorder is cut off just as a slow encoder starts a take.
+"""When: A recorder is cut off, or stalls, just as a take starts.
 Then: It lacks the take's first GOP, which is saved.
 
 A recorder's link is cut for 8 s. Just then a camera whose encoder buffers 2 s sends the first frame of a take. The

@@ -82,9 +82,6 @@ class Camera:
         """(time of day, MD5) of each picture sent."""
         return [(absolute(when), md5) for path in self.sent for when, md5 in pictures(path)]
 
-    def sounds(self):
-        return [(absolute(when), md5) for path in self.sent for when, md5 in sounds(path)]
-
     def log(self):
         return errors(self.ingest)
 
@@ -115,19 +112,10 @@ def pictures(path, stream='0:v:0'):
     return _md5s(path, f'-map {stream} -autoscale 0 -fps_mode passthrough -enc_time_base 1:90000')
 
 
-def sounds(path, stream='0:a:0'):
-    """(seconds, MD5) of each frame of sound, as it is coded."""
-    return _md5s(path, f'-map {stream} -c copy -bsf:a aac_adtstoasc') or _md5s(path, f'-map {stream} -c copy')
-
-
 def files_of(folder, stem):
     return sorted(
         glob.glob(f'{glob.escape(folder)}/{glob.escape(stem)}.*m[po][4v]'), key=lambda path: (len(path), path)
     )
-
-
-def recorded(folder, stem, kind=pictures):
-    return [row for path in files_of(folder, stem) for row in kind(path)]
 
 
 def gaps(folder):
@@ -136,13 +124,6 @@ def gaps(folder):
             return list(csv.DictReader(rows))
     except FileNotFoundError:
         return []
-
-
-def missing(sent, got, start, end):
-    """(the times of those sent from `start` to `end` that are not in `got`, how many were sent)"""
-    have = {md5 for _, md5 in got}
-    due = [(when, md5) for when, md5 in sent if start <= when <= end]
-    return [when for when, md5 in due if md5 not in have], len(due)
 
 
 def timecode(path):

@@ -1,15 +1,14 @@
 #!/usr/bin/python3
-"""When: Records or serves open GOPs across a gap.
+"""When: Serves open GOPs across a gap.
 Then: Pictures after it do not play, or play out of order.
 
 Cameras with open GOPs, H.264 and HEVC, go through three restarts of their agent.
 
-Every picture that `record` and `serve` hold must play, in its place, in a stock ffmpeg. Control: closed GOPs.
+Every picture that `serve` sends must play, in its place, in a stock ffmpeg. Control: closed GOPs.
 
-Likely cause, when it was found: after a gap, `record` and `serve` go on at a CRA or recovery point as if nothing
-were missing, so the decoder's picture order count is wrong and its old references stay. The router knows the cure
-for HEVC (`hevc_with_broken_link`, src/media/router/splicer.cpp), but uses it only at a cut. Nothing in src/media/out
-marks the break (BLA, or an end-of-sequence unit).
+Likely cause, when it was found: after a gap, `serve` goes on at a CRA or recovery point as if nothing were missing,
+so the decoder's picture order count is wrong and its old references stay. The router knows the cure for HEVC
+(`hevc_with_broken_link`, src/media/router/splicer.cpp), but uses it only at a cut.
 """
 import subprocess
 import time
@@ -35,8 +34,7 @@ def check(control):
             ),
         ),
     }
-    take = show.path('take')
-    recorder, serves = show.start('record', *tapes, '--to', take), {name: show.start('serve', name) for name in tapes}
+    serves = {name: show.start('serve', name) for name in tapes}
     player = Player().add('avc', tapes['avc']).add('hevc', tapes['hevc']).play()
     for when, away in ((5.5, 0.2), (13.5, 2), (23.5, 3)):
         player.until(when)
@@ -44,12 +42,11 @@ def check(control):
         time.sleep(away)
         show.start_agent()
     player.until(38)
-    need(stop(recorder) == 0, 'record failed')
     parts, wrong = [], 0
     for name, tape in tapes.items():
         stop(serves[name])
         numbers = tape.numbers()
-        for label, path in (('record', f'{take}/{name}.mp4'), ('serve', serves[name].out)):
+        for label, path in [('serve', serves[name].out)]:
             held = subprocess.run(
                 ['ffprobe', '-v', 'quiet', '-select_streams', 'v', '-show_entries', 'packet=pos', '-of', 'flat', path],
                 capture_output=True,

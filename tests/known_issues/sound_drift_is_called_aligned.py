@@ -1,13 +1,13 @@
 #!/usr/bin/python3
 """When: Sends sound whose stamps drift, beside a picture.
-Then: It goes out as aligned, however wrong its time.
+Then: It goes out as aligned until it is about 140 ms wrong.
 
 An ffmpeg stamps its pictures by the time of day, and its sound by counting samples, from a source that is 0.5% slow.
 
 That sound must not go out as aligned with a capture time that is wrong. The same sound alone is `unsynced`, and is
 shown for comparison. Control: the source keeps time.
 
-Likely cause, when it was found: Any other track borrows the picture's, or the leader's, verdict.
+Likely cause, when it was found: while a muxer holds sound for its pictures, the drift leaves no trace in the stream.
 """
 import time
 

@@ -1,16 +1,16 @@
 #!/usr/bin/python3
 """When: Starts a camera's name on a second machine while the first is cut off.
-Then: Both take frames, and the first one's are never saved.
+Then: Both take frames, and outputs get gaps for the first one's.
 
 Control: the second machine's camera has another name.
 
-Likely cause: a name is granted by the nodes that answer, and the stores then refuse the older holder's frames.
+Likely cause: a spare must get the name while the first agent cannot know, and a camera has one ordered log.
 """
 import time
 
 from faultlib import NODES, Network, main, need, wait_for
 from oplib import Show
-from storelib import Encoder
+from storelib import Encoder, replay
 
 
 def check(control):
@@ -26,8 +26,10 @@ def check(control):
     need(wait_for(lambda: len(second.acked) > 300, 40), 'the second machine saved nothing')
     first.stop()
     network.heal('first', 'here')
-    saved = first.wait_acked(20)
-    return saved, f"{len(first.taken) - len(first.acked)} of the first machine's {len(first.taken)} frames are unsaved"
+    first.wait_acked(20)
+    second.stop()
+    fates = replay(show, ['stage'], set(first.taken)).fates(first.taken)
+    return set(fates) == {'released'}, f"a replay has the first machine's frames as {fates}"
 
 
 main(check, namespace=True, seconds=120)
