@@ -9,6 +9,7 @@ namespace framealign::media {
 namespace {
 
 constexpr int kNullPid = 0x1fff;
+constexpr size_t kBytesBefore = 8;
 constexpr size_t kMaxNotes = 1024;
 constexpr std::array<size_t, 3> kSpacings{188, 192, 204};  // some senders add a time or a checksum to each packet
 
@@ -54,6 +55,15 @@ bool is_filler(ByteView datagram) {
          std::ranges::equal(payload.subspan(kPattern), payload.first(payload.size() - kPattern));
 }
 
+bool starts_pes(const TsHeader& header) { return header.starts && BitReader(header.payload).bits(24) == 1; }
+
+bool has_start_of_pes(ByteView datagram) {
+  for (size_t at = 0; at + kTsPacketBytes <= datagram.size(); at += kTsPacketBytes) {
+    if (starts_pes(TsHeader(datagram.subspan(at, kTsPacketBytes)))) return true;
+  }
+  return false;
+}
+
 unsigned counter_after(ByteView packet) { return (byte_at(packet, 3) + 1) & 0xf; }
 
 }  // namespace
@@ -68,24 +78,24 @@ void TsCleaner::note_loss() {
   for (auto& [pid, stream] : streams_) stream.lose();
 }
 
-// Within its PES packet, if its counter follows on.
+// Within its PES packet, told by the count and by the bytes just before it. Empty unless its counter follows on.
 std::optional<size_t> TsCleaner::place_in_its_stream(ByteView packet) const {
   const TsHeader header(packet);
   const auto stream = streams_.find(header.pid);
   if (!between_packets() || stream == streams_.end() || header.counter != counter_after(stream->second.last))
     return std::nullopt;
-  return header.starts ? 0 : stream->second.packets;
+  return header.starts ? 0 : stream->second.packets + hash_of(ByteView(stream->second.last).last(kBytesBefore));
 }
 
 // A datagram can rightly equal a recent one if it is filler, or the same part of an equal frame, as of a steady tone.
-// A frame's start has a stamp, so that never does.
+// A frame's start has a stamp, so a datagram that holds one never does.
 void TsCleaner::add_datagram(ByteView bytes, Arrival arrival) {
   const Datagram datagram{hash_of(bytes), place_in_its_stream(bytes)};
   const auto is_equal = [&](const Datagram& other) { return other.hash == datagram.hash; };
   const auto is_same_part = [&](const Datagram& other) { return is_equal(other) && other.place == datagram.place; };
   const bool is_meant =
       datagram.place &&
-      (is_filler(bytes) || (datagram.place > 0U && std::ranges::any_of(recent_datagrams_, is_same_part)));
+      (is_filler(bytes) || (!has_start_of_pes(bytes) && std::ranges::any_of(recent_datagrams_, is_same_part)));
   if (!is_meant && std::ranges::any_of(recent_datagrams_, is_equal)) return;
   recent_datagrams_[datagrams_++ % recent_datagrams_.size()] = datagram;
   add(bytes, arrival);
@@ -108,9 +118,9 @@ void TsCleaner::add(ByteView bytes, Arrival arrival) {
 void TsCleaner::add_packet(ByteView packet, Arrival arrival) {
   const TsHeader header(packet);
   if (header.broken || header.pid == kNullPid) return;
-  const bool starts_pes = header.starts && BitReader(header.payload).bits(24) == 1;
-  const auto found = starts_pes ? streams_.try_emplace(header.pid).first : streams_.find(header.pid);
-  if (found == streams_.end() || (header.starts && !starts_pes)) {
+  const bool is_start = starts_pes(header);
+  const auto found = is_start ? streams_.try_emplace(header.pid).first : streams_.find(header.pid);
+  if (found == streams_.end() || (header.starts && !is_start)) {
     if (found != streams_.end()) streams_.erase(found);
     if (header.starts) add_table(packet, header.payload);
     if (!header.payload.empty()) clean_.insert(clean_.end(), packet.begin(), packet.end());
