@@ -263,6 +263,7 @@ TEST(CameraFileWriter, APauseFitsAFileWhateverNumbersStateTheRate) {
   shoot.play(30min, 30min + 1s);
   shoot.cut(31min, true);
   ASSERT_EQ(shoot.files.size(), 1);
+  EXPECT_LT(shoot.files[0].samples.back().dts, INT32_MAX);
   EXPECT_TRUE(Fragments().next(Container::mp4, shoot.files[0].layout, shoot.files[0].samples));
 }
 

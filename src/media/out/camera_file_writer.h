@@ -91,6 +91,8 @@ class CameraFileWriter {
 
   // camera_file_writer_pictures.cpp
   bool write_keyframe(ClusterTime now, bool last);
+  bool awaits_more(const EntryHeader& keyframe, bool starts_part) const;
+  void write_first_keyframe(const Frame& keyframe, const TrackFormat& format, bool old_part_takes_it);
   size_t leading_frames() const;
   bool follows_on(const EntryHeader& picture) const;
   void write_picture();

@@ -9,8 +9,7 @@ namespace framealign::media {
 bool CameraFileWriter::write_keyframe(ClusterTime now, bool last) {
   Frame keyframe = pictures_.front().frame;
   const EntryHeader& header = keyframe.header;
-  SlotPicker slots = state_.slots;
-  const ClusterTime slot = slots.pick(header);
+  const ClusterTime slot = SlotPicker(state_.slots).pick(header);
   const auto format = TrackFormat::of(header.format, rate_for_files(header.rate), keyframe.payload.view());
   const bool fits = format && is_video(format->codec);
   if (fits && state_.part > 0) write_sound_before(slot, {});
@@ -23,36 +22,48 @@ bool CameraFileWriter::write_keyframe(ClusterTime now, bool last) {
   const bool misleads = breaks_in && !head_of(keyframe).instant_refresh && header.decode_lead_us > 0;
   const bool starts_part = fits && (!continues || misleads || !goes_on_at(slot) || sound_has_changed());
 
-  // An encoder that has restarted may have other sound, which shows later than its picture.
-  const RunId last_run = next_picture_.value_or(state_.tracks[0].order.next).run;
-  const bool may_start_part = state_.part > 0 && (starts_part || header.run != last_run);
-  const bool knows_enough = has_heard_all_sound() && pictures_.size() >= header.bundle_size;
-  if (may_start_part && !knows_enough && !last && now < header.instant + kOtherTracksShowWithin) return false;
+  if (!last && now < header.instant + kOtherTracksShowWithin && awaits_more(header, starts_part)) return false;
 
-  // In an open GOP, the frames shown just before a keyframe need both it and the old file.
-  const size_t leading = starts_part ? leading_frames() : 0;
-  const bool ends_old_part = leading > 0 && continues && state_.fits && !part_is_over_;
-  if (ends_old_part) {
-    for (size_t each = 0; each <= leading; ++each) write_picture();
-  } else {
-    pictures_.pop_front();
-    state_.slots = slots;
-  }
   if (starts_part) {
-    ClusterTime earliest = slot;
-    for (const Pending& sound : sounds_) earliest = std::min(earliest, sound.frame.header.capture);
-    start_part({0, *format}, slot, state_.part > 0 ? earliest : slot);
+    write_first_keyframe(keyframe, *format, continues && state_.fits && !part_is_over_);
+    return true;
   }
-  state_.fits = fits;
   if (fits) anchor_ = slot;
+  state_.fits = fits;
+  gop_is_damaged_ = false;
+  pictures_.front().frame.payload = keyframe.payload;
+  write_picture();
+  return true;
+}
+
+// An encoder that has restarted may have other sound, which shows later than its picture.
+bool CameraFileWriter::awaits_more(const EntryHeader& keyframe, bool starts_part) const {
+  const RunId last_run = next_picture_.value_or(state_.tracks[0].order.next).run;
+  return state_.part > 0 && (starts_part || keyframe.run != last_run) &&
+         (!has_heard_all_sound() || pictures_.size() < keyframe.bundle_size);
+}
+
+// Of a new part. In an open GOP, the frames shown just before it need both it and the old part.
+void CameraFileWriter::write_first_keyframe(const Frame& keyframe, const TrackFormat& format, bool old_part_takes_it) {
+  const EntryHeader& header = keyframe.header;
+  const ClusterTime slot = state_.slots.pick(header);
+  const size_t leading = leading_frames();
+  for (size_t each = 0; each <= leading; ++each) {
+    const EntryHeader& next = pictures_.front().frame.header;
+    if (leading > 0 && old_part_takes_it) {
+      write_picture();
+      continue;
+    }
+    if (each > 0) gaps_.add_left_out(state_.camera, next, timecode_at(next.capture), "undecodable");
+    pictures_.pop_front();
+  }
+  ClusterTime earliest = slot;
+  for (const Pending& sound : sounds_) earliest = std::min(earliest, sound.frame.header.capture);
+  start_part({0, format}, slot, state_.part > 0 ? earliest : slot);
+  state_.fits = true;
   gop_is_damaged_ = false;
   write_picture(keyframe, slot);
-  if (ends_old_part) next_picture_ = {header.run, header.index + 1 + leading};
-  for (size_t each = 0; !ends_old_part && each < leading; ++each, pictures_.pop_front()) {
-    const EntryHeader& lost = pictures_.front().frame.header;
-    gaps_.add_left_out(state_.camera, lost, timecode_at(lost.capture), "undecodable");
-  }
-  return true;
+  next_picture_ = {header.run, header.index + 1 + leading};
 }
 
 // That follow the next picture, a keyframe, and are shown before it.

@@ -49,14 +49,30 @@ struct Tail {
   bool is_one_write_at_most() const { return bodies <= std::min(heads, 1); }
 };
 
+struct MarkedWrite {
+  uint64_t start = 0;
+  uint64_t mark = 0;
+  uint64_t end = 0;
+};
+
+// A power loss can leave a mark without the bytes before it.
+Result<std::optional<Mark>> last_whole_mark(const Descriptor& file, const std::vector<MarkedWrite>& writes) {
+  for (const MarkedWrite& write : writes | std::views::reverse) {
+    const Result<Buffer> bytes = file.read_at(write.start, write.end - write.start);
+    if (!bytes) return tl::unexpected(bytes.error());
+    const ByteView all(*bytes);
+    if (wire::decode<uint64_t>(all.last(kHashBytes)) != hash_of(all.first(all.size() - kHashBytes))) continue;
+    std::optional<Mark> mark = wire::decode<Mark>(all.subspan(write.mark - write.start + kMarkHeader));
+    if (!mark || !well_formed(mark->file)) return failure("it is from another version");
+    mark->file.bytes = write.end;
+    return mark;
+  }
+  return std::nullopt;
+}
+
 Result<Tail> read_tail(const Descriptor& file, uint64_t from) {
-  struct Write {
-    uint64_t start = 0;
-    uint64_t mark = 0;
-    uint64_t end = 0;
-  };
   const auto length = static_cast<uint64_t>(::lseek(file.get(), 0, SEEK_END));
-  std::vector<Write> writes;
+  std::vector<MarkedWrite> writes;
   Tail tail;
   for (uint64_t at = from; at + kBoxHeader <= length;) {
     const Result<Buffer> header = file.read_at(at, std::min<uint64_t>(kMarkHeader, length - at));
@@ -74,17 +90,10 @@ Result<Tail> read_tail(const Descriptor& file, uint64_t from) {
     }
     at += size;
   }
-  for (const Write& write : writes | std::views::reverse) {
-    const Result<Buffer> bytes = file.read_at(write.start, write.end - write.start);
-    if (!bytes) return tl::unexpected(bytes.error());
-    const ByteView all(*bytes);
-    if (wire::decode<uint64_t>(all.last(kHashBytes)) != hash_of(all.first(all.size() - kHashBytes))) continue;
-    tail.mark = wire::decode<Mark>(all.subspan(write.mark - write.start + kMarkHeader));
-    if (!tail.mark || !well_formed(tail.mark->file)) return failure("it is from another version");
-    tail.mark->file.bytes = write.end;
-    break;
-  }
-  return tail;
+  return last_whole_mark(file, writes).map([&](std::optional<Mark> mark) {
+    tail.mark = std::move(mark);
+    return tail;
+  });
 }
 
 bool is_there(const fs::path& file) {
