@@ -41,7 +41,7 @@ class SpoolTest : public testing::Test {
     rig.world.run_for(20s);
   }
 
-  void restart_nodes(RingOwner owner) {
+  void restart_nodes(const RingOwner& owner) {
     for (size_t node = 0; node < rig.seats.size(); ++node) {
       rig.seats[node].computer->lose_power();
       rig.seats[node].ring_owner = owner;

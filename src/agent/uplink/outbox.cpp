@@ -45,7 +45,7 @@ void Outbox::route_to(Route route, MachineTime now) {
 }
 
 Outbox::Waiting& Outbox::take_in(Waiting added) {
-  const Place place = first_at(added.position());
+  const auto place = first_at(added.position());
   invariant(place == waiting_.end() || place->position() != added.position());
   Waiting& waiting = *waiting_.insert(place, std::move(added));
   on_a_disk_before_ = std::min(on_a_disk_before_, waiting.position());

@@ -93,7 +93,7 @@ Uplink::CameraUplink& Uplink::camera_named(const std::string& name) {
   outboxes_[name] = &camera.outbox;
   drafts_[name] = &camera.drafts;
   sender_.on_cameras();
-  route(slot, camera, host_.now());
+  route(camera, host_.now());
   return camera;
 }
 
@@ -183,12 +183,12 @@ void Uplink::say_goodbye() {
 
 void Uplink::route_all() {
   const MachineTime now = host_.now();
-  for (auto& [slot, camera] : cameras_) route(slot, camera, now);
+  for (auto& [slot, camera] : cameras_) route(camera, now);
   sender_.send_all();
 }
 
 // Goes down the ranking until it has a spare for the two that it will use, however many stores are out.
-void Uplink::route(uint32_t slot, CameraUplink& camera, MachineTime now) {
+void Uplink::route(CameraUplink& camera, MachineTime now) {
   std::vector<StoreLink*> route;
   size_t promising = 0;
   for (const Member* member : rank_members(view_, camera.name)) {
@@ -222,7 +222,7 @@ void Uplink::on_answer(StoreLink& store, const ClaimAnswer& answer) {
   camera.lease.on_answer(store, answer);
   if (camera.lease.may_write_to(store) != could_write) {
     bring_up_to_date(camera, store);
-    route(answer.slot, camera, host_.now());
+    route(camera, host_.now());
   }
   // The observer must hear of a refusal before it can begin another run.
   if (answer.verdict > ClaimVerdict::too_soon) tick();
@@ -332,7 +332,7 @@ void Uplink::maintain_cameras(MachineTime now) {
     CameraUplink& camera = next->second;
     if (camera.lease.update(now, reading ? std::optional(reading->estimate) : std::nullopt)) {
       camera.must_tell_state = true;
-      route(next->first, camera, now);  // a grant opens the stores that have yet to answer too
+      route(camera, now);  // a grant opens the stores that have yet to answer too
     }
     maintain_drafts(camera, reading, now);
     if (std::exchange(camera.must_tell_state, false) && camera.observer != nullptr) {

@@ -71,7 +71,7 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   void tick();
   bool assess_stores(MachineTime now);
   Duration lag_of_best_stores(MachineTime now) const;
-  void route(uint32_t slot, CameraUplink& camera, MachineTime now);
+  void route(CameraUplink& camera, MachineTime now);
   void route_all();
 
   Host& host_;
