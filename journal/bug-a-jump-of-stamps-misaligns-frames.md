@@ -28,6 +28,8 @@ Doubting every frame before a new run's first anchor would not have covered a ju
 
 The doubted range first reached as far as the jump was long. A camera that is unplugged for an hour, and then counts on, looks like a jump back of an hour, so the range ends two anchors' spacings after the last old one.
 
+The first version joined the doubted ranges of successive jumps into one. A stalled encoder that restarted twice, at random stamps, then had the good frames of its third run doubted, in 4 of 600 explored shows. Each jump now has a range of its own (`restarts-of-a-stalled-encoder.toml`).
+
 A jump forward between two anchors, with no restart, still looks like dropped frames until the next anchor.
 
 ## Cost

@@ -7,6 +7,7 @@ namespace framealign {
 namespace {
 
 constexpr Duration kUsualAnchorSpacing = 1s;
+constexpr size_t kMostOverlaps = 16;
 
 }  // namespace
 
@@ -26,40 +27,49 @@ void JumpWatch::move_origin(Duration by) {
   for (std::optional<Tie>* tie : {&latest_, &trusted_}) {
     if (*tie) (*tie)->stamp -= by;
   }
-  if (overlap_) overlap_ = {overlap_->from - by, overlap_->through - by};
+  trusted_since_ -= by;
+  for (Overlap& overlap : overlaps_) overlap = {overlap.from - by, overlap.through - by};
   if (last_) last_ = {last_->pts - by, last_->dts - by};
 }
 
 void JumpWatch::note_anchor(TimelineTime stamp, Moment moment) {
   const Tie tie{stamp, moment};
   const bool follows_on = !latest_ || latest_->agrees_with(tie);
-  if (!follows_on && !frames_jumped_at_ && trusted_ && !trusted_->agrees_with(tie)) {
-    // Had the former stamps gone on for much longer, they would have had another anchor.
-    const Duration went_on = std::min(moment.time - trusted_->moment.time, 2 * std::max(spacing_, kUsualAnchorSpacing));
-    // The first anchor of a restarted timeline also times the frames before it.
-    const TimelineTime from = just_restarted_ ? std::min(stamp, last_ ? last_->dts : stamp) : stamp;
-    const Overlap earlier = overlap_.value_or(Overlap{from, trusted_->stamp});
-    overlap_ = {std::min(from, earlier.from), std::max(trusted_->stamp + went_on, earlier.through)};
-  }
+  if (!follows_on && !frames_jumped_at_ && trusted_ && !trusted_->agrees_with(tie)) note_overlap(*trusted_, tie);
   if (frames_jumped_at_ && (!follows_on || moment.time >= *frames_jumped_at_)) frames_jumped_at_.reset();
   if (follows_on || just_restarted_) {
     if (latest_ && follows_on) spacing_ = moment.time - latest_->moment.time;
+    if (!trusted_ || !trusted_->agrees_with(tie)) trusted_since_ = latest_ && follows_on ? latest_->stamp : stamp;
     trusted_ = tie;
   }
-  if (follows_on && !overlap_) expects_jump_ = false;
+  if (follows_on && overlaps_.empty()) expects_jump_ = false;
   latest_ = tie;
   just_restarted_ = false;
 }
 
+// Had the former stamps begun much earlier or gone on much longer, they would have had another anchor.
+void JumpWatch::note_overlap(const Tie& former, const Tie& jumped) {
+  const Duration unanchored = 2 * std::max(spacing_, kUsualAnchorSpacing);
+  const TimelineTime earliest = trusted_since_ - unanchored;
+  // The first anchor of a restarted timeline also times the frames before it.
+  overlaps_.push_back({just_restarted_ ? earliest : std::max(earliest, jumped.stamp),
+                       former.stamp + std::min(jumped.moment.time - former.moment.time, unanchored)});
+  if (overlaps_.size() > kMostOverlaps) overlaps_.pop_front();
+}
+
 // One stamp that falls behind is a stray, if the next is where it would have been without it.
 bool JumpWatch::note_frame(TimelineTime pts, TimelineTime dts, MachineTime arrival) {
-  if (overlap_ && dts > overlap_->through) overlap_.reset();
+  std::erase_if(overlaps_, [&](const Overlap& overlap) { return dts > overlap.through; });
   const std::optional<LastFrame> before = std::exchange(last_, LastFrame{pts, dts});
-  if (!before) return false;
+  if (!before) {
+    // An encoder that has given nothing yet, and starts at its new first anchor, has started again.
+    if (expects_jump_ && std::chrono::abs(pts - trusted_since_) < 2 * period_) overlaps_.clear();
+    return false;
+  }
   const Duration step = dts - before->dts;
   // Muxers push a stamp that has stopped on by one tick.
   const bool falls_behind = step <= (2 * tick_ < period_ ? tick_ : 0ns);
-  last_->repeats = falls_behind && std::chrono::abs(pts - before->pts) < period_ / 2;
+  last_->repeats = falls_behind && !expects_jump_ && std::chrono::abs(pts - before->pts) < period_ / 2;
   const bool went_back = before->fell_behind ? step < period_ * 3 / 2 : falls_behind && expects_jump_;
   if (went_back) {
     note_step_back(arrival);
@@ -74,10 +84,10 @@ void JumpWatch::note_step_back(MachineTime arrival) {
   expects_jump_ = false;
   if (just_restarted_) {
     latest_ = trusted_ = std::nullopt;
-  } else if (!overlap_ && latest_) {
+  } else if (overlaps_.empty() && latest_) {
     frames_jumped_at_ = arrival;
   }
-  overlap_.reset();
+  overlaps_.clear();
 }
 
 bool JumpWatch::doubts_last_frame() const {
@@ -85,7 +95,8 @@ bool JumpWatch::doubts_last_frame() const {
 }
 
 bool JumpWatch::may_precede_jump(TimelineTime pts) const {
-  return overlap_ && pts >= overlap_->from && pts <= overlap_->through;
+  return std::ranges::any_of(overlaps_,
+                             [&](const Overlap& overlap) { return pts >= overlap.from && pts <= overlap.through; });
 }
 
 }  // namespace framealign

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "agent/capture/anchor_fit.h"
@@ -42,14 +43,16 @@ class JumpWatch {
     bool repeats = false;
   };
 
+  void note_overlap(const Tie& former, const Tie& jumped);
   void note_step_back(MachineTime arrival);
 
   Duration period_;
   Duration tick_;
   std::optional<Tie> latest_;
-  std::optional<Tie> trusted_;  // the latest that agreed with the one before it
-  Duration spacing_{};          // of those two
-  std::optional<Overlap> overlap_;
+  std::optional<Tie> trusted_;    // the latest that agreed with the one before it
+  Duration spacing_{};            // of those two
+  TimelineTime trusted_since_{};  // the first anchor since they last jumped
+  std::deque<Overlap> overlaps_;
   std::optional<MachineTime> frames_jumped_at_;  // until an anchor has followed them
   std::optional<LastFrame> last_;
   bool just_restarted_ = false;  // until the next anchor
