@@ -81,7 +81,9 @@ std::unique_ptr<Link> ConnectionTable::connect(const Address& to, Link::Handler&
 }
 
 std::optional<std::string> ConnectionTable::reason_to_refuse(const Channel& channel) const {
-  if (connections_.size() >= kMaxConnectionsPerNode) {
+  // Or those who fill the process could not be revoked. Each key still has its own limit.
+  const bool keeps_order = channel.peer_key && (channel.peer.role == Role::admin || channel.peer.role == Role::node);
+  if (connections_.size() >= kMaxConnectionsPerNode && !keeps_order) {
     return fmt::format("this process already has {} connections, which is the limit", kMaxConnectionsPerNode);
   }
   return reason_to_distrust(channel);
