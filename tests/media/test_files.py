@@ -210,7 +210,12 @@ class FilesTest(unittest.TestCase):
         self.assertEqual(synced(), [".", "clip/cam.mp4", "clip", "clip/gaps.csv", "clip"])
 
         studio.ingests["cam"].terminate()
-        self.assertEqual(re.findall(r"Recorder (\w+) stopped early", cluster.run("finish").stdout), ["record"])
+        finished = cluster.run("finish", "--without", "record")
+        self.assertEqual((finished.returncode, re.findall(r"Recorder (\w+) stopped early", finished.stdout)),
+                         (0, ["record"]))
+        unfinished = cluster.run("finish", "--timeout", "0")
+        self.assertEqual((unfinished.returncode, re.findall(r"recorder (\w+) went silent", unfinished.stdout)),
+                         (1, ["record"]))
         self.assertEqual([output["gaps"] for output in cluster.status()["outputs"] if output["name"] == "clip"], [[]])
 
 
