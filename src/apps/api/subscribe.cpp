@@ -118,7 +118,10 @@ fa_subscriber* fa_subscribe(const fa_subscriber_options* options) {
 }
 
 fa_result fa_next(fa_subscriber* subscriber, int64_t timeout_ns, const fa_group** group) {
-  return guarded(FA_ERROR, [&] { return subscriber->give(subscriber->inner->next(Duration(timeout_ns)), group); });
+  return guarded(FA_ERROR, [&] {
+    const fa_result given = subscriber->give(subscriber->inner->next(Duration(timeout_ns)), group);
+    return subscriber->inner->check_accepted().map([&] { return given; });
+  });
 }
 
 fa_result fa_last(fa_subscriber* subscriber, const fa_group** group) {

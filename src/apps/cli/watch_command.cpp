@@ -57,7 +57,7 @@ class Watcher {
     const auto time_limit = host.make_timer(stop);
     if (arguments_.seconds > 0) time_limit->set(host.now() + from_seconds(arguments_.seconds));
 
-    while (!stopping && groups_with_frames_ < arguments_.count) {
+    while (!stopping && groups_with_frames_ < arguments_.count && !subscriber_.output().is_refused()) {
       const Group* group = subscriber_.next(kComplainAfter);
       if (!stopping) subscriber_.log_problem(group == nullptr ? kWaiting : "");
       if (const Result<> shown = show(group); !shown) return tl::unexpected(shown.error());

@@ -19,6 +19,7 @@ Result<std::unique_ptr<Subscriber>> Subscriber::open(const OutputOptions& option
 
 const Group* Subscriber::next(Duration timeout) {
   const MachineTime deadline = deadline_after(*host_, timeout);
+  if (output_->is_refused()) return nullptr;
   // An application that is always behind must still let the loop serve its sockets and signals.
   if (may_have_group_) host_->run_until(MachineTime::min());
   do {
@@ -26,7 +27,7 @@ const Group* Subscriber::next(Duration timeout) {
     if (interrupted_.exchange(false) || !woken) return nullptr;
     if (const Group* group = output_->next()) return group;
     may_have_group_ = false;
-  } while (host_->now() < deadline);
+  } while (host_->now() < deadline && !output_->is_refused());
   return nullptr;
 }
 

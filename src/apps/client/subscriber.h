@@ -18,6 +18,7 @@ class Subscriber {
 
   // Sleeps until a group is due. Null after `timeout` or interrupt(). Output::next() says how long the group lasts.
   const Group* next(Duration timeout);
+  Result<> check_accepted() const { return output_->is_refused() ? failure("{}", output_->problem()) : Result<>(); }
   void interrupt();  // from any thread
   // Logs the output's problem, or else `otherwise`, if that has changed. Call it after every next(), since groups keep
   // coming without a camera that is refused.

@@ -110,7 +110,10 @@ struct Welcome {
   wire::Appended instance;  // from a node: random, for each process
   wire::Appended disk;      // and the identity of its ring
   wire::Appended cluster;   // and of its cluster
-  FRAMEALIGN_FIELDS(name, instance, disk, cluster)
+  // Those whose history it has adopted. While it is still reading a ring to adopt, that may be any.
+  static constexpr uint64_t kAnyCluster = 0;
+  wire::AppendedList<uint64_t> former_clusters;
+  FRAMEALIGN_FIELDS(name, instance, disk, cluster, former_clusters)
 };
 
 // The last message before a refusal closes the link.

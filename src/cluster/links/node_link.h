@@ -33,6 +33,7 @@ class NodeLink : private Link::Handler {
   uint64_t instance() const { return welcome_.instance.value; }  // this and `disk`: of the node's latest Welcome
   uint64_t disk() const { return welcome_.disk.value; }
   uint64_t cluster() const { return welcome_.cluster.value; }
+  const std::vector<uint64_t>& former_clusters() const { return welcome_.former_clusters.items; }
   const std::string& member() const { return welcome_.name; }
   MachineTime changed_at() const { return changed_at_; }  // when it last came up or went down
   MachineTime last_heard() const { return last_heard_; }  // as of the last call to maintain()

@@ -97,6 +97,23 @@ std::unique_ptr<ViewFollower::Source> ViewFollower::try_another() {
 
 bool ViewFollower::in_touch() const { return std::ranges::any_of(sources_, &Source::up); }
 
+uint64_t ViewFollower::cluster() const {
+  const auto source = std::ranges::find_if(sources_, &Source::up);
+  return source != sources_.end() ? (*source)->cluster() : 0;
+}
+
+// A node with a new disk has adopted nothing, so one is not enough to say no.
+std::optional<bool> ViewFollower::continues(uint64_t cluster) const {
+  const auto is_it = [&](uint64_t each) { return each == cluster || each == Welcome::kAnyCluster; };
+  size_t answers = 0;
+  for (const auto& source : sources_) {
+    if (!source->up()) continue;
+    if (is_it(source->cluster()) || std::ranges::any_of(source->former_clusters(), is_it)) return true;
+    ++answers;
+  }
+  return answers >= kSources || (answers == 1 && view_.members.size() == 1) ? std::optional(false) : std::nullopt;
+}
+
 Duration ViewFollower::distance() const {
   Duration longest{};
   for (const auto& source : sources_) {

@@ -24,6 +24,10 @@ class ViewFollower {
   Duration distance() const;    // the longest idle round trip to a node that it follows
   std::string problem() const;  // empty while some node answers
 
+  uint64_t cluster() const;  // 0 while no node answers
+  // Whether the cluster is that one, or has adopted its history. Empty until enough nodes have answered.
+  std::optional<bool> continues(uint64_t cluster) const;
+
   template <class T>
   void report(const T& message) {
     for (const auto& source : sources_) source->send(message);

@@ -96,7 +96,7 @@ class Recorder {
       }
     }
     if (const Group* group = feed_.next()) recording_.take(*group);
-    return {};
+    return feed_.output().is_refused() ? failure("{}", feed_.output().problem()) : Result<>();
   }
 
   Result<> follow_selection() {

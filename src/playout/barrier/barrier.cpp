@@ -137,6 +137,7 @@ class Barrier final : public Output, private Feeds::Observer {
     const auto [released_era, released] = rules_.order.last_released();
     std::tie(cursor_.released_era, cursor_.released) =
         live() ? std::tie(era_, rules_.sealed) : std::tie(released_era, released);
+    cursor_.cluster = cluster_;
     cursor_.tracks.resize(feeds_.all().size());
     for (const Feed& feed : feeds_.all()) cursor_.tracks[feed.track.camera().number] = feed.track.state();
     for (const auto& [feed, since] : to_add_) {
@@ -193,7 +194,10 @@ class Barrier final : public Output, private Feeds::Observer {
   }
   const View& view() const override { return follower_.view(); }
 
+  bool is_refused() const override { return origin_ == Origin::another_cluster; }
+
   std::string problem() const override {
+    if (is_refused()) return "the cursor is from another cluster, so begin without it; a recording needs a new folder";
     std::string problem = follower_.problem();
     if (problem.empty()) problem = feeds_.problem();
     return problem.empty() && !now() ? "the cluster has no timebase yet; a majority of its seats must be up" : problem;
@@ -205,7 +209,23 @@ class Barrier final : public Output, private Feeds::Observer {
     ClusterTime since;
   };
 
+  enum class Origin : uint8_t { this_cluster, unknown, another_cluster };  // of the cursor
+
   bool live() const { return options_.mode == OutputMode::live; }
+
+  // Another cluster's cursor would pass over this one's frames, and its times would push this one into a new era.
+  void check_origin() {
+    if (const auto continues = origin_ == Origin::unknown ? follower_.continues(cluster_) : std::nullopt) {
+      origin_ = *continues ? Origin::this_cluster : Origin::another_cluster;
+      note_time_used();
+      ready_.set_no_later_than(host_.now());
+    }
+    if (origin_ == Origin::this_cluster && follower_.in_touch()) cluster_ = follower_.cluster();
+  }
+
+  void note_time_used() {
+    if (origin_ == Origin::this_cluster) clock_->note_used(era_, rules_.sealed);
+  }
 
   static ClusterTime start_of(const CameraRelease& track, ClusterTime usual, ClusterTime since) {
     const ClusterTime earliest = track.owes_nothing() ? ClusterTime(1ns) : track.state().windows.back().to;
@@ -245,7 +265,9 @@ class Barrier final : public Output, private Feeds::Observer {
       rules_.order.note_released(cursor.released_era, cursor.released);
     }
     delay_ = options_.auto_delay ? std::min(cursor.delay, options_.delay) : cursor.delay;
-    clock_->note_used(era_, rules_.sealed);
+    cluster_ = cursor.cluster;
+    if (cluster_ != 0) origin_ = Origin::unknown;
+    note_time_used();
     for (TrackState& state : cursor.tracks) {
       if (feeds_.find(state.camera) != nullptr) return failure("the cursor is damaged");
       Feed& feed = feeds_.add(std::move(state));
@@ -258,6 +280,7 @@ class Barrier final : public Output, private Feeds::Observer {
   }
 
   std::optional<Now> read_time() const {
+    if (origin_ != Origin::this_cluster) return std::nullopt;
     const MachineTime machine = host_.now();
     const auto cluster = clock_->at(machine);
     return cluster ? std::optional(schedule_->follow({machine, *cluster})) : std::nullopt;
@@ -269,6 +292,7 @@ class Barrier final : public Output, private Feeds::Observer {
   }
 
   void on_view() {
+    check_origin();
     clock_->follow(follower_.view());
     feeds_.on_view();
     for (const Addition& addition : to_add_) feeds_.connect_ahead(*addition.feed);
@@ -304,6 +328,7 @@ class Barrier final : public Output, private Feeds::Observer {
     if (++ticks_ % kTicksPerUpkeep == 0) {
       follower_.maintain(machine);
       feeds_.maintain_links(machine);
+      check_origin();
     }
     with_time([this](const Now& now) {
       if (closed_) return;
@@ -322,7 +347,7 @@ class Barrier final : public Output, private Feeds::Observer {
     if (started_ && ticks_ % kTicksPerSecond == 0) {
       feeds_.review_placement(machine);
       send_report();
-      clock_->note_used(era_, rules_.sealed);
+      note_time_used();
     }
   }
 
@@ -450,7 +475,7 @@ class Barrier final : public Output, private Feeds::Observer {
   }
 
   void send_report() {
-    if (!started_ || !options_.listed) return;
+    if (!started_ || !options_.listed || origin_ != Origin::this_cluster) return;
     OutputReport report{options_.name,
                         hello_.instance,
                         ticks_,
@@ -491,6 +516,8 @@ class Barrier final : public Output, private Feeds::Observer {
   Group group_;
   mutable Cursor cursor_;     // kept only for its memory: a gateway asks for a cursor with every group
   ClusterTime away_until_{};  // it took no group until then, so its lapses stand whatever the stores say
+  uint64_t cluster_ = 0;
+  Origin origin_ = Origin::this_cluster;
   uint64_t next_group_ = 0;
   uint32_t era_ = 0;
   uint32_t newest_era_ = 0;  // of any frame that has come

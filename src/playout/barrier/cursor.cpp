@@ -51,6 +51,7 @@ std::optional<Cursor> take_cursor(ByteView bytes) {
   std::tie(cursor.released_era, cursor.released) = std::tie(cursor.era, cursor.last_instant);
   if (!bytes.empty() && (!wire::take(bytes, cursor.released_era) || !wire::take(bytes, cursor.released)))
     return std::nullopt;
+  if (!bytes.empty() && !wire::take(bytes, cursor.cluster)) return std::nullopt;
   for (TrackState& track : cursor.tracks) track.forgotten_before = implied_forgotten_before(track);
   for (const auto& [number, forgotten_before, lapse, wound_back_from] : supplements.items) {
     if (number >= cursor.tracks.size()) return std::nullopt;
@@ -61,13 +62,23 @@ std::optional<Cursor> take_cursor(ByteView bytes) {
   return cursor;
 }
 
+bool has_sound_runs(const TrackState& track) {
+  constexpr size_t kMostRuns = 4096;  // far more than an output remembers
+  const auto is_sound = [](std::vector<RunId> runs) {
+    std::ranges::sort(runs);
+    return runs.size() <= kMostRuns && std::ranges::adjacent_find(runs) == runs.end();
+  };
+  return std::ranges::is_sorted(track.runs) && is_sound(track.runs) && is_sound(track.strays);
+}
+
 bool sound(const TrackState& track) {
   const Progress& progress = track.progress;
   auto window_is_sound = [](const Window& window) {
     return plausible_time(window.from) && (window.open() || plausible_time(window.to));
   };
-  return check_name(track.camera) && plausible_rate(progress.rate) && plausible_time(progress.last_time) &&
-         plausible_time(track.lapse.from) && (track.lapse.open() || plausible_time(track.lapse.through)) &&
+  return check_name(track.camera) && has_sound_runs(track) && plausible_rate(progress.rate) &&
+         plausible_time(progress.last_time) && plausible_time(track.lapse.from) &&
+         (track.lapse.open() || plausible_time(track.lapse.through)) &&
          progress.seq - progress.bundle < kMaxBundleFrames && std::ranges::all_of(track.windows, window_is_sound) &&
          (!track.windows.empty() || (track.announced && !track.drop_wanted));
 }
@@ -81,6 +92,7 @@ std::vector<std::byte> encode_cursor(const Cursor& cursor) {
   wire::append(bytes, supplements_of(cursor));
   wire::append(bytes, cursor.released_era);
   wire::append(bytes, cursor.released);
+  wire::append(bytes, cursor.cluster);
   wire::encode_into(Seal{.checksum = hash_of(ByteView(bytes).subspan(seal_size))}, bytes.data());
   return bytes;
 }

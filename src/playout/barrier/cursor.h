@@ -75,6 +75,7 @@ struct Cursor {
   // A recorder's last group that had frames, which may be long before `last_instant`. It goes after the supplements.
   uint32_t released_era = 0;  // 0 if none had
   ClusterTime released{};
+  uint64_t cluster = 0;  // after that: whose frames it counts; 0 if unknown
 };
 
 std::vector<std::byte> encode_cursor(const Cursor& cursor);

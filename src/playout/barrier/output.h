@@ -77,7 +77,8 @@ class Output {
 
   virtual std::optional<ClockReading> now() const = 0;
   virtual const View& view() const = 0;
-  virtual std::string problem() const = 0;  // empty, or why no node can be used, such as a refused key
+  virtual std::string problem() const = 0;           // empty, or why no node can be used, such as a refused key
+  virtual bool is_refused() const { return false; }  // for good, so no group will come; problem() says why
 };
 
 }  // namespace framealign

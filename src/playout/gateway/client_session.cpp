@@ -44,6 +44,7 @@ Result<> ClientSession::on_message(Message& message) {
 
 Result<> ClientSession::check() {
   started_since_check_ = false;
+  if (output_ && output_->is_refused()) return failure("{}", output_->problem());
   if (link_.queued_bytes() == 0) {
     wire::send(link_, Heartbeat{});
     const std::string trouble = output_ ? output_->problem() : trouble_;
