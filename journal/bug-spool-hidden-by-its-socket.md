@@ -24,6 +24,8 @@ An agent lists the unlocked spools of its name as it starts. Once it has run for
 
 Opening them at once was weighed. After a reboot, the first of two agents with one name would take the other's file, and the other would tell recorders that nothing earlier is coming. One file for each name would have stranded those that are on disk today.
 
+The first version closed such a file as soon as its last entry was gone. If that was dropped during a read, the read never ended, and its camera loaded nothing more from any spool. `SuchAFileIsNotClosedUnderARead` shows it.
+
 ## Cost
 
 With such a file in the folder, recorders wait 5 s longer after the agent's restart.

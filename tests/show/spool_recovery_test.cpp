@@ -92,6 +92,24 @@ TEST_F(SpoolTest, OneThatAnAgentOfItsNameLeftElsewhereIsSentToo) {
   EXPECT_EQ(unsaved(machine), 0);
 }
 
+TEST_F(SpoolTest, SuchAFileIsNotClosedUnderARead) {
+  Machine& machine = start({.with_spool = size_t{12} << 20});
+  cut_off(machine, 8s);
+  machine.kill_agent();
+  machine.stray_spool = &machine.computer.add_drive(machine.spool.size());
+  machine.stray_spool->contents() = std::exchange(machine.spool.contents(), {});
+  machine.computer.heal();
+  machine.start_agent();
+  machine.start_encoder();
+  ASSERT_TRUE(rig.world.run_until([&] { return unsaved(machine) > 6 * kFramesPerSecond; }, 10s));
+  machine.stray_spool->read_latency = 30s;
+  rig.world.run_for(1s);
+  cut_off(machine, 20s);  // newer frames crowd out all of that file's
+  machine.computer.heal();
+  rig.world.run_for(40s);
+  EXPECT_LT(unsaved(machine), kFramesPerSecond);
+}
+
 TEST_F(SpoolTest, TheEndsOfRunsThatWereDroppedDoNotMakeItGrow) {
   Machine& machine = start({.with_spool = size_t{5} << 20});
   machine.computer.cut_off();

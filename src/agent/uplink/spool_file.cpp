@@ -251,7 +251,7 @@ bool SpoolFile::empty() const {
 }
 
 bool SpoolFile::in_use() const {
-  return writing_to_ ||
+  return writing_to_ || reader_.busy() ||
          std::ranges::any_of(segments_, [](const Segment& segment) { return segment.entries > segment.untaken; });
 }
 

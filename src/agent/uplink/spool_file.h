@@ -57,7 +57,7 @@ class SpoolFile {
   void note_damaged(uint64_t frames);
 
   bool empty() const;   // so that nothing would be lost with the file
-  bool in_use() const;  // it holds entries that this agent has taken, or is being written
+  bool in_use() const;  // it holds entries that this agent has taken, or is being read or written
   bool full() const { return full_; }
   uint64_t used_bytes() const;
   uint64_t size_limit() const { return unusable_.empty() ? disk_.size_limit() : 0; }

@@ -15,6 +15,7 @@ SpoolReader::SpoolReader(Host& host, Disk& disk)
       })) {}
 
 void SpoolReader::read(std::vector<Disk::Extent> extents, Done done, Duration patience) {
+  ++jobs_;
   std::vector<Bytes> results(extents.size());
   attempt(std::make_shared<Job>(Job{std::move(extents), std::move(done), patience, std::move(results)}));
 }
@@ -46,6 +47,7 @@ void SpoolReader::judge(const std::shared_ptr<Job>& job, bool disk_works) {
   if (disk_works || cut_short_) job->patience -= kRest;
   if (missing(*job).empty() || job->patience < 0ns) {
     if (job->has_failed && --failing_jobs_ == 0) failing_since_.reset();
+    --jobs_;
     return job->done(std::move(job->results));
   }
   if (!std::exchange(job->has_failed, true) && failing_jobs_++ == 0) {

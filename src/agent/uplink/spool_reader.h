@@ -20,6 +20,7 @@ class SpoolReader {
   SpoolReader(Host& host, Disk& disk);
 
   void read(std::vector<Disk::Extent> extents, Done done, Duration patience = kPatience);
+  bool busy() const { return jobs_ > 0; }
   std::optional<MachineTime> failing_since() const { return failing_since_; }
 
  private:
@@ -38,6 +39,7 @@ class SpoolReader {
   Host& host_;
   Disk& disk_;
   std::vector<std::shared_ptr<Job>> resting_;
+  size_t jobs_ = 0;
   size_t failing_jobs_ = 0;
   std::optional<MachineTime> failing_since_;
   bool cut_short_ = false;
