@@ -2,14 +2,14 @@
 """When: One of a library recorder's machines dies for good.
 Then: The recorder gets nothing of its other cameras, for as long as the history.
 
-Control: that machine's encoder ends first.
+Control: that machine is shut down properly.
 
 Cause: a complete output keeps its groups in order, and waits for what the machine may have spooled.
 """
 import time
 
 from faultlib import kill, main, need
-from oplib import Show
+from oplib import Show, stop_all
 from storelib import Encoder
 
 
@@ -21,6 +21,7 @@ def check(control):
     recorder = show.watch_live(['doomed', 'healthy'], '--complete')
     if control:
         need(encoder.stop().wait_acked(10), 'the camera was not saved')
+        stop_all([agent])
     kill(agent)
     time.sleep(15)
     before = len(recorder.frames())

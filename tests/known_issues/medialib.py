@@ -144,7 +144,3 @@ def stop(process, seconds=25):
 def wait_aligned(cluster, *names):
     watch = cluster.watch_live(list(names), '--name', 'probe')
     watch.stop()
-
-
-def clock(when, zone=0):
-    return time.strftime('%H:%M:%S', time.gmtime(when + zone)) + f'{when % 1:.3f}'[1:].replace('1.', '.')

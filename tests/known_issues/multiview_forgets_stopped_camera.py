@@ -8,8 +8,6 @@ Likely cause: src/apps/multiview/viewer.cpp offers only the cameras that running
 """
 import time
 
-from selenium.webdriver import Keys
-
 from faultlib import NODES, main, need
 from oplib import Show, stop_all
 from pagelib import TOOLS, Wall
@@ -34,8 +32,7 @@ def check(control):
         wall.restart()
         time.sleep(3)
     need(show.replay(['b'], lambda frames: len(frames) > 200), 'the history lacks the camera')
-    wall.wait('live', 'a').press('g', timecode, Keys.ENTER)
-    wall.wait('paused', 'a')
+    wall.wait('live', 'a').go_to(timecode).wait('paused', 'a')
     return wall.reaches('paused', 'b', seconds=10), f"the tile is {wall.tile('b')['state']}"
 
 

@@ -9,8 +9,6 @@ whatever picture a tile has.
 """
 import time
 
-from selenium.webdriver import Keys
-
 from faultlib import kill, main, need, wait_for
 from oplib import Show
 from pagelib import TOOLS, Wall
@@ -32,8 +30,7 @@ def check(control):
     time.sleep(2)
     after = wall.tile('a')['timecode']
     time.sleep(6)
-    wall.press('g', after if control else during, Keys.ENTER)
-    wall.wait('paused', 'a')
+    wall.go_to(after if control else during).wait('paused', 'a')
     right = wait_for(lambda: wall.tile('b')['state'] == ('locked' if control else 'no_signal'), 8)
     return right, f"at {wall.tile('a')['timecode']}, the other tile is {wall.tile('b')}"
 

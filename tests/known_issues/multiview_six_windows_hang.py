@@ -9,7 +9,7 @@ of plan.
 """
 import time
 
-from faultlib import main
+from faultlib import main, wait_for
 from oplib import Show
 from pagelib import TOOLS, Wall
 
@@ -29,8 +29,10 @@ def check(control):
         time.sleep(0.4)
     wall.browser.switch_to.window(first)
     wall.press('j')
-    plays = wall.reaches('replay', 'a', seconds=3)
-    return plays, f"3 s after the key, the wall is {wall.look()['mode']} and its tile {wall.tile('a')['state']}"
+    stale = wait_for(lambda: wall.look()['mode'] == 'stale', 8)
+    if not stale:
+        wall.wait('replay', 'a')
+    return not stale, 'the wall went stale' if stale else 'the replay plays'
 
 
 main(check, tools=TOOLS, seconds=120)

@@ -1,7 +1,6 @@
 #!/usr/bin/python3
 """When: Calls `fa_next` after `fa_last`.
-Then: It waits out its timeout, or for ever. First and last groups can also have a false `late` mark or no time of
-day.
+Then: It waits out its timeout, or for ever. `fa_last` straight after a resume also has no time of day.
 
 Three small faults of the library's first and last groups. Control: a subscriber in mid-stream shows none of them.
 

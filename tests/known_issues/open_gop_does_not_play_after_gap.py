@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""When: Serves open GOPs across a gap.
+"""When: Serves H.264 with open GOPs across a gap.
 Then: Pictures after it do not play, or play out of order.
 
 Cameras with open GOPs, H.264 and HEVC, go through three restarts of their agent.

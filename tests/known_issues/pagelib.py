@@ -60,6 +60,14 @@ class Wall:
         from selenium.webdriver import ActionChains
         ActionChains(self.browser).send_keys(*keys).perform()
 
+    def go_to(self, timecode):
+        from selenium.webdriver import Keys
+        for _ in range(3):  # a busy page can miss a key
+            self.press(Keys.ESCAPE, 'g', timecode, Keys.ENTER)
+            if self.reaches('paused', seconds=3):
+                break
+        return self
+
     def look(self):
         return self.browser.execute_script(LOOK)
 

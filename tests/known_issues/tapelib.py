@@ -144,10 +144,6 @@ class Player(threading.Thread):
         return self.publisher.finish(seconds)
 
 
-def clock(when):
-    return time.strftime('%H:%M:%S', time.localtime(when)) + f'.{int(when % 1 * 1e6):06}'
-
-
 class Router:
     def __init__(self, show, *words):
         self.show, self.at, self._count = show, f'127.0.0.1:{faultlib.free_port()}', 0

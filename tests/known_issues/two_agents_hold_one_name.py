@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """When: Starts a camera's name on a second machine while the first is cut off.
-Then: Both take frames, and outputs get gaps for the first one's.
+Then: Both take frames, and outputs get gaps for one machine's.
 
 Control: the second machine's camera has another name.
 
@@ -28,8 +28,10 @@ def check(control):
     network.heal('first', 'here')
     first.wait_acked(20)
     second.stop()
-    fates = replay(show, ['stage'], set(first.taken)).fates(first.taken)
-    return set(fates) == {'released'}, f"a replay has the first machine's frames as {fates}"
+    second.wait_acked(10)
+    frames = {*first.taken, *second.taken}
+    fates = replay(show, sorted({frame[0] for frame in frames}), frames).fates(frames)
+    return set(fates) == {'released'}, f"a replay has the two machines' frames as {fates}"
 
 
 main(check, namespace=True, seconds=120)
