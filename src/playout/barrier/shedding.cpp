@@ -54,7 +54,7 @@ bool all_links_lag(Feeds& feeds, MachineTime now) {
 }
 
 // A slow node is no shortage if other holders could stand in, so they are asked to show that they could.
-void pad_stand_ins(Feeds& feeds, MachineTime now) {
+void pad_stand_ins(Feeds& feeds, double arriving, MachineTime now) {
   std::map<ReaderLink*, double> rates;
   double waiting = 0;
   double all = 0;
@@ -71,8 +71,9 @@ void pad_stand_ins(Feeds& feeds, MachineTime now) {
     rates[stand_in->store] += feed->rate.value();
     waiting += feed->rate.value();
   }
-  for (const auto& [link, rate] : rates)
-    link->padding_rate += rate * (1 + kClearSurplus * all / std::max(waiting, 1.0));
+  // The trial is judged against all cameras, but those that are late or undecodable send no payloads.
+  const double padding = std::max(waiting, all - arriving) + kClearSurplus * all;
+  for (const auto& [link, rate] : rates) link->padding_rate += padding * rate / std::max(waiting, 1.0);
 }
 
 }  // namespace
@@ -107,7 +108,7 @@ void Shedding::review(Host& host, Feeds& feeds, Duration delay, MachineTime now)
     share_pace(feeds, now);
   } else if (!doubling_.on()) {
     set_pace_and_padding(feeds, now);
-    if (budget_.on_trial() && !room_is_proven) pad_stand_ins(feeds, now);
+    if (budget_.on_trial() && !room_is_proven) pad_stand_ins(feeds, frames_.per_second(), now);
   }
 }
 
