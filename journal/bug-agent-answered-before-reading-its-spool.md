@@ -14,7 +14,7 @@ The list of what was left behind is empty until the scan is over. Only the Accou
 
 ## Fix
 
-The spool answers one question: whether more may turn up. Until it says no, no camera is released or accounted for, and at least one frame counts as unsaved. Frames that wait for a first anchor or for the clock count too. If the spool cannot be read at all, cameras are let go after 75 s, and the count stays.
+The spool answers one question: whether more may turn up. Until it says no, no camera is released or accounted for, and at least one frame counts as unsaved. Frames that wait for a first anchor or for the clock count too. If the spool cannot be read at all, cameras are let go after 75 s, or after 5 s if it cannot even be opened, and the count stays.
 
 ## Test
 
@@ -23,6 +23,8 @@ The spool answers one question: whether more may turn up. Until it says no, no c
 ## What was tried
 
 Holding back the name until the scan ends was weighed, and would keep cameras dark for all of it.
+
+The first version waited 75 s for a file that it could not open too. A model that tested recordings left another user's spool in the folder, and `record` and `clip` then got nothing of a camera that was live and saved. `OneThatCannotBeOpenedCountsAsUnsavedAndHoldsUpNoRecorder` shows it.
 
 ## Cost
 

@@ -59,6 +59,7 @@ void Machine::start_agent() {
   AgentOptions options{agent_name, addresses(), {"agent.sock"}, backlog_};
   options.spools = {SpoolSource::of(process_->open(spool))};
   if (stray_spool != nullptr) options.spools.push_back(SpoolSource::of(process_->open(*stray_spool)));
+  if (stray_source) options.spools.push_back(stray_source);
   agent = Agent::start(*process_, options).value();
 }
 

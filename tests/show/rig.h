@@ -43,6 +43,7 @@ class Machine : private Link::Handler {
   std::string agent_name = computer.name();
   sim::Drive& spool;  // with no room, unless a test gives it some
   sim::Drive* stray_spool = nullptr;
+  std::shared_ptr<SpoolSource> stray_source;
   FrameRate declared_rate{50, 1};
   size_t frame_bytes = 20'000;
   std::unique_ptr<Agent> agent;

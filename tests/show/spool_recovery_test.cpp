@@ -110,6 +110,26 @@ TEST_F(SpoolTest, SuchAFileIsNotClosedUnderARead) {
   EXPECT_LT(unsaved(machine), kFramesPerSecond);
 }
 
+TEST_F(SpoolTest, OneThatCannotBeOpenedCountsAsUnsavedAndHoldsUpNoRecorder) {
+  struct Forbidden final : SpoolSource {
+    std::string name() const override { return "another user's"; }
+    Result<Disk*> open() override { return failure("Permission denied"); }
+  };
+  const Viewer& viewer = rig.add_viewer({.mode = OutputMode::complete, .keep_unaligned = true});
+  rig.world.run_for(3s);
+  Machine& machine = rig.add_machine();
+  machine.kill_agent();
+  machine.stray_source = std::make_shared<Forbidden>();
+  machine.start_agent();
+  machine.start_encoder();
+  rig.world.run_for(10s);
+  EXPECT_GT(viewer.frames(), 5 * kFramesPerSecond);
+  machine.agent->finish([] {});
+  rig.world.run_for(5s);
+  EXPECT_EQ(unsaved(machine), 1);
+  EXPECT_THAT(warnings, Contains(HasSubstr("cannot open: Permission denied")));
+}
+
 TEST_F(SpoolTest, TheEndsOfRunsThatWereDroppedDoNotMakeItGrow) {
   Machine& machine = start({.with_spool = size_t{5} << 20});
   machine.computer.cut_off();

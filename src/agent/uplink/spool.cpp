@@ -73,15 +73,16 @@ std::optional<MachineTime> Spool::in_doubt_since(const Part& part) const {
   return joined_at_;
 }
 
-std::optional<MachineTime> Spool::in_doubt_since() const {
-  std::optional<MachineTime> latest;
-  for (const Part& part : parts_) latest = std::max(latest, in_doubt_since(part));
-  return latest;
+bool Spool::may_have_more() const {
+  return std::ranges::any_of(parts_, [this](const Part& part) { return in_doubt_since(part).has_value(); });
 }
 
+// A file that cannot be opened will most likely stay so, and recorders of the cameras that run would stand still.
 bool Spool::more_is_expected() const {
-  const std::optional<MachineTime> since = in_doubt_since();
-  return since && host_.now() - *since < kLeastHistory;
+  return std::ranges::any_of(parts_, [this](const Part& part) {
+    const std::optional<MachineTime> since = in_doubt_since(part);
+    return since && host_.now() - *since < (part.open_problem.empty() ? kLeastHistory : kStrayAfter);
+  });
 }
 
 uint64_t Spool::untaken_frames() const {

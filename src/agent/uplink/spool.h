@@ -31,7 +31,7 @@ class Spool {
   void maintain(const std::optional<Cluster>& cluster);
   bool joined() const { return cluster_.has_value(); }
   // Whether more of what earlier agents left may turn up. It is `expected` unless nothing has moved for a long time.
-  bool may_have_more() const { return in_doubt_since().has_value(); }
+  bool may_have_more() const;
   bool more_is_expected() const;
   const std::map<std::string, Entries>& left_behind() const { return left_behind_; }  // by camera, until it is taken
   Entries take(const std::string& camera) { return std::move(left_behind_.extract(camera).mapped()); }
@@ -70,7 +70,6 @@ class Spool {
   void collect(size_t number);
   void close_if_done(Part& stray);
   std::optional<MachineTime> in_doubt_since(const Part& part) const;
-  std::optional<MachineTime> in_doubt_since() const;
 
   Host& host_;
   SpoolOwner owner_;
