@@ -3,6 +3,8 @@
 One entry for each decision: the problem, the options with their numbers, and what failed. An entry's figures and commits are those of its time.
 [The manual](../README.md#documentation) describes today's product.
 
+Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its test, what was tried and what it cost.
+
 ## Time
 
 | Decision | What was chosen |
