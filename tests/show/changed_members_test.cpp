@@ -2,7 +2,7 @@
 
 #include "show/encoder.h"
 
-// Replays that begin before a camera's first run, so that no frame tells what they may have missed.
+// Complete outputs while one member is away and another has lost its disk.
 namespace framealign::rig {
 namespace {
 
@@ -77,6 +77,30 @@ TEST_F(ChangedMembers, AReplayDoesNotWaitLongForRunsThatMayNeverHaveBeen) {
   const auto replays = replay_each_camera();
   rig.world.run_for(20s);
   expect_every_frame(replays);
+}
+
+TEST(OnlyCopy, ARecorderWaitsForItsNodeWhileTheHistoryLasts) {
+  Rig rig(uint64_t{4} << 30);
+  Machine& machine = rig.on_air(rig.add_machine());
+  std::deque<Encoder> encoders;
+  std::vector<std::string> cameras{"1", "2", "3", "4", "5", "6"};
+  for (const std::string& camera : cameras) encoders.emplace_back(machine, camera).begin_take();
+  rig.world.run_for(2s);
+  Viewer& recorder = rig.add_viewer({.cameras = cameras, .mode = OutputMode::complete});
+  rig.world.run_for(3s);
+  recorder.computer.cut_off();
+  rig.world.run_for(10s);
+  rig.seats[1].computer->lose_power();
+  rig.seats[2].computer->lose_power();
+  rig.seats[2].drive->contents() = {};
+  rig.start_node(2);
+  rig.world.run_for(5s);
+  recorder.computer.heal();
+  rig.world.run_for(kSilenceLimit + 1min);
+  rig.start_node(1);
+  rig.world.run_for(30s);
+  EXPECT_EQ(recorder.gapped(GapReason::lost), 0);
+  EXPECT_GT(recorder.frames(), 6 * 360 * Encoder::kFramesPerSecond);
 }
 
 }  // namespace

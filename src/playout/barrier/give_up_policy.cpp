@@ -68,6 +68,26 @@ bool no_run_between(const CameraFetcher& supply, const Progress& stop, Position 
   return never_coming && resume.run == first_run_of(tenure_of(resume.run));
 }
 
+// The run's own agent has said that it is done with these entries, and not that it dropped them.
+bool hole_was_saved(CameraRelease& track, const CameraFetcher& supply) {
+  const CameraRelease::Outlook& outlook = track.outlook();
+  const Position next = outlook.stop.next();
+  if (!outlook.hole || outlook.hole->resume.run != next.run || track.dropped().contains(Range::of(next))) return false;
+  return std::ranges::any_of(supply.holders(), [&](const CameraFetcher::Holder& holder) {
+    return holder.presence && tenure_of(holder.presence->outstanding.before.run) == tenure_of(next.run) &&
+           holder.presence->outstanding.rules_out(next, {next.run, next.index + 1});
+  });
+}
+
+// Saved frames that have not expired, and that no store which answers has, are on an absent one.
+bool awaits_only_copy(CameraRelease& track, const CameraFetcher& supply, const StorePoll::Answers& answers,
+                      const GiveUpPolicy::Moment& moment) {
+  if (answers.missing == 0 || !hole_was_saved(track, supply) || next_has_expired(track, supply, answers.horizon))
+    return false;
+  const bool history_will_end = moment.ended_show_reaches == ClusterTime{};
+  return (moment.waits_for_history && history_will_end) || answers.absent_for < moment.limit;
+}
+
 // An output that keeps unaligned frames gets a silent machine's anyway, so it waits only while they could be aligned.
 // If nobody knows where the camera is, the silent machine is most likely another's, and only a recorder waits.
 Duration wait_for_idle_camera(const CameraFetcher::Silence& silence, bool keeps_unaligned,
@@ -247,7 +267,8 @@ GiveUpPolicy::Outcome GiveUpPolicy::judge_loss(CameraRelease& track, const Camer
   // Cluster time jumps at a new era, and that is no time spent waiting.
   const Duration age = std::min(moment.cluster_now - last_time, age_when_stuck_ + (moment.now - stuck_since_));
   const Duration quiet = quiet_for(answers, moment.now);
-  const bool nobody_has_it = answers.absent_were_waited_for(age, moment.limit);
+  const bool nobody_has_it =
+      answers.absent_were_waited_for(age, moment.limit) && !awaits_only_copy(track, supply, answers, moment);
 
   const bool is_lost = (hole ? never_coming_ : supply.agent() == AgentState::released) && nobody_has_it;
   // Waiting any longer would cost the other cameras their frames, even if this one is slowly getting on.
