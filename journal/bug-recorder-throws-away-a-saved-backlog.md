@@ -26,6 +26,8 @@ the hole open, and the frames behind the hole wait in its hand, outside the fetc
 ## What was tried
 
 Changing only the rule for passing a hole leaves the long cut: there the agent sends its older part last, and the policy itself gave that hole up at the history's edge.
+The first version that kept holes open had faults of its own, which a model that tested recordings found. An output that closed with a hole open dropped the frames behind it, and frames that had waited there were called
+`expired`. A close now passes such holes first (`ShortHistory.TheLastGroupGivesTheFramesThatWaitedBehindAHole`).
 
 ## Cost
 

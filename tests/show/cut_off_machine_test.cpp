@@ -109,6 +109,25 @@ TEST_F(ShortHistory, ACutThatIsLongerThanTheHistoryIsKept) {
   rig.world.run_for(60s);
   heal_and_end_take();
   expect_all_given(recorder);
+  EXPECT_FALSE(Fates(recorder.groups, stage.taken).reasons.contains(GapReason::expired));
+}
+
+TEST_F(ShortHistory, TheLastGroupGivesTheFramesThatWaitedBehindAHole) {
+  fill_rings();
+  Viewer& recorder = watch({.mode = kComplete, .keep_unaligned = true});
+  stage.begin_take();
+  rig.world.run_for(5s);
+  machine.computer.cut_off();
+  rig.world.run_for(60s);
+  machine.computer.set_link_mbps(23);  // little more than its live frames need
+  machine.computer.heal();
+  rig.world.run_for(5s);
+  stage.taken.clear();
+  rig.world.run_for(2s);
+  const std::vector<Position> live_again = stage.taken;
+  rig.world.run_for(45s);
+  ASSERT_EQ(Fates(recorder.groups, live_again).unmentioned, live_again.size());
+  EXPECT_EQ(Fates({*recorder.output->close()}, live_again).unaligned, live_again.size());
 }
 
 TEST_F(ShortHistory, TheExpiredEndOfACameraIsNamed) {

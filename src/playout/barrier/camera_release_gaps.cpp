@@ -74,6 +74,13 @@ bool CameraRelease::seal(Group& group, RunId newest_run, bool blind) {
 void CameraRelease::close(Group& group, RunId newest_run, bool recorder) {
   unsubscribe();
   account_through(group.instant - 1ns, group);
+  // Frames may have been waiting behind holes that the output has gone past.
+  for (auto hole = outlook().hole; rules_.keep_unaligned && hole && hole->due < group.instant; hole = outlook().hole) {
+    give_up_before(hole->resume, GapReason::late);
+    const Position before = state_.progress.next();
+    account_through(group.instant - 1ns, group);
+    if (state_.progress.next() == before) break;
+  }
   if (recorder && (state_.progress.last_time >= rules_.sealed || knows_next_frame(newest_run))) state_.lapse = {};
   if (subscribed()) group.dropped.push_back(&camera_);
   if (!rules_.decode_order) offer_pending_references(group);
@@ -223,6 +230,9 @@ void CameraRelease::carry_out(Walk& walk, const InHand& item, Verdict verdict, G
   if (verdict.fate == Fate::ignore) return;
   if (verdict.fate == Fate::gap) {
     if (Position{header.run, header.seq} < state_.wound_back_from) return;
+    // It waited for a backlog until the history ran out, but here it is.
+    if (verdict.reason == GapReason::expired && rules_.keep_unaligned && item.has_payload)
+      verdict.reason = GapReason::late;
     name_with_frame(item, verdict.reason, group);
     if (verdict.reason == GapReason::late) latest_missed_ = header.instant;
     return;
