@@ -18,7 +18,8 @@ struct ListCameras {
 struct CameraList {
   static constexpr auto kType = MessageType::camera_list;
   std::vector<std::string> names;
-  FRAMEALIGN_FIELDS(names)
+  wire::Appended unheard_ns;  // unless 0: how long a machine has been silent, which may have others
+  FRAMEALIGN_FIELDS(names, unheard_ns)
 };
 
 enum class Runner : uint8_t { agent = 0, gateway = 1 };

@@ -89,6 +89,12 @@ class ClusterNode final : public Node {
     return names;
   }
 
+  Duration longest_silence() override {
+    const MachineTime now = host_.now();
+    store_.agents().edition(now);
+    return now - store_.agents().any_silent_since().value_or(now);
+  }
+
   NodeReport report() const override {
     const auto now = conductor_->now();
     NodeReport report;
