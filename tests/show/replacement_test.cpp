@@ -1,6 +1,8 @@
 // Nodes are replaced in turn, with no wait but for each to be ready, once their rings have gone round.
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "base/core/limits.h"
 #include "show/rig.h"
 #include "show/ring_contents.h"
@@ -91,6 +93,19 @@ TEST_P(ReplacementTest, KeepsWhatTwoRingsHoldThroughALongAbsence) {
     ASSERT_EQ(short_of_two_copies(newer_half), 0) << "turn " << index;
     ASSERT_EQ(short_of_two_copies(on_some_disk(horizon() + 1ns)), 0) << "turn " << index;
   }
+}
+
+// The simulated drive leaves the last lap's bytes wherever a write that was under way did not land.
+TEST_P(ReplacementTest, APowerLossEverywhereTakesNoAcknowledgedFrameFromWrappedRings) {
+  world.run_for(55s);
+  for (const Seat& seat : seats) seat.drive->write_latency = 30ms;
+  world.run_for(1s + 7ms * GetParam());
+  for (const Seat& seat : seats) seat.computer->lose_power();
+  ASSERT_GT(world.count_of("ring_segment_reused"), 0);
+  Entries acknowledged;
+  for (const Position frame : machine_.saved | std::views::reverse | std::views::take(500))
+    acknowledged["camera"].add(Range::of(frame));
+  EXPECT_EQ(short_of_two_copies(acknowledged), 0);
 }
 
 class GrowingReplacementTest : public ReplacementTest {};

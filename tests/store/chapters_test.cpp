@@ -131,6 +131,19 @@ TEST_F(ChaptersTest, ARewindStartsAtItsTimeAndIsNotAnsweredBeforeThat) {
   EXPECT_EQ(reader_.delivered.ranges(), (std::vector<Range>{{kRun, kOld, 3 * kOld}}));
 }
 
+TEST_F(ChaptersTest, OneLateFrameDoesNotMakeItsWholeChapterLate) {
+  const uint64_t late = next_index_++;
+  store_->put(*camera_, make_entry(late, kFrameBytes), true, writer_, 0, 2s);
+  put(kFrames / 2, kFrameBytes);
+  world_.run_for(1s);
+  ASSERT_FALSE(in_index(late));
+  ask(Subscribe{.camera = "camera", .from_time = time_of(late - kOld)});
+  ask(Advance{.number = 1, .since = time_of(next_index_ - 1), .until = time_of(next_index_), .in_time_below = 1000});
+  EXPECT_TRUE(reader_.in_time.contains({kRun, late - kOld, late}));
+  EXPECT_FALSE(reader_.in_time.contains({kRun, late, late + 1}));
+  EXPECT_TRUE(reader_.in_time.contains({kRun, late + 1, next_index_}));
+}
+
 TEST_F(ChaptersTest, ALiveReaderFromLongAgoWaitsForNoDisk) {
   ask(Subscribe{.camera = "camera", .from_time = time_of(kOld)});
   ask(Advance{.number = 1, .since = time_of(kFrames - 1), .until = time_of(kFrames), .in_time_below = 1000});

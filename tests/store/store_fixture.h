@@ -22,12 +22,12 @@ class StoreTest : public testing::Test, private Store::Writer {
  protected:
   explicit StoreTest(uint64_t segments = 8) : drive_(computer_.add_drive(segments * kSegmentBytes)) { restart(); }
 
-  void restart(RingOwner owner = {}) {
+  void restart(const RingOwner& owner = {}) {
     begin_restart(owner);
     ASSERT_TRUE(world_.run_until([this] { return recovery_.has_value(); }, 5s));
   }
 
-  void begin_restart(RingOwner owner = {}) {
+  void begin_restart(const RingOwner& owner = {}) {
     computer_.lose_power();
     store_.reset();
     computer_.restore_power();

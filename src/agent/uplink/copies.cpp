@@ -47,6 +47,16 @@ Copies::Copy* Copies::copy_at(const StoreLink& store) {
   return found == copies_.end() ? nullptr : found;
 }
 
+// A store that has forgotten it has a short ring. Sending it there again is of use only as the second copy.
+StoreLink* Copies::forgetful_store_to_use(const Route& route, bool live) {
+  if (std::ranges::count_if(copies_, [&](const Copy& copy) { return copy.counts(live); }) != 1) return nullptr;
+  const auto found = std::ranges::find_if(route.stores, [this](const StoreLink* store) {
+    const Copy* copy = copy_at(*store);
+    return copy != nullptr && copy->forgotten && store->health() == StoreHealth::good;
+  });
+  return found != route.stores.end() ? *found : nullptr;
+}
+
 Copies::Targets Copies::missing(const Route& route, bool live) const {
   Copies trial = *this;
   Targets targets;
@@ -65,12 +75,7 @@ Copies::Targets Copies::missing(const Route& route, bool live) const {
       continue;
     if (const Copy* copy = trial.copy_at(*store); copy == nullptr || (copy->refused && saves)) add(store);
   }
-  // A store that has forgotten it has a short ring. Sending it there again is of use only as the second copy.
-  for (StoreLink* store : route.stores) {
-    if (std::ranges::count_if(trial.copies_, [&](const Copy& copy) { return copy.counts(live); }) != enough - 1) break;
-    const Copy* copy = trial.copy_at(*store);
-    if (copy != nullptr && copy->forgotten && store->health() == StoreHealth::good) add(store);
-  }
+  if (StoreLink* store = trial.forgetful_store_to_use(route, live)) add(store);
   // Bad disks can push copies so far down the ranking that no output is looking there.
   const auto has_it = [&](const StoreLink* store) { return trial.copy_at(*store) != nullptr; };
   for (StoreLink* store : route.watched) {

@@ -66,6 +66,7 @@ class Copies {
   };
 
   Copy* copy_at(const StoreLink& store);
+  StoreLink* forgetful_store_to_use(const Route& route, bool live);
 
   std::array<Copy, kMost> copies_{};
 };

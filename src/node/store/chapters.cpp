@@ -14,7 +14,28 @@ constexpr size_t kChapterSegments = 128;
 // A shelf knows only how late its worst frame arrived, and a live output that was away may ask of each.
 constexpr Duration kYoung = kDefaultHistory + 1min;
 constexpr Duration kOutOfUse = 5s;
+constexpr ArrivalAge kAgeSpread = 200;
+constexpr size_t kMostPartsByAge = 16;
 constexpr size_t kReadyForReuse = 8;  // segments; the ring must know what it overwrites
+
+// A shelf keeps only a passage's worst age, so frames that came in time are parted from those that came much later.
+std::vector<Range> part_by_age(StoredCamera& camera, Range entries) {
+  std::vector<Range> parts;
+  ArrivalAge least = 0;
+  ArrivalAge most = 0;
+  uint64_t index = entries.first;
+  for (const Held& held : camera.index.stretch_from(entries.start()).entries | std::views::take(entries.size())) {
+    const ArrivalAge age = std::min(held.age, arrival_age(kMaxLiveAge));
+    least = std::min(least, age);
+    most = std::max(most, age);
+    if (parts.empty() || (most - least > kAgeSpread && parts.size() < kMostPartsByAge)) {
+      parts.push_back({entries.run, index, index});
+      least = most = age;
+    }
+    parts.back().end = ++index;
+  }
+  return parts;
+}
 
 Passage describe(StoredCamera& camera, Range entries) {
   const auto held = camera.index.stretch_from(entries.start()).entries | std::views::take(entries.size());
@@ -97,7 +118,9 @@ Chapters::Contents Chapters::contents_of(const Chapter& chapter) const {
   }
   Contents contents;
   for (const auto& [id, set] : entries) {
-    for (const Range& range : set.ranges()) contents[id].push_back(describe(cameras_[id], range));
+    for (const Range& range : set.ranges()) {
+      for (const Range& part : part_by_age(cameras_[id], range)) contents[id].push_back(describe(cameras_[id], part));
+    }
   }
   return contents;
 }

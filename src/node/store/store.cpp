@@ -374,18 +374,24 @@ void Store::read(std::vector<Wanted> wanted, ReadDone done) {
       entries.push_back(decode_record(pieces[2 * i].view(), std::move(pieces[2 * i + 1]), camera->name, position));
       if (entries.back()) {
         unreadable_.erase({camera->id, position});
-        continue;
+      } else if (turn_to_another_copy(wanted[i], extents[2 * i].offset, was_read)) {
+        elsewhere.push_back(i);
       }
-      Held* held = camera->index.find(position);
-      if (held != nullptr && held->offset == extents[2 * i].offset) {
-        if (!was_read && may_be_read_later(*camera, position, *held)) continue;
-        forget_damaged(*camera, position, *held);
-      }
-      if (camera->saved.contains(Range::of(position))) elsewhere.push_back(i);
     }
     read_again(wanted, elsewhere, std::move(entries), done);
   };
   disk_.read(std::move(extents), lifetime_.guard(std::move(finish)));
+}
+
+// The copy at `offset` gave nothing. Returns whether this disk has another.
+bool Store::turn_to_another_copy(const Wanted& wanted, uint64_t offset, bool was_read) {
+  const auto [camera, position] = wanted;
+  Held* held = camera->index.find(position);
+  if (held != nullptr && held->offset == offset) {
+    if (!was_read && may_be_read_later(*camera, position, *held)) return false;
+    forget_damaged(*camera, position, *held);
+  }
+  return camera->saved.contains(Range::of(position));
 }
 
 // It may be the only copy, so it is kept. But it is not listed, so that it gets another.

@@ -127,6 +127,7 @@ class Store : private Ring::Observer {
   void measure_demand(MachineTime now);
   void evict_before(MachineTime time, std::deque<InMemory>& queue);
   void evict_oldest(std::deque<InMemory>& queue);
+  bool turn_to_another_copy(const Wanted& wanted, uint64_t offset, bool was_read);
   bool may_be_read_later(const StoredCamera& camera, Position position, Held& held);
   void forget_damaged(StoredCamera& camera, Position position, Held& held);
   void tell_forgotten(const StoredCamera& camera, const RangeSet& entries);
