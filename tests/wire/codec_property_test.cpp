@@ -60,41 +60,45 @@ TYPED_TEST(Codec, DecodesWhatItEncodedAndIgnoresFieldsAddedLater) {
   });
 }
 
+template <class T>
+bool is_of_an_earlier_release(const std::vector<std::byte>& encoded, size_t size) {
+  bool of_an_earlier_release = false;
+  if constexpr (std::is_same_v<T, View>) {
+    const View view = *wire::decode<View>(encoded);
+    const size_t without_lines = encoded.size() - wire::encoded_size(view.day_lines);
+    const size_t without_skips = without_lines - wire::encoded_size(view.skips);
+    const size_t without_sharing = without_skips - wire::encoded_size(view.sharing);
+    of_an_earlier_release = size == without_lines || size == without_skips || size == without_sharing ||
+                            size + wire::encoded_size(view.handovers) == without_sharing;
+  }
+  if constexpr (std::is_same_v<T, Notices>) {
+    const Notices notices = *wire::decode<Notices>(encoded);
+    const size_t through_load = encoded.size() - wire::encoded_size(notices.link) - wire::encoded_size(notices.in_time);
+    of_an_earlier_release = size == through_load || size + sizeof(wire::Appended) == through_load;
+  }
+  if constexpr (std::is_same_v<T, Receipt>) {
+    const Receipt receipt = *wire::decode<Receipt>(encoded);
+    const size_t through_clusters = encoded.size() - wire::encoded_size(receipt.forgotten);
+    const size_t through_until = through_clusters - wire::encoded_size(receipt.former_clusters) - sizeof(bool);
+    of_an_earlier_release =
+        size == through_clusters || size == through_until || size + sizeof(ClusterTime) == through_until;
+  }
+  if constexpr (std::is_same_v<T, Holdings>)
+    of_an_earlier_release = size + sizeof(RingState) + sizeof(Duration) + sizeof(bool) == encoded.size();
+  if constexpr (std::is_same_v<T, OpenCamera>) of_an_earlier_release = size + 1 == encoded.size();
+  if constexpr (std::is_same_v<T, TimeReply>) of_an_earlier_release = size + sizeof(wire::Appended) == encoded.size();
+  if constexpr (std::is_same_v<T, Cursor>) {
+    of_an_earlier_release = size + wire::encoded_size(wire::decode<Cursor>(encoded)->unused) == encoded.size();
+  }
+  return of_an_earlier_release;
+}
+
 TYPED_TEST(Codec, RefusesEveryShortenedMessage) {
   check([] {
     const auto encoded = draw_encoded<TypeParam>();
     for (size_t size = 0; size < encoded.size(); ++size) {
-      bool of_an_earlier_release = false;
-      if constexpr (std::is_same_v<TypeParam, View>) {
-        const View view = *wire::decode<View>(encoded);
-        const size_t without_lines = encoded.size() - wire::encoded_size(view.day_lines);
-        const size_t without_skips = without_lines - wire::encoded_size(view.skips);
-        const size_t without_sharing = without_skips - wire::encoded_size(view.sharing);
-        of_an_earlier_release = size == without_lines || size == without_skips || size == without_sharing ||
-                                size + wire::encoded_size(view.handovers) == without_sharing;
-      }
-      if constexpr (std::is_same_v<TypeParam, Notices>) {
-        const Notices notices = *wire::decode<Notices>(encoded);
-        const size_t through_load =
-            encoded.size() - wire::encoded_size(notices.link) - wire::encoded_size(notices.in_time);
-        of_an_earlier_release = size == through_load || size + sizeof(wire::Appended) == through_load;
-      }
-      if constexpr (std::is_same_v<TypeParam, Receipt>) {
-        const Receipt receipt = *wire::decode<Receipt>(encoded);
-        const size_t through_clusters = encoded.size() - wire::encoded_size(receipt.forgotten);
-        const size_t through_until = through_clusters - wire::encoded_size(receipt.former_clusters) - sizeof(bool);
-        of_an_earlier_release =
-            size == through_clusters || size == through_until || size + sizeof(ClusterTime) == through_until;
-      }
-      if constexpr (std::is_same_v<TypeParam, Holdings>)
-        of_an_earlier_release = size + sizeof(RingState) + sizeof(Duration) + sizeof(bool) == encoded.size();
-      if constexpr (std::is_same_v<TypeParam, OpenCamera>) of_an_earlier_release = size + 1 == encoded.size();
-      if constexpr (std::is_same_v<TypeParam, TimeReply>)
-        of_an_earlier_release = size + sizeof(wire::Appended) == encoded.size();
-      if constexpr (std::is_same_v<TypeParam, Cursor>) {
-        of_an_earlier_release = size + wire::encoded_size(wire::decode<Cursor>(encoded)->unused) == encoded.size();
-      }
-      RC_ASSERT(wire::decode<TypeParam>(ByteView(encoded).first(size)).has_value() == of_an_earlier_release);
+      RC_ASSERT(wire::decode<TypeParam>(ByteView(encoded).first(size)).has_value() ==
+                is_of_an_earlier_release<TypeParam>(encoded, size));
     }
   });
 }
