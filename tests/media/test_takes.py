@@ -136,6 +136,32 @@ class TakesTest(unittest.TestCase):
         self.stop(recorder)
         self.assertLess(numbers_in(self.take / "cam-late.mp4")[0], held_from + 2 * FPS)
 
+    def test_a_take_that_ends_while_a_machine_is_silent_waits_for_a_camera_that_began_there(self) -> None:
+        booth = self.studio.shell("exec framealign agent --name booth --socket booth.sock")
+        wait_until((self.cluster.folder / "booth.sock").exists, "the second agent listens")
+        well, late = Camera("cam-well"), Camera("cam-late", machine=Machine(self.cluster.folder / "booth.sock"))
+        other = Camera("other", machine=late.machine)
+        self.studio.start_exposing([well, other, late])
+        for camera in well, other, late:
+            self.studio.start_ingest(camera)
+            wait_until(lambda: "waiting for a keyframe" in self.studio.log_of(camera.name), "it listens")
+        self.studio.start_encoder(well)
+        self.studio.start_encoder(other)
+        self.studio.wait_until_aligned([well.name, other.name])
+        self.write_show("take")
+        gateway = self.start_gateway()
+        self.wait_until_it_grows(self.take / "cam-well.mp4")
+        self.studio.signal(booth, signal.SIGSTOP)
+        self.studio.start_encoder(late)
+        time.sleep(3)
+        self.write_show("next")
+        gateway.send_signal(signal.SIGHUP)
+        time.sleep(10)
+        self.assertEqual(len(processes_under(gateway.pid)), 2)
+        self.studio.signal(booth, signal.SIGCONT)
+        wait_until(lambda: len(processes_under(gateway.pid)) == 1, "the old recorder has ended")
+        self.assertGreater(len(numbers_in(self.take / "cam-late.mp4")), FPS)
+
     def write_show(self, to: str) -> None:
         (self.cluster.folder / "show.toml").write_text(
             f'[[output]]\nname = "iso"\nmachine = "truck"\nrun = "record"\nto = "{to}"\ncameras = ["cam-*"]\n')

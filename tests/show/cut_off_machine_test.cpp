@@ -130,6 +130,25 @@ TEST_F(ShortHistory, TheLastGroupGivesTheFramesThatWaitedBehindAHole) {
   EXPECT_EQ(Fates({*recorder.output->close()}, live_again).unaligned, live_again.size());
 }
 
+TEST_F(ShortHistory, ARecorderIsToldOfFramesThatWaitBehindAHole) {
+  fill_rings();
+  const Viewer& recorder = watch({.mode = kComplete, .keep_unaligned = true});
+  stage.begin_take();
+  rig.world.run_for(5s);
+  machine.computer.cut_off();
+  rig.world.run_for(60s);
+  machine.computer.set_link_mbps(23);
+  machine.computer.heal();
+  rig.world.run_for(7s);
+  const ClusterTime end = recorder.output->now().value_or(ClockReading{}).estimate;
+  rig.world.run_for(45s);
+  ASSERT_GT(recorder.groups.back().instant, end);
+  EXPECT_TRUE(recorder.output->owes_frames_before(end));
+  machine.computer.set_link_mbps(1000);
+  rig.world.run_for(60s);
+  EXPECT_FALSE(recorder.output->owes_frames_before(end));
+}
+
 TEST_F(ShortHistory, TheExpiredEndOfACameraIsNamed) {
   fill_rings();
   stage.begin_take();

@@ -7,6 +7,7 @@
 namespace framealign {
 namespace {
 constexpr Duration kTimeToConnect = 2s;
+constexpr Duration kLongestSilence = 24h;
 }  // namespace
 
 void CameraDirectory::Source::ask(ClusterTime since, MachineTime now) {
@@ -19,6 +20,7 @@ Result<> CameraDirectory::Source::handle(Message& message) {
   return wire::dispatch<CameraList>(message, [this](CameraList& list) -> Result<> {
     if (!asked_at_) return failure("it sent a list of cameras unasked");
     names = std::move(list.names);
+    unheard = Duration(std::min<uint64_t>(list.unheard_ns.value, kLongestSilence.count()));
     names_asked_at = std::exchange(asked_at_, std::nullopt);
     return {};
   });
@@ -53,6 +55,15 @@ std::optional<MachineTime> CameraDirectory::complete_at() const {
     oldest = std::min(oldest.value_or(MachineTime::max()), *source->names_asked_at);
   }
   return oldest;
+}
+
+std::optional<MachineTime> CameraDirectory::silent_since() const {
+  std::optional<MachineTime> earliest;
+  for (const auto& [member, source] : sources_) {
+    if (!source->up() || !source->names_asked_at || source->unheard == 0ns) continue;
+    earliest = std::min(earliest.value_or(MachineTime::max()), *source->names_asked_at - source->unheard);
+  }
+  return earliest;
 }
 
 bool CameraDirectory::may_have_missed_cameras() const {

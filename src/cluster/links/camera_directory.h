@@ -24,6 +24,8 @@ class CameraDirectory {
   std::optional<MachineTime> complete_at() const;
   // So many members have never answered that they may have all copies of a camera.
   bool may_have_missed_cameras() const;
+  // A machine has been silent since then, and may have cameras that no node has heard of.
+  std::optional<MachineTime> silent_since() const;
 
  private:
   class Source : public NodeLink {
@@ -33,6 +35,7 @@ class CameraDirectory {
 
     std::vector<std::string> names;
     std::optional<MachineTime> names_asked_at;
+    Duration unheard{};  // by that answer
 
    private:
     void on_up() override { asked_at_.reset(); }

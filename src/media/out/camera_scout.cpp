@@ -17,6 +17,9 @@ std::vector<std::string> CameraScout::look(ClusterTime since) {
   if (const std::optional<MachineTime> complete_at = directory_.complete_at()) {
     seen_until_ = now->estimate - (machine - *complete_at) - kEncoderAllowance;
   }
+  const std::optional<MachineTime> silent_since = directory_.silent_since();
+  silent_from_ =
+      silent_since ? std::optional(now->estimate - (machine - *silent_since) - kEncoderAllowance) : std::nullopt;
   std::vector<std::string> cameras;
   for (const std::string& name : directory_.names()) {
     if (seen_.insert(name).second) cameras.push_back(name);

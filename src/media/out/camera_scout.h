@@ -15,6 +15,8 @@ class CameraScout {
   void forget() { seen_.clear(); }
   bool has_seen_past(ClusterTime instant) const { return instant < seen_until_; }
   bool may_have_missed_cameras() const { return directory_.may_have_missed_cameras(); }
+  // Whether a machine that is silent now may have begun a camera before then.
+  bool may_be_owed_cameras_from_before(ClusterTime time) const { return silent_from_ && *silent_from_ < time; }
   void wait() { feed_.wait_until(next_look_); }
 
  private:
@@ -22,6 +24,7 @@ class CameraScout {
   CameraDirectory directory_;
   std::set<std::string> seen_;
   ClusterTime seen_until_{};
+  std::optional<ClusterTime> silent_from_;
   MachineTime next_look_{};
 };
 

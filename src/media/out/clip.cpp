@@ -63,8 +63,8 @@ class Clipper {
   // B-frames before the end need the frame after it.
   bool complete() {
     const auto unfinished = [&](const CameraFileWriter& reel) { return reel.within_bundle(bounds_.end); };
-    return instant_ > bounds_.end + kLongestBundle ||
-           (instant_ > bounds_.end && std::ranges::none_of(reels_.all(), unfinished));
+    if (instant_ <= bounds_.end || feed_.output().owes_frames_before(bounds_.end)) return false;
+    return instant_ > bounds_.end + kLongestBundle || std::ranges::none_of(reels_.all(), unfinished);
   }
 
   Result<> cut(bool last) {

@@ -88,6 +88,7 @@ class Recorder {
     }
     if (auto noted = note_end(); !noted) return noted;
     drop_the_unselected();
+    if (awaits_cameras() && state_.end != ClusterTime{}) put_off_the_end();
     if (has_patterns_) {
       if (auto added = add_found_cameras(); !added) return added;
       if (!scout_.has_seen_past(std::max(recording_.instant(), state_.start))) {
@@ -170,7 +171,25 @@ class Recorder {
     return save();
   }
 
+  bool awaits_cameras() const {
+    const auto is_unseen = [this](const FileState& file) {
+      return file.reel.part == 0 && selection_.selects(file.reel.camera);
+    };
+    return has_patterns_ || std::ranges::any_of(state_.files, is_unseen);
+  }
+
+  // The output waits for a silent machine's known cameras. One that began in the silence shows only after it.
+  void put_off_the_end() {
+    if (!has_patterns_) scout_.look(state_.end);
+    const std::optional<ClockReading> now = feed_.output().now();
+    awaits_machine_ = now && scout_.may_be_owed_cameras_from_before(state_.end);
+    if (awaits_machine_) state_.end = now->estimate;
+  }
+
   bool has_passed_the_end() const { return state_.end != ClusterTime{} && recording_.instant() >= state_.end; }
+  bool has_all() const {
+    return has_passed_the_end() && !may_lack_cameras() && !feed_.output().owes_frames_before(state_.end);
+  }
 
   // Nodes that it has never heard may have the only copies of a camera from before it began to ask.
   bool may_lack_cameras() const {
@@ -179,12 +198,12 @@ class Recorder {
   }
 
   bool done() const {
-    if (has_passed_the_end() && !may_lack_cameras()) return true;
+    if (has_all()) return true;
     return feed_.stopping_at_once() || (give_up_at_ && (!feed_.output().now() || feed_.host().now() > *give_up_at_));
   }
 
   Result<> finish() {
-    state_.reached_end = has_passed_the_end() && !may_lack_cameras();
+    state_.reached_end = has_all();
     warn_of_absent_cameras();
     if (auto saved = save(); !saved) return saved;
     if (!state_.reached_end) return shortfall();
@@ -194,8 +213,11 @@ class Recorder {
 
   Result<> shortfall() const {
     std::string what = "may end early";
-    if (has_passed_the_end()) {
-      what = "may lack cameras, since several nodes have not answered";
+    if (awaits_machine_) {
+      what = "may lack what a silent machine has captured";
+    } else if (has_passed_the_end()) {
+      what = may_lack_cameras() ? "may lack cameras, since several nodes have not answered"
+                                : "lack a backlog that is still coming";
     } else if (state_.end != ClusterTime{} && recording_.instant() != ClusterTime{}) {
       what = fmt::format("end {:.0f} s early", std::ceil(to_seconds(state_.end - recording_.instant())));
     }
@@ -220,6 +242,7 @@ class Recorder {
   CameraScout scout_;
   bool begins_in_the_past_;
   bool has_patterns_ = false;
+  bool awaits_machine_ = false;
   std::optional<ClusterTime> changed_at_;  // of the selection, until the files reach that; the most, until it is known
   std::set<size_t> dropped_;
   std::optional<MachineTime> give_up_at_;

@@ -188,6 +188,15 @@ class Barrier final : public Output, private Feeds::Observer {
     feeds_.find_frame(camera, run, seq, std::move(done));
   }
 
+  bool owes_frames_before(ClusterTime time) override {
+    return std::ranges::any_of(feeds_.active(), [&](Feed* feed) {
+      CameraRelease& track = feed->track;
+      const ClusterTime reached = track.state().progress.last_time;
+      const std::optional<CameraRelease::Hole>& hole = track.outlook().hole;
+      return track.subscribed() && reached < time && track.reach_of_hand() > reached && (!hole || hole->followed);
+    });
+  }
+
   std::optional<ClockReading> now() const override {
     const auto behind = schedule_->time_behind(host_.now());
     return behind ? behind : clock_->at(host_.now());

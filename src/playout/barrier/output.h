@@ -75,6 +75,10 @@ class Output {
   // made.
   virtual void note_hole(const std::string& /*camera*/, uint64_t /*frames*/) {}
 
+  // With `keep_unaligned`, groups go on past a hole that a backlog may fill. Saved frames wait behind it, so an output
+  // that is to end at `time` must go on while this holds.
+  virtual bool owes_frames_before(ClusterTime /*time*/) { return false; }
+
   virtual std::optional<ClockReading> now() const = 0;
   virtual const View& view() const = 0;
   virtual std::string problem() const = 0;           // empty, or why no node can be used, such as a refused key
