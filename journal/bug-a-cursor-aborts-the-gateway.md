@@ -14,15 +14,17 @@ Each stray became a gap. The seal then outgrew the 16 MiB that an envelope holds
 
 ## Fix
 
-A cursor whose runs or strays repeat, or number over 4,096 for a camera, is damaged. Apart from that, a message that no envelope holds now ends its own link with a Goodbye, whatever asked for it.
+Gaps are joined without that wrap. A cursor with over 4,096 runs or strays for a camera is damaged. Apart from that, a message that no envelope holds now ends its own link with a Goodbye, whatever asked for it.
 
 ## Test
 
-`CursorOriginTest.OneWithImpossibleStraysIsDamaged` and `LinkTest.AnAnswerThatNoEnvelopeHoldsEndsOnlyItsLink`. The new `cursor` fuzzer resumes outputs from nearly real cursors.
+`CursorOriginTest.OneThatRepeatsAStrayGoesOn`, `OneWithImpossibleStraysIsDamaged` and `LinkTest.AnAnswerThatNoEnvelopeHoldsEndsOnlyItsLink`. The new `cursor` fuzzer resumes outputs from nearly real cursors.
 
 ## What was tried
 
 The older `output` fuzzer edits a cursor's bytes, so it hardly ever makes a list longer. That is why it missed this.
+
+Repeated strays were first refused as damage. That left the wrap in place, and failed the property test that any such cursor comes back as it was written.
 
 ## Cost
 

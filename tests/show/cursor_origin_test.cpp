@@ -63,10 +63,13 @@ TEST_F(CursorOriginTest, OneThatNamesNoClusterGoesOn) {
   EXPECT_GT(resume().frames(), 0U);
 }
 
+TEST_F(CursorOriginTest, OneThatRepeatsAStrayGoesOn) {
+  cursor.tracks.at(0).strays = {5, 5};
+  EXPECT_GT(resume().frames(), 0U);
+}
+
 TEST_F(CursorOriginTest, OneWithImpossibleStraysIsDamaged) {
   std::vector<RunId>& strays = cursor.tracks.at(0).strays;
-  strays = {5, 5};
-  EXPECT_FALSE(decode_cursor(encode_cursor(cursor)));
   strays.resize(600'000);
   std::iota(strays.begin(), strays.end(), 1);
   EXPECT_FALSE(decode_cursor(encode_cursor(cursor)));

@@ -3,6 +3,7 @@ import os
 import threading
 from collections.abc import Callable
 from ctypes import CDLL, POINTER, Structure, c_bool, c_char_p, c_int, c_int64, c_size_t, c_uint32, c_uint64, c_void_p
+from functools import partial
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
@@ -148,7 +149,7 @@ class Owner:
         self._lock = threading.RLock()
 
     def _call(self, function: Any, *arguments: Any) -> Any:
-        return self._use(lambda: function(self._pointer, *arguments))
+        return self._use(partial(function, self._pointer, *arguments))
 
     def _use(self, work: Callable[[], T]) -> T:
         """Calls release the interpreter's lock, so threads that share a handle take turns here.

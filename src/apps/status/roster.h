@@ -39,6 +39,7 @@ class Roster {
 
     bool online(MachineTime now) const { return !report.process.goodbye && now - at < kOfflineAfter; }
     bool went_silent(MachineTime now) const { return !online(now) && !report.process.goodbye && !replaced; }
+    bool is_elsewhere(const Known& other) const { return other.report.process.host != report.process.host; }
     MachineTime began() const { return at - std::clamp<Duration>(report.process.uptime, 0ns, 24h * 3650); }
   };
 
@@ -106,10 +107,22 @@ class Roster {
   }
 
  private:
+  // The first to begin after it had gone, and at its own address if any has.
+  static Known* heir_of(const Known& old, const std::multimap<std::string_view, Known*>& by_name) {
+    constexpr Duration kReportsTravel = 500ms;
+    const auto claim_of = [&](const Known* other) { return std::pair(old.is_elsewhere(*other), other->began()); };
+    Known* heir = nullptr;
+    for (auto [each, end] = by_name.equal_range(old.report.name); each != end; ++each) {
+      Known* other = each->second;
+      if (other->has_replaced || other->at <= old.at || other->began() < old.at - kReportsTravel) continue;
+      if (heir == nullptr || claim_of(other) < claim_of(heir)) heir = other;
+    }
+    return heir;
+  }
+
   // A process stands in for one of its name that had gone when it began. Others of that name ran side by side with it,
   // as cloned machines and outputs with no name of their own do.
   std::vector<const Known*> find_successors(MachineTime now) {
-    constexpr Duration kReportsTravel = 500ms;
     std::multimap<MachineTime, Known*> gone;
     for (auto& [instance, known] : known_) {
       if (!known.online(now) && (!known.replaced || known.replaced_elsewhere)) gone.emplace(known.at, &known);
@@ -121,20 +134,11 @@ class Roster {
     }
     std::vector<const Known*> restarted;
     for (const auto& [at, old] : gone) {
-      const auto is_elsewhere = [&gone = *old](const Known* other) {
-        return other->report.process.host != gone.report.process.host;
-      };
-      const auto claim_of = [&](const Known* other) { return std::pair(is_elsewhere(other), other->began()); };
-      Known* heir = nullptr;
-      for (auto [each, end] = by_name.equal_range(old->report.name); each != end; ++each) {
-        Known* other = each->second;
-        if (other->has_replaced || other->at <= at || other->began() < at - kReportsTravel) continue;
-        if (heir == nullptr || claim_of(other) < claim_of(heir)) heir = other;
-      }
-      if (heir == nullptr || (old->replaced && is_elsewhere(heir))) continue;
+      Known* heir = heir_of(*old, by_name);
+      if (heir == nullptr || (old->replaced && old->is_elsewhere(*heir))) continue;
       if (old->seen_online && old->went_silent(now)) restarted.push_back(old);
       old->replaced = heir->has_replaced = true;
-      old->replaced_elsewhere = is_elsewhere(heir);
+      old->replaced_elsewhere = old->is_elsewhere(*heir);
     }
     return restarted;
   }

@@ -443,7 +443,7 @@ void CameraRelease::add_gap(Group& group, RunId run, uint64_t first, uint64_t la
   if (!group.gaps.empty()) {
     Gap& previous = group.gaps.back();
     if (previous.camera == &camera_ && run != Gap::kLaterRuns && previous.run == run && previous.reason == reason &&
-        previous.last_seq + 1 == first) {
+        first > 0 && previous.last_seq == first - 1) {
       previous.last_seq = last;
       return;
     }

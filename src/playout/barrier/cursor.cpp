@@ -9,6 +9,7 @@ namespace {
 
 constexpr uint32_t kCursorMagic = 0x55434146;  // "FACU"
 constexpr uint32_t kCursorVersion = 1;
+constexpr size_t kMostRuns = 4096;  // of a camera: far more than an output remembers
 
 struct Seal {
   uint32_t magic = kCursorMagic;
@@ -62,22 +63,13 @@ std::optional<Cursor> take_cursor(ByteView bytes) {
   return cursor;
 }
 
-bool has_sound_runs(const TrackState& track) {
-  constexpr size_t kMostRuns = 4096;  // far more than an output remembers
-  const auto is_sound = [](std::vector<RunId> runs) {
-    std::ranges::sort(runs);
-    return runs.size() <= kMostRuns && std::ranges::adjacent_find(runs) == runs.end();
-  };
-  return std::ranges::is_sorted(track.runs) && is_sound(track.runs) && is_sound(track.strays);
-}
-
 bool sound(const TrackState& track) {
   const Progress& progress = track.progress;
   auto window_is_sound = [](const Window& window) {
     return plausible_time(window.from) && (window.open() || plausible_time(window.to));
   };
-  return check_name(track.camera) && has_sound_runs(track) && plausible_rate(progress.rate) &&
-         plausible_time(progress.last_time) && plausible_time(track.lapse.from) &&
+  return check_name(track.camera) && std::max(track.runs.size(), track.strays.size()) <= kMostRuns &&
+         plausible_rate(progress.rate) && plausible_time(progress.last_time) && plausible_time(track.lapse.from) &&
          (track.lapse.open() || plausible_time(track.lapse.through)) &&
          progress.seq - progress.bundle < kMaxBundleFrames && std::ranges::all_of(track.windows, window_is_sound) &&
          (!track.windows.empty() || (track.announced && !track.drop_wanted));
