@@ -19,12 +19,14 @@ The frame was traced. A B-frame was timed by the new era from before its takeove
 
 ## Fix
 The comparison is signed. A measurement keeps what the skip has taken over. An era's number tells by itself that it jumped. Nodes write each skip to disk at once, and no longer only with frames. A frame that reaches back is excused only if one that has left needs it.
+A recorder's B-frames no longer leave on the strength of a reference beyond a skip that is not measured. In one further show that skip became part of a longer one, and the reference left 1.4 s late.
 
 ## Test
-`Skips.AnEraThatNeverTookOver…`, `TrueOrder.ItsOwnMeasurementDoesNotHide…`, `LostSkip` and `b-frame-reaches-back-across-a-jump.toml`.
+`Skips.AnEraThatNeverTookOver…`, `TrueOrder.ItsOwnMeasurementDoesNotHide…`, `LostSkip`, `b-frame-reaches-back-across-a-jump.toml`, `reference-outlives-its-brief-era.toml` and `reference-lies-beyond-an-unmeasured-skip.toml`.
 
 ## What was tried
 200 simulated copies of the real show, with five replays each, had no disorder on the old code, nor had two real runs. The test for the second fault passed without its fix, and asking why found the first.
+Our first fix for the B-frame broke its bundle, which cost the frames that had left their reference, in 2 of the next 2,000 shows.
 
 ## Cost
 Past 16 restarts of all nodes within the history, the frames of eras under 5.4 s long become `unsynced`, as was always meant.

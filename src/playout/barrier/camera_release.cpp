@@ -293,12 +293,14 @@ void CameraRelease::pass(Walk& walk, const Hole& hole) const {
 bool CameraRelease::admits_era(const Walk& walk, const EntryHeader& header) const {
   const Progress& progress = walk.progress;
   if (rules_.admit_era_of(header)) return true;
-  if (!progress.inside_bundle() || progress.broken_from < header.bundle_end()) return false;
-  // One that reaches back is out of order, so only a frame that has left and needs it can excuse it.
+  if (!progress.inside_bundle()) return false;
+  if (progress.broken_from >= header.bundle_end() && !rules_.order.reaches_back(header)) return true;
+  // Otherwise only a frame that has left, and needs this one, can excuse it.
   const auto decoded_later = hand_ | std::views::drop(walk.at + header.bundle_offset) |
                              std::views::take(header.bundle_size - header.bundle_offset);
-  const auto is_shown_earlier = [&](const InHand& item) { return item.entry.header.seq < header.seq; };
-  return !rules_.order.reaches_back(header) || std::ranges::any_of(decoded_later, is_shown_earlier);
+  return std::ranges::any_of(decoded_later, [&](const InHand& item) {
+    return item.entry.header.seq < progress.seq && item.entry.header.index < progress.broken_from;
+  });
 }
 
 bool CameraRelease::references_are_given(const Walk& walk, const EntryHeader& header, bool unaligned_too) const {
@@ -307,8 +309,7 @@ bool CameraRelease::references_are_given(const Walk& walk, const EntryHeader& he
   // References that are shown later have not been judged yet.
   for (size_t at = walk.at; at < walk.at + header.bundle_offset; ++at) {
     const EntryHeader& reference = hand_[at].entry.header;
-    // Other cameras' frames of the earlier era may yet overtake one that reaches back.
-    const bool keeps_its_place = reference.era == header.era || !rules_.order.reaches_back(reference);
+    const bool keeps_its_place = reference.era == header.era || !rules_.order.may_be_overtaken(reference, header.era);
     const bool aligned = reference.kind == EntryKind::aligned && keeps_its_place && admits_era(walk, reference);
     const bool given = (unaligned_too || aligned) && hand_[at].has_payload;
     if (reference.seq > header.seq && !given) return false;

@@ -94,6 +94,14 @@ bool TrueOrder::reaches_back(const EntryHeader& frame) const {
   return std::ranges::any_of(skips_, [&](const Skip& skip) { return skip.era <= frame.era && !follows(skip, frame); });
 }
 
+// A skip that is not measured may turn out to be part of a longer one, which lets the earlier era go on.
+bool TrueOrder::may_be_overtaken(const EntryHeader& frame, uint32_t earlier_era) const {
+  const auto is_unsure = [&](const Skip& skip) {
+    return skip.era > earlier_era && skip.era <= frame.era && !skip.measured;
+  };
+  return reaches_back(frame) || (present_ != ClusterTime{} && std::ranges::any_of(skips_, is_unsure));
+}
+
 // Only a recorder can tell, since it waits for the view of any era that it meets.
 bool TrueOrder::is_unlisted(uint32_t era) const {
   if (present_ == ClusterTime{} || !is_begun_afresh(era) || era == released_era_ || era < known_from_era_) return false;

@@ -25,6 +25,8 @@ class TrueOrder {
 
   bool admits(const EntryHeader& frame) const;
   bool reaches_back(const EntryHeader& frame) const;  // to before its era took over
+  // Whether frames of an earlier era, which are truly later, may yet be admitted ahead of it.
+  bool may_be_overtaken(const EntryHeader& frame, uint32_t earlier_era) const;
   // Whether this time of `era` was surely over before each later jump, of which the clock knows one into `jumped_era`.
   bool precedes_jumps(uint32_t era, ClusterTime time, uint32_t jumped_era) const;
   // An instant between two eras comes after all of the earlier one, so in true time it is where the later one begins.
