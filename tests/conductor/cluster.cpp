@@ -30,6 +30,7 @@ void TestNode::start(const std::vector<Member>& seats, Identity identity) {
   process = &computer.start_process(name, std::move(identity));
   ConductorOptions options{name, computer.address(), computer.address(), seats};
   options.declared_asymmetry = declared_asymmetry;
+  options.succession = succession;
   conductor = Conductor::start(*process, options, [this](const View&) { ++views_seen; }).value();
   conductor->note_stored(stored_era, stored_time);
   listener_ =
@@ -53,6 +54,7 @@ void TestNode::lose_power() {
 }
 
 void TestNode::forget() {
+  if (conductor) succession = conductor->succession();
   listener_.reset();
   conductor.reset();
   greeters_.clear();

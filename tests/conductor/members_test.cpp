@@ -109,6 +109,79 @@ TEST_P(Members, TheSeatOfOneThatLeavesPassesToASpare) {
   EXPECT_EQ((*leader())->view().era, 1U);
 }
 
+TEST_P(Members, SettingsThatNameTheHeirMeanTheSameSeats) {
+  const auto retire = [&](TestNode& node) {
+    TestNode& heir = add_node(fmt::format("{}-heir", GetParam() % 2 == 0 ? node.name : "a" + node.name));
+    heir.start(seats);
+    run_for(3s);
+    node->leave();
+    run_for(3s);
+    node.kill();
+    *std::ranges::find(seats, node.name, &Member::name) = {heir.name, heir.computer.address()};
+  };
+  const auto restart_wiped = [&](TestNode& node) {
+    node.kill();
+    node.succession = {};
+    node.start(seats);
+    run_for(6s);
+    EXPECT_TRUE(node->could_take_over());
+  };
+  const auto expect_to_survive_without = [&](TestNode& node) {
+    node.lose_power();
+    run_for(3s);
+    EXPECT_NE(leader(), nullptr);
+    node.start(seats);
+    run_for(6s);
+  };
+  retire(nodes[2]);
+  restart_wiped(nodes[0]);
+  expect_to_survive_without(nodes[1]);
+  retire(nodes[1]);
+  restart_wiped(nodes[3]);
+  expect_to_survive_without(nodes[0]);
+  EXPECT_EQ((*leader())->view().era, 1U);
+}
+
+TEST_P(Members, ANodeWhoseSettingsNameOtherSeatsIsNotReady) {
+  TestNode& node = follower();
+  std::vector<Member> others = seats;
+  std::ranges::find(others, follower(1).name, &Member::name)->name = "stranger";
+  node.kill();
+  node.start(others);
+  run_for(8s);
+  EXPECT_FALSE(node->could_take_over());
+}
+
+TEST_P(Members, ARetiredNodeAndOneSeatAreNoMajorityAfterTheyRestart) {
+  join();
+  run_for(3s);
+  nodes[0]->leave();
+  run_for(3s);
+  for (const size_t index : {0, 1}) {
+    nodes[index].kill();
+    for (const size_t other : {2, 3}) nodes[index].computer.cut_off_from(nodes[other].computer);
+    if (index == GetParam() % 2) nodes[index].succession = {};
+    nodes[index].start(seats);
+  }
+  run_for(10s);
+  EXPECT_TRUE(leader() == &nodes[2] || leader() == &nodes[3]);
+}
+
+TEST_P(Members, ASeatAndItsNamesakeDoNotVoteOnTwoSidesOfAPartition) {
+  TestNode& conductor = *leader();
+  TestNode& original = follower();
+  TestNode& other = follower(1);
+  TestNode& namesake = add_node(original.name);
+  namesake.start(seats);
+  run_for(5s + GetParam() * 20ms);
+  EXPECT_FALSE(namesake->could_take_over());
+  for (TestNode* near : {&conductor, &namesake}) {
+    for (const TestNode* far : {&original, &other}) near->computer.cut_off_from(far->computer);
+  }
+  run_for(10s);
+  EXPECT_TRUE(leader() == &original || leader() == &other);
+}
+
 TEST_P(Members, ASilentSeatIsNotGivenAway) {
   join();
   follower().lose_power();

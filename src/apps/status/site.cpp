@@ -91,7 +91,8 @@ bool Site::alive() const { return std::chrono::steady_clock::now() - last_alive_
 bool Site::ready() const {
   const std::shared_ptr<const Overview> shown = overview();
   return shown && std::ranges::any_of(shown->nodes, [this](const NodeStatus& node) {
-           return node.name == node_name_ && node.state == NodeState::up;
+           return node.name == node_name_ && node.address == node_address_.value_or(node.address) &&
+                  node.state == NodeState::up;
          });
 }
 

@@ -23,8 +23,8 @@ struct SiteLock {
 class Site {
  public:
   // With no lock, it answers only its own user's requests that were addressed to loopback.
-  Site(std::string node_name, std::optional<SiteLock> lock)
-      : node_name_(std::move(node_name)), lock_(std::move(lock)) {}
+  Site(std::string node_name, std::optional<SiteLock> lock, std::optional<Address> node_address = {})
+      : node_name_(std::move(node_name)), node_address_(std::move(node_address)), lock_(std::move(lock)) {}
 
   void show(Overview overview);
   void note_alive(const EventCounts& events);  // from the node's loop, every second. It never waits.
@@ -40,6 +40,7 @@ class Site {
   std::optional<WebResponse> refusal_of(const WebRequest& request) const;
 
   const std::string node_name_;
+  const std::optional<Address> node_address_;  // since another node may have its name
   const std::optional<SiteLock> lock_;
   std::atomic<std::chrono::steady_clock::time_point> last_alive_{std::chrono::steady_clock::now()};
   mutable std::mutex mutex_;

@@ -17,7 +17,7 @@ class RunningServer final : public StatusServer {
  public:
   RunningServer(RealHost& node_host, std::unique_ptr<RealHost> own_host, const NodeOptions& node,
                 std::optional<SiteLock> lock)
-      : site_(node.name, std::move(lock)),
+      : site_(node.name, std::move(lock), node.advertise),
         pulse_(node_host, 1s, [this, &node_host] { site_.note_alive(node_host.counters()); }),
         host_(std::move(own_host)),
         node_(node.advertise) {}

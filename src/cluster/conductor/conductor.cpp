@@ -39,6 +39,7 @@ constexpr Duration kJustHeard = 120ms;
 // A seat whose clock cannot lock must vote in the end, or its link would cost the cluster its majority.
 constexpr Duration kLongestWaitForTime = 3s;
 constexpr Duration kLongestFarewell = 10s;
+constexpr Duration kMisfitPatience = 3s;  // a replacement is listed once the old node has been silent for a lease
 
 Result<> check(const ConductorOptions& options) {
   const size_t seats = options.seats.size();
@@ -70,7 +71,7 @@ class NodeConductor final : public Conductor {
         view_{.version = static_cast<uint64_t>(options.members_as_of.time_since_epoch() / 1ns),
               .members = members_at_start(options)},
         peers_(host, options.name),
-        election_(host, peers_, options.name, options.seats),
+        election_(host, peers_, options.name, options.seats, options.succession),
         time_(host, std::move(clock)),
         links_(host, {.purpose = Purpose::conduct, .name = options.name, .instance = peers_.instance()}, view_,
                {.on_view = [this](View view) { adopt_view(std::move(view)); },
@@ -148,9 +149,10 @@ class NodeConductor final : public Conductor {
     }
     return holders;
   }
+  Succession succession() const override { return election_.seats().succession(); }
   bool could_take_over() const override {
     if (view_.era == 0 || member_index() == view_.members.size() || !now()) return false;
-    return !election_.is_seat() || (status().may_vote && time_.grade() > 0);
+    return misfit().empty() && (!election_.is_seat() || (election_.counts_vote_of(status()) && time_.grade() > 0));
   }
   bool leading() const override { return in_office() && election_.won(); }
   std::optional<ClockReading> now() const override { return time_.now(leading()); }
@@ -166,6 +168,31 @@ class NodeConductor final : public Conductor {
 
   size_t member_index() const {
     return static_cast<size_t>(std::ranges::find(view_.members, options_.name, &Member::name) - view_.members.begin());
+  }
+
+  // Why the cluster cannot count on this node, however long it runs. Empty if it can.
+  std::string misfit() const {
+    const Peer* leader = election_.live_leader();
+    if (leader != nullptr && leader->status.seats_hash != election_.seats().hash()) {
+      return fmt::format(
+          "this node's settings name other seats than those of node {}, which conducts, so it has no vote; "
+          "give every machine the same seats",
+          leader->status.name);
+    }
+    const auto listed = std::ranges::find(view_.members, options_.name, &Member::name);
+    if (view_.era == 0 || listed == view_.members.end() || listed->address == options_.advertise) return {};
+    return fmt::format("the cluster knows a node named {} at {}; stop that one, or give this one another name",
+                       options_.name, listed->address.text());
+  }
+
+  void warn_of_misfit() {
+    const std::string problem = misfit();
+    if (problem.empty()) {
+      next_warning_ = host_.now() + kMisfitPatience;
+    } else if (host_.now() >= next_warning_) {
+      next_warning_ = host_.now() + kWarningInterval;
+      host_.log(Severity::warning, problem);
+    }
   }
 
   void announce(Intent intent) {
@@ -190,7 +217,8 @@ class NodeConductor final : public Conductor {
         .jumped_era = time_.jumped_era(),
         .highest_era_used_until = time_.highest_era_used_until(),
         .horizon = horizon_,
-        .keeps_the_day = keeps_the_day_};
+        .keeps_the_day = keeps_the_day_,
+        .holders_hash = election_.seats().holders_hash()};
     const bool resting = host_.now() < rest_until_;
     // The seats wait for a peer that knows the time, so it must be able to conduct or else to teach them.
     const bool can_teach = member_index() < view_.members.size() && time_.can_be_followed();  // clocks probe members
@@ -280,6 +308,7 @@ class NodeConductor final : public Conductor {
     if (election_.promoted() && time_.has_heard_of_a_later_era()) resign("other nodes are conducting after all");
     abdicate_if_unfollowed();
     leave_if_heard();
+    warn_of_misfit();
     if (election_.won()) conduct();
     // Behind queues a handover costs every clock its lock, so a lucky answer or two must not bring one about.
     if (in_office() && would_rather_follow() && election_.has_successor(intent_ == Intent::stay)) {
@@ -494,6 +523,7 @@ class NodeConductor final : public Conductor {
   void publish(View view) {
     view_ = std::move(view);
     note_day(day_map_of(view_));
+    election_.follow(view_);
     tell_clock();
     links_.pass_view_down();
     if (on_view_) on_view_(view_);
@@ -532,6 +562,7 @@ class NodeConductor final : public Conductor {
   bool gave_up_an_era_ = false;
   bool leads_by_order_ = false;  // in this epoch
   MachineTime rest_until_ = MachineTime::min();
+  MachineTime next_warning_ = host_.now() + kMisfitPatience;
   bool disk_read_ = false;
   bool has_voted_ = false;
   MachineTime started_ = host_.now();

@@ -8,6 +8,7 @@
 
 #include "base/core/host.h"
 #include "base/wire/view.h"
+#include "cluster/conductor/messages.h"
 #include "time/clock/cluster_clock.h"
 
 namespace framealign {
@@ -22,6 +23,7 @@ struct ConductorOptions {
   DayMap day;                                  // from this node's disk
   std::vector<Member> members;                 // as its disk remembers them
   ClusterTime members_as_of{};
+  conductor::Succession succession;  // from this node's disk
 };
 
 // Every node's part in the lease, the timebase, the member list and the beats. It also answers clock probes.
@@ -48,7 +50,9 @@ class Conductor {
   virtual const DayMap& day() const = 0;          // the view's, and whatever else this node knows of the past
   virtual bool view_is_current() const = 0;       // the conductor is heard, and has no newer one
   virtual std::vector<Member> seats() const = 0;  // those who hold them now
-  // It is a member, with the view and the time. If it has a seat, it can also vote, and continue that time.
+  virtual conductor::Succession succession() const = 0;
+  // It is a member, with the view and the time, and agrees on the seats. If it has a seat, it can also vote, and
+  // continue that time.
   virtual bool could_take_over() const = 0;
   virtual bool leading() const = 0;
   virtual std::optional<ClockReading> now() const = 0;

@@ -17,13 +17,17 @@ bool is_current(const Status& caller, const Status& own) {
 
 }  // namespace
 
-Election::Election(Host& host, Peers& peers, std::string own_name, const std::vector<Member>& seats)
+Election::Election(Host& host, Peers& peers, std::string own_name, const std::vector<Member>& seats,
+                   const Succession& remembered)
     : host_(host),
       peers_(peers),
       own_name_(std::move(own_name)),
-      seats_(seats),
+      seats_(seats, remembered),
+      admissions_(seats),
       own_seat_(seats_.seat_of(own_name_)),
       vote_(host.now()) {}
+
+void Election::follow(const View& view) { admissions_.follow(view, host_.now()); }
 
 void Election::fill_vacant_seats(const View& view) {
   seats_.fill_vacancies(view);
@@ -40,7 +44,8 @@ void Election::find_own_seat() {
 }
 
 std::optional<size_t> Election::voting_seat_of(const Status& status) const {
-  return status.may_vote && status.seats_hash == seats_.hash() ? seats_.seat_of(status.name) : std::nullopt;
+  const bool counts = status.may_vote && status.seats_hash == seats_.hash() && admissions_.admits(status);
+  return counts ? seats_.seat_of(status.name) : std::nullopt;
 }
 
 bool Election::hears_majority(const Status& own) const {
@@ -88,6 +93,7 @@ bool Election::should_stand(const Status& own) {
 
 void Election::campaign(const Status& own) {
   const MachineTime now = host_.now();
+  if (won() || live_leader() != nullptr) admissions_.confirm(now);
   if (office_ == Office::standing && now - claim_->started() > kLongestCandidacy) {
     host_.count("conductor_candidacy_failed");
     give_up();
@@ -107,6 +113,10 @@ void Election::campaign(const Status& own) {
 bool Election::hear(const Peers::Heard& heard, const Status& own) {
   const Beacon& beacon = heard.beacon;
   if (!heard.believed) return false;
+  if (seats_.join_succession_of(beacon.status)) {
+    own_seat_ = seats_.seat_of(own_name_);
+    if (claim_) claim_.emplace(seats_.count(), peers_.stamp().time);  // it has counted votes by the old numbers
+  }
   if (beacon.status.seats_hash == seats_.hash()) seats_.learn(beacon.status.heirs);
   find_own_seat();
   if (heard.newest && beacon.status.office == Office::none) vote_.release(beacon.stamp.instance);
@@ -115,8 +125,9 @@ bool Election::hear(const Peers::Heard& heard, const Status& own) {
       count(*seat, beacon.echo.time);
     return false;
   }
-  return beacon.status.office != Office::none && beacon.status.seats_hash == seats_.hash() && voting_seat_of(own) &&
-         is_current(beacon.status, own) && vote_.grant(beacon.stamp.instance, host_.now());
+  return beacon.status.office != Office::none && beacon.status.seats_hash == seats_.hash() &&
+         admissions_.admits(beacon.status) && voting_seat_of(own) && is_current(beacon.status, own) &&
+         vote_.grant(beacon.stamp.instance, host_.now());
 }
 
 void Election::count(size_t seat, MachineTime asked) {

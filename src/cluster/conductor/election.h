@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/conductor/admissions.h"
 #include "cluster/conductor/lease.h"
 #include "cluster/conductor/peers.h"
 #include "cluster/conductor/seats.h"
@@ -16,13 +17,15 @@ namespace framealign::conductor {
 // that can best continue the time.
 class Election {
  public:
-  Election(Host& host, Peers& peers, std::string own_name, const std::vector<Member>& seats);
+  Election(Host& host, Peers& peers, std::string own_name, const std::vector<Member>& seats,
+           const Succession& remembered);
 
   const Seats& seats() const { return seats_; }
   bool is_seat() const { return own_seat_.has_value(); }
   bool waited_out_a_lease() const { return vote_.usable(host_.now()); }
   bool hears_majority(const Status& own) const;
   const Peer* live_leader() const;
+  bool counts_vote_of(const Status& status) const { return voting_seat_of(status).has_value(); }
   // Whether some seat that stays could continue the time.
   bool has_successor(bool with_clear_link) const;
 
@@ -34,6 +37,7 @@ class Election {
   void campaign(const Status& own);
   // Returns whether the caller gets this seat's vote.
   bool hear(const Peers::Heard& heard, const Status& own);
+  void follow(const View& view);
   void fill_vacant_seats(const View& view);
   void take_office() { office_ = Office::leading; }
   void promote();
@@ -50,6 +54,7 @@ class Election {
   Peers& peers_;
   std::string own_name_;
   Seats seats_;
+  Admissions admissions_;
   std::optional<size_t> own_seat_;
   Vote vote_;
   std::optional<Candidacy> claim_;

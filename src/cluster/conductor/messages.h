@@ -51,6 +51,15 @@ struct Heir {
   FRAMEALIGN_FIELDS(seat, name, named_in)
 };
 
+// Who holds the seats, for a node's disk.
+struct Succession {
+  uint64_t settings_hash = 0;  // of the seats that its settings named then
+  uint64_t seats_hash = 0;
+  std::vector<std::string> holders;
+  std::vector<Heir> heirs;
+  FRAMEALIGN_FIELDS(settings_hash, seats_hash, holders, heirs)
+};
+
 struct Status {
   std::string name;
   Address address;
@@ -70,9 +79,10 @@ struct Status {
   ClusterTime highest_era_used_until = ClusterTime::max();  // as far as it knows
   ClusterTime horizon{};                                    // its ring has overwritten the frames before this
   bool keeps_the_day = false;                               // its wall clock agrees with the published time of day
+  uint64_t holders_hash = 0;                                // of the names that hold the seats now
   FRAMEALIGN_FIELDS(name, address, seats_hash, edition, high_water, office, fitness, intent, disk_read, may_vote,
                     time_grade, heirs, skip, has_clear_link, jumped_era, wire::kMayEnd, highest_era_used_until, horizon,
-                    keeps_the_day)
+                    keeps_the_day, holders_hash)
 
   bool has_time() const { return time_grade > 0; }
 };

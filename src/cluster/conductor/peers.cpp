@@ -6,7 +6,6 @@ namespace framealign::conductor {
 namespace {
 
 constexpr Duration kMemory = 10s;
-constexpr Duration kWarningInterval = 60s;
 constexpr size_t kMaxHostBytes = 255;
 
 bool well_formed(const Beacon& beacon) {

@@ -13,6 +13,7 @@
 namespace framealign::conductor {
 
 inline constexpr size_t kMaxMembers = 1024;
+inline constexpr Duration kWarningInterval = 60s;
 
 struct Peer {
   Status status;

@@ -1,13 +1,48 @@
 #include "cluster/conductor/seats.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace framealign::conductor {
+namespace {
 
-Seats::Seats(const std::vector<Member>& configured) {
+uint64_t hash_of_names(std::vector<std::string> names) {
+  std::ranges::sort(names);
+  return hash_of(wire::encode(names));
+}
+
+Edition last_naming(std::span<const Heir> heirs) {
+  return heirs.empty() ? Edition{} : std::ranges::max(heirs, {}, &Heir::named_in).named_in;
+}
+
+}  // namespace
+
+Seats::Seats(const std::vector<Member>& configured, const Succession& remembered) {
   for (const Member& seat : configured) holders_.push_back(seat.name);
   std::ranges::sort(holders_);
-  hash_ = hash_of(wire::encode(holders_));
+  hash_ = settings_hash_ = holders_hash_ = hash_of_names(holders_);
+  if (remembered.settings_hash != settings_hash_ && hash_of_names(remembered.holders) != settings_hash_) return;
+  std::tie(hash_, holders_, heirs_) = std::tie(remembered.seats_hash, remembered.holders, remembered.heirs);
+  holders_hash_ = hash_of_names(holders_);
+}
+
+bool Seats::join_succession_of(const Status& peer) {
+  if (peer.seats_hash == hash_ || last_naming(peer.heirs) <= last_naming(heirs_) || peer.holders_hash != holders_hash())
+    return false;
+  // The first holders who are left fill the other seats, in order.
+  std::vector<std::string> holders = holders_;
+  std::ranges::sort(holders);
+  std::vector<Heir> heirs = peer.heirs;
+  std::ranges::sort(heirs, {}, &Heir::seat);
+  for (const Heir& heir : heirs) {
+    if (std::erase(holders, heir.name) != 1) return false;
+  }
+  for (const Heir& heir : heirs) {
+    if (heir.seat > holders.size()) return false;
+    holders.insert(holders.begin() + heir.seat, heir.name);
+  }
+  std::tie(hash_, holders_, heirs_) = std::tie(peer.seats_hash, holders, heirs);
+  return true;
 }
 
 std::optional<size_t> Seats::seat_of(std::string_view name) const {
@@ -21,7 +56,7 @@ void Seats::learn(std::span<const Heir> heirs) {
     auto known = std::ranges::find(heirs_, heir.seat, &Heir::seat);
     if (known == heirs_.end()) known = heirs_.insert(known, heir);
     if (heir.named_in > known->named_in) *known = heir;
-    holders_[heir.seat] = known->name;
+    if (std::exchange(holders_[heir.seat], known->name) != known->name) holders_hash_ = hash_of_names(holders_);
   }
 }
 

@@ -13,21 +13,28 @@ namespace framealign::conductor {
 // and beacons spread the word. A seat never passes from a holder that is merely silent, since that one may still vote.
 class Seats {
  public:
-  explicit Seats(const std::vector<Member>& configured);
+  // What it `remembered` stands unless the settings have since been changed to other seats.
+  Seats(const std::vector<Member>& configured, const Succession& remembered);
 
   size_t count() const { return holders_.size(); }
-  uint64_t hash() const { return hash_; }  // of the settings' names
+  uint64_t hash() const { return hash_; }  // of the names that the heirs succeed
+  uint64_t holders_hash() const { return holders_hash_; }
+  Succession succession() const { return {settings_hash_, hash_, holders_, heirs_}; }
   const std::vector<std::string>& holders() const { return holders_; }
   const std::vector<Heir>& heirs() const { return heirs_; }
   std::optional<size_t> seat_of(std::string_view name) const;
 
+  // Settings that already name the heirs mean the same seats. Returns whether this took over the peer's numbering.
+  bool join_succession_of(const Status& peer);
   void learn(std::span<const Heir> heirs);
   // For the conductor: gives each seat whose holder is no longer a member to a working member that has none.
   void fill_vacancies(const View& view);
 
  private:
   std::vector<std::string> holders_;
+  uint64_t settings_hash_ = 0;
   uint64_t hash_ = 0;
+  uint64_t holders_hash_ = 0;
   std::vector<Heir> heirs_;  // the latest for each seat
 };
 
