@@ -42,4 +42,3 @@ A piece now keeps its worst age. With that, one scenario and one drawn show fail
 - Twelve hours were filled but not timed. By these figures they take 5 to 9 s, nearly all of it one read for each 32 MB, and a node takes no frames until then. The disk's limit is 2 s.
   Checking only the segment of each chapter that is reused first would save all but a few of those reads.
 - A ring from an earlier release is read whole once.
-- If a piece has one late frame, a live output that was away for over 3 minutes is not told that the others came in time.

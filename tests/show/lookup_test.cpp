@@ -23,7 +23,7 @@ class Asker : public Link::Handler {
     if (message.type == static_cast<uint8_t>(Found::kType))
       held.push_back(wire::decode<Found>(message.body).value_or(Found{}).held);
   }
-  void on_closed(const std::string& /*reason*/) override {}
+  void on_closed(const std::string& reason) override { ADD_FAILURE() << reason; }
 };
 
 class LookupTest : public testing::Test, protected Rig {
@@ -44,7 +44,9 @@ class LookupTest : public testing::Test, protected Rig {
   }
 
   void expect_all_open_lookups_get_it(const Address& address, Purpose purpose) {
-    Asker asker(world.add_computer("client").start_process(), address, purpose);
+    sim::Computer& client = world.add_computer("client");
+    client.set_link_mbps(1000);
+    Asker asker(client.start_process(), address, purpose);
     for (size_t count = 0; count < kMaxOpenLookups; ++count) wire::send(*asker.link, request_);
     for (int beat = 0; beat < 1000; ++beat) {
       wire::send(*asker.link, Heartbeat{});
