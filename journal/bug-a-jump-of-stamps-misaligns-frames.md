@@ -30,8 +30,14 @@ The doubted range first reached as far as the jump was long. A camera that is un
 
 The first version joined the doubted ranges of successive jumps into one. A stalled encoder that restarted twice, at random stamps, then had the good frames of its third run doubted, in 4 of 600 explored shows. Each jump now has a range of its own (`restarts-of-a-stalled-encoder.toml`).
 
+A model that tested the fix found three ways in which it cost good frames, each now with a test:
+
+- An anchor that was 0.3 ms late passed for a jump back, and its own frame, usually a keyframe, was doubted. That took 231 of 1,020 frames off air. The doubted range now ends half a period before the anchor.
+- A camera that paused, restarted and counted on lost up to 2 s. A frame with the new anchor's stamp that also comes later by the jump now ends the doubt.
+- A doubted frame's stamp served as its guess. After a jump back that is too late, and shut out the good frames behind it.
+
 A jump forward between two anchors, with no restart, still looks like dropped frames until the next anchor.
 
 ## Cost
 
-The frames that were in the encoder at a jump are `unsynced`, as are up to 2 s of frames after a restart whose stamps count on across a pause.
+The frames that were in the encoder at a jump are `unsynced`.

@@ -13,7 +13,9 @@ enum class Restart : uint8_t { never, at_anchor, at_send };
 
 class WrongStamps : public ::testing::Test {
  protected:
-  MachineTime captured(int64_t frame) const { return origin + from_seconds(static_cast<double>(frame) / true_fps); }
+  MachineTime captured(int64_t frame) const {
+    return origin + from_seconds(static_cast<double>(frame) / true_fps) + (frame >= jump_at ? pause : 0ns);
+  }
 
   void play(int frames) {
     const auto intake = Intake::start(host, {.waiting_limit{.most = size_t{1} << 24}}, clock, view, logs).value();
@@ -28,7 +30,7 @@ class WrongStamps : public ::testing::Test {
         if (exposed % 60 != 0 && (exposed != jump_at || !anchors_the_jump)) continue;
         host.run_until(captured(exposed));
         if (restarts) encoder.send(camera);
-        encoder.send(Anchor{0, stamp(exposed), captured(exposed)});
+        encoder.send(Anchor{0, stamp(exposed), captured(exposed) + (exposed % 300 == 240 ? anchor_lateness : 0ns)});
       }
       host.run_until(handed);
       if (frame == jump_at && restart == Restart::at_send) encoder.send(camera);
@@ -68,6 +70,8 @@ class WrongStamps : public ::testing::Test {
   Duration buffering = 20ms;
   std::function<uint64_t(int64_t)> stamp = [](int64_t frame) { return frame * 1500; };
   std::function<MachineTime(int)> handed_over = [this](int frame) { return captured(frame) + buffering; };
+  Duration pause{};            // of the camera, at the jump
+  Duration anchor_lateness{};  // of one in five
   int jump_at = 320;
   bool anchors_the_jump = true;
   Restart restart = Restart::never;
@@ -117,6 +121,29 @@ TEST_F(WrongStamps, ARestartWithNoJumpDoubtsNothing) {
   buffering = 1200ms;
   play(800);
   EXPECT_EQ(aligned_from(250), 550U);
+}
+
+TEST_F(WrongStamps, ARestartAfterAPauseLosesNothingThoughTheStampsCountOn) {
+  restart = Restart::at_anchor;
+  buffering = 5ms;
+  pause = 3s;
+  play(800);
+  EXPECT_EQ(aligned_from(0), 800U);
+}
+
+TEST_F(WrongStamps, AJumpBackCostsOnlyTheFramesThatWereInTheEncoder) {
+  jump_by(-500ms);
+  restart = Restart::at_anchor;
+  buffering = 800ms;
+  play(800);
+  EXPECT_EQ(aligned_from(jump_at), 480U);
+}
+
+TEST_F(WrongStamps, AnAnchorThatIsALittleLateCostsNoFrame) {
+  anchor_lateness = 600us;
+  anchors_the_jump = false;
+  play(1200);
+  EXPECT_EQ(aligned_from(0), 1200U);
 }
 
 TEST_F(WrongStamps, StampsThatStopTimeOnlyTheirFirstFrame) {

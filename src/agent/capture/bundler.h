@@ -19,7 +19,8 @@ struct RawFrame {
   TimelineTime dts{};
   MachineTime arrival{};
   bool key = false;
-  bool doubted = false;  // its stamps are not to be believed
+  bool doubted = false;    // its stamps are not to be believed
+  bool near_jump = false;  // nor to be taken for a guess, which must err early
   // Set by the bundler.
   uint8_t bundle_size = 1;
   uint8_t rank = 0;  // its place in its bundle, in capture order

@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kLongestWait = kDefaultDelay - 200ms;  // for a first anchor, or for the clock to lock
 constexpr Duration kFirstAnchorWithin = 3s;
 constexpr Duration kMaxDecodeLead = 10s;
+constexpr std::string_view kNearJump = "the timestamps have jumped or stopped";
 constexpr std::string_view kDoubted = "a frame's stamps are not to be believed";
 
 size_t weight_of(const RawFrame& frame) { return sizeof frame + frame.payload.size(); }
@@ -35,14 +36,14 @@ EncoderSession::~EncoderSession() {
 
 void EncoderSession::add_anchor(const Anchor& anchor) {
   timeline_.add_anchor(anchor, context_.host.now());
-  for (RawFrame& frame : ready_) frame.doubted |= timeline_.jumps().may_precede_jump(frame.pts);
+  for (RawFrame& frame : ready_) frame.near_jump |= timeline_.jumps().may_precede_jump(frame.pts);
 }
 
 void EncoderSession::doubt_held_frames(TimelineTime from) {
   const size_t before = ready_.size();
   bundler_.flush(ready_);
   count_waiting(before);
-  for (RawFrame& frame : ready_) frame.doubted |= frame.pts >= from;
+  for (RawFrame& frame : ready_) frame.near_jump |= frame.pts >= from;
 }
 
 void EncoderSession::add_frame(const EncodedFrame& frame, Bytes payload, MachineTime now) {
@@ -57,7 +58,7 @@ void EncoderSession::add_frame(const EncodedFrame& frame, Bytes payload, Machine
   tame(raw);
   if (!raw.doubted) {
     if (const auto reused_from = timeline_.note_arrival(raw.pts, raw.dts, now)) doubt_held_frames(*reused_from);
-    raw.doubted = timeline_.jumps().doubts_last_frame();
+    raw.near_jump = timeline_.jumps().doubts_last_frame();
   }
   if (!accepts(raw)) return;
   const size_t before = ready_.size();
@@ -147,6 +148,7 @@ bool EncoderSession::worth_waiting(const RawFrame& frame, MachineTime now) const
 }
 
 CaptureTime EncoderSession::capture_of(const RawFrame& frame) const {
+  if (frame.near_jump) return {.problem = kNearJump};
   const CaptureTime stated = timeline_.capture_of(frame.pts, frame.arrival);
   if (!frame.doubted || !stated.known()) return stated;
   return {.problem = kDoubted, .hint = stated.moment.time};

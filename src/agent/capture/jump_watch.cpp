@@ -29,7 +29,7 @@ void JumpWatch::move_origin(Duration by) {
   }
   trusted_since_ -= by;
   for (Overlap& overlap : overlaps_) overlap = {overlap.from - by, overlap.through - by};
-  if (last_) last_ = {last_->pts - by, last_->dts - by};
+  if (last_) last_ = {last_->pts - by, last_->dts - by, last_->arrival};
 }
 
 void JumpWatch::note_anchor(TimelineTime stamp, Moment moment) {
@@ -52,20 +52,25 @@ void JumpWatch::note_overlap(const Tie& former, const Tie& jumped) {
   const Duration unanchored = 2 * std::max(spacing_, kUsualAnchorSpacing);
   const TimelineTime earliest = trusted_since_ - unanchored;
   // The first anchor of a restarted timeline also times the frames before it.
-  overlaps_.push_back({just_restarted_ ? earliest : std::max(earliest, jumped.stamp),
-                       former.stamp + std::min(jumped.moment.time - former.moment.time, unanchored)});
+  const TimelineTime from = just_restarted_ ? earliest : std::max(earliest, jumped.stamp);
+  // The former frames end before this anchor's own, so one that is merely a little late leaves none in doubt.
+  const Duration elapsed = jumped.moment.time - former.moment.time;
+  const TimelineTime through = former.stamp + std::min(elapsed - period_ / 2, unanchored);
+  last_jump_ = elapsed - (jumped.stamp - former.stamp);
+  if (from <= through) overlaps_.push_back({from, through});
   if (overlaps_.size() > kMostOverlaps) overlaps_.pop_front();
 }
 
 // One stamp that falls behind is a stray, if the next is where it would have been without it.
 bool JumpWatch::note_frame(TimelineTime pts, TimelineTime dts, MachineTime arrival) {
   std::erase_if(overlaps_, [&](const Overlap& overlap) { return dts > overlap.through; });
-  const std::optional<LastFrame> before = std::exchange(last_, LastFrame{pts, dts});
-  if (!before) {
-    // An encoder that has given nothing yet, and starts at its new first anchor, has started again.
-    if (expects_jump_ && std::chrono::abs(pts - trusted_since_) < 2 * period_) overlaps_.clear();
+  const std::optional<LastFrame> before = std::exchange(last_, LastFrame{pts, dts, arrival});
+  if (begins_restarted_timeline({pts, dts, arrival}, before)) {
+    overlaps_.clear();
+    expects_jump_ = false;
     return false;
   }
+  if (!before) return false;
   const Duration step = dts - before->dts;
   // Muxers push a stamp that has stopped on by one tick.
   const bool falls_behind = step <= (2 * tick_ < period_ ? tick_ : 0ns);
@@ -78,6 +83,12 @@ bool JumpWatch::note_frame(TimelineTime pts, TimelineTime dts, MachineTime arriv
     last_->fell_behind = true;
   }
   return went_back;
+}
+
+// It has the new first anchor's stamp. A former frame could have that too, but would not come later by the jump.
+bool JumpWatch::begins_restarted_timeline(const LastFrame& frame, const std::optional<LastFrame>& before) const {
+  if (!expects_jump_ || std::chrono::abs(frame.pts - trusted_since_) >= 2 * period_) return false;
+  return !before || (last_jump_ > 0ns && frame.arrival - before->arrival > frame.dts - before->dts + last_jump_ / 2);
 }
 
 void JumpWatch::note_step_back(MachineTime arrival) {

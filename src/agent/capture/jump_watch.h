@@ -39,11 +39,13 @@ class JumpWatch {
   struct LastFrame {
     TimelineTime pts{};
     TimelineTime dts{};  // not counting one that fell behind
+    MachineTime arrival{};
     bool fell_behind = false;
     bool repeats = false;
   };
 
   void note_overlap(const Tie& former, const Tie& jumped);
+  bool begins_restarted_timeline(const LastFrame& frame, const std::optional<LastFrame>& before) const;
   void note_step_back(MachineTime arrival);
 
   Duration period_;
@@ -53,6 +55,7 @@ class JumpWatch {
   Duration spacing_{};            // of those two
   TimelineTime trusted_since_{};  // the first anchor since they last jumped
   std::deque<Overlap> overlaps_;
+  Duration last_jump_{};                         // of the anchors, backwards
   std::optional<MachineTime> frames_jumped_at_;  // until an anchor has followed them
   std::optional<LastFrame> last_;
   bool just_restarted_ = false;  // until the next anchor
