@@ -14,7 +14,7 @@ The handler runs on the thread that holds the subscriber's lock, which is re-ent
 
 ## Fix
 
-A handle counts its uses, and a close in the middle of one frees it when that use ends. The interrupted call then says that it is closed. A handler that calls `next()` or `last()` there gets an error, since that would overwrite the group.
+A handle counts its uses, and a close in the middle of one frees it when that use ends. The interrupted call then says that it is closed. A handler that calls `next()` there gets an error, since that would overwrite the group.
 
 ## Test
 
@@ -23,6 +23,8 @@ A handle counts its uses, and a close in the middle of one frees it when that us
 ## What was tried
 
 Freeing the handle with its last reference would be shorter, but a traceback keeps references, and the goodbye would then come late.
+
+`last()` was first refused in a handler too. A model that tested the fix showed that this broke programs which had worked. The library now gives the last group in a buffer of its own, and keeps the one before (`test_a_handler_may_take_the_last_group`).
 
 ## Cost
 

@@ -65,6 +65,15 @@ class SignalTest(unittest.TestCase):
         self.assertEqual(len(self.numbers), 10)
         self.assert_none_is_missing()
 
+    def test_a_handler_may_take_the_last_group(self):
+        subscriber = self.subscribe()
+        self.take(subscriber, 3)
+        with AsAGroupIsCopied(lambda: self.numbers.extend(frame.seq for frame in subscriber.last().frames)):
+            while len(self.numbers) == 3:
+                group = subscriber.next(0.1)
+                self.assertFalse(group and group.frames)
+        self.assert_none_is_missing()
+
     def test_a_handler_may_save_the_cursor_and_close(self):
         subscriber, cursors = self.subscribe(), []
         self.take(subscriber, 3)

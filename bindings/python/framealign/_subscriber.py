@@ -158,13 +158,14 @@ class Subscriber(_c.Owner):
         group = None
         try:
             with self._lock:
-                if self._taking:
-                    raise _c.Error("a signal's handler cannot take a group while the program does")
+                interrupts = self._taking
+                if interrupts and function is not library.fa_last:
+                    raise _c.Error("a signal's handler cannot take the next group while the program does")
                 try:
                     self._taking = True
                     self._use(lambda: self._fetch(function, *arguments))
                 finally:
-                    self._taking = False
+                    self._taking = interrupts
                 self._require_open()
                 group, self._unseen = self._unseen, None
         except BaseException:
@@ -181,8 +182,11 @@ class Subscriber(_c.Owner):
             self._copy_given()
 
     def _copy_given(self) -> None:
-        if self._given:
-            self._unseen, self._given = joined(self._unseen, group_of(self._given.contents)), POINTER(_c.Group)()
+        given = self._given
+        if given:
+            copied, nothing = joined(self._unseen, group_of(given.contents)), POINTER(_c.Group)()
+            if self._given is given:  # unless a handler has taken it meanwhile
+                self._unseen, self._given = copied, nothing
 
 
 @atexit.register

@@ -99,11 +99,22 @@ Result<std::unique_ptr<Subscriber>> open(const fa_subscriber_options& given, con
 struct fa_subscriber {
   std::unique_ptr<Subscriber> inner;
   PlainGroup group;
+  const Group* given = nullptr;
+  // A signal's handler in Python may ask for the last group while the program is still copying the one before.
+  PlainGroup last_group;
+  Group before_last;
   std::vector<std::byte> cursor;
   std::string problem;
 
-  fa_result give(const Group* next, const fa_group** out) {
-    *out = next != nullptr ? group.fill(*next, inner->output().view()) : nullptr;
+  fa_result give(const Group* next, const fa_group** out) { return give_in(group, given = next, out); }
+
+  fa_result give_last(const fa_group** out) {
+    if (given != nullptr) before_last = *std::exchange(given, nullptr);
+    return give_in(last_group, inner->output().close(), out);
+  }
+
+  fa_result give_in(PlainGroup& plain, const Group* next, const fa_group** out) const {
+    *out = next != nullptr ? plain.fill(*next, inner->output().view()) : nullptr;
     return yes_if(next != nullptr);
   }
 };
@@ -125,7 +136,7 @@ fa_result fa_next(fa_subscriber* subscriber, int64_t timeout_ns, const fa_group*
 }
 
 fa_result fa_last(fa_subscriber* subscriber, const fa_group** group) {
-  return guarded(FA_ERROR, [&] { return subscriber->give(subscriber->inner->output().close(), group); });
+  return guarded(FA_ERROR, [&] { return subscriber->give_last(group); });
 }
 
 void fa_interrupt(fa_subscriber* subscriber) { subscriber->inner->interrupt(); }
