@@ -28,7 +28,12 @@ That gap now also covers a running camera whose machine is silent, since its enc
 
 Having every output wait for a camera that nobody has seen was dropped: `record` subscribes to tracks of sound that do not exist, so any machine's death would stop every recording. It gets the frames unaligned anyway.
 
+The first version passed the directed tests, and lost frames in 5 of 120 random schedules of takes, cuts and node restarts. A returning machine's old connection delivers what was waiting in it and then closes, which
+looked like a new silence that began at that moment. And a store that had restarted in the cut counted as a witness that the machine was heard. The earliest silence now stands until the machine has been heard for 5 s, and such a
+store has no say (`SilentMachine`). The roll was also only in memory, so a blackout emptied it. It is now among a node's lasting facts (`blackout-before-a-paused-machines-first-frame.toml`).
+
 ## Cost
 
 A machine that dies between takes holds up a recorder of its cameras for up to 5 minutes, or 75 s with `keep_unaligned`. Any machine's death holds up a recorder without that option for up to 75 s, if it has a camera that no store knows.
-Presence has one more field. An agent of an earlier release says no goodbye, so its exit looks like a death.
+After all nodes have restarted, a replay does the same for a machine that has not called again.
+Presence and the file of facts each have one more field. An agent of an earlier release says no goodbye, so its exit looks like a death.

@@ -26,7 +26,8 @@ class ChangedMembers : public testing::Test {
     NodeOptions options{computer.name(), computer.address(), computer.address()};
     for (const Rig::Seat& seat : rig.seats) options.seats.push_back({seat.computer->name(), seat.computer->address()});
     sim::Process& process = computer.start_process();
-    joiner.node = Node::start(process, process.open(computer.add_drive(kMinRingBytes)), options, [](auto) {}).value();
+    joiner.node =
+        Node::start(process, process.open(computer.add_drive(kMinRingBytes)), options, [](const auto&) {}).value();
   }
 
   void take() {
@@ -43,6 +44,7 @@ class ChangedMembers : public testing::Test {
 
   std::vector<const Viewer*> replay_each_camera() {
     std::vector<const Viewer*> replays;
+    replays.reserve(cameras.size());
     for (const std::string& camera : cameras)
       replays.push_back(&rig.add_viewer({.cameras = {camera}, .mode = OutputMode::complete, .rewind = 60s}));
     return replays;
@@ -100,7 +102,7 @@ TEST(OnlyCopy, ARecorderWaitsForItsNodeWhileTheHistoryLasts) {
   rig.start_node(1);
   rig.world.run_for(30s);
   EXPECT_EQ(recorder.gapped(GapReason::lost), 0);
-  EXPECT_GT(recorder.frames(), 6 * 360 * Encoder::kFramesPerSecond);
+  EXPECT_GT(recorder.frames(), Encoder::kFramesPerSecond * 6 * 360);
 }
 
 }  // namespace

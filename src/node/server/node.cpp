@@ -47,6 +47,7 @@ class ClusterNode final : public Node {
                                       .members = facts_.get().members,
                                       .members_as_of = facts_.get().members_as_of};
     store_.note_skips(facts_.get().skips);
+    store_.agents().expect(facts_.get().agents, host_.now());
     return Conductor::start(host_, conducting, [this](const View& view) { on_view(view); })
         .and_then([this](std::unique_ptr<Conductor> conductor) {
           conductor_ = std::move(conductor);
@@ -225,6 +226,8 @@ class ClusterNode final : public Node {
     }
     remember_members();
     board_.forget_old();
+    if (const uint64_t edition = store_.agents().edition(host_.now()); std::exchange(roll_edition_, edition) != edition)
+      facts_.change([&](Facts& facts) { facts.agents = store_.agents().lately_heard(); });
     if (host_.now() - view_offered_at_ > kViewRenewal && conductor_->view_is_current()) offer_view();
     if (departure_) continue_draining(host_.now());
   }
@@ -267,6 +270,7 @@ class ClusterNode final : public Node {
   uint64_t instance_ = host_.random();
   View view_;
   MachineTime view_offered_at_;
+  uint64_t roll_edition_ = 0;  // as in the facts
   std::optional<ClockReading> latest_;
   MachineTime latest_read_at_;
   std::optional<Departure> departure_;

@@ -8,10 +8,14 @@ namespace framealign {
 
 void AgentRoll::note_heard(const std::string& agent) {
   heard_.insert(agent);
+  ++edition_;
   if (const auto silence = silent_.find(agent); silence != silent_.end()) forget_silence(silence);
 }
 
-void AgentRoll::note_left(const std::string& agent) { heard_.erase(heard_.find(agent)); }
+void AgentRoll::note_left(const std::string& agent) {
+  heard_.erase(heard_.find(agent));
+  ++edition_;
+}
 
 void AgentRoll::note_silent(const std::string& agent, MachineTime now) {
   note_left(agent);
@@ -20,13 +24,26 @@ void AgentRoll::note_silent(const std::string& agent, MachineTime now) {
     forget_silence(std::ranges::min_element(silent_, {}, [](const auto& silence) { return silence.second; }));
   silent_.emplace(agent, now);
   recent_silences_.insert(now);
-  ++edition_;
+}
+
+std::vector<std::string> AgentRoll::lately_heard() const {
+  std::set<std::string> agents(heard_.begin(), heard_.end());
+  for (const auto& [agent, since] : silent_) {
+    if (recent_silences_.contains(since)) agents.insert(agent);
+  }
+  return {agents.begin(), agents.end()};
+}
+
+void AgentRoll::expect(const std::vector<std::string>& agents, MachineTime now) {
+  for (const std::string& agent : agents) {
+    note_heard(agent);
+    note_silent(agent, now);
+  }
 }
 
 void AgentRoll::forget_silence(std::map<std::string, MachineTime>::iterator silence) {
   recent_silences_.extract(silence->second);
   silent_.erase(silence);
-  ++edition_;
 }
 
 std::optional<MachineTime> AgentRoll::silent_since(const std::string& agent) const {

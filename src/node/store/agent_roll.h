@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "base/core/time.h"
 
@@ -16,6 +17,9 @@ class AgentRoll {
   void note_heard(const std::string& agent);
   void note_silent(const std::string& agent, MachineTime now);
   void note_left(const std::string& agent);
+  // What a store keeps through a restart, after which those agents are silent until they call.
+  std::vector<std::string> lately_heard() const;
+  void expect(const std::vector<std::string>& agents, MachineTime now);
 
   std::optional<MachineTime> silent_since(const std::string& agent) const;
   // The earliest, of machines whose clocks can still align a frame.

@@ -33,8 +33,11 @@ struct Facts {
   // Until it has caught up:
   bool has_lost_history = false;
   ClusterTime found_until = ClusterTime::max();  // at a start of which the others have yet to say what was missing
+
+  std::vector<std::string> agents;  // lately heard, and not gone with a goodbye
   FRAMEALIGN_FIELDS(day, wire::kMayEnd, cluster, former_clusters, wire::kMayEnd, day_lines, skips, wire::kMayEnd,
-                    is_keyless, members, members_as_of, member_disks, has_lost_history, found_until, wire::kMayEnd)
+                    is_keyless, members, members_as_of, member_disks, has_lost_history, found_until, wire::kMayEnd,
+                    agents, wire::kMayEnd)
 };
 
 // Keeps the facts in the disk's side file. Each change is written in the background, and again until that succeeds.

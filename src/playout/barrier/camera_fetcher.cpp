@@ -215,7 +215,11 @@ void CameraFetcher::merge_presence() {
       agent_ = std::max(agent_, holder.presence->agent);
   }
   track_.note_agent(agent_, newest_run_);
-  if (const auto silence = present_silence()) {
+  if (auto silence = present_silence()) {
+    // A machine that comes and goes has not told of the runs from before either.
+    const auto earlier = this->silence(host_.now());
+    if (earlier && earlier->began_while_idle && (silence->of_its_own || host_.now() - earlier->since < kLeastHistory))
+      silence = Silence{earlier->since, silence->of_its_own};
     silence_ = silence;
     silence_counts_until_ = MachineTime::max();
   } else {
@@ -223,19 +227,24 @@ void CameraFetcher::merge_presence() {
   }
 }
 
-// One store alone may be the one that is cut off.
+// One store alone may be the one that is cut off. But one that has started since cannot speak against it.
 std::optional<CameraFetcher::Silence> CameraFetcher::present_silence() const {
-  if (agent_ == AgentState::silent) return Silence{host_.now() - kLongAgo, true};
-  size_t witnesses = 0;
+  if (agent_ == AgentState::silent) return Silence{host_.now() - kLongAgo, true, false};
+  const auto is_witness = [&](const Holder& holder) {
+    return holder.presence && holder.presence->agent == agent_ &&
+           (agent_ != AgentState::released || speaks_of_latest_tenure(*holder.presence));
+  };
   std::vector<MachineTime> silences;
   for (const Holder& holder : holders_) {
-    if (!holder.presence || holder.presence->agent != agent_) continue;
-    if (agent_ == AgentState::released && !speaks_of_latest_tenure(*holder.presence)) continue;
-    ++witnesses;
-    if (holder.unheard_since) silences.push_back(*holder.unheard_since);
+    if (is_witness(holder) && holder.unheard_since) silences.push_back(*holder.unheard_since);
   }
-  if (silences.empty() || silences.size() < std::min(witnesses, kCopies)) return std::nullopt;
-  return Silence{std::ranges::min(silences), agent_ == AgentState::released};
+  if (silences.empty()) return std::nullopt;
+  const MachineTime since = std::ranges::min(silences);
+  const auto hears_it = [&](const Holder& holder) {
+    return is_witness(holder) && !holder.unheard_since && holder.listening_since < since;
+  };
+  if (silences.size() < kCopies && std::ranges::any_of(holders_, hears_it)) return std::nullopt;
+  return Silence{since, agent_ == AgentState::released};
 }
 
 std::optional<CameraFetcher::Silence> CameraFetcher::silence(MachineTime now) const {

@@ -29,7 +29,8 @@ class CameraFetcher {
   // The stores do not hear a machine that may be capturing the camera.
   struct Silence {
     MachineTime since;
-    bool of_its_own = false;  // the camera was last there; otherwise nobody knows where it is
+    bool of_its_own = false;       // the camera was last there; otherwise nobody knows where it is
+    bool began_while_idle = true;  // otherwise `since` is only long ago
   };
 
   CameraFetcher(Host& host, CameraRelease& track, bool everyone_sends, bool from_keyframe)

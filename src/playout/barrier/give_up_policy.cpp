@@ -88,23 +88,28 @@ bool awaits_only_copy(CameraRelease& track, const CameraFetcher& supply, const S
   return (moment.waits_for_history && history_will_end) || answers.absent_for < moment.limit;
 }
 
-// An output that keeps unaligned frames gets a silent machine's anyway, so it waits only while they could be aligned.
-// If nobody knows where the camera is, the silent machine is most likely another's, and only a recorder waits.
-Duration wait_for_idle_camera(const CameraFetcher::Silence& silence, bool keeps_unaligned,
-                              const GiveUpPolicy::Moment& moment) {
-  if (!silence.of_its_own) return moment.waits_for_history ? kLeastHistory : 0ns;
-  return keeps_unaligned ? std::min(moment.limit, kLeastHistory) : moment.limit;
+// Stores that have not heard the machine since they started do not know when it fell silent.
+bool predates_stores(Duration silent_for, const StorePoll::Answers& answers) {
+  return silent_for + kAdvanceInterval >= answers.longest_uptime;
 }
 
 // A camera that is off the air may begin a run at any moment, and on a silent machine nobody would hear of it.
-ClusterTime idle_through(const CameraRelease& track, const CameraFetcher& supply, ClusterTime at_risk,
+ClusterTime idle_through(const CameraRelease& track, const CameraFetcher& supply, const StorePoll::Answers& answers,
                          const GiveUpPolicy::Moment& moment) {
   const auto before_now = [&](Duration span) { return rewound(*moment.view, moment.cluster_now, span); };
   const ClusterTime if_heard = before_now(kEncoderAllowance);
   const auto silence = supply.silence(moment.now);
-  if (!silence || moment.now - silence->since > wait_for_idle_camera(*silence, track.keeps_unaligned(), moment))
-    return if_heard;
-  return std::min(std::max(at_risk, before_now(kEncoderAllowance + (moment.now - silence->since))), if_heard);
+  if (!silence) return if_heard;
+  const Duration silent_for = moment.now - silence->since;
+  // An output that keeps unaligned frames gets them anyway, so it waits only while they could be aligned.
+  Duration wait =
+      silence->of_its_own && !track.keeps_unaligned() ? moment.limit : std::min(moment.limit, kLeastHistory);
+  // If nobody knows where the camera is, the machine is most likely another's, unless the stores have just forgotten.
+  const bool forgotten = predates_stores(silent_for, answers);
+  if (!silence->of_its_own && !moment.waits_for_history && (!forgotten || track.keeps_unaligned())) wait = 0ns;
+  if (silent_for > wait) return if_heard;
+  const ClusterTime last_heard = forgotten ? ClusterTime{} : before_now(kEncoderAllowance + silent_for);
+  return std::min(std::max(answers.at_risk, last_heard), if_heard);
 }
 
 }  // namespace
@@ -253,7 +258,7 @@ GiveUpPolicy::Outcome GiveUpPolicy::judge_answers(CameraRelease& track, const Ca
   const bool is_off_air =
       between_runs && heard_enough && !agent_may_call && off_air(supply, last_known_agent_, outlook.stop.run);
   if (outlook.hole ? abandoned_ && keeps_hole(track, supply) : (abandoned_ || is_off_air) && !track.missing_end()) {
-    track.give_up_through(idle_through(track, supply, answers.at_risk, moment));
+    track.give_up_through(idle_through(track, supply, answers, moment));
     return Outcome::gave_up;
   }
   return judge_loss(track, supply, answers, moment);
@@ -281,17 +286,22 @@ GiveUpPolicy::Outcome GiveUpPolicy::judge_loss(CameraRelease& track, const Camer
     return is_lost || history_runs_out || overdue || quiet > wait ? Outcome::ask_everyone : Outcome::waiting;
   }
 
+  const bool overwritten = last_time < answers.horizon;
+  const bool will_not_return = never_coming_ || (overwritten && supply.agent() != AgentState::alive);
+  if (track.missing_end() && (out_of_patience || (nobody_has_it && will_not_return))) {
+    track.give_up_end(overwritten ? GapReason::expired : GapReason::lost, supply.agent() == AgentState::released);
+    return Outcome::gave_up;
+  }
+  return give_up(track, supply, answers, moment, {is_lost, history_runs_out, overdue, out_of_patience});
+}
+
+GiveUpPolicy::Outcome GiveUpPolicy::give_up(CameraRelease& track, const CameraFetcher& supply,
+                                            const StorePoll::Answers& answers, const Moment& moment, Grounds grounds) {
+  const auto [is_lost, history_runs_out, overdue, out_of_patience] = grounds;
+  const CameraRelease::Outlook outlook = track.outlook();
+  const std::optional<CameraRelease::Hole>& hole = outlook.hole;
   const bool expired = next_has_expired(track, supply, answers.horizon);
   const ClusterTime too_old = moment.cluster_now - moment.limit;
-  if (const auto end = track.missing_end()) {
-    const bool overwritten = last_time < answers.horizon;
-    const bool silent = supply.agent() != AgentState::alive;
-    if (out_of_patience || (nobody_has_it && (never_coming_ || (overwritten && silent)))) {
-      const bool run_is_over = supply.agent() == AgentState::released;
-      track.give_up_end(overwritten ? GapReason::expired : GapReason::lost, run_is_over);
-      return Outcome::gave_up;
-    }
-  }
   const bool may_pass = hole && !keeps_hole(track, supply);
   if (may_pass && (is_lost || (out_of_patience && hole->due < too_old))) {
     track.give_up_before(hole->resume, expired ? GapReason::expired : GapReason::lost);

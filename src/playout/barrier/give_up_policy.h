@@ -27,6 +27,13 @@ class GiveUpPolicy {
   bool has_long_waited(MachineTime now) const;
 
  private:
+  struct Grounds {
+    bool is_lost = false;
+    bool history_runs_out = false;
+    bool overdue = false;
+    bool out_of_patience = false;
+  };
+
   void watch_agent(CameraRelease& track, const CameraFetcher& supply, MachineTime now);
   bool keeps_hole(CameraRelease& track, const CameraFetcher& supply) const;
   void forfeit_through(ClusterTime time, bool expired, CameraRelease& track, const CameraFetcher& supply) const;
@@ -37,6 +44,8 @@ class GiveUpPolicy {
   bool shows_no_life(const CameraFetcher& supply, const StorePoll::Answers& answers, const Moment& moment) const;
   Outcome judge_loss(CameraRelease& track, const CameraFetcher& supply, const StorePoll::Answers& answers,
                      const Moment& moment);
+  Outcome give_up(CameraRelease& track, const CameraFetcher& supply, const StorePoll::Answers& answers,
+                  const Moment& moment, Grounds grounds);
   Duration quiet_for(const StorePoll::Answers& answers, MachineTime now) const;
 
   StorePoll poll_;
