@@ -111,6 +111,8 @@ class LiveSchedule final : public Schedule {
   // Its backlog is coming much faster than it falls due, or there is none.
   static bool may_begin(Feed& feed, ClusterTime start, MachineTime now) {
     if (feed.track.time_before({UINT64_MAX, 0}) > start + kLeadToBegin) return true;
+    // Other stores have frames that are about to fall due, and a cold link has yet to bring them.
+    if (feed.track.time_before({UINT64_MAX, 0}) < start + kFetchBeforeDue && feed.supply.first_on_offer()) return false;
     const auto keeps_up = [&](const CameraFetcher::Holder& holder) {
       const ReaderLink& store = *holder.store;
       return store.silent(now) || store.extra_lag(now) + store.figures().queue < kAdvanceInterval;
