@@ -15,7 +15,7 @@ A seat votes only from the address that the view lists, or that the settings giv
 Each node keeps the seats' holders on disk, unless its settings have since been changed to other seats. A node that is listed at another address is not ready, and its log says why.
 
 ## Test
-`Members.ASeatAndItsNamesakeDoNotVote…`, `Members.ARetiredNodeAndOneSeatAreNoMajority…` and `Readiness.ANodeIsNotReadyBecause…`.
+`Members.ASeatAndItsNamesakeDoNotVote…`, `Members.ARetiredNodeAndOneSeatAreNoMajority…`, `Heirs` and `Readiness.ANodeIsNotReadyBecause…`.
 
 ## What was tried
 Counting the new address at once was weighed on paper. The conductor can miss the old node in the last moments of its own lease, and would then carry on with the namesake alone.

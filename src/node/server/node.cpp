@@ -45,7 +45,8 @@ class ClusterNode final : public Node {
                                       .declared_asymmetry = options_.declared_asymmetry,
                                       .day = {facts_.get().day, facts_.get().day_lines},
                                       .members = facts_.get().members,
-                                      .members_as_of = facts_.get().members_as_of};
+                                      .members_as_of = facts_.get().members_as_of,
+                                      .succession = facts_.get().succession};
     store_.note_skips(facts_.get().skips);
     store_.agents().expect(facts_.get().agents, host_.now());
     return Conductor::start(host_, conducting, [this](const View& view) { on_view(view); })
@@ -218,6 +219,8 @@ class ClusterNode final : public Node {
   void maintain() {
     sessions_.check();
     if (repair_) conductor_->note_stored(store_.ring().era(), store_.ring().newest());
+    if (!conductor_->succession().heirs.empty() || !facts_.get().succession.heirs.empty())
+      facts_.change([&](Facts& facts) { facts.succession = conductor_->succession(); });
     conductor_->note_horizon(store_.ring().horizon());
     const bool is_adopting = options_.ring_owner.adopts && !facts_.are_saved();
     if (catch_up_ && !is_adopting && conductor_->could_take_over() && catch_up_->awaited().empty()) {

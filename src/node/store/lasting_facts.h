@@ -6,6 +6,7 @@
 
 #include "base/core/lifetime.h"
 #include "base/wire/view.h"
+#include "cluster/conductor/messages.h"
 #include "node/store/ring_owner.h"
 
 namespace framealign {
@@ -35,9 +36,11 @@ struct Facts {
   ClusterTime found_until = ClusterTime::max();  // at a start of which the others have yet to say what was missing
 
   std::vector<std::string> agents;  // lately heard, and not gone with a goodbye
+
+  conductor::Succession succession;
   FRAMEALIGN_FIELDS(day, wire::kMayEnd, cluster, former_clusters, wire::kMayEnd, day_lines, skips, wire::kMayEnd,
                     is_keyless, members, members_as_of, member_disks, has_lost_history, found_until, wire::kMayEnd,
-                    agents, wire::kMayEnd)
+                    agents, wire::kMayEnd, succession, wire::kMayEnd)
 };
 
 // Keeps the facts in the disk's side file. Each change is written in the background, and again until that succeeds.
