@@ -149,6 +149,7 @@ TEST_F(Blackout, ARecorderHasAllOfTheNextDayThoughEveryNodeHasAnOlderBackup) {
   Machine& machine = add_camera();
   Viewer& first_day = rig.add_viewer({.mode = OutputMode::complete});
   std::vector<sim::Platter> backups;
+  backups.reserve(rig.seats.size());
   for (Rig::Seat& seat : rig.seats) backups.push_back(seat.drive->contents());
   rig.world.run_for(30s);
   const std::vector<std::byte> cursor = first_day.output->cursor();

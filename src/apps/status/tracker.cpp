@@ -273,6 +273,19 @@ void Tracker::add_machines(MachineTime now, Overview& overview) const {
   std::ranges::sort(overview.machines, naturally_before, &MachineStatus::label);
 }
 
+void Tracker::add_recent_gaps(MachineTime now, OutputStatus& output) {
+  const auto gaps = gaps_.find(output.report.instance);
+  if (gaps == gaps_.end()) return;
+  std::map<GapReason, RecentGap> recent;
+  for (const auto& [at, reason, frames] : gaps->second.recent) {
+    RecentGap& gap = recent.try_emplace(reason, RecentGap{reason, 0, now - at}).first->second;
+    gap.frames += frames;
+    gap.last_ago = now - at;
+  }
+  for (const auto& [reason, gap] : recent) output.recent_gaps.push_back(gap);
+  output.new_gaps = std::exchange(gaps->second.unshown, {});
+}
+
 void Tracker::add_outputs(MachineTime now, Overview& overview) {
   std::map<std::string, int> uses;
   for (const auto* known : outputs_.all()) {
@@ -290,16 +303,7 @@ void Tracker::add_outputs(MachineTime now, Overview& overview) {
       if (is_idle && output.report.cameras > 1) --output.report.cameras;
     }
     for (const GapTotal& gap : report.gaps) output.gap_frames += gap.frames;
-    if (const auto gaps = gaps_.find(report.instance); gaps != gaps_.end()) {
-      std::map<GapReason, RecentGap> recent;
-      for (const auto& [at, reason, frames] : gaps->second.recent) {
-        RecentGap& gap = recent.try_emplace(reason, RecentGap{reason, 0, now - at}).first->second;
-        gap.frames += frames;
-        gap.last_ago = now - at;
-      }
-      for (const auto& [reason, gap] : recent) output.recent_gaps.push_back(gap);
-      output.new_gaps = std::exchange(gaps->second.unshown, {});
-    }
+    add_recent_gaps(now, output);
     overview.outputs.push_back(std::move(output));
   }
   std::ranges::sort(overview.outputs, naturally_before, &OutputStatus::label);

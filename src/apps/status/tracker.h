@@ -47,6 +47,7 @@ class Tracker {
   void hear(const Dismissal& dismissal);
   void review(MachineTime now, Overview& overview);
   void add_machines(MachineTime now, Overview& overview) const;
+  void add_recent_gaps(MachineTime now, OutputStatus& output);
   void add_outputs(MachineTime now, Overview& overview);
   WallTime time_of_day(MachineTime now) const;
 
