@@ -13,6 +13,7 @@ namespace framealign::media {
 namespace {
 
 constexpr Duration kAnswerWithin = 10s;
+constexpr Duration kWaitForBacklog = kLeastHistory;
 constexpr Duration kCutInterval = 250ms;
 constexpr Duration kLongestBundle = 3s;
 constexpr Duration kLongestLead = 20s;
@@ -31,10 +32,16 @@ class Clipper {
     may_ask_for_lead_ = may_ask_for_lead;
     ClusterTime next_cut = bounds_.start;
     MachineTime last_heard = feed_.host().now();
+    MachineTime passed_end_at = MachineTime::max();
     while (!complete()) {
+      if (instant_ > bounds_.end) passed_end_at = std::min(passed_end_at, feed_.host().now());
+      if (feed_.host().now() - patience - kWaitForBacklog > passed_end_at) return finish_without_backlog();
       if (feed_.stopping()) return finish_short("stopped");
       const Group* group = feed_.next();
       if (group == nullptr) {
+        // The output gives no group while it waits for a backlog that is getting on.
+        if (feed_.output().problem().empty() && feed_.output().owes_frames_before(bounds_.end))
+          last_heard = feed_.host().now();
         if (feed_.host().now() - last_heard < patience + kAnswerWithin) continue;
         return finish_short("the cluster stopped answering");
       }
@@ -98,9 +105,17 @@ class Clipper {
     });
   }
 
+  // The last group names it, and has the frames that waited behind it.
+  Result<> finish_without_backlog() {
+    may_ask_for_lead_ = false;
+    if (const Group* last = feed_.output().close()) reels_.take(*last);
+    return finish();
+  }
+
   Result<> finish_short(std::string_view why) {
     may_ask_for_lead_ = false;
-    return finish().and_then([&]() -> Result<> { return failure("{}; the files are short", why); });
+    const Result<> finished = finish();
+    return failure("{}; {}", why, finished ? "the files are short" : finished.error());
   }
 
   Result<> finish() {

@@ -193,7 +193,13 @@ class Barrier final : public Output, private Feeds::Observer {
       CameraRelease& track = feed->track;
       const ClusterTime reached = track.state().progress.last_time;
       const std::optional<CameraRelease::Hole>& hole = track.outlook().hole;
-      return track.subscribed() && reached < time && track.reach_of_hand() > reached && (!hole || hole->followed);
+      const bool has_some = track.reach_of_hand() > reached && (!hole || hole->followed);
+      const auto expects_some = [&](const CameraFetcher::Holder& holder) {
+        return holder.presence && holder.presence->agent == AgentState::alive &&
+               holder.presence->outstanding.lists_any(track.state().progress.next(), {UINT64_MAX, 0});
+      };
+      return track.subscribed() && reached < time &&
+             (has_some || std::ranges::any_of(feed->supply.holders(), expects_some));
     });
   }
 

@@ -1,0 +1,41 @@
+#include <gtest/gtest.h>
+
+#include "show/rig.h"
+
+namespace framealign::rig {
+namespace {
+
+TEST(OwedFrames, AClipThatStartsInsideABacklogIsToldOfItUntilItHasCome) {
+  Rig rig;
+  Machine& machine = rig.on_air(rig.add_machine());
+  const Viewer& live = rig.add_viewer({.cameras = {"camera"}});
+  rig.world.run_for(3s);
+  machine.computer.cut_off();
+  rig.world.run_for(40s);
+  machine.computer.up.mbps = 12;
+  machine.computer.heal();
+  rig.world.run_for(16s);
+  const ClusterTime end = live.output->now().value_or(ClockReading{}).estimate;
+  const Viewer& clip = rig.add_viewer({.cameras = {"camera"},
+                                       .mode = OutputMode::complete,
+                                       .start = end - 22s,
+                                       .patience = 5s,
+                                       .instant_picture = true,
+                                       .keep_unaligned = true});
+  rig.world.run_for(2s);
+  EXPECT_TRUE(clip.output->owes_frames_before(end));
+  const auto seems_whole = [&] {
+    return !clip.groups.empty() && clip.groups.back().instant > end && !clip.output->owes_frames_before(end);
+  };
+  for (int step = 0; step < 20'000 && !seems_whole(); ++step) {
+    if (step == 3000) machine.computer.up.mbps = 1000;
+    rig.world.run_for(10ms);
+  }
+  ASSERT_TRUE(seems_whole());
+  size_t given = 0;
+  for (const Group& group : clip.groups) given += group.frames.size() + group.unaligned.size();
+  EXPECT_GE(given, 22 * 50 - 1);
+}
+
+}  // namespace
+}  // namespace framealign::rig
