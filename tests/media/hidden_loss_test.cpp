@@ -43,6 +43,20 @@ Buffer stream_without_lengths(Codec codec, const std::vector<Frame>& frames) {
   return transport_stream(codec, packets);
 }
 
+// As in any outage that is long enough for the pictures' numbers to come round. Their own counter shows nothing.
+std::vector<Buffer> with_tables_lost_before(size_t picture, ByteView stream) {
+  std::vector<Buffer> packets = packets_of(stream);
+  const auto place = std::ranges::find_if(packets, [&, seen = size_t{0}](const Buffer& packet) mutable {
+    return byte_at(packet, 1) == 0x41 && seen++ == picture;
+  });
+  const auto is_table = [](const Buffer& packet) { return byte_at(packet, 1) == 0x40; };
+  for (Buffer& packet : std::ranges::subrange(place, packets.end())) packet[3] ^= std::byte(is_table(packet) ? 8 : 0);
+  Buffer table = *std::find_if(std::make_reverse_iterator(place), packets.rend(), is_table);
+  table[3] ^= std::byte{8};
+  packets.insert(place, table);
+  return packets;
+}
+
 const std::vector<std::pair<Codec, std::string>> kEncoders{
     {Codec::h264, "keyint=40:bframes=0"},
     {Codec::h264, "keyint=12:bframes=0:cqm=jvt"},
@@ -82,7 +96,9 @@ TEST(HiddenLoss, NoPictureIsPassedWithoutItsReferences) {
       for (size_t count = 1; count < 26; ++count) {
         std::vector<Frame> rest = frames;
         rest.erase(rest.begin() + static_cast<ptrdiff_t>(first), rest.begin() + static_cast<ptrdiff_t>(first + count));
-        ASSERT_EQ(decoding_errors(codec, frames, received({stream_without_lengths(codec, rest)})), 0)
+        ASSERT_EQ(decoding_errors(codec, frames,
+                                  received(with_tables_lost_before(first, stream_without_lengths(codec, rest)))),
+                  0)
             << options << ": " << count << " from " << first;
       }
     }
@@ -106,9 +122,12 @@ TEST(HiddenLoss, APictureThatWasGivenAnothersEndIsNotPassed) {
 TEST(HiddenLoss, AnEncoderThatSkipsFramesLosesNoMore) {
   for (const auto& [codec, options] : kEncoders) {
     std::vector<Frame> frames = video(codec, 100, options);
+    const auto skips_before = [](int64_t ticks) {
+      const int64_t pauses = std::max<int64_t>(ticks, 0) / (5 * kPeriodTicks);
+      return pauses * (pauses + 1) / 2;  // each is a frame longer than the last
+    };
     for (Frame& frame : frames) {
-      for (int64_t* stamp : {&frame.pts, &frame.dts})
-        *stamp += std::max<int64_t>(*stamp, 0) / (7 * kPeriodTicks) * 3 * kPeriodTicks;
+      for (int64_t* stamp : {&frame.pts, &frame.dts}) *stamp += skips_before(*stamp) * kPeriodTicks;
     }
     const std::deque<Packet> got = received({transport_stream(codec, one_pes_each(frames))});
     ASSERT_EQ(got.size(), frames.size()) << options;

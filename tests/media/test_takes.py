@@ -85,8 +85,9 @@ class TakesTest(unittest.TestCase):
         self.assert_has_each_once(self.take / "kept.mp4", numbers_in(self.take / "kept.mp4")[0], last)
         before, after = numbers_in(Path(away)), numbers_in(self.take / "moved.2.mp4")
         rows = csv.DictReader((self.take / "gaps.csv").read_text().splitlines())
-        listed = sum(row["camera"] == "moved" and row["reason"] == "undecodable" for row in rows)
-        self.assertEqual(len(set(range(before[0], after[0])) - set(before)), listed)
+        listed = sum(int(row["frames"]) for row in rows if row["camera"] == "moved" and row["in_file"] == "no")
+        self.assertEqual(before + after, sorted(set(before + after)))
+        self.assertEqual(after[-1] + 1 - before[0] - len(before + after), listed)
 
     def test_a_full_disk_leaves_a_file_that_plays_and_goes_on(self) -> None:
         self.roll(Camera("cam", audio=True))

@@ -6,6 +6,7 @@
 
 namespace framealign::media {
 namespace {
+constexpr int kPicturesOnTheWay = 3;  // from a piece to its own picture's turn
 constexpr int kStepsAveraged = 16;
 constexpr Duration kLeastStep = 1ms;
 constexpr double kCountingError = 0.1;
@@ -26,9 +27,13 @@ bool LossWatch::follows_a_loss(ByteView picture, const std::optional<Timing>& ti
   // The numbers come round by themselves, and also with each GOP.
   const int64_t round = std::min(references_->numbers_wrap_after(), gop_.value_or(INT64_MAX));
   const bool is_keyframe = read_picture_head(codec_, picture).instant_refresh;
-  const bool may_hide = verdict == ReferenceCheck::Verdict::odd ||
-                        (!is_keyframe && skipped >= static_cast<double>(round) * (1 - kCountingError) - kUsualBundle);
-  const bool is_lost = verdict == ReferenceCheck::Verdict::broken || (may_hide && skipped >= 1);
+  has_paused_ =
+      !is_keyframe &&
+      (has_paused_ || skipped >= std::max(static_cast<double>(round) * (1 - kCountingError) - kUsualBundle, 1.0));
+  const bool is_lost = verdict == ReferenceCheck::Verdict::broken ||
+                       (verdict == ReferenceCheck::Verdict::odd && skipped >= 1) ||
+                       (has_paused_ && loss_is_near_for_ > 0);
+  loss_is_near_for_ = std::max(loss_is_near_for_ - 1, 0);
 
   if (is_keyframe && since_keyframe_ > 0 && skipped < 1) gop_ = since_keyframe_;
   if (is_keyframe || since_keyframe_ > 0) since_keyframe_ = is_keyframe ? 1 : since_keyframe_ + 1;
@@ -36,7 +41,10 @@ bool LossWatch::follows_a_loss(ByteView picture, const std::optional<Timing>& ti
   return is_lost;
 }
 
+void LossWatch::note_loss_nearby() { loss_is_near_for_ = kPicturesOnTheWay; }
+
 void LossWatch::forget() {
+  has_paused_ = false;
   references_->forget();
   last_dts_.reset();
   since_keyframe_ = 0;

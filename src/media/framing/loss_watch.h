@@ -6,7 +6,8 @@
 namespace framealign::media {
 
 // Finds the losses that bare MPEG-TS hides: its counters have four bits. A pause in the stamps is no proof, since
-// encoders skip frames, so it counts only where the pictures' own numbers cannot rule a loss out.
+// encoders skip frames, so it counts only where the pictures' own numbers cannot rule a loss out, and tables or sound
+// were lost too.
 class LossWatch {
  public:
   explicit LossWatch(Codec codec) : codec_(codec), references_(ReferenceCheck::of(codec)) {}
@@ -14,6 +15,7 @@ class LossWatch {
   // Each picture or field, in decode order. True if one that it needs is missing.
   bool follows_a_loss(ByteView picture, const std::optional<Timing>& timing);
   bool will_follow_a_loss(ByteView start) const { return references_->judge(start) == ReferenceCheck::Verdict::broken; }
+  void note_loss_nearby();
   void forget();  // after a loss that is known
 
  private:
@@ -21,6 +23,8 @@ class LossWatch {
   std::unique_ptr<ReferenceCheck> references_;
   std::optional<TimelineTime> last_dts_;
   Duration usual_step_{};
+  int loss_is_near_for_ = 0;  // pictures
+  bool has_paused_ = false;   // in this GOP, for as long as the numbers take to come round
   int64_t since_keyframe_ = 0;
   std::optional<int64_t> gop_;
 };

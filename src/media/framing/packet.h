@@ -59,6 +59,7 @@ struct Piece {
   End end = End::unknown;
   bool after_loss = false;     // something is missing between the track's last piece and this one
   bool may_hide_loss = false;  // its transport cannot always tell
+  bool near_loss = false;      // something else of its stream was lost just before
   bool with_pictures = false;  // of sound: its program has a picture that can be carried
 };
 

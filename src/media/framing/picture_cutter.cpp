@@ -39,6 +39,7 @@ void PictureCutter::start_afresh() {
 void PictureCutter::add(const Piece& piece, std::vector<CutPicture>& out) {
   if (piece.after_loss) finish(out);
   may_hide_loss_ = piece.may_hide_loss;
+  if (piece.near_loss) losses_.note_loss_nearby();
   if (held_.size() + piece.bytes.size() > kMaxFrameBytes || marks_.size() == kMaxPieces) {
     start_afresh();
     lost_ = true;

@@ -123,10 +123,16 @@ void TsCleaner::add_packet(ByteView packet, Arrival arrival) {
   if (found == streams_.end() || (header.starts && !is_start)) {
     if (found != streams_.end()) streams_.erase(found);
     if (header.starts) add_table(packet, header.payload);
+    if (!header.payload.empty()) follow_table_counter(header);
     if (!header.payload.empty()) clean_.insert(clean_.end(), packet.begin(), packet.end());
     return;
   }
   add_to_stream(found->second, header, packet, arrival);
+}
+
+void TsCleaner::follow_table_counter(const TsHeader& header) {
+  unsigned& last = table_counters_.try_emplace(header.pid, header.counter).first->second;
+  if ((header.counter - std::exchange(last, header.counter)) % 16 > 1) ++losses_;
 }
 
 void TsCleaner::add_to_stream(Stream& stream, const TsHeader& header, ByteView packet, Arrival arrival) {
@@ -139,6 +145,7 @@ void TsCleaner::add_to_stream(Stream& stream, const TsHeader& header, ByteView p
     if (header.counter == last.counter && std::ranges::equal(header.payload, last.payload)) return;
     const bool announced = header.discontinuous && header.starts && (stream.notes.empty() || last.padded);
     if (!announced) stream.lose();
+    losses_ += announced ? 0 : 1;
   }
   std::ranges::copy(packet, stream.last.begin());
   stream.packets = header.starts ? 1 : stream.packets + 1;
@@ -146,6 +153,7 @@ void TsCleaner::add_to_stream(Stream& stream, const TsHeader& header, ByteView p
     if (stream.notes.size() == kMaxNotes) stream.notes.pop_front();
     stream.notes.push_back({.position = end_position(),
                             .after_loss = std::exchange(stream.lost, false),
+                            .near_loss = std::exchange(stream.losses_before, losses_) != losses_,
                             .has_length = BitReader(header.payload).skip(32).bits(16) != 0});
     stream.skipping = false;
   }

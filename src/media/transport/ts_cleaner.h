@@ -25,6 +25,7 @@ class TsCleaner {
     Arrival arrival;              // of its last packet
     std::optional<uint64_t> pcr;  // at 90 kHz
     bool after_loss = false;
+    bool near_loss = false;  // of another PID's packets
     bool has_length = false;
     bool padded = false;     // so its sender ended it there
     bool cut_short = false;  // or may be
@@ -47,6 +48,7 @@ class TsCleaner {
     std::array<std::byte, kTsPacketBytes> last{};
     unsigned next_counter = 0;  // as we pass it on
     bool lost = false;
+    uint64_t losses_before = 0;  // of any PID, when its last PES packet began
     bool skipping = false;
     size_t packets = 0;  // of this PES packet so far
     std::deque<PesNotes> notes;
@@ -56,6 +58,7 @@ class TsCleaner {
 
   void add_packet(ByteView packet, Arrival arrival);
   void add_to_stream(Stream& stream, const TsHeader& header, ByteView packet, Arrival arrival);
+  void follow_table_counter(const TsHeader& header);
   void add_table(ByteView packet, ByteView payload);
   std::optional<size_t> place_in_its_stream(ByteView packet) const;
   int64_t end_position() const { return read_position_ + static_cast<int64_t>(clean_.size() - read_); }
@@ -66,8 +69,10 @@ class TsCleaner {
   int64_t read_position_ = 0;
   int64_t origin_ = 0;
   std::deque<int64_t> breaks_;
-  std::map<int, Stream> streams_;  // those of PES packets
-  std::map<int, uint64_t> kinds_;  // by PID
+  std::map<int, Stream> streams_;           // those of PES packets
+  std::map<int, uint64_t> kinds_;           // by PID
+  std::map<int, unsigned> table_counters_;  // the last, by PID
+  uint64_t losses_ = 0;
   std::vector<std::byte> association_table_;
   struct Datagram {
     uint64_t hash = 0;

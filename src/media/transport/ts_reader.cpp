@@ -156,6 +156,7 @@ void TsReader::pass(const AVFormatContext& demuxer, const AVPacket& packet) {
               .end = notes->has_length || notes->padded ? Piece::End::of_sending : Piece::End::unknown,
               .after_loss = std::exchange(track.lost, false) || notes->after_loss,
               .may_hide_loss = is_bare_udp_,
+              .near_loss = notes->near_loss,
               .with_pictures = picture != nullptr && can_carry_picture(*picture)};
   if (packet.pts != AV_NOPTS_VALUE) piece.timing = timing_of(packet, *notes);
   if (track.reader) track.reader->pass(stream, packet, piece, sink_);
