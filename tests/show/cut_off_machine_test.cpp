@@ -238,7 +238,8 @@ TEST_F(CutOffMachine, AnOldReleaseDoesNotOutweighSilence) {
   std::vector<const Viewer*> recorders;
   for (const char* camera : {"1", "2", "3", "4"}) others.emplace_back(machine, camera).begin_take();
   rig.world.run_for(3s);
-  const auto node = Node::start(process, process.open(fourth.add_drive(kMinRingBytes)), options, [](auto) {}).value();
+  const auto node =
+      Node::start(process, process.open(fourth.add_drive(kMinRingBytes)), options, [](const auto&) {}).value();
   rig.world.run_for(10s);
   for (Encoder& encoder : others) encoder.end_take();
   rig.world.run_for(4s);

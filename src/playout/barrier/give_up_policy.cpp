@@ -88,16 +88,40 @@ bool awaits_only_copy(CameraRelease& track, const CameraFetcher& supply, const S
   return (moment.waits_for_history && history_will_end) || answers.absent_for < moment.limit;
 }
 
+GapReason reason_for_hole(CameraRelease& track, const CameraFetcher& supply, const StorePoll::Answers& answers) {
+  return next_has_expired(track, supply, answers.horizon) ? GapReason::expired : GapReason::lost;
+}
+
 // Stores that have not heard the machine since they started do not know when it fell silent.
 bool predates_stores(Duration silent_for, const StorePoll::Answers& answers) {
   return silent_for + kAdvanceInterval >= answers.longest_uptime;
+}
+
+// Beyond the usual time from one credit to the next.
+Duration out_of_touch_for(const CameraFetcher& supply, MachineTime now) {
+  MachineTime heard = now - kSilenceLimit;
+  for (const CameraFetcher::Holder& holder : supply.holders()) {
+    if (holder.presence) heard = std::max(heard, holder.store->caught_up_to());
+  }
+  return std::max(now - heard - 4 * kAdvanceInterval, 0ns);
+}
+
+// Stores know the runs that they have overwritten only until they restart.
+bool may_have_forgotten_runs(CameraRelease& track, const CameraFetcher& supply, const StorePoll::Answers& answers,
+                             const GiveUpPolicy::Moment& moment) {
+  const ClusterTime from = std::max(last_time_of(track), moment.sealed);
+  const auto started_since = [&](const CameraFetcher::Holder& holder) {
+    return holder.listening_since > moment.now - (moment.cluster_now - from);
+  };
+  const auto restarted = static_cast<size_t>(std::ranges::count_if(supply.holders(), started_since));
+  return from < answers.horizon && restarted >= std::min(kCopies, supply.holders().size());
 }
 
 // A camera that is off the air may begin a run at any moment, and on a silent machine nobody would hear of it.
 ClusterTime idle_through(const CameraRelease& track, const CameraFetcher& supply, const StorePoll::Answers& answers,
                          const GiveUpPolicy::Moment& moment) {
   const auto before_now = [&](Duration span) { return rewound(*moment.view, moment.cluster_now, span); };
-  const ClusterTime if_heard = before_now(kEncoderAllowance);
+  const ClusterTime if_heard = before_now(kEncoderAllowance + out_of_touch_for(supply, moment.now));
   const auto silence = supply.silence(moment.now);
   if (!silence) return if_heard;
   const Duration silent_for = moment.now - silence->since;
@@ -225,8 +249,26 @@ bool GiveUpPolicy::goes_on_in_doubt(CameraRelease& track, const CameraFetcher& s
   const bool has_trace = !track.outlook().hole && supply.newest_run() > track.outlook().stop.run;
   if (!moment.is_replay || has_trace || answers.given - answers.catching_up < kCopies) return false;
   if (answers.missing != 1 || answers.missing_for < kAbsenceWait) return false;
-  if (!std::exchange(doubt_is_named_, true)) track.note_forgotten_runs();
+  name_doubt(track);
   return true;
+}
+
+void GiveUpPolicy::name_doubt(CameraRelease& track) {
+  if (!std::exchange(doubt_is_named_, true)) track.note_forgotten_runs();
+}
+
+std::optional<GiveUpPolicy::Outcome> GiveUpPolicy::judge_runs_between(CameraRelease& track, const CameraFetcher& supply,
+                                                                      const StorePoll::Answers& answers,
+                                                                      const Moment& moment, bool heard_enough) {
+  const CameraRelease::Outlook outlook = track.outlook();
+  // New members may be all of its usual stores, and have yet to be given its earlier runs.
+  if (answers.catching_up > 0 && !moment.everyone_is_asked) return Outcome::ask_everyone;
+  if (heard_enough && may_have_forgotten_runs(track, supply, answers, moment)) name_doubt(track);
+  if (heard_enough && outlook.hole && no_run_between(supply, outlook.stop, outlook.hole->resume, never_coming_)) {
+    track.give_up_before(outlook.hole->resume, reason_for_hole(track, supply, answers));
+    return Outcome::gave_up;
+  }
+  return std::nullopt;
 }
 
 GiveUpPolicy::Outcome GiveUpPolicy::judge_answers(CameraRelease& track, const CameraFetcher& supply,
@@ -238,11 +280,9 @@ GiveUpPolicy::Outcome GiveUpPolicy::judge_answers(CameraRelease& track, const Ca
   const bool heard_enough = (answers.given > 0 && answers.missing <= (answers.catching_up > 0 ? 0 : 1) &&
                              answers.missing_for > kAdvanceInterval) ||
                             (between_runs && goes_on_in_doubt(track, supply, answers, moment));
-  if (between_runs && heard_enough && outlook.hole &&
-      no_run_between(supply, outlook.stop, outlook.hole->resume, never_coming_)) {
-    track.give_up_before(outlook.hole->resume, GapReason::lost);
-    return Outcome::gave_up;
-  }
+  if (const auto outcome =
+          between_runs ? judge_runs_between(track, supply, answers, moment, heard_enough) : std::nullopt)
+    return *outcome;
   // With no member in reach, no other camera gains by giving this one up.
   if (answers.given == 0 && moment.everyone_is_asked) return Outcome::waiting;
   // Several absent stores are waited for once, not once for each camera. While none answers, a camera that has long
@@ -304,7 +344,7 @@ GiveUpPolicy::Outcome GiveUpPolicy::give_up(CameraRelease& track, const CameraFe
   const ClusterTime too_old = moment.cluster_now - moment.limit;
   const bool may_pass = hole && !keeps_hole(track, supply);
   if (may_pass && (is_lost || (out_of_patience && hole->due < too_old))) {
-    track.give_up_before(hole->resume, expired ? GapReason::expired : GapReason::lost);
+    track.give_up_before(hole->resume, reason_for_hole(track, supply, answers));
   } else if (!may_pass && (is_lost || out_of_patience)) {
     abandoned_ = true;
   } else if (history_runs_out) {

@@ -41,6 +41,9 @@ class GiveUpPolicy {
                         const Moment& moment, bool agent_may_call);
   bool goes_on_in_doubt(CameraRelease& track, const CameraFetcher& supply, const StorePoll::Answers& answers,
                         const Moment& moment);
+  void name_doubt(CameraRelease& track);
+  std::optional<Outcome> judge_runs_between(CameraRelease& track, const CameraFetcher& supply,
+                                            const StorePoll::Answers& answers, const Moment& moment, bool heard_enough);
   bool shows_no_life(const CameraFetcher& supply, const StorePoll::Answers& answers, const Moment& moment) const;
   Outcome judge_loss(CameraRelease& track, const CameraFetcher& supply, const StorePoll::Answers& answers,
                      const Moment& moment);

@@ -221,6 +221,7 @@ class LiveSchedule final : public Schedule {
     const ClusterTime start = start_for_camera(now, false);
     parts_.rules.sealed = start - 1ns;
     for (Feed* feed : parts_.feeds.active()) {
+      if (!feed->track.subscribed()) continue;
       feed->track.unsubscribe();
       feed->track.subscribe(start);
     }
