@@ -18,5 +18,22 @@ TEST(TimeOfDay, MapsBothWaysOnceThereIsATimebase) {
   EXPECT_EQ(cluster_time_of(view, wall + 90min), kStart + 1h);
 }
 
+TEST(TimeOfDay, APastTimeIsFoundBeforeAClockThatWasSlow) {
+  const ClusterTime start(1000h);
+  const WallTime wall(500'000h);
+  View view{.day = {{start, wall}, {start + 10min, wall + 10min - 1h}}};
+  EXPECT_EQ(cluster_time_of(view, wall + 5min, start + 11min), start + 5min);
+  view.day.push_back({start + 12min, wall + 12min});
+  EXPECT_EQ(cluster_time_of(view, wall + 5min), start + 5min);
+}
+
+TEST(TimeOfDay, ATimeToComeIsNotLookedForInASkip) {
+  const ClusterTime start(1000h);
+  const WallTime wall(500'000h);
+  const View view{.day = {{start, wall}, {start + 71s, wall + 61s}}, .skips = {{{start + 70s, 10s, 2, true}}}};
+  EXPECT_EQ(cluster_time_of(view, wall + 60s, start + 72s), start + 60s);
+  EXPECT_EQ(cluster_time_of(view, wall + 65s, start + 72s), start + 75s);
+}
+
 }  // namespace
 }  // namespace framealign

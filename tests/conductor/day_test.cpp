@@ -33,6 +33,27 @@ TEST_P(Day, ItFollowsOnceMostClocksHaveBeenSet) {
   EXPECT_LT(std::chrono::abs(published() - leader()->computer.clock.wall_now()), 3ms);
 }
 
+TEST_P(Day, AFollowersRestartDoesNotLetALoneStepIn) {
+  leader()->computer.clock.step_wall(5s);
+  for (const size_t which : {0, 1}) {
+    run_for(5s);
+    TestNode& node = follower(which);
+    node.kill();
+    run_for(which * 3s);
+    node.start(seats);
+  }
+  run_for(5s);
+  EXPECT_LT(std::chrono::abs(published() - follower().computer.clock.wall_now()), 250ms);
+}
+
+TEST_P(Day, ANewConductorPutsItRightIfMostClocksAgreeWithItsOwn) {
+  for (const size_t which : {0, 1}) follower(which).computer.clock.step_wall(-90s);
+  run_for(5s);
+  leader()->kill();
+  run_for(6s);
+  EXPECT_LT(std::chrono::abs(published() - leader()->computer.clock.wall_now()), 3ms);
+}
+
 TEST_P(Day, NoTimecodeChangesWhileARingHasItsFrame) {
   std::vector<std::pair<ClusterTime, WallTime>> told;
   for (int step = 0; step < 100; ++step) {

@@ -217,7 +217,8 @@ class NodeConductor final : public Conductor {
         .jumped_era = time_.jumped_era(),
         .highest_era_used_until = time_.highest_era_used_until(),
         .horizon = horizon_,
-        .keeps_the_day = keeps_the_day_,
+        .knows_day_error = day_error_.has_value(),
+        .day_error = day_error_.value_or(0ns),
         .holders_hash = election_.seats().holders_hash()};
     const bool resting = host_.now() < rest_until_;
     // The seats wait for a peer that knows the time, so it must be able to conduct or else to teach them.
@@ -302,7 +303,8 @@ class NodeConductor final : public Conductor {
     invariant(in_office() == time_.defines_the_time());
     time_.note_present(election_.live_leader() != nullptr);
     const auto reading = time_.now(true);
-    keeps_the_day_ = reading && DayKeeper::is_kept_by(view_, reading->estimate, host_.wall_now());
+    const bool has_time = reading && reading->certified && reading->era == view_.era;
+    day_error_ = has_time ? DayKeeper::error_of(view_, reading->estimate, host_.wall_now()) : std::nullopt;
     peers_.forget_the_long_silent();
     if (!election_.won() || in_office()) election_.campaign(status());
     if (election_.promoted() && time_.has_heard_of_a_later_era()) resign("other nodes are conducting after all");
@@ -401,14 +403,14 @@ class NodeConductor final : public Conductor {
     return published.lines.empty() || all == published ? DayMap{} : all;
   }
 
-  bool others_keep_the_day() const {
-    size_t nodes = 1;
-    size_t keepers = 0;
+  DayKeeper::OtherClocks other_clocks() const {
+    DayKeeper::OtherClocks others{.nodes = 1};
     for (const Peer& peer : peers_.live()) {
-      ++nodes;
-      keepers += peer.status.keeps_the_day ? 1 : 0;
+      ++others.nodes;
+      if (peer.status.knows_day_error) others.errors.push_back(peer.status.day_error);
     }
-    return 2 * keepers >= nodes;
+    others.nodes = std::max(others.nodes, election_.seats().count());
+    return others;
   }
 
   void take_relay(const PhaseRelay& relay) {
@@ -435,7 +437,7 @@ class NodeConductor final : public Conductor {
     next.members = revise_members(next.members, status(), peers_, host_.now(), host_.now() >= judge_silence_from_);
     fitter_.revise(next, cluster_now);
     time_.revise_skips(next);
-    day_.revise(next, cluster_now, host_.wall_now(), others_keep_the_day());
+    day_.revise(next, cluster_now, host_.wall_now(), other_clocks());
 
     if (next.epoch == view_.epoch && next.members == view_.members && next.beats == view_.beats &&
         next.sharing.items == view_.sharing.items && day_map_of(next) == day_map_of(view_) &&
@@ -548,7 +550,7 @@ class NodeConductor final : public Conductor {
   DayKeeper day_;
   DayMap known_day_;
   ClusterTime horizon_{};
-  bool keeps_the_day_ = false;
+  std::optional<Duration> day_error_;
   beat::Fitter fitter_;
   beat::SampleBox to_relay_;
   uint64_t briefed_epoch_ = 0;  // whose conductor has been told the recent phases

@@ -57,12 +57,22 @@ void DayKeeper::disown_fresh_start(View& view) {
   mark_revised(view, {});
 }
 
-bool DayKeeper::is_kept_by(const View& view, ClusterTime now, WallTime wall) {
-  const auto published = time_of_day(view, now);
-  return published && std::chrono::abs(wall - *published) <= kStep;
+std::optional<Duration> DayKeeper::error_of(const View& view, ClusterTime now, WallTime wall) {
+  const auto planned = time_of_day(view, now + kNotice);
+  return planned ? std::optional(wall + kNotice - *planned) : std::nullopt;
 }
 
-void DayKeeper::revise(View& view, ClusterTime now, WallTime wall, bool others_keep_it) {
+// Most nodes agree with this clock, or it has been set and most of them do not keep the time of day either.
+bool DayKeeper::must_step(const OtherClocks& others) const {
+  const auto supports_it = [&](Duration error) {
+    const bool agrees = error >= own_error_ - kStep && error <= own_error_ + kStep;
+    return (error < -kStep || error > kStep) && (agrees || was_set_);
+  };
+  return own_error_ != 0ns &&
+         2 * (1 + static_cast<size_t>(std::ranges::count_if(others.errors, supports_it))) > others.nodes;
+}
+
+void DayKeeper::revise(View& view, ClusterTime now, WallTime wall, const OtherClocks& others) {
   const std::vector<DayLine>& lines = view.day_lines.items;
   // A line that has turned up from some forgotten era must not time the present.
   if (lines.empty() || lines.back().start != line_.value_or(lines.back().start)) {
@@ -72,12 +82,12 @@ void DayKeeper::revise(View& view, ClusterTime now, WallTime wall, bool others_k
   }
   const DayMap before = day_map_of(view);
   leave_room_for_the_old_time(view);
-  follow_wall_clock(view, now, wall, others_keep_it);
+  follow_wall_clock(view, now, wall, others);
   // A new conductor's word outranks whatever the last one wrote to its own disk alone.
   if (!std::exchange(line_, lines.back().start) || day_map_of(view) != before) mark_revised(view, now);
 }
 
-void DayKeeper::follow_wall_clock(View& view, ClusterTime now, WallTime wall, bool others_keep_it) {
+void DayKeeper::follow_wall_clock(View& view, ClusterTime now, WallTime wall, const OtherClocks& others) {
   const Reading reading{now, wall.time_since_epoch() - now.time_since_epoch()};
   const ClusterTime start = std::max(now + kNotice, view.day_lines.items.back().start + 1ns);
   const Duration difference = wall + (start - now) - *time_of_day(view, start);
@@ -87,7 +97,7 @@ void DayKeeper::follow_wall_clock(View& view, ClusterTime now, WallTime wall, bo
     was_set_ = reference_ && own_error_ != 0ns;
   }
   if (!reference_ || std::chrono::abs(moved) > kTolerance) reference_ = reading;
-  if (was_set_ && !others_keep_it) {
+  if (must_step(others)) {
     was_set_ = false;
     own_error_ = {};
     return append(view, start, wall + (start - now), 0);

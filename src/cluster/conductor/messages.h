@@ -78,11 +78,12 @@ struct Status {
   uint32_t jumped_era = 0;                                  // the latest that a prober told of
   ClusterTime highest_era_used_until = ClusterTime::max();  // as far as it knows
   ClusterTime horizon{};                                    // its ring has overwritten the frames before this
-  bool keeps_the_day = false;                               // its wall clock agrees with the published time of day
+  bool knows_day_error = false;                             // it has the time, and a view
+  Duration day_error{};                                     // of its wall clock, against the published time of day
   uint64_t holders_hash = 0;                                // of the names that hold the seats now
   FRAMEALIGN_FIELDS(name, address, seats_hash, edition, high_water, office, fitness, intent, disk_read, may_vote,
                     time_grade, heirs, skip, has_clear_link, jumped_era, wire::kMayEnd, highest_era_used_until, horizon,
-                    keeps_the_day, holders_hash)
+                    knows_day_error, day_error, holders_hash)
 
   bool has_time() const { return time_grade > 0; }
 };

@@ -47,7 +47,10 @@ Result<PastSpan> find_span(const Selection& selection, const PastTimes& times) {
     return failure("the cluster does not answer. {}", output.problem());
   }
   PastSpan span{.now = output.now()->estimate};
-  const auto on_cluster = [&](WallTime time) { return *cluster_time_of(output.view(), time); };
+  const auto on_cluster = [&](WallTime time) {
+    const ClusterTime past = *cluster_time_of(output.view(), time, span.now);
+    return past > span.start ? past : *cluster_time_of(output.view(), time);  // an end may be still to come
+  };
   std::optional<FrameRate> rate;
   const auto find = [&](const std::string& text, ClusterTime near) {
     const auto camera_rate = [&](WallTime about) -> Result<FrameRate> {

@@ -15,6 +15,12 @@ WallTime time_of_day_by(const DaySegment& segment, ClusterTime time) {
   return segment.wall + elapsed + from_seconds(to_seconds(elapsed) * gain_of(segment));
 }
 
+// If an era takes over at `start`, the time that it skipped never passed.
+ClusterTime last_time_before(const View& view, ClusterTime start) {
+  const auto skip = std::ranges::find(view.skips.items, start, takes_over_at);
+  return skip == view.skips.items.end() ? start : start - std::max(most_of(*skip), 0ns);
+}
+
 // Where no clock measured a skip, the times of day on its two sides tell its length, unless they cannot be right.
 Duration likely_length(const View& view, const Skip& skip) {
   const auto after = std::ranges::find(view.day, takes_over_at(skip), &DaySegment::start);
@@ -35,15 +41,20 @@ std::optional<WallTime> time_of_day(const View& view, ClusterTime time) {
   return time_of_day_by(*segment, time);
 }
 
-std::optional<ClusterTime> cluster_time_of(const View& view, WallTime time_of_day) {
-  if (view.day.empty()) return std::nullopt;
-  // Where a clock was set back, the later of the two moments. Where it was set forward, the moment of the step.
+std::optional<ClusterTime> cluster_time_of(const View& view, WallTime time_of_day, ClusterTime now) {
+  std::optional<ClusterTime> nearest;
   ClusterTime until = ClusterTime::max();
-  auto segment = std::prev(view.day.end());
-  for (; segment != view.day.begin() && segment->wall > time_of_day; --segment) until = segment->start;
-  const Duration elapsed = time_of_day - segment->wall;
-  const double gain = gain_of(*segment);
-  return std::min(until, segment->start + elapsed - from_seconds(to_seconds(elapsed) * gain / (1 + gain)));
+  for (const DaySegment& segment : view.day | std::views::reverse) {
+    if (segment.wall <= time_of_day || &segment == &view.day.front()) {
+      const Duration elapsed = time_of_day - segment.wall;
+      const double gain = gain_of(segment);
+      const ClusterTime time = segment.start + elapsed - from_seconds(to_seconds(elapsed) * gain / (1 + gain));
+      if (time < std::min(now, last_time_before(view, until))) return time;
+      if (!nearest) nearest = std::min(until, time);
+    }
+    until = segment.start;
+  }
+  return nearest;
 }
 
 ClusterTime rewound(const View& view, ClusterTime now, Duration span) {

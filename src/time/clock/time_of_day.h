@@ -8,7 +8,9 @@ namespace framealign {
 
 // Empty until the cluster has had a timebase. A past time's answer is the same under every later view.
 std::optional<WallTime> time_of_day(const View& view, ClusterTime time);
-std::optional<ClusterTime> cluster_time_of(const View& view, WallTime time_of_day);
+// Where a clock was set back, the last such moment before `now`. Where it was set forward, the moment of the step.
+std::optional<ClusterTime> cluster_time_of(const View& view, WallTime time_of_day,
+                                           ClusterTime now = ClusterTime::max());
 
 // The time that lies `span` before `now`, counting only time that really passed.
 ClusterTime rewound(const View& view, ClusterTime now, Duration span);
