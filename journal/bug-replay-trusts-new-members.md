@@ -22,7 +22,7 @@ Between runs, an output asks every member if any store that answers is catching 
 
 ## What was tried
 
-Five attempts in virtual time failed to show it, since repair reached the take too soon. It copies the newest frames first, so the take must lie behind other history, and the new nodes' links must be slow.
+Eight attempts in virtual time passed without the fix. Repair copies the newest frames first, so the take must lie behind much other history. And the new nodes' links must be slow, but not very: at 2 Mbps the replay found the old holders by itself.
 
 ## Cost
 

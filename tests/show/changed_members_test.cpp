@@ -27,7 +27,7 @@ class ChangedMembers : public testing::Test {
     for (const Rig::Seat& seat : rig.seats) options.seats.push_back({seat.computer->name(), seat.computer->address()});
     sim::Process& process = computer.start_process();
     joiner.node =
-        Node::start(process, process.open(computer.add_drive(kMinRingBytes)), options, [](const auto&) {}).value();
+        Node::start(process, process.open(computer.add_drive(uint64_t{2} << 30)), options, [](const auto&) {}).value();
   }
 
   void take() {
@@ -58,7 +58,7 @@ class ChangedMembers : public testing::Test {
     }
   }
 
-  Rig rig;
+  Rig rig{uint64_t{2} << 30};
   Machine& machine = rig.on_air(rig.add_machine());
   std::deque<Joiner> joiners;
   std::vector<std::string> cameras;
@@ -78,6 +78,20 @@ TEST_F(ChangedMembers, AReplayDoesNotWaitLongForRunsThatMayNeverHaveBeen) {
   rig.world.run_for(8s);
   const auto replays = replay_each_camera();
   rig.world.run_for(20s);
+  expect_every_frame(replays);
+}
+
+TEST_F(ChangedMembers, AReplayAsksTheOldHoldersWhileNewOnesCatchUp) {
+  add_cameras(24);
+  take();
+  // Repair begins with the newest frames.
+  for (int filler = 0; filler < 48; ++filler) machine.add_camera(fmt::format("filler {}", filler));
+  rig.world.run_for(20s);
+  machine.kill_agent();
+  for (const char* name : {"d", "e", "f", "g", "h", "i"}) add_node(name).computer.down.mbps = 40;
+  rig.world.run_for(7s);
+  const auto replays = replay_each_camera();
+  rig.world.run_for(10s);
   expect_every_frame(replays);
 }
 
