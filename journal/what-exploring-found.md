@@ -165,7 +165,6 @@ These causes were traced in the first sweep or the ones before it:
 - An output whose clock is unsure by seconds can step between a B-frame and its reference (93007190). Seed 96019949 breaks the same promise after two nodes were apart for a minute.
 - A machine that has not heard of a jump stamps frames behind a recorder, which calls them `late` (96019500).
 - No node may know of a camera whose first frame had not left when they all lost power. A recorder then does not wait for its paused machine (29303527).
-- A fixed ring that backlogs flood holds less than `history_s`, so frames expire early (92022881).
 - A store remembers 256 runs of a camera. If more pass while an output is cut off, the earliest get no gap.
 
 One kind is a false alarm, in about 1 seed in 7,000. Every disk is full for good, or a link stays too small, and a recorder waits for frames that are still in a spool. No history is running out, so it would get them all

@@ -214,7 +214,7 @@ TEST_F(StoreTest, ADamagedRecordDoesNotHideItsRepairedCopyAfterARestart) {
   EXPECT_EQ(camera_->saved.size(), 200);
 }
 
-TEST_F(StoreTest, WritesAFrameAgainOnlyIfItsCopyIsFromBeforeARestart) {
+TEST_F(StoreTest, WritesAFrameAgainOnlyIfItsCopyFromBeforeARestartIsTorn) {
   const auto bytes_written_for_frame_zero = [&] {
     const uint64_t before = store_->ring().written();
     confirmed_.clear();
@@ -227,7 +227,14 @@ TEST_F(StoreTest, WritesAFrameAgainOnlyIfItsCopyIsFromBeforeARestart) {
   EXPECT_GT(bytes_written_for_frame_zero(), 0);
   EXPECT_EQ(bytes_written_for_frame_zero(), 0);
   restart();
+  EXPECT_EQ(bytes_written_for_frame_zero(), 0);
+
+  restart();
+  const uint64_t record = camera_->index.find({kRun, 0})->offset;
+  const std::vector<Bytes> noise{Bytes::copy_of(bytes_of("torn"))};
+  drive_.contents().apply(std::make_shared<const sim::Platter::Writing>(record, noise), record, record + 4);
   EXPECT_GT(bytes_written_for_frame_zero(), 0);
+  EXPECT_EQ(readable().size(), 1);
 }
 
 TEST_F(StoreTest, AFullDiskConfirmsNothingButStillOffersTheFrames) {

@@ -132,13 +132,44 @@ void Store::save(StoredCamera& camera, const Entry& entry, Ring::Origin origin, 
   const Position position = entry.header.position();
   const Held* held = camera.index.find(position);
   const bool is_new = held == nullptr;
-  const bool is_saved = !is_new && held->saved() && !held->recovered;
-  if (!ring_is_lost() && !is_saved && admit(entry, origin)) {
-    ring_.append({&camera.name, camera.id, entry, writer, slot, host_.now()}, origin);
+  const bool is_listed = !is_new && held->saved() && !ring_is_lost();
+  if (is_listed && !held->recovered) {
+    tell_writer(writer, slot, position, true);
+  } else if (is_listed && origin == Ring::Origin::agent && duplicate_bytes_ < kQueueBytes) {
+    duplicate_bytes_ += sizeof(Duplicate) + entry.payload.size();
+    duplicates_.push_back({&camera, entry, writer, slot});
   } else {
-    tell_writer(writer, slot, position, is_saved && !ring_is_lost());
+    write(camera, entry, origin, writer, slot);
   }
   if (!is_new) host_.count("store_duplicate");
+}
+
+void Store::write(StoredCamera& camera, const Entry& entry, Ring::Origin origin, uint64_t writer, uint32_t slot) {
+  if (ring_is_lost() || !admit(entry, origin)) return tell_writer(writer, slot, entry.header.position(), false);
+  ring_.append({&camera.name, camera.id, entry, writer, slot, host_.now()}, origin);
+}
+
+// Agents send their whole backlog again after each start. Writing it again each time would push the history out.
+void Store::confirm_duplicates() {
+  if (duplicates_.empty()) return;
+  std::vector<Wanted> wanted;
+  wanted.reserve(duplicates_.size());
+  for (const Duplicate& duplicate : duplicates_)
+    wanted.push_back({duplicate.camera, duplicate.entry.header.position()});
+  read(std::move(wanted),
+       [this, duplicates = std::exchange(duplicates_, {})](const std::vector<std::optional<Entry>>& found) {
+         for (size_t i = 0; i < duplicates.size(); ++i) {
+           const auto& [camera, entry, writer, slot] = duplicates[i];
+           const Position position = entry.header.position();
+           duplicate_bytes_ -= sizeof(Duplicate) + entry.payload.size();
+           if (found[i] && camera->saved.contains(Range::of(position)) && !ring_is_lost()) {
+             tell_writer(writer, slot, position, true);
+           } else {
+             write(*camera, entry, Ring::Origin::agent, writer, slot);
+           }
+         }
+         for (const auto& [id, writer] : writers_) writer->on_commit();
+       });
 }
 
 bool Store::admit(const Entry& entry, Ring::Origin origin) {
@@ -193,6 +224,7 @@ void Store::tick() {
   const Duration elapsed = now - std::exchange(last_tick_, now);
   if (elapsed > kOwnPause) listening_since_ = now;
   ring_.commit();
+  confirm_duplicates();
   chapters_.maintain();
   evict_before(now - kMaxLiveAge, live_);
   evict_before(now - kPassingHold, passing_);

@@ -104,6 +104,13 @@ class Store : private Ring::Observer {
     MachineTime arrived;
   };
 
+  struct Duplicate {
+    StoredCamera* camera = nullptr;
+    Entry entry;
+    uint64_t writer = 0;
+    uint32_t slot = 0;
+  };
+
   uint32_t id_of_found(const std::string& camera) override;
   void on_found(uint32_t camera_id, Position first, std::span<const Held> entries) override;
   void on_found_again(uint32_t camera_id, Position first, std::span<const Held> entries) override;
@@ -119,6 +126,8 @@ class Store : private Ring::Observer {
   StoredCamera& add_camera(const std::string& name);
   void note_written(StoredCamera& camera);
   void save(StoredCamera& camera, const Entry& entry, Ring::Origin origin, uint64_t writer, uint32_t slot);
+  void write(StoredCamera& camera, const Entry& entry, Ring::Origin origin, uint64_t writer, uint32_t slot);
+  void confirm_duplicates();
   bool admit(const Entry& entry, Ring::Origin origin);
   void review_disk(MachineTime now, Duration elapsed);
   void read_again(const std::vector<Wanted>& wanted, const std::vector<size_t>& places,
@@ -149,7 +158,9 @@ class Store : private Ring::Observer {
   AgentRoll agents_;
   TrailingReaders trailing_readers_;
   std::deque<InMemory> live_;
-  std::deque<InMemory> passing_;  // backlog and repair, kept only briefly
+  std::deque<InMemory> passing_;       // backlog and repair, kept only briefly
+  std::vector<Duplicate> duplicates_;  // of copies from before the start, which have yet to be read back
+  uint64_t duplicate_bytes_ = 0;       // with those that are being read
   size_t memory_bytes_ = 0;
   uint64_t received_bytes_ = 0;
   uint64_t sent_bytes_ = 0;
