@@ -24,6 +24,8 @@ A cursor ends with its cluster's identity, and a node's Welcome lists the cluste
 
 Carrying on with the new cluster's frames would keep a show recorded, but instants could go back, and a mistake about the identity would skip saved frames. A refusal loses nothing.
 
+At first only the nodes that had adopted a ring knew of its former cluster. A model that tested the fix replaced the disks in turn after `key rotate`, and the cluster refused its own cursor. Nodes now learn the list from each other (`SoDoesItOnceEveryDiskHasBeenReplaced`).
+
 ## Cost
 
-A cursor has 8 more bytes. Those of earlier releases name no cluster, and are taken as before. One that was put down before `key rotate` is refused once two of the nodes that an output asks have new disks.
+A cursor has 8 more bytes. Those of earlier releases name no cluster, and are taken as before.

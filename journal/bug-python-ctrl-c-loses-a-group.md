@@ -26,4 +26,4 @@ Blocking signals around the call does not help, since Python runs a handler on t
 
 ## Cost
 
-The package takes a cursor before each call, which is one more encoding of it for each group.
+The package takes a cursor before each call, which is one more encoding of it for each group. A model that tested the fix measured about 40% more CPU for a subscriber of 2,400 names, and gaps at 6,000.

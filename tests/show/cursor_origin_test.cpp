@@ -58,6 +58,18 @@ TEST_F(CursorOriginTest, OneFromBeforeAChangeOfKeysGoesOn) {
   EXPECT_EQ(decode_cursor(viewer.output->cursor()).value().cluster, 2U);
 }
 
+TEST_F(CursorOriginTest, SoDoesItOnceEveryDiskHasBeenReplaced) {
+  restart_nodes_as({.cluster = 2, .adopts = true});
+  for (size_t index = 0; index < seats.size(); ++index) {
+    seats[index].computer->lose_power();
+    seats[index].drive->contents() = {};
+    seats[index].ring_owner = {.cluster = 2};
+    start_node(index);
+    world.run_for(10s);
+  }
+  EXPECT_GT(resume().frames(), 0U);
+}
+
 TEST_F(CursorOriginTest, OneThatNamesNoClusterGoesOn) {
   cursor.cluster = 0;
   EXPECT_GT(resume().frames(), 0U);

@@ -37,10 +37,24 @@ Repair::Repair(Host& host, Store& store, LastingFacts& facts, const View& view, 
         return std::make_unique<RepairLink>(host_, store_, memory_, address, hello_);
       }),
       rounds_(host, kRoundInterval, [this] { round(); }),
-      upkeep_(host, kUpkeepInterval, [this] { links_.maintain(host_.now()); }) {
+      upkeep_(host, kUpkeepInterval, [this, &facts] {
+        links_.maintain(host_.now());
+        learn_former_clusters(facts);
+      }) {
   for (const StoredCamera& camera : store.cameras())
     saved_in_past_rounds_[camera.id].assign(kSettlingRounds, camera.saved);
   round();
+}
+
+// A new disk is given the frames that others have adopted, so their cursors and spools are its own too.
+void Repair::learn_former_clusters(LastingFacts& facts) const {
+  for (const auto& [name, link] : links_) {
+    if (link->cluster() != facts.get().cluster) continue;
+    for (const uint64_t former : link->former_clusters()) {
+      if (former != Welcome::kAnyCluster && std::ranges::count(facts.get().former_clusters, former) == 0)
+        facts.change([&](Facts& changed) { changed.former_clusters.push_back(former); });
+    }
+  }
 }
 
 void Repair::begin_leaving() {

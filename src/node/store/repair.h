@@ -39,6 +39,7 @@ class Repair {
 
   bool counts_for_nothing() const { return leaving_ || store_.ring_is_lost(); }
   void round();
+  void learn_former_clusters(LastingFacts& facts) const;
   std::vector<Peer> peers_for(const StoredCamera& camera);
   ClusterTime horizon_for(const StoredCamera& camera) const;
   RangeSet settled_entries(const StoredCamera& camera);
