@@ -14,7 +14,7 @@ But the clock kept the greatest pair of era and time. Once it had the new era's 
 The clock keeps the highest era and the latest time apart, as the conductor does. A conductor overlooks a lead of under 5 s, so a locked clock that is behind its spool also asks for a new era outright.
 
 ## Test
-`SpoolAhead`, with a spool that is ahead by little and by much.
+`SpoolAhead`, and `Clocks.AsksForANewEraIf…` for a small lead.
 
 ## What was tried
 The first guess was that no process knew the spool's times, and that outputs would have to step over a run in the future. Stores would still have refused that run.

@@ -439,6 +439,14 @@ TEST_F(Clocks, TellsNodesWithoutATimebaseWhatItHasUsedAndFollowsTheNewEra) {
   EXPECT_EQ(clock->at(process.now())->era, 2);
 }
 
+TEST_F(Clocks, AsksForANewEraIfThisOneBeganALittleBelowItsSpool) {
+  lead(0, Timebase::begin_era(2, 2, nodes[0].process.now(), kEraStart));
+  start();
+  clock->note_used(1, kEraStart + 4s);
+  world.run_for(2s);
+  EXPECT_EQ(nodes[0].used.era, 3U);
+}
+
 TEST_F(Clocks, IgnoresADeposedConductor) {
   start();
   world.run_for(10s);
