@@ -20,4 +20,4 @@ At first only sound kept the run open. But a live ffmpeg holds its sound back du
 UDP, RTP and named pipes cannot tell a silent encoder from a dead one, so there 8 to 10 s of silence on every track still ends the run.
 
 ## Cost
-A recorder waits for the camera's next picture for the whole still, as it did for the first 10 s.
+A complete output waits for the camera's next picture for the whole still, as it did for the first 10 s. [`record` does not](bug-a-hung-encoder-held-up-a-recording.md).

@@ -281,6 +281,14 @@ TEST(Timecode, OfTwoMomentsWithOneTimeTheNearerIsMeant) {
   EXPECT_EQ(must(parse_time_of_day("02:00:05", kWinterTime - 10s)), kWinterTime + 5s);
 }
 
+TEST(Timecode, AStartMayBeMostOfADayAgo) {
+  const InZone zone("UTC");
+  const auto at_25 = [](WallTime /*about*/) { return FrameRate{25, 1}; };
+  EXPECT_EQ(must(parse_start("23:00:00:05", kNoon, at_25)), kNoon - 13h + 200ms);
+  EXPECT_EQ(must(parse_start("13:30:00", kNoon, at_25)), kNoon - 22h - 30min);
+  EXPECT_EQ(must(parse_start("12:30:00", kNoon, at_25)), kNoon + 30min);
+}
+
 TEST(SlotPicker, AgreesWithOneThatBeganAtALaterKeyframe) {
   constexpr Duration kPeriod = FrameRate{}.period();
   for (const Duration drift : {-3us, 3us}) {

@@ -23,6 +23,8 @@ class Encoder : private Link::Handler {
   void begin_take();  // on a new connection
   void begin_run();   // a new timeline, on the same one
   void end_take();
+  void hang() { timer_->cancel(); }
+  void recover() { timer_->set(host_.now()); }  // with every frame since
 
   std::vector<Position> taken;  // by seq
   size_t saved = 0;

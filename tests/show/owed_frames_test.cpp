@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "show/rig.h"
+#include "show/encoder.h"
 
 namespace framealign::rig {
 namespace {
@@ -35,6 +35,28 @@ TEST(OwedFrames, AClipThatStartsInsideABacklogIsToldOfItUntilItHasCome) {
   size_t given = 0;
   for (const Group& group : clip.groups) given += group.frames.size() + group.unaligned.size();
   EXPECT_GE(given, 22 * 50 - 1);
+}
+
+TEST(OwedFrames, AHungEncoderHoldsUpNoRecordingOfOtherCameras) {
+  Rig rig;
+  Encoder screen(rig.on_air(rig.add_machine()), "screen");
+  const Viewer& recorder =
+      rig.add_viewer({.cameras = {"camera", "screen"}, .mode = OutputMode::complete, .keep_unaligned = true});
+  rig.world.run_for(3s);
+  screen.begin_take();
+  rig.world.run_for(8s);
+  screen.hang();
+  rig.world.run_for(14s);
+  const ClusterTime end = recorder.output->now().value_or(ClockReading{}).estimate;
+  rig.world.run_for(6s);
+  EXPECT_GT(recorder.groups.back().instant, end);
+  EXPECT_FALSE(recorder.output->owes_frames_before(end));
+  screen.recover();
+  rig.world.run_for(5s);
+  screen.end_take();
+  rig.world.run_for(8s);
+  const Fates fates(recorder.groups, screen.taken);
+  EXPECT_EQ(fates.released + fates.unaligned, screen.taken.size());
 }
 
 }  // namespace

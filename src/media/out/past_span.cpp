@@ -52,21 +52,21 @@ Result<PastSpan> find_span(const Selection& selection, const PastTimes& times) {
     return past > span.start ? past : *cluster_time_of(output.view(), time);  // an end may be still to come
   };
   std::optional<FrameRate> rate;
-  const auto find = [&](const std::string& text, ClusterTime near) {
+  const auto find = [&](const std::string& text, ClusterTime near, const auto& parse) {
     const auto camera_rate = [&](WallTime about) -> Result<FrameRate> {
       return rate ? *rate : rate_at(selection, on_cluster(about), span.now).map([&](FrameRate found) {
         return *(rate = found);
       });
     };
-    return parse_time(text, *time_of_day(output.view(), near), camera_rate).map(on_cluster);
+    return parse(text, *time_of_day(output.view(), near), camera_rate).map(on_cluster);
   };
   const Result<ClusterTime> start =
-      times.start.empty() ? rewound(output.view(), span.now, times.ago) : find(times.start, span.now);
+      times.start.empty() ? rewound(output.view(), span.now, times.ago) : find(times.start, span.now, parse_start);
   if (!start) return tl::unexpected(start.error());
   if (*start <= ClusterTime{}) return failure("that is before the cluster started");
   span.start = *start;
   if (times.end.empty()) return span;
-  const Result<ClusterTime> end = find(times.end, span.start);
+  const Result<ClusterTime> end = find(times.end, span.start, parse_time);
   if (!end) return tl::unexpected(end.error());
   if (*end <= span.start) return failure("it must start before it ends");
   if (*end > span.now + kMaxWaitForEnd) return failure("it ends more than an hour from now");

@@ -132,4 +132,9 @@ Result<WallTime> parse_time(std::string_view text, WallTime now, const RateAt& r
   });
 }
 
+Result<WallTime> parse_start(std::string_view text, WallTime now, const RateAt& rate_at) {
+  const Result<WallTime> about = parse_time(text, now, [](WallTime /*about*/) { return FrameRate{1000, 1}; });
+  return parse_time(text, about.value_or(now) > now + 1h ? now - 12h : now, rate_at);
+}
+
 }  // namespace framealign::media

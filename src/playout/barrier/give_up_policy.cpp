@@ -9,6 +9,7 @@
 namespace framealign {
 namespace {
 
+constexpr Duration kLongestPause = 10s;  // no encoder buffers for longer
 constexpr Duration kWidenAfter = 1s;
 constexpr Duration kHorizonSlack = 1s;  // from the last frame overwritten to the first one kept
 
@@ -330,6 +331,13 @@ GiveUpPolicy::Outcome GiveUpPolicy::judge_loss(CameraRelease& track, const Camer
   const bool will_not_return = never_coming_ || (overwritten && supply.agent() != AgentState::alive);
   if (track.missing_end() && (out_of_patience || (nobody_has_it && will_not_return))) {
     track.give_up_end(overwritten ? GapReason::expired : GapReason::lost, supply.agent() == AgentState::released);
+    return Outcome::gave_up;
+  }
+  // A still picture, or a hung encoder. An output that keeps unaligned frames gets whatever comes later anyway.
+  const bool is_paused = !hole && !track.missing_end() && supply.agent() == AgentState::alive &&
+                         quiet > kLongestPause && !next_is_in_backlog(supply, outlook.stop.next());
+  if (is_paused && track.keeps_unaligned()) {
+    abandoned_ = true;
     return Outcome::gave_up;
   }
   return give_up(track, supply, answers, moment, {is_lost, history_runs_out, overdue, out_of_patience});
