@@ -14,7 +14,7 @@ Such a recorder keeps only the rings' oldest eighth as its margin. Repair then w
 
 ## Fix
 
-A store takes no copies while a complete reader that is moving on has yet to leave its oldest eighth. One that stands still there counts for 2 s, so a paused replay does not stop repair.
+A store takes no copies while a recorder that is moving on has yet to leave its oldest eighth. One that stands still there counts for 2 s, and none counts for over 5 minutes.
 
 ## Test
 
@@ -23,6 +23,7 @@ A store takes no copies while a complete reader that is moving on has yet to lea
 ## What was tried
 
 A wider margin was dropped: it would shorten every wait for a cut-off machine, and repair can outrun any margin.
+The first version yielded to replays too. A model that tested saving found that one at normal speed keeps pace with the history's end for ever, so a drain never ended (`TrailingRecorder.AReplayDoesNotHoldRepairUp`).
 
 ## Cost
 

@@ -29,5 +29,20 @@ TEST(TrailingRecorder, RepairOverwritesNothingThatItHasYetToRead) {
   EXPECT_GT(rig.world.count_of("frame_repaired"), 0);
 }
 
+TEST(TrailingRecorder, AReplayDoesNotHoldRepairUp) {
+  Rig rig(uint64_t{1} << 30);
+  Machine& machine = rig.on_air(rig.add_machine("0"));
+  std::vector<std::string> cameras{"0"};
+  for (int camera = 1; camera < 12; ++camera) machine.add_camera(cameras.emplace_back(std::to_string(camera)));
+  rig.world.run_for(150s);
+  Viewer& replay = rig.add_viewer({.cameras = cameras, .mode = OutputMode::complete, .rewind = 148s});
+  replay.computer.set_link_mbps(12 * 8);
+  rig.world.run_for(3s);
+  rig.seats[1].computer->lose_power();
+  rig.world.run_for(25s);
+  ASSERT_GT(replay.frames(), 1000);
+  for (const size_t seat : {0, 2}) EXPECT_EQ(rig.seats[seat].node->report().store.single_copy_frames, 0);
+}
+
 }  // namespace
 }  // namespace framealign::rig

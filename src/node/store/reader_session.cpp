@@ -27,6 +27,7 @@ constexpr Duration kLongestQueue = 150ms;  // of a link that is still moving
 // A reader sheds for a lasting queue of 100 ms, which others' delay on the path must not amount to.
 constexpr Duration kUntoldDelay = LinkMeter::kOthersQueue - 80ms;
 constexpr Duration kExpiryWarning = 10s;
+constexpr Duration kLongestTrailing = 5min;  // as long as a recorder waits for a dead machine
 
 }  // namespace
 
@@ -113,7 +114,10 @@ Result<> ReaderSession::handle(const Advance& request) {
   const bool moved_on = request.until > credit_.until;
   credit_ = request;
   credit_time_ = host_.now();
-  if (is_near_expiry() && (moved_on || credit_.until >= store_.ring().at_risk()))
+  if (!is_near_expiry()) last_safe_at_ = credit_time_;
+  // A replay can keep pace with the history's end for ever, and so can a recorder that is too slow.
+  const bool may_get_away = !credit_.replay && credit_time_ - last_safe_at_ < kLongestTrailing;
+  if (is_near_expiry() && may_get_away && (moved_on || credit_.until >= store_.ring().at_risk()))
     store_.trailing_readers().note(this, credit_.until, credit_time_);
   if (const uint64_t edition = store_.agents().edition(credit_time_);
       std::exchange(roll_edition_, edition) != edition) {

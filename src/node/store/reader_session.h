@@ -160,6 +160,7 @@ class ReaderSession : public Session {
   std::unique_ptr<Timer> fetch_timer_;
   std::unique_ptr<Timer> catch_up_timer_;
   MachineTime opened_at_ = host_.now();
+  MachineTime last_safe_at_ = opened_at_;  // from the end of the history
   std::unique_ptr<Timer> warm_up_timer_ = host_.make_timer([this] { warm_up(); });
   MachineTime catch_up_at_ = MachineTime::max();
   ClusterTime batched_from_ = ClusterTime::max();  // the earliest entry that waits for that
