@@ -42,11 +42,11 @@ class ChangedMembers : public testing::Test {
       encoders.emplace_back(machine, cameras.emplace_back(std::to_string(camera)));
   }
 
-  std::vector<const Viewer*> replay_each_camera() {
+  std::vector<const Viewer*> replay_each_camera(Duration rewind = 60s) {
     std::vector<const Viewer*> replays;
     replays.reserve(cameras.size());
     for (const std::string& camera : cameras)
-      replays.push_back(&rig.add_viewer({.cameras = {camera}, .mode = OutputMode::complete, .rewind = 60s}));
+      replays.push_back(&rig.add_viewer({.cameras = {camera}, .mode = OutputMode::complete, .rewind = rewind}));
     return replays;
   }
 
@@ -93,6 +93,25 @@ TEST_F(ChangedMembers, AReplayAsksTheOldHoldersWhileNewOnesCatchUp) {
   const auto replays = replay_each_camera();
   rig.world.run_for(10s);
   expect_every_frame(replays);
+}
+
+TEST_F(ChangedMembers, ThoseThatWereGoneBeforehandHoldUpNobody) {
+  for (const char* name : {"d", "e"}) add_node(name);
+  rig.world.run_for(8s);
+  for (Joiner& joiner : joiners) joiner.computer.lose_power();
+  rig.world.run_for(15s);
+  add_cameras(12);
+  const auto recorders = replay_each_camera(0s);
+  rig.world.run_for(2s);
+  take();
+  rig.world.run_for(5s);
+  expect_every_frame(recorders);
+
+  // Tracks of sound that do not exist must not stop a clip.
+  const Viewer& clip =
+      rig.add_viewer({.cameras = {"camera", "v", "w", "x", "y", "z"}, .mode = OutputMode::complete, .rewind = 5s});
+  rig.world.run_for(8s);
+  EXPECT_GT(clip.frames(), 300);
 }
 
 TEST(OnlyCopy, ARecorderWaitsForItsNodeWhileTheHistoryLasts) {

@@ -125,6 +125,7 @@ class CompleteSchedule final : public Schedule {
     GiveUpPolicy::Moment moment{now.machine, now.cluster.estimate, asked_until_, parts_.rules.sealed, options.patience};
     moment.is_replay = options.start || options.rewind > 0ns;
     moment.view = &parts_.view;
+    moment.opened_at = rewound(parts_.view, now.cluster.estimate, now.machine - parts_.opened_at);
     if (options.patience != kWhileHistoryLasts) return moment;
     moment.limit = kSilenceLimit;
     // One that keeps unaligned frames is given a backlog however late it comes, and somebody is waiting for a replay.

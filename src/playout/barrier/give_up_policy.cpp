@@ -11,7 +11,8 @@ namespace {
 
 constexpr Duration kLongestPause = 10s;  // no encoder buffers for longer
 constexpr Duration kWidenAfter = 1s;
-constexpr Duration kHorizonSlack = 1s;  // from the last frame overwritten to the first one kept
+constexpr Duration kOpeningDoubt = 100ms;  // the clock's estimate moves
+constexpr Duration kHorizonSlack = 1s;     // from the last frame overwritten to the first one kept
 
 bool agent_has_said(const CameraFetcher& supply, auto question, Position first, Position end) {
   return std::ranges::any_of(supply.holders(), [&](const CameraFetcher::Holder& holder) {
@@ -107,10 +108,24 @@ Duration out_of_touch_for(const CameraFetcher& supply, MachineTime now) {
   return std::max(now - heard - 4 * kAdvanceInterval, 0ns);
 }
 
+bool is_between_runs(const Progress& stop) { return stop.run == 0 || stop.ended; }
+
+ClusterTime unknown_from(CameraRelease& track, const GiveUpPolicy::Moment& moment) {
+  return std::max(last_time_of(track), moment.sealed);
+}
+
+// An agent claims each run at three stores, so one that has listened all along knows of it though two are absent.
+bool no_run_was_claimed(CameraRelease& track, const CameraFetcher& supply, const StorePoll::Answers& answers,
+                        const GiveUpPolicy::Moment& moment) {
+  return !track.outlook().hole && supply.newest_run() <= track.outlook().stop.run && answers.given > 0 &&
+         answers.catching_up == 0 && answers.missing < kCandidates && answers.missing_for > kWidenAfter &&
+         answers.shortest_uptime > moment.cluster_now - unknown_from(track, moment);
+}
+
 // Stores know the runs that they have overwritten only until they restart.
 bool may_have_forgotten_runs(CameraRelease& track, const CameraFetcher& supply, const StorePoll::Answers& answers,
                              const GiveUpPolicy::Moment& moment) {
-  const ClusterTime from = std::max(last_time_of(track), moment.sealed);
+  const ClusterTime from = unknown_from(track, moment);
   const auto started_since = [&](const CameraFetcher::Holder& holder) {
     return holder.listening_since > moment.now - (moment.cluster_now - from);
   };
@@ -227,7 +242,10 @@ GiveUpPolicy::Outcome GiveUpPolicy::review(CameraRelease& track, CameraFetcher& 
     poll_.restart();
     abandoned_ = doubt_is_named_ = false;
   }
-  const StorePoll::Answers answers = poll_.collect(supply, moment.now);
+  // A member that was gone before the output was opened holds no run from after that.
+  const bool since_opening =
+      is_between_runs(outlook.stop) && unknown_from(track, moment) + kOpeningDoubt >= moment.opened_at;
+  const StorePoll::Answers answers = poll_.collect(supply, moment.now, since_opening ? moment.view : nullptr);
   // Stores that have restarted know of no agent until it calls again, or until they grant a new one its name.
   const bool stores_are_new = last_known_agent_ != AgentState::unknown
                                   ? answers.settled_for < kQuietWait
@@ -277,10 +295,11 @@ GiveUpPolicy::Outcome GiveUpPolicy::judge_answers(CameraRelease& track, const Ca
                                                   bool agent_may_call) {
   const CameraRelease::Outlook outlook = track.outlook();
   // A saved frame has two copies, so one silent store hides nothing, unless another may have lost its own.
-  const bool between_runs = outlook.stop.run == 0 || outlook.stop.ended;
+  const bool between_runs = is_between_runs(outlook.stop);
   const bool heard_enough = (answers.given > 0 && answers.missing <= (answers.catching_up > 0 ? 0 : 1) &&
                              answers.missing_for > kAdvanceInterval) ||
-                            (between_runs && goes_on_in_doubt(track, supply, answers, moment));
+                            (between_runs && (no_run_was_claimed(track, supply, answers, moment) ||
+                                              goes_on_in_doubt(track, supply, answers, moment)));
   if (const auto outcome =
           between_runs ? judge_runs_between(track, supply, answers, moment, heard_enough) : std::nullopt)
     return *outcome;

@@ -19,6 +19,7 @@ class GiveUpPolicy {
     ClusterTime ended_show_reaches{};  // once no camera has been on air for `limit`: the latest entry in hand
     bool is_replay = false;
     const View* view = nullptr;
+    ClusterTime opened_at{};
     bool everyone_is_asked = false;  // the supply is placed at every member
   };
   enum class Outcome : uint8_t { waiting, ask_everyone, gave_up };

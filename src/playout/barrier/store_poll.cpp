@@ -9,6 +9,11 @@ namespace {
 
 constexpr Duration kOnlyCopyWait = 30s;  // at least, if another has restarted, and so may have lost its own
 
+bool was_gone_all_along(const ReaderLink& store, const View& view) {
+  const auto member = std::ranges::find(view.members, store.address(), &Member::address);
+  return store.connection() == 0 && member != view.members.end() && member->state == MemberState::absent;
+}
+
 }  // namespace
 
 bool StorePoll::Answers::absent_were_waited_for(Duration age, Duration patience) const {
@@ -18,7 +23,7 @@ bool StorePoll::Answers::absent_were_waited_for(Duration age, Duration patience)
   return missing == 0 || absent_for > (shortest_uptime < age ? only_copy_wait : kAbsenceWait);
 }
 
-StorePoll::Answers StorePoll::collect(const CameraFetcher& supply, MachineTime now) {
+StorePoll::Answers StorePoll::collect(const CameraFetcher& supply, MachineTime now, const View* view) {
   Answers answers{.missing_for = Duration::max(), .absent_for = Duration::max()};
   std::vector<MachineTime> changes;
   questions_.resize(supply.holders().size());
@@ -39,7 +44,7 @@ StorePoll::Answers StorePoll::collect(const CameraFetcher& supply, MachineTime n
       answers.longest_uptime = std::max(answers.longest_uptime, uptime);
       changes.push_back(store.changed_at());
       question->open_since.reset();
-    } else {
+    } else if (view == nullptr || !was_gone_all_along(store, *view)) {
       ++answers.missing;
       const Duration missing_for = store.up() ? store.lag(now) : now - store.changed_at();
       answers.missing_for = std::min(answers.missing_for, missing_for);

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/wire/view.h"
 #include "playout/barrier/camera_fetcher.h"
 
 namespace framealign {
@@ -25,7 +26,8 @@ class StorePoll {
   };
 
   void restart() { questions_.clear(); }
-  Answers collect(const CameraFetcher& supply, MachineTime now);
+  // With `view`, it leaves out absent members that this output has never reached.
+  Answers collect(const CameraFetcher& supply, MachineTime now, const View* view);
 
  private:
   struct Question {
