@@ -232,6 +232,28 @@ TEST_F(DiskFaultsTest, AddedNodesAreRememberedThroughABlackout) {
               testing::Contains(Member{"added", seats[added].computer->address(), MemberState::absent}));
 }
 
+TEST_F(DiskFaultsTest, ANodeThatIsGoneIsNotAwaitedOnceTheRingsHaveOutlivedItsFrames) {
+  const size_t added = add_node("added");
+  for (int camera = 1; camera < 12; ++camera) machine_.add_camera(fmt::format("camera-{}", camera));
+  world.run_for(8s);
+  ASSERT_GT(report_of(added).store.written_bytes, 0);
+  for (const Seat& seat : seats) seat.computer->lose_power();
+  for (const size_t index : order_) start_node(index);
+  world.run_for(2min);
+  wipe(first_);
+  EXPECT_TRUE(becomes_ready(first_));
+}
+
+TEST_F(DiskFaultsTest, ANodeThatStartsOnADeadDiskKeepsNoWholeOneUnready) {
+  end_the_show(5s);
+  seats[first_].drive->unreadable = true;
+  restart(first_);
+  world.run_for(15s);
+  restart(second_);
+  EXPECT_TRUE(becomes_ready(second_));
+  EXPECT_EQ(short_of_two_among({second_, third_}), 0);
+}
+
 TEST_F(DiskFaultsTest, AnOldDiskDoesNotBringARetiredNodeBack) {
   const size_t added = add_node("added");
   ASSERT_TRUE(becomes_ready(added));

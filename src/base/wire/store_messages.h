@@ -163,8 +163,10 @@ struct CatchUpAnswer {
   ClusterTime had_saved_until{};  // the newest frame that earlier processes of that name had on disk
   uint64_t had_disk = 0;          // and that disk's identity, if known
   ClusterTime had_horizon{};
-  bool has_read_its_ring = true;  // otherwise the rest says nothing yet
-  FRAMEALIGN_FIELDS(all_copied, had_saved_until, wire::kMayEnd, had_disk, had_horizon, has_read_its_ring)
+  bool has_read_its_ring = true;      // otherwise the rest says nothing yet
+  std::vector<std::string> outlived;  // members that are gone, and had nothing that is still within the history
+  FRAMEALIGN_FIELDS(all_copied, had_saved_until, wire::kMayEnd, had_disk, had_horizon, has_read_its_ring, wire::kMayEnd,
+                    outlived)
 };
 
 // Reading: barriers (Purpose::read). A store goes through each subscribed log in order, as far as the link's `until`

@@ -6,6 +6,7 @@ namespace framealign {
 namespace {
 
 constexpr Duration kAskInterval = 200ms;
+constexpr Duration kLongestWaitForAWord = 10s;  // a member that cannot read its ring is up, and never answers
 
 }  // namespace
 
@@ -17,6 +18,7 @@ void CatchUp::Witness::on_up() {
 Result<> CatchUp::Witness::handle(Message& message) {
   return wire::dispatch<CatchUpAnswer>(message, [this](const CatchUpAnswer& latest) -> Result<> {
     answer.all_copied = latest.all_copied;
+    answer.outlived = latest.outlived;
     // Its first word counts, since after a restart of its own it could not tell this process from earlier ones.
     if (!answer.has_read_its_ring) answer = latest;
     return {};
@@ -77,12 +79,23 @@ bool CatchUp::has_lost_history() const {
 
 // An absent member may hold the last copy of what this disk has lost. If it has lost nothing, that member's absence
 // must not keep a restarted node out of service.
+bool CatchUp::can_do_without(const Member& member, bool lost_history) const {
+  if (member.state == MemberState::absent) {
+    return !lost_history || std::ranges::any_of(witnesses_, [&](const auto& item) {
+      return std::ranges::count(item.second->answer.outlived, member.name) > 0;
+    });
+  }
+  const Witness* witness = witnesses_.find(member.name);
+  const bool is_mute = witness != nullptr && !witness->answer.has_read_its_ring;
+  return !lost_history && is_mute && host_.now() - began_ > kLongestWaitForAWord;
+}
+
 std::vector<std::string> CatchUp::awaited() const {
   const bool lost_history = has_lost_history();
   bool is_alone = true;
   std::vector<std::string> names;
   for (const Member& member : view_.members) {
-    if (member.name == hello_.name || (member.state == MemberState::absent && !lost_history)) continue;
+    if (member.name == hello_.name || can_do_without(member, lost_history)) continue;
     is_alone = false;
     const Witness* witness = witnesses_.find(member.name);
     if (witness == nullptr || !witness->answer.all_copied) names.push_back(member.name);

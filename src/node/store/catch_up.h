@@ -34,6 +34,7 @@ class CatchUp {
 
   void ask();
   bool has_lost_history() const;
+  bool can_do_without(const Member& member, bool lost_history) const;
 
   Host& host_;
   Store& store_;
@@ -42,6 +43,7 @@ class CatchUp {
   const View& view_;
   Hello hello_;
   ClusterTime found_until_;  // the newest frame that was on the disk
+  MachineTime began_ = host_.now();
   bool own_frames_copied_ = false;
   MemberLinks<Witness> witnesses_;
   Ticker asking_;

@@ -20,6 +20,7 @@ PeerMemory::PeerMemory(Host& host, LastingFacts& facts) : host_(host), facts_(fa
 void PeerMemory::note(const std::string& name, uint64_t instance, uint64_t disk, const Holdings& holdings) {
   Peer& peer = peers_[name];
   if (std::exchange(peer.instance, instance) != instance) peer.earlier = peer.latest;
+  if (holdings.read_ago == 0ns) disk = 0;  // from an earlier release, whose identities do not outlast the upgrade
   // Until it has caught up, what it had before still matters to its next process.
   if (holdings.caught_up || peer.latest.saved_until == ClusterTime{}) peer.latest = {name, disk};
   peer.latest.saved_until = std::max(peer.latest.saved_until, holdings.saved_until);
@@ -43,10 +44,26 @@ void PeerMemory::keep_for(const View& view) {
 
 CatchUpAnswer PeerMemory::before(const std::string& name, uint64_t instance) const {
   const auto found = peers_.find(name);
-  if (found == peers_.end()) return {};
+  if (found == peers_.end()) return {.outlived = outlived()};
   const Peer& peer = found->second;
   const MemberDisk& had = peer.instance == instance ? peer.earlier : peer.latest;
-  return {.had_saved_until = had.saved_until, .had_disk = had.identity, .had_horizon = peer.horizon};
+  return {.had_saved_until = had.saved_until,
+          .had_disk = had.identity,
+          .had_horizon = peer.horizon,
+          .outlived = outlived()};
+}
+
+// Those that only the file of facts knows of. One that this process has heard may be cut off, and still saving.
+std::vector<std::string> PeerMemory::outlived() const {
+  std::optional<ClusterTime> horizon;
+  for (const auto& [name, peer] : peers_) {
+    if (peer.instance != 0) horizon = std::min(horizon.value_or(peer.horizon), peer.horizon);
+  }
+  std::vector<std::string> names;
+  for (const auto& [name, peer] : peers_) {
+    if (peer.instance == 0 && peer.latest.saved_until + kKeepIntervalInShow < horizon) names.push_back(name);
+  }
+  return names;
 }
 
 ClusterTime PeerMemory::horizon_of(const std::string& name) const {

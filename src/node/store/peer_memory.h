@@ -26,6 +26,8 @@ class PeerMemory {
     ClusterTime horizon{};
   };
 
+  std::vector<std::string> outlived() const;
+
   Host& host_;
   LastingFacts& facts_;
   std::map<std::string, Peer> peers_;

@@ -36,7 +36,8 @@ void RepairLink::on_up() {
 void RepairLink::forget_any_process_but(uint64_t instance) {
   if (instance_ == instance) return;
   holdings_.clear();
-  if (up()) time_out();
+  last_answer_ = host().now();  // it is back, so its frames are not to be copied elsewhere
+  time_out();
 }
 
 void RepairLink::on_down() {
@@ -95,6 +96,7 @@ void RepairLink::take(const Holdings& holdings) {
 }
 
 void RepairLink::take(const Receipt& receipt) {
+  if (confirmed_as_of_) last_answer_ = host().now();  // surveys alone would take up to a second off its grace
   if (saving()) had_room_at_ = host().now();
   note_receipt(receipt);
   has_disk_problem_ = !receipt.problem.empty();

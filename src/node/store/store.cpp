@@ -451,7 +451,7 @@ Holdings Store::holdings(const std::vector<std::string>& cameras) {
   Holdings holdings{.horizon = ring_.horizon(),
                     .saved_until = saved_until_,
                     .ring = is_checked() ? RingState::checked : RingState::unchecked,
-                    .read_ago = host_.now() - watch_.last_read(),
+                    .read_ago = std::max<Duration>(host_.now() - watch_.last_read(), 1ns),
                     .caught_up = caught_up_};
   if (ring_is_lost()) holdings.ring = watch_.file_is_gone() ? RingState::gone : RingState::unreadable;
   for (const std::string& name : cameras) {
