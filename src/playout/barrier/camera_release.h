@@ -177,6 +177,7 @@ class CameraRelease {
   static void step_over(Walk& walk, const EntryHeader& header, Fate fate);
 
   void account_through(ClusterTime time, Group& group);
+  void note_last_entry(const EntryHeader& header);
   void carry_out(Walk& walk, const InHand& item, Verdict verdict, Group& group);
   uint64_t first_owed(const Progress& progress, const Hole& hole, const Window& window);
   void name_hole(const Progress& progress, const Hole& hole, Group& group);
@@ -191,7 +192,7 @@ class CameraRelease {
   void name_unseen(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const;
   void name_by_arrival(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const;
   void add_gap(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const;
-  void note_new_agent(const Progress& progress, const Hole& hole, Group& group);
+  void note_any_new_agent(const Progress& progress, const Hole& hole, Group& group);
   bool was_released(RunId run) const;
   void name_unheard_runs(Group& group);
   bool may_have_missed_a_run_after(const Progress& progress);  // true only once for each cause

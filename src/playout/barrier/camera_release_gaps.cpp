@@ -191,12 +191,11 @@ void CameraRelease::account_through(ClusterTime time, Group& group) {
       stretch_window_over((item != nullptr ? *item : hand_[walk.at]).entry.header, group.due);
     if (item != nullptr) {
       if (item->entry.header.instant > time) break;
-      last_era_ = item->entry.header.era;
-      last_was_unsynced_ = item->entry.header.kind != EntryKind::end && !rules_.vouch_for(item->entry.header);
+      note_last_entry(item->entry.header);
       carry_out(walk, *item, judge(walk, *item), group);
     } else if (hole && hole->due <= time && may_pass(walk.progress, *hole)) {
       name_hole(walk.progress, *hole, group);
-      if (tenure_of(hole->resume.run) != tenure_of(walk.progress.run)) note_new_agent(walk.progress, *hole, group);
+      note_any_new_agent(walk.progress, *hole, group);
       pass(walk, *hole);
     } else if (!hole && walk.progress.next() < lost_end_.limit) {
       name_lost_end(walk.progress, group);
@@ -215,6 +214,11 @@ void CameraRelease::account_through(ClusterTime time, Group& group) {
   if (!dropped_.empty()) dropped_.remove_before(state_.progress.next());
   in_time_.remove_before(state_.progress.next());
   unpromised_.remove_before(state_.progress.next());
+}
+
+void CameraRelease::note_last_entry(const EntryHeader& header) {
+  last_era_ = header.era;
+  last_was_unsynced_ = header.kind != EntryKind::end && !rules_.vouch_for(header);
 }
 
 void CameraRelease::carry_out(Walk& walk, const InHand& item, Verdict verdict, Group& group) {
@@ -452,7 +456,8 @@ void CameraRelease::add_gap(Group& group, RunId run, uint64_t first, uint64_t la
 }
 
 // The agent before may have had runs that we never heard of. A recorder has waited for word of them.
-void CameraRelease::note_new_agent(const Progress& progress, const Hole& hole, Group& group) {
+void CameraRelease::note_any_new_agent(const Progress& progress, const Hole& hole, Group& group) {
+  if (tenure_of(hole.resume.run) == tenure_of(progress.run)) return;
   if (may_have_missed_a_run_after(progress)) add_gap(group, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::lost);
   if (last_era_ && hole.resume > given_up_before_ && !was_released(progress.run))
     runs_may_turn_up_until_ = seconds_in_touch_ + kSecondsToTurnUp;
