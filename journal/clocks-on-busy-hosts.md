@@ -40,7 +40,7 @@ New seeds, 101 to 108, at aa3699c. No reading was outside its bound.
 | Up to 1 ms | 46.9% | 82.9% | 64.3% | 8,327 |
 | Up to 0.5 ms, 600 agents for 45 s, seeds 1 to 4 | 91.6% | 99.94% | 99.8% | 864 of 1,800 |
 
-At fa6cc7f the first two rows were 99.8% and 98.5%, with 781 and 2,995 splits. The milder `thirty-nodes-on-busy-hosts.toml` held on 5 of 8 seeds, and on all 8 at b9da595. We did not find which change did that.
+At fa6cc7f the first two rows were 99.8% and 98.5%, with 781 and 2,995 splits. The milder `thirty-nodes-on-busy-hosts.toml` held on 5 of 8 seeds, and on all 8 at b9da595. That looks like chance: of seeds 1 to 64, 5 fail at b9da595 and 8 at 32c2a7a.
 
 **Still weak.** Frames at the widest bounds miss their tick, so gaps have become splits. A handover adds about 1 ms for some seconds, which such a clock has no room for.
 A busy conductor keeps office while one answer in 8 s takes under 4.8 ms. If no other node has the time at all, it gives way to a new era after 2 s without one.
