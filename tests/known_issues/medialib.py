@@ -118,12 +118,26 @@ def files_of(folder, stem):
     )
 
 
+def recorded(folder, stem, kind=pictures):
+    return [row for path in files_of(folder, stem) for row in kind(path)]
+
+
 def gaps(folder):
     try:
         with open(os.path.join(folder, 'gaps.csv')) as rows:
             return list(csv.DictReader(rows))
     except FileNotFoundError:
         return []
+
+
+def spans(times, origin):
+    out = []
+    for when in sorted(times):
+        if out and when - out[-1][1] < 0.15:
+            out[-1][1:] = [when, out[-1][2] + 1]
+        else:
+            out.append([when, when, 1])
+    return ' '.join(f'{a - origin:.2f}..{b - origin:.2f}({n})' for a, b, n in out[:12])
 
 
 def timecode(path):
@@ -144,3 +158,14 @@ def stop(process, seconds=25):
 def wait_aligned(cluster, *names):
     watch = cluster.watch_live(list(names), '--name', 'probe')
     watch.stop()
+
+
+def labels(path):
+    """{MD5: the picture's timecode, as a count of frames since 00:00:00:00}, as an editor works it out."""
+    text, rate = timecode(path)
+    hours, minutes, seconds, frames = map(int, text.replace(';', ':').split(':'))
+    whole, minutes = round(rate), hours * 60 + minutes
+    skipped = whole // 15 if ';' in text else 0
+    first = (minutes * 60 + seconds) * whole + frames - skipped * (minutes - minutes // 10)
+    day = 86400 * whole - skipped * 1296
+    return {md5: (first + round(when * rate)) % day for when, md5 in pictures(path)}
