@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """When: Stops the nodes before a capture machine, starts only the nodes, and replays.
-Then: The replay stands still short of the end.
+Then: The replay stands still for over a minute.
 
 A show ends. The nodes are stopped, then the capture machine, all politely. Only the nodes start again.
 

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """When: Shuts a capture machine down while a node restarts.
-Then: A recorder of its ended camera stands still for about 10 s.
+Then: A recorder of its ended camera stands still for about a minute.
 
 The nodes restart in turn. While the first is down, a machine whose camera has ended is shut down politely.
 
