@@ -87,7 +87,10 @@ class TakesTest(unittest.TestCase):
         rows = csv.DictReader((self.take / "gaps.csv").read_text().splitlines())
         listed = sum(int(row["frames"]) for row in rows if row["camera"] == "moved" and row["in_file"] == "no")
         self.assertEqual(before + after, sorted(set(before + after)))
-        self.assertEqual(after[-1] + 1 - before[0] - len(before + after), listed)
+        self.assertGreaterEqual(after[-1], last)
+        # The last picture may be from after the stop, there only as a reference for the B-frames before it.
+        in_take = range(before[0], after[-1] - Camera.b_frames)
+        self.assertEqual(len(set(in_take) - set(before + after)), listed)
 
     def test_a_full_disk_leaves_a_file_that_plays_and_goes_on(self) -> None:
         self.roll(Camera("cam", audio=True))
