@@ -87,7 +87,7 @@ class TakesTest(unittest.TestCase):
         rows = csv.DictReader((self.take / "gaps.csv").read_text().splitlines())
         listed = sum(int(row["frames"]) for row in rows if row["camera"] == "moved" and row["in_file"] == "no")
         self.assertEqual(before + after, sorted(set(before + after)))
-        self.assertGreaterEqual(after[-1], last)
+        self.assertGreater(after[-1] - Camera.b_frames, last)
         # The last picture may be from after the stop, there only as a reference for the B-frames before it.
         in_take = range(before[0], after[-1] - Camera.b_frames)
         self.assertEqual(len(set(in_take) - set(before + after)), listed)
