@@ -59,6 +59,8 @@ these same measurements, and is still a fifth short in two of them. In milliseco
 | 60 ms | 400 / 170 / 470 | 500 / 280 / 520 | 800 / 500 / 620 |
 | 100 ms | 800 / 250 / 750 | 800 / 400 / 800 | 1000 / 700 / 900 |
 
+Those measurements are older than the present transport. The rule covers every cell of [the later table](../docs/networks.md#how-short-a-delay-a-path-allows), and `Lacks.TheRuleForLossAsksForNoLessThanWasMeasured` holds it to that.
+
 **A function, not a field, in C.** `fa_subscriber_options` has four bytes of padding where a priority would fit without changing its size. A program
 compiled earlier need not have zeroed them. `fa_set_priority` also lets an output rise when it goes on air.
 

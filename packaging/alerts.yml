@@ -37,6 +37,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Camera {{ $labels.camera }} is off air. The status page says why.
+      - alert: NotRunning
+        expr: max(framealign_not_running) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} parts of the show file do not run. The status page names them."
       - alert: CameraNearCutoff
         expr: min by (camera) (framealign_camera_margin_seconds) < 0.1
         for: 1m

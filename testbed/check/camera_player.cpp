@@ -37,6 +37,12 @@ void CameraPlayer::capture(TrueTime start, TrueTime end) {
   wake();
 }
 
+void CameraPlayer::stop() {
+  give_up();
+  end_ = std::min(end_, context_.true_now());
+  wake();
+}
+
 void CameraPlayer::stall(std::optional<Duration> length) {
   if (length) {
     held_until_ = std::max(held_until_, context_.true_now() + *length);

@@ -24,6 +24,7 @@ class CameraPlayer {
   CameraPlayer(PlayerContext& context, CameraPlan camera, uint32_t slot);
 
   void capture(TrueTime start, TrueTime end);
+  void stop();
   void stall(std::optional<Duration> length);
   void restart(std::optional<Duration> length);
 

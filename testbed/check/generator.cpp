@@ -28,6 +28,10 @@ class MachineGenerator final : public Generator, Link::Handler {
     for (CameraPlayer& player : players_) player.capture(start, end);
   }
 
+  void stop() override {
+    for (CameraPlayer& player : players_) player.stop();
+  }
+
   void apply(const PlannedEvent& planned) override {
     const Target& target = planned.event.target;
     for (CameraPlayer& player : players_) {

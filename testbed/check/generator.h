@@ -32,6 +32,7 @@ class Generator {
 
   // Captures [start, end), hands over what is still buffered, then closes its cameras. `start` is still ahead.
   virtual void capture(TrueTime start, TrueTime end) = 0;
+  virtual void stop() = 0;  // closes its cameras now
   // For a `stall` or `restart_encoder` event whose target is this machine or one of its cameras. It ends by itself.
   virtual void apply(const PlannedEvent& event) = 0;
 

@@ -2,7 +2,7 @@
 import re
 import unittest
 
-from cluster import Cluster
+from cluster import Cluster, wait_until
 
 
 class GenerateTest(unittest.TestCase):
@@ -18,6 +18,17 @@ class GenerateTest(unittest.TestCase):
         refused = cluster.run("generate", "--fps", "59.94")
         self.assertEqual(refused.returncode, 2)
         self.assertIn("60000/1001", refused.stderr)
+
+    def test_a_signal_closes_its_cameras(self) -> None:
+        cluster = self.enterContext(Cluster())
+        generator = cluster.start(cluster.program, "generate", "--cameras", "2", "--mbps", "0.2")
+
+        def states() -> list[str]:
+            return [camera["state"] for camera in cluster.status()["cameras"]]
+        wait_until(lambda: states() == ["on_air"] * 2, "its cameras are on air")
+        generator.terminate()
+        self.assertEqual(generator.wait(), 0)
+        wait_until(lambda: states() == ["stopped"] * 2, "its cameras are stopped")
 
 
 if __name__ == "__main__":

@@ -22,10 +22,11 @@ tests:
       - {series: 'framealign_camera_margin_seconds{camera="stage-4"}', values: 0.05x20}
       - {series: 'framealign_output_gap_frames_total{output="desk", reason="slow_output"}', values: 0+60x20}
       - {series: 'framealign_output_up{output="truck"}', values: 0x20}
+      - {series: 'framealign_not_running', values: 2x20}
       - {series: 'framealign_history_capacity_seconds', values: 120x20}
       - {series: 'framealign_output_behind_seconds{output="iso"}', values: 40x20}
       - {series: 'framealign_output_yielding{output="iso"}', values: 1x20}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 4m
-        exp_samples: [{labels: '{}', value: 10}]
+        exp_samples: [{labels: '{}', value: 11}]

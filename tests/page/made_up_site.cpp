@@ -16,6 +16,7 @@ void add_outputs(MadeUpShow& show) {
     output.complete = records;
     if (number % 5 == 1) output.gaps = {{"stage-3", GapReason::late, 900 * number}};
   }
+  show.outputs[0].holes = {{"stage-1", 360}};
   show.outputs[2].watched.push_back({"stage_5", Supply::unknown});
 }
 

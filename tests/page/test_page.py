@@ -78,6 +78,12 @@ class PageTest(BrowserTest):
         self.assertEqual(link.get_attribute("href"), "http://127.0.0.1:9002/")
         self.browser.save_screenshot(str(HERE / "stale.png"))
 
+    def test_a_recordings_holes_are_shown_and_any_camera_of_an_event_finds_it(self) -> None:
+        self.open(240)
+        self.assertIn("360 in holes", self.text("#outputs tr.warning:has([value=recorder-0])"))
+        self.browser.find_element(By.ID, "search").send_keys("stage-38")
+        self.assertIn("pc-9 has been silent", self.text("#events"))
+
     def test_an_answer_that_stands_still_is_stale(self) -> None:
         self.open(240)
         print(file=self.site.stdin, flush=True)
@@ -168,6 +174,30 @@ class RealNodeTest(BrowserTest):
         self.assertEqual(link, cluster.page("node2").replace("http:", "https:"))
         self.browser.get(link.replace("//", f"//desk:{password}@"))
         self.wait_until(lambda: "node node1 is down" in self.text("#problems"))
+
+    def test_it_clears_for_a_revoked_key_and_offers_no_dead_node(self) -> None:
+        cluster = self.enterContext(Cluster())
+        cluster.nodes["node1"].terminate()
+        cluster.nodes["node1"].wait()
+        cluster.start_node("node1", "--status", f"0.0.0.0:{cluster.ports['node1'] + STATUS_PORT_OFFSET}")
+        cluster.wait_until_ready("node1")
+        key = cluster.run("key", "issue", "guest", "--role", "viewer").stdout.strip()
+        password = cluster.run("status", "--password", "--key", key).stdout.strip()
+        self.browser = self.enterContext(open_browser())
+        self.browser.get(cluster.page("node1").replace("http://", f"https://guest:{password}@"))
+        self.wait_until(lambda: self.count("#nodes button") == 3)
+        self.assertEqual(cluster.run("key", "revoke", "guest").returncode, 0)
+        self.wait_until(lambda: self.text("#verdict") == "Signed out")
+        self.assertEqual(self.text("main"), "")
+
+        self.browser.get(cluster.page("node2"))
+        self.wait_until(lambda: self.count("#nodes tr.good") == 3)
+        cluster.nodes["node1"].kill()
+        self.wait_until(lambda: "node node1 is down" in self.text("#problems"))
+        cluster.nodes["node2"].kill()
+        self.wait_until(lambda: self.text("#verdict") == "No answer")
+        self.assertNotIn("node1", self.text("#stale"))
+        self.assertIn("node3", self.text("#stale"))
 
 
 class MetricsTest(SiteTest):

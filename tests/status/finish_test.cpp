@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "apps/status/render.h"
 #include "apps/status/wind_down.h"
 #include "status/made_up_show.h"
 
@@ -8,6 +9,7 @@ namespace framealign {
 namespace {
 
 using testing::Contains;
+using testing::ContainsRegex;
 using testing::ElementsAre;
 using testing::HasSubstr;
 
@@ -72,6 +74,24 @@ TEST(Finish, WaitsForWhatTheShowFileExpectsAndHasNeverRun) {
   show.nodes[0].roll = {show.time_of_day(), {{"truck", Runner::gateway}, {"stage", Runner::agent}}};
   EXPECT_THAT(WindDown().awaited(show.step()), Contains(HasSubstr("the show file expects iso, stage;")));
   EXPECT_THAT(WindDown({"iso", "stage"}).awaited(show.step()), awaits_nobody());
+}
+
+TEST(Finish, ListsWhatAnEndedTakeLacksOnceOnlyALogbookTellsOfIt) {
+  MadeUpShow show(1);
+  OutputReport& take = show.add_output("take-1");
+  take.complete = take.process.goodbye = true;
+  for (int camera = 0; camera < 240; ++camera) take.holes.push_back({fmt::format("stage-{}", camera), 1});
+  take.holes[200].frames = 360;
+  take.gaps = {{"stage-0", GapReason::lost, 12}};
+  show.step();
+  show.outputs.clear();
+  for (const int seconds : {5, 3600}) {
+    show.step(seconds);
+    const std::string gaps = render_gaps(show.first_look());
+    EXPECT_THAT(gaps, ContainsRegex("take-1.* stage-0 +lost +12\n"));
+    EXPECT_THAT(gaps, ContainsRegex("take-1.* stage-200 +360\n"));
+    EXPECT_THAT(gaps, ContainsRegex("take-1.* .other cameras. +216\n"));
+  }
 }
 
 }  // namespace

@@ -83,6 +83,93 @@ TEST_F(HistoryTest, ACrashThatIsOverAtOnceIsRecorded) {
   EXPECT_EQ(overview.incidents[0].what, "desk ended without saying goodbye, and was started again");
 }
 
+TEST_F(HistoryTest, AnAgentThatIsBackAtOnceStillHitsThoseWhoWatchItsCameras) {
+  show.agents[0].silence = 1ms;
+  show.agents.push_back(MadeUpShow::made_up_agent(0));
+  show.agents.back().instance = 77;
+  const Overview overview = show.step(60);
+  ASSERT_EQ(overview.incidents.size(), 1U);
+  EXPECT_THAT(overview.incidents[0].hits, ElementsAre(FieldsAre("desk", 0, 0ns)));
+}
+
+TEST_F(HistoryTest, ADropoutThatIsTooShortToBeOfflineIsRecorded) {
+  const WallTime began = show.time_of_day();
+  show.agents[0].cameras[1].frames = 0;
+  EXPECT_THAT(show.step(2).problems, IsEmpty());
+  show.agents[0].cameras[1].frames = 60;
+  const Overview overview = show.step(60);
+  ASSERT_EQ(overview.incidents.size(), 1U);
+  EXPECT_EQ(overview.incidents[0].what, "stage-1 sent no frames for a moment");
+  EXPECT_EQ(overview.incidents[0].began, began);
+  EXPECT_THAT(overview.incidents[0].hits, ElementsAre(FieldsAre("desk", 0, 0ns)));
+}
+
+TEST_F(HistoryTest, ASlowCameraHasNoDropoutBetweenItsFrames) {
+  show.agents[0].cameras[1].rate = {1, 2};
+  for (uint32_t second = 0; second < 20; ++second) {
+    show.agents[0].cameras[1].frames = second % 2;
+    EXPECT_THAT(show.step().incidents, IsEmpty());
+  }
+}
+
+TEST_F(HistoryTest, APausedAgentIsOneEvent) {
+  show.agents[0].silence = 1ms;
+  show.step(7);
+  show.agents[0].silence = 0ns;
+  for (CameraReport& camera : show.agents[0].cameras) camera.worst_age = 7s;
+  for (LinkReport& link : show.agents[0].process.links) link.queue = 6s;
+  EXPECT_THAT(show.step().problems, ElementsAre(says("fell 7 s behind")));
+  show.agents[0].cameras = MadeUpShow::made_up_agent(0).cameras;
+  show.agents[0].process.links = MadeUpShow::made_up_links();
+  const Overview overview = show.step(60);
+  ASSERT_EQ(overview.incidents.size(), 1U);
+  EXPECT_THAT(overview.incidents[0].what, HasSubstr("pc-0 has been silent for 7 s"));
+}
+
+TEST_F(HistoryTest, AnEventNamesEveryCameraThatItConcerned) {
+  for (CameraReport& camera : show.agents[0].cameras) camera.frames = 0;
+  show.step(5);
+  show.agents[0].cameras = MadeUpShow::made_up_agent(0).cameras;
+  show.step(60);
+  const Overview overview = show.first_look();
+  ASSERT_EQ(overview.incidents.size(), 1U);
+  EXPECT_THAT(overview.incidents[0].names, ElementsAre("stage-0", "stage-1", "stage-2", "stage-3"));
+}
+
+TEST_F(HistoryTest, AnObserverThatStartsInAnIncidentCountsOnFromTheOthersAndComparesAfterwards) {
+  Tracker late;
+  const auto miss_for = [&](int seconds, bool with_late) {
+    while (seconds-- > 0) {
+      show.outputs[0].gaps[0].frames += 60;
+      show.step();
+      if (with_late) late.update(show.answers(), show.now);
+    }
+  };
+  const auto look_with_logbook = [&] {
+    std::vector<NodeAnswer> answers = show.answers();
+    answers[0].report.value().logbook = show.tracker.logbook(show.now).encode();
+    return late.update(answers, show.now);
+  };
+  show.agents[0].cameras[0].worst_age = show.agents[0].cameras[0].usual_age = 2s;
+  show.outputs[0].gaps = {{"stage-0", GapReason::late, 0}};
+  miss_for(10, false);
+  look_with_logbook();
+  miss_for(10, true);
+  EXPECT_THAT(late.update(show.answers(), show.now).incidents.at(0).hits,
+              ElementsAre(FieldsAre("desk", 1200, testing::_)));
+
+  show.agents[0].cameras = MadeUpShow::made_up_agent(0).cameras;
+  late.take_wish_for_logbooks(show.now);  // the one that follows any start
+  int wishes = 0;
+  for (int second = 0; second < 60; ++second) {
+    show.step();
+    late.update(show.answers(), show.now);
+    wishes += late.take_wish_for_logbooks(show.now) ? 1 : 0;
+  }
+  EXPECT_EQ(wishes, 1);
+  EXPECT_THAT(look_with_logbook().incidents.back().hits, ElementsAre(FieldsAre("desk", 1200, testing::_)));
+}
+
 TEST_F(HistoryTest, TwoObserversAccountsOfOneEventAreOne) {
   Tracker other;
   show.dead_node = "node1";

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <httplib.h>
 
+#include <asio/ip/tcp.hpp>
 #include <nlohmann/json.hpp>
 
 #include "apps/status/printable.h"
@@ -96,6 +97,8 @@ TEST_F(SiteTest, ALockedSiteOpensOnlyToAViewersUnrevokedKey) {
 
   revoked = true;
   EXPECT_EQ(status_with(viewer), 401);
+  const httplib::Headers from_page{{"Authorization", "Bearer " + page_password(viewer)}, {"Framealign-Page", "1"}};
+  EXPECT_EQ(get("/status.json", from_page).status, 403);
 }
 
 TEST_F(SiteTest, TheSchemeOfAnAuthorizationMayBeInLowerCase) {
@@ -184,6 +187,26 @@ TEST_F(SiteTest, OversizedAndOddRequestsHarmNothing) {
   EXPECT_EQ(get("/healthz", {{"Range", "bytes=0-999999"}}).body, "ok\n");
   EXPECT_EQ(get("/../etc/passwd").status, 404);
   EXPECT_EQ(get("/").status, 200);
+}
+
+TEST_F(SiteTest, IdleConnectionsHoldUpNoRequest) {
+  serve();
+  asio::io_context context;
+  std::vector<asio::ip::tcp::socket> idle;
+  for (int count = 0; count < 600; ++count) {
+    idle.emplace_back(context).connect({asio::ip::address_v4::loopback(), server->port()});
+    if (count % 2 == 0) idle.back().send(asio::buffer("GET /", 5));
+  }
+  httplib::Client client("127.0.0.1", server->port());
+  client.set_read_timeout(30s);  // in turn, eight at a time, they took 75 s
+  const httplib::Result result = client.Get("/");
+  EXPECT_EQ(result ? result->status : 0, 200);
+}
+
+TEST_F(SiteTest, WhatTheShowFileExpectsAndHasNotStartedIsCounted) {
+  show.nodes[0].roll = {show.time_of_day(), {{"truck", Runner::gateway}, {"stage", Runner::agent}}};
+  serve();
+  EXPECT_THAT(get("/metrics").body, HasSubstr("\nframealign_not_running 2\n"));
 }
 
 TEST_F(SiteTest, APortInUseIsAnError) {

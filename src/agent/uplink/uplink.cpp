@@ -399,21 +399,22 @@ uint64_t Uplink::unspooled_frames() const {
 }
 
 void Uplink::complete(AgentReport& report) {
-  std::map<std::string, Duration> slowest;  // by store: the age of its slowest camera that can be live
+  // By store: the age of its slowest camera that can be live, or else of the slowest of all.
+  std::map<std::string, std::pair<bool, Duration>> slowest;
   for (CameraReport& camera : report.cameras) {
     const auto outbox = outboxes_.find(camera.name);
     if (outbox == outboxes_.end() || camera.condition == CameraCondition::refused) continue;
     camera.shed = outbox->second->left_out();
     for (const StoreLink* store : outbox->second->route().stores) {
       if (!store->answers() || camera.holders.size() == kCopies) continue;
-      Duration& age = slowest[camera.holders.emplace_back(store->member())];
-      if (camera.usual_age < kGuaranteedAge) age = std::max(age, camera.worst_age);
+      auto& age = slowest[camera.holders.emplace_back(store->member())];
+      age = std::max(age, {camera.usual_age < kGuaranteedAge, camera.worst_age});
     }
   }
   for (const auto& [name, store] : stores_) {
     LinkReport link = store->take_report(host_.now());
     const auto age = slowest.find(name);
-    if (age != slowest.end()) link.spare = kGuaranteedAge - age->second - link.queue - link.round_trip / 2;
+    if (age != slowest.end()) link.spare = kGuaranteedAge - age->second.second - link.queue - link.round_trip / 2;
     if (!stores_.departed(name)) report.process.links.push_back(std::move(link));
   }
   keep_worst_links(report.process.links);

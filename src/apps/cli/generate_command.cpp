@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kLockLimit = 30s;
 constexpr Duration kSaveLimit = 10s;
+constexpr Duration kCloseLimit = 1s;
 constexpr Duration kReportInterval = 1s;
 constexpr Duration kForever = 24h * 365;
 
@@ -87,6 +88,10 @@ int play(RealHost& host, GeneratorOptions generator_options, Duration length) {
   generator->capture(start, start + length);
   host.run_until([&] { return totals.finished || interrupted; });
   host.run_until([&] { return totals.saved >= totals.taken || interrupted; }, host.now() + kSaveLimit);
+  if (interrupted) {
+    generator->stop();
+    host.run_until([&] { return totals.finished; }, host.now() + kCloseLimit);
+  }
   report();
   return interrupted || (totals.taken > 0 && totals.saved >= totals.taken) ? kSuccess : kFailure;
 }

@@ -181,7 +181,7 @@ int finish(Monitor& monitor, Duration timeout, const std::set<std::string>& give
     for (const std::string& reason : awaited) {
       if (told.insert(reason).second) fmt::print(stderr, "waiting: {}\n", reason);
     }
-    overview = monitor.look();
+    overview = monitor.look_afresh();
     awaited = wind_down.awaited(overview);
   }
   for (const std::string& name : unfinished_recorders(overview)) {

@@ -1,12 +1,14 @@
 #include "apps/status/camera_book.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace framealign {
 namespace {
 
 constexpr Duration kRecentAges = 3s;
-constexpr Duration kSameMoment = 1s;  // as two observers time it
+constexpr Duration kSameMoment = 1s;    // as two observers time it
+constexpr int kLeastDropoutFrames = 8;  // fewer may just be a bundle
 constexpr double kBitRateSmoothing = 0.5;
 
 int64_t step_of(MachineTime time) { return time.time_since_epoch() / kMarginStep; }
@@ -76,6 +78,7 @@ void CameraBook::hear(const CameraReport& report, const AgentReport& agent, Mach
     if (yields || (at < camera.listed && !takes_over)) return;
   }
 
+  if (camera.agent == agent.instance && !camera.closed) note_dropout(camera, report, at);
   const auto bytes = static_cast<double>(report.bytes);
   camera.bytes_per_second += (bytes - camera.bytes_per_second) * (camera.last_frame ? kBitRateSmoothing : 1);
   camera.report = report;
@@ -93,9 +96,21 @@ void CameraBook::hear(const CameraReport& report, const AgentReport& agent, Mach
   if (camera.margins.size() > kMarginSteps) camera.margins.erase(camera.margins.begin());
 }
 
+// Frames that were never sent make no gap, so no output tells of these.
+void CameraBook::note_dropout(Memory& camera, const CameraReport& report, MachineTime at) {
+  if (!camera.last_frame || !report.rate.valid()) return;
+  if (report.frames == 0) {
+    camera.last_without = at;
+  } else if (const auto until = std::exchange(camera.last_without, std::nullopt)) {
+    const Duration without = *until - *camera.last_frame;
+    if (without > kLeastDropoutFrames * report.rate.period()) camera.dropout = without;
+  }
+}
+
 // One that ended on purpose is kept for as long as an older report may still list it.
 void CameraBook::review(const Overview& overview, MachineTime now) {
   for (auto& [name, camera] : cameras_) {
+    if (!camera.sending(now)) camera.last_without.reset();
     if (!camera.gone(now)) continue;
     const Duration silence = now - camera.listed;
     camera.on_purpose |= overview.is_dismissed(name, silence);
@@ -143,10 +158,12 @@ CameraStatus CameraBook::status_of(const Memory& memory, MachineTime now) {
   return camera;
 }
 
-void CameraBook::add_to(Overview& overview, MachineTime now) const {
-  for (const auto& [name, memory] : cameras_) {
+void CameraBook::add_to(Overview& overview, MachineTime now) {
+  for (auto& [name, memory] : cameras_) {
     if (memory.on_purpose && now - memory.listed > kRememberOffline) continue;
-    overview.bytes_per_second += overview.cameras.emplace_back(status_of(memory, now)).bytes_per_second;
+    CameraStatus& camera = overview.cameras.emplace_back(status_of(memory, now));
+    camera.dropout = std::exchange(memory.dropout, 0ns);
+    overview.bytes_per_second += camera.bytes_per_second;
   }
   std::ranges::sort(overview.cameras, naturally_before, &CameraStatus::name);
 }

@@ -13,7 +13,7 @@ class CameraBook {
   void hear(const AgentReport& agent, MachineTime at);
   void hear(const GoneCamera& gone, MachineTime at);
   void review(const Overview& overview, MachineTime now);
-  void add_to(Overview& overview, MachineTime now) const;
+  void add_to(Overview& overview, MachineTime now);
   std::vector<GoneCamera> gone(MachineTime now) const;
   std::vector<Rival> rivals_in(const AgentReport& agent) const;
 
@@ -32,6 +32,8 @@ class CameraBook {
     bool on_purpose = false;  // or dismissed
     bool missed_for_good = false;
     std::optional<MachineTime> last_frame;
+    std::optional<MachineTime> last_without;  // the latest report with no frames, until it counts as offline
+    Duration dropout{};
     std::deque<Ages> recent_ages;
     std::map<int64_t, Duration> margins;  // by step
     double bytes_per_second = 0;
@@ -42,6 +44,7 @@ class CameraBook {
 
   void hear(const CameraReport& report, const AgentReport& agent, MachineTime at);
   void hear(const ClosedCamera& closed, const std::string& machine, uint64_t agent, MachineTime at);
+  static void note_dropout(Memory& camera, const CameraReport& report, MachineTime at);
   static CameraStatus status_of(const Memory& memory, MachineTime now);
 
   std::map<std::string, Memory> cameras_;

@@ -160,4 +160,19 @@ Problem restart_of(Subject subject, const std::string& name, Duration silence) {
   return problems.take().front();
 }
 
+// These have the key of a camera that is offline.
+std::vector<Problem> dropouts_in(const Overview& overview) {
+  ProblemList problems;
+  for (const CameraStatus& camera : overview.cameras) {
+    if (camera.dropout == 0ns) continue;
+    problems.about(Subject::camera, camera.name);
+    Problem& problem = problems.add_alike(camera.machine, Severity::error, "no_frames",
+                                          camera.name + " sent no frames for a moment", {});
+    problem.began_ago = camera.silence + camera.dropout + 1s;  // a report covers the second before it
+    problem.ended_ago = camera.silence;
+    problem.off_air = {camera.name};
+  }
+  return problems.take();
+}
+
 }  // namespace framealign

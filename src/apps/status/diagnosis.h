@@ -10,6 +10,7 @@ namespace framealign {
 // What is wrong now, and what to do about it. A cause is named once: an offline machine's cameras are not listed too.
 std::vector<Problem> diagnose(const Overview& overview);
 Problem restart_of(Subject subject, const std::string& name, Duration silence);
+std::vector<Problem> dropouts_in(const Overview& overview);
 
 // Its parts.
 void diagnose_cluster(const Overview& overview, ProblemList& problems);

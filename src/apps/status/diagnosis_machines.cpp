@@ -138,16 +138,18 @@ class MachineDiagnosis {
     const LinkReport* link = slow_way_out(machine);
     if (!held_up.empty()) {
       Duration age{};
+      Duration at_agent{};
       Duration stall{};  // the part that came before the agent could send
       for (const CameraStatus* camera : cameras) {
         if (std::ranges::count(held_up, camera->name) == 0 || *camera->age <= age) continue;
         age = *camera->age;
-        stall = camera->encoder_age - camera->usual_age;
+        at_agent = camera->encoder_age;
+        stall = at_agent - camera->usual_age;
       }
-      if (stall >= kSuddenFall) {
+      if (stall >= kSuddenFall) {  // its links' queues then hold the same wait again
         return &problems_.add_alike(
             {}, Severity::error, "slow_machine",
-            fmt::format("{} stalled on {}, and fell {} behind", some_of(held_up), machine.label, describe(age)),
+            fmt::format("{} stalled on {}, and fell {} behind", some_of(held_up), machine.label, describe(at_agent)),
             "check that machine's load");
       }
       return &problems_.add_alike({}, Severity::error, "slow_machine",
@@ -194,15 +196,24 @@ class MachineDiagnosis {
     if (camera.state != CameraAirState::on_air) problem->off_air = {camera.name};
   }
 
+  Problem& name_buffering(const CameraStatus& camera) {
+    const auto is_well = [](const CameraStatus* other) {
+      return other->state == CameraAirState::on_air && !is_behind(*other);
+    };
+    const bool is_whole_machine = std::ranges::none_of(cameras_[camera.machine], is_well);
+    Problem& problem = problems_.add_alike(
+        camera.machine, camera.state == CameraAirState::late ? Severity::error : Severity::warning, "buffering",
+        fmt::format("{} buffers {}{}", camera.name, describe(*camera.age),
+                    is_whole_machine ? " on " + camera.machine : ""),
+        fmt::format("it needs under {}, so cut its encoder's look-ahead or B-frames", describe(kGuaranteedAge)));
+    if (is_whole_machine) problem.concerns.emplace(Subject::machine, camera.machine);
+    return problem;
+  }
+
   Problem* examine_state(const CameraStatus& camera) {
     using enum CameraAirState;
     if (camera.state == stopped || (camera.state == on_air && !is_behind(camera))) return nullptr;
-    if (is_behind(camera)) {
-      return &problems_.add_alike(
-          camera.machine, camera.state == late ? Severity::error : Severity::warning, "buffering",
-          fmt::format("{} buffers {}", camera.name, describe(*camera.age)),
-          fmt::format("it needs under {}, so cut its encoder's look-ahead or B-frames", describe(kGuaranteedAge)));
-    }
+    if (is_behind(camera)) return &name_buffering(camera);
     if (camera.state == offline) {
       Problem& problem = problems_.add_alike(
           camera.machine, Severity::error, "no_frames", camera.name + " sends no frames",

@@ -54,6 +54,7 @@ class OutputDiagnosis {
       if (output.vanished) miss(output);
       if (!output.online) continue;
       examine_gaps(output);
+      examine_holes(output);
       examine_subscriptions(output);
       if (output.report.complete) {
         examine_trail(output);
@@ -127,6 +128,25 @@ class OutputDiagnosis {
                                   "bring absent nodes back, and raise ring_gb"),
               *gap);
     }
+  }
+
+  // The history has each cause.
+  void examine_holes(const OutputStatus& output) {
+    if (output.report.holes.empty() ||
+        overview_.is_dismissed(output.report.name, output.silence + output.latest.uptime))
+      return;
+    uint64_t frames = 0;
+    std::vector<std::string> cameras;
+    for (const HoleTotal& hole : output.report.holes) {
+      frames += hole.frames;
+      cameras.push_back(hole.camera);
+    }
+    Problem& problem = problems_.add_alike(
+        {}, Severity::warning, "holes",
+        fmt::format("the recording of {} lacks {} pictures of {}", output.label, frames, some_of(cameras)),
+        "its gaps.csv says where; dismiss this once you have seen it");
+    problem.dismiss = {output.report.name};
+    problem.is_routine = true;
   }
 
   void examine_shedding(const OutputStatus& output, const std::vector<std::string>& shed) {

@@ -11,7 +11,9 @@ constexpr Duration kSameIncidentWithin = 5s;
 constexpr Duration kExplainsFor = 10s;
 // Its cause may show only later: a machine counts as silent after kOfflineAfter.
 constexpr Duration kWaitForACause = kOfflineAfter + 1s;
+constexpr Duration kCountIsFinal = kWaitForACause + 3s;  // and in a logbook
 constexpr size_t kMostHitsListed = 24;
+constexpr size_t kMostNames = 20'000;  // over all incidents
 
 // As a node that was away shows for a moment when it returns. What lasts is recorded afterwards.
 bool follows_from_a_failure(const Problem& problem) {
@@ -23,9 +25,17 @@ void keep_worst(Hit& hit, const Hit& other) {
   hit = {other.output, std::max(hit.frames, other.frames), std::max(hit.freeze, other.freeze)};
 }
 
+void add_names(Incident& incident, std::vector<std::string> names) {
+  std::ranges::move(incident.names, std::back_inserter(names));
+  std::ranges::sort(names);
+  names.erase(std::ranges::unique(names).begin(), names.end());
+  incident.names = std::move(names);
+}
+
 }  // namespace
 
 void History::record(const Overview& overview) {
+  if (overview.nodes_answering() > 0) counting_since_ = std::min(counting_since_, overview.time_of_day);
   show_began_ |= overview.now != ClusterTime{};
   if (!show_began_ || overview.nodes_answering() == 0) return;
   std::map<std::string_view, const CameraStatus*> cameras;
@@ -33,7 +43,7 @@ void History::record(const Overview& overview) {
   const bool after_a_failure = std::ranges::any_of(entries_, [&](const Entry& entry) {
     return entry.incident.cause == "node_down" && overview.time_of_day - entry.incident.until < kSameIncidentWithin;
   });
-  for (const auto* problems : {&overview.problems, &overview.restarts}) {
+  for (const auto* problems : {&overview.problems, &overview.blips}) {
     for (const Problem& problem : *problems) {
       // Without a majority, it may be this observer that is cut off, and the rest only seems to have gone.
       const bool is_sure = overview.majority_answers() || problem.cause == "no_majority";
@@ -71,8 +81,17 @@ History::Entry& History::entry_for(const std::string& key, WallTime began, WallT
 void History::record(const Problem& problem, const Overview& overview,
                      const std::map<std::string_view, const CameraStatus*>& cameras) {
   const WallTime now = overview.time_of_day;
+  // A machine that comes back is behind for a moment, as part of its silence.
+  const auto was_its_silence = [&](const Entry& entry) {
+    return entry.incident.cause == "vanished" && now - entry.incident.until < kSameIncidentWithin &&
+           std::ranges::includes(entry.concerns, problem.concerns);
+  };
+  if (problem.cause == "slow_machine" && std::ranges::any_of(entries_, was_its_silence)) return;
   Entry& entry = entry_for(problem.key, now - problem.began_ago, now - problem.ended_ago);
   Incident& incident = entry.incident;
+  std::vector<std::string> names(problem.off_air.begin(), problem.off_air.end());
+  for (const auto& [subject, name] : problem.concerns) names.push_back(name);
+  add_names(incident, std::move(names));
   const size_t concerned = entry.concerns.size();
   entry.concerns.insert(problem.concerns.begin(), problem.concerns.end());
   entry.off_air.insert(problem.off_air.begin(), problem.off_air.end());
@@ -123,6 +142,7 @@ History::Entry* History::cause_of(const Missed& missed, const GapTotal& gap, con
   std::vector<std::string> names;
   names.reserve(entry.concerns.size());
   for (const auto& [subject, name] : entry.concerns) names.push_back(name);
+  add_names(entry.incident, {gap.camera});
   entry.incident.cause = "missed_frames";
   entry.incident.what = fmt::format("frames of {} were missed as {}", some_of(names), name_of(gap.reason));
   return &entry;
@@ -172,10 +192,13 @@ void History::forget_old(WallTime now) {
   }
 }
 
-// Hits are kept apart from our own count, which would otherwise add the same frames again.
-void History::merge(const std::vector<Incident>& incidents) {
+// Our own count goes on from one that was made before it began. Any other is kept apart, since it has the same frames.
+void History::merge(const std::vector<Incident>& incidents, WallTime written) {
   for (const Incident& other : incidents) {
-    Incident& incident = entry_for(other.key, other.began, other.until).incident;
+    Entry& entry = entry_for(other.key, other.began, other.until);
+    Incident& incident = entry.incident;
+    entry.joined_late |= other.began < counting_since_ && written - other.until < kOfflineAfter;
+    add_names(incident, other.names);
     if (incident.what.empty() || std::tie(other.severity, other.until) >= std::tie(incident.severity, incident.until)) {
       std::tie(incident.cause, incident.severity, incident.what) = std::tie(other.cause, other.severity, other.what);
     }
@@ -183,8 +206,17 @@ void History::merge(const std::vector<Incident>& incidents) {
     for (const Hit& hit : other.hits) {
       const auto known = std::ranges::find(incident.hits, hit.output, &Hit::output);
       keep_worst(known != incident.hits.end() ? *known : incident.hits.emplace_back(), hit);
+      if (written <= counting_since_) keep_worst(entry.hits[hit.output], hit);
     }
   }
+}
+
+bool History::take_wish_to_compare(WallTime now) {
+  bool wish = false;
+  for (Entry& entry : entries_) {
+    if (now - entry.incident.until > kCountIsFinal) wish |= std::exchange(entry.joined_late, false);
+  }
+  return wish;
 }
 
 std::vector<Incident> History::latest_first() const {
@@ -199,6 +231,11 @@ std::vector<Incident> History::latest_first() const {
     incident.hits.resize(std::min(hits.size(), kMostHitsListed));
   }
   std::ranges::stable_sort(incidents, std::greater(), &Incident::began);
+  size_t names = 0;
+  for (Incident& incident : incidents) {
+    names += incident.names.size();
+    if (names > kMostNames) incident.names.clear();
+  }
   return incidents;
 }
 

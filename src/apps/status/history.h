@@ -16,7 +16,9 @@ class History {
   static constexpr size_t kMostIncidents = 300;
 
   void record(const Overview& overview);
-  void merge(const std::vector<Incident>& incidents);  // another observer's
+  void merge(const std::vector<Incident>& incidents, WallTime written);  // another observer's
+  // True once for each incident whose start only others saw, when their count of it has become final.
+  bool take_wish_to_compare(WallTime now);
   std::vector<Incident> latest_first() const;
 
  private:
@@ -26,6 +28,7 @@ class History {
     std::set<std::pair<Subject, std::string>> concerns;  // these two are dropped once it can explain nothing more
     std::set<std::string> off_air;
     std::map<std::string, Hit> hits;
+    bool joined_late = false;
   };
   // The frames that one report added.
   struct Missed {
@@ -42,6 +45,7 @@ class History {
   void forget_old(WallTime now);
 
   bool show_began_ = false;
+  WallTime counting_since_ = WallTime::max();
   std::list<Entry> entries_;
   std::deque<Missed> unexplained_;
 };

@@ -1,6 +1,7 @@
 #include "apps/status/logbook.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace framealign {
 namespace {
@@ -23,16 +24,26 @@ ProcessReport outline_of(const ProcessReport& process) {
 }  // namespace
 
 std::string Logbook::encode() && {
-  constexpr size_t kShare = KeepLogbook::kMaxBytes / 7;
+  constexpr size_t kShare = KeepLogbook::kMaxBytes / 9;
   fit(incidents, 2 * kShare);
   fit(dismissals, kShare);
   fit(agents, 2 * kShare);
   fit(outputs, kShare);
+  fit(shortfalls, kShare);
+  for (Incident& incident : incidents) incident_names.push_back(std::move(incident.names));
+  fit(incident_names, kShare);
   fit(cameras, kShare - wire::encoded_size(Logbook{}));
   return std::string(text_of(wire::encode(*this)));
 }
 
-std::optional<Logbook> Logbook::decode(const std::string& bytes) { return wire::decode<Logbook>(bytes_of(bytes)); }
+std::optional<Logbook> Logbook::decode(const std::string& bytes) {
+  std::optional<Logbook> logbook = wire::decode<Logbook>(bytes_of(bytes));
+  if (!logbook) return std::nullopt;
+  std::vector<std::vector<std::string>> names = std::exchange(logbook->incident_names, {});
+  names.resize(logbook->incidents.size());
+  for (size_t place = 0; place < names.size(); ++place) logbook->incidents[place].names = std::move(names[place]);
+  return logbook;
+}
 
 AgentReport outline_of(const AgentReport& report, Duration silence) {
   AgentReport outline{.name = report.name,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -14,8 +15,29 @@ struct GoneCamera {
   FRAMEALIGN_FIELDS(camera, machine)
 };
 
-// What one observer remembers and the reports no longer tell. Each node keeps its own page's, and whoever connects
-// takes in all of them, so it lasts for as long as any node does. Each list has its most important first.
+// What an output did not get.
+struct Shortfall {
+  uint64_t instance = 0;
+  uint64_t number = 0;  // of its report
+  std::string name;
+  bool complete = false;
+  Duration silence{};
+  std::vector<GapTotal> gaps;
+  std::vector<HoleTotal> holes;
+  FRAMEALIGN_FIELDS(instance, number, name, complete, silence, gaps, holes)
+};
+
+// The time that an observer cannot speak for, having it neither from a disk nor from one who was there.
+struct BlindSpell {
+  WallTime from{};
+  WallTime to = WallTime::max();
+  FRAMEALIGN_FIELDS(from, to)
+
+  void narrow(const BlindSpell& other) { *this = {std::max(from, other.from), std::min(to, other.to)}; }
+};
+
+// What one observer remembers and the reports no longer tell. Each node keeps its own page's, in memory and on disk,
+// and whoever connects takes in all of them. Each list has its most important first.
 struct Logbook {
   WallTime written{};  // the silences run to here
   std::vector<Incident> incidents;
@@ -23,7 +45,11 @@ struct Logbook {
   std::vector<AgentReport> agents;  // these two: in outline, of those that no longer run
   std::vector<OutputReport> outputs;
   std::vector<GoneCamera> cameras;
-  FRAMEALIGN_FIELDS(written, incidents, dismissals, agents, outputs, cameras)
+  std::vector<Shortfall> shortfalls;
+  std::vector<std::vector<std::string>> incident_names;  // encoded only: those of the first incidents
+  BlindSpell blind;
+  FRAMEALIGN_FIELDS(written, incidents, dismissals, agents, outputs, cameras, wire::kMayEnd, shortfalls, incident_names,
+                    blind)
 
   std::string encode() &&;  // as much as a node takes
   static std::optional<Logbook> decode(const std::string& bytes);

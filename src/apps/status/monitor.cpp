@@ -9,9 +9,15 @@ Overview Monitor::look() {
   host_.run_until(next_look_);
   if (host_.now() < next_look_) return tracker_.update(survey_.answers(), host_.now());  // the host was stopped
   next_look_ = host_.now() + kLookInterval;
+  if (tracker_.take_wish_for_logbooks(host_.now())) survey_.want_logbooks();
   survey_.ask();
   host_.run_until([this] { return survey_.settled(); }, next_look_);
   return tracker_.update(survey_.answers(), host_.now());
+}
+
+Overview Monitor::look_afresh() {
+  survey_.want_logbooks();
+  return look();
 }
 
 void Monitor::hand_over_logbook(const Address& node, const std::string& page) {

@@ -63,6 +63,7 @@ struct CameraStatus {
   Duration encoder_age{};       // and to its agent
   Duration usual_age{};         // to its agent, when nothing holds it up
   Duration silence{};           // since its last frame, or else since its agent last listed it
+  Duration dropout{};           // since the last overview: a break in its frames, too short to make it offline
   bool closed = false;          // its agent no longer lists it
   std::vector<std::string> holders;
   std::vector<size_t> watchers;  // places in Overview::outputs
@@ -154,7 +155,8 @@ struct Incident {
   WallTime began{};
   WallTime until{};  // when it was last seen
   uint32_t outputs_hit = 0;
-  std::vector<Hit> hits;  // the worst of them
+  std::vector<Hit> hits;           // the worst of them
+  std::vector<std::string> names;  // of all that it concerned, in order. A logbook has them apart.
   FRAMEALIGN_FIELDS(key, cause, severity, what, began, until, outputs_hit, hits)
 };
 
@@ -171,10 +173,11 @@ struct Overview {
   std::set<std::string> silent_recorders;  // the same, of complete outputs
   std::vector<CameraStatus> cameras;
   std::vector<OutputStatus> outputs;
+  std::vector<OutputStatus> earlier_outputs;  // no longer listed, and only with what they lack
   std::vector<RunnerStatus> runners;
   ShowRoll roll;
   std::vector<Problem> problems;    // errors first
-  std::vector<Problem> restarts;    // since the last overview: processes that were replaced without having said goodbye
+  std::vector<Problem> blips;       // since the last overview: what was over before it could be a problem
   std::vector<Incident> incidents;  // the latest first
   std::map<std::string, WallTime> dismissals;
 

@@ -13,7 +13,8 @@ constexpr double kMostLoad = 0.8;  // of a link or disk: keyframes and repair ne
 
 void add_problems(Finding& finding, const Overview& overview, std::initializer_list<Subject> subjects) {
   for (const Problem& problem : overview.problems) {
-    if (std::ranges::count(subjects, problem.subject) > 0) finding.reasons.push_back(problem.text);
+    const bool is_past = problem.cause == "holes";
+    if (!is_past && std::ranges::count(subjects, problem.subject) > 0) finding.reasons.push_back(problem.text);
   }
 }
 

@@ -49,6 +49,7 @@ Json incidents_of(const Overview& overview) {
                     {"severity", word_for(incident.severity)},
                     {"cause", incident.cause},
                     {"text", incident.what},
+                    {"names", incident.names},
                     {"outputs_hit", incident.outputs_hit},
                     {"hits", list_of(incident.hits)}});
   }

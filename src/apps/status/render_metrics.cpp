@@ -67,6 +67,18 @@ void add_cluster(Metrics& metrics, const Overview& overview) {
   }
 }
 
+// These have no series of their own until they report.
+void add_not_running(Metrics& metrics, const Overview& overview) {
+  std::set<std::pair<Subject, std::string>> absent;
+  for (const Problem& problem : overview.problems) {
+    if (problem.cause == "not_started" || problem.cause == "not_running" || problem.cause == "restarting")
+      absent.insert(problem.concerns.begin(), problem.concerns.end());
+  }
+  metrics.label({});
+  metrics.add("not_running", "Machines, cameras and outputs that the show file expects, and that do not run.",
+              absent.size());
+}
+
 void add_node(Metrics& metrics, const NodeStatus& node) {
   metrics.label({{"node", node.name}});
   metrics.add("node_up", "1 while the node answers and can save frames.", node.serving());
@@ -162,6 +174,7 @@ void add_output(Metrics& metrics, const OutputStatus& output) {
 std::string render_metrics(const Overview& overview, const EventCounts& events) {
   Metrics metrics;
   add_cluster(metrics, overview);
+  add_not_running(metrics, overview);
   for (const NodeStatus& node : overview.nodes) add_node(metrics, node);
   for (const MachineStatus& machine : overview.machines) add_machine(metrics, machine);
   for (const CameraStatus& camera : overview.cameras) add_camera(metrics, camera);

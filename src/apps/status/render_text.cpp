@@ -200,7 +200,9 @@ std::string render_gaps(const Overview& overview) {
   std::vector<Row> gaps{{"OUTPUT", "MODE", "CAMERA", "REASON", "FRAMES"}};
   std::vector<Row> holes{{"OUTPUT", "CAMERA", "FRAMES"}};
   std::string unaligned;
-  for (const OutputStatus& output : overview.outputs) {
+  std::vector<OutputStatus> outputs = overview.outputs;
+  std::ranges::copy(overview.earlier_outputs, std::back_inserter(outputs));
+  for (const OutputStatus& output : outputs) {
     uint64_t kept = 0;
     for (const GapTotal& gap : output.report.gaps) {
       kept += gap.kept;

@@ -64,7 +64,7 @@ void ShowBook::add_to(Overview& overview, const std::vector<NodeAnswer>& answers
     for (const TaskReport& task : gateway->report.tasks) {
       if (!task.retired) restart.concerns.emplace(Subject::output, task.name);
     }
-    overview.restarts.push_back(std::move(restart));
+    overview.blips.push_back(std::move(restart));
   }
   for (const Roster<ShowReport>* roster : {&agents_, &gateways_}) {
     std::map<std::string, int> uses;
@@ -73,7 +73,7 @@ void ShowBook::add_to(Overview& overview, const std::vector<NodeAnswer>& answers
     }
   }
   if (!overview.runners.empty()) add_expected_cameras(overview);
-  std::erase_if(overview.restarts, [&](const Problem& restart) { return has_its_cause_named(restart, overview); });
+  std::erase_if(overview.blips, [&](const Problem& restart) { return has_its_cause_named(restart, overview); });
 }
 
 std::vector<Dismissal> dismissals_by_retiring(const Overview& overview) {

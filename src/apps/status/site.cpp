@@ -73,7 +73,9 @@ std::optional<WebResponse> Site::refusal_of(const WebRequest& request) const {
   const std::optional<Grant> grant = grant_behind(request.password, lock_->issuer);
   if (grant && grant->identity.may(action) && !lock_->is_revoked(grant->id())) return std::nullopt;
   if (request.is_post) return WebResponse{401, "That takes an admin's password, or `framealign dismiss`.\n"};
-  return WebResponse{401, "Give any user name, and the password that `framealign status --password` prints.\n"};
+  // At a 401 the browser would hold the page's request for a prompt, and the page could not say why.
+  return WebResponse{request.from_own_page ? 403 : 401,
+                     "Give any user name, and the password that `framealign status --password` prints.\n"};
 }
 
 std::shared_ptr<const Overview> Site::overview() const {

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <thread>
 
+#include "apps/status/logbook_file.h"
 #include "apps/status/monitor.h"
 #include "apps/status/site.h"
 #include "apps/web/certificate.h"
@@ -16,11 +17,13 @@ constexpr uint64_t kLooksPerLogbook = 2;
 class RunningServer final : public StatusServer {
  public:
   RunningServer(RealHost& node_host, std::unique_ptr<RealHost> own_host, const NodeOptions& node,
-                std::optional<SiteLock> lock)
+                std::optional<SiteLock> lock, const std::filesystem::path& folder)
       : site_(node.name, std::move(lock), node.advertise),
         pulse_(node_host, 1s, [this, &node_host] { site_.note_alive(node_host.counters()); }),
         host_(std::move(own_host)),
-        node_(node.advertise) {}
+        node_(node.advertise) {
+    if (!folder.empty()) file_.emplace(folder / "logbook");
+  }
 
   ~RunningServer() override {
     stopping_ = true;
@@ -46,10 +49,14 @@ class RunningServer final : public StatusServer {
  private:
   void watch(const std::string& page) {
     run_in_background();
-    Monitor monitor(*host_, {node_});
+    Monitor monitor(*host_, {node_}, file_ ? file_->read() : std::nullopt);
+    monitor.hand_over_logbook(node_, page);  // so that no other page takes an older disk for the last word
     for (uint64_t looks = 0; !stopping_; ++looks) {
       site_.show(monitor.look());
-      if (looks % kLooksPerLogbook == 0) monitor.hand_over_logbook(node_, page);
+      if (looks % kLooksPerLogbook == 0) {
+        monitor.hand_over_logbook(node_, page);
+        if (auto logbook = file_ ? monitor.logbook_to_store() : std::nullopt) file_->write(std::move(*logbook));
+      }
       if (const auto names = site_.take_dismissals(); !names.empty()) monitor.dismiss(names);
     }
   }
@@ -60,6 +67,7 @@ class RunningServer final : public StatusServer {
   std::string description_;
   std::unique_ptr<RealHost> host_;
   Address node_;
+  std::optional<LogbookFile> file_;
   std::atomic<bool> stopping_ = false;
   std::thread watcher_;
 };
@@ -89,7 +97,7 @@ Result<std::unique_ptr<StatusServer>> StatusServer::start(RealHost& node_host, c
   auto own_host =
       RealHost::create({.key = *key, .encrypt = host_options.encrypt, .logger = [](Severity, std::string_view) {}});
   if (!own_host) return tl::unexpected(own_host.error());
-  auto server = std::make_unique<RunningServer>(node_host, std::move(*own_host), node, std::move(lock));
+  auto server = std::make_unique<RunningServer>(node_host, std::move(*own_host), node, std::move(lock), folder);
   return server->listen(listen, *certificate).map([&]() -> std::unique_ptr<StatusServer> { return std::move(server); });
 }
 

@@ -13,7 +13,8 @@ namespace framealign {
 class StatusServer {
  public:
   // Call it on the node's thread, with the options that its host and the node were made with. Port 0 picks a free
-  // one. Beyond loopback it needs the node's key, asks for a password, and keeps a certificate in `folder`.
+  // one. It keeps its logbook in `folder`. Beyond loopback it needs the node's key, asks for a password, and keeps a
+  // certificate there too.
   static Result<std::unique_ptr<StatusServer>> start(RealHost& node_host, const HostOptions& host_options,
                                                      const NodeOptions& node, const Address& listen,
                                                      const std::filesystem::path& folder = {});

@@ -1,6 +1,7 @@
 #include "apps/status/survey.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "apps/status/printable.h"
 
@@ -29,8 +30,10 @@ class StatusSurvey::Respondent {
     // After a break, it may have seen what we have not.
     const bool was_in_touch = !asked_ && answer_.report && host_.now() - answer_.received < kAnswerLifetime;
     asked_ = host_.now();
-    link_.send(StatusRequest{.with_logbook = !was_in_touch});
+    link_.send(StatusRequest{.with_logbook = std::exchange(wants_logbook_, false) || !was_in_touch});
   }
+
+  void want_logbook() { wants_logbook_ = true; }
 
   ControlLink& link() { return link_; }
 
@@ -51,6 +54,7 @@ class StatusSurvey::Respondent {
   Host& host_;
   NodeAnswer answer_;
   std::optional<MachineTime> asked_;
+  bool wants_logbook_ = false;
   ControlLink link_;
 };
 
@@ -66,6 +70,10 @@ void StatusSurvey::ask() {
            0;
   });
   for (const auto& [address, respondent] : respondents_) respondent->ask();
+}
+
+void StatusSurvey::want_logbooks() {
+  for (const auto& [address, respondent] : respondents_) respondent->want_logbook();
 }
 
 ControlLink* StatusSurvey::link_to(const Address& node) {

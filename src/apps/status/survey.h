@@ -27,6 +27,7 @@ class StatusSurvey {
   ~StatusSurvey();
 
   void ask();
+  void want_logbooks();  // with the next answers
   template <class T>
   void tell(const Address& node, const T& message) {
     if (ControlLink* link = link_to(node)) link->send(message);

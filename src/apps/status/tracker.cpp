@@ -10,6 +10,9 @@ namespace {
 
 constexpr Duration kRecentGaps = 10s;
 constexpr Duration kLeastRateSpan = 500ms;
+constexpr Duration kTimeToShare = 4s;  // for the other pages to hand over what they had stored
+
+bool may_hold_frames(const AgentReport& report) { return !report.cameras.empty() || report.uplink.unsaved_frames > 0; }
 
 NodeState state_of(const NodeReport& report) {
   if (!report.store.ring_loss.empty()) return NodeState::ring_lost;
@@ -82,6 +85,10 @@ void add_watchers(Overview& overview) {
 
 }  // namespace
 
+Tracker::Tracker(std::optional<Logbook> stored) : stored_(std::move(stored)) {
+  if (stored_) blind_.from = stored_->written;
+}
+
 Overview Tracker::update(const std::vector<NodeAnswer>& answers, MachineTime now) {
   follow_cluster(answers);
   Overview overview{.time_of_day = time_of_day(now)};
@@ -92,16 +99,20 @@ Overview Tracker::update(const std::vector<NodeAnswer>& answers, MachineTime now
     for (const Dismissal& dismissal : answer.report->dismissals) hear(dismissal);
     if (const auto logbook = Logbook::decode(answer.report->logbook)) hear(*logbook, now);
   }
+  if (overview.majority_answers()) hear_stored(now);
   overview.dismissals = dismissals_;
   review(now, overview);
   cameras_.add_to(overview, now);
   add_machines(now, overview);
   add_outputs(now, overview);
+  shortfalls_.add_unlisted_to(overview, now);
+  if (overview.bytes_per_second > 0) last_capture_ = overview.now;
   show_.add_to(overview, answers, now);
   for (const Dismissal& dismissal : dismissals_by_retiring(overview)) hear(dismissal);
   add_watchers(overview);
   overview.history = history_of(overview);
   overview.problems = diagnose(overview);
+  std::ranges::move(dropouts_in(overview), std::back_inserter(overview.blips));
   history_.record(overview);
   overview.incidents = history_.latest_first();
   return overview;
@@ -112,10 +123,50 @@ Logbook Tracker::logbook(MachineTime now) const {
                   .incidents = history_.latest_first(),
                   .agents = outlines_of_the_gone(agents_, now),
                   .outputs = outlines_of_the_gone(outputs_, now),
-                  .cameras = cameras_.gone(now)};
+                  .cameras = cameras_.gone(now),
+                  .shortfalls = shortfalls_.for_logbook(now),
+                  .blind = blind_};
   for (const auto& [name, at] : dismissals_) logbook.dismissals.push_back({name, at});
   std::ranges::sort(logbook.dismissals, std::greater(), &Dismissal::at);
   return logbook;
+}
+
+std::optional<Logbook> Tracker::logbook_to_store(MachineTime now) const {
+  if (stored_ || blind_.to == WallTime::max()) return std::nullopt;
+  Logbook stored = logbook(now);
+  for (const auto* agent : agents_.all()) {
+    if (agent->online(now) && may_hold_frames(agent->report))
+      stored.agents.insert(stored.agents.begin(), outline_of(agent->report, now - agent->at));
+  }
+  for (const auto* output : outputs_.all()) {
+    const OutputReport& report = output->report;
+    if (output->online(now) && report.complete && !report.replay && report.last_instant < last_capture_)
+      stored.outputs.insert(stored.outputs.begin(), outline_of(report, now - output->at));
+  }
+  return stored;
+}
+
+bool Tracker::take_wish_for_logbooks(MachineTime now) {
+  const bool is_due = now >= compare_at_;
+  if (is_due) compare_at_ = MachineTime::max();
+  return history_.take_wish_to_compare(time_of_day(now)) || is_due;
+}
+
+// Who was missing, or running, is news only if no other page has watched since, or stored something later. A majority
+// has one that did.
+void Tracker::hear_stored(MachineTime now) {
+  if (stored_) {
+    Logbook stored = *std::exchange(stored_, std::nullopt);
+    if (stored.written < blind_.from || stored.written >= blind_.to) {
+      stored.agents.clear();
+      stored.outputs.clear();
+      stored.cameras.clear();
+    }
+    stored.blind = blind_;
+    hear(stored, now);
+  }
+  if (blind_.to == WallTime::max()) compare_at_ = now + kTimeToShare;
+  blind_.to = std::min(blind_.to, time_of_day(now));
 }
 
 WallTime Tracker::time_of_day(MachineTime now) const {
@@ -221,6 +272,7 @@ void Tracker::hear(const OutputReport& report, MachineTime at, bool from_logbook
     }
   }
   outputs_.hear(report, at, from_logbook);
+  shortfalls_.hear(report, at);
 }
 
 void Tracker::hear(const Logbook& logbook, MachineTime now) {
@@ -229,7 +281,9 @@ void Tracker::hear(const Logbook& logbook, MachineTime now) {
   for (const OutputReport& output : logbook.outputs) hear(output, written - output.silence, true);
   for (const GoneCamera& camera : logbook.cameras) cameras_.hear(camera, written);
   for (const Dismissal& dismissal : logbook.dismissals) hear(dismissal);
-  history_.merge(logbook.incidents);
+  for (const Shortfall& shortfall : logbook.shortfalls) shortfalls_.hear(shortfall, written - shortfall.silence);
+  history_.merge(logbook.incidents, logbook.written);
+  blind_.narrow(logbook.blind);
 }
 
 void Tracker::hear(const Dismissal& dismissal) {
@@ -241,12 +295,14 @@ void Tracker::hear(const Dismissal& dismissal) {
 
 void Tracker::review(MachineTime now, Overview& overview) {
   for (const auto* agent : agents_.review(overview, now)) {
-    overview.restarts.push_back(restart_of(Subject::machine, agent->report.name, now - agent->at));
+    Problem& restart = overview.blips.emplace_back(restart_of(Subject::machine, agent->report.name, now - agent->at));
+    for (const CameraReport& camera : agent->report.cameras) restart.off_air.insert(camera.name);
   }
   for (const auto* output : outputs_.review(overview, now)) {
-    overview.restarts.push_back(restart_of(Subject::output, output->report.name, now - output->at));
+    overview.blips.push_back(restart_of(Subject::output, output->report.name, now - output->at));
   }
   cameras_.review(overview, now);
+  shortfalls_.forget_old(now);
   for (auto& [instance, gaps] : gaps_) {
     while (!gaps.recent.empty() && gaps.recent.front().at < now - kRecentGaps) gaps.recent.pop_front();
   }
@@ -257,8 +313,7 @@ void Tracker::add_machines(MachineTime now, Overview& overview) const {
   std::map<std::string, int> uses;
   for (const auto* agent : agents_.all()) {
     const AgentReport& report = agent->report;
-    const bool may_hold_frames = !report.cameras.empty() || report.uplink.unsaved_frames > 0;
-    if (!agent->online(now) && may_hold_frames && (!agent->replaced || agent->replaced_elsewhere))
+    if (!agent->online(now) && may_hold_frames(report) && (!agent->replaced || agent->replaced_elsewhere))
       overview.went_silent.insert(report.name);
     if (agent->replaced) continue;
     if (now - agent->at > kRememberOffline && !agents_.has_vanished(*agent, overview, now)) continue;
@@ -294,6 +349,7 @@ void Tracker::add_outputs(MachineTime now, Overview& overview) {
     if (now - known->at > kRememberOffline && !outputs_.has_vanished(*known, overview, now)) continue;
     if (known->replaced && report.gaps.empty() && report.holes.empty()) continue;
     OutputStatus output{outputs_.status_of(*known, overview, now, uses), report};
+    if (known->from_logbook) shortfalls_.complete(output.report);
     if (output.online && report.last_instant != ClusterTime{}) {
       output.behind = std::max(overview.now - output.silence - report.last_instant, 0ns);
     }
@@ -302,7 +358,7 @@ void Tracker::add_outputs(MachineTime now, Overview& overview) {
       const bool is_idle = camera.supply == Supply::unknown && camera.name.find(".audio") != std::string::npos;
       if (is_idle && output.report.cameras > 1) --output.report.cameras;
     }
-    for (const GapTotal& gap : report.gaps) output.gap_frames += gap.frames;
+    for (const GapTotal& gap : output.report.gaps) output.gap_frames += gap.frames;
     add_recent_gaps(now, output);
     overview.outputs.push_back(std::move(output));
   }

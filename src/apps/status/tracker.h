@@ -8,6 +8,7 @@
 #include "apps/status/camera_book.h"
 #include "apps/status/history.h"
 #include "apps/status/roster.h"
+#include "apps/status/shortfall_book.h"
 #include "apps/status/show_book.h"
 #include "apps/status/survey.h"
 
@@ -16,8 +17,14 @@ namespace framealign {
 // Merges the nodes' answers, and remembers what rates, trends, absences and the history need. It does no I/O.
 class Tracker {
  public:
+  // `stored` is what this observer's node last had on its disk.
+  explicit Tracker(std::optional<Logbook> stored = {});
+
   Overview update(const std::vector<NodeAnswer>& answers, MachineTime now);
   Logbook logbook(MachineTime now) const;
+  // Also has those who would take frames with them if all lost power now. Empty until the stored one has been read.
+  std::optional<Logbook> logbook_to_store(MachineTime now) const;
+  bool take_wish_for_logbooks(MachineTime now);
 
  private:
   struct NodeMemory {
@@ -45,6 +52,7 @@ class Tracker {
   void hear(const OutputReport& report, MachineTime at, bool from_logbook);
   void hear(const Logbook& logbook, MachineTime now);
   void hear(const Dismissal& dismissal);
+  void hear_stored(MachineTime now);
   void review(MachineTime now, Overview& overview);
   void add_machines(MachineTime now, Overview& overview) const;
   void add_recent_gaps(MachineTime now, OutputStatus& output);
@@ -59,9 +67,14 @@ class Tracker {
   Roster<OutputReport> outputs_{kRememberOffline};
   std::map<uint64_t, GapMemory> gaps_;  // by output
   CameraBook cameras_;
+  ShortfallBook shortfalls_;
   ShowBook show_;
   std::map<std::string, WallTime> dismissals_;
   History history_;
+  ClusterTime last_capture_{};
+  std::optional<Logbook> stored_;
+  BlindSpell blind_;
+  MachineTime compare_at_ = MachineTime::max();
 };
 
 }  // namespace framealign

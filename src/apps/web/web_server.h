@@ -29,13 +29,13 @@ struct WebResponse {
   std::string body;
   std::string type = "text/plain; charset=utf-8";
   std::string location;  // of a redirection
-  // In place of `body`, on a thread of its own. It must return once a write fails. Whoever answers limits their number.
+  // In place of `body`. It must return once a write fails. Whoever answers limits their number.
   std::function<void(WebStream&)> endless_body;
 };
 
 WebResponse redirection_to_https(const WebRequest& request);
 
-// Answers GET requests, and POSTs with no body, on a few threads of its own. Each request's size and time are capped,
+// Answers GET requests, and POSTs with no body, on threads of its own. Each request's size and time are capped,
 // and so is the number of connections, so that no client can use up the memory or descriptors of the process.
 class WebServer {
  public:

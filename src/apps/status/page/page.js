@@ -16,11 +16,13 @@ const LISTS = {cameras: 'camera', nodes: 'node', outputs: 'output', machines: 'm
 const LIST_IDS = /** @type {List[]} */ (Object.keys(LISTS));
 
 /**
- * @type {{status: Status | null, received: Date | null, stale: boolean, state: string | null,
+ * @type {{status: Status | null, received: Date | null, stale: boolean, refused: boolean, state: string | null,
  *   chosen: {list: List, name: string} | null, current: Record<string, string>, tones: Map<string, string>}}
  * `current`: by list, the name that Tab leads to.
  */
-const view = {status: null, received: null, stale: false, state: null, chosen: null, current: {}, tones: new Map()};
+const view = {
+  status: null, received: null, stale: false, refused: false, state: null, chosen: null, current: {}, tones: new Map(),
+};
 const byId = (/** @type {string} */ id) => /** @type {HTMLElement} */ (document.getElementById(id));
 const search = /** @type {HTMLInputElement} */ (byId('search'));
 const latest = () => /** @type {Status} */ (view.status); // for what is drawn only once there is one
@@ -91,7 +93,7 @@ function drawVerdict(problems) {
   const errors = problems.filter((problem) => problem.severity === 'error').length;
   const [severity, number, noun] = errors ? ['error', errors, 'problem'] : ['warning', problems.length, 'warning'];
   let [tone, verdict] = number ? [severity, `${count(number)} ${noun}${number > 1 ? 's' : ''}`] : ['good', 'All is well'];
-  if (view.stale) [tone, verdict] = ['error', 'No answer'];
+  if (view.stale) [tone, verdict] = ['error', view.refused ? 'Signed out' : 'No answer'];
   byId('verdict').className = tone;
   replace(byId('verdict'), [new Text(verdict)]);
   document.title = `${verdict} · framealign`;
@@ -190,6 +192,12 @@ function gapsByReason(gaps) {
   return [...totals].sort((a, b) => b[1] - a[1]).map(([why, frames]) => `${count(frames)} ${words(why)}`).join(', ');
 }
 
+/** @param {Output} output */
+function lacksOf({gaps, holes}) {
+  const pictures = holes.reduce((sum, hole) => sum + hole.frames, 0);
+  return [pictures > 0 && `${count(pictures)} in holes`, gapsByReason(gaps)].filter(Boolean).join(', ') || 'none';
+}
+
 /** @param {string} tag @param {Cell[]} texts */
 const cells = (tag, texts) => texts.map((text) => element(tag, typeof text === 'string' ? {title: text} : {}, text));
 
@@ -255,7 +263,7 @@ const DETAILS = {
   output: (output) => [output.online ? output.mode : presenceOf(output),
     output.host && `At ${output.host}.`,
     output.mode === 'live' && `Delay ${span(output.delay_ms)}, priority ${output.priority}.`,
-    `${count(output.frames)} frames of ${count(output.cameras)} cameras. In gaps: ${gapsByReason(output.gaps) || 'none'}.`,
+    `${count(output.frames)} frames of ${count(output.cameras)} cameras. In gaps: ${lacksOf(output)}.`,
     output.shed.length > 0 && `Shed: ${someOf(output.shed.slice(0, 16), output.shed.length)}.`,
     ...linksOf(output)],
   /** @param {ClusterNode} node */
@@ -308,7 +316,7 @@ function drawTables(status) {
   drawTable('outputs', ['Output', 'Mode', 'Cameras', 'Behind', 'To spare', 'Frames in gaps'], outputs, (output) => [
     output.mode, count(output.cameras) + (output.shed.length > 0 ? `, ${output.shed.length} shed` : ''),
     ...output.online ? [span(output.behind_ms), spareOf(output.links)] : [presenceOf(output), ''],
-    gapsByReason(output.gaps) || 'none']);
+    lacksOf(output)]);
   drawTable('machines', ['Machine', 'Clock', 'Sending', 'Loss', 'Queue', 'To spare', 'Unsaved'], status.machines,
     (machine) => (!machine.online ? [presenceOf(machine)] : [bound(machine.clock), rate(machine.mbps),
       percent(lossOf(machine.links)), `${queueOf(machine.links)} ms`, spareOf(machine.links), count(machine.unsaved_frames)]));
@@ -319,7 +327,8 @@ function drawHistory(status) {
   const hit = (/** @type {Hit} */ {output, frames, freeze_ms: freeze}) =>
     (frames === 0 ? output : `${output} (${count(frames)} frames${freeze > 0 ? `, ${span(freeze)}` : ''})`);
   const today = new Date(status.time_of_day_ms).toDateString();
-  const rows = status.events.filter((event) => isSought(event.text, ...event.hits.map((each) => each.output))).map((event) => {
+  const sought = status.events.filter((event) => isSought(event.text, ...event.names, ...event.hits.map((each) => each.output)));
+  const rows = sought.map((event) => {
     const began = new Date(event.began_ms);
     const length = event.length_ms < 120e3 ? `${Math.max(1, Math.round(event.length_ms / 1e3))} s` : span(event.length_ms);
     const hits = [...event.hits].sort((a, b) => Number(isSought(b.output)) - Number(isSought(a.output))).slice(0, 4).map(hit);
@@ -341,8 +350,10 @@ function drawStale() {
   document.body.classList.toggle('is-stale', view.stale);
   byId('stale').hidden = !view.stale;
   if (!view.stale) return;
+  if (view.refused) return replace(byId('stale'), [new Text('This password is no longer accepted. Reload to sign in.')]);
   const isLocal = (/** @type {URL | Location} */ url) => /^(localhost|127\.[\d.]+|\[::1\])$/.test(url.hostname);
-  const links = (view.status ? view.status.nodes : []).filter(({page}) => /^https?:\/\/[\w.:[\]-]+\/$/.test(page))
+  const links = (view.status ? view.status.nodes : [])
+    .filter(({state, page}) => state !== 'down' && /^https?:\/\/[\w.:[\]-]+\/$/.test(page))
     .filter(({page}) => new URL(page).host !== location.host && (isLocal(location) || !isLocal(new URL(page))))
     .flatMap(({name, page}) => [new Text(' '), element('a', {href: page}, name)]);
   const since = view.received ? ` since ${view.received.toLocaleTimeString()}` : '';
@@ -354,6 +365,7 @@ function draw() {
   const {status} = view;
   drawStale();
   if (status || view.stale) drawVerdict(status ? status.problems : []);
+  document.body.classList.toggle('is-refused', view.refused);
   if (!status) return;
   const focused = LIST_IDS.find((list) => byId(list).contains(document.activeElement));
   view.tones = new Map(status.problems.flatMap(
@@ -372,13 +384,19 @@ function draw() {
 const urlOf = (/** @type {string} */ path) => new URL(path, location.origin + location.pathname);
 
 // A node whose own look at the cluster is stuck gives the same answer again.
+/** @param {Status | null} status null: the password was refused */
+function take(status) {
+  if (status?.time_of_day_ms !== view.status?.time_of_day_ms) view.received = new Date();
+  view.status = status;
+  view.refused = !status;
+  view.stale = view.refused || Date.now() - Number(view.received) > FROZEN_AFTER_MS;
+}
+
 async function refresh() {
   try {
     const signal = /** @type {any} */ (AbortSignal).timeout(ANSWER_WITHIN_MS); // newer than Debian 12's TypeScript
-    const status = await (await fetch(urlOf('status.json'), {signal})).json();
-    if (status.time_of_day_ms !== view.status?.time_of_day_ms) view.received = new Date();
-    view.status = status;
-    view.stale = Date.now() - Number(view.received) > FROZEN_AFTER_MS;
+    const response = await fetch(urlOf('status.json'), {signal, headers: {'Framealign-Page': '1'}});
+    take(response.status === 403 ? null : await response.json());
   } catch {
     view.stale = true;
   }

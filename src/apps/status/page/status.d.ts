@@ -8,7 +8,8 @@ type NodeLink = {
 };
 type Problem = {severity: string, text: string, concerns: {subject: string, name: string}[], dismiss: string | null};
 type Incident = {
-  began_ms: number, length_ms: number, ongoing: boolean, severity: string, text: string, outputs_hit: number, hits: Hit[],
+  began_ms: number, length_ms: number, ongoing: boolean, severity: string, text: string, names: string[],
+  outputs_hit: number, hits: Hit[],
 };
 type ClusterNode = {
   name: string, address: string, state: string, seat: boolean, page: string, clock: Clock, in_mbps: number, out_mbps: number,
@@ -18,7 +19,7 @@ type Process = {name: string, online: boolean, missing: boolean, host: string, l
 type Machine = Process & {clock: Clock, mbps: number, unsaved_frames: number, one_copy: boolean};
 type Output = Process & {
   priority: number, shed: string[], mode: string, cameras: number, delay_ms: number, behind_ms: number, frames: number,
-  gap_frames: number, gaps: Gap[],
+  gap_frames: number, gaps: Gap[], holes: {camera: string, frames: number}[],
 };
 type Camera = {
   name: string, machine: string, state: string, reason: string, fps: number, mbps: number, age_ms: number | null,

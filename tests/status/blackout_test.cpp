@@ -1,0 +1,117 @@
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "apps/status/logbook_file.h"
+#include "apps/status/wind_down.h"
+#include "io/harness.h"
+#include "status/made_up_show.h"
+
+// What a page remembers after every node has lost power.
+namespace framealign {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::Field;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+class BlackoutTest : public ::testing::Test {
+ protected:
+  BlackoutTest() {
+    show.add_output("iso").complete = true;
+    show.step(10);
+  }
+
+  Logbook stored() const {
+    LogbookFile(path).write(show.tracker.logbook_to_store(show.now).value());
+    return LogbookFile(path).read().value();
+  }
+
+  // Nothing reports afterwards.
+  void lose_power() {
+    show.agents.clear();
+    show.outputs.clear();
+    show.now += 1min;
+  }
+
+  Overview start_with(Tracker& page, const Tracker& other) {
+    std::vector<NodeAnswer> answers = show.answers();
+    answers[1].report.value().logbook = other.logbook(show.now).encode();
+    return page.update(answers, show.now);
+  }
+
+  testing::TempFolder folder;
+  const std::filesystem::path path = folder / "logbook";
+  MadeUpShow show{1};
+};
+
+TEST_F(BlackoutTest, EventsAreKept) {
+  show.dead_node = "node2";
+  show.step(5);
+  show.dead_node.clear();
+  show.step(20);
+  show.tracker = Tracker(stored());
+  show.now += 1min;
+  EXPECT_THAT(show.step().incidents, ElementsAre(Field(&Incident::what, HasSubstr("node2 is down"))));
+}
+
+TEST_F(BlackoutTest, FinishWaitsForWhoeverWasAtWork) {
+  show.tracker = Tracker(stored());
+  lose_power();
+  show.step();
+  EXPECT_THAT(WindDown().awaited(show.first_look()),
+              ElementsAre(HasSubstr("pc-0 went silent"), HasSubstr("recorder iso went silent")));
+  show.agents.push_back({.name = "pc-0", .instance = 2});
+  EXPECT_THAT(show.step(2).went_silent, IsEmpty());
+}
+
+TEST_F(BlackoutTest, NobodyIsMissedIfThePowerWasPulledWhenItWasSafe) {
+  show.agents[0].cameras.clear();
+  show.step(5);
+  show.outputs[0].last_instant = show.cluster_now();
+  show.step();
+  show.tracker = Tracker(stored());
+  lose_power();
+  const Overview overview = show.step();
+  EXPECT_THAT(overview.went_silent, IsEmpty());
+  EXPECT_THAT(overview.silent_recorders, IsEmpty());
+}
+
+TEST_F(BlackoutTest, AnOldDiskDoesNotBringBackWhatHasEndedSince) {
+  const Logbook old = stored();
+  show.agents[0].process.goodbye = show.outputs[0].process.goodbye = true;
+  show.step();
+  lose_power();
+  show.now += 48h;
+  show.step();
+
+  Tracker beside_one_that_ran_on(old);
+  EXPECT_THAT(start_with(beside_one_that_ran_on, show.tracker).silent_recorders, IsEmpty());
+  Tracker beside_a_later_disk(old);
+  EXPECT_THAT(start_with(beside_a_later_disk, Tracker(stored())).silent_recorders, IsEmpty());
+}
+
+TEST_F(BlackoutTest, ADiskCountsThoughOthersHaveStartedWithEmptyOnes) {
+  Tracker page(stored());
+  lose_power();
+  show.tracker = Tracker();
+  show.step(60);
+  EXPECT_THAT(start_with(page, show.tracker).went_silent, ElementsAre("pc-0"));
+}
+
+TEST_F(BlackoutTest, WhatIsStoredIsNotOverwrittenBeforeAMajorityAnswers) {
+  show.tracker = Tracker(stored());
+  show.dead_node = "all";
+  show.step(5);
+  EXPECT_FALSE(show.tracker.logbook_to_store(show.now));
+}
+
+TEST_F(BlackoutTest, ADamagedFileIsIgnored) {
+  stored();
+  std::fstream(path).seekp(20).put('!');
+  EXPECT_FALSE(LogbookFile(path).read());
+}
+
+}  // namespace
+}  // namespace framealign
