@@ -37,15 +37,24 @@ std::optional<ClockReading> LiveEras::time_behind(MachineTime now) const {
   return parts_.rules.coming_era != 0 ? std::optional(carried_on(*last_, now)) : std::nullopt;
 }
 
+MachineTime LiveEras::next_era_due() const {
+  if (!coming_ || !coming_->cluster.change.jumps) return MachineTime::max();
+  const Duration wait = coming_->cluster.change.from + parts_.delay - coming_->cluster.estimate;
+  return wait > 0ns ? coming_->machine + wait : MachineTime::max();
+}
+
 bool LiveEras::stays_behind(const ClockReading& present, Duration skip) const {
-  const bool announced = present.change.jumps && skip > 0ns;
+  // An era that nobody told of the old time may begin below it. By its clock, the old frames would leave too late.
+  const bool announced = present.change.jumps;
   const ClusterTime from = present.change.from;
   if (announced && present.estimate - parts_.delay < from) return true;
-  // An output that hears of a jump late has gone past it on the old time, and may owe references there.
-  const bool is_ahead = announced && parts_.rules.sealed < from;
+  // An output that hears of a jump late goes past it on the old time, and may owe references there.
+  const auto is_of_next_era = [&](ClusterTime instant) {
+    return announced && instant + kInstantGrain >= from && instant == instant_in_era(instant, present.era);
+  };
   return std::ranges::any_of(parts_.feeds.active(), [&](Feed* feed) {
     const auto release = feed->track.outlook().release;
-    if (!release || (is_ahead && *release + kInstantGrain >= from)) return false;
+    if (!release || is_of_next_era(*release)) return false;
     if (*release + skip > present.estimate + kMaxLiveAge) return false;  // it is not of the era that we are in
     return feed->track.state().progress.inside_bundle() || (announced && *release + skip < from + 2 * kHalfWindow);
   });

@@ -15,6 +15,8 @@ class LiveEras {
   // The time to seal by. It also sets which eras the rules admit.
   Now follow(const Now& by_clock);
   std::optional<ClockReading> time_behind(MachineTime now) const;
+  // When the next era's first instant falls due, if that is still to come.
+  MachineTime next_era_due() const;
 
  private:
   Now head_for(const Now& present);

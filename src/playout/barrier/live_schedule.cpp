@@ -69,7 +69,7 @@ class LiveSchedule final : public Schedule {
     const ClusterTime latest_due = now.cluster.estimate - parts_.delay;
     put_off_starts(latest_due, now.machine);
     const ClusterTime instant = next_instant(latest_due);
-    if (instant > latest_due) return {.retry = now.machine + (instant - latest_due)};
+    if (instant > latest_due) return {.retry = std::min(now.machine + (instant - latest_due), eras_.next_era_due())};
 
     const ClusterTime too_old = too_old_at(now.cluster);
     if (instant > too_old) {
