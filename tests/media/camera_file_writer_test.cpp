@@ -54,7 +54,7 @@ struct Shoot {
   }
   EntryHeader header_at(Duration at, uint64_t index, uint32_t format, FrameRate its_rate) const {
     const ClusterTime time = kStart + at;
-    return {run, index, index, time, time, time, time, 0, 1, 0, 0, 0, its_rate, format, EntryKind::aligned, true};
+    return {run, index, index, time, time, time, time, 0, era, 0, 0, 0, its_rate, format, EntryKind::aligned, true};
   }
 
   // In the order of capture, with a cut every half second.
@@ -94,6 +94,7 @@ struct Shoot {
   std::optional<CameraFileWriter> writer{std::in_place, CameraFileWriter::State{.camera = "cam"}, bounds, view, gaps};
   std::vector<CameraFileWriter::Passage> files;
   RunId run = 1;
+  uint32_t era = 1;
   uint64_t pictures = 0;
   uint64_t sounds = 0;
   uint64_t group = 0;
@@ -221,6 +222,18 @@ TEST(CameraFileWriter, ANewErasJumpStartsNoFile) {
   shoot.play(13s, 16s, 0s);
   shoot.cut(16s, true);
   EXPECT_THAT(shoot.counts(0), ElementsAre(150));
+}
+
+TEST(CameraFileWriter, FramesThatTheNextEraTimedFromFarBackHaveItsTimeOfDay) {
+  Shoot shoot;
+  shoot.view.day.push_back({kStart + 30s, kNoon + 20s});
+  shoot.view.day_lines.items = {{.start = kStart, .era = 1}, {kStart + 30s, kStart + 25s, kStart + 30s, 2}};
+  shoot.view.skips.items.push_back({.to = kStart + 29s, .length = 10s, .era = 2});
+  shoot.era = 2;
+  shoot.play(14s, 32s, 0s);
+  shoot.cut(32s, true);
+  ASSERT_THAT(shoot.counts(0), ElementsAre(450));
+  EXPECT_EQ(shoot.files[0].layout.first_frame, frame_number_at(kNoon + 4s, shoot.rate));
 }
 
 TEST(CameraFileWriter, AFileEndsWhereItsTimecodeCouldNotCountOn) {

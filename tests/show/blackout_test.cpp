@@ -38,7 +38,7 @@ class Blackout : public testing::Test {
     for (const Group& group : viewer.groups) {
       if (group.instant >= until) break;
       for (const Frame& frame : group.frames)
-        timecodes[frame.header.position()] = *time_of_day(viewer.output->view(), group.instant);
+        timecodes[frame.header.position()] = *time_of_day(viewer.output->view(), group.instant, group.era);
     }
     return timecodes;
   }
@@ -110,6 +110,35 @@ TEST_F(Blackout, TheTimeOfDayRunsOnForAnOutputThatOutlivesEveryDisk) {
   ASSERT_GT(after.size(), before.size());
   EXPECT_TRUE(std::ranges::includes(after, before));
   EXPECT_TRUE(std::ranges::is_sorted(after | std::views::values));
+}
+
+TEST_F(Blackout, FramesOfAnAgentThatRestartedInTheOutageHaveTheirTrueTimeOfDay) {
+  Machine& machine = rig.add_machine();
+  machine.spool.size_limit = uint64_t{4} << 30;
+  rig.on_air(machine);
+  Viewer& live = rig.add_viewer({});  // it coasts, so the new era begins 10 s above the old time's present
+  rig.world.run_for(3s);
+  stop_nodes();
+  rig.world.run_for(2s);
+  machine.kill_agent();
+  machine.start_agent();
+  machine.start_encoder();
+  const WallTime restarted = wall_now();
+  rig.world.run_for(12s);
+  start_nodes();
+  ASSERT_TRUE(rig.world.run_until([&] { return live.output->view().era > 1; }, 5s));
+  live.computer.lose_power();  // with a watcher's key, it could not have told the nodes of the skip either
+  rig.world.run_for(8s);
+  const Viewer& replay = rig.add_viewer({.mode = OutputMode::complete, .rewind = 60s});
+  rig.world.run_for(12s);
+  size_t from_the_outage = 0;
+  for (const auto& [frame, time] : timecodes_at(replay)) {
+    if (frame.run != newest_of(machine).run) continue;
+    const Duration since_restart = machine.declared_rate.period() * static_cast<int64_t>(frame.index);
+    from_the_outage += frame.index < 10 * kFramesPerSecond ? 1 : 0;
+    ASSERT_LT(std::chrono::abs(time - (restarted + since_restart)), 500ms) << "frame " << frame.index;
+  }
+  EXPECT_GT(from_the_outage, 8 * kFramesPerSecond);
 }
 
 TEST_F(Blackout, ARewindCountsOnlyTheTimeThatPassedInAnOutageThatNobodyMeasured) {

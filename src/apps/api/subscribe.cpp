@@ -38,7 +38,7 @@ class PlainGroup {
   const fa_group* fill(const Group& group, const View& view) {
     group_ = {.number = group.number,
               .instant_ns = to_ns(group.instant),
-              .time_of_day_ns = to_ns(time_of_day(view, group.instant).value_or(WallTime{})),
+              .time_of_day_ns = to_ns(time_of_day(view, group.instant, group.era).value_or(WallTime{})),
               .frames = plain_list<fa_frames>(group.frames, frames_),
               .gaps = plain_list<fa_gaps>(group.gaps, gaps_),
               .late = plain_list<fa_names>(group.late, late_),

@@ -16,8 +16,8 @@ constexpr std::array kMarks{std::pair{"added", &Group::added}, std::pair{"droppe
                             std::pair{"late", &Group::late}, std::pair{"blind", &Group::blind}};
 
 // `format` is strftime's, and microseconds follow it.
-std::string utc_of(ClusterTime instant, const View& view, std::string_view format) {
-  const std::optional<WallTime> time = time_of_day(view, instant);
+std::string utc_of(const Group& group, const View& view, std::string_view format) {
+  const std::optional<WallTime> time = time_of_day(view, group.instant, group.era);
   if (!time) return "-";
   const Duration since_1970 = time->time_since_epoch();
   return fmt::format(fmt::runtime(fmt::format("{{:{}}}.{{:06}}Z", format)), fmt::gmtime(since_1970 / 1s),
@@ -72,7 +72,7 @@ bool is_heartbeat(const Group& group) {
 }
 
 std::string as_text(const Group& group, const View& view) {
-  const std::string start = fmt::format("{} {}", utc_of(group.instant, view, "%T"), group.number);
+  const std::string start = fmt::format("{} {}", utc_of(group, view, "%T"), group.number);
   std::string text;
   for (const auto& [mark, cameras] : kMarks) {
     if ((group.*cameras).empty()) continue;
@@ -98,7 +98,7 @@ std::string as_json_line(const Group& group, const View& view) {
   Json line{{"group", group.number},
             {"era", group.era},
             {"instant_ns", to_ns(group.instant)},
-            {"time", utc_of(group.instant, view, "%FT%T")},
+            {"time", utc_of(group, view, "%FT%T")},
             {"frames", list_of(group.frames)},
             {"gaps", list_of(group.gaps)}};
   for (const auto& [mark, cameras] : kMarks) line[mark] = list_of(group.*cameras);

@@ -15,7 +15,7 @@ constexpr Duration kWithinReach = 1s;
 
 Record frame_record(const Frame& frame, const View& view) {
   const EntryHeader& header = frame.header;
-  const WallTime time = time_of_day(view, header.tick).value_or(WallTime{});
+  const WallTime time = time_of_day(view, header.tick, header.era).value_or(WallTime{});
   return {header.instant,
           {{"key", header.key},
            {"index", header.index},

@@ -49,7 +49,7 @@ Duration CameraFileWriter::steps_until(ClusterTime time) const {
 }
 
 WallTime CameraFileWriter::time_of_day_at(ClusterTime time) const {
-  return time_of_day(view_, time).value_or(WallTime{}) - steps_until(time);
+  return time_of_day(view_, time, era_).value_or(WallTime{}) - steps_until(time);
 }
 
 std::string CameraFileWriter::timecode_at(ClusterTime time) const {

@@ -118,6 +118,7 @@ class CameraFileWriter {
   std::deque<Pending> sounds_;  // each track's in order
   std::vector<Passage> passages_;
   ClusterTime anchor_;  // the file keeps the time of day of this moment, its last keyframe, through any step
+  uint32_t era_ = 0;    // of the frame that is being written
   bool part_is_over_ = false;
   bool part_is_new_ = false;       // this cut has started it
   bool lead_in_is_stale_ = false;  // it is kept, in case its camera only shows a still, but holds nothing back

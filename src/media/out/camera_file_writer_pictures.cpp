@@ -13,6 +13,7 @@ bool CameraFileWriter::write_keyframe(ClusterTime now, bool last) {
   const auto format = TrackFormat::of(header.format, rate_for_files(header.rate), keyframe.payload.view());
   const bool fits = format && is_video(format->codec);
   if (fits && state_.part > 0) write_sound_before(slot, {});
+  era_ = header.era;
   const TrackFormat* known = state_.layout.format_of(0);
   const bool continues = fits && known != nullptr && format->continues(*known);
   // After a gap, a decoder would misplace the pictures of an open GOP among the old ones. Only HEVC can warn it.
@@ -91,6 +92,7 @@ void CameraFileWriter::write_picture() {
 
 void CameraFileWriter::write_picture(const Frame& frame, ClusterTime slot) {
   const EntryHeader& header = frame.header;
+  era_ = header.era;
   // A sample with no slice would be empty in the file, which some readers then refuse whole.
   if (state_.fits && (part_is_over_ || !head_of(frame).slice_at)) {
     state_.fits = false;

@@ -48,6 +48,7 @@ void CameraFileWriter::write_sound_before(ClusterTime until, ClusterTime give_up
 // False if it waits for the next part.
 bool CameraFileWriter::write_sound(const Pending& sound, bool may_wait) {
   const EntryHeader& header = sound.frame.header;
+  era_ = header.era;
   const auto leave_out = [&](std::string_view reason) {
     gaps_.add_left_out(sound.frame.camera->name, header, timecode_at(header.capture), reason);
     return true;

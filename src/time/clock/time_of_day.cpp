@@ -29,13 +29,22 @@ Duration likely_length(const View& view, const Skip& skip) {
   return step <= most_of(skip) ? step : skip.length;
 }
 
+// The start of the later line that reaches back to `time`, or else `time` itself.
+ClusterTime place_on_its_line(const std::vector<DayLine>& lines, ClusterTime time, uint32_t era) {
+  const auto next = std::ranges::upper_bound(lines, time, {}, &DayLine::start);
+  const bool may_reach_back = era != 0 && (next == lines.begin() || std::prev(next)->era != era);
+  // Past a fresh start, an era of the same number is another one.
+  for (auto line = next; may_reach_back && line != lines.end() && !line->is_fresh_start; ++line) {
+    if (line->era == era) return line->start;
+  }
+  return next != lines.end() && next->reaches_back_to <= time ? next->start : time;
+}
+
 }  // namespace
 
-std::optional<WallTime> time_of_day(const View& view, ClusterTime time) {
+std::optional<WallTime> time_of_day(const View& view, ClusterTime time, uint32_t era) {
   if (view.day.empty()) return std::nullopt;
-  const std::vector<DayLine>& lines = view.day_lines.items;
-  const auto next_line = std::ranges::upper_bound(lines, time, {}, &DayLine::start);
-  const ClusterTime place = next_line != lines.end() && next_line->reaches_back_to <= time ? next_line->start : time;
+  const ClusterTime place = place_on_its_line(view.day_lines.items, time, era);
   const auto segment =
       std::prev(std::ranges::upper_bound(view.day.begin() + 1, view.day.end(), place, {}, &DaySegment::start));
   return time_of_day_by(*segment, time);
