@@ -5,6 +5,7 @@
 #include <cstring>
 #include <nlohmann/json.hpp>
 
+#include "apps/multiview/directory.h"
 #include "apps/multiview/timing.h"
 
 namespace framealign::multiview {
@@ -187,6 +188,60 @@ TEST_F(ViewerTest, ACameraWithNoPictureIsLabelledWithTheReason) {
   newcomer.read(shelf);
   EXPECT_THAT(newcomer.frames, IsEmpty());
   EXPECT_THAT(newcomer.troubles[1], ElementsAre("no_node"));
+}
+
+TEST_F(ViewerTest, AnOldKeyframeIsLabelledAtOnceFromItsOwnEnd) {
+  for (const auto from : {std::optional<ClusterTime>(), std::optional(instant_of(1000))}) {
+    Reel reel(camera.name, from);
+    reel.take({.instant = instant_of(1000), .to_decode = {frame_at(25), frame_at(26)}}, {});
+    ASSERT_GT(reel.end(), 2);
+    EXPECT_FALSE(reel.at(2).frame);
+    EXPECT_EQ(reel.at(2).record.time(), instant_of(27));
+  }
+}
+
+TEST_F(ViewerTest, ALateCamerasLabelFollowsEachPartOfItsLeadIn) {
+  Reel reel(camera.name, std::nullopt);
+  reel.take({.instant = instant_of(1000), .to_decode = {frame_at(25)}}, {});
+  reel.take({.instant = instant_of(1001), .to_decode = {frame_at(28), frame_at(26), frame_at(27)}}, {});
+  EXPECT_FALSE(reel.at(reel.end() - 1).frame);
+  EXPECT_EQ(reel.at(reel.end() - 1).record.time(), instant_of(29));
+}
+
+TEST_F(ViewerTest, AReplayTellsAnOutageFromTheGapAtItsEndAndExpiryFromTheWaitAfterIt) {
+  const auto troubles_with = [&](const std::vector<Gap>& gaps) {
+    shelf.replays.clear();
+    Page page({{1, "red-1", true, instant_of(0)}});
+    page.allow_until(2000);
+    page.read(shelf);
+    Reel& reel = *shelf.replays.front();
+    give(reel, 0);
+    page.read(shelf);
+    reel.take({.instant = instant_of(1000), .frames = {frame_at(1000)}, .gaps = gaps, .to_decode = {frame_at(1000)}},
+              {});
+    page.read(shelf);
+    return page.troubles[1];
+  };
+  EXPECT_THAT(troubles_with({{&camera, 2, 0, 24, GapReason::unsynced}}), ElementsAre("no_signal", "unsynced"));
+  EXPECT_THAT(troubles_with({{&camera, 1, 1, 999, GapReason::unsynced}}), ElementsAre("unsynced"));
+  EXPECT_THAT(
+      troubles_with({{&camera, 1, 1, 990, GapReason::expired}, {&camera, 1, 991, 999, GapReason::awaiting_keyframe}}),
+      ElementsAre("expired"));
+}
+
+TEST_F(ViewerTest, ACameraThatOnlyTheStoresKnowIsOfferedAndPulledByItsTrueName) {
+  const std::string name = "red-" + std::string(100, '\xe9');
+  const std::vector<NodeAnswer> answers{{.report = NodeReport()}};
+  shelf.directory =
+      std::make_shared<Directory>(DirectoryKeeper().update(answers, {name, name + ".audio", "blue"}, {}).value());
+  Page page({}, {"coach", Role::output, {name}});
+  page.read(shelf);
+  ASSERT_EQ(page.cameras.size(), 1);
+  const nlohmann::json feed{{"id", 1U}, {"camera", page.cameras[0]}, {"full", true}, {"from", nullptr}};
+  page.viewer.follow(Plan::parse(nlohmann::json{{"session", "a"}, {"until", 0}, {"feeds", {feed}}}.dump()).value());
+  camera.name = name;
+  play_live(0, 10, {&page});
+  EXPECT_EQ(page.frames[1], counting(0, 10));
 }
 
 TEST_F(ViewerTest, ReplaysOfOneMomentShareAReelAndOneThatPausesLosesNothing) {

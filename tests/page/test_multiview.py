@@ -143,6 +143,66 @@ class MultiviewTest(unittest.TestCase):
             })""")
         self.assertEqual(cameras, ["a", "a", "c", ""])
 
+    def test_a_step_back_to_where_it_just_was_shows_that_picture(self) -> None:
+        self.go_on_air()
+        self.desk.press(" ")
+        number = self.paused_number()
+        for key, step in [(Keys.LEFT, -1), (Keys.RIGHT, 1)] * 2:
+            self.desk.press(key)
+            self.assert_pauses_at(number := number + step)
+
+    def test_a_window_keeps_its_own_layout_with_what_was_taken_off_it(self) -> None:
+        before, after, size = self.browser.execute_async_script("""
+            import('./layout.js').then(({Layout}) => {
+              const names = ['a', 'b', 'c', 'd', 'e', 'f'];
+              const layout = new Layout('anna');
+              layout.placeNewcomers(names);
+              layout.cameras[0] = layout.cameras[1] = null;
+              layout.save();
+              localStorage.setItem('layout anna', JSON.stringify({cameras: ['z'], full: []}));  // another window's
+              const reloaded = new Layout('anna');
+              reloaded.placeNewcomers(names);
+              arguments[0]([layout.cameras, reloaded.cameras, reloaded.size]);
+            })""")
+        self.assertEqual((after, size), (before, 6))
+
+    def test_a_replay_keeps_its_place_without_an_edge_and_behind_the_history(self) -> None:
+        places = self.browser.execute_async_script("""
+            import('./player.js').then(({Player}) => {
+              const player = new Player([], () => {}, () => {});
+              player.take({feed: 0, time: 900e6, head: null});
+              player.cue(800e6);
+              player.tick([], null, performance.now());
+              player.take({feed: 0, time: 0, head: null});
+              player.advanceClock(player.tickedAt);
+              const afterRestart = player.clock;
+              player.take({feed: 0, time: 900e6, head: {oldest: 870e6}});
+              player.pause(true);
+              arguments[0]([afterRestart, player.clock]);
+            })""")
+        self.assertEqual(places, [800e6, 800e6])
+
+    def test_escape_does_not_close_the_sign_in(self) -> None:
+        wait_until(self.browser.find_element(By.ID, "password").is_displayed, "it asks for the password")
+        for _ in range(3):
+            self.desk.press(Keys.ESCAPE)
+        self.go_on_air()
+
+    def test_six_windows_can_change_their_plans_and_a_seventh_is_told_why_not(self) -> None:
+        problems = self.browser.execute_async_script("""
+            const [password, done] = arguments;
+            import('./link.js').then(async ({Link}) => {
+              const links = Array.from({length: 7}, () => new Link({opening() {}, take() {}, refused() {}}));
+              for (const link of links) {
+                link.password = password;
+                link.open();
+                while (!link.session?.open && !link.problem) await new Promise((resolve) => setTimeout(resolve, 20));
+              }
+              const answer = await links[0].request('POST', 'plan', links[0].session);
+              done([answer.status, ...links.map((link) => link.problem)]);
+            })""", self.password)
+        self.assertEqual(problems, [200, *[""] * 6, "One browser can show 6 multiview windows. Close one."])
+
     def test_a_swap_is_live_and_the_layout_survives_a_reload(self) -> None:
         self.go_on_air()
         self.assertEqual(self.browser.find_elements(By.TAG_NAME, "img"), [])
@@ -202,6 +262,17 @@ class MultiviewTest(unittest.TestCase):
         freezes = freeze, longest_freeze_ms(self.watch(FPS), "a")
         print("beside a dead camera, a picture stood {:.0f} ms live and {:.0f} ms in replay".format(*freezes))
         self.assertLess(max(freezes), FAILOVER_MS)
+
+        self.desk.press("3zl")
+        self.desk.wait_for("live", {"c": "no_signal"})
+        self.desk.press(" ")
+        self.desk.wait_for("paused", {"c": "no_signal"})
+        clock = self.browser.find_element(By.ID, "timecode").get_attribute("value")
+        self.desk.press("z")
+        timecode = self.desk.wait_for("paused", {"a": "locked", "c": "no_signal"}).tiles["a"].timecode
+        seconds = [sum(int(text[at:at + 2]) * unit for at, unit in ((0, 3600), (3, 60), (6, 1)))
+                   for text in (clock, timecode)]
+        self.assertIn((seconds[0] - seconds[1]) % 86400, (86399, 0, 1))
 
 
 if __name__ == "__main__":

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "apps/status/printable.h"
 #include "media/common/codec.h"
 
 namespace framealign::multiview {
@@ -28,12 +29,17 @@ void DirectoryKeeper::note(const AgentReport& agent, MachineTime now) {
   };
   for (const CameraReport& camera : agent.cameras) {
     const std::optional<media::Codec> codec = media::codec_of(camera.format);
-    if (!codec || media::is_video(*codec)) sent_at(camera.name, now - agent.silence);
+    if (!codec || media::is_video(*codec)) {
+      sent_at(camera.name, now - agent.silence);
+    } else {
+      sounds_.insert(camera.name);
+    }
   }
   for (const ClosedCamera& camera : agent.closed) sent_at(camera.name, now - agent.silence - camera.since);
 }
 
-std::optional<Directory> DirectoryKeeper::update(const std::vector<NodeAnswer>& answers, MachineTime now) {
+std::optional<Directory> DirectoryKeeper::update(const std::vector<NodeAnswer>& answers,
+                                                 const std::set<std::string>& stored, MachineTime now) {
   std::optional<ClusterTime> oldest;
   ClusterTime horizon{};
   for (const NodeAnswer& answer : answers) {
@@ -48,6 +54,12 @@ std::optional<Directory> DirectoryKeeper::update(const std::vector<NodeAnswer>& 
   Directory directory{.oldest = *oldest == ClusterTime::max() ? horizon : std::max(*oldest, horizon)};
   std::erase_if(last_sent_, [now](const auto& entry) { return entry.second < now - kRememberAgents; });
   for (const auto& [name, time] : last_sent_) directory.cameras.emplace(name, time > now - kOfflineAfter);
+  for (const std::string& name : stored) {
+    std::string shown = name;
+    make_printable(shown);
+    if (shown != name && !stored.contains(shown)) directory.true_names.emplace(shown, name);
+    if (!is_named_as_sound(shown) && !sounds_.contains(shown)) directory.cameras.emplace(shown, false);
+  }
   return directory;
 }
 

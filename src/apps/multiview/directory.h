@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "apps/multiview/shelf.h"
@@ -8,15 +9,18 @@
 
 namespace framealign::multiview {
 
-// Learns the show's cameras from the nodes' reports. One that has gone stays listed for a while, for replays.
+// Learns the show's cameras from the nodes' reports, and those that only a replay can show from their stores.
 class DirectoryKeeper {
  public:
-  std::optional<Directory> update(const std::vector<NodeAnswer>& answers, MachineTime now);  // empty if none answered
+  // Empty if no node answered.
+  std::optional<Directory> update(const std::vector<NodeAnswer>& answers, const std::set<std::string>& stored,
+                                  MachineTime now);
 
  private:
   void note(const AgentReport& agent, MachineTime now);
 
   std::map<std::string, MachineTime> last_sent_;
+  std::set<std::string> sounds_;
 };
 
 }  // namespace framealign::multiview

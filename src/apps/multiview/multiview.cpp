@@ -8,6 +8,7 @@
 #include "apps/multiview/site.h"
 #include "apps/web/certificate.h"
 #include "apps/web/loopback.h"
+#include "cluster/links/camera_directory.h"
 #include "platform/io/process_tuning.h"
 
 namespace framealign::multiview {
@@ -39,13 +40,16 @@ void run_replays(RealHost& host, const Options& options, Shelf& shelf) {
 void run_backstage(RealHost& host, const Options& options, Shelf& shelf) {
   const ReplayPuller replays(host, options.output, shelf, false);
   StatusSurvey survey(host, options.output.nodes);
+  CameraDirectory stored(host, options.output.name);
   DirectoryKeeper keeper;
   int looks = 0;
   survey.ask();
   const Ticker look(host, kLookInterval, [&] {
     const int phase = looks++ % kLooksPerSurvey;
     if (phase == kLooksPerSurvey - 1) survey.ask();
-    std::optional<Directory> directory = phase == 0 ? keeper.update(survey.answers(), host.now()) : std::nullopt;
+    stored.maintain(survey.view(), {});
+    std::optional<Directory> directory =
+        phase == 0 ? keeper.update(survey.answers(), stored.names(), host.now()) : std::nullopt;
     RevokedKeys revoked = host.revoked_keys();
     const std::scoped_lock held(shelf.mutex);
     shelf.revoked.swap(revoked);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "apps/multiview/timing.h"
 #include "media/out/timecode.h"
@@ -25,6 +26,16 @@ Record frame_record(const Frame& frame, const View& view) {
           frame.payload.view()};
 }
 
+// It has the time of day in hundredths, for a wall on which no tile has a timecode.
+Record absence_record(ClusterTime from, std::string_view trouble, const View& view) {
+  constexpr FrameRate kHundredths{100, 1};
+  const std::optional<WallTime> time = time_of_day(view, from);
+  if (!time) return trouble_record(from, trouble);
+  return {
+      from,
+      {{"trouble", trouble}, {"clock", media::timecode_of(media::frame_number_at(*time, kHundredths), kHundredths)}}};
+}
+
 }  // namespace
 
 Record trouble_record(ClusterTime from, std::string_view trouble) { return {from, {{"trouble", trouble}}}; }
@@ -33,33 +44,63 @@ Reel::Reel(std::string camera, std::optional<ClusterTime> replay_from)
     : camera_(std::move(camera)),
       replay_from_(replay_from),
       whole_from_(replay_from.value_or(ClusterTime{})),
-      last_shown_(whole_from_) {}
+      start_(whole_from_),
+      last_shown_(start_) {}
 
 void Reel::take(const Group& group, const View& view) {
   const auto is_ours = [this](const auto& part) { return part.camera->name == camera_; };
   for (const Gap& gap : group.gaps) {
-    if (is_ours(gap) && gap.reason != GapReason::source_ended) last_gap_ = {gap.reason, group.instant};
+    if (is_ours(gap)) note(gap, group.instant);
   }
-  if (last_shown_ == ClusterTime{}) last_shown_ = group.instant;
-  if (group.instant > last_shown_ + period_ * 5 / 2) note_absence(group);
-  for (const Frame& frame : group.to_decode) {
-    if (!is_ours(frame)) continue;
-    add({frame_record(frame, view), through_, frame.header.position(), frame.header.key});
-    period_ = frame.header.rate.period();
-    trouble_ = {};
+  if (start_ == ClusterTime{}) start_ = last_shown_ = group.instant;
+
+  // The frames that lead up to the start may have ended long before it.
+  auto frames = group.to_decode | std::views::filter(is_ours);
+  const auto is_from_before = [this](const Frame& frame) { return frame.header.instant < start_; };
+  const auto rest = std::ranges::find_if_not(frames, is_from_before);
+  if (rest != frames.begin() && end() == 0) last_shown_ = {};
+  for (const Frame& frame : std::ranges::subrange(frames.begin(), rest)) {
+    add(frame, view);
+    last_shown_ = std::max(last_shown_, frame.header.instant);
   }
+  const bool leads_on = rest != frames.begin() && rest != frames.end() && rest->header.run == frames.front().header.run;
+  if (!leads_on && group.instant > last_shown_ + period_ * 5 / 2) note_absence(group, view);
+  for (const Frame& frame : std::ranges::subrange(rest, frames.end())) add(frame, view);
   if (std::ranges::any_of(group.frames, is_ours)) last_shown_ = group.instant;
   through_ = group.instant;
   trim();
 }
 
-void Reel::note_absence(const Group& group) {
-  std::string_view trouble = "no_signal";
-  if (last_gap_ && group.instant < last_gap_->second + kGapExplains) trouble = name_of(last_gap_->first);
-  if (std::ranges::count(group.blind, camera_, &Camera::name) > 0) trouble = "no_node";
-  if (trouble == trouble_) return;
-  add({trouble_record(trouble_.empty() ? last_shown_ + (end() > 0 ? period_ : 0ns) : through_, trouble), through_});
-  trouble_ = trouble;
+// What has expired is followed by a wait for a keyframe, which is the lesser news.
+void Reel::note(const Gap& gap, ClusterTime instant) {
+  if (gap.reason == GapReason::source_ended) return;
+  const bool goes_on = last_gap_ && last_gap_->named == instant;
+  if (goes_on && last_gap_->reason == GapReason::expired) return;
+  const uint64_t frames = std::min<uint64_t>(gap.last_seq - gap.first_seq, UINT32_MAX) + 1;
+  const Duration span = std::min<Duration>(period_, 1s) * static_cast<int64_t>(frames);
+  last_gap_ = {gap.reason, instant, (goes_on ? last_gap_->began : instant) - span};
+}
+
+// One group of a replay can close a long absence, of which its gaps explain only the end.
+void Reel::note_absence(const Group& group, const View& view) {
+  const auto enter = [&](std::string_view trouble, ClusterTime not_before) {
+    if (trouble == trouble_) return;
+    const ClusterTime from = trouble_.empty() ? last_shown_ + (end() > 0 ? period_ : 0ns) : through_;
+    add({absence_record(std::max(from, not_before), trouble, view), through_});
+    trouble_ = trouble;
+  };
+  if (std::ranges::count(group.blind, camera_, &Camera::name) > 0) return enter("no_node", {});
+  if (!last_gap_ || group.instant >= last_gap_->named + kGapExplains) return enter("no_signal", {});
+  const bool explains_all = last_gap_->reason == GapReason::expired || !replay_from_ ||
+                            last_gap_->began < std::max(through_, last_shown_) + kGapExplains;
+  if (!explains_all) enter("no_signal", {});
+  enter(name_of(last_gap_->reason), explains_all ? ClusterTime{} : last_gap_->began);
+}
+
+void Reel::add(const Frame& frame, const View& view) {
+  add({frame_record(frame, view), through_, frame.header.position(), frame.header.key});
+  period_ = frame.header.rate.period();
+  trouble_ = {};
 }
 
 void Reel::add(Item item) {

@@ -45,7 +45,15 @@ class Reel {
   bool abandoned = false;       // nothing more will come
 
  private:
-  void note_absence(const Group& group);
+  struct LastGap {
+    GapReason reason;
+    ClusterTime named;
+    ClusterTime began;  // at the earliest
+  };
+
+  void note(const Gap& gap, ClusterTime instant);
+  void note_absence(const Group& group, const View& view);
+  void add(const Frame& frame, const View& view);
   void add(Item item);
   void trim();
 
@@ -55,11 +63,12 @@ class Reel {
   uint64_t begin_ = 0;
   size_t bytes_ = 0;
   ClusterTime whole_from_{};
+  ClusterTime start_{};
   ClusterTime through_{};
   ClusterTime last_shown_{};
   Duration period_ = 100ms;  // until a frame tells
   std::string_view trouble_;
-  std::optional<std::pair<GapReason, ClusterTime>> last_gap_;
+  std::optional<LastGap> last_gap_;
 };
 
 Record trouble_record(ClusterTime from, std::string_view trouble);

@@ -12,8 +12,14 @@ namespace framealign::multiview {
 
 // What the nodes say of the show.
 struct Directory {
-  std::map<std::string, bool> cameras;  // each with whether an agent sends it now
-  ClusterTime oldest{};                 // history is whole from here
+  std::map<std::string, bool> cameras;            // each with whether an agent sends it now
+  ClusterTime oldest{};                           // history is whole from here
+  std::map<std::string, std::string> true_names;  // of those that a page knows by another, since theirs is not text
+
+  const std::string& true_name(const std::string& shown) const {
+    const auto found = true_names.find(shown);
+    return found != true_names.end() ? found->second : shown;
+  }
 };
 
 // All that the threads share. Pullers fill its reels, and viewers read them, each while holding the mutex.

@@ -22,9 +22,10 @@ void Feed::refuse(std::string_view trouble, Batch& batch) {
 
 // A replay that has lost its reel goes on from another, and a live tile that is far behind skips.
 bool Feed::find_place(Shelf& shelf, Duration now) {
+  const std::string& camera = shelf.directory->true_name(request_.camera);
   std::shared_ptr<Reel> reel = reel_.lock();
-  if (!reel || reel->abandoned || (next_ && *next_ < reel->begin())) {
-    reel = request_.from ? shelf.replay_reel(request_.camera, through_, now) : shelf.live_reel(request_.camera);
+  if (!reel || reel->abandoned || reel->camera() != camera || (next_ && *next_ < reel->begin())) {
+    reel = request_.from ? shelf.replay_reel(camera, through_, now) : shelf.live_reel(camera);
     reel_ = reel;
     next_.reset();
   }
@@ -76,18 +77,27 @@ void Feed::send(const Reel::Item& item, Batch& batch) {
 void Viewer::follow(const Plan& plan) {
   until_ = plan.until;
   std::map<uint32_t, Feed> before = std::exchange(feeds_, {});
-  forbidden_.clear();
   for (const FeedRequest& request : plan.feeds) {
     feeds_.insert(before.extract(request.id));
-    const Feed& feed = feeds_.try_emplace(request.id, request).first->second;
-    if (!may_see(feed.camera())) forbidden_.insert(request.id);
+    feeds_.try_emplace(request.id, request);
+  }
+  if (told_) find_forbidden();
+}
+
+void Viewer::find_forbidden() {
+  forbidden_.clear();
+  for (const auto& [id, feed] : feeds_) {
+    if (!may_see(feed.camera())) forbidden_.insert(id);
   }
 }
 
 Batch Viewer::next_batch(Shelf& shelf, Duration now) {
   Batch batch;
   if (shelf.directory) {
-    if (std::exchange(told_, shelf.directory) != shelf.directory) batch.records.emplace_back(kNoFeed, news(shelf));
+    if (std::exchange(told_, shelf.directory) != shelf.directory) {
+      batch.records.emplace_back(kNoFeed, news(shelf));
+      find_forbidden();
+    }
     for (auto& [id, feed] : feeds_) {
       if (forbidden_.contains(id)) {
         feed.refuse("forbidden", batch);
@@ -102,7 +112,8 @@ Batch Viewer::next_batch(Shelf& shelf, Duration now) {
   return batch;
 }
 
-bool Viewer::may_see(const std::string& camera) const {
+bool Viewer::may_see(const std::string& shown) const {
+  const std::string& camera = told_->true_name(shown);
   return identity_.may(Action::watch, camera) &&
          std::ranges::any_of(offered_, [&](const std::string& pattern) { return selects(pattern, camera); });
 }

@@ -47,7 +47,8 @@ class Viewer {
   Batch next_batch(Shelf& shelf, Duration now);
 
  private:
-  bool may_see(const std::string& camera) const;
+  bool may_see(const std::string& shown) const;
+  void find_forbidden();
   Record news(const Shelf& shelf) const;
 
   Identity identity_;

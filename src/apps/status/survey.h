@@ -34,6 +34,7 @@ class StatusSurvey {
   }
   bool settled() const;  // every node has answered or failed since ask()
   std::vector<NodeAnswer> answers() const;
+  const View& view() const { return view_; }
 
  private:
   class Respondent;

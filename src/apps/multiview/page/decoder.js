@@ -96,6 +96,7 @@ export class Decoder {
     const picture = this.pictures.get(best);
     if (!picture) return null;
     this.pictures.delete(best);
+    if (best === this.soughtLast) this.soughtLast = 0;
     this.dropBefore(best);
     return {time: best, picture};
   }

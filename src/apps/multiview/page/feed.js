@@ -22,7 +22,7 @@ export class Feed {
     this.request = {id: ++lastId, camera, full, from};
     /** @type {Frame[]} in decode order */
     this.frames = [];
-    /** @type {{time: number, trouble: string}[]} */
+    /** @type {{time: number, trouble: string, clock?: string}[]} */
     this.troubles = [];
     this.end = 0; // the next frame's number
     this.bytes = 0;
@@ -35,7 +35,7 @@ export class Feed {
     if (!head) {
       this.through = time;
     } else if ('trouble' in head) {
-      this.troubles.push({time, trouble: head.trouble});
+      this.troubles.push({time, ...head});
     } else {
       if (this.end === 0) this.start = Math.min(this.start, time);
       this.frames.push({...head, time, data, number: this.end++});
@@ -88,11 +88,16 @@ export class Feed {
     return (this.frameAfter(time)?.time ?? Infinity) < frame.time + 1.6 * frame.period ? frame : undefined;
   }
 
+  /** @param {number} time */
+  absenceAt(time) {
+    const last = latest(this.troubles, time);
+    return last && last.time > (this.frameAt(time)?.time ?? -1) ? last : undefined;
+  }
+
   // Why there is no picture then, or ''.
   /** @param {number} time */
   troubleAt(time) {
-    const last = latest(this.troubles, time);
-    return last && last.time > (this.frameAt(time)?.time ?? -1) ? last.trouble : '';
+    return this.absenceAt(time)?.trouble ?? '';
   }
 }
 

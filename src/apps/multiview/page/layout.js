@@ -1,4 +1,4 @@
-// Which camera is where. The browser keeps it, for each key.
+// Which camera is where. Each window keeps its own, for each key, and a new one starts from the latest change.
 
 export const LAYOUTS = {'1': 1, '2×2': 4, '1+5': 6, '3×3': 9, '2+8': 10, '4×4': 16, '5×5': 25};
 export const MOST_TILES = Math.max(...Object.values(LAYOUTS));
@@ -21,11 +21,14 @@ export class Layout {
     this.selected = 0;
     this.zoomed = false;
     if (user !== null) this.load();
+    this.saved = this.text();
   }
 
   load() {
     try {
-      const {shape, cameras, full} = JSON.parse(localStorage.getItem(`layout ${this.user}`) ?? '');
+      const key = `layout ${this.user}`;
+      const {shape, cameras, full, placed} = JSON.parse(sessionStorage.getItem(key) ?? localStorage.getItem(key) ?? '');
+      this.placed = new Set(placed);
       this.full = full.filter(Number.isInteger).slice(-MOST_AT_FULL_RATE);
       this.cameras = this.cameras.map((_, place) => (typeof cameras[place] === 'string' ? cameras[place] : null));
       this.chosenShape = SHAPES.includes(shape) ? shape : null;
@@ -34,13 +37,19 @@ export class Layout {
     }
   }
 
+  text() {
+    return JSON.stringify({shape: this.chosenShape, cameras: this.cameras, full: this.full, placed: [...this.placed]});
+  }
+
   save() {
-    const kept = JSON.stringify({shape: this.chosenShape, cameras: this.cameras, full: this.full});
-    if (this.user !== null) localStorage.setItem(`layout ${this.user}`, kept);
+    if (this.user === null) return;
+    const text = this.text();
+    sessionStorage.setItem(`layout ${this.user}`, text);
+    if (text !== this.saved) localStorage.setItem(`layout ${this.user}`, this.saved = text);
   }
 
   get shape() {
-    const count = this.cameras.filter(Boolean).length;
+    const count = this.cameras.map(Boolean).lastIndexOf(true) + 1;
     return this.chosenShape ?? SHAPES.slice(1, -1).find((shape) => LAYOUTS[shape] >= count) ?? '4×4';
   }
 
@@ -59,7 +68,7 @@ export class Layout {
   placeNewcomers(names) {
     const unplaced = names.filter((name) => !this.cameras.includes(name) && !this.placed.has(name));
     this.cameras = this.cameras.map((camera) => (camera === '' ? unplaced.shift() ?? '' : camera));
-    for (const camera of this.cameras) this.placed.add(camera);
+    for (const camera of this.cameras) if (camera) this.placed.add(camera);
   }
 
   /** @param {number} place */

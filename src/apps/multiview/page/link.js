@@ -14,11 +14,26 @@
 const PREFIX_BYTES = 20;
 const GIVE_UP_AFTER_MS = 4000;
 const RETRY_MS = 500;
+const MOST_STREAMS = 6; // a browser's connections to one host
 const text = new TextDecoder();
 
 // A header can hold only ASCII.
 const asAscii = (/** @type {object} */ value) => JSON.stringify(value).replace(
   /[^ -~]/g, (letter) => `\\u${letter.charCodeAt(0).toString(16).padStart(4, '0')}`);
+
+// Holds one of this browser's places until the signal, or gives false.
+/** @param {AbortSignal} signal */
+async function takePlace(signal) {
+  const ended = new Promise((resolve) => signal.addEventListener('abort', resolve));
+  for (let place = 0; place < MOST_STREAMS; place++) {
+    const taken = new Promise((resolve) => navigator.locks.request(`stream ${place}`, {ifAvailable: true}, (lock) => {
+      resolve(lock !== null);
+      return lock && ended;
+    }));
+    if (await taken) return true;
+  }
+  return false;
+}
 
 // Cuts records out of pieces that may end anywhere. A record's bytes are copied once.
 class RecordCutter {
@@ -83,21 +98,26 @@ export class Link {
     this.heardAt = performance.now();
     this.listener.opening();
     try {
-      const response = await this.request('GET', 'stream', session);
-      this.problem = response.ok ? '' : await response.text();
-      if (response.status === 403) {
-        this.close();
-        this.listener.refused(this.problem);
-      } else if (response.ok && response.body) {
-        session.open = true;
-        await this.read(response.body.getReader());
-      }
+      if (await takePlace(session.abort.signal)) await this.stream(session, await this.request('GET', 'stream', session));
+      else this.problem = `One browser can show ${MOST_STREAMS} multiview windows. Close one.`;
     } catch (error) {
       if (!session.abort.signal.aborted) console.warn(error);
     }
     if (this.session !== session) return;
     this.close();
     this.retry = setTimeout(() => this.open(), RETRY_MS);
+  }
+
+  /** @param {Session} session @param {Response} response */
+  async stream(session, response) {
+    session.open = response.ok;
+    this.problem = response.ok ? '' : await response.text();
+    if (response.status === 403) {
+      this.close();
+      this.listener.refused(this.problem);
+    } else if (response.ok && response.body) {
+      await this.read(response.body.getReader());
+    }
   }
 
   /** @param {ReadableStreamDefaultReader<Uint8Array>} reader */
@@ -115,7 +135,8 @@ export class Link {
     /** @type {Record<string, string>} */
     const headers = {'Framealign-Page': asAscii({session: session.name, ...this.plan})};
     if (this.password) headers.Authorization = `Bearer ${this.password}`;
-    return fetch(path, {method, headers, signal: session.abort.signal});
+    // Requests without cookies have connections of their own, so the streams leave some for changes of plan.
+    return fetch(path, {method, headers, signal: session.abort.signal, credentials: method === 'GET' ? 'omit' : 'same-origin'});
   }
 
   // Call it often. One plan is on its way at a time, so they arrive in order.

@@ -25,7 +25,7 @@ let holdsScrubber = false;
 
 // The tile whose frames and timecode the transport goes by.
 const lead = () => [tiles[layout.selected], ...tiles].find((tile) => tile.state === 'locked') ??
-  tiles.find((tile) => tile.shown) ?? tiles[layout.selected];
+  tiles.find((tile) => tile.state === 'keyframe') ?? tiles.find((tile) => tile.lastShown) ?? tiles[layout.selected];
 
 /** @param {import('./player.js').News} news */
 function takeNews(news) {
@@ -167,7 +167,7 @@ function drawTransport() {
   write(byId('behind', HTMLElement), player.live ? '' : minutesOf(Math.max(player.edge - player.position, 0)));
   write(byId('reach', HTMLElement), player.oldest > 0 ? minutesOf(Math.max(player.edge - player.oldest, 0)).slice(0, -2) : '');
   speedButtons.forEach((button, place) => mark(button, 'aria-pressed', SPEEDS[place] === player.speed));
-  if (document.activeElement !== timecode) timecode.value = lead().shown?.timecode ?? '';
+  if (document.activeElement !== timecode) timecode.value = player.timecode(lead());
   const share = player.live ? 1 : (player.position - player.oldest) / (player.edge - player.oldest);
   if (!holdsScrubber && Math.abs(scrubber.valueAsNumber - share) > 2e-4) scrubber.valueAsNumber = share;
 }
@@ -227,6 +227,9 @@ timecode.onkeydown = (/** @type {KeyboardEvent} */ {key}) => {
 };
 byId('sign-out', HTMLElement).onclick = () => askForPassword('');
 signIn.addEventListener('cancel', (event) => event.preventDefault());
+signIn.onclose = () => { // a browser lets a page refuse only the first Escape
+  if (!player.link.session && !document.hidden && !signIn.open) signIn.showModal();
+};
 signIn.onsubmit = () => {
   sessionStorage.setItem('password', player.link.password = password.value.trim());
   player.link.open();

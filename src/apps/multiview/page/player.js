@@ -1,6 +1,6 @@
 // The wall's one clock. It decides which moment all tiles show, live or in replay, and changes them all in one paint.
 import {Link} from './link.js';
-import {timeOfTimecode} from './timecode.js';
+import {clockAfter, timeOfTimecode} from './timecode.js';
 
 /** @typedef {import('./tile.js').Tile} Tile */
 /** @typedef {{cameras: {name: string, online: boolean}[], oldest: number, user: string}} News */
@@ -52,7 +52,7 @@ export class Player {
     } else if (record.head) {
       this.oldest = record.head.oldest;
       this.onNews(record.head);
-    } else if (record.time !== this.edge) {
+    } else if (record.time !== this.edge && record.time > 0) { // a multiview that has just started has no edge
       this.edge = record.time;
       this.offset = Math.max(this.offset, this.edge - 1e3 * performance.now());
     }
@@ -65,9 +65,10 @@ export class Player {
   /** @param {number} time */
   cue(time) {
     if (this.edge === 0) return;
+    const earliest = this.live ? this.oldest : Math.min(this.oldest, this.position); // the history may have overtaken it
     this.live = false;
     this.sought = '';
-    this.clock = Math.round(Math.min(Math.max(time, this.oldest), this.edge));
+    this.clock = Math.round(Math.min(Math.max(time, earliest), this.edge));
     this.cueing = this.cueing ?? performance.now();
   }
 
@@ -103,12 +104,20 @@ export class Player {
   // False if that is no timecode, or not in history.
   /** @param {string} timecode @param {Tile} lead */
   seek(timecode, lead) {
-    const time = lead.shown && timeOfTimecode(timecode, lead.shown);
+    const time = lead.lastShown && timeOfTimecode(timecode, lead.lastShown);
     if (time === null || time < this.oldest || time > this.edge) return false;
     this.pause(true);
     this.cue(time);
     this.sought = timecode;
     return true;
+  }
+
+  // The wall's timecode, or just its time of day where no tile has a picture.
+  /** @param {Tile} lead */
+  timecode(lead) {
+    if (lead.state === 'locked' || lead.state === 'keyframe') return lead.shown?.timecode ?? '';
+    const absence = this.tiles.map(({feed}) => feed?.absenceAt(this.position)).find((each) => each?.clock);
+    return absence?.clock ? clockAfter(absence.clock, this.position - absence.time) : '';
   }
 
   // `now` is the paint's own time. This script runs up to a frame after it, which would repeat and skip pictures.

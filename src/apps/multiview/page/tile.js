@@ -39,6 +39,8 @@ export class Tile {
     this.decoder = null;
     /** @type {import('./feed.js').Frame | null} */
     this.shown = null;
+    /** @type {import('./feed.js').Frame | null} it stays when the picture goes */
+    this.lastShown = null;
     this.blurred = false; // the tile has changed size since
     this.state = 'empty';
     this.excusedUntil = 0; // the wall does not wait for it until then
@@ -78,6 +80,7 @@ export class Tile {
     }
     canvas.getContext('bitmaprenderer')?.transferFromImageBitmap(picture);
     this.shown = frame;
+    this.lastShown = frame ?? this.lastShown;
     this.blurred = false;
     write(this.timecode, frame?.timecode ?? '');
   }
@@ -124,6 +127,7 @@ export class Tile {
       this.unplayable = false;
     }
     this.enter(this.stateAt(time));
+    if (this.shown && this.shown.time > time && this.feed?.troubleAt(time)) this.paint(null, null);
   }
 
   /** @param {string} state */

@@ -15,6 +15,13 @@ function partsOf(text) {
   return found && found.slice(1).map((part) => Number(part ?? 0));
 }
 
+// Hours, minutes and seconds, so long after a timecode in hundredths.
+/** @param {string} hundredths @param {number} span */
+export function clockAfter(hundredths, span) {
+  const parts = partsOf(hundredths);
+  return parts ? new Date(10 * count(parts, 100, false) + span / 1e3).toISOString().slice(11, 19) : '';
+}
+
 /**
  * The middle of that timecode's frame, on the day nearest to a known one; or null if it is no timecode.
  * @param {string} text @param {import('./feed.js').Frame} known
