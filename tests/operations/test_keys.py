@@ -92,6 +92,23 @@ class KeysTest(unittest.TestCase):
         self.assertFalse(cluster.status()["conductor"])
         self.assertEqual(cluster.own_page_of(thief)["cameras"], 0)
 
+    def test_repeating_an_unfinished_revocation_spares_the_new_key(self) -> None:
+        cluster = self.cluster
+        old = cluster.run("key", "issue", "guest", "--role", "viewer", "--output", str(cluster.folder / "old")).stdout
+        cluster.stop_node("node3")
+        self.assertEqual(cluster.run("key", "revoke", "guest").returncode, 1)
+        new = cluster.run("key", "issue", "guest", "--role", "viewer").stdout
+        cluster.start_node("node3")
+        cluster.wait_until_ready("node3")
+
+        def work() -> list[bool]:
+            return [cluster.run("status", "--key", key.strip()).returncode == 0 for key in (old, new)]
+        self.assertIn("has a new key", cluster.run("key", "revoke", "guest").stderr)
+        cluster.run("key", "revoke", "--again").check_returncode()
+        self.assertEqual(work(), [False, True])
+        cluster.run("key", "revoke", "guest").check_returncode()
+        self.assertEqual(work(), [False, False])
+
     def test_revocations_outlast_the_data_folders_and_check_notices_if_all_is_lost(self) -> None:
         cluster = self.cluster
         guest = cluster.run("key", "issue", "guest", "--role", "viewer").stdout.strip()

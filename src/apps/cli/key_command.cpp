@@ -20,7 +20,12 @@ struct KeyOptions {
   std::string role;
   std::vector<std::string> cameras;
   std::string output;
+  bool again = false;
+  bool force = false;
 };
+
+// Beside the records: the revocations that some node has yet to confirm.
+RevocationStore unconfirmed_in(const KeyFolder& keys) { return {.folder = keys.path() / "unconfirmed"}; }
 
 Result<int> issue(const KeyOptions& options, const KeyFolder& keys, const Resolved& /*cluster*/) {
   const Result<Role> role = parse_role(options.role);
@@ -61,19 +66,41 @@ Result<> check_safe_to_revoke(const Grant& grant, const Resolved& cluster) {
   return {};
 }
 
+// Repeating a command that did not finish must not hit the key that has replaced the revoked one.
+Result<> check_unambiguous(const std::string& name, const Records& records, const KeyFolder& keys) {
+  return unconfirmed_in(keys).load().and_then([&](const RevokedKeys& unconfirmed) -> Result<> {
+    bool unfinished = false;
+    bool valid = false;
+    for (const auto& [grant, revoked] : records) {
+      if (grant.identity.key_name != name) continue;
+      unfinished |= revoked && unconfirmed.contains(grant.id());
+      valid |= !revoked;
+    }
+    if (!unfinished || !valid) return {};
+    return failure(
+        "\"{}\" has a new key, which is still valid. To finish revoking the old one, run `framealign key revoke "
+        "--again`. To revoke the new one too, add --force",
+        name);
+  });
+}
+
 // Gives every key that was ever revoked, so that nodes also learn those that they missed.
-Result<RevokedKeys> mark_revoked(const std::string& name, const KeyFolder& keys, const Resolved& cluster) {
+Result<RevokedKeys> mark_revoked(const KeyOptions& options, const KeyFolder& keys, const Resolved& cluster) {
+  const std::string& name = options.name;
   const Result<Records> records = keys.list();
   if (!records) return tl::unexpected(records.error());
+  if (const Result<> clear = check_unambiguous(name, *records, keys); !clear && !options.force)
+    return tl::unexpected(clear.error());
   RevokedKeys all;
-  bool found = false;
+  bool found = options.again;
   for (const auto& [grant, revoked] : *records) {
     const bool named = grant.identity.key_name == name;
     found = found || named;
     if (named || revoked) all.insert(grant.id());
     if (!named || revoked) continue;
-    const Result<> marked =
-        check_safe_to_revoke(grant, cluster).and_then([&] { return keys.mark_revoked(grant.id()); });
+    const Result<> marked = check_safe_to_revoke(grant, cluster)
+                                .and_then([&] { return unconfirmed_in(keys).add({grant.id()}); })
+                                .and_then([&] { return keys.mark_revoked(grant.id()); });
     if (!marked) return tl::unexpected(marked.error());
     if (grant.identity.role == Role::node) {
       fmt::print(
@@ -96,7 +123,7 @@ Result<int> revoke(const KeyOptions& options, const KeyFolder& keys, const Resol
   if (cluster.host.key_file.empty()) return failure("revoking needs an admin's key; give it with --key");
   const auto host = RealHost::create(cluster.host);
   if (!host) return tl::unexpected(host.error());
-  const Result<RevokedKeys> revoked = mark_revoked(options.name, keys, cluster);
+  const Result<RevokedKeys> revoked = mark_revoked(options, keys, cluster);
   if (!revoked) return tl::unexpected(revoked.error());
 
   const std::vector<Address> nodes = members_of(**host, cluster);
@@ -109,10 +136,17 @@ Result<int> revoke(const KeyOptions& options, const KeyFolder& keys, const Resol
     confirmed += outcome.kept ? 1 : 0;
     shut_out += outcome.shut_out ? 1 : 0;
   }
-  if (confirmed > 0 && confirmed + shut_out == outcomes.size()) return kSuccess;
-  fmt::print("{}\n", confirmed == 0
-                         ? "No node has confirmed, so the key may still work. Run this again once a node can."
-                         : "The others will learn it when they reach a node that knows. Run this again to check.");
+  if (confirmed > 0 && confirmed + shut_out == outcomes.size()) {
+    std::error_code costs_only_a_refusal;
+    std::filesystem::remove_all(unconfirmed_in(keys).folder, costs_only_a_refusal);
+    return kSuccess;
+  }
+  fmt::print(
+      "{}\n",
+      confirmed == 0
+          ? "No node has confirmed, so the key may still work. Run `framealign key revoke --again` once a node can."
+          : "The others will learn it when they reach a node that knows. Run `framealign key revoke --again` to "
+            "check.");
   return kFailure;
 }
 
@@ -159,9 +193,13 @@ const Subcommand kKey("key", "Issue, list, revoke and rotate keys", [](CLI::App&
   CLI::App* revoking = app.add_subcommand("revoke", "End a key's connections, and refuse it from now on");
   CLI::App* rotating = app.add_subcommand("rotate", "Make every valid key again, from a new cluster secret");
   rotating->add_option("new", options->output, "Where to write them")->type_name("FOLDER")->required();
+  issuing->add_option("name", options->name, "The key's name")->type_name("NAME")->required();
+  auto* which = revoking->add_option_group("Which");
+  which->require_option(1);
+  which->add_option("name", options->name, "The key's name")->type_name("NAME");
+  which->add_flag("--again", options->again, "No other key: only have every node confirm those that are revoked");
+  revoking->add_flag("--force", options->force, "Even if this name's last revocation is not confirmed yet");
   for (CLI::App* each : {issuing, listing, revoking, rotating}) {
-    if (each == issuing || each == revoking)
-      each->add_option("name", options->name, "The key's name")->type_name("NAME")->required();
     options->cluster.add_to(*each, Role::admin);
     each->add_option("--folder", options->folder, "The keys' folder. Default: that of the settings' admin key")
         ->type_name("FOLDER");

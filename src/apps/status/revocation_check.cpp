@@ -53,9 +53,9 @@ Finding check_revocations(RealHost& host, const Overview& overview, const std::f
       finding.reasons.push_back(fmt::format("node {}: {}", nodes[index], kept.error()));
     } else if (kept->size() < all.size()) {
       const auto lacking = std::ranges::find_if(all, [&](const auto& entry) { return !kept->contains(entry.first); });
-      finding.reasons.push_back(fmt::format(
-          "node {} still takes {} of them, such as \"{}\"; run `framealign key revoke` again for any revoked key",
-          nodes[index], all.size() - kept->size(), lacking->second));
+      finding.reasons.push_back(
+          fmt::format("node {} still takes {} of them, such as \"{}\"; run `framealign key revoke --again`",
+                      nodes[index], all.size() - kept->size(), lacking->second));
     }
   }
   return finding;
