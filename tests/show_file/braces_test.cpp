@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "apps/show/plan.h"
 
 namespace framealign::show {
@@ -62,6 +64,26 @@ TEST(Roll, ChangesOnlyForTheMachineWhosePartHasChangedAndNeverWithAPassword) {
   plan.tasks[1].words = {"--offset-ms=4"};
   EXPECT_EQ(plan.roll().parts.at(0).digest, before.parts.at(0).digest);
   EXPECT_NE(plan.roll().parts.at(1).digest, before.parts.at(1).digest);
+}
+
+TEST(Roll, ChangesWithAUrlsPathOrQueryAndSaysLittleOfThem) {
+  const auto digest_of = [](const std::string& from, const std::string& encoder = "") {
+    return Plan{.tasks = {{.name = "a", .words = {"--from=" + from}, .encoder = encoder}}}.roll().parts.at(0).digest;
+  };
+  EXPECT_NE(digest_of("rtsp://u:p@h/channel-1"), digest_of("rtsp://u:p@h/channel-2"));
+  EXPECT_NE(digest_of("rtsp://h/live?channel=12"), digest_of("rtsp://h/live?channel=21"));
+  EXPECT_NE(digest_of("p", "ffmpeg -i http://h/1.ts -"), digest_of("p", "ffmpeg -i http://h/2.ts -"));
+  std::set<uint32_t> digests;
+  for (int guess = 0; guess < 10'000; ++guess) digests.insert(digest_of(fmt::format("rtmp://h/live/{}", guess)));
+  EXPECT_LE(digests.size(), 256);
+}
+
+TEST(Plan, FindsTheCamerasThatARecordingsPatternMatchesAndItsKeyDoesNotCover) {
+  const Task recording{.name = "cam-iso", .runner = Runner::gateway, .words = {"--to=iso", "--", "cam-*", "cam-3"}};
+  const Plan plan{.tasks = {{.name = "cam-1"}, {.name = "cam-2"}, {.name = "cam-3"}, {.name = "other"}, recording}};
+  EXPECT_EQ(uncovered_cameras(plan, recording, {.role = Role::output, .cameras = {"cam-1"}}),
+            std::vector<std::string>{"cam-2"});
+  EXPECT_TRUE(uncovered_cameras(plan, recording, {.role = Role::output}).empty());
 }
 
 }  // namespace

@@ -4,20 +4,58 @@
 #include <map>
 
 #include "apps/settings/resolve.h"
+#include "base/core/name_pattern.h"
 
 namespace framealign::show {
+namespace {
+
+constexpr std::string_view kAfterScheme = "://";
+
+// Of the paths and queries in its URLs. They choose a stream but may hold its key, so this has only eight bits. Any
+// change of one character shows.
+uint32_t checksum_of_paths(std::string_view text) {
+  constexpr uint32_t kPrime = 251;
+  uint32_t sum = 0;
+  for (size_t found = text.find(kAfterScheme); found != std::string_view::npos; found = text.find(kAfterScheme)) {
+    text.remove_prefix(found + kAfterScheme.size());
+    std::string_view url = text.substr(0, text.find(' '));
+    if (const size_t at = url.rfind('@'); at != std::string_view::npos) url.remove_prefix(at + 1);
+    url.remove_prefix(std::min(url.find_first_of("/?#"), url.size()));
+    for (const char letter : url) sum = (sum * 37 + static_cast<unsigned char>(letter)) % kPrime;
+  }
+  return sum;
+}
+
+}  // namespace
 
 ShowRoll Plan::roll() const {
   std::map<std::pair<std::string, Runner>, uint32_t> digests;
   for (const Task& task : tasks) {
     // Viewers see the digest, so it must not let them test guesses at a password.
     std::string text = task.name + '\n' + task.command + '\n' + without_secrets(task.encoder);
-    for (const std::string& word : task.words) text += '\n' + without_secrets(word);
+    std::string whole = task.encoder;
+    for (const std::string& word : task.words) {
+      text += '\n' + without_secrets(word);
+      whole += ' ' + word;
+    }
+    if (const uint32_t paths = checksum_of_paths(whole); paths != 0) text += '\n' + std::to_string(paths);
     digests[{task.machine, task.runner}] += static_cast<uint32_t>(hash_of(bytes_of(text)));
   }
   ShowRoll roll{modified};
   for (const auto& [part, digest] : digests) roll.parts.push_back({part.first, part.second, digest});
   return roll;
+}
+
+std::vector<std::string> uncovered_cameras(const Plan& plan, const Task& recording, const Identity& key) {
+  const std::ranges::subrange selection(std::ranges::find(recording.words, "--"), recording.words.end());
+  std::vector<std::string> cameras;
+  for (const Task& camera : plan.tasks) {
+    const auto takes_it = [&](const std::string& each) { return selects(each, camera.name); };
+    if (camera.runner == Runner::agent && !key.may(Action::watch, camera.name) &&
+        std::ranges::any_of(selection, takes_it) && std::ranges::count(selection, camera.name) == 0)
+      cameras.push_back(camera.name);
+  }
+  return cameras;
 }
 
 std::string_view block_name(Runner runner) { return runner == Runner::agent ? "camera" : "output"; }
@@ -27,7 +65,6 @@ std::filesystem::path camera_pipe(const Address& agent_socket, const std::string
 }
 
 std::string without_secrets(std::string_view text) {
-  constexpr std::string_view kAfterScheme = "://";
   std::string safe;
   for (size_t found = text.find(kAfterScheme); found != std::string_view::npos; found = text.find(kAfterScheme)) {
     safe += text.substr(0, found + kAfterScheme.size());

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/core/identity.h"
 #include "base/wire/show_messages.h"
 
 // A show file, with its patterns spelled out and its options checked.
@@ -30,6 +31,9 @@ struct Plan {
 
   ShowRoll roll() const;
 };
+
+// The show's cameras that a recording's patterns match and its key does not cover.
+std::vector<std::string> uncovered_cameras(const Plan& plan, const Task& recording, const Identity& key);
 
 std::string_view block_name(Runner runner);
 // The named pipe of a camera that has no `from`.

@@ -149,11 +149,25 @@ Result<Plan> ShowRunner::ask_for_plan() {
   return *plan;
 }
 
+// Nodes hide such cameras from a pattern. One that is asked for by name is refused, and status says so.
+void ShowRunner::name_uncovered_cameras(const Plan& plan, Task& task) const {
+  if (task.command != cli::kRecordCommand.name) return;
+  constexpr std::string_view kKeyOption = "--key=";
+  fs::path file = options_.host.key_file;
+  for (const std::string& word : task.words) {
+    if (word.starts_with(kKeyOption)) file = options_.file.parent_path() / word.substr(kKeyOption.size());
+  }
+  const Result<Key> key = Key::load(file);
+  if (!key) return;  // the cluster has none, or the recorder will say why
+  std::ranges::copy(uncovered_cameras(plan, task, key->grant.identity), std::back_inserter(task.words));
+}
+
 void ShowRunner::adopt(const Plan& plan) {
   std::vector<Task> tasks;
   std::ranges::copy_if(plan.tasks, std::back_inserter(tasks), [this](const Task& task) {
     return task.machine == options_.machine && task.runner == options_.runner;
   });
+  for (Task& task : tasks) name_uncovered_cameras(plan, task);
   report_.roll = plan.roll();
   report_.digest = 0;
   for (const ShowPart& part : report_.roll.parts) {

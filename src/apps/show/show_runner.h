@@ -39,6 +39,7 @@ class ShowRunner {
   void run();
   void load();
   Result<Plan> ask_for_plan();
+  void name_uncovered_cameras(const Plan& plan, Task& task) const;
   void adopt(const Plan& plan);
   void tend();
   void send_report();

@@ -18,17 +18,20 @@ Result<std::map<std::string, Selection::Place>> Selection::places() const {
     if (auto named = check_name(cameras[index]); !named) return failure("camera {}: {}", index + 1, named.error());
     if (!places.emplace(cameras[index], Place{index}).second) return failure("{} is named twice", cameras[index]);
   }
-  const Result<Key> key = host.key ? *host.key : Key::load(host.key_file);
-  const Identity identity = key ? key->grant.identity : Identity{};
+  const Identity key = identity();
   for (size_t index = 0; with_sound && index < cameras.size(); ++index) {
     for (size_t track = 1; track < kMaxTracks; ++track) {
       const std::string name = track_name(cameras[index], track);
       // A key that lists its cameras would otherwise be refused tracks that few of them have.
-      if (check_name(name) && (track == 1 || identity.may(Action::watch, name)))
-        places.emplace(name, Place{index, track});
+      if (check_name(name) && (track == 1 || key.may(Action::watch, name))) places.emplace(name, Place{index, track});
     }
   }
   return places;
+}
+
+Identity Selection::identity() const {
+  const Result<Key> key = host.key ? *host.key : Key::load(host.key_file);
+  return key ? key->grant.identity : Identity{};
 }
 
 Selection::Place Selection::Place::for_format(uint32_t format) const {

@@ -26,6 +26,7 @@ struct Selection {
   };
   // Of every name to subscribe to. Fails for a bad or repeated name.
   Result<std::map<std::string, Place>> places() const;
+  Identity identity() const;                                  // of its key
   bool selects(const std::string& camera) const;              // by name or by pattern
   bool has_with_its_picture(const std::string& sound) const;  // so a file of its own would only take it from there
 };
