@@ -16,7 +16,7 @@ The start is taken from the output's cursor as soon as it has the cluster's time
 `test_a_recorder_that_dies_before_its_first_group_keeps_its_start`.
 
 ## What was tried
-Saving the machine's own time of day at opening would cover a recorder that never reached the cluster. It was left out, since that clock is not trusted anywhere else. Such a recorder says that it failed, and leaves an empty folder.
+A recorder that never reaches the cluster [needs another clock](bug-a-recorder-without-the-time-forgot-its-start.md).
 
 ## Cost
 Two more syncs at each start.

@@ -2,6 +2,7 @@
 import csv
 import shutil
 import signal
+import socket
 import subprocess
 import time
 import unittest
@@ -55,6 +56,20 @@ class TakesTest(unittest.TestCase):
         time.sleep(1)
         recorder.kill()
         time.sleep(2)
+        recorder = self.record("cam")
+        self.wait_until_it_grows(self.take / "cam.mp4")
+        self.assert_has_each_once(self.take / "cam.mp4", first, self.stop(recorder))
+
+    def test_a_recorder_that_is_stopped_before_it_has_the_time_keeps_its_start(self) -> None:
+        self.roll(Camera("cam"))
+        with socket.create_server(("127.0.0.1", 0)) as mute_node:
+            recorder = self.record(f"cam --nodes 127.0.0.1:{mute_node.getsockname()[1]}")
+            mute_node.settimeout(PATIENCE)
+            self.enterContext(mute_node.accept()[0])
+            first = self.studio.number_now() + FPS // 2
+            time.sleep(3)
+            recorder.terminate()
+            self.assertEqual(recorder.wait(PATIENCE), 2)
         recorder = self.record("cam")
         self.wait_until_it_grows(self.take / "cam.mp4")
         self.assert_has_each_once(self.take / "cam.mp4", first, self.stop(recorder))
@@ -165,6 +180,21 @@ class TakesTest(unittest.TestCase):
         self.studio.signal(booth, signal.SIGCONT)
         wait_until(lambda: len(processes_under(gateway.pid)) == 1, "the old recorder has ended")
         self.assertGreater(len(numbers_in(self.take / "cam-late.mp4")), FPS)
+
+    def test_a_take_that_waits_for_a_silent_machine_does_not_run_on(self) -> None:
+        booth = self.studio.shell("exec framealign agent --name booth --socket booth.sock")
+        wait_until((self.cluster.folder / "booth.sock").exists, "the second agent listens")
+        self.roll(Camera("cam"), Camera("other", machine=Machine(self.cluster.folder / "booth.sock")))
+        recorder = self.record("'cam*'")
+        self.wait_until_it_grows(self.take / "cam.mp4")
+        self.studio.signal(booth, signal.SIGSTOP)
+        time.sleep(3)
+        recorder.terminate()
+        end = self.studio.number_now()
+        time.sleep(4)
+        self.studio.signal(booth, signal.SIGCONT)
+        self.assertEqual(recorder.wait(PATIENCE), 0)
+        self.assertAlmostEqual(numbers_in(self.take / "cam.mp4")[-1], end, delta=2 * FPS)
 
     def write_show(self, to: str) -> None:
         (self.cluster.folder / "show.toml").write_text(

@@ -24,6 +24,10 @@ class Encoder : private Link::Handler {
   void begin_run();   // a new timeline, on the same one
   void end_take();
   void hang() { timer_->cancel(); }
+  void hand_over_one() {  // while it hangs
+    hand_over();
+    hang();
+  }
   void recover() { timer_->set(host_.now()); }  // with every frame since
 
   std::vector<Position> taken;  // by seq

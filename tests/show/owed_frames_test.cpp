@@ -59,5 +59,23 @@ TEST(OwedFrames, AHungEncoderHoldsUpNoRecordingOfOtherCameras) {
   EXPECT_EQ(fates.released + fates.unaligned, screen.taken.size());
 }
 
+// `ingest` hands over the last frames before a still only once that has lasted 10 s.
+TEST(OwedFrames, FramesThatComeLateInAPauseDoNotBeginItAgain) {
+  Rig rig;
+  Encoder screen(rig.on_air(rig.add_machine()), "screen");
+  const Viewer& recorder =
+      rig.add_viewer({.cameras = {"camera", "screen"}, .mode = OutputMode::complete, .keep_unaligned = true});
+  rig.world.run_for(3s);
+  screen.begin_take();
+  rig.world.run_for(8s);
+  screen.hang();
+  rig.world.run_for(1s);
+  const ClusterTime end = recorder.output->now().value_or(ClockReading{}).estimate;
+  rig.world.run_for(8500ms);
+  screen.hand_over_one();
+  rig.world.run_for(4s);
+  EXPECT_GT(recorder.groups.back().instant, end);
+}
+
 }  // namespace
 }  // namespace framealign::rig

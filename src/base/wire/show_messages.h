@@ -14,12 +14,21 @@ struct ListCameras {
   FRAMEALIGN_FIELDS(since)
 };
 
+// Machines go by the hashes of their names, which an output's key may not see.
+struct MachineSilence {
+  uint64_t machine = 0;
+  Duration silent_for{};
+  FRAMEALIGN_FIELDS(machine, silent_for)
+};
+
 // Those that the key may watch, and of which the node holds an entry from `since` or later.
 struct CameraList {
   static constexpr auto kType = MessageType::camera_list;
   std::vector<std::string> names;
-  wire::Appended unheard_ns;  // unless 0: how long a machine has been silent, which may have others
-  FRAMEALIGN_FIELDS(names, unheard_ns)
+  wire::Appended unheard_ns;           // the longest of `silent`, which earlier releases do not send
+  std::vector<MachineSilence> silent;  // they may have other cameras, unless another node hears them
+  std::vector<uint64_t> heard;
+  FRAMEALIGN_FIELDS(names, unheard_ns, wire::kMayEnd, silent, heard)
 };
 
 enum class Runner : uint8_t { agent = 0, gateway = 1 };

@@ -1,5 +1,8 @@
 #include "cluster/links/camera_directory.h"
 
+#include <algorithm>
+#include <map>
+#include <ranges>
 #include <utility>
 
 #include "cluster/links/placement.h"
@@ -20,7 +23,9 @@ Result<> CameraDirectory::Source::handle(Message& message) {
   return wire::dispatch<CameraList>(message, [this](CameraList& list) -> Result<> {
     if (!asked_at_) return failure("it sent a list of cameras unasked");
     names = std::move(list.names);
-    unheard = Duration(std::min<uint64_t>(list.unheard_ns.value, kLongestSilence.count()));
+    silent = std::move(list.silent);
+    heard = std::move(list.heard);
+    if (silent.empty() && list.unheard_ns.value > 0) silent = {{.silent_for = Duration(list.unheard_ns.value)}};
     names_asked_at = std::exchange(asked_at_, std::nullopt);
     return {};
   });
@@ -58,12 +63,21 @@ std::optional<MachineTime> CameraDirectory::complete_at() const {
 }
 
 std::optional<MachineTime> CameraDirectory::silent_since() const {
-  std::optional<MachineTime> earliest;
+  std::map<uint64_t, MachineTime> last_heard;
   for (const auto& [member, source] : sources_) {
-    if (!source->up() || !source->names_asked_at || source->unheard == 0ns) continue;
-    earliest = std::min(earliest.value_or(MachineTime::max()), *source->names_asked_at - source->unheard);
+    if (!source->up() || !source->names_asked_at) continue;
+    for (const auto& [machine, silent_for] : source->silent) {
+      const MachineTime since = *source->names_asked_at - std::clamp(silent_for, 0ns, kLongestSilence);
+      MachineTime& earliest = last_heard.try_emplace(machine, since).first->second;
+      earliest = std::min(earliest, since);
+    }
   }
-  return earliest;
+  for (const auto& [member, source] : sources_) {
+    if (!source->up()) continue;
+    for (const uint64_t machine : source->heard) last_heard.erase(machine);
+  }
+  if (last_heard.empty()) return std::nullopt;
+  return std::ranges::min(last_heard | std::views::values);
 }
 
 bool CameraDirectory::may_have_missed_cameras() const {

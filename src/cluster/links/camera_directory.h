@@ -24,7 +24,7 @@ class CameraDirectory {
   std::optional<MachineTime> complete_at() const;
   // So many members have never answered that they may have all copies of a camera.
   bool may_have_missed_cameras() const;
-  // A machine has been silent since then, and may have cameras that no node has heard of.
+  // No node has heard a machine since then, so it may have cameras that none knows of.
   std::optional<MachineTime> silent_since() const;
 
  private:
@@ -35,7 +35,8 @@ class CameraDirectory {
 
     std::vector<std::string> names;
     std::optional<MachineTime> names_asked_at;
-    Duration unheard{};  // by that answer
+    std::vector<MachineSilence> silent;  // by that answer
+    std::vector<uint64_t> heard;
 
    private:
     void on_up() override { asked_at_.reset(); }

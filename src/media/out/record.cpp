@@ -1,6 +1,7 @@
 #include "media/out/record.h"
 
 #include <fcntl.h>
+#include <fmt/ranges.h>
 #include <sys/file.h>
 
 #include <algorithm>
@@ -20,17 +21,23 @@ constexpr Duration kCheckpointInterval = 1s;
 constexpr Duration kCatchUpWithin = 15s;
 constexpr Duration kPicturesWithin = 15s;
 constexpr Duration kLookForTimeInterval = 5ms;
+constexpr Duration kLongestRewind = 24h;
 
-Result<Checkpoint> load_or_begin(const Selection& selection, const RecordOptions& options) {
+Result<Checkpoint> load_or_begin(const Selection& selection, const RecordOptions& options, WallTime now) {
   const Destination& to = options.to;
   const Result<std::optional<Checkpoint>> saved = load_checkpoint(to.folder);
   if (!saved) return tl::unexpected(saved.error());
+  Checkpoint fresh{.container = to.container, .with_sound = selection.with_sound};
+  fresh.asked_from = now - options.rewind;
   if (!*saved) {
-    Checkpoint fresh{.container = to.container, .with_sound = selection.with_sound};
     fresh.reached_end = options.is_retired();  // it has been moved away
     return fresh.reached_end ? fresh : to.create_empty().map([&] { return fresh; });
   }
   const Checkpoint& checkpoint = **saved;
+  if (checkpoint.start == ClusterTime{} && checkpoint.asked_from != WallTime{}) {
+    fresh.asked_from = std::clamp(checkpoint.asked_from, fresh.asked_from - kLongestRewind, fresh.asked_from);
+    return fresh;
+  }
   const auto goes_on = [&](const FileState& file) { return selection.selects(file.reel.camera); };
   if ((!options.take_new_cameras && !std::ranges::all_of(checkpoint.files, goes_on)) ||
       checkpoint.container != to.container || checkpoint.with_sound != selection.with_sound) {
@@ -43,14 +50,15 @@ Result<Checkpoint> load_or_begin(const Selection& selection, const RecordOptions
 // Decides which cameras a recording has, and when it starts and ends.
 class Recorder {
  public:
-  Recorder(Feed& feed, Selection selection, const RecordOptions& options, Checkpoint& state, Recording& recording)
+  Recorder(Feed& feed, Selection selection, const RecordOptions& options, Checkpoint& state, Recording& recording,
+           Duration rewind)
       : feed_(feed),
         selection_(std::move(selection)),
         options_(options),
         state_(state),
         recording_(recording),
         scout_(feed, selection_.output.name),
-        begins_in_the_past_(state.start != ClusterTime{} || options.rewind > 0ns) {}
+        begins_in_the_past_(state.start != ClusterTime{} || rewind > 0ns) {}
 
   Result<> run() {
     if (auto begun = follow_selection().and_then([this] { return begin(); }); !begun) return begun;
@@ -70,11 +78,13 @@ class Recorder {
  private:
   // The start is saved as soon as the output knows it, which can be long before its first group.
   Result<> begin() {
+    if (auto saved = state_.start == ClusterTime{} ? save() : Result<>(); !saved) return saved;
     while (!feed_.output().now() || feed_.output().cursor().empty()) {
       if (feed_.stopping()) return shortfall();
       feed_.wait_until(feed_.host().now() + kLookForTimeInterval);
     }
     if (state_.start == ClusterTime{}) state_.start = decode_cursor(feed_.output().cursor())->last_instant + 1ns;
+    silent_until_ = feed_.output().now().value_or(ClockReading{}).estimate;  // for all that this run knows
     for (Selected& each : state_.selected) each.since = std::max(each.since, state_.start);
     if (!options_.is_retired()) state_.end = {};
     state_.reached_end = false;
@@ -88,7 +98,7 @@ class Recorder {
     }
     if (auto noted = note_end(); !noted) return noted;
     drop_the_unselected();
-    if (awaits_cameras() && state_.end != ClusterTime{}) put_off_the_end();
+    if (awaits_cameras() && state_.end != ClusterTime{}) watch_silent_machines();
     if (has_patterns_) {
       if (auto added = add_found_cameras(); !added) return added;
       if (!scout_.has_seen_past(std::max(recording_.instant(), state_.start))) {
@@ -96,13 +106,18 @@ class Recorder {
         return {};
       }
     }
-    if (const Group* group = feed_.next()) recording_.take(*group);
+    if (has_all_known_cameras()) {
+      scout_.wait();  // the files stay at their end meanwhile
+    } else if (const Group* group = feed_.next()) {
+      recording_.take(*group);
+    }
     return feed_.output().is_refused() ? failure("{}", feed_.output().problem()) : Result<>();
   }
 
   Result<> follow_selection() {
     has_patterns_ = std::ranges::any_of(selection_.cameras, is_pattern);
     scout_.forget();
+    warn_of_uncovered_patterns();
     changed_at_ = ClusterTime::max();
     const std::vector<Selected> before = std::exchange(state_.selected, {});
     for (const std::string& each : selection_.cameras) {
@@ -179,17 +194,18 @@ class Recorder {
   }
 
   // The output waits for a silent machine's known cameras. One that began in the silence shows only after it.
-  void put_off_the_end() {
+  void watch_silent_machines() {
     if (!has_patterns_) scout_.look(state_.end);
     const std::optional<ClockReading> now = feed_.output().now();
     awaits_machine_ = now && scout_.may_be_owed_cameras_from_before(state_.end);
-    if (awaits_machine_) state_.end = now->estimate;
+    if (awaits_machine_) silent_until_ = now->estimate;
   }
 
   bool has_passed_the_end() const { return state_.end != ClusterTime{} && recording_.instant() >= state_.end; }
-  bool has_all() const {
+  bool has_all_known_cameras() const {
     return has_passed_the_end() && !may_lack_cameras() && !feed_.output().owes_frames_before(state_.end);
   }
+  bool has_all() const { return has_all_known_cameras() && (!awaits_cameras() || scout_.has_seen_past(silent_until_)); }
 
   // Nodes that it has never heard may have the only copies of a camera from before it began to ask.
   bool may_lack_cameras() const {
@@ -213,7 +229,7 @@ class Recorder {
 
   Result<> shortfall() const {
     std::string what = "may end early";
-    if (awaits_machine_) {
+    if (awaits_machine_ || has_all_known_cameras()) {
       what = "may lack what a silent machine has captured";
     } else if (has_passed_the_end()) {
       what = may_lack_cameras() ? "may lack cameras, since several nodes have not answered"
@@ -222,6 +238,16 @@ class Recorder {
       what = fmt::format("end {:.0f} s early", std::ceil(to_seconds(state_.end - recording_.instant())));
     }
     return failure("the files {}; repeat the command while the cluster's history still has the rest", what);
+  }
+
+  // Nodes do not tell of cameras that a key may not watch.
+  void warn_of_uncovered_patterns() const {
+    const Identity key = selection_.identity();
+    for (const std::string& each : selection_.cameras) {
+      if (!is_pattern(each) || key.may(Action::watch, each)) continue;
+      feed_.host().log(Severity::warning, fmt::format("{} takes only the cameras that this key covers: {}", each,
+                                                      fmt::join(key.cameras, ", ")));
+    }
   }
 
   void warn_of_absent_cameras() const {
@@ -243,6 +269,7 @@ class Recorder {
   bool begins_in_the_past_;
   bool has_patterns_ = false;
   bool awaits_machine_ = false;
+  ClusterTime silent_until_{};             // a machine that may have begun a camera before the end
   std::optional<ClusterTime> changed_at_;  // of the selection, until the files reach that; the most, until it is known
   std::set<size_t> dropped_;
   std::optional<MachineTime> give_up_at_;
@@ -258,14 +285,15 @@ Result<> record(const Selection& selection, const RecordOptions& options) {
   const Result<Descriptor> lock = Descriptor::open(to.folder, O_RDONLY | O_DIRECTORY);
   if (!lock) return tl::unexpected(lock.error());
   if (::flock(lock->get(), LOCK_EX | LOCK_NB) != 0) return failure("another recorder is using {}", to.folder.string());
-  Result<Checkpoint> state = load_or_begin(selection, options);
+  const WallTime began(std::chrono::system_clock::now().time_since_epoch());
+  Result<Checkpoint> state = load_or_begin(selection, options, began);
   if (!state) return tl::unexpected(state.error());
   if (options.is_retired() && state->reached_end) return {};
 
   OutputOptions output = RecordingFolder::options_for(selection);
   output.cursor = state->cursor;
   if (state->start == ClusterTime{}) {
-    output.rewind = options.rewind;
+    output.rewind = state->asked_from == WallTime{} ? options.rewind : began - state->asked_from;
   } else if (output.cursor.empty()) {
     output.start = state->start;
   }
@@ -274,7 +302,7 @@ Result<> record(const Selection& selection, const RecordOptions& options) {
   for (const FileState& file : state->files) so_far.cameras.push_back(file.reel.camera);
   return Feed::open(so_far, output).and_then([&](const std::unique_ptr<Feed>& feed) {
     return Recording::open(*feed, to, *state).and_then([&](const std::unique_ptr<Recording>& recording) {
-      return Recorder(*feed, selection, options, *state, *recording).run();
+      return Recorder(*feed, selection, options, *state, *recording, output.rewind).run();
     });
   });
 }

@@ -40,8 +40,9 @@ struct CheckpointOf {
   std::vector<Selected> selected;
   ClusterTime end{};  // zero unless it was told to stop
   bool reached_end = false;
+  WallTime asked_from{};  // by this machine's clock; it stands in for a `start` that no run has learnt
   FRAMEALIGN_FIELDS(version, container, start, cursor, noted_until, index_bytes, with_sound, files, holes,
-                    wire::kMayEnd, selected, end, reached_end)
+                    wire::kMayEnd, selected, end, reached_end, wire::kMayEnd, asked_from)
 };
 using Checkpoint = CheckpointOf<FileState, 2>;
 

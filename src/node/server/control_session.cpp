@@ -79,7 +79,7 @@ Result<> ControlSession::handle(ShowReport& report) {
 
 Result<> ControlSession::handle(const ListCameras& request) {
   return require(Action::watch, "watch").map([&] {
-    CameraList list{node_.cameras_since(request.since), {static_cast<uint64_t>(node_.longest_silence().count())}};
+    CameraList list = node_.cameras_since(request.since);
     std::erase_if(list.names, [&](const std::string& name) { return !link_.peer().may(Action::watch, name); });
     wire::send(link_, list);
   });

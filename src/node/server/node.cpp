@@ -83,18 +83,18 @@ class ClusterNode final : public Node {
     return streams;
   }
 
-  std::vector<std::string> cameras_since(ClusterTime time) override {
-    std::vector<std::string> names;
+  CameraList cameras_since(ClusterTime time) override {
+    CameraList list;
     for (const StoredCamera& camera : store_.cameras()) {
-      if (camera.last_time() >= time) names.push_back(camera.name);
+      if (camera.last_time() >= time) list.names.push_back(camera.name);
     }
-    return names;
-  }
-
-  Duration longest_silence() override {
     const MachineTime now = host_.now();
     store_.agents().edition(now);
-    return now - store_.agents().any_silent_since().value_or(now);
+    list.unheard_ns.value = (now - store_.agents().any_silent_since().value_or(now)).count();
+    for (const auto& [agent, since] : store_.agents().recent_silences())
+      list.silent.push_back({hash_of(bytes_of(agent)), now - since});
+    for (const std::string& agent : store_.agents().heard()) list.heard.push_back(hash_of(bytes_of(agent)));
+    return list;
   }
 
   NodeReport report() const override {

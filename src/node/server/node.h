@@ -46,8 +46,7 @@ class Node {
   virtual std::optional<ClockReading> cluster_now() const = 0;
   virtual WallTime time_of_day() const = 0;   // the cluster's, or else its machine's
   virtual size_t streams_served() const = 0;  // pairs of output and camera that this node sends frames for
-  virtual std::vector<std::string> cameras_since(ClusterTime time) = 0;
-  virtual Duration longest_silence() = 0;  // of the machines that fell silent lately; zero if there are none
+  virtual CameraList cameras_since(ClusterTime time) = 0;
   virtual NodeReport report() const = 0;
 };
 

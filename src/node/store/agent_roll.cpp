@@ -28,10 +28,14 @@ void AgentRoll::note_silent(const std::string& agent, MachineTime now) {
 
 std::vector<std::string> AgentRoll::lately_heard() const {
   std::set<std::string> agents(heard_.begin(), heard_.end());
-  for (const auto& [agent, since] : silent_) {
-    if (recent_silences_.contains(since)) agents.insert(agent);
-  }
+  for (const auto& [agent, since] : recent_silences()) agents.insert(agent);
   return {agents.begin(), agents.end()};
+}
+
+std::map<std::string, MachineTime> AgentRoll::recent_silences() const {
+  std::map<std::string, MachineTime> recent = silent_;
+  std::erase_if(recent, [this](const auto& silence) { return !recent_silences_.contains(silence.second); });
+  return recent;
 }
 
 void AgentRoll::expect(const std::vector<std::string>& agents, MachineTime now) {

@@ -24,6 +24,8 @@ class AgentRoll {
   std::optional<MachineTime> silent_since(const std::string& agent) const;
   // The earliest, of machines whose clocks can still align a frame.
   std::optional<MachineTime> any_silent_since() const;
+  std::map<std::string, MachineTime> recent_silences() const;  // all of those
+  const std::multiset<std::string>& heard() const { return heard_; }
   uint64_t edition(MachineTime now);  // rises whenever one of those answers may have changed
 
  private:

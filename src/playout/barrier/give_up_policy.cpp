@@ -353,8 +353,10 @@ GiveUpPolicy::Outcome GiveUpPolicy::judge_loss(CameraRelease& track, const Camer
     return Outcome::gave_up;
   }
   // A still picture, or a hung encoder. An output that keeps unaligned frames gets whatever comes later anyway.
+  // The frames that were held back at its start come during it, so it counts from their capture.
   const bool is_paused = !hole && !track.missing_end() && supply.agent() == AgentState::alive &&
-                         quiet > kLongestPause && !next_is_in_backlog(supply, outlook.stop.next());
+                         quiet > (age > kLongestPause ? kWidenAfter : kLongestPause) &&
+                         !next_is_in_backlog(supply, outlook.stop.next());
   if (is_paused && track.keeps_unaligned()) {
     abandoned_ = true;
     return Outcome::gave_up;
