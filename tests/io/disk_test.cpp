@@ -90,6 +90,14 @@ TEST_F(DiskTest, GrowsOnlyAsFarAsItMayAndKeepsWhatItHolds) {
   EXPECT_LT(disk->size_limit(), 2 * kSize + std::filesystem::space(folder / "ring").capacity / 3);
 }
 
+TEST(DiskSize, ASpoolGrowsOnANearlyFullDiskAndARingDoesNot) {
+  constexpr uint64_t kMega = 1'000'000;
+  EXPECT_EQ(kSpoolSize.limit(0, 400 * kMega), 300 * kMega);
+  EXPECT_EQ(kSpoolSize.limit(300 * kMega, 100 * kMega), 300 * kMega);
+  EXPECT_EQ(kSpoolSize.limit(0, 100'000 * kMega), 96'000 * kMega);
+  EXPECT_EQ((DiskSize{.at_most = UINT64_MAX}.limit(kSize, 400 * kMega)), kSize);
+}
+
 TEST_F(DiskTest, GrowingDoesNotTouchThePartThatIsInUse) {
   disk.reset();
   disk = must(host->open_disk(folder / "ring", {kSize, 2 * kSize}));

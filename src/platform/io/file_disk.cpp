@@ -23,7 +23,6 @@ constexpr size_t kWriteBytes = 2 * kHugePageBytes;
 constexpr size_t kReadBytes = size_t{1} << 20;  // each reading thread keeps this much
 // Reading through a gap this small is cheaper than a second request.
 constexpr uint64_t kMaxGapBytes = uint64_t{64} << 10;
-constexpr uint64_t kLeftFreeBytes = 4'000'000'000;  // a file that grows leaves this for the machine's other work
 
 constexpr uint64_t block_floor(uint64_t offset) { return offset / Disk::kBlockBytes * Disk::kBlockBytes; }
 constexpr uint64_t block_ceiling(uint64_t offset) { return block_floor(offset + Disk::kBlockBytes - 1); }
@@ -192,8 +191,7 @@ class FileDisk final : public Disk {
   uint64_t size_limit() const override {
     struct statvfs system{};
     if (size_ >= allowed_.at_most || fstatvfs(file_.get(), &system) != 0) return size_;
-    const uint64_t room = std::max(system.f_bavail * system.f_frsize, kLeftFreeBytes) - kLeftFreeBytes;
-    return block_floor(std::min(size_ + (room / allowed_.sharers), allowed_.at_most));
+    return block_floor(allowed_.limit(size_, system.f_bavail * system.f_frsize));
   }
 
   void grow_by(uint64_t bytes) override {
