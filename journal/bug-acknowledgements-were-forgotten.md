@@ -14,7 +14,7 @@ An agent remembered 256 finished runs that were owed acknowledgements. That limi
 
 ## Fix
 
-It asks the outbox. A run is remembered for as long as some of its frames wait there and its encoder is connected, until 2 minutes after the camera has closed.
+It asks the outbox. A run is remembered for as long as some of its frames wait there and its encoder is connected.
 
 ## Test
 

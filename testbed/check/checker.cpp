@@ -47,7 +47,8 @@ void Checker::advance(TrueTime now) {
 }
 
 void Checker::settle() {
-  const TrueTime overdue = findings_.now - run_.history - kLongestWait;
+  // After the show, recorders rightly wait for as long as frames are still being saved. Then kDrainLimit ends the run.
+  const TrueTime overdue = std::min(findings_.now, run_.end) - run_.history - kLongestWait;
   std::vector<uint64_t> first_needed(ledgers_.size(), UINT64_MAX);
   TrueTime unwanted = findings_.now;
   for (checking::OutputJudge& output : outputs_) {

@@ -202,6 +202,16 @@ TEST_F(IntakeTest, AcknowledgementsComeHoweverManyRunsLater) {
   EXPECT_EQ(encoder->heard<FramesSaved>().size(), kRuns);
 }
 
+TEST_F(IntakeTest, AcknowledgementsComeHoweverLongAfterTheCameraClosed) {
+  start_granted();
+  play(kGop);
+  encoder->send(CloseCamera{0});
+  host.run_until(host.now() + 20min);
+  ASSERT_TRUE(logs.observers.contains("wide"));
+  logs.observers.at("wide")->on_saved(1, 0, kGop);
+  EXPECT_EQ(encoder->heard<FramesSaved>().size(), 1);
+}
+
 TEST_F(IntakeTest, FramesWaitForAFirstLockOnlyWhileTheyCanBeOnTime) {
   clock.certified = false;
   start_granted();

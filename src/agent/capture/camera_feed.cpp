@@ -9,7 +9,6 @@ namespace framealign {
 namespace {
 
 constexpr Duration kRetryInterval = 10ms;
-constexpr Duration kAcknowledgementPatience = 2min;
 constexpr size_t kMaxTakes = 256;
 
 }  // namespace
@@ -78,8 +77,7 @@ void CameraFeed::tick(MachineTime now) {
   if (!log_) return;
   if (!takes_.empty()) {
     pump(now);
-  } else if (written_.empty() || now - last_busy_ > kAcknowledgementPatience) {
-    written_.clear();
+  } else if (written_.empty()) {
     log_.reset();
   }
 }
