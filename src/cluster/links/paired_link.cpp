@@ -96,6 +96,12 @@ void PairedLink::adopt(PairedLink& spare, uint64_t ticket) {
   look_soon();
 }
 
+size_t PairedLink::early_bytes() const {
+  size_t total = 0;
+  for (const auto& [ordinal, connection] : connections_) total += connection->early.bytes();
+  return total;
+}
+
 void PairedLink::add(std::unique_ptr<Connection> connection, uint64_t ordinal) {
   host_.count("link_paired");
   connection->pair = this;

@@ -40,6 +40,7 @@ class PairedLink final : public Link {
   void offer_spares();  // before anything else is sent
   bool awaits(const PairedLink& spare, uint64_t ticket) const;
   void adopt(PairedLink& spare, uint64_t ticket);  // `spare` is then good for nothing
+  size_t early_bytes() const;                      // of messages that wait for others that they have overtaken
 
   void send(uint8_t type, ByteView body, Bytes payload) override;
   size_t queued_bytes() const override { return sending_->link->queued_bytes(); }

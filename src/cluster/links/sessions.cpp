@@ -1,6 +1,7 @@
 #include "cluster/links/sessions.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/core/limits.h"
 
@@ -11,6 +12,7 @@ constexpr Duration kHelloLimit = 5s;
 constexpr Duration kSilenceLimit = 15s;
 constexpr size_t kMaxQueuedBytes = size_t{192} << 20;
 constexpr size_t kMaxRequestBytes = size_t{1088} << 10;  // a little more than any session takes, which then says why
+constexpr size_t kMostEarlyBytesOfAKey = 8 * kMaxFrameBytes;
 
 size_t largest_message_for(Purpose purpose) {
   if (purpose == Purpose::control || purpose == Purpose::read) return kMaxRequestBytes;
@@ -34,9 +36,16 @@ Result<std::unique_ptr<Listener>> Sessions::listen(const Address& at) {
 }
 
 void Sessions::check() {
+  std::map<std::string, size_t> early_by_key;
   for (auto next = accepted_.begin(); next != accepted_.end();) {
     Accepted& accepted = *next++;
-    if (const Result<> health = accepted.check(); !health) accepted.refuse(health.error());
+    Result<> health = accepted.check();
+    if (const size_t early = accepted.link.early_bytes(); early > 0) {
+      size_t& total = early_by_key[accepted.link.peer().key_name];
+      total += early;
+      if (total > kMostEarlyBytesOfAKey) health = failure("this key's links hold too many messages out of turn");
+    }
+    if (!health) accepted.refuse(health.error());
   }
 }
 

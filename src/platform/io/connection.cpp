@@ -135,6 +135,7 @@ void Connection::close(const std::string& reason) {
   overlong_.reset();
   unpin_.reset();
   dialer_.reset();
+  room_.reset();
   board_.on_closed(self);
   if (auto* handler = std::exchange(handler_, nullptr)) handler->on_closed(reason);
 }
@@ -181,6 +182,7 @@ void Connection::read(Inbox* inbox) {
 }
 
 void Connection::finish_reading() {
+  if (reader_.complete_count() > 0) room_.reset();
   reader_.deliver([this](Message& message) { deliver(message); });
   // Only now, since the messages before it may have changed the limit. One turn reads little.
   if (!violation_ && reader_.size_of_next() > message_limit_) {
@@ -191,7 +193,7 @@ void Connection::finish_reading() {
     board_.loop().count("oversized_message");
     refuse(*violation_);
   }
-  if (closed_) return;
+  if (closed_ || (last_read_.flow != Flow::ended && !has_room_to_gather())) return;
   switch (last_read_.flow) {
     case Flow::open:
       board_.read_next(shared_from_this());
@@ -203,6 +205,17 @@ void Connection::finish_reading() {
       close(last_read_.why_ended);
       break;
   }
+}
+
+// Links with no limit on their messages are those between nodes, and those that this process has dialed.
+bool Connection::has_room_to_gather() {
+  if (violation_ || message_limit_ == SIZE_MAX || reader_.size_of_next() <= GatheringRoom::kSmallMessageBytes)
+    return true;
+  if (room_) return room_->granted();
+  room_.emplace(board_.gathering_room(), peer_.key_name, reader_.size_of_next(),
+                [this] { board_.read_next(shared_from_this()); });
+  if (!room_->granted()) board_.loop().count("link_waited_for_room");
+  return room_->granted();
 }
 
 void Connection::await_input() {

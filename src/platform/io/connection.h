@@ -6,6 +6,7 @@
 
 #include "base/core/pacing_ceiling.h"
 #include "base/core/tcp_steering.h"
+#include "platform/io/gathering_room.h"
 #include "platform/io/inbox.h"
 #include "platform/io/message_reader.h"
 #include "platform/io/send_queue.h"
@@ -68,6 +69,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void refuse_to_send(size_t body_bytes);
   void want_write();
   void steer(MachineTime now);
+  bool has_room_to_gather();
   void await_input();
   void unpin_later();
   void deliver(Message& message);
@@ -86,6 +88,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   size_t last_read_bytes_ = 0;
   Duration read_period_{};
   size_t message_limit_ = SIZE_MAX;
+  std::optional<GatheringRoom::Ticket> room_;  // for the message that is coming
   bool read_by_the_clock_ = false;
   bool local_ = false;
   std::optional<std::string> violation_;  // after one, the stream is read and thrown away

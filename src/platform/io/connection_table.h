@@ -43,6 +43,7 @@ class ConnectionTable {
   void write_next(Shared connection) { to_write_.push_back(std::move(connection)); }
   std::optional<std::string> reason_to_distrust(const Channel& channel) const;  // by its peer's key
   bool shares_input() const { return inbox_.in_use(); }
+  GatheringRoom& gathering_room() { return gathering_room_; }
   void on_opened(Connection& connection);
   void on_closed(const Shared& connection);
   bool intercept(Connection& connection, const Message& message);  // true if it was for the driver
@@ -59,6 +60,7 @@ class ConnectionTable {
   Authorizer* authorizer_;
   bool punctual_;
   Inbox inbox_;
+  GatheringRoom gathering_room_;
   WorkerPool workers_;
   std::unordered_set<Shared> connections_;
   std::vector<Shared> to_read_;
