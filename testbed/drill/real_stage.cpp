@@ -109,10 +109,11 @@ void RealStage::cut_power(Party party) {
   if (!options_.runs_here(party)) return;
   supervisor_->freeze(PartId::of(party));
   if (party.kind != TargetKind::node) return;
+  // Its writes are lost whole and torn by turns.
+  const uint64_t turn = plan_.scenario.seed + board_.stations.at(station_of(plan_, party)).wiring.load().power_losses;
   supervisor_->add_chore_after_exit(
-      PartId::of(party), [ring = workspace_.path() / ring_file(party.index), &disk = board_.disks.at(party.index)] {
-        return erase_writes(ring, disk.writes_under_way());
-      });
+      PartId::of(party), [ring = workspace_.path() / ring_file(party.index), &disk = board_.disks.at(party.index),
+                          turn] { return undo_writes(ring, disk.writes_under_way(), turn % 2 == 0 ? 1 : 0.5, turn); });
 }
 
 void RealStage::set_conditions(Party party, const Conditions& conditions) {

@@ -7,6 +7,7 @@
 #include <array>
 #include <system_error>
 
+#include "node/store/ring_format.h"
 #include "testbed/scenario/random.h"
 
 namespace framealign::drill {
@@ -71,6 +72,17 @@ bool damage_block(const File& file, off_t offset, Random& random) {
   return pwrite(file.descriptor(), block.data(), sizeof block, offset) == sizeof block;
 }
 
+// The part of that write's segment which this lap has yet to reach.
+Span older_part_beside(const Disk::Extent& write, const std::vector<Disk::Extent>& writes) {
+  const uint64_t segment = write.offset / kSegmentBytes;
+  uint64_t reached = 0;
+  for (const Disk::Extent& other : writes) {
+    if (other.offset / kSegmentBytes == segment) reached = std::max(reached, other.offset + other.size);
+  }
+  return {(static_cast<off_t>(reached) + kBlockBytes - 1) / kBlockBytes * kBlockBytes,
+          static_cast<off_t>((segment + 1) * kSegmentBytes)};
+}
+
 }  // namespace
 
 Result<> copy_ring(const fs::path& ring, const fs::path& copy) {
@@ -87,13 +99,21 @@ Result<> copy_ring(const fs::path& ring, const fs::path& copy) {
   return {};
 }
 
-Result<> erase_writes(const fs::path& ring, const std::vector<Disk::Extent>& writes) {
+Result<> undo_writes(const fs::path& ring, const std::vector<Disk::Extent>& writes, double chance, uint64_t seed) {
   if (writes.empty()) return {};
-  const File file(ring, O_WRONLY);
+  const File file(ring, O_RDWR);
+  Random random(seed);
   for (const Disk::Extent& write : writes) {
-    const std::vector<char> zeros(write.size);
-    if (pwrite(file.descriptor(), zeros.data(), zeros.size(), static_cast<off_t>(write.offset)) != write.size) {
-      return cannot("write", ring);
+    const Span older = older_part_beside(write, writes);
+    const auto first = static_cast<off_t>(write.offset);
+    for (off_t done = 0; done < write.size; done += kBlockBytes) {
+      if (!random.chance(chance)) continue;
+      std::array<char, Disk::kBlockBytes> block{};
+      const off_t from = older.begin + done;
+      if (from < older.end && pread(file.descriptor(), block.data(), block.size(), from) < 0)
+        return cannot("read", ring);
+      if (pwrite(file.descriptor(), block.data(), block.size(), first + done) != kBlockBytes)
+        return cannot("write", ring);
     }
   }
   return {};

@@ -77,9 +77,20 @@ TEST_F(DiskFaults, APowerLossTakesOnlyTheWriteUnderWay) {
   ASSERT_TRUE(finish_write());
   EXPECT_TRUE(state.writes_under_way().empty());
 
-  ASSERT_TRUE(erase_writes(ring, under_way));
+  ASSERT_TRUE(undo_writes(ring, under_way, 1, 1));
   EXPECT_EQ(contents(ring).find_first_not_of('x'), kWriteBytes);
   EXPECT_EQ(written_bytes(ring), kWriteBytes);
+}
+
+TEST_F(DiskFaults, ATornWriteIsMixedWithAnEarlierLapsData) {
+  std::ofstream(ring, std::ios::binary | std::ios::in) << std::string(kDiskBytes, 'o');
+  ASSERT_TRUE(write(0));
+  ASSERT_TRUE(write(kWriteBytes));
+  ASSERT_TRUE(undo_writes(ring, {{kWriteBytes, kWriteBytes}}, 0.5, 1));
+  EXPECT_GE(contents(ring).find('o'), kWriteBytes);
+  EXPECT_GT(written_bytes(ring), kWriteBytes);
+  EXPECT_LT(written_bytes(ring), 2 * kWriteBytes);
+  EXPECT_EQ(contents(ring).find_first_not_of("ox"), std::string::npos);
 }
 
 TEST_F(DiskFaults, ACopyHoldsWhatWasWrittenBeforeIt) {
