@@ -54,9 +54,10 @@ struct ClaimAnswer {
   ClaimVerdict verdict = ClaimVerdict::granted;
   RunId newest_run = 0;
   std::string reason;
-  wire::Appended namesake;   // 1 if an agent of the asker's own name has taken it
-  wire::Appended newest_ns;  // the time of the camera's last frame at this store
-  FRAMEALIGN_FIELDS(slot, run, verdict, newest_run, reason, namesake, newest_ns)
+  wire::Appended namesake;                 // 1 if an agent of the asker's own name has taken it
+  wire::Appended newest_ns;                // the time of the camera's last frame at this store
+  wire::AppendedList<Range> saved_drafts;  // to one that only asks: those of Account's that it has had on disk
+  FRAMEALIGN_FIELDS(slot, run, verdict, newest_run, reason, namesake, newest_ns, saved_drafts)
 };
 
 // Gives up the name and frees the slot.
@@ -92,12 +93,23 @@ struct Expect {
   FRAMEALIGN_FIELDS(slot, position)
 };
 
+// The places that spooled drafts were given in the log. A draft's `run` stands for its take.
+struct Numbering {
+  static constexpr size_t kMostKept = 256;  // of one camera
+  Range drafts;
+  Position first;
+  FRAMEALIGN_FIELDS(drafts, first)
+
+  Range entries() const { return {first.run, first.index, first.index + drafts.size()}; }
+};
+
 // About once a second.
 struct Account {
   static constexpr auto kType = MessageType::account;
   uint32_t slot = 0;
   Outstanding outstanding;
-  FRAMEALIGN_FIELDS(slot, outstanding)
+  wire::AppendedList<Numbering> numbered;  // since the last one; the agent's own disk may never take note of them
+  FRAMEALIGN_FIELDS(slot, outstanding, numbered)
 };
 
 // The agent's backlog overflowed, and these will never come.
@@ -165,8 +177,9 @@ struct CatchUpAnswer {
   ClusterTime had_horizon{};
   bool has_read_its_ring = true;      // otherwise the rest says nothing yet
   std::vector<std::string> outlived;  // members that are gone, and had nothing that is still within the history
+  bool knows_no_past = false;         // it began with an empty disk too, so it cannot tell what any member had
   FRAMEALIGN_FIELDS(all_copied, had_saved_until, wire::kMayEnd, had_disk, had_horizon, has_read_its_ring, wire::kMayEnd,
-                    outlived)
+                    outlived, wire::kMayEnd, knows_no_past)
 };
 
 // Reading: barriers (Purpose::read). A store goes through each subscribed log in order, as far as the link's `until`

@@ -370,6 +370,7 @@ void Store::on_declined(std::span<const Ring::Write> writes) {
 void Store::on_overwriting(uint32_t camera_id, Range entries, uint64_t segment) {
   StoredCamera& camera = cameras_[camera_id];
   camera.forget_copies_in(segment, entries);
+  camera.drafts.note_overwriting(entries);
   unreadable_.erase(unreadable_.lower_bound({camera_id, entries.start()}),
                     unreadable_.lower_bound({camera_id, entries.limit()}));
   RangeSet gone;

@@ -68,6 +68,7 @@ Result<> WriterSession::handle(const Claim& claim, Bytes& /*payload*/) {
     if (!bound) store_.note_sender(camera, claimant_.writer, claim.slot);
     ClaimAnswer answer = camera.claim.decide(claim, claimant_, store_.listening_for() > kAgentSilence);
     answer.newest_ns.value = static_cast<uint64_t>(camera.last_time().value_or(ClusterTime{}).time_since_epoch() / 1ns);
+    if (claim.run == 0) answer.saved_drafts.items = camera.drafts.ever_saved(camera.saved);
     wire::send(link_, answer);
     camera.tell_presence();
   }
@@ -135,13 +136,19 @@ void WriterSession::confirm_expected() {
 
 // A displaced agent that comes back knows only of its own runs.
 Result<> WriterSession::handle(const Account& account, Bytes& /*payload*/) {
-  if (account.outstanding.ranges.size() > Outstanding::kMostRanges) return failure("an account has too many ranges");
-  return find_slot(account.slot).map([&](const Slot* slot) {
-    StoredCamera& camera = *slot->camera;
-    if (tenure_of(account.outstanding.before.run) < tenure_of(camera.outstanding.before.run)) return;
-    camera.outstanding = account.outstanding;
-    camera.tell_presence();
-  });
+  if (account.outstanding.ranges.size() > Outstanding::kMostRanges ||
+      account.numbered.items.size() > Numbering::kMostKept)
+    return failure("an account has too many ranges");
+  const Result<Slot*> slot = find_slot(account.slot);
+  if (!slot) return tl::unexpected(slot.error());
+  StoredCamera& camera = *(*slot)->camera;
+  for (const Numbering& numbering : account.numbered.items) {
+    if (auto added = camera.drafts.add(numbering); !added) return added;
+  }
+  if (tenure_of(account.outstanding.before.run) < tenure_of(camera.outstanding.before.run)) return {};
+  camera.outstanding = account.outstanding;
+  camera.tell_presence();
+  return {};
 }
 
 Result<> WriterSession::handle(const Dropped& dropped, Bytes& /*payload*/) {
