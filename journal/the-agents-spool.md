@@ -50,7 +50,7 @@ An agent that starts while cut off has no name and no cluster time, so its frame
 | Spool them as **drafts**, and number them as before | Kept. Only drafts that outlive their take are saved as `unsynced`, by an agent that has asked for the name in the usual way. |
 
 - A draft is dated by the machine's time of day, since its own clock may have restarted. Guesses err 3.5 s early, so they never shut out later frames.
-- While a store answers they wait 1.5 s, since a spooled draft cannot go live. A cold start writes a little, as new stores listen for 2 s.
+- A cold start writes a little, as new stores listen for 2 s.
 - No node has said which cluster this is, so a batch names the nodes that the agent was told to call.
 - A new agent also threw its frames away while stores still took its dead predecessor for alive. Stores now say when the rival has the asker's own name, and it then waits.
 
@@ -65,7 +65,7 @@ At first a draft just stayed until its numbered entry was on some disk. A crash 
 | Write the numbers anywhere in the spool | They must outlive the drafts, so segments would pin each other, and a full spool could not take them. |
 | **Append each draft's final header to the draft's own segment, and send it only then** | Kept. Both go in one write of the free mark, and no payload is copied. |
 
-Frames that never reached the spool, which are all that can still be live, do not wait. If the disk refuses the numbers, the frames are sent all the same, and the numbers are tried again: only a crash before that works can repeat them.
+Frames that can still be live do not wait. If the disk refuses the numbers, the frames are sent all the same, and the numbers are tried again. [The stores' word](bug-a-crash-on-a-bad-disk-saved-pictures-twice.md) covers a crash before that works.
 A crash between two segments' numbers leaves a run that starts inside a GOP.
 
 ## Left

@@ -9,6 +9,7 @@ namespace framealign::rig {
 
 inline constexpr uint64_t kRoom = uint64_t{4} << 30;
 inline constexpr uint64_t kFramesPerSecond = 50;
+inline constexpr uint64_t kLastSecond = kFramesPerSecond * 11 / 10;
 
 class SpoolTest : public testing::Test {
  protected:

@@ -13,7 +13,6 @@ using testing::Contains;
 using testing::HasSubstr;
 using testing::Not;
 
-constexpr uint64_t kLastSecond = kFramesPerSecond * 11 / 10;
 constexpr Duration kSlowRead = 20ms;  // so that the scan takes longer than the name
 
 uint64_t unsaved(const Machine& machine) { return machine.agent->uplink_report().unsaved_frames; }
@@ -318,7 +317,25 @@ TEST_F(NamelessAgent, NumbersThatTheDiskRefusedAreWrittenOnceItTakesThem) {
   expect_each_once(machine, end);
 }
 
-TEST_F(SpoolTest, AFrameThatWaitsForItsNameIsThereOnceItCannotBeLive) {
+// The parameter: milliseconds from the numbering of its frames to the crash.
+class CrashWhileTheDiskRefuses : public NamelessAgent, public testing::WithParamInterface<int> {};
+
+TEST_P(CrashWhileTheDiskRefuses, EachFrameIsSavedOnce) {
+  Machine& machine = start_cut_off();
+  machine.spool.full = true;
+  machine.computer.heal();
+  ASSERT_TRUE(rig.world.run_until([&] { return machine.taken.rbegin()->first.run > first_waiting.run; }, 10s));
+  rig.world.run_for(GetParam() * 1ms);
+  machine.kill_agent();
+  machine.spool.full = false;
+  come_back(machine);
+  rig.world.run_for(90s);
+  expect_each_once(machine, end - kLastSecond);
+}
+
+INSTANTIATE_TEST_SUITE_P(At, CrashWhileTheDiskRefuses, testing::Values(0, 700, 2000, 20000));
+
+TEST_F(SpoolTest, AFrameThatWaitsForItsNameIsThereAfterASecond) {
   Machine& dead = start();
   dead.computer.lose_power();
   Machine& next = rig.add_machine();
@@ -329,7 +346,12 @@ TEST_F(SpoolTest, AFrameThatWaitsForItsNameIsThereOnceItCannotBeLive) {
   next.start_encoder();
   rig.world.run_for(1950ms);
   ASSERT_TRUE(next.taken.empty());
-  EXPECT_LE(next.agent->unspooled_frames(), kFramesPerSecond * 16 / 10);
+  EXPECT_LE(next.agent->unspooled_frames(), kLastSecond);
+  const Viewer& live = rig.add_viewer({});
+  ASSERT_TRUE(rig.world.run_until([&] { return !next.taken.empty(); }, 5s));
+  rig.world.run_for(5s);
+  EXPECT_EQ(live.gapped(GapReason::slow_output), 0);
+  EXPECT_TRUE(next.agent->spool_is_empty());
 }
 
 TEST_F(SpoolTest, WhatOverflowsBeforeTheCameraHasItsNameIsNamedAndCounted) {

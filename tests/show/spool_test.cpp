@@ -302,14 +302,50 @@ TEST_F(NamelessAgent, ItKeepsMoreThanMemoryMay) {
   expect_each_once(machine, end);
 }
 
-TEST_F(NamelessAgent, TheyDoNotDisplaceASpareThatIsOnAir) {
+class SpareOfANamelessAgent : public NamelessAgent {
+ protected:
+  void expect_both_in_a_replay(const Machine& old, const Machine& spare, uint64_t until) {
+    EXPECT_EQ(spare.state.condition, CameraCondition::aligned);
+    EXPECT_EQ(spare.taken.begin()->first.run, spare.taken.rbegin()->first.run);
+    keeper = &rig.add_viewer({.mode = OutputMode::complete, .rewind = 10min, .keep_unaligned = true});
+    rig.world.run_for(60s);
+    expect_each_once(old, until);
+    const auto [position, hash] = *std::next(spare.taken.begin(), 3 * kFramesPerSecond);
+    EXPECT_TRUE(keeper->got(position, hash));
+    EXPECT_TRUE(recorder->got(position, hash));
+  }
+};
+
+TEST_F(SpareOfANamelessAgent, IsNotDisplacedByTheFramesFromBeforeIt) {
   Machine& old = start_cut_off();
   old.kill_agent();
   const Machine& spare = rig.on_air(rig.add_machine());
   come_back(old);
-  EXPECT_THAT(warnings, Contains(HasSubstr("waiting for its name are given up")));
-  EXPECT_TRUE(old.agent->spool_is_empty());
-  EXPECT_EQ(spare.taken.begin()->first.run, spare.taken.rbegin()->first.run);
+  expect_both_in_a_replay(old, spare, end - kLastSecond);
+  EXPECT_EQ(old.agent->uplink_report().dropped_frames, 0);
+}
+
+TEST_F(SpareOfANamelessAgent, CostsNoneOfThemIfTheMachineIsAwayForLong) {
+  Machine& old = start_cut_off();
+  old.kill_agent();
+  Machine& spare = rig.add_machine();
+  spare.frame_bytes = 2000;
+  rig.on_air(spare);
+  rig.world.run_for(3min);
+  come_back(old);
+  expect_both_in_a_replay(old, spare, end - kLastSecond);
+}
+
+TEST_F(SpareOfANamelessAgent, NorIfThatAgentLivesToBeRefused) {
+  Machine& old = start_cut_off();
+  const Machine& spare = rig.on_air(rig.add_machine());
+  const uint64_t overlap = old.frames_handed();
+  rig.world.run_for(10s);
+  old.computer.heal();
+  rig.world.run_for(20s);
+  expect_both_in_a_replay(old, spare, end);
+  first = overlap;
+  EXPECT_EQ(times_given(old, old.frames_handed()).rbegin()->first, 0);
 }
 
 }  // namespace

@@ -11,8 +11,7 @@ constexpr size_t kBatchBytes = size_t{16} << 20;
 
 }  // namespace
 
-void BacklogKeeper::maintain(bool one_disk_is_all, bool a_store_answers) {
-  a_store_answers_ = a_store_answers;
+void BacklogKeeper::maintain(bool one_disk_is_all) {
   one_disk_is_all_ = one_disk_is_all;
   fill_spool();
   enforce_limit();
@@ -26,14 +25,13 @@ void BacklogKeeper::fill_spool() {
   const auto numbered = [this](const std::vector<SpoolRecord>& records) { on_numbers_written(records); };
   if (spool_->write_numbers(lifetime_.guard(numbered)) || !spool_->can_write()) return;
   const MachineTime arrived_by = host_.now() - (at_once_ ? 0s : uplink::kSpoolAfter);
-  const MachineTime drafted_by = a_store_answers_ && !at_once_ ? host_.now() - uplink::kNameComesWithin : arrived_by;
   std::vector<Spool::Item> items;
   std::vector<Spool::Item> drafts;
   bool more = false;
   for (const auto& [camera, outbox] : outboxes_) {
     const size_t room = kBatchBytes / outboxes_.size();
     if (spool_->joined()) more |= outbox->offer_to_spool(camera, arrived_by, one_disk_is_all_, room, items);
-    more |= drafts_.at(camera)->offer_to_spool(drafted_by, room, drafts);
+    more |= drafts_.at(camera)->offer_to_spool(arrived_by, room, drafts);
   }
   // A batch has only one kind, so they take turns.
   more |= !items.empty() && !drafts.empty();

@@ -19,7 +19,7 @@ class BacklogKeeper {
       : host_(host), spool_(spool), limit_(limit), outboxes_(outboxes), drafts_(drafts), dropped_(std::move(dropped)) {}
 
   // A cluster of one node acknowledges nothing, and what that node has saved would only fill the spool.
-  void maintain(bool one_disk_is_all, bool a_store_answers);
+  void maintain(bool one_disk_is_all);
   void spool_at_once() { at_once_ = true; }
   // Empty if it would last through a cut of a minute.
   std::string shortfall(double input_rate) const;
@@ -38,7 +38,6 @@ class BacklogKeeper {
   Dropped dropped_;
   bool drafts_went_last_ = false;
   bool one_disk_is_all_ = false;
-  bool a_store_answers_ = false;
   bool at_once_ = false;
   Lifetime lifetime_;
 };

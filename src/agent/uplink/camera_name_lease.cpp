@@ -23,6 +23,8 @@ constexpr uint64_t moment_of(ClusterTime time) {
 }
 static_assert(moment_of(kLatestClusterTime) < uint64_t{1} << (63 - kRunCountBits - kRandomBits));
 
+constexpr uint64_t moment_of(RunId run) { return tenure_of(run) >> kRandomBits; }
+
 }  // namespace
 
 void CameraNameLease::ask_for_name() {
@@ -77,6 +79,7 @@ void CameraNameLease::on_answer(StoreLink& store, const ClaimAnswer& answer) {
   const auto standing = std::ranges::find(standings_, &store, &Standing::store);
   if (standing == standings_.end()) return;
   standing->may_publish = answer.verdict != ClaimVerdict::forbidden;
+  for (const Range& drafts : answer.saved_drafts.items) saved_drafts_.add(drafts);
   if (tenure_of(answer.run) != tenure_of(run_)) return;
   standing->verdict = answer.verdict;
   newest_known_ = std::max(newest_known_, answer.newest_run);
@@ -87,6 +90,7 @@ void CameraNameLease::on_answer(StoreLink& store, const ClaimAnswer& answer) {
     if (!first_grant_) first_grant_ = now;
     return;
   }
+  if (answer.verdict != ClaimVerdict::too_soon) rival_run_ = std::max(rival_run_, answer.newest_run);
   // A refusal costs the frames that wait, and this rival is most likely our own predecessor, dead without a word.
   if (answer.namesake.value != 0 && !namesake_since_) namesake_since_ = now;
   const bool may_be_dead = answer.namesake.value != 0 && now - namesake_since_.value_or(now) < kDeadAgentsHold;
@@ -126,7 +130,7 @@ bool CameraNameLease::update(MachineTime now, std::optional<ClusterTime> cluster
     refuse("its spool holds a later run of this camera, so it asks for the name again");
     ask_again_at_ = now;
   } else if (run_ == 0 && cluster_now && all_agree(now)) {
-    const uint64_t moment = std::max(moment_of(*cluster_now), (tenure_of(newest_known_) >> kRandomBits) + 1);
+    const uint64_t moment = std::max(moment_of(*cluster_now), moment_of(newest_known_) + 1);
     // It is odd, which keeps the one below for earlier runs.
     const uint64_t tenure = (moment << kRandomBits) | (host_.random() % (1U << kRandomBits)) | 1;
     run_ = first_run_of(tenure) - 1;
@@ -156,6 +160,16 @@ RunId CameraNameLease::begin_run() {
 }
 
 RunId CameraNameLease::begin_earlier_run() { return has_earlier_runs() ? next_earlier_run_++ : 0; }
+
+bool CameraNameLease::precedes_rival(ClusterTime time) const {
+  return moment_of(std::max(time, ClusterTime{})) < moment_of(rival_run_);
+}
+
+RunId CameraNameLease::run_before_rival(ClusterTime began) {
+  const uint64_t earliest = std::max(moment_of(std::max(began, ClusterTime{})), moment_of(inherited_run_) + 1);
+  const uint64_t moment = std::min(earliest, moment_of(rival_run_) - 1);
+  return first_run_of((moment << kRandomBits) | (host_.random() % (1U << kRandomBits)) | 1);
+}
 
 void CameraNameLease::claim_everywhere() {
   for (const Standing& standing : standings_) {

@@ -30,6 +30,9 @@ class CameraNameLease {
   RunId begin_run();
   // Once it has begun a run: one that comes before all of those, in a tenure of its own. 0 if it has no more.
   RunId begin_earlier_run();
+  // These two are about the agent that it was last refused for. Nothing precedes one whose tenure is not known.
+  bool precedes_rival(ClusterTime time) const;
+  RunId run_before_rival(ClusterTime began);  // the first of a tenure that began then; it takes the name from nobody
   void release();
 
   ClaimState state() const { return state_; }
@@ -37,6 +40,7 @@ class CameraNameLease {
   RunId run() const { return run_; }
   bool has_earlier_runs() const { return is_begun(run_) && is_begun(next_earlier_run_); }
   ClusterTime earlier_frames_until() const { return earlier_frames_until_; }  // of other tenures
+  const RangeSet& saved_drafts() const { return saved_drafts_; }              // by earlier agents, as the stores say
 
  private:
   struct Standing {
@@ -64,9 +68,11 @@ class CameraNameLease {
   bool changed_ = false;
   RunId run_ = 0;  // as in Claim
   RunId newest_known_ = 0;
+  RunId rival_run_ = 0;
   RunId inherited_run_ = 0;
   RunId next_earlier_run_ = 0;
   ClusterTime earlier_frames_until_{};
+  RangeSet saved_drafts_;
   bool asks_ = false;
   bool ever_granted_ = false;
   std::optional<MachineTime> first_grant_;

@@ -34,7 +34,7 @@ void Drafts::date_recovered(Duration longest_pause) {
   for (Draft& draft : recovered() | std::views::reverse) {
     const EntryHeader& header = draft.entry.header;
     const Duration pause = std::exchange(next_day_time, header.capture) - header.capture;
-    const bool believed = pause >= 0ns && pause <= header.rate.period() + longest_pause;
+    const bool believed = pause >= 0ns && pause - header.rate.period() <= longest_pause;
     draft.arrived = next_arrived -= believed ? pause : header.rate.period();
   }
 }
@@ -50,28 +50,45 @@ std::optional<Drafts::Draft> Drafts::take_oldest(RunId take) {
 void Drafts::number(RunId take, const EntryHeader& header, Outbox& outbox) {
   std::optional<Draft> draft = take_oldest(take);
   invariant(draft.has_value());
-  if (draft) hand_over(std::move(*draft), header, outbox);
+  if (!draft) return;
+  if (header.bundle_offset == 0) bundle_may_be_live_ = host_.now() - draft->arrived < kMaxLiveAge;
+  hand_over(std::move(*draft), header, outbox, bundle_may_be_live_);
 }
 
-void Drafts::hand_over(Draft draft, const EntryHeader& header, Outbox& outbox) {
+void Drafts::hand_over(Draft draft, const EntryHeader& header, Outbox& outbox, bool may_be_live) {
+  if (draft.offered) note_numbering(draft.entry.header.position(), header.position());
   if (draft.spooled_at) {
     spool_->number(camera_, *draft.spooled_at, header);
-    outbox.hold({header}, draft.payload_bytes);
   } else if (draft.offered) {
     numbered_[draft.entry.header.position()] = header;
-    outbox.hold({header, std::move(draft.entry.payload)}, draft.payload_bytes);
-  } else {
-    outbox.append({header, std::move(draft.entry.payload)}, draft.arrived, host_.now());
   }
+  if (may_be_live || !draft.offered) {
+    outbox.append({header, std::move(draft.entry.payload)}, draft.arrived, host_.now());
+  } else {
+    outbox.hold({header, draft.spooled_at ? Bytes() : std::move(draft.entry.payload)}, draft.payload_bytes);
+  }
+}
+
+void Drafts::note_numbering(Position draft, Position entry) {
+  if (!numberings_.empty() && numberings_.back().drafts.limit() == draft &&
+      numberings_.back().entries().limit() == entry) {
+    ++numberings_.back().drafts.end;
+    new_numberings_ = std::max<size_t>(new_numberings_, 1);
+    return;
+  }
+  if (numberings_.size() == Numbering::kMostKept) numberings_.erase(numberings_.begin());
+  numberings_.push_back({Range::of(draft), entry});
+  new_numberings_ = std::min(new_numberings_ + 1, numberings_.size());
+}
+
+std::span<const Numbering> Drafts::take_new_numberings() {
+  return numberings().last(std::exchange(new_numberings_, 0));
 }
 
 bool Drafts::note_dropped(RunId take, CameraLog::Cause cause) {
   std::optional<Draft> draft = take_oldest(take);
   if (!draft || !draft->spooled_at) return false;
-  if (cause == CameraLog::Cause::refused) {
-    release(*draft);
-    return false;
-  }
+  draft->refused = cause == CameraLog::Cause::refused;
   draft->entry.payload = {};
   orphans_.push_back(std::move(*draft));
   return true;
@@ -79,9 +96,36 @@ bool Drafts::note_dropped(RunId take, CameraLog::Cause cause) {
 
 void Drafts::orphan_all() { std::ranges::move(std::exchange(waiting_, {}), std::back_inserter(orphans_)); }
 
-uint64_t Drafts::discard_orphans() {
-  for (const Draft& draft : orphans_) release(draft);
-  return std::exchange(orphans_, {}).size();
+ClusterTime Drafts::arrival_of(const Draft& draft, const ClockReading& now) const {
+  return now.estimate - (host_.now() - draft.arrived);
+}
+
+uint64_t Drafts::drop_orphans_if(const std::function<bool(const Draft&)>& is_unwanted) {
+  for (const Draft& draft : orphans_ | std::views::filter(std::cref(is_unwanted))) release(draft);
+  return std::erase_if(orphans_, is_unwanted);
+}
+
+// No output is given half a bundle, so one that is only partly there is saved again.
+void Drafts::forget_saved(const RangeSet& saved) {
+  if (saved.empty()) return;
+  drop_orphans_if([&](const Draft& draft) {
+    const EntryHeader& header = draft.entry.header;
+    return saved.contains({header.run, header.bundle_first(), header.bundle_end()});
+  });
+}
+
+void Drafts::sift_refused(const ClockReading& now, const IsWanted& is_wanted) {
+  drop_orphans_if([&](const Draft& draft) { return draft.refused && !is_wanted(arrival_of(draft, now)); });
+}
+
+uint64_t Drafts::sift_orphans(const ClockReading& now, const IsWanted& is_wanted) {
+  date_recovered(Duration::max());
+  return drop_orphans_if([&](const Draft& draft) { return !is_wanted(arrival_of(draft, now)); });
+}
+
+void Drafts::date_orphans(const ClockReading& now, ClusterTime after) {
+  date_recovered(uplink::kLongestOrphanPause);
+  if (first_orphan_arrived(now) < after - uplink::kOrphanSlack) date_recovered(uplink::kShortOrphanPause);
 }
 
 void Drafts::release(const Draft& draft) {
@@ -96,12 +140,8 @@ size_t Drafts::whole_bundle_at(size_t place) const {
   return whole ? first.bundle_size : 0;
 }
 
-void Drafts::save_orphans(Outbox& outbox, const ClockReading& now, ClusterTime after,
-                          const std::function<RunId()>& begin_run) {
+void Drafts::save_orphans(Outbox& outbox, const ClockReading& now, const std::function<RunId()>& begin_run) {
   const MachineTime machine = host_.now();
-  date_recovered(uplink::kLongestOrphanPause);
-  if (now.estimate - (machine - orphans_.front().arrived) < after - uplink::kOrphanSlack)
-    date_recovered(uplink::kShortOrphanPause);
   ClusterTime instant(1ns);
   size_t place = 0;
   while (place < orphans_.size()) {
@@ -116,7 +156,7 @@ void Drafts::save_orphans(Outbox& outbox, const ClockReading& now, ClusterTime a
     while (place < orphans_.size() && whole_bundle_at(place) > 0 &&
            orphans_[place].entry.header.position() == Position{first.run, first.index + written}) {
       // Frames come in bursts, so the rate spaces them for as long as that agrees with their arrival.
-      const ClusterTime guess = now.estimate - (machine - orphans_[place].arrived) - uplink::kOrphanCaution;
+      const ClusterTime guess = arrival_of(orphans_[place], now) - uplink::kOrphanCaution;
       const Duration period = first.rate.period();
       const ClusterTime start =
           std::max(instant, std::clamp(instant + period, guess - uplink::kOrphanSlack, guess + uplink::kOrphanSlack));

@@ -22,8 +22,6 @@ static_assert(kBacklogQueue > 4 * kRoomPoll, "or polling would hold the backlog 
 inline constexpr Duration kSpoolAfter = 1s;
 // A frame that has spent that time waiting for the clock still gets this long to be acknowledged first.
 inline constexpr Duration kUsualTimeToSave = 100ms;
-// While a store answers, the name may come at any moment. A frame that is spooled without it can no longer go live.
-inline constexpr Duration kNameComesWithin = kMaxLiveAge;
 // A copy that one store was to pass to another is sent directly if it has not been confirmed by then.
 inline constexpr Duration kRelayTimeout = 2s;
 inline constexpr Duration kTellOutstanding = 1s;
@@ -61,7 +59,8 @@ inline constexpr Duration kOrphanSlack = 250ms;
 // frames.
 inline constexpr Duration kLongestOrphanPause = kDefaultHistory;
 inline constexpr Duration kShortOrphanPause = 2500ms;
-// Such frames are given up once another agent has had the camera's name for this long. A dead one's hold ends sooner.
+// Once another agent has had the camera's name for this long, only those from before its time are saved. A dead one's
+// hold ends sooner.
 inline constexpr Duration kRefusalIsFinal = 5s;
 
 }  // namespace framealign::uplink

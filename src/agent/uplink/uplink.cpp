@@ -161,6 +161,8 @@ void Uplink::append(CameraUplink& camera, Entry entry, MachineTime arrived, std:
   camera.run_is_open = entry.header.kind != EntryKind::end;
   if (drafted_as) {
     camera.drafts.number(*drafted_as, entry.header, camera.outbox);
+    // Those that wait for the spool are told of together, at the next tick.
+    if (now - arrived < kMaxLiveAge) tell_new_numberings(camera);
   } else {
     sender_.note_input(entry.payload.size());
     camera.outbox.append(std::move(entry), arrived, now);
@@ -206,6 +208,8 @@ void Uplink::route(CameraUplink& camera, MachineTime now) {
 void Uplink::bring_up_to_date(CameraUplink& camera, StoreLink& store) {
   if (!camera.lease.may_write_to(store)) return;
   for (const Range& range : camera.dropped.ranges()) store.send(Dropped{{camera.outbox.slot(), range}});
+  if (const std::span<const Numbering> all = camera.drafts.numberings(); !all.empty())
+    store.send(Account{camera.outbox.slot(), camera.told, {{all.begin(), all.end()}}});
   camera.told = {};
 }
 
@@ -297,8 +301,7 @@ void Uplink::tick() {
   if (assess_stores(now)) route_all();
   take_over_spool();
   maintain_cameras(now);
-  keeper_.maintain(view_.members.size() < kCopies,
-                   std::ranges::any_of(stores_, [](const auto& item) { return item.second->answers(); }));
+  keeper_.maintain(view_.members.size() < kCopies);
   sender_.review(std::max(lag_of_best_stores(now) - distance(now), 0ns));
 }
 
@@ -306,20 +309,39 @@ void Uplink::tick() {
 void Uplink::maintain_drafts(CameraUplink& camera, const std::optional<ClockReading>& reading, MachineTime now) {
   const ClaimState state = camera.lease.state();
   if (state != ClaimState::refused) camera.last_unrefused = now;
-  if (!camera.drafts.has_orphans()) return;
+  if (!camera.drafts.has_orphans() || !reading || state == ClaimState::pending) return;
   CameraNameLease& lease = camera.lease;
+  const ClockReading then = by_earliest_era(clock_, *reading, began_, now);
+  camera.drafts.forget_saved(lease.saved_drafts());
+  camera.drafts.sift_refused(then, std::bind_front(&CameraNameLease::precedes_rival, &lease));
+  if (!camera.drafts.has_orphans()) return;
   const bool earlier = lease.has_earlier_runs();
-  if (state == ClaimState::granted && reading && (earlier || !camera.run_is_open)) {
+  if (state == ClaimState::granted && (earlier || !camera.run_is_open)) {
     host_.count("spool_orphans_saved");
-    camera.drafts.save_orphans(camera.outbox, by_earliest_era(clock_, *reading, began_, now),
-                               lease.earlier_frames_until(),
+    camera.drafts.date_orphans(then, lease.earlier_frames_until());
+    camera.drafts.save_orphans(camera.outbox, then,
                                [&] { return earlier ? lease.begin_earlier_run() : lease.begin_run(); });
     last_saved_ = now;
   } else if (now - camera.last_unrefused > uplink::kRefusalIsFinal) {
-    host_.log(Severity::warning, fmt::format("camera {}: frames that were waiting for its name are given up: {}",
-                                             camera.name, camera.lease.reason()));
-    dropped_frames_ += camera.drafts.discard_orphans();
+    save_orphans_before_rival(camera, then);
   }
+}
+
+// The others came while another agent had the name, and would have been refused if this one had been in reach.
+void Uplink::save_orphans_before_rival(CameraUplink& camera, const ClockReading& now) {
+  CameraNameLease& lease = camera.lease;
+  const uint64_t dropped = camera.drafts.sift_orphans(now, std::bind_front(&CameraNameLease::precedes_rival, &lease));
+  dropped_frames_ += dropped;
+  if (dropped > 0) {
+    host_.log(Severity::warning, fmt::format("camera {}: {} frames that were waiting for its name are given up: {}",
+                                             camera.name, dropped, lease.reason()));
+  }
+  if (!camera.drafts.has_orphans()) return;
+  host_.count("spool_orphans_saved_before_rival");
+  RunId next = lease.run_before_rival(camera.drafts.first_orphan_arrived(now));
+  const uint64_t tenure = tenure_of(next);
+  camera.drafts.save_orphans(camera.outbox, now, [&] { return tenure_of(next) == tenure ? next++ : 0; });
+  last_saved_ = host_.now();
 }
 
 void Uplink::maintain_cameras(MachineTime now) {
@@ -338,6 +360,7 @@ void Uplink::maintain_cameras(MachineTime now) {
     if (std::exchange(camera.must_tell_state, false) && camera.observer != nullptr) {
       camera.observer->on_claim(camera.lease.state(), camera.lease.reason());
     }
+    tell_new_numberings(camera);
     camera.outbox.maintain(now, at_risk);
     const bool finished = knows_all && camera.observer == nullptr && camera.outbox.empty() && camera.drafts.empty();
     if (knows_all) tell_outstanding(camera, now, finished);
@@ -359,6 +382,11 @@ void Uplink::tell_stores(const CameraUplink& camera, const T& message) {
   for (const auto& [name, store] : stores_) {
     if (camera.lease.may_write_to(*store)) store->send(message);
   }
+}
+
+void Uplink::tell_new_numberings(CameraUplink& camera) {
+  if (const std::span<const Numbering> news = camera.drafts.take_new_numberings(); !news.empty())
+    tell_stores(camera, Account{camera.outbox.slot(), camera.told, {{news.begin(), news.end()}}});
 }
 
 // An old word is still true, and only has recorders wait longer.

@@ -59,11 +59,13 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   void take_over_spool();
   void recover(CameraUplink& camera, Spool::Entries entries);
   static void bring_up_to_date(CameraUplink& camera, StoreLink& store);
+  void tell_new_numberings(CameraUplink& camera);
   void tell_outstanding(CameraUplink& camera, MachineTime now, bool at_once);
   template <class T>
   void tell_stores(const CameraUplink& camera, const T& message);
   void on_dropped(const Outbox& outbox, const RangeSet& dropped);
   void tell_dropped(CameraUplink& camera, Range frames);
+  void save_orphans_before_rival(CameraUplink& camera, const ClockReading& now);
   void maintain_drafts(CameraUplink& camera, const std::optional<ClockReading>& reading, MachineTime now);
   void maintain_cameras(MachineTime now);
   void append(CameraUplink& camera, Entry entry, MachineTime arrived, std::optional<RunId> drafted_as);
