@@ -410,7 +410,7 @@ bool CameraAudit::beyond_reach(const Fact& fact, TrueTime until, Duration outage
   const Span waiting{fact.captured, until};
   const auto lasts = [&](const Spans& trouble) {
     return std::ranges::any_of(trouble.all(), [&](const Span& span) {
-      return span.from <= until && span.until >= waiting.from && span.longer_than(outage);
+      return span.from <= until && Span{std::max(span.from, waiting.from), span.until}.longer_than(outage);
     });
   };
   return lasts(output_.faults.trouble) || lasts(faults_.cluster().trouble) ||
@@ -446,7 +446,13 @@ const FrameRanges::Range* CameraAudit::gap_of(const Fact& fact) const {
   const FrameName last{fact.name.run, UINT64_MAX};
   const bool unheard_of =
       gaps_.first_overlap(first, last) == nullptr && released_.first_overlap(first, last) == nullptr;
-  return unheard_of && fact.captured < lost_runs_named_at_ ? &kLostRun : nullptr;
+  if (!unheard_of || fact.captured >= lost_runs_named_at_) return nullptr;
+  // While a store in reach has the run, it can be named.
+  const Span until_named{fact.captured, lost_runs_named_at_};
+  const bool may_be_forgotten =
+      until_named.longer_than(findings_.run.history) || faults_.cluster().copies_lost.overlaps(until_named) ||
+      faults_.cluster().trouble.overlaps(until_named) || output_.faults.stoppages.overlaps({kNever, kNever});
+  return may_be_forgotten ? &kLostRun : nullptr;
 }
 
 std::string CameraAudit::describe(const Fact& fact) const {

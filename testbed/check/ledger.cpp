@@ -106,7 +106,12 @@ bool Ledger::all_saving_decided() const {
 
 // Until its clock has first locked, an agent holds each frame a while longer before it takes it.
 Duration Ledger::time_to_spool(const Fact& fact) const {
-  const bool has_locked = info_.can_lock && !machine_.deaths.overlaps({TrueTime{}, fact.handed});
+  if (!info_.can_lock) return kTimeToSave;
+  const std::optional<Span> death = machine_.deaths.last_overlap({TrueTime{}, fact.handed});
+  if (!death) return kTimeToSpool;
+  // Its own death is trouble until it has had the time to lock, and any further trouble draws that out.
+  const TrueTime locked = later_by(death->until, kMachineRecovery + 1ns);
+  const bool has_locked = fact.handed > locked && !clock_in_doubt({locked, locked});
   return has_locked ? kTimeToSpool : kTimeToSave;
 }
 
@@ -118,7 +123,8 @@ bool Ledger::agent_died_soon_after(const Fact& fact) const {
 bool Ledger::bundle_may_be_broken(uint64_t place) const {
   const uint64_t first = std::max(begin_ + info_.b_frames, place) - info_.b_frames;
   for (uint64_t other = first; other <= place + info_.b_frames && other < begin_ + facts_.size(); ++other) {
-    if (!facts_[other - begin_].saved) return true;
+    const Fact& near = facts_[other - begin_];
+    if (!near.saved && (!near.taken() || near.needs_until == facts_[place - begin_].needs_until)) return true;
   }
   return info_.b_frames > 0 && agent_died_soon_after(facts_[place - begin_]);
 }

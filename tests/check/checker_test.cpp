@@ -358,6 +358,47 @@ TEST(Checker, AnAgentsDeathExcusesOnlyWhatHadNoTimeToReachItsSpool) {
   EXPECT_TRUE(owed_after_a_kill_at(12));
 }
 
+TEST(Checker, AnEarlierDeathGivesAnAgentNoMoreTimeOnceItsClockHasLocked) {
+  IdealShow show = show_with(event("kill", "machine:0", 1) + event("kill", "machine:0", 12),
+                             ", buffer_jitter_ms = 0, buffer_ms = 20");
+  show.replace_with_gap(kRecorder, 0, 600, 659, GapReason::source_ended);
+  for (uint64_t seq = 600; seq < 660; ++seq) show.captured(0, seq).saved = false;
+  EXPECT_GT(show.judge().count(Breach::incomplete), 0);
+}
+
+TEST(Checker, ALostGapOfRunZeroNamesOnlyWhatNoStoreCanHaveHad) {
+  const auto is_missing = [](const std::string& events) {
+    IdealShow show = show_with(events);
+    show.remove_frames(kLive, 0, 0, 1199);
+    show.group(kLive, 1199).rows.push_back({RowKind::gap, GapReason::lost, 0, OutputRow::kLaterRuns, 0, UINT64_MAX});
+    return show.judge().count(Breach::missing) > 0;
+  };
+  EXPECT_TRUE(is_missing(""));
+  EXPECT_FALSE(is_missing(event("kill", "node:0-1", 19, R"(for_s = 1, disk = "empty")")));
+}
+
+TEST(Checker, AnOutageLongerThanTheHistoryExcusesOnlyWhatHadExpiredByItsEnd) {
+  const auto is_incomplete = [](uint64_t first) {
+    IdealShow show(R"(duration_s = 80
+      machines = [{cameras = 1}]
+      outputs = [{mode = "complete"}]
+      events = [{do = "partition", target = "output:0", at_s = 2, for_s = 70}])");
+    show.replace_with_gap(0, 0, first, first + 59, GapReason::slow_output);
+    return show.judge().count(Breach::incomplete) > 0;
+  };
+  EXPECT_FALSE(is_incomplete(300));
+  EXPECT_TRUE(is_incomplete(3000));
+}
+
+TEST(Checker, AnUnsavedFrameExcusesOnlyItsOwnBundle) {
+  IdealShow show = show_with("", ", b_frames = 2");
+  show.captured(0, 659).saved = false;
+  show.replace_with_gap(kRecorder, 0, 660, 719, GapReason::lost);
+  const uint64_t with_it = show.judge().count(Breach::incomplete);
+  show.captured(0, 659).saved = true;
+  EXPECT_EQ(show.judge().count(Breach::incomplete), with_it);
+}
+
 TEST(Checker, AnAgentCannotExcuseItselfByTakingNothing) {
   const auto stops_early = [](const std::string& events) {
     IdealShow show = show_with(events);

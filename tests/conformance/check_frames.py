@@ -144,7 +144,7 @@ def owed_live(frame: Frame, view: View, excuses: Excuses) -> str | None:
         return "timely" if proven and not excuses.outage(capture, latest_due) else None
     if excuses.outage(capture, latest_due):
         return "no majority" if margin >= TIMELY_BY and excuses.lone_node(capture, latest_due) else None
-    if any(paths.shortage(name, capture, latest_due) for name in (frame.machine.name, output.name)):
+    if any(paths.too_small(name, capture, latest_due) for name in (frame.machine.name, output.name)):
         return "small links" if margin >= TIMELY_BY else None
     if frame.machine.loss or output.own_host or way_in > frame.machine.round_trip:
         return "ordinary paths" if margin >= TIMELY_BY else None
@@ -206,14 +206,14 @@ def is_false(reason: str, frame: Frame, gop: list[Frame], view: View, excuses: E
             return False
         if excuses.paths.disturbed(view.output.name, capture, missed_at + LAPSE_DOUBT):
             return False
-        if view.output.loss and frame.sent.at < due:
+        if frame.sent.at < due and (view.output.loss or excuses.paths.shortage(view.output.name, capture, missed_at)):
             return False
         # With two nodes out of reach, an output cannot tell their fault from its own link's.
         return not excuses.output(view, capture, missed_at + LAPSE_DOUBT) and not excuses.outage(capture, missed_at)
     if reason == "shed":  # Its camera may have been left out since its GOP began.
         since = gop[0].sent.capture
-        return not (excuses.paths.shortage(view.output.name, since, missed_at) or excuses.output(view, since, missed_at)
-                    or excuses.outage(since, missed_at))
+        return not (excuses.paths.too_small(view.output.name, since, missed_at)
+                    or excuses.output(view, since, missed_at) or excuses.outage(since, missed_at))
     if reason == "expired":
         return not excuses.past_history(frame, view.reached_at(frame))
     if reason == "lost":

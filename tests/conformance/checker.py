@@ -55,7 +55,7 @@ def judge(ledger: Ledger, excuses: Excuses) -> Verdict:
 
 
 def check(record: Record) -> Verdict:
-    """Starvation is looked at only if something was missed, and what it excuses is counted in the open."""
+    """Starvation is looked at only if something was missed, and what it could explain is left unjudged."""
     ledger = Ledger(record)
     strict = judge(ledger, Excuses(ledger, starvation=False))
     verdict = strict

@@ -185,7 +185,7 @@ class Excuses:
         return bool(machine.backlog_mb) and self.machine(machine.name, at, at + SECOND)
 
     def backlog_was_full(self, keyframe: Frame) -> bool:
-        """The oldest go first. At least half a backlog of newer frames came before its machine was heard again."""
+        """The oldest go first. Nine tenths of a backlog of newer frames came before its machine was heard again."""
         machine = keyframe.machine
         healed_at = min((fault.end for fault in self._faults[machine.name]
                          if fault.kind != "starved" and fault.end > keyframe.sent.at), default=0)
@@ -193,7 +193,7 @@ class Excuses:
         heard_at = acks[min(bisect.bisect(acks, healed_at), len(acks) - 1)]
         newer_megabits = sum(camera.mbps * max(0, heard_at - keyframe.sent.capture - camera.buffer) / SECOND
                              for camera in machine.cameras)
-        return newer_megabits / 8 >= (machine.backlog_mb or 0) / 2
+        return newer_megabits / 8 >= 0.9 * (machine.backlog_mb or 0)
 
     def past_history(self, frame: Frame, at: int) -> bool:
         history_s = self._ledger.plan.history_s

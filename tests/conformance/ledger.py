@@ -134,17 +134,13 @@ class View:
         self._gops = ledger.gops
         self._last_runs: dict[str, int] = defaultdict(int)
         self._runs: set[tuple[str, int]] = set()
-        # A `lost` gap of run 0 stands for the earlier frames of runs that the output never mentions.
-        self._unheard_of: dict[str, list[tuple[int, Gap]]] = defaultdict(list)
         for group in self.groups:
             told: list[Gap | Released] = [*group.gaps, *group.frames]
             for item in told:
                 self._last_runs[item.camera] = max(self._last_runs[item.camera], item.run)
                 self._runs.add((item.camera, item.run))
             for gap in group.gaps:
-                if gap.run == LATER_RUNS and gap.reason == "lost":
-                    self._unheard_of[gap.camera].append((group.at, gap))
-                else:
+                if gap.run != LATER_RUNS or gap.reason != "lost":  # That one names no frame.
                     self._add_gap(gap)
             for released in group.frames:
                 if (frame := ledger.frames.get(released.hash)) in self.released:
@@ -171,9 +167,7 @@ class View:
             return []
         camera = frame.camera.name
         if (camera, taken.run) not in self._runs:
-            if taken.run > self._last_runs[camera] and (closing := self._long_gaps.get((camera, LATER_RUNS))):
-                return closing
-            return [gap for at, gap in self._unheard_of[camera] if frame.sent.capture < at][:1]
+            return self._long_gaps.get((camera, LATER_RUNS), []) if taken.run > self._last_runs[camera] else []
         return self._gaps_by_frame.get((camera, taken.run, taken.seq), []) + [
             gap for gap in self._long_gaps.get((camera, taken.run), []) if gap.first_seq <= taken.seq <= gap.last_seq]
 

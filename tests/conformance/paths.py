@@ -62,11 +62,16 @@ class Paths:
         found = self.shortages.get(name)
         return found if found and found.start <= end and start <= found.end + 2 * QUEUE_DRAINS else None
 
+    def too_small(self, name: str, start: int, end: int) -> bool:
+        """A narrowed link with half as much again as its cameras is an ordinary one."""
+        shortage = self.shortage(name, start, end)
+        return shortage is not None and shortage.too_small
+
     def _outages_in(self, name: str, start: int, end: int) -> list[Fault]:
         return [outage for outage in self._outages[name] if outage.start <= end and start <= outage.end + QUEUE_DRAINS]
 
     def disturbed(self, name: str, start: int, end: int) -> bool:
-        return bool(self._outages_in(name, start, end) or self.shortage(name, start, end))
+        return bool(self._outages_in(name, start, end)) or self.too_small(name, start, end)
 
     def hold_up(self, client: Machine | Output, start: int, end: int) -> int:
         """How much earlier than on a perfect path a frame must set out."""

@@ -1,4 +1,7 @@
-"""Runs parts of the suite, checks their records, and prints one line for each promise. It exits with 1 on a breach."""
+"""Runs parts of the suite, checks their records, and prints one line for each promise.
+
+It exits with 1 on a breach, and with 3 if the machine was too busy to tell.
+"""
 import argparse
 import functools
 import gc
@@ -48,8 +51,7 @@ def check_folder(folder: Path) -> Verdict:
     verdict = check(record)
     (folder / "late-groups.txt").write_text("".join(f"{line}\n" for line in report(record, Cue(folder).time_of(0))))
     (folder / "verdict.txt").write_text("".join(f"{line}\n" for line in verdict.lines()))
-    print(f"{folder.name}: {'BROKEN: ' + ', '.join(verdict.breaches) if verdict.breaches else 'holds'}",
-          file=sys.stderr, flush=True)
+    print(f"{folder.name}: {verdict.outcome()}", file=sys.stderr, flush=True)
     return verdict
 
 
@@ -73,7 +75,7 @@ def run(options: argparse.Namespace) -> Verdict:
         with ProcessPoolExecutor(options.jobs) as pool:
             for name, result in [(name, pool.submit(play_and_check, name, top / name, options)) for name in batch]:
                 verdict.add(name, result.result())
-    if not options.keep and not verdict.breaches:
+    if not options.keep and verdict.exit_code() == 0:
         shutil.rmtree(top)
     return verdict
 
@@ -126,7 +128,7 @@ def main() -> int:
         parser.error("`across`, --nodes and --keys go together, with no other part; --audit needs --nodes")
     verdict = check_again(options) if options.check else run(options)
     print(*verdict.lines(), sep="\n")
-    return 1 if verdict.breaches else 0
+    return verdict.exit_code()
 
 
 if __name__ == "__main__":

@@ -9,6 +9,7 @@ from .ledger import of_kind
 from .plan import DEFAULT_DELAY, SEATS, Camera, Event, Machine, Output, Plan
 from .record import (Asked, Audit, Expelled, Fault, Gap, Group, LookedUp, Moved, Peak, Ready, Record, Released,
                      Repaired, Row, Saved, Sent, Taken, Timed, Trial)
+from .verdict import INCONCLUSIVE
 from .wire import MS, SECOND
 
 FRAMES = 300
@@ -194,6 +195,12 @@ class PlantedFaults(unittest.TestCase):
         self.plan.events[0].mbps = 1.5
         self.expect("small links")
 
+    def test_a_narrowed_link_with_room_is_ordinary_and_no_reason_to_shed(self) -> None:
+        self.plan.events = [Event("narrow", "live", -5, 15, mbps=4.8)]
+        self.fault("narrow", "live", -5, 10)
+        self.withhold("live", LAST_OF_GOP, "shed")
+        self.expect("timely", "true reasons")
+
     def test_a_camera_that_is_shed_again_and_again_or_for_no_cause(self) -> None:
         self.fault("cut", "m", -1, 6)
         for seq in LAST_OF_GOP, LAST_OF_GOP + GOP:
@@ -269,7 +276,7 @@ class PlantedFaults(unittest.TestCase):
         self.group("live", LAST_OF_GOP).gaps.clear()
         self.expect("exactly once")
 
-    def test_a_lost_gap_of_run_0_stands_only_for_earlier_frames_of_runs_never_mentioned(self) -> None:
+    def test_a_lost_gap_of_run_0_names_no_frame(self) -> None:
         def silent() -> bool:
             return "exactly once" in check(Record(self.plan, self.rows)).breaches
 
@@ -281,7 +288,7 @@ class PlantedFaults(unittest.TestCase):
         self.group("live", 0).gaps.append(unheard_of)
         self.assertTrue(silent())
         self.group("live", FRAMES - 1).gaps.append(unheard_of)
-        self.assertFalse(silent())
+        self.assertTrue(silent())
         self.group("live", 0).gaps.append(Gap("left", RUN, 0, 0, "late"))
         self.assertTrue(silent())
 
@@ -291,7 +298,7 @@ class PlantedFaults(unittest.TestCase):
         self.fault("starved", "live", 1, 3)
         self.expect("timely")
         self.fault("starved", "live", 3.5, 3.6)
-        self.expect()
+        self.assertEqual(check(Record(self.plan, self.rows)).outcome(), "INCONCLUSIVE: timely")
 
     def test_starved_nodes_excuse_only_the_time_that_they_waited(self) -> None:
         self.withhold("live", LAST_OF_GOP)
@@ -300,7 +307,7 @@ class PlantedFaults(unittest.TestCase):
         self.expect("timely")
         for node in SEATS:
             self.fault("starved", node, 2.6, 3.5)
-        self.expect()
+        self.assertEqual(check(Record(self.plan, self.rows)).exit_code(), INCONCLUSIVE)
 
     def test_a_source_that_is_blamed_for_an_outputs_pause(self) -> None:
         self.fault("pause", "live", 3, 4)
@@ -465,12 +472,12 @@ class PlantedFaults(unittest.TestCase):
 
     def test_an_overflow_that_is_early_or_misnamed(self) -> None:
         self.plan.machines[0].backlog_mb = 1
-        self.fault("cut", "m", 2, 4.5)
+        self.fault("cut", "m", 2, 5.7)
         self.never_acknowledge(LAST_OF_GOP)
         for output in "live", "recorder":
             self.withhold(output, LAST_OF_GOP, "agent_overflow")
         self.expect()
-        self.plan.machines[0].backlog_mb = 32
+        self.plan.machines[0].backlog_mb = 2
         self.expect("overflow")
         self.plan.machines[0].backlog_mb = 1
         self.group("recorder", LAST_OF_GOP).gaps[0] = Gap("left", RUN, LAST_OF_GOP, LAST_OF_GOP, "lost")

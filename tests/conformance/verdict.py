@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from .wire import MS
 
 EXAMPLES = 4
+INCONCLUSIVE = 3
 PROMISES = {
     "aligned": "{checked:,} groups; widest {worst} (limit 8.3 ms)",
     "exact": "{checked:,} frames released with the bytes and the name that they were sent with",
@@ -62,7 +63,7 @@ class Verdict:
     checked: Counter[str] = field(default_factory=Counter)
     worst: dict[str, int] = field(default_factory=dict)
     breaches: dict[str, list[str]] = field(default_factory=dict)
-    starved: Counter[str] = field(default_factory=Counter)  # Excused only because the machine withheld a core.
+    starved: Counter[str] = field(default_factory=Counter)  # Missed while the machine withheld a core, so not judged.
 
     def expect(self, promise: str, held: bool, *about: object) -> None:
         self.checked[promise] += 1
@@ -80,8 +81,17 @@ class Verdict:
         for promise, breaches in other.breaches.items():
             self.breaches.setdefault(promise, []).extend(f"{part}: {breach}" for breach in breaches)
 
+    def outcome(self) -> str:
+        if self.breaches:
+            return f"BROKEN: {', '.join(self.breaches)}"
+        return f"INCONCLUSIVE: {', '.join(+self.starved)}" if +self.starved else "holds"
+
+    def exit_code(self) -> int:
+        return 1 if self.breaches else INCONCLUSIVE if +self.starved else 0
+
     def lines(self) -> list[str]:
-        return [line for promise in PROMISES if self.checked[promise] for line in self._lines_of(promise)]
+        return [line for promise in PROMISES if self.checked[promise] or self.starved[promise]
+                for line in self._lines_of(promise)]
 
     def _lines_of(self, promise: str) -> list[str]:
         breaches = self.breaches.get(promise, [])
@@ -90,5 +100,5 @@ class Verdict:
             checked=self.checked[promise], worst=f"{worst / MS:,.1f} ms", megabytes=f"{worst / 1e6:.0f} MB")
         if self.starved[promise]:
             figure += f"; {self.starved[promise]:,} more missed while a process waited for a core"
-        state = f"BROKEN x{len(breaches)}" if breaches else "holds"
+        state = f"BROKEN x{len(breaches)}" if breaches else "INCONCLUSIVE" if self.starved[promise] else "holds"
         return [f"{promise:<17}{state:<14}{figure}", *(f"    {breach}" for breach in breaches[:EXAMPLES])]

@@ -1,0 +1,21 @@
+# Excuses taken out of the checkers
+
+**Problem.** Both checkers had gained excuses after failing runs, and each could hide a bug.
+
+| Excuse | Now |
+| --- | --- |
+| A wait for a core excused any miss in the outside check, and the verdict said "holds" | The promise is inconclusive, and the suite exits with 3 |
+| `shed` and `slow_output` were always true on a narrowed link of 1.6 times its cameras | That is an ordinary link. `shed` is false, and `slow_output` is true only of a frame that left in time |
+| A `lost` gap of run 0 named every run | The outside check takes it for nothing. The simulator takes it only for runs that no store in reach can have had |
+| An output's or the cluster's outage that was longer than the history excused all of it | Only what had expired by its end |
+| An unsaved frame excused its neighbours at a recorder | Only its own bundle |
+| After one death, an agent could lose 3 s in every later crash | Only until its clock has locked again |
+| A backlog could overflow at half its size | At nine tenths |
+
+400 new explored shows, and the part `limits`, passed with these.
+
+**What failed.** We also tried to owe a recorder every frame of a machine's long cut that was saved within `history_s` of its capture. `slow-encoders-behind-a-long-backlog` and
+`backlog-trickles-in-as-the-history-runs-out` then failed, by about 40 GOPs each. Their backlogs are larger than the rings, and are sent oldest first, so they overwrite the live frames that came before them.
+The recorder passes the backlog's end to save those. A true rule would have to count bytes, so that excuse stays. Whether the product could keep both is open.
+
+Owing a gap for each run also failed `output-closes-before-it-hears-of-a-run`, whose output is cut off for good and cannot learn the run's name.
