@@ -26,4 +26,5 @@ Longer timers for every hole were dropped: each agent's crash would then stop re
 
 ## Cost
 
-A recorder stands still for longer in that case. If the agent's word is gone, as after it has been replaced, the timers still apply.
+A recorder stands still for longer in that case. If the agent's word is gone, as after it has been replaced, it waits as long while a store is catching up, which one that has lost its disk is until the absent one returns
+(`OnlyCopy.ARecorderWaitsForItsNodeThoughTheAgentHasBeenReplaced`). If both holders are only away, the timers still apply.

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "show/rig.h"
+#include "show/encoder.h"
 
 namespace framealign::rig {
 namespace {
@@ -119,6 +119,81 @@ TEST_F(LongHistory, ADeadMachineDoesNotKeepAnEndedShowFromIt) {
   healthy.agent->finish([] {});
   rig.world.run_for(320s);
   EXPECT_TRUE(recorder.got(last, hash));
+}
+
+TEST_F(RecorderWait, OneThatIsClosedAsItWaitsNamesWhatItHadNotReached) {
+  troubled.computer.cut_off();
+  rig.world.run_for(20s);
+  std::vector<Group> groups = recorder.groups;
+  groups.push_back(*recorder.output->close());
+  const Fates fates(groups, {healthy.saved.end() - 21 * kFramesPerSecond, healthy.saved.end()});
+  EXPECT_EQ(fates.unmentioned + fates.repeated, 0);
+  EXPECT_EQ(fates.reasons, std::set{GapReason::slow_output});
+}
+
+TEST_F(RecorderWait, OneThatKeepsUpClosesWithNoGap) { EXPECT_TRUE(recorder.output->close()->gaps.empty()); }
+
+TEST_F(LongHistory, ABacklogThatNoDiskTakesDoesNotKeepAnEndedShowFromIt) {
+  troubled.computer.cut_off();
+  rig.world.run_for(10s);
+  const auto [last, hash] = *healthy.taken.rbegin();
+  healthy.agent->finish([] {});
+  troubled.agent->finish([] {});
+  rig.world.run_for(2s);
+  for (const Rig::Seat& seat : rig.seats) seat.drive->full = true;
+  troubled.computer.heal();
+  rig.world.run_for(340s);
+  EXPECT_TRUE(recorder.got(last, hash));
+}
+
+TEST(OnlyCopy, ARecorderWaitsForItsNodeThoughTheAgentHasBeenReplaced) {
+  Rig rig(uint64_t{4} << 30);
+  Machine& machine = rig.on_air(rig.add_machine());
+  std::deque<Encoder> encoders;
+  const std::vector<std::string> cameras{"1", "2", "3", "4", "5", "6"};
+  for (const std::string& camera : cameras) encoders.emplace_back(machine, camera).begin_take();
+  rig.world.run_for(2s);
+  Viewer& recorder = rig.add_viewer({.cameras = cameras, .mode = OutputMode::complete});
+  rig.world.run_for(3s);
+  recorder.computer.cut_off();
+  rig.world.run_for(10s);
+  rig.seats[1].computer->lose_power();
+  rig.seats[2].computer->lose_power();
+  rig.seats[2].drive->contents() = {};
+  rig.start_node(2);
+  rig.world.run_for(5s);
+  for (Encoder& encoder : encoders) encoder.end_take();
+  rig.world.run_for(3s);
+  for (Encoder& encoder : encoders) encoder.begin_take();
+  rig.world.run_for(3s);
+  recorder.computer.heal();
+  rig.world.run_for(kSilenceLimit + 1min);
+  rig.start_node(1);
+  rig.world.run_for(30s);
+  EXPECT_EQ(recorder.gapped(GapReason::lost), 0);
+  EXPECT_GT(recorder.frames(), Encoder::kFramesPerSecond * 6 * 360);
+}
+
+TEST(ShortRing, ARecorderWaitsWhileTheOtherRingsHoldItsFrames) {
+  Rig rig(uint64_t{4} << 30);
+  rig.seats[2].computer->lose_power();
+  rig.seats[2].drive = &rig.seats[2].computer->add_drive(kMinRingBytes);
+  rig.start_node(2);
+  Machine& healthy = rig.on_air(rig.add_machine("healthy"));
+  Machine& troubled = rig.on_air(rig.add_machine("troubled"));
+  for (int filler = 0; filler < 24; ++filler) healthy.add_camera(fmt::format("filler {}", filler));
+  const Viewer& recorder = rig.add_viewer({.cameras = {"healthy", "troubled"}, .mode = OutputMode::complete});
+  rig.world.run_for(20s);
+  troubled.computer.cut_off();
+  rig.world.run_for(45s);
+  ASSERT_GT(rig.seats[2].node->report().store.horizon, recorder.groups.back().instant - 1s);
+  troubled.computer.heal();
+  rig.world.run_for(30s);
+  for (const Machine* machine : {&healthy, &troubled}) {
+    std::vector<Position> frames(machine->saved.end() - 90 * kFramesPerSecond,
+                                 machine->saved.end() - 2 * kFramesPerSecond);
+    EXPECT_EQ(Fates(recorder.groups, frames).released, frames.size());
+  }
 }
 
 }  // namespace

@@ -35,4 +35,9 @@ std::vector<const Member*> mirrors_for(const View& view, std::string_view camera
   return ranked;
 }
 
+ClusterTime edge_of_last_copies(std::vector<ClusterTime> edges) {
+  std::ranges::sort(edges, std::greater());
+  return edges.empty() ? ClusterTime{} : edges[std::min(kCopies, edges.size()) - 1];
+}
+
 }  // namespace framealign

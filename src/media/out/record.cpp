@@ -291,6 +291,7 @@ Result<> record(const Selection& selection, const RecordOptions& options) {
   if (options.is_retired() && state->reached_end) return {};
 
   OutputOptions output = RecordingFolder::options_for(selection);
+  output.knows_its_end = true;
   output.cursor = state->cursor;
   if (state->start == ClusterTime{}) {
     output.rewind = state->asked_from == WallTime{} ? options.rewind : began - state->asked_from;

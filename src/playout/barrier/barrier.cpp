@@ -111,12 +111,21 @@ class Barrier final : public Output, private Feeds::Observer {
   const Group* close() override {
     if (std::exchange(closed_, true) || !started_) return nullptr;
     // A recorder ends just past a camera that it is still waiting for, so that a gap names what did not come.
+    const auto now = read_time();
+    const bool is_cut_short = now && schedule_->is_cut_short(*now);
     const auto is_awaited = [&](const Feed* feed) { return feed->patience.has_long_waited(host_.now()); };
-    if (std::ranges::any_of(feeds_.active(), is_awaited)) rules_.sealed += 1ns;
+    if (is_cut_short || std::ranges::any_of(feeds_.active(), is_awaited)) rules_.sealed += 1ns;
     begin_group(rules_.sealed + 1ns, rules_.sealed + 1ns + delay_, era_);
     for (Feed* feed : feeds_.active()) {
+      CameraRelease& track = feed->track;
       follow_lapse(*feed, false, host_.now());
-      feed->track.close(group_, feed->supply.newest_run(), !live());
+      const bool was_held_back = is_cut_short && !is_awaited(feed) && has_more_to_give(*feed);
+      if (was_held_back) {
+        track.begin_lapse(std::min(rules_.sealed, track.state().progress.last_time));
+      } else if (is_cut_short && track.missing_end()) {
+        track.give_up_end(GapReason::lost, false);
+      }
+      track.close(group_, feed->supply.newest_run(), !live() && !was_held_back);
     }
     finish_group();
     say_goodbye();
@@ -245,6 +254,11 @@ class Barrier final : public Output, private Feeds::Observer {
   static ClusterTime start_of(const CameraRelease& track, ClusterTime usual, ClusterTime since) {
     const ClusterTime earliest = track.owes_nothing() ? ClusterTime(1ns) : track.state().windows.back().to;
     return std::min(usual, std::max(since, earliest));
+  }
+
+  bool has_more_to_give(Feed& feed) const {
+    return feed.track.reach_of_hand() >= rules_.sealed || feed.supply.first_on_offer() ||
+           feed.supply.newest_run() > feed.track.state().progress.run;
   }
 
   // Says whether frames can be judged yet.
@@ -400,7 +414,7 @@ class Barrier final : public Output, private Feeds::Observer {
             .until = until,
             .in_time_below = arrival_age(rules_.oldest_in_time),
             .priority = options_.priority,
-            .replay = options_.start || options_.rewind > 0ns};
+            .replay = schedule_->is_replay()};
   }
 
   void fetch_missing(const Now& now) {

@@ -185,6 +185,7 @@ void CameraFetcher::on_gone(const ReaderLink& store, Range range) {
 
 void CameraFetcher::on_presence(const ReaderLink& store, const Presence& presence) {
   if (Holder* holder = holder_at(&store)) {
+    if (holder->presence && holder->presence->outstanding != presence.outstanding) last_agent_progress_ = host_.now();
     holder->presence = presence;
     if (const Duration listening(presence.listening_ns.value); listening > 0ns && listening < kLongAgo)
       holder->listening_since = host_.now() - listening;
@@ -453,6 +454,19 @@ ClusterTime CameraFetcher::horizon() const {
   ClusterTime horizon{};
   for (const Holder& holder : holders_) horizon = std::max(horizon, holder.store->horizon());
   return horizon;
+}
+
+ClusterTime CameraFetcher::history_edge(ClusterTime (ReaderLink::*edge)() const, MachineTime now) const {
+  // For longer than a restart takes.
+  const auto lacks_its_copies = [&](const Holder& holder) {
+    const ReaderLink& store = *holder.store;
+    const bool is_out = !holder.presence || holder.presence->catching_up.value != 0;
+    return (is_out ? now - store.changed_at() : store.lag(now)) > kAbsenceWait;
+  };
+  std::vector<ClusterTime> edges;
+  edges.reserve(holders_.size());
+  for (const Holder& holder : holders_) edges.push_back((holder.store->*edge)());
+  return std::ranges::any_of(holders_, lacks_its_copies) ? std::ranges::max(edges) : edge_of_last_copies(edges);
 }
 
 size_t CameraFetcher::told_where_to_start() const {

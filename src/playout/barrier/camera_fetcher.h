@@ -68,6 +68,9 @@ class CameraFetcher {
   uint64_t spread() const { return spread_; }
   uint64_t deliveries() const { return deliveries_; }
   ClusterTime horizon() const;  // some store has overwritten frames up to here
+  // The same of a frame's last copy, for `ReaderLink::horizon` or `at_risk`. One short ring ends no history.
+  ClusterTime history_edge(ClusterTime (ReaderLink::*edge)() const, MachineTime now) const;
+  MachineTime last_agent_progress() const { return last_agent_progress_; }  // it took a frame, or saved one
   bool blind(MachineTime now) const;
   // For a live output, which owes late marks through any outage that an ordinary network has.
   bool blind_to(ClusterTime instant) const;
@@ -121,6 +124,7 @@ class CameraFetcher {
   AgentState agent_ = AgentState::unknown;
   std::optional<Silence> silence_;
   MachineTime silence_counts_until_;
+  MachineTime last_agent_progress_ = host_.now();
   RunId newest_run_ = 0;
   uint64_t spread_ = 0;
 };

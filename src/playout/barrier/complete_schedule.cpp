@@ -44,7 +44,10 @@ class CompleteSchedule final : public Schedule {
   MachineTime needed_by(ClusterTime /*instant*/, const Now& /*now*/) const override { return MachineTime::max(); }
   size_t fetch_limit() const override { return kFetchLimit; }
 
-  void tick(const Now& now) override { review(now, false); }
+  void tick(const Now& now) override {
+    has_caught_up_ = has_caught_up_ || is_near_present(now);
+    review(now, false);
+  }
   bool on_notices(const Now& now) override { return review(now, true); }
 
   std::optional<MachineTime> ready_time(const EntryHeader& /*header*/, const Now& now) const override {
@@ -78,6 +81,14 @@ class CompleteSchedule final : public Schedule {
     if (event <= watermark) return {Seal{event, now.cluster.estimate}};
     if (watermark >= sealed + least_step) return {Seal{watermark, now.cluster.estimate}};
     return {};
+  }
+
+  // One that was rewound records from when it has caught up.
+  bool is_replay() const override { return parts_.options.start || (parts_.options.rewind > 0ns && !has_caught_up_); }
+
+  // A replay is meant to end wherever it is closed, and a recorder near the present.
+  bool is_cut_short(const Now& now) const override {
+    return !is_replay() && !parts_.options.knows_its_end && !is_near_present(now);
   }
 
  private:
@@ -120,10 +131,14 @@ class CompleteSchedule final : public Schedule {
     return std::max(std::min(sealed + ahead, now.cluster.estimate - kRecorderTrail), ClusterTime(1ns));
   }
 
+  bool is_near_present(const Now& now) const {
+    return parts_.rules.sealed >= rewound(parts_.view, now.cluster.estimate, kEncoderAllowance + kRecorderTrail);
+  }
+
   GiveUpPolicy::Moment moment_at(const Now& now) {
     const OutputOptions& options = parts_.options;
     GiveUpPolicy::Moment moment{now.machine, now.cluster.estimate, asked_until_, parts_.rules.sealed, options.patience};
-    moment.is_replay = options.start || options.rewind > 0ns;
+    moment.is_replay = is_replay();
     moment.view = &parts_.view;
     moment.opened_at = rewound(parts_.view, now.cluster.estimate, now.machine - parts_.opened_at);
     if (options.patience != kWhileHistoryLasts) return moment;
@@ -131,9 +146,8 @@ class CompleteSchedule final : public Schedule {
     // One that keeps unaligned frames is given a backlog however late it comes, and somebody is waiting for a replay.
     moment.waits_for_history = !options.keep_unaligned && !moment.is_replay;
     const std::vector<Feed*>& feeds = parts_.feeds.active();
-    const auto on_air = [](const Feed* feed) { return feed->supply.agent() == AgentState::alive; };
-    if (!last_on_air_ || std::ranges::any_of(feeds, on_air)) last_on_air_ = now.machine;
-    if (now.machine - *last_on_air_ <= moment.limit) return moment;
+    for (const Feed* feed : feeds) last_on_air_ = std::max(last_on_air_, feed->supply.last_agent_progress());
+    if (now.machine - last_on_air_ <= moment.limit) return moment;
     for (Feed* feed : feeds) {
       const ClusterTime last = feed->track.reach_of_hand();
       if (last <= moment.sealed) continue;
@@ -160,9 +174,10 @@ class CompleteSchedule final : public Schedule {
 
   Parts parts_;
   ClusterTime asked_until_{};
+  bool has_caught_up_ = false;
   std::optional<ClusterTime> began_at_;
   std::optional<Place> idle_since_;
-  std::optional<MachineTime> last_on_air_;  // any camera
+  MachineTime last_on_air_ = parts_.opened_at;  // any camera
 };
 
 }  // namespace

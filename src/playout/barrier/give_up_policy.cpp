@@ -20,12 +20,6 @@ bool agent_has_said(const CameraFetcher& supply, auto question, Position first, 
   });
 }
 
-ClusterTime at_risk(const CameraFetcher& supply) {
-  ClusterTime latest{};
-  for (const CameraFetcher::Holder& holder : supply.holders()) latest = std::max(latest, holder.store->at_risk());
-  return latest;
-}
-
 bool next_is_in_backlog(const CameraFetcher& supply, Position next) {
   return agent_has_said(supply, &Outstanding::lists_any, next, {next.run, next.index + 1});
 }
@@ -84,8 +78,11 @@ bool hole_was_saved(CameraRelease& track, const CameraFetcher& supply) {
 // Saved frames that have not expired, and that no store which answers has, are on an absent one.
 bool awaits_only_copy(CameraRelease& track, const CameraFetcher& supply, const StorePoll::Answers& answers,
                       const GiveUpPolicy::Moment& moment) {
-  if (answers.missing == 0 || !hole_was_saved(track, supply) || next_has_expired(track, supply, answers.horizon))
-    return false;
+  if (answers.missing == 0 || next_has_expired(track, supply, answers.horizon)) return false;
+  // The agent's word ends with the agent. But a store that has lost its disk stays catching up while another is away.
+  const bool may_have_been_saved = answers.catching_up > 0 && track.outlook().hole &&
+                                   !track.dropped().contains(Range::of(track.outlook().stop.next()));
+  if (!may_have_been_saved && !hole_was_saved(track, supply)) return false;
   const bool history_will_end = moment.ended_show_reaches == ClusterTime{};
   return (moment.waits_for_history && history_will_end) || answers.absent_for < moment.limit;
 }
@@ -114,11 +111,20 @@ ClusterTime unknown_from(CameraRelease& track, const GiveUpPolicy::Moment& momen
   return std::max(last_time_of(track), moment.sealed);
 }
 
-// An agent claims each run at three stores, so one that has listened all along knows of it though two are absent.
+size_t absent_members(const CameraFetcher& supply, const View& view) {
+  return static_cast<size_t>(std::ranges::count_if(supply.holders(), [&](const CameraFetcher::Holder& holder) {
+    const auto member = std::ranges::find(view.members, holder.store->address(), &Member::address);
+    return !holder.store->up() && member != view.members.end() && member->state == MemberState::absent;
+  }));
+}
+
+// An agent claims each run at three stores, so two that have listened all along know of it though two others do not
+// answer. But unless the conductor misses one of those too, it may be we who are cut off from the agent.
 bool no_run_was_claimed(CameraRelease& track, const CameraFetcher& supply, const StorePoll::Answers& answers,
                         const GiveUpPolicy::Moment& moment) {
-  return !track.outlook().hole && supply.newest_run() <= track.outlook().stop.run && answers.given > 0 &&
-         answers.catching_up == 0 && answers.missing < kCandidates && answers.missing_for > kWidenAfter &&
+  return !track.outlook().hole && supply.newest_run() <= track.outlook().stop.run && answers.given >= kCopies &&
+         absent_members(supply, *moment.view) > 0 && answers.catching_up == 0 && answers.missing < kCandidates &&
+         answers.missing_for > kWidenAfter &&
          answers.shortest_uptime > moment.cluster_now - unknown_from(track, moment);
 }
 
@@ -147,8 +153,10 @@ ClusterTime idle_through(const CameraRelease& track, const CameraFetcher& supply
   // If nobody knows where the camera is, the machine is most likely another's, unless the stores have just forgotten.
   const bool forgotten = predates_stores(silent_for, answers);
   if (!silence->of_its_own && !moment.waits_for_history && (!forgotten || track.keeps_unaligned())) wait = 0ns;
-  if (silent_for > wait) return if_heard;
-  const ClusterTime last_heard = forgotten ? ClusterTime{} : before_now(kEncoderAllowance + silent_for);
+  // Stores tell of one machine's silence at a time, so only their word ends the wait for any machine.
+  if (silent_for > wait && (silence->of_its_own || wait < kLeastHistory)) return if_heard;
+  const ClusterTime last_heard =
+      forgotten && silent_for <= wait ? ClusterTime{} : before_now(kEncoderAllowance + std::min(silent_for, wait));
   return std::min(std::max(answers.at_risk, last_heard), if_heard);
 }
 
@@ -185,6 +193,9 @@ void GiveUpPolicy::watch_agent(CameraRelease& track, const CameraFetcher& supply
   }
   if (newest_run_ || supply.heard_enough()) newest_run_ = supply.newest_run();
   const AgentState agent = supply.agent();
+  // We may have missed the machine's silence, and it asks for the name before it can tell of its run.
+  if (newest_run_ && out_of_touch_for(supply, now) > kWidenAfter) out_of_touch_at_ = now;
+  if (agent == AgentState::alive) back_at_ = std::max(back_at_, out_of_touch_at_);
   if (agent == AgentState::unknown) return;
   const AgentState before = std::exchange(last_known_agent_, agent);
   if (agent != AgentState::silent) {
@@ -220,7 +231,9 @@ GiveUpPolicy::Outcome GiveUpPolicy::review(CameraRelease& track, CameraFetcher& 
   const CameraRelease::Outlook outlook = track.outlook();
   const auto on_offer = supply.first_on_offer();
   const std::optional<Position> missing_until = outlook.hole ? outlook.hole->resume : track.missing_end();
-  const bool was_gone_past = outlook.hole ? outlook.hole->due <= outlook.watermark : missing_until.has_value();
+  // Stores offer nothing beyond the credit, so one that lacks the log's end says nothing of the others until then.
+  const bool was_gone_past = outlook.hole ? outlook.hole->due <= outlook.watermark
+                                          : missing_until && outlook.stop.last_time < moment.asked_until;
   // Quiet counts from a camera's last entry, not from its turn to be waited for, or dead cameras' waits would add up.
   const bool keeps_up = outlook.watermark >= moment.asked_until && !was_gone_past;
   if (std::exchange(deliveries_, supply.deliveries()) != supply.deliveries() || keeps_up) last_news_ = moment.now;
@@ -230,10 +243,10 @@ GiveUpPolicy::Outcome GiveUpPolicy::review(CameraRelease& track, CameraFetcher& 
   }
   const Position next = outlook.stop.next();
   // A backlog that is coming in keeps starting the poll afresh, and the history does not wait for that.
-  if (outlook.watermark < at_risk(supply) && next_is_in_backlog(supply, next) &&
-      moment.now - last_news_ < kWidenAfter) {
+  const ClusterTime at_risk = supply.history_edge(&ReaderLink::at_risk, moment.now);
+  if (outlook.watermark < at_risk && next_is_in_backlog(supply, next) && moment.now - last_news_ < kWidenAfter) {
     never_coming_ = false;
-    forfeit_through(at_risk(supply), false, track, supply);
+    forfeit_through(at_risk, false, track, supply);
     return Outcome::gave_up;
   }
   if (std::exchange(stuck_at_, next) != next) {

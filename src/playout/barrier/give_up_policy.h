@@ -65,6 +65,7 @@ class GiveUpPolicy {
   std::optional<MachineTime> run_began_at_;
   std::optional<MachineTime> fell_silent_at_;
   std::optional<MachineTime> back_at_;
+  std::optional<MachineTime> out_of_touch_at_;  // this output, with all of the camera's stores
   bool abandoned_ = false;
   bool doubt_is_named_ = false;
 };

@@ -70,6 +70,9 @@ class Schedule {
   // When next() could first give a group because of this entry.
   virtual std::optional<MachineTime> ready_time(const EntryHeader& header, const Now& now) const = 0;
   virtual Next next(const Now& now) = 0;
+  virtual bool is_replay() const { return false; }
+  // Whether closing it now would leave it without saved frames that it is meant to have.
+  virtual bool is_cut_short(const Now& /*now*/) const { return false; }
   virtual bool blind(const Feed& feed, ClusterTime /*instant*/, MachineTime now) const {
     return feed.supply.blind(now);
   }
