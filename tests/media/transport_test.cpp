@@ -331,7 +331,10 @@ TEST(Endpoint, KeepsPasswordsAndKeysOutOfItsName) {
   EXPECT_EQ(camera.url(), "rtsp://camera.example:554");
   EXPECT_EQ(camera.login, "admin:p%40ss%2Fword");
   EXPECT_EQ(camera.path, "/main?x=1");
-  EXPECT_EQ(must(Endpoint::parse("rtsp://admin@[::1]:8554", {.passphrase = "a:"})).login, "admin:%61%3A");
+  EXPECT_EQ(must(Endpoint::parse("rtsp://admin@[::1]:8554", {.passphrase = "a:% "})).login, "admin:a:%25%20");
+  const std::string longest(121, 'p');
+  EXPECT_EQ(must(Endpoint::parse("rtsp://admin@[::1]", {.passphrase = longest})).login, "admin:" + longest);
+  EXPECT_FALSE(Endpoint::parse("rtsp://admin@[::1]", {.passphrase = longest + 'p'}));
   EXPECT_EQ(must(Endpoint::parse("rtmp://127.0.0.1/live/key", {})).url(), "rtmp://127.0.0.1:1935");
 }
 

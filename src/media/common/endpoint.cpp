@@ -22,7 +22,12 @@ constexpr int kDatagramBytes = 7 * 188;
 constexpr int kSocketBufferBytes = 8 << 20;  // a keyframe comes as one burst; the system caps this
 constexpr int kLeastReceiveBufferBytes = 2 << 20;
 
-std::string escaped(char letter) { return fmt::format("%{:02X}", static_cast<unsigned char>(letter)); }
+// Only what an address cannot hold, since libavformat has little room for a login.
+std::string escaped(char letter) {
+  const auto byte = static_cast<unsigned char>(letter);
+  const bool plain = byte > ' ' && byte <= '~' && std::string_view("%/?#@").find(letter) == std::string_view::npos;
+  return plain ? std::string(1, letter) : fmt::format("%{:02X}", byte);
+}
 
 // The text is never repeated, since whatever is amiss in it may be a password.
 Result<> read_address(Endpoint& endpoint, std::string_view host_and_port) {
@@ -56,10 +61,7 @@ Result<> read_with_path(Endpoint& endpoint, std::string_view text) {
   const bool rtsp = endpoint.kind == Kind::rtsp;
   // A password may hold a slash, and a path hardly ever has an at sign unless there is a password too.
   if (const size_t at = text.rfind('@'); rtsp && at != std::string_view::npos) {
-    for (const char letter : text.substr(0, at)) {
-      const bool plain = std::isalnum(static_cast<unsigned char>(letter)) != 0 || letter == ':' || letter == '%';
-      endpoint.login += plain ? std::string(1, letter) : escaped(letter);
-    }
+    for (const char letter : text.substr(0, at)) endpoint.login += letter == '%' ? "%" : escaped(letter);
     text.remove_prefix(at + 1);
   }
   const size_t slash = std::min(text.find('/'), text.size());
@@ -67,13 +69,19 @@ Result<> read_with_path(Endpoint& endpoint, std::string_view text) {
   std::string host(text.substr(0, slash));
   if (host.find(':') == std::string::npos || host.ends_with(']')) host += rtsp ? ":554" : ":1935";
   if (auto read = read_address(endpoint, host); !read) return read;
-  if (!rtsp || endpoint.srt.passphrase.empty()) return {};
-  if (endpoint.login.empty() || endpoint.login.find(':') != std::string::npos) {
-    return failure("with a password in a file, give only the user before the @");
+  if (rtsp && !endpoint.srt.passphrase.empty()) {
+    if (endpoint.login.empty() || endpoint.login.find(':') != std::string::npos) {
+      return failure("with a password in a file, give only the user before the @");
+    }
+    endpoint.login += ':';
+    for (const char letter : std::exchange(endpoint.srt.passphrase, {})) endpoint.login += escaped(letter);
   }
-  endpoint.login += ':';
-  for (const char letter : std::exchange(endpoint.srt.passphrase, {})) endpoint.login += escaped(letter);
-  return {};
+  constexpr size_t kLongestLogin = 127;  // libavformat cuts off the rest
+  if (endpoint.login.size() <= kLongestLogin) return {};
+  return failure(
+      "the user and password can have {} characters in all; a space, any of %/?#@ or a byte beyond ASCII counts as "
+      "three",
+      kLongestLogin - 1);
 }
 
 Result<> check_passphrase(const Endpoint& endpoint) {

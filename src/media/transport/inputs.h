@@ -8,6 +8,7 @@ namespace framealign::media {
 Result<std::unique_ptr<Input>> open_pipe(const InputOptions& options, PieceSink& sink, Host& host);
 Result<std::unique_ptr<Input>> open_srt(const InputOptions& options, PieceSink& sink, Host& host);
 Result<std::unique_ptr<Input>> open_datagrams(const InputOptions& options, PieceSink& sink, Host& host);
-Result<std::unique_ptr<Input>> open_session(const InputOptions& options, PieceSink& sink, Host& host);  // RTSP, RTMP
+Result<std::unique_ptr<Input>> open_rtsp(const InputOptions& options, PieceSink& sink, Host& host);
+Result<std::unique_ptr<Input>> open_rtmp(const InputOptions& options, PieceSink& sink, Host& host);
 
 }  // namespace framealign::media
