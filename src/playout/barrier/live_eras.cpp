@@ -70,13 +70,29 @@ Now LiveEras::follow(const Now& by_clock) {
   return head_for(present);
 }
 
+// A machine that has not heard of the jump goes on in the old era. Its frames from after the jump must not leave ahead
+// of the new era's first ones, and if some already have, those must not follow.
+std::optional<Now> LiveEras::try_to_cross(const Now& present) {
+  const ClockReading& next = present.cluster;
+  const ClockReading behind = carried_on(*last_, present.machine);
+  const Duration skip = next.estimate - behind.estimate;
+  const Duration least_skip = skip - next.bound - behind.bound - 2 * kHalfWindow;
+  TrueOrder& order = parts_.rules.order;
+  if (next.change.jumps && order.end_eras_before(next.era, next.change.from - least_skip)) {
+    for (Feed* feed : parts_.feeds.active()) feed->track.judge_again();
+  }
+  if (stays_behind(next, skip)) return Now{present.machine, behind, std::max(skip, 0ns)};
+  order.end_eras_before(0, {});
+  order.begin_era_at(next.era, parts_.rules.sealed + least_skip);
+  return std::nullopt;
+}
+
 Now LiveEras::head_for(const Now& present) {
   Now now = present;
   uint32_t coming_era = 0;
   if (last_ && !on_one_line(last_->cluster, present.cluster)) {
-    const ClockReading behind = carried_on(*last_, present.machine);
-    if (const Duration skip = present.cluster.estimate - behind.estimate; stays_behind(present.cluster, skip)) {
-      now = {present.machine, behind, std::max(skip, 0ns)};
+    if (const std::optional<Now> behind = try_to_cross(present)) {
+      now = *behind;
       coming_era = present.cluster.era;
     }
   }

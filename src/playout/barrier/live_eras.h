@@ -20,6 +20,7 @@ class LiveEras {
 
  private:
   Now head_for(const Now& present);
+  std::optional<Now> try_to_cross(const Now& present);  // the old time, if it stays on that
   bool stays_behind(const ClockReading& present, Duration skip) const;
 
   Schedule::Parts parts_;

@@ -76,7 +76,16 @@ bool TrueOrder::note_released(uint32_t era, ClusterTime instant) {
          std::ranges::any_of(skips_, [&](const Skip& skip) { return !skip.measured && skip.era > era; });
 }
 
+bool TrueOrder::end_eras_before(uint32_t era, ClusterTime instant) {
+  constexpr Duration kLeastNews = 1ms;
+  if (era == coming_.era && std::chrono::abs(instant - coming_.time) < kLeastNews) return false;
+  coming_ = {era, instant};
+  return true;
+}
+
 bool TrueOrder::admits(const EntryHeader& frame) const {
+  if (frame.era < coming_.era && frame.instant > coming_.time) return false;
+  if (frame.era == entered_.era && frame.instant < entered_.time) return false;
   if (released_era_ != 0 && frame.era != released_era_ && frame.era < known_from_era_) return false;
   if (is_unlisted(frame.era)) return false;
   return std::ranges::all_of(skips_, [&](const Skip& skip) {

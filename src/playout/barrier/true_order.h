@@ -21,6 +21,9 @@ class TrueOrder {
   // These two are for a recorder. A live output has one era at a time, so unmeasured skips do not concern it.
   bool note_present(uint32_t era, ClusterTime now);
   bool note_released(uint32_t era, ClusterTime instant);
+  // These two are for a live output, which goes by its own rough idea of a skip until that is measured.
+  bool end_eras_before(uint32_t era, ClusterTime instant);
+  void begin_era_at(uint32_t era, ClusterTime instant) { entered_ = {era, instant}; }
   UsedTime last_released() const { return {released_era_, released_}; }
 
   bool admits(const EntryHeader& frame) const;
@@ -47,6 +50,8 @@ class TrueOrder {
   uint32_t released_era_ = 0;
   ClusterTime released_{};
   UsedTime after_release_;  // the first reading since then, in the present era
+  UsedTime coming_;         // with the last instant of the eras before it
+  UsedTime entered_;        // with its first instant that follows what was released before
   std::vector<ClusterTime> fresh_starts_;
 };
 
