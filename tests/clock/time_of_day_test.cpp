@@ -35,5 +35,13 @@ TEST(TimeOfDay, ATimeToComeIsNotLookedForInASkip) {
   EXPECT_EQ(cluster_time_of(view, wall + 65s, start + 72s), start + 75s);
 }
 
+TEST(TimeOfDay, ARewindCountsASkipOnceThoughALaterMeasurementSpansIt) {
+  View view{.skips = {{{kStart + 28s, 10s, 2, true}, {kStart + 44s, 10s, 3, true}}}};
+  EXPECT_EQ(rewound(view, kStart + 47s, 12s), kStart + 15s);
+  view.skips.items.back().length = 20s;
+  EXPECT_EQ(rewound(view, kStart + 47s, 12s), kStart + 15s);
+  EXPECT_EQ(rewound(view, kStart + 47s, 6s), kStart + 21s);
+}
+
 }  // namespace
 }  // namespace framealign

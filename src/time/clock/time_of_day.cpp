@@ -69,9 +69,11 @@ std::optional<ClusterTime> cluster_time_of(const View& view, WallTime time_of_da
 ClusterTime rewound(const View& view, ClusterTime now, Duration span) {
   ClusterTime start = now - span;
   const std::vector<Skip> skips = without_overlaps(view.skips.items);
+  ClusterTime counted_from = now;  // a clock that missed an era has measured two skips as one
   for (const Skip& skip : skips | std::views::reverse) {
-    if (start < skip.to && skip.to <= now)
-      start -= std::clamp(likely_length(view, skip), 0ns, std::max(start.time_since_epoch(), 0ns));
+    if (start >= skip.to || skip.to > counted_from) continue;
+    start -= std::clamp(likely_length(view, skip), 0ns, std::max(start.time_since_epoch(), 0ns));
+    if (skip.measured) counted_from = std::min(counted_from, skip.to - skip.length);
   }
   return start;
 }
