@@ -101,6 +101,21 @@ TEST_F(Clocks, LocksOnTheFirstAnswerAndThenProbesSlowly) {
   EXPECT_NEAR(clock->report().drift_ppm, 390, 2);
 }
 
+TEST_F(Clocks, SaysSoWhileOnlyOneNodeAnswers) {
+  start();
+  const size_t first_cut = machine.cut_off_from(nodes[1].computer);
+  for (int second = 0; second < 30; ++second) {
+    world.run_for(1s);
+    ASSERT_EQ(clock->report().problem, "");
+  }
+  machine.cut_off_from(nodes[2].computer);
+  expect_locked_for(9s);
+  EXPECT_THAT(clock->report().problem, HasSubstr("only one node answers"));
+  machine.heal(first_cut);
+  world.run_for(4s);
+  EXPECT_EQ(clock->report().problem, "");
+}
+
 TEST_F(Clocks, TimesMomentsLongPastAndBeforeTheFirstAnswer) {
   const MachineTime then = process.now();
   const ClusterTime truth_then = truth();

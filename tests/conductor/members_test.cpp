@@ -182,6 +182,17 @@ TEST_P(Members, ASeatAndItsNamesakeDoNotVoteOnTwoSidesOfAPartition) {
   EXPECT_TRUE(leader() == &original || leader() == &other);
 }
 
+TEST_P(Members, ANodeTellsWhoseVotesItCanCount) {
+  TestNode& one = follower();
+  TestNode& other = follower(1);
+  EXPECT_EQ(one->votes().counted.size(), 3U);
+  one.computer.cut_off_from(other.computer);
+  run_for(2s);
+  EXPECT_EQ(one->votes().seats, 3U);
+  EXPECT_EQ(one->votes().counted, (std::vector{one.name, leader()->name}));
+  EXPECT_EQ((*leader())->votes().counted.size(), 3U);
+}
+
 TEST_P(Members, ASilentSeatIsNotGivenAway) {
   join();
   follower().lose_power();

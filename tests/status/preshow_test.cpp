@@ -92,6 +92,27 @@ TEST(Preshow, TwoNodesDoNotSurviveAnotherFailure) {
   EXPECT_THAT(reasons, Contains(HasSubstr("no conductor could then be chosen")));
 }
 
+TEST(Preshow, CountsTheSeatsOfRetiredNodes) {
+  MadeUpShow show;
+  for (NodeReport& node : show.nodes) node.votes = {5, {"node1", "node2", "node3"}};
+  EXPECT_THAT(reasons_against(show), ElementsAre(HasSubstr("no conductor could then be chosen")));
+}
+
+TEST(Preshow, SeatsMustHearEachOtherWithoutAnyOneNode) {
+  MadeUpShow show;
+  for (NodeReport& node : show.nodes) node.votes = {3, {"node1", "node2", "node3"}};
+  EXPECT_THAT(reasons_against(show), IsEmpty());
+  show.nodes[1].votes.counted = {"node1", "node2"};
+  show.nodes[2].votes.counted = {"node1", "node3"};
+  EXPECT_THAT(reasons_against(show), ElementsAre(HasSubstr("without node node1, too few seats hear each other")));
+}
+
+TEST(Preshow, ALockedClockThatHearsOnlyOneNodeFails) {
+  MadeUpShow show;
+  show.agents[1].clock.problem = "only one node answers its clock probes";
+  EXPECT_THAT(reasons_against(show), ElementsAre(HasSubstr("pc-1: only one node answers")));
+}
+
 TEST(Preshow, AsksForADeclarationWhereTheGuessIsInDoubt) {
   MadeUpShow show;
   show.agents[0].cameras[1].genlock_finding = GenlockFinding::in_doubt;

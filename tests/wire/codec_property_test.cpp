@@ -83,6 +83,8 @@ bool is_of_an_earlier_release(const std::vector<std::byte>& encoded, size_t size
     of_an_earlier_release =
         size == through_clusters || size == through_until || size + sizeof(ClusterTime) == through_until;
   }
+  if constexpr (std::is_same_v<T, NodeReport>)
+    of_an_earlier_release = size + wire::encoded_size(wire::decode<NodeReport>(encoded)->votes) == encoded.size();
   if constexpr (std::is_same_v<T, Holdings>)
     of_an_earlier_release = size + sizeof(RingState) + sizeof(Duration) + sizeof(bool) == encoded.size();
   if constexpr (std::is_same_v<T, OpenCamera>) of_an_earlier_release = size + 1 == encoded.size();

@@ -94,7 +94,7 @@ class CaptureAgent final : public Agent {
     const std::string spool = uplink_.spool_problem();
     if (ticks_ >= kTicksBeforeComplaining) {
       log_change(uplink_problem_, report.uplink.problem, "frames are being saved again");
-      log_change(clock_problem_, report.clock.problem, "the clock is locked again");
+      log_change(clock_problem_, report.clock.problem, "the clock has no problem now");
       log_change(backlog_problem_, shortfall, "the uplink and the backlog have room again");
       log_change(spool_problem_, spool, "the spool has no problem now");
     }

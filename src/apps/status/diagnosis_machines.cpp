@@ -98,7 +98,11 @@ class MachineDiagnosis {
   }
 
   void examine_clock(const MachineStatus& machine, const Cameras& cameras) {
-    if (machine.clock.certified) return;
+    if (machine.clock.certified) {
+      const std::string& risk = machine.clock.problem;
+      if (!risk.empty()) problems_.add_alike(risk, Severity::warning, "probes", machine.label + ": " + risk, {});
+      return;
+    }
     const bool is_new = machine.clock.problem.empty();
     const std::string words = is_new ? "its clock is not locked yet; give it a few seconds" : machine.clock.problem;
     Problem& problem =

@@ -38,7 +38,12 @@ size_t Overview::nodes_answering() const {
   return nodes.size() - static_cast<size_t>(std::ranges::count(nodes, NodeState::down, &NodeStatus::state));
 }
 
-size_t Overview::seats() const { return static_cast<size_t>(std::ranges::count(nodes, true, &NodeStatus::seat)); }
+// A retired node is not listed, but its seat counts until another has taken it.
+size_t Overview::seats() const {
+  auto count = static_cast<size_t>(std::ranges::count(nodes, true, &NodeStatus::seat));
+  for (const NodeStatus& node : nodes) count = std::max<size_t>(count, node.votes.seats);
+  return count;
+}
 
 size_t Overview::seats_answering() const {
   return static_cast<size_t>(

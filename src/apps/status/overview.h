@@ -32,6 +32,7 @@ struct NodeStatus {
   Address address;
   NodeState state = NodeState::down;
   bool seat = false;
+  Votes votes;
   bool cut_off = false;  // it answers us, but the conductor does not hear it
   std::string error;     // why it is down
   Duration silence{};    // since it last answered, if it has

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "apps/status/paths.h"
 #include "cluster/links/placement.h"
@@ -152,16 +153,39 @@ Finding check_history(const Overview& overview, Duration wanted) {
   return finding;
 }
 
+bool has_vote(const NodeStatus& node) { return node.seat && node.state == NodeState::up; }
+
+// A node of an earlier release does not say whom it hears.
+bool hears(const NodeStatus& node, const NodeStatus& voter) {
+  return node.votes.seats == 0 || std::ranges::count(node.votes.counted, voter.name) > 0;
+}
+
+bool can_elect_without(const Overview& overview, const NodeStatus& failed) {
+  auto left = overview.nodes | std::views::filter([&](const auto& node) { return has_vote(node) && &node != &failed; });
+  return std::ranges::any_of(left, [&](const NodeStatus& candidate) {
+    const auto votes = std::ranges::count_if(left, [&](const NodeStatus& voter) { return hears(candidate, voter); });
+    return 2 * static_cast<size_t>(votes) > overview.seats();
+  });
+}
+
 Finding check_survival(const Overview& overview) {
-  const auto seats = std::ranges::count(overview.nodes, true, &NodeStatus::seat);
-  const auto voting = std::ranges::count_if(
-      overview.nodes, [](const NodeStatus& node) { return node.seat && node.state == NodeState::up; });
+  const size_t seats = overview.seats();
+  const auto voting = static_cast<size_t>(std::ranges::count_if(overview.nodes, has_vote));
   const size_t left = std::max<size_t>(nodes_up(overview), 1) - 1;
-  const auto votes = std::max<ptrdiff_t>(voting, 1) - 1;
+  const size_t votes = std::max<size_t>(voting, 1) - 1;
   Finding finding{"one node down", fmt::format("would leave {} running, with {} of {} seats", left, votes, seats)};
   if (left < kCopies) finding.reasons.emplace_back("nothing could then be saved twice; run at least three nodes");
   if (2 * votes <= seats) {
-    finding.reasons.emplace_back("no conductor could then be chosen; have three or five seats, and all of them up");
+    finding.reasons.emplace_back(
+        "no conductor could then be chosen; have three or five seats, and all of them up, and add a node for each that "
+        "was retired");
+    return finding;
+  }
+  for (const NodeStatus& node : overview.nodes) {
+    if (!has_vote(node) || can_elect_without(overview, node)) continue;
+    finding.reasons.push_back(fmt::format(
+        "without node {}, too few seats hear each other to choose a conductor; let UDP pass between all nodes' ports",
+        node.name));
   }
   return finding;
 }

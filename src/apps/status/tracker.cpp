@@ -205,6 +205,7 @@ void Tracker::add_nodes(const std::vector<NodeAnswer>& answers, MachineTime now,
     node.error.clear();
     node.kernel_lacks = report.kernel_lacks;
     node.clock = report.clock;
+    node.votes = report.votes;
     node.store = report.store;
     node.capacity = report.capacity;
     node.ring_limit = report.ring_limit.value;

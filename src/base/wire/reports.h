@@ -51,7 +51,7 @@ struct ClockReport {
   Duration bound{};
   Duration round_trip{};
   double drift_ppm = 0;
-  std::string problem;    // empty, or what is wrong and what to do
+  std::string problem;    // empty, or what is wrong and what to do; a certified clock can have one too
   Duration coasts_for{};  // how much longer it would stay certified with no conductor
   FRAMEALIGN_FIELDS(certified, bound, round_trip, drift_ppm, problem, coasts_for)
 };
@@ -244,6 +244,13 @@ struct Dismissal {
 };
 inline constexpr size_t kMaxDismissals = 4096;
 
+// The election, as one node sees it.
+struct Votes {
+  uint32_t seats = 0;                // those of retired nodes too; zero from an earlier release
+  std::vector<std::string> counted;  // the seats that it hears and whose votes count, its own too
+  FRAMEALIGN_FIELDS(seats, counted)
+};
+
 struct NodeReport {
   static constexpr auto kType = MessageType::node_report;
   std::string name;
@@ -265,10 +272,11 @@ struct NodeReport {
   std::string logbook;
   std::vector<ShowReport> shows;
   ShowRoll roll;
+  Votes votes;
   // Nothing can be appended in the middle of a message, so the view goes without its appended lists.
   FRAMEALIGN_FIELDS(name, ready, draining, now, view.era, view.epoch, view.version, view.conductor, view.members,
                     view.beats, view.allowance, view.day, clock, store, agents, outputs, seats, capacity, ring_limit,
-                    time_of_day, kernel_lacks, page, dismissals, logbook, shows, roll)
+                    time_of_day, kernel_lacks, page, dismissals, logbook, shows, roll, wire::kMayEnd, votes)
 };
 
 enum class CommandKind : uint8_t { drain = 0, promote = 1 };

@@ -149,6 +149,9 @@ class NodeConductor final : public Conductor {
     }
     return holders;
   }
+  Votes votes() const override {
+    return {static_cast<uint32_t>(election_.seats().count()), election_.voters(status())};
+  }
   Succession succession() const override { return election_.seats().succession(); }
   bool could_take_over() const override {
     if (view_.era == 0 || member_index() == view_.members.size() || !now()) return false;

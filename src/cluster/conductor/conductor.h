@@ -50,6 +50,7 @@ class Conductor {
   virtual const DayMap& day() const = 0;          // the view's, and whatever else this node knows of the past
   virtual bool view_is_current() const = 0;       // the conductor is heard, and has no newer one
   virtual std::vector<Member> seats() const = 0;  // those who hold them now
+  virtual Votes votes() const = 0;
   virtual conductor::Succession succession() const = 0;
   // It is a member, with the view and the time, and agrees on the seats. If it has a seat, it can also vote, and
   // continue that time.

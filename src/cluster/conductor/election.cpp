@@ -48,12 +48,14 @@ std::optional<size_t> Election::voting_seat_of(const Status& status) const {
   return counts ? seats_.seat_of(status.name) : std::nullopt;
 }
 
-bool Election::hears_majority(const Status& own) const {
-  size_t voters = voting_seat_of(own) ? 1 : 0;
+std::vector<std::string> Election::voters(const Status& own) const {
+  std::vector<std::string> names;
+  if (voting_seat_of(own)) names.push_back(own_name_);
   for (const std::string& seat : seats_.holders()) {
-    if (const Peer* peer = peers_.find_live(seat); peer != nullptr && voting_seat_of(peer->status)) ++voters;
+    if (const Peer* peer = peers_.find_live(seat); peer != nullptr && voting_seat_of(peer->status))
+      names.push_back(seat);
   }
-  return voters > seats_.count() / 2;
+  return names;
 }
 
 const Peer* Election::live_leader() const {

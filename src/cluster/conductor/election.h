@@ -23,7 +23,8 @@ class Election {
   const Seats& seats() const { return seats_; }
   bool is_seat() const { return own_seat_.has_value(); }
   bool waited_out_a_lease() const { return vote_.usable(host_.now()); }
-  bool hears_majority(const Status& own) const;
+  std::vector<std::string> voters(const Status& own) const;  // the seats whose votes it could count now
+  bool hears_majority(const Status& own) const { return voters(own).size() > seats_.count() / 2; }
   const Peer* live_leader() const;
   bool counts_vote_of(const Status& status) const { return voting_seat_of(status).has_value(); }
   // Whether some seat that stays could continue the time.

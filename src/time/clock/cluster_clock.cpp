@@ -30,6 +30,7 @@ struct SentProbe {
   uint64_t nonce = 0;
   MachineTime time{};
   Address node;
+  bool is_roll_call = false;
   bool answered = false;
 };
 
@@ -151,7 +152,13 @@ class ProbingClock final : public ClusterClock {
       report.drift_ppm = -rate / (1 + rate) / timing::kPpm;
     }
     if (report.certified) report.coasts_for = time_left_to_coast(now);
-    if (!report.certified) report.problem = problem(now);
+    if (!report.certified) {
+      report.problem = problem(now);
+    } else if (picker_.depends_on_one_node()) {
+      report.problem =
+          "only one node answers its clock probes, so that node's failure would take it off air; let UDP reach every "
+          "node's port";
+    }
     return report;
   }
 
@@ -217,7 +224,8 @@ class ProbingClock final : public ClusterClock {
 
   void probe() {
     notice_sleep();
-    std::optional<Address> node = picker_.next();
+    const std::optional<Address> called = picker_.next_roll_call();
+    std::optional<Address> node = called ? called : picker_.next();
     probing_ = node.has_value();
     if (!node) return;
 
@@ -228,7 +236,7 @@ class ProbingClock final : public ClusterClock {
     bytes.resize(wire::encoded_size(TimeReply{}) - (picker_.is_rationed(*node) ? 0 : sizeof TimeReply::load));
     const MachineTime now = host_.now();
     socket_->send(*node, bytes);
-    sent_.push_back({nonce_, now, std::move(*node)});
+    sent_.push_back({nonce_, now, std::move(*node), called.has_value()});
     while (sent_.front().time < now - kLongestRoundTrip) sent_.pop_front();
 
     // Random instants cannot fall into step with the frames' bursts.
@@ -259,7 +267,9 @@ class ProbingClock final : public ClusterClock {
     const auto reply = wire::decode<TimeReply>(datagram.bytes);
     if (!reply || sent_.empty()) return;
     const uint64_t index = reply->nonce - sent_.front().nonce;
-    if (index >= sent_.size() || std::exchange(sent_[index].answered, true) || !is_plausible(*reply)) return;
+    if (index >= sent_.size() || std::exchange(sent_[index].answered, true)) return;
+    picker_.on_any_reply(sent_[index].node);
+    if (sent_[index].is_roll_call || !is_plausible(*reply)) return;
     if (host_.now() - sent_[index].time > kLongestRoundTrip) return;  // it waited through a pause of ours
 
     // Only a conductor with no memory of this era's start can be behind a view for so long. Its era must end.

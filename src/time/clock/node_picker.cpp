@@ -17,6 +17,8 @@ constexpr Duration kAboutAsGood = 300us;
 constexpr int kTellings = 4;  // a node believes the second that it gets
 constexpr Duration kTellingInterval = 150ms;
 constexpr int kSecondsToLock = 5;  // a distant site needs four
+constexpr uint64_t kRollCallEvery = 2 * kScoutEvery;
+constexpr int kSecondsToFindASpare = 8;  // five roll calls
 
 }  // namespace
 
@@ -25,6 +27,7 @@ void NodePicker::follow(const View& view) {
   std::vector<Address> candidates;
   nodes_.clear();
   rationed_.reset();
+  members_up_ = static_cast<size_t>(std::ranges::count(view.members, MemberState::up, &Member::state));
   if (!own_node_.empty() && view.conductor == own_node_) return;
   for (const Member& member : view.members) {
     if (!own_node_.empty() && member.name == own_node_) continue;
@@ -85,6 +88,28 @@ std::optional<Address> NodePicker::next() {
   return nodes_[next_scouted_++ % nodes_.size()];
 }
 
+// It takes a turn at scouting that would not go to the other nodes.
+std::optional<Address> NodePicker::next_roll_call() {
+  const bool is_content = !usual_is_silent() && usual_width() < kGoodWidth;
+  if (coarse_ || !own_node_.empty() || nodes_.size() < 2 || !is_content || (probes_ + 1) % kRollCallEvery != 0)
+    return {};
+  ++probes_;
+  auto spare = std::exchange(spare_, std::nullopt);
+  if (spare && spare != usual_ && std::ranges::count(nodes_, *spare) > 0) return spare;
+  if (nodes_[++next_called_ % nodes_.size()] == usual_) ++next_called_;
+  return nodes_[next_called_ % nodes_.size()];
+}
+
+void NodePicker::on_any_reply(const Address& node) {
+  if (node == usual_) return;
+  spare_ = node;
+  seconds_without_spare_ = 0;
+}
+
+bool NodePicker::depends_on_one_node() const {
+  return !coarse_ && own_node_.empty() && members_up_ > 1 && seconds_without_spare_ >= kSecondsToFindASpare;
+}
+
 bool NodePicker::on_answer(const Address& node, Duration width, bool conducts) {
   if (conducts) heard_conducting_ = node;
   if (node == usual_) {
@@ -117,6 +142,8 @@ void NodePicker::move_to(const Address& node, Duration width) {
 }
 
 void NodePicker::end_second(bool has_locked, bool held_up) {
+  if (!usual_is_silent() && members_up_ > 1)
+    seconds_without_spare_ = std::min(seconds_without_spare_ + 1, kSecondsToFindASpare);
   best_width_before_ = std::exchange(best_width_, Duration::max());
   has_locked_ = has_locked;
   seconds_in_vain_ = has_locked ? 0 : std::min(seconds_in_vain_ + (held_up ? kSecondsToLock : 1), kSecondsToLock);

@@ -23,6 +23,11 @@ class NodePicker {
   void follow(const View& view);
   // Empty if there is nobody to ask.
   std::optional<Address> next();
+  // Call in place of next(), if it gives a node. A clock that is content with one node would not notice that no other
+  // can hear it. The answer is not for the time, which a node that has gone wrong could spoil.
+  std::optional<Address> next_roll_call();
+  void on_any_reply(const Address& node);
+  bool depends_on_one_node() const;
   // `width` is how much room the answer left for the offset. It shows who `conducts` a second before a view does,
   // if views came from the node that has failed. Returns whether the node is the usual one.
   bool on_answer(const Address& node, Duration width, bool conducts);
@@ -65,6 +70,10 @@ class NodePicker {
   uint64_t probes_ = 0;
   uint64_t probes_at_ration_ = 0;
   uint64_t next_scouted_ = 0;
+  size_t members_up_ = 0;
+  std::optional<Address> spare_;  // it has replied since the last roll call, and is not the usual one
+  uint64_t next_called_ = 0;
+  int seconds_without_spare_ = 0;  // in which the usual node did answer
 };
 
 }  // namespace framealign::timing
