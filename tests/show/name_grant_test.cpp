@@ -20,5 +20,33 @@ TEST(NameGrant, ANodeThatHasJustLostPowerDoesNotCostANewCameraItsFirstPictures) 
   }
 }
 
+TEST(TwoHolders, AReplayIsNotBlamedForTheirOverlapAndARecordingHasBoth) {
+  Rig rig;
+  Machine& first = rig.on_air(rig.add_machine());
+  first.spool.size_limit = uint64_t{1} << 30;
+  rig.world.run_for(3s);
+  first.computer.cut_off();
+  rig.world.run_for(4s);
+  const Machine& second = rig.on_air(rig.add_machine());
+  rig.world.run_for(5s);
+  first.computer.heal();
+  rig.world.run_for(20s);
+  const Viewer& replay = rig.add_viewer({.mode = OutputMode::complete, .rewind = 1min});
+  const Viewer& keeper = rig.add_viewer({.mode = OutputMode::complete, .rewind = 1min, .keep_unaligned = true});
+  const std::array taken{first.taken, second.taken};
+  rig.world.run_for(20s);
+  EXPECT_EQ(replay.gapped(GapReason::slow_output) + replay.gapped(GapReason::late), 0);
+  std::set<uint64_t> kept;
+  for (const Group& group : keeper.groups) {
+    for (const auto* frames : {&group.frames, &group.unaligned}) {
+      for (const Frame& frame : *frames) kept.insert(frame.header.hash);
+    }
+  }
+  for (const auto& frames : taken) {
+    EXPECT_TRUE(std::ranges::all_of(frames, [&](const auto& frame) { return replay.mentions(frame.first) == 1; }));
+    EXPECT_EQ(std::ranges::count_if(frames, [&](const auto& frame) { return !kept.contains(frame.second); }), 0);
+  }
+}
+
 }  // namespace
 }  // namespace framealign::rig

@@ -337,6 +337,8 @@ CameraRelease::Verdict CameraRelease::judge(const Walk& walk, const InHand& item
   // By this era's clock, the frames of an earlier one look late even when they are not.
   if (rules_.outlived_its_era(header.era, header.instant) && !admits_era(walk, header))
     return {Fate::gap, GapReason::unsynced};
+  // Two machines had the camera at once, and the other's frames have already gone past this one.
+  if (!live() && header.instant <= walk.progress.last_time) return {Fate::gap, GapReason::unsynced};
   if (item.shed) return {Fate::gap, reason_for_shed(header, item.came_late)};
   if (!window->open() && !admits_era(walk, header)) return {Fate::gap, GapReason::unsynced};
   if (item.came_late || !window->open()) return {Fate::gap, reason_for_missing(header)};
