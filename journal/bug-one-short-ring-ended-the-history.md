@@ -14,7 +14,7 @@ It gave up as far as any store was about to overwrite. But a frame has two copie
 
 ## Fix
 
-Recorders and agents go by the second of the stores. A recorder goes by the first only once some store has been away or catching up for 10 s, since a copy may then be the last.
+If one ring holds under half as long as the next, recorders and agents go by the next, for up to 75 s. A recorder goes by the shortest again once some store has been away or catching up for 10 s, since a copy may then be the last.
 
 ## Test
 
@@ -23,7 +23,8 @@ Recorders and agents go by the second of the stores. A recorder goes by the firs
 ## What was tried
 
 The first attempt changed only the poll of the stores. The rule for a backlog that is coming in had its own maximum, and lost as much.
+The second always went by the second ring. Equal rings fill unevenly, so a recorder that waited for a dead machine trailed on single copies, and lost 3,310 frames when a node then died.
 
 ## Cost
 
-A recorder at the edge of the history may now depend on single copies. With two short rings, it still goes by the longer of those.
+With such a ring, a recorder that waits for a cut depends on single copies. With two short rings, it still goes by the longer of those.

@@ -14,7 +14,7 @@ Such a recorder keeps only the rings' oldest eighth as its margin. Repair then w
 
 ## Fix
 
-A store takes no copies while a recorder that is moving on has yet to leave its oldest eighth. One that stands still there counts for 2 s, and none counts for over 5 minutes.
+A store takes no copies while a recorder that is moving on is in its oldest eighth, or within 10 s of it. One that stands still there counts for 2 s, and none counts for over 5 minutes.
 
 ## Test
 
@@ -22,6 +22,7 @@ A store takes no copies while a recorder that is moving on has yet to leave its 
 
 ## What was tried
 
+Without those 10 s, the test passed by luck: two nodes' rings turn faster than three, and overtook a recorder that repair had caught up with.
 A wider margin was dropped: it would shorten every wait for a cut-off machine, and repair can outrun any margin.
 The first version yielded to replays too. A model that tested saving found that one at normal speed keeps pace with the history's end for ever, so a drain never ended (`TrailingRecorder.AReplayDoesNotHoldRepairUp`).
 

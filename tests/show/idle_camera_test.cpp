@@ -69,6 +69,46 @@ class IdleCamera : public testing::Test {
   Encoder stage{machine, "stage"};
 };
 
+TEST_F(IdleCamera, AReplayDoesNotWaitForAMachineThatWasStoppedAfterTheNodes) {
+  Encoder screen(machine, "screen");
+  screen.begin_take();
+  stage.begin_take();
+  rig.world.run_for(3s);
+  screen.end_take();
+  rig.world.run_for(6s);
+  stage.end_take();
+  rig.world.run_for(2s);
+  for (const Rig::Seat& seat : rig.seats) seat.computer->lose_power();
+  for (Machine* each : {&healthy, &machine}) each->computer.lose_power();
+  for (size_t seat = 0; seat < rig.seats.size(); ++seat) rig.start_node(seat);
+  rig.world.run_for(5s);
+  const Viewer& replay = record({.cameras = {"screen", "stage"}, .rewind = 60s});
+  rig.world.run_for(5s);
+  expect_all_released(replay);
+}
+
+TEST_F(IdleCamera, ANodeThatMissedAGoodbyeLearnsOfItFromTheOthers) {
+  const Viewer& recorder = record();
+  earlier_take();
+  rig.seats[0].computer->lose_power();
+  shut_down(machine);
+  for (const size_t seat : {1, 2, 0, 1, 2}) restart_node(seat);
+  rig.world.run_for(8s);
+  EXPECT_TRUE(keeps_up(recorder));
+}
+
+TEST_F(IdleCamera, AMachineThatWasCutOffAsItsTakeEndedHoldsUpNobodyOnceItIsBack) {
+  const Viewer& recorder = record();
+  take(3s);
+  rig.world.run_for(500ms);
+  machine.computer.cut_off();
+  rig.world.run_for(20s);
+  machine.computer.heal();
+  rig.world.run_for(15s);
+  EXPECT_TRUE(keeps_up(recorder));
+  expect_all_released(recorder);
+}
+
 TEST_F(IdleCamera, ARewoundOutputThatHasCaughtUpWaitsAsARecorderDoes) {
   const Viewer& recorder = record({.rewind = 2s});
   take_inside_a_cut();
@@ -149,6 +189,99 @@ TEST_F(IdleCamera, RecordersThatWereCutOffWithTheMachineWaitForItsRun) {
   stage.end_take();
   rig.world.run_for(10s);
   for (const Viewer* recorder : recorders) expect_all_released(*recorder);
+}
+
+class IdleCameraOfManyNodes : public IdleCamera {
+ protected:
+  IdleCameraOfManyNodes() {
+    for (const char* name : {"d", "e", "f", "g", "h"}) rig.add_node(name);
+    rig.world.run_for(8s);
+    for (const std::string& camera : cameras) encoders.emplace_back(machine, camera).begin_take();
+    rig.world.run_for(3s);
+    for (const std::string& camera : cameras) recorders.push_back(&record({.cameras = {"healthy", camera}}));
+    for (Encoder& encoder : encoders) encoder.end_take();
+    rig.world.run_for(8s);
+  }
+
+  std::vector<std::string> cameras{"1", "2", "3", "4", "5", "6"};
+  std::deque<Encoder> encoders;
+  std::vector<const Viewer*> recorders;
+};
+
+TEST_F(IdleCameraOfManyNodes, AnAgentThatIsBackFromACrashHoldsUpNobody) {
+  machine.kill_agent();
+  rig.world.run_for(1s);
+  machine.start_agent();
+  rig.world.run_for(15s);
+  for (const Viewer* recorder : recorders) EXPECT_TRUE(keeps_up(*recorder));
+}
+
+TEST_F(IdleCameraOfManyNodes, ARestartedAgentIsMissedInItsNextCut) {
+  machine.agent->finish([] {});
+  rig.world.run_for(3s);
+  machine.kill_agent();
+  machine.start_agent();
+  rig.world.run_for(70s);
+  machine.computer.cut_off();
+  rig.world.run_for(1s);
+  for (Encoder& encoder : encoders) {
+    encoder.taken.clear();
+    encoder.begin_take();
+  }
+  rig.world.run_for(19s);
+  machine.computer.heal();
+  rig.world.run_for(20s);
+  for (Encoder& encoder : encoders) encoder.end_take();
+  rig.world.run_for(10s);
+  for (size_t i = 0; i < cameras.size(); ++i) {
+    ASSERT_GT(encoders[i].taken.size(), 1000);
+    EXPECT_EQ(Fates(recorders[i]->groups, encoders[i].taken).released, encoders[i].taken.size());
+  }
+}
+
+class Spare : public IdleCamera {
+ protected:
+  Spare() {
+    machine.spool.size_limit = uint64_t{4} << 30;
+    stage.begin_take();
+    rig.world.run_for(2s);
+  }
+
+  void fail_over() {
+    machine.computer.cut_off();
+    rig.world.run_for(12s);
+    stage.hang();
+    rig.world.run_for(3s);
+    machine.kill_agent();
+    stand_in.begin_take();
+    rig.world.run_for(15s);
+  }
+
+  Encoder stand_in{healthy, "stage"};
+};
+
+TEST_F(Spare, ARecorderGetsWhatTheFirstMachineHadSpooled) {
+  const Viewer& recorder = record();
+  const Viewer& keeper = record({.keep_unaligned = true});
+  stage.taken.clear();
+  fail_over();
+  machine.computer.heal();
+  machine.start_agent();
+  rig.world.run_for(20s);
+  for (const Viewer* each : {&recorder, &keeper}) {
+    expect_all_released(*each);
+    EXPECT_TRUE(keeps_up(*each));
+  }
+}
+
+TEST_F(Spare, AMachineThatStaysAwayHoldsUpNoReplayAndCostsARecorderNoFrameOfTheSpares) {
+  const Viewer& recorder = record();
+  fail_over();
+  EXPECT_TRUE(keeps_up(record({.rewind = 32s})));
+  const std::vector<Position> frames = stand_in.taken;
+  rig.world.run_for(310s);
+  EXPECT_TRUE(keeps_up(recorder));
+  EXPECT_EQ(Fates(recorder.groups, frames).released, frames.size());
 }
 
 }  // namespace

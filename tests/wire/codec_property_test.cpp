@@ -85,8 +85,11 @@ bool is_of_an_earlier_release(const std::vector<std::byte>& encoded, size_t size
   }
   if constexpr (std::is_same_v<T, NodeReport>)
     of_an_earlier_release = size + wire::encoded_size(wire::decode<NodeReport>(encoded)->votes) == encoded.size();
-  if constexpr (std::is_same_v<T, Holdings>)
-    of_an_earlier_release = size + sizeof(RingState) + sizeof(Duration) + sizeof(bool) == encoded.size();
+  if constexpr (std::is_same_v<T, Holdings>) {
+    const size_t through_state = encoded.size() - wire::encoded_size(wire::decode<Holdings>(encoded)->departed_agents);
+    of_an_earlier_release =
+        size == through_state || size + sizeof(RingState) + sizeof(Duration) + sizeof(bool) == through_state;
+  }
   if constexpr (std::is_same_v<T, OpenCamera>) of_an_earlier_release = size + 1 == encoded.size();
   if constexpr (std::is_same_v<T, TimeReply>) of_an_earlier_release = size + sizeof(wire::Appended) == encoded.size();
   if constexpr (std::is_same_v<T, Cursor>) {

@@ -145,7 +145,7 @@ bool CameraNameLease::update(MachineTime now, std::optional<ClusterTime> cluster
     ask_again_at_.reset();
     // Two rivals may each hold some stores, so a refused one lets go before it asks again.
     const auto refuses = [](const Standing& standing) { return standing.verdict > ClaimVerdict::too_soon; };
-    if (run_ == 0 && std::ranges::any_of(standings_, refuses)) release();
+    if (run_ == 0 && std::ranges::any_of(standings_, refuses)) let_go();
     claim_everywhere();
   }
   return std::exchange(changed_, false);
@@ -178,6 +178,11 @@ void CameraNameLease::claim_everywhere() {
 }
 
 void CameraNameLease::release() {
+  for (const Standing& standing : standings_)
+    standing.store->release({slot_, camera_, run_ != 0 ? run_ : inherited_run_});
+}
+
+void CameraNameLease::let_go() {
   first_grant_.reset();
   for (Standing& standing : standings_) {
     if (standing.current()) standing.store->send(Release{slot_});

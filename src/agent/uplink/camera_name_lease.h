@@ -33,7 +33,7 @@ class CameraNameLease {
   // These two are about the agent that it was last refused for. Nothing precedes one whose tenure is not known.
   bool precedes_rival(ClusterTime time) const;
   RunId run_before_rival(ClusterTime began);  // the first of a tenure that began then; it takes the name from nobody
-  void release();
+  void release();                             // once all of its frames are saved
 
   ClaimState state() const { return state_; }
   const std::string& reason() const { return reason_; }
@@ -54,6 +54,7 @@ class CameraNameLease {
   static bool is_begun(RunId run) { return run >= first_run_of(tenure_of(run)); }
   void claim_at(StoreLink& store) const;
   void claim_everywhere();
+  void let_go();
   void tell_of_inherited_run(StoreLink& store) const;
   void refuse(const std::string& reason);
   bool all_agree(MachineTime now) const;

@@ -70,6 +70,12 @@ void StoreLink::relay(uint32_t slot, const Entry& entry, bool live, StoreLink& o
   other.send(Expect{slot, entry.header.position()});
 }
 
+void StoreLink::release(const Release& release) {
+  send(release);
+  if (open_releases_.size() == kMaxCamerasPerAgent) open_releases_.pop_front();
+  open_releases_.push_back({release, sent()});
+}
+
 void StoreLink::note_queued(size_t bytes) {
   unsent_ += bytes;
   uncarried_ += bytes;
@@ -137,6 +143,7 @@ void StoreLink::on_up() {
   store_problem_.clear();
   former_clusters_.reset();
   room_to_spare_ = true;
+  for (const OpenRelease& open : std::exchange(open_releases_, {})) release(open.release);
   observer_.on_connection_change(*this);
 }
 
@@ -151,6 +158,7 @@ Result<> StoreLink::handle(Message& message) {
   return wire::dispatch<Receipt, ClaimAnswer>(message, [this]<class T>(const T& answer) -> Result<> {
     if constexpr (std::is_same_v<T, Receipt>) {
       note_receipt(answer);
+      std::erase_if(open_releases_, [&](const OpenRelease& open) { return open.message <= answer.received; });
       store_problem_ = answer.problem;
       if (answer.knows_its_past) former_clusters_ = answer.former_clusters;
       room_to_spare_ = answer.room_to_spare;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "base/wire/view.h"
 #include "cluster/links/writer_link.h"
 
@@ -54,6 +56,8 @@ class StoreLink : public WriterLink {
   void put(uint32_t slot, const Entry& entry, bool live, MachineTime now);
   // The entry crosses our uplink once. This store passes it to the other, which confirms it to us itself.
   void relay(uint32_t slot, const Entry& entry, bool live, StoreLink& other, MachineTime now);
+  // Gives up a name for good. Each new connection repeats that, until the store has confirmed it.
+  void release(const Release& release);
   size_t undelivered(MachineTime now);
   bool lost_packets_lately(MachineTime now) const;
   bool has_room_for_live(size_t bytes, MachineTime now);  // whether less is unsent, beyond what a backlog stretched
@@ -63,6 +67,11 @@ class StoreLink : public WriterLink {
   LinkReport take_report(MachineTime now);  // likewise
 
  private:
+  struct OpenRelease {
+    Release release;
+    uint64_t message = 0;  // on this connection
+  };
+
   void on_up() override;
   void on_down() override;
   Result<> handle(Message& message) override;
@@ -79,6 +88,7 @@ class StoreLink : public WriterLink {
   double loss_ = 0;
   bool overflows_ = false;
   MachineTime rest_until_;
+  std::deque<OpenRelease> open_releases_;
   std::string store_problem_;
   std::optional<std::vector<uint64_t>> former_clusters_;
   bool room_to_spare_ = true;

@@ -173,10 +173,9 @@ void Uplink::append(CameraUplink& camera, Entry entry, MachineTime arrived, std:
 void Uplink::on_view() {
   if (!stores_.follow(view_)) return;
   route_all();
-  if (!cameras_.empty()) return;
   // Stores that have never heard it could not tell recorders of its silence, nor tell it whose frames its spool holds.
-  const std::vector<const Member*> ranked = rank_members(view_, hello_.name);
-  for (const Member* member : ranked | std::views::take(kCandidates)) stores_.to(*member);
+  // Its next camera may belong at any of them.
+  for (const Member& member : view_.members) stores_.to(member);
 }
 
 void Uplink::say_goodbye() {
@@ -348,8 +347,11 @@ void Uplink::maintain_cameras(MachineTime now) {
   const auto reading = clock_.at(now);
   // Recorders take an Account or a Release for proof that no other frames will come.
   const bool knows_all = spool_ == nullptr || !spool_->more_is_expected();
-  ClusterTime at_risk{};
-  for (const auto& [name, store] : stores_) at_risk = std::max(at_risk, store->at_risk());
+  std::vector<ClusterTime> edges;
+  for (const auto& [name, store] : stores_) {
+    if (store->up()) edges.push_back(store->at_risk());
+  }
+  const ClusterTime at_risk = edge_of_history(std::move(edges), reading ? reading->estimate : ClusterTime{});
   for (auto next = cameras_.begin(); next != cameras_.end();) {
     CameraUplink& camera = next->second;
     if (camera.lease.update(now, reading ? std::optional(reading->estimate) : std::nullopt)) {

@@ -64,7 +64,9 @@ struct ClaimAnswer {
 struct Release {
   static constexpr auto kType = MessageType::release;
   uint32_t slot = 0;
-  FRAMEALIGN_FIELDS(slot)
+  std::string camera;  // with `run`, if it repeats one that an earlier connection may have lost
+  RunId run = 0;       // as in the last Claim
+  FRAMEALIGN_FIELDS(slot, wire::kMayEnd, camera, run)
 };
 
 // With the frame as its payload.
@@ -140,7 +142,8 @@ struct Receipt {
 struct Survey {
   static constexpr auto kType = MessageType::survey;
   std::vector<std::string> cameras;
-  FRAMEALIGN_FIELDS(cameras)
+  wire::AppendedList<uint64_t> silent_agents;  // by instance
+  FRAMEALIGN_FIELDS(cameras, silent_agents)
 };
 
 struct CameraHoldings {
@@ -160,7 +163,8 @@ struct Holdings {
   RingState ring = RingState::checked;
   Duration read_ago{};  // since its disk was last seen to work
   bool caught_up = true;
-  FRAMEALIGN_FIELDS(horizon, cameras, saved_until, wire::kMayEnd, ring, read_ago, caught_up)
+  wire::AppendedList<uint64_t> departed_agents;  // those of the Survey's that said goodbye
+  FRAMEALIGN_FIELDS(horizon, cameras, saved_until, wire::kMayEnd, ring, read_ago, caught_up, departed_agents)
 };
 
 // From a node that has started to each other member, on a link opened with Purpose::control.
@@ -305,7 +309,11 @@ struct Presence {
   Outstanding outstanding;      // for complete readers
   // Unless 0: how long the agent that released the name has been silent, or any agent if the state is `unknown`.
   wire::Appended unheard_ns;
-  FRAMEALIGN_FIELDS(slot, agent, newest_run, spread, sole, listening_ns, catching_up, outstanding, unheard_ns)
+  wire::Appended found_until_ns;  // the newest frame, of any camera, that was on its disk when it started
+  std::vector<RunId> displaced;   // of silent machines that lost the name to another, and may have more to save
+  FRAMEALIGN_FIELDS(slot, agent, newest_run, spread, sole, listening_ns, catching_up, outstanding, unheard_ns,
+                    found_until_ns, wire::kMayEnd, displaced)
+  bool operator==(const Presence&) const = default;
 };
 
 inline constexpr size_t kMaxOpenLookups = 16;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/core/limits.h"
+
 namespace framealign {
 
 std::vector<const Member*> rank_members(const View& view, std::string_view camera) {
@@ -35,9 +37,13 @@ std::vector<const Member*> mirrors_for(const View& view, std::string_view camera
   return ranked;
 }
 
-ClusterTime edge_of_last_copies(std::vector<ClusterTime> edges) {
+// Past the shortest ring, some frames have one copy. That is worth it only to outlast a cut, if that ring is far
+// shorter.
+ClusterTime edge_of_history(std::vector<ClusterTime> edges, ClusterTime now) {
+  if (edges.size() < kCopies) return edges.empty() ? ClusterTime{} : edges.front();
   std::ranges::sort(edges, std::greater());
-  return edges.empty() ? ClusterTime{} : edges[std::min(kCopies, edges.size()) - 1];
+  const bool is_far_shorter = now - edges[0] < edges[0] - edges[1];
+  return is_far_shorter ? std::clamp(now - kLeastHistory, edges[1], edges[0]) : edges[0];
 }
 
 }  // namespace framealign

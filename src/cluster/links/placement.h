@@ -19,7 +19,7 @@ std::vector<const Member*> candidates_for(const View& view, std::string_view cam
 // The members that get a hot camera's live frames from its holders, so that `spread` stores serve it in all.
 std::vector<const Member*> mirrors_for(const View& view, std::string_view camera, size_t spread);
 
-// Given how far each store's ring has overwritten frames, or is about to: how far that holds for both copies of any.
-ClusterTime edge_of_last_copies(std::vector<ClusterTime> edges);
+// Where the history ends, given how far each store's ring has overwritten frames, or is about to.
+ClusterTime edge_of_history(std::vector<ClusterTime> edges, ClusterTime now);
 
 }  // namespace framealign

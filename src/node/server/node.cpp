@@ -48,7 +48,7 @@ class ClusterNode final : public Node {
                                       .members_as_of = facts_.get().members_as_of,
                                       .succession = facts_.get().succession};
     store_.note_skips(facts_.get().skips);
-    store_.agents().expect(facts_.get().agents, host_.now());
+    store_.agents().read_from(facts_.get(), host_.now());
     return Conductor::start(host_, conducting, [this](const View& view) { on_view(view); })
         .and_then([this](std::unique_ptr<Conductor> conductor) {
           conductor_ = std::move(conductor);
@@ -231,7 +231,7 @@ class ClusterNode final : public Node {
     remember_members();
     board_.forget_old();
     if (const uint64_t edition = store_.agents().edition(host_.now()); std::exchange(roll_edition_, edition) != edition)
-      facts_.change([&](Facts& facts) { facts.agents = store_.agents().lately_heard(); });
+      facts_.change([&](Facts& facts) { store_.agents().write_to(facts); });
     if (host_.now() - view_offered_at_ > kViewRenewal && conductor_->view_is_current()) offer_view();
     if (departure_) continue_draining(host_.now());
   }

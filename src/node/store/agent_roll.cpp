@@ -5,31 +5,68 @@
 #include "base/core/limits.h"
 
 namespace framealign {
+namespace {
 
-void AgentRoll::note_heard(const std::string& agent) {
+constexpr size_t kKeptGoodbyes = 4096;
+
+}  // namespace
+
+void AgentRoll::note_heard(const std::string& agent, uint64_t instance) {
   heard_.insert(agent);
+  instances_[agent] = instance;
   ++edition_;
   if (const auto silence = silent_.find(agent); silence != silent_.end()) forget_silence(silence);
 }
 
 void AgentRoll::note_left(const std::string& agent) {
   heard_.erase(heard_.find(agent));
+  if (!heard_.contains(agent)) instances_.erase(agent);
   ++edition_;
 }
 
-void AgentRoll::note_silent(const std::string& agent, MachineTime now) {
+void AgentRoll::note_silent(const std::string& agent, uint64_t instance, MachineTime now) {
   note_left(agent);
   if (heard_.contains(agent)) return;
+  instances_[agent] = instance;
   if (silent_.size() == kMaxConnectionsPerNode)
     forget_silence(std::ranges::min_element(silent_, {}, [](const auto& silence) { return silence.second; }));
   silent_.emplace(agent, now);
   recent_silences_.insert(now);
 }
 
-std::vector<std::string> AgentRoll::lately_heard() const {
-  std::set<std::string> agents(heard_.begin(), heard_.end());
-  for (const auto& [agent, since] : recent_silences()) agents.insert(agent);
-  return {agents.begin(), agents.end()};
+void AgentRoll::note_goodbye(uint64_t instance) {
+  if (std::ranges::count(departed_, instance) == 0) departed_.push_back(instance);
+  if (departed_.size() > kKeptGoodbyes) departed_.erase(departed_.begin());
+  ++edition_;
+  const auto silence = std::ranges::find(silent_, instance, [&](const auto& each) { return instances_[each.first]; });
+  if (silence != silent_.end()) forget_silence(silence);
+}
+
+std::vector<uint64_t> AgentRoll::silent_instances() const {
+  std::vector<uint64_t> instances;
+  instances.reserve(silent_.size());
+  for (const auto& [agent, since] : silent_) instances.push_back(instances_.at(agent));
+  return instances;
+}
+
+std::vector<uint64_t> AgentRoll::departed_among(std::vector<uint64_t> instances) const {
+  if (instances.empty()) return {};
+  std::ranges::sort(instances);
+  std::vector<uint64_t> departed = departed_;
+  std::erase_if(departed, [&](uint64_t each) { return each == 0 || !std::ranges::binary_search(instances, each); });
+  return departed;
+}
+
+void AgentRoll::write_to(Facts& facts) const {
+  facts.agents.clear();
+  facts.agent_instances.clear();
+  for (const auto& [agent, instance] : instances_) {
+    const std::optional<MachineTime> since = silent_since(agent);
+    if (since && !recent_silences_.contains(*since)) continue;
+    facts.agents.push_back(agent);
+    facts.agent_instances.push_back(instance);
+  }
+  facts.departed_agents = departed_;
 }
 
 std::map<std::string, MachineTime> AgentRoll::recent_silences() const {
@@ -38,15 +75,18 @@ std::map<std::string, MachineTime> AgentRoll::recent_silences() const {
   return recent;
 }
 
-void AgentRoll::expect(const std::vector<std::string>& agents, MachineTime now) {
-  for (const std::string& agent : agents) {
-    note_heard(agent);
-    note_silent(agent, now);
+void AgentRoll::read_from(const Facts& facts, MachineTime now) {
+  departed_ = facts.departed_agents;
+  for (size_t i = 0; i < facts.agents.size(); ++i) {
+    const uint64_t instance = i < facts.agent_instances.size() ? facts.agent_instances[i] : 0;
+    note_heard(facts.agents[i], instance);
+    note_silent(facts.agents[i], instance, now);
   }
 }
 
 void AgentRoll::forget_silence(std::map<std::string, MachineTime>::iterator silence) {
   recent_silences_.extract(silence->second);
+  if (!heard_.contains(silence->first)) instances_.erase(silence->first);
   silent_.erase(silence);
 }
 

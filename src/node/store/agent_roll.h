@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/core/time.h"
+#include "node/store/lasting_facts.h"
 
 namespace framealign {
 
@@ -14,12 +15,16 @@ namespace framealign {
 class AgentRoll {
  public:
   // One call for each link that begins to be heard, and one when it stops.
-  void note_heard(const std::string& agent);
-  void note_silent(const std::string& agent, MachineTime now);
+  void note_heard(const std::string& agent, uint64_t instance);
+  void note_silent(const std::string& agent, uint64_t instance, MachineTime now);
   void note_left(const std::string& agent);
+  // Here or at another store. A store that was down or cut off then asks the others about its silent ones.
+  void note_goodbye(uint64_t instance);
+  std::vector<uint64_t> silent_instances() const;
+  std::vector<uint64_t> departed_among(std::vector<uint64_t> instances) const;
   // What a store keeps through a restart, after which those agents are silent until they call.
-  std::vector<std::string> lately_heard() const;
-  void expect(const std::vector<std::string>& agents, MachineTime now);
+  void write_to(Facts& facts) const;
+  void read_from(const Facts& facts, MachineTime now);
 
   std::optional<MachineTime> silent_since(const std::string& agent) const;
   // The earliest, of machines whose clocks can still align a frame.
@@ -34,6 +39,8 @@ class AgentRoll {
   std::multiset<std::string> heard_;
   std::map<std::string, MachineTime> silent_;
   std::multiset<MachineTime> recent_silences_;
+  std::map<std::string, uint64_t> instances_;  // of those that are heard or silent
+  std::vector<uint64_t> departed_;             // the latest instances to say goodbye
   uint64_t edition_ = 0;
 };
 

@@ -38,9 +38,12 @@ struct Facts {
   std::vector<std::string> agents;  // lately heard, and not gone with a goodbye
 
   conductor::Succession succession;
+
+  std::vector<uint64_t> agent_instances;  // of `agents`
+  std::vector<uint64_t> departed_agents;  // the latest instances to say goodbye
   FRAMEALIGN_FIELDS(day, wire::kMayEnd, cluster, former_clusters, wire::kMayEnd, day_lines, skips, wire::kMayEnd,
                     is_keyless, members, members_as_of, member_disks, has_lost_history, found_until, wire::kMayEnd,
-                    agents, wire::kMayEnd, succession, wire::kMayEnd)
+                    agents, wire::kMayEnd, succession, wire::kMayEnd, agent_instances, departed_agents, wire::kMayEnd)
 };
 
 // Keeps the facts in the disk's side file. Each change is written in the background, and again until that succeeds.

@@ -304,13 +304,17 @@ void ReaderSession::Subscription::on_presence() {
                     {camera.demand.spread()},
                     {camera.claim.sole_store() ? 1U : 0U}};
   presence.catching_up.value = session_.store_.caught_up() ? 0 : 1;
-  if (session_.credit_.since == ClusterTime{}) presence.outstanding = camera.outstanding;
+  if (session_.credit_.since == ClusterTime{}) {
+    presence.outstanding = camera.outstanding;
+    presence.displaced = camera.claim.displaced_runs();
+  }
   const std::optional<MachineTime> silence = silence_while_idle();
-  if (told_ && told_->fields() == presence.fields() && told_silence_ == silence) return;
+  if (told_ && *told_ == presence && told_silence_ == silence) return;
   told_ = presence;
   told_silence_ = silence;
   if (silence)
     presence.unheard_ns.value = static_cast<uint64_t>(std::max(session_.host_.now() - *silence, 1ns).count());
+  presence.found_until_ns.value = static_cast<uint64_t>(session_.store_.found_until().time_since_epoch() / 1ns);
   presence.listening_ns.value = static_cast<uint64_t>(std::max(session_.store_.listening_for(), 1ns).count());
   session_.send(presence, session_.host_.now());
 }

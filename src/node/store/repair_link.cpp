@@ -52,7 +52,7 @@ void RepairLink::on_down() {
 
 void RepairLink::survey(std::vector<std::string> cameras) {
   if (up()) open_surveys_.push_back(host().now());
-  send(Survey{std::move(cameras)});
+  send(Survey{std::move(cameras), {store_.agents().silent_instances()}});
 }
 
 bool RepairLink::answering(MachineTime now) const { return up() && now - last_answer_ < kAbsenceGrace; }
@@ -78,6 +78,7 @@ Result<> RepairLink::handle(Message& message) {
 
 void RepairLink::take(const Holdings& holdings) {
   if (open_surveys_.empty()) return;
+  for (const uint64_t agent : holdings.departed_agents.items) store_.note_goodbye(agent);
   confirmed_as_of_ = open_surveys_.front() - std::clamp<Duration>(holdings.read_ago, 0ns, kAbsenceGrace);
   open_surveys_.pop_front();
   if (holdings.ring != RingState::checked) confirmed_as_of_.reset();

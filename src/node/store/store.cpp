@@ -14,6 +14,7 @@ constexpr Duration kSlowDisk = 500ms;
 constexpr Duration kDiskRest = 1s;        // before it asks for frames again
 constexpr Duration kDiskWellAgain = 10s;  // before the problem is no longer reported
 constexpr Duration kOwnPause = 1s;
+constexpr Duration kStartOnRepair = 10s;
 constexpr Duration kUnreadableForGood = 1min;  // on a disk whose other reads work
 constexpr size_t kManyWriters = 128;
 // Agents' frames may always queue up to this. A large show's go past it for as long as they are in memory anyway.
@@ -106,6 +107,13 @@ void Store::note_sender(const StoredCamera& camera, uint64_t writer, uint32_t sl
 
 void Store::forget_sender(const StoredCamera& camera, uint64_t writer, uint32_t slot) {
   senders_[camera.id].erase({writer, slot});
+}
+
+void Store::note_goodbye(uint64_t agent_instance) {
+  agents_.note_goodbye(agent_instance);
+  for (StoredCamera& camera : cameras_) {
+    if (camera.claim.note_goodbye(agent_instance)) camera.tell_presence();
+  }
 }
 
 void Store::tell_forgotten(const StoredCamera& camera, const RangeSet& entries) {
@@ -280,8 +288,9 @@ void Store::note_disk_problem(std::string problem) {
 }
 
 bool Store::disk_has_room_for_repair() const {
-  // Copies would overwrite the history faster than such a reader can get away.
-  if (trailing_readers_.any_before(ring_.at_risk(), host_.now())) return false;
+  // Copies would overwrite the history faster than such a reader can get away. It needs a start too, since the ring
+  // also turns faster while another node is down.
+  if (trailing_readers_.any_before(ring_.at_risk() + kStartOnRepair, host_.now())) return false;
   return !line_.until() && disk_has_room_for_backlog() &&
          ring_.oldest_wait(host_.now(), Ring::Origin::repair) < kBusyDisk &&
          ring_.queued_bytes(Ring::Origin::repair) <= kRepairQueueBytes / 2;

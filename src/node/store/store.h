@@ -64,6 +64,7 @@ class Store : private Ring::Observer {
   Holdings holdings(const std::vector<std::string>& cameras);
   Chapters& chapters() { return chapters_; }
   AgentRoll& agents() { return agents_; }
+  void note_goodbye(uint64_t agent_instance);  // all of its frames are saved
   TrailingReaders& trailing_readers() { return trailing_readers_; }
 
   void begin_draining() { draining_ = true; }

@@ -27,13 +27,28 @@ class NameClaim {
   void note_run(RunId run);
   void set_state(uint64_t writer, AgentState state);  // ignored unless that session has the name
 
+  // The agent's word on its tenure, whichever session it comes by.
+  void note_all_saved(const Claimant& agent, RunId run);
+  void note_account(const Claimant& agent, const Outstanding& outstanding);
+  bool note_goodbye(uint64_t instance);  // whether that concerns this camera
+
+  std::vector<RunId> displaced_runs() const;  // as in Presence
   AgentState state() const { return state_; }
   bool sole_store() const { return sole_store_; }  // the agent writes nowhere else
   RunId newest_run() const { return newest_begun_; }
   const std::string& released_by() const { return released_by_; }  // an agent's name, while the state is `released`
 
  private:
+  struct Displaced {
+    Claimant agent;
+    RunId run = 0;
+  };
+
+  void hand_to(const Claimant& claimant, RunId run);
+
   Claimant owner_;
+  RunId owners_run_ = 0;  // as in its last Claim
+  std::vector<Displaced> displaced_;
   std::string released_by_;
   AgentState state_ = AgentState::unknown;
   bool sole_store_ = false;

@@ -76,9 +76,15 @@ Result<> WriterSession::handle(const Claim& claim, Bytes& /*payload*/) {
 }
 
 Result<> WriterSession::handle(const Release& release, Bytes& /*payload*/) {
-  if (const Result<Slot*> bound = find_slot(release.slot)) set_state(*(*bound)->camera, AgentState::released);
-  if (const Result<Slot*> bound = find_slot(release.slot))
+  if (const Result<Slot*> bound = find_slot(release.slot)) {
+    set_state(*(*bound)->camera, AgentState::released);
     store_.forget_sender(*(*bound)->camera, claimant_.writer, release.slot);
+  }
+  StoredCamera* camera = store_.find_camera(release.camera);
+  if (camera != nullptr && from_agent_ && link_.peer().may(Action::publish, release.camera)) {
+    camera->claim.note_all_saved(claimant_, release.run);
+    camera->tell_presence();
+  }
   std::erase_if(slots_, [&](const Slot& slot) { return slot.number == release.slot; });
   return {};
 }
@@ -145,8 +151,9 @@ Result<> WriterSession::handle(const Account& account, Bytes& /*payload*/) {
   for (const Numbering& numbering : account.numbered.items) {
     if (auto added = camera.drafts.add(numbering); !added) return added;
   }
-  if (tenure_of(account.outstanding.before.run) < tenure_of(camera.outstanding.before.run)) return {};
-  camera.outstanding = account.outstanding;
+  camera.claim.note_account(claimant_, account.outstanding);
+  if (tenure_of(account.outstanding.before.run) >= tenure_of(camera.outstanding.before.run))
+    camera.outstanding = account.outstanding;
   camera.tell_presence();
   return {};
 }
@@ -163,7 +170,8 @@ Result<> WriterSession::handle(const Dropped& dropped, Bytes& /*payload*/) {
 Result<> WriterSession::handle(const Survey& survey, Bytes& /*payload*/) {
   if (from_agent_) return failure("only a node may survey a store");
   if (auto read = store_.require_history(); !read) return read;
-  const Holdings holdings = store_.holdings(survey.cameras);
+  Holdings holdings = store_.holdings(survey.cameras);
+  holdings.departed_agents.items = store_.agents().departed_among(survey.silent_agents.items);
   if (wire::encoded_size(holdings) > kMaxBodyBytes) return failure("the survey's answer is too large");
   wire::send(link_, holdings);
   return {};
@@ -176,7 +184,9 @@ Result<> WriterSession::handle(const Heartbeat& /*heartbeat*/, Bytes& /*payload*
 }
 
 Result<> WriterSession::handle(const Goodbye& /*goodbye*/, Bytes& /*payload*/) {
-  if (std::exchange(on_roll_, false)) store_.agents().note_left(claimant_.name);
+  if (!std::exchange(on_roll_, false)) return {};
+  store_.agents().note_left(claimant_.name);
+  store_.note_goodbye(claimant_.instance);
   return {};
 }
 
@@ -188,8 +198,10 @@ void WriterSession::set_state(StoredCamera& camera, AgentState state) const {
 void WriterSession::set_silent(bool silent) {
   silent_ = silent;
   if (!from_agent_) return;
-  if (std::exchange(on_roll_, !silent) == silent)
-    silent ? store_.agents().note_silent(claimant_.name, host_.now()) : store_.agents().note_heard(claimant_.name);
+  if (std::exchange(on_roll_, !silent) == silent) {
+    silent ? store_.agents().note_silent(claimant_.name, claimant_.instance, host_.now())
+           : store_.agents().note_heard(claimant_.name, claimant_.instance);
+  }
   for (const Slot& slot : slots_) set_state(*slot.camera, silent ? AgentState::silent : AgentState::alive);
 }
 

@@ -456,7 +456,8 @@ ClusterTime CameraFetcher::horizon() const {
   return horizon;
 }
 
-ClusterTime CameraFetcher::history_edge(ClusterTime (ReaderLink::*edge)() const, MachineTime now) const {
+ClusterTime CameraFetcher::history_edge(ClusterTime (ReaderLink::*edge)() const, MachineTime now,
+                                        ClusterTime cluster_now) const {
   // For longer than a restart takes.
   const auto lacks_its_copies = [&](const Holder& holder) {
     const ReaderLink& store = *holder.store;
@@ -466,7 +467,8 @@ ClusterTime CameraFetcher::history_edge(ClusterTime (ReaderLink::*edge)() const,
   std::vector<ClusterTime> edges;
   edges.reserve(holders_.size());
   for (const Holder& holder : holders_) edges.push_back((holder.store->*edge)());
-  return std::ranges::any_of(holders_, lacks_its_copies) ? std::ranges::max(edges) : edge_of_last_copies(edges);
+  return std::ranges::any_of(holders_, lacks_its_copies) ? std::ranges::max(edges)
+                                                         : edge_of_history(edges, cluster_now);
 }
 
 size_t CameraFetcher::told_where_to_start() const {

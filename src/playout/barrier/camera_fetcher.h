@@ -68,8 +68,8 @@ class CameraFetcher {
   uint64_t spread() const { return spread_; }
   uint64_t deliveries() const { return deliveries_; }
   ClusterTime horizon() const;  // some store has overwritten frames up to here
-  // The same of a frame's last copy, for `ReaderLink::horizon` or `at_risk`. One short ring ends no history.
-  ClusterTime history_edge(ClusterTime (ReaderLink::*edge)() const, MachineTime now) const;
+  // By the stores' `horizon` or `at_risk`. One short ring does not end the history.
+  ClusterTime history_edge(ClusterTime (ReaderLink::*edge)() const, MachineTime now, ClusterTime cluster_now) const;
   MachineTime last_agent_progress() const { return last_agent_progress_; }  // it took a frame, or saved one
   bool blind(MachineTime now) const;
   // For a live output, which owes late marks through any outage that an ordinary network has.

@@ -140,6 +140,7 @@ class CompleteSchedule final : public Schedule {
     GiveUpPolicy::Moment moment{now.machine, now.cluster.estimate, asked_until_, parts_.rules.sealed, options.patience};
     moment.is_replay = is_replay();
     moment.view = &parts_.view;
+    if (moment.is_replay) moment.saved_before_restart = parts_.feeds.saved_before_restart();
     moment.opened_at = rewound(parts_.view, now.cluster.estimate, now.machine - parts_.opened_at);
     if (options.patience != kWhileHistoryLasts) return moment;
     moment.limit = kSilenceLimit;

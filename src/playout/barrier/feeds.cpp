@@ -264,6 +264,10 @@ Result<> Feeds::on_received(ReaderLink& store, const Delivery& delivery, Bytes& 
     return {};
   }
   if (!feed.supply.on_delivered(store, entry.header.position())) return {};
+  if (feed.patience.would_displace_spare(entry.header)) {
+    feed.track.note_run(entry.header.run);
+    return {};
+  }
   feed.balance.note_delivered(entry.payload.size());
   const bool could_be_live = std::chrono::microseconds(entry.header.age_us) < kMaxLiveAge;
   feed.rate.note_frame(left_out && could_be_live ? delivery.payload_bytes : entry.payload.size(), entry.header.rate);
@@ -299,8 +303,10 @@ Result<> Feeds::on_received(ReaderLink& store, const Notices& notices, Bytes& /*
 }
 
 Result<> Feeds::on_received(ReaderLink& store, const Presence& presence, Bytes& /*payload*/) {
-  if (presence.slot >= feeds_.size() || presence.newest_run >= uint64_t{1} << 63)
+  const ClusterTime found_until(Duration(static_cast<int64_t>(presence.found_until_ns.value)));
+  if (presence.slot >= feeds_.size() || presence.newest_run >= uint64_t{1} << 63 || !plausible_time(found_until))
     return failure("its news is malformed");
+  if (presence.unheard_ns.value != 0) saved_before_restart_ = std::max(saved_before_restart_, found_until);
   Feed& feed = feeds_[presence.slot];
   const size_t newcomers = newcomers_for(feed);
   // A run that is open while we watch is owed a gap, even if we get none of it before a later one takes its place.

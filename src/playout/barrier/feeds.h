@@ -75,6 +75,8 @@ class Feeds : private ReaderLink::Observer {
   void widen(Feed& feed, MachineTime now);
   bool at_every_member(const Feed& feed) const { return feed.supply.holders().size() >= view_.members.size(); }
   void advance(const Advance& credit, MachineTime now);
+  // The newest frame that a store had on disk when it started, if it has not heard some machine since.
+  ClusterTime saved_before_restart() const { return saved_before_restart_; }
   bool both_holders() const { return both_holders_; }
   auto links() const { return sets_.links(); }
   void maintain_links(MachineTime now);
@@ -109,6 +111,7 @@ class Feeds : private ReaderLink::Observer {
   size_t newcomers_ = 0;                 // until then, a camera that is added looks this much further down its ranking
   std::optional<Address> out_of_reach_;  // the one node that has lately been silent
   MachineTime out_of_reach_until_;
+  ClusterTime saved_before_restart_{};
   ConnectionSets sets_;
   std::deque<Feed> feeds_;  // by Camera::number, which is also the slot
   std::map<std::string, Feed*> by_name_;

@@ -42,6 +42,22 @@ ClusterTime last_time_of(CameraRelease& track) {
   return std::max(track.outlook().stop.last_time, track.state().windows.front().from);
 }
 
+// A spare's word says nothing of what the machine before it has spooled. Nobody waits for that while they replay.
+bool displaced_machine_may_send(CameraRelease& track, const CameraFetcher& supply, const GiveUpPolicy::Moment& moment) {
+  const CameraRelease::Outlook& outlook = track.outlook();
+  const ClusterTime last_time = last_time_of(track);
+  if (!outlook.hole || outlook.stop.run == 0 || (moment.is_replay && last_time < moment.opened_at) ||
+      last_time < rewound(*moment.view, moment.cluster_now, moment.limit))
+    return false;
+  const auto is_in_hole = [&](RunId run) {
+    return tenure_of(outlook.stop.run) <= tenure_of(run) &&
+           Position{first_run_of(tenure_of(run)), 0} < outlook.hole->resume;
+  };
+  return std::ranges::any_of(supply.holders(), [&](const CameraFetcher::Holder& holder) {
+    return holder.presence && std::ranges::any_of(holder.presence->displaced, is_in_hole);
+  });
+}
+
 // A backlog can overwrite newer frames than those that it has yet to bring.
 bool next_has_expired(CameraRelease& track, const CameraFetcher& supply, ClusterTime horizon) {
   return last_time_of(track) < horizon && !next_is_in_backlog(supply, track.outlook().stop.next());
@@ -155,8 +171,10 @@ ClusterTime idle_through(const CameraRelease& track, const CameraFetcher& supply
   if (!silence->of_its_own && !moment.waits_for_history && (!forgotten || track.keeps_unaligned())) wait = 0ns;
   // Stores tell of one machine's silence at a time, so only their word ends the wait for any machine.
   if (silent_for > wait && (silence->of_its_own || wait < kLeastHistory)) return if_heard;
-  const ClusterTime last_heard =
-      forgotten && silent_for <= wait ? ClusterTime{} : before_now(kEncoderAllowance + std::min(silent_for, wait));
+  // A machine that has not called since was most likely switched off, so a replay gives what had been saved by then.
+  const ClusterTime last_heard = forgotten && silent_for <= wait
+                                     ? moment.saved_before_restart + kHorizonSlack
+                                     : before_now(kEncoderAllowance + std::min(silent_for, wait));
   return std::min(std::max(answers.at_risk, last_heard), if_heard);
 }
 
@@ -166,7 +184,7 @@ ClusterTime idle_through(const CameraRelease& track, const CameraFetcher& supply
 // entries behind the hole must not wait for it.
 bool GiveUpPolicy::keeps_hole(CameraRelease& track, const CameraFetcher& supply) const {
   const std::optional<CameraRelease::Hole>& hole = track.outlook().hole;
-  return hole && track.keeps_unaligned() && !never_coming_ && !track.hand_is_filling_up() &&
+  return hole && track.keeps_unaligned() && !never_coming_ && !awaits_displaced_ && !track.hand_is_filling_up() &&
          (supply.agent() == AgentState::alive || !hole->followed);
 }
 
@@ -210,6 +228,18 @@ void GiveUpPolicy::watch_agent(CameraRelease& track, const CameraFetcher& supply
   }
 }
 
+void GiveUpPolicy::watch_displaced(CameraRelease& track, const CameraFetcher& supply, const Moment& moment) {
+  awaits_displaced_ = displaced_machine_may_send(track, supply, moment);
+  const CameraRelease::Outlook& outlook = track.outlook();
+  if (awaits_displaced_ && outlook.hole && tenure_of(outlook.hole->resume.run) > tenure_of(outlook.stop.run))
+    takeover_ = {tenure_of(outlook.hole->resume.run), outlook.hole->due};
+}
+
+bool GiveUpPolicy::would_displace_spare(const EntryHeader& header) const {
+  return tenure_of(header.run) < takeover_.tenure &&
+         header.bundle_time + header.bundle_size * header.rate.period() > takeover_.from;
+}
+
 bool GiveUpPolicy::has_long_waited(MachineTime now) const {
   return stuck_at_ && now - std::max(stuck_since_, last_news_) > kQuietWait;
 }
@@ -243,7 +273,7 @@ GiveUpPolicy::Outcome GiveUpPolicy::review(CameraRelease& track, CameraFetcher& 
   }
   const Position next = outlook.stop.next();
   // A backlog that is coming in keeps starting the poll afresh, and the history does not wait for that.
-  const ClusterTime at_risk = supply.history_edge(&ReaderLink::at_risk, moment.now);
+  const ClusterTime at_risk = supply.history_edge(&ReaderLink::at_risk, moment.now, moment.cluster_now);
   if (outlook.watermark < at_risk && next_is_in_backlog(supply, next) && moment.now - last_news_ < kWidenAfter) {
     never_coming_ = false;
     forfeit_through(at_risk, false, track, supply);
@@ -258,14 +288,19 @@ GiveUpPolicy::Outcome GiveUpPolicy::review(CameraRelease& track, CameraFetcher& 
   // A member that was gone before the output was opened holds no run from after that.
   const bool since_opening =
       is_between_runs(outlook.stop) && unknown_from(track, moment) + kOpeningDoubt >= moment.opened_at;
-  const StorePoll::Answers answers = poll_.collect(supply, moment.now, since_opening ? moment.view : nullptr);
+  StorePoll::Answers answers = poll_.collect(supply, moment.now, since_opening ? moment.view : nullptr);
+  answers.at_risk = std::min(answers.at_risk, at_risk);
+  answers.horizon =
+      std::min(answers.horizon, supply.history_edge(&ReaderLink::horizon, moment.now, moment.cluster_now));
   // Stores that have restarted know of no agent until it calls again, or until they grant a new one its name.
   const bool stores_are_new = last_known_agent_ != AgentState::unknown
                                   ? answers.settled_for < kQuietWait
                                   : answers.given > 0 && answers.longest_uptime < kQuietWait;
   const bool agent_may_call = supply.agent() == AgentState::unknown && stores_are_new;
   // What the agent has saved since the stores answered is not in their answers.
-  const bool never_coming = missing_until && agent_will_not_send(supply, next, *missing_until, agent_may_call);
+  watch_displaced(track, supply, moment);
+  const bool never_coming =
+      missing_until && !awaits_displaced_ && agent_will_not_send(supply, next, *missing_until, agent_may_call);
   if (!std::exchange(never_coming_, never_coming) && never_coming && stuck_since_ < moment.now) {
     poll_.restart();
     return Outcome::waiting;

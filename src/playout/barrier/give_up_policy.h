@@ -20,12 +20,15 @@ class GiveUpPolicy {
     bool is_replay = false;
     const View* view = nullptr;
     ClusterTime opened_at{};
-    bool everyone_is_asked = false;  // the supply is placed at every member
+    ClusterTime saved_before_restart{};  // for a replay
+    bool everyone_is_asked = false;      // the supply is placed at every member
   };
   enum class Outcome : uint8_t { waiting, ask_everyone, gave_up };
 
   Outcome review(CameraRelease& track, CameraFetcher& supply, const Moment& moment);
   bool has_long_waited(MachineTime now) const;
+  // A machine that was only cut off has gone on capturing beside its spare, whose frames those instants belong to.
+  bool would_displace_spare(const EntryHeader& header) const;
 
  private:
   struct Grounds {
@@ -35,6 +38,12 @@ class GiveUpPolicy {
     bool out_of_patience = false;
   };
 
+  struct Takeover {
+    uint64_t tenure = 0;
+    ClusterTime from{};
+  };
+
+  void watch_displaced(CameraRelease& track, const CameraFetcher& supply, const Moment& moment);
   void watch_agent(CameraRelease& track, const CameraFetcher& supply, MachineTime now);
   bool keeps_hole(CameraRelease& track, const CameraFetcher& supply) const;
   void forfeit_through(ClusterTime time, bool expired, CameraRelease& track, const CameraFetcher& supply) const;
@@ -56,7 +65,9 @@ class GiveUpPolicy {
   std::optional<Position> stuck_at_;
   MachineTime stuck_since_;
   Duration age_when_stuck_{};
-  bool never_coming_ = false;  // the entries that it is stuck at, from the agent
+  bool never_coming_ = false;      // the entries that it is stuck at, from the agent
+  bool awaits_displaced_ = false;  // they may be on a machine that a spare has replaced
+  Takeover takeover_;
   std::optional<uint64_t> deliveries_;
   MachineTime last_news_;
   std::optional<RunId> newest_run_;

@@ -53,8 +53,6 @@ StorePoll::Answers StorePoll::collect(const CameraFetcher& supply, MachineTime n
     }
     ++question;
   }
-  answers.horizon = std::min(answers.horizon, supply.history_edge(&ReaderLink::horizon, now));
-  answers.at_risk = std::min(answers.at_risk, supply.history_edge(&ReaderLink::at_risk, now));
   // Agents need time to find stores that have just returned, but one that keeps returning must not hold us for good.
   std::ranges::sort(changes);
   if (changes.size() > kCopies) changes.pop_back();
