@@ -85,11 +85,14 @@ bool Election::should_stand(const Status& own) {
     waiting_for_time_since_.reset();
     return false;
   }
+  const auto knows_more = [&](const Peer& peer) { return peer.status.time_grade > own.time_grade + 2; };
   const auto may_know_more = [&](const Peer& peer) {
-    return peer.status.time_grade > own.time_grade + 2 || (!own.has_time() && !peer.status.disk_read);
+    return knows_more(peer) || (!own.has_time() && !peer.status.disk_read);
   };
   if (own.time_grade >= kGoodTimeGrade || std::ranges::none_of(peers_.live(), may_know_more)) return true;
-  if (!waiting_for_time_since_) waiting_for_time_since_ = host_.now();
+  // The queue that keeps the time from this seat would keep its new era from every clock, which can still coast.
+  const bool cannot_learn = !own.has_time() && !own.has_clear_link && std::ranges::any_of(peers_.live(), knows_more);
+  if (!waiting_for_time_since_ || cannot_learn) waiting_for_time_since_ = host_.now();
   return host_.now() - *waiting_for_time_since_ >= kPatience;
 }
 
