@@ -75,6 +75,7 @@ Result<> ReaderSession::handle(const Subscribe& request) {
 
 Result<> ReaderSession::handle(const Unsubscribe& request) {
   if (subscriptions_.erase(request.slot) > 0) {
+    unread_.erase(request.slot);
     queue_.erase_if([&](const Queued& item) { return item.slot == request.slot; });
   }
   return {};
@@ -333,12 +334,28 @@ void ReaderSession::read_for(uint32_t slot, std::vector<Store::Wanted> wanted) {
                               found->second.reason_to_leave_out(entry->header, now), now);
       } else {
         append_range(notices_.gone, slot, Range::of(wanted[i].position));
+        if (!live() && found->second.camera.index.find(wanted[i].position) != nullptr)
+          offer_again_when_readable(slot, wanted[i].position);
         send_notices_soon();
       }
     }
     serve_fetches();
   };
   store_.read(std::move(wanted), lifetime_.guard(std::move(deliver)));
+}
+
+// The reader may turn to another copy. But until then it gets no answer, which it would take for proof of a loss.
+void ReaderSession::offer_again_when_readable(uint32_t slot, Position position) {
+  const bool is_first = unread_.empty();
+  unread_[slot].add(Range::of(position));
+  if (!is_first) return;
+  store_.when_readable(lifetime_.guard([this] {
+    send_notices();  // that they were gone
+    for (const auto& [its_slot, entries] : std::exchange(unread_, {})) {
+      for (const Range& range : entries.ranges()) append_range(notices_.held, its_slot, range);
+    }
+    send_notices();
+  }));
 }
 
 Result<> ReaderSession::handle(const Lookup& request) {
@@ -389,7 +406,7 @@ void ReaderSession::send_notices_soon() {
 
 void ReaderSession::send_notices() {
   if (std::exchange(notices_scheduled_, false)) notice_timer_->cancel();
-  if (loading_.empty()) notices_.answered = credit_.number;
+  if (loading_.empty() && unread_.empty()) notices_.answered = credit_.number;
   notices_.horizon = store_.ring().horizon();
   notices_.at_risk = store_.ring().at_risk();
   // Other readers give way to live ones, which would otherwise crowd onto the store that those have had to leave.

@@ -138,6 +138,7 @@ class ReaderSession : public Session {
   uint64_t serve_start_of(Range range, uint32_t slot, Subscription& subscription,
                           std::vector<Store::Wanted>& from_disk);
   void read_for(uint32_t slot, std::vector<Store::Wanted> wanted);
+  void offer_again_when_readable(uint32_t slot, Position position);
   void look_up(const Lookup& request);
   void look_through(const Lookup& request, std::vector<Position> places);
   void send_notices();
@@ -152,7 +153,8 @@ class ReaderSession : public Session {
   LiveQueue<Queued> queue_;
   std::multimap<ClusterTime, OpenFetch> fetches_;  // the oldest frames first, since a reader needs all its cameras
   size_t reading_bytes_ = 0;
-  std::set<uint64_t> loading_;  // segments whose chapters subscriptions are waiting for
+  std::set<uint64_t> loading_;           // segments whose chapters subscriptions are waiting for
+  std::map<uint32_t, RangeSet> unread_;  // by slot: entries that are still held, though the disk failed to give them
   LookupLine lookups_{host_, link_, [this](const Lookup& request) { look_up(request); }};
   uint64_t roll_edition_ = 0;
   bool notices_scheduled_ = false;

@@ -75,6 +75,7 @@ class Store : private Ring::Observer {
   std::optional<ClusterTime> saves_until() const { return line_.until(); }  // set while the disk is behind the show
   const std::string& disk_problem() const { return disk_problem_; }
   const DiskWatch& disk() const { return watch_; }
+  void when_readable(std::function<void()> retry) { watch_.when_readable(std::move(retry)); }
   // Its file is gone, or its disk has failed. It still serves what it can read, but none of that counts as a copy.
   bool ring_is_lost() const { return !watch_.problem().empty(); }
   // All that it lists has been written or read back since it started, and since its disk last failed.
