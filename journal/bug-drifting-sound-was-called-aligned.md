@@ -18,6 +18,7 @@ This bounds the error, but not to a group's window: while the muxer holds the so
 
 ## What was tried
 Ages alone would take good sound off the air whenever the picture's encoder became 8 ms slower. The order of arrival tells the two apart only once they differ by a frame of sound, so that much more is allowed beside a picture.
+The rest is open. `Twins.SoundThatDriftsAndSoundThatKeepsTimeBehindASlowerPicture` shows that both give the same stream at the same moments, so only refusing all such sound would end it.
 
 ## Cost
 None for sound that keeps time.

@@ -109,6 +109,27 @@ TEST(DeclaredDelay, ADropThatTheStampsHideAndAQueueOnThePathAreGapsAndHeal) {
   }
 }
 
+TEST(DeclaredDelay, APathThatStaysSlowerIsAGapUntilItRecovers) {
+  for (const double step : {0.006, 0.025, 0.21}) {
+    const Verdict verdict = with_declared_delay(
+        4800, [&](int frame) { return Sent{frame / 60.0, frame / 60.0, frame >= 600 && frame < 2400 ? step : 0}; });
+    EXPECT_LT(verdict.worst_live_ms, 1) << step;
+    EXPECT_GT(verdict.live_share, 0.6) << step;
+  }
+  const Verdict by_clock = with_declared_delay(
+      1800, [](int frame) { return Sent{frame / 60.0, frame / 60.0, frame >= 600 ? 0.05 : 0, true}; });
+  EXPECT_LT(by_clock.worst_live_ms, 1);
+}
+
+// Both give the same stamps at the same moments, so one of them is wrong, or else the other is off air for good.
+TEST(Twins, APathThatSlowsByWholePeriodsAndADropThatTheStampsHide) {
+  const auto step = [](int frame) { return frame >= 600 ? 0.05 : 0; };
+  const Verdict drop = with_declared_delay(1800, [&](int at) { return Sent{at / 60.0 + step(at), at / 60.0}; });
+  const Verdict path = with_declared_delay(1800, [&](int at) { return Sent{at / 60.0, at / 60.0, step(at)}; });
+  EXPECT_EQ(drop.live_share, path.live_share);
+  EXPECT_NEAR(path.worst_live_ms - drop.worst_live_ms, 50, 1);
+}
+
 TEST(DeclaredDelay, JitterStallsAndAVariableRateDoNoHarm) {
   for (uint64_t seed = 0; seed < 50; ++seed) {
     std::mt19937_64 random(seed);

@@ -9,23 +9,36 @@ namespace {
 
 using Lateness = std::function<double(double stamp)>;  // from an encoder to the muxer; all in seconds
 
+struct Muxed {
+  bool is_picture = false;
+  double stamp = 0;
+  MachineTime arrival;
+  bool operator==(const Muxed&) const = default;
+};
+
 // Plays half a minute through a muxer that keeps its packets in order of their stamps.
-bool falls_behind(const Lateness& sound_lateness, const Lateness& picture_lateness) {
-  SoundDrift drift;
+std::vector<Muxed> mux(const Lateness& sound_lateness, const Lateness& picture_lateness) {
+  std::vector<Muxed> stream;
   double sound = 0;
   double picture = 0.001;
   while (sound < 30) {
     const MachineTime now(1h +
                           from_seconds(std::max(sound + sound_lateness(sound), picture + picture_lateness(picture))));
-    if (picture < sound) {
-      drift.note_picture(TimelineTime(from_seconds(picture)), now);
-      picture += 1.0 / 60;
+    stream.push_back({picture < sound, std::min(picture, sound), now});
+    picture < sound ? picture += 1.0 / 60 : sound += 1024.0 / 48000;
+  }
+  return stream;
+}
+
+bool falls_behind(const Lateness& sound_lateness, const Lateness& picture_lateness) {
+  SoundDrift drift;
+  for (const auto& [is_picture, stamp, now] : mux(sound_lateness, picture_lateness)) {
+    const TimelineTime pts(from_seconds(stamp));
+    if (is_picture) {
+      drift.note_picture(pts, now);
     } else {
-      const Packet frame{.timing = {.pts = TimelineTime(from_seconds(sound))},
-                         .arrival = {now},
-                         .stated_rate = FrameRate{48000, 1024}};
-      drift.add(frame, MachineTime(1h + from_seconds(sound)), {}, false);
-      sound += 1024.0 / 48000;
+      const Packet frame{.timing = {.pts = pts}, .arrival = {now}, .stated_rate = FrameRate{48000, 1024}};
+      drift.add(frame, MachineTime(1h + from_seconds(stamp)), {}, false);
     }
   }
   return drift.has_fallen_behind();
@@ -40,6 +53,12 @@ TEST(SoundDrift, SoundThatFallsBehindIsFoundBesideAPicture) {
 }
 
 TEST(SoundDrift, SoundThatWaitsForEverSlowerPicturesIsNotBlamed) { EXPECT_FALSE(falls_behind(steady, rising)); }
+
+// The drifting sound ends 60 ms wrong.
+TEST(Twins, SoundThatDriftsAndSoundThatKeepsTimeBehindASlowerPicture) {
+  const Lateness slow = [](double /*stamp*/) { return 0.14; };
+  EXPECT_TRUE(mux(rising, slow) == mux(steady, slow));
+}
 
 }  // namespace
 }  // namespace framealign::media

@@ -28,6 +28,8 @@ constexpr Duration kHoldWhileFollowing = 400ms;
 constexpr Duration kHoldWhileMeasuring = 1500ms;  // the agent takes no guess that is much older
 // Frames that stay late may be from a queue on the path, which passes, or from a dropped frame, which does not.
 constexpr Duration kLatenessPassesWithin = 10s;
+constexpr Duration kLongestPath = 1500ms;  // a longer step is a pause of the camera's
+constexpr Duration kSlopeShowsIn = 2s;
 constexpr size_t kMaxFrames = 4096;
 
 constexpr std::string_view kMeasuring = "finding the encoder's quickest frames, which the declared delay describes";
@@ -38,6 +40,9 @@ constexpr std::string_view kWrongRate =
 constexpr std::string_view kLater =
     "frames come later than they did: the path is slower, or the camera dropped frames that its timestamps do not "
     "show; the declared delay is measured afresh after 10 s";
+constexpr std::string_view kSlower =
+    "frames keep coming later than they did, and not as if the camera had dropped some; if the path or the encoder "
+    "stays this slow, measure the delay again and restart the encoder";
 
 }  // namespace
 
@@ -62,7 +67,8 @@ void ArrivalFit::flush(std::deque<Captured>& out) {
 void ArrivalFit::follow(const Line& line, const Point& point, std::deque<Captured>& out) {
   const Duration lateness = line.lateness(point);
   // Too early to be one of an uneven stream's rare quick frames. It is left out, since its stamp may be a stray.
-  if (lateness < -std::max(kTooEarly, tolerance_ / 2)) return measure_afresh();
+  if (lateness < -std::max(kTooEarly, tolerance_ / 2))
+    return measure_afresh(slower_by_ > 0ns && !held_.back().stamps_jumped);
   if (lateness <= tolerance_) {
     // After a stall, the frames that were late say nothing of the usual lateness.
     for (const Frame& frame : held_) {
@@ -77,14 +83,14 @@ void ArrivalFit::follow(const Line& line, const Point& point, std::deque<Capture
     return;
   }
   if (!has_waited(kHoldWhileFollowing, point.arrival)) return;
-  if (std::ranges::any_of(held_, &Frame::stamps_jumped) || point.arrival - last_on_line_ > kLatenessPassesWithin) {
-    return measure_afresh();
-  }
+  if (std::ranges::any_of(held_, &Frame::stamps_jumped)) return measure_afresh(false);
+  if (point.arrival - last_on_line_ > kLatenessPassesWithin) return measure_afresh(true);
   const std::string_view doubt = catching_up(line) ? "" : kLater;
   while (has_waited(kHoldWhileFollowing, point.arrival)) release(line.at(held_.front().stamp.time), doubt, out);
 }
 
-void ArrivalFit::measure_afresh() {
+void ArrivalFit::measure_afresh(bool same_stamps) {
+  compares_lines_ = same_stamps && (slower_by_ > 0ns || points_.back().stamp - points_.front().stamp > kSlopeShowsIn);
   following_ = false;
   points_.clear();
   usual_lateness_ = {};
@@ -108,6 +114,7 @@ void ArrivalFit::measure(const Point& point, std::deque<Captured>& out) {
   following_ = true;
   last_on_line_ = point.arrival;
   points_.erase(points_.begin(), first_near);
+  if (compares_lines_ && line_) judge_step(line.at(point.stamp) - line_->at(point.stamp), held_.back().may_hide_drops);
   adopt(line, point);
   // A drop among the frames held would have made those before it early, and not late.
   while (!held_.empty()) {
@@ -115,6 +122,18 @@ void ArrivalFit::measure(const Point& point, std::deque<Captured>& out) {
     const bool early = frame.arrival && line.lateness({frame.stamp.time, *frame.arrival}) < -kTooEarly;
     release(line.at(frame.stamp.time), early ? kMeasuring : "", out);
   }
+}
+
+// Whole periods are taken for dropped frames, though a path that slows by just so much looks the same.
+void ArrivalFit::judge_step(Duration step, bool may_hide_drops) {
+  const bool is_whole = std::chrono::abs((step + period() / 2) % period() - period() / 2) < kNear;
+  if (step > 0ns && may_hide_drops && (is_whole || step > kLongestPath)) return;
+  slower_by_ += step;
+  if (slower_by_ < kTooEarly) slower_by_ = {};
+}
+
+Duration ArrivalFit::period() const {
+  return std::max((points_.back().stamp - points_.front().stamp) / std::max<int64_t>(std::ssize(points_) - 1, 1), 1ns);
 }
 
 void ArrivalFit::adopt(const Line& line, const Point& point) {
@@ -125,9 +144,8 @@ void ArrivalFit::adopt(const Line& line, const Point& point) {
   usual_lateness_ = nth_lateness(line, points_.begin(), count * 3 / 4);
   // Sound's frames beat against the pictures, which are then slow for long stretches. But a hidden drop must still
   // show.
-  const Duration period = (points_.back().stamp - points_.front().stamp) / std::max<int64_t>(count - 1, 1);
-  tolerance_ =
-      std::max(kOnLine + nth_lateness(line, points_.begin(), count / 2), std::min(usual_lateness_, period - kTooEarly));
+  tolerance_ = std::max(kOnLine + nth_lateness(line, points_.begin(), count / 2),
+                        std::min(usual_lateness_, period() - kTooEarly));
 }
 
 void ArrivalFit::remember(const Point& point) {
@@ -204,6 +222,7 @@ std::string_view ArrivalFit::why_no_line() const {
 }
 
 void ArrivalFit::release(MachineTime time, std::string_view doubt, std::deque<Captured>& out) {
+  if (slower_by_ > 0ns && doubt.empty()) doubt = kSlower;
   out.push_back({time, doubt.empty() ? held_.front().stamp.doubt : doubt});
   held_.pop_front();
 }

@@ -17,6 +17,7 @@ class ArrivalFit {
     Captured stamp;                      // on the stream's own timeline
     std::optional<MachineTime> arrival;  // if it says anything of the delay
     bool stamps_jumped = false;          // since the last frame, so a new delay is no surprise
+    bool may_hide_drops = true;          // the stamps may count frames
   };
 
   // In capture order. Each frame comes out once, in the same order.
@@ -40,7 +41,9 @@ class ArrivalFit {
 
   void follow(const Line& line, const Point& point, std::deque<Captured>& out);
   void measure(const Point& point, std::deque<Captured>& out);
-  void measure_afresh();
+  void measure_afresh(bool same_stamps);
+  void judge_step(Duration step, bool may_hide_drops);
+  Duration period() const;
   void adopt(const Line& line, const Point& point);
   void remember(const Point& point);
   Line fit() const;
@@ -56,7 +59,9 @@ class ArrivalFit {
   std::optional<Line> line_;  // the last that was proved
   bool following_ = false;
   bool moved_earlier_ = false;
-  Duration usual_lateness_{};  // three frames in four are quicker
+  bool compares_lines_ = false;  // the one being measured with the last
+  Duration slower_by_{};         // than when the declared delay held
+  Duration usual_lateness_{};    // three frames in four are quicker
   Duration tolerance_{};
   MachineTime last_on_line_{};
   MachineTime fitted_at_{};

@@ -206,7 +206,7 @@ void Retimer::pass_smoothed() {
     Captured time = smoothed_.front();
     const Turn& turn = smoothing_.front();
     if (options_.declared_delay) {
-      fit_.add({time, turn.arrival, turn.stamps_jumped}, fitted_);
+      fit_.add({time, turn.arrival, turn.stamps_jumped, !software_stamps_}, fitted_);
       continue;
     }
     // Stamps that count would fail other tests too, but that is not what is wrong with them.
