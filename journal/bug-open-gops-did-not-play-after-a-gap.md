@@ -11,7 +11,7 @@ The file went on at a keyframe that does not reset a decoder. Its order counts w
 
 ## Fix
 In HEVC that keyframe is marked as a broken link, as the router does at a cut. H.264 has no such mark, so a stream that reorders its pictures goes on in a new file.
-`serve` and the router mark HEVC in the same way. A stream cannot start a new file, so there H.264 with open GOPs still loses a few pictures after a gap.
+`serve` and the router mark HEVC in the same way. A stream cannot start a new file, so there H.264 [has its order counts moved](bug-a-served-open-gop-lost-its-order.md).
 
 ## Test
 `CameraFileWriter.ADecoderIsNotMisledByAnOpenGopAfterAGap` and `TsBatcher.AnOpenHevcKeyframeAfterAGapIsABrokenLink`.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "made_streams.h"
 #include "testbed/world/world.h"
 
 namespace framealign::media {
@@ -40,6 +41,80 @@ TEST(TsBatcher, OneTickHasOnePtsThoughTheBeatIsRevisedBetweenItsFrames) {
   }
   ASSERT_GT(times.size(), 400);
   EXPECT_NEAR(static_cast<double>(times.back() - times.front()) / static_cast<double>(times.size() - 1), 1500, 0.1);
+}
+
+TEST(TsTimeline, ATickDoesNotDependOnCamerasOfAnotherFamily) {
+  TsTimeline timeline;
+  const ClusterTime tick(100s);
+  timeline.as_first_given(tick, {60, 1});
+  EXPECT_EQ(timeline.as_first_given(tick + 500us, {60000, 1001}), tick + 500us);
+  EXPECT_EQ(timeline.as_first_given(tick + 500us, {30, 1}), tick);
+}
+
+TEST(TsTimeline, AReplayLeavesOutTheTimeThatANewEraSkipped) {
+  View view;
+  view.skips.items = {{ClusterTime(50s), 10s, 2, true}, {ClusterTime(112s), 10s, 3, true}};
+  TsTimeline replay(ClusterTime(100s), 1);
+  EXPECT_EQ(replay.without_skips(view, ClusterTime(102s)), ClusterTime(102s));
+  EXPECT_EQ(replay.without_skips(view, ClusterTime(113s)), ClusterTime(103s));
+  EXPECT_EQ(TsTimeline().without_skips(view, ClusterTime(113s)), ClusterTime(113s));
+}
+
+// Each picture's stamp and the hash of its first row, as a stock decoder shows them.
+std::vector<std::pair<int64_t, uint64_t>> shown(const std::vector<made::Frame>& frames) {
+  const Owned<AVCodecContext> decoder(avcodec_alloc_context3(avcodec_find_decoder(AV_CODEC_ID_H264)));
+  EXPECT_EQ(avcodec_open2(decoder.get(), nullptr, nullptr), 0);
+  const Owned<AVFrame> picture(av_frame_alloc());
+  std::vector<std::pair<int64_t, uint64_t>> pictures;
+  const auto decode = [&](const AVPacket* packet) {
+    avcodec_send_packet(decoder.get(), packet);
+    while (avcodec_receive_frame(decoder.get(), picture.get()) >= 0)
+      pictures.emplace_back(picture->pts, hash_of(std::as_bytes(std::span(picture->data[0], picture->width))));
+  };
+  for (const made::Frame& frame : frames) {
+    const Owned<AVPacket> packet = packet_of(frame.bytes);
+    packet->pts = frame.pts;
+    decode(packet.get());
+  }
+  decode(nullptr);
+  return pictures;
+}
+
+// With the frames from `from` to the keyframe `until` left out, and any that are shown before that one.
+std::vector<made::Frame> served_around_a_gap(const std::vector<made::Frame>& frames, size_t from, size_t until) {
+  const Camera camera{"camera"};
+  sim::World world;
+  TsTimeline timeline;
+  TsBatcher batcher(
+      {camera.name}, [](const Camera& /*camera*/) { return Selection::Place{}; }, timeline,
+      world.add_computer("output").start_process(), TsBatcher::Opening::kept);
+  std::vector<made::Frame> served;
+  for (size_t at = 0; at < frames.size(); ++at) {
+    if (at >= from && frames[at].pts < frames[until].pts) continue;
+    EntryHeader header{.run = 1, .index = at, .seq = at, .key = frames[at].key};
+    header.format = static_cast<uint32_t>(Codec::h264);
+    batcher.take({.to_decode = {{&camera, header, Bytes::copy_of(frames[at].bytes)}}}, {});
+    const Bytes payload = batcher.take_kept({}).value_or(TsBatch()).samples.at(0).second.payload;
+    served.push_back({{payload.view().begin(), payload.view().end()}, frames[at].pts});
+  }
+  return served;
+}
+
+TEST(TsBatcher, AnOpenH264GopAfterAGapPlaysInItsPlace) {
+  for (const char* more : {"", ":slices=3", ":interlaced=1", ":b-pyramid=none"}) {
+    const auto frames = made::video(Codec::h264, 120, std::string("keyint=20:bframes=3:b-adapt=0:open-gop=1") + more);
+    const auto whole = shown(frames);
+    for (size_t until = 30; until < 100; ++until) {
+      for (size_t from = 5; frames[until].key && from < 25; ++from) {
+        SCOPED_TRACE(fmt::format("{} from {} to {}", more, from, until));
+        const std::vector<made::Frame> served = served_around_a_gap(frames, from, until);
+        const auto pictures = shown(served);
+        ASSERT_EQ(pictures.size(), served.size());
+        ASSERT_TRUE(std::ranges::is_sorted(pictures));
+        ASSERT_TRUE(std::ranges::includes(whole, pictures));
+      }
+    }
+  }
 }
 
 // What a replay of one track makes of the frames with these indexes.

@@ -30,6 +30,7 @@ class BitReader {
     position_ += count;
     return *this;
   }
+  size_t position() const { return position_; }
   bool at_end() const { return position_ >= 8 * bytes_.size(); }
 
  private:

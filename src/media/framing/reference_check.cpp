@@ -6,6 +6,8 @@
 #include <deque>
 #include <set>
 
+#include "media/common/picture_numbers.h"
+
 // The fields are those of H.264 and H.265, section 7.3. Only the last SPS and PPS are kept.
 namespace framealign::media {
 namespace {
@@ -14,19 +16,10 @@ using Verdict = ReferenceCheck::Verdict;
 
 constexpr size_t kStartCodeBytes = 3;
 constexpr size_t kSliceHeaderBytes = 128;  // more than those that are read
-constexpr uint32_t kMostNumberBits = 16;
 
 ByteView first_slice_of(const PictureHead& head, ByteView picture) {
   const ByteView slice = picture.subspan(head.has_top ? *head.slice_at + kStartCodeBytes : picture.size());
   return slice.first(std::min(slice.size(), kSliceHeaderBytes));
-}
-
-void skip_codes(BitReader& reader, uint32_t count) {
-  for (; count > 0 && !reader.at_end(); --count) reader.exp_golomb();
-}
-
-int read_number_bits(BitReader& reader) {
-  return static_cast<int>(std::min(reader.exp_golomb(), kMostNumberBits - 4) + 4);
 }
 
 // Each picture that others may refer to raises frame_num by one.
@@ -37,14 +30,14 @@ class H264Check final : public ReferenceCheck {
     const std::optional<uint32_t> number = number_of(first_slice_of(head, picture));
     if (!number || !next_ || head.instant_refresh || number == next_) return Verdict::follows;
     // A second field repeats the number, and an encoder may start it afresh without an IDR.
-    const bool may_be_meant = may_skip_ || *number <= 1 || wrapped(*number + 1) == next_;
+    const bool may_be_meant = numbering_.may_skip || *number <= 1 || wrapped(*number + 1) == next_;
     return may_be_meant ? Verdict::odd : Verdict::broken;
   }
 
   void pass(ByteView picture) override {
     const PictureHead head = read_picture_head(Codec::h264, picture);
     for (const ByteView set : head.parameter_sets) {
-      if (is_sequence_set(id_of_parameter_set(Codec::h264, set))) read_sequence_set(set);
+      if (is_sequence_set(id_of_parameter_set(Codec::h264, set))) numbering_ = read_h264_numbering(set);
     }
     const ByteView slice = first_slice_of(head, picture);
     const bool is_reference = (byte_at(slice, 0) & 0x60) != 0;
@@ -53,57 +46,20 @@ class H264Check final : public ReferenceCheck {
 
   void forget() override { next_.reset(); }
   int64_t numbers_wrap_after() const override {
-    return int64_t{1} << (number_bits_ == 0 ? kMostNumberBits : number_bits_);
+    return int64_t{1} << (numbering_.number_bits == 0 ? kMostNumberBits : numbering_.number_bits);
   }
 
  private:
-  uint32_t wrapped(uint32_t number) const { return number % (1U << number_bits_); }
+  uint32_t wrapped(uint32_t number) const { return number % (1U << numbering_.number_bits); }
 
   std::optional<uint32_t> number_of(ByteView slice) const {
     const std::vector<std::byte> body = body_of(Codec::h264, slice);
     BitReader reader(body);
-    skip_codes(reader, 3);
-    const uint32_t number = reader.skip(has_colour_planes_ ? 2 : 0).bits(number_bits_);
-    return number_bits_ == 0 || reader.at_end() ? std::nullopt : std::optional(number);
+    const uint32_t number = numbering_.read_frame_number(reader);
+    return numbering_.number_bits == 0 || reader.at_end() ? std::nullopt : std::optional(number);
   }
 
-  static void skip_scaling_list(BitReader& reader, int size) {
-    for (uint32_t scale = 8; size > 0 && scale != 0; --size) {
-      const uint32_t code = reader.exp_golomb();
-      scale = (code % 2 == 1 ? scale + (code + 1) / 2 : scale - code / 2) % 256;
-    }
-  }
-
-  void read_sequence_set(ByteView set) {
-    constexpr std::array<uint32_t, 3> kPlainProfiles{66, 77, 88};
-    const std::vector<std::byte> body = body_of(Codec::h264, set);
-    BitReader reader(body);
-    const uint32_t profile = reader.bits(8);
-    skip_codes(reader.skip(16), 1);
-    has_colour_planes_ = false;
-    if (std::ranges::count(kPlainProfiles, profile) == 0) {
-      const bool is_444 = reader.exp_golomb() == 3;
-      has_colour_planes_ = is_444 && reader.bits(1) != 0;
-      skip_codes(reader, 2);
-      const bool has_lists = reader.skip(1).bits(1) != 0;
-      for (int list = 0; has_lists && list < (is_444 ? 12 : 8); ++list) {
-        if (reader.bits(1) != 0) skip_scaling_list(reader, list < 6 ? 16 : 64);
-      }
-    }
-    number_bits_ = read_number_bits(reader);
-    const uint32_t order_type = reader.exp_golomb();
-    if (order_type == 0) skip_codes(reader, 1);
-    if (order_type == 1) {
-      skip_codes(reader.skip(1), 2);
-      skip_codes(reader, reader.exp_golomb());
-    }
-    skip_codes(reader, 1);
-    may_skip_ = reader.bits(1) != 0;
-  }
-
-  int number_bits_ = 0;
-  bool has_colour_planes_ = false;
-  bool may_skip_ = false;
+  H264Numbering numbering_;
   std::optional<uint32_t> next_;
 };
 

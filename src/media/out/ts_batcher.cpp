@@ -1,10 +1,13 @@
 #include "media/out/ts_batcher.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "media/common/video_syntax.h"
+#include "time/beat/grid.h"
 #include "time/beat/instants.h"
+#include "time/clock/time_of_day.h"
 
 namespace framealign::media {
 namespace {
@@ -23,10 +26,27 @@ bool has_tracks(const Program& program) {
 }  // namespace
 
 // Cameras must have the very same nanosecond for one tick, though the beat may be revised between their frames.
-ClusterTime TsTimeline::as_first_given(ClusterTime tick) {
-  ticks_.erase(ticks_.begin(), ticks_.lower_bound(tick - kTicksKept));
-  const auto near = ticks_.lower_bound(tick - kSameTick);
-  return near != ticks_.end() && *near < tick + kSameTick ? *near : *ticks_.insert(tick).first;
+ClusterTime TsTimeline::as_first_given(ClusterTime tick, FrameRate rate) {
+  std::set<ClusterTime>& ticks = ticks_[beat::tempo_of(rate).family];
+  ticks.erase(ticks.begin(), ticks.lower_bound(tick - kTicksKept));
+  const auto near = ticks.lower_bound(tick - kSameTick);
+  return near != ticks.end() && *near < tick + kSameTick ? *near : *ticks.insert(tick).first;
+}
+
+ClusterTime TsTimeline::without_skips(const View& view, ClusterTime time) {
+  ClusterTime era_start{};
+  for (const Skip& skip : view.skips.items) {
+    if (origin_ < skip.to && skip.to - skip.length / 2 < time) era_start = std::max(era_start, skip.to);
+  }
+  if (origin_ == ClusterTime{} || era_start == ClusterTime{}) return time;
+  const auto [skipped, is_new] = skipped_.try_emplace(era_start);
+  if (is_new) {
+    const auto spans = std::views::iota(int64_t{0}, (era_start - origin_) / 1us);
+    const auto passed = std::ranges::partition_point(
+        spans, [&](int64_t span) { return rewound(view, era_start, span * 1us) > origin_; });
+    skipped->second = static_cast<int64_t>(spans.end() - passed) * 1us;
+  }
+  return time - skipped->second;
 }
 
 int64_t TsTimeline::pts_of(ClusterTime time) const {
@@ -94,6 +114,7 @@ std::optional<TsBatch> TsBatcher::take_batch() {
   if (batch_.samples.empty()) return std::nullopt;
   if (!announced_) announced_ = std::make_shared<const std::vector<Program>>(programs_);
   batch_.programs = announced_;
+  has_begun_ = true;
   return std::exchange(batch_, {});
 }
 
@@ -105,6 +126,15 @@ bool TsBatcher::is_known_format(Selection::Place place, const Frame& frame) {
   if (!std::exchange(sources_[place.camera].warned, true))
     host_.log(Severity::warning, frame.camera->name + " is in an unknown format, and is left out");
   return false;
+}
+
+bool TsBatcher::would_move(Selection::Place place, const Frame& frame) const {
+  const std::optional<TrackFormat>& known = programs_[place.camera].tracks[place.track].format;
+  const std::optional<Codec> codec = codec_of(frame.header.format);
+  if (!has_begun_ || !known || !codec) return false;
+  if (codec != known->codec || codec != Codec::opus) return codec != known->codec;
+  const auto format = TrackFormat::of(frame.header.format, frame.header.rate, frame.payload.view());
+  return format && !format->continues(*known);
 }
 
 bool TsBatcher::learn_format(Selection::Place place, const Frame& frame) {
@@ -131,14 +161,19 @@ Sample TsBatcher::sample_of(Selection::Place place, const Frame& frame, const Vi
   if (place.track == 0) {
     // After a gap, a decoder would misplace the pictures of an open GOP among the old ones.
     const std::optional<Position> expected = std::exchange(source.next_picture, Position{header.run, header.index + 1});
-    if (header.key && expected && *expected != header.position() && codec_of(header.format) == Codec::hevc)
+    const bool breaks_in = header.key && expected && *expected != header.position();
+    if (codec_of(header.format) == Codec::h264) {
+      payload = source.order.pass(std::move(payload), breaks_in);
+    } else if (breaks_in) {
       payload = Bytes::adopt(hevc_with_broken_link(payload.view()));
+    }
     source.missing.reset();
     shown = source.slots.pick(header);
     if (shown != header.tick) shown = next_tick(view, header.rate, shown - header.rate.period() / 2);
-    shown = timeline_.as_first_given(shown);
+    shown = timeline_.as_first_given(shown, header.rate);
   }
-  Sample sample = source.clocks[place.track].next(header, std::move(payload), timeline_.pts_of(shown),
+  Sample sample = source.clocks[place.track].next(header, std::move(payload),
+                                                  timeline_.pts_of(timeline_.without_skips(view, shown)),
                                                   timeline_.length_of(header.rate.period()));
   sample.track = place.track;
   return sample;

@@ -1,12 +1,14 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "base/core/host.h"
 #include "base/wire/view.h"
+#include "media/out/order_mender.h"
 #include "media/out/selection.h"
 #include "media/out/ts_muxer.h"
 
@@ -18,14 +20,17 @@ class TsTimeline {
   TsTimeline() = default;
   TsTimeline(ClusterTime origin, double speed) : origin_(origin), speed_(speed) {}
 
-  ClusterTime as_first_given(ClusterTime tick);
+  ClusterTime as_first_given(ClusterTime tick, FrameRate rate);
+  // For a replay, which has an origin: less the cluster time since then that never passed.
+  ClusterTime without_skips(const View& view, ClusterTime time);
   int64_t pts_of(ClusterTime time) const;
   int64_t length_of(Duration span) const;
 
  private:
   ClusterTime origin_{};
   double speed_ = 1;
-  std::set<ClusterTime> ticks_;
+  std::map<ClusterTime, Duration> skipped_;          // up to each era's start
+  std::map<uint64_t, std::set<ClusterTime>> ticks_;  // by family: each has a beat of its own
 };
 
 // Turns an output's groups, in decode order, into what a TsMuxer takes: a program for each camera, on cluster time.
@@ -43,10 +48,14 @@ class TsBatcher {
   std::optional<TsBatch> take_kept(const View& view);  // whether or not it knows every track yet
   // Another camera goes on in this program. Its stamps follow the last one's.
   void change_camera(size_t program);
+  void start_now() { start_ = ClusterTime{}; }  // the next group shows every track
+  // Whether this frame would move a track that readers already have to another PID.
+  bool would_move(Selection::Place place, const Frame& frame) const;
 
  private:
   struct Source {
     SlotPicker slots;
+    OrderMender order;
     std::array<TrackClock, kMaxTracks> clocks;
     bool has_picture = false;  // though it may have shown only as gaps
     bool warned = false;
@@ -75,6 +84,7 @@ class TsBatcher {
   std::shared_ptr<const std::vector<Program>> announced_;
   std::vector<Source> sources_;
   std::optional<ClusterTime> start_;
+  bool has_begun_ = false;
 };
 
 }  // namespace framealign::media

@@ -1,6 +1,9 @@
 #include "media/out/ts_muxer.h"
 
+#include <algorithm>
 #include <utility>
+
+#include "media/common/bit_reader.h"
 
 namespace framealign::media {
 namespace {
@@ -8,6 +11,7 @@ namespace {
 constexpr size_t kServiceTableBytes = 1000;
 constexpr size_t kBytesPerService = 10;
 static_assert(kMaxPrograms * kBytesPerService <= kServiceTableBytes);
+constexpr size_t kPacketBytes = 188;
 constexpr int kTableVersions = 32;
 
 // Program N has the same PIDs whatever the others hold.
@@ -16,6 +20,17 @@ constexpr int pid_of(size_t program, size_t track, bool other) {
   return static_cast<int>(usual + (other ? 0x800 : 0));
 }
 static_assert(pid_of(kMaxPrograms - 1, kMaxTracks - 1, true) < 0x1000);  // where the programs' maps start
+
+// GStreamer's plain pipelines end when a program that they play gets a new version.
+bool only_gains_sound(const Program& before, const Program& after) {
+  const auto is_kept = [](const Program::Track& old, const Program::Track& track) {
+    return !old.format || old.other_pid == track.other_pid;
+  };
+  const auto is_known = [](const Program::Track& track) { return track.format.has_value(); };
+  return std::ranges::equal(before.tracks, after.tracks, is_kept) &&
+         is_known(before.tracks[0]) == is_known(after.tracks[0]) &&
+         std::ranges::any_of(before.tracks, is_known) == std::ranges::any_of(after.tracks, is_known);
+}
 
 }  // namespace
 
@@ -29,11 +44,12 @@ void TsMuxer::await_keyframes() {
 }
 
 Result<std::vector<std::byte>> TsMuxer::write(const TsBatch& batch) {
-  return write(batch, nullptr).map([this] { return memory_.take(); });
+  return write(batch, nullptr).map([this] { return take_packets(); });
 }
 
 Result<> TsMuxer::write(const TsBatch& batch, const Take& take) {
-  if (std::exchange(programs_, batch.programs) != batch.programs) {
+  if (const auto before = std::exchange(programs_, batch.programs); before != programs_) {
+    if (before && !std::ranges::equal(*before, *programs_, only_gains_sound)) ++version_;
     if (auto started = start_tables(); !started) return started;
   }
   for (const auto& [program, sample] : batch.samples) {
@@ -41,12 +57,24 @@ Result<> TsMuxer::write(const TsBatch& batch, const Take& take) {
     Streams& streams = streams_[program];
     if (!streams.gate.admits(announced, sample) || !announced.tracks[sample.track].format || !muxer_) continue;
     if (muxer_->write(streams.indexes[sample.track], sample, sample.payload.view())) {
-      if (take) take(sample, memory_.take());
+      if (take) take(sample, take_packets());
     } else if (sample.track == 0) {
       streams.gate.close();  // a frame that is not what its format says costs only its own GOP
     }
   }
   return {};
+}
+
+// New tables need a new muxer, which counts from zero. GStreamer forgets the tables that it has seen at such a break.
+std::vector<std::byte> TsMuxer::take_packets() {
+  std::vector<std::byte> packets = memory_.take();
+  for (size_t at = 0; at + kPacketBytes <= packets.size(); at += kPacketBytes) {
+    BitReader header(ByteView(packets).subspan(at));
+    uint8_t& counter = counters_[header.skip(11).bits(13)];
+    counter = (counter + header.skip(3).bits(1)) & 0xf;  // only those with a payload count
+    packets[at + 3] = (packets[at + 3] & std::byte{0xf0}) | std::byte{counter};
+  }
+  return packets;
 }
 
 Result<> TsMuxer::start_tables() {
@@ -62,7 +90,7 @@ Result<> TsMuxer::start_tables() {
                       {"omit_video_pes_length", "0"},
                       {"pes_payload_size", "0"},
                       {"mpegts_flags", "initial_discontinuity"},
-                      {"tables_version", std::to_string(version_++ % kTableVersions)}});
+                      {"tables_version", std::to_string(version_ % kTableVersions)}});
 }
 
 void TsMuxer::add_program(Muxer& muxer, size_t index, bool named) {

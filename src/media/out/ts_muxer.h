@@ -57,6 +57,7 @@ class TsMuxer {
     StartGate gate;
   };
 
+  std::vector<std::byte> take_packets();
   Result<> start_tables();
   void add_program(Muxer& muxer, size_t index, bool named);
 
@@ -65,6 +66,7 @@ class TsMuxer {
   std::optional<Muxer> muxer_;
   std::vector<Streams> streams_;
   int version_ = 0;
+  std::vector<uint8_t> counters_ = std::vector<uint8_t>(size_t{1} << 13, 0xf);  // the last, by PID
 };
 
 }  // namespace framealign::media

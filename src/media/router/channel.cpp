@@ -30,8 +30,7 @@ void Channel::take(const std::string& camera, const Group& frames, const View& v
     readers_.remove_if([&](const Reader& reader) { return log_leaving(reader, "its key may not watch " + camera); });
     return;
   }
-  const std::optional<TsBatch> batch =
-      covered_ < tracks_ ? batcher_.take(as_covered(frames), view) : batcher_.take(frames, view);
+  const std::optional<TsBatch> batch = batcher_.take(as_heard(frames), view);
   if (!batch) return;
   const Result<> written = muxer_.write(*batch, [&](const Sample& sample, std::vector<std::byte> bytes) {
     const Bytes packets = Bytes::adopt(std::move(bytes));
@@ -62,15 +61,26 @@ void Channel::change_camera(const std::string& camera) {
   covered_ = tracks_covered(audience_, camera);
 }
 
-Group Channel::as_covered(const Group& frames) {
-  Group covered{.instant = frames.instant, .gaps = frames.gaps};
+Group Channel::as_heard(const Group& frames) {
+  Group heard{.instant = frames.instant, .gaps = frames.gaps};
   for (const Frame& frame : frames.to_decode) {
     const std::optional<Selection::Place> place = place_of(*frame.camera);
     if (!place) continue;
-    if (auto kept = place->track < covered_ ? std::optional(frame) : muters_[place->track].mute(frame))
-      covered.to_decode.push_back(std::move(*kept));
+    SilenceFiller& filler = fillers_[place->track];
+    if (place->track != 0 && batcher_.would_move(*place, frame)) {
+      if (!std::exchange(is_outdated_, true)) {
+        host_.log(Severity::warning,
+                  fmt::format("{} has another codec, so readers of {} get silence until they call again",
+                              frame.camera->name, name_));
+      }
+      filler.fill(frame.header.capture + frame.header.rate.period(), *frame.camera, heard);
+    } else if (auto kept = place->track < covered_ ? std::optional(frame) : muters_[place->track].mute(frame);
+               kept && filler.admits(kept->header)) {
+      if (place->track != 0) filler.note(*kept);
+      heard.to_decode.push_back(std::move(*kept));
+    }
   }
-  return covered;
+  return heard;
 }
 
 void Channel::send(Reader& reader, const Program& program, const Sample& sample, const Bytes& packets,

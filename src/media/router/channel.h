@@ -11,7 +11,7 @@
 namespace framealign::media {
 
 // One single-program MPEG-TS, muxed once for readers whose keys cover the same cameras. Each joins at a keyframe.
-// Silence takes the place of any sound that they may not hear.
+// Silence takes the place of any sound that they may not hear, or that has another codec than they began with.
 class Channel {
  public:
   // It announces only the first `tracks`, since readers wait for any that are announced.
@@ -23,6 +23,8 @@ class Channel {
   void take(const std::string& camera, const Group& frames, const View& view, int64_t sent_at);
   void dismiss_readers(const Doorkeeper& doorkeeper);  // those that have left, or whose keys are revoked
 
+  void start_now() { batcher_.start_now(); }
+  bool is_outdated() const { return is_outdated_; }  // its sound has another codec than new readers should get
   size_t readers() const { return readers_.size(); }
   size_t readers_with(const KeyId& key) const;
 
@@ -37,7 +39,7 @@ class Channel {
 
   std::optional<Selection::Place> place_of(const Camera& track) const;
   void change_camera(const std::string& camera);
-  Group as_covered(const Group& frames);
+  Group as_heard(const Group& frames);
   void send(Reader& reader, const Program& program, const Sample& sample, const Bytes& packets, int64_t sent_at);
   bool log_leaving(const Reader& reader, std::string_view why);
 
@@ -46,6 +48,8 @@ class Channel {
   size_t tracks_;
   size_t covered_ = 0;  // tracks of the camera on air
   std::array<Muter, kMaxTracks> muters_;
+  std::array<SilenceFiller, kMaxTracks> fillers_;
+  bool is_outdated_ = false;
   Host& host_;
   std::string camera_;
   TsBatcher batcher_;

@@ -36,7 +36,7 @@ struct Stream {
 
   Splicer splicer;
   std::string first_camera;  // of a destination, as the options last named it
-  std::map<Audience, Channel> channels;
+  std::multimap<Audience, Channel> channels;
   std::optional<Request> request;
   Group inbox;  // its cameras' part of the present group
 
@@ -88,8 +88,12 @@ class Router {
 
   void play(const std::string& name, Stream& stream, int64_t sent_at) {
     const std::string before = stream.splicer.on_air();
+    const bool was_blank = !stream.splicer.has_shown_a_picture();
     const auto emit = [&](const std::string& camera, const Group& frames) {
-      for (auto& [audience, channel] : stream.channels) channel.take(camera, frames, feed_.output().view(), sent_at);
+      for (auto& [audience, channel] : stream.channels) {
+        if (was_blank && camera != before) channel.start_now();
+        channel.take(camera, frames, feed_.output().view(), sent_at);
+      }
     };
     const Result<> taken = stream.splicer.take(stream.inbox, !stream.channels.empty(), emit);
     stream.inbox.to_decode.clear();
@@ -222,8 +226,14 @@ class Router {
     Stream& stream = streams_.try_emplace(name, Stream{Splicer(name)}).first->second;
     const Identity& identity = admission->identity;
     const size_t tracks = tracks_covered(identity, stream.splicer.on_air());
-    stream.channels.try_emplace({tracks, identity.role, identity.cameras}, name, identity, tracks, timeline_, host_)
-        .first->second.add(std::move(reader), *admission);
+    const Stream::Audience audience{tracks, identity.role, identity.cameras};
+    auto channel = std::ranges::find_if(
+        stream.channels, [&](const auto& entry) { return entry.first == audience && !entry.second.is_outdated(); });
+    if (channel == stream.channels.end()) {
+      channel = stream.channels.emplace(std::piecewise_construct, std::tuple(audience),
+                                        std::forward_as_tuple(name, identity, tracks, timeline_, host_));
+    }
+    channel->second.add(std::move(reader), *admission);
     return {};
   }
 

@@ -6,7 +6,8 @@
 namespace framealign::media {
 namespace {
 
-constexpr int kFramesToSettle = 8;  // an encoder's first frames are late, or name the encoder
+constexpr Duration kMostSilenceAtOnce = 1s;  // time can jump
+constexpr int kFramesToSettle = 8;           // an encoder's first frames are late, or name the encoder
 
 Owned<AVCodecContext> open_encoder(const TrackFormat& format) {
   const Owned<AVCodecParameters> parameters(avcodec_parameters_alloc());
@@ -51,6 +52,24 @@ Bytes silence_like(const Frame& sound) {
   if (format->codec == Codec::aac) silence = with_adts_header_of(sound.payload.view(), silence);
   const std::optional<TrackFormat> made = format_of(silence);
   return made && made->continues(*format) && made->rate == format->rate ? Bytes::adopt(std::move(silence)) : Bytes();
+}
+
+void SilenceFiller::note(const Frame& sound) {
+  last_ = sound;
+  silence_.reset();
+  sent_until_ = sound.header.capture + sound.header.rate.period();
+}
+
+void SilenceFiller::fill(ClusterTime until, const Camera& track, Group& group) {
+  if (!last_ || sent_until_ + last_->header.rate.period() > until) return;
+  if (!silence_) silence_ = silence_like(*last_);
+  if (silence_->empty()) return;
+  sent_until_ = std::max(sent_until_, until - kMostSilenceAtOnce);
+  for (EntryHeader header = last_->header; sent_until_ + header.rate.period() <= until;) {
+    header.capture = header.instant = sent_until_;
+    group.to_decode.push_back({&track, header, *silence_});
+    resumes_at_ = sent_until_ += header.rate.period();
+  }
 }
 
 std::optional<Frame> Muter::mute(Frame sound) {

@@ -4,12 +4,11 @@
 #include <utility>
 
 #include "media/common/video_syntax.h"
-#include "media/router/silence.h"
+#include "media/out/selection.h"
 
 namespace framealign::media {
 namespace {
 constexpr Duration kSoundIsMissingAfter = 20ms;  // past its end
-constexpr Duration kMostSilenceAtOnce = 1s;      // time can jump
 }  // namespace
 
 std::optional<size_t> track_of(const std::string& camera, const Camera& track) {
@@ -21,12 +20,15 @@ std::optional<size_t> track_of(const std::string& camera, const Camera& track) {
 }
 
 void Splicer::point_at(const std::string& camera) {
-  if (std::exchange(wanted_, camera) != camera) wanted_has_pictures_ = false;
+  if (std::exchange(wanted_, camera) == camera) return;
+  wanted_has_pictures_ = false;
+  preview_.reset();
 }
 
 std::set<std::string> Splicer::cameras() const { return {on_air_, wanted_, cut_ ? cut_->camera : on_air_}; }
 
 Result<> Splicer::take(const Group& group, bool has_readers, const Emit& emit) {
+  if (!format_ && !cut_ && wanted_ != on_air_) preview(group);
   Result<> looked = look_for_keyframe(group, has_readers);
   pass_on(group, emit);
   if (!cut_) return looked;
@@ -36,10 +38,20 @@ Result<> Splicer::take(const Group& group, bool has_readers, const Emit& emit) {
   Cut cut = *std::exchange(cut_, std::nullopt);
   on_air_ = cut.camera;
   first_keyframe_ = cut.keyframe;
-  for (Sound& sound : sounds_) sound.resumes_at = sound.sent_until;
+  for (SilenceFiller& sound : sounds_) sound.note_cut();
   cut.held.instant = group.instant;
   pass_on(cut.held, emit);
   return looked;
+}
+
+void Splicer::preview(const Group& group) {
+  const auto is_wanted = [&](const auto& each) { return track_of(wanted_, *each.camera).has_value(); };
+  if (!preview_ && std::ranges::none_of(group.to_decode, is_wanted) && std::ranges::none_of(group.gaps, is_wanted))
+    return;
+  if (!preview_) preview_ = {group.instant};
+  for (const Frame& frame : group.to_decode) {
+    if (const size_t track = track_of(wanted_, *frame.camera).value_or(0); track != 0) preview_->sounds[track] = frame;
+  }
 }
 
 Result<> Splicer::look_for_keyframe(const Group& group, bool has_readers) {
@@ -53,7 +65,9 @@ Result<> Splicer::look_for_keyframe(const Group& group, bool has_readers) {
     const Result<bool> cuts = can_cut_to(frame, has_readers);
     if (!cuts) return failure("{} {}", std::exchange(wanted_, on_air_), cuts.error());
     // A camera that was just added begins with frames whose time has passed.
-    if (*cuts && frame.header.instant >= group.instant) cut_ = {wanted_, frame.header};
+    const bool awaits_sound =
+        has_readers && !format_ && preview_ && group.instant < preview_->since + kSoundShowsWithin;
+    if (*cuts && !awaits_sound && frame.header.instant >= group.instant) cut_ = {wanted_, frame.header};
   }
   return {};
 }
@@ -83,6 +97,9 @@ void Splicer::hold_new_frames(const Group& group) {
       frame.payload = Bytes::adopt(hevc_with_broken_link(frame.payload.view()));
     cut_->held.to_decode.push_back(std::move(frame));
   }
+  for (const auto& [track, sound] : std::exchange(preview_, std::nullopt).value_or(Preview{}).sounds) {
+    if (!format_ && sound.header.instant < cut_->keyframe.instant) cut_->held.to_decode.push_back(sound);
+  }
 }
 
 void Splicer::pass_on(const Group& group, const Emit& emit) {
@@ -97,8 +114,7 @@ void Splicer::pass_on(const Group& group, const Emit& emit) {
       format_ = header.format;
       last_picture_ = std::max(last_picture_, header.instant);
     } else {
-      Sound& sound = sounds_[*track];
-      sound = {.last = frame, .sent_until = header.capture + header.rate.period(), .resumes_at = sound.resumes_at};
+      sounds_[*track].note(frame);
     }
   }
   for (size_t track = 1; !cut_ && track < kMaxTracks; ++track)
@@ -107,22 +123,15 @@ void Splicer::pass_on(const Group& group, const Emit& emit) {
 }
 
 void Splicer::add_silence(size_t track, ClusterTime until, Group& group) {
-  Sound& sound = sounds_[track];
-  if (!sound.last || sound.sent_until + sound.last->header.rate.period() > until) return;
-  if (!sound.silence) sound.silence = silence_like(*sound.last);
-  if (sound.silence->empty()) return;
-  silent_tracks_[track].name = track_name(on_air_, track);
-  sound.sent_until = std::max(sound.sent_until, until - kMostSilenceAtOnce);
-  for (EntryHeader header = sound.last->header; sound.sent_until + header.rate.period() <= until;) {
-    header.capture = header.instant = sound.sent_until;
-    group.to_decode.push_back({&silent_tracks_[track], header, *sound.silence});
-    sound.resumes_at = sound.sent_until += header.rate.period();
-  }
+  Camera& silent = silent_tracks_[track];
+  const size_t before = group.to_decode.size();
+  sounds_[track].fill(until, silent, group);
+  if (group.to_decode.size() > before) silent.name = track_name(on_air_, track);
 }
 
 bool Splicer::goes_on_air(size_t track, const EntryHeader& header) const {
   if (cut_ && header.bundle_time >= cut_->keyframe.instant) return false;
-  if (track != 0) return header.capture >= sounds_[track].resumes_at;
+  if (track != 0) return sounds_[track].admits(header);
   // In an open GOP, the pictures before the keyframe need ones that were never sent.
   return !first_keyframe_ || header.run != first_keyframe_->run || header.seq >= first_keyframe_->seq;
 }

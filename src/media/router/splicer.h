@@ -2,11 +2,13 @@
 
 #include <array>
 #include <functional>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
 
 #include "media/common/codec.h"
+#include "media/router/silence.h"
 #include "playout/barrier/group.h"
 
 namespace framealign::media {
@@ -28,6 +30,7 @@ class Splicer {
   Result<> take(const Group& group, bool has_readers, const Emit& emit);
 
   const std::string& on_air() const { return on_air_; }
+  bool has_shown_a_picture() const { return format_.has_value(); }
   bool cutting() const { return cut_.has_value(); }
   bool settled() const { return !cut_ && wanted_ == on_air_; }
   bool wanted_has_pictures() const { return wanted_has_pictures_; }
@@ -40,13 +43,13 @@ class Splicer {
     Group held;
   };
 
-  struct Sound {
-    std::optional<Frame> last;
-    std::optional<Bytes> silence;
-    ClusterTime sent_until{};
-    ClusterTime resumes_at{};  // after a cut or silence
+  // What the wanted camera has shown while readers have never had a picture. They learn a stream's tracks at its start.
+  struct Preview {
+    ClusterTime since{};
+    std::map<size_t, Frame> sounds;  // the last of each track
   };
 
+  void preview(const Group& group);
   Result<> look_for_keyframe(const Group& group, bool has_readers);
   Result<bool> can_cut_to(const Frame& frame, bool has_readers) const;
   void hold_new_frames(const Group& group);
@@ -58,10 +61,11 @@ class Splicer {
   std::string wanted_;
   bool wanted_has_pictures_ = false;
   std::optional<Cut> cut_;
+  std::optional<Preview> preview_;
   std::optional<EntryHeader> first_keyframe_;  // of the camera on air, if it was cut to
   std::optional<uint32_t> format_;
   ClusterTime last_picture_{};
-  std::array<Sound, kMaxTracks> sounds_;  // by track
+  std::array<SilenceFiller, kMaxTracks> sounds_;  // by track
   std::array<Camera, kMaxTracks> silent_tracks_;
 };
 
