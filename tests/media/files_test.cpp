@@ -70,7 +70,8 @@ TEST(Names, StayTextInPathsAndCsv) {
 TEST(GapIndex, SaysThatAFrameIsInTheFileOnlyIfItCame) {
   const Camera camera{"a"};
   GapIndex index;
-  index.add_gap({&camera, 1, 10, Gap::kToEndOfRun, GapReason::late}, std::vector<uint64_t>{12, 13}, "T");
+  index.add_gap({&camera, 1, 10, Gap::kToEndOfRun, GapReason::late}, std::vector<uint64_t>{12, 13},
+                [](uint64_t /*seq*/) { return "T"; });
   EXPECT_EQ(index.take(), "\"a\",T,2,no,late,1,10,11\n\"a\",T,2,yes,late,1,12,13\n\"a\",T,,no,late,1,14,\n");
 }
 

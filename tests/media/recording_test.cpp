@@ -3,6 +3,7 @@
 #include "io/harness.h"
 #include "made_streams.h"
 #include "media/out/record_state.h"
+#include "media/out/recording_folder.h"
 #include "media/out/ts_muxer.h"
 #include "media/transport/demuxer.h"
 
@@ -126,6 +127,64 @@ TEST(CameraFileWriter, AFrameWithNoSliceCostsOnlyItsGop) {
   ASSERT_EQ(passages.size(), 1);
   EXPECT_EQ(passages[0].samples.size(), 6);
   EXPECT_THAT(gaps.take(), ::testing::HasSubstr("no,undecodable,1,3,3"));
+}
+
+TEST(CameraFileWriter, PicturesThatAreLeftOutAreCountedAsMissing) {
+  const Camera camera{"cam"};
+  const View view;
+  GapIndex gaps;
+  uint64_t missing = 0;
+  gaps.on_hole = [&](const std::string& /*camera*/, uint64_t frames) { missing += frames; };
+  CameraFileWriter writer({.camera = camera.name}, {}, view, gaps);
+  for (uint64_t index = 0; index < 12; ++index) {
+    EntryHeader header{.run = 1, .index = index, .seq = index, .format = index / 4 == 1 ? 0 : kH264, .key = true};
+    header.capture = header.tick = header.instant = ClusterTime(100s + header.rate.period() * static_cast<int>(index));
+    writer.add({&camera, header, keyframe()}, 0, index);
+  }
+  for (uint64_t index = 12; index < 15; ++index)
+    writer.add({&camera, {.run = 1, .index = index, .seq = index, .key = true}, keyframe()}, 0, index);
+  writer.cut(ClusterTime(200s), true);
+  EXPECT_EQ(missing, 7);
+}
+
+TEST(DecodeOrder, ARunWithNoKeyframeGoesOnFromTheLastUnlessThatLacksItsEnd) {
+  for (const bool lacks_its_end : {false, true}) {
+    DecodeOrder order({});
+    DecodeOrder::Released released;
+    order.add_in_capture_order({nullptr, {.run = 1, .key = true}}, 0, released);
+    if (lacks_its_end) order.note_missing({1, Gap::kToEndOfRun});
+    order.add_in_capture_order({nullptr, {.run = 2}}, 1, released);
+    EXPECT_EQ(released.undecodable.size(), lacks_its_end ? 1 : 0);
+  }
+}
+
+TEST(Feed, ThousandsOfCamerasFitOneOutput) {
+  Selection selection{.output = {.nodes = {free_address()}}};
+  for (int number = 0; number < 2400; ++number) selection.cameras.push_back(fmt::format("cam-{}", number));
+  const auto feed = must(Feed::open(selection, RecordingFolder::options_for(selection)));
+  for (size_t place = 2400; place < 4800; ++place)
+    ASSERT_TRUE(feed->add_camera(selection, fmt::format("cam-{}", place), place, {}));
+}
+
+TEST(TsMuxer, OnlyANewPictureGivesTheTablesANewVersion) {
+  std::vector<Program> programs{{"cam"}, {"late"}};
+  programs[0].tracks[0].format = TrackFormat{};
+  TsMuxer muxer;
+  int64_t pts = 0;
+  const auto version = [&] {
+    pts += 90000;
+    const Buffer stream = must(
+        muxer.write({std::make_shared<const std::vector<Program>>(programs), {{0, {keyframe(), pts, pts, 0, true}}}}));
+    const size_t map = framealign::text_of(stream).find(std::string_view("\x47\x50\0", 3));
+    const size_t table = map + 5 + ((byte_at(stream, map + 3) & 0x20) != 0 ? 1 + byte_at(stream, map + 4) : 0);
+    EXPECT_EQ(byte_at(stream, map + 3) & 0xf, pts / 90000 - 1);  // its counter goes on
+    return byte_at(stream, table + 5) >> 1 & 0x1f;
+  };
+  EXPECT_EQ(version(), 0);
+  programs[0].tracks[1].format = opus_track();
+  EXPECT_EQ(version(), 0);
+  programs[1].tracks[0].format = TrackFormat{};
+  EXPECT_EQ(version(), 1);
 }
 
 TEST(TsMuxer, NewTablesCostNoSound) {

@@ -9,8 +9,8 @@ from pathlib import Path
 import numpy
 
 from cluster import PATIENCE, Cluster, wait_until
-from studio import FFMPEG, TS_MUXER, Camera, Studio
-from switcher import Router
+from studio import FFMPEG, TS_MUXER, Camera, Studio, free_port, raw_now
+from switcher import ROUTER_DELAY_NS, Decoder, Router
 
 PICTURE_PES, SOUND_PES = b"\0\0\1\xe0", b"\0\0\1\xc0"
 
@@ -39,6 +39,23 @@ class PausesTest(unittest.TestCase):
         # Sound starts once the first picture is whole, which the second one shows.
         before_pictures = b"".join(sent.read_bytes().split(PICTURE_PES)[:2]).count(SOUND_PES)
         self.assertLessEqual(packets(sent, "v") + packets(sent, "a") - int(saved[1]), before_pictures)
+
+    def test_a_long_still_with_no_sound_over_udp_costs_no_picture(self) -> None:
+        source = f"udp://127.0.0.1:{free_port()}"
+        self.studio.shell(f"exec framealign ingest screen --from {source} --declared-delay-ms 50 --fps 30 2>ingest.log")
+        recorder = self.studio.shell("exec framealign record screen --to take")
+        log = self.folder / "ingest.log"
+        wait_until(lambda: log.exists() and "waiting for a keyframe" in log.read_text(), "it listens")
+        wait_until(lambda: self.cluster.status()["outputs"], "the recorder has the time")
+        encoder = self.studio.shell(
+            f"exec {shlex.join(FFMPEG)} -v error -re -f lavfi -i testsrc2=s=64x36:r=30:d=18 "
+            "-vf \"select='not(between(n,90,479))'\" -fps_mode passthrough -c:v libx264 -tune zerolatency -g 200 "
+            f"-sc_threshold 0 {TS_MUXER} {source}")
+        self.assertEqual(encoder.wait(18 + PATIENCE), 0)
+        time.sleep(1)
+        recorder.terminate()
+        self.assertEqual(recorder.wait(PATIENCE), 0)
+        self.assertEqual(packets(self.folder / "take/screen.mp4", "v"), 150)
 
     def test_sound_that_drifts_beside_a_picture_is_not_aligned(self) -> None:
         self.studio.roll([Camera("cam", audio=True, lookahead=0, b_frames=0,
@@ -82,6 +99,39 @@ class PausesTest(unittest.TestCase):
         self.assertGreater(last_two_seconds_after(3).max(), 2000)
         self.assertEqual(router.route("program", "crane").returncode, 0)
         self.assertEqual(last_two_seconds_after(5).max(), 0)
+
+    def test_a_route_from_a_camera_that_never_came_starts_at_the_cut(self) -> None:
+        self.studio.roll([Camera("crane", audio=True, gop=180)])
+        self.studio.wait_until_aligned(["crane"])
+        router = Router(self.studio, "--destination program=absent")
+        decoder = Decoder(self.studio, router.url("program"))
+        wait_until(lambda: "joined" in router.log.read_text(), "the reader joins")
+        self.assertEqual(router.route("program", "crane").returncode, 0)
+        returned = raw_now()
+        decoder.wait_for(1)
+        self.assertLess(self.studio.exposure_ns(decoder.pictures[0].number) + ROUTER_DELAY_NS, returned + 1e9)
+
+    def test_a_route_to_another_codec_of_sound_gives_silence_to_old_readers_only(self) -> None:
+        self.studio.roll([Camera("stage", audio=True), Camera("crane", audio=True, mistakes={"-c:a aac": "-c:a mp2"})])
+        for name in ("stage", "crane"):
+            wait_until(lambda: f"{name}.audio: aligned" in self.studio.log_of(name), f"{name} has sound")
+        router = Router(self.studio, "--destination program=stage")
+
+        def read(name: str) -> Path:
+            self.studio.shell(f"exec {shlex.join(FFMPEG)} -v error -analyzeduration 300000 "
+                              f"-i '{router.url('program')}' -vn -flush_packets 1 -f s16le {name}")
+            wait_until((self.folder / name).exists, "it reads")
+            return self.folder / name
+
+        def loudest_soon(sound: Path) -> int:
+            size = sound.stat().st_size + 8 * 48000
+            wait_until(lambda: sound.stat().st_size >= size, "sound comes")
+            return int(numpy.abs(numpy.frombuffer(sound.read_bytes()[size - 4 * 48000:size], numpy.int16)).max())
+
+        old = read("old")
+        self.assertEqual(router.route("program", "crane").returncode, 0)
+        self.assertEqual(loudest_soon(old), 0)
+        self.assertGreater(loudest_soon(read("new")), 2000)
 
 
 if __name__ == "__main__":

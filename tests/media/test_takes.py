@@ -180,6 +180,10 @@ class TakesTest(unittest.TestCase):
         self.studio.signal(booth, signal.SIGCONT)
         wait_until(lambda: len(processes_under(gateway.pid)) == 1, "the old recorder has ended")
         self.assertGreater(len(numbers_in(self.take / "cam-late.mp4")), FPS)
+        start = subprocess.check_output(["ffprobe", "-v", "fatal", "-select_streams", "v", "-show_entries",
+                                         "stream_tags=timecode", "-of", "csv=p=0", self.take / "cam-late.mp4"])
+        rows = [row.split(",") for row in (self.take / "gaps.csv").read_text().splitlines()]
+        self.assertEqual([row[1] for row in rows if row[0] == '"cam-late"'][0], start.decode().strip(",\n"))
 
     def test_a_take_that_waits_for_a_silent_machine_does_not_run_on(self) -> None:
         booth = self.studio.shell("exec framealign agent --name booth --socket booth.sock")

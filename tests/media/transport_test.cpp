@@ -300,6 +300,59 @@ TEST(Transport, LargeDatagramsAreReadWhole) {
             kFrames);
 }
 
+// As ffmpeg's rtp_mpegts sends them.
+TEST(Transport, APictureWhoseEndWaitsForAFullDatagramHasArrivedWithItsRest) {
+  std::vector<Frame> frames = sources()[0].frames;
+  for (size_t at = 0; at < frames.size(); ++at) frames[at].bytes.resize(20'000 + 200 * at, std::byte{'x'});
+  const Buffer stream = transport_stream(Codec::h264, one_pes_each(frames));
+  Rig rig;
+  const MachineTime start = rig.host->now();
+  ByteView rest = stream;
+  int begun = 0;
+  uint16_t sequence = 0;
+  rig.reader.run([&] {
+    const ByteView payload = rest.first(std::min(7 * kTsPacketBytes, rest.size()));
+    rest = rest.subspan(payload.size());
+    if (framealign::text_of(payload).find(std::string_view("\0\0\1\xe0", 4)) != std::string_view::npos) ++begun;
+    rig.rtp.add(rtp_packet(33, sequence++, 0, false, payload), start + (begun - 1) * 30ms);
+    return !rest.empty();
+  });
+  ASSERT_EQ(rig.out.pictures.size(), frames.size());
+  for (int at = 0; at < std::ssize(frames); ++at)
+    EXPECT_EQ((rig.out.pictures[at].arrival.at_machine() - start) / 1ms, at * 30) << at;
+}
+
+TEST(Transport, WhatAFullSocketDropsIsALossWhateverTheCountersSay) {
+  constexpr size_t kDatagramBytes = 16 * kTsPacketBytes;
+  std::vector<Frame> frames = sources()[0].frames;
+  frames[3].bytes.resize(3'000'000, std::byte{'x'});
+  for (size_t at = 9000; at < frames[3].bytes.size(); ++at) frames[3].bytes[at] = std::byte(1 + at % 251);
+  std::vector<Pes> packets = one_pes_each(frames);
+  for (Pes& pes : packets) pes.has_length = false;
+  const Buffer stream = transport_stream(Codec::h264, packets);
+  const Address at = free_address();
+  const sockaddr_in to = loopback_at(at.port);
+  const Descriptor sender = new_socket(SOCK_DGRAM);
+  const auto host = must(RealHost::create());
+  Collector out;
+  const auto input = must(open_input({must(Endpoint::parse("udp://" + at.text(), {}))}, out, *host));
+  ByteView rest = stream;
+  const auto send_some = [&](int count) {
+    for (; count > 0 && !rest.empty(); --count) {
+      const ByteView datagram = rest.first(std::min(kDatagramBytes, rest.size()));
+      rest = rest.subspan(datagram.size());
+      sendto(sender.get(), datagram.data(), datagram.size(), 0, reinterpret_cast<const sockaddr*>(&to), sizeof to);
+    }
+    return !rest.empty();
+  };
+  const int small = 100'000;
+  for (int handle = 0; handle < 64; ++handle) setsockopt(handle, SOL_SOCKET, SO_RCVBUF, &small, sizeof small);
+  int polls = 0;
+  must(input->run([&] { return send_some(++polls == 100 ? 400 : 1); }));
+  EXPECT_GT(out.pictures.size(), 40);
+  for (const Packet& picture : out.pictures) EXPECT_LT(picture.payload.size(), 1'000'000);
+}
+
 TEST(Transport, AReadErrorIsNotTheEndOfTheInput) {
   const auto host = must(RealHost::create());
   Collector out;

@@ -134,6 +134,7 @@ bool EncoderLink::attach(Slot& slot) {
     slot.feed = feed;
     return feed->open_take(slot.camera, *link_);
   });
+  slot.camera.continues = false;  // a later try would have missed frames
   if (take) {
     slot.take = *take;
     slot.take->set_doubt(slot.doubt);

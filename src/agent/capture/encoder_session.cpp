@@ -28,6 +28,7 @@ EncoderSession::EncoderSession(IntakeContext& context, const OpenCamera& camera,
       timeline_(camera),
       bundler_(period_),
       opened_(context.host.now()),
+      awaiting_key_(!camera.continues),
       report_{.name = camera.name, .rate = camera.rate, .genlock = camera.genlock, .format = camera.format} {}
 
 EncoderSession::~EncoderSession() {

@@ -87,7 +87,7 @@ class EncoderSession {
   MachineTime opened_;
   std::string doubt_;
   std::string_view frame_problem_;  // the last frame's
-  bool awaiting_key_ = true;
+  bool awaiting_key_;
   std::optional<TimelineTime> first_key_;  // until a frame after it has come
   std::optional<TimelineTime> last_dts_;
   bool last_strayed_ = false;

@@ -153,10 +153,11 @@ void Publisher::connect() {
 }
 
 void Publisher::announce(Source& source) {
-  source.awaits_keyframe = true;
+  const OpenCamera setup = source.setup;
+  source.awaits_keyframe = !std::exchange(source.setup.continues, false);
   source.state = CameraState{.slot = source.setup.slot};
   if (!link_) return;
-  wire::send(*link_, source.setup);
+  wire::send(*link_, setup);
   if (source.last_anchor) wire::send(*link_, *source.last_anchor);
   if (!source.doubt.empty()) wire::send(*link_, Doubt{source.setup.slot, source.doubt});
 }

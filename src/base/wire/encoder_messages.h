@@ -21,8 +21,9 @@ struct OpenCamera {
   Duration offset{};            // from the sensor to the anchor's stamp
   Duration declared_delay{-1};  // for an encoder that cannot anchor: from capture to hand-over
   Genlock genlock = Genlock::undeclared;
+  bool continues = false;  // its first frame may be no keyframe, but the next after the camera's last run
   FRAMEALIGN_FIELDS(slot, name, rate, format, ticks_per_second, wrap_bits, offset, declared_delay, wire::kMayEnd,
-                    genlock)
+                    genlock, wire::kMayEnd, continues)
 };
 
 // One exposure's PTS and the machine's clock at that exposure, taken before the encoder. May precede the first frame.

@@ -24,6 +24,7 @@ class CameraRun {
   Result<> send(TimedBundle bundle, const CameraRun* picture);
   Result<> refuse(std::string_view cause) { return publisher_.doubt(slot_, cause); }  // for a run with no frames
 
+  bool is_whole() const { return is_whole_; }  // the agent has had every frame since the last keyframe
   const OpenCamera& camera() const { return camera_; }
   CameraState state() const { return publisher_.state(slot_).value(); }
   std::string_view doubt() const { return doubt_; }  // of the last frame
@@ -41,6 +42,7 @@ class CameraRun {
   MachineTime next_anchor_{};
   std::string_view doubt_;
   Duration delay_{};
+  bool is_whole_ = false;
 };
 
 }  // namespace framealign::media

@@ -125,8 +125,17 @@ void Ingest::remark(const std::string& text) {
     host_.log(Severity::warning, options_.camera + ": " + text);
 }
 
+void Ingest::note_silence() {
+  note(pictures_.note_silence());
+  end_sound();
+}
+
 void Ingest::end_of_stream() {
   note(pictures_.end_of_stream());
+  end_sound();
+}
+
+void Ingest::end_sound() {
   send_sound(MachineTime::max());
   sound_timer_.reset();
   sound_since_.reset();

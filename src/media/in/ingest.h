@@ -32,11 +32,13 @@ class Ingest final : private PieceSink {
   void refuse(size_t track, const std::string& cause) override;
   void remark(const std::string& text) override;
   void note_connected() override { pictures_.note_encoder_alive(); }
+  void note_silence() override;
   void end_of_stream() override;
 
   SoundTrack* sound_track(size_t track);
   void add_sound(const Piece& piece, SoundTrack& track);
   void send_sound(MachineTime now);
+  void end_sound();
   void tend();
   void advise();
   void note(Result<> result);

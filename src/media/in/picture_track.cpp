@@ -56,7 +56,7 @@ Result<> PictureTrack::refuse(const std::string& cause) {
 
 Result<> PictureTrack::tend(MachineTime now) {
   if (!framer_ || now - last_piece_ < kPausedAfter) return {};
-  if (now - last_heard_ > kEncoderGoneAfter) return end_of_stream();
+  if (now - last_heard_ > kEncoderGoneAfter) return note_silence();
   framer_->pause(framed_);
   if (auto taken = take_framed(); !taken) return taken;
   if (!retimer_ || now - last_piece_ <= kEncoderGoneAfter) return {};
@@ -68,6 +68,13 @@ Result<> PictureTrack::end_of_stream() {
   if (framer_) framer_->finish(framed_);
   framer_.reset();
   return take_framed().and_then([this] { return end_timeline(); });
+}
+
+Result<> PictureTrack::note_silence() {
+  if (framer_) framer_->pause(framed_);
+  if (auto sent = take_framed().and_then([this] { return flush(); }); !sent || !retimer_) return sent;
+  const bool is_whole = !broken_ && outlet_.run() != nullptr && outlet_.run()->is_whole();
+  return end_timeline().map([&] { may_continue_ = is_whole; });
 }
 
 Result<> PictureTrack::take_framed() {
@@ -89,12 +96,13 @@ Result<> PictureTrack::add_frame(Packet picture) {
   const bool restarted =
       picture.after_loss && picture.arrival.time - last_.arrival.time > kPausedAfter && !options_.timing.declared_delay;
   const bool misrated = picture.key && retimer_ && retimer_->needs_new_rate();
+  const bool continues = std::exchange(may_continue_, false) && !picture.after_loss && !jumped;
   if (restarted || misrated || (jumped && (picture.key || broken_))) {
     if (auto ended = end_timeline(); !ended) return ended;
   }
   last_ = {.timing = picture.timing, .arrival = picture.arrival};
   if (picture.key || jumped) last_key_ = picture.timing.pts;
-  if (broken_ && !picture.key) return {};
+  if (broken_ && !picture.key && !continues) return {};
 
   if (retimer_ && jumped) retimer_->note_jump();
   if (std::exchange(broken_, false)) start_run(picture);
@@ -113,23 +121,23 @@ Result<> PictureTrack::add_frame(Packet picture) {
   return send_timed();
 }
 
-void PictureTrack::start_run(const Packet& keyframe) {
+void PictureTrack::start_run(const Packet& first) {
   if (!retimer_) {
     retimer_.emplace(stamps_, options_.timing, last_rate_);
     stamps_.start_timeline();
   }
-  const int depth = reorder_depth(static_cast<Codec>(keyframe.format), keyframe.payload.view());
+  if (first.key) depth_ = reorder_depth(static_cast<Codec>(first.format), first.payload.view());
   // Not every stream states its depth. Of one that does not, the transport's DTS may tell.
-  retimer_->start_run(depth == 0 && keyframe.timing.decode_lead > 0ns ? kUsualDepth : depth);
+  if (depth_ == 0 && first.timing.decode_lead > 0ns) depth_ = kUsualDepth;
+  retimer_->start_run(depth_);
 }
 
 Result<> PictureTrack::send_timed() {
   while (std::optional<TimedBundle> bundle = retimer_ ? retimer_->take() : std::nullopt) {
     if (bundle->starts_run) {
-      if (auto started = outlet_.start_run(bundle->frames.front().format, retimer_->rate(), *bundle->starts_run);
-          !started) {
+      const Packet& first = bundle->frames.front();
+      if (auto started = outlet_.start_run(first.format, retimer_->rate(), *bundle->starts_run, !first.key); !started)
         return started;
-      }
     }
     tie_ = retimer_->tie();
     if (auto sent = outlet_.send(std::move(*bundle)); !sent) return sent;
@@ -137,11 +145,16 @@ Result<> PictureTrack::send_timed() {
   return {};
 }
 
+Result<> PictureTrack::flush() {
+  if (retimer_) retimer_->flush();
+  return send_timed();
+}
+
 Result<> PictureTrack::end_timeline() {
   broken_ = true;
+  may_continue_ = false;
   if (!retimer_) return {};
-  retimer_->flush();
-  Result<> sent = send_timed();
+  Result<> sent = flush();
   last_rate_ = retimer_->best_rate();
   retimer_.reset();
   outlet_.end_run();

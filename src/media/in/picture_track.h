@@ -20,6 +20,8 @@ class PictureTrack {
   void note_encoder_alive() { last_heard_ = host_.now(); }  // so a pause is a still picture, however long
   Result<> tend(MachineTime now);
   Result<> end_of_stream();
+  // A dead encoder, or a still picture. The run ends, so that no output waits, but the next may go on in the same GOP.
+  Result<> note_silence();
 
   TrackOutlet& outlet() { return outlet_; }
   bool has_started() const { return retimer_.has_value(); }
@@ -28,8 +30,9 @@ class PictureTrack {
  private:
   Result<> take_framed();
   Result<> add_frame(Packet picture);
-  void start_run(const Packet& keyframe);
+  void start_run(const Packet& first);
   Result<> send_timed();
+  Result<> flush();
   Result<> end_timeline();
 
   const IngestOptions& options_;
@@ -46,7 +49,9 @@ class PictureTrack {
   Packet last_;  // without its payload
   TimelineTime greatest_pts_{};
   TimelineTime last_key_{};
-  bool broken_ = true;  // since the last keyframe
+  bool broken_ = true;         // since the last keyframe
+  bool may_continue_ = false;  // only silence has broken it
+  int depth_ = 0;              // of reordering
   MachineTime last_piece_{};
   MachineTime last_heard_{};  // on any track
   MachineTime last_usable_{};

@@ -16,10 +16,11 @@ TrackOutlet::TrackOutlet(Publisher& publisher, const IngestOptions& options, siz
   camera_.genlock = is_picture_ ? options.genlock : Genlock::free_running;
 }
 
-Result<> TrackOutlet::start_run(uint32_t format, FrameRate rate, int reorder_depth) {
+Result<> TrackOutlet::start_run(uint32_t format, FrameRate rate, int reorder_depth, bool continues) {
   end_run();
   camera_.format = format;
   camera_.rate = rate;
+  camera_.continues = continues;
   return CameraRun::open(publisher_, camera_, reorder_depth).map([&](std::unique_ptr<CameraRun>&& run) {
     run_ = std::move(run);
   });

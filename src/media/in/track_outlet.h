@@ -14,7 +14,7 @@ class TrackOutlet {
  public:
   TrackOutlet(Publisher& publisher, const IngestOptions& options, size_t track);
 
-  Result<> start_run(uint32_t format, FrameRate rate, int reorder_depth);
+  Result<> start_run(uint32_t format, FrameRate rate, int reorder_depth, bool continues = false);
   Result<> send(TimedBundle bundle, const CameraRun* picture = nullptr);
   void end_run();
   Result<> refuse(const std::string& cause);  // ends any run

@@ -57,6 +57,21 @@ std::string CameraFileWriter::timecode_at(ClusterTime time) const {
   return timecode_of(frame_number_at(time_of_day_at(time), rate), rate);
 }
 
+std::string CameraFileWriter::timecode_of_frame(size_t track, RunId run, uint64_t seq,
+                                                std::span<const Frame* const> kept, ClusterTime now) const {
+  const auto distance = [&](const EntryHeader& header) { return static_cast<int64_t>(seq - header.seq); };
+  const EntryHeader* nearest = last_added_[track].run == run && run != 0 ? &last_added_[track] : nullptr;
+  for (const Frame* frame : kept) {
+    if (nearest == nullptr || std::abs(distance(frame->header)) < std::abs(distance(*nearest)))
+      nearest = &frame->header;
+  }
+  if (nearest == nullptr) return timecode_at(now);
+  const ClusterTime slot = track == 0 ? SlotPicker(state_.slots).pick(*nearest) : nearest->capture;
+  const ClusterTime time = std::min(slot + nearest->rate.period() * distance(*nearest), now);
+  const FrameRate rate = track == 0 ? rate_for_files(nearest->rate) : state_.layout.rate();
+  return timecode_of(frame_number_at(time_of_day_at(time), rate), rate);
+}
+
 void CameraFileWriter::add_early(const Frame& frame, uint64_t group) {
   has_pictures_ = true;
   lead_in_is_stale_ = false;
@@ -65,6 +80,7 @@ void CameraFileWriter::add_early(const Frame& frame, uint64_t group) {
 
 void CameraFileWriter::add(const Frame& frame, size_t track, uint64_t group) {
   if (track == 0) add_early(frame, group);
+  last_added_[track] = frame.header;
   DecodeOrder& order = orders_[track];
   const uint64_t since = order.oldest_group().value_or(group);
   DecodeOrder::Released released;

@@ -53,6 +53,7 @@ class CameraFileWriter {
 
   void add(const Frame& frame, size_t track, uint64_t group);
   void add_early(const Frame& frame, uint64_t group);
+  void note_missing(Position last, size_t track) { orders_[track].note_missing(last); }
   // Everything that is ready. A keyframe that may start a file waits a little for its sound, and sound that this file
   // cannot take waits for the next. Nothing waits past the `last` cut: it is written, or gets a row.
   std::vector<Passage> cut(ClusterTime now, bool last);
@@ -63,6 +64,9 @@ class CameraFileWriter {
   std::optional<uint64_t> oldest_group() const;  // of the frames that state() does not cover
   bool within_bundle(ClusterTime end) const { return !lead_in_is_stale_ && orders_[0].holds_bundle_begun_by(end); }
   std::string timecode_at(ClusterTime time) const;
+  // Of one of a track's frames, by the nearest that has come: `kept` ones, or its last. Otherwise that of `now`.
+  std::string timecode_of_frame(size_t track, RunId run, uint64_t seq, std::span<const Frame* const> kept,
+                                ClusterTime now) const;
   // With intra refresh: how much earlier a clip's frames must start, for its first picture to be whole.
   Duration lead_needed() const { return lead_needed_; }
   bool missed_its_pictures() const { return has_pictures_ && !shows_pictures_; }  // for a clip: none is in its bounds
@@ -127,6 +131,8 @@ class CameraFileWriter {
   bool shows_pictures_ = false;
   std::optional<Position> next_picture_;
   Duration lead_needed_{};
+  std::array<EntryHeader, kMaxTracks> last_added_;
+  int64_t left_out_ = 0;                     // pictures since the last in the file, which have been counted as missing
   std::optional<EntryHeader> last_picture_;  // in capture order
 };
 

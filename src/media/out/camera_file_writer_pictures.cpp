@@ -98,14 +98,18 @@ void CameraFileWriter::write_picture(const Frame& frame, ClusterTime slot) {
     state_.fits = false;
     gop_is_damaged_ = true;
   }
-  if (!state_.fits)
-    return gaps_.add_left_out(state_.camera, header, timecode_at(slot),
-                              gop_is_damaged_ ? "undecodable" : "unknown_format");
+  if (!state_.fits) {
+    gaps_.add_left_out(state_.camera, header, timecode_at(slot), gop_is_damaged_ ? "undecodable" : "unknown_format");
+    gaps_.count_missing(state_.camera, 1);
+    ++left_out_;
+    return;
+  }
   if (header.key && !follows_on(header)) note_refresh(frame, slot);
   next_picture_ = {header.run, header.index + 1};
   const int64_t duration = state_.layout.ticks_per_frame();
   const int64_t number = frame_number_at(time_of_day_at(slot), state_.layout.rate());
   note_hole(header, number);
+  left_out_ = 0;
   shows_pictures_ = shows_pictures_ || is_shown(header);
   emit(state_.tracks[0].clock.next(header, frame.payload, (number - state_.layout.first_frame) * duration, duration));
 }
@@ -140,7 +144,9 @@ void CameraFileWriter::note_hole_before(int64_t number, int64_t slack) {
   const MovieLayout& layout = state_.layout;
   const int64_t filled = std::max<int64_t>(state_.tracks[0].clock.greatest_pts / layout.ticks_per_frame() + 1, 0);
   const int64_t expected = layout.first_frame + filled;
-  if (number - expected > slack) gaps_.add_hole(state_.camera, timecode_of(expected, layout.rate()), number - expected);
+  if (number - expected <= slack) return;
+  gaps_.add_hole(state_.camera, timecode_of(expected, layout.rate()), number - expected);
+  gaps_.count_missing(state_.camera, number - expected - left_out_);
 }
 
 }  // namespace framealign::media

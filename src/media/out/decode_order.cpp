@@ -29,7 +29,10 @@ void DecodeOrder::add_in_capture_order(const Frame& frame, uint64_t group, Relea
 void DecodeOrder::release(Frame frame, Released& out) {
   const EntryHeader& header = frame.header;
   const bool same_run = header.run == progress_.next.run;
-  if (header.position() != progress_.next) {
+  // After a long still, `ingest` goes on in a new run with no keyframe.
+  if (header.index == 0 && !header.key && missing_until_ <= progress_.next) {
+    progress_.leading_end = 0;
+  } else if (header.position() != progress_.next) {
     progress_.leading_intact = false;
     if (!same_run || header.index > progress_.leading_end) progress_.intact = false;
   }
@@ -45,6 +48,10 @@ void DecodeOrder::release(Frame frame, Released& out) {
   } else {
     out.undecodable.push_back(header);
   }
+}
+
+void DecodeOrder::note_missing(Position last) {
+  missing_until_ = std::max(missing_until_, Position{last.run, std::max(last.index, last.index + 1)});
 }
 
 bool DecodeOrder::holds_only_a_lead_in_before(ClusterTime time) const {

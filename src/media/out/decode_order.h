@@ -31,6 +31,8 @@ class DecodeOrder {
   void add_in_capture_order(const Frame& frame, uint64_t group, Released& out);
   void add_early(const Frame& frame, uint64_t group);
 
+  void note_missing(Position last);  // a frame that will not come
+
   const Progress& progress() const { return progress_; }
   std::optional<uint64_t> oldest_group() const;  // of the frames held
   bool holds_only_a_lead_in_before(ClusterTime time) const;
@@ -46,6 +48,7 @@ class DecodeOrder {
 
   Progress progress_;
   std::map<Position, Held> held_;
+  Position missing_until_;
 };
 
 }  // namespace framealign::media

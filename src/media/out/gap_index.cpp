@@ -28,10 +28,11 @@ std::string file_name_of(std::string_view camera, uint32_t part, std::string_vie
   return part <= 1 ? fmt::format("{}.{}", stem, extension) : fmt::format("{}.{}.{}", stem, part, extension);
 }
 
-void GapIndex::add_gap(const Gap& gap, std::span<const uint64_t> kept, std::string_view timecode) {
+void GapIndex::add_gap(const Gap& gap, std::span<const uint64_t> kept, const TimecodeOf& timecode_of) {
   uint64_t next = gap.first_seq;
   const auto add_through = [&](uint64_t last, bool in_file) {
-    add_part({gap.camera, gap.run, std::exchange(next, last + 1), last, gap.reason}, in_file, timecode);
+    add_part({gap.camera, gap.run, next, last, gap.reason}, in_file, timecode_of(next));
+    next = last + 1;
   };
   for (size_t place = 0; place < kept.size(); ++place) {
     if (next < kept[place]) add_through(kept[place] - 1, false);
@@ -60,7 +61,10 @@ void GapIndex::add_refresh(std::string_view camera, std::string_view timecode, i
 
 void GapIndex::add_hole(std::string_view camera, std::string_view timecode, int64_t frames) {
   rows_ += fmt::format("{},{},{},no,hole,,,\n", cell_of(camera), timecode, frames);
-  if (on_hole) on_hole(std::string(camera), static_cast<uint64_t>(frames));
+}
+
+void GapIndex::count_missing(const std::string& camera, int64_t frames) const {
+  if (on_hole && frames > 0) on_hole(camera, static_cast<uint64_t>(frames));
 }
 
 }  // namespace framealign::media

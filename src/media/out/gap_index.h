@@ -22,12 +22,15 @@ class GapIndex {
 
   std::function<void(const std::string& camera, uint64_t frames)> on_hole;
 
-  // `kept` has the seqs that came all the same. `timecode` is when the output was told, at or soon after the frames.
-  void add_gap(const Gap& gap, std::span<const uint64_t> kept, std::string_view timecode);
+  using TimecodeOf = std::function<std::string(uint64_t seq)>;
+
+  // `kept` has the seqs that came all the same.
+  void add_gap(const Gap& gap, std::span<const uint64_t> kept, const TimecodeOf& timecode_of);
   void add_left_out(std::string_view camera, const EntryHeader& header, std::string_view timecode,
                     std::string_view reason);
   void add_refresh(std::string_view camera, std::string_view timecode, int64_t frames);
   void add_hole(std::string_view camera, std::string_view timecode, int64_t frames);
+  void count_missing(const std::string& camera, int64_t frames) const;  // for status
   std::string take() { return std::exchange(rows_, {}); }
 
  private:

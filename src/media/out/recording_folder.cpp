@@ -67,14 +67,22 @@ void RecordingFolder::note(Gap gap, const Group& group) {
   // Such frames are in the file, unless the reel itself lists them as undecodable.
   if (gap.reason == GapReason::awaiting_keyframe) return;
   const Selection::Place place = feed_.place_of(*gap.camera);
-  const CameraFileWriter& reel = reels_[place.camera];
+  CameraFileWriter& reel = reels_[place.camera];
   // A file can be ahead of the cursor, with frames that the history has lost since.
   if ((gap.reason == GapReason::expired || gap.reason == GapReason::lost) && gap.run != Gap::kLaterRuns) {
     const Position written = reel.state().tracks[place.track].order.next;
     if (Position{gap.run, gap.last_seq} < written) return;
     if (gap.run == written.run) gap.first_seq = std::max(gap.first_seq, written.index);
   }
-  gaps_.add_gap(gap, group.kept_of(gap), reel.timecode_at(group.instant));
+  const std::vector<uint64_t> kept = group.kept_of(gap);
+  if (kept.empty() || kept.back() < gap.last_seq) reel.note_missing({gap.run, gap.last_seq}, place.track);
+  std::vector<const Frame*> of_its_run;
+  for (const Frame& frame : group.unaligned) {
+    if (frame.camera == gap.camera && frame.header.run == gap.run) of_its_run.push_back(&frame);
+  }
+  gaps_.add_gap(gap, kept, [&](uint64_t seq) {
+    return reel.timecode_of_frame(place.track, gap.run, seq, of_its_run, group.instant);
+  });
 }
 
 }  // namespace framealign::media

@@ -49,17 +49,20 @@ bool Selection::has_with_its_picture(const std::string& sound) const {
 Result<std::unique_ptr<Feed>> Feed::open(const Selection& selection, OutputOptions options) {
   auto places = selection.places();
   if (!places) return tl::unexpected(places.error());
-  for (const auto& [name, place] : *places) options.cameras.push_back(name);
+  auto feed = std::make_unique<Feed>();
+  for (const auto& [name, place] : *places) {
+    if (feed->asks_at_once(name, place)) options.cameras.push_back(name);
+  }
   // Where a link is too small, the last named go first, and a camera's sound outlasts its picture.
   std::ranges::stable_sort(options.cameras, {}, [&](const std::string& name) {
     return std::pair(places->at(name).camera, places->at(name).track == 0);
   });
   for (const auto& [name, place] : *places) {
     const auto picture = selection.output.importance.find(selection.cameras[place.camera]);
-    if (picture != selection.output.importance.end()) options.importance.emplace(name, picture->second);
+    if (picture != selection.output.importance.end() && !feed->absent_.contains(name))
+      options.importance.emplace(name, picture->second);
   }
   return Subscriber::open(options, selection.host).map([&](std::unique_ptr<Subscriber>&& subscriber) {
-    auto feed = std::make_unique<Feed>();
     feed->places_ = std::move(*places);
     for (const auto& [name, place] : feed->places_) {
       if (place.track != 0) feed->unheard_.insert(name);
@@ -69,7 +72,7 @@ Result<std::unique_ptr<Feed>> Feed::open(const Selection& selection, OutputOptio
       ++self->signals_caught_;
       self->subscriber_->interrupt();
     });
-    return feed;
+    return std::move(feed);
   });
 }
 
@@ -91,9 +94,16 @@ Result<> Feed::add_camera(const Selection& selection, const std::string& name, s
   for (const auto& [track, place] : *places) {
     // Sound that is named as a camera of its own has a file of its own.
     if (place.track == 0 || !places_.contains(track)) places_[track] = {camera, place.track};
+    if (!asks_at_once(track, {camera, place.track})) continue;
     if (auto added = output().add_camera_since(track, since); !added) return added;
   }
   return {};
+}
+
+bool Feed::asks_at_once(const std::string& name, Selection::Place place) {
+  if (place.camera < kCamerasAskedForAllSound || place.track <= 1) return true;
+  absent_.insert(name);
+  return false;
 }
 
 void Feed::wait_until(MachineTime time) {

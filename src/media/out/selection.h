@@ -10,6 +10,9 @@
 namespace framealign::media {
 
 inline constexpr Duration kSoundShowsWithin = 300ms;  // of its camera's pictures, if it has any
+// An output has no room to ask thousands of cameras for all the sound that they might have. Those after so many are
+// asked for one track, and for others by Feed::expect().
+inline constexpr size_t kCamerasAskedForAllSound = 512;
 
 // Which cameras serve, record or clip takes, and from which cluster.
 struct Selection {
@@ -57,6 +60,8 @@ class Feed {
   RealHost& host() { return subscriber_->host(); }
 
  private:
+  bool asks_at_once(const std::string& name, Selection::Place place);
+
   std::map<std::string, Selection::Place> places_;
   std::unique_ptr<Subscriber> subscriber_;
   std::unique_ptr<WatchHandle> signals_;

@@ -2,6 +2,8 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <array>
+#include <cstring>
 #include <sstream>
 #include <utility>
 
@@ -77,6 +79,8 @@ class DatagramInput final : public Input {
       Result<Descriptor> socket =
           listen_udp({at->address.host, static_cast<uint16_t>(at->address.port + above)}, host_);
       if (!socket) return tl::unexpected(socket.error());
+      const int on = 1;
+      ::setsockopt(socket->get(), SOL_SOCKET, SO_RXQ_OVFL, &on, sizeof on);
       watched_.push_back({.fd = socket->get(), .events = POLLIN});
       ports_.push_back({std::move(*socket), &stream, above == 1});
     }
@@ -104,13 +108,26 @@ class DatagramInput final : public Input {
     Descriptor socket;
     RtpStream* stream = nullptr;
     bool for_reports = false;
+    uint32_t dropped = 0;  // by the kernel, for want of room, before the last datagram
   };
 
+  ssize_t read_datagram(Port& port) {
+    iovec into{buffer_.data(), buffer_.size()};
+    alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof port.dropped)> control{};
+    msghdr message{.msg_iov = &into, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
+    const ssize_t size = ::recvmsg(port.socket.get(), &message, MSG_DONTWAIT);
+    if (const cmsghdr* count = size >= 0 ? CMSG_FIRSTHDR(&message) : nullptr)
+      std::memcpy(&port.dropped, CMSG_DATA(count), sizeof port.dropped);
+    return size;
+  }
+
   // False if more may be waiting.
-  bool receive(const Port& port) {
+  bool receive(Port& port) {
     for (int count = 0; count < kDatagramsAtOnce; ++count) {
-      const ssize_t size = ::recv(port.socket.get(), buffer_.data(), buffer_.size(), MSG_DONTWAIT);
+      const uint32_t dropped = port.dropped;
+      const ssize_t size = read_datagram(port);
       if (size < 0) return true;
+      if (port.dropped != dropped && !port.for_reports) transport_stream_.note_loss();
       const ByteView datagram = ByteView(buffer_).first(static_cast<size_t>(size));
       if (is_bare_transport_stream(datagram)) {
         if (!port.for_reports) transport_stream_.add_datagram(datagram, {host_.now()});

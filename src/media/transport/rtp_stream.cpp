@@ -119,7 +119,7 @@ void RtpStream::pass(const RtpPacket& packet) {
   const RtpHeader header = RtpHeader::parse(packet.datagram).value_or(RtpHeader{});
   if (source.holds_transport_stream == true) {
     if (packet.after_loss) transport_stream_.note_loss();
-    return transport_stream_.add(header.payload, {packet.arrival});
+    return transport_stream_.add_from_rtp(header.payload, {packet.arrival});
   }
   source.lost = source.lost || packet.after_loss;
   // After a loss, the old one may hold part of a frame, or distrust the new numbers.

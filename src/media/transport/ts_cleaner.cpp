@@ -101,6 +101,26 @@ void TsCleaner::add_datagram(ByteView bytes, Arrival arrival) {
   add(bytes, arrival);
 }
 
+void TsCleaner::add_from_rtp(ByteView bytes, Arrival arrival) {
+  if (bytes.size() < kTsPacketBytes || bytes.size() % kTsPacketBytes != 0 || !between_packets())
+    return add(bytes, arrival);
+  for (; !bytes.empty(); bytes = bytes.subspan(kTsPacketBytes)) {
+    const ByteView packet = bytes.first(kTsPacketBytes);
+    if (packet[0] != kTsSync) continue;
+    const TsHeader header(packet);
+    is_stuffed_ |= header.pid == kNullPid;
+    const bool is_last = bytes.size() == kTsPacketBytes;
+    Arrival own = arrival;
+    if (const auto stream = streams_.find(header.pid); stream != streams_.end()) {
+      std::optional<MachineTime>& last_came = stream->second.last_came;
+      if (header.starts) last_came.reset();
+      if (is_last) last_came = arrival.time;
+      if (last_came && !is_stuffed_) own.buffered += arrival.time - *last_came;
+    }
+    add_packet(packet, own);
+  }
+}
+
 void TsCleaner::add(ByteView bytes, Arrival arrival) {
   unread_.insert(unread_.end(), bytes.begin(), bytes.end());
   ByteView rest = unread_;

@@ -33,6 +33,9 @@ class TsCleaner {
 
   void add(ByteView bytes, Arrival arrival);
   void add_datagram(ByteView bytes, Arrival arrival);
+  // RTP's senders fill each datagram, so the end of a PES packet waits for whatever comes next. That wait counts as
+  // `buffered`, unless the stream is stuffed, and so has none.
+  void add_from_rtp(ByteView bytes, Arrival arrival);
   void note_loss();  // of any number of packets, which counters of four bits may not show
   bool between_packets() const { return unread_.empty(); }
 
@@ -50,7 +53,8 @@ class TsCleaner {
     bool lost = false;
     uint64_t losses_before = 0;  // of any PID, when its last PES packet began
     bool skipping = false;
-    size_t packets = 0;  // of this PES packet so far
+    size_t packets = 0;                    // of this PES packet so far
+    std::optional<MachineTime> last_came;  // the last datagram of RTP that ended within it
     std::deque<PesNotes> notes;
 
     void lose();
@@ -73,6 +77,7 @@ class TsCleaner {
   std::map<int, uint64_t> kinds_;           // by PID
   std::map<int, unsigned> table_counters_;  // the last, by PID
   uint64_t losses_ = 0;
+  bool is_stuffed_ = false;
   std::vector<std::byte> association_table_;
   struct Datagram {
     uint64_t hash = 0;

@@ -42,14 +42,20 @@ std::string not_a_transport_stream(std::vector<std::byte> start) {
 }  // namespace
 
 void TsReader::run(const Pump& pump) {
+  bool has_begun = false;
   for (ended_ = false; !ended_;) {
     cleaner_.start_reading();
     Demuxer demuxer;
     const auto opened = demuxer.open("mpegts", [&](std::span<std::byte> into) { return read(into, pump); },
                                      {{"max_packet_size", std::to_string(kMaxFrameBytes)}, {"scan_all_pmts", "0"}});
     while (const AVPacket* packet = opened ? demuxer.next() : nullptr) pass(demuxer.context(), *packet);
+    has_begun |= std::exchange(first_heard_, std::nullopt).has_value();
+    if (std::exchange(fell_silent_, false) && !ended_) {
+      sink_.note_silence();
+      continue;
+    }
     for (Track& track : tracks_) track.pid = 0;
-    if (std::exchange(first_heard_, std::nullopt)) sink_.end_of_stream();
+    if (std::exchange(has_begun, false)) sink_.end_of_stream();
   }
   cleaner_ = {};
 }
@@ -57,11 +63,11 @@ void TsReader::run(const Pump& pump) {
 int TsReader::read(std::span<std::byte> into, const Pump& pump) {
   while (true) {
     if (const size_t size = cleaner_.read(into); size > 0) return static_cast<int>(size);
-    if (ended_ || cleaner_.at_break()) return AVERROR_EOF;
+    if (ended_ || fell_silent_ || cleaner_.at_break()) return AVERROR_EOF;
     const MachineTime heard = last_heard_;
     ended_ = !pump();
     const Duration silence = host_.now() - std::max(heard, last_connected_);
-    if (first_heard_ && last_heard_ == heard && silence > kStreamEndsAfter) return AVERROR_EOF;
+    fell_silent_ = first_heard_ && last_heard_ == heard && silence > kStreamEndsAfter;
   }
 }
 
@@ -74,6 +80,12 @@ void TsReader::add(ByteView bytes, Arrival arrival) {
   note_bytes(bytes, arrival.time);
   is_bare_udp_ = false;
   cleaner_.add(bytes, arrival);
+}
+
+void TsReader::add_from_rtp(ByteView bytes, Arrival arrival) {
+  note_bytes(bytes, arrival.time);
+  is_bare_udp_ = false;
+  cleaner_.add_from_rtp(bytes, arrival);
 }
 
 void TsReader::add_datagram(ByteView bytes, Arrival arrival) {

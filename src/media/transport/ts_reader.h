@@ -22,6 +22,7 @@ class TsReader {
 
   void add(ByteView bytes, Arrival arrival);
   void add_datagram(ByteView bytes, Arrival arrival);
+  void add_from_rtp(ByteView bytes, Arrival arrival);
   void note_loss() { cleaner_.note_loss(); }
   void note_connected();  // so silence is not the end
   bool between_packets() const { return cleaner_.between_packets(); }
@@ -52,6 +53,7 @@ class TsReader {
   std::optional<MachineTime> puzzled_since_;  // bytes have come since then, and no program
   std::vector<std::byte> first_bytes_;
   bool is_bare_udp_ = false;
+  bool fell_silent_ = false;
   bool ended_ = false;
 };
 
