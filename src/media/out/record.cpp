@@ -99,7 +99,7 @@ class Recorder {
     if (auto noted = note_end(); !noted) return noted;
     drop_the_unselected();
     if (awaits_cameras() && state_.end != ClusterTime{}) watch_silent_machines();
-    if (has_patterns_) {
+    if (must_scout_) {
       if (auto added = add_found_cameras(); !added) return added;
       if (!scout_.has_seen_past(std::max(recording_.instant(), state_.start))) {
         scout_.wait();
@@ -115,7 +115,6 @@ class Recorder {
   }
 
   Result<> follow_selection() {
-    has_patterns_ = std::ranges::any_of(selection_.cameras, is_pattern);
     scout_.forget();
     warn_of_uncovered_patterns();
     changed_at_ = ClusterTime::max();
@@ -135,6 +134,7 @@ class Recorder {
     for (const std::string& camera : cameras) {
       if (auto added = add_camera(camera); !added) return added;
     }
+    must_scout_ = std::ranges::any_of(selection_.cameras, is_pattern) || state_.files.size() > kCamerasAskedForAllSound;
     return {};
   }
 
@@ -142,7 +142,9 @@ class Recorder {
     const ClusterTime since = std::ranges::min(state_.selected, {}, &Selected::since).since;
     for (const std::string& name : scout_.look(since)) {
       const std::string camera = selection_.selects(camera_of(name)) ? camera_of(name) : name;
-      if (auto added = selection_.selects(camera) ? add_camera(camera) : Result<>(); !added) return added;
+      if (!selection_.selects(camera)) continue;
+      if (auto added = add_camera(camera).and_then([&] { return feed_.expect(name, owed_since(camera)); }); !added)
+        return added;
     }
     return {};
   }
@@ -160,16 +162,20 @@ class Recorder {
     }
   }
 
-  // A camera is in the checkpoint before any cursor that has it. It is owed from when it was first selected, however
-  // late it turns up: its machine may have been cut off, or its nodes down.
-  Result<> add_camera(const std::string& camera) {
+  // From when it was first selected, however late it turns up: its machine may have been cut off, or its nodes down.
+  ClusterTime owed_since(const std::string& camera) const {
     ClusterTime since = ClusterTime::max();
     for (const Selected& each : state_.selected) {
       if (state_.start != ClusterTime{} && selects(each.cameras, camera)) since = std::min(since, each.since);
     }
+    return since;
+  }
+
+  // A camera is in the checkpoint before any cursor that has it.
+  Result<> add_camera(const std::string& camera) {
     return recording_.place_for(camera).and_then([&](size_t place) {
       dropped_.erase(place);
-      return feed_.add_camera(selection_, camera, place, since);
+      return feed_.add_camera(selection_, camera, place, owed_since(camera));
     });
   }
 
@@ -190,12 +196,12 @@ class Recorder {
     const auto is_unseen = [this](const FileState& file) {
       return file.reel.part == 0 && selection_.selects(file.reel.camera);
     };
-    return has_patterns_ || std::ranges::any_of(state_.files, is_unseen);
+    return must_scout_ || std::ranges::any_of(state_.files, is_unseen);
   }
 
   // The output waits for a silent machine's known cameras. One that began in the silence shows only after it.
   void watch_silent_machines() {
-    if (!has_patterns_) scout_.look(state_.end);
+    if (!must_scout_) scout_.look(state_.end);
     const std::optional<ClockReading> now = feed_.output().now();
     awaits_machine_ = now && scout_.may_be_owed_cameras_from_before(state_.end);
     if (awaits_machine_) silent_until_ = now->estimate;
@@ -209,7 +215,7 @@ class Recorder {
 
   // Nodes that it has never heard may have the only copies of a camera from before it began to ask.
   bool may_lack_cameras() const {
-    return has_patterns_ && begins_in_the_past_ && scout_.may_have_missed_cameras() &&
+    return must_scout_ && begins_in_the_past_ && scout_.may_have_missed_cameras() &&
            recording_.instant() < state_.end + kSilenceLimit;
   }
 
@@ -267,7 +273,7 @@ class Recorder {
   Recording& recording_;
   CameraScout scout_;
   bool begins_in_the_past_;
-  bool has_patterns_ = false;
+  bool must_scout_ = false;
   bool awaits_machine_ = false;
   ClusterTime silent_until_{};             // a machine that may have begun a camera before the end
   std::optional<ClusterTime> changed_at_;  // of the selection, until the files reach that; the most, until it is known
