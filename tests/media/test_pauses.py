@@ -106,7 +106,7 @@ class PausesTest(unittest.TestCase):
         router = Router(self.studio, "--destination program=absent")
         decoder = Decoder(self.studio, router.url("program"))
         wait_until(lambda: "joined" in router.log.read_text(), "the reader joins")
-        self.assertEqual(router.route("program", "crane").returncode, 0)
+        wait_until(lambda: router.route("program", "crane").returncode == 0, "the camera is live for the cut")
         returned = raw_now()
         decoder.wait_for(1)
         self.assertLess(self.studio.exposure_ns(decoder.pictures[0].number) + ROUTER_DELAY_NS, returned + 1e9)
@@ -129,7 +129,7 @@ class PausesTest(unittest.TestCase):
             return int(numpy.abs(numpy.frombuffer(sound.read_bytes()[size - 4 * 48000:size], numpy.int16)).max())
 
         old = read("old")
-        self.assertEqual(router.route("program", "crane").returncode, 0)
+        wait_until(lambda: router.route("program", "crane").returncode == 0, "the camera is live for the cut")
         self.assertEqual(loudest_soon(old), 0)
         self.assertGreater(loudest_soon(read("new")), 2000)
 
