@@ -79,7 +79,10 @@ class ShowTest(unittest.TestCase):
         retired = ["wide", "takes", f'127.0.0.1:{cameras["wide"].picture_port}']
         self.assertEqual([command for command in ended if not any(word in command for word in retired)], [])
         self.assertEqual({c["name"]: c["state"] for c in cluster.status()["cameras"]}["wide"], "stopped")
-        self.assertNotIn("forbidden", str(cluster.status()["problems"]))
+        refusals = [problem for problem in cluster.status()["problems"] if "forbidden" in str(problem)]
+        self.assertEqual({problem["name"].split()[0] for problem in refusals}, {"takes"})
+        self.assertIn("does not cover player-2, player-2.audio, player-3, player-4;", str(refusals))
+        self.assertEqual([file.name for file in (cluster.folder / "one").glob("*.mp4")], ["player-1.mp4"])
         for name, trim_ms in [("player-1", 0), ("player-2", 100), ("player-2.audio", 100), ("player-3", -50)]:
             with self.subTest(name):
                 seen = frames[name]
