@@ -90,7 +90,7 @@ bool is_of_an_earlier_release(const std::vector<std::byte>& encoded, size_t size
     of_an_earlier_release =
         size == through_state || size + sizeof(RingState) + sizeof(Duration) + sizeof(bool) == through_state;
   }
-  if constexpr (std::is_same_v<T, OpenCamera>) of_an_earlier_release = size + 1 == encoded.size();
+  if constexpr (std::is_same_v<T, OpenCamera>) of_an_earlier_release = size + 2 >= encoded.size();
   if constexpr (std::is_same_v<T, TimeReply>) of_an_earlier_release = size + sizeof(wire::Appended) == encoded.size();
   if constexpr (std::is_same_v<T, Cursor>) {
     of_an_earlier_release = size + wire::encoded_size(wire::decode<Cursor>(encoded)->unused) == encoded.size();
@@ -114,8 +114,9 @@ TYPED_TEST(Codec, AChangedByteIsRefusedOrMeansExactlyWhatItSays) {
     bytes[draw_place(bytes.size())] = std::byte{*rc::gen::arbitrary<uint8_t>()};
     if (const auto decoded = wire::decode<TypeParam>(bytes)) {
       auto again = wire::encode(*decoded);
-      // A longer name can take the place of the last field, which may be left off.
-      if (std::is_same_v<TypeParam, OpenCamera> && again.size() == bytes.size() + 1) again.pop_back();
+      // A longer name can take the place of the last two fields, which may be left off.
+      if (std::is_same_v<TypeParam, OpenCamera> && again.size() > bytes.size() && again.size() <= bytes.size() + 2)
+        again.resize(bytes.size());
       RC_ASSERT(again.size() <= bytes.size());
       RC_ASSERT(std::ranges::equal(again, ByteView(bytes).first(again.size())));
     }

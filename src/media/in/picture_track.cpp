@@ -84,10 +84,14 @@ Result<> PictureTrack::take_framed() {
   return {};
 }
 
-Result<> PictureTrack::add_frame(Packet picture) {
-  if (picture.after_loss && !std::exchange(broken_, true) && !picture.key) {
+void PictureTrack::note_loss_before(const Packet& picture) {
+  may_continue_ = false;
+  if (!std::exchange(broken_, true) && !picture.key)
     host_.log(Severity::warning, options_.camera + ": packets were lost; resuming at the next keyframe");
-  }
+}
+
+Result<> PictureTrack::add_frame(Packet picture) {
+  if (picture.after_loss) note_loss_before(picture);
   const bool has_dts = picture.timing.has_dts;
   // A keyframe is shown after every frame before it. Any other may step back only as far as frames are reordered.
   const bool jumped = stamps_jumped(last_, picture, has_dts ? kDtsMayStepBack : kReorderSpan) ||
@@ -96,7 +100,7 @@ Result<> PictureTrack::add_frame(Packet picture) {
   const bool restarted =
       picture.after_loss && picture.arrival.time - last_.arrival.time > kPausedAfter && !options_.timing.declared_delay;
   const bool misrated = picture.key && retimer_ && retimer_->needs_new_rate();
-  const bool continues = std::exchange(may_continue_, false) && !picture.after_loss && !jumped;
+  const bool continues = std::exchange(may_continue_, false) && !jumped;
   if (restarted || misrated || (jumped && (picture.key || broken_))) {
     if (auto ended = end_timeline(); !ended) return ended;
   }

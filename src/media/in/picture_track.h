@@ -29,6 +29,7 @@ class PictureTrack {
 
  private:
   Result<> take_framed();
+  void note_loss_before(const Packet& picture);
   Result<> add_frame(Packet picture);
   void start_run(const Packet& first);
   Result<> send_timed();
