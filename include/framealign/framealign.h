@@ -103,7 +103,7 @@ typedef struct {
 fa_subscriber* fa_subscribe(const fa_subscriber_options* options);
 /* Sleeps until a group is due. FA_NO after the timeout. Come back soon: live groups that wait too long become gaps. */
 fa_result fa_next(fa_subscriber* subscriber, int64_t timeout_ns, const fa_group** group);
-/* Ends the subscription. The last group names every frame that is still unaccounted for. */
+/* Ends the subscription. The last group names every frame that is still unaccounted for. fa_next() then fails. */
 fa_result fa_last(fa_subscriber* subscriber, const fa_group** group);
 /* Makes the current or next fa_next() return FA_NO. Any thread may call it. */
 void fa_interrupt(fa_subscriber* subscriber);

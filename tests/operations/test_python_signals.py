@@ -1,5 +1,6 @@
 """Python's signal handlers run, and raise, in the middle of the package's own code."""
 import sys
+import time
 import unittest
 from contextlib import suppress
 
@@ -64,6 +65,16 @@ class SignalTest(unittest.TestCase):
         self.numbers += [frame.seq for frame in subscriber.last().frames]
         self.assertEqual(len(self.numbers), 10)
         self.assert_none_is_missing()
+
+    def test_the_last_group_after_a_resume_has_its_time_of_day_and_ends_the_loop(self):
+        subscriber = self.subscribe()
+        self.take(subscriber, 1)
+        subscriber = self.subscribe(subscriber.cursor())
+        last = subscriber.last()
+        began = time.monotonic()
+        self.assertIsNone(subscriber.next(PATIENCE))
+        self.assertLess(time.monotonic() - began, PATIENCE)
+        self.assertGreater(last.time_of_day_ns, 0)
 
     def test_a_handler_may_take_the_last_group(self):
         subscriber = self.subscribe()

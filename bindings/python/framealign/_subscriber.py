@@ -96,6 +96,7 @@ class Subscriber(_c.Owner):
         super().__init__(library.fa_subscribe(options), library.fa_subscriber_free)
         # A signal's handler can run, and raise, between the library's giving a group and the program's getting it.
         self._taking = False
+        self._has_ended = False
         self._given = POINTER(_c.Group)()  # by the library, and not yet copied
         self._unseen: Group | None = None  # copied, and not yet returned
         self._cursor_before = b""
@@ -114,10 +115,19 @@ class Subscriber(_c.Owner):
         self.close()
 
     def next(self, timeout: float = math.inf) -> Group | None:
-        """Sleeps until a group is due. Come back soon: live groups that wait too long become gaps."""
+        """Sleeps until a group is due. Come back soon: live groups that wait too long become gaps.
+
+        After last() it gives None at once.
+        """
         deadline = time.monotonic() + timeout
         while True:
-            group = self._take(library.fa_next, to_ns(min(deadline - time.monotonic(), LONGEST_WAIT)))
+            try:
+                group = self._take(library.fa_next, to_ns(min(deadline - time.monotonic(), LONGEST_WAIT)))
+            except _c.Error:
+                if not self._has_ended:  # a signal's handler may end it at any moment
+                    raise
+                self._require_open()
+                return None
             if group or time.monotonic() >= deadline:
                 return group
 
@@ -126,6 +136,7 @@ class Subscriber(_c.Owner):
 
     def last(self) -> Group | None:
         """Ends the subscription, with a group that names every frame that is still unaccounted for."""
+        self._has_ended = True
         return self._take(library.fa_last)
 
     def add_camera(self, name: str) -> None:

@@ -110,7 +110,7 @@ struct fa_subscriber {
 
   fa_result give_last(const fa_group** out) {
     if (given != nullptr) before_last = *std::exchange(given, nullptr);
-    return give_in(last_group, inner->output().close(), out);
+    return give_in(last_group, inner->last(), out);
   }
 
   fa_result give_in(PlainGroup& plain, const Group* next, const fa_group** out) const {
@@ -129,7 +129,9 @@ fa_subscriber* fa_subscribe(const fa_subscriber_options* options) {
 }
 
 fa_result fa_next(fa_subscriber* subscriber, int64_t timeout_ns, const fa_group** group) {
-  return guarded(FA_ERROR, [&] {
+  return guarded(FA_ERROR, [&]() -> Result<fa_result> {
+    *group = nullptr;
+    if (subscriber->inner->has_ended()) return failure("the subscription has ended, with its last group");
     const fa_result given = subscriber->give(subscriber->inner->next(Duration(timeout_ns)), group);
     return subscriber->inner->check_accepted().map([&] { return given; });
   });

@@ -19,7 +19,7 @@ Result<std::unique_ptr<Subscriber>> Subscriber::open(const OutputOptions& option
 
 const Group* Subscriber::next(Duration timeout) {
   const MachineTime deadline = deadline_after(*host_, timeout);
-  if (output_->is_refused()) return nullptr;
+  if (ended_ || output_->is_refused()) return nullptr;
   // An application that is always behind must still let the loop serve its sockets and signals.
   if (may_have_group_) host_->run_until(MachineTime::min());
   do {
@@ -29,6 +29,15 @@ const Group* Subscriber::next(Duration timeout) {
     may_have_group_ = false;
   } while (host_->now() < deadline && !output_->is_refused());
   return nullptr;
+}
+
+const Group* Subscriber::last() {
+  constexpr Duration kLongestWaitForAView = 1s;
+  const auto has_view = [this] { return output_->view().era != 0; };
+  // Only one that has resumed from a cursor can have a last group before its first view.
+  if (!std::exchange(ended_, true) && !has_view() && !output_->cursor().empty())
+    host_->run_until(has_view, host_->now() + kLongestWaitForAView);
+  return output_->close();
 }
 
 void Subscriber::log_problem(std::string_view otherwise) {

@@ -18,13 +18,16 @@ class Subscriber {
 
   // Sleeps until a group is due. Null after `timeout` or interrupt(). Output::next() says how long the group lasts.
   const Group* next(Duration timeout);
+  // Output::close(), once the cluster has had a moment to tell the last group's time of day. No group comes after it.
+  const Group* last();
+  bool has_ended() const { return ended_; }
   Result<> check_accepted() const { return output_->is_refused() ? failure("{}", output_->problem()) : Result<>(); }
   void interrupt();  // from any thread
   // Logs the output's problem, or else `otherwise`, if that has changed. Call it after every next(), since groups keep
   // coming without a camera that is refused.
   void log_problem(std::string_view otherwise = {});
 
-  Output& output() { return *output_; }  // for the cursor, changes of camera, problem() and close()
+  Output& output() { return *output_; }  // for the cursor, changes of camera and problem()
   RealHost& host() { return *host_; }    // for timers and signals, which are served inside next()
 
  private:
@@ -33,6 +36,7 @@ class Subscriber {
   std::unique_ptr<RealHost> host_;
   std::unique_ptr<Output> output_;
   bool may_have_group_ = false;
+  bool ended_ = false;
   std::atomic<bool> interrupted_ = false;
   std::string logged_problem_;
   MachineTime next_look_for_problems_ = MachineTime::min();
