@@ -78,6 +78,18 @@ TEST_P(Ranking, TheLeastImportantCameraIsShedAndReported) {
   EXPECT_THAT(broken_in(viewer, 5s), ElementsAre("d"));
 }
 
+TEST_P(Ranking, ACameraThatIsAddedAgainIsTheLastNamed) {
+  Viewer& viewer = watch({.name = "desk"});
+  rig.world.run_for(3s);
+  viewer.output->drop_camera("a");
+  rig.world.run_for(1s);
+  ASSERT_TRUE(viewer.output->add_camera("a"));
+  rig.world.run_for(3s);
+  (GetParam() ? sites.back().computer : viewer.computer).down.mbps = 3.7 * kCameraMbps;
+  rig.world.run_for(6s);
+  EXPECT_THAT(broken_in(viewer, 5s), ElementsAre("a"));
+}
+
 TEST_P(Ranking, PriorityDecidesWhoHasAFullNodeLinkAndCanChange) {
   Viewer& first = watch({.name = "first", .priority = 5});
   Viewer& second = watch({.name = "second"});

@@ -11,12 +11,14 @@ namespace framealign {
 class SteadyAge {
  public:
   void observe(const EntryHeader& header);
-  void next_second();
+  // A camera that is no longer `on_air` is forgotten, a second at a time.
+  void next_second(bool on_air);
   std::optional<Duration> value() const;
 
  private:
   std::optional<Duration> this_second_;
   std::deque<Duration> past_seconds_;  // the worst of each
+  std::deque<Duration> keyframes_;     // they can be rarer than stalls, but no picture begins without one
 };
 
 // The delay that a camera of this age needs, or none if it does not fit under `limit`.

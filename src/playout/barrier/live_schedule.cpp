@@ -33,7 +33,7 @@ class LiveSchedule final : public Schedule {
     if (listen_first) listening_until_ = now.machine + kAutoListenTime;
     const ClusterTime earliest = now.cluster.estimate - parts_.delay + (listen_first ? kAutoListenTime : 0ms) +
                                  std::max(join_time(), time_to_warm_up(now));
-    return tick_after(pace(), std::max(earliest, parts_.rules.sealed + kInstantGrain));
+    return start_after(std::max(earliest, parts_.rules.sealed + kInstantGrain));
   }
 
   void prepare(CameraRelease& track) override { track.give_up_through(ClusterTime::max()); }
@@ -128,7 +128,7 @@ class LiveSchedule final : public Schedule {
     };
     auto starting = parts_.feeds.active() | std::views::filter(is_due);
     if (std::ranges::all_of(starting, [&](Feed* feed) { return may_begin(*feed, latest_due, now); })) return;
-    const ClusterTime later = tick_after(pace(), latest_due + std::min(kAdvanceInterval, parts_.options.join_time));
+    const ClusterTime later = start_after(latest_due + std::min(kAdvanceInterval, parts_.options.join_time));
     for (Feed* feed : starting) {
       feed->start_put_off += later - feed->track.unannounced_start().value_or(later);
       if (feed->start_put_off > parts_.delay - join_time()) continue;
@@ -153,6 +153,12 @@ class LiveSchedule final : public Schedule {
 
   ClusterTime tick_after(FrameRate rate, ClusterTime after) const {
     return instant_in_era(next_tick(parts_.view, rate, after), parts_.rules.era);
+  }
+
+  // A new camera does not wait for the tick of a slow one.
+  ClusterTime start_after(ClusterTime after) const {
+    const FrameRate fastest = pace();
+    return tick_after(fastest.period() <= kAdvanceInterval ? fastest : FrameRate{}, after);
   }
 
   // The fastest camera's rate, so that each frame that is missing has a group near it to be marked late in.
@@ -204,7 +210,7 @@ class LiveSchedule final : public Schedule {
       std::optional<Duration> needed;
       bool all_heard = true;
       for (Feed* feed : parts_.feeds.active()) {
-        feed->age.next_second();
+        feed->age.next_second(feed->supply.agent() == AgentState::alive);
         const auto age = feed->age.value();
         all_heard &= age.has_value();
         if (age) needed = std::max(needed, delay_for(*age, parts_.options.delay));

@@ -35,6 +35,12 @@ Position first_undecodable(const CameraRelease& track) {
   return {progress.run, std::max(progress.broken_from, progress.bundle)};
 }
 
+// Among equals, the camera that was added last goes first, even if the output has had it before.
+std::pair<int64_t, ClusterTime> unimportance(const Feed* feed) {
+  const std::vector<Window>& windows = feed->track.state().windows;
+  return {-int64_t{feed->importance}, windows.empty() ? ClusterTime::max() : windows.back().from};
+}
+
 // The store says how long its frames wait. Its word is itself late on a link that is overfilled, so that counts too.
 Duration wait_on(const ReaderLink& link, MachineTime now) {
   const int repairs = link.figures().lossy() ? kRoundTripsOfBadLuck : kRoundTripsToRepair;
@@ -114,7 +120,6 @@ void Shedding::review(Host& host, Feeds& feeds, Duration delay, MachineTime now)
 
 void Shedding::rank_cameras(Feeds& feeds, MachineTime now) {
   ranked_ = feeds.active();
-  const auto unimportance = [](const Feed* feed) { return -int64_t{feed->importance}; };
   if (!std::ranges::is_sorted(ranked_, {}, unimportance)) std::ranges::stable_sort(ranked_, {}, unimportance);
   cameras_.clear();
   for (Feed* feed : ranked_) {
