@@ -62,6 +62,7 @@ class LiveTrack {
     track_->enter_era(instant_of(frame));
   }
 
+  void stall_until(uint64_t frame) { rules_.sealed = instant_of(next_frame_ = frame) - 1ns; }
   void without_decode_order() { rules_.decode_order = false; }
   void set_delay(Duration delay) { rules_.due_at_age = rules_.oldest_in_time = delay; }
 
@@ -127,6 +128,18 @@ TEST(CameraRelease, ACloseInsideABundleGivesTheReferenceOfItsBFrames) {
     live.close(true);
     EXPECT_EQ(live.decoded, references) << frames;
   }
+}
+
+TEST(CameraRelease, AGapInsideABundleStillGivesTheReferenceOfItsBFramesOnce) {
+  LiveTrack live;
+  live.without_decode_order();
+  live.give(0, 11);
+  live.seal_before(2);
+  live.stall_until(8);
+  live.seal_before(11);
+  live.close();
+  EXPECT_EQ(live.released, (std::vector<uint64_t>{0, 1, 10}));
+  EXPECT_EQ(live.decoded, std::vector<uint64_t>{1});
 }
 
 TEST(CameraRelease, ALateBFrameCostsTheRestOfItsGopButNotItsReference) {
@@ -216,7 +229,7 @@ TEST(CameraRelease, AHoleIsTheOutputsFaultFromWhereItStoppedHearingTheStores) {
   EXPECT_EQ(live.story, "0 1 2 3 [4-11 late] [12-29 slow_output] 30 ");
 }
 
-TEST(CameraRelease, NobodyIsBlamedForAStallsBacklogThatComesDuringALapse) {
+TEST(CameraRelease, AStallsBacklogThatFallsDueInALapseIsNotCalledLost) {
   LiveTrack live;
   live.set_delay(100ms);
   live.give(0, 4);
@@ -226,7 +239,7 @@ TEST(CameraRelease, NobodyIsBlamedForAStallsBacklogThatComesDuringALapse) {
   first_of_burst.age_us = 110'000;
   live.give(first_of_burst);
   live.seal_before(33);
-  EXPECT_EQ(live.story, "0 1 2 3 [4-11 late] [12-29 lost] [30-30 late] ");
+  EXPECT_EQ(live.story, "0 1 2 3 [4-11 late] [12-29 slow_output] [30-30 late] ");
 }
 
 TEST(CameraRelease, ALapseTakesTheFirstFrameOfAHoleThatEndsItsRun) {

@@ -187,7 +187,10 @@ class CameraRelease {
   void name_late_part(const Hole& hole, uint64_t first, uint64_t end, Group& group) const;
   void name_rest_of_run(const Progress& progress, GapReason reason, Group& group) const;
   void name_runs_before(RunId end, RunId after, GapReason reason, Group& group);
-  void offer_pending_references(Group& group) const;
+  uint64_t references_end(const Walk& walk) const;
+  void offer_pending_references(Walk& walk, Group& group) const;
+  bool is_useful_lead_in(const EntryHeader& header) const;
+  bool next_frame_is_beyond(ClusterTime time) const;
   void name_the_rest(Group& group, RunId newest_run);
   void name_unseen(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const;
   void name_by_arrival(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const;

@@ -26,6 +26,10 @@ uint64_t least_frames_in(Duration span, FrameRate rate) {
   return static_cast<uint64_t>(std::max(span - span / kRateTolerance - 2 * kHalfWindow, Duration{}) / rate.period());
 }
 
+bool was_given(const EntryHeader& frame, const Progress& progress) {
+  return frame.seq < progress.seq && frame.index < progress.broken_from;
+}
+
 }  // namespace
 
 bool CameraRelease::seal(Group& group, RunId newest_run, bool blind) {
@@ -49,6 +53,8 @@ bool CameraRelease::seal(Group& group, RunId newest_run, bool blind) {
     if (!state_.progress.inside_bundle() || hand_.empty()) {
       state_.windows.back().to = rules_.order.true_place_of(instant);
       state_.drop_wanted = false;
+      // Its decoder goes, so it needs a keyframe however soon it is added again.
+      state_.progress.broken_from = std::min(state_.progress.broken_from, state_.progress.bundle);
       dropped_in_era_ = group.era;
       stretched_from_.reset();
       group.dropped.push_back(&camera_);
@@ -83,26 +89,49 @@ void CameraRelease::close(Group& group, RunId newest_run, bool recorder) {
   }
   if (recorder && (state_.progress.last_time >= rules_.sealed || knows_next_frame(newest_run))) state_.lapse = {};
   if (subscribed()) group.dropped.push_back(&camera_);
-  if (!rules_.decode_order) offer_pending_references(group);
+  if (Walk walk{state_.progress}; !rules_.decode_order) offer_pending_references(walk, group);
   name_the_rest(group, newest_run);
 }
 
-// B-frames leave before their references, and cameras' bundles need not end together, so no instant is safe to end at.
-void CameraRelease::offer_pending_references(Group& group) const {
-  const Progress& progress = state_.progress;
-  const auto given = [&](const EntryHeader& frame) {
-    return frame.seq < progress.seq && frame.index < progress.broken_from;
-  };
-  const auto bundle = hand_ | std::views::take_while([&](const InHand& item) {
-                        return Position{item.entry.header.run, item.entry.header.bundle_first()} == progress.next();
-                      });
-  uint64_t needed_before = 0;
-  for (const InHand& item : bundle) needed_before = given(item.entry.header) ? item.entry.header.index : needed_before;
-  for (const InHand& item : bundle) {
+// The frames of the current bundle that have left need those before this index.
+uint64_t CameraRelease::references_end(const Walk& walk) const {
+  uint64_t end = 0;
+  for (const InHand& item : hand_ | std::views::drop(walk.at)) {
     const EntryHeader& header = item.entry.header;
-    if (header.index < needed_before && !given(header))
+    if (Position{header.run, header.bundle_first()} != walk.progress.next()) break;
+    if (was_given(header, walk.progress)) end = header.index;
+  }
+  return end;
+}
+
+// B-frames leave before their references, which a close or a gap would then keep from them.
+void CameraRelease::offer_pending_references(Walk& walk, Group& group) const {
+  const uint64_t end = references_end(walk);
+  for (const InHand& item : hand_ | std::views::drop(walk.at)) {
+    const EntryHeader& header = item.entry.header;
+    if (header.run != walk.progress.run || header.index >= end) break;
+    if (header.index >= walk.progress.decoded && item.has_payload && !was_given(header, walk.progress))
       group.to_decode.push_back({&camera_, header, item.entry.payload});
   }
+  walk.progress.decoded = std::max(walk.progress.decoded, end);
+}
+
+// A decoder is made when its camera is added, and a live one has no use for a run that was over by then.
+bool CameraRelease::is_useful_lead_in(const EntryHeader& header) const {
+  if (!state_.announced || !live()) return state_.announced;
+  const ClusterTime start = state_.windows.back().from;
+  const size_t run_end = in_hand_before({header.run + 1, 0});
+  const EntryHeader& last = hand_[run_end - 1].entry.header;
+  if (last.instant >= start) return true;
+  if (last.kind == EntryKind::end || run_end < hand_.size()) return false;
+  return agent_is_alive_ || last.instant + kMaxLiveAge > start;
+}
+
+bool CameraRelease::next_frame_is_beyond(ClusterTime time) const {
+  std::optional<Hole> hole;
+  const InHand* next = next_entry({state_.progress}, hole);
+  return next != nullptr && rules_.vouch_for(next->entry.header) && next->entry.header.instant >= time &&
+         next->entry.header.run == state_.progress.run && next->entry.header.era == dropped_in_era_;
 }
 
 ClusterTime CameraRelease::reach_of_hand() const {
@@ -142,7 +171,9 @@ void CameraRelease::retire_windows(Group& group, RunId newest_run, bool blind) {
   const Duration wait = newest_run == 0 ? kDefaultHistory : kEncoderAllowance;
   while (has_closed_window()) {
     const ClusterTime to = state_.windows.front().to;
+    // Only a camera that owes nothing can wind back for its next instant picture.
     const bool accounted_for = state_.progress.last_time >= to - 1ns ||
+                               (rules_.instant_picture && !subscribed() && next_frame_is_beyond(to)) ||
                                (instant > std::max(to, entered_era_at_) + wait && !blind &&
                                 knows_next_frame(newest_run) && (unheard_from_ >= to || !hand_.empty()));
     if (!accounted_for) return;
@@ -230,6 +261,9 @@ void CameraRelease::carry_out(Walk& walk, const InHand& item, Verdict verdict, G
   if (verdict.fate == Fate::release && !group.frames.empty() && header.era != group.era) {
     verdict = {Fate::gap, GapReason::unsynced};
   }
+  if (verdict.fate == Fate::decode_only && !is_useful_lead_in(header)) verdict = {Fate::ignore};
+  if (verdict.fate == Fate::gap && !rules_.decode_order && header.index < references_end(walk))
+    offer_pending_references(walk, group);
   step_over(walk, header, verdict.fate);
   if (verdict.fate == Fate::ignore) return;
   if (verdict.fate == Fate::gap) {
@@ -379,8 +413,8 @@ void CameraRelease::name_late_part(const Hole& hole, uint64_t first, uint64_t en
     return hole.first_in_hand - std::min(hole.first_in_hand, frames_in(after_hole - time, hole.rate));
   };
   if (const Lapse lapse = blamed_lapse(); lapse.through > state_.progress.last_time) {
-    // The encoder stalled at some time, and only a store's word can tell which frames came before that.
-    const GapReason reason = hole.sent_late ? GapReason::lost : GapReason::slow_output;
+    // A backlog whose times are guessed may have fallen due long before the lapse.
+    const GapReason reason = hole.sent_late && !hole.vouched_for ? GapReason::lost : GapReason::slow_output;
     name_until(first_since(lapse.from, most_frames_in), GapReason::late);
     name_until(first_since(lapse.through, least_frames_in), reason);
   }

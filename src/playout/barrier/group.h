@@ -51,7 +51,7 @@ struct Group {
   // With OutputOptions::decode_order: what to feed the decoders now, in order. It holds the references of `frames`
   // ahead of their own groups. With `instant_picture`, it also holds the frames back to the last keyframe before a
   // camera was added. Those have instants before the `added` group's, and are for decoding only.
-  // Without the option, only the last group has any: the references that its close would keep from earlier B-frames.
+  // Without the option, it has only the references that a gap or the close would keep from earlier B-frames.
   std::vector<Frame> to_decode;
   // With OutputOptions::keep_unaligned: the frames that `gaps` names and that exist, in each camera's capture order.
   std::vector<Frame> unaligned;
