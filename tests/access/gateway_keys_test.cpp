@@ -89,5 +89,16 @@ TEST_F(GatewayKeys, ARevocationAtANodeEndsAClientsLinkAndHoldsAtAGatewayThatStar
   EXPECT_TRUE(allowed(key_for(Role::output), own));
 }
 
+TEST_F(GatewayKeys, AGatewayWithNoClientHearsOfARevocation) {
+  const Key key = key_for(Role::output);
+  const auto admin = must(RealHost::create({.key = key_for(Role::admin)}));
+  const Peer order(*admin, node_address);
+  wire::send(*order.link, Hello{.purpose = Purpose::control, .name = "admin"});
+  wire::send(*order.link, Revoke{{key.grant.id()}});
+  ASSERT_TRUE(run_until({node_host.get(), gateway_host.get(), admin.get()},
+                        [&] { return gateway_host->is_revoked(key.grant.id()); }));
+  EXPECT_FALSE(allowed(key, own));
+}
+
 }  // namespace
 }  // namespace framealign::testing

@@ -113,6 +113,36 @@ TEST_F(SharedCameraTest, OthersGetWhatTheOutputWithTheShortestDelayIsSentOrSheds
   EXPECT_THAT(first_.asked, ElementsAre(frames(7, 8)));
 }
 
+TEST_F(SharedCameraTest, AnOutputForWhichEveryFrameIsOverdueDoesNotLead) {
+  first_.last_credit = {.number = 1, .in_time_below = 1300};
+  second_.last_credit = {.number = 1, .in_time_below = 40};
+  camera_.on_delivered(first_, {{.header = {.run = kRun, .index = 1, .age_us = 1'260'000}}}, kNow);
+  camera_.maintain(kNow);
+  EXPECT_TRUE(first_.may_push);
+  EXPECT_FALSE(second_.may_push);
+  camera_.on_delivered(first_, {{.header = {.run = kRun, .index = 2, .age_us = 20'000}}}, kNow);
+  camera_.maintain(kNow);
+  EXPECT_TRUE(second_.may_push);
+}
+
+TEST_F(SharedCameraTest, FramesWaitForARecorderThatTrailsButNotForAReplayFarBehind) {
+  FakeTap recorder(camera_, 3, false);
+  recorder.last_credit.until = ClusterTime(100s);
+  const auto play = [&](uint64_t first, uint64_t end) {
+    for (uint64_t second = first; second < end; ++second) {
+      const EntryHeader header{.run = kRun, .index = second, .instant = ClusterTime(100s + second * 1s)};
+      camera_.on_delivered(first_, {{.header = header}}, kNow + second * 1s);
+      camera_.maintain(kNow + second * 1s);
+    }
+  };
+  play(0, 6);
+  fetch(recorder, frames(0, 2));
+  EXPECT_THAT(recorder.given, ElementsAre(0, 1));
+  play(6, 12);
+  fetch(recorder, frames(2, 10));
+  EXPECT_THAT(recorder.asked, ElementsAre(frames(2, 10)));
+}
+
 TEST_F(SharedCameraTest, HistoryPassesInOnePieceAndRecentFramesComeFromMemory) {
   deliver(first_, 4000);
   fetch(first_, frames(0, 4000));

@@ -96,5 +96,45 @@ TEST_P(StalledClient, CostsItsGatewayNoFramesForAMinuteWhateverItSendsAndThenCar
   EXPECT_EQ(client.called_late, 0);
 }
 
+TEST_P(StalledClient, IsNotMissedAfterItsGoodbye) {
+  Rig rig;
+  rig.on_air(rig.add_machine());
+  const GatewaySite site(rig, "gateway");
+  Dawdler client(rig.world.add_computer("client").start_process(), site.address(), GetParam());
+  for (const bool takes : {true, false, true, false}) {
+    client.take_groups(takes);
+    rig.world.run_for(3s);
+  }
+  wire::send(*client.link, Goodbye{});
+  rig.world.run_for(1s);
+  std::map<uint64_t, bool> said_goodbye;
+  for (const Rig::Seat& seat : rig.seats) {
+    for (const OutputReport& report : seat.node->report().outputs)
+      said_goodbye[report.instance] |= report.process.goodbye;
+  }
+  ASSERT_FALSE(said_goodbye.empty());
+  EXPECT_THAT(said_goodbye, testing::Each(testing::Pair(testing::_, true)));
+}
+
+TEST(PlainClient, MayGoOnChangingItsCameras) {
+  Rig rig;
+  rig.on_air(rig.add_machine());
+  const GatewaySite site(rig, "gateway");
+  Dawdler client(rig.world.add_computer("client").start_process(), site.address(), false);
+  client.take_groups(true);
+  rig.world.run_for(3s);
+  for (size_t match = 0; match < kMaxCamerasPerOutput / 1000 + 2; ++match) {
+    std::vector<std::string> names(1000);
+    for (size_t camera = 0; camera < names.size(); ++camera) names[camera] = fmt::format("{}-{}", match, camera);
+    wire::send(*client.link, ChangeCameras{.add = names});
+    wire::send(*client.link, ChangeCameras{.drop = names});
+    rig.world.run_for(300ms);
+  }
+  const std::map<uint64_t, int>& seen = client.mentions["camera"];
+  ASSERT_GT(seen.size(), 7 * 50);
+  EXPECT_EQ(seen.rbegin()->first - seen.begin()->first + 1, seen.size());
+  EXPECT_THAT(seen, testing::Each(testing::Pair(testing::_, 1)));
+}
+
 }  // namespace
 }  // namespace framealign::rig

@@ -504,7 +504,11 @@ class Barrier final : public Output, private Feeds::Observer {
   }
 
   void send_report() {
-    if (!started_ || !options_.listed || origin_ != Origin::this_cluster) return;
+    if (const auto latest = report()) follower_.report(*latest);
+  }
+
+  std::optional<OutputReport> report() override {
+    if (!started_ || !options_.listed || origin_ != Origin::this_cluster) return std::nullopt;
     OutputReport report{options_.name,
                         hello_.instance,
                         ticks_,
@@ -527,7 +531,7 @@ class Barrier final : public Output, private Feeds::Observer {
     report.process = {machine - began_, said_goodbye_, host_.kernel_lacks()};
     const auto time = live() ? now() : std::nullopt;
     add_supply(report, feeds_, time ? std::optional(time->estimate - delay_) : std::nullopt, machine);
-    follower_.report(report);
+    return report;
   }
 
   Host& host_;

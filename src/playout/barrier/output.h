@@ -59,7 +59,8 @@ class Output {
   virtual const Group* close() = 0;
   // Tells status that it is ending on purpose, as close() does. One that ends without either is missed.
   virtual void say_goodbye() {}
-  virtual std::vector<std::byte> cursor() const = 0;  // the place just after the last group given
+  virtual std::optional<OutputReport> report() { return {}; }  // what it would now tell status, if anything
+  virtual std::vector<std::byte> cursor() const = 0;           // the place just after the last group given
 
   virtual Result<> add_camera(const std::string& name) = 0;
   // For a recorder that finds a camera late. Its frames from `since` that the output has passed come in gaps.

@@ -20,14 +20,8 @@ std::vector<std::string> names_of(const std::vector<const Camera*>& cameras) {
   return names;
 }
 
-Result<std::vector<std::string>> cameras_of(const Watch& request) {
-  if (request.cursor.empty()) return request.cameras;
-  return decode_cursor(bytes_of(request.cursor)).map([](const Cursor& cursor) {
-    std::vector<std::string> names;
-    names.reserve(cursor.tracks.size());
-    for (const TrackState& track : cursor.tracks) names.push_back(track.camera);
-    return names;
-  });
+bool is_wanted(const TrackState& track) {
+  return !track.windows.empty() && track.windows.back().open() && !track.drop_wanted;
 }
 
 }  // namespace
@@ -44,6 +38,7 @@ Result<> ClientSession::on_message(Message& message) {
 
 Result<> ClientSession::check() {
   started_since_check_ = false;
+  if (deputy_) deputy_->maintain(host_.now());
   if (output_ && output_->is_refused()) return failure("{}", output_->problem());
   if (link_.queued_bytes() == 0) {
     wire::send(link_, Heartbeat{});
@@ -75,21 +70,57 @@ bool ClientSession::can_send() const {
 void ClientSession::rest_if_stalled() {
   const MachineTime now = host_.now();
   if (can_send()) last_needed_ = now;
-  if (now - std::max(last_needed_, last_sent_at_) < kLongestClientStall) return;
+  const Duration stall = now - std::max(last_needed_, last_sent_at_);
+  // The deputy's links must be up by the time that the output's close.
+  if (stall < kLongestClientStall / 2) return deputy_.reset();
+  if (const auto report = deputy_ ? std::nullopt : output_->report())
+    deputy_.emplace(host_, options_.nodes, Hello{.name = report->name, .instance = report->instance}, [] {});
+  if (stall < kLongestClientStall) return;
   std::vector<std::byte> cursor = output_->cursor();
   if (cursor.empty()) return;  // it has yet to reach the cluster, so it holds nothing
   host_.count("plain_client_stalled");
   options_.cursor = std::move(cursor);
+  last_report_ = output_->report();
   output_.reset();
   resting_ = true;
+}
+
+// On purpose, so status must not miss it.
+void ClientSession::end_output() {
+  if (output_) output_->say_goodbye();
+  output_.reset();
+  resting_ = false;
+  if (auto report = std::exchange(last_report_, std::nullopt)) {
+    ++report->number;
+    report->process.goodbye = true;
+    if (deputy_) deputy_->report(*report);
+  }
+  deputy_.reset();
+}
+
+// An output remembers every camera that it has had, and each group's cursor would grow with them.
+Result<> ClientSession::forget_dropped_cameras() {
+  if (!output_ || started_since_check_ || output_->cursor().empty()) return {};
+  return decode_cursor(output_->cursor()).and_then([this](Cursor cursor) {
+    std::erase_if(cursor.tracks, [](const TrackState& track) { return track.windows.empty(); });
+    admitted_ = wanted_;
+    for (const TrackState& track : cursor.tracks) admitted_.insert(track.camera);
+    const auto is_forgotten = [this](const auto& entry) { return !admitted_.contains(entry.first); };
+    std::erase_if(changes_, is_forgotten);
+    std::erase_if(importance_, is_forgotten);
+    options_.cursor = encode_cursor(cursor);
+    drops_ = 0;
+    end_output();
+    return start_if_wanted();
+  });
 }
 
 Result<> ClientSession::start_if_wanted() {
   if (output_ || !attempt_ || (resting_ && !can_send()) || std::exchange(started_since_check_, true)) return {};
   auto output = pull_.open_output(options_, [this] { send_groups(); });
   if (!output) return tl::unexpected(output.error());
+  end_output();
   output_ = std::move(*output);
-  resting_ = false;
   held_back_ = true;
   last_needed_ = host_.now();
   for (const auto& [camera, wanted] : changes_) {
@@ -100,14 +131,36 @@ Result<> ClientSession::start_if_wanted() {
 }
 
 // The output reads with the gateway's key, so the client's own limits are checked here.
+Result<> ClientSession::check_access(const std::string& camera) const {
+  if (auto valid = check_name(camera); !valid) return failure("the camera's name: {}", valid.error());
+  if (!link_.peer().may(Action::watch, camera)) return failure("this key may not watch the camera \"{}\"", camera);
+  return {};
+}
+
 Result<> ClientSession::admit(const std::vector<std::string>& cameras) {
   for (const std::string& camera : cameras) {
-    if (auto valid = check_name(camera); !valid) return failure("the camera's name: {}", valid.error());
-    if (!link_.peer().may(Action::watch, camera)) return failure("this key may not watch the camera \"{}\"", camera);
+    if (auto allowed = check_access(camera); !allowed) return allowed;
     admitted_.insert(camera);
-    if (admitted_.size() > kMaxCameras) return failure("a gateway's client has at most {} cameras", kMaxCameras);
+    wanted_.insert(camera);
+    if (wanted_.size() > kMaxCameras) return failure("a gateway's client has at most {} cameras", kMaxCameras);
+    if (admitted_.size() > kMaxCamerasPerOutput)
+      return failure("a gateway's client has at most {} cameras, with those just dropped", kMaxCamerasPerOutput);
   }
   return {};
+}
+
+Result<> ClientSession::admit_cameras_of(const Watch& request) {
+  if (request.cursor.empty()) return admit(request.cameras);
+  return decode_cursor(bytes_of(request.cursor)).and_then([this](const Cursor& cursor) -> Result<> {
+    std::vector<std::string> wanted;
+    for (const TrackState& track : cursor.tracks) {
+      if (auto allowed = check_access(track.camera); !allowed) return allowed;
+      admitted_.insert(track.camera);
+      if (is_wanted(track)) wanted.push_back(track.camera);
+    }
+    drops_ = cursor.tracks.size() - wanted.size();
+    return admit(wanted);
+  });
 }
 
 Result<> ClientSession::handle(const Watch& request) {
@@ -126,20 +179,20 @@ Result<> ClientSession::handle(const Watch& request) {
   options_.priority = 0;
   importance_.clear();
   attempt_ = request.attempt;
-  if (output_) output_->say_goodbye();
-  output_.reset();
-  resting_ = false;
+  end_output();
   admitted_.clear();
+  wanted_.clear();
+  drops_ = 0;
   changes_.clear();
   ready_times_.clear();
   warm_up_timer_->set(host_.now());
-  return cameras_of(request)
-      .and_then([this](const std::vector<std::string>& cameras) { return admit(cameras); })
-      .and_then([this] { return start_if_wanted(); });
+  return admit_cameras_of(request).and_then([this] { return start_if_wanted(); });
 }
 
 Result<> ClientSession::handle(const ChangeCameras& request) {
-  Result<> result = admit(request.add);
+  Result<> result = admitted_.size() > kMaxCameras && drops_ > kMaxCameras / 2 ? forget_dropped_cameras() : Result<>();
+  for (const std::string& camera : request.drop) drops_ += wanted_.erase(camera);
+  if (result) result = admit(request.add);
   for (const auto& [cameras, wanted] : {std::pair(&request.drop, false), std::pair(&request.add, true)}) {
     for (const std::string& camera : *cameras) {
       if (!result) return result;
@@ -163,8 +216,7 @@ Result<> ClientSession::handle(const Rank& request) {
 }
 
 Result<> ClientSession::handle(const Goodbye& /*goodbye*/) {
-  if (output_) output_->say_goodbye();
-  output_.reset();
+  end_output();
   attempt_.reset();
   ready_times_.clear();
   return {};
@@ -185,7 +237,7 @@ Result<> ClientSession::handle(const Ready& /*ready*/) {
 }
 
 Result<> ClientSession::handle(const Lookup& request) {
-  if (auto admitted = admit({request.camera}); !admitted) return admitted;
+  if (auto allowed = check_access(request.camera); !allowed) return allowed;
   if (!finder_) {
     auto finder = pull_.open_output(
         {.name = options_.name, .nodes = options_.nodes, .listed = false, .clock = options_.clock}, [] {});

@@ -9,6 +9,7 @@
 #include "base/wire/store_messages.h"
 #include "cluster/links/lookup_line.h"
 #include "cluster/links/session.h"
+#include "cluster/links/view_follower.h"
 #include "playout/gateway/shared_pull.h"
 
 namespace framealign {
@@ -39,7 +40,11 @@ class ClientSession final : public Session {
   Result<> handle(const Lookup& request);
   Result<> handle(const Heartbeat& heartbeat);
 
+  Result<> check_access(const std::string& camera) const;
   Result<> admit(const std::vector<std::string>& cameras);
+  Result<> admit_cameras_of(const Watch& request);
+  Result<> forget_dropped_cameras();
+  void end_output();
   void warm_up();
   bool can_send() const;
   Result<> start_if_wanted();
@@ -56,15 +61,19 @@ class ClientSession final : public Session {
   OutputOptions options_;                  // while there is no output, its cursor is the client's place
   std::optional<uint32_t> attempt_;        // of the last Watch
   std::set<std::string> admitted_;         // since then
-  std::map<std::string, bool> changes_;    // whether each of those is wanted
-  std::map<std::string, int> importance_;  // and how much; one that was only looked up has none to set
+  std::set<std::string> wanted_;           // of those, the ones that it has not dropped
+  size_t drops_ = 0;                       // since dropped cameras were last forgotten
+  std::map<std::string, bool> changes_;    // whether each is wanted, if the Watch does not tell
+  std::map<std::string, int> importance_;  // and how much
   std::deque<MachineTime> ready_times_;
   MachineTime last_sent_at_ = host_.now();
   MachineTime last_needed_;
   bool held_back_ = true;  // the output is not waiting for anything, so it will not call when a group is ready
   bool resting_ = false;
-  bool started_since_check_ = false;  // each start costs the nodes some handshakes
-  std::deque<Unsent> unsent_;         // a group with lead-ins or a backlog can be larger than a link may queue
+  std::optional<OutputReport> last_report_;  // of the output that was put to rest
+  std::optional<ViewFollower> deputy_;       // has links in its name, to say its goodbye
+  bool started_since_check_ = false;         // each start costs the nodes some handshakes
+  std::deque<Unsent> unsent_;                // a group with lead-ins or a backlog can be larger than a link may queue
   std::optional<GroupSeal> unsent_seal_;
   View passed_on_;
   std::string trouble_;

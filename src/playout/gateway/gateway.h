@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "cluster/links/sessions.h"
+#include "cluster/links/view_follower.h"
 #include "playout/gateway/shared_pull.h"
 
 namespace framealign {
@@ -28,9 +29,14 @@ class Gateway {
   Host& host_;
   GatewayOptions options_;
   SharedPull pull_;
+  // Even with no client it must hear of revoked keys.
+  ViewFollower cluster_{host_, options_.nodes, {.name = "gateway", .instance = host_.random()}, [] {}};
   Sessions sessions_{host_, [this](Link& link, const Hello& hello) { return open_session(link, hello); }};
   std::unique_ptr<Listener> listener_;
-  Ticker upkeep_{host_, Sessions::kCheckInterval, [this] { sessions_.check(); }};
+  Ticker upkeep_{host_, Sessions::kCheckInterval, [this] {
+                   cluster_.maintain(host_.now());
+                   sessions_.check();
+                 }};
 };
 
 }  // namespace framealign

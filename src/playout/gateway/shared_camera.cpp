@@ -1,15 +1,18 @@
 #include "playout/gateway/shared_camera.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "playout/gateway/timing.h"
 
 namespace framealign {
 namespace {
 
-auto claim_to_lead(const CameraTap* tap) {
+// An output for which every frame is overdue is in no hurry to fetch them, so others must not wait for it.
+auto claim_to_lead(const CameraTap* tap, Duration least_age) {
   const Advance& credit = tap->credit();
-  return std::tuple(!tap->live(), credit.number == 0, credit.in_time_below, -credit.priority);
+  const bool all_overdue = least_age > std::chrono::milliseconds(credit.in_time_below) + kPromisedMargin;
+  return std::tuple(!tap->live(), credit.number == 0, all_overdue, credit.in_time_below, -credit.priority);
 }
 
 }  // namespace
@@ -25,13 +28,34 @@ void SharedCamera::remove(CameraTap& tap) {
   review_sharing();
 }
 
+// Of the recent frames, as they left their encoder.
+Duration SharedCamera::least_age() const {
+  std::optional<Duration> least;
+  for (const Kept& kept : kept_ | std::views::values | std::views::reverse) {
+    if (kept.instant() < kept_.rbegin()->second.instant() - kSharedFrameLife) break;
+    const Duration age = std::chrono::microseconds(kept.frame.message.header.age_us);
+    least = std::min(least.value_or(age), age);
+  }
+  return least.value_or(0ns);
+}
+
+bool SharedCamera::recorder_is_coming_for(const Kept& kept) const {
+  const ClusterTime newest = kept_.rbegin()->second.instant();
+  return shared_ && std::ranges::any_of(taps_, [&](const CameraTap* tap) {
+           const ClusterTime reached = tap->credit().until;
+           return !tap->live() && reached > newest - kLongestSharedTrail &&
+                  kept.instant() > reached - kSharedFrameLife / 2;
+         });
+}
+
 void SharedCamera::review_sharing() {
   shared_ =
       std::ranges::any_of(taps_, [this](const CameraTap* tap) { return tap->output() != taps_.front()->output(); });
   std::optional<uint64_t> leader;
   if (!taps_.empty()) {
+    const Duration age = shared_ ? least_age() : 0ns;
     const CameraTap* best = std::ranges::min(
-        taps_, {}, [this](const CameraTap* tap) { return std::pair(claim_to_lead(tap), tap->output() != leader_); });
+        taps_, {}, [&](const CameraTap* tap) { return std::pair(claim_to_lead(tap, age), tap->output() != leader_); });
     if (best->live() && best->credit().number > 0) leader = best->output();
   }
   for (CameraTap* tap : taps_) tap->allow_pushing(!shared_ || tap->output() == leader);
@@ -118,7 +142,8 @@ bool SharedCamera::on_delivered(const CameraTap& from, const DeliveredFrame& fra
   kept_.try_emplace(kept_.end(), position, Kept{frame, now});
   // A replay reads much faster than time passes.
   const ClusterTime oldest = kept_.rbegin()->second.instant() - kSharedFrameLife;
-  while (kept_.begin()->second.instant() < oldest) kept_.erase(kept_.begin());
+  while (kept_.begin()->second.instant() < oldest && !recorder_is_coming_for(kept_.begin()->second))
+    kept_.erase(kept_.begin());
   return open && std::ranges::count(open.mapped(), &from, &Ask::tap) > 0;
 }
 
@@ -151,7 +176,10 @@ void SharedCamera::withdraw(const CameraTap& tap, Position from, Position to) {
 
 void SharedCamera::maintain(MachineTime now) {
   review_sharing();
-  while (!kept_.empty() && now - kept_.begin()->second.arrived > kSharedFrameLife) kept_.erase(kept_.begin());
+  const auto is_stale = [&](const Kept& kept) {
+    return now - kept.arrived > kSharedFrameLife + (recorder_is_coming_for(kept) ? kLongestSharedTrail : 0ns);
+  };
+  while (!kept_.empty() && is_stale(kept_.begin()->second)) kept_.erase(kept_.begin());
   const auto is_promising = [&](const Ask& ask) {
     return ask.sent && std::max(ask.time, ask.tap->last_answer()) > now - kLongestSharedWait;
   };

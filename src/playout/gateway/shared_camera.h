@@ -29,9 +29,10 @@ class CameraTap {
 
 // Makes each frame of one camera cross the network once, however many outputs want it.
 //
-// One live output leads: the one with the shortest delay, then the highest priority. It gets the camera just as if it
-// were alone, so only one output judges the network and sheds. Stores only tell the others what they have. Those then
-// fetch every frame, and are answered here with what the leader, or the first of them to ask, has been sent.
+// One live output leads: the one with the shortest delay that the camera can meet, then the highest priority. It gets
+// the camera just as if it were alone, so only one output judges the network and sheds. Stores only tell the others
+// what they have. Those then fetch every frame, and are answered here with what the leader, or the first of them to
+// ask, has been sent.
 class SharedCamera {
  public:
   void add(CameraTap& tap);
@@ -60,6 +61,8 @@ class SharedCamera {
   };
 
   void review_sharing();
+  Duration least_age() const;
+  bool recorder_is_coming_for(const Kept& kept) const;
   void note_leader_reached(Position position);
   bool left_to_leader(const CameraTap& tap, Position position) const;
   bool must_send(const Asks& earlier, const CameraTap& tap, Position position) const;
