@@ -14,7 +14,8 @@ A last group named only the camera that was being waited for. And a recorder ste
 
 ## Fix
 
-A recorder that is closed over 5 s behind names the rest of every camera, as `slow_output` where stores have more. A camera is on air while its agent's account changes.
+A recorder that is closed over 5 s behind names the rest of every camera, as `slow_output` where stores have more. So does a rewound output that is closed while it waits for a camera. An idle camera whose machine is silent gets a gap of run 0.
+A camera is on air while its agent's account changes.
 
 ## Test
 
@@ -23,7 +24,8 @@ A recorder that is closed over 5 s behind names the rest of every camera, as `sl
 ## What was tried
 
 The first version called every camera `slow_output`, which was false for frames that were never saved.
+On real processes, a recorder that had stopped just short of a machine's silence still closed with no gap. Virtual time did not repeat that; the control of `long_cut_hides_new_camera` shows it.
 
 ## Cost
 
-A program that closes a recorder on purpose while it is behind gets those gaps too. Replays and `record`, which know where they end, do not.
+A program that closes a recorder on purpose while it is behind gets those gaps too. Outputs with a `start`, and `record`, know where they end, and do not.

@@ -109,6 +109,17 @@ TEST_F(IdleCamera, AMachineThatWasCutOffAsItsTakeEndedHoldsUpNobodyOnceItIsBack)
   expect_all_released(recorder);
 }
 
+TEST_F(IdleCamera, ARecorderThatIsClosedInACutCoversARunThatBeganThere) {
+  std::vector<Viewer*> recorders(4);
+  for (Viewer*& recorder : recorders) recorder = &record({.cameras = {"stage"}});
+  rig.world.run_for(5s);
+  machine.computer.cut_off();
+  rig.world.run_for(1s);
+  stage.begin_take();
+  rig.world.run_for(20s);
+  for (Viewer* recorder : recorders) EXPECT_EQ(Fates({*recorder->output->close()}, {}).blanket_gaps, 1);
+}
+
 TEST_F(IdleCamera, ARewoundOutputThatHasCaughtUpWaitsAsARecorderDoes) {
   const Viewer& recorder = record({.rewind = 2s});
   take_inside_a_cut();

@@ -131,6 +131,16 @@ TEST_F(RecorderWait, OneThatIsClosedAsItWaitsNamesWhatItHadNotReached) {
   EXPECT_EQ(fates.reasons, std::set{GapReason::slow_output});
 }
 
+TEST_F(RecorderWait, SoDoesAReplayThatIsClosedAsItWaits) {
+  troubled.computer.cut_off();
+  rig.world.run_for(10s);
+  const std::vector<Position> frames(healthy.saved.end() - 10 * kFramesPerSecond, healthy.saved.end());
+  Viewer& replay = rig.add_viewer({.cameras = {"healthy", "troubled"}, .mode = OutputMode::complete, .rewind = 12s});
+  rig.world.run_for(8s);
+  replay.groups.push_back(*replay.output->close());
+  EXPECT_EQ(Fates(replay.groups, frames).unmentioned, 0);
+}
+
 TEST_F(RecorderWait, OneThatKeepsUpClosesWithNoGap) { EXPECT_TRUE(recorder.output->close()->gaps.empty()); }
 
 TEST_F(LongHistory, ABacklogThatNoDiskTakesDoesNotKeepAnEndedShowFromIt) {

@@ -119,6 +119,9 @@ class Barrier final : public Output, private Feeds::Observer {
     for (Feed* feed : feeds_.active()) {
       CameraRelease& track = feed->track;
       follow_lapse(*feed, false, host_.now());
+      // It has stopped just short of where a silent machine may have begun a run.
+      if (const auto silence = feed->supply.silence(host_.now()); silence && is_cut_short)
+        track.note_unheard_from(rules_.sealed, silence->of_its_own);
       const bool was_held_back = is_cut_short && !is_awaited(feed) && has_more_to_give(*feed);
       if (was_held_back) {
         track.begin_lapse(std::min(rules_.sealed, track.state().progress.last_time));

@@ -86,9 +86,11 @@ class CompleteSchedule final : public Schedule {
   // One that was rewound records from when it has caught up.
   bool is_replay() const override { return parts_.options.start || (parts_.options.rewind > 0ns && !has_caught_up_); }
 
-  // A replay is meant to end wherever it is closed, and a recorder near the present.
+  // A recorder is meant to end near the present, and a replay wherever it is closed, unless it is stuck there.
   bool is_cut_short(const Now& now) const override {
-    return !is_replay() && !parts_.options.knows_its_end && !is_near_present(now);
+    const auto is_awaited = [&](const Feed* feed) { return feed->patience.has_long_waited(now.machine); };
+    const bool is_stuck = !parts_.options.start && std::ranges::any_of(parts_.feeds.active(), is_awaited);
+    return (!is_replay() || is_stuck) && !parts_.options.knows_its_end && !is_near_present(now);
   }
 
  private:
