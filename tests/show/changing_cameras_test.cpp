@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "playout/barrier/cursor.h"
 #include "show/encoder.h"
 
 namespace framealign::rig {
@@ -64,11 +65,12 @@ TEST_F(ChangingCameras, OneThatHasEndedOrDiedGivesALiveOutputNoInstantPicture) {
 }
 
 TEST_F(ChangingCameras, ANewOneDoesNotWaitForTheTickOfASlowOne) {
-  Machine& scoreboard = rig.add_machine("score");
-  scoreboard.declared_rate = {1, 5};
-  rig.world.run_for(12s);
-  Viewer& viewer = rig.add_viewer({.cameras = {"score"}});
-  rig.world.run_for(6s);
+  const Viewer& before = rig.add_viewer({.cameras = {"score"}});
+  rig.world.run_for(2s);
+  Cursor between_pictures = decode_cursor(before.output->cursor()).value();
+  between_pictures.tracks.front().progress.rate = {1, 5};
+  Viewer& viewer = rig.add_viewer({.cursor = encode_cursor(between_pictures)});
+  rig.world.run_for(1s);
   for (int round = 0; round < 4; ++round) {
     viewer.groups.clear();
     ASSERT_TRUE(viewer.output->add_camera("camera"));
