@@ -327,10 +327,8 @@ std::string_view CameraAudit::objection_to(GapReason reason, const Fact& fact, c
     }
     case GapReason::slow_output: {
       // A machine in trouble may reach only the slow node in time, whose cable is then one of the output's links.
-      // So is every node's, if none is clear.
-      const Span on_its_way{fact.handed, due};
-      const Duration margin = faults_.cluster().crowded.overlaps(on_its_way) ? 0ns : kTimelyMargin;
-      const bool at_a_slow_node = fact.handed + margin <= due && faults_.cluster().narrow_node.overlaps(on_its_way);
+      const bool at_a_slow_node =
+          fact.handed + kTimelyMargin <= due && faults_.cluster().narrow_node.overlaps({fact.handed, due});
       // With two nodes out of reach, an output cannot tell their fault from its own link's.
       return unless(output_.faults.link.slowed(until_missed) || (output_.info.transit > 0ns && fact.handed < due) ||
                         output_.faults.trouble.overlaps(until_missed) || nodes_were_out || at_a_slow_node,
@@ -447,7 +445,7 @@ const FrameRanges::Range* CameraAudit::gap_of(const Fact& fact) const {
   const bool unheard_of =
       gaps_.first_overlap(first, last) == nullptr && released_.first_overlap(first, last) == nullptr;
   if (!unheard_of || fact.captured >= lost_runs_named_at_) return nullptr;
-  // While a store in reach has the run, it can be named.
+  // A run can be named unless its stores were away, or have forgotten it.
   const Span until_named{fact.captured, lost_runs_named_at_};
   const bool may_be_forgotten =
       until_named.longer_than(findings_.run.history) || faults_.cluster().copies_lost.overlaps(until_named) ||

@@ -110,9 +110,10 @@ Duration Ledger::time_to_spool(const Fact& fact) const {
   const std::optional<Span> death = machine_.deaths.last_overlap({TrueTime{}, fact.handed});
   if (!death) return kTimeToSpool;
   // Its own death is trouble until it has had the time to lock, and any further trouble draws that out.
-  const TrueTime locked = later_by(death->until, kMachineRecovery + 1ns);
-  const bool has_locked = fact.handed > locked && !clock_in_doubt({locked, locked});
-  return has_locked ? kTimeToSpool : kTimeToSave;
+  constexpr Duration kStep = 1s;
+  TrueTime locked = later_by(death->until, kMachineRecovery + 1ns);
+  while (locked < fact.handed && clock_in_doubt({locked, locked})) locked += kStep;
+  return locked < fact.handed ? kTimeToSpool : kTimeToSave;
 }
 
 bool Ledger::agent_died_soon_after(const Fact& fact) const {

@@ -366,6 +366,15 @@ TEST(Checker, AnEarlierDeathGivesAnAgentNoMoreTimeOnceItsClockHasLocked) {
   EXPECT_GT(show.judge().count(Breach::incomplete), 0);
 }
 
+TEST(Checker, TroubleAsANewAgentLocksGivesItNoMoreTimeForEver) {
+  IdealShow show = show_with(
+      event("kill", "machine:0", 0.5, "for_s = 0.5") + event("pause", "machine:0", 2) + event("kill", "machine:0", 12),
+      ", buffer_jitter_ms = 0, buffer_ms = 20");
+  show.replace_with_gap(kRecorder, 0, 600, 659, GapReason::source_ended);
+  for (uint64_t seq = 600; seq < 660; ++seq) show.captured(0, seq).saved = false;
+  EXPECT_GT(show.judge().count(Breach::incomplete), 0);
+}
+
 TEST(Checker, ALostGapOfRunZeroNamesOnlyWhatNoStoreCanHaveHad) {
   const auto is_missing = [](const std::string& events) {
     IdealShow show = show_with(events);
@@ -395,6 +404,7 @@ TEST(Checker, AnUnsavedFrameExcusesOnlyItsOwnBundle) {
   show.captured(0, 659).saved = false;
   show.replace_with_gap(kRecorder, 0, 660, 719, GapReason::lost);
   const uint64_t with_it = show.judge().count(Breach::incomplete);
+  EXPECT_GT(with_it, 0);
   show.captured(0, 659).saved = true;
   EXPECT_EQ(show.judge().count(Breach::incomplete), with_it);
 }

@@ -206,7 +206,8 @@ def is_false(reason: str, frame: Frame, gop: list[Frame], view: View, excuses: E
             return False
         if excuses.paths.disturbed(view.output.name, capture, missed_at + LAPSE_DOUBT):
             return False
-        if frame.sent.at < due and (view.output.loss or excuses.paths.shortage(view.output.name, capture, missed_at)):
+        if frame.sent.at <= due - AT_A_NODE_BY and (
+                view.output.loss or excuses.paths.shortage(view.output.name, capture, missed_at)):
             return False
         # With two nodes out of reach, an output cannot tell their fault from its own link's.
         return not excuses.output(view, capture, missed_at + LAPSE_DOUBT) and not excuses.outage(capture, missed_at)

@@ -133,6 +133,29 @@ TEST_F(Branching, HandoversThatUseUpTheAllowanceCostNoFrameEvenIfAQueueStandsThr
   expect_no_gap_across_eras(viewer);
 }
 
+TEST_F(Branching, AQueueThatStandsThroughAllHandoversCostsOnlyItsOwnMachinesFramesAsUnsynced) {
+  for (Rig::Seat* seat : seats_) seat->computer->up.delay = seat->computer->down.delay = 300us;
+  const Viewer& viewer = watch({});
+  rig_.world.run_for(60s);
+  right_.computer.up.congestion = {.floor = 10ms, .queue = 20ms};
+  for (int handover = 0; handover < 6; ++handover) {
+    rig_.world.run_for(7s);
+    const auto leader = std::ranges::find_if(seats_, [](const Rig::Seat* seat) { return seat->node->leading(); });
+    (*leader)->computer->cut_off();
+    rig_.world.run_for(5s);
+    (*leader)->computer->heal();
+  }
+  rig_.world.run_for(5s);
+  ASSERT_GT(viewer.groups.back().era, 1U);
+  for (const Group& group : std::span(viewer.groups).subspan(100)) {
+    for (const Gap& gap : group.gaps) {
+      EXPECT_EQ(gap.camera->name, "right");
+      EXPECT_TRUE(gap.reason == GapReason::unsynced || gap.reason == GapReason::awaiting_keyframe)
+          << name_of(gap.reason);
+    }
+  }
+}
+
 TEST_F(Branching, APlainClientThatMovesToTheOtherHalfKeepsItsOrder) {
   sim::Computer& apart = *seats_.back()->computer;
   const GatewaySite near(rig_, "near", {apart.address()});
