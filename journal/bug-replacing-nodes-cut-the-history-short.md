@@ -32,7 +32,10 @@ belongs. Repair waits up to 5 s for a disk that is only busy.
 `GrowingReplacementTest` does the same with rings that grow, and passed before too. `DiskFaultsTest.AShortRingDoesNotEndTheHistoryOfOtherNodesCameras`.
 
 `LongAbsenceTest` keeps a node away past its 5 s, and asks for three fifths of the history. Clusters 0, 2 and 17 fail that, by 94 to 635 frames, and are disabled as a known issue.
-We suspect the size of a segment, which is an eighth of these rings, and have not traced it.
+It is [open](a-long-absence-wastes-part-of-a-ring.md).
+
+On real processes, 30 clusters with wrapped rings and 30 with rings that had grown past 4 GB each had every node replaced in turn, with no wait but for `/readyz`. After each turn the ring files were read, and every acknowledged frame
+within the history was intact in two. Nodes were ready within 5 s and 23 s.
 
 ## What was tried
 
