@@ -166,6 +166,35 @@ TEST_F(DiskFaultsTest, AWipedNodeWaitsThoughEveryNodeThatKnewItHasRestarted) {
   EXPECT_EQ(short_of_two_among(order_), 0);
 }
 
+TEST_F(DiskFaultsTest, NodesThatWereWipedTogetherWaitForTheOneThatIsDown) {
+  end_the_show(5s);
+  for (const Seat& seat : seats) seat.computer->lose_power();
+  wipe(first_);
+  wipe(third_);
+  EXPECT_FALSE(becomes_ready(first_, 1min));
+  EXPECT_FALSE(report_of(third_).ready);
+  EXPECT_THAT(report_of(first_).store.catching_up_with, testing::SizeIs(1));
+  restart(first_);
+  EXPECT_FALSE(becomes_ready(first_, 1min));
+  start_node(second_);
+  ASSERT_TRUE(becomes_ready(first_));
+  EXPECT_EQ(short_of_two_among(order_), 0);
+  EXPECT_TRUE(becomes_ready(third_));
+}
+
+TEST_F(DiskFaultsTest, SuchNodesCarryAShowMeanwhileAndAreReadyOnceThatOneIsReplaced) {
+  for (const Seat& seat : seats) seat.computer->lose_power();
+  wipe(first_);
+  wipe(third_);
+  const Machine& machine = on_air(add_machine("other"));
+  const Viewer& recorder = add_viewer({.cameras = {"other"}, .mode = OutputMode::complete});
+  world.run_for(10s);
+  EXPECT_GT(machine.saved.size(), 400);
+  EXPECT_GT(recorder.frames(), 400);
+  wipe(second_);
+  for (const size_t index : order_) EXPECT_TRUE(becomes_ready(index));
+}
+
 TEST_F(DiskFaultsTest, ACloneOfAnotherNodesVolumeIsADiskOfItsOwn) {
   seats[second_].computer->lose_power();
   seats[second_].drive->contents() = seats[first_].drive->contents();

@@ -101,7 +101,7 @@ class ClusterNode final : public Node {
     const auto now = conductor_->now();
     NodeReport report;
     report.name = options_.name;
-    report.ready = store_.caught_up() && store_.is_checked() && now && !departure_ && !store_.ring_is_lost();
+    report.ready = repair_ && !catch_up_ && store_.is_checked() && now && !departure_ && !store_.ring_is_lost();
     report.draining = departure_.has_value();
     report.now = now ? now->estimate : ClusterTime{};
     report.view = view_;
@@ -224,10 +224,7 @@ class ClusterNode final : public Node {
       facts_.change([&](Facts& facts) { facts.succession = conductor_->succession(); });
     conductor_->note_horizon(store_.ring().horizon());
     const bool is_adopting = options_.ring_owner.adopts && !facts_.are_saved();
-    if (catch_up_ && !is_adopting && conductor_->could_take_over() && catch_up_->awaited().empty()) {
-      catch_up_->finish();
-      catch_up_.reset();
-    }
+    if (catch_up_ && !is_adopting && conductor_->could_take_over() && catch_up_->try_to_finish()) catch_up_.reset();
     remember_members();
     board_.forget_old();
     if (const uint64_t edition = store_.agents().edition(host_.now()); std::exchange(roll_edition_, edition) != edition)

@@ -19,6 +19,7 @@ Result<> CatchUp::Witness::handle(Message& message) {
   return wire::dispatch<CatchUpAnswer>(message, [this](const CatchUpAnswer& latest) -> Result<> {
     answer.all_copied = latest.all_copied;
     answer.outlived = latest.outlived;
+    answer.knows_no_past = latest.knows_no_past;
     // Its first word counts, since after a restart of its own it could not tell this process from earlier ones.
     if (!answer.has_read_its_ring) answer = latest;
     return {};
@@ -36,6 +37,9 @@ CatchUp::CatchUp(Host& host, Store& store, Repair& repair, LastingFacts& facts, 
       witnesses_([this](const Address& address) { return std::make_unique<Witness>(host_, address, hello_); }),
       asking_(host, kAskInterval, [this] { ask(); }) {
   hello_.purpose = Purpose::control;
+  // Earlier releases kept no facts.
+  if (facts.were_missing() && found_until_ != ClusterTime{})
+    facts.change([](Facts& changed) { changed.knows_no_past = false; });
   ask();
 }
 
@@ -44,27 +48,37 @@ void CatchUp::ask() {
   witnesses_.maintain(host_.now());
   own_frames_copied_ = repair_.answer_newcomer(hello_.name, hello_.instance).all_copied;
   bool has_heard_all = view_.era > 0;
+  bool has_met_all = view_.era > 0;
+  bool is_told_the_past = false;
   for (const Member& member : view_.members) {
     if (member.name == hello_.name) continue;
     Witness& witness = witnesses_.to(member);
     if (!witness.answer.all_copied) witness.send(CatchUpRequest{});
     has_heard_all &= witness.answer.has_read_its_ring || member.state == MemberState::absent;
+    has_met_all &= witness.answer.has_read_its_ring;
+    is_told_the_past |= witness.answer.has_read_its_ring && !witness.answer.knows_no_past;
     store_.note_horizon(witness.answer.had_horizon);
   }
   // Frames that it saves meanwhile would hide the loss from its next process.
   facts_.change([&](Facts& facts) {
     facts.has_lost_history = has_lost_history();
+    facts.knows_no_past &= !has_met_all && !is_told_the_past;
     facts.found_until = has_heard_all ? ClusterTime::max() : found_until_;
   });
 }
 
-void CatchUp::finish() {
+bool CatchUp::try_to_finish() {
+  if (!awaited(has_lost_history()).empty()) return false;
   for (const auto& [name, witness] : witnesses_) store_.note_horizon(witness->answer.had_horizon);
+  if (!store_.caught_up()) store_.note_caught_up();
+  // A new cluster with a seat yet to start looks just like one whose other disks were all wiped. Its readers need not
+  // wait, but nobody may take it that every frame has two copies.
+  if (facts_.get().knows_no_past) return false;
   facts_.change([](Facts& facts) {
     facts.has_lost_history = false;
     facts.found_until = ClusterTime::max();
   });
-  store_.note_caught_up();
+  return true;
 }
 
 bool CatchUp::has_lost_history() const {
@@ -90,8 +104,7 @@ bool CatchUp::can_do_without(const Member& member, bool lost_history) const {
   return !lost_history && is_mute && host_.now() - began_ > kLongestWaitForAWord;
 }
 
-std::vector<std::string> CatchUp::awaited() const {
-  const bool lost_history = has_lost_history();
+std::vector<std::string> CatchUp::awaited(bool lost_history) const {
   bool is_alone = true;
   std::vector<std::string> names;
   for (const Member& member : view_.members) {

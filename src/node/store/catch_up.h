@@ -18,8 +18,8 @@ class CatchUp {
   CatchUp(Host& host, Store& store, Repair& repair, LastingFacts& facts, const View& view, Hello self);
 
   // The members that have yet to say so. It names itself only if it is the last.
-  std::vector<std::string> awaited() const;
-  void finish();
+  std::vector<std::string> awaited() const { return awaited(has_lost_history() || facts_.get().knows_no_past); }
+  bool try_to_finish();
 
  private:
   class Witness : public NodeLink {
@@ -33,6 +33,7 @@ class CatchUp {
   };
 
   void ask();
+  std::vector<std::string> awaited(bool lost_history) const;
   bool has_lost_history() const;
   bool can_do_without(const Member& member, bool lost_history) const;
 

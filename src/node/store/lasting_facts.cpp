@@ -40,6 +40,7 @@ LastingFacts::LastingFacts(Host& host, Disk& disk, const RingOwner& owner)
     : host_(host), disk_(disk), retry_(host.make_timer([this] { save(); })) {
   const Result<Facts> found = disk.side_file().and_then(decode_facts);
   were_damaged_ = !found;
+  were_missing_ = found && disk.side_file()->empty();
   if (!found)
     host.log(Severity::warning, fmt::format("{}; this node learns them again from the others", found.error()));
   facts_ = found.value_or(Facts{});
@@ -50,6 +51,7 @@ LastingFacts::LastingFacts(Host& host, Disk& disk, const RingOwner& owner)
     facts_.former_clusters.push_back(facts_.cluster);
     if (!owner.adopts && !went_back && !has_only_changed_seats(facts_, owner)) facts_ = {};
   }
+  facts_.knows_no_past |= were_missing_;
   facts_.cluster = owner.cluster;
   facts_.is_keyless = !owner.known_by_seats.empty();
 }

@@ -41,9 +41,13 @@ struct Facts {
 
   std::vector<uint64_t> agent_instances;  // of `agents`
   std::vector<uint64_t> departed_agents;  // the latest instances to say goodbye
+
+  // It began with no facts, and has yet to hear from every member, or from one that knows the past.
+  bool knows_no_past = false;
   FRAMEALIGN_FIELDS(day, wire::kMayEnd, cluster, former_clusters, wire::kMayEnd, day_lines, skips, wire::kMayEnd,
                     is_keyless, members, members_as_of, member_disks, has_lost_history, found_until, wire::kMayEnd,
-                    agents, wire::kMayEnd, succession, wire::kMayEnd, agent_instances, departed_agents, wire::kMayEnd)
+                    agents, wire::kMayEnd, succession, wire::kMayEnd, agent_instances, departed_agents, wire::kMayEnd,
+                    knows_no_past, wire::kMayEnd)
 };
 
 // Keeps the facts in the disk's side file. Each change is written in the background, and again until that succeeds.
@@ -61,6 +65,7 @@ class LastingFacts {
   }
   bool are_saved() const { return !writing_ && wire::encode(facts_) == saved_; }
   bool were_damaged() const { return were_damaged_; }  // so it began without them
+  bool were_missing() const { return were_missing_; }
 
  private:
   void save();
@@ -73,6 +78,7 @@ class LastingFacts {
   bool writing_ = false;
   bool failing_ = false;
   bool were_damaged_ = false;
+  bool were_missing_ = false;
   std::unique_ptr<Timer> retry_;
   Lifetime lifetime_;
 };

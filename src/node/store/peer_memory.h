@@ -16,7 +16,8 @@ class PeerMemory {
   void note(const std::string& name, uint64_t instance, uint64_t disk, const Holdings& holdings);
   void keep_for(const View& view);                                         // call it about once a second
   CatchUpAnswer before(const std::string& name, uint64_t instance) const;  // as its earlier processes said
-  ClusterTime horizon_of(const std::string& name) const;                   // which a wipe does not take back
+  bool knows_no_past() const { return facts_.get().knows_no_past || facts_.get().has_lost_history; }
+  ClusterTime horizon_of(const std::string& name) const;  // which a wipe does not take back
 
  private:
   struct Peer {

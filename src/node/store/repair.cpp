@@ -76,6 +76,7 @@ CatchUpAnswer Repair::answer_newcomer(const std::string& name, uint64_t instance
   }
   CatchUpAnswer answer = memory_.before(name, instance);
   answer.all_copied = !newcomer.owed;
+  answer.knows_no_past = memory_.knows_no_past();
   return answer;
 }
 
