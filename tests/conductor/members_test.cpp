@@ -208,6 +208,17 @@ TEST_P(Members, ASecondNodeOfOneNameDisplacesNothing) {
   EXPECT_EQ(std::ranges::find(members, original.name, &Member::name)->address, original.computer.address());
 }
 
+TEST_P(Members, ASecondNodeOfOneNameIsReportedWhileBothRun) {
+  TestNode& original = follower();
+  TestNode& second = add_node(original.name);
+  second.start(seats);
+  run_for(5s);
+  EXPECT_EQ((*leader())->namesakes(), (std::vector<Member>{{original.name, second.computer.address()}}));
+  original.computer.lose_power();
+  run_for(2s);
+  EXPECT_TRUE((*leader())->namesakes().empty());
+}
+
 TEST_P(Members, AKeyThatIsNotANodesCannotJoin) {
   TestNode& stranger = add_node("stranger");
   stranger.start(seats, {.role = Role::agent});

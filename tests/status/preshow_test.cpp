@@ -107,6 +107,12 @@ TEST(Preshow, SeatsMustHearEachOtherWithoutAnyOneNode) {
   EXPECT_THAT(reasons_against(show), ElementsAre(HasSubstr("without node node1, too few seats hear each other")));
 }
 
+TEST(Preshow, ASecondNodeOfOneNameFails) {
+  MadeUpShow show;
+  show.nodes[0].namesakes = {{"node2", {"10.0.0.99", 7400}}};
+  EXPECT_THAT(reasons_against(show), ElementsAre(HasSubstr("a second node node2 runs at 10.0.0.99:7400")));
+}
+
 TEST(Preshow, ALockedClockThatHearsOnlyOneNodeFails) {
   MadeUpShow show;
   show.agents[1].clock.problem = "only one node answers its clock probes";

@@ -83,8 +83,11 @@ bool is_of_an_earlier_release(const std::vector<std::byte>& encoded, size_t size
     of_an_earlier_release =
         size == through_clusters || size == through_until || size + sizeof(ClusterTime) == through_until;
   }
-  if constexpr (std::is_same_v<T, NodeReport>)
-    of_an_earlier_release = size + wire::encoded_size(wire::decode<NodeReport>(encoded)->votes) == encoded.size();
+  if constexpr (std::is_same_v<T, NodeReport>) {
+    const NodeReport report = *wire::decode<NodeReport>(encoded);
+    const size_t through_votes = encoded.size() - wire::encoded_size(report.namesakes);
+    of_an_earlier_release = size == through_votes || size + wire::encoded_size(report.votes) == through_votes;
+  }
   if constexpr (std::is_same_v<T, Holdings>) {
     const size_t through_state = encoded.size() - wire::encoded_size(wire::decode<Holdings>(encoded)->departed_agents);
     of_an_earlier_release =

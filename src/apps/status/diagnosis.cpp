@@ -89,6 +89,11 @@ void diagnose_serving(const NodeStatus& node, ProblemList& problems) {
 
 void diagnose_node(const Overview& overview, const NodeStatus& node, ProblemList& problems) {
   const std::string name = "node " + node.name;
+  if (node.namesake) {
+    problems.add(Severity::error, "node_name_clash",
+                 fmt::format("a second {} runs at {}, and is ignored", name, node.namesake->text()),
+                 "stop it, or give it a name of its own");
+  }
   if (node.state == NodeState::down) {
     std::string advice = "start it again, or a new one with its name";
     if (const uint64_t frames = overview.single_copy_frames(); frames > 0) {

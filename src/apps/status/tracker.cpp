@@ -14,6 +14,16 @@ constexpr Duration kTimeToShare = 4s;  // for the other pages to hand over what 
 
 bool may_hold_frames(const AgentReport& report) { return !report.cameras.empty() || report.uplink.unsaved_frames > 0; }
 
+void note_namesakes(const std::vector<NodeAnswer>& answers, std::map<std::string, NodeStatus>& nodes) {
+  for (const NodeAnswer& answer : answers) {
+    if (!answer.report) continue;
+    for (const Member& second : answer.report->namesakes) {
+      const auto node = nodes.find(second.name);
+      if (node != nodes.end() && node->second.address != second.address) node->second.namesake = second.address;
+    }
+  }
+}
+
 NodeState state_of(const NodeReport& report) {
   if (!report.store.ring_loss.empty()) return NodeState::ring_lost;
   if (report.draining) return NodeState::draining;
@@ -215,6 +225,7 @@ void Tracker::add_nodes(const std::vector<NodeAnswer>& answers, MachineTime now,
     }
     if (report.name == view_.conductor && report.view.conductor == report.name) overview.conductor = report.name;
   }
+  note_namesakes(answers, nodes);
   overview.era = view_.era;
   std::erase_if(nodes_, [&](const auto& entry) { return !nodes.contains(entry.first); });
   for (auto& [name, node] : nodes) {

@@ -152,6 +152,7 @@ class NodeConductor final : public Conductor {
   Votes votes() const override {
     return {static_cast<uint32_t>(election_.seats().count()), election_.voters(status())};
   }
+  std::vector<Member> namesakes() const override { return peers_.namesakes(); }
   Succession succession() const override { return election_.seats().succession(); }
   bool could_take_over() const override {
     if (view_.era == 0 || member_index() == view_.members.size() || !now()) return false;

@@ -51,6 +51,7 @@ class Conductor {
   virtual bool view_is_current() const = 0;       // the conductor is heard, and has no newer one
   virtual std::vector<Member> seats() const = 0;  // those who hold them now
   virtual Votes votes() const = 0;
+  virtual std::vector<Member> namesakes() const = 0;  // nodes that run under the name of another
   virtual conductor::Succession succession() const = 0;
   // It is a member, with the view and the time, and agrees on the seats. If it has a seat, it can also vote, and
   // continue that time.

@@ -6,6 +6,7 @@ namespace framealign::conductor {
 namespace {
 
 constexpr Duration kMemory = 10s;
+constexpr Duration kNamesakeMemory = 3 * kLease;
 constexpr size_t kMaxHostBytes = 255;
 
 bool well_formed(const Beacon& beacon) {
@@ -48,6 +49,9 @@ bool Peers::admit(const Beacon& beacon, MachineTime now) {
   const Peer* holder = find(beacon.status.name);
   if (holder == nullptr) return table_.size() < kMaxMembers;
   if (!holder->live(now) || holder->status.address == beacon.status.address) return true;
+  Namesake& namesake = namesakes_.try_emplace(beacon.status.name, Namesake{.first_heard = now}).first->second;
+  namesake.address = beacon.status.address;
+  namesake.last_heard = now;
   if (now >= next_warning_) {
     next_warning_ = now + kWarningInterval;
     host_.log(Severity::warning,
@@ -70,6 +74,19 @@ void Peers::call(DatagramSocket& socket, const Member& member, const Status& own
 
 void Peers::forget_the_long_silent() {
   std::erase_if(table_, [now = host_.now()](const auto& entry) { return now - entry.second.heard > kMemory; });
+  std::erase_if(namesakes_,
+                [now = host_.now()](const auto& entry) { return now - entry.second.last_heard > kNamesakeMemory; });
+}
+
+// One that starts just after the holder has died is its replacement.
+std::vector<Member> Peers::namesakes() const {
+  std::vector<Member> found;
+  for (const auto& [name, namesake] : namesakes_) {
+    const Peer* holder = find_live(name);
+    if (holder != nullptr && holder->status.address != namesake.address && holder->heard > namesake.first_heard)
+      found.push_back({name, namesake.address});
+  }
+  return found;
 }
 
 const Peer* Peers::find(std::string_view name) const {

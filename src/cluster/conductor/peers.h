@@ -51,8 +51,15 @@ class Peers {
     return table_ | std::views::values | std::views::filter([now = host_.now()](auto& peer) { return peer.live(now); });
   }
   const Table& all() const { return table_; }
+  std::vector<Member> namesakes() const;  // that are ignored, since another node that runs has the name
 
  private:
+  struct Namesake {
+    Address address;
+    MachineTime first_heard;
+    MachineTime last_heard;
+  };
+
   bool admit(const Beacon& beacon, MachineTime now);
 
   Host& host_;
@@ -61,6 +68,7 @@ class Peers {
   MachineTime last_stamp_ = MachineTime::min();
   MachineTime next_warning_ = MachineTime::min();
   Table table_;
+  std::map<std::string, Namesake> namesakes_;
 };
 
 }  // namespace framealign::conductor

@@ -120,6 +120,7 @@ class ClusterNode final : public Node {
       report.store.catching_up_with = {options_.name};
     }
     report.seats = conductor_->seats();
+    report.namesakes = conductor_->namesakes();
     report.votes = conductor_->votes();
     report.capacity = options_.capacity;
     report.ring_limit.value = store_.ring_limit();
