@@ -7,7 +7,8 @@ constexpr Duration kLongestSilence = 100ms;
 constexpr Duration kLongestSilenceWithPulses = 60ms;  // which a store sends on a lossy link
 constexpr Duration kOutageMemory = 5s;                // for so long, what it lost is still in the store's figure
 constexpr double kOverflowLoss = 0.08;
-constexpr Duration kLongestTrickle = 250ms;  // between two payloads
+constexpr Duration kLongestTrickle = 250ms;         // between two payloads
+constexpr Duration kLongestUnacknowledged = 350ms;  // longer than one burst takes to leave a slow link's buffer
 constexpr Duration kLookInterval = 5ms;
 constexpr Duration kShortQueue = 20ms;
 constexpr Duration kPassingQueue = 100ms;   // as a burst of keyframes makes
@@ -31,7 +32,21 @@ void ReaderLink::maintain(MachineTime now) {
   if (up() && heard_lately && std::min(lag_.waiting(now), now - last_progress_) > kUnheardLimit) time_out();
 }
 
+// A store that hears nothing goes on sending for as long as its window lasts, which looks like a small link. But on a
+// small link, the packets that come acknowledge ours.
+void ReaderLink::check_way_out(MachineTime now) {
+  if (lag_.waiting(now) < kLongestSilence) {
+    last_acknowledged_ = now;
+    return;
+  }
+  const LinkFacts path = facts();
+  const bool moved = std::exchange(acknowledged_bytes_, path.delivered_bytes) != path.delivered_bytes;
+  if (moved || path.unacknowledged_bytes == 0) last_acknowledged_ = now;
+  if (now > last_acknowledged_ + kLongestUnacknowledged + 3 * distance()) last_cut_ = now;
+}
+
 void ReaderLink::advance(Advance credit, MachineTime now) {
+  if (up() && subscriptions > 0) check_way_out(now);
   if (!up() || subscriptions == 0 || asked_ - answered_ >= kMaxUnanswered) return;
   useful_from_ = credit.since;
   if (silent(now)) last_room_ = last_outage_ = now;
@@ -68,7 +83,7 @@ bool ReaderLink::warming_up(MachineTime now) const {
 }
 
 bool ReaderLink::flowing(MachineTime now) const {
-  return now < last_payload_ + kLongestTrickle + 3 * distance() && !silent(now);
+  return now < last_payload_ + kLongestTrickle + 3 * distance() && lag_.answered_as_of() >= last_cut_ && !silent(now);
 }
 
 bool ReaderLink::has_room(MachineTime now) const {
@@ -90,6 +105,7 @@ bool ReaderLink::takes_another_camera(MachineTime now) const {
 
 void ReaderLink::on_up() {
   lag_.reset();
+  last_cut_ = MachineTime::min();
   answered_ = asked_;
   answered_until_ = {};
   draining_ = false;

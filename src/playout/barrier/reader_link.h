@@ -48,7 +48,7 @@ class ReaderLink : public NodeLink {
   uint64_t frame_bytes() const { return frame_bytes_; }                 // in all, without padding
   bool warming_up(MachineTime now) const;  // it is new, and its queue says nothing yet of what the path can carry
   MachineTime last_overfilled() const { return last_overfilled_; }  // it lost more than an ordinary path does
-  // Payloads are coming, so its lag is a queue and no outage.
+  // Payloads are coming, and our requests get through, so its lag is a queue and no outage.
   bool flowing(MachineTime now) const;
   bool has_room(MachineTime now) const;
   // It has been full for all the time that its rate covers, and its queue is long or has lasted.
@@ -82,6 +82,7 @@ class ReaderLink : public NodeLink {
   void on_down() override { observer_.on_connection_change(*this); }
   Result<> handle(Message& message) override;
   void take_figures(const SenderFigures& figures);
+  void check_way_out(MachineTime now);
 
   Observer& observer_;
   Lag lag_;
@@ -91,6 +92,9 @@ class ReaderLink : public NodeLink {
   MachineTime last_asked_;
   mutable MachineTime last_packet_;
   mutable MachineTime last_looked_;
+  uint64_t acknowledged_bytes_ = 0;
+  MachineTime last_acknowledged_;  // by the store's kernel, or nothing was owed
+  MachineTime last_cut_ = MachineTime::min();
   Duration handshake_round_trip_{};
   MachineTime last_figures_;
   MachineTime last_room_;
