@@ -54,6 +54,13 @@ TEST(LinkMeter, ALinkThatHoldsMoreThanItWasGivenTakesNoDeliveryBack) {
   EXPECT_EQ(meter.rate(), 0);
 }
 
+TEST(LinkMeter, TotalsThatFallWithAResetConnectionAreNoLoss) {
+  LinkMeter meter;
+  meter.measure({.packets_sent = 2000, .packets_resent = 40}, kStart);
+  meter.measure({.packets_sent = 2100, .packets_resent = 39}, kStart + 50ms);
+  EXPECT_NEAR(meter.loss(), 0.02, 0.005);
+}
+
 TEST(LinkMeter, LossNeedsSomePacketsAndIsForgotten) {
   LinkMeter meter;
   meter.measure({.packets_sent = 2, .packets_resent = 1}, kStart);

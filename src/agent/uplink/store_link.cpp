@@ -47,8 +47,8 @@ void StoreLink::measure() {
     note_lossy_path();
   if (path_.packets_sent < counted_.packets_sent + kPacketsToJudge) return;
   const LinkFacts before = std::exchange(counted_, path_);
-  const double loss = static_cast<double>(path_.packets_resent - before.packets_resent) /
-                      static_cast<double>(path_.packets_sent - before.packets_sent);
+  const uint64_t lost = path_.packets_resent - std::min(path_.packets_resent, before.packets_resent);
+  const double loss = static_cast<double>(lost) / static_cast<double>(path_.packets_sent - before.packets_sent);
   overflows_ = loss > PacingCeiling::kLossOfAFullLink;
   loss_ += (std::min(loss, 1.0) - loss_) * kWeightOfLatest;
 }

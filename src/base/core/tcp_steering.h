@@ -22,6 +22,8 @@ class TcpSteering {
   Order review(const LinkFacts& facts, MachineTime now);
   // Under a limit BBR takes its own gaps for the path's, and can sink to almost nothing. A restart is then harmless.
   void note_limit(std::optional<double> bytes_per_second) { limit_ = bytes_per_second; }
+  // With each review: the least that the socket should wait before it resends, if that has changed.
+  std::optional<Duration> review_timer(const LinkFacts& facts, MachineTime now);
 
  private:
   bool falls_short_of_limit(const LinkFacts& facts, MachineTime now);
@@ -36,6 +38,8 @@ class TcpSteering {
   uint64_t delivered_bytes_ = 0;             // at the last review
   std::optional<Duration> reno_round_trip_;  // as Reno took over
   MachineTime next_reno_ = MachineTime::min();
+  MachineTime short_timer_until_ = MachineTime::min();
+  bool timer_is_short_ = false;
 };
 
 }  // namespace framealign

@@ -27,7 +27,9 @@ void LinkMeter::measure(const LinkFacts& facts, MachineTime now) {
     const auto sent = static_cast<double>(facts.packets_sent - facts_.packets_sent);
     const double kept = std::exp(-sent / kPacketsRemembered);
     lately_sent_ = kept * lately_sent_ + sent;
-    lately_resent_ = kept * lately_resent_ + static_cast<double>(facts.packets_resent - facts_.packets_resent);
+    // A link's totals fall when one of its connections is reset.
+    const uint64_t resent = facts.packets_resent - std::min(facts.packets_resent, facts_.packets_resent);
+    lately_resent_ = kept * lately_resent_ + static_cast<double>(resent);
   }
   facts_ = facts;
   measured_at_ = now;

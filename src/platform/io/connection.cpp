@@ -251,6 +251,7 @@ void Connection::steer(MachineTime now) {
   const TcpSteering::Order order = steering_->review(facts, now);
   if (order != TcpSteering::Order::none)
     restart_congestion_control(socket_.handle(), order == TcpSteering::Order::use_reno);
+  if (const auto least = steering_->review_timer(facts, now)) set_least_resend_time(socket_.handle(), *least);
   if (ceiling_.review(facts, now)) limit_pacing(socket_.handle(), ceiling_.bytes_per_second());
 }
 

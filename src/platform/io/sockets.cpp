@@ -72,6 +72,11 @@ void limit_pacing(int socket, std::optional<double> bytes_per_second) {
   setsockopt(socket, SOL_SOCKET, SO_MAX_PACING_RATE, &limit, sizeof limit);
 }
 
+void set_least_resend_time(int socket, Duration least) {
+  constexpr int kTcpRtoMinUs = 45;  // which the C library does not name yet
+  set_option(socket, IPPROTO_TCP, kTcpRtoMinUs, static_cast<int>(least / 1us));
+}
+
 bool stays_in_this_machine(const Socket& socket) {
   asio::error_code ignored;
   const Endpoint here = socket.local_endpoint(ignored);

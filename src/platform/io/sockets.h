@@ -49,6 +49,7 @@ Result<Socket> adopt_socket(Loop& loop, const Socket::protocol_type& protocol, i
 void prepare_stream(int socket);                              // before it connects or listens
 void restart_congestion_control(int socket, bool with_reno);  // with BBR, where the system allows it
 void limit_pacing(int socket, std::optional<double> bytes_per_second);
+void set_least_resend_time(int socket, Duration least);  // Linux before 6.15 keeps its 200 ms
 bool stays_in_this_machine(const Socket& socket);
 void tune_stream(Socket& socket, bool local);
 
