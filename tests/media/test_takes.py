@@ -94,6 +94,7 @@ class TakesTest(unittest.TestCase):
         self.roll(Camera("moved"), Camera("kept"))
         recorder = self.record("moved kept")
         self.wait_until_it_grows(self.take / "moved.mp4", 2)
+        time.sleep(0.3)
         away = shutil.move(self.take / "moved.mp4", self.cluster.folder)
         wait_until(lambda: recorder.poll() is not None or (self.take / "moved.2.mp4").exists(), "it has noticed")
         last = self.stop(recorder)
