@@ -47,12 +47,11 @@ void Checker::advance(TrueTime now) {
 }
 
 void Checker::settle() {
-  // After the show, recorders rightly wait for as long as frames are still being saved. Then kDrainLimit ends the run.
-  const TrueTime overdue = std::min(findings_.now, run_.end) - run_.history - kLongestWait;
+  const TrueTime overdue = findings_.now - run_.history - kLongestWait;
   std::vector<uint64_t> first_needed(ledgers_.size(), UINT64_MAX);
   TrueTime unwanted = findings_.now;
   for (checking::OutputJudge& output : outputs_) {
-    output.settle(overdue, first_needed);
+    output.settle(overdue, findings_.now - kDrainLimit - kLongestRowLag, first_needed);  // until it has been closed
     unwanted = std::min(unwanted, output.may_subscribe_from());
   }
   for (checking::Ledger& ledger : ledgers_) {

@@ -61,6 +61,7 @@ void Ledger::add(const TakenRow& row) {
 void Ledger::add(const SavedRow& row) {
   Run* run = find_run(row.run);
   if (run == nullptr) return;
+  last_saved_ = std::max(last_saved_, row.heard);
   run->first_saved_at = std::min(run->first_saved_at, row.heard);
   // Reordering moves a frame's seq no further from its index than this.
   const uint64_t reach = info_.b_frames;
@@ -102,6 +103,12 @@ bool Ledger::may_yet_be_saved(const Fact& fact) const {
 
 bool Ledger::all_saving_decided() const {
   return std::ranges::none_of(facts_, [&](const Fact& fact) { return may_yet_be_saved(fact); });
+}
+
+TrueTime Ledger::first_unsaved_at(TrueTime time) const {
+  const auto found = std::ranges::find_if(
+      facts_, [&](const Fact& fact) { return fact.saved ? fact.saved_at > time : may_yet_be_saved(fact); });
+  return found != facts_.end() ? found->captured : kNever;
 }
 
 // Until its clock has first locked, an agent holds each frame a while longer before it takes it.

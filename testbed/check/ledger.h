@@ -59,6 +59,8 @@ class Ledger {
   Duration period() const { return period_; }
   bool may_yet_be_saved(const Fact& fact) const;
   bool all_saving_decided() const;
+  TrueTime first_unsaved_at(TrueTime time) const;  // its capture time; kNever if all were saved by then
+  TrueTime last_saved() const { return last_saved_; }
   Duration time_to_spool(const Fact& fact) const;
   bool agent_died_soon_after(const Fact& fact) const;
   bool bundle_may_be_broken(uint64_t place) const;  // a frame that is reordered with this one was not saved
@@ -92,6 +94,7 @@ class Ledger {
   uint64_t whole_end_ = 0;
   Fact last_taken_;
   TrueTime last_retired_;
+  TrueTime last_saved_ = TrueTime::min();
   TrueTime last_death_ = TrueTime::min();  // that count_on_spool() has had
   bool last_was_unsaved_ = false;
 };

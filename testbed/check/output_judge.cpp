@@ -314,7 +314,20 @@ bool OutputJudge::troubled(Span span) const {
 
 bool OutputJudge::long_dead() const { return state_.faults.dead_from < findings_.now - kSurvivableCut; }
 
-void OutputJudge::settle(TrueTime overdue, std::vector<uint64_t>& first_needed) {
+// A recorder rightly waits for its own cameras' old frames while some of them are still being saved.
+TrueTime OutputJudge::trickles_from(TrueTime lately) const {
+  TrueTime oldest = kNever;
+  bool trickles = false;
+  for (const auto& [camera, track] : tracks_) {
+    oldest = std::min(oldest, ledgers_[camera].first_unsaved_at(lately));
+    trickles |= ledgers_[camera].last_saved() > lately;
+  }
+  constexpr Duration kWaitsBefore = 1s;  // it stands at the last frame that came
+  return trickles && oldest != kNever ? oldest - kWaitsBefore : kNever;
+}
+
+void OutputJudge::settle(TrueTime overdue, TrueTime lately, std::vector<uint64_t>& first_needed) {
+  if (!state_.live() && overdue > findings_.run.start) overdue = std::min(overdue, trickles_from(lately));
   if (long_dead()) overdue = std::max(overdue, findings_.now - kSurvivableCut);
   for (auto& [camera, track] : tracks_) {
     track.settle(passed_, overdue);

@@ -18,7 +18,7 @@ class OutputJudge {
   // Judges the batches received before `before`. One that names an unknown frame waits for it, until `give_up`.
   void judge_queued(TrueTime before, TrueTime give_up);
   // Lowers each camera's `first_needed` to what this output still needs.
-  void settle(TrueTime overdue, std::vector<uint64_t>& first_needed);
+  void settle(TrueTime overdue, TrueTime lately, std::vector<uint64_t>& first_needed);
   void finish();
 
   TrueTime may_subscribe_from() const;  // the earliest capture time that a new subscription could cover
@@ -47,6 +47,7 @@ class OutputJudge {
   Duration unavoidably_early(TrueTime time) const;
   bool troubled(Span span) const;
   bool long_dead() const;
+  TrueTime trickles_from(TrueTime lately) const;
 
   Findings& findings_;
   std::deque<Ledger>& ledgers_;

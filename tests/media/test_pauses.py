@@ -9,6 +9,7 @@ from pathlib import Path
 import numpy
 
 from cluster import PATIENCE, Cluster, wait_until
+from small_show import groups_in
 from studio import FFMPEG, TS_MUXER, Camera, Studio, free_port, raw_now
 from switcher import ROUTER_DELAY_NS, Decoder, Router
 
@@ -25,6 +26,10 @@ class PausesTest(unittest.TestCase):
         self.cluster = self.enterContext(Cluster())
         self.studio = Studio(self.cluster)
         self.folder = self.cluster.folder
+
+    def wait_until_live(self, camera: str) -> None:
+        wait_until(lambda: any(group["frames"] for group in groups_in(
+            self.cluster.run("watch", camera, "--json", "--for", "4").stdout)), f"{camera} is live")
 
     def test_a_long_still_picture_costs_no_frame(self) -> None:
         ingest = self.studio.shell(
@@ -106,7 +111,8 @@ class PausesTest(unittest.TestCase):
         router = Router(self.studio, "--destination program=absent")
         decoder = Decoder(self.studio, router.url("program"))
         wait_until(lambda: "joined" in router.log.read_text(), "the reader joins")
-        wait_until(lambda: router.route("program", "crane").returncode == 0, "the camera is live for the cut")
+        self.wait_until_live("crane")
+        self.assertEqual(router.route("program", "crane").returncode, 0)
         returned = raw_now()
         decoder.wait_for(1)
         self.assertLess(self.studio.exposure_ns(decoder.pictures[0].number) + ROUTER_DELAY_NS, returned + 1e9)
@@ -129,7 +135,8 @@ class PausesTest(unittest.TestCase):
             return int(numpy.abs(numpy.frombuffer(sound.read_bytes()[size - 4 * 48000:size], numpy.int16)).max())
 
         old = read("old")
-        wait_until(lambda: router.route("program", "crane").returncode == 0, "the camera is live for the cut")
+        self.wait_until_live("crane")
+        self.assertEqual(router.route("program", "crane").returncode, 0)
         self.assertEqual(loudest_soon(old), 0)
         self.assertGreater(loudest_soon(read("new")), 2000)
 
