@@ -107,6 +107,20 @@ TEST_F(BlackoutTest, WhatIsStoredIsNotOverwrittenBeforeAMajorityAnswers) {
   EXPECT_FALSE(show.tracker.logbook_to_store(show.now));
 }
 
+TEST_F(BlackoutTest, APageThatWasCutOffDoesNotOutrankTheOthersDisks) {
+  Tracker cut_off;
+  cut_off.update(show.answers(), show.now);
+  show.agents.push_back(MadeUpShow::made_up_agent(1));
+  show.step(5);
+  Tracker page(stored());
+  lose_power();
+  std::vector<NodeAnswer> alone = show.answers();
+  alone.resize(1);
+  cut_off.update(alone, show.now);
+  EXPECT_FALSE(cut_off.logbook_to_store(show.now));
+  EXPECT_THAT(start_with(page, cut_off).went_silent, ElementsAre("pc-0", "pc-1"));
+}
+
 TEST_F(BlackoutTest, ADamagedFileIsIgnored) {
   stored();
   std::fstream(path).seekp(20).put('!');

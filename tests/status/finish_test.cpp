@@ -76,6 +76,12 @@ TEST(Finish, WaitsForWhatTheShowFileExpectsAndHasNeverRun) {
   EXPECT_THAT(WindDown({"iso", "stage"}).awaited(show.step()), awaits_nobody());
 }
 
+TEST(Finish, NamesACameraThatARecordersKeyDoesNotCover) {
+  MadeUpShow show(1);
+  show.add_output("iso").watched[1].supply = Supply::forbidden;
+  EXPECT_THAT(render_gaps(show.step()), HasSubstr("the key of iso does not cover stage-1"));
+}
+
 TEST(Finish, ListsWhatAnEndedTakeLacksOnceOnlyALogbookTellsOfIt) {
   MadeUpShow show(1);
   OutputReport& take = show.add_output("take-1");

@@ -215,8 +215,12 @@ std::string render_gaps(const Overview& overview) {
     if (kept > 0)
       unaligned += fmt::format("{} has {} frames that it kept, though they were not aligned.\n", output.label, kept);
   }
-  if (gaps.size() == 1 && holes.size() == 1) return "No output reports a gap.\n" + unaligned;
-  return (gaps.size() > 1 ? "Gaps:" + lay_out(gaps) : "") +
+  std::string refused;
+  for (const Problem& problem : overview.problems) {
+    if (problem.cause == "forbidden") refused += fmt::format("Whole cameras are missing: {}.\n", problem.what);
+  }
+  if (gaps.size() == 1 && holes.size() == 1 && refused.empty()) return "No output reports a gap.\n" + unaligned;
+  return refused + (gaps.size() > 1 ? "Gaps:" + lay_out(gaps) : "") +
          (holes.size() > 1 ? "Holes in recordings, which their gaps.csv lists by timecode:" + lay_out(holes) : "") +
          unaligned;
 }

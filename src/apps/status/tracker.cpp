@@ -109,7 +109,12 @@ Overview Tracker::update(const std::vector<NodeAnswer>& answers, MachineTime now
     for (const Dismissal& dismissal : answer.report->dismissals) hear(dismissal);
     if (const auto logbook = Logbook::decode(answer.report->logbook)) hear(*logbook, now);
   }
-  if (overview.majority_answers()) hear_stored(now);
+  if (overview.majority_answers()) {
+    hear_stored(now);
+    last_with_majority_ = time_of_day(now);
+  } else if (last_with_majority_) {
+    blind_ = {.from = *last_with_majority_};  // it may be the one that is cut off
+  }
   overview.dismissals = dismissals_;
   review(now, overview);
   cameras_.add_to(overview, now);

@@ -22,7 +22,7 @@ class Tracker {
 
   Overview update(const std::vector<NodeAnswer>& answers, MachineTime now);
   Logbook logbook(MachineTime now) const;
-  // Also has those who would take frames with them if all lost power now. Empty until the stored one has been read.
+  // Also has those who would take frames with them if all lost power now. Empty unless a majority answers.
   std::optional<Logbook> logbook_to_store(MachineTime now) const;
   bool take_wish_for_logbooks(MachineTime now);
 
@@ -74,6 +74,7 @@ class Tracker {
   ClusterTime last_capture_{};
   std::optional<Logbook> stored_;
   BlindSpell blind_;
+  std::optional<WallTime> last_with_majority_;
   MachineTime compare_at_ = MachineTime::max();
 };
 
