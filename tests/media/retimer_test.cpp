@@ -121,6 +121,19 @@ TEST(DeclaredDelay, APathThatStaysSlowerIsAGapUntilItRecovers) {
   EXPECT_LT(by_clock.worst_live_ms, 1);
 }
 
+TEST(DeclaredDelay, AQueueThatDrainsSlowlyEndsTheGap) {
+  for (const double step : {0.02, 0.11}) {
+    for (const double frames_to_drain : {60.0, 240.0}) {
+      const Verdict verdict = with_declared_delay(4800, [&](int frame) {
+        const double share = frame < 600 ? 0 : std::clamp(1 - (frame - 1500) / frames_to_drain, 0.0, 1.0);
+        return Sent{frame / 60.0, frame / 60.0, step * share};
+      });
+      EXPECT_LT(verdict.worst_live_ms, 2) << step << " " << frames_to_drain;
+      EXPECT_GT(verdict.live_share, 0.6) << step << " " << frames_to_drain;
+    }
+  }
+}
+
 // Both give the same stamps at the same moments, so one of them is wrong, or else the other is off air for good.
 TEST(Twins, APathThatSlowsByWholePeriodsAndADropThatTheStampsHide) {
   const auto step = [](int frame) { return frame >= 600 ? 0.05 : 0; };

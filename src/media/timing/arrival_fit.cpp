@@ -78,6 +78,8 @@ void ArrivalFit::follow(const Line& line, const Point& point, std::deque<Capture
     const bool refits = lateness < -kOnLine / 4 || point.arrival > fitted_at_ + kFitInterval;
     const Line fitted = refits ? fit() : line;
     if (refits) adopt(fitted, point);
+    // A queue drains in steps that are too small to be measured afresh, and those would tilt the line.
+    if (slower_by_ > 0ns && quick_line_ && quick_line_->lateness(point) < kOnLine) return measure_as_quick_again();
     last_on_line_ = point.arrival;
     while (!held_.empty()) release(fitted.at(held_.front().stamp.time), "", out);
     return;
@@ -94,6 +96,11 @@ void ArrivalFit::measure_afresh(bool same_stamps) {
   following_ = false;
   points_.clear();
   usual_lateness_ = {};
+}
+
+void ArrivalFit::measure_as_quick_again() {
+  slower_by_ = {};
+  measure_afresh(false);
 }
 
 void ArrivalFit::measure(const Point& point, std::deque<Captured>& out) {
@@ -128,6 +135,7 @@ void ArrivalFit::measure(const Point& point, std::deque<Captured>& out) {
 void ArrivalFit::judge_step(Duration step, bool may_hide_drops) {
   const bool is_whole = std::chrono::abs((step + period() / 2) % period() - period() / 2) < kNear;
   if (step > 0ns && may_hide_drops && (is_whole || step > kLongestPath)) return;
+  if (slower_by_ == 0ns) quick_line_ = line_;
   slower_by_ += step;
   if (slower_by_ < kTooEarly) slower_by_ = {};
 }

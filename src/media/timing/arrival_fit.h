@@ -40,6 +40,7 @@ class ArrivalFit {
   };
 
   void follow(const Line& line, const Point& point, std::deque<Captured>& out);
+  void measure_as_quick_again();
   void measure(const Point& point, std::deque<Captured>& out);
   void measure_afresh(bool same_stamps);
   void judge_step(Duration step, bool may_hide_drops);
@@ -59,9 +60,10 @@ class ArrivalFit {
   std::optional<Line> line_;  // the last that was proved
   bool following_ = false;
   bool moved_earlier_ = false;
-  bool compares_lines_ = false;  // the one being measured with the last
-  Duration slower_by_{};         // than when the declared delay held
-  Duration usual_lateness_{};    // three frames in four are quicker
+  bool compares_lines_ = false;     // the one being measured with the last
+  Duration slower_by_{};            // than when the declared delay held
+  std::optional<Line> quick_line_;  // from before it became slower
+  Duration usual_lateness_{};       // three frames in four are quicker
   Duration tolerance_{};
   MachineTime last_on_line_{};
   MachineTime fitted_at_{};
