@@ -19,4 +19,4 @@ The next call is awaited on another thread all along, and replaces a connection 
 Owning the port and handing libavformat the socket is not possible in its version 5.1. Its timeout cannot be changed once the connection is open, so the handshake is timed from outside.
 
 ## Cost
-One more thread. An encoder that hangs with its connection open now looks like a still.
+One more thread.

@@ -1,7 +1,10 @@
 """An RTMP encoder's silence may be a still picture, or its end."""
 import shlex
 import signal
+import socket
+import subprocess
 import unittest
+from urllib.parse import urlsplit
 
 from cluster import PATIENCE, Cluster, wait_until
 from studio import FFMPEG, Studio, free_port
@@ -37,6 +40,23 @@ class RtmpSilenceTest(unittest.TestCase):
         self.assertEqual(self.encoder(4).wait(PATIENCE), 0)
         self.studio.signal(first, signal.SIGCONT)
         self.assertNotEqual(first.wait(PATIENCE), 0)
+
+    def test_an_encoder_that_hangs_ends_its_run(self) -> None:
+        encoder = self.encoder(600)
+        wait_until(lambda: any(camera["mbps"] for camera in self.cluster.status()["cameras"]), "pictures come")
+        self.studio.signal(encoder, signal.SIGSTOP)
+        self.addCleanup(self.studio.signal, encoder, signal.SIGKILL)
+        wait_until(lambda: self.log.read_text().count("waiting for a keyframe") > 1, "its run has ended")
+
+    def test_an_idle_connection_does_not_keep_a_restarted_encoder_out(self) -> None:
+        first = self.encoder(600)
+        wait_until(lambda: any(camera["mbps"] for camera in self.cluster.status()["cameras"]), "pictures come")
+        idle = self.enterContext(socket.create_connection(("127.0.0.1", urlsplit(self.url).port), timeout=4))
+        self.studio.signal(first, signal.SIGKILL)
+        self.assertEqual(idle.recv(1), b"")
+        listeners = ["ss", "-Hltn", f"sport = :{urlsplit(self.url).port}"]
+        wait_until(lambda: subprocess.check_output(listeners), "it listens again")
+        self.assertEqual(self.encoder(2).wait(PATIENCE), 0)
 
 
 if __name__ == "__main__":

@@ -86,10 +86,14 @@ class RtmpInput final : public Input {
 
   std::unique_ptr<Call> await_call() const {
     auto call = std::make_unique<Call>();
-    call->keep_waiting = [this, alone_at = std::chrono::steady_clock::now()]() mutable {
+    call->keep_waiting = [this, alone_at = std::chrono::steady_clock::now(), came_second = false]() mutable {
       const auto now = std::chrono::steady_clock::now();
-      if (!connection_at(from_.address, connection_)) alone_at = now;
-      return !stopping_ && now - alone_at < kSessionSilentAfter;  // or it has not got through its handshake
+      if (!connection_at(from_.address, connection_)) {
+        alone_at = now;
+        came_second = connection_ >= 0;
+      }
+      // Nothing listens during a handshake, and an encoder whose stream has just ended will call again.
+      return !stopping_ && now - alone_at < (came_second && connection_ < 0 ? kReplacedAfter : kSessionSilentAfter);
     };
     call->code = call->demuxer.open_url("flv", from_.url() + std::string(kNobodysPath),
                                         {{"rtmp_listen", "1"}, {"protocol_whitelist", "rtmp,tcp"}}, call->keep_waiting);
@@ -126,7 +130,6 @@ class RtmpInput final : public Input {
     const auto has_rival = [this] { return caller_ && caller_->code >= 0; };
     call.keep_waiting = [&] {
       answer(0s);
-      sink_.note_connected();
       return keep_waiting() && !(has_rival() && host_.now() - heard_at > kReplacedAfter);
     };
     read_session(call.demuxer, call.keep_waiting, sink_, host_, [&] {
