@@ -256,9 +256,11 @@ TEST_F(DiskFaultsTest, AddedNodesAreRememberedThroughABlackout) {
   for (const Seat& seat : seats) seat.computer->lose_power();
   seats[0].drive->contents() = {};
   for (const size_t index : order_) start_node(index);
-  ASSERT_TRUE(becomes_ready(1));
+  EXPECT_FALSE(becomes_ready(1));  // the added node may have the last copy of what was wiped
   EXPECT_THAT(report_of(1).view.members,
               testing::Contains(Member{"added", seats[added].computer->address(), MemberState::absent}));
+  start_node(added);
+  EXPECT_TRUE(becomes_ready(1));
 }
 
 TEST_F(DiskFaultsTest, ANodeThatIsGoneIsNotAwaitedOnceTheRingsHaveOutlivedItsFrames) {
@@ -281,6 +283,33 @@ TEST_F(DiskFaultsTest, ANodeThatStartsOnADeadDiskKeepsNoWholeOneUnready) {
   restart(second_);
   EXPECT_TRUE(becomes_ready(second_));
   EXPECT_EQ(short_of_two_among({second_, third_}), 0);
+}
+
+TEST_F(DiskFaultsTest, AWholeNodeIsNotReadyWhileAWipedOneWaitsForASlowRing) {
+  end_the_show(5s);
+  const Duration usual = std::exchange(seats[first_].drive->read_latency, 5s);
+  restart(first_);
+  wipe(second_);
+  restart(third_);
+  world.run_until([&] { return report_of(third_).ready; }, 15s);
+  ASSERT_GT(short_of_two_among(order_), 0);
+  EXPECT_FALSE(report_of(third_).ready);
+  EXPECT_THAT(report_of(third_).store.catching_up_with, testing::Contains(report_of(first_).name));
+  seats[first_].drive->read_latency = usual;
+  EXPECT_TRUE(becomes_ready(third_));
+  EXPECT_EQ(short_of_two_among(order_), 0);
+}
+
+TEST_F(DiskFaultsTest, NorWhileAWipedOneWaitsForAnAbsentNode) {
+  end_the_show(5s);
+  seats[first_].computer->lose_power();
+  wipe(second_);
+  restart(third_);
+  EXPECT_FALSE(becomes_ready(third_));
+  ASSERT_GT(short_of_two_among(order_), 0);
+  start_node(first_);
+  EXPECT_TRUE(becomes_ready(third_));
+  EXPECT_EQ(short_of_two_among(order_), 0);
 }
 
 TEST_F(DiskFaultsTest, AnOldDiskDoesNotBringARetiredNodeBack) {

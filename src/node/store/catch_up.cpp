@@ -53,7 +53,7 @@ void CatchUp::ask() {
   for (const Member& member : view_.members) {
     if (member.name == hello_.name) continue;
     Witness& witness = witnesses_.to(member);
-    if (!witness.answer.all_copied) witness.send(CatchUpRequest{});
+    if (!witness.answer.all_copied || witness.answer.knows_no_past) witness.send(CatchUpRequest{});
     has_heard_all &= witness.answer.has_read_its_ring || member.state == MemberState::absent;
     has_met_all &= witness.answer.has_read_its_ring;
     is_told_the_past |= witness.answer.has_read_its_ring && !witness.answer.knows_no_past;
@@ -73,7 +73,7 @@ bool CatchUp::try_to_finish() {
   if (!store_.caught_up()) store_.note_caught_up();
   // A new cluster with a seat yet to start looks just like one whose other disks were all wiped. Its readers need not
   // wait, but nobody may take it that every frame has two copies.
-  if (facts_.get().knows_no_past) return false;
+  if (facts_.get().knows_no_past || !awaited().empty()) return false;
   facts_.change([](Facts& facts) {
     facts.has_lost_history = false;
     facts.found_until = ClusterTime::max();
@@ -91,7 +91,16 @@ bool CatchUp::has_lost_history() const {
          std::ranges::any_of(witnesses_, knows_of_more);
 }
 
-// An absent member may hold the last copy of what this disk has lost. If it has lost nothing, that member's absence
+std::vector<std::string> CatchUp::awaited() const {
+  const auto lacks_its_past = [this](const Member& member) {
+    const Witness* witness = witnesses_.find(member.name);
+    return member.state != MemberState::absent && witness != nullptr && witness->answer.knows_no_past;
+  };
+  return awaited(has_lost_history() || facts_.get().knows_no_past ||
+                 std::ranges::any_of(view_.members, lacks_its_past));
+}
+
+// An absent member may hold the last copy of what a disk has lost. If none has lost anything, that member's absence
 // must not keep a restarted node out of service.
 bool CatchUp::can_do_without(const Member& member, bool lost_history) const {
   if (member.state == MemberState::absent) {

@@ -18,7 +18,7 @@ class CatchUp {
   CatchUp(Host& host, Store& store, Repair& repair, LastingFacts& facts, const View& view, Hello self);
 
   // The members that have yet to say so. It names itself only if it is the last.
-  std::vector<std::string> awaited() const { return awaited(has_lost_history() || facts_.get().knows_no_past); }
+  std::vector<std::string> awaited() const;
   bool try_to_finish();
 
  private:
