@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <fstream>
+
 #include "io/harness.h"
 #include "platform/access/crypto.h"
 #include "platform/access/datagram_seal.h"
@@ -65,6 +67,26 @@ TEST(KeyFolder, KeepsOneValidKeyForEachNameAndNeverReplacesACluster) {
   EXPECT_EQ(records[0].grant.id(), second.grant.id());
   EXPECT_FALSE(records[0].revoked);
   EXPECT_TRUE(records[1].revoked);
+}
+
+TEST(KeyFolder, NodesKeyFilesCarryTheRevocationsThoughAnAppendWasTorn) {
+  const TempFolder temp;
+  const KeyFolder keys = must(KeyFolder::create(temp / "keys"));
+  const fs::path node = must(keys.issue({"node-a", Role::node}));
+  const fs::path agent = must(keys.issue({"stage", Role::agent}));
+  const Key before = must(Key::load(node));
+  const KeyId guest = must(Key::load(must(keys.issue({"guest", Role::viewer})))).grant.id();
+  std::ofstream(node, std::ios::app) << "revoked 04";
+  must(keys.mark_revoked(guest));
+  must(keys.tell_node_keys({guest}));
+  const uintmax_t size = fs::file_size(node);
+  must(keys.tell_node_keys({guest}));
+
+  EXPECT_EQ(fs::file_size(node), size);
+  EXPECT_EQ(must(Key::load(node)).revoked, RevokedKeys{guest});
+  EXPECT_EQ(must(Key::load(node)).grant.id(), before.grant.id());
+  EXPECT_EQ(must(Key::load(must(keys.issue({"node-b", Role::node})))).revoked, RevokedKeys{guest});
+  EXPECT_TRUE(must(Key::load(agent)).revoked.empty());
 }
 
 TEST(KeyFile, PaddedLinesAreTrimmedAndANamesOwnSpaceIsNot) {

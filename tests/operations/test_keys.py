@@ -109,8 +109,9 @@ class KeysTest(unittest.TestCase):
         cluster.run("key", "revoke", "guest").check_returncode()
         self.assertEqual(work(), [False, False])
 
-    def test_revocations_outlast_the_data_folders_and_check_notices_if_all_is_lost(self) -> None:
+    def test_revocations_outlast_the_machines_and_check_notices_if_all_is_lost(self) -> None:
         cluster = self.cluster
+        backup = {file: file.read_text() for file in (cluster.folder / "keys").glob("node-*.key")}
         guest = cluster.run("key", "issue", "guest", "--role", "viewer").stdout.strip()
         cluster.run("status", "--key", guest).check_returncode()
         cluster.run("key", "revoke", "guest").check_returncode()
@@ -119,6 +120,12 @@ class KeysTest(unittest.TestCase):
         self.assertIn("is revoked", cluster.run("status", "--key", guest).stdout)
         self.assertIn("ok    revoked keys", cluster.run("check").stdout)
 
+        cluster.restart_all_nodes(clear_machine=True)
+        self.assertIn("is revoked", cluster.run("status", "--key", guest).stdout)
+        self.assertIn("ok    revoked keys", cluster.run("check").stdout)
+
+        for file, text in backup.items():
+            file.write_text(text)
         cluster.restart_all_nodes(clear_machine=True)
         self.assertRegex(cluster.run("check").stdout, r'FAIL  revoked keys.*\n.*node1 still takes 1 .*"guest"')
         cluster.run("key", "revoke", "guest").check_returncode()

@@ -126,6 +126,9 @@ Result<int> revoke(const KeyOptions& options, const KeyFolder& keys, const Resol
   const Result<RevokedKeys> revoked = mark_revoked(options, keys, cluster);
   if (!revoked) return tl::unexpected(revoked.error());
 
+  if (const Result<> told = keys.tell_node_keys(*revoked); !told)
+    fmt::print("A node that is installed afresh from its key file would not know of this: {}\n", told.error());
+
   const std::vector<Address> nodes = members_of(**host, cluster);
   const std::vector<RevokeOutcome> outcomes = revoke_at(**host, nodes, *revoked);
   size_t confirmed = 0;

@@ -1,3 +1,5 @@
+#include <fcntl.h>
+
 #include <map>
 #include <sstream>
 
@@ -32,6 +34,8 @@ std::string only(const Fields& fields, const std::string& name) {
   return fields.count(name) == 1 ? fields.find(name)->second : std::string();
 }
 
+std::string revoked_line(const KeyId& id) { return fmt::format("revoked {}\n", to_hex(id)); }
+
 }  // namespace
 
 std::optional<Key> Key::parse(const std::string& text) {
@@ -41,6 +45,7 @@ std::optional<Key> Key::parse(const std::string& text) {
   Key key{.grant = {{only(fields, "name"), *role, {}}}};
   for (const auto& [name, value] : fields) {
     if (name == "camera") key.grant.identity.cameras.push_back(value);
+    if (KeyId id{}; name == "revoked" && from_hex(value, id)) key.revoked.insert(id);
   }
   const bool complete = from_hex(only(fields, "serial"), std::as_writable_bytes(std::span(&key.grant.serial, 1))) &&
                         from_hex(only(fields, "secret"), key.secret) &&
@@ -62,9 +67,20 @@ std::string Key::text() const {
   for (const std::string& pattern : grant.identity.cameras) text += fmt::format("camera {}\n", pattern);
   text += fmt::format("serial {}\nsecret {}\n", to_hex(std::as_bytes(std::span(&grant.serial, 1))), to_hex(secret));
   if (cluster_secret) text += fmt::format("cluster {}\n", to_hex(*cluster_secret));
+  for (const KeyId& id : revoked) text += revoked_line(id);
   return text;
 }
 
 Result<> Key::save(const std::filesystem::path& file) const { return write_private_file(file, text(), IfExists::fail); }
+
+Result<> Key::add_revoked(const std::filesystem::path& file, const RevokedKeys& keys) const {
+  std::string lines;
+  for (const KeyId& id : keys) lines += revoked.contains(id) ? "" : revoked_line(id);
+  if (lines.empty()) return {};
+  return Descriptor::open(file, O_WRONLY | O_APPEND).and_then([&](const Descriptor& out) {
+    // The last line may have no end.
+    return out.write(bytes_of("\n" + lines)).and_then([&] { return out.sync(); });
+  });
+}
 
 }  // namespace framealign

@@ -51,13 +51,16 @@ Result<KeyFolder> KeyFolder::open(const fs::path& folder) {
 }
 
 Result<fs::path> KeyFolder::issue(const Identity& identity, fs::path file) const {
-  const Result<Key> key = issuer_.issue(identity);
+  Result<Key> key = issuer_.issue(identity);
   if (!key) return tl::unexpected(key.error());
   const auto records = list();
   if (!records) return tl::unexpected(records.error());
   const auto has_the_name = [&](const Record& old) { return old.grant.identity.key_name == identity.key_name; };
   if (std::ranges::any_of(*records, [&](const Record& old) { return has_the_name(old) && !old.revoked; })) {
     return failure("there is already a key named \"{}\"; revoke it first, or choose another name", identity.key_name);
+  }
+  for (const auto& [grant, revoked] : *records) {
+    if (revoked && identity.role == Role::node) key->revoked.insert(grant.id());
   }
   if (file.empty()) {
     if (identity.key_name.find('/') != std::string::npos) return failure("a name with a slash needs --output FILE");
@@ -95,6 +98,18 @@ Result<> KeyFolder::mark_revoked(const KeyId& id) const {
   if (!fs::exists(revoked, error)) fs::rename(record_file(folder_, id, kIssued), revoked, error);
   if (error) return failure("cannot write {}: {}", revoked.string(), error.message());
   return sync_folder_of(revoked);
+}
+
+Result<> KeyFolder::tell_node_keys(const RevokedKeys& revoked) const {
+  Result<> outcome;
+  std::error_code error;
+  for (const fs::path& file : fs::directory_iterator(folder_, error)) {
+    const Result<Key> key = Key::load(file);
+    if (!key || key->cluster_secret != issuer_.cluster_secret() || revoked.contains(key->grant.id())) continue;
+    if (Result<> added = key->add_revoked(file, revoked); !added) outcome = std::move(added);
+  }
+  if (error) return failure("cannot list {}: {}", folder_.string(), error.message());
+  return outcome;
 }
 
 }  // namespace framealign

@@ -24,6 +24,7 @@ class KeyFolder {
   Result<std::filesystem::path> issue(const Identity& identity, std::filesystem::path file = {}) const;
   Result<std::vector<Record>> list() const;  // by name
   Result<> mark_revoked(const KeyId& id) const;
+  Result<> tell_node_keys(const RevokedKeys& revoked) const;  // the files here, from which nodes are installed
   const std::filesystem::path& path() const { return folder_; }
 
  private:

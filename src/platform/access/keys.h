@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -18,6 +19,8 @@ namespace framealign {
 
 using Secret = std::array<std::byte, 32>;
 using KeyId = std::array<std::byte, 16>;  // the role, then a hash of the grant; not secret
+// It only ever grows, so two nodes agree once they have exchanged theirs, in any order.
+using RevokedKeys = std::set<KeyId>;
 
 inline constexpr size_t kMaxGrantBytes = 8192;
 
@@ -36,11 +39,14 @@ struct Key {
   Grant grant;
   Secret secret{};
   std::optional<Secret> cluster_secret;  // in a node's key
+  RevokedKeys revoked;                   // likewise, for a node that is installed afresh from it
 
   static std::optional<Key> parse(const std::string& text);
   std::string text() const;
   static Result<Key> load(const std::filesystem::path& file);  // refuses a file that others can read
   Result<> save(const std::filesystem::path& file) const;      // private, and never over an existing file
+  // Appends those that `file`, which this was loaded from, lacks. So it keeps its owner, and a crash cannot lose it.
+  Result<> add_revoked(const std::filesystem::path& file, const RevokedKeys& keys) const;
 };
 
 // Makes a cluster's keys.

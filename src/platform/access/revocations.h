@@ -1,7 +1,6 @@
 #pragma once
 
 #include <filesystem>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -10,8 +9,6 @@
 
 namespace framealign {
 
-// It only ever grows, so two nodes agree once they have exchanged theirs, in any order.
-using RevokedKeys = std::set<KeyId>;
 inline constexpr size_t kMaxRevokedKeys = 100'000;
 
 // From an admin or a node. The driver takes it, so protocol logic never sees it. An empty one only asks for the answer.
