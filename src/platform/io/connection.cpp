@@ -47,8 +47,13 @@ void Connection::open(Channel channel) {
   asio::error_code ignored;
   local_ = channel.socket.local_endpoint(ignored).protocol().family() == AF_UNIX;
   if (!stays_in_this_machine(channel.socket)) steering_.emplace();
-  if (steering_ && tcp_.read(channel.socket.native_handle(), board_.loop().now()).least_round_trip >= kFarPath)
-    keep_repairs_prompt(channel.socket.native_handle());
+  if (const int handle = channel.socket.native_handle(); steering_) {
+    if (tcp_.read(handle, board_.loop().now()).least_round_trip >= kFarPath) {
+      keep_repairs_prompt(handle);
+    } else {
+      keep_repairs_wide(handle, packet_bytes(handle));
+    }
+  }
   socket_.adopt(std::move(channel.socket));
   transport_ = std::move(channel.transport);
   peer_address_ = std::move(channel.peer_address);

@@ -50,6 +50,7 @@ void prepare_stream(int socket);                              // before it conne
 void restart_congestion_control(int socket, bool with_reno);  // with BBR, where the system allows it
 void limit_pacing(int socket, std::optional<double> bytes_per_second);
 void set_least_resend_time(int socket, Duration least);  // Linux before 6.15 keeps its 200 ms
+uint32_t packet_bytes(int socket);                       // of data, in a full one
 bool stays_in_this_machine(const Socket& socket);
 void tune_stream(Socket& socket, bool local);
 
