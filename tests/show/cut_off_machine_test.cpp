@@ -74,6 +74,31 @@ TEST_F(CutOffMachine, ATakeInsideACutIsKept) {
   expect_all_given(recorder);
 }
 
+TEST_F(CutOffMachine, ATakeInsideACutIsAlignedThoughItsAgentIsStoppedBeforeTheLinkReturns) {
+  const Viewer& recorder = watch({.mode = kComplete});
+  earlier_take();
+  machine.computer.cut_off();
+  rig.world.run_for(3s);
+  stage.begin_take();
+  rig.world.run_for(10s);
+  stage.end_take();
+  rig.world.run_for(1s);
+  bool finished = false;
+  machine.agent->finish([&] { finished = true; });
+  rig.world.run_for(2s);
+  EXPECT_GE(machine.agent->uplink_report().unsaved_frames, 490);
+  const size_t groups_before = recorder.groups.size();
+  machine.computer.heal();
+  ASSERT_TRUE(rig.world.run_until([&] { return finished; }, 10s));
+  rig.world.run_for(10s);
+  size_t released = 0;
+  for (const Group& group : std::span(recorder.groups).subspan(groups_before)) {
+    released += std::ranges::count_if(group.frames, [](const Frame& frame) { return frame.camera->name == "stage"; });
+    EXPECT_TRUE(group.gaps.empty());
+  }
+  EXPECT_GE(released, 490);
+}
+
 TEST_F(CutOffMachine, ABacklogThatTheRecorderMovedOnFromIsKept) {
   const Viewer& recorder = watch({.mode = kComplete, .patience = 10s, .keep_unaligned = true});
   stage.begin_take();

@@ -22,6 +22,8 @@ class CameraFeed final : CameraLog::Observer {
   void tick(MachineTime now);
 
   EncoderSession* open_take() const { return !takes_.empty() && takes_.back()->open() ? takes_.back().get() : nullptr; }
+  bool has_takes() const { return !takes_.empty(); }
+  bool awaits_name() const { return has_takes() && claim_ == ClaimState::pending; }
   std::optional<CameraPhase> phase(MachineTime now) const;
   size_t unlogged_frames() const;
   // How long nothing has used the name. Until then the feed remembers the last instant, for the next run to follow.

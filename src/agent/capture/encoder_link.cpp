@@ -36,6 +36,12 @@ void EncoderLink::on_closed(const std::string& /*reason*/) {
   link_.reset();
 }
 
+void EncoderLink::hang_up() {
+  if (closed()) return;
+  for (auto& [number, slot] : slots_) detach(slot, true);
+  on_closed({});
+}
+
 void EncoderLink::tick(MachineTime now) {
   if (closed()) return;
   if (!greeted_ && now - connected_ > kHelloWithin) return refuse("no Hello came");

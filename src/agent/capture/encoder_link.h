@@ -21,6 +21,7 @@ class EncoderLink final : public Link::Handler {
   void on_message(Message& message) override;
   void on_closed(const std::string& reason) override;
   void tick(MachineTime now);
+  void hang_up();  // once it has been told the names of its last frames
   bool closed() const { return !link_; }
   void report_refusals(std::vector<CameraReport>& reports) const;  // of names that are busy on this machine
 

@@ -33,6 +33,18 @@ class IntakeImpl final : public Intake {
         .map([this](std::unique_ptr<Listener>&& listener) { listener_ = std::move(listener); });
   }
 
+  void close() override {
+    listener_.reset();
+    context_.closing = true;
+    for (const auto& encoder : encoders_) encoder->hang_up();
+    std::erase_if(feeds_, [](const auto& entry) { return !entry.second.awaits_name(); });
+    context_.closing = false;  // the rest are in the spool, so they can wait for the clock too
+  }
+
+  bool awaits_names() const override {
+    return std::ranges::any_of(feeds_, [](const auto& entry) { return entry.second.has_takes(); });
+  }
+
   PhaseReport phases() const override {
     const MachineTime now = context_.host.now();
     PhaseReport report{.era = std::max(context_.clock.at(now).value_or(ClockReading{}).era,

@@ -25,6 +25,10 @@ class Intake {
                                                const View& view, CameraLogs& logs);
   virtual ~Intake() = default;  // ends every open run
 
+  // Takes no more frames, and ends every run. Takes that wait for their name stay, since only it can time them.
+  virtual void close() = 0;
+  virtual bool awaits_names() const = 0;  // once closed
+
   virtual PhaseReport phases() const = 0;
   virtual std::vector<CameraReport> take_reports() = 0;
   virtual size_t unlogged_frames() const = 0;  // they wait for a clock or an anchor

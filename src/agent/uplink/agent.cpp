@@ -39,8 +39,9 @@ class CaptureAgent final : public Agent {
     if (intake_) {
       closed_ = intake_->closed_cameras();
       for (const CameraReport& camera : intake_->take_reports()) closed_.push_back({camera.name, 0ns, true});
+      intake_->close();
+      closed_intake_ = std::move(intake_);
     }
-    intake_.reset();
     on_finished_ = std::move(done);
     finish_began_ = host_.now();
   }
@@ -49,7 +50,11 @@ class CaptureAgent final : public Agent {
     return on_finished_ && host_.now() - std::max(finish_began_, uplink_.last_saved()) > kLeastHistory;
   }
 
-  void spool_at_once() override { uplink_.spool_at_once(); }
+  void spool_at_once() override {
+    closed_intake_.reset();
+    uplink_.spool_at_once();
+  }
+
   uint64_t unspooled_frames() const override { return uplink_.unspooled_frames(); }
   bool spool_is_empty() const override { return !spool_ || spool_->empty(); }
 
@@ -72,7 +77,8 @@ class CaptureAgent final : public Agent {
     follower_.maintain(host_.now());
     ++ticks_;
     if (intake_ && ticks_ % kTicksPerPhaseReport == 0) follower_.report(intake_->phases());
-    const bool finished = on_finished_ && uplink_.idle();
+    if (closed_intake_ && !closed_intake_->awaits_names()) closed_intake_.reset();
+    const bool finished = on_finished_ && !closed_intake_ && uplink_.idle();
     if (finished || ticks_ % kTicksPerReport == 0) report(finished);
     if (!finished) return;
     uplink_.say_goodbye();
@@ -118,6 +124,7 @@ class CaptureAgent final : public Agent {
   std::unique_ptr<Spool> spool_;
   Uplink uplink_;
   std::unique_ptr<Intake> intake_;
+  std::unique_ptr<Intake> closed_intake_;  // while its takes wait for their names
   std::function<void()> on_finished_;
   MachineTime began_ = host_.now();
   MachineTime finish_began_;
