@@ -76,6 +76,37 @@ TEST(Finish, WaitsForWhatTheShowFileExpectsAndHasNeverRun) {
   EXPECT_THAT(WindDown({"iso", "stage"}).awaited(show.step()), awaits_nobody());
 }
 
+TEST(Finish, WaitsForAnOutputOfTheShowFileThatHasNeverReported) {
+  MadeUpShow show(0);
+  show.runners.push_back({.name = "truck", .instance = 1, .runner = Runner::gateway, .tasks = {{.name = "iso"}}});
+  EXPECT_THAT(WindDown().awaited(show.step()), ElementsAre(HasSubstr("the show file expects iso;")));
+  show.outputs.push_back({.name = "iso", .instance = 2, .complete = true, .last_instant = show.cluster_now() + 1h});
+  EXPECT_THAT(WindDown().awaited(show.step()), awaits_nobody());
+}
+
+TEST(Finish, WaitsForARecordingThatFailsThoughOneOfItsNameHasReadToTheEnd) {
+  MadeUpShow show(0);
+  show.runners.push_back({.name = "truck",
+                          .instance = 1,
+                          .runner = Runner::gateway,
+                          .tasks = {{.name = "iso", .failure = "no space left"}, {.name = "iso"}}});
+  show.outputs.push_back({.name = "iso", .instance = 2, .complete = true, .last_instant = show.cluster_now() + 1h});
+  EXPECT_THAT(WindDown().awaited(show.step()), ElementsAre(HasSubstr("the show file expects iso;")));
+  show.outputs[0].complete = false;
+  EXPECT_THAT(WindDown().awaited(show.step()), awaits_nobody());
+}
+
+TEST(Finish, WaitsForAGatewayThatWasStoppedBeforeTheCameras) {
+  for (const Duration stopped_for : {5s, 60s}) {
+    Overview overview = MadeUpShow(0).step();
+    overview.roll.parts = {{"truck", Runner::gateway}};
+    overview.runners = {{{.silence = stopped_for, .latest = {.goodbye = true}}, {"truck", 1, 1, Runner::gateway}}};
+    overview.cameras = {{.name = "stage", .silence = 10s}};
+    EXPECT_THAT(WindDown().awaited(overview),
+                ElementsAre(HasSubstr(stopped_for > 10s ? "the show file expects truck;" : WindDown::kCounting)));
+  }
+}
+
 TEST(Finish, NamesACameraThatARecordersKeyDoesNotCover) {
   MadeUpShow show(1);
   show.add_output("iso").watched[1].supply = Supply::forbidden;

@@ -102,7 +102,17 @@ TEST_F(ReportBoardTest, TheShowFileThatWasChangedLastCountsForAsLongAsAMachineHa
   world.run_for(5s);
   board.post(older);
   EXPECT_EQ(report().roll.parts.size(), 1U);
+}
+
+TEST_F(ReportBoardTest, AndAfterwardsUntilAnAgentBeginsAShowWithoutOne) {
+  board.post(ShowReport{.instance = 1, .roll = {WallTime(1h), {{"stage"}, {"truck", Runner::gateway}}}});
   world.run_for(5s);
+  board.post(ShowReport{.instance = 1, .number = 1, .process = {.goodbye = true}});
+  world.run_for(1min);
+  agent.process.uptime = 1h;  // it is still saving
+  board.post(agent);
+  EXPECT_EQ(report().roll.parts.size(), 2U);
+  board.post(AgentReport{.name = "other", .instance = 7, .process = {.uptime = 1s}});
   EXPECT_THAT(report().roll.parts, testing::IsEmpty());
 }
 

@@ -26,7 +26,9 @@ class ShowDiagnosis {
       if (runner.online) examine(runner);
       if (runner.vanished && runner.report.runner == Runner::gateway) miss_gateway(runner);
     }
-    if (overview_.roll.modified == WallTime{}) return;
+    const auto was_stopped = [](const RunnerStatus& runner) { return runner.latest.goodbye; };
+    const bool is_over = !overview_.runners.empty() && std::ranges::all_of(overview_.runners, was_stopped);
+    if (overview_.roll.modified == WallTime{} || is_over) return;
     for (const auto& [key, comparison] : machines) {
       if (!comparison.wanted && !comparison.latest->online) continue;
       compare({key.second, key.first, comparison.wanted.value_or(0)}, comparison.latest);

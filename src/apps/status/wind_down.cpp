@@ -8,6 +8,22 @@
 #include "cluster/links/placement.h"
 
 namespace framealign {
+namespace {
+
+// One that has failed may have read more than it wrote, and its name may be that of a later recording.
+bool may_lack_frames(const TaskReport& task, const Overview& overview) {
+  if (task.retired || overview.silent_recorders.contains(task.name)) return false;
+  return std::ranges::none_of(overview.outputs, [&](const OutputStatus& output) {
+    return output.report.name == task.name && (task.failure.empty() || !output.report.complete);
+  });
+}
+
+bool was_stopped_in_the_show(const RunnerStatus& runner, const Overview& overview) {
+  return runner.report.runner == Runner::gateway && runner.latest.goodbye &&
+         std::ranges::any_of(overview.cameras, [&](const auto& camera) { return camera.silence < runner.silence; });
+}
+
+}  // namespace
 
 std::vector<std::string> WindDown::awaited(const Overview& overview) {
   if (overview.now == ClusterTime{}) return {"no node with the cluster's time answers"};
@@ -53,7 +69,8 @@ std::vector<std::string> WindDown::awaited_by_the_show_file(const Overview& over
   std::set<std::string> unheard;
   for (const ShowPart& part : overview.roll.parts) {
     const auto runs_it = [&](const RunnerStatus& runner) {
-      return runner.report.runner == part.runner && runner.report.name == part.machine;
+      return runner.report.runner == part.runner && runner.report.name == part.machine &&
+             !was_stopped_in_the_show(runner, overview);
     };
     if (std::ranges::none_of(overview.runners, runs_it) && !overview.went_silent.contains(part.machine))
       unheard.insert(part.machine);
@@ -61,17 +78,13 @@ std::vector<std::string> WindDown::awaited_by_the_show_file(const Overview& over
   for (const RunnerStatus& runner : overview.runners) {
     if (runner.report.runner != Runner::gateway) continue;
     for (const TaskReport& task : runner.report.tasks) {
-      const auto is_it = [&](const OutputStatus& output) {
-        return output.report.name == task.name && (output.online || !output.report.complete);
-      };
-      if (!task.failure.empty() && std::ranges::none_of(overview.outputs, is_it) &&
-          !overview.silent_recorders.contains(task.name))
-        unheard.insert(task.name);
+      if (may_lack_frames(task, overview)) unheard.insert(task.name);
     }
   }
   std::erase_if(unheard, [this](const std::string& name) { return given_up_.contains(name); });
   if (unheard.empty()) return {};
-  return {fmt::format("the show file expects {}; start each, or give it up with --without", fmt::join(unheard, ", "))};
+  return {fmt::format("the show file expects {}; start or mend each, or give it up with --without",
+                      fmt::join(unheard, ", "))};
 }
 
 std::vector<std::string> WindDown::awaited_nodes(const Overview& overview) const {

@@ -56,14 +56,20 @@ void copy_out(const Posts& posts, std::vector<Report>& reports, MachineTime now)
 
 }  // namespace
 
-void ReportBoard::post(AgentReport report) { put(agents_, std::move(report), host_.now()); }
+// The roll outlasts its show, for `finish`, until an agent begins one that has no file.
+void ReportBoard::post(AgentReport report) {
+  const MachineTime now = host_.now();
+  if (now - roll_.at > std::max(kRollLasts, report.process.uptime)) roll_ = {};
+  put(agents_, std::move(report), now);
+}
 
 void ReportBoard::post(OutputReport report) { put(outputs_, std::move(report), host_.now()); }
 
 void ReportBoard::post(ShowReport report) {
   const MachineTime now = host_.now();
   ShowRoll roll = std::exchange(report.roll, {});
-  if (roll.modified >= roll_.report.modified || now - roll_.at > kRollLasts) roll_ = {std::move(roll), now};
+  if (!report.process.goodbye && (roll.modified >= roll_.report.modified || now - roll_.at > kRollLasts))
+    roll_ = {std::move(roll), now};
   put(shows_, std::move(report), now);
 }
 
@@ -82,7 +88,7 @@ void ReportBoard::add_to(NodeReport& report) const {
   copy_out(agents_, report.agents, host_.now());
   copy_out(outputs_, report.outputs, host_.now());
   copy_out(shows_, report.shows, host_.now());
-  if (host_.now() - roll_.at <= kRollLasts) report.roll = roll_.report;
+  if (host_.now() - roll_.at <= kRememberAgents) report.roll = roll_.report;
   report.page = kept_.page;
   for (const auto& dismissal : dismissals_) {
     if (host_.now() - dismissal.at < kNewDismissal) report.dismissals.push_back(dismissal.report);
