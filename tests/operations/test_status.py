@@ -65,6 +65,20 @@ class StatusTest(unittest.TestCase):
         self.assertEqual(self.cluster.run("dismiss", "truck").returncode, 0)
         self.assertEqual(self.problems("vanished"), [])
 
+    def test_a_death_outlasts_restarts_of_nodes_that_have_no_pages(self) -> None:
+        def restart_in_turn() -> None:
+            for name, node in list(self.cluster.nodes.items()):
+                node.kill()
+                wait_until(lambda: self.problems("node_down"), f"{name} is missed")
+                self.cluster.start_node(name, "--status", "off")
+                wait_until(lambda: all(each["state"] == "up" for each in self.cluster.status()["nodes"]), "it is back")
+
+        restart_in_turn()
+        self.watch("truck", "cam-0").kill()
+        wait_until(lambda: self.problems("vanished"), "the death shows")
+        restart_in_turn()
+        self.assertRegex("\n".join(self.problems("vanished")), r"\Atruck has been silent.*\Z")
+
     def test_mistakes_show_and_what_stops_on_purpose_does_not(self) -> None:
         self.watch("desk", "cam-0", "cam_1")
         wait_until(lambda: self.problems("unknown_camera"), "the mistyped name shows")

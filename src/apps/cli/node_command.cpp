@@ -59,12 +59,11 @@ Result<int> serve(RealHost& host, const HostOptions& host_options, Disk& ring, c
   std::optional<Result<>> outcome;
   const auto node = Node::start(host, ring, plan.options, [&](const Result<>& result) { outcome = result; });
   if (!node) return tl::unexpected(node.error());
-  Result<std::unique_ptr<StatusServer>> page;
-  if (plan.status) page = StatusServer::start(host, host_options, plan.options, *plan.status, plan.folder);
+  const auto page = StatusServer::start(host, host_options, plan.options, plan.status, plan.folder);
   if (!page) return tl::unexpected(page.error());
-  host.log(Severity::info, fmt::format("node {} listens on {} and keeps its files in {}{}", plan.options.name,
-                                       plan.options.listen.text(), plan.folder.string(),
-                                       *page ? "; its status page is " + (*page)->description() : ""));
+  host.log(Severity::info,
+           fmt::format("node {} listens on {} and keeps its files in {}; its status page is {}", plan.options.name,
+                       plan.options.listen.text(), plan.folder.string(), (*page)->description()));
 
   bool draining = false;
   const auto signals = host.watch_signals({SIGTERM, SIGINT}, [&](int /*signal*/) {

@@ -38,10 +38,13 @@ class RunningServer final : public StatusServer {
           description_ = certificate.describe_page({at.host, server->port()});
           const bool is_any_address = at.host == "0.0.0.0" || at.host == "::";
           const Address reached_at{is_any_address ? node_.host : at.host, server->port()};
-          watcher_ = std::thread([this, page = fmt::format("{}://{}/", certificate.context ? "https" : "http",
-                                                           reached_at.text())] { watch(page); });
+          begin_watching(fmt::format("{}://{}/", certificate.context ? "https" : "http", reached_at.text()));
           server_ = std::move(server);
         });
+  }
+
+  void begin_watching(std::string page) {
+    watcher_ = std::thread([this, page = std::move(page)] { watch(page); });
   }
 
   std::string description() const override { return description_; }
@@ -64,7 +67,7 @@ class RunningServer final : public StatusServer {
   Site site_;
   Ticker pulse_;
   std::unique_ptr<WebServer> server_;
-  std::string description_;
+  std::string description_ = "off";
   std::unique_ptr<RealHost> host_;
   Address node_;
   std::optional<LogbookFile> file_;
@@ -80,25 +83,31 @@ Result<std::optional<Key>> key_in(const HostOptions& options) {
 }  // namespace
 
 Result<std::unique_ptr<StatusServer>> StatusServer::start(RealHost& node_host, const HostOptions& host_options,
-                                                          const NodeOptions& node, const Address& listen,
+                                                          const NodeOptions& node, const std::optional<Address>& listen,
                                                           const std::filesystem::path& folder) {
   const Result<std::optional<Key>> key = key_in(host_options);
   if (!key) return tl::unexpected(key.error());
   std::optional<SiteLock> lock;
-  const bool on_loopback = is_loopback_name(listen.host);
+  const bool on_loopback = !listen || is_loopback_name(listen->host);
   if (*key && (*key)->cluster_secret)
     lock = SiteLock{Issuer(*(*key)->cluster_secret), std::bind_front(&RealHost::is_revoked, &node_host), on_loopback};
   if (!on_loopback && !lock)
-    return failure("a status page on {} needs keys; make them with `framealign init`", listen.host);
+    return failure("a status page on {} needs keys; make them with `framealign init`", listen->host);
   const Result<Certificate> certificate =
       on_loopback ? Certificate()
-                  : Certificate::load_or_make(folder / "status.pem", {node.advertise.host, listen.host});
+                  : Certificate::load_or_make(folder / "status.pem", {node.advertise.host, listen->host});
   if (!certificate) return tl::unexpected(certificate.error());
   auto own_host =
       RealHost::create({.key = *key, .encrypt = host_options.encrypt, .logger = [](Severity, std::string_view) {}});
   if (!own_host) return tl::unexpected(own_host.error());
   auto server = std::make_unique<RunningServer>(node_host, std::move(*own_host), node, std::move(lock), folder);
-  return server->listen(listen, *certificate).map([&]() -> std::unique_ptr<StatusServer> { return std::move(server); });
+  if (!listen) {
+    server->begin_watching({});
+    return server;
+  }
+  return server->listen(*listen, *certificate).map([&]() -> std::unique_ptr<StatusServer> {
+    return std::move(server);
+  });
 }
 
 }  // namespace framealign

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "node/server/node.h"
@@ -13,10 +14,10 @@ namespace framealign {
 class StatusServer {
  public:
   // Call it on the node's thread, with the options that its host and the node were made with. Port 0 picks a free
-  // one. It keeps its logbook in `folder`. Beyond loopback it needs the node's key, asks for a password, and keeps a
-  // certificate there too.
+  // one. It keeps its logbook in `folder`, with no page too. Beyond loopback it needs the node's key, asks for a
+  // password, and keeps a certificate there too.
   static Result<std::unique_ptr<StatusServer>> start(RealHost& node_host, const HostOptions& host_options,
-                                                     const NodeOptions& node, const Address& listen,
+                                                     const NodeOptions& node, const std::optional<Address>& listen,
                                                      const std::filesystem::path& folder = {});
   virtual ~StatusServer() = default;
   virtual std::string description() const = 0;  // where it is, for the log
