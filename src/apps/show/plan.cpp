@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "apps/cli/media_subcommands.h"
 #include "apps/settings/resolve.h"
 #include "base/core/name_pattern.h"
 
@@ -56,6 +57,15 @@ std::vector<std::string> uncovered_cameras(const Plan& plan, const Task& recordi
       cameras.push_back(camera.name);
   }
   return cameras;
+}
+
+bool changes_its_files(const Task& before, const Task& after) {
+  const auto kind_of = [](const Task& task) {
+    const auto has = [&](std::string_view word) { return std::ranges::count(task.fixed_words, word); };
+    return std::pair(has("--format=mov"), has("--no-audio"));
+  };
+  return before.command == cli::kRecordCommand.name && after.command == before.command && after.place == before.place &&
+         kind_of(after) != kind_of(before);
 }
 
 std::string_view block_name(Runner runner) { return runner == Runner::agent ? "camera" : "output"; }

@@ -35,6 +35,9 @@ struct Plan {
 // The show's cameras that a recording's patterns match and its key does not cover.
 std::vector<std::string> uncovered_cameras(const Plan& plan, const Task& recording, const Identity& key);
 
+// Both record to one folder, in files of different kinds.
+bool changes_its_files(const Task& before, const Task& after);
+
 std::string_view block_name(Runner runner);
 // The named pipe of a camera that has no `from`.
 std::filesystem::path camera_pipe(const Address& agent_socket, const std::string& camera);

@@ -100,30 +100,53 @@ void ShowRunner::send_report() {
 
 void ShowRunner::load() {
   if (!follower_ && options_.may_be_absent && says_nothing(options_.file)) {
+    supervisor_->follow({});  // an earlier show may have left recordings to finish
     std::error_code usually_absent;
-    fs::remove(options_.last_good, usually_absent);
+    if (fs::remove(options_.last_good, usually_absent) || !supervisor_->report().empty()) begin_reporting();
     return;
   }
-  if (!follower_) {
-    follower_.emplace(*host_, options_.nodes, Hello{.name = options_.machine, .instance = report_.instance}, [] {});
-  }
-  const Result<Plan> plan = ask_for_plan();
+  if (!follower_) begin_reporting();
+  const Result<std::string> kept = read_private_file(options_.last_good);
+  const std::optional<Plan> last_good = kept ? wire::decode<Plan>(bytes_of(*kept)) : std::nullopt;
+  const Result<Plan> plan = ask_for_plan().and_then([&](const Plan& next) {
+    return check_recordings_go_on(last_good.value_or(Plan()), next).map([&] { return next; });
+  });
   if (phase_ != Phase::running) return;
   if (plan) {
     report_.problem.clear();
     adopt(*plan);
-    const Result<> kept = make_private_folder(options_.last_good.parent_path()).and_then([&] {
+    const Result<> saved = make_private_folder(options_.last_good.parent_path()).and_then([&] {
       return write_private_file(options_.last_good, text_of(wire::encode(*plan)), IfExists::replace);
     });
-    if (!kept) host_->log(Severity::warning, "cannot keep a copy of the show: " + kept.error());
+    if (!saved) host_->log(Severity::warning, "cannot keep a copy of the show: " + saved.error());
     return;
   }
-  if (!has_plan_) {
-    const Result<std::string> kept = read_private_file(options_.last_good);
-    if (const auto old = kept ? wire::decode<Plan>(bytes_of(*kept)) : std::nullopt) adopt(*old);
-  }
+  if (!has_plan_ && last_good) adopt(*last_good);
   report_.problem = fmt::format("{}; it runs {}", plan.error(), has_plan_ ? "the last good file" : "none of the show");
   host_->log(Severity::error, report_.problem);
+}
+
+void ShowRunner::begin_reporting() {
+  follower_.emplace(*host_, options_.nodes, Hello{.name = options_.machine, .instance = report_.instance}, [] {});
+}
+
+bool ShowRunner::is_ours(const Task& task) const {
+  return task.machine == options_.machine && task.runner == options_.runner;
+}
+
+// `record` would refuse the folder, and nothing would be recorded.
+Result<> ShowRunner::check_recordings_go_on(const Plan& before, const Plan& after) const {
+  for (const Task& task : after.tasks) {
+    const auto differs = [&](const Task& old) { return is_ours(old) && changes_its_files(old, task); };
+    std::error_code reported_by_the_recorder;
+    const fs::path folder = options_.file.parent_path() / task.place;
+    if (!is_ours(task) || std::ranges::none_of(before.tasks, differs) ||
+        !fs::exists(folder / "record.state", reported_by_the_recorder))
+      continue;
+    return failure("{}: output {}: a recording keeps its format and no_audio; to change them, give it a new `to`",
+                   options_.file.string(), task.name);
+  }
+  return {};
 }
 
 // Only framealign-media knows its commands' options. The tasks are tended while it reads the file.
@@ -164,9 +187,7 @@ void ShowRunner::name_uncovered_cameras(const Plan& plan, Task& task) const {
 
 void ShowRunner::adopt(const Plan& plan) {
   std::vector<Task> tasks;
-  std::ranges::copy_if(plan.tasks, std::back_inserter(tasks), [this](const Task& task) {
-    return task.machine == options_.machine && task.runner == options_.runner;
-  });
+  std::ranges::copy_if(plan.tasks, std::back_inserter(tasks), std::bind_front(&ShowRunner::is_ours, this));
   for (Task& task : tasks) name_uncovered_cameras(plan, task);
   report_.roll = plan.roll();
   report_.digest = 0;

@@ -29,6 +29,12 @@ constexpr auto kEncoderScript =
 // pipe.
 constexpr auto kPipeKeeperScript = "exec 2>&-; read -r _; exec sleep 30";
 
+struct SavedTakes {
+  std::vector<Task> unfinished;
+  std::vector<std::string> standing_in;  // their keys
+  FRAMEALIGN_FIELDS(unfinished, wire::kMayEnd, standing_in)
+};
+
 bool is_recording(const Task& task) { return task.command == cli::kRecordCommand.name; }
 
 // A recording that moves to another folder is a new one, which must not wait for the old one to end.
@@ -73,6 +79,7 @@ void Supervisor::follow(const std::vector<Task>& tasks) {
     }
     running.task = task != wanted.end() ? std::optional(*task->second) : std::nullopt;
     if (running.task) running.last_task = *running.task;
+    running.stands_in &= !running.task;
     set_up(running);
   }
 }
@@ -90,19 +97,21 @@ void Supervisor::stop() {
 // The show file may have changed while this was not running, or just before it stopped.
 void Supervisor::load_takes() {
   const std::string saved = read_private_file(options_.takes).value_or("");
-  const auto takes = wire::decode<std::vector<Task>>(bytes_of(saved)).value_or(std::vector<Task>());
+  const auto takes = wire::decode<SavedTakes>(bytes_of(saved)).value_or(SavedTakes());
   saved_takes_ = wire::encode(takes);
-  for (const Task& task : takes) {
+  for (const Task& task : takes.unfinished) {
     Running& running = running_.try_emplace(key_of(task), host_, task).first->second;
     running.since = host_.now();
     running.is_unfinished = true;
+    running.stands_in = std::ranges::count(takes.standing_in, key_of(task)) > 0;
   }
 }
 
 void Supervisor::save_takes() {
-  std::vector<Task> takes;
+  SavedTakes takes;
   for (const auto& [key, running] : running_) {
-    if (running.is_unfinished) takes.push_back(running.last_task);
+    if (running.is_unfinished) takes.unfinished.push_back(running.last_task);
+    if (running.is_unfinished && running.stands_in) takes.standing_in.push_back(key);
   }
   const std::vector<std::byte> bytes = wire::encode(takes);
   if (!saved_takes_ || std::exchange(*saved_takes_, bytes) == bytes) return;
@@ -129,9 +138,13 @@ void Supervisor::wind_down(Running& running) {
     awaits_successor |= !other.has_begun && (other.name == running.name || other.since >= running.since);
   }
   if (!running.is_unfinished || is_stopping_) return running.command.want(std::nullopt);
+  // One that was stopped along with its gateway, as on another day, is over.
+  running.stands_in = awaits_successor && !running.is_finishing && (running.stands_in || !running.command.is_idle());
   if (running.is_finishing) {
     running.is_unfinished = !running.command.is_idle();
-  } else if (!awaits_successor || running.command.is_idle()) {
+  } else if (running.stands_in) {
+    if (running.command.is_idle()) running.command.want(command_for(running.last_task));
+  } else {
     Program program = command_for(running.last_task);
     program.words.emplace(program.words.begin(), cli::kRetiredWord);
     program.runs_to_its_end = running.is_finishing = true;

@@ -37,6 +37,7 @@ class Supervisor {
     std::optional<Task> task;  // empty once it is retired
     Task last_task;
     bool is_unfinished = false;  // a recording that has begun, and has not been seen to reach its end
+    bool stands_in = false;      // for its successor, which has yet to begin
     bool is_finishing = false;
     bool has_begun = false;  // since it was last given its task
     MachineTime since{};

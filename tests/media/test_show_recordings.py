@@ -1,0 +1,98 @@
+"""A show file's recordings go on, and are finished, whatever is reloaded or restarted."""
+import signal
+import time
+import unittest
+from pathlib import Path
+
+from cluster import PATIENCE, Cluster, processes_under, wait_until
+from studio import FPS, Camera, Machine, Studio, numbers_in
+
+
+class ShowRecordingsTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.cluster = self.enterContext(Cluster(ring_gb=0.3))
+        self.cluster.environment["XDG_STATE_HOME"] = str(self.cluster.folder)
+        self.studio = Studio(self.cluster)
+        self.file = self.cluster.folder / "take/cam.mp4"
+
+    def roll(self, *cameras: Camera) -> None:
+        self.studio.roll(cameras)
+        self.studio.wait_until_aligned([camera.name for camera in cameras])
+
+    def write_show(self, to: str, more: str = "") -> None:
+        (self.cluster.folder / "show.toml").write_text(
+            f'[[output]]\nname = "iso"\nmachine = "truck"\nrun = "record"\nto = "{to}"\ncameras = ["cam*"]\n{more}')
+
+    def start_gateway(self) -> None:
+        self.gateway = self.cluster.start(self.cluster.program, "gateway", "--name", "truck", "--listen",
+                                          f"unix:{self.cluster.folder}/g")
+
+    def stop_gateway(self) -> None:
+        self.gateway.terminate()
+        self.gateway.wait(PATIENCE)
+
+    def begin_recording(self) -> None:
+        self.write_show("take")
+        self.start_gateway()
+        self.wait_until_it_has(self.file, self.studio.number_now())
+
+    def wait_until_it_has(self, file: Path, number: int) -> None:
+        wait_until(lambda: file.exists() and max(numbers_in(file), default=0) >= number, f"{file.name} has {number}")
+
+    def wait_for_problem(self, text: str) -> None:
+        wait_until(lambda: text in str(self.cluster.status()["problems"]), f"status says {text}")
+
+    def block_next_folder(self) -> None:
+        (self.cluster.folder / "next").mkdir()
+        (self.cluster.folder / "next/other").touch()
+        self.write_show("next")
+
+    def test_an_old_take_stands_in_for_one_that_cannot_start_through_a_restart(self) -> None:
+        self.roll(Camera("cam"))
+        self.begin_recording()
+        self.block_next_folder()
+        self.gateway.send_signal(signal.SIGHUP)
+        self.wait_until_it_has(self.file, self.studio.number_now() + 3 * FPS)
+        self.stop_gateway()
+        self.start_gateway()
+        self.wait_until_it_has(self.file, self.studio.number_now() + 4 * FPS)
+
+    def test_a_take_that_ended_with_its_gateway_stays_ended(self) -> None:
+        self.roll(Camera("cam"))
+        self.begin_recording()
+        self.stop_gateway()
+        written = self.file.read_bytes()
+        self.block_next_folder()
+        self.start_gateway()
+        time.sleep(8)
+        self.assertEqual(self.file.read_bytes(), written)
+
+    def test_a_new_format_in_the_same_folder_is_refused_and_the_recording_goes_on(self) -> None:
+        self.roll(Camera("cam"))
+        self.begin_recording()
+        self.write_show("take", 'format = "mov"\n')
+        self.gateway.send_signal(signal.SIGHUP)
+        self.wait_for_problem("give it a new `to`")
+        self.wait_until_it_has(self.file, self.studio.number_now())
+
+    def test_a_take_that_is_behind_is_finished_though_the_show_is_now_empty(self) -> None:
+        booth = self.studio.shell("exec framealign agent --name booth --socket booth.sock")
+        wait_until((self.cluster.folder / "booth.sock").exists, "the second agent listens")
+        self.roll(Camera("cam"), Camera("cam-silent", machine=Machine(self.cluster.folder / "booth.sock")))
+        self.begin_recording()
+        self.studio.signal(booth, signal.SIGSTOP)
+        time.sleep(3)
+        last = self.studio.number_now()
+        (self.cluster.folder / "show.toml").write_text("# nothing\n")
+        self.gateway.send_signal(signal.SIGHUP)
+        time.sleep(3)
+        recorders = processes_under(self.gateway.pid)
+        self.gateway.kill()
+        wait_until(lambda: not any(Path(f"/proc/{each}/fd/0").exists() for each in recorders), "they have gone too")
+        self.start_gateway()
+        self.studio.signal(booth, signal.SIGCONT)
+        self.wait_until_it_has(self.file, last)
+
+
+if __name__ == "__main__":
+    unittest.main()
