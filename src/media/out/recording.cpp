@@ -4,6 +4,8 @@
 #include <atomic>
 #include <thread>
 
+#include "base/files/durable.h"
+
 namespace framealign::media {
 namespace {
 
@@ -93,6 +95,7 @@ void Recording::give_up_moved_files() {
 Result<> Recording::checkpoint(const std::set<size_t>& dropped, bool last) {
   if (!last_group_) return {};
   held_bytes_ = 0;
+  if (auto made = make_folder(to_.folder); !made) return made;  // it may have been moved away
   give_up_moved_files();
   state_.noted_until = std::max(state_.noted_until, instant_);
   const size_t count = state_.files.size();
