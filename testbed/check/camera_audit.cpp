@@ -348,6 +348,8 @@ std::string_view CameraAudit::objection_to(GapReason reason, const Fact& fact, c
       return unless(!fact.saved, "it was saved");
     case GapReason::expired:
       return unless(findings_.now - fact.captured > findings_.run.history, "it was still within the history");
+    case GapReason::closed:
+      return unless(!output_.live(), "it is no recorder");
     case GapReason::lost:
       return unless(!saved_whole || fact.saved_at > due || output_was_out || nodes_were_out ||
                         faults_.cluster().copies_lost.overlaps(until_named),

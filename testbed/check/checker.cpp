@@ -64,7 +64,7 @@ bool Checker::all_fates_known() {
   for (const EventInfo& event : run_.events) {
     if (event.until != kNever && event.event.kind != EventKind::change_drift) calm = std::max(calm, event.until);
   }
-  if (findings_.now > calm + kDrainLimit) return true;
+  if (findings_.now > calm + kDrainLimit) return std::ranges::none_of(outputs_, &checking::OutputJudge::is_catching_up);
   // An output can name the frames that it missed only once it hears the cluster again.
   const auto trouble = findings_.faults.cluster().trouble.first_overlap({findings_.now, findings_.now});
   if (trouble && trouble->until != kNever) return false;

@@ -110,6 +110,10 @@ void OutputJudge::check_order(const OutputBatch& group) {
     findings_.report(Breach::disordered, group.received, "output {}: group {} at instant {} follows group {} at {}",
                      state_.index, group.group, to_ns(group.instant), state_.group, to_ns(*last_instant_));
   }
+  if (std::exchange(said_closed_, false)) {
+    findings_.report(Breach::mismarked, group.received, "output {}: group {} follows a gap that called it closed",
+                     state_.index, group.group);
+  }
   last_instant_ = group.instant;
   state_.group = group.group;
   state_.received = group.received;
@@ -201,7 +205,7 @@ void OutputJudge::check_hand_over(const OutputBatch& group, Span captured) {
 
 // Instants must keep pace with true time, whichever node keeps the timebase. Only a new era may jump.
 void OutputJudge::check_timebase(const OutputBatch& group, TrueTime captured) {
-  const std::optional<Landmark> last = std::exchange(landmark_, Landmark{group.instant, captured});
+  const std::optional<Landmark> last = std::exchange(landmark_, Landmark{group.instant, captured, group.received});
   if (!last ||
       findings_.faults.cluster().unsettled.overlaps({last->captured, std::max(group.received, captured + kMaxLiveAge)}))
     return;
@@ -244,6 +248,7 @@ void OutputJudge::judge_row(const OutputRow& row, Span instant) {
   CameraAudit& track = track_of(row.camera);
   if (row.kind == RowKind::gap) {
     track.on_gap(row);
+    said_closed_ |= row.reason == GapReason::closed;
     // A recorder that is working through the frames before a new camera's keyframe is not standing still.
     if (row.reason == GapReason::awaiting_keyframe) last_frames_received_ = state_.received;
   } else if (row.kind == RowKind::late) {
@@ -368,6 +373,11 @@ void OutputJudge::finish() {
 TrueTime OutputJudge::may_subscribe_from() const {
   if (long_dead()) return kNever;
   return std::max(passed_, findings_.run.start + state_.info.start - state_.info.rewind - kMaxLiveAge);
+}
+
+bool OutputJudge::is_catching_up() const {
+  constexpr Duration kLongestPause = 10s;
+  return !state_.live() && landmark_ && findings_.now - landmark_->received < kLongestPause;
 }
 
 bool OutputJudge::drained() {

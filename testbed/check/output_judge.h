@@ -23,11 +23,13 @@ class OutputJudge {
 
   TrueTime may_subscribe_from() const;  // the earliest capture time that a new subscription could cover
   bool drained();
+  bool is_catching_up() const;  // a recorder that is still being given frames
 
  private:
   struct Landmark {  // a released frame, which ties cluster time to true time
     ClusterTime instant{};
     TrueTime captured{};
+    TrueTime received{};
   };
 
   bool knows_frames(const OutputBatch& batch);
@@ -66,6 +68,7 @@ class OutputJudge {
   TrueTime passed_ = TrueTime::min();  // no frame captured before this can still be released
   std::vector<uint32_t> last_dropped_;
   bool hears_requests_ = false;
+  bool said_closed_ = false;  // in a gap
 };
 
 }  // namespace framealign::checking

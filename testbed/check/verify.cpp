@@ -134,7 +134,7 @@ class RecordedViewer final : public RecordedClient {
   }
 
   GapReason read_reason() {
-    for (uint8_t number = 0; number <= static_cast<uint8_t>(GapReason::lost); ++number) {
+    for (uint8_t number = 0; number < kGapReasons; ++number) {
       if (name_of(static_cast<GapReason>(number)) == file().text(reason)) return static_cast<GapReason>(number);
     }
     file().reject(reason);

@@ -60,7 +60,7 @@ class PlainClient final : public Output, private Link::Handler {
     const bool waits = !live() && welcomed_ && problem_.empty() && held_.empty();
     for (Gap& gap : group_.gaps) {
       if (gap.run == Gap::kLaterRuns && live() && host_.now() < keeping_up_until_) gap.reason = GapReason::late;
-      if (gap.reason == GapReason::slow_output && waits) gap.reason = GapReason::late;
+      if (gap.reason == GapReason::slow_output && waits) gap.reason = GapReason::closed;
     }
     cursor->last_instant = instant;
     options_.cursor = encode_cursor(*cursor);

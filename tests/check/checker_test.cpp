@@ -277,9 +277,15 @@ TEST(Checker, AGapsReasonMustBeTrue) {
   EXPECT_THAT(breaches_with("", GapReason::late), IsEmpty());
   EXPECT_THAT(breaches_with(event("pause", "output:0", 11), GapReason::slow_output), IsEmpty());
   for (const GapReason reason : {GapReason::slow_output, GapReason::awaiting_keyframe, GapReason::unsynced,
-                                 GapReason::agent_overflow, GapReason::expired, GapReason::lost}) {
+                                 GapReason::agent_overflow, GapReason::expired, GapReason::lost, GapReason::closed}) {
     EXPECT_THAT(breaches_with("", reason), ElementsAre("mismarked")) << name_of(reason);
   }
+}
+
+TEST(Checker, OnlyARecordersLastGroupMaySayThatItIsClosed) {
+  IdealShow show = show_with("");
+  show.replace_with_gap(kRecorder, 0, 600, 659, GapReason::closed);
+  EXPECT_THAT(breaches_of(show), testing::Contains("mismarked"));
 }
 
 TEST(Checker, ASlowNodeExplainsASlowOutputOnlyForFramesThatCouldHaveReachedItInTime) {

@@ -128,7 +128,48 @@ TEST_F(RecorderWait, OneThatIsClosedAsItWaitsNamesWhatItHadNotReached) {
   groups.push_back(*recorder.output->close());
   const Fates fates(groups, {healthy.saved.end() - 21 * kFramesPerSecond, healthy.saved.end()});
   EXPECT_EQ(fates.unmentioned + fates.repeated, 0);
-  EXPECT_EQ(fates.reasons, std::set{GapReason::slow_output});
+  EXPECT_EQ(fates.reasons, std::set{GapReason::closed});
+}
+
+TEST_F(RecorderWait, SoDoesOneThatHasOnlyJustBegunToWait) {
+  troubled.computer.cut_off();
+  rig.world.run_for(3s);
+  std::vector<Group> groups = recorder.groups;
+  groups.push_back(*recorder.output->close());
+  const Fates fates(groups, {healthy.saved.end() - 4 * kFramesPerSecond, healthy.saved.end()});
+  EXPECT_EQ(fates.unmentioned + fates.repeated, 0);
+  EXPECT_EQ(fates.reasons, std::set{GapReason::closed});
+}
+
+TEST_F(RecorderWait, OneThatKeepsUpNamesTheEndOfATakeThatIsOver) {
+  Encoder stage(healthy, "stage");
+  Encoder slow(healthy, "slow", {.buffering = 2s});
+  Viewer& viewer = rig.add_viewer({.cameras = {"slow", "stage"}, .mode = OutputMode::complete});
+  slow.begin_take();
+  rig.world.run_for(3s);
+  stage.begin_take();
+  rig.world.run_for(8s);
+  stage.end_take();
+  rig.world.run_for(1800ms);
+  ASSERT_EQ(stage.saved, stage.taken.size());
+  viewer.groups.push_back(*viewer.output->close());
+  const Fates fates(viewer.groups, stage.taken);
+  EXPECT_EQ(fates.unmentioned + fates.repeated, 0);
+  EXPECT_EQ(fates.reasons, std::set{GapReason::closed});
+}
+
+TEST_F(RecorderWait, OneThatKeepsUpWithASlowEncoderOrHasAWholeTakeClosesWithNoGap) {
+  Encoder slow(healthy, "slow", {.buffering = 2s});
+  Encoder stage(healthy, "stage");
+  Viewer& of_slow = rig.add_viewer({.cameras = {"healthy", "slow"}, .mode = OutputMode::complete});
+  Viewer& of_stage = rig.add_viewer({.cameras = {"stage"}, .mode = OutputMode::complete});
+  slow.begin_take();
+  stage.begin_take();
+  rig.world.run_for(10s);
+  stage.end_take();
+  rig.world.run_for(2s);
+  EXPECT_TRUE(of_slow.output->close()->gaps.empty());
+  EXPECT_TRUE(of_stage.output->close()->gaps.empty());
 }
 
 TEST_F(RecorderWait, SoDoesAReplayThatIsClosedAsItWaits) {

@@ -115,8 +115,9 @@ enum class GapReason : uint8_t {
   source_ended = 6,
   lost = 7,
   shed = 8,
+  closed = 9,  // only in the last group of a recorder, which a gateway never sends
 };
-inline constexpr size_t kGapReasons = 9;
+inline constexpr size_t kGapReasons = 10;
 std::string_view name_of(GapReason reason);
 
 struct GapTotal {

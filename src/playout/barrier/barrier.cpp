@@ -9,6 +9,7 @@
 #include "playout/barrier/shedding.h"
 #include "time/beat/instants.h"
 #include "time/clock/day_map.h"
+#include "time/clock/time_of_day.h"
 
 namespace framealign {
 namespace {
@@ -114,7 +115,9 @@ class Barrier final : public Output, private Feeds::Observer {
     const auto now = read_time();
     const bool is_cut_short = now && schedule_->is_cut_short(*now);
     const auto is_awaited = [&](const Feed* feed) { return feed->patience.has_long_waited(host_.now()); };
-    if (is_cut_short || std::ranges::any_of(feeds_.active(), is_awaited)) rules_.sealed += 1ns;
+    const bool records = !live() && !schedule_->is_replay() && !options_.knows_its_end;
+    const bool is_behind = is_cut_short || (records && now && !keeps_up(*now));
+    if (is_behind || std::ranges::any_of(feeds_.active(), is_awaited)) rules_.sealed += 1ns;
     begin_group(rules_.sealed + 1ns, rules_.sealed + 1ns + delay_, era_);
     for (Feed* feed : feeds_.active()) {
       CameraRelease& track = feed->track;
@@ -122,13 +125,13 @@ class Barrier final : public Output, private Feeds::Observer {
       // It has stopped just short of where a silent machine may have begun a run.
       if (const auto silence = feed->supply.silence(host_.now()); silence && is_cut_short)
         track.note_unheard_from(rules_.sealed, silence->of_its_own);
-      const bool was_held_back = is_cut_short && !is_awaited(feed) && has_more_to_give(*feed);
-      if (was_held_back) {
-        track.begin_lapse(std::min(rules_.sealed, track.state().progress.last_time));
-      } else if (is_cut_short && track.missing_end()) {
-        track.give_up_end(GapReason::lost, false);
+      // A running camera is bound to have later frames, but a take that is over is meant to be whole.
+      if ((is_behind && has_more_to_give(*feed)) || (records && lacks_end_of_take(*feed))) {
+        track.close_short(group_, feed->supply.newest_run());
+        continue;
       }
-      track.close(group_, feed->supply.newest_run(), !live() && !was_held_back);
+      if (is_cut_short && track.missing_end()) track.give_up_end(GapReason::lost, false);
+      track.close(group_, feed->supply.newest_run(), !live());
     }
     finish_group();
     say_goodbye();
@@ -150,6 +153,7 @@ class Barrier final : public Output, private Feeds::Observer {
     std::tie(cursor_.released_era, cursor_.released) =
         live() ? std::tie(era_, rules_.sealed) : std::tie(released_era, released);
     cursor_.cluster = cluster_;
+    cursor_.present_era = std::max(rules_.present_era, rules_.coming_era);
     cursor_.tracks.resize(feeds_.all().size());
     for (const Feed& feed : feeds_.all()) cursor_.tracks[feed.track.camera().number] = feed.track.state();
     for (const auto& [feed, since] : to_add_) {
@@ -259,8 +263,22 @@ class Barrier final : public Output, private Feeds::Observer {
     return std::min(usual, std::max(since, earliest));
   }
 
+  // As near the present as its slowest encoder lets a recorder be.
+  bool keeps_up(const Now& now) const {
+    Duration lag{};
+    for (const Feed* feed : feeds_.active()) lag = std::max(lag, feed->track.lag());
+    return rules_.sealed >=
+           rewound(view(), now.cluster.estimate, std::min(lag, kEncoderAllowance) + 2 * kRecorderTrail);
+  }
+
+  bool lacks_end_of_take(Feed& feed) const {
+    if (feed.supply.agent() != AgentState::released) return false;
+    const Progress& stop = feed.track.outlook().stop;
+    return (stop.run != 0 && !stop.ended) || has_more_to_give(feed);
+  }
+
   bool has_more_to_give(Feed& feed) const {
-    return feed.track.reach_of_hand() >= rules_.sealed || feed.supply.first_on_offer() ||
+    return feed.track.reach_of_hand() > rules_.sealed || feed.supply.first_on_offer() ||
            feed.supply.newest_run() > feed.track.state().progress.run;
   }
 
@@ -298,12 +316,14 @@ class Barrier final : public Output, private Feeds::Observer {
     }
     delay_ = options_.auto_delay ? std::min(cursor.delay, options_.delay) : cursor.delay;
     cluster_ = cursor.cluster;
+    rules_.present_era = cursor.present_era;
     if (cluster_ != 0) origin_ = Origin::unknown;
     note_time_used();
     for (TrackState& state : cursor.tracks) {
       if (feeds_.find(state.camera) != nullptr) return failure("the cursor is damaged");
       Feed& feed = feeds_.add(std::move(state));
       feed.unheard_since = MachineTime::min();
+      if (cursor.present_era != 0) feed.track.note_subscribed_by(cursor.present_era);
       schedule_->prepare(feed.track);
       if (!feed.track.owes_nothing()) feeds_.activate(feed);
     }

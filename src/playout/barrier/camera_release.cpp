@@ -35,6 +35,7 @@ void CameraRelease::subscribe(ClusterTime from) {
     state_.lapse = {};
     lead_in_from_ = log_reaches_ = {};
     lost_end_ = {};
+    began_by_era_ = UINT32_MAX;
   }
   if (!owes_nothing() && state_.windows.back().to > from) {
     state_.windows.back().to = from;
@@ -185,6 +186,11 @@ void CameraRelease::enter_era(ClusterTime present) {
 // A machine that has not heard of a new era stamps its frames before every subscription that began in it.
 bool CameraRelease::may_be_subscribed_in(uint32_t era) const { return era < rules_.subscribing_era && !owes_nothing(); }
 
+// An era that nobody told of our times may have begun below them, so its frames only seem to precede the subscription.
+bool CameraRelease::is_below_its_start(uint32_t era, ClusterTime instant) const {
+  return era > began_by_era_ && !owes_nothing() && instant < state_.windows.front().from;
+}
+
 // A frame that a later era has stamped, but not vouched for, may have been captured before its camera was dropped. That
 // era's present is surely after the drop, and so is the first frame that is vouched for.
 void CameraRelease::stretch_window_over(const EntryHeader& next, ClusterTime present) {
@@ -321,18 +327,21 @@ bool CameraRelease::misses_next_frame() {
   return outlook().release.value_or(ClusterTime::max()) > state_.progress.last_time + longest_step(state_.progress);
 }
 
+CameraRelease::Verdict CameraRelease::judge_outside_windows(const Walk& walk, const InHand& item) const {
+  const EntryHeader& header = item.entry.header;
+  if (may_be_subscribed_in(header.era) || is_below_its_start(header.era, header.instant))
+    return {Fate::gap, GapReason::unsynced};
+  const bool leads_in = rules_.instant_picture && subscribed() && header.instant < state_.windows.back().from &&
+                        header.position() >= lead_in_from_;
+  const bool decodes = leads_in && item.has_payload && references_are_given(walk, header, rules_.keep_unaligned);
+  return {decodes ? Fate::decode_only : Fate::ignore};
+}
+
 CameraRelease::Verdict CameraRelease::judge(const Walk& walk, const InHand& item) const {
   const EntryHeader& header = item.entry.header;
   if (header.kind == EntryKind::end) return {Fate::ignore};
   const Window* window = first_window_in(header.instant - 1ns, latest_time_of(header) + 1ns);
-  if (window == nullptr) {
-    if (may_be_subscribed_in(header.era)) return {Fate::gap, GapReason::unsynced};
-    const bool leads_in = rules_.instant_picture && subscribed() && header.instant < state_.windows.back().from &&
-                          header.position() >= lead_in_from_;
-    return {leads_in && item.has_payload && references_are_given(walk, header, rules_.keep_unaligned)
-                ? Fate::decode_only
-                : Fate::ignore};
-  }
+  if (window == nullptr) return judge_outside_windows(walk, item);
   if (header.kind == EntryKind::unsynced) return {Fate::gap, GapReason::unsynced};
   // By this era's clock, the frames of an earlier one look late even when they are not.
   if (rules_.outlived_its_era(header.era, header.instant) && !admits_era(walk, header))

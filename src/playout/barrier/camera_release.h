@@ -105,7 +105,8 @@ class CameraRelease {
   void give_up_end(GapReason reason, bool run_is_over);
   void note_forfeited_through(ClusterTime time, bool expired);  // to keep ahead of the history's end
   void enter_era(ClusterTime present);
-  void judge_again() { outlook_.reset(); }  // the rules have changed
+  void note_subscribed_by(uint32_t era) { began_by_era_ = era; }  // after a restart from a cursor
+  void judge_again() { outlook_.reset(); }                        // the rules have changed
 
   bool misses_next_frame();
 
@@ -119,6 +120,7 @@ class CameraRelease {
   bool came_in_time(ClusterTime instant) const;  // the frame of this instant, by some store's word
   bool encoder_is_slow() const { return past_due_.lasts(); }
   bool sends_in_time() const { return !past_promise_.lasts(); }
+  Duration lag() const { return lag_; }  // how far behind the present a recorder must stay to have its next frame
 
   const Outlook& outlook();
   // The output has gone past all that it can judge here, so the next group would name those frames and make room.
@@ -129,6 +131,8 @@ class CameraRelease {
   // Ends the subscription with this group, and names whatever may still be unaccounted for.
   // At a recorder, no frames fall due while it stands still.
   void close(Group& group, RunId newest_run, bool recorder = false);
+  // The same for a recorder that has yet to reach frames which it is meant to have.
+  void close_short(Group& group, RunId newest_run);
 
   const Camera& camera() const { return camera_; }
   const TrackState& state() const { return state_; }
@@ -172,6 +176,7 @@ class CameraRelease {
   bool may_pass(const Progress& progress, const Hole& hole) const;
   void pass(Walk& walk, const Hole& hole) const;
   Verdict judge(const Walk& walk, const InHand& item) const;
+  Verdict judge_outside_windows(const Walk& walk, const InHand& item) const;
   bool admits_era(const Walk& walk, const EntryHeader& header) const;
   bool references_are_given(const Walk& walk, const EntryHeader& header, bool unaligned_too = false) const;
   static void step_over(Walk& walk, const EntryHeader& header, Fate fate);
@@ -191,7 +196,10 @@ class CameraRelease {
   void offer_pending_references(Walk& walk, Group& group) const;
   bool is_useful_lead_in(const EntryHeader& header) const;
   bool next_frame_is_beyond(ClusterTime time) const;
+  void wind_up(Group& group);
   void name_the_rest(Group& group, RunId newest_run);
+  void name_later_runs(RunId newest_run, GapReason reason, Group& group);
+  void forget_subscription(Group& group);
   void name_unseen(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const;
   void name_by_arrival(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const;
   void add_gap(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const;
@@ -203,6 +211,7 @@ class CameraRelease {
   void forget_runs_before(RunId run);
   const Window* first_window_in(ClusterTime after, ClusterTime before) const;
   bool may_be_subscribed_in(uint32_t era) const;
+  bool is_below_its_start(uint32_t era, ClusterTime instant) const;
   void stretch_window_over(const EntryHeader& next, ClusterTime present);
   void name_hole_of_earlier_era(const Progress& progress, const Hole& hole, Group& group);
   void note_keyframe(const EntryHeader& header);
@@ -242,12 +251,14 @@ class CameraRelease {
   ClusterTime entered_era_at_{};
   std::optional<uint32_t> last_era_;  // of the entry before `progress`
   bool last_was_unsynced_ = false;
+  uint32_t began_by_era_ = UINT32_MAX;         // the first window's start is no time of a later one
   uint32_t dropped_in_era_ = 0;                // the last closed window's end is a time of this era
   std::optional<ClusterTime> stretched_from_;  // its end, before stretch_window_over() moved it
   uint32_t seconds_in_touch_ = 0;
   RunId next_forgetting_ = 0;
   uint32_t runs_may_turn_up_until_ = 0;  // by `seconds_in_touch_`
   ClusterTime forgotten_until_{};
+  Duration lag_{};
   EncoderLag past_due_;
   EncoderLag past_promise_;  // beyond `oldest_in_time`
   ClusterTime marked_late_at_{};

@@ -34,6 +34,7 @@ void CameraRelease::end_lapse(ClusterTime horizon) {
 }
 
 void CameraRelease::follow_encoder(const EntryHeader& header) {
+  lag_ = std::chrono::microseconds(header.age_us) + header.bundle_size * header.rate.period();
   past_due_.follow(header, rules_.due_at_age);
   past_promise_.follow(header, rules_.oldest_in_time);
 }

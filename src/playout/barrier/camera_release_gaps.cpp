@@ -39,6 +39,7 @@ bool CameraRelease::seal(Group& group, RunId newest_run, bool blind) {
     if (instant < *start && state_.windows.size() == 1) return false;
     if (instant >= *start) {
       if (live()) state_.windows.back().from = instant;
+      if (state_.windows.size() == 1) began_by_era_ = std::max(rules_.present_era, rules_.coming_era);
       state_.announced = true;
       group.added.push_back(&camera_);
       outlook_.reset();
@@ -78,6 +79,24 @@ bool CameraRelease::seal(Group& group, RunId newest_run, bool blind) {
 }
 
 void CameraRelease::close(Group& group, RunId newest_run, bool recorder) {
+  wind_up(group);
+  if (recorder && (state_.progress.last_time >= rules_.sealed || knows_next_frame(newest_run))) state_.lapse = {};
+  name_the_rest(group, newest_run);
+  forget_subscription(group);
+}
+
+void CameraRelease::close_short(Group& group, RunId newest_run) {
+  wind_up(group);
+  state_.lapse = {};
+  if (!owes_nothing()) {
+    name_rest_of_run(state_.progress, GapReason::closed, group);
+    name_later_runs(newest_run, GapReason::closed, group);
+    add_gap(group, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::closed);
+  }
+  forget_subscription(group);
+}
+
+void CameraRelease::wind_up(Group& group) {
   unsubscribe();
   account_through(group.instant - 1ns, group);
   // Frames may have been waiting behind holes that the output has gone past.
@@ -87,10 +106,8 @@ void CameraRelease::close(Group& group, RunId newest_run, bool recorder) {
     account_through(group.instant - 1ns, group);
     if (state_.progress.next() == before) break;
   }
-  if (recorder && (state_.progress.last_time >= rules_.sealed || knows_next_frame(newest_run))) state_.lapse = {};
   if (subscribed()) group.dropped.push_back(&camera_);
   if (Walk walk{state_.progress}; !rules_.decode_order) offer_pending_references(walk, group);
-  name_the_rest(group, newest_run);
 }
 
 // The frames of the current bundle that have left need those before this index.
@@ -200,11 +217,18 @@ void CameraRelease::name_the_rest(Group& group, RunId newest_run) {
     GapReason reason = reason_for_unseen(lateness_at(from), from, group.instant);
     if (lapsed && reason == GapReason::slow_output) reason = reason_for_later_runs();
     name_rest_of_run(progress, lateness_at(from), group);
-    if (newest_run > progress.run) note_run(newest_run);
-    if (!runs_ahead_.empty()) name_runs_before(runs_ahead_.back() + 1, progress.run, reason, group);
+    name_later_runs(newest_run, reason, group);
   }
   if (lapsed || (may_owe && may_have_unheard_runs()))
     add_gap(group, Gap::kLaterRuns, 0, Gap::kToEndOfRun, lapsed ? reason_for_later_runs() : GapReason::late);
+}
+
+void CameraRelease::name_later_runs(RunId newest_run, GapReason reason, Group& group) {
+  if (newest_run > state_.progress.run) note_run(newest_run);
+  if (!runs_ahead_.empty()) name_runs_before(runs_ahead_.back() + 1, state_.progress.run, reason, group);
+}
+
+void CameraRelease::forget_subscription(Group& group) {
   if (!owes_nothing()) name_unheard_runs(group);
   state_.windows.clear();
   runs_ahead_.clear();
@@ -296,7 +320,8 @@ uint64_t CameraRelease::first_owed(const Progress& progress, const Hole& hole, c
   const uint64_t end = hole.resume.index;
   // Instants that are not vouched for may put a frame between two subscriptions when it was inside one.
   const bool follows_on = last_era_ && !hole.vouched_for;
-  if (progress.last_time >= window.from || may_be_subscribed_in(hole.era) || follows_on) return first;
+  const bool is_of_another_era = may_be_subscribed_in(hole.era) || is_below_its_start(hole.era, hole.due);
+  if (progress.last_time >= window.from || is_of_another_era || follows_on) return first;
   first = std::max(first, end - std::min(end, most_frames_in(hole.reach - window.from, hole.rate)));
   // That errs early, and no store speaks of frames from before a subscription.
   const auto told = in_time_.first_from({hole.resume.run, first});
@@ -307,6 +332,8 @@ uint64_t CameraRelease::first_owed(const Progress& progress, const Hole& hole, c
 
 void CameraRelease::name_hole(const Progress& progress, const Hole& hole, Group& group) {
   const Window* window = first_window_in(progress.last_time, hole.reach);
+  const bool is_below = is_below_its_start(hole.era, hole.due);
+  if (window == nullptr && is_below) window = &state_.windows.front();
   if (window == nullptr) return name_hole_of_earlier_era(progress, hole, group);
   const bool same_run = hole.resume.run == progress.run;
   const GapReason reason =
@@ -327,6 +354,7 @@ void CameraRelease::name_hole(const Progress& progress, const Hole& hole, Group&
   }
   if (reason == GapReason::lost && !live()) first = name_broken_bundle(hole, first, end, group);
   if (first >= end) return;
+  if (is_below) return name_unseen(group, hole.resume.run, first, end - 1, GapReason::unsynced);
   if (reason != GapReason::late) return name_unseen(group, hole.resume.run, first, end - 1, reason);
   // Guessed instants err early, so a frame between two of them is given up before it is due.
   const bool guessed = last_was_unsynced_ && !hole.vouched_for && !hole.ends_run;
@@ -492,7 +520,9 @@ void CameraRelease::add_gap(Group& group, RunId run, uint64_t first, uint64_t la
 // The agent before may have had runs that we never heard of. A recorder has waited for word of them.
 void CameraRelease::note_any_new_agent(const Progress& progress, const Hole& hole, Group& group) {
   if (tenure_of(hole.resume.run) == tenure_of(progress.run)) return;
-  if (may_have_missed_a_run_after(progress)) add_gap(group, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::lost);
+  // Stores do not tell of runs that seem to have ended before the subscription.
+  if (may_have_missed_a_run_after(progress) || is_below_its_start(hole.era, hole.due))
+    add_gap(group, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::lost);
   if (last_era_ && hole.resume > given_up_before_ && !was_released(progress.run))
     runs_may_turn_up_until_ = seconds_in_touch_ + kSecondsToTurnUp;
 }

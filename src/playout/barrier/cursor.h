@@ -75,7 +75,8 @@ struct Cursor {
   // A recorder's last group that had frames, which may be long before `last_instant`. It goes after the supplements.
   uint32_t released_era = 0;  // 0 if none had
   ClusterTime released{};
-  uint64_t cluster = 0;  // after that: whose frames it counts; 0 if unknown
+  uint64_t cluster = 0;      // after that: whose frames it counts; 0 if unknown
+  uint32_t present_era = 0;  // and then the newest era that it had seen, or 0
 };
 
 std::vector<std::byte> encode_cursor(const Cursor& cursor);
