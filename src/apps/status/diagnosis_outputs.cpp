@@ -10,7 +10,7 @@ namespace framealign {
 namespace {
 
 constexpr Duration kLongQueue = 100ms;
-constexpr Duration kUsualTrail = 6s;  // the most that a recorder stays behind when nothing holds it up
+constexpr Duration kUsualTrail = 7s;  // the most that a recorder's files stay behind when nothing holds it up
 
 // Outputs ask for a camera's sound in case it has any.
 bool is_sound_of_another(const std::string& name, const OutputReport& report) {

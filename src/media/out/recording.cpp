@@ -37,6 +37,7 @@ Result<std::unique_ptr<Recording>> Recording::open(Feed& feed, const Destination
 
 Recording::Recording(Feed& feed, Destination to, Checkpoint& state, GapFile gap_file)
     : feed_(feed), to_(std::move(to)), state_(state), gap_file_(std::move(gap_file)), reels_(feed, {}) {
+  feed_.output().note_written();
   reels_.skip_gaps_through(state.noted_until);
   reels_.gaps().on_hole = [this](const std::string& camera, uint64_t frames) {
     hole_frames_of(camera) += frames;
@@ -91,9 +92,12 @@ void Recording::give_up_moved_files() {
   }
 }
 
-// Rows go first, and the checkpoint last, so whatever a file's mark counts on is there.
 Result<> Recording::checkpoint(const std::set<size_t>& dropped, bool last) {
-  if (!last_group_) return {};
+  return (last_group_ ? write(dropped, last) : Result<>()).map([this] { feed_.output().note_written(); });
+}
+
+// Rows go first, and the checkpoint last, so whatever a file's mark counts on is there.
+Result<> Recording::write(const std::set<size_t>& dropped, bool last) {
   held_bytes_ = 0;
   if (auto made = make_folder(to_.folder); !made) return made;  // it may have been moved away
   give_up_moved_files();

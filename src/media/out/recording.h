@@ -26,6 +26,7 @@ class Recording {
   Result<> begin_reel(FileState& file);
   uint64_t& hole_frames_of(const std::string& camera);
   void give_up_moved_files();
+  Result<> write(const std::set<size_t>& dropped, bool last);
 
   Feed& feed_;
   Destination to_;

@@ -145,6 +145,7 @@ class Barrier final : public Output, private Feeds::Observer {
   }
 
   void note_hole(const std::string& camera, uint64_t frames) override { holes_[camera] += frames; }
+  void note_written() override { written_ = rules_.sealed; }
 
   std::vector<std::byte> cursor() const override {
     if (!started_) return {};
@@ -537,7 +538,7 @@ class Barrier final : public Output, private Feeds::Observer {
                         ticks_,
                         !live(),
                         delay_,
-                        rules_.sealed,
+                        written_.value_or(rules_.sealed),
                         static_cast<uint32_t>(feeds_.active().size()),
                         frames_released_};
     for (const Feed& feed : feeds_.all()) {
@@ -549,7 +550,7 @@ class Barrier final : public Output, private Feeds::Observer {
     }
     for (const auto& [camera, frames] : holes_) report.holes.push_back({camera, frames});
     report.priority = options_.priority;
-    report.replay = options_.start || options_.rewind > 0ns;
+    report.replay = schedule_->is_replay();
     const MachineTime machine = host_.now();
     report.process = {machine - began_, said_goodbye_, host_.kernel_lacks()};
     const auto time = live() ? now() : std::nullopt;
@@ -578,6 +579,7 @@ class Barrier final : public Output, private Feeds::Observer {
   uint32_t era_ = 0;
   uint32_t newest_era_ = 0;  // of any frame that has come
   std::map<std::string, uint64_t> holes_;
+  std::optional<ClusterTime> written_;
   uint64_t frames_released_ = 0;
   uint64_t ticks_ = 0;
   MachineTime last_tick_ = host_.now();

@@ -76,6 +76,8 @@ class Output {
   // For a recorder: its file has no picture for so many periods. The cluster cannot know of frames that were never
   // made.
   virtual void note_hole(const std::string& /*camera*/, uint64_t /*frames*/) {}
+  // Every group so far is in its files. From the first call on, status is told only how far it has written.
+  virtual void note_written() {}
 
   // With `keep_unaligned`, groups go on past a hole that a backlog may fill. Saved frames wait behind it, so an output
   // that is to end at `time` must go on while this holds.
