@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <random>
 
@@ -253,6 +254,48 @@ TEST(CameraRelease, ALapseTakesTheFirstFrameOfAHoleThatEndsItsRun) {
   live.give(end);
   live.seal_before(12);
   EXPECT_EQ(live.story, "0 1 2 3 [4-9 slow_output] ");
+}
+
+// A run of frames 0 to 3, which lacks those from `given`, and then three frames with no keyframe.
+std::string story_across_a_still(RunId next_run, uint64_t given, const std::function<void(LiveTrack&)>& meanwhile) {
+  LiveTrack live;
+  live.give(0, given);
+  live.give({.run = kRun,
+             .index = 4,
+             .seq = 4,
+             .bundle_time = instant_of(3),
+             .instant = instant_of(3),
+             .rate = kRate,
+             .kind = EntryKind::end});
+  live.seal_before(10);
+  meanwhile(live);
+  live.seal_before(20);
+  for (uint64_t index = 0; index < 3; ++index) {
+    EntryHeader header{next_run, index, index, instant_of(30 + index), instant_of(30 + index)};
+    header.rate = kRate;
+    live.give(header);
+  }
+  live.story.clear();
+  live.seal_before(33);
+  return live.story;
+}
+
+TEST(CameraRelease, ARunWithNoKeyframeGoesOnFromTheLastOnlyIfTheDecoderHadAllOfThat) {
+  const auto nothing = [](LiveTrack& /*live*/) {};
+  const auto drop_and_add = [](LiveTrack& live) {
+    live.track().unsubscribe();
+    live.seal_before(12);
+    live.track().subscribe(instant_of(12));
+  };
+  for (const RunId run : {kRun + 1, first_run_of(20)}) {
+    EXPECT_EQ(story_across_a_still(run, 4, nothing), "0 1 2 ");
+    EXPECT_EQ(story_across_a_still(run, 4, &LiveTrack::restart_from_cursor), "0 1 2 ");
+    EXPECT_TRUE(story_across_a_still(run, 1, nothing).ends_with("awaiting_keyframe] "));
+    EXPECT_TRUE(story_across_a_still(run, 4, drop_and_add).ends_with("awaiting_keyframe] "));
+  }
+  const auto miss_a_run = [](LiveTrack& live) { live.track().note_run(first_run_of(15)); };
+  EXPECT_TRUE(story_across_a_still(first_run_of(20), 4, miss_a_run).ends_with("awaiting_keyframe] "));
+  EXPECT_TRUE(story_across_a_still(kRun + 2, 4, nothing).ends_with("awaiting_keyframe] "));
 }
 
 TEST(CameraRelease, ALapseStandsForWhatTheStoresHaveOverwritten) {

@@ -158,6 +158,19 @@ TEST(DecodeOrder, ARunWithNoKeyframeGoesOnFromTheLastUnlessThatLacksItsEnd) {
   }
 }
 
+TEST(DecodeOrder, ALeadInLeadsToARunWithNoKeyframeAndToNoOther) {
+  const auto decodable_with = [](const EntryHeader& next) {
+    DecodeOrder order({});
+    DecodeOrder::Released released;
+    order.add_early({nullptr, {.run = 1, .key = true}}, 0);
+    order.add_in_capture_order({nullptr, next}, 1, released);
+    return released.decodable.size();
+  };
+  EXPECT_EQ(decodable_with({.run = 2}), 2);
+  EXPECT_EQ(decodable_with({.run = 2, .key = true}), 1);
+  EXPECT_EQ(decodable_with({.run = 2, .index = 5, .seq = 5}), 0);
+}
+
 TEST(Feed, ThousandsOfCamerasFitOneOutput) {
   Selection selection{.output = {.nodes = {free_address()}}};
   for (int number = 0; number < 2400; ++number) selection.cameras.push_back(fmt::format("cam-{}", number));

@@ -51,6 +51,19 @@ TEST(LogIndex, ATimeAmongAnOpenGopsLeadingFramesNeedsTheKeyframeBefore) {
   EXPECT_EQ(index.last_before(ClusterTime(41ms), true), (Position{1, 4}));
 }
 
+TEST(LogIndex, TheKeyframeOfRunsThatGoOnAfterStillsIsInAnEarlierRun) {
+  LogIndex index;
+  for (RunId run = 1; run <= 4; ++run) {
+    for (uint64_t at = 0; at < 3; ++at) {
+      const bool key = (run == 1 && at == 1) || (run == 4 && at == 0);
+      index.insert({run, at}, {.time = ClusterTime(10s * run + 1s * at), .key = key});
+    }
+  }
+  EXPECT_EQ(index.last_before(ClusterTime(32s), true), (Position{1, 1}));
+  EXPECT_EQ(index.last_before(ClusterTime(32s), false), (Position{3, 1}));
+  EXPECT_EQ(index.last_before(ClusterTime(42s), true), (Position{4, 0}));
+}
+
 TEST(LogIndex, ANewerRunWithEarlierTimesHidesNothing) {
   LogIndex index;
   for (uint64_t at = 0; at < 5; ++at) index.insert({1, at}, {.time = ClusterTime(100ms + 10ms * at)});

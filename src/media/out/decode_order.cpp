@@ -6,11 +6,11 @@
 namespace framealign::media {
 
 void DecodeOrder::add_early(const Frame& frame, uint64_t group) {
-  // The first keyframe is the last one that history leads up to without a hole. A run that has stopped leads to
-  // nothing.
+  // The first keyframe is the last one that history leads up to without a hole. A run that has stopped leads only to
+  // one that starts with no keyframe.
   if (progress_.next == Position{} && !held_.empty()) {
     const Position last = held_.rbegin()->first;
-    if (last.run < frame.header.run ||
+    if ((last.run < frame.header.run && frame.header.bundle_first() != 0) ||
         (frame.header.key && Position{last.run, last.index + 1} < frame.header.position()))
       held_.clear();
   }

@@ -170,10 +170,19 @@ Position LogIndex::last_before(ClusterTime time, bool keyframe) const {
   auto index = static_cast<size_t>(std::ranges::lower_bound(entries, last_time, {}, &Held::time) - entries.begin());
   // In an open GOP, the rest of a keyframe's bundle is shown before it, and needs the GOP before.
   const bool has_leading_frames = index + 1 < entries.size() && entries[index + 1].time == last_time;
-  for (size_t back = has_leading_frames ? 1 : 0; keyframe && back <= std::min(index, kMaxKeyframeSearch); ++back) {
-    if (entries[index - back].key) return {span->start.run, span->start.index + index - back};
+  const Position bundle{span->start.run, span->start.index + index};
+  size_t end = has_leading_frames ? index : index + 1;
+  for (size_t searched = 0; keyframe && searched <= kMaxKeyframeSearch; ++searched) {
+    if (end == 0) {
+      // After a long still, a run with no keyframe at its start goes on from the last.
+      const bool continues = span->start.index == 0 && !span->entries.front().key;
+      if (!continues && span->start.run == bundle.run) break;
+      if (!continues || span == spans_.begin()) return span->start;
+      end = (--span)->entries.size();
+    }
+    if (span->entries[--end].key) return {span->start.run, span->start.index + end};
   }
-  return {span->start.run, span->start.index + index};
+  return bundle;
 }
 
 }  // namespace framealign

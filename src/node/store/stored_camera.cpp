@@ -216,7 +216,9 @@ StoredCamera::Start StoredCamera::last_before(ClusterTime time, bool keyframe, P
   const Shelf::Piece* piece = shelf.last_before(edge);
   if (piece == nullptr) return known;
   const auto [run, first, end] = piece->entries;
-  if (Position{run, end} <= from || Position{run, end + reach} <= in_index) return known;
+  const std::optional<LogIndex::Item> found = index.first_from(in_index);
+  const bool continues = keyframe && found && in_index == Position{found->position.run, 0} && !found->held->key;
+  if (Position{run, end} <= from || (Position{run, end + reach} <= in_index && !continues)) return known;
   return {std::max(known.position, Position{run, end - std::min(end - first, reach)}), piece->segment};
 }
 

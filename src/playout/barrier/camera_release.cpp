@@ -286,12 +286,18 @@ bool CameraRelease::may_pass(const Progress& progress, const Hole& hole) const {
 void CameraRelease::pass(Walk& walk, const Hole& hole) const {
   Progress& progress = walk.progress;
   const bool same_run = hole.resume.run == progress.run;
+  // An idle camera gives up its name, so a run that goes on after a still is the first of another tenure.
+  const bool skips_nothing =
+      progress.ended && hole.resume == Position{first_run_of(tenure_of(hole.resume.run)), 0} &&
+      std::ranges::none_of(runs_ahead_, [&](RunId run) { return progress.run < run && run < hole.resume.run; });
+  const bool stays_intact = skips_nothing && progress.broken_from == Progress::kIntact;
   progress = {.run = hole.resume.run,
               .bundle = hole.resume.index,
               .seq = hole.resume.index,
               .broken_from = same_run ? std::min(progress.broken_from, progress.bundle) : 0,
               .last_time = std::max(progress.last_time, hole.due - 1ns),
               .rate = hole.rate};
+  if (stays_intact) progress.broken_from = Progress::kIntact;
   while (walk.at < hand_.size() && hand_[walk.at].entry.header.position() < hole.resume) ++walk.at;
 }
 
@@ -311,7 +317,8 @@ bool CameraRelease::admits_era(const Walk& walk, const EntryHeader& header) cons
 
 bool CameraRelease::references_are_given(const Walk& walk, const EntryHeader& header, bool unaligned_too) const {
   if (header.key) return true;
-  if (walk.progress.ended || header.index >= walk.progress.broken_from) return false;
+  if (walk.progress.ended && walk.progress.broken_from != Progress::kIntact) return false;
+  if (header.index >= walk.progress.broken_from) return false;
   // References that are shown later have not been judged yet.
   for (size_t at = walk.at; at < walk.at + header.bundle_offset; ++at) {
     const EntryHeader& reference = hand_[at].entry.header;
@@ -363,9 +370,11 @@ CameraRelease::Verdict CameraRelease::judge(const Walk& walk, const InHand& item
 
 void CameraRelease::step_over(Walk& walk, const EntryHeader& header, Fate fate) {
   Progress& progress = walk.progress;
+  // After a long still, a run with no keyframe at its start goes on from the last.
+  const bool is_intact = header.key || progress.broken_from == Progress::kIntact;
   if (progress.ended) progress = {.run = header.run, .last_time = progress.last_time};
-  if (header.key) progress.broken_from = Progress::kIntact;
-  if (fate != Fate::release && fate != Fate::decode_only) {
+  if (is_intact) progress.broken_from = Progress::kIntact;
+  if (fate != Fate::release && fate != Fate::decode_only && header.kind != EntryKind::end) {
     progress.broken_from = std::min(progress.broken_from, header.index);
   }
   progress.ended = header.kind == EntryKind::end;
