@@ -1,6 +1,4 @@
-# A clip from an outage can hold the pictures of 10 s earlier
-
-This bug is open.
+# A clip from an outage held the pictures of 10 s earlier
 
 ## Found by
 The model that fixed [those frames' time of day](bug-an-outages-frames-were-ten-seconds-late.md), by asking what else maps between the two times.
@@ -9,10 +7,16 @@ The model that fixed [those frames' time of day](bug-an-outages-frames-were-ten-
 All nodes were down for 18 s, and an agent restarted meanwhile. `clip --start`, for a time in the outage, exited with 0 and gave pictures whose timecodes were 10 s earlier.
 
 ## Cause
-A clip turns its times of day into one range of instants, on the old era's line. That agent's frames are on the next era's.
+A clip turned its times of day into one range of instants, on the old era's line. That agent's frames are on the next era's.
 
-## What was tried
-Choosing the new line wherever no clock measured the skip was weighed on paper. A machine that coasted into its spool has its frames on the old one, and one show can have both. So the range must be worked out for each camera, from its frames' eras.
+## Fix
+Each frame is held against the bounds in its own era (`ClipBounds`). A clip reads on to the latest of those ends, until every camera has shown a frame past its own.
 
 ## Test
-`tests/known_issues/clip_inside_an_outage.py`.
+`CameraFileWriter.AClipFromAnOutageHasTheSameTimesOfDayInEitherEra`.
+
+## What was tried
+Choosing the new line for the whole clip fails for a machine that coasted into its spool, and one show can have both. Always reading to the later end would make clips from before an outage wait for its backlogs.
+
+## Cost
+`gaps.csv` of a clip no longer has rows for frames past its end.

@@ -236,6 +236,23 @@ TEST(CameraFileWriter, FramesThatTheNextEraTimedFromFarBackHaveItsTimeOfDay) {
   EXPECT_EQ(shoot.files[0].layout.first_frame, frame_number_at(kNoon + 4s, shoot.rate));
 }
 
+TEST(CameraFileWriter, AClipFromAnOutageHasTheSameTimesOfDayInEitherEra) {
+  for (const uint32_t era : {1, 2}) {
+    Shoot shoot({{kStart + 8s, kStart + 10s}});
+    shoot.view.day.push_back({kStart + 30s, kNoon + 20s});
+    shoot.view.day_lines.items = {{.start = kStart, .era = 1}, {kStart + 30s, kStart + 25s, kStart + 30s, 2}};
+    shoot.view.skips.items.push_back({.to = kStart + 29s, .length = 10s, .era = 2});
+    shoot.era = era;
+    shoot.play(4s, 24s, 0s);
+    shoot.cut(24s, true);
+    ASSERT_THAT(shoot.counts(0), ElementsAre(51)) << era;
+    EXPECT_THAT(shoot.counts(1), ElementsAre(101)) << era;
+    EXPECT_EQ(shoot.files[0].layout.first_frame, frame_number_at(kNoon + 8s, shoot.rate)) << era;
+    EXPECT_EQ(shoot.files[0].samples[0].pts, 0) << era;
+    EXPECT_THAT(shoot.gaps.take(), IsEmpty()) << era;
+  }
+}
+
 TEST(CameraFileWriter, AFileEndsWhereItsTimecodeCouldNotCountOn) {
   const auto files_across = [](WallTime moment, FrameRate rate) {
     Shoot shoot({}, rate);

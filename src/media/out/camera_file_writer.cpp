@@ -87,11 +87,12 @@ void CameraFileWriter::add(const Frame& frame, size_t track, uint64_t group) {
   order.add_in_capture_order(frame, group, released);
   for (Frame& next : released.decodable) {
     const EntryHeader& header = next.header;
-    if (bounds_ && (header.bundle_time > bounds_->end || (track != 0 && header.capture < bounds_->start))) continue;
+    const Bounds bounds = bounds_in(header.era);
+    if (bounds.is_past_end(header) || (track != 0 && header.capture < bounds.start)) continue;
     (track == 0 ? pictures_ : sounds_).push_back({std::move(next), track, since});
   }
   for (const EntryHeader& header : released.undecodable) {
-    if (bounds_ && header.capture < bounds_->start) continue;
+    if (header.capture < bounds_in(header.era).start || is_outside(header)) continue;
     gaps_.add_left_out(frame.camera->name, header, timecode_at(header.capture), "undecodable");
   }
 }
@@ -118,7 +119,7 @@ std::vector<CameraFileWriter::Passage> CameraFileWriter::cut(ClusterTime now, bo
   write_sound_before(pictures_.empty() ? ClusterTime::max() : pictures_.front().frame.header.capture,
                      last ? now : now - kLongestGop);
   if (last && bounds_ && shows_pictures_)
-    note_hole_before(frame_number_at(time_of_day_at(bounds_->end), state_.layout.rate()), 1);
+    note_hole_before(frame_number_at(time_of_day_at(bounds_in(era_).end), state_.layout.rate()), 1);
   note_progress();
   part_is_new_ = false;
   return std::exchange(passages_, {});
@@ -140,17 +141,38 @@ void CameraFileWriter::emit(Sample sample) {
   passages_.back().samples.push_back(std::move(sample));
 }
 
+ClipBounds CameraFileWriter::bounds_in(uint32_t era) const {
+  return bounds_ ? bounds_->in_era(view_, era) : Bounds{{}, ClusterTime::max()};
+}
+
 bool CameraFileWriter::is_shown(const EntryHeader& picture) const {
-  return !bounds_ || picture.capture + picture.rate.period() > bounds_->start;
+  return !bounds_in(picture.era).is_before_start(picture);
+}
+
+bool CameraFileWriter::is_outside(const EntryHeader& frame) const {
+  return !is_shown(frame) || bounds_in(frame.era).is_past_end(frame);
+}
+
+bool CameraFileWriter::has_ended_before(Position position, size_t track) const {
+  const EntryHeader& last = last_added_[track];
+  return bounds_in(last.era).is_past_end(last) && Position{last.run, last.seq} < position;
+}
+
+ClusterTime CameraFileWriter::end() const {
+  for (const EntryHeader& last : last_added_) {
+    if (const Bounds bounds = bounds_in(last.era); bounds.is_past_end(last)) return bounds.end;
+  }
+  return bounds_ ? bounds_->latest_end(view_) : ClusterTime::max();
 }
 
 // A backlog comes track by track, so sound's wait for a picture counts from when it came. A clip can wait to its end.
 bool CameraFileWriter::ready_to_start(ClusterTime now, bool last) {
-  if (std::ranges::none_of(pictures_, [&](const Pending& picture) { return is_shown(picture.frame.header); })) {
+  const auto shown = std::ranges::find_if(pictures_, [&](const Pending& each) { return is_shown(each.frame.header); });
+  if (shown == pictures_.end()) {
     if (last) pictures_.clear();
     return last || (!bounds_ && (sounds_.empty() || now >= sounds_.front().since + kOtherTracksShowWithin));
   }
-  const ClusterTime start = bounds_ ? bounds_->start : ClusterTime{};
+  const ClusterTime start = bounds_in(shown->frame.header.era).start;
   if (!last && now < std::max(pictures_.front().frame.header.instant, start) + kSoundShowsWithin) return false;
   if (bounds_) drop_needless_lead_in(start);
   return true;
@@ -213,7 +235,7 @@ void CameraFileWriter::start_part(MovieLayout::Track first, ClusterTime time, Cl
   // Sound is not moved to a frame's tick, so its file starts at the tick before.
   const Duration early = starts_with_sound ? state_.layout.rate().period() / 2 : 0ns;
   state_.layout.first_frame =
-      frame_number_at(time_of_day_at(starts_a_clip ? bounds_->start : earliest) - early, state_.layout.rate());
+      frame_number_at(time_of_day_at(starts_a_clip ? bounds_in(era_).start : earliest) - early, state_.layout.rate());
   for (State::Track& track : state_.tracks) track.clock = {};
   next_picture_.reset();
 }

@@ -8,6 +8,7 @@
 
 #include "base/wire/view.h"
 #include "media/common/video_syntax.h"
+#include "media/out/clip_bounds.h"
 #include "media/out/decode_order.h"
 #include "media/out/gap_index.h"
 #include "media/out/movie.h"
@@ -43,11 +44,7 @@ class CameraFileWriter {
     MovieLayout layout;
     std::vector<Sample> samples;
   };
-  // A clip's bounds. Without them, a file starts at its first keyframe.
-  struct Bounds {
-    ClusterTime start{};
-    ClusterTime end{};
-  };
+  using Bounds = ClipBounds;  // without them, a file starts at its first keyframe
 
   CameraFileWriter(State state, std::optional<Bounds> bounds, const View& view, GapIndex& gaps);
 
@@ -62,7 +59,11 @@ class CameraFileWriter {
 
   const State& state() const { return state_; }  // as of the last cut that gave anything
   std::optional<uint64_t> oldest_group() const;  // of the frames that state() does not cover
-  bool within_bundle(ClusterTime end) const { return !lead_in_is_stale_ && orders_[0].holds_bundle_begun_by(end); }
+  // For a clip. Its end is the latest of any era, until a frame has shown which one holds.
+  bool is_outside(const EntryHeader& frame) const;
+  bool has_ended_before(Position position, size_t track) const;
+  ClusterTime end() const;
+  bool within_bundle() const { return !lead_in_is_stale_ && orders_[0].holds_bundle_begun_by(end()); }
   std::string timecode_at(ClusterTime time) const;
   // Of one of a track's frames, by the nearest that has come: `kept` ones, or its last. Otherwise that of `now`.
   std::string timecode_of_frame(size_t track, RunId run, uint64_t seq, std::span<const Frame* const> kept,
@@ -84,6 +85,7 @@ class CameraFileWriter {
   static Duration refresh_time(const Frame& keyframe);
   Duration steps_until(ClusterTime time) const;
   WallTime time_of_day_at(ClusterTime time) const;
+  Bounds bounds_in(uint32_t era) const;
   bool ready_to_start(ClusterTime now, bool last);
   bool is_shown(const EntryHeader& picture) const;
   void drop_needless_lead_in(ClusterTime start);

@@ -116,7 +116,7 @@ void CameraFileWriter::write_picture(const Frame& frame, ClusterTime slot) {
 
 void CameraFileWriter::note_refresh(const Frame& keyframe, ClusterTime slot) {
   const Duration period = keyframe.header.rate.period();
-  const ClusterTime from = bounds_ ? std::max(slot, bounds_->start) : slot;
+  const ClusterTime from = std::max(slot, bounds_in(keyframe.header.era).start);
   const int64_t frames = (slot + refresh_time(keyframe) - from) / period;
   if (frames > 0) gaps_.add_refresh(state_.camera, timecode_at(from), frames);
 }

@@ -34,13 +34,13 @@ class Clipper {
     MachineTime last_heard = feed_.host().now();
     MachineTime passed_end_at = MachineTime::max();
     while (!complete()) {
-      if (instant_ > bounds_.end) passed_end_at = std::min(passed_end_at, feed_.host().now());
+      if (instant_ > end()) passed_end_at = std::min(passed_end_at, feed_.host().now());
       if (feed_.host().now() - patience - kWaitForBacklog > passed_end_at) return finish_without_backlog();
       if (feed_.stopping()) return finish_short("stopped");
       const Group* group = feed_.next();
       if (group == nullptr) {
         // The output gives no group while it waits for a backlog that is getting on.
-        if (feed_.output().problem().empty() && feed_.output().owes_frames_before(bounds_.end))
+        if (feed_.output().problem().empty() && feed_.output().owes_frames_before(end()))
           last_heard = feed_.host().now();
         if (feed_.host().now() - last_heard < patience + kAnswerWithin) continue;
         return finish_short("the cluster stopped answering");
@@ -67,11 +67,17 @@ class Clipper {
   };
   using Parts = std::map<uint32_t, Part>;
 
+  ClusterTime end() {
+    ClusterTime latest = bounds_.end;
+    if (instant_ <= latest) return latest;
+    for (const CameraFileWriter& reel : reels_.all()) latest = std::max(latest, reel.end());
+    return latest;
+  }
+
   // B-frames before the end need the frame after it.
   bool complete() {
-    const auto unfinished = [&](const CameraFileWriter& reel) { return reel.within_bundle(bounds_.end); };
-    if (instant_ <= bounds_.end || feed_.output().owes_frames_before(bounds_.end)) return false;
-    return instant_ > bounds_.end + kLongestBundle || std::ranges::none_of(reels_.all(), unfinished);
+    if (instant_ <= end() || feed_.output().owes_frames_before(end())) return false;
+    return instant_ > end() + kLongestBundle || std::ranges::none_of(reels_.all(), &CameraFileWriter::within_bundle);
   }
 
   Result<> cut(bool last) {

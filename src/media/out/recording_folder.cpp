@@ -1,10 +1,25 @@
 #include "media/out/recording_folder.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/files/durable.h"
 
 namespace framealign::media {
+namespace {
+
+// Leaves out the frames at either end of a gap that are no part of the clip. False if none is left.
+bool trim_to_clip(Gap& gap, std::span<const Frame* const> kept, const CameraFileWriter& reel) {
+  std::set<uint64_t> outside;
+  for (const Frame* frame : kept) {
+    if (reel.is_outside(frame->header)) outside.insert(frame->header.seq);
+  }
+  while (outside.contains(gap.first_seq)) ++gap.first_seq;
+  while (gap.last_seq > gap.first_seq && outside.contains(gap.last_seq)) --gap.last_seq;
+  return gap.first_seq <= gap.last_seq;
+}
+
+}  // namespace
 
 std::filesystem::path Destination::file_of(const std::string& camera, uint32_t part) const {
   return folder / file_name_of(camera, part, name_of(container));
@@ -74,12 +89,14 @@ void RecordingFolder::note(Gap gap, const Group& group) {
     if (Position{gap.run, gap.last_seq} < written) return;
     if (gap.run == written.run) gap.first_seq = std::max(gap.first_seq, written.index);
   }
-  const std::vector<uint64_t> kept = group.kept_of(gap);
+  std::vector<uint64_t> kept = group.kept_of(gap);
   if (kept.empty() || kept.back() < gap.last_seq) reel.note_missing({gap.run, gap.last_seq}, place.track);
   std::vector<const Frame*> of_its_run;
   for (const Frame& frame : group.unaligned) {
     if (frame.camera == gap.camera && frame.header.run == gap.run) of_its_run.push_back(&frame);
   }
+  if (reel.has_ended_before({gap.run, gap.first_seq}, place.track) || !trim_to_clip(gap, of_its_run, reel)) return;
+  std::erase_if(kept, [&](uint64_t seq) { return seq < gap.first_seq || seq > gap.last_seq; });
   gaps_.add_gap(gap, kept, [&](uint64_t seq) {
     return reel.timecode_of_frame(place.track, gap.run, seq, of_its_run, group.instant);
   });

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "base/wire/entry.h"
+#include "base/wire/view.h"
+
+namespace framealign::media {
+
+// The instants that a clip covers.
+struct ClipBounds {
+  ClusterTime start{};
+  ClusterTime end{};
+
+  // The same times of day, for frames of this era. A machine that had no clock times its frames by the next era, so in
+  // an outage they have later instants than those of a machine that kept the time.
+  ClipBounds in_era(const View& view, uint32_t era) const;
+  ClusterTime latest_end(const View& view) const;  // in any era
+
+  bool is_before_start(const EntryHeader& frame) const { return frame.capture + frame.rate.period() <= start; }
+  bool is_past_end(const EntryHeader& frame) const { return frame.bundle_time > end; }
+};
+
+}  // namespace framealign::media
