@@ -1,6 +1,7 @@
 """Pictures that pause, and sound that starts late, drifts or is withheld."""
 import re
 import shlex
+import signal
 import subprocess
 import time
 import unittest
@@ -116,6 +117,29 @@ class PausesTest(unittest.TestCase):
         returned = raw_now()
         decoder.wait_for(1)
         self.assertLess(self.studio.exposure_ns(decoder.pictures[0].number) + ROUTER_DELAY_NS, returned + 1e9)
+
+    def test_a_reader_of_serve_plays_on_when_sound_changes_its_codec(self) -> None:
+        camera = Camera("stage", audio=True)
+        self.studio.roll([camera])
+        wait_until(lambda: "stage.audio: aligned" in self.studio.log_of("stage"), "it has sound")
+        reader = self.studio.shell(
+            "framealign serve stage | tee served.ts | gst-launch-1.0 -q fdsrc ! tsdemux name=d "
+            "d. ! queue ! h264parse ! fakesink d. ! queue ! aacparse ! filesink location=heard buffer-mode=unbuffered")
+        served, heard = self.folder / "served.ts", self.folder / "heard"
+
+        def wait_until_it_plays() -> None:
+            for _ in range(10):
+                size = heard.stat().st_size if heard.exists() else 0
+                wait_until(lambda: reader.poll() is not None or heard.exists() and heard.stat().st_size > size, "sound")
+                self.assertIsNone(reader.poll())
+
+        wait_until_it_plays()
+        self.studio.signal(self.studio.encoders["stage"], signal.SIGKILL)
+        self.studio.encoders["stage"].wait()
+        camera.mistakes = {"-c:a aac": "-c:a mp2"}
+        self.studio.start_encoder(camera)
+        wait_until(lambda: reader.poll() is not None or served.read_bytes().count(b"\x47\x49\x01") > 50, "MP2 comes")
+        wait_until_it_plays()
 
     def test_a_route_to_another_codec_of_sound_gives_silence_to_old_readers_only(self) -> None:
         self.studio.roll([Camera("stage", audio=True), Camera("crane", audio=True, mistakes={"-c:a aac": "-c:a mp2"})])

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "made_streams.h"
+#include "media/common/sound_syntax.h"
 #include "testbed/world/world.h"
 
 namespace framealign::media {
@@ -152,6 +153,23 @@ TEST(TsBatcher, AnOpenHevcKeyframeAfterAGapIsABrokenLink) {
   ASSERT_EQ(samples.size(), 4);
   for (size_t at = 0; at < samples.size(); ++at)
     EXPECT_EQ(text_of(samples[at].payload.view()), at == 2 ? "\0\0\1\x20\1*"sv : open);
+}
+
+TEST(TsBatcher, MonoAndStereoOpusShareAPidAndSurroundHasAnother) {
+  const Camera camera{"camera"};
+  sim::World world;
+  TsTimeline timeline;
+  TsBatcher batcher(
+      {camera.name}, [](const Camera& /*camera*/) { return Selection::Place{}; }, timeline,
+      world.add_computer("output").start_process(), TsBatcher::Opening::kept);
+  for (const int channels : {2, 1, 2, 6}) {
+    const Frame frame{&camera, {.run = 1, .format = opus_format(channels)}, Bytes::copy_of(bytes_of("\xf8\xff\xfe"))};
+    EXPECT_EQ(batcher.would_move({0, 1}, frame), channels == 6);
+    batcher.take({.to_decode = {frame}}, {});
+    const Program::Track track = batcher.take_kept({}).value_or(TsBatch()).programs->front().tracks[1];
+    EXPECT_EQ(track.other_pid, channels == 6);
+    EXPECT_EQ(track.format.value_or(TrackFormat()).setup, sound_setup(opus_format(channels), {}));
+  }
 }
 
 }  // namespace

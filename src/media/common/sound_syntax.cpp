@@ -16,6 +16,7 @@ constexpr size_t kAdtsHeaderBytes = 7;
 constexpr size_t kMaxAdtsBytes = (1 << 13) - 1;
 constexpr uint32_t kOpusRate = 48000;
 constexpr int kMaxOpusChannels = 8;
+constexpr size_t kOpusChannelsAt = 9;
 constexpr size_t kOpusMappingAt = 18;
 
 std::vector<std::byte> bytes_from(std::initializer_list<unsigned> values) {
@@ -150,10 +151,11 @@ int opus_channels_of(uint32_t format) {
   return 0;
 }
 
+int opus_channels_in(ByteView setup) { return static_cast<int>(byte_at(setup, kOpusChannelsAt)); }
+
 std::optional<uint32_t> opus_format_of(const AVCodecParameters& parameters) {
-  constexpr size_t kChannelsAt = 9;
   const ByteView head = extradata_of(parameters);
-  const int channels = head.empty() ? parameters.ch_layout.nb_channels : static_cast<int>(byte_at(head, kChannelsAt));
+  const int channels = head.empty() ? parameters.ch_layout.nb_channels : opus_channels_in(head);
   if (channels < 1 || channels > kMaxOpusChannels) return std::nullopt;
   if (channels <= 2) return byte_at(head, kOpusMappingAt) == 0 ? std::optional(opus_format(channels)) : std::nullopt;
   const std::vector<std::byte> usual = opus_head(channels);
@@ -180,7 +182,7 @@ std::vector<std::byte> sound_setup(uint32_t format, ByteView frame) {
 }
 
 void describe_sound(Codec codec, ByteView setup, AVCodecParameters& parameters) {
-  auto channels = static_cast<int>(byte_at(setup, codec == Codec::opus ? 9 : 1));
+  auto channels = codec == Codec::opus ? opus_channels_in(setup) : static_cast<int>(byte_at(setup, 1));
   if (codec == Codec::aac || codec == Codec::opus) set_extradata(parameters, setup);
   if (codec == Codec::aac) channels = aac_channels(parameters);
   if (codec == Codec::mpeg_audio && byte_at(setup, 0) == 3) parameters.codec_id = AV_CODEC_ID_MP3;

@@ -30,6 +30,7 @@ struct Reservoir {
 };
 Reservoir reservoir_of(uint32_t format, ByteView frame);  // zeros for any other sound
 
+int opus_channels_in(ByteView setup);
 int opus_channels_of(uint32_t format);  // zero unless it is Opus
 // Of a stream whose channels are mapped in the usual way.
 std::optional<uint32_t> opus_format_of(const AVCodecParameters& parameters);

@@ -4,6 +4,7 @@
 #include <ranges>
 #include <utility>
 
+#include "media/common/sound_syntax.h"
 #include "media/common/video_syntax.h"
 #include "time/beat/grid.h"
 #include "time/beat/instants.h"
@@ -21,6 +22,13 @@ constexpr Duration kPictureShowsWithin = 700ms;  // of its sound, if there is on
 
 bool has_tracks(const Program& program) {
   return std::ranges::any_of(program.tracks, [](const Program::Track& track) { return track.format.has_value(); });
+}
+
+// Any Opus decoder of one stream plays both mono and stereo.
+bool readers_can_follow(const TrackFormat& from, const TrackFormat& to) {
+  const auto is_one_stream = [](const TrackFormat& opus) { return opus_channels_in(opus.setup) <= 2; };
+  return from.codec == to.codec &&
+         (to.codec != Codec::opus || to.continues(from) || (is_one_stream(from) && is_one_stream(to)));
 }
 
 }  // namespace
@@ -85,7 +93,19 @@ std::optional<TsBatch> TsBatcher::take(const Group& group, const View& view) {
 }
 
 void TsBatcher::add(Selection::Place place, const Frame& frame, const View& view) {
-  if (learn_format(place, frame)) batch_.samples.emplace_back(place.camera, sample_of(place, frame, view));
+  if (!learn_format(place, frame)) return;
+  batch_.samples.emplace_back(place.camera, sample_of(place, frame, view));
+  if (place.track == 0) return;
+  sources_[place.camera].fillers[place.track].note(frame);
+  if (programs_[place.camera].tracks[place.track].former) fill_former_track(place, frame, view);
+}
+
+void TsBatcher::fill_former_track(Selection::Place place, const Frame& sound, const View& view) {
+  place.track = former_track(place.track);
+  Group silence;
+  const ClusterTime until = sound.header.capture + sound.header.rate.period();
+  sources_[place.camera].fillers[place.track].fill(until, *sound.camera, silence);
+  for (const Frame& frame : silence.to_decode) batch_.samples.emplace_back(place.camera, sample_of(place, frame, view));
 }
 
 bool TsBatcher::awaits_picture(size_t camera, ClusterTime instant) const {
@@ -134,7 +154,7 @@ bool TsBatcher::would_move(Selection::Place place, const Frame& frame) const {
   if (!has_begun_ || !known || !codec) return false;
   if (codec != known->codec || codec != Codec::opus) return codec != known->codec;
   const auto format = TrackFormat::of(frame.header.format, frame.header.rate, frame.payload.view());
-  return format && !format->continues(*known);
+  return format && !readers_can_follow(*known, *format);
 }
 
 bool TsBatcher::learn_format(Selection::Place place, const Frame& frame) {
@@ -148,7 +168,15 @@ bool TsBatcher::learn_format(Selection::Place place, const Frame& frame) {
       is_picture ? TrackFormat{.codec = *codec}
                  : TrackFormat::of(frame.header.format, frame.header.rate, frame.payload.view());
   if (!format || (track.format && format->continues(*track.format))) return format.has_value();
-  track = {format, track.format && !track.other_pid};
+  const bool moves = track.format && !readers_can_follow(*track.format, *format);
+  if (moves && !is_picture && has_begun_) {
+    Source& source = sources_[place.camera];
+    std::swap(source.clocks[place.track], source.clocks[former_track(place.track)]);
+    std::swap(source.fillers[place.track], source.fillers[former_track(place.track)]);
+    track.former = track.format;
+  }
+  track.format = format;
+  track.other_pid = track.other_pid != moves;
   announced_.reset();
   return true;
 }

@@ -10,6 +10,7 @@
 #include "base/wire/view.h"
 #include "media/out/order_mender.h"
 #include "media/out/selection.h"
+#include "media/out/silence.h"
 #include "media/out/ts_muxer.h"
 
 namespace framealign::media {
@@ -56,7 +57,8 @@ class TsBatcher {
   struct Source {
     SlotPicker slots;
     OrderMender order;
-    std::array<TrackClock, kMaxTracks> clocks;
+    std::array<TrackClock, former_track(kMaxTracks)> clocks;
+    std::array<SilenceFiller, former_track(kMaxTracks)> fillers;
     bool has_picture = false;  // though it may have shown only as gaps
     bool warned = false;
     std::optional<ClusterTime> first_sound;
@@ -66,6 +68,7 @@ class TsBatcher {
   };
 
   void add(Selection::Place place, const Frame& frame, const View& view);
+  void fill_former_track(Selection::Place place, const Frame& sound, const View& view);
   bool awaits_picture(size_t camera, ClusterTime instant) const;
   void add_early_sound(ClusterTime instant, const View& view);
   std::optional<TsBatch> take_batch();

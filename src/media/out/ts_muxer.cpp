@@ -24,7 +24,13 @@ static_assert(pid_of(kMaxPrograms - 1, kMaxTracks - 1, true) < 0x1000);  // wher
 // GStreamer's plain pipelines end when a program that they play gets a new version.
 bool only_gains_sound(const Program& before, const Program& after) {
   const auto is_kept = [](const Program::Track& old, const Program::Track& track) {
-    return !old.format || old.other_pid == track.other_pid;
+    if (!old.format || (old.other_pid == track.other_pid && !old.former)) return true;
+    const bool has_moved = old.other_pid != track.other_pid;
+    const auto stays = [](const std::optional<TrackFormat>& was, const std::optional<TrackFormat>& is) {
+      return !was || (is && is->codec == was->codec);
+    };
+    return stays(old.format, has_moved ? track.former : track.format) &&
+           stays(old.former, has_moved ? track.format : track.former);
   };
   const auto is_known = [](const Program::Track& track) { return track.format.has_value(); };
   return std::ranges::equal(before.tracks, after.tracks, is_kept) &&
@@ -55,7 +61,8 @@ Result<> TsMuxer::write(const TsBatch& batch, const Take& take) {
   for (const auto& [program, sample] : batch.samples) {
     const Program& announced = (*programs_)[program];
     Streams& streams = streams_[program];
-    if (!streams.gate.admits(announced, sample) || !announced.tracks[sample.track].format || !muxer_) continue;
+    if (!streams.gate.admits(announced, sample) || !announced.tracks[sample.track % kMaxTracks].format || !muxer_)
+      continue;
     if (muxer_->write(streams.indexes[sample.track], sample, sample.payload.view())) {
       if (take) take(sample, take_packets());
     } else if (sample.track == 0) {
@@ -99,11 +106,13 @@ void TsMuxer::add_program(Muxer& muxer, size_t index, bool named) {
   invariant(entry != nullptr);
   av_dict_set(&entry->metadata, "service_provider", "", 0);
   av_dict_set(&entry->metadata, "service_name", named ? program.name.c_str() : "", 0);
-  for (size_t track = 0; track < kMaxTracks; ++track) {
-    const auto& [format, other_pid] = program.tracks[track];
+  for (size_t track = 0; track < former_track(kMaxTracks); ++track) {
+    const bool is_former = track >= kMaxTracks;
+    const Program::Track& both = program.tracks[track % kMaxTracks];
+    const std::optional<TrackFormat>& format = is_former ? both.former : both.format;
     if (!format) continue;
     AVStream& stream = muxer.add_track(*format, kTsTick);
-    stream.id = pid_of(index, track, other_pid);
+    stream.id = pid_of(index, track % kMaxTracks, both.other_pid != is_former);
     streams_[index].indexes[track] = stream.index;
     av_program_add_stream_index(&muxer.context(), entry->id, static_cast<unsigned>(stream.index));
   }

@@ -13,11 +13,16 @@ inline constexpr AVRational kTsTick{1, 90000};
 inline constexpr Duration kDecoderLead = 50ms;  // of each DTS over the PCR: B-frames make the stream this uneven
 inline constexpr size_t kMaxPrograms = 96;      // libavformat writes the table of services as a single section
 
+// A sample's track, if it is in that track's former codec.
+constexpr size_t former_track(size_t track) { return kMaxTracks + track; }
+
 // A camera as a stream announces it. A track is left out until its format is known.
 struct Program {
   struct Track {
     std::optional<TrackFormat> format;
     bool other_pid = false;  // readers do not expect a PID to change its codec
+    // Sound's codec before that, which goes on as silence at its own PID, since readers wait for a track that stops.
+    std::optional<TrackFormat> former;
   };
 
   std::string name;
@@ -53,7 +58,7 @@ class TsMuxer {
 
  private:
   struct Streams {
-    std::array<int, kMaxTracks> indexes{};
+    std::array<int, former_track(kMaxTracks)> indexes{};
     StartGate gate;
   };
 

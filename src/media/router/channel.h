@@ -3,9 +3,9 @@
 #include <list>
 #include <string>
 
+#include "media/out/silence.h"
 #include "media/out/ts_batcher.h"
 #include "media/router/doorkeeper.h"
-#include "media/router/silence.h"
 #include "media/router/srt_port.h"
 
 namespace framealign::media {

@@ -8,7 +8,7 @@
 #include <string>
 
 #include "media/common/codec.h"
-#include "media/router/silence.h"
+#include "media/out/silence.h"
 #include "playout/barrier/group.h"
 
 namespace framealign::media {

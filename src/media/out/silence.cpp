@@ -1,4 +1,4 @@
-#include "media/router/silence.h"
+#include "media/out/silence.h"
 
 #include "media/common/codec.h"
 #include "media/common/sound_syntax.h"
