@@ -319,6 +319,18 @@ TEST_F(IntakeTest, DoubtAtAnEncoderThatIsFarBehindCostsNoLaterFrames) {
   EXPECT_EQ(count(EntryKind::aligned), 2 * kGop);
 }
 
+// As when the agent, or whatever feeds it, was paused.
+TEST_F(IntakeTest, DoubtedFirstFramesThatComeLongAfterTheirCaptureCostNoLaterFrames) {
+  buffering = 10s;
+  start_granted();
+  encoder->send(Doubt{0, "the encoder is starting"});
+  play(5);
+  encoder->send(Doubt{0, ""});
+  play(3 * kGop - 5);
+  EXPECT_EQ(count(EntryKind::aligned), 3 * kGop - 5);
+  EXPECT_LT(logs.entries.at(0).capture, ScriptedClock::truth(captured(1)));
+}
+
 TEST_F(IntakeTest, PhasesAndStateNeedOnlyAnchors) {
   start_granted();
   encoder->send(Anchor{0, 7, host.now()});

@@ -79,6 +79,30 @@ TEST(DeclaredDelay, EveryFrameIsLiveFromTheFirstAtItsMeasuredRate) {
   }
 }
 
+TEST(DeclaredDelay, StampsInWholeMillisecondsShowTheirRateFromTheFirst) {
+  for (const FrameRate rate :
+       {FrameRate{30, 1}, {30000, 1001}, {60, 1}, {60000, 1001}, {24, 1}, {24000, 1001}, {25, 1}, {120000, 1001}}) {
+    const double period = static_cast<double>(rate.seconds) / rate.frames;
+    for (int first = 0; first < 100; ++first) {
+      const Verdict verdict = with_declared_delay(
+          200, [&](int frame) { return Sent{frame * period, std::round((first + frame) * period * 1000) / 1000}; });
+      ASSERT_EQ(verdict.rate, rate) << rate.frames << " from " << first;
+      ASSERT_NEAR(verdict.live_share, 1, 0.03) << rate.frames << " from " << first;
+    }
+  }
+}
+
+TEST(Cadence, RoundedStampsThatAlsoJitterShowNtscInTheEnd) {
+  std::mt19937_64 random(1);
+  Cadence cadence;
+  int right = 0;
+  for (int frame = 0; frame < 1100; ++frame) {
+    cadence.add(TimelineTime(std::llround(frame * 1001 / 30.0 + static_cast<double>(random() % 300) / 1000) * 1ms));
+    right += frame >= 100 && nominal_rate(cadence.read(32, 1500ms), {}) == FrameRate{30000, 1001} ? 1 : 0;
+  }
+  EXPECT_EQ(right, 1000);
+}
+
 TEST(DeclaredDelay, StampsThatCountSixtyWhileNtscComesAreFollowed) {
   const Verdict verdict =
       with_declared_delay(6000, [](int frame) { return Sent{frame * 1.001 / 60, frame / 60.0, frame % 7 * 1e-4}; });
@@ -119,6 +143,68 @@ TEST(DeclaredDelay, APathThatStaysSlowerIsAGapUntilItRecovers) {
   const Verdict by_clock = with_declared_delay(
       1800, [](int frame) { return Sent{frame / 60.0, frame / 60.0, frame >= 600 ? 0.05 : 0, true}; });
   EXPECT_LT(by_clock.worst_live_ms, 1);
+}
+
+TEST(DeclaredDelay, APathThatSlowsInTheFirstTwoSecondsIsAGap) {
+  for (const int from : {30, 54}) {
+    const Verdict verdict =
+        with_declared_delay(900, [&](int frame) { return Sent{frame / 30.0, frame / 30.0, frame >= from ? 0.11 : 0}; });
+    EXPECT_LT(verdict.worst_live_ms, 1) << from;
+  }
+}
+
+TEST(DeclaredDelay, ADropInTheFirstTwoSecondsAndTheDriftOfALongOutageHeal) {
+  for (uint64_t seed = 0; seed < 30; ++seed) {
+    std::mt19937_64 random(seed);
+    std::exponential_distribution<double> jitter(1 / 0.001);
+    const Verdict drop = with_declared_delay(3000, [&](int frame) {
+      return Sent{(frame + (frame > 20 + static_cast<int>(seed) ? 1 : 0)) / 30.0, frame / 30.0, jitter(random)};
+    });
+    EXPECT_GT(drop.live_share, 0.85) << seed;
+    const Verdict outage = with_declared_delay(3000, [&](int frame) {
+      const double stamp = frame / 30.0 + (frame > 600 ? 600 : 0);
+      return Sent{stamp + (frame > 600 ? 0.012 : 0), stamp, jitter(random), true};
+    });
+    EXPECT_GT(outage.live_share, 0.99) << seed;
+  }
+}
+
+TEST(DeclaredDelay, AStreamThatIsJoinedAtAnOpenGopIsLiveFromItsFirstFrame) {
+  const auto host = must(RealHost::create());
+  StampReader stamps(*host, false);
+  Retimer retimer(stamps, {.declared_delay = kDelay});
+  retimer.start_run(2);
+  const Duration period = 40ms;
+  const MachineTime origin(1h);
+  int64_t frames = 0;
+  for (int64_t index = 0; index < 200; ++index) {
+    const int64_t shown = index / 4 * 4 + std::array{3, 1, 0, 2}[index % 4];
+    retimer.add({.timing = {.pts = TimelineTime(shown * period)},
+                 .arrival = {origin + (index + 3) * period + kDelay},
+                 .key = index % 32 == 0});
+    while (const std::optional<TimedBundle> bundle = retimer.take()) {
+      for (const Captured& time : bundle->times) {
+        ASSERT_EQ(time.doubt, "") << frames;
+        ASSERT_LT(std::chrono::abs(time.time - origin - frames++ * period), 1ms) << frames;
+      }
+    }
+  }
+  EXPECT_GT(frames, 190);
+}
+
+TEST(DeclaredDelay, ASlowPictureBeforeAStillLeavesUnlessItMayFollowADrop) {
+  for (const Duration lateness : {20ms, 40ms}) {
+    ArrivalFit fit;
+    std::deque<Captured> out;
+    for (int frame = 0; frame <= 100; ++frame) {
+      const MachineTime stamp(1h + frame * 40ms);
+      fit.add({{stamp}, stamp + (frame == 100 ? lateness : 0ns)}, out);
+    }
+    fit.pause(out);
+    EXPECT_EQ(out.size(), lateness == 20ms ? 101 : 100);
+    EXPECT_EQ(out.back().doubt, "");
+    EXPECT_EQ(out.back().time, MachineTime(1h + (std::ssize(out) - 1) * 40ms));
+  }
 }
 
 TEST(DeclaredDelay, AQueueThatDrainsSlowlyEndsTheGap) {
@@ -201,6 +287,55 @@ TEST(Retimer, LateStampsDoNotChangeThePeriod) {
     EXPECT_EQ(verdict.last_doubt, "") << seed;
     EXPECT_LT(verdict.worst_live_ms, 1) << seed;
   }
+}
+
+// The encoder runs for 15 ms at a time from its 4th second to its 14th, and stamps each frame when it gets to it.
+Verdict with_a_starved_encoder(uint64_t seed, bool drops_a_frame) {
+  constexpr int kFrames = 540;
+  const auto host = must(RealHost::create());
+  StampReader stamps(*host, true);
+  Retimer retimer(stamps, {.rate = FrameRate{30, 1}});
+  retimer.start_run(0);
+  const MachineTime origin = host->now();
+  const Duration time_of_day = read_clock(SenderClock::wall);
+  std::mt19937_64 random(seed);
+  std::deque<MachineTime> captures;
+  Verdict verdict;
+  Duration stamp{};
+  Duration runs_until = 4s;
+  for (int frame = 0; frame < kFrames; ++frame) {
+    const Duration capture = from_seconds((frame + (drops_a_frame && frame > 250 ? 1 : 0)) / 30.0);
+    captures.push_back(origin + capture);
+    stamp = std::max<Duration>(stamp + 500us, capture + random() % 200 * 1us);
+    while (stamp > runs_until && capture < 14s) {
+      runs_until += 65ms + random() % 250'000 * 1us;
+      stamp = std::max(stamp, runs_until - 15ms);
+    }
+    retimer.add({.timing = {.pts = TimelineTime(stamp), .stamp = {.reading = time_of_day + stamp}},
+                 .arrival = {origin + stamp + 5ms},
+                 .key = frame == 0});
+    for (; const std::optional<TimedBundle> bundle = retimer.take(); captures.pop_front()) {
+      const Captured& time = bundle->times.front();
+      // The frame before a drop, if it is stamped just a period late, is the twin of the dropped one.
+      const bool has_a_twin = drops_a_frame && captures.front() == origin + from_seconds(250 / 30.0);
+      if (!time.doubt.empty() || has_a_twin) continue;
+      verdict.live_share += 1.0 / kFrames;
+      verdict.worst_live_ms = std::max(verdict.worst_live_ms, std::abs(to_ms(time.time - captures.front())));
+    }
+  }
+  return verdict;
+}
+
+TEST(Retimer, FramesThatAStarvedEncoderStampsInBurstsKeepTheirTimes) {
+  constexpr int kSeeds = 200;
+  double live_share = 0;
+  for (uint64_t seed = 0; seed < kSeeds; ++seed) {
+    const Verdict verdict = with_a_starved_encoder(seed, false);
+    live_share += verdict.live_share / kSeeds;
+    EXPECT_LT(verdict.worst_live_ms, 4) << seed;
+    EXPECT_LT(with_a_starved_encoder(seed, true).worst_live_ms, 4) << seed;
+  }
+  EXPECT_GT(live_share, 0.99);
 }
 
 TEST(Cadence, ABusyMachineIsNoVariableRate) {

@@ -60,5 +60,24 @@ TEST(Twins, SoundThatDriftsAndSoundThatKeepsTimeBehindASlowerPicture) {
   EXPECT_TRUE(mux(rising, slow) == mux(steady, slow));
 }
 
+TEST(SoundDrift, SmallFramesThatWaitForTheNextAreNoDrift) {
+  const auto falls_behind_alone = [](size_t first_bytes, double drift_share) {
+    SoundDrift drift;
+    for (int number = 0; number < 500; ++number) {
+      const size_t bytes = number < 100 ? first_bytes : 160;
+      const MachineTime capture(1h + number * 20ms);
+      const Duration age = (bytes == 160 ? 50ms : 30ms) + from_seconds(number * 0.02 * drift_share);
+      drift.add({.payload = Bytes::adopt(std::vector<std::byte>(bytes)),
+                 .arrival = {capture + age},
+                 .stated_rate = FrameRate{50, 1}},
+                capture, {}, true);
+    }
+    return drift.has_fallen_behind();
+  };
+  EXPECT_FALSE(falls_behind_alone(300, 0));
+  EXPECT_TRUE(falls_behind_alone(300, 0.002));
+  EXPECT_TRUE(falls_behind_alone(160, 0.002));
+}
+
 }  // namespace
 }  // namespace framealign::media

@@ -2,6 +2,7 @@
 import csv
 import json
 import re
+import select
 import shlex
 import signal
 import socket
@@ -161,6 +162,39 @@ class FilesTest(unittest.TestCase):
         self.assertEqual([str(len(numbers))], saved)
         self.assertEqual(numbers, sorted(set(numbers)))
         self.assertRegex(self.timecode_of(file), r"^\d\d:\d\d:\d\d;\d\d$")
+
+    def test_open_gops_decode_in_their_places_after_lost_packets(self) -> None:
+        cluster = self.enterContext(Cluster())
+        studio = Studio(cluster)
+        cameras = [Camera("h264", "udp", gop=32, mistakes={"b-adapt=0": "b-adapt=0:open-gop=1"}),
+                   Camera("hevc", "udp", "hevc", gop=32), Camera("whole")]
+        relays = {}
+        for camera in cameras[:2]:
+            relay = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
+            relay.bind(("127.0.0.1", 0))
+            camera.mistakes[f"{camera.stream_port}?pkt"] = f"{relay.getsockname()[1]}?pkt"
+            relays[relay] = camera.stream_port
+        studio.roll(cameras)
+        recorder = studio.shell("exec framealign record --to take --rewind-s 30 h264 hevc whole")
+        first = studio.number_now()
+        while (number := studio.number_now() - first) < 10 * FPS:
+            for relay in select.select(relays, [], [], 1)[0]:
+                datagram = relay.recv(2048)
+                if not (number // FPS in (4, 7) and number % FPS < 10):
+                    relay.sendto(datagram, ("127.0.0.1", relays[relay]))
+        recorder.terminate()
+        self.assertEqual(recorder.wait(PATIENCE), 0)
+
+        whole = {number: timecode for timecode, number in self.pictures_in(studio.folder / "take/whole.mp4")}
+        for name in ("h264", "hevc"):
+            files = sorted((studio.folder / "take").glob(f"{name}*.mp4"), key=lambda file: (len(file.name), file))
+            pictures = [picture for file in files for picture in self.pictures_in(file)]
+            numbers = [number for _, number in pictures]
+            self.assertEqual(numbers, sorted(set(numbers)), name)
+            self.assertGreaterEqual(sum(numpy.diff(numbers) > 1), 2, name)
+            self.assertGreater(sum(number > first + 8 * FPS for number in numbers), FPS // 2, name)
+            apart = [abs(timecode - whole[number]) for timecode, number in pictures if number in whole]
+            self.assertLessEqual(numpy.median(apart[-FPS // 2:]), 1, name)
 
     def test_an_unanchored_camera_is_recorded_and_clipped_whole(self) -> None:
         cluster = self.enterContext(Cluster())

@@ -190,6 +190,26 @@ TEST(Transport, RepacketisedReorderedAndDoubledStreamsComeThroughWhole) {
   }
 }
 
+TEST(Transport, APictureWithNoLengthDoesNotWaitOutAStill) {
+  const Source& source = sources()[0];
+  const auto pictures_by_each_packet = [&](bool has_length) {
+    std::vector<Pes> packets = one_pes_each(source.frames);
+    for (Pes& pes : packets) pes.has_length = has_length;
+    const Buffer stream = transport_stream(source.codec, packets);
+    Rig rig;
+    std::vector<size_t> counts;
+    rig.reader.run([&] {
+      const size_t at = counts.size() * kTsPacketBytes;
+      counts.push_back(rig.out.pictures.size());
+      if (at < stream.size()) rig.reader.add(ByteView(stream).subspan(at, kTsPacketBytes), {rig.host->now() - 1s});
+      return at < stream.size();
+    });
+    EXPECT_EQ(std::ranges::count(rig.out.pictures, true, &Packet::after_loss), 1);  // the first
+    return counts;
+  };
+  EXPECT_EQ(pictures_by_each_packet(false).back(), pictures_by_each_packet(true).back());
+}
+
 TEST(Transport, ALossDamagesNoFrameAndIsAlwaysTold) {
   const auto slices_of = [](Codec codec, ByteView frame) {
     return with_plain_start_codes(frame.subspan(read_picture_head(codec, frame).slice_at.value_or(0)));

@@ -15,6 +15,9 @@ class RtspCamera:
     def __init__(self, ports: list[int], description: str, login: str) -> None:
         self.description, self.login = description, base64.b64encode(login.encode()).decode()
         self.loses: Container[int] = ()  # which packets of its first track, from 0
+        self.sessions = 0  # that have begun
+        self.abandoned: list[socket.socket] = []
+        self.abandons = threading.Event()
         self.listener = socket.create_server(("127.0.0.1", 0))
         self.port = self.listener.getsockname()[1]
         self.channels = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(2 * len(ports))]
@@ -24,8 +27,12 @@ class RtspCamera:
         threading.Thread(target=self.serve, daemon=True).start()
 
     def close(self) -> None:
-        for one in (self.listener, *self.channels):
+        for one in (self.listener, *self.channels, *self.abandoned):
             one.close()
+
+    def abandon_session(self) -> None:
+        """Its connection stays open, and carries nothing more."""
+        self.abandons.set()
 
     def serve(self) -> None:
         with suppress(OSError, ValueError):
@@ -35,7 +42,11 @@ class RtspCamera:
                     while request := client.recv(4096).decode():
                         client.sendall(self.answer(request).encode())
                         if request.startswith("PLAY"):
+                            self.sessions += 1
                             self.relay(client)
+                            self.abandoned.append(client.dup())
+                            self.abandons.clear()
+                            break
 
     def answer(self, request: str) -> str:
         headers = dict(re.findall(r"(\S+): (.*)\r", request))
@@ -50,7 +61,7 @@ class RtspCamera:
 
     def relay(self, client: socket.socket) -> None:
         numbers = itertools.count()
-        while True:
+        while not self.abandons.is_set():
             for channel in select.select(self.channels, [], [], 1)[0]:
                 packet, index = channel.recv(65536), self.channels.index(channel)
                 if index > 0 or next(numbers) not in self.loses:

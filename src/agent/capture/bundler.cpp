@@ -38,14 +38,15 @@ size_t Bundler::shortest_bundle() const {
 
 // No later frame can be shown just before one whose PTS the DTS has reached, or one that follows another by a period.
 bool Bundler::settled(size_t size, TimelineTime dts) const {
-  if (!released_until_) return true;
+  if (!released_until_ && first_ == First::alone) return true;
   const std::span bundle(pending_.data(), size);
   const Duration no_room = period_ * 3 / 2;
   return std::ranges::all_of(bundle, [&](const RawFrame& frame) {
     const auto just_before = [&](const RawFrame& other) {
       return other.pts < frame.pts && frame.pts - other.pts < no_room;
     };
-    return frame.pts <= dts || frame.pts - *released_until_ < no_room || std::ranges::any_of(bundle, just_before);
+    const bool follows_released = released_until_ && frame.pts - *released_until_ < no_room;
+    return frame.pts <= dts || follows_released || std::ranges::any_of(bundle, just_before);
   });
 }
 

@@ -29,7 +29,10 @@ struct RawFrame {
 // Cuts frames that come in decode order into bundles, each as soon as no frame can still come that precedes it.
 class Bundler {
  public:
-  explicit Bundler(Duration period) : period_(period) {}
+  // Whether frames that come after the first can be shown before it, as in an open GOP or the middle of any.
+  enum class First : uint8_t { alone, may_have_leaders };
+
+  explicit Bundler(Duration period, First first = First::alone) : period_(period), first_(first) {}
 
   // Both append whole bundles to `out`, in decode order.
   void add(RawFrame frame, std::deque<RawFrame>& out);
@@ -41,6 +44,7 @@ class Bundler {
   void release(size_t size, std::deque<RawFrame>& out);
 
   Duration period_;
+  First first_;
   std::vector<RawFrame> pending_;
   std::optional<TimelineTime> released_until_;  // the last bundle's greatest PTS
 };

@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kLongestWait = kDefaultDelay - 200ms;  // for a first anchor, or for the clock to lock
 constexpr Duration kFirstAnchorWithin = 3s;
+constexpr Duration kBurstComesWithin = 200ms;
 constexpr Duration kMaxDecodeLead = 10s;
 constexpr std::string_view kNearJump = "the timestamps have jumped or stopped";
 constexpr std::string_view kDoubted = "a frame's stamps are not to be believed";
@@ -26,7 +27,7 @@ EncoderSession::EncoderSession(IntakeContext& context, const OpenCamera& camera,
       link_(&link),
       period_(camera.rate.period()),
       timeline_(camera),
-      bundler_(period_),
+      bundler_(period_, camera.continues ? Bundler::First::may_have_leaders : Bundler::First::alone),
       opened_(context.host.now()),
       awaiting_key_(!camera.continues),
       report_{.name = camera.name, .rate = camera.rate, .genlock = camera.genlock, .format = camera.format} {}
@@ -138,6 +139,8 @@ bool EncoderSession::expects_beat(const ClockReading& reading, MachineTime now) 
 // Sent now, the frame would be unsynced or misplaced for good. It waits until it would be late, or as long again if it
 // came late.
 bool EncoderSession::worth_waiting(const RawFrame& frame, MachineTime now) const {
+  const bool expect_believed = open_ && written_ == 0 && now < frame.arrival + kBurstComesWithin;
+  if (expect_believed && std::ranges::all_of(ready_, &RawFrame::doubted)) return true;
   const bool expect_anchor = open_ && !timeline_.tied() && now - opened_ < kFirstAnchorWithin;
   const ClockReading reading = context_.clock.at(now).value_or(ClockReading{});
   const bool expect_lock = !context_.closing && !reading.certified && context_.clock.expects_lock();
@@ -152,7 +155,16 @@ CaptureTime EncoderSession::capture_of(const RawFrame& frame) const {
   if (frame.near_jump) return {.problem = kNearJump};
   const CaptureTime stated = timeline_.capture_of(frame.pts, frame.arrival);
   if (!frame.doubted || !stated.known()) return stated;
-  return {.problem = kDoubted, .hint = stated.moment.time};
+  return {.problem = kDoubted, .roughly = latest_capture(stated.moment.time), .hint = stated.moment.time};
+}
+
+// Of the next frame, by the first believed one behind it. After a pause, a guess from the arrival would shut that out.
+std::optional<MachineTime> EncoderSession::latest_capture(MachineTime hint) const {
+  const auto believed = std::ranges::find(ready_, false, &RawFrame::doubted);
+  if (believed == ready_.end()) return std::nullopt;
+  const CaptureTime later = timeline_.capture_of(believed->pts, believed->arrival);
+  if (!later.known() || later.moment.time <= hint) return std::nullopt;
+  return std::max(hint, later.moment.time - period_ * (believed - ready_.begin() + believed->bundle_size));
 }
 
 EntryHeader EncoderSession::untimed_header(const RawFrame& frame, RunId run, uint64_t bundle_first,

@@ -61,6 +61,7 @@ class EncoderSession {
   bool expects_beat(const ClockReading& reading, MachineTime now) const;
   bool worth_waiting(const RawFrame& frame, MachineTime now) const;
   CaptureTime capture_of(const RawFrame& frame) const;
+  std::optional<MachineTime> latest_capture(MachineTime hint) const;
   void write_bundle(CameraLog& log, Stamper& stamper, MachineTime now);
   void shed_until_keyframe(CameraLog& log);
   void shed_bundle(CameraLog& log);

@@ -24,7 +24,8 @@ class CameraRun {
   Result<> send(TimedBundle bundle, const CameraRun* picture);
   Result<> refuse(std::string_view cause) { return publisher_.doubt(slot_, cause); }  // for a run with no frames
 
-  bool is_whole() const { return is_whole_; }  // the agent has had every frame since the last keyframe
+  // The agent has taken every frame since the last keyframe.
+  bool is_whole() const { return is_whole_ && state().condition != CameraCondition::refused; }
   const OpenCamera& camera() const { return camera_; }
   CameraState state() const { return publisher_.state(slot_).value(); }
   std::string_view doubt() const { return doubt_; }  // of the last frame

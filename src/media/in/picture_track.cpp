@@ -59,8 +59,9 @@ Result<> PictureTrack::tend(MachineTime now) {
   if (now - last_heard_ > kEncoderGoneAfter) return note_silence();
   framer_->pause(framed_);
   if (auto taken = take_framed(); !taken) return taken;
-  if (!retimer_ || now - last_piece_ <= kEncoderGoneAfter) return {};
-  retimer_->note_jump();  // the still itself must not wait for the pictures after it
+  if (!has_started()) return {};
+  // The still itself must not wait for the pictures after it.
+  now - last_piece_ > kEncoderGoneAfter ? retimer_->note_jump() : retimer_->pause();
   return send_timed();
 }
 
@@ -72,9 +73,11 @@ Result<> PictureTrack::end_of_stream() {
 
 Result<> PictureTrack::note_silence() {
   if (framer_) framer_->pause(framed_);
-  if (auto sent = take_framed().and_then([this] { return flush(); }); !sent || !retimer_) return sent;
-  const bool is_whole = !broken_ && outlet_.run() != nullptr && outlet_.run()->is_whole();
-  return end_timeline().map([&] { may_continue_ = is_whole; });
+  if (auto sent = take_framed().and_then([this] { return flush(); }); !sent || !has_started()) return sent;
+  may_continue_ = !broken_ && outlet_.run() != nullptr && outlet_.run()->is_whole();
+  broken_ = is_silent_ = true;
+  outlet_.end_run();
+  return {};
 }
 
 Result<> PictureTrack::take_framed() {
@@ -90,21 +93,27 @@ void PictureTrack::note_loss_before(const Packet& picture) {
     host_.log(Severity::warning, options_.camera + ": packets were lost; resuming at the next keyframe");
 }
 
+bool PictureTrack::starts_timeline(const Packet& picture, bool jumped, bool continues) const {
+  if (jumped && (picture.key || broken_)) return true;
+  if (picture.key && retimer_ && retimer_->needs_new_rate()) return true;
+  // A declared delay describes the path as it was before an outage, so those arrivals must not be forgotten.
+  if (options_.timing.declared_delay) return is_silent_ && picture.stated_rate != last_.stated_rate;
+  // What was learnt of the last encoder's stamps may not hold for one that has restarted.
+  if (is_silent_) return picture.key || !continues;
+  return picture.after_loss && picture.arrival.time - last_.arrival.time > kPausedAfter;
+}
+
 Result<> PictureTrack::add_frame(Packet picture) {
   if (picture.after_loss) note_loss_before(picture);
   const bool has_dts = picture.timing.has_dts;
   // A keyframe is shown after every frame before it. Any other may step back only as far as frames are reordered.
   const bool jumped = stamps_jumped(last_, picture, has_dts ? kDtsMayStepBack : kReorderSpan) ||
                       (picture.key && picture.timing.pts <= greatest_pts_);
-  // What was learnt of the last encoder's stamps may not hold for one that has restarted.
-  const bool restarted =
-      picture.after_loss && picture.arrival.time - last_.arrival.time > kPausedAfter && !options_.timing.declared_delay;
-  const bool misrated = picture.key && retimer_ && retimer_->needs_new_rate();
   const bool continues = std::exchange(may_continue_, false) && !jumped;
-  if (restarted || misrated || (jumped && (picture.key || broken_))) {
+  if (starts_timeline(picture, jumped, continues)) {
     if (auto ended = end_timeline(); !ended) return ended;
   }
-  last_ = {.timing = picture.timing, .arrival = picture.arrival};
+  last_ = {.timing = picture.timing, .arrival = picture.arrival, .stated_rate = picture.stated_rate};
   if (picture.key || jumped) last_key_ = picture.timing.pts;
   if (broken_ && !picture.key && !continues) return {};
 
@@ -130,6 +139,7 @@ void PictureTrack::start_run(const Packet& first) {
     retimer_.emplace(stamps_, options_.timing, last_rate_);
     stamps_.start_timeline();
   }
+  is_silent_ = false;
   if (first.key) depth_ = reorder_depth(static_cast<Codec>(first.format), first.payload.view());
   // Not every stream states its depth. Of one that does not, the transport's DTS may tell.
   if (depth_ == 0 && first.timing.decode_lead > 0ns) depth_ = kUsualDepth;
@@ -156,7 +166,7 @@ Result<> PictureTrack::flush() {
 
 Result<> PictureTrack::end_timeline() {
   broken_ = true;
-  may_continue_ = false;
+  may_continue_ = is_silent_ = false;
   if (!retimer_) return {};
   Result<> sent = flush();
   last_rate_ = retimer_->best_rate();

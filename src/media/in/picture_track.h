@@ -24,12 +24,13 @@ class PictureTrack {
   Result<> note_silence();
 
   TrackOutlet& outlet() { return outlet_; }
-  bool has_started() const { return retimer_.has_value(); }
+  bool has_started() const { return retimer_ && !is_silent_; }
   std::optional<Tie> take_tie() { return std::exchange(tie_, std::nullopt); }  // if it is new
 
  private:
   Result<> take_framed();
   void note_loss_before(const Packet& picture);
+  bool starts_timeline(const Packet& picture, bool jumped, bool continues) const;
   Result<> add_frame(Packet picture);
   void start_run(const Packet& first);
   Result<> send_timed();
@@ -51,6 +52,7 @@ class PictureTrack {
   TimelineTime greatest_pts_{};
   TimelineTime last_key_{};
   bool broken_ = true;         // since the last keyframe
+  bool is_silent_ = false;     // the run has ended, but its timeline may go on
   bool may_continue_ = false;  // only silence has broken it
   int depth_ = 0;              // of reordering
   MachineTime last_piece_{};

@@ -29,7 +29,7 @@ constexpr Duration kHoldWhileMeasuring = 1500ms;  // the agent takes no guess th
 // Frames that stay late may be from a queue on the path, which passes, or from a dropped frame, which does not.
 constexpr Duration kLatenessPassesWithin = 10s;
 constexpr Duration kLongestPath = 1500ms;  // a longer step is a pause of the camera's
-constexpr Duration kSlopeShowsIn = 2s;
+constexpr Duration kLeastWobble = 500us;   // of the quickest frames, which tilts a line through them
 constexpr size_t kMaxFrames = 4096;
 
 constexpr std::string_view kMeasuring = "finding the encoder's quickest frames, which the declared delay describes";
@@ -42,13 +42,17 @@ constexpr std::string_view kLater =
     "show; the declared delay is measured afresh after 10 s";
 constexpr std::string_view kSlower =
     "frames keep coming later than they did, and not as if the camera had dropped some; if the path or the encoder "
-    "stays this slow, measure the delay again and restart the encoder";
+    "stays this slow, measure the delay again and restart ingest";
 
 }  // namespace
 
 MachineTime ArrivalFit::Line::at(MachineTime stamp) const {
   const Duration span = stamp - through.stamp;
   return through.arrival + span + from_seconds(to_seconds(span) * drift);
+}
+
+Duration ArrivalFit::Line::doubt_at(MachineTime stamp) const {
+  return from_seconds(to_seconds(std::max(stamp - last_stamp, 0ns)) * drift_doubt);
 }
 
 void ArrivalFit::add(const Frame& frame, std::deque<Captured>& out) {
@@ -58,6 +62,16 @@ void ArrivalFit::add(const Frame& frame, std::deque<Captured>& out) {
   const Point point{frame.stamp.time, *frame.arrival};
   if (following_ && line_) return follow(*line_, point, out);
   measure(point, out);
+}
+
+// A new slide is large, and so comes a little late. Less than a period cannot be a dropped frame.
+void ArrivalFit::pause(std::deque<Captured>& out) {
+  while (following_ && line_ && !held_.empty()) {
+    const Frame& frame = held_.front();
+    if (!frame.arrival || frame.stamps_jumped || *frame.arrival > last_on_line_ + kHoldWhileFollowing) return;
+    if (frame.may_hide_drops && line_->lateness({frame.stamp.time, *frame.arrival}) > period() - kTooEarly) return;
+    release(line_->at(frame.stamp.time), "", out);
+  }
 }
 
 void ArrivalFit::flush(std::deque<Captured>& out) {
@@ -84,15 +98,16 @@ void ArrivalFit::follow(const Line& line, const Point& point, std::deque<Capture
     while (!held_.empty()) release(fitted.at(held_.front().stamp.time), "", out);
     return;
   }
-  if (!has_waited(kHoldWhileFollowing, point.arrival)) return;
+  const bool has_lasted = point.arrival - last_on_line_ > kLatenessPassesWithin;
+  if (!has_lasted && !has_waited(kHoldWhileFollowing, point.arrival)) return;
   if (std::ranges::any_of(held_, &Frame::stamps_jumped)) return measure_afresh(false);
-  if (point.arrival - last_on_line_ > kLatenessPassesWithin) return measure_afresh(true);
+  if (has_lasted) return measure_afresh(true);
   const std::string_view doubt = catching_up(line) ? "" : kLater;
   while (has_waited(kHoldWhileFollowing, point.arrival)) release(line.at(held_.front().stamp.time), doubt, out);
 }
 
 void ArrivalFit::measure_afresh(bool same_stamps) {
-  compares_lines_ = same_stamps && (slower_by_ > 0ns || points_.back().stamp - points_.front().stamp > kSlopeShowsIn);
+  compares_lines_ = same_stamps;
   following_ = false;
   points_.clear();
   usual_lateness_ = {};
@@ -121,7 +136,9 @@ void ArrivalFit::measure(const Point& point, std::deque<Captured>& out) {
   following_ = true;
   last_on_line_ = point.arrival;
   points_.erase(points_.begin(), first_near);
-  if (compares_lines_ && line_) judge_step(line.at(point.stamp) - line_->at(point.stamp), held_.back().may_hide_drops);
+  if (compares_lines_ && line_)
+    judge_step(line.at(point.stamp) - line_->at(point.stamp), line_->doubt_at(point.stamp),
+               held_.back().may_hide_drops);
   adopt(line, point);
   // A drop among the frames held would have made those before it early, and not late.
   while (!held_.empty()) {
@@ -132,12 +149,12 @@ void ArrivalFit::measure(const Point& point, std::deque<Captured>& out) {
 }
 
 // Whole periods are taken for dropped frames, though a path that slows by just so much looks the same.
-void ArrivalFit::judge_step(Duration step, bool may_hide_drops) {
-  const bool is_whole = std::chrono::abs((step + period() / 2) % period() - period() / 2) < kNear;
+void ArrivalFit::judge_step(Duration step, Duration doubt, bool may_hide_drops) {
+  const bool is_whole = std::chrono::abs((step + period() / 2) % period() - period() / 2) < std::max(kNear, doubt);
   if (step > 0ns && may_hide_drops && (is_whole || step > kLongestPath)) return;
   if (slower_by_ == 0ns) quick_line_ = line_;
   slower_by_ += step;
-  if (slower_by_ < kTooEarly) slower_by_ = {};
+  if (slower_by_ < std::max(kTooEarly, doubt)) slower_by_ = {};
 }
 
 Duration ArrivalFit::period() const {
@@ -145,7 +162,8 @@ Duration ArrivalFit::period() const {
 }
 
 void ArrivalFit::adopt(const Line& line, const Point& point) {
-  moved_earlier_ = moved_earlier_ || (line_ && line.at(point.stamp) < line_->at(point.stamp) - kTooEarly);
+  if (line_ && line.at(point.stamp) < line_->at(point.stamp) - kTooEarly - line_->doubt_at(point.stamp))
+    moved_earlier_ = true;
   line_ = line;
   fitted_at_ = point.arrival;
   const auto count = std::ssize(points_);
@@ -175,7 +193,7 @@ ArrivalFit::Line ArrivalFit::fit() const {
     }
     hull.push_back(point);
   }
-  Line line{hull.back()};
+  Line line{.through = hull.back(), .last_stamp = hull.back().stamp, .drift_doubt = 2 * kMaxDrift};
   if (hull.size() == 1) return line;
   const auto edge_end =
       std::ranges::lower_bound(hull.begin() + 1, hull.end() - 1, points_[points_.size() / 2].stamp, {}, &Point::stamp);
@@ -184,6 +202,8 @@ ArrivalFit::Line ArrivalFit::fit() const {
   // The quickest frame that could come is about as far below the quickest that has, as the next few are above it.
   line.spread = nth_lateness(line, points_.begin(), std::min<int64_t>(kProof, std::ssize(points_)) - 1);
   line.through.arrival -= std::min(line.spread, kMostSpread);
+  const double tilt = to_seconds(std::max(line.spread, kLeastWobble)) / to_seconds(line.last_stamp - hull[0].stamp);
+  line.drift_doubt = std::min(line.drift_doubt, tilt);
   return line;
 }
 

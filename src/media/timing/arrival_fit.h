@@ -22,6 +22,7 @@ class ArrivalFit {
 
   // In capture order. Each frame comes out once, in the same order.
   void add(const Frame& frame, std::deque<Captured>& out);
+  void pause(std::deque<Captured>& out);  // no later frame may come in time to vouch for those that are held
   void flush(std::deque<Captured>& out);
   bool has_moved_earlier() const { return moved_earlier_; }  // so frames that it vouched for were placed late
 
@@ -34,8 +35,11 @@ class ArrivalFit {
     Point through;
     double drift = 0;
     Duration spread{};  // of the few quickest frames
+    MachineTime last_stamp{};
+    double drift_doubt = 0;
 
     MachineTime at(MachineTime stamp) const;
+    Duration doubt_at(MachineTime stamp) const;  // beyond the frames that it was fitted to
     Duration lateness(const Point& point) const { return point.arrival - at(point.stamp); }
   };
 
@@ -43,7 +47,7 @@ class ArrivalFit {
   void measure_as_quick_again();
   void measure(const Point& point, std::deque<Captured>& out);
   void measure_afresh(bool same_stamps);
-  void judge_step(Duration step, bool may_hide_drops);
+  void judge_step(Duration step, Duration doubt, bool may_hide_drops);
   Duration period() const;
   void adopt(const Line& line, const Point& point);
   void remember(const Point& point);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <numeric>
 #include <vector>
 
 namespace framealign::media {
@@ -15,6 +16,8 @@ constexpr size_t kPromptOneIn = 6;
 constexpr Duration kShortestPeriod = 2ms;  // closer stamps are from a burst
 constexpr Duration kLongestPeriod = 100s;
 constexpr size_t kBaselineFrames = 30;
+constexpr Duration kCoarseTick = 1ms;  // RTMP's
+constexpr Duration kTickError = 2us;
 constexpr double kSameRate = 0.005;        // wider than the step from 60 to 59.94, and than a short measurement's error
 constexpr double kRoomInVariableRate = 2;  // late stamps, too, make some intervals short
 
@@ -22,6 +25,38 @@ Duration quantile(std::vector<Duration> values, size_t one_in) {
   const auto chosen = values.begin() + static_cast<ptrdiff_t>(values.size() / one_in);
   std::ranges::nth_element(values, chosen);
   return *chosen;
+}
+
+bool has_ntsc_form(uint32_t whole) { return whole % 24 == 0 || whole % 30 == 0; }
+
+bool are_coarse(std::span<const TimelineTime> stamps) {
+  return std::ranges::all_of(
+      stamps, [&](TimelineTime stamp) { return (stamp - stamps.front() + kTickError) % kCoarseTick < 2 * kTickError; });
+}
+
+// Whether the exact times of this rate, rounded to coarse ticks, could be these.
+bool rounds_to(FrameRate rate, std::span<const TimelineTime> stamps) {
+  Duration least{};
+  Duration most{};
+  for (const TimelineTime stamp : stamps) {
+    const Duration off =
+        stamp - stamps.front() - rate.period() * nearest_periods(stamp - stamps.front(), rate.period());
+    least = std::min(least, off);
+    most = std::max(most, off);
+  }
+  return most - least < kCoarseTick - kTickError;
+}
+
+// Rounding hides the step from 30 to 29.97 for seconds, but the pattern of the rounding shows it in half a second.
+void tell_from_ntsc(Cadence::Reading& reading, std::span<const TimelineTime> stamps) {
+  const auto whole = static_cast<uint32_t>(std::round(1 / to_seconds(reading.period)));
+  if (whole == 0 || !has_ntsc_form(whole) || !are_coarse(stamps)) return;
+  const FrameRate plain{whole, 1};
+  const FrameRate ntsc{whole * 1000, 1001};
+  const bool may_be_plain = rounds_to(plain, stamps);
+  const bool may_be_ntsc = rounds_to(ntsc, stamps);
+  if (may_be_plain && may_be_ntsc) reading.full = false;
+  if (may_be_plain || may_be_ntsc) reading.period = (may_be_plain ? plain : ntsc).period();
 }
 
 // From frames far apart, so that the stamps' jitter and rounding count for little.
@@ -34,7 +69,13 @@ Duration refine(Duration period, std::span<const TimelineTime> stamps) {
   for (size_t i = lag; i < stamps.size(); ++i) {
     if (counts[i] > counts[i - lag]) periods.push_back((stamps[i] - stamps[i - lag]) / (counts[i] - counts[i - lag]));
   }
-  return periods.empty() ? period : std::clamp(quantile(periods, 2), kShortestPeriod, kLongestPeriod);
+  if (periods.empty()) return period;
+  // A median of rounded spans is itself rounded, always the same way.
+  const Duration median = quantile(periods, 2);
+  const Duration rounding =
+      are_coarse(stamps) ? (kCoarseTick + kTickError) / std::max(static_cast<int64_t>(lag), int64_t{1}) : 0ns;
+  std::erase_if(periods, [&](Duration each) { return std::chrono::abs(each - median) > rounding; });
+  return std::clamp(std::reduce(periods.begin(), periods.end()) / std::ssize(periods), kShortestPeriod, kLongestPeriod);
 }
 
 double misfit(FrameRate rate, Duration period) { return std::abs(to_seconds(period) / to_seconds(rate.period()) - 1); }
@@ -47,6 +88,8 @@ bool is_whole_periods(Duration span, Duration period) {
   const int64_t periods = nearest_periods(span, period);
   return periods > 0 && std::chrono::abs(span - periods * period) < kUsualDelay;
 }
+
+bool is_burst(Duration interval, Duration period) { return interval < period / 4; }
 
 void Cadence::add(TimelineTime pts) {
   if (!stamps_.empty() && pts < stamps_.back()) stamps_.clear();
@@ -79,7 +122,18 @@ std::optional<Cadence::Reading> Cadence::read(size_t frames, Duration span) cons
   if (!is_steady_at(reading.period)) reading.period = guess;
   reading.steady = is_steady_at(reading.period);
   if (!reading.steady) reading.period = quick;
+  const auto lately = static_cast<ptrdiff_t>(std::min(stamps_.size(), 2 * stamps.size()));
+  if (reading.steady) tell_from_ntsc(reading, std::vector(stamps_.end() - lately, stamps_.end()));
   return reading;
+}
+
+bool Cadence::comes_in_bursts(Duration period, size_t frames) const {
+  if (stamps_.size() <= frames) return false;
+  const size_t first = stamps_.size() - 1 - frames;
+  size_t bursts = 0;
+  for (size_t at = first; at < first + frames; ++at) bursts += is_burst(stamps_[at + 1] - stamps_[at], period) ? 1 : 0;
+  // A camera that has become much faster has no pauses between them.
+  return bursts * 3 > frames && stamps_.back() - stamps_[first] > period * static_cast<int64_t>(frames / 2);
 }
 
 Cadence::Floor Cadence::floor_at(Duration period, size_t frames) const {
@@ -111,8 +165,7 @@ FrameRate nominal_rate(std::optional<Cadence::Reading> reading, std::span<const 
   const FrameRate ntsc{whole * 1000, 1001};
   if (!reading->steady) return plain;
   if (misfit(plain, reading->period) > kSameRate) return {static_cast<uint32_t>(std::ceil(measured * 100 - 0.5)), 100};
-  const bool has_ntsc_form = whole % 24 == 0 || whole % 30 == 0;
-  return has_ntsc_form && misfit(ntsc, reading->period) < misfit(plain, reading->period) ? ntsc : plain;
+  return has_ntsc_form(whole) && misfit(ntsc, reading->period) < misfit(plain, reading->period) ? ntsc : plain;
 }
 
 }  // namespace framealign::media

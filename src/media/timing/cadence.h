@@ -11,6 +11,8 @@ namespace framealign::media {
 // Whether a span is a whole number of periods, give or take a stamp's usual delay.
 bool is_whole_periods(Duration span, Duration period);
 int64_t nearest_periods(Duration span, Duration period);
+// Frames whose stamps are this close were waiting for the encoder to run.
+bool is_burst(Duration interval, Duration period);
 
 // Measures a camera's frame rate from its stamps.
 class Cadence {
@@ -26,6 +28,7 @@ class Cadence {
   std::optional<Reading> read(size_t frames, Duration span) const;
   // However late most stamps are, the earliest show whether the camera has this period.
   bool keeps_to(Duration period, size_t frames) const { return floor_at(period, frames).level; }
+  bool comes_in_bursts(Duration period, size_t frames) const;  // so its intervals say nothing of the camera
   // So many are as early as those that a rate which varies about this period is ruled out too.
   bool proves(Duration period, size_t frames) const { return floor_at(period, frames).firm; }
 

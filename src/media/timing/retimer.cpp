@@ -39,14 +39,14 @@ constexpr std::string_view kFallingBehind =
 void Retimer::start_run(int reorder_depth) {
   bundler_.flush(settled_);
   bundle_settled(false);
-  bundler_ = Bundler(0ns);
+  bundler_ = new_bundler();
   decode_clock_.reset();
   starts_run_ = depth_ = reorder_depth;
 }
 
 void Retimer::note_jump() {
   flush();
-  bundler_ = Bundler(0ns);
+  bundler_ = new_bundler();
   decode_clock_.reset();
   fit_ = {};
   cadence_ = {};
@@ -69,6 +69,11 @@ void Retimer::add(Packet picture) {
   unbundled_.push_back(std::move(picture));
   bundle_settled(true);
   if (find_rate(false)) judge_turns();
+}
+
+void Retimer::pause() {
+  fit_.pause(fitted_);
+  pass_smoothed();
 }
 
 void Retimer::flush() {
@@ -151,7 +156,9 @@ void Retimer::follow_cadence(const Turn& turn) {
                          (reading_.steady ? cadence_.keeps_to(reading_.period, 3 * kLaterFrames)
                                           : reading->full && cadence_.proves(reading_.period, 3 * kLaterFrames));
   if (only_busy) reading_.steady = true;
-  if (reading && reading->full && !only_busy) {
+  const bool is_starved =
+      reading && software_stamps_ && reading_.steady && cadence_.comes_in_bursts(reading_.period, kLaterFrames);
+  if (reading && reading->full && !only_busy && !is_starved) {
     if (reading->steady) reading_.period = period_after(reading->period);
     reading_.steady = reading->steady;
     wrong_rate_since_ = contradicts_rate(*reading) ? std::optional(wrong_rate_since_.value_or(turn.pts)) : std::nullopt;

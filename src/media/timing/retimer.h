@@ -43,6 +43,7 @@ class Retimer {
   void start_run(int reorder_depth);  // before the first picture, and after a loss
   void note_jump();                   // the stamps that follow have nothing to do with the last
   void add(Packet picture);
+  void pause();  // no picture has come for a while
   void flush();
   std::optional<TimedBundle> take();
 
@@ -63,6 +64,8 @@ class Retimer {
     bool stamps_jumped = false;
   };
 
+  // By DTS alone: a late stamp can make a bundle look complete.
+  static Bundler new_bundler() { return Bundler(0ns, Bundler::First::may_have_leaders); }
   void bundle_settled(bool whole);
   bool find_rate(bool must);
   void judge_turns();
@@ -79,7 +82,7 @@ class Retimer {
   int depth_ = 0;
   std::optional<int> starts_run_;
   std::optional<DecodeClock> decode_clock_;
-  Bundler bundler_{0ns};  // by DTS alone: a late stamp can make a bundle look complete
+  Bundler bundler_ = new_bundler();
   std::deque<Packet> unbundled_;
   std::deque<RawFrame> settled_;
   std::deque<TimedBundle> bundles_;

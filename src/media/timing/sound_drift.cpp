@@ -8,14 +8,17 @@ namespace {
 
 constexpr Duration kLately = 3s;
 constexpr Duration kAtOnce = 2ms;
+constexpr size_t kSmallFrame = 170;  // ffmpeg's muxer holds one until the next, and sends any larger one at once
 constexpr ptrdiff_t kLeastFrames = 16;
 
 }  // namespace
 
 void SoundDrift::add(const Packet& frame, MachineTime capture, Holding held, bool alone) {
   const MachineTime arrival = frame.arrival.time;
+  const bool is_small = frame.payload.size() <= kSmallFrame;
+  has_large_frames_ = has_large_frames_ || !is_small;
   // A picture comes at once with the sound that it held only if it is later than the next frame of that sound too.
-  if (!alone) held.most += frame.stated_rate.value_or(FrameRate{}).period();
+  if (!alone || (is_small && has_large_frames_)) held.most += frame.stated_rate.value_or(FrameRate{}).period();
   ages_.add(capture, arrival, held);
   lately_.push_back({frame.timing.pts, arrival});
   while (lately_.front().arrival < arrival - kLately) lately_.pop_front();

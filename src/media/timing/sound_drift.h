@@ -26,6 +26,7 @@ class SoundDrift {
   AgeWatch ages_;
   std::deque<Seen> lately_;
   MachineTime last_picture_{};
+  bool has_large_frames_ = false;
   bool behind_ = false;
 };
 

@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kJump = 1s;
 constexpr Duration kSoundMayStepBack = 100ms;
+constexpr Duration kRestartTakes = 200ms;
 constexpr Duration kTracksJumpWithin = 2s;  // of each other
 constexpr Duration kWaitForPictures = 450ms;
 constexpr Duration kWaitForTie = 1800ms;
@@ -17,6 +18,12 @@ constexpr std::string_view kNoTie = "the sound's timestamps are not on the pictu
 constexpr std::string_view kFallingBehind =
     "the timestamps count samples, and have fallen behind their arrival; have them follow the time of day, or declare "
     "the encoder's delay";
+
+// The new encoder may have another delay.
+bool may_have_restarted(const Packet& earlier, const Packet& later) {
+  const Duration pause = kRestartTakes + later.stated_rate.value_or(FrameRate{}).period();
+  return later.arrival.time - earlier.arrival.time > pause && later.timing.pts - earlier.timing.pts > pause;
+}
 
 }  // namespace
 
@@ -28,10 +35,8 @@ bool stamps_jumped(const Packet& earlier, const Packet& later, Duration may_step
 void SoundTimer::add(size_t track_number, Packet frame, bool alone) {
   Track& track = tracks_[track_number];
   const bool jumped = track.last && stamps_jumped(*track.last, frame, kSoundMayStepBack);
-  if (jumped) {
-    track.since = frame.arrival.time;
-    track.drift = {};
-  }
+  if (jumped) track.since = frame.arrival.time;
+  if (jumped || (track.last && may_have_restarted(*track.last, frame))) track.drift = {};
   track.last = {.timing = frame.timing, .arrival = frame.arrival};
   track.held = track.reservoir.add(frame);
   const Captured time = options_.declared_delay ? Captured{} : stamps_.read(frame, false);
@@ -85,7 +90,9 @@ void SoundTimer::take_fitted() {
 bool SoundTimer::has_verdict(const Waiting& frame, MachineTime now) const {
   const Packet& packet = frame.timed.frame;
   if (now > packet.arrival.time + kWaitForTie) return true;
-  if (!tie_ || tie_->since + kTracksJumpWithin < frame.since) return false;
+  if (!tie_) return false;
+  // The picture's stamps may be about to jump too, but a small step is no jump to them.
+  if (tie_->since + kTracksJumpWithin < frame.since && now < frame.since + kTracksJumpWithin) return false;
   if (!options_.declared_delay || tie_->pts >= packet.timing.pts) return true;
   // Pictures that wait for a keyframe must not hold up the sound.
   return !frame.alone && tie_->doubt.empty() && now > packet.arrival.time + kWaitForPictures;

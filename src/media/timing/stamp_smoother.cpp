@@ -16,6 +16,10 @@ constexpr int64_t kFramesToMeasure = 180;
 // them late by whole periods.
 constexpr size_t kProofOfDrop = 12;
 constexpr size_t kProofOfNewPhase = 36;
+// A starved encoder stamps in bursts, and even its earliest stamp may be late, unless so many others are as early.
+constexpr size_t kProofAmongBursts = 4;
+constexpr Duration kAsEarly = 700us;
+constexpr size_t kMostHeldAmongBursts = 72;
 constexpr size_t kMaxHeldFrames = 300;
 constexpr std::string_view kStampedLate =
     "frames were stamped late, in a burst; the encoder is starting, stopping or overloaded";
@@ -87,6 +91,7 @@ bool StampSmoother::release_steady(std::deque<Captured>& out) {
   size_t first = 0;
   while (start_by(first) > start + kOnTime) ++first;
   if (held_.size() - first < proof_needed(start)) return false;
+  if (!shows_its_phase(first, start)) return give_up_on_first(start, out);
 
   for (size_t frame = 0; frame <= first; ++frame) {
     last_ = start + period_ * static_cast<int64_t>(frame);
@@ -95,6 +100,26 @@ bool StampSmoother::release_steady(std::deque<Captured>& out) {
   }
   measured_from_ = *last_;
   measured_frames_ = 0;
+  return true;
+}
+
+bool StampSmoother::shows_its_phase(size_t first, MachineTime start) const {
+  size_t as_early = 0;
+  bool has_bursts = false;
+  for (size_t frame = first; frame < held_.size(); ++frame) {
+    as_early += held_[frame] - period_ * static_cast<int64_t>(frame) < start + kAsEarly ? 1 : 0;
+    has_bursts = has_bursts || (frame > 0 && is_burst(held_[frame] - held_[frame - 1], period_));
+  }
+  return !has_bursts || as_early >= kProofAmongBursts;
+}
+
+// It keeps count, since the later stamps may yet catch up.
+bool StampSmoother::give_up_on_first(MachineTime start, std::deque<Captured>& out) {
+  if (held_.size() <= kMostHeldAmongBursts) return false;
+  if (last_) last_ = measured_from_ = *last_ + period_;
+  measured_frames_ = 0;
+  out.push_back({last_.value_or(start), kStampedLate});
+  held_.pop_front();
   return true;
 }
 

@@ -31,6 +31,8 @@ class StampSmoother {
  private:
   bool release_caught_up(std::deque<Captured>& out);
   bool release_steady(std::deque<Captured>& out);
+  bool shows_its_phase(size_t first, MachineTime start) const;
+  bool give_up_on_first(MachineTime start, std::deque<Captured>& out);
   bool release_sparse(std::deque<Captured>& out);
   size_t proof_needed(MachineTime start) const;
   void measure_period();

@@ -49,7 +49,10 @@ void Demuxer::read_datagrams() {
   io_->eof_reached = 0;
 }
 
+bool Demuxer::await_next() { return has_next_ = next() != nullptr; }
+
 const AVPacket* Demuxer::next() {
+  if (std::exchange(has_next_, false)) return packet_.get();
   av_packet_unref(packet_.get());
   return av_read_frame(context_.get(), packet_.get()) < 0 ? nullptr : packet_.get();
 }

@@ -23,6 +23,7 @@ class Demuxer {
   void read_datagrams();  // from now on, each read is one packet of the format, and an end means only "none yet"
 
   const AVPacket* next();  // valid until the next call; null at an end or an error
+  bool await_next();       // whether next() has one to give
   const AVFormatContext& context() const { return *context_; }
 
  private:
@@ -37,6 +38,7 @@ class Demuxer {
   std::unique_ptr<AVIOContext, Close> io_;
   std::unique_ptr<AVFormatContext, Close> context_;
   Owned<AVPacket> packet_{av_packet_alloc()};
+  bool has_next_ = false;
 };
 
 }  // namespace framealign::media

@@ -63,6 +63,7 @@ void read_session(Demuxer& demuxer, const KeepWaiting& keep_waiting, PieceSink& 
         .track = type == AVMEDIA_TYPE_AUDIO ? 1 + earlier : 0,
         .timing = timing_of(*packet, stream.time_base),
         .arrival = {host.now()},
+        .end = Piece::End::of_sending,  // libavformat does not pass on RTP's marker
         .after_loss = std::exchange(heard_of_loss, false),
         .with_pictures = std::ranges::any_of(streams, [](const AVStream* any) { return can_carry_picture(*any); })};
     readers[piece.track].pass(stream, *packet, piece, sink);

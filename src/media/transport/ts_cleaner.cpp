@@ -1,6 +1,7 @@
 #include "media/transport/ts_cleaner.h"
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include "media/common/bit_reader.h"
@@ -66,6 +67,20 @@ bool has_start_of_pes(ByteView datagram) {
 
 unsigned counter_after(ByteView packet) { return (byte_at(packet, 3) + 1) & 0xf; }
 
+std::vector<std::byte> empty_pes(int pid, unsigned counter) {
+  constexpr std::array<uint8_t, 9> kPesHeader{0, 0, 1, 0xe0, 0, 0, 0x80, 0, 0};
+  constexpr size_t kAdaptationBytes = kTsPacketBytes - 5 - kPesHeader.size();
+  std::vector<std::byte> packet{kTsSync,
+                                std::byte(0x40 | pid >> 8),
+                                std::byte(pid),
+                                std::byte(0x30 | (counter & 0xf)),
+                                std::byte{kAdaptationBytes},
+                                std::byte{0}};
+  packet.resize(kTsPacketBytes - kPesHeader.size(), std::byte{0xff});
+  std::ranges::copy(std::as_bytes(std::span(kPesHeader)), std::back_inserter(packet));
+  return packet;
+}
+
 }  // namespace
 
 void TsCleaner::Stream::lose() {
@@ -76,6 +91,16 @@ void TsCleaner::Stream::lose() {
 void TsCleaner::note_loss() {
   unread_.clear();
   for (auto& [pid, stream] : streams_) stream.lose();
+}
+
+void TsCleaner::push_out_packets(MachineTime ended_by) {
+  for (auto& [pid, stream] : streams_) {
+    if (stream.notes.empty() || stream.skipping) continue;
+    const PesNotes last = stream.notes.back();
+    if (last.has_length || !last.padded || last.is_ours || last.arrival.time > ended_by) continue;
+    stream.notes.push_back({.position = end_position(), .arrival = last.arrival, .padded = true, .is_ours = true});
+    std::ranges::copy(empty_pes(pid, stream.next_counter++), std::back_inserter(clean_));
+  }
 }
 
 // Within its PES packet, told by the count and by the bytes just before it. Empty unless its counter follows on.
@@ -170,7 +195,7 @@ void TsCleaner::add_to_stream(Stream& stream, const TsHeader& header, ByteView p
   std::ranges::copy(packet, stream.last.begin());
   stream.packets = header.starts ? 1 : stream.packets + 1;
   if (header.starts) {
-    if (stream.notes.size() == kMaxNotes) stream.notes.pop_front();
+    while (stream.notes.size() >= kMaxNotes) stream.notes.pop_front();
     stream.notes.push_back({.position = end_position(),
                             .after_loss = std::exchange(stream.lost, false),
                             .near_loss = std::exchange(stream.losses_before, losses_) != losses_,
@@ -182,6 +207,7 @@ void TsCleaner::add_to_stream(Stream& stream, const TsHeader& header, ByteView p
     PesNotes& notes = stream.notes.back();
     notes.arrival = arrival;
     notes.padded = header.padded;
+    notes.is_ours = false;
     if (!notes.pcr) notes.pcr = header.pcr;
   }
   clean_.insert(clean_.end(), packet.begin(), packet.end());
@@ -235,7 +261,8 @@ std::optional<TsCleaner::PesNotes> TsCleaner::take(int pid, int64_t position) {
   if (stream == streams_.end()) return std::nullopt;
   std::deque<PesNotes>& notes = stream->second.notes;
   bool skipped = false;
-  for (; !notes.empty() && notes.front().position < origin_ + position; notes.pop_front()) skipped = true;
+  for (; !notes.empty() && notes.front().position < origin_ + position; notes.pop_front())
+    skipped = skipped || !notes.front().is_ours;
   if (notes.empty() || notes.front().position != origin_ + position) return std::nullopt;
   PesNotes found = notes.front();
   notes.pop_front();

@@ -29,6 +29,7 @@ class TsCleaner {
     bool has_length = false;
     bool padded = false;     // so its sender ended it there
     bool cut_short = false;  // or may be
+    bool is_ours = false;    // and most likely stays empty
   };
 
   void add(ByteView bytes, Arrival arrival);
@@ -37,6 +38,9 @@ class TsCleaner {
   // `buffered`, unless the stream is stuffed, and so has none.
   void add_from_rtp(ByteView bytes, Arrival arrival);
   void note_loss();  // of any number of packets, which counters of four bits may not show
+  // The demuxer holds a PES packet with no length until the next begins. So an empty one follows each that its sender
+  // had ended by this time.
+  void push_out_packets(MachineTime ended_by);
   bool between_packets() const { return unread_.empty(); }
 
   size_t read(std::span<std::byte> into);  // up to any break

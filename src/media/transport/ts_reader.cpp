@@ -11,7 +11,8 @@ namespace {
 constexpr Duration kTablesWithin = 1s;  // the standard has them at least twice a second
 constexpr Duration kProgramWithin = 3s;
 constexpr size_t kBytesToRecognise = 2048;
-// The demuxer holds the last PES packet until it is told that the stream has ended.
+constexpr Duration kPausedAfter = 100ms;
+// The demuxer holds a last PES packet that has neither length nor padding until it is told that the stream has ended.
 constexpr Duration kStreamEndsAfter = kEncoderGoneAfter - 2s;
 // A muxer that runs each DTS ahead of the PCR may have added twice as much to every stamp, as ffmpeg does by default.
 constexpr Duration kHarmlessMuxDelay = 250us;
@@ -66,6 +67,7 @@ int TsReader::read(std::span<std::byte> into, const Pump& pump) {
     if (ended_ || fell_silent_ || cleaner_.at_break()) return AVERROR_EOF;
     const MachineTime heard = last_heard_;
     ended_ = !pump();
+    cleaner_.push_out_packets(host_.now() - kPausedAfter);
     const Duration silence = host_.now() - std::max(heard, last_connected_);
     fell_silent_ = first_heard_ && last_heard_ == heard && silence > kStreamEndsAfter;
   }
