@@ -93,6 +93,17 @@ class ShowRecordingsTest(unittest.TestCase):
         self.studio.signal(booth, signal.SIGCONT)
         self.wait_until_it_has(self.file, last)
 
+    def test_finish_waits_for_a_recorder_that_reads_to_the_end_and_cannot_write(self) -> None:
+        self.roll(Camera("cam"))
+        self.studio.shell("trap '' XFSZ; ulimit -f 150; while :; do framealign record --to take cam; done 2>refusals")
+        refusals = self.cluster.folder / "refusals"
+        wait_until(lambda: self.file.exists() and "too large" in refusals.read_text(), "its disk is full")
+        self.studio.signal(self.studio.encoders["cam"], signal.SIGTERM)
+        self.studio.signal(self.studio.ingests["cam"], signal.SIGTERM)
+        finished = self.cluster.run("finish", "--timeout", "15")
+        self.assertEqual(finished.returncode, 1, finished.stdout)
+        self.assertRegex(finished.stdout, r"NOT safe yet:\n +recorder record")
+
 
 if __name__ == "__main__":
     unittest.main()

@@ -24,6 +24,16 @@ TEST(Finish, WaitsForASilentRecorderUntilItRunsAgainOrIsGivenUp) {
   EXPECT_THAT(WindDown().awaited(show.step()), awaits_nobody());
 }
 
+TEST(Finish, WaitsForAMachineAndARecorderThatFellSilentBetweenTakes) {
+  MadeUpShow show(0);
+  show.agents.push_back({.name = "booth", .instance = 1, .silence = 20s});
+  show.outputs.push_back({.name = "iso", .instance = 2, .complete = true, .silence = 20s});
+  EXPECT_THAT(WindDown().awaited(show.step()), ElementsAre(HasSubstr("booth went silent"), HasSubstr("recorder iso")));
+  show.agents[0].process.goodbye = show.outputs[0].process.goodbye = true;
+  show.agents[0].number = show.outputs[0].number = 9;
+  EXPECT_THAT(WindDown().awaited(show.step()), awaits_nobody());
+}
+
 TEST(Finish, ARecorderOfTheSameNameThatRanBesideASilentOneIsNoStandIn) {
   MadeUpShow show(0);
   show.outputs.push_back({.name = "record", .instance = 1, .complete = true, .cameras = 4, .silence = 20s});
@@ -63,6 +73,22 @@ TEST(Finish, ASpareUnderASilentMachinesNameDoesNotHaveItsFrames) {
   EXPECT_THAT(show.first_look().went_silent, ElementsAre("pc-0"));
   show.agents.push_back({.name = "pc-0", .instance = 3, .process = {.host = "10.0.0.1"}});
   EXPECT_THAT(show.step(2).went_silent, testing::IsEmpty());
+}
+
+TEST(Finish, ASpareUnderASilentGatewaysNameDoesNotHaveItsRecordings) {
+  for (const std::string host : {"10.0.0.1", "10.0.0.2"}) {
+    MadeUpShow show(0);
+    ShowReport truck{.name = "truck", .instance = 1, .runner = Runner::gateway, .tasks = {{.name = "iso"}}};
+    truck.process.host = "10.0.0.1";
+    truck.silence = 20s;
+    show.runners.push_back(truck);
+    show.outputs.push_back({.name = "iso", .instance = 2, .complete = true, .cameras = 4, .silence = 20s});
+    show.step();
+    std::tie(truck.instance, truck.silence, truck.process.host) = std::tuple(3, 0s, host);
+    show.runners.push_back(truck);
+    show.outputs.push_back({.name = "iso", .instance = 4, .complete = true, .last_instant = show.cluster_now() + 1h});
+    EXPECT_EQ(show.step(2).silent_recorders.contains("iso"), host == "10.0.0.2");
+  }
 }
 
 TEST(Finish, WaitsForWhatTheShowFileExpectsAndHasNeverRun) {

@@ -107,6 +107,12 @@ TEST(Preshow, SeatsMustHearEachOtherWithoutAnyOneNode) {
   EXPECT_THAT(reasons_against(show), ElementsAre(HasSubstr("without node node1, too few seats hear each other")));
 }
 
+TEST(Preshow, NodesMustReachEachOtherWithCopies) {
+  MadeUpShow show;
+  show.nodes[1].unreached = {"node3"};
+  EXPECT_THAT(reasons_against(show), ElementsAre(HasSubstr("node node2 cannot send copies to node node3")));
+}
+
 TEST(Preshow, ASecondNodeOfOneNameFails) {
   MadeUpShow show;
   show.nodes[0].namesakes = {{"node2", {"10.0.0.99", 7400}}};

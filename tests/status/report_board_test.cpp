@@ -46,7 +46,7 @@ TEST_F(ReportBoardTest, AMachineThatWentSilentHoursAgoIsStillAwaited) {
   EXPECT_THAT(WindDown().awaited(overview), testing::ElementsAre(testing::HasSubstr("pc-0 went silent")));
   EXPECT_THAT(WindDown({"pc-0"}).awaited(overview), testing::IsEmpty());
 
-  board.post(AgentReport{.name = agent.name, .instance = agent.instance + 1});  // restarted, and then stopped
+  board.post(AgentReport{.name = agent.name, .instance = agent.instance + 1, .process = {.goodbye = true}});
   world.run_for(1h);
   EXPECT_TRUE(first_look().went_silent.empty());
 }

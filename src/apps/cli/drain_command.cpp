@@ -53,8 +53,20 @@ Result<> check_needs_promotion(const Overview& overview, const std::string& name
   return {};
 }
 
+// One that the node is catching up with.
+std::optional<std::string> absent_witness(const Overview& overview, const std::string& name) {
+  const NodeStatus* node = find_running(overview, name);
+  if (node == nullptr) return std::nullopt;
+  for (const std::string& awaited : node->store.catching_up_with) {
+    if (find_running(overview, awaited) == nullptr) return awaited;
+  }
+  return std::nullopt;
+}
+
 // Draining could never end, for want of a place for the second copies.
 Result<> check_can_leave(const Overview& overview, const std::string& name) {
+  if (const auto absent = absent_witness(overview, name))
+    return failure("node {} is down, and may hold the only copies of some frames; start it first", *absent);
   const auto others = std::ranges::count_if(
       overview.nodes, [&](const NodeStatus& node) { return node.name != name && node.state == NodeState::up; });
   if (others >= 2) return {};
@@ -85,9 +97,9 @@ int await_departure(RealHost& host, Monitor& monitor, const NodeStatus& node) {
     if (check_can_leave(overview, name)) could_leave_at = raw_now();
     if (raw_now() - could_leave_at > kElectionWithin) {
       fmt::print(
-          "{} cannot leave until two other nodes are up, and is still draining; keep its disk, and start "
-          "another node, or restart it to call this off\n",
-          name);
+          "{} cannot leave until {} up, and is still draining; keep its disk, and start another node, or restart it "
+          "to call this off\n",
+          name, absent_witness(overview, name) ? "the nodes that it waits for are" : "two other nodes are");
       return kFailure;
     }
   }

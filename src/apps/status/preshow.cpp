@@ -182,6 +182,11 @@ Finding check_survival(const Overview& overview) {
     return finding;
   }
   for (const NodeStatus& node : overview.nodes) {
+    for (const NodeStatus& other : overview.nodes) {
+      if (other.state != NodeState::up || std::ranges::count(node.unreached, other.name) == 0) continue;
+      finding.reasons.push_back(fmt::format(
+          "node {} cannot send copies to node {}; let TCP pass between all nodes' ports", node.name, other.name));
+    }
     if (!has_vote(node) || can_elect_without(overview, node)) continue;
     finding.reasons.push_back(fmt::format(
         "without node {}, too few seats hear each other to choose a conductor; let UDP pass between all nodes' ports",

@@ -46,6 +46,15 @@ bool has_its_cause_named(const Problem& restart, const Overview& overview) {
          });
 }
 
+// A spare of its name has another disk, and begins its recordings at the present.
+void miss_recordings_of(const ShowReport& gateway, Overview& overview) {
+  for (const OutputStatus& output : overview.outputs) {
+    const auto is_its_task = [&](const TaskReport& task) { return !task.retired && task.name == output.report.name; };
+    if (output.report.complete && std::ranges::any_of(gateway.tasks, is_its_task))
+      overview.silent_recorders.insert(output.report.name);
+  }
+}
+
 }  // namespace
 
 void ShowBook::hear(const ShowReport& report, MachineTime at) {
@@ -65,6 +74,9 @@ void ShowBook::add_to(Overview& overview, const std::vector<NodeAnswer>& answers
       if (!task.retired) restart.concerns.emplace(Subject::output, task.name);
     }
     overview.blips.push_back(std::move(restart));
+  }
+  for (const auto* gateway : gateways_.all()) {
+    if (gateway->replaced_elsewhere) miss_recordings_of(gateway->report, overview);
   }
   for (const Roster<ShowReport>* roster : {&agents_, &gateways_}) {
     std::map<std::string, int> uses;

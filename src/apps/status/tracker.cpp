@@ -221,6 +221,7 @@ void Tracker::add_nodes(const std::vector<NodeAnswer>& answers, MachineTime now,
     node.kernel_lacks = report.kernel_lacks;
     node.clock = report.clock;
     node.votes = report.votes;
+    node.unreached = report.unreached;
     node.store = report.store;
     node.capacity = report.capacity;
     node.ring_limit = report.ring_limit.value;
@@ -330,8 +331,9 @@ void Tracker::add_machines(MachineTime now, Overview& overview) const {
   std::map<std::string, int> uses;
   for (const auto* agent : agents_.all()) {
     const AgentReport& report = agent->report;
-    if (!agent->online(now) && may_hold_frames(report) && (!agent->replaced || agent->replaced_elsewhere))
-      overview.went_silent.insert(report.name);
+    // Even an idle one may have captured a take since.
+    const bool is_gone = !agent->online(now) && (!report.process.goodbye || may_hold_frames(report));
+    if (is_gone && (!agent->replaced || agent->replaced_elsewhere)) overview.went_silent.insert(report.name);
     if (agent->replaced) continue;
     if (now - agent->at > kRememberOffline && !agents_.has_vanished(*agent, overview, now)) continue;
     MachineStatus machine{agents_.status_of(*agent, overview, now, uses), report.name, report.clock, report.uplink,
@@ -362,7 +364,7 @@ void Tracker::add_outputs(MachineTime now, Overview& overview) {
   std::map<std::string, int> uses;
   for (const auto* known : outputs_.all()) {
     const OutputReport& report = known->report;
-    if (report.complete && report.cameras > 0 && known->went_silent(now)) overview.silent_recorders.insert(report.name);
+    if (report.complete && known->went_silent(now)) overview.silent_recorders.insert(report.name);
     if (now - known->at > kRememberOffline && !outputs_.has_vanished(*known, overview, now)) continue;
     if (known->replaced && report.gaps.empty() && report.holes.empty()) continue;
     OutputStatus output{outputs_.status_of(*known, overview, now, uses), report};

@@ -274,12 +274,13 @@ struct NodeReport {
   std::vector<ShowReport> shows;
   ShowRoll roll;
   Votes votes;
-  std::vector<Member> namesakes;  // nodes that it ignores, since they run under the name of another
+  std::vector<Member> namesakes;       // nodes that it ignores, since they run under the name of another
+  std::vector<std::string> unreached;  // members that are up, and that it cannot send copies to
   // Nothing can be appended in the middle of a message, so the view goes without its appended lists.
   FRAMEALIGN_FIELDS(name, ready, draining, now, view.era, view.epoch, view.version, view.conductor, view.members,
                     view.beats, view.allowance, view.day, clock, store, agents, outputs, seats, capacity, ring_limit,
                     time_of_day, kernel_lacks, page, dismissals, logbook, shows, roll, wire::kMayEnd, votes,
-                    wire::kMayEnd, namesakes)
+                    wire::kMayEnd, namesakes, wire::kMayEnd, unreached)
 };
 
 enum class CommandKind : uint8_t { drain = 0, promote = 1 };

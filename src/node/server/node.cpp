@@ -111,6 +111,7 @@ class ClusterNode final : public Node {
     if (repair_) {
       const Repair::Census& census = repair_->census();
       report.store.single_copy_frames = census.short_of_copies;
+      report.unreached = repair_->unreached();
       if (now && census.all_copied_at)
         report.store.all_copied_at = now->estimate - (host_.now() - *census.all_copied_at);
     }
@@ -250,13 +251,16 @@ class ClusterNode final : public Node {
     return std::cmp_greater_equal(std::ranges::count(view_.members, MemberState::up, &Member::state), kCopies);
   }
 
+  // Only this node tells the others that a disk was lost, and so that an absent member may have only copies.
+  bool awaits_nobody() const { return !catch_up_ || catch_up_->awaited().empty(); }
+
   void continue_draining(MachineTime now) {
     if (now - draining_since_ < kHandOverTime) return;
     // It saves frames for as long as it is a member, so only a later count shows that it holds no second copy.
     const bool is_done = left_at_ && now - *left_at_ >= kFarewellTime && repair_->census().all_copied_at > left_at_;
     if (departure_ == Departure::restart || is_done) {
       stop({});
-    } else if (!left_at_ && repair_ && repair_->census().all_copied_at && enough_nodes_stay()) {
+    } else if (!left_at_ && repair_ && repair_->census().all_copied_at && enough_nodes_stay() && awaits_nobody()) {
       conductor_->leave();
       if (conductor_->has_left()) left_at_ = now;
     }

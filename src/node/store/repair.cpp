@@ -62,6 +62,16 @@ void Repair::begin_leaving() {
   census_.all_copied_at.reset();
 }
 
+std::vector<std::string> Repair::unreached() const {
+  std::vector<std::string> names;
+  for (const Member& member : view_.members) {
+    const RepairLink* link = links_.find(member.name);
+    if (member.state == MemberState::up && link != nullptr && !link->answering(host_.now()))
+      names.push_back(member.name);
+  }
+  return names;
+}
+
 CatchUpAnswer Repair::answer_newcomer(const std::string& name, uint64_t instance) {
   RepairLink* link = links_.find(name);
   const auto [place, is_new] = newcomers_.try_emplace(name);
