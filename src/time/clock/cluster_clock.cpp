@@ -69,7 +69,7 @@ class ProbingClock final : public ClusterClock {
     if (view.era > used_.era) used_ = {view.era, newest_used().time};
     view_allowance_ = out_of_touch_allowance_of(view);
     if (view.era == lineage_.era) era_allowance_ = view_allowance_;
-    if (!view.skips.items.empty()) last_skip_ = view.skips.items.back();
+    if (!view.skips.items.empty()) skips_ = view.skips.items;
     heed_last_skip();
     if (!std::exchange(probing_, true)) probe_timer_->set(host_.now());
   }
@@ -108,7 +108,9 @@ class ProbingClock final : public ClusterClock {
     const Duration since = present - former_->change.from;
     if (since < -kMeasureAhead) return {};
     const Duration doubt = from_seconds(timing::kMaxRate * std::abs(to_seconds(since)));
-    return Skip{former_->change.from - kJumpNotice, present - former_->at(now).estimate + doubt, lineage_.era, true};
+    const ClockReading before = former_->at(now);
+    const Skip skip{former_->change.from - kJumpNotice, present - before.estimate + doubt, lineage_.era, true};
+    return counts_a_skip_again(skip, before.era, skips_) ? std::nullopt : std::optional(skip);
   }
 
   bool expects_lock() const override {
@@ -165,6 +167,8 @@ class ProbingClock final : public ClusterClock {
  private:
   bool is_certified(MachineTime now) const { return estimator_ && !has_slept() && estimator_->at(now).certified; }
 
+  const Skip& last_skip() const { return skips_.back(); }
+
   bool heeds_former_line() const {
     return former_line_ && former_line_->estimator.counts().doubts == estimator_->counts().doubts;
   }
@@ -177,19 +181,19 @@ class ProbingClock final : public ClusterClock {
 
   // Answers only suggest what kind of change an era is, and where it takes over. The view says so.
   void heed_last_skip() {
-    if (!former_ || last_skip_.era != lineage_.era || !plausible_time(last_skip_.to)) return;
-    former_->ends += takes_over_at(last_skip_) - former_->change.from;
-    former_->change = {former_->change.former_era, takes_over_at(last_skip_), true};
+    if (!former_ || last_skip().era != lineage_.era || !plausible_time(last_skip().to)) return;
+    former_->ends += takes_over_at(last_skip()) - former_->change.from;
+    former_->change = {former_->change.former_era, takes_over_at(last_skip()), true};
   }
 
   MeasuredSkip skip_to_tell() const {
-    const auto skip = last_skip_.era == lineage_.era && !last_skip_.measured ? measure_skip() : std::nullopt;
+    const auto skip = last_skip().era == lineage_.era && !last_skip().measured ? measure_skip() : std::nullopt;
     return skip ? MeasuredSkip{skip->era, skip->length} : MeasuredSkip{};
   }
 
   uint32_t jumped_era() const {
     const bool is_branch = former_ && !former_->change.jumps;
-    return lineage_.era <= view_era_ || is_branch ? last_skip_.era : lineage_.era;
+    return lineage_.era <= view_era_ || is_branch ? last_skip().era : lineage_.era;
   }
 
   void enter(const Lineage& lineage) {
@@ -460,7 +464,7 @@ class ProbingClock final : public ClusterClock {
   uint64_t view_epoch_ = 0;
   MachineTime view_epoch_since_{};
   Duration view_allowance_{};
-  Skip last_skip_;
+  std::vector<Skip> skips_{Skip{}};  // never empty
   uint64_t refused_epoch_ = 0;
   MachineTime refused_since_{};
   MachineTime last_usual_answer_ = host_.now();

@@ -73,4 +73,10 @@ std::vector<Skip> without_overlaps(std::vector<Skip> skips) {
   return skips;
 }
 
+bool counts_a_skip_again(const Skip& measured, uint32_t former_era, std::span<const Skip> listed) {
+  return std::ranges::any_of(listed, [&](const Skip& missed) {
+    return missed.era > former_era && missed.era < measured.era && !is_stand_in(missed) && !spans(measured, missed);
+  });
+}
+
 }  // namespace framealign
