@@ -28,7 +28,7 @@ struct TestNode::Greeter final : Link::Handler {
 void TestNode::start(const std::vector<Member>& seats, Identity identity) {
   computer.restore_power();
   process = &computer.start_process(name, std::move(identity));
-  ConductorOptions options{name, computer.address(), computer.address(), seats};
+  ConductorOptions options{name, computer.address(), advertise.value_or(computer.address()), seats};
   options.declared_asymmetry = declared_asymmetry;
   options.succession = succession;
   conductor = Conductor::start(*process, options, [this](const View&) { ++views_seen; }).value();

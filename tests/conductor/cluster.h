@@ -28,6 +28,7 @@ class TestNode {
   uint32_t stored_era = 0;  // what its disk says at the next start
   ClusterTime stored_time{};
   std::optional<Duration> declared_asymmetry;
+  std::optional<Address> advertise;  // instead of its own
   conductor::Succession succession;
   int views_seen = 0;
   bool refuses_links = false;  // so that it is heard, but gives nobody its view

@@ -219,6 +219,33 @@ TEST_P(Members, ASecondNodeOfOneNameIsReportedWhileBothRun) {
   EXPECT_TRUE((*leader())->namesakes().empty());
 }
 
+TEST_P(Members, ASecondNodeThatClaimsTheSeatsAddressIsReportedAndNotReady) {
+  TestNode& original = GetParam() % 2 == 0 ? follower() : *leader();
+  TestNode& witness_node = follower(1);
+  TestNode& second = add_node(original.name);
+  second.advertise = original.computer.address();
+  second.start(seats);
+  run_for(6s);
+  EXPECT_EQ(witness_node->namesakes(), (std::vector<Member>{{original.name, original.computer.address()}}));
+  EXPECT_FALSE(second->could_take_over());
+  EXPECT_TRUE(original->could_take_over());
+  second.kill();
+  run_for(4s);
+  EXPECT_TRUE(witness_node->namesakes().empty());
+}
+
+TEST_P(Members, AQuickRestartIsNoSecondNode) {
+  TestNode& restarting = follower();
+  for (int round = 0; round < 100; ++round) {
+    if (round % 7 == 0) {
+      restarting.kill();
+      restarting.start(seats);
+    }
+    run_for(GetParam() * 20ms);
+    ASSERT_TRUE((*leader())->namesakes().empty());
+  }
+}
+
 TEST_P(Members, AKeyThatIsNotANodesCannotJoin) {
   TestNode& stranger = add_node("stranger");
   stranger.start(seats, {.role = Role::agent});

@@ -119,6 +119,12 @@ TEST(Preshow, ASecondNodeOfOneNameFails) {
   EXPECT_THAT(reasons_against(show), ElementsAre(HasSubstr("a second node node2 runs at 10.0.0.99:7400")));
 }
 
+TEST(Preshow, ASecondNodeThatClaimsTheFirstOnesAddressFails) {
+  MadeUpShow show;
+  show.nodes[0].namesakes = {show.nodes[0].view.members[1]};
+  EXPECT_THAT(reasons_against(show), ElementsAre(HasSubstr("a second node node2 runs elsewhere")));
+}
+
 TEST(Preshow, ALockedClockThatHearsOnlyOneNodeFails) {
   MadeUpShow show;
   show.agents[1].clock.problem = "only one node answers its clock probes";

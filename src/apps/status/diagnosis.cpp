@@ -90,8 +90,9 @@ void diagnose_serving(const NodeStatus& node, ProblemList& problems) {
 void diagnose_node(const Overview& overview, const NodeStatus& node, ProblemList& problems) {
   const std::string name = "node " + node.name;
   if (node.namesake) {
+    const std::string_view where = *node.namesake == node.address ? "elsewhere, but claims to be at" : "at";
     problems.add(Severity::error, "node_name_clash",
-                 fmt::format("a second {} runs at {}, and is ignored", name, node.namesake->text()),
+                 fmt::format("a second {} runs {} {}, and is ignored", name, where, node.namesake->text()),
                  "stop it, or give it a name of its own");
   }
   if (node.state == NodeState::down) {

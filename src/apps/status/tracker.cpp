@@ -19,7 +19,8 @@ void note_namesakes(const std::vector<NodeAnswer>& answers, std::map<std::string
     if (!answer.report) continue;
     for (const Member& second : answer.report->namesakes) {
       const auto node = nodes.find(second.name);
-      if (node != nodes.end() && node->second.address != second.address) node->second.namesake = second.address;
+      if (node == nodes.end()) continue;
+      if (!node->second.namesake || second.address != node->second.address) node->second.namesake = second.address;
     }
   }
 }

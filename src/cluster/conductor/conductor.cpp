@@ -174,6 +174,11 @@ class NodeConductor final : public Conductor {
     return static_cast<size_t>(std::ranges::find(view_.members, options_.name, &Member::name) - view_.members.begin());
   }
 
+  bool is_ignored() const {
+    return std::ranges::any_of(
+        peers_.live(), [&](const Peer& peer) { return std::ranges::count(peer.status.ignores, peers_.instance()) > 0; });
+  }
+
   // Why the cluster cannot count on this node, however long it runs. Empty if it can.
   std::string misfit() const {
     const Peer* leader = election_.live_leader();
@@ -182,6 +187,10 @@ class NodeConductor final : public Conductor {
           "this node's settings name other seats than those of node {}, which conducts, so it has no vote; "
           "give every machine the same seats",
           leader->status.name);
+    }
+    if (is_ignored()) {
+      return fmt::format("another node named {} answers at {}; stop that one, or give this one another name",
+                         options_.name, options_.advertise.text());
     }
     const auto listed = std::ranges::find(view_.members, options_.name, &Member::name);
     if (view_.era == 0 || listed == view_.members.end() || listed->address == options_.advertise) return {};
@@ -223,14 +232,15 @@ class NodeConductor final : public Conductor {
         .horizon = horizon_,
         .knows_day_error = day_error_.has_value(),
         .day_error = day_error_.value_or(0ns),
-        .holders_hash = election_.seats().holders_hash()};
+        .holders_hash = election_.seats().holders_hash(),
+        .ignores = peers_.ignored_instances()};
     const bool resting = host_.now() < rest_until_;
     // The seats wait for a peer that knows the time, so it must be able to conduct or else to teach them.
     const bool can_teach = member_index() < view_.members.size() && time_.can_be_followed();  // clocks probe members
     const bool is_of_use = (election_.is_seat() && intent_ != Intent::leave) || can_teach;
     own.time_grade = resting || !is_of_use ? 0 : time_.grade();
     if (!own.has_time() && (time_.awaits_confirmation() || time_.is_learning_a_promoted_time())) own.may_vote = false;
-    if (!has_voted_ && knows_less_than_its_peers()) own.may_vote = false;
+    if (is_ignored() || (!has_voted_ && knows_less_than_its_peers())) own.may_vote = false;
     if (own.may_vote && !resting && election_.hears_majority(own) && better_informed_peer() == nullptr) {
       own.fitness = would_rather_follow() ? Fitness::departing : Fitness::fit;
       if (!own.has_time()) own.fitness = Fitness::timeless;

@@ -81,9 +81,10 @@ struct Status {
   bool knows_day_error = false;                             // it has the time, and a view
   Duration day_error{};                                     // of its wall clock, against the published time of day
   uint64_t holders_hash = 0;                                // of the names that hold the seats now
+  std::vector<uint64_t> ignores;                            // instances that claim another node's name and address
   FRAMEALIGN_FIELDS(name, address, seats_hash, edition, high_water, office, fitness, intent, disk_read, may_vote,
                     time_grade, heirs, skip, has_clear_link, jumped_era, wire::kMayEnd, highest_era_used_until, horizon,
-                    knows_day_error, day_error, holders_hash)
+                    knows_day_error, day_error, holders_hash, wire::kMayEnd, ignores)
 
   bool has_time() const { return time_grade > 0; }
 };

@@ -40,7 +40,9 @@ std::optional<Peers::Heard> Peers::hear(const Datagram& datagram) {
 
   Peer& peer = table_[heard.beacon.status.name];
   heard.newest = peer.stamp.instance != heard.beacon.stamp.instance || peer.stamp.time < heard.beacon.stamp.time;
-  if (heard.newest) peer = {heard.beacon.status, heard.beacon.stamp, now};
+  if (heard.newest) peer = {heard.beacon.status, heard.beacon.stamp, now, peer.answered};
+  if (heard.beacon.type == BeaconType::answer && echo.time > peer.answered.time)
+    peer.answered = {heard.beacon.stamp.instance, echo.time};
   return heard;
 }
 
@@ -48,10 +50,12 @@ std::optional<Peers::Heard> Peers::hear(const Datagram& datagram) {
 bool Peers::admit(const Beacon& beacon, MachineTime now) {
   const Peer* holder = find(beacon.status.name);
   if (holder == nullptr) return table_.size() < kMaxMembers;
-  if (!holder->live(now) || holder->status.address == beacon.status.address) return true;
-  Namesake& namesake = namesakes_.try_emplace(beacon.status.name, Namesake{.first_heard = now}).first->second;
-  namesake.address = beacon.status.address;
-  namesake.last_heard = now;
+  if (!holder->live(now)) return true;
+  if (holder->status.address == beacon.status.address) {
+    const bool is_there = beacon.type == BeaconType::answer || beacon.stamp.instance == holder->answered.instance;
+    return is_there || !runs_beside(*holder, note_namesake(beacon, now));
+  }
+  note_namesake(beacon, now);
   if (now >= next_warning_) {
     next_warning_ = now + kWarningInterval;
     host_.log(Severity::warning,
@@ -59,6 +63,19 @@ bool Peers::admit(const Beacon& beacon, MachineTime now) {
                           beacon.status.address.text(), holder->status.address.text(), beacon.status.name));
   }
   return false;
+}
+
+const Peers::Namesake& Peers::note_namesake(const Beacon& beacon, MachineTime now) {
+  Namesake& namesake = namesakes_[beacon.status.name];
+  if (namesake.instance != beacon.stamp.instance) namesake = {beacon.status.address, now, now, beacon.stamp.instance};
+  namesake.last_heard = now;
+  return namesake;
+}
+
+// Neither is the other's earlier life, since each has answered something that was sent after the other was heard.
+bool Peers::runs_beside(const Peer& holder, const Namesake& namesake) const {
+  return holder.answered.instance != namesake.instance && namesake.last_heard > namesake.first_heard + kLease &&
+         holder.answered.time > std::max(namesake.first_heard, host_.now() - kLease);
 }
 
 void Peers::answer(const Datagram& datagram, const Beacon& call, const Status& own, bool granted) {
@@ -83,10 +100,22 @@ std::vector<Member> Peers::namesakes() const {
   std::vector<Member> found;
   for (const auto& [name, namesake] : namesakes_) {
     const Peer* holder = find_live(name);
-    if (holder != nullptr && holder->status.address != namesake.address && holder->heard > namesake.first_heard)
+    if (holder == nullptr) continue;
+    const bool is_elsewhere = holder->status.address != namesake.address;
+    if (is_elsewhere ? holder->heard > namesake.first_heard : runs_beside(*holder, namesake))
       found.push_back({name, namesake.address});
   }
   return found;
+}
+
+std::vector<uint64_t> Peers::ignored_instances() const {
+  std::vector<uint64_t> instances;
+  for (const auto& [name, namesake] : namesakes_) {
+    const Peer* holder = find_live(name);
+    if (holder != nullptr && holder->status.address == namesake.address && runs_beside(*holder, namesake))
+      instances.push_back(namesake.instance);
+  }
+  return instances;
 }
 
 const Peer* Peers::find(std::string_view name) const {

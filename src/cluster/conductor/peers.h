@@ -19,6 +19,8 @@ struct Peer {
   Status status;
   Stamp stamp;  // of the newest beacon believed
   MachineTime heard{};
+  // Calls go to the address that it advertises, so whoever answers is really there. This is the last such call.
+  Stamp answered{.time = MachineTime::min()};
 
   bool live(MachineTime now) const { return now - heard < kLease; }
 };
@@ -52,15 +54,19 @@ class Peers {
   }
   const Table& all() const { return table_; }
   std::vector<Member> namesakes() const;  // that are ignored, since another node that runs has the name
+  std::vector<uint64_t> ignored_instances() const;  // of those, the ones that also claim its address
 
  private:
   struct Namesake {
     Address address;
     MachineTime first_heard;
     MachineTime last_heard;
+    uint64_t instance = 0;
   };
 
   bool admit(const Beacon& beacon, MachineTime now);
+  const Namesake& note_namesake(const Beacon& beacon, MachineTime now);
+  bool runs_beside(const Peer& holder, const Namesake& namesake) const;
 
   Host& host_;
   std::string own_name_;
