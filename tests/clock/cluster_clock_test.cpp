@@ -179,6 +179,42 @@ TEST_F(Clocks, LeavesItsFormerLineOnceAnswersShowAJumpBeyondTheAllowance) {
   expect_locked_for(3s);
 }
 
+TEST_F(Clocks, AfterAHandoverItKeepsToWhatBothLinesAllow) {
+  view.era = 1;
+  view.allowance = kMostOutOfTouch;
+  start();
+  world.run_for(30s);
+  Timebase next = *nodes[1].clock->timebase(nodes[1].process.now());
+  next.bound = 1200us;
+  next.cluster += next.bound;
+  nodes[0].computer.cut_off();
+  machine.up.delay = machine.down.delay = 2ms;
+  lead(1, next.taken_over(2));
+  world.run_for(3s);
+  expect_locked_for(2s);
+  const ClockReading reading = *clock->at(process.now());
+  EXPECT_GT(reading.latest(), truth());
+  EXPECT_LT(reading.latest(), truth() + 700us);  // the former line, 1.2 ms behind, and its allowance
+}
+
+TEST_F(Clocks, StaysLockedThroughARoughBranchBehindAQueue) {
+  view.era = 1;
+  machine.up.delay = machine.down.delay = 600us;
+  start();
+  world.run_for(30s);
+  Timebase line = *nodes[1].clock->timebase(nodes[1].process.now());
+  line.bound = 2ms;
+  line.cluster += 1500us;
+  Timebase branch = line.taken_over(epoch_of(line.cluster + 2s));
+  view.era = branch.lineage.era = 2;
+  nodes[0].computer.cut_off();
+  congest_both_ways();
+  lead(1, branch);
+  world.run_for(2200ms);
+  expect_locked_for(4s);
+  EXPECT_EQ(clock->at(process.now())->era, 2U);
+}
+
 // Followers take the announcement for a hard limit, so an estimate of the doubt will not do.
 TEST_F(Clocks, AHandoverAnnouncesAllThatItCanMoveTheRate) {
   sim::Computer& heir = nodes[1].computer;

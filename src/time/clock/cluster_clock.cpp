@@ -84,7 +84,7 @@ class ProbingClock final : public ClusterClock {
       allowance = std::max(allowance, era_allowance_);
     }
     ClockReading reading = timing::reading_of(estimate, lineage_.era, allowance);
-    if (heeds_former_line()) reading = former_line_->or_better(reading, time);
+    if (heeds_former_line()) reading = former_line_->sharpen(reading, allowance, time);
     if (former_) reading = former_->amend(reading, time);
     reading.certified &= time > woke_;
     return reading;
@@ -197,10 +197,7 @@ class ProbingClock final : public ClusterClock {
   }
 
   void enter(const Lineage& lineage) {
-    if (lineage.era != lineage_.era) {
-      era_allowance_ = lineage.era == view_era_ ? view_allowance_ : kMostOutOfTouch;
-      former_line_.reset();
-    }
+    if (lineage.era != lineage_.era) era_allowance_ = lineage.era == view_era_ ? view_allowance_ : kMostOutOfTouch;
     lineage_ = lineage;
     heed_last_skip();
   }
@@ -326,14 +323,8 @@ class ProbingClock final : public ClusterClock {
     // Only a branch is announced ahead, and it skips no number if this era's line is the one that it continues.
     const bool descends = offered.era == lineage_.era + 1 && trip.answered < time_of_epoch(offered.epoch);
     if (estimator_ && ((offered.era == lineage_.era && std::is_gt(order)) || descends)) {
-      descends ? follow_elected_branch(offered, trip) : keep_former_line();
-      host_.count("clock_handover");
-      const auto rate_jump = [&](double Lineage::* sum) {
-        return std::min(std::abs(offered.*sum - lineage_.*sum), timing::kMaxRate);
-      };
-      const Duration announced = offered.jumps - lineage_.jumps;
-      estimator_->allow_for_handover(announced < Duration::zero() ? offered.allowance - announced : announced,
-                                     rate_jump(&Lineage::rate_jumps), rate_jump(&Lineage::steady_rate_jumps));
+      if (descends) follow_elected_branch(offered, trip);
+      follow_handover(offered);
     } else if (estimator_) {
       host_.count("clock_new_era");
       picker_.note_rival_era();
@@ -345,10 +336,23 @@ class ProbingClock final : public ClusterClock {
     return true;
   }
 
-  void keep_former_line() {
-    if (options_.coarse || !is_certified(host_.now())) return;
-    former_line_ = {estimator_->parted_at(host_.now()), lineage_.allowance, era_allowance_, out_of_touch_until_,
-                    last_usual_answer_ + kOutOfTouchAfter};
+  void follow_handover(const Lineage& offered) {
+    host_.count("clock_handover");
+    const auto rate_jump = [&](double Lineage::* sum) {
+      return std::min(std::abs(offered.*sum - lineage_.*sum), timing::kMaxRate);
+    };
+    const Duration announced = offered.jumps - lineage_.jumps;
+    const Duration jump = announced < Duration::zero() ? offered.allowance - announced : announced;
+    const double steady_rate_jump = rate_jump(&Lineage::steady_rate_jumps);
+    const MachineTime now = host_.now();
+    const bool branches = offered.era != lineage_.era;
+    if (branches || (former_line_ && former_line_->branch)) former_line_.reset();
+    if (!options_.coarse && is_certified(now)) {
+      former_line_ = {estimator_->parted_at(now), lineage_.allowance, era_allowance_, out_of_touch_until_,
+                      last_usual_answer_ + kOutOfTouchAfter};
+      if (branches) former_line_->branch = {last_answer_, jump, steady_rate_jump};
+    }
+    estimator_->allow_for_handover(jump, rate_jump(&Lineage::rate_jumps), steady_rate_jump);
   }
 
   // The lease has passed to the branch, so a clock that was in touch will miss no handover of the former era.

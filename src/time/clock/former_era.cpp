@@ -26,14 +26,22 @@ ClockReading reading_of(const Estimate& estimate, uint32_t era, Duration allowan
           .extra_allowance = bound - estimate.bound - kHandoverAllowance};
 }
 
-ClockReading FormerLine::or_better(const ClockReading& later, MachineTime time) const {
+ClockReading FormerLine::sharpen(const ClockReading& later, Duration later_allowance, MachineTime time) const {
+  if (time > in_touch_until + kLongestStandIn) return later;
   const bool in_touch = time > in_touch_from && time <= in_touch_until;
-  if ((later.certified && !in_touch) || time > in_touch_until + kLongestStandIn) return later;
-  const ClockReading own =
-      reading_of(estimator.at(time), later.era, in_touch ? allowance : std::max(allowance, out_of_touch_allowance));
+  Duration added = in_touch ? allowance : std::max(allowance, out_of_touch_allowance);
+  if (branch) {
+    added = later_allowance + branch->jump + from_seconds(branch->rate_jump * std::abs(to_seconds(time - branch->at)));
+  }
+  const ClockReading own = reading_of(estimator.at(time), later.era, added);
   // The allowance only estimates the jump, and the new conductor's answers can show that it was more.
-  if (later.estimate < own.earliest() || later.estimate > own.latest()) return later;
-  return own.certified && (!later.certified || own.narrowed().bound < later.narrowed().bound) ? own : later;
+  if (!own.certified || later.estimate < own.earliest() || later.estimate > own.latest()) return later;
+  if (!later.certified) return own;
+  // Any two certified intervals meet, so all of them share a point, and it lies in both of these.
+  ClockReading both = in_touch && own.narrowed().bound < later.narrowed().bound ? own : later;
+  both.spare_before += std::max(own.earliest(), later.earliest()) - both.earliest();
+  both.spare_after += both.latest() - std::min(own.latest(), later.latest());
+  return both;
 }
 
 ClockReading FormerEra::at(MachineTime time) const {

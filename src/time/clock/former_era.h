@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "time/clock/cluster_clock.h"
 #include "time/clock/estimator.h"
@@ -15,14 +16,22 @@ ClockReading reading_of(const Estimate& estimate, uint32_t era, Duration allowan
 // A clock as it was just before a handover, as if it had been cut off then. Allowances cover such a clock anyway, so it
 // may stand in while the handover's doubt has not been measured away.
 struct FormerLine {
+  // No allowance covers a branch, so the line then adds all that the new conductor announced.
+  struct Branch {
+    MachineTime at{};
+    Duration jump{};
+    double rate_jump = 0;
+  };
+
   Estimator estimator;
   Duration allowance{};
   Duration out_of_touch_allowance{};
   MachineTime in_touch_from{};
   MachineTime in_touch_until{};
+  std::optional<Branch> branch;
 
-  // Whichever says more, of its own reading and the later line's.
-  ClockReading or_better(const ClockReading& later, MachineTime time) const;
+  // What its own reading and the later line's say together.
+  ClockReading sharpen(const ClockReading& later, Duration later_allowance, MachineTime time) const;
 };
 
 // The era that the present one took over from. It hears no more answers, and coasts up to the change.
