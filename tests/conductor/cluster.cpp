@@ -31,6 +31,7 @@ void TestNode::start(const std::vector<Member>& seats, Identity identity) {
   ConductorOptions options{name, computer.address(), advertise.value_or(computer.address()), seats};
   options.declared_asymmetry = declared_asymmetry;
   options.succession = succession;
+  options.members = members;
   conductor = Conductor::start(*process, options, [this](const View&) { ++views_seen; }).value();
   conductor->note_stored(stored_era, stored_time);
   listener_ =
@@ -109,8 +110,7 @@ void Cluster::check() {
   for (const ClockReading& one : readings) {
     for (const ClockReading& other : readings) {
       if (one.era == other.era) {
-        ASSERT_LE(one.estimate - other.estimate, one.bound + other.bound)
-            << "at " << to_seconds(world.now().time_since_epoch()) << " s";
+        ASSERT_LE(one.earliest(), other.latest()) << "at " << to_seconds(world.now().time_since_epoch()) << " s";
       }
     }
   }

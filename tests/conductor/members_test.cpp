@@ -193,6 +193,22 @@ TEST_P(Members, ANodeTellsWhoseVotesItCanCount) {
   EXPECT_EQ((*leader())->votes().counted.size(), 3U);
 }
 
+TEST_P(Members, ASeatThatHasLeftStaysAwayThroughABlackout) {
+  TestNode& retired = follower();
+  retired->leave();
+  ASSERT_TRUE(run_until([&] { return retired->has_left(); }, 3s));
+  retired.kill();
+  run_for(1s);
+  for (TestNode& node : nodes) {
+    if (&node == &retired) continue;
+    node.members = node->view().members;
+    node.kill();
+    node.start(seats);
+  }
+  ASSERT_TRUE(await_leader(10s));
+  EXPECT_EQ(state_of(retired), std::nullopt);
+}
+
 TEST_P(Members, ASilentSeatIsNotGivenAway) {
   join();
   follower().lose_power();

@@ -52,9 +52,13 @@ Result<> check(const ConductorOptions& options) {
   return check_name(options.name);
 }
 
-// One that was added may hold frames, so it is missed until it is back.
+// One that was added may hold frames, so it is missed until it is back. Settings go on naming a seat that has left.
 std::vector<Member> members_at_start(const ConductorOptions& options) {
   std::vector<Member> members = options.seats;
+  std::erase_if(members, [&](const Member& seat) {
+    return seat.name != options.name && !options.members.empty() &&
+           std::ranges::count(options.members, seat.name, &Member::name) == 0;
+  });
   for (const Member& member : options.members) {
     if (std::ranges::count(options.seats, member.name, &Member::name) == 0) members.push_back(member);
   }
