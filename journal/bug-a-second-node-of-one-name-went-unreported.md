@@ -22,7 +22,7 @@ A node reports each namesake that it has ignored in the last 3 s, if it has hear
 
 ## What was tried
 
-Nothing else. Real processes then showed a case that is still open: one that is given only `--listen` advertises the seat's address, so the others take it for a restart of the first, and report nothing.
+Nothing else. Real processes then showed [another case](bug-a-second-node-at-a-seats-address-went-unreported.md).
 
 ## Cost
 

@@ -186,6 +186,7 @@ TEST_F(Clocks, AfterAHandoverItKeepsToWhatBothLinesAllow) {
   world.run_for(30s);
   Timebase next = *nodes[1].clock->timebase(nodes[1].process.now());
   next.bound = 1200us;
+  next.rate_bound = 400e-6;
   next.cluster += next.bound;
   nodes[0].computer.cut_off();
   machine.up.delay = machine.down.delay = 2ms;
@@ -204,6 +205,7 @@ TEST_F(Clocks, StaysLockedThroughARoughBranchBehindAQueue) {
   world.run_for(30s);
   Timebase line = *nodes[1].clock->timebase(nodes[1].process.now());
   line.bound = 2ms;
+  line.rate_bound = 400e-6;
   line.cluster += 1500us;
   Timebase branch = line.taken_over(epoch_of(line.cluster + 2s));
   view.era = branch.lineage.era = 2;

@@ -179,8 +179,9 @@ class NodeConductor final : public Conductor {
   }
 
   bool is_ignored() const {
-    return std::ranges::any_of(
-        peers_.live(), [&](const Peer& peer) { return std::ranges::count(peer.status.ignores, peers_.instance()) > 0; });
+    return std::ranges::any_of(peers_.live(), [&](const Peer& peer) {
+      return std::ranges::count(peer.status.ignores, peers_.instance()) > 0;
+    });
   }
 
   // Why the cluster cannot count on this node, however long it runs. Empty if it can.

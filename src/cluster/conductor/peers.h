@@ -53,7 +53,7 @@ class Peers {
     return table_ | std::views::values | std::views::filter([now = host_.now()](auto& peer) { return peer.live(now); });
   }
   const Table& all() const { return table_; }
-  std::vector<Member> namesakes() const;  // that are ignored, since another node that runs has the name
+  std::vector<Member> namesakes() const;            // that are ignored, since another node that runs has the name
   std::vector<uint64_t> ignored_instances() const;  // of those, the ones that also claim its address
 
  private:
