@@ -454,7 +454,7 @@ class NodeConductor final : public Conductor {
     invariant(present.era == next.era && next.conductor == options_.name);
     const ClusterTime cluster_now = present.estimate;
     next.members = revise_members(next.members, status(), peers_, host_.now(), host_.now() >= judge_silence_from_);
-    fitter_.revise(next, cluster_now);
+    fitter_.revise(next, cluster_now, allowance_in_touch(next, cluster_now));
     time_.revise_skips(next);
     day_.revise(next, cluster_now, host_.wall_now(), other_clocks());
 

@@ -132,7 +132,7 @@ std::map<uint64_t, Fit> Fitter::fit_families(View& view, ClusterTime now) {
   return fits;
 }
 
-void Fitter::revise(View& view, ClusterTime now) {
+void Fitter::revise(View& view, ClusterTime now, Duration allowance) {
   std::vector<Beat>& beats = view.beats;
   if (started_ == ClusterTime{}) {
     started_ = now;
@@ -156,7 +156,8 @@ void Fitter::revise(View& view, ClusterTime now) {
     if (const auto fit = fits.find(beat.family); fit != fits.end()) parties.push_back({&beat, fit->second});
   }
   houses_.join(parties, now);
-  for (Party& party : parties) party.fit.spare_in_house -= out_of_touch_allowance_of(view);  // handovers may need it
+  // Handovers need that much of the room, or may.
+  for (Party& party : parties) party.fit.spare_in_house -= std::max(allowance, out_of_touch_allowance_of(view));
   for (const Party& party : parties) {
     const auto leader = party.leader ? std::optional(Leader{*party.leader->beat, party.leader->fit}) : std::nullopt;
     revise_sharing(view, party.fit, is_settled(*party.beat), now);

@@ -15,7 +15,8 @@ class Fitter {
   void reach_back_until(ClusterTime time) { reach_back_until_ = time; }
   void hear(const PhaseBatch& batch, ClusterTime now);
   // Call several times a second. Mostly it changes nothing.
-  void revise(View& view, ClusterTime now);
+  // `allowance`: what recent handovers make every clock add.
+  void revise(View& view, ClusterTime now, Duration allowance = {});
 
  private:
   std::map<uint64_t, Fit> fit_families(View& view, ClusterTime now);
