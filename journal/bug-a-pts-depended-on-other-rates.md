@@ -17,6 +17,7 @@ Only ticks of one family are made one.
 
 ## What was tried
 After a router's cut from B-frames, up to three pictures are still later than at a direct reader, and that is open. The old camera's last reference has left before the new keyframe is known, so true stamps would run backwards. [The other ways to cut](cutting-without-decoding.md) leave a hole or add delay.
+To know the keyframe sooner would not help. A picture that is shown before the cut needs a reference that is shown after it, and H.264 cannot decode a picture without showing it. So that reference has a false stamp, or the stamps run backwards, or the pictures before the cut are left out. Waiting for a keyframe between two bundles never ends if both cameras keep one pattern.
 
 ## Cost
 None.

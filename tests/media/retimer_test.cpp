@@ -103,6 +103,21 @@ TEST(Cadence, RoundedStampsThatAlsoJitterShowNtscInTheEnd) {
   EXPECT_EQ(right, 1000);
 }
 
+TEST(Retimer, AScreenThatBeginsQuietlyHasItsStatedRateAndAHalvedOneDoesNot) {
+  const auto host = must(RealHost::create());
+  StampReader stamps(*host, false);
+  for (const Duration interval : {480ms, 80ms}) {
+    Retimer retimer(stamps, {.declared_delay = kDelay});
+    retimer.start_run(0);
+    for (int frame = 0; frame < 200; ++frame) {
+      retimer.add({.timing = {.pts = TimelineTime(frame * interval)},
+                   .arrival = {MachineTime(1h + frame * interval)},
+                   .stated_rate = FrameRate{25, 1}});
+    }
+    EXPECT_EQ(retimer.best_rate(), (interval == 480ms ? FrameRate{25, 1} : FrameRate{1250, 100}));
+  }
+}
+
 TEST(DeclaredDelay, StampsThatCountSixtyWhileNtscComesAreFollowed) {
   const Verdict verdict =
       with_declared_delay(6000, [](int frame) { return Sent{frame * 1.001 / 60, frame / 60.0, frame % 7 * 1e-4}; });
@@ -200,10 +215,40 @@ TEST(DeclaredDelay, ASlowPictureBeforeAStillLeavesUnlessItMayFollowADrop) {
       const MachineTime stamp(1h + frame * 40ms);
       fit.add({{stamp}, stamp + (frame == 100 ? lateness : 0ns)}, out);
     }
-    fit.pause(out);
+    fit.pause(200ms, out);
     EXPECT_EQ(out.size(), lateness == 20ms ? 101 : 100);
     EXPECT_EQ(out.back().doubt, "");
     EXPECT_EQ(out.back().time, MachineTime(1h + (std::ssize(out) - 1) * 40ms));
+  }
+}
+
+TEST(DeclaredDelay, ASlideBetweenLongStillsIsVouchedForOrSoonGuessed) {
+  for (const Duration still : {10s, 600s}) {
+    ArrivalFit fit;
+    std::deque<Captured> out;
+    MachineTime stamp(1h);
+    for (int frame = 0; frame < 300; ++frame) fit.add({{stamp += 40ms}, stamp}, out);
+    for (size_t slides = 1; slides <= 3; ++slides) {
+      fit.add({{stamp += still}, stamp + 60ms}, out);
+      fit.pause(still == 10s ? 200ms : 1600ms, out);
+      ASSERT_EQ(out.size(), 300 + slides);
+      EXPECT_EQ(out.back().doubt.empty(), still == 10s);
+      EXPECT_EQ(out.back().time, still == 10s ? stamp : stamp + 60ms);
+    }
+  }
+}
+
+TEST(DeclaredDelay, AQuietStretchOnAJitteryPathIsNoSlowerPath) {
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    std::mt19937_64 random(seed);
+    std::uniform_real_distribution jitter(0.0, 0.006);
+    const int every = seed % 2 == 0 ? 15 : 30;
+    const Verdict verdict = with_declared_delay(1200, [&](int frame) {
+      const double capture = (frame + std::clamp(frame - 270, 0, 900 / every) * (every - 1)) / 30.0;
+      return Sent{capture, capture, jitter(random)};
+    });
+    EXPECT_GT(verdict.live_share, 0.97) << seed;
+    EXPECT_LT(verdict.worst_live_ms, 6) << seed;  // the jitter
   }
 }
 
@@ -372,6 +417,24 @@ TEST(Cadence, UnevenFirstFramesDoNotOverruleAStatedRate) {
   const std::array<std::optional<FrameRate>, 1> stated{FrameRate{60, 1}};
   EXPECT_EQ(nominal_rate(Cadence::Reading{.period = 12ms}, stated), stated[0]);
   EXPECT_EQ(nominal_rate(Cadence::Reading{.period = 20ms, .steady = true}, stated), (FrameRate{50, 1}));
+}
+
+TEST(StampSmoother, AShortChangeLeavesInTheStillAfterItUnlessItsStampsAreLate) {
+  const auto doubted_of = [](const std::vector<Duration>& stamps) {
+    StampSmoother smoother(40ms);
+    std::deque<Captured> out;
+    const MachineTime origin(1h);
+    for (int frame = -100; frame <= 0; ++frame) smoother.add({origin + frame * 40ms}, out);
+    out.clear();
+    for (const Duration stamp : stamps) smoother.add({origin + stamp}, out);
+    smoother.pause(1600ms, out);
+    EXPECT_EQ(out.size(), stamps.size());
+    return std::ranges::count_if(out, [](const Captured& time) { return !time.doubt.empty(); });
+  };
+  EXPECT_EQ(doubted_of({3000ms}), 0);
+  EXPECT_EQ(doubted_of({3010ms, 3050ms, 3096ms, 3130ms}), 0);
+  EXPECT_EQ(doubted_of({3010ms}), 1);
+  EXPECT_EQ(doubted_of({3000ms, 3001ms, 3002ms}), 3);
 }
 
 TEST(StampSmoother, ACameraThatLeavesOutManyFramesIsFollowed) {

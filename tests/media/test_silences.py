@@ -114,6 +114,18 @@ class SilencesTest(unittest.TestCase):
         self.assertIn("not aligned", after_the_outage)
         self.assertNotIn(": aligned", after_the_outage)
 
+    def test_an_encoder_that_restarts_on_a_slower_path_is_aligned(self) -> None:
+        port = free_port()
+        self.ingest("crane", f"udp://127.0.0.1:{port}")
+        first, second = (self.tape(name, f"-frames:v 150 -tune zerolatency -g 30 -output_ts_offset {offset}")
+                         for name, offset in (("first", 0), ("second", 6)))
+        self.watch("crane")
+        self.play(time.time(), [(when + index / 30, port, packets) for when, tape in ((0, first), (6.115, second))
+                                for index, packets in enumerate(tape)])
+        self.assertNotIn("come later than they did", self.log_of("crane"))
+        runs = {frame["run"] for group in self.groups_of("crane") for frame in group.get("frames", ())}
+        self.assertEqual(len(runs), 2)
+
     def rtsp_camera(self, seconds: int, keep: str = "1") -> "tuple[RtspCamera, subprocess.Popen[bytes], str]":
         port = free_port()
         camera = self.enterContext(closing(RtspCamera([port], "v=0\nm=video 0 RTP/AVP 96\na=rtpmap:96 H264/90000\n",

@@ -61,7 +61,8 @@ Result<> PictureTrack::tend(MachineTime now) {
   if (auto taken = take_framed(); !taken) return taken;
   if (!has_started()) return {};
   // The still itself must not wait for the pictures after it.
-  now - last_piece_ > kEncoderGoneAfter ? retimer_->note_jump() : retimer_->pause();
+  if (now - last_piece_ > kEncoderGoneAfter) return flush();
+  retimer_->pause(now - last_piece_);
   return send_timed();
 }
 
@@ -96,10 +97,11 @@ void PictureTrack::note_loss_before(const Packet& picture) {
 bool PictureTrack::starts_timeline(const Packet& picture, bool jumped, bool continues) const {
   if (jumped && (picture.key || broken_)) return true;
   if (picture.key && retimer_ && retimer_->needs_new_rate()) return true;
+  if (is_silent_ && picture.stated_rate != last_.stated_rate) return true;
   // A declared delay describes the path as it was before an outage, so those arrivals must not be forgotten.
-  if (options_.timing.declared_delay) return is_silent_ && picture.stated_rate != last_.stated_rate;
+  if (options_.timing.declared_delay) return false;
   // What was learnt of the last encoder's stamps may not hold for one that has restarted.
-  if (is_silent_) return picture.key || !continues;
+  if (is_silent_) return !continues;
   return picture.after_loss && picture.arrival.time - last_.arrival.time > kPausedAfter;
 }
 

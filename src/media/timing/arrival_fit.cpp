@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <numeric>
 #include <vector>
 
 namespace framealign::media {
@@ -13,6 +14,8 @@ namespace {
 constexpr Duration kShortestWindow = 10s;
 constexpr int kWindowPerLateness = 5000;
 constexpr int kProofSpanPerLateness = 80;
+constexpr size_t kLeastPoints = 60;  // a line through fewer tilts, so a quiet camera is watched for longer
+constexpr Duration kLongestQuietWindow = 60s;
 constexpr double kMaxDrift = 1500e-6;  // 59.94 frames counted as 60, and two crystals
 // A line is proved by so many quick frames, over so long.
 constexpr int kProof = 4;
@@ -29,7 +32,9 @@ constexpr Duration kHoldWhileMeasuring = 1500ms;  // the agent takes no guess th
 // Frames that stay late may be from a queue on the path, which passes, or from a dropped frame, which does not.
 constexpr Duration kLatenessPassesWithin = 10s;
 constexpr Duration kLongestPath = 1500ms;  // a longer step is a pause of the camera's
-constexpr Duration kLeastWobble = 500us;   // of the quickest frames, which tilts a line through them
+constexpr Duration kShortestStill = 1s;
+constexpr Duration kLongSilence = 8s;
+constexpr Duration kLeastWobble = 500us;  // of the quickest frames, which tilts a line through them
 constexpr size_t kMaxFrames = 4096;
 
 constexpr std::string_view kMeasuring = "finding the encoder's quickest frames, which the declared delay describes";
@@ -42,7 +47,7 @@ constexpr std::string_view kLater =
     "show; the declared delay is measured afresh after 10 s";
 constexpr std::string_view kSlower =
     "frames keep coming later than they did, and not as if the camera had dropped some; if the path or the encoder "
-    "stays this slow, measure the delay again and restart ingest";
+    "stays this slow, measure the delay again and restart the encoder";
 
 }  // namespace
 
@@ -60,18 +65,35 @@ void ArrivalFit::add(const Frame& frame, std::deque<Captured>& out) {
   if (held_.size() > kMaxFrames) release(guess(), kMeasuring, out);
   if (!frame.arrival) return;
   const Point point{frame.stamp.time, *frame.arrival};
+  // Stamps that show a still do not merely count frames.
+  if (following_ && held_.size() == 1 && point.stamp - last_.stamp > kShortestStill &&
+      point.stamp - last_.stamp > 2 * period()) {
+    held_.back().ends_a_still = true;
+    late_since_.reset();
+  }
+  if (following_ && line_ && is_outdated(*line_, point)) measure_afresh(!frame.stamps_jumped);
+  last_ = point;
   if (following_ && line_) return follow(*line_, point, out);
   measure(point, out);
 }
 
+// In a long silence the clocks may have drifted apart, or the camera may have paused while its stamps did not.
+bool ArrivalFit::is_outdated(const Line& line, const Point& point) const {
+  return point.arrival - last_.arrival > kLongSilence &&
+         (line.doubt_at(point.stamp) > kTooEarly || line.lateness(point) > kLongestPath);
+}
+
 // A new slide is large, and so comes a little late. Less than a period cannot be a dropped frame.
-void ArrivalFit::pause(std::deque<Captured>& out) {
+void ArrivalFit::pause(Duration so_far, std::deque<Captured>& out) {
   while (following_ && line_ && !held_.empty()) {
     const Frame& frame = held_.front();
-    if (!frame.arrival || frame.stamps_jumped || *frame.arrival > last_on_line_ + kHoldWhileFollowing) return;
-    if (frame.may_hide_drops && line_->lateness({frame.stamp.time, *frame.arrival}) > period() - kTooEarly) return;
+    if (!frame.arrival || frame.stamps_jumped || line_->doubt_at(frame.stamp.time) > kTooEarly) break;
+    const bool may_follow_a_drop = frame.may_hide_drops && !frame.ends_a_still &&
+                                   line_->lateness({frame.stamp.time, *frame.arrival}) > period() - kTooEarly;
+    if (may_follow_a_drop || !late_since_ || *frame.arrival > *late_since_ + kHoldWhileFollowing) break;
     release(line_->at(frame.stamp.time), "", out);
   }
+  while (so_far > kHoldWhileMeasuring && !held_.empty()) release(guess(), kMeasuring, out);
 }
 
 void ArrivalFit::flush(std::deque<Captured>& out) {
@@ -83,27 +105,30 @@ void ArrivalFit::follow(const Line& line, const Point& point, std::deque<Capture
   // Too early to be one of an uneven stream's rare quick frames. It is left out, since its stamp may be a stray.
   if (lateness < -std::max(kTooEarly, tolerance_ / 2))
     return measure_afresh(slower_by_ > 0ns && !held_.back().stamps_jumped);
-  if (lateness <= tolerance_) {
-    // After a stall, the frames that were late say nothing of the usual lateness.
-    for (const Frame& frame : held_) {
-      if (frame.arrival && frame.stamp.time > point.stamp - kHoldWhileFollowing)
-        remember({frame.stamp.time, *frame.arrival});
-    }
-    const bool refits = lateness < -kOnLine / 4 || point.arrival > fitted_at_ + kFitInterval;
-    const Line fitted = refits ? fit() : line;
-    if (refits) adopt(fitted, point);
-    // A queue drains in steps that are too small to be measured afresh, and those would tilt the line.
-    if (slower_by_ > 0ns && quick_line_ && quick_line_->lateness(point) < kOnLine) return measure_as_quick_again();
-    last_on_line_ = point.arrival;
-    while (!held_.empty()) release(fitted.at(held_.front().stamp.time), "", out);
-    return;
+  if (lateness > tolerance_) return hold_late_frame(line, point, out);
+  // After a stall, the frames that were late say nothing of the usual lateness.
+  for (const Frame& frame : held_) {
+    if (frame.arrival && frame.stamp.time > point.stamp - kHoldWhileFollowing)
+      remember({frame.stamp.time, *frame.arrival});
   }
-  const bool has_lasted = point.arrival - last_on_line_ > kLatenessPassesWithin;
+  const bool refits = lateness < -kOnLine / 4 || point.arrival > fitted_at_ + kFitInterval;
+  const Line fitted = refits ? fit() : line;
+  if (refits) adopt(fitted, point);
+  // A queue drains in steps that are too small to be measured afresh, and those would tilt the line.
+  if (slower_by_ > 0ns && quick_line_ && quick_line_->lateness(point) < kOnLine) return measure_as_quick_again();
+  late_since_.reset();
+  while (!held_.empty()) release(fitted.at(held_.front().stamp.time), "", out);
+}
+
+void ArrivalFit::hold_late_frame(const Line& line, const Point& point, std::deque<Captured>& out) {
+  if (!late_since_) late_since_ = point.arrival;
+  const bool has_lasted = point.arrival - *late_since_ > kLatenessPassesWithin;
   if (!has_lasted && !has_waited(kHoldWhileFollowing, point.arrival)) return;
   if (std::ranges::any_of(held_, &Frame::stamps_jumped)) return measure_afresh(false);
-  if (has_lasted) return measure_afresh(true);
-  const std::string_view doubt = catching_up(line) ? "" : kLater;
-  while (has_waited(kHoldWhileFollowing, point.arrival)) release(line.at(held_.front().stamp.time), doubt, out);
+  const Duration doubt = line.doubt_at(point.stamp);
+  if (has_lasted || line.lateness(point) < std::min(2 * doubt, doubt + kOnLine)) return measure_afresh(true);
+  const std::string_view cause = catching_up(line) ? "" : kLater;
+  while (has_waited(kHoldWhileFollowing, point.arrival)) release(line.at(held_.front().stamp.time), cause, out);
 }
 
 void ArrivalFit::measure_afresh(bool same_stamps) {
@@ -134,7 +159,7 @@ void ArrivalFit::measure(const Point& point, std::deque<Captured>& out) {
     return;
   }
   following_ = true;
-  last_on_line_ = point.arrival;
+  late_since_.reset();
   points_.erase(points_.begin(), first_near);
   if (compares_lines_ && line_)
     judge_step(line.at(point.stamp) - line_->at(point.stamp), line_->doubt_at(point.stamp),
@@ -157,8 +182,15 @@ void ArrivalFit::judge_step(Duration step, Duration doubt, bool may_hide_drops) 
   if (slower_by_ < std::max(kTooEarly, doubt)) slower_by_ = {};
 }
 
+// Stills and dropped frames are left out.
 Duration ArrivalFit::period() const {
-  return std::max((points_.back().stamp - points_.front().stamp) / std::max<int64_t>(std::ssize(points_) - 1, 1), 1ns);
+  std::vector<Duration> steps;
+  for (size_t at = 1; at < points_.size(); ++at) steps.push_back(points_[at].stamp - points_[at - 1].stamp);
+  if (steps.empty()) return 1ns;
+  const auto middle = steps.begin() + std::ssize(steps) / 2;
+  std::ranges::nth_element(steps, middle);
+  std::erase_if(steps, [longest = *middle * 3 / 2](Duration step) { return step > longest; });
+  return std::reduce(steps.begin(), steps.end()) / std::ssize(steps);
 }
 
 void ArrivalFit::adopt(const Line& line, const Point& point) {
@@ -178,7 +210,10 @@ void ArrivalFit::remember(const Point& point) {
   if (!points_.empty() && point.stamp <= points_.back().stamp) return;
   points_.push_back(point);
   const Duration window = std::max(kShortestWindow, usual_lateness_ * kWindowPerLateness);
-  while (points_.front().stamp < point.stamp - window || points_.size() > kMaxFrames) points_.pop_front();
+  const auto is_old = [&](Duration age) {
+    return age > window && (points_.size() > kLeastPoints || age > kLongestQuietWindow);
+  };
+  while (is_old(point.stamp - points_.front().stamp) || points_.size() > kMaxFrames) points_.pop_front();
 }
 
 // Of the lines under every point, the one nearest to them is the edge of their lower hull that is under their middle.
@@ -195,8 +230,8 @@ ArrivalFit::Line ArrivalFit::fit() const {
   }
   Line line{.through = hull.back(), .last_stamp = hull.back().stamp, .drift_doubt = 2 * kMaxDrift};
   if (hull.size() == 1) return line;
-  const auto edge_end =
-      std::ranges::lower_bound(hull.begin() + 1, hull.end() - 1, points_[points_.size() / 2].stamp, {}, &Point::stamp);
+  const MachineTime middle = hull.front().stamp + (hull.back().stamp - hull.front().stamp) / 2;
+  const auto edge_end = std::ranges::lower_bound(hull.begin() + 1, hull.end() - 1, middle, {}, &Point::stamp);
   line.drift = std::clamp(drift_between(*std::prev(edge_end), *edge_end), -kMaxDrift, kMaxDrift);
   line.through = std::ranges::min(hull, {}, [&](const Point& point) { return line.lateness(point); });
   // The quickest frame that could come is about as far below the quickest that has, as the next few are above it.

@@ -18,11 +18,13 @@ class ArrivalFit {
     std::optional<MachineTime> arrival;  // if it says anything of the delay
     bool stamps_jumped = false;          // since the last frame, so a new delay is no surprise
     bool may_hide_drops = true;          // the stamps may count frames
+    bool ends_a_still = false;           // add() finds this out
   };
 
   // In capture order. Each frame comes out once, in the same order.
   void add(const Frame& frame, std::deque<Captured>& out);
-  void pause(std::deque<Captured>& out);  // no later frame may come in time to vouch for those that are held
+  // No frame has come for so long, so none may come in time to vouch for those that are held.
+  void pause(Duration so_far, std::deque<Captured>& out);
   void flush(std::deque<Captured>& out);
   bool has_moved_earlier() const { return moved_earlier_; }  // so frames that it vouched for were placed late
 
@@ -44,6 +46,8 @@ class ArrivalFit {
   };
 
   void follow(const Line& line, const Point& point, std::deque<Captured>& out);
+  void hold_late_frame(const Line& line, const Point& point, std::deque<Captured>& out);
+  bool is_outdated(const Line& line, const Point& point) const;
   void measure_as_quick_again();
   void measure(const Point& point, std::deque<Captured>& out);
   void measure_afresh(bool same_stamps);
@@ -69,7 +73,8 @@ class ArrivalFit {
   std::optional<Line> quick_line_;  // from before it became slower
   Duration usual_lateness_{};       // three frames in four are quicker
   Duration tolerance_{};
-  MachineTime last_on_line_{};
+  Point last_;
+  std::optional<MachineTime> late_since_;
   MachineTime fitted_at_{};
 };
 

@@ -34,6 +34,15 @@ constexpr std::string_view kSlowerThanStated =
 constexpr std::string_view kFallingBehind =
     "the timestamps count frames, and have fallen behind their arrival; stamp each frame from a clock";
 
+// A screen that sends only what changes may begin with a picture now and then, each on one of its stated rate's
+// periods.
+bool begins_quietly(std::optional<Cadence::Reading> reading, std::optional<FrameRate> stated) {
+  constexpr Duration kQuiet = 150ms;
+  constexpr Duration kShortestUsualPeriod = 8ms;
+  return reading && stated && reading->steady && reading->period > std::max(kQuiet, 3 * stated->period()) &&
+         stated->period() > kShortestUsualPeriod && is_whole_periods(reading->period, stated->period());
+}
+
 }  // namespace
 
 void Retimer::start_run(int reorder_depth) {
@@ -71,8 +80,10 @@ void Retimer::add(Packet picture) {
   if (find_rate(false)) judge_turns();
 }
 
-void Retimer::pause() {
-  fit_.pause(fitted_);
+void Retimer::pause(Duration so_far) {
+  if (smoother_) smoother_->pause(so_far, smoothed_);
+  pass_smoothed();
+  fit_.pause(so_far, fitted_);
   pass_smoothed();
 }
 
@@ -117,9 +128,11 @@ bool Retimer::find_rate(bool must) {
       unjudged_.size() >= kLeastFrames && last_arrival_ - since_.value_or(last_arrival_) > kRateShowsWithin;
   must = must || waited || unjudged_.size() >= kMostFirstFrames;
   if (!must && !(reading && reading->full && reading->steady)) return false;
-  const FrameRate rate = nominal_rate(reading, std::array{options_.rate, stated_rate_, last_measured_});
+  const FrameRate measured = nominal_rate(reading, std::array{options_.rate, stated_rate_, last_measured_});
+  const std::optional<FrameRate> stated = options_.rate ? options_.rate : stated_rate_;
+  const FrameRate rate = begins_quietly(reading, stated) ? stated.value_or(measured) : measured;
   ClockEvidence evidence;
-  for (const Turn& turn : unjudged_) evidence.add(turn.pts, rate.period());
+  for (const Turn& turn : unjudged_) evidence.add(turn.pts, measured.period());
   const bool needs_evidence = !options_.declared_delay && clock_ == SenderClock::wall;
   // An encoder that is starting can look steady at some other rate for a moment.
   const bool as_stated = rate == options_.rate || rate == stated_rate_ || rate == last_measured_;
@@ -127,7 +140,7 @@ bool Retimer::find_rate(bool must) {
   rate_ = rate;
   evidence_ = evidence;
   evidence_.skip();
-  reading_ = {rate.period(), !reading || reading->steady};
+  reading_ = {measured.period(), !reading || reading->steady};
   return true;
 }
 

@@ -43,7 +43,7 @@ class Retimer {
   void start_run(int reorder_depth);  // before the first picture, and after a loss
   void note_jump();                   // the stamps that follow have nothing to do with the last
   void add(Packet picture);
-  void pause();  // no picture has come for a while
+  void pause(Duration so_far);  // no picture has come for so long
   void flush();
   std::optional<TimedBundle> take();
 

@@ -20,6 +20,9 @@ constexpr size_t kProofOfNewPhase = 36;
 constexpr size_t kProofAmongBursts = 4;
 constexpr Duration kAsEarly = 700us;
 constexpr size_t kMostHeldAmongBursts = 72;
+constexpr Duration kShortestStill = 1s;
+constexpr Duration kPhaseHoldsFor = 5s;    // of a still, with a camera that drifts
+constexpr Duration kGuessWithin = 1500ms;  // the agent takes no guess that is much older
 constexpr size_t kMaxHeldFrames = 300;
 constexpr std::string_view kStampedLate =
     "frames were stamped late, in a burst; the encoder is starting, stopping or overloaded";
@@ -37,6 +40,28 @@ void StampSmoother::add(Captured frame, std::deque<Captured>& out) {
   held_.push_back(frame.time);
   while (release_caught_up(out) || release_steady(out) || release_sparse(out)) {
   }
+}
+
+// A short change between two stills has too few frames for any other proof. But frames that had waited for the encoder
+// would not keep to the camera's periods.
+void StampSmoother::pause(Duration so_far, std::deque<Captured>& out) {
+  const bool ends_a_still = !held_.empty() && held_.front() > last_.value_or(MachineTime{}) + kShortestStill;
+  if (!ends_a_still && held_.size() < kProofAmongBursts) return;
+  const auto slot_of = [&](MachineTime stamp) { return period_ * nearest_periods(stamp - held_.front(), period_); };
+  MachineTime start = held_.front();
+  for (const MachineTime stamp : held_) start = std::min(start, stamp - slot_of(stamp));
+  const auto is_on_time = [&](MachineTime stamp) { return stamp - slot_of(stamp) < start + kOnTime / 2; };
+  const auto on_time = static_cast<size_t>(std::ranges::count_if(held_, is_on_time));
+  const bool keeps_last_periods = last_ && is_whole_periods(start - *last_, period_);
+  const bool has_bursts = std::ranges::adjacent_find(held_, {}, slot_of) != held_.end();
+  if (has_bursts || 2 * on_time <= held_.size() || (on_time == 1 && !keeps_last_periods)) {
+    if (ends_a_still && so_far > kGuessWithin) flush(out);
+    return;
+  }
+  for (const MachineTime stamp : held_) out.push_back({start + slot_of(stamp)});
+  last_ = measured_from_ = out.back().time;
+  measured_frames_ = 0;
+  held_.clear();
 }
 
 // With no time to see whether late stamps catch up, they cannot be believed.
@@ -77,7 +102,7 @@ void StampSmoother::measure_period() {
 
 size_t StampSmoother::proof_needed(MachineTime start) const {
   if (held_.size() >= kMaxHeldFrames) return 1;
-  const bool dropped = !last_ || (start - *last_ + kOnTime / 2) % period_ < kOnTime;
+  const bool dropped = !last_ || start > *last_ + kPhaseHoldsFor || (start - *last_ + kOnTime / 2) % period_ < kOnTime;
   return dropped ? kProofOfDrop : kProofOfNewPhase;
 }
 

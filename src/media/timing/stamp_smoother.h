@@ -25,6 +25,7 @@ class StampSmoother {
 
   // In capture order. Each frame comes out once, in the same order.
   void add(Captured frame, std::deque<Captured>& out);
+  void pause(Duration so_far, std::deque<Captured>& out);  // no frame has come for so long
   void flush(std::deque<Captured>& out);
   Duration period() const { return period_; }
 

@@ -11,6 +11,7 @@ namespace {
 
 constexpr int kNullPid = 0x1fff;
 constexpr size_t kBytesBefore = 8;
+constexpr Duration kRestartTakes = 200ms;
 constexpr size_t kMaxNotes = 1024;
 constexpr std::array<size_t, 3> kSpacings{188, 192, 204};  // some senders add a time or a checksum to each packet
 
@@ -28,6 +29,7 @@ struct TsHeader {
     const size_t adaptation = adapted ? 1 + bits.bits(8) : 0;
     const unsigned flags = adaptation > 1 ? bits.bits(8) : 0;
     discontinuous = (flags & 0x80) != 0;
+    is_key = (flags & 0x40) != 0;
     if ((flags & 0x10) != 0) {
       const uint64_t high = bits.bits(32);
       pcr = high << 1 | bits.bits(1);
@@ -40,6 +42,7 @@ struct TsHeader {
   bool broken = false;
   bool starts = false;
   bool discontinuous = false;
+  bool is_key = false;
   bool padded = false;
   int pid = 0;
   unsigned counter = 0;
@@ -180,6 +183,13 @@ void TsCleaner::follow_table_counter(const TsHeader& header) {
   if ((header.counter - std::exchange(last, header.counter)) % 16 > 1) ++losses_;
 }
 
+// Muxers start with a keyframe, and count each PID from 0 or 1. An outage hardly ever ends just so.
+bool TsCleaner::shows_a_restart(const Stream& stream, const TsHeader& header, MachineTime now) const {
+  const auto association = table_counters_.find(0);
+  return stream.losses_before != losses_ && now - kRestartTakes > stream.heard_at && header.is_key &&
+         header.counter <= 1 && association != table_counters_.end() && association->second <= 1;
+}
+
 void TsCleaner::add_to_stream(Stream& stream, const TsHeader& header, ByteView packet, Arrival arrival) {
   if (header.payload.empty()) {
     if (!stream.notes.empty() && !stream.notes.back().pcr) stream.notes.back().pcr = header.pcr;
@@ -194,11 +204,14 @@ void TsCleaner::add_to_stream(Stream& stream, const TsHeader& header, ByteView p
   }
   std::ranges::copy(packet, stream.last.begin());
   stream.packets = header.starts ? 1 : stream.packets + 1;
+  const bool after_restart = header.starts && shows_a_restart(stream, header, arrival.time);
+  stream.heard_at = arrival.time;
   if (header.starts) {
     while (stream.notes.size() >= kMaxNotes) stream.notes.pop_front();
     stream.notes.push_back({.position = end_position(),
                             .after_loss = std::exchange(stream.lost, false),
                             .near_loss = std::exchange(stream.losses_before, losses_) != losses_,
+                            .after_restart = after_restart,
                             .has_length = BitReader(header.payload).skip(32).bits(16) != 0});
     stream.skipping = false;
   }

@@ -25,7 +25,8 @@ class TsCleaner {
     Arrival arrival;              // of its last packet
     std::optional<uint64_t> pcr;  // at 90 kHz
     bool after_loss = false;
-    bool near_loss = false;  // of another PID's packets
+    bool near_loss = false;      // of another PID's packets
+    bool after_restart = false;  // of its muxer
     bool has_length = false;
     bool padded = false;     // so its sender ended it there
     bool cut_short = false;  // or may be
@@ -59,6 +60,7 @@ class TsCleaner {
     bool skipping = false;
     size_t packets = 0;                    // of this PES packet so far
     std::optional<MachineTime> last_came;  // the last datagram of RTP that ended within it
+    MachineTime heard_at = MachineTime::max();
     std::deque<PesNotes> notes;
 
     void lose();
@@ -66,6 +68,7 @@ class TsCleaner {
 
   void add_packet(ByteView packet, Arrival arrival);
   void add_to_stream(Stream& stream, const TsHeader& header, ByteView packet, Arrival arrival);
+  bool shows_a_restart(const Stream& stream, const TsHeader& header, MachineTime now) const;
   void follow_table_counter(const TsHeader& header);
   void add_table(ByteView packet, ByteView payload);
   std::optional<size_t> place_in_its_stream(ByteView packet) const;

@@ -29,6 +29,17 @@ bool has(const AVFormatContext& demuxer, const AVProgram& program, AVMediaType t
                              [&](unsigned index) { return demuxer.streams[index]->codecpar->codec_type == type; });
 }
 
+// The first that can be carried, or else the first.
+const AVStream* picture_of(const AVFormatContext& demuxer, const AVProgram& program) {
+  const AVStream* first = nullptr;
+  for (const unsigned index : streams_of(program)) {
+    const AVStream* stream = demuxer.streams[index];
+    if (can_carry_picture(*stream)) return stream;
+    if (first == nullptr && stream->codecpar->codec_type == AVMEDIA_TYPE_VIDEO) first = stream;
+  }
+  return first;
+}
+
 std::string not_a_transport_stream(std::vector<std::byte> start) {
   const auto size = static_cast<int>(start.size());
   start.resize(start.size() + AVPROBE_PADDING_SIZE);
@@ -139,15 +150,11 @@ void TsReader::pass(const AVFormatContext& demuxer, const AVPacket& packet) {
   if (program == nullptr) return;
 
   std::optional<size_t> number;
-  const AVStream* picture = nullptr;
+  const AVStream* picture = picture_of(demuxer, *program);
   size_t sounds = 0;
   for (const unsigned index : streams_of(*program)) {
     const AVStream* other = demuxer.streams[index];
     const AVMediaType type = other->codecpar->codec_type;
-    if (type == AVMEDIA_TYPE_VIDEO &&
-        (picture == nullptr || (!can_carry_picture(*picture) && can_carry_picture(*other)))) {
-      picture = other;
-    }
     if (type == AVMEDIA_TYPE_AUDIO) ++sounds;
     if (type == AVMEDIA_TYPE_AUDIO && other == &stream) number = sounds;
   }
@@ -156,6 +163,7 @@ void TsReader::pass(const AVFormatContext& demuxer, const AVPacket& packet) {
   if (*number >= kMaxTracks) return sink_.remark(fmt::format("only {} tracks of sound are carried", kMaxSoundTracks));
   puzzled_since_.reset();
 
+  if (*number == 0 && notes && notes->after_restart) sink_.end_of_stream();
   Track& track = tracks_[*number];
   if (std::exchange(track.pid, stream.id) != stream.id) {
     track.reader.emplace();

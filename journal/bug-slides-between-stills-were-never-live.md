@@ -1,0 +1,22 @@
+# Short changes between stills were never live
+
+## Found by
+A model that tested the clients.
+
+## How it showed
+With a declared delay, a slide between two stills of 10 s was `unsynced`, and recorded 10 s early. With wall-clock stamps, changes of 0.2 s every 3 s were all held until they were `late`.
+
+## Cause
+Both the smoother and the fit decided only when a frame came, and wanted more frames than a slide has. A still of 10 s also threw the fit away.
+
+## Fix
+Both decide in the pause too. The fit keeps its line through a still, for as long as its doubt is small. The smoother vouches for stamps that keep to the camera's periods and have no burst. What neither can vouch for leaves after 1.5 s, with its best guess.
+
+## Test
+`DeclaredDelay.ASlideBetweenLongStillsIsVouchedForOrSoonGuessed` and `StampSmoother.AShortChangeLeavesInTheStillAfterItUnlessItsStampsAreLate`.
+
+## What was tried
+Giving up on every frame that is held in a pause would cost a stalled encoder the frames that catch up afterwards.
+
+## Cost
+One picture alone cannot show whether it is late, once the clocks have drifted apart. It is `unsynced`, and that is open (`tests/known_issues/lone_slide_after_a_long_still.py`).
