@@ -24,5 +24,5 @@ Owing a gap for each run also failed `output-closes-before-it-hears-of-a-run`, w
 **Softened tests.** A path that lengthens by 200 ms is back as the known issue `path_that_lengthens`, since it fails; a step of 100 ms passes, and is a scenario. The queue that stands through
 every handover is back too, in a test that allows only that machine's `unsynced` frames.
 
-**Left in.** A model's review found these. A `lost` gap of run 0 is still accepted after any overlap of two nodes' faults. `slow_output` is accepted for any frame within a second of a brief outage,
+**Left in.** A model's review found these. `slow_output` is accepted for any frame within a second of a brief outage,
 and at a narrowed node without asking whether the machine could reach it. CTest skips an inconclusive `conformance.short`, and does not fail it.

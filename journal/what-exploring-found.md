@@ -197,3 +197,11 @@ have a new era. Three causes of `missing` have been fixed since:
 | A recorder dropped a camera as an era began | An unsure clock gave frames from before the drop the new era's instants. The closed window now reaches after them. |
 | A live output closed before it had crossed into a new era | The next frame in hand seemed to lie after the close. |
 | A live output closed while paused | It named only what had been due when it stopped. |
+
+## Edges
+
+Testing on real processes found about a hundred bugs that exploring had missed. It already drew four and five nodes, and adds and drops at recorders. It never ended a take: its encoders restarted under one name and tenure.
+`--edges` draws takes that begin and end inside faults, GOPs of up to 600 frames, wipes of rings that have wrapped, unreadable disks, and stops of up to three hours. It also judges the time of day, and counts copies
+on the disks when a node that lost its own says that it is ready.
+
+30 of the first 1,700 seeds failed. Three kinds were the checker's own: it did not know that a drop ends a decoder, that nobody can mark a take of which no word has come, or that an output says nothing overnight.

@@ -171,7 +171,7 @@ void CameraAudit::pass(const Fact& fact, bool released) {
                       .passed = findings_.now,
                       .owed_to_recorder = owed && !output_.live(),
                       .began_freeze = frozen_since_ && !was_frozen,
-                      .after_hole = after_hole,
+                      .after_hole = after_hole || fact.gop_start < subscription->from,  // a drop ends its decoder
                       .owed_if_synced =
                           owed && output_.live() && ledger_.info().can_lock && !is_timely(fact) && left_in_time(fact)});
   }
@@ -283,6 +283,7 @@ void CameraAudit::check_late_mark(const Fact& fact) {
   if (fact.handed < due + kHalfWindow + ledger_.period() &&
       released_.find({fact.name.run, fact.name.seq + 1}) != nullptr)
     return;
+  if (faults_.camera(ledger_.camera()).openings.overlaps({due, due})) return;
   if (ledger_.clock_in_doubt(waiting) || output_.faults.trouble.overlaps({due, due + kHandOverSlack})) return;
   findings_.report(Breach::mismarked, due, "{} left its encoder after it was due, but no group marked the camera late",
                    describe(fact));
@@ -447,11 +448,12 @@ const FrameRanges::Range* CameraAudit::gap_of(const Fact& fact) const {
   const bool unheard_of =
       gaps_.first_overlap(first, last) == nullptr && released_.first_overlap(first, last) == nullptr;
   if (!unheard_of || fact.captured >= lost_runs_named_at_) return nullptr;
-  // A run can be named unless its stores were away, or have forgotten it.
+  // A run can be named unless its stores are away, or have forgotten it.
   const Span until_named{fact.captured, lost_runs_named_at_};
-  const bool may_be_forgotten =
-      until_named.longer_than(findings_.run.history) || faults_.cluster().copies_lost.overlaps(until_named) ||
-      faults_.cluster().trouble.overlaps(until_named) || output_.faults.stoppages.overlaps({kNever, kNever});
+  const bool may_be_forgotten = until_named.longer_than(findings_.run.history) ||
+                                faults_.cluster().copies_lost.overlaps(until_named) ||
+                                faults_.cluster().trouble.overlaps({lost_runs_named_at_, lost_runs_named_at_}) ||
+                                output_.faults.stoppages.overlaps({kNever, kNever});
   return may_be_forgotten ? &kLostRun : nullptr;
 }
 

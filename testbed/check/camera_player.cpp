@@ -51,10 +51,11 @@ void CameraPlayer::stall(std::optional<Duration> length) {
   }
 }
 
-void CameraPlayer::restart(std::optional<Duration> length) {
+void CameraPlayer::restart(std::optional<Duration> length, bool closes) {
   if (closed_) return;
   const TrueTime now = context_.true_now();
   give_up();
+  if (closes && std::exchange(opened_, false)) send(CloseCamera{});
   restarts_at_ = std::max(restarts_at_.value_or(now), length ? now + *length : TrueTime::max());
   wake();
 }

@@ -26,7 +26,7 @@ class CameraPlayer {
   void capture(TrueTime start, TrueTime end);
   void stop();
   void stall(std::optional<Duration> length);
-  void restart(std::optional<Duration> length);
+  void restart(std::optional<Duration> length, bool closes);
 
   void on_connected();
   void on_disconnected();

@@ -12,11 +12,14 @@ constexpr Duration kLongestCoast = 40s;
 constexpr double kFollowedPpmPerSecond = 100.0 / 60;
 constexpr double kFollowedPpm = 50;
 constexpr Duration kOrdinaryOutage = 500ms;
+constexpr Duration kTimeToOpen = 1s;
 
 using SpansByNode = std::map<uint32_t, Spans>;
 
 bool is_death(EventKind kind) { return kind == EventKind::kill || kind == EventKind::power_loss; }
-bool is_bad_disk(EventKind kind) { return kind == EventKind::slow_disk || kind == EventKind::full_disk; }
+bool is_bad_disk(EventKind kind) {
+  return kind == EventKind::slow_disk || kind == EventKind::full_disk || kind == EventKind::unreadable_disk;
+}
 
 bool hinders_traffic(EventKind kind) {
   return is_death(kind) || kind == EventKind::pause || kind == EventKind::partition || NarrowLink::narrows(kind);
@@ -249,6 +252,7 @@ void Faults::rebuild_camera(uint32_t index) {
     if (info.event.kind == EventKind::stall)
       (info.until == kNever ? faults.silences : faults.stalls).add(span_of(info, 0s));
     if (info.event.kind == EventKind::restart_encoder) faults.silences.add(span_of(info, 0s));
+    if (info.event.closes) faults.openings.add({info.until, later_by(info.until, kTimeToOpen)});
   };
   for_events_on(TargetKind::machine, run_.cameras[index].machine, note);
   for_events_on(TargetKind::camera, index, note);

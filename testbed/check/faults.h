@@ -38,6 +38,7 @@ struct CameraFaults {
   double ranked_mbps = 0;  // of it and those of its machine whose names sort earlier, which are more important
   Spans stalls;
   Spans silences;  // its encoder was not running
+  Spans openings;  // word of a new take had yet to reach the outputs
 };
 
 struct OutputFaults {

@@ -37,7 +37,7 @@ class MachineGenerator final : public Generator, Link::Handler {
     for (CameraPlayer& player : players_) {
       if (target.kind == TargetKind::camera && target.first != player.camera().index) continue;
       if (planned.event.kind == EventKind::stall) player.stall(planned.length);
-      if (planned.event.kind == EventKind::restart_encoder) player.restart(planned.length);
+      if (planned.event.kind == EventKind::restart_encoder) player.restart(planned.length, planned.event.closes);
     }
   }
 

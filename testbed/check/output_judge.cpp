@@ -331,7 +331,16 @@ TrueTime OutputJudge::trickles_from(TrueTime lately) const {
   return trickles && oldest != kNever ? oldest - kWaitsBefore : kNever;
 }
 
+// An output says nothing while it is stopped, as overnight.
+Duration OutputJudge::time_stopped() const {
+  Duration stopped{};
+  for (const Span& span : state_.faults.restarts.all())
+    stopped += std::max(std::min(span.until, findings_.now) - span.from, 0ns);
+  return stopped;
+}
+
 void OutputJudge::settle(TrueTime overdue, TrueTime lately, std::vector<uint64_t>& first_needed) {
+  overdue -= time_stopped();
   if (!state_.live() && overdue > findings_.run.start) overdue = std::min(overdue, trickles_from(lately));
   if (long_dead()) overdue = std::max(overdue, findings_.now - kSurvivableCut);
   for (auto& [camera, track] : tracks_) {

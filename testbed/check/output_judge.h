@@ -49,6 +49,7 @@ class OutputJudge {
   Duration unavoidably_early(TrueTime time) const;
   bool troubled(Span span) const;
   bool long_dead() const;
+  Duration time_stopped() const;
   TrueTime trickles_from(TrueTime lately) const;
 
   Findings& findings_;

@@ -70,7 +70,8 @@ struct OutputBatch {
   std::vector<OutputRow> rows;
   std::vector<std::byte> cursor;  // with each group, if OutputPlan::restarts
   bool finished = false;          // the output has closed
-  FRAMEALIGN_FIELDS(output, is_group, group, instant, due, received, rows, cursor, finished)
+  WallTime time_of_day{};         // of a group with frames, if the output knows it
+  FRAMEALIGN_FIELDS(output, is_group, group, instant, due, received, rows, cursor, finished, time_of_day)
 };
 
 class RowSink {

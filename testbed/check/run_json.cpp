@@ -113,6 +113,7 @@ Json json_of(const EventInfo& info, size_t /*index*/) {
             {"until_ns", info.until == TrueTime::max() ? kUnused : to_ns(info.until)}};
   if (event.disk != DiskFate::kept) json["disk"] = word_for(event.disk, kDiskFateNames);
   if (event.gateway) json["gateway"] = true;
+  if (event.closes) json["closes"] = true;
   if (event.kind == EventKind::partition)
     json.update({{"from", word_for(event.from, kPeersNames)}, {"one_way", event.one_way}});
   if (event.kind == EventKind::throttle) json["mbps"] = event.mbps;
@@ -133,7 +134,8 @@ EventInfo event_in(const Json& json) {
                     .loss = json.value("loss", 0.0),
                     .mbps = json.value("mbps", 0.0),
                     .ppm = json.value("ppm", 0.0),
-                    .gateway = json.value("gateway", false)},
+                    .gateway = json.value("gateway", false),
+                    .closes = json.value("closes", false)},
           .from = time_in(json.at("from_ns")),
           .until = json.at("until_ns") == kUnused ? TrueTime::max() : time_in(json.at("until_ns"))};
 }

@@ -7,6 +7,7 @@
 #include "testbed/plain/output_gateway.h"
 #include "testbed/plain/plain_client.h"
 #include "testbed/scenario/text_number.h"
+#include "time/clock/time_of_day.h"
 
 namespace framealign {
 namespace {
@@ -141,6 +142,8 @@ class OutputViewer final : public Viewer {
     for (const Camera* camera : group.late) rows.push_back({.kind = RowKind::late, .camera = index_of(*camera)});
     for (const Camera* camera : group.dropped) rows.push_back({.kind = RowKind::drop, .camera = index_of(*camera)});
     if (rows.empty()) return;
+    if (!group.frames.empty())
+      batch.time_of_day = time_of_day(output_->view(), group.instant, group.era).value_or(WallTime{});
     if (planned_.restarts) batch.cursor = output_->cursor();
     sink_.take(std::move(batch));
   }

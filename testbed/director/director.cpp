@@ -56,6 +56,9 @@ void add_event(Conditions& sum, TargetKind kind, const Event& event) {
     case EventKind::slow_disk:
       sum.disk_mbps = least_of(sum.disk_mbps, event.mbps);
       break;
+    case EventKind::unreadable_disk:
+      sum.disk_unreadable = true;
+      break;
     default:
       invariant(event.kind == EventKind::full_disk);
       sum.disk_full = true;

@@ -42,6 +42,7 @@ struct Conditions {
   std::optional<Duration> link_queue;
   std::optional<double> disk_mbps;
   bool disk_full = false;
+  bool disk_unreadable = false;
 };
 
 // What a node last said about itself.

@@ -33,6 +33,13 @@ void FaultyDisk::write(uint64_t offset, std::vector<Bytes> pieces, std::function
   queue_.push_back(std::move(queued));
 }
 
+void FaultyDisk::read(std::vector<Extent> extents, std::function<void(std::vector<Bytes>)> done) {
+  disk_.read(std::move(extents), [&state = state_, done = std::move(done)](std::vector<Bytes> results) {
+    if (state.unreadable) std::ranges::fill(results, Bytes());
+    done(std::move(results));
+  });
+}
+
 void FaultyDisk::pump() {
   while (!queue_.empty()) {
     if (state_.full) {

@@ -18,12 +18,13 @@ struct DiskState {
 
   std::atomic<double> bits_per_second{0};  // 0 for no cap
   std::atomic<bool> full{false};
+  std::atomic<bool> unreadable{false};
   std::array<Write, 16> unsynced;  // begun, but not yet reported as durable: what a power loss takes
 
   std::vector<Disk::Extent> writes_under_way() const;
 };
 
-// A real disk that can be slow or full, and that tells which of its writes are under way.
+// A real disk that can be slow, full or unreadable, and that tells which of its writes are under way.
 class FaultyDisk : public Disk {
  public:
   FaultyDisk(Host& host, Disk& disk, DiskState& state);
@@ -34,9 +35,7 @@ class FaultyDisk : public Disk {
   void grow_by(uint64_t bytes) override { disk_.grow_by(bytes); }
   std::string growth_problem() const override { return disk_.growth_problem(); }
   void write(uint64_t offset, std::vector<Bytes> pieces, std::function<void(Result<>)> done) override;
-  void read(std::vector<Extent> extents, std::function<void(std::vector<Bytes>)> done) override {
-    disk_.read(std::move(extents), std::move(done));
-  }
+  void read(std::vector<Extent> extents, std::function<void(std::vector<Bytes>)> done) override;
   Result<Bytes> side_file() const override { return disk_.side_file(); }
   void replace_side_file(Bytes contents, std::function<void(Result<>)> done) override {
     disk_.replace_side_file(std::move(contents), std::move(done));

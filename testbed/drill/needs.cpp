@@ -35,7 +35,7 @@ bool needs_impaired_network(const Plan& plan) {
 
 bool needs_faulty_disks(const Plan& plan) {
   using enum EventKind;
-  return count_events(plan, {power_loss, slow_disk, full_disk}) > 0;
+  return count_events(plan, {power_loss, slow_disk, full_disk, unreadable_disk}) > 0;
 }
 
 bool has_added_delay(const MachinePlan& machine) {

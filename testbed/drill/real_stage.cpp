@@ -138,6 +138,7 @@ void RealStage::set_conditions(Party party, const Conditions& conditions) {
     DiskState& disk = board_.disks.at(party.index);
     disk.bits_per_second = conditions.disk_mbps.value_or(0) * kMega;
     disk.full = conditions.disk_full;
+    disk.unreadable = conditions.disk_unreadable;
   }
   supervisor_->set_paused(PartId::of(party), conditions.paused);
 }

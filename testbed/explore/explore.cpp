@@ -5,6 +5,7 @@
 
 #include "testbed/explore/draw.h"
 #include "testbed/explore/draw_blackouts.h"
+#include "testbed/explore/draw_edges.h"
 #include "testbed/explore/shrink.h"
 
 namespace framealign::sim {
@@ -63,6 +64,7 @@ Result<bool> explore(const ExploreOptions& options) {
         options.scenario ? *options.scenario : draw_scenario(options.first_seed + n, options.hard_paths);
     scenario.seed = options.first_seed + n;
     if (options.blackouts) draw_blackouts(scenario);
+    if (options.edges) draw_edges(scenario);
     return scenario;
   };
   Tally tally;

@@ -14,6 +14,7 @@ struct ExploreOptions {
   std::optional<Scenario> scenario;  // run this one on each seed, and draw none
   bool hard_paths = false;
   bool blackouts = false;
+  bool edges = false;
   bool shrink = true;
   bool stop_at_first = false;
   std::optional<std::filesystem::path> keep;  // a folder for every failing seed's scenario, as drawn

@@ -58,6 +58,7 @@ bool can_target(EventKind event, TargetKind target) {
       return target == TargetKind::node || target == TargetKind::machine;
     case EventKind::slow_disk:
     case EventKind::full_disk:
+    case EventKind::unreadable_disk:
     case EventKind::drain_node:
       return target == TargetKind::node;
     case EventKind::stall:

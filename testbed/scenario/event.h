@@ -25,10 +25,11 @@ enum class EventKind : uint8_t {
   change_drift,
   add_node,
   drain_node,
+  unreadable_disk,
 };
 inline constexpr auto kEventKindNames = std::to_array<std::string_view>(
     {"kill", "power_loss", "pause", "partition", "congest", "throttle", "slow_disk", "full_disk", "stall",
-     "restart_encoder", "step_clock", "change_drift", "add_node", "drain_node"});
+     "restart_encoder", "step_clock", "change_drift", "add_node", "drain_node", "unreadable_disk"});
 
 enum class TargetKind : uint8_t { node, machine, camera, output };
 inline constexpr auto kTargetKindNames = std::to_array<std::string_view>({"node", "machine", "camera", "output"});
@@ -76,6 +77,7 @@ struct Event {
   double ms = 0;         // step_clock
   double ppm = 0;        // change_drift
   bool gateway = false;  // kill, pause: the gateway beside the output, and not the output itself
+  bool closes = false;   // restart_encoder: it ends its take first
   bool operator==(const Event&) const = default;
 };
 

@@ -44,6 +44,7 @@ void list(Keys& keys, ClusterBlock& block) {
   keys.read("cloud", block.cloud);
   keys.read("cloud_wait_ms", block.cloud_wait_ms, 0, kMaxDelayMs);
   keys.read("bbr", block.bbr);
+  keys.read("inspect", block.inspect);
 }
 
 template <class Keys>
@@ -119,6 +120,9 @@ void list(Keys& keys, Event& event) {
     case EventKind::throttle:
     case EventKind::slow_disk:
       keys.read("mbps", event.mbps, kLeastMbps, kMaxMbps);
+      break;
+    case EventKind::restart_encoder:
+      keys.read("closes", event.closes);
       break;
     case EventKind::step_clock:
       keys.read("ms", event.ms, -kMaxStepMs, kMaxStepMs);

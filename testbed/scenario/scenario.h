@@ -41,6 +41,7 @@ struct ClusterBlock {
   bool cloud = false;
   bool bbr = true;
   NumberRange cloud_wait_ms;
+  bool inspect = false;
   bool operator==(const ClusterBlock&) const = default;
 };
 

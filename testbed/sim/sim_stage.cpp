@@ -222,12 +222,14 @@ void SimStage::set_conditions(Party party, const Conditions& conditions) {
   if (party.kind == TargetKind::node) {
     nodes_[party.index].drive->set_write_mbps(conditions.disk_mbps.value_or(Drive::kDefaultMbps));
     nodes_[party.index].drive->full = conditions.disk_full;
+    nodes_[party.index].drive->unreadable = conditions.disk_unreadable;
   }
   set_paused(site.process, conditions.paused);
 }
 
 void SimStage::change_disk(uint32_t node, DiskFate fate) {
   Drive& drive = *nodes_[node].drive;
+  nodes_[node].disk_lost_at = now();
   if (fate == DiskFate::empty) drive.contents() = {};
   if (fate == DiskFate::old) drive.contents() = nodes_[node].old_contents;
   if (fate == DiskFate::corrupt) drive.corrupt();

@@ -28,6 +28,8 @@ class SimStage final : public Stage {
   const Node* awake_node(uint32_t node) const;
   const Agent* awake_agent(uint32_t machine) const;
   const Computer& computer_of(Party party) const { return *site(party).computer; }
+  Drive& drive_of(uint32_t node) { return *nodes_[node].drive; }
+  TrueTime disk_lost_at(uint32_t node) const { return nodes_[node].disk_lost_at; }  // or any of it; zero if never
 
   SimStage(World& world, const Plan& plan, RowSink& rows, Hooks hooks);
   ~SimStage() override;
@@ -59,6 +61,7 @@ class SimStage final : public Stage {
   struct NodeSite : Site {
     Drive* drive = nullptr;
     Platter old_contents;
+    TrueTime disk_lost_at{};
     std::unique_ptr<Node> node;
     std::unique_ptr<Timer> drain_order;
     bool left = false;

@@ -3,6 +3,8 @@
 #include <ctime>
 
 #include "testbed/director/director.h"
+#include "testbed/sim/copies_check.h"
+#include "testbed/sim/day_check.h"
 #include "testbed/sim/huge_pages.h"
 #include "testbed/sim/recovery_check.h"
 
@@ -33,10 +35,14 @@ class Simulation final : RowSink {
       if (!recovery_ && director_.audit() != nullptr) watch_capture();
       if (plan_.cameras.size() >= kCamerasForHugePages) prefer_huge_pages();
       world_.run_until(*next);
+      if (inspects()) copies_.look();
     }
     if (!director_.verdict()) return tl::unexpected(director_.verdict().error());
     outcome_.verdict = *director_.verdict();
     if (recovery_) std::ranges::move(recovery_->failures(), std::back_inserter(outcome_.verdict.failures));
+    for (const std::optional<std::string>& failure : {day_.failure(), copies_.failure()}) {
+      if (failure) outcome_.verdict.failures.push_back(*failure);
+    }
     outcome_.rare_paths = world_.counts();
     outcome_.simulated = world_.now().time_since_epoch();
     outcome_.events = world_.scheduler().events_fired();
@@ -44,8 +50,16 @@ class Simulation final : RowSink {
   }
 
  private:
-  void take(CaptureBatch batch) override { pass_on(std::move(batch)); }
-  void take(OutputBatch batch) override { pass_on(std::move(batch)); }
+  bool inspects() const { return plan_.scenario.cluster.inspect; }
+
+  void take(CaptureBatch batch) override {
+    if (inspects()) samples_.take(batch);
+    pass_on(std::move(batch));
+  }
+  void take(OutputBatch batch) override {
+    if (inspects()) day_.take(batch);
+    pass_on(std::move(batch));
+  }
 
   template <class Batch>
   void pass_on(Batch batch) {
@@ -73,6 +87,9 @@ class Simulation final : RowSink {
   World world_;
   SimStage stage_;
   Director director_;
+  SampledFrames samples_{plan_.cameras.size(), 2 * from_seconds(plan_.scenario.cluster.history_s)};
+  DayCheck day_{plan_, samples_};
+  CopiesCheck copies_{plan_, samples_, stage_};
   std::optional<RecoveryCheck> recovery_;
   std::optional<LoadMeter> meter_;
   Outcome outcome_;

@@ -7,7 +7,6 @@ namespace {
 constexpr double kPpm = 1e-6;
 constexpr Duration kLineLength = 20ms;
 constexpr Duration kLongestWait = 24h;
-constexpr Duration kTimeOfDayAtZero = 1'800'000'000s;
 }  // namespace
 
 Crystal::Crystal(const Scheduler& scheduler, MachineTime reading, double drift_ppm)

@@ -7,6 +7,8 @@
 
 namespace framealign::sim {
 
+inline constexpr Duration kTimeOfDayAtZero = 1'800'000'000s;
+
 // A computer's clocks. Between changes the reading is a straight line through true time.
 class Crystal {
  public:

@@ -392,6 +392,15 @@ TEST(Checker, ALostGapOfRunZeroNamesOnlyWhatNoStoreCanHaveHad) {
   EXPECT_FALSE(is_missing(event("kill", "node:0-1", 19, R"(for_s = 1, disk = "empty")")));
 }
 
+TEST(Checker, NodesThatAreBackWithTheirDisksCanNameARun) {
+  IdealShow show = show_with(event("pause", "node:0-1", 20.5, "for_s = 0.1"));
+  show.remove_frames(kLive, 0, 0, 1199);
+  OutputBatch& last = show.groups[kLive].back();
+  last.received += 5s;
+  last.rows.push_back({RowKind::gap, GapReason::lost, 0, OutputRow::kLaterRuns, 0, UINT64_MAX});
+  EXPECT_GT(show.judge().count(Breach::missing), 0);
+}
+
 TEST(Checker, AnOutageLongerThanTheHistoryExcusesOnlyWhatHadExpiredByItsEnd) {
   const auto is_incomplete = [](uint64_t first) {
     IdealShow show(R"(duration_s = 80

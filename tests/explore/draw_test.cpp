@@ -5,6 +5,7 @@
 #include <set>
 
 #include "testbed/explore/draw_blackouts.h"
+#include "testbed/explore/draw_edges.h"
 
 namespace framealign::sim {
 namespace {
@@ -32,10 +33,27 @@ TEST(Draw, AShowOfBlackoutsIsValidAndHasSeveral) {
   }
 }
 
+Scenario with_edges(uint64_t seed) {
+  Scenario drawn = draw_scenario(seed);
+  draw_edges(drawn);
+  return drawn;
+}
+
+TEST(Draw, AShowOfEdgesIsValidAndSurvivesBeingPrinted) {
+  for (uint64_t seed = 1; seed <= kSeeds; ++seed) {
+    const Scenario drawn = with_edges(seed);
+    const Result<Scenario> parsed = parse_scenario(to_toml(drawn), "drawn");
+    ASSERT_TRUE(parsed) << parsed.error() << "\n" << to_toml(drawn);
+    ASSERT_TRUE(*parsed == drawn) << to_toml(drawn);
+  }
+}
+
 TEST(Draw, EveryEventMeetsEveryKindOfTargetThatItCan) {
   std::set<std::pair<EventKind, TargetKind>> drawn;
   for (uint64_t seed = 1; seed <= kSeeds; ++seed) {
-    for (const Event& event : draw_scenario(seed).events) drawn.emplace(event.kind, event.target.kind);
+    for (const Scenario& scenario : {draw_scenario(seed), with_edges(seed)}) {
+      for (const Event& event : scenario.events) drawn.emplace(event.kind, event.target.kind);
+    }
   }
   for (size_t event = 0; event < kEventKindNames.size(); ++event) {
     for (size_t target = 0; target < kTargetKindNames.size(); ++target) {

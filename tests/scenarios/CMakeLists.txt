@@ -19,6 +19,8 @@ foreach(first 1 101 201)
   add_test(NAME explore.from_seed_${first} COMMAND framealign sim --explore 100 --seed ${first} --jobs 2 --no-shrink)
   set_tests_properties(explore.from_seed_${first} PROPERTIES LABELS explore PROCESSORS 2)
 endforeach()
+add_test(NAME explore.edges COMMAND framealign sim --explore 60 --edges --jobs 2 --no-shrink)
+set_tests_properties(explore.edges PROPERTIES LABELS explore PROCESSORS 2)
 
 # scripts/planted-bugs needs a build of its own. This only checks that its patches still fit the sources.
 file(GLOB patches CONFIGURE_DEPENDS ../planted/*.patch)

@@ -4,7 +4,7 @@
 
 #include "node/store/ring_format.h"
 #include "show/rig.h"
-#include "show/ring_contents.h"
+#include "testbed/sim/ring_contents.h"
 
 namespace framealign::rig {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "base/core/limits.h"
 #include "show/rig.h"
-#include "show/ring_contents.h"
+#include "testbed/sim/ring_contents.h"
 
 namespace framealign::rig {
 namespace {

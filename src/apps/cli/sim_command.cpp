@@ -19,6 +19,7 @@ struct SimArguments {
   std::optional<std::string> keep;
   bool paths = false;
   bool blackouts = false;
+  bool edges = false;
   bool no_shrink = false;
   bool stop_at_first = false;
 };
@@ -53,6 +54,7 @@ Result<int> run_sim(const SimArguments& arguments) {
                        .scenario = scenario,
                        .hard_paths = arguments.paths,
                        .blackouts = arguments.blackouts,
+                       .edges = arguments.edges,
                        .shrink = !arguments.no_shrink,
                        .stop_at_first = arguments.stop_at_first,
                        .keep = arguments.keep})
@@ -82,6 +84,9 @@ Run configure(CLI::App& app) {
   app.add_flag("--paths", arguments->paths, "Draw shows on distant, lossy and narrow paths")->needs(explore);
   app.add_flag("--blackouts", arguments->blackouts, "Draw faults in which all nodes stop, again and again")
       ->needs(explore);
+  app.add_flag("--edges", arguments->edges, "Draw takes inside faults, long GOPs, wipes, disk errors and nights")
+      ->needs(explore)
+      ->excludes("--blackouts");
   app.add_flag("--no-shrink", arguments->no_shrink, "Print the first failure as it was drawn")->needs(explore);
   app.add_flag("--stop-at-first", arguments->stop_at_first, "Stop at the first failure")->needs(explore);
   return [arguments] { return run_sim(*arguments); };

@@ -6,9 +6,9 @@
 #include "base/wire/range_set.h"
 #include "testbed/world/drive.h"
 
-namespace framealign::rig {
+namespace framealign::sim {
 
 // The entries of each camera that are intact on a drive, from that time on. The drive is left as it is.
-std::map<std::string, RangeSet> intact_entries_on(sim::Drive& drive, ClusterTime from = {});
+std::map<std::string, RangeSet> intact_entries_on(Drive& drive, ClusterTime from = {});
 
-}  // namespace framealign::rig
+}  // namespace framealign::sim

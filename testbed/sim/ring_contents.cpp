@@ -1,16 +1,16 @@
-#include "show/ring_contents.h"
+#include "testbed/sim/ring_contents.h"
 
 #include "node/store/store.h"
 #include "testbed/world/world.h"
 
-namespace framealign::rig {
+namespace framealign::sim {
 
-std::map<std::string, RangeSet> intact_entries_on(sim::Drive& drive, ClusterTime from) {
-  sim::World world;
-  sim::Computer& computer = world.add_computer("reader");
-  sim::Drive& copy = computer.add_drive(drive.size());
+std::map<std::string, RangeSet> intact_entries_on(Drive& drive, ClusterTime from) {
+  World world;
+  Computer& computer = world.add_computer("reader");
+  Drive& copy = computer.add_drive(drive.size());
   copy.contents() = drive.contents();
-  sim::Process& process = computer.start_process();
+  Process& process = computer.start_process();
   Store store(process, process.open(copy), 0, [](const Result<>& recovered) { invariant(recovered.has_value()); });
   invariant(world.run_until([&] { return store.ring().recovered(); }, 1min));
 
@@ -33,4 +33,4 @@ std::map<std::string, RangeSet> intact_entries_on(sim::Drive& drive, ClusterTime
   return intact;
 }
 
-}  // namespace framealign::rig
+}  // namespace framealign::sim
