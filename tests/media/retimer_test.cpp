@@ -191,7 +191,7 @@ TEST(DeclaredDelay, AStreamThatIsJoinedAtAnOpenGopIsLiveFromItsFirstFrame) {
   retimer.start_run(2);
   const Duration period = 40ms;
   const MachineTime origin(1h);
-  int64_t frames = 0;
+  int64_t frames = 3;  // those before the keyframe cannot be decoded
   for (int64_t index = 0; index < 200; ++index) {
     const int64_t shown = index / 4 * 4 + std::array{3, 1, 0, 2}[index % 4];
     retimer.add({.timing = {.pts = TimelineTime(shown * period)},
@@ -431,6 +431,7 @@ TEST(StampSmoother, AShortChangeLeavesInTheStillAfterItUnlessItsStampsAreLate) {
     EXPECT_EQ(out.size(), stamps.size());
     return std::ranges::count_if(out, [](const Captured& time) { return !time.doubt.empty(); });
   };
+  EXPECT_EQ(doubted_of({45ms}), 0);  // the last before the still
   EXPECT_EQ(doubted_of({3000ms}), 0);
   EXPECT_EQ(doubted_of({3010ms, 3050ms, 3096ms, 3130ms}), 0);
   EXPECT_EQ(doubted_of({3010ms}), 1);

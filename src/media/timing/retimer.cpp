@@ -43,6 +43,18 @@ bool begins_quietly(std::optional<Cadence::Reading> reading, std::optional<Frame
          stated->period() > kShortestUsualPeriod && is_whole_periods(reading->period, stated->period());
 }
 
+// In an open GOP, the frames shown just before a run's first keyframe need the GOP before.
+void drop_leading_frames(TimedBundle& bundle) {
+  const uint8_t leading = bundle.ranks.front();
+  TimedBundle kept{.times = {bundle.times.begin() + leading, bundle.times.end()}, .starts_run = bundle.starts_run};
+  for (size_t at = 0; at < bundle.frames.size(); ++at) {
+    if (bundle.ranks[at] < leading) continue;
+    kept.frames.push_back(std::move(bundle.frames[at]));
+    kept.ranks.push_back(static_cast<uint8_t>(bundle.ranks[at] - leading));
+  }
+  bundle = std::move(kept);
+}
+
 }  // namespace
 
 void Retimer::start_run(int reorder_depth) {
@@ -258,6 +270,7 @@ std::optional<TimedBundle> Retimer::take() {
   TimedBundle bundle = std::move(bundles_.front());
   bundles_.pop_front();
   for (size_t i = 0; i < bundle.frames.size(); ++i, times_.pop_front()) bundle.times.push_back(times_.front());
+  if (bundle.starts_run && bundle.frames.front().key) drop_leading_frames(bundle);
   const Captured& time = bundle.times[bundle.ranks.front()];
   const Packet& picture = bundle.frames.front();
   const MachineTime since = since_.value_or(MachineTime::max());
