@@ -87,6 +87,22 @@ TEST_F(IdleCamera, AReplayDoesNotWaitForAMachineThatWasStoppedAfterTheNodes) {
   expect_all_released(replay);
 }
 
+// The slower camera's last frames were still in its encoder.
+TEST_F(IdleCamera, NorForTheOpenRunsOfMachinesThatWentDownWithTheNodes) {
+  Encoder slow(machine, "slow", {.b_frames = 2, .buffering = 2s});
+  slow.begin_take();
+  stage.begin_take();
+  rig.world.run_for(8s);
+  for (const Rig::Seat& seat : rig.seats) seat.computer->lose_power();
+  for (Machine* each : {&healthy, &machine}) each->computer.lose_power();
+  stage.taken.resize(stage.saved);
+  for (size_t seat = 0; seat < rig.seats.size(); ++seat) rig.start_node(seat);
+  rig.world.run_for(5s);
+  const Viewer& replay = record({.cameras = {"slow", "stage"}, .rewind = 60s});
+  rig.world.run_for(8s);
+  expect_all_released(replay);
+}
+
 TEST_F(IdleCamera, ANodeThatMissedAGoodbyeLearnsOfItFromTheOthers) {
   const Viewer& recorder = record();
   earlier_take();
@@ -124,6 +140,131 @@ TEST_F(IdleCamera, ARewoundOutputThatHasCaughtUpWaitsAsARecorderDoes) {
   const Viewer& recorder = record({.rewind = 2s});
   take_inside_a_cut();
   expect_all_released(recorder);
+}
+
+TEST_F(IdleCamera, ARecorderWaitsThoughTheLastTakeWasOnAnotherMachine) {
+  const Viewer& recorder = record();
+  Encoder elsewhere(healthy, "stage");
+  elsewhere.begin_take();
+  rig.world.run_for(3s);
+  elsewhere.end_take();
+  rig.world.run_for(8s);
+  take_inside_a_cut();
+  expect_all_released(recorder);
+}
+
+TEST_F(IdleCamera, ARewoundOutputThatHadCaughtUpStillWaitsWhenItIsResumed) {
+  Viewer& first = record({.rewind = 2s});
+  machine.computer.cut_off();
+  rig.world.run_for(1s);
+  stage.begin_take();
+  rig.world.run_for(12s);
+  first.computer.lose_power();
+  const Viewer& second = record({.rewind = 2s, .cursor = first.output->cursor()});
+  machine.computer.heal();
+  rig.world.run_for(20s);
+  stage.end_take();
+  rig.world.run_for(10s);
+  expect_all_released(second);
+}
+
+TEST_F(IdleCamera, ResumedRecordersDoNotDateACutByTheNodeThatRestartedInIt) {
+  earlier_take();
+  Viewer& first = record();
+  machine.computer.cut_off();
+  rig.world.run_for(1s);
+  stage.begin_take();
+  rig.world.run_for(12s);
+  restart_node(0);
+  first.computer.lose_power();
+  Viewer& second = rig.add_viewer({.mode = kComplete, .cursor = first.output->cursor()});
+  second.computer.cut_off({[&](const sim::Computer& other) { return &other != rig.seats[0].computer; }});
+  rig.world.run_for(2s);
+  second.computer.heal();
+  rig.world.run_for(6s);
+  machine.computer.heal();
+  rig.world.run_for(20s);
+  stage.end_take();
+  rig.world.run_for(10s);
+  expect_all_released(second);
+}
+
+TEST_F(IdleCamera, ResumedRecordersWaitForAnAgentThatHasYetToNumberItsRun) {
+  earlier_take();
+  Viewer& first = record({.cameras = {"stage"}});
+  first.computer.lose_power();
+  machine.computer.cut_off();
+  rig.world.run_for(1s);
+  stage.begin_take();
+  rig.world.run_for(12s);
+  // With one store in reach, it waits 700 ms for the others.
+  machine.computer.heal();
+  machine.computer.cut_off({[&](const sim::Computer& other) { return &other != rig.seats[0].computer; }});
+  std::vector<const Viewer*> recorders(20);
+  for (const Viewer*& recorder : recorders) {
+    recorder = &rig.add_viewer({.mode = kComplete, .cursor = first.output->cursor()});
+    rig.world.run_for(100ms);
+  }
+  machine.computer.heal();
+  rig.world.run_for(10s);
+  stage.end_take();
+  rig.world.run_for(10s);
+  for (const Viewer* recorder : recorders) expect_all_released(*recorder);
+}
+
+TEST_F(IdleCamera, ANamesakeDoesNotHideAMachinesSilence) {
+  Machine& clone = rig.add_machine("clone");
+  clone.kill_agent();
+  clone.agent_name = machine.agent_name;
+  clone.start_agent();
+  earlier_take();
+  const Viewer& recorder = record();
+  take_inside_a_cut();
+  expect_all_released(recorder);
+}
+
+TEST_F(IdleCamera, NodesThatAreWipedInTurnLearnOfASilence) {
+  earlier_take();
+  const Viewer& recorder = record();
+  machine.computer.cut_off();
+  rig.world.run_for(3s);
+  stage.begin_take();
+  for (size_t seat = 0; seat < rig.seats.size(); ++seat) {
+    rig.seats[seat].computer->lose_power();
+    rig.seats[seat].drive->contents() = {};
+    rig.start_node(seat);
+    ASSERT_TRUE(rig.world.run_until([&] { return rig.seats[seat].node->report().ready; }, 20s));
+  }
+  rig.world.run_for(15s);
+  machine.computer.heal();
+  rig.world.run_for(20s);
+  stage.end_take();
+  rig.world.run_for(10s);
+  expect_all_released(recorder);
+}
+
+TEST_F(IdleCamera, ARecorderThatIsClosedInALongCutCoversARunThatBeganThere) {
+  Viewer& closed_in_it = record({.cameras = {"stage"}});
+  Viewer& closed_after_it = record({.cameras = {"absent"}});
+  machine.computer.cut_off();
+  rig.world.run_for(1s);
+  stage.begin_take();
+  rig.world.run_for(100s);
+  EXPECT_EQ(Fates({*closed_in_it.output->close()}, {}).blanket_gaps, 1);
+  machine.computer.heal();
+  rig.world.run_for(20s);
+  EXPECT_EQ(Fates({*closed_after_it.output->close()}, {}).blanket_gaps, 0);
+}
+
+// A known issue: nobody heard its goodbye.
+TEST_F(IdleCamera, DISABLED_AnAgentThatStoppedWhileTheNodesWereDownHoldsUpNobody) {
+  const Viewer& recorder = record();
+  earlier_take();
+  for (const Rig::Seat& seat : rig.seats) seat.computer->lose_power();
+  shut_down(machine);
+  for (size_t seat = 0; seat < rig.seats.size(); ++seat) rig.start_node(seat);
+  rig.world.run_for(40s);
+  EXPECT_TRUE(keeps_up(recorder));
 }
 
 TEST_F(IdleCamera, AnotherMachinesDeathDoesNotShortenTheWait) {

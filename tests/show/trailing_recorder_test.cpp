@@ -5,8 +5,8 @@
 namespace framealign::rig {
 namespace {
 
-// It waits for a dead machine, and so keeps just ahead of the history's end.
-TEST(TrailingRecorder, RepairOverwritesNothingThatItHasYetToRead) {
+// It waits for a dead machine, and so keeps just ahead of the history's end. `room`: its link, over its cameras' rate.
+void expect_nothing_overwritten(double room) {
   Rig rig(uint64_t{1} << 30);
   Machine& healthy = rig.on_air(rig.add_machine("0"));
   Machine& doomed = rig.on_air(rig.add_machine("doomed"));
@@ -14,7 +14,7 @@ TEST(TrailingRecorder, RepairOverwritesNothingThatItHasYetToRead) {
   for (int camera = 1; camera < 12; ++camera) healthy.add_camera(cameras.emplace_back(std::to_string(camera)));
   rig.world.run_for(3s);
   Viewer& recorder = rig.add_viewer({.cameras = cameras, .mode = OutputMode::complete});
-  recorder.computer.set_link_mbps(2 * 12 * 8);
+  recorder.computer.set_link_mbps(room * 12 * 8);
   rig.world.run_for(3s);
   doomed.computer.lose_power();
   rig.world.run_for(150s);
@@ -28,6 +28,11 @@ TEST(TrailingRecorder, RepairOverwritesNothingThatItHasYetToRead) {
   EXPECT_EQ(recorder.gapped(GapReason::expired), 0);
   EXPECT_GT(rig.world.count_of("frame_repaired"), 0);
 }
+
+TEST(TrailingRecorder, RepairOverwritesNothingThatItHasYetToRead) { expect_nothing_overwritten(2); }
+
+// A known issue: two nodes' rings turn faster than this link can read them.
+TEST(TrailingRecorder, DISABLED_NorOnATightLink) { expect_nothing_overwritten(1.5); }
 
 TEST(TrailingRecorder, AReplayDoesNotHoldRepairUp) {
   Rig rig(uint64_t{1} << 30);

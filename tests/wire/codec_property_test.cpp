@@ -89,9 +89,12 @@ bool is_of_an_earlier_release(const std::vector<std::byte>& encoded, size_t size
     of_an_earlier_release = size == through_votes || size + wire::encoded_size(report.votes) == through_votes;
   }
   if constexpr (std::is_same_v<T, Holdings>) {
-    const size_t through_state = encoded.size() - wire::encoded_size(wire::decode<Holdings>(encoded)->departed_agents);
-    of_an_earlier_release =
-        size == through_state || size + sizeof(RingState) + sizeof(Duration) + sizeof(bool) == through_state;
+    const Holdings holdings = *wire::decode<Holdings>(encoded);
+    const size_t through_tenants = encoded.size() - wire::encoded_size(holdings.silences);
+    const size_t through_departed = through_tenants - wire::encoded_size(holdings.tenants);
+    const size_t through_state = through_departed - wire::encoded_size(holdings.departed_agents);
+    of_an_earlier_release = size == through_tenants || size == through_departed || size == through_state ||
+                            size + sizeof(RingState) + sizeof(Duration) + sizeof(bool) == through_state;
   }
   if constexpr (std::is_same_v<T, OpenCamera>) of_an_earlier_release = size + 2 >= encoded.size();
   if constexpr (std::is_same_v<T, TimeReply>) of_an_earlier_release = size + sizeof(wire::Appended) == encoded.size();

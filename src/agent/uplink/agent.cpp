@@ -3,6 +3,7 @@
 #include "agent/capture/intake.h"
 #include "agent/uplink/uplink.h"
 #include "base/core/limits.h"
+#include "base/wire/tenant.h"
 #include "cluster/links/view_follower.h"
 
 namespace framealign {
@@ -19,11 +20,15 @@ std::unique_ptr<Spool> open_spool(Host& host, const AgentOptions& options) {
   return std::make_unique<Spool>(host, options.spools, SpoolOwner{destination, options.key});
 }
 
+uint64_t spool_path_of(const AgentOptions& options) {
+  return options.spools.empty() ? 0 : hash_of(bytes_of(options.spools.front()->name()));
+}
+
 class CaptureAgent final : public Agent {
  public:
   CaptureAgent(Host& host, const AgentOptions& options, std::unique_ptr<ClusterClock> clock)
       : host_(host),
-        hello_{.name = options.name, .instance = host.random()},
+        hello_{.name = options.name, .instance = agent_instance(spool_path_of(options), host.random())},
         clock_(std::move(clock)),
         follower_(host, options.nodes, hello_, [this] { on_view(); }),
         spool_(open_spool(host, options)),

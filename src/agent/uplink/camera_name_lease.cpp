@@ -47,8 +47,9 @@ void CameraNameLease::tell_of_inherited_run(StoreLink& store) const {
 
 bool CameraNameLease::introduce_to(StoreLink& store) {
   auto standing = std::ranges::find(standings_, &store, &Standing::store);
-  if (!store.up() || (standing != standings_.end() && standing->current())) return false;
-  if (standing == standings_.end()) standing = standings_.emplace(standing);
+  // One that stays out of reach is still told of the release, or it would vouch that there had been no run.
+  if (standing == standings_.end()) standing = standings_.insert(standing, {&store});
+  if (!store.up() || standing->current()) return false;
   *standing = {&store, store.connection()};
   tell_of_inherited_run(store);
   claim_at(store);

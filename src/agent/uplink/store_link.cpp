@@ -4,6 +4,7 @@
 
 #include "agent/uplink/timing.h"
 #include "base/core/pacing_ceiling.h"
+#include "base/wire/tenant.h"
 
 namespace framealign {
 namespace {
@@ -76,6 +77,12 @@ void StoreLink::release(const Release& release) {
   open_releases_.push_back({release, sent()});
 }
 
+void StoreLink::release_earlier_agents() {
+  if (!awaits_word_on_earlier_agents()) return;
+  told_of_earlier_agents_ = true;
+  send(Release{kEarlierAgents});
+}
+
 void StoreLink::note_queued(size_t bytes) {
   unsent_ += bytes;
   uncarried_ += bytes;
@@ -143,6 +150,7 @@ void StoreLink::on_up() {
   store_problem_.clear();
   former_clusters_.reset();
   room_to_spare_ = true;
+  told_of_earlier_agents_ = false;
   for (const OpenRelease& open : std::exchange(open_releases_, {})) release(open.release);
   observer_.on_connection_change(*this);
 }

@@ -300,6 +300,7 @@ void Uplink::tick() {
   if (assess_stores(now)) route_all();
   take_over_spool();
   maintain_cameras(now);
+  answer_for_earlier_agents();
   keeper_.maintain(view_.members.size() < kCopies);
   sender_.review(std::max(lag_of_best_stores(now) - distance(now), 0ns));
 }
@@ -377,6 +378,22 @@ void Uplink::maintain_cameras(MachineTime now) {
     sender_.on_cameras();
     next = cameras_.erase(next);
   }
+}
+
+bool Uplink::holds_earlier_frames() const {
+  if (spool_ != nullptr && (spool_->may_have_more() || spool_->untaken_frames() > 0)) return true;
+  return std::ranges::any_of(cameras_ | std::views::values, [](const CameraUplink& camera) {
+    const RangeSet& unsaved = camera.outbox.unsaved();
+    return camera.drafts.has_orphans() ||
+           (!unsaved.empty() && tenure_of(unsaved.ranges().front().run) != tenure_of(camera.lease.run()));
+  });
+}
+
+// Recorders would otherwise wait for the cameras that those had, and this one has not.
+void Uplink::answer_for_earlier_agents() {
+  const auto is_untold = [](const auto& item) { return item.second->awaits_word_on_earlier_agents(); };
+  if (std::ranges::none_of(stores_, is_untold) || holds_earlier_frames()) return;
+  for (const auto& [name, store] : stores_) store->release_earlier_agents();
 }
 
 template <class T>

@@ -68,6 +68,8 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   void save_orphans_before_rival(CameraUplink& camera, const ClockReading& now);
   void maintain_drafts(CameraUplink& camera, const std::optional<ClockReading>& reading, MachineTime now);
   void maintain_cameras(MachineTime now);
+  bool holds_earlier_frames() const;
+  void answer_for_earlier_agents();
   void append(CameraUplink& camera, Entry entry, MachineTime arrived, std::optional<RunId> drafted_as);
   Duration distance(MachineTime now);
   void tick();

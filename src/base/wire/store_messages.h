@@ -6,6 +6,7 @@
 
 #include "base/wire/outstanding.h"
 #include "base/wire/session.h"
+#include "base/wire/tenant.h"
 
 // The client picks a `slot` for each camera. It stands for the camera's name on that link.
 namespace framealign {
@@ -143,7 +144,8 @@ struct Survey {
   static constexpr auto kType = MessageType::survey;
   std::vector<std::string> cameras;
   wire::AppendedList<uint64_t> silent_agents;  // by instance
-  FRAMEALIGN_FIELDS(cameras, silent_agents)
+  wire::Appended wants_tenants;                // 1 from a store that has just started
+  FRAMEALIGN_FIELDS(cameras, silent_agents, wants_tenants)
 };
 
 struct CameraHoldings {
@@ -164,7 +166,10 @@ struct Holdings {
   Duration read_ago{};  // since its disk was last seen to work
   bool caught_up = true;
   wire::AppendedList<uint64_t> departed_agents;  // those of the Survey's that said goodbye
-  FRAMEALIGN_FIELDS(horizon, cameras, saved_until, wire::kMayEnd, ring, read_ago, caught_up, departed_agents)
+  wire::AppendedList<Tenant> tenants;            // if they are wanted: those that are displaced, or not heard
+  wire::AppendedList<SilentAgent> silences;      // likewise: the recent ones
+  FRAMEALIGN_FIELDS(horizon, cameras, saved_until, wire::kMayEnd, ring, read_ago, caught_up, departed_agents, tenants,
+                    silences)
 };
 
 // From a node that has started to each other member, on a link opened with Purpose::control.
@@ -309,10 +314,13 @@ struct Presence {
   Outstanding outstanding;      // for complete readers
   // Unless 0: how long the agent that released the name has been silent, or any agent if the state is `unknown`.
   wire::Appended unheard_ns;
-  wire::Appended found_until_ns;  // the newest frame, of any camera, that was on its disk when it started
-  std::vector<RunId> displaced;   // of silent machines that lost the name to another, and may have more to save
+  wire::Appended found_until_ns;   // the newest frame, of any camera, that was on its disk when it started
+  std::vector<RunId> displaced;    // of silent machines that lost the name to another, and may have more to save
+  wire::Appended lacks_a_machine;  // 1 if the state is `unknown` and some agent is silent, for however long
+  wire::Appended of_another;       // 1 if `unheard_ns` is of any agent, though the state is `released`
+  wire::Appended asking;           // 1 while its agent has asked for the name, and has no tenure yet
   FRAMEALIGN_FIELDS(slot, agent, newest_run, spread, sole, listening_ns, catching_up, outstanding, unheard_ns,
-                    found_until_ns, wire::kMayEnd, displaced)
+                    found_until_ns, wire::kMayEnd, displaced, lacks_a_machine, of_another, asking)
   bool operator==(const Presence&) const = default;
 };
 

@@ -19,6 +19,8 @@ namespace {
 
 constexpr Duration kCheckpointInterval = 1s;
 constexpr Duration kCatchUpWithin = 15s;
+constexpr Duration kLastStretch = 5s;  // of that, in which it waits for no machine
+constexpr int kGoodSpeed = 2;          // times the show's, at which it may take further stretches
 constexpr Duration kPicturesWithin = 15s;
 constexpr Duration kLookForTimeInterval = 5ms;
 constexpr Duration kLongestRewind = 24h;
@@ -97,6 +99,7 @@ class Recorder {
       if (auto followed = follow_selection(); !followed) return followed;
     }
     if (auto noted = note_end(); !noted) return noted;
+    wind_up();
     drop_the_unselected();
     if (awaits_cameras() && state_.end != ClusterTime{}) watch_silent_machines();
     if (must_scout_) {
@@ -192,6 +195,17 @@ class Recorder {
     return save();
   }
 
+  // One dead machine may have kept all the files minutes behind.
+  void wind_up() {
+    const MachineTime now = feed_.host().now();
+    if (!give_up_at_ || now < *give_up_at_ - kLastStretch) return;
+    feed_.output().stop_waiting_for_machines();
+    if (!stretch_began_at_) stretch_began_at_ = std::max(recording_.instant(), state_.start);
+    if (has_passed_the_end() || recording_.instant() < *stretch_began_at_ + kGoodSpeed * kLastStretch) return;
+    stretch_began_at_ = recording_.instant();
+    give_up_at_ = now + kLastStretch;
+  }
+
   bool awaits_cameras() const {
     const auto is_unseen = [this](const FileState& file) {
       return file.reel.part == 0 && selection_.selects(file.reel.camera);
@@ -211,7 +225,10 @@ class Recorder {
   bool has_all_known_cameras() const {
     return has_passed_the_end() && !may_lack_cameras() && !feed_.output().owes_frames_before(state_.end);
   }
-  bool has_all() const { return has_all_known_cameras() && (!awaits_cameras() || scout_.has_seen_past(silent_until_)); }
+  bool has_all() const {
+    return has_all_known_cameras() && !feed_.output().has_passed_silent_machine() &&
+           (!awaits_cameras() || scout_.has_seen_past(silent_until_));
+  }
 
   // Nodes that it has never heard may have the only copies of a camera from before it began to ask.
   bool may_lack_cameras() const {
@@ -279,6 +296,7 @@ class Recorder {
   std::optional<ClusterTime> changed_at_;  // of the selection, until the files reach that; the most, until it is known
   std::set<size_t> dropped_;
   std::optional<MachineTime> give_up_at_;
+  std::optional<ClusterTime> stretch_began_at_;
 };
 
 }  // namespace

@@ -49,6 +49,7 @@ class ClusterNode final : public Node {
                                       .succession = facts_.get().succession};
     store_.note_skips(facts_.get().skips);
     store_.agents().read_from(facts_.get(), host_.now());
+    store_.recall(facts_.get().tenants);
     return Conductor::start(host_, conducting, [this](const View& view) { on_view(view); })
         .and_then([this](std::unique_ptr<Conductor> conductor) {
           conductor_ = std::move(conductor);
@@ -91,8 +92,8 @@ class ClusterNode final : public Node {
     const MachineTime now = host_.now();
     store_.agents().edition(now);
     list.unheard_ns.value = (now - store_.agents().any_silent_since().value_or(now)).count();
-    for (const auto& [agent, since] : store_.agents().recent_silences())
-      list.silent.push_back({hash_of(bytes_of(agent)), now - since});
+    for (const SilentAgent& agent : store_.agents().recent_silences(now))
+      list.silent.push_back({hash_of(bytes_of(agent.machine)), agent.silent_for});
     for (const std::string& agent : store_.agents().heard()) list.heard.push_back(hash_of(bytes_of(agent)));
     return list;
   }
@@ -229,10 +230,18 @@ class ClusterNode final : public Node {
     if (catch_up_ && !is_adopting && conductor_->could_take_over() && catch_up_->try_to_finish()) catch_up_.reset();
     remember_members();
     board_.forget_old();
-    if (const uint64_t edition = store_.agents().edition(host_.now()); std::exchange(roll_edition_, edition) != edition)
-      facts_.change([&](Facts& facts) { store_.agents().write_to(facts); });
+    remember_agents();
     if (host_.now() - view_offered_at_ > kViewRenewal && conductor_->view_is_current()) offer_view();
     if (departure_) continue_draining(host_.now());
+  }
+
+  void remember_agents() {
+    const uint64_t edition = store_.agents().edition(host_.now()) + store_.tenants_edition();
+    if (std::exchange(roll_edition_, edition) == edition) return;
+    facts_.change([&](Facts& facts) {
+      store_.agents().write_to(facts);
+      facts.tenants = store_.tenants();
+    });
   }
 
   void remember_members() {

@@ -11,11 +11,15 @@ constexpr size_t kKeptGoodbyes = 4096;
 
 }  // namespace
 
-void AgentRoll::note_heard(const std::string& agent, uint64_t instance) {
-  heard_.insert(agent);
-  instances_[agent] = instance;
+// Earlier releases kept a silence in the facts under the bare name.
+void AgentRoll::note_heard(const AgentIdentity& agent) {
+  forget_silence_of(agent.instance);
+  for (const std::string& key : {agent.machine(), agent.name}) {
+    if (const auto silence = silent_.find(key); silence != silent_.end()) forget_silence(silence);
+  }
+  heard_.insert(agent.machine());
+  instances_[agent.machine()] = agent.instance;
   ++edition_;
-  if (const auto silence = silent_.find(agent); silence != silent_.end()) forget_silence(silence);
 }
 
 void AgentRoll::note_left(const std::string& agent) {
@@ -26,18 +30,31 @@ void AgentRoll::note_left(const std::string& agent) {
 
 void AgentRoll::note_silent(const std::string& agent, uint64_t instance, MachineTime now) {
   note_left(agent);
-  if (heard_.contains(agent)) return;
-  instances_[agent] = instance;
+  add_silence(agent, instance, now);
+}
+
+void AgentRoll::learn_of(const SilentAgent& agent, MachineTime now) {
+  add_silence(agent.machine, agent.instance, now - std::clamp(agent.silent_for, 0ns, kLeastHistory));
+}
+
+void AgentRoll::add_silence(const std::string& agent, uint64_t instance, MachineTime since) {
+  if (instances_.contains(agent) || is_heard_or_gone(instance)) return;
   if (silent_.size() == kMaxConnectionsPerNode)
     forget_silence(std::ranges::min_element(silent_, {}, [](const auto& silence) { return silence.second; }));
-  silent_.emplace(agent, now);
-  recent_silences_.insert(now);
+  instances_[agent] = instance;
+  silent_.emplace(agent, since);
+  recent_silences_.insert(since);
+  ++edition_;
 }
 
 void AgentRoll::note_goodbye(uint64_t instance) {
   if (std::ranges::count(departed_, instance) == 0) departed_.push_back(instance);
   if (departed_.size() > kKeptGoodbyes) departed_.erase(departed_.begin());
   ++edition_;
+  forget_silence_of(instance);
+}
+
+void AgentRoll::forget_silence_of(uint64_t instance) {
   const auto silence = std::ranges::find(silent_, instance, [&](const auto& each) { return instances_[each.first]; });
   if (silence != silent_.end()) forget_silence(silence);
 }
@@ -69,9 +86,11 @@ void AgentRoll::write_to(Facts& facts) const {
   facts.departed_agents = departed_;
 }
 
-std::map<std::string, MachineTime> AgentRoll::recent_silences() const {
-  std::map<std::string, MachineTime> recent = silent_;
-  std::erase_if(recent, [this](const auto& silence) { return !recent_silences_.contains(silence.second); });
+std::vector<SilentAgent> AgentRoll::recent_silences(MachineTime now) const {
+  std::vector<SilentAgent> recent;
+  for (const auto& [agent, since] : silent_) {
+    if (recent_silences_.contains(since)) recent.push_back({agent, instances_.at(agent), now - since});
+  }
   return recent;
 }
 
@@ -79,8 +98,7 @@ void AgentRoll::read_from(const Facts& facts, MachineTime now) {
   departed_ = facts.departed_agents;
   for (size_t i = 0; i < facts.agents.size(); ++i) {
     const uint64_t instance = i < facts.agent_instances.size() ? facts.agent_instances[i] : 0;
-    note_heard(facts.agents[i], instance);
-    note_silent(facts.agents[i], instance, now);
+    add_silence(facts.agents[i], instance, now);
   }
 }
 
@@ -93,6 +111,11 @@ void AgentRoll::forget_silence(std::map<std::string, MachineTime>::iterator sile
 std::optional<MachineTime> AgentRoll::silent_since(const std::string& agent) const {
   const auto silence = silent_.find(agent);
   return silence == silent_.end() ? std::nullopt : std::optional(silence->second);
+}
+
+bool AgentRoll::is_heard_or_gone(uint64_t instance) const {
+  const auto is_it = [&](const auto& each) { return each.second == instance && heard_.contains(each.first); };
+  return std::ranges::any_of(instances_, is_it) || std::ranges::count(departed_, instance) > 0;
 }
 
 std::optional<MachineTime> AgentRoll::any_silent_since() const {

@@ -12,11 +12,13 @@
 namespace framealign {
 
 // The agents that have fallen silent without a goodbye. Their machines may be capturing runs that nobody has heard of.
+// Each goes by AgentIdentity::machine(), since two machines may have one name.
 class AgentRoll {
  public:
   // One call for each link that begins to be heard, and one when it stops.
-  void note_heard(const std::string& agent, uint64_t instance);
+  void note_heard(const AgentIdentity& agent);
   void note_silent(const std::string& agent, uint64_t instance, MachineTime now);
+  void learn_of(const SilentAgent& agent, MachineTime now);  // from another store
   void note_left(const std::string& agent);
   // Here or at another store. A store that was down or cut off then asks the others about its silent ones.
   void note_goodbye(uint64_t instance);
@@ -27,13 +29,17 @@ class AgentRoll {
   void read_from(const Facts& facts, MachineTime now);
 
   std::optional<MachineTime> silent_since(const std::string& agent) const;
+  bool any_silent() const { return !silent_.empty(); }
+  bool is_heard_or_gone(uint64_t instance) const;
   // The earliest, of machines whose clocks can still align a frame.
   std::optional<MachineTime> any_silent_since() const;
-  std::map<std::string, MachineTime> recent_silences() const;  // all of those
+  std::vector<SilentAgent> recent_silences(MachineTime now) const;  // all of those
   const std::multiset<std::string>& heard() const { return heard_; }
   uint64_t edition(MachineTime now);  // rises whenever one of those answers may have changed
 
  private:
+  void add_silence(const std::string& agent, uint64_t instance, MachineTime since);
+  void forget_silence_of(uint64_t instance);
   void forget_silence(std::map<std::string, MachineTime>::iterator silence);
 
   std::multiset<std::string> heard_;

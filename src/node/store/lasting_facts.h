@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/core/lifetime.h"
+#include "base/wire/tenant.h"
 #include "base/wire/view.h"
 #include "cluster/conductor/messages.h"
 #include "node/store/ring_owner.h"
@@ -44,10 +45,12 @@ struct Facts {
 
   // It began with no facts, and has yet to hear from every member, or from one that knows the past.
   bool knows_no_past = false;
+
+  std::vector<Tenant> tenants;
   FRAMEALIGN_FIELDS(day, wire::kMayEnd, cluster, former_clusters, wire::kMayEnd, day_lines, skips, wire::kMayEnd,
                     is_keyless, members, members_as_of, member_disks, has_lost_history, found_until, wire::kMayEnd,
                     agents, wire::kMayEnd, succession, wire::kMayEnd, agent_instances, departed_agents, wire::kMayEnd,
-                    knows_no_past, wire::kMayEnd)
+                    knows_no_past, wire::kMayEnd, tenants, wire::kMayEnd)
 };
 
 // Keeps the facts in the disk's side file. Each change is written in the background, and again until that succeeds.

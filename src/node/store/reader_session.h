@@ -57,7 +57,7 @@ class ReaderSession : public Session {
     void tell_of_run(RunId run);
     void tell_of_earlier_runs();
     void tell_of_lost_end();
-    std::optional<MachineTime> silence_while_idle() const;
+    std::optional<MachineTime> silence_while_idle(Presence& presence) const;
     void tell_of_arrivals(Range range);
     ClusterTime limit(MachineTime now) const;
     bool undecodable(Position position);

@@ -14,6 +14,8 @@ constexpr size_t kNoticesPerMessage = 4096;
 constexpr Duration kUrgent = 500ms;
 // A shed camera's headers go as late as they safely can, so that it can return with the frames that are not yet due.
 constexpr Duration kShedHeaderLead = 250ms;
+// After so long, a recorder that waits for a later silence has also waited its time for the camera's last machine.
+constexpr Duration kOwnMachineFirst = 3 * kLeastHistory;
 
 // Across a jump in time, a frame's instant makes it look far from due, but its age does not.
 bool is_young(const Held& held, const Advance& credit) {
@@ -291,10 +293,16 @@ void ReaderSession::Subscription::on_dropped(Range range) {
   session_.send_notices_soon();
 }
 
-std::optional<MachineTime> ReaderSession::Subscription::silence_while_idle() const {
+// Its next take may be on any machine, but is most likely where the last one was.
+std::optional<MachineTime> ReaderSession::Subscription::silence_while_idle(Presence& presence) const {
   const AgentRoll& agents = session_.store_.agents();
-  if (camera.claim.state() == AgentState::released) return agents.silent_since(camera.claim.released_by());
-  return camera.claim.state() == AgentState::unknown ? agents.any_silent_since() : std::nullopt;
+  const std::optional<MachineTime> any = agents.any_silent_since();
+  if (presence.agent == AgentState::unknown) return any;
+  if (presence.agent != AgentState::released) return std::nullopt;
+  const std::optional<MachineTime> own = agents.silent_since(camera.claim.released_by());
+  if (!any || (own && *any - *own < kOwnMachineFirst)) return own;
+  presence.of_another.value = 1;
+  return any;
 }
 
 void ReaderSession::Subscription::on_presence() {
@@ -304,11 +312,14 @@ void ReaderSession::Subscription::on_presence() {
                     {camera.demand.spread()},
                     {camera.claim.sole_store() ? 1U : 0U}};
   presence.catching_up.value = session_.store_.caught_up() ? 0 : 1;
+  presence.lacks_a_machine.value =
+      presence.agent == AgentState::unknown && session_.store_.agents().any_silent() ? 1 : 0;
   if (session_.credit_.since == ClusterTime{}) {
     presence.outstanding = camera.outstanding;
+    presence.asking.value = camera.claim.is_only_asked_for() ? 1 : 0;
     presence.displaced = camera.claim.displaced_runs();
   }
-  const std::optional<MachineTime> silence = silence_while_idle();
+  const std::optional<MachineTime> silence = silence_while_idle(presence);
   if (told_ && *told_ == presence && told_silence_ == silence) return;
   told_ = presence;
   told_silence_ = silence;

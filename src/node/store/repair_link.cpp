@@ -52,7 +52,12 @@ void RepairLink::on_down() {
 
 void RepairLink::survey(std::vector<std::string> cameras) {
   if (up()) open_surveys_.push_back(host().now());
-  send(Survey{std::move(cameras), {store_.agents().silent_instances()}});
+  // It may have missed their goodbyes.
+  std::vector<uint64_t> unheard = store_.agents().silent_instances();
+  for (const Tenant& tenant : store_.unheard_tenants()) unheard.push_back(tenant.agent.instance);
+  std::ranges::sort(unheard);
+  unheard.erase(std::ranges::unique(unheard).begin(), unheard.end());
+  send(Survey{std::move(cameras), {std::move(unheard)}, {has_had_tenants_ ? 0U : 1U}});
 }
 
 bool RepairLink::answering(MachineTime now) const { return up() && now - last_answer_ < kAbsenceGrace; }
@@ -79,6 +84,7 @@ Result<> RepairLink::handle(Message& message) {
 void RepairLink::take(const Holdings& holdings) {
   if (open_surveys_.empty()) return;
   for (const uint64_t agent : holdings.departed_agents.items) store_.note_goodbye(agent);
+  if (!std::exchange(has_had_tenants_, true)) store_.learn_of_unheard_agents(holdings);
   confirmed_as_of_ = open_surveys_.front() - std::clamp<Duration>(holdings.read_ago, 0ns, kAbsenceGrace);
   open_surveys_.pop_front();
   if (holdings.ring != RingState::checked) confirmed_as_of_.reset();

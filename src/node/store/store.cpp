@@ -114,6 +114,44 @@ void Store::note_goodbye(uint64_t agent_instance) {
   for (StoredCamera& camera : cameras_) {
     if (camera.claim.note_goodbye(agent_instance)) camera.tell_presence();
   }
+  note_tenants_changed();
+}
+
+std::vector<Tenant> Store::tenants() const {
+  std::vector<Tenant> tenants;
+  for (const StoredCamera& camera : cameras_) {
+    const bool is_bygone = caught_up_ && camera.claim.state() == AgentState::unknown && !camera.last_time();
+    if (is_bygone) continue;
+    camera.claim.add_displaced_to(tenants, camera.name);
+    camera.claim.add_owner_to(tenants, camera.name);
+  }
+  return tenants;
+}
+
+void Store::recall(const std::vector<Tenant>& tenants) {
+  for (const Tenant& tenant : tenants) {
+    const Result<StoredCamera*> camera = open_camera(tenant.camera, Use::writing);
+    if (!camera) continue;
+    (*camera)->claim.recall(tenant);
+    (*camera)->tell_presence();
+    note_tenants_changed();
+  }
+}
+
+std::vector<Tenant> Store::unheard_tenants() const {
+  std::vector<Tenant> tenants;
+  for (const StoredCamera& camera : cameras_) {
+    camera.claim.add_displaced_to(tenants, camera.name);
+    if (camera.claim.state() != AgentState::alive) camera.claim.add_owner_to(tenants, camera.name);
+  }
+  return tenants;
+}
+
+void Store::learn_of_unheard_agents(const Holdings& peers) {
+  std::vector<Tenant> tenants = peers.tenants.items;
+  std::erase_if(tenants, [this](const Tenant& tenant) { return agents_.is_heard_or_gone(tenant.agent.instance); });
+  recall(tenants);
+  for (const SilentAgent& agent : peers.silences.items) agents_.learn_of(agent, host_.now());
 }
 
 void Store::tell_forgotten(const StoredCamera& camera, const RangeSet& entries) {

@@ -65,6 +65,13 @@ class Store : private Ring::Observer {
   Chapters& chapters() { return chapters_; }
   AgentRoll& agents() { return agents_; }
   void note_goodbye(uint64_t agent_instance);  // all of its frames are saved
+  // For the facts. `tenants_edition()` rises whenever they may have changed.
+  std::vector<Tenant> tenants() const;
+  void recall(const std::vector<Tenant>& tenants);
+  void note_tenants_changed() { ++tenants_edition_; }
+  uint64_t tenants_edition() const { return tenants_edition_; }
+  std::vector<Tenant> unheard_tenants() const;
+  void learn_of_unheard_agents(const Holdings& peers);  // its own disk may be new
   TrailingReaders& trailing_readers() { return trailing_readers_; }
 
   void begin_draining() { draining_ = true; }
@@ -158,6 +165,7 @@ class Store : private Ring::Observer {
   std::unordered_map<uint32_t, std::set<std::pair<uint64_t, uint32_t>>> senders_;  // by camera id: writer and slot
   std::map<std::pair<uint32_t, Position>, MachineTime> unreadable_;  // by camera id and position: since when
   AgentRoll agents_;
+  uint64_t tenants_edition_ = 0;
   TrailingReaders trailing_readers_;
   std::deque<InMemory> live_;
   std::deque<InMemory> passing_;       // backlog and repair, kept only briefly

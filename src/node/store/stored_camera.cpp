@@ -8,88 +8,12 @@ namespace framealign {
 namespace {
 
 constexpr Position kEndOfLog{UINT64_MAX, 0};
-constexpr size_t kMostDisplaced = 8;
 
 Held estimate(const Shelf::Piece& piece) {
   return {piece.newest, ((piece.segment + 1) * kSegmentBytes) - 1, nullptr, piece.mean_payload_bytes};
 }
 
 }  // namespace
-
-ClaimAnswer NameClaim::decide(const Claim& claim, const Claimant& claimant, bool listened_long_enough) {
-  ClaimAnswer answer{.slot = claim.slot, .run = claim.run, .newest_run = newest_};
-  const bool asking = claim.run == 0;
-  const bool rival_alive = state_ == AgentState::alive && owner_.instance != claimant.instance;
-  if (asking && rival_alive) {
-    answer.verdict = ClaimVerdict::taken;
-    answer.namesake.value = owner_.name == claimant.name ? 1 : 0;
-    answer.reason = fmt::format(R"(agent "{}" already has the camera name "{}")", owner_.name, claim.camera);
-  } else if (asking && !listened_long_enough) {
-    answer.verdict = ClaimVerdict::too_soon;
-  } else if (!asking && tenure_of(claim.run) < tenure_of(newest_)) {
-    answer.verdict = ClaimVerdict::superseded;
-    answer.reason = fmt::format("another agent took over the camera name \"{}\"", claim.camera);
-  } else {
-    hand_to(claimant, claim.run);
-    state_ = AgentState::alive;
-    sole_store_ = claim.sole.value != 0;
-    note_run(claim.run);
-  }
-  return answer;
-}
-
-// An agent answers for the spool of its namesake before it, and for no other machine's.
-void NameClaim::hand_to(const Claimant& claimant, RunId run) {
-  if (state_ == AgentState::silent && owner_.name != claimant.name && owners_run_ != 0) {
-    if (displaced_.size() == kMostDisplaced) displaced_.erase(displaced_.begin());
-    displaced_.push_back({owner_, owners_run_});
-  }
-  std::erase_if(displaced_, [&](const Displaced& each) { return tenure_of(each.run) == tenure_of(run); });
-  if (run != 0 || owner_.name != claimant.name) owners_run_ = run;
-  owner_ = claimant;
-}
-
-void NameClaim::note_all_saved(const Claimant& agent, RunId run) {
-  std::erase_if(displaced_, [&](const Displaced& each) { return each.agent.name == agent.name && each.run <= run; });
-  const bool is_its_own = state_ == AgentState::unknown || owner_.instance == agent.instance;
-  if (!is_its_own || run == 0 || tenure_of(run) != tenure_of(newest_)) return;
-  owner_ = agent;
-  set_state(agent.writer, AgentState::released);
-}
-
-void NameClaim::note_account(const Claimant& agent, const Outstanding& outstanding) {
-  std::erase_if(displaced_, [&](const Displaced& each) {
-    const Position end{first_run_of(tenure_of(each.run) + 1), 0};
-    return each.agent.name == agent.name && outstanding.before.run != 0 && !outstanding.lists_any({}, end);
-  });
-}
-
-bool NameClaim::note_goodbye(uint64_t instance) {
-  const bool was_displaced =
-      std::erase_if(displaced_, [&](const Displaced& each) { return each.agent.instance == instance; }) > 0;
-  if (state_ != AgentState::silent || owner_.instance != instance) return was_displaced;
-  set_state(owner_.writer, AgentState::released);
-  return true;
-}
-
-std::vector<RunId> NameClaim::displaced_runs() const {
-  std::vector<RunId> runs;
-  runs.reserve(displaced_.size());
-  for (const Displaced& each : displaced_) runs.push_back(each.run);
-  return runs;
-}
-
-void NameClaim::note_run(RunId run) {
-  if (state_ == AgentState::released && tenure_of(run) > tenure_of(newest_)) state_ = AgentState::unknown;
-  newest_ = std::max(newest_, run);
-  if (run >= first_run_of(tenure_of(run))) newest_begun_ = std::max(newest_begun_, run);
-}
-
-void NameClaim::set_state(uint64_t writer, AgentState state) {
-  if (owner_.writer != writer) return;
-  state_ = state;
-  if (state == AgentState::released) released_by_ = std::exchange(owner_, {}).name;
-}
 
 void StoredCamera::note_entry(Position position, ClusterTime time) {
   constexpr size_t kRememberedRuns = 256;

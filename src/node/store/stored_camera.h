@@ -8,53 +8,11 @@
 #include "base/wire/store_messages.h"
 #include "node/store/demand.h"
 #include "node/store/log_index.h"
+#include "node/store/name_claim.h"
 #include "node/store/numbered_drafts.h"
 #include "node/store/shelf.h"
 
 namespace framealign {
-
-// Which agent has a camera's name, as far as one store can tell.
-class NameClaim {
- public:
-  struct Claimant {
-    uint64_t instance = 0;
-    std::string name;
-    uint64_t writer = 0;  // its session at this store
-  };
-
-  // `listened_long_enough`: an agent that has the name would have told this store by now.
-  ClaimAnswer decide(const Claim& claim, const Claimant& claimant, bool listened_long_enough);
-  void note_run(RunId run);
-  void set_state(uint64_t writer, AgentState state);  // ignored unless that session has the name
-
-  // The agent's word on its tenure, whichever session it comes by.
-  void note_all_saved(const Claimant& agent, RunId run);
-  void note_account(const Claimant& agent, const Outstanding& outstanding);
-  bool note_goodbye(uint64_t instance);  // whether that concerns this camera
-
-  std::vector<RunId> displaced_runs() const;  // as in Presence
-  AgentState state() const { return state_; }
-  bool sole_store() const { return sole_store_; }  // the agent writes nowhere else
-  RunId newest_run() const { return newest_begun_; }
-  const std::string& released_by() const { return released_by_; }  // an agent's name, while the state is `released`
-
- private:
-  struct Displaced {
-    Claimant agent;
-    RunId run = 0;
-  };
-
-  void hand_to(const Claimant& claimant, RunId run);
-
-  Claimant owner_;
-  RunId owners_run_ = 0;  // as in its last Claim
-  std::vector<Displaced> displaced_;
-  std::string released_by_;
-  AgentState state_ = AgentState::unknown;
-  bool sole_store_ = false;
-  RunId newest_ = 0;  // it may be a claim whose tenure has had no run yet
-  RunId newest_begun_ = 0;
-};
 
 struct StoredCamera {
   struct Item {

@@ -14,8 +14,14 @@ constexpr size_t kMostBytesLeftWaiting = size_t{640} << 10;  // within a socket'
 constexpr Duration kHurryTime = 200ms;
 constexpr size_t kMaxDroppedRanges = 1024;
 constexpr Duration kExpectFor = 3s;  // by then the agent has sent it directly
+constexpr RunId kRunLimit = uint64_t{1} << 63;
 constexpr size_t kMostExpected = 16384;
 constexpr size_t kMaxAgentSlots = 2 * kMaxCamerasPerAgent;  // those that run, and those that its spool holds
+
+std::string host_of(const Link& link) {
+  const std::string peer = link.peer_address();
+  return Address::parse(peer).value_or(Address{peer}).host;
+}
 
 }  // namespace
 
@@ -26,7 +32,7 @@ WriterSession::WriterSession(Host& host, Store& store, Relays& relays, Link& lin
       link_(link),
       from_agent_(hello.purpose == Purpose::publish),
       age_of_(std::move(age_of)),
-      claimant_{hello.instance, hello.name, store.add_writer(*this)},
+      claimant_{{hello.instance, hello.name, host_of(link)}, store.add_writer(*this)},
       last_heard_(host.now()) {
   set_silent(false);
 }
@@ -58,7 +64,7 @@ Result<> WriterSession::handle(const Claim& claim, Bytes& /*payload*/) {
   const Result<Slot*> bound = find_slot(claim.slot);
   const size_t limit = from_agent_ ? kMaxAgentSlots : kMaxCamerasPerNode;
   if (slots_.size() >= limit && !bound) return failure("a link has at most {} cameras", limit);
-  if (claim.run >= uint64_t{1} << 63) return failure("a run id must be below 2^63");
+  if (claim.run >= kRunLimit) return failure("a run id must be below 2^63");
   const auto opened = store_.open_camera(claim.camera, Store::Use::writing);
   if (!opened) return failure("{}", opened.error());
   StoredCamera& camera = **opened;
@@ -70,23 +76,47 @@ Result<> WriterSession::handle(const Claim& claim, Bytes& /*payload*/) {
     answer.newest_ns.value = static_cast<uint64_t>(camera.last_time().value_or(ClusterTime{}).time_since_epoch() / 1ns);
     if (claim.run == 0) answer.saved_drafts.items = camera.drafts.ever_saved(camera.saved);
     wire::send(link_, answer);
+    store_.note_tenants_changed();
     camera.tell_presence();
   }
   return {};
 }
 
 Result<> WriterSession::handle(const Release& release, Bytes& /*payload*/) {
+  if (from_agent_ && release.slot == kEarlierAgents) settle_earlier_agents();
+  store_.note_tenants_changed();
   if (const Result<Slot*> bound = find_slot(release.slot)) {
     set_state(*(*bound)->camera, AgentState::released);
     store_.forget_sender(*(*bound)->camera, claimant_.writer, release.slot);
   }
-  StoredCamera* camera = store_.find_camera(release.camera);
-  if (camera != nullptr && from_agent_ && link_.peer().may(Action::publish, release.camera)) {
-    camera->claim.note_all_saved(claimant_, release.run);
-    camera->tell_presence();
+  if (from_agent_ && release.run != 0 && release.run < kRunLimit && link_.peer().may(Action::publish, release.camera)) {
+    if (const Result<StoredCamera*> camera = store_.open_camera(release.camera, Store::Use::writing)) {
+      (*camera)->claim.note_all_saved(claimant_, release.run);
+      (*camera)->tell_presence();
+    }
   }
   std::erase_if(slots_, [&](const Slot& slot) { return slot.number == release.slot; });
   return {};
+}
+
+// That is a goodbye on their behalf, which other stores can then learn of.
+void WriterSession::settle_earlier_agents() {
+  std::set<uint64_t> settled;
+  std::set<uint64_t> barred;
+  for (const Tenant& tenant : store_.tenants()) {
+    if (!tenant.agent.shares_spool_with(claimant_)) continue;
+    if (!link_.peer().may(Action::publish, tenant.camera)) {
+      barred.insert(tenant.agent.instance);
+    } else if (tenant.agent.instance != claimant_.instance) {
+      settled.insert(tenant.agent.instance);
+    } else if (StoredCamera* camera = store_.find_camera(tenant.camera);
+               std::ranges::count(slots_, camera, &Slot::camera) == 0 && camera->claim.forget(claimant_.instance)) {
+      camera->tell_presence();
+    }
+  }
+  for (const uint64_t instance : settled) {
+    if (!barred.contains(instance)) store_.note_goodbye(instance);
+  }
 }
 
 Result<> WriterSession::handle(const Put& put, Bytes& payload) { return take(put, payload, nullptr); }
@@ -151,7 +181,7 @@ Result<> WriterSession::handle(const Account& account, Bytes& /*payload*/) {
   for (const Numbering& numbering : account.numbered.items) {
     if (auto added = camera.drafts.add(numbering); !added) return added;
   }
-  camera.claim.note_account(claimant_, account.outstanding);
+  if (camera.claim.note_account(claimant_, account.outstanding)) store_.note_tenants_changed();
   if (tenure_of(account.outstanding.before.run) >= tenure_of(camera.outstanding.before.run))
     camera.outstanding = account.outstanding;
   camera.tell_presence();
@@ -172,6 +202,10 @@ Result<> WriterSession::handle(const Survey& survey, Bytes& /*payload*/) {
   if (auto read = store_.require_history(); !read) return read;
   Holdings holdings = store_.holdings(survey.cameras);
   holdings.departed_agents.items = store_.agents().departed_among(survey.silent_agents.items);
+  if (survey.wants_tenants.value != 0) {
+    holdings.tenants.items = store_.unheard_tenants();
+    holdings.silences.items = store_.agents().recent_silences(host_.now());
+  }
   if (wire::encoded_size(holdings) > kMaxBodyBytes) return failure("the survey's answer is too large");
   wire::send(link_, holdings);
   return {};
@@ -185,7 +219,7 @@ Result<> WriterSession::handle(const Heartbeat& /*heartbeat*/, Bytes& /*payload*
 
 Result<> WriterSession::handle(const Goodbye& /*goodbye*/, Bytes& /*payload*/) {
   if (!std::exchange(on_roll_, false)) return {};
-  store_.agents().note_left(claimant_.name);
+  store_.agents().note_left(claimant_.machine());
   store_.note_goodbye(claimant_.instance);
   return {};
 }
@@ -199,8 +233,8 @@ void WriterSession::set_silent(bool silent) {
   silent_ = silent;
   if (!from_agent_) return;
   if (std::exchange(on_roll_, !silent) == silent) {
-    silent ? store_.agents().note_silent(claimant_.name, claimant_.instance, host_.now())
-           : store_.agents().note_heard(claimant_.name, claimant_.instance);
+    silent ? store_.agents().note_silent(claimant_.machine(), claimant_.instance, host_.now())
+           : store_.agents().note_heard(claimant_);
   }
   for (const Slot& slot : slots_) set_state(*slot.camera, silent ? AgentState::silent : AgentState::alive);
 }

@@ -125,6 +125,7 @@ class Barrier final : public Output, private Feeds::Observer {
       // It has stopped just short of where a silent machine may have begun a run.
       if (const auto silence = feed->supply.silence(host_.now()); silence && is_cut_short)
         track.note_unheard_from(rules_.sealed, silence->of_its_own);
+      if (records && feed->supply.may_be_on_a_missing_machine()) track.note_unheard_from(rules_.sealed, false);
       // A running camera is bound to have later frames, but a take that is over is meant to be whole.
       if ((is_behind && has_more_to_give(*feed)) || (records && lacks_end_of_take(*feed))) {
         track.close_short(group_, feed->supply.newest_run());
@@ -154,6 +155,7 @@ class Barrier final : public Output, private Feeds::Observer {
     std::tie(cursor_.released_era, cursor_.released) =
         live() ? std::tie(era_, rules_.sealed) : std::tie(released_era, released);
     cursor_.cluster = cluster_;
+    cursor_.records = !live() && !schedule_->is_replay();
     cursor_.present_era = std::max(rules_.present_era, rules_.coming_era);
     cursor_.tracks.resize(feeds_.all().size());
     for (const Feed& feed : feeds_.all()) cursor_.tracks[feed.track.camera().number] = feed.track.state();
@@ -218,6 +220,14 @@ class Barrier final : public Output, private Feeds::Observer {
       return track.subscribed() && reached < time &&
              (has_some || std::ranges::any_of(feed->supply.holders(), expects_some));
     });
+  }
+
+  void stop_waiting_for_machines() override {
+    for (Feed* feed : feeds_.active()) feed->patience.stop_waiting_for_machines();
+  }
+
+  bool has_passed_silent_machine() const override {
+    return std::ranges::any_of(feeds_.active(), [](Feed* feed) { return feed->patience.has_passed_silent_machine(); });
   }
 
   std::optional<ClockReading> now() const override {
@@ -317,6 +327,7 @@ class Barrier final : public Output, private Feeds::Observer {
     }
     delay_ = options_.auto_delay ? std::min(cursor.delay, options_.delay) : cursor.delay;
     cluster_ = cursor.cluster;
+    if (cursor.records) options_.rewind = 0ns;
     rules_.present_era = cursor.present_era;
     if (cluster_ != 0) origin_ = Origin::unknown;
     note_time_used();

@@ -201,13 +201,16 @@ bool CameraFetcher::speaks_of_latest_tenure(const Presence& presence) const {
 
 void CameraFetcher::merge_presence() {
   spread_ = 0;
+  std::vector<RunId> displaced;
   for (const Holder& holder : holders_) {
     if (!holder.presence) continue;
     newest_run_ = std::max(newest_run_, holder.presence->newest_run);
     // By the time that a recorder gets there, every disk that knew of this run may be gone.
     if (const RunId run = track_.state().progress.run; run != 0 && newest_run_ > run) track_.note_run(newest_run_);
     spread_ = std::max(spread_, holder.presence->spread.value);
+    std::ranges::copy(holder.presence->displaced, std::back_inserter(displaced));
   }
+  track_.note_displaced(std::move(displaced));
   agent_ = AgentState::unknown;
   for (const Holder& holder : holders_) {
     // A store that the next agent never called says `released` for good.
@@ -217,10 +220,12 @@ void CameraFetcher::merge_presence() {
   }
   track_.note_agent(agent_, newest_run_);
   if (auto silence = present_silence()) {
-    // A machine that comes and goes has not told of the runs from before either.
+    // A machine that comes and goes has not told of the runs from before either. And a store that has restarted,
+    // and answers first, dates the silence too late.
     const auto earlier = this->silence(host_.now());
     if (earlier && earlier->began_while_idle && (silence->of_its_own || host_.now() - earlier->since < kLeastHistory))
-      silence = Silence{earlier->since, silence->of_its_own};
+      silence = Silence{silence->began_while_idle ? std::min(earlier->since, silence->since) : earlier->since,
+                        silence->of_its_own};
     silence_ = silence;
     silence_counts_until_ = MachineTime::max();
   } else {
@@ -245,11 +250,21 @@ std::optional<CameraFetcher::Silence> CameraFetcher::present_silence() const {
     return is_witness(holder) && !holder.unheard_since && holder.listening_since < since;
   };
   if (silences.size() < kCopies && std::ranges::any_of(holders_, hears_it)) return std::nullopt;
-  return Silence{since, agent_ == AgentState::released};
+  const auto misses_its_own = [&](const Holder& holder) {
+    return is_witness(holder) && holder.unheard_since && holder.presence->of_another.value == 0;
+  };
+  return Silence{since, agent_ == AgentState::released && std::ranges::any_of(holders_, misses_its_own)};
 }
 
 std::optional<CameraFetcher::Silence> CameraFetcher::silence(MachineTime now) const {
   return now < silence_counts_until_ ? silence_ : std::nullopt;
+}
+
+bool CameraFetcher::may_be_on_a_missing_machine() const {
+  const auto misses_one = [](const Holder& holder) {
+    return holder.presence && holder.presence->lacks_a_machine.value != 0;
+  };
+  return agent_ == AgentState::unknown && std::cmp_greater_equal(std::ranges::count_if(holders_, misses_one), kCopies);
 }
 
 std::optional<Position> CameraFetcher::first_on_offer() {

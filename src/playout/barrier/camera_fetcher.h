@@ -64,6 +64,7 @@ class CameraFetcher {
   ReaderLink* source() const { return source_; }
   AgentState agent() const { return agent_; }
   std::optional<Silence> silence(MachineTime now) const;  // it lasts until the machine has had time to tell of its runs
+  bool may_be_on_a_missing_machine() const;  // nobody knows where it is, and some machine has not come back
   RunId newest_run() const { return newest_run_; }
   uint64_t spread() const { return spread_; }
   uint64_t deliveries() const { return deliveries_; }

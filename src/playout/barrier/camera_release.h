@@ -86,6 +86,8 @@ class CameraRelease {
   void note_forgotten_runs();   // there may have been some that no store can tell of
   void note_gone(Range range);  // a store had these entries
   void note_agent(AgentState agent, RunId newest_run);
+  void note_displaced(std::vector<RunId> runs) { displaced_ = std::move(runs); }  // as in Presence
+  void note_overlap(Position from) { overlap_ = from; }  // the rest of that tenure is left out for a spare's frames
   // A silent machine may have captured runs from then on. It is `its_own` if the camera was last there.
   void note_unheard_from(ClusterTime time, bool its_own) {
     unheard_from_ = time;
@@ -201,6 +203,7 @@ class CameraRelease {
   void name_later_runs(RunId newest_run, GapReason reason, Group& group);
   void forget_subscription(Group& group);
   void name_unseen(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const;
+  void name_dropped_apart(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const;
   void name_by_arrival(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const;
   void add_gap(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const;
   void note_any_new_agent(const Progress& progress, const Hole& hole, Group& group);
@@ -223,6 +226,7 @@ class CameraRelease {
   GapReason reason_for_shed(const EntryHeader& header, bool came_late) const;
   GapReason reason_for_unseen(GapReason reason, ClusterTime from, ClusterTime through) const;
   GapReason reason_for_later_runs() const;
+  GapReason reason_for_displaced(RunId run, GapReason reason) const;
   bool knows_next_frame(RunId newest_run) const;
   bool may_have_unheard_runs() const;
   void retire_windows(Group& group, RunId newest_run, bool blind);
@@ -243,6 +247,8 @@ class CameraRelease {
   LostEnd lost_end_;
   bool agent_is_alive_ = false;
   std::vector<RunId> released_runs_;  // each is the last of its tenure; from the one that has been reached
+  std::vector<RunId> displaced_;
+  Position overlap_;
   ClusterTime unheard_from_ = ClusterTime::max();
   bool own_machine_is_unheard_ = false;
   ClusterTime expired_through_{};

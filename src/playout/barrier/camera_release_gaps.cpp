@@ -341,7 +341,7 @@ void CameraRelease::name_hole(const Progress& progress, const Hole& hole, Group&
 
   if (!same_run) {
     const bool displaced = tenure_of(progress.run) < tenure_of(hole.resume.run);
-    name_rest_of_run(progress, displaced && reason != GapReason::expired ? GapReason::source_ended : reason, group);
+    name_rest_of_run(progress, displaced ? reason_for_displaced(progress.run, reason) : reason, group);
     name_runs_before(hole.resume.run, progress.run, reason_for_unseen(reason, progress.last_time, hole.reach), group);
   }
 
@@ -491,8 +491,24 @@ void CameraRelease::name_runs_before(RunId end, RunId after, GapReason reason, G
   name(end, end);
 }
 
-// Frames that the agent dropped get their own reason. It drops by GOP, so its indexes serve as seqs.
+// A spare does not end the run of a machine that may still have frames of it.
+GapReason CameraRelease::reason_for_displaced(RunId run, GapReason reason) const {
+  if (reason == GapReason::expired) return reason;
+  const bool may_go_on = std::ranges::count(displaced_, tenure_of(run), tenure_of) > 0;
+  return may_go_on ? GapReason::late : GapReason::source_ended;
+}
+
+// Where two machines had the camera at once, the one that is left out would break the order.
 void CameraRelease::name_unseen(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const {
+  if (overlap_.run == 0 || tenure_of(run) != tenure_of(overlap_.run) || Position{run, last} < overlap_)
+    return name_dropped_apart(group, run, first, last, reason);
+  if (Position{run, first} < overlap_)
+    name_dropped_apart(group, run, std::exchange(first, overlap_.index), overlap_.index - 1, reason);
+  name_dropped_apart(group, run, first, last, GapReason::unsynced);
+}
+
+// Frames that the agent dropped get their own reason. It drops by GOP, so its indexes serve as seqs.
+void CameraRelease::name_dropped_apart(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const {
   while (const auto dropped = dropped_.first_from({run, first})) {
     if (dropped->run != run || dropped->first > last) break;
     if (dropped->first > first) name_by_arrival(group, run, first, dropped->first - 1, reason);

@@ -144,21 +144,25 @@ class CompleteSchedule final : public Schedule {
     moment.view = &parts_.view;
     if (moment.is_replay) moment.saved_before_restart = parts_.feeds.saved_before_restart();
     moment.opened_at = rewound(parts_.view, now.cluster.estimate, now.machine - parts_.opened_at);
-    if (options.patience != kWhileHistoryLasts) return moment;
-    moment.limit = kSilenceLimit;
-    // One that keeps unaligned frames is given a backlog however late it comes, and somebody is waiting for a replay.
-    moment.waits_for_history = !options.keep_unaligned && !moment.is_replay;
     const std::vector<Feed*>& feeds = parts_.feeds.active();
-    for (const Feed* feed : feeds) last_on_air_ = std::max(last_on_air_, feed->supply.last_agent_progress());
-    if (now.machine - last_on_air_ <= moment.limit) return moment;
-    for (Feed* feed : feeds) {
-      const ClusterTime last = feed->track.reach_of_hand();
-      if (last <= moment.sealed) continue;
-      // Gaps alone wait for a heartbeat.
-      const ClusterTime enough = std::max(last, moment.sealed + kHeartbeatInterval);
-      moment.ended_show_reaches = std::max(moment.ended_show_reaches, std::min(enough, asked_until_));
+    if (options.patience == kWhileHistoryLasts) {
+      moment.limit = kSilenceLimit;
+      // One that keeps unaligned frames is given a backlog however late it comes, and somebody waits for a replay.
+      moment.waits_for_history = !options.keep_unaligned && !moment.is_replay;
+      for (const Feed* feed : feeds) last_on_air_ = std::max(last_on_air_, feed->supply.last_agent_progress());
+      moment.show_has_ended = now.machine - last_on_air_ > moment.limit;
     }
+    const auto went_down = [](const Feed* feed) { return feed->patience.went_down_with_stores(); };
+    if (moment.show_has_ended || std::ranges::any_of(feeds, went_down)) moment.hands_reach = reach_of_hands();
     return moment;
+  }
+
+  ClusterTime reach_of_hands() const {
+    const ClusterTime sealed = parts_.rules.sealed;
+    ClusterTime last{};
+    for (const Feed* feed : parts_.feeds.active()) last = std::max(last, feed->track.reach_of_hand());
+    // Gaps alone wait for a heartbeat.
+    return last <= sealed ? ClusterTime{} : std::min(std::max(last, sealed + kHeartbeatInterval), asked_until_);
   }
 
   bool review(const Now& now, bool holes_only) {

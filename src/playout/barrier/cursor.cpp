@@ -54,6 +54,7 @@ std::optional<Cursor> take_cursor(ByteView bytes) {
     return std::nullopt;
   if (!bytes.empty() && !wire::take(bytes, cursor.cluster)) return std::nullopt;
   if (!bytes.empty() && !wire::take(bytes, cursor.present_era)) return std::nullopt;
+  if (!bytes.empty() && !wire::take(bytes, cursor.records)) return std::nullopt;
   for (TrackState& track : cursor.tracks) track.forgotten_before = implied_forgotten_before(track);
   for (const auto& [number, forgotten_before, lapse, wound_back_from] : supplements.items) {
     if (number >= cursor.tracks.size()) return std::nullopt;
@@ -87,6 +88,7 @@ std::vector<std::byte> encode_cursor(const Cursor& cursor) {
   wire::append(bytes, cursor.released);
   wire::append(bytes, cursor.cluster);
   wire::append(bytes, cursor.present_era);
+  wire::append(bytes, cursor.records);
   wire::encode_into(Seal{.checksum = hash_of(ByteView(bytes).subspan(seal_size))}, bytes.data());
   return bytes;
 }

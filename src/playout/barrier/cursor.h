@@ -77,6 +77,7 @@ struct Cursor {
   ClusterTime released{};
   uint64_t cluster = 0;      // after that: whose frames it counts; 0 if unknown
   uint32_t present_era = 0;  // and then the newest era that it had seen, or 0
+  bool records = false;      // and whether it is a recorder, as a rewound output is once it has caught up
 };
 
 std::vector<std::byte> encode_cursor(const Cursor& cursor);

@@ -38,6 +38,10 @@ bool off_air(const CameraFetcher& supply, AgentState agent, RunId last_run) {
   return agent != AgentState::silent && (agent != AgentState::alive || supply.newest_run() <= last_run);
 }
 
+bool is_only_asked(const CameraFetcher::Holder& holder) {
+  return holder.presence && holder.presence->asking.value != 0;
+}
+
 ClusterTime last_time_of(CameraRelease& track) {
   return std::max(track.outlook().stop.last_time, track.state().windows.front().from);
 }
@@ -96,10 +100,13 @@ bool awaits_only_copy(CameraRelease& track, const CameraFetcher& supply, const S
                       const GiveUpPolicy::Moment& moment) {
   if (answers.missing == 0 || next_has_expired(track, supply, answers.horizon)) return false;
   // The agent's word ends with the agent. But a store that has lost its disk stays catching up while another is away.
-  const bool may_have_been_saved = answers.catching_up > 0 && track.outlook().hole &&
+  // And two that went away since then may have both copies.
+  const bool both_may_be_away =
+      answers.missing >= kCopies && answers.missing_for < moment.cluster_now - last_time_of(track);
+  const bool may_have_been_saved = (answers.catching_up > 0 || both_may_be_away) && track.outlook().hole &&
                                    !track.dropped().contains(Range::of(track.outlook().stop.next()));
   if (!may_have_been_saved && !hole_was_saved(track, supply)) return false;
-  const bool history_will_end = moment.ended_show_reaches == ClusterTime{};
+  const bool history_will_end = !moment.show_has_ended || moment.hands_reach == ClusterTime{};
   return (moment.waits_for_history && history_will_end) || answers.absent_for < moment.limit;
 }
 
@@ -155,6 +162,19 @@ bool may_have_forgotten_runs(CameraRelease& track, const CameraFetcher& supply, 
   return from < answers.horizon && restarted >= std::min(kCopies, supply.holders().size());
 }
 
+// How far the rings reached when they were last read, if this camera was running then.
+std::optional<ClusterTime> stop_of_all_stores(CameraRelease& track, const CameraFetcher& supply) {
+  if (supply.agent() != AgentState::unknown || is_between_runs(track.outlook().stop)) return std::nullopt;
+  ClusterTime found_until{};
+  for (const CameraFetcher::Holder& holder : supply.holders()) {
+    if (holder.presence)
+      found_until = std::max(found_until, ClusterTime(Duration(holder.presence->found_until_ns.value)));
+  }
+  const ClusterTime last_time = track.outlook().stop.last_time;
+  const bool was_running = found_until - kEncoderAllowance < last_time && last_time < found_until + kHorizonSlack;
+  return was_running ? std::optional(found_until) : std::nullopt;
+}
+
 // A camera that is off the air may begin a run at any moment, and on a silent machine nobody would hear of it.
 ClusterTime idle_through(const CameraRelease& track, const CameraFetcher& supply, const StorePoll::Answers& answers,
                          const GiveUpPolicy::Moment& moment) {
@@ -188,10 +208,15 @@ bool GiveUpPolicy::keeps_hole(CameraRelease& track, const CameraFetcher& supply)
          (supply.agent() == AgentState::alive || !hole->followed);
 }
 
-// No further than the hole, if there is one: the stores have what follows it.
 void GiveUpPolicy::forfeit_through(ClusterTime time, bool expired, CameraRelease& track,
                                    const CameraFetcher& supply) const {
   track.note_forfeited_through(time, expired);
+  move_on_through(time, expired, track, supply);
+}
+
+// No further than the hole, if there is one: the stores have what follows it.
+void GiveUpPolicy::move_on_through(ClusterTime time, bool expired, CameraRelease& track,
+                                   const CameraFetcher& supply) const {
   const std::optional<CameraRelease::Hole> hole = track.outlook().hole;
   if (hole && hole->due <= time + (expired ? kHorizonSlack : 0s) && !keeps_hole(track, supply)) {
     track.give_up_before(hole->resume, expired ? GapReason::expired : GapReason::late);
@@ -214,6 +239,7 @@ void GiveUpPolicy::watch_agent(CameraRelease& track, const CameraFetcher& supply
   // We may have missed the machine's silence, and it asks for the name before it can tell of its run.
   if (newest_run_ && out_of_touch_for(supply, now) > kWidenAfter) out_of_touch_at_ = now;
   if (agent == AgentState::alive) back_at_ = std::max(back_at_, out_of_touch_at_);
+  watch_asking(supply, now);
   if (agent == AgentState::unknown) return;
   const AgentState before = std::exchange(last_known_agent_, agent);
   if (agent != AgentState::silent) {
@@ -228,16 +254,52 @@ void GiveUpPolicy::watch_agent(CameraRelease& track, const CameraFetcher& supply
   }
 }
 
+// Frames that wait for the name get their run just after it is granted. But an agent with no clock may ask for ever.
+void GiveUpPolicy::watch_asking(const CameraFetcher& supply, MachineTime now) {
+  if (std::ranges::none_of(supply.holders(), is_only_asked)) {
+    if (now > run_is_due_by_) asking_since_.reset();
+    return;
+  }
+  if (!asking_since_) asking_since_ = now;
+  run_is_due_by_ = std::min(now + kWidenAfter, *asking_since_ + kAbsenceWait);
+}
+
 void GiveUpPolicy::watch_displaced(CameraRelease& track, const CameraFetcher& supply, const Moment& moment) {
-  awaits_displaced_ = displaced_machine_may_send(track, supply, moment);
+  const bool may_send = displaced_machine_may_send(track, supply, moment);
+  awaits_displaced_ = may_send && (waits_for_machines_ || moment.now - last_news_ < kQuietWait);
   const CameraRelease::Outlook& outlook = track.outlook();
-  if (awaits_displaced_ && outlook.hole && tenure_of(outlook.hole->resume.run) > tenure_of(outlook.stop.run))
+  if (may_send && outlook.hole && tenure_of(outlook.hole->resume.run) > tenure_of(outlook.stop.run))
     takeover_ = {tenure_of(outlook.hole->resume.run), outlook.hole->due};
 }
 
-bool GiveUpPolicy::would_displace_spare(const EntryHeader& header) const {
-  return tenure_of(header.run) < takeover_.tenure &&
-         header.bundle_time + header.bundle_size * header.rate.period() > takeover_.from;
+// That loses nothing only if it keeps unaligned frames: its place in the log stays where the backlog will begin.
+bool GiveUpPolicy::passes_silent_machine(CameraRelease& track, const CameraFetcher& supply, const Moment& moment) {
+  if (waits_for_machines_ || !track.keeps_unaligned() || !moment.everyone_is_asked) return false;
+  const std::optional<CameraFetcher::Silence> silence = supply.silence(moment.now);
+  if (!silence || !silence->of_its_own || supply.agent() == AgentState::alive) return false;
+  if (track.outlook().hole && !keeps_hole(track, supply)) return false;
+  has_passed_silent_machine_ = true;
+  track.give_up_through(rewound(*moment.view, moment.cluster_now, kEncoderAllowance));
+  return true;
+}
+
+bool GiveUpPolicy::passes_stop_of_stores(CameraRelease& track, const CameraFetcher& supply, const Moment& moment) {
+  const std::optional<ClusterTime> stopped_at = moment.is_replay ? stop_of_all_stores(track, supply) : std::nullopt;
+  went_down_with_stores_ = stopped_at.has_value();
+  if (!stopped_at) return false;
+  const ClusterTime saved_then = std::min(moment.hands_reach, *stopped_at + kHorizonSlack);
+  if (track.outlook().watermark >= saved_then) return false;
+  move_on_through(saved_then, false, track, supply);
+  return true;
+}
+
+bool GiveUpPolicy::would_displace_spare(const EntryHeader& header) {
+  if (tenure_of(header.run) >= takeover_.tenure ||
+      header.bundle_time + header.bundle_size * header.rate.period() <= takeover_.from)
+    return false;
+  const Position start{header.run, header.bundle_first()};
+  overlap_ = tenure_of(overlap_.run) == tenure_of(header.run) ? std::min(overlap_, start) : start;
+  return true;
 }
 
 bool GiveUpPolicy::has_long_waited(MachineTime now) const {
@@ -258,6 +320,7 @@ bool GiveUpPolicy::shows_no_life(const CameraFetcher& supply, const StorePoll::A
 
 GiveUpPolicy::Outcome GiveUpPolicy::review(CameraRelease& track, CameraFetcher& supply, const Moment& moment) {
   watch_agent(track, supply, moment.now);
+  track.note_overlap(overlap_);
   const CameraRelease::Outlook outlook = track.outlook();
   const auto on_offer = supply.first_on_offer();
   const std::optional<Position> missing_until = outlook.hole ? outlook.hole->resume : track.missing_end();
@@ -283,7 +346,7 @@ GiveUpPolicy::Outcome GiveUpPolicy::review(CameraRelease& track, CameraFetcher& 
     stuck_since_ = moment.now;
     age_when_stuck_ = moment.cluster_now - last_time_of(track);
     poll_.restart();
-    abandoned_ = doubt_is_named_ = false;
+    abandoned_ = doubt_is_named_ = went_down_with_stores_ = false;
   }
   // A member that was gone before the output was opened holds no run from after that.
   const bool since_opening =
@@ -361,8 +424,10 @@ GiveUpPolicy::Outcome GiveUpPolicy::judge_answers(CameraRelease& track, const Ca
   const bool must_move_on = outlook.watermark < answers.at_risk && answers.missing_for > kQuietWait;
   if (!heard_enough && waited < moment.limit && !must_move_on) return Outcome::waiting;
   // An agent that was paused or cut off ends the old run before it can tell of those that began meanwhile.
-  const bool just_back = between_runs && back_at_ && moment.now - *back_at_ < kQuietWait;
+  const bool just_back =
+      between_runs && ((back_at_ && moment.now - *back_at_ < kQuietWait) || moment.now < run_is_due_by_);
   if (!outlook.hole && just_back && outlook.watermark >= answers.at_risk) return Outcome::waiting;
+  if (heard_enough && !abandoned_ && passes_silent_machine(track, supply, moment)) return Outcome::gave_up;
   const bool is_off_air =
       between_runs && heard_enough && !agent_may_call && off_air(supply, last_known_agent_, outlook.stop.run);
   if (outlook.hole ? abandoned_ && keeps_hole(track, supply) : (abandoned_ || is_off_air) && !track.missing_end()) {
@@ -393,6 +458,8 @@ GiveUpPolicy::Outcome GiveUpPolicy::judge_loss(CameraRelease& track, const Camer
     const Duration wait = !hole && supply.agent() == AgentState::alive ? kQuietWait : kWidenAfter;
     return is_lost || history_runs_out || overdue || quiet > wait ? Outcome::ask_everyone : Outcome::waiting;
   }
+
+  if (nobody_has_it && passes_stop_of_stores(track, supply, moment)) return Outcome::gave_up;
 
   const bool overwritten = last_time < answers.horizon;
   const bool will_not_return = never_coming_ || (overwritten && supply.agent() != AgentState::alive);
@@ -428,8 +495,8 @@ GiveUpPolicy::Outcome GiveUpPolicy::give_up(CameraRelease& track, const CameraFe
     forfeit_through(answers.at_risk, expired, track, supply);
   } else if (out_of_patience) {
     track.give_up_through(too_old);  // the hole's later frames have not been waited for
-  } else if (overdue && outlook.watermark < moment.ended_show_reaches) {
-    track.give_up_through(moment.ended_show_reaches);  // no history will run out now
+  } else if (overdue && moment.show_has_ended && outlook.watermark < moment.hands_reach) {
+    move_on_through(moment.hands_reach, false, track, supply);  // no history will run out now
   } else {
     return Outcome::waiting;
   }

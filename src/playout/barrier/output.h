@@ -83,6 +83,11 @@ class Output {
   // that is to end at `time` must go on while this holds.
   virtual bool owes_frames_before(ClusterTime /*time*/) { return false; }
 
+  // For a recorder that is about to end. It goes on to a spare's frames, and names what the machine before may have.
+  // With `keep_unaligned`, it also passes a silent machine, whose frames its cursor can still get.
+  virtual void stop_waiting_for_machines() {}
+  virtual bool has_passed_silent_machine() const { return false; }  // for that reason
+
   virtual std::optional<ClockReading> now() const = 0;
   virtual const View& view() const = 0;
   virtual std::string problem() const = 0;           // empty, or why no node can be used, such as a refused key

@@ -1,0 +1,81 @@
+#include <gtest/gtest.h>
+
+#include "cluster/links/placement.h"
+#include "show/encoder.h"
+
+// Five nodes, of which the two without a seat hold a camera and then go away.
+namespace framealign::rig {
+namespace {
+
+class AbsentHolders : public testing::Test {
+ protected:
+  AbsentHolders() {
+    rig.add_node("d");
+    rig.add_node("e");
+    rig.world.run_for(8s);
+    const View view = rig.seats[0].node->report().view;
+    for (int number = 0; camera.empty(); ++number) {
+      const std::vector<const Member*> ranked = rank_members(view, std::to_string(number));
+      if (ranked[0]->name >= "d" && ranked[1]->name >= "d") camera = std::to_string(number);
+    }
+    encoder.emplace(machine, camera);
+  }
+
+  void switch_holders_off() {
+    for (const size_t seat : {3, 4}) rig.seats[seat].computer->lose_power();
+  }
+
+  void switch_holders_on() {
+    for (const size_t seat : {3, 4}) rig.start_node(seat);
+    rig.world.run_for(30s);
+  }
+
+  Rig rig{uint64_t{4} << 30};
+  Machine& machine = rig.on_air(rig.add_machine("neighbour"));
+  std::string camera;
+  std::optional<Encoder> encoder;
+};
+
+TEST_F(AbsentHolders, ARecorderWaitsForThemThoughTheAgentHasBeenReplaced) {
+  encoder->begin_take();
+  rig.world.run_for(2s);
+  Viewer& recorder = rig.add_viewer({.cameras = {camera}, .mode = OutputMode::complete});
+  rig.world.run_for(3s);
+  encoder->taken.clear();
+  recorder.computer.cut_off();
+  rig.world.run_for(10s);
+  const std::vector<Position> frames = encoder->taken;
+  rig.world.run_for(3s);
+  switch_holders_off();
+  machine.kill_agent();
+  machine.start_agent();
+  rig.world.run_for(3s);
+  encoder->begin_take();
+  rig.world.run_for(3s);
+  recorder.computer.heal();
+  rig.world.run_for(kSilenceLimit + 1min);
+  switch_holders_on();
+  ASSERT_GT(frames.size(), 400);
+  EXPECT_EQ(Fates(recorder.groups, frames).released, frames.size());
+}
+
+TEST_F(AbsentHolders, AReplayWaitsForATakeThatTheOthersWereCutOffFrom) {
+  machine.computer.cut_off({[&](const sim::Computer& other) { return other.name() < "d"; }});
+  rig.world.run_for(5s);
+  encoder->begin_take();
+  rig.world.run_for(4s);
+  encoder->end_take();
+  rig.world.run_for(4s);
+  machine.computer.heal();
+  rig.world.run_for(8s);
+  switch_holders_off();
+  rig.world.run_for(8s);
+  const Viewer& replay = rig.add_viewer({.cameras = {camera}, .mode = OutputMode::complete, .rewind = 27s});
+  rig.world.run_for(20s);
+  switch_holders_on();
+  ASSERT_GT(encoder->saved, 100);
+  EXPECT_EQ(Fates(replay.groups, encoder->taken).released, encoder->taken.size());
+}
+
+}  // namespace
+}  // namespace framealign::rig

@@ -1,0 +1,220 @@
+#include <gtest/gtest.h>
+
+#include "show/encoder.h"
+
+// What a recorder does about a machine that may have frames in its spool, once another agent has come.
+namespace framealign::rig {
+namespace {
+
+class Successor : public testing::Test {
+ protected:
+  Successor() {
+    machine.spool.size_limit = uint64_t{4} << 30;
+    stage.begin_take();
+    rig.world.run_for(2s);
+    recorder = &record(false);
+    keeper = &record(true);
+    stage.taken.clear();
+  }
+
+  Viewer& record(bool keep_unaligned) {
+    Viewer& viewer = rig.add_viewer(
+        {.cameras = {"healthy", "stage"}, .mode = OutputMode::complete, .keep_unaligned = keep_unaligned});
+    rig.world.run_for(3s);
+    return viewer;
+  }
+
+  void die_with_a_backlog() {
+    machine.computer.cut_off();
+    rig.world.run_for(12s);
+    stage.hang();
+    rig.world.run_for(3s);
+    machine.kill_agent();
+  }
+
+  void crash() {
+    machine.kill_agent();
+    stage.hang();
+    rig.world.run_for(1s);
+  }
+
+  void move_to_spare() {
+    stand_in.begin_take();
+    rig.world.run_for(8s);
+  }
+
+  void come_back() {
+    machine.computer.heal();
+    machine.start_agent();
+    rig.world.run_for(20s);
+  }
+
+  void restart_nodes_in_turn(bool wiped = false) {
+    for (size_t seat = 0; seat < rig.seats.size(); ++seat) {
+      rig.seats[seat].computer->lose_power();
+      if (wiped) rig.seats[seat].drive->contents() = {};
+      rig.start_node(seat);
+      ASSERT_TRUE(rig.world.run_until([&] { return rig.seats[seat].node->report().ready; }, 30s));
+      rig.world.run_for(1s);
+    }
+  }
+
+  bool keeps_up(const Viewer& viewer) const {
+    const auto frame = std::prev(healthy.taken.end(), 6 * Encoder::kFramesPerSecond);
+    return viewer.got(frame->first, frame->second);
+  }
+
+  void expect_both_to_keep_up() const {
+    EXPECT_TRUE(keeps_up(*recorder));
+    EXPECT_TRUE(keeps_up(*keeper));
+  }
+
+  void expect_the_backlog_recorded() const {
+    ASSERT_GT(stage.taken.size(), 500);
+    for (const Viewer* each : {recorder, keeper})
+      EXPECT_EQ(Fates(each->groups, stage.taken).released, stage.taken.size());
+    expect_both_to_keep_up();
+  }
+
+  Rig rig{uint64_t{4} << 30};
+  Machine& healthy = rig.on_air(rig.add_machine("healthy"));
+  Machine& machine = rig.on_air(rig.add_machine("neighbour"));
+  Machine& spare = rig.on_air(rig.add_machine("spare"));
+  Encoder stage{machine, "stage"};
+  Encoder stand_in{spare, "stage"};
+  Viewer* recorder = nullptr;
+  Viewer* keeper = nullptr;
+};
+
+TEST_F(Successor, NodesThatRestartRememberADisplacedMachine) {
+  die_with_a_backlog();
+  move_to_spare();
+  restart_nodes_in_turn();
+  rig.world.run_for(15s);
+  come_back();
+  expect_the_backlog_recorded();
+}
+
+TEST_F(Successor, NodesThatRestartBeforeTheSpareBeginsKnowWhomItDisplaces) {
+  die_with_a_backlog();
+  restart_nodes_in_turn();
+  move_to_spare();
+  rig.world.run_for(15s);
+  come_back();
+  expect_the_backlog_recorded();
+}
+
+TEST_F(Successor, NodesThatAreWipedInTurnLearnOfItFromTheOthers) {
+  die_with_a_backlog();
+  move_to_spare();
+  restart_nodes_in_turn(true);
+  rig.world.run_for(15s);
+  come_back();
+  expect_the_backlog_recorded();
+}
+
+TEST_F(Successor, ASpareUnderTheMachinesNameDoesNotAnswerForItsSpool) {
+  spare.kill_agent();
+  die_with_a_backlog();
+  spare.agent_name = machine.agent_name;
+  spare.start_agent();
+  rig.world.run_for(3s);
+  move_to_spare();
+  come_back();
+  expect_the_backlog_recorded();
+}
+
+// A known issue: a camera has one place in its log, and the spare's frames lie behind these.
+TEST_F(Successor, DISABLED_ABacklogThatComesAfterTheWaitIsStillGiven) {
+  die_with_a_backlog();
+  move_to_spare();
+  rig.world.run_for(kSilenceLimit);
+  come_back();
+  const Fates fates(keeper->groups, stage.taken);
+  EXPECT_EQ(fates.released + fates.unaligned, stage.taken.size());
+}
+
+TEST_F(Successor, ADisplacedMachineThatIsBackWithNothingHoldsUpNobody) {
+  crash();
+  move_to_spare();
+  ASSERT_FALSE(keeps_up(*recorder));
+  come_back();
+  expect_both_to_keep_up();
+}
+
+TEST_F(Successor, NorDoesItAtANodeThatWasDownWhileItCalled) {
+  crash();
+  move_to_spare();
+  recorder->computer.cut_off();
+  rig.seats[1].computer->lose_power();
+  come_back();
+  machine.computer.lose_power();
+  rig.start_node(1);
+  rig.world.run_for(5s);
+  recorder->computer.heal();
+  rig.world.run_for(20s);
+  expect_both_to_keep_up();
+}
+
+TEST_F(Successor, AnAgentThatIsBackWithoutItsCameraHoldsUpNobody) {
+  crash();
+  come_back();
+  expect_both_to_keep_up();
+}
+
+TEST_F(Successor, NorDoesOneThatRestartedInACutJustAfterATake) {
+  stage.end_take();
+  rig.world.run_for(500ms);
+  machine.computer.cut_off();
+  rig.world.run_for(10s);
+  machine.kill_agent();
+  come_back();
+  expect_both_to_keep_up();
+}
+
+TEST_F(Successor, TheFramesOfAMachineThatWentOnBesideItsSpareAreUnsynced) {
+  machine.computer.cut_off();
+  rig.world.run_for(6s);
+  move_to_spare();
+  const std::vector<Position> spares = stand_in.taken;
+  const std::vector<Position> firsts = stage.taken;
+  machine.computer.heal();
+  rig.world.run_for(20s);
+  for (const Viewer* each : {recorder, keeper}) {
+    const Fates fates(each->groups, firsts);
+    EXPECT_EQ(fates.reasons, std::set{GapReason::unsynced});
+    EXPECT_EQ(fates.unmentioned + fates.repeated, 0);
+    EXPECT_GT(fates.released, 5 * Encoder::kFramesPerSecond);
+    EXPECT_EQ(Fates(each->groups, spares).released, spares.size());
+  }
+}
+
+TEST_F(Successor, ARecorderThatIsToEndGoesOnToTheSpareAndCallsTheBacklogLate) {
+  die_with_a_backlog();
+  move_to_spare();
+  const std::vector<Position> spares = stand_in.taken;
+  keeper->output->stop_waiting_for_machines();
+  rig.world.run_for(3s);
+  EXPECT_EQ(Fates(keeper->groups, spares).released, spares.size());
+  EXPECT_EQ(Fates(keeper->groups, stage.taken).reasons, std::set{GapReason::late});
+  EXPECT_FALSE(keeper->output->has_passed_silent_machine());
+}
+
+TEST_F(Successor, WithNoSpareItPassesTheMachineAndCanStillGetItsBacklog) {
+  die_with_a_backlog();
+  keeper->output->stop_waiting_for_machines();
+  rig.world.run_for(3s);
+  EXPECT_TRUE(keeps_up(*keeper));
+  EXPECT_TRUE(keeper->output->has_passed_silent_machine());
+  keeper->computer.lose_power();
+  come_back();
+  const Viewer& resumed =
+      rig.add_viewer({.mode = OutputMode::complete, .keep_unaligned = true, .cursor = keeper->output->cursor()});
+  rig.world.run_for(10s);
+  const Fates before(keeper->groups, stage.taken);
+  const Fates after(resumed.groups, stage.taken);
+  EXPECT_EQ(before.released + after.released + after.unaligned, stage.taken.size());
+}
+
+}  // namespace
+}  // namespace framealign::rig
