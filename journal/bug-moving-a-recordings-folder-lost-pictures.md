@@ -10,13 +10,13 @@ The folder of a show file's recording was renamed, to put a take aside. 160 of 5
 The recorder failed at its next write. Its restart found no checkpoint, and began at the present.
 
 ## Fix
-It makes the folder again, and goes on as it does when one file is moved away.
+It makes and locks the folder again before any write, and goes on as it does when one file is moved away.
 
 ## Test
 `test_moving_the_folder_away_stops_no_camera`, which failed before the fix.
 
 ## What was tried
-Nothing else.
+The first fix only made the folder at each checkpoint. A model that tested it started a second recorder there, which was not refused, and the two ruined each other's files. A Ctrl-C before the next checkpoint also still failed. The test now starts a second recorder, and `test_a_recorder_whose_folder_has_just_been_moved_still_reaches_its_stop` has the other case.
 
 ## Cost
-The pictures up to the next keyframe are in neither file, and are listed. The lock stays on the old folder until the recorder restarts.
+The pictures up to the next keyframe are in neither file, and are listed.

@@ -115,12 +115,22 @@ class TakesTest(unittest.TestCase):
         time.sleep(0.3)
         away = self.take.rename(self.cluster.folder / "away")
         wait_until(lambda: recorder.poll() is not None or (self.take / "cam.2.mp4").exists(), "it has noticed")
+        self.assertEqual(self.record("cam 2>/dev/null").wait(PATIENCE), 2, "a second recorder is refused")
         last = self.stop(recorder)
         before, after = numbers_in(away / "cam.mp4"), numbers_in(self.take / "cam.2.mp4")
         rows = csv.DictReader((self.take / "gaps.csv").read_text().splitlines())
         listed = sum(int(row["frames"]) for row in rows if row["in_file"] == "no")
         self.assertGreater(after[-1] - Camera.b_frames, last)
         self.assertEqual(len(set(range(before[0], after[-1] - Camera.b_frames)) - set(before + after)), listed)
+
+    def test_a_recorder_whose_folder_has_just_been_moved_still_reaches_its_stop(self) -> None:
+        self.roll(Camera("cam"))
+        recorder = self.record("cam")
+        self.wait_until_it_grows(self.take / "cam.mp4", 2)
+        time.sleep(0.3)
+        self.take.rename(self.cluster.folder / "away")
+        last = self.stop(recorder)
+        self.assertGreater(numbers_in(self.take / "cam.2.mp4")[-1], last)
 
     def test_a_full_disk_leaves_a_file_that_plays_and_goes_on(self) -> None:
         self.roll(Camera("cam", audio=True))

@@ -1,16 +1,13 @@
 #include "media/out/record.h"
 
-#include <fcntl.h>
 #include <fmt/ranges.h>
-#include <sys/file.h>
 
 #include <algorithm>
 #include <cmath>
 
 #include "base/core/name_pattern.h"
-#include "base/files/descriptor.h"
-#include "base/files/durable.h"
 #include "media/out/camera_scout.h"
+#include "media/out/folder_lock.h"
 #include "media/out/recording.h"
 #include "playout/barrier/cursor.h"
 
@@ -53,12 +50,13 @@ Result<Checkpoint> load_or_begin(const Selection& selection, const RecordOptions
 class Recorder {
  public:
   Recorder(Feed& feed, Selection selection, const RecordOptions& options, Checkpoint& state, Recording& recording,
-           Duration rewind)
+           FolderLock& lock, Duration rewind)
       : feed_(feed),
         selection_(std::move(selection)),
         options_(options),
         state_(state),
         recording_(recording),
+        lock_(lock),
         scout_(feed, selection_.output.name),
         begins_in_the_past_(state.start != ClusterTime{} || rewind > 0ns) {}
 
@@ -70,11 +68,11 @@ class Recorder {
     while (!done()) {
       if (auto stepped = step(); !stepped) return stepped;
       if (feed_.host().now() < due && !recording_.holds_much()) continue;
-      if (auto saved = recording_.checkpoint(dropped_, false); !saved) return saved;
+      if (auto saved = checkpoint(false); !saved) return saved;
       due = feed_.host().now() + kCheckpointInterval;
       if (due > patient_until && !std::exchange(warned, true)) warn_of_absent_cameras();
     }
-    return recording_.checkpoint(dropped_, true).and_then([this] { return finish(); });
+    return checkpoint(true).and_then([this] { return finish(); });
   }
 
  private:
@@ -281,13 +279,20 @@ class Recorder {
     }
   }
 
-  Result<> save() const { return save_checkpoint(options_.to.folder, state_, true); }
+  Result<> save() const {
+    return lock_.hold().and_then([this] { return save_checkpoint(options_.to.folder, state_, true); });
+  }
+
+  Result<> checkpoint(bool last) {
+    return lock_.hold().and_then([&] { return recording_.checkpoint(dropped_, last); });
+  }
 
   Feed& feed_;
   Selection selection_;
   const RecordOptions& options_;
   Checkpoint& state_;
   Recording& recording_;
+  FolderLock& lock_;
   CameraScout scout_;
   bool begins_in_the_past_;
   bool must_scout_ = false;
@@ -305,10 +310,8 @@ Result<> record(const Selection& selection, const RecordOptions& options) {
   const Destination& to = options.to;
   if (auto named = selection.places(); !named) return tl::unexpected(named.error());
   if (std::error_code error; options.is_retired() && !std::filesystem::exists(to.folder, error) && !error) return {};
-  if (auto made = make_folder(to.folder); !made) return made;
-  const Result<Descriptor> lock = Descriptor::open(to.folder, O_RDONLY | O_DIRECTORY);
-  if (!lock) return tl::unexpected(lock.error());
-  if (::flock(lock->get(), LOCK_EX | LOCK_NB) != 0) return failure("another recorder is using {}", to.folder.string());
+  FolderLock lock(to.folder);
+  if (auto held = lock.hold(); !held) return held;
   const WallTime began(std::chrono::system_clock::now().time_since_epoch());
   Result<Checkpoint> state = load_or_begin(selection, options, began);
   if (!state) return tl::unexpected(state.error());
@@ -327,7 +330,7 @@ Result<> record(const Selection& selection, const RecordOptions& options) {
   for (const FileState& file : state->files) so_far.cameras.push_back(file.reel.camera);
   return Feed::open(so_far, output).and_then([&](const std::unique_ptr<Feed>& feed) {
     return Recording::open(*feed, to, *state).and_then([&](const std::unique_ptr<Recording>& recording) {
-      return Recorder(*feed, selection, options, *state, *recording, output.rewind).run();
+      return Recorder(*feed, selection, options, *state, *recording, lock, output.rewind).run();
     });
   });
 }

@@ -4,8 +4,6 @@
 #include <atomic>
 #include <thread>
 
-#include "base/files/durable.h"
-
 namespace framealign::media {
 namespace {
 
@@ -99,7 +97,6 @@ Result<> Recording::checkpoint(const std::set<size_t>& dropped, bool last) {
 // Rows go first, and the checkpoint last, so whatever a file's mark counts on is there.
 Result<> Recording::write(const std::set<size_t>& dropped, bool last) {
   held_bytes_ = 0;
-  if (auto made = make_folder(to_.folder); !made) return made;  // it may have been moved away
   give_up_moved_files();
   state_.noted_until = std::max(state_.noted_until, instant_);
   const size_t count = state_.files.size();
