@@ -75,6 +75,20 @@ class ShowRecordingsTest(unittest.TestCase):
         self.wait_for_problem("give it a new `to`")
         self.wait_until_it_has(self.file, self.studio.number_now())
 
+    def test_a_wrong_format_that_was_taken_can_be_mended(self) -> None:
+        self.roll(Camera("cam"))
+        self.begin_recording()
+        (self.cluster.folder / "show.toml").write_text("# nothing\n")
+        self.gateway.send_signal(signal.SIGHUP)
+        wait_until(lambda: not any("record" in each for each in processes_under(self.gateway.pid).values()), "it ends")
+        time.sleep(1)
+        self.write_show("take", 'format = "mov"\n')
+        self.gateway.send_signal(signal.SIGHUP)
+        self.wait_for_problem("other cameras or options")
+        self.write_show("take")
+        self.gateway.send_signal(signal.SIGHUP)
+        self.wait_until_it_has(self.file, self.studio.number_now())
+
     def test_a_take_that_is_behind_is_finished_though_the_show_is_now_empty(self) -> None:
         booth = self.studio.shell("exec framealign agent --name booth --socket booth.sock")
         wait_until((self.cluster.folder / "booth.sock").exists, "the second agent listens")

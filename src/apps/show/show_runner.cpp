@@ -106,11 +106,8 @@ void ShowRunner::load() {
     return;
   }
   if (!follower_) begin_reporting();
-  const Result<std::string> kept = read_private_file(options_.last_good);
-  const std::optional<Plan> last_good = kept ? wire::decode<Plan>(bytes_of(*kept)) : std::nullopt;
-  const Result<Plan> plan = ask_for_plan().and_then([&](const Plan& next) {
-    return check_recordings_go_on(last_good.value_or(Plan()), next).map([&] { return next; });
-  });
+  const Result<Plan> plan = ask_for_plan().and_then(
+      [&](const Plan& next) { return supervisor_->check_recordings_go_on(share_of(next)).map([&] { return next; }); });
   if (phase_ != Phase::running) return;
   if (plan) {
     report_.problem.clear();
@@ -121,7 +118,10 @@ void ShowRunner::load() {
     if (!saved) host_->log(Severity::warning, "cannot keep a copy of the show: " + saved.error());
     return;
   }
-  if (!has_plan_ && last_good) adopt(*last_good);
+  if (!has_plan_) {
+    const Result<std::string> kept = read_private_file(options_.last_good);
+    if (const auto old = kept ? wire::decode<Plan>(bytes_of(*kept)) : std::nullopt) adopt(*old);
+  }
   report_.problem = fmt::format("{}; it runs {}", plan.error(), has_plan_ ? "the last good file" : "none of the show");
   host_->log(Severity::error, report_.problem);
 }
@@ -130,23 +130,12 @@ void ShowRunner::begin_reporting() {
   follower_.emplace(*host_, options_.nodes, Hello{.name = options_.machine, .instance = report_.instance}, [] {});
 }
 
-bool ShowRunner::is_ours(const Task& task) const {
-  return task.machine == options_.machine && task.runner == options_.runner;
-}
-
-// `record` would refuse the folder, and nothing would be recorded.
-Result<> ShowRunner::check_recordings_go_on(const Plan& before, const Plan& after) const {
-  for (const Task& task : after.tasks) {
-    const auto differs = [&](const Task& old) { return is_ours(old) && changes_its_files(old, task); };
-    std::error_code reported_by_the_recorder;
-    const fs::path folder = options_.file.parent_path() / task.place;
-    if (!is_ours(task) || std::ranges::none_of(before.tasks, differs) ||
-        !fs::exists(folder / "record.state", reported_by_the_recorder))
-      continue;
-    return failure("{}: output {}: a recording keeps its format and no_audio; to change them, give it a new `to`",
-                   options_.file.string(), task.name);
-  }
-  return {};
+std::vector<Task> ShowRunner::share_of(const Plan& plan) const {
+  std::vector<Task> tasks;
+  std::ranges::copy_if(plan.tasks, std::back_inserter(tasks), [this](const Task& task) {
+    return task.machine == options_.machine && task.runner == options_.runner;
+  });
+  return tasks;
 }
 
 // Only framealign-media knows its commands' options. The tasks are tended while it reads the file.
@@ -186,8 +175,7 @@ void ShowRunner::name_uncovered_cameras(const Plan& plan, Task& task) const {
 }
 
 void ShowRunner::adopt(const Plan& plan) {
-  std::vector<Task> tasks;
-  std::ranges::copy_if(plan.tasks, std::back_inserter(tasks), std::bind_front(&ShowRunner::is_ours, this));
+  std::vector<Task> tasks = share_of(plan);
   for (Task& task : tasks) name_uncovered_cameras(plan, task);
   report_.roll = plan.roll();
   report_.digest = 0;

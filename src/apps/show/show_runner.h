@@ -39,8 +39,7 @@ class ShowRunner {
   void run();
   void load();
   void begin_reporting();
-  bool is_ours(const Task& task) const;
-  Result<> check_recordings_go_on(const Plan& before, const Plan& after) const;
+  std::vector<Task> share_of(const Plan& plan) const;
   Result<Plan> ask_for_plan();
   void name_uncovered_cameras(const Plan& plan, Task& task) const;
   void adopt(const Plan& plan);

@@ -63,6 +63,20 @@ Supervisor::Running::Running(RealHost& host, const Task& first)
       command(host, name),
       encoder(host, name + "'s encoder") {}
 
+// `record` would refuse the folder, and nothing would be recorded.
+Result<> Supervisor::check_recordings_go_on(const std::vector<Task>& tasks) {
+  if (!saved_takes_) load_takes();
+  for (const Task& task : tasks) {
+    const auto found = running_.find(key_of(task));
+    if (found == running_.end() || !changes_its_files(found->second.last_task, task)) continue;
+    const bool works = found->second.is_unfinished && found->second.command.failure().empty();
+    if (std::error_code error; works && fs::exists(options_.folder / task.place / "record.state", error))
+      return failure("output {}: a recording keeps its format and no_audio; to change them, give it a new `to`",
+                     task.name);
+  }
+  return {};
+}
+
 void Supervisor::follow(const std::vector<Task>& tasks) {
   if (!saved_takes_) load_takes();
   const MachineTime now = host_.now();

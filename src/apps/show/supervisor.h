@@ -23,8 +23,9 @@ class Supervisor {
 
   Supervisor(RealHost& host, Options options) : host_(host), options_(std::move(options)) {}
 
-  void follow(const std::vector<Task>& tasks);  // touches only what has changed
-  void stop();                                  // all, within seconds; recordings are finished after the next start
+  Result<> check_recordings_go_on(const std::vector<Task>& tasks);  // if it were to follow these
+  void follow(const std::vector<Task>& tasks);                      // touches only what has changed
+  void stop();  // all, within seconds; recordings are finished after the next start
   void tend();
   bool is_idle() const;
   std::vector<TaskReport> report() const;
