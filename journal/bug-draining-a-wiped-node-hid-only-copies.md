@@ -16,7 +16,7 @@ It does not leave until then, and `drain` refuses, naming the absent node.
 `NodeReports.AWipedNodeDoesNotLeaveWhileAnAbsentOneMayHaveOnlyCopies`, which failed before the fix.
 
 ## What was tried
-Nothing else.
+The first fix left `finish` blind while such a node was draining, since that state hid its catching up. A model that tested it found that. `Finish.WaitsForAnAbsentNodeWhileAWipedOneDrains` has it.
 
 ## Cost
 To retire two dead nodes, both must be started empty first.

@@ -18,5 +18,7 @@ A failing task is excused only if it is known to be live. A task with no output 
 ## What was tried
 Keeping the list made status call every machine stopped after a clean end. It now compares nothing once all have said goodbye. Asking instead that some runner be online hid a show of which nothing had started.
 
+A model that tested the fix found two more ways, both mended: a gateway that was never reloaded with the file that has the recording (`WaitsForAGatewayThatRunsAnOlderShowFile`), and a stopped one, once the cameras had left status after 10 minutes. Two others are known issues: a spare that follows a gateway which was stopped, and nodes that restart after every agent and gateway has stopped.
+
 ## Cost
 An output that the show file expects, and that has not reported for 10 minutes, must be named to `--without`, even if it is a live one.

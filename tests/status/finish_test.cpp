@@ -130,7 +130,27 @@ TEST(Finish, WaitsForAGatewayThatWasStoppedBeforeTheCameras) {
     overview.cameras = {{.name = "stage", .silence = 10s}};
     EXPECT_THAT(WindDown().awaited(overview),
                 ElementsAre(HasSubstr(stopped_for > 10s ? "the show file expects truck;" : WindDown::kCounting)));
+    overview.cameras.clear();  // as they are in time
+    EXPECT_THAT(WindDown().awaited(overview), ElementsAre(HasSubstr("the show file expects truck;")));
   }
+}
+
+TEST(Finish, WaitsForAGatewayThatRunsAnOlderShowFile) {
+  MadeUpShow show(0);
+  show.runners.push_back({.name = "truck", .instance = 1, .runner = Runner::gateway, .digest = 7});
+  show.nodes[0].roll = {show.time_of_day(), {{"truck", Runner::gateway, 8}}};
+  EXPECT_THAT(WindDown().awaited(show.step()), ElementsAre(HasSubstr("the show file expects truck;")));
+  show.runners[0].digest = 8;
+  EXPECT_THAT(WindDown().awaited(show.step()), awaits_nobody());
+}
+
+TEST(Finish, WaitsForAnAbsentNodeWhileAWipedOneDrains) {
+  Overview overview = MadeUpShow(0).step();
+  overview.nodes[0].state = NodeState::down;
+  overview.nodes[1].state = NodeState::draining;
+  EXPECT_THAT(WindDown().awaited(overview), awaits_nobody());
+  overview.nodes[1].store.catching_up_with = {"node1"};
+  EXPECT_THAT(WindDown().awaited(overview), ElementsAre(HasSubstr("node1 may hold only copies")));
 }
 
 TEST(Finish, NamesACameraThatARecordersKeyDoesNotCover) {

@@ -85,8 +85,10 @@ bool is_of_an_earlier_release(const std::vector<std::byte>& encoded, size_t size
   }
   if constexpr (std::is_same_v<T, NodeReport>) {
     const NodeReport report = *wire::decode<NodeReport>(encoded);
-    const size_t through_votes = encoded.size() - wire::encoded_size(report.namesakes);
-    of_an_earlier_release = size == through_votes || size + wire::encoded_size(report.votes) == through_votes;
+    const size_t through_namesakes = encoded.size() - wire::encoded_size(report.unreached);
+    const size_t through_votes = through_namesakes - wire::encoded_size(report.namesakes);
+    of_an_earlier_release =
+        size == through_namesakes || size == through_votes || size + wire::encoded_size(report.votes) == through_votes;
   }
   if constexpr (std::is_same_v<T, Holdings>) {
     const Holdings holdings = *wire::decode<Holdings>(encoded);

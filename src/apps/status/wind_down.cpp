@@ -18,9 +18,13 @@ bool may_lack_frames(const TaskReport& task, const Overview& overview) {
   });
 }
 
-bool was_stopped_in_the_show(const RunnerStatus& runner, const Overview& overview) {
-  return runner.report.runner == Runner::gateway && runner.latest.goodbye &&
-         std::ranges::any_of(overview.cameras, [&](const auto& camera) { return camera.silence < runner.silence; });
+// A gateway that runs another file, or was stopped in the show, may not have recorded.
+bool has_run(const ShowPart& part, const RunnerStatus& runner, const Overview& overview) {
+  if (runner.report.runner != part.runner || runner.report.name != part.machine) return false;
+  const auto outlasted_it = [&](const CameraStatus& camera) { return camera.silence < runner.silence; };
+  const bool was_stopped =
+      runner.latest.goodbye && (overview.cameras.empty() || std::ranges::any_of(overview.cameras, outlasted_it));
+  return part.runner == Runner::agent || (runner.report.digest == part.digest && !was_stopped);
 }
 
 }  // namespace
@@ -68,10 +72,7 @@ std::vector<std::string> WindDown::awaited_recorders(const Overview& overview, C
 std::vector<std::string> WindDown::awaited_by_the_show_file(const Overview& overview) const {
   std::set<std::string> unheard;
   for (const ShowPart& part : overview.roll.parts) {
-    const auto runs_it = [&](const RunnerStatus& runner) {
-      return runner.report.runner == part.runner && runner.report.name == part.machine &&
-             !was_stopped_in_the_show(runner, overview);
-    };
+    const auto runs_it = [&](const RunnerStatus& runner) { return has_run(part, runner, overview); };
     if (std::ranges::none_of(overview.runners, runs_it) && !overview.went_silent.contains(part.machine))
       unheard.insert(part.machine);
   }
@@ -94,7 +95,8 @@ std::vector<std::string> WindDown::awaited_nodes(const Overview& overview) const
   for (const NodeStatus& node : overview.nodes) {
     if (node.state == NodeState::down && !given_up_.contains(node.name)) silent.push_back(node.name);
     if (node.state == NodeState::starting) awaited.push_back(fmt::format("node {} is starting", node.name));
-    may_have_lost_a_disk |= node.state == NodeState::catching_up || node.state == NodeState::ring_lost;
+    may_have_lost_a_disk |= node.state == NodeState::catching_up || node.state == NodeState::ring_lost ||
+                            (node.state == NodeState::draining && !node.store.catching_up_with.empty());
   }
   // A saved frame had two disks, so one that is out of sight hides nothing.
   if (silent.size() >= kCopies || (may_have_lost_a_disk && !silent.empty())) {
