@@ -50,12 +50,14 @@ void Shortage::choose_live_limit(const Sample& sample) {
     return span.live_waited && span.rate > 0 && span.rate * kShareToStay < sample.live_rate;
   });
   if (too_small) {
-    live_limit_ = kShareToStay * mean;
+    live_limit_ = first_limit_ = kShareToStay * mean;
     spans_.clear();
   } else if (!sample.behind) {
     live_limit_.reset();
   } else if (live_limit_) {
-    live_limit_ = std::max(*live_limit_, kShareToReturn * mean);
+    // One that is plainly larger than it seemed, as when it was recovering from an outage, needs no margin for that.
+    const bool misjudged = kShareToReturn * mean > first_limit_;
+    if (misjudged) live_limit_ = std::max(*live_limit_, kShareToStay * mean);
   }
 }
 

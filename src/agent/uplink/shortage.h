@@ -45,6 +45,7 @@ class Shortage {
   Duration usual_path_queue_{};  // as two copies began
   Duration hold_{};
   std::optional<double> live_limit_;
+  double first_limit_ = 0;  // as cameras were last left out
   std::deque<Span> spans_;
   MachineTime span_began_;
   uint64_t span_bytes_ = 0;
