@@ -108,16 +108,20 @@ void Connection::send_handshake() {
   Computer& there = *server_computer_;
   bool lost = !here.reaches(there) || !there.reaches(here);
   Duration round_trip{};
+  handshake_wait_ = {};
   if (&here != &there) {
-    for (const LinkDirection* lane : {&here.up, &there.down, &there.up, &here.down}) {
+    for (LinkDirection* lane : {&here.up, &there.down, &there.up, &here.down}) {
       round_trip += lane->draw_delay(scheduler, false);
-      lost = lost || lane->loses_packet(scheduler);
+      // A computer's own queue lets a new flow go first.
+      if (lane->queue_limit || lane == &here.down || lane == &there.down)
+        handshake_wait_ += lane->pass(scheduler.now(), 0) - scheduler.now();
+      lost = lost || lane->loses_packet(scheduler) || lane->room(scheduler.now()) == 0;
     }
   }
   if (lost) {
     send_handshake_.schedule(scheduler.now() + kHandshakeTimeout * (1 << handshakes_++));
   } else {
-    finish_handshake_.schedule(scheduler.now() + round_trip);
+    finish_handshake_.schedule(scheduler.now() + round_trip + handshake_wait_);
   }
 }
 
@@ -134,8 +138,8 @@ void Connection::finish_handshake() {
   server_.process = listening->process;
   server_.wake.set_owner(&server_.process->state());
   server_.wake.schedule(world_.now());
-  server_.incoming.start();
-  client_.incoming.start();
+  server_.incoming.start(handshake_wait_);
+  client_.incoming.start(handshake_wait_);
 }
 
 void Connection::accept() {

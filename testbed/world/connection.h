@@ -52,6 +52,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   End server_;
   std::string failure_;
   int handshakes_ = 0;
+  Duration handshake_wait_{};  // in the queues of capped lanes
   bool released_ = false;
   std::list<std::shared_ptr<Connection>>::iterator place_;
   MethodEvent<Connection, &Connection::send_handshake> send_handshake_;

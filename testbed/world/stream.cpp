@@ -77,9 +77,9 @@ void Stream::limit_rate(std::optional<double> bytes_per_second) {
   if (flow_) flow_->limit_pacing(bytes_per_second);
 }
 
-void Stream::start() {
+void Stream::start(Duration handshake_wait) {
   started_ = true;
-  least_round_trip_ = TcpFlow::idle_round_trip(from_, to_);
+  least_round_trip_ = TcpFlow::idle_round_trip(from_, to_) + handshake_wait;
   last_heard_ = scheduler_.now();
   transmit();
 }

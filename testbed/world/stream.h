@@ -53,8 +53,8 @@ class Stream : private TcpFlow::Ends {
   size_t queued_bytes() const;
   LinkFacts facts() const;
   void limit_rate(std::optional<double> bytes_per_second);
-  void start();  // once connected
-  void close();  // after what was written
+  void start(Duration handshake_wait);  // once connected
+  void close();                         // after what was written
   // The writer died: what it had not handed to the kernel is lost, and after a power loss so is what the kernel had.
   void truncate(bool kernel_survives);
   void stop();

@@ -149,6 +149,20 @@ TEST_F(PairedLinks, BothWaysGoOnAsSoonAsAnOutageEnds) {
   EXPECT_FALSE(client.closed || server.closed);
 }
 
+// Nothing is acknowledged for a while, just as in an outage.
+TEST_F(PairedLinks, ALinkThatWaitsBehindAnothersBurstStaysWhereItIs) {
+  a.up.mbps = 5;
+  a.up.queue_limit = 1s;
+  connect(false);
+  for (int burst = 0; burst < 5; ++burst, world.run_for(2s)) {
+    for (int message = 0; message < 50; ++message, world.run_for(10ms)) client.send(*link, 500);
+    a.up.pass(world.now(), 90'000);
+    for (int message = 0; message < 50; ++message, world.run_for(10ms)) client.send(*link, 500);
+  }
+  EXPECT_EQ(server.received, client.sent);
+  EXPECT_EQ(world.count_of("link_paired"), 0);
+}
+
 TEST_F(PairedLinks, ClosingSendsWhatWasQueued) {
   connect(true);
   client.send(*link, 500000);

@@ -197,10 +197,20 @@ void Sender::review(Duration lag) {
   lag_ = lag;
   const bool one_copy = shortage_.one_copy();
   const std::optional<double> live_limit = shortage_.live_limit();
-  shortage_.update(sample(now), now);
+  const Shortage::Sample latest = sample(now);
+  shortage_.update(latest, now);
+  renew_starved_links(latest, now);
   if (shortage_.one_copy() && !one_copy) host_.count("uplink_one_copy");
   if (shortage_.live_limit() != live_limit) choose_live_cameras(now);
   send_all();
+}
+
+// A queue of our own lengthens the round trip too, but the links then carry more than the cameras need.
+void Sender::renew_starved_links(const Shortage::Sample& sample, MachineTime now) {
+  carried_.note(carried_bytes_ += sample.carried, now);
+  if (!sample.live_waits || carried_.per_second() >= sample.live_rate) return;
+  if (std::ranges::none_of(stores_, [&](const auto& item) { return item.second->lost_packets_lately(now); })) return;
+  for (const auto& [name, store] : stores_) store->renew_if_path_has_grown();
 }
 
 void Sender::choose_live_cameras(MachineTime now) {

@@ -7,6 +7,7 @@
 #include "agent/uplink/backlog_budget.h"
 #include "agent/uplink/outbox.h"
 #include "agent/uplink/shortage.h"
+#include "base/core/recent_rate.h"
 #include "cluster/links/member_links.h"
 #include "time/clock/cluster_clock.h"
 
@@ -40,6 +41,7 @@ class Sender {
   bool uplink_overflows(MachineTime now) const;
   bool sends_once(const Outbox::Waiting& waiting, bool urgent, MachineTime now) const;
   Shortage::Sample sample(MachineTime now);
+  void renew_starved_links(const Shortage::Sample& sample, MachineTime now);
   void choose_live_cameras(MachineTime now);
 
   Host& host_;
@@ -49,6 +51,8 @@ class Sender {
   std::vector<Outbox*> outboxes_;
   BacklogBudget budget_;
   Shortage shortage_;
+  uint64_t carried_bytes_ = 0;
+  RecentRate carried_;
   double input_rate_ = 0;
   Duration lag_{};
   bool live_waits_ = false;

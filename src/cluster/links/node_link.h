@@ -26,6 +26,7 @@ class NodeLink : private Link::Handler {
   void move_to(const Address& address);
   // Any other node that answers at its address is hung up on.
   void expect(std::string name) { expected_name_ = std::move(name); }
+  bool renew_if_path_has_grown() { return up_ && link_->renew_if_path_has_grown(); }  // see PairedLink
 
   bool up() const { return up_; }
   // Differs for each connection. Nothing that was said on an earlier one still holds.

@@ -28,9 +28,13 @@ constexpr uint64_t kMostSpares = uint64_t{1} << 20;  // a spare's ticket is the 
 
 bool is(const Message& message, MessageType type) { return message.type == static_cast<uint8_t>(type); }
 
+bool has_grown(const LinkFacts& path, Duration round_trip) {
+  return round_trip >= 2 * path.least_round_trip + kUsualWaits;
+}
+
 // A queue on the path means that it is full, and that waiting is right.
 bool a_spare_would_help(const LinkFacts& path) {
-  return path.least_round_trip < kFarthestQuickStart && path.round_trip < 2 * path.least_round_trip + kUsualWaits;
+  return path.least_round_trip < kFarthestQuickStart && !has_grown(path, path.round_trip);
 }
 
 // With nothing to follow it, a lone packet is acknowledged late, and its loss is found only by the timer.
@@ -43,6 +47,11 @@ bool is_stuck(const LinkFacts& path, Duration still_for) {
 // Not even TCP's probe for a lost tail was answered.
 bool is_cut(const LinkFacts& path, Duration still_for) {
   return path.in_flight_bytes > 0 && still_for >= 3 * path.round_trip + 2 * kDelayedAcknowledgement;
+}
+
+// Only the spare's congestion control knows the path's present length.
+bool is_outgrown(const LinkFacts& path, const Link& spare) {
+  return path.unsent_bytes > 0 && has_grown(path, path.round_trip) && has_grown(path, spare.facts().least_round_trip);
 }
 
 void add_totals(LinkFacts& totals, const LinkFacts& more) {
@@ -82,6 +91,17 @@ void PairedLink::ask_for_spare() {
   if (!a_spare_would_help(sending_->link->facts())) return;
   dial_until_ = now + kTimeToOpen;
   look_soon();
+}
+
+bool PairedLink::renew_if_path_has_grown() {
+  const MachineTime now = host_.now();
+  if (token_ == 0 || now < dial_until_ + kLongestDialing) return false;
+  const Duration round_trip = sending_->link->facts().round_trip;
+  if (!has_grown(newest().link->facts(), round_trip)) return false;
+  host_.count("link_renewed");
+  renew_until_ = dial_until_ = now + kTimeToOpen + kRoundTripsToOpen * round_trip;
+  look_soon();
+  return true;
 }
 
 bool PairedLink::awaits(const PairedLink& spare, uint64_t ticket) const {
@@ -179,7 +199,8 @@ void PairedLink::look() {
   const bool cut = is_cut(path, now - moving_at_);
   if (dialed_ && cut && &newest() == sending_) dial_until_ = moving_at_ + kLongestDialing;
   dial_spare(path, now);
-  if (&newest() != sending_ && (cut || is_stuck(path, now - moving_at_))) move_to(newest());
+  if (&newest() != sending_ && (cut || is_stuck(path, now - moving_at_) || is_outgrown(path, *newest().link)))
+    move_to(newest());
   if (!unconfirmed_.empty() || now < dial_until_ || !dialing_.empty()) look_soon();
 }
 
@@ -188,9 +209,13 @@ void PairedLink::forget_confirmed(size_t owed) { unconfirmed_.keep_last(owed == 
 void PairedLink::dial_spare(const LinkFacts& path, MachineTime now) {
   const auto is_open = [](const auto& each) { return each->link->facts().least_round_trip > 0ns; };
   if (const auto open = std::ranges::find_if(dialing_, is_open); open != dialing_.end()) {
-    wire::send(*(*open)->link,
-               Hello{.purpose = Purpose::spare, .name = "spare", .instance = token_ + ++spares_dialed_});
-    add(std::move(*open), spares_dialed_);
+    Connection& spare = **open;
+    // What seemed a cut can be a sudden queue, which a move would only lengthen.
+    const bool only_queued = moving_at_ >= spare.dialed_at && has_grown(path, spare.link->facts().least_round_trip);
+    if (spare.dialed_at < renew_until_ || !only_queued) {
+      wire::send(*spare.link, Hello{.purpose = Purpose::spare, .name = "spare", .instance = token_ + ++spares_dialed_});
+      add(std::move(*open), spares_dialed_);
+    }
     dialing_.clear();
     dial_until_ = now;
     drop_finished_connections();

@@ -34,6 +34,9 @@ class PairedLink final : public Link {
   // The side that dials. After a ResumableHello, it opens a spare whenever it is stuck.
   void connect(const Address& to);
   void ask_for_spare();  // to have one ready; it does nothing where that would not help
+  // BBR starves on a path that has grown longer, and Reno on one that loses packets. A new connection suits both, so
+  // this dials one for whichever side has a queue, and says whether it does.
+  bool renew_if_path_has_grown();
 
   // The side that accepts.
   Handler& accept(std::unique_ptr<Link> connection);
@@ -89,6 +92,7 @@ class PairedLink final : public Link {
   std::deque<std::unique_ptr<Connection>> dialing_;  // the first to open becomes the spare
   MachineTime dial_until_ = MachineTime::min();
   MachineTime next_dial_ = MachineTime::min();
+  MachineTime renew_until_ = MachineTime::min();
   uint64_t spares_dialed_ = 0;
   bool closing_ = false;
   Duration read_period_{};

@@ -14,6 +14,7 @@ constexpr Duration kLiveWindow = 75ms;
 constexpr Duration kPacedWindow = 50ms;
 constexpr Duration kOtherWindow = 200ms;
 constexpr Duration kYieldingWindow = 25ms;  // on a full wire, where whatever is queued takes turns with live frames
+constexpr Duration kSlowLink = 100ms;
 constexpr size_t kLeastWindow = size_t{128} << 10;
 constexpr size_t kLargestWindow = size_t{8} << 20;
 constexpr size_t kPaddingWindows = 4;  // in a live window, so that an urgent frame finds little padding ahead of it
@@ -76,6 +77,8 @@ size_t SendScheduler::Flow::window() const {
   if (gives_way()) return bytes_in(kYieldingWindow, meter_.rate());
   if (meter_.pace() > 0) return bytes_in(kPacedWindow, meter_.pace());
   const size_t bytes = bytes_in(is_live(precedence_) ? kLiveWindow : kOtherWindow, meter_.rate());
+  // On a small link, the least window would hold a shed camera's frames in everyone's way for most of a second.
+  if (is_live(precedence_) && meter_.whole_wait() > kSlowLink + meter_.facts().least_round_trip) return bytes;
   return std::clamp(std::max(bytes, drained_window_), kLeastWindow, kLargestWindow);
 }
 

@@ -27,9 +27,10 @@ constexpr double kPaceReached = 0.88;  // TCP stays a little under any limit
 constexpr double kNoise = 0.07;        // of a trial
 constexpr double kFirstStep = 0.25;    // a failed trial overfills the links only by this much
 constexpr double kStepGrowth = 3;
-constexpr double kHopeless = 1.4;  // of what links carry: too much to wait and see whether they speed up
-constexpr double kPlenty = 1.3;    // of what all cameras need: the shortage is over
-constexpr double kMostPace = 1.7;  // of the same
+constexpr double kCalmStepGrowth = 7;  // with no sign of a queue
+constexpr double kHopeless = 1.4;      // of what links carry: too much to wait and see whether they speed up
+constexpr double kPlenty = 1.3;        // of what all cameras need: the shortage is over
+constexpr double kMostPace = 1.7;      // of the same
 static_assert(kPlenty * (1 + kFirstStep) < kMostPace);
 
 constexpr Duration kTimeToSettle = 1500ms;  // in which the links are still being measured
@@ -131,11 +132,12 @@ void CameraBudget::watch_for_shortage(std::span<Camera> cameras, const Links& li
   // Cameras are still leaving that node, and what has arrived says nothing of the room at the others.
   const bool only_one_node = links.contended && links.has_idle && links.behind <= 3 * long_wait;
   if (!only_one_node) shed(cameras, links, long_wait, now);
-  pads_ = true;
+  pads_ = !links.crowded;
   settled_at_ = now + kTimeToSettle;
   // Links that were overfilled lose packets, and seem smaller than they are.
   base_ = most_carried();
-  step_ = std::clamp(whole_rate(cameras) / kReturnsWithin / kPaceReached / std::max(base_, 1.0) - 1, kFirstStep, 1.0);
+  const double for_all = whole_rate(cameras) / kReturnsWithin / kPaceReached / std::max(base_, 1.0) - 1;
+  step_ = links.crowded && !links.lossy ? kFirstStep : std::clamp(for_all, kFirstStep, 1.0);
   begin_trial(cameras, links, now);
 }
 
@@ -144,7 +146,7 @@ void CameraBudget::ride_out_shortage(std::span<Camera> cameras, const Links& lin
   const bool draining = links.behind > long_wait;
   if (follow_trial(links, now)) conclude_trial(cameras, links, long_wait, now);
   if (!is_short()) return;
-  pads_ = !draining || trials_in_a_row_ > 0;
+  pads_ = (!draining || trials_in_a_row_ > 0) && (!links.crowded || links.contended);
   if (trial_) return;
   if (now >= next_trial_ || draining) return begin_trial(cameras, links, now);
   pace_ = std::max({base_, kept_rate(cameras) / kFits, 1.0}) / kPaceReached;
@@ -168,7 +170,8 @@ void CameraBudget::conclude_trial(std::span<Camera> cameras, const Links& links,
     *this = {};
   } else if (grew) {
     base_ = carried_[0];
-    step_ = kFirstStep + (in_bursts ? 0 : kStepGrowth * growth);
+    const bool calm = !links.crowded && !links.contended && links.behind < kFull;
+    step_ = kFirstStep + (in_bursts ? 0 : growth * (calm ? kCalmStepGrowth : kStepGrowth));
     next_trial_ = now;
   } else {
     base_ = (carried_[0] + carried_[1]) / 2;
@@ -192,7 +195,8 @@ void CameraBudget::begin_trial(Cameras cameras, const Links& links, MachineTime 
 }
 
 bool CameraBudget::shed(std::span<Camera> cameras, const Links& links, Duration long_wait, MachineTime now) {
-  const double draining = share_for_draining(links, long_wait);
+  // A camera that fits makes way for a backlog only if frames would be late, or if others may take the room.
+  const double draining = share_for_draining(links, links.contended ? long_wait : std::max(long_wait, links.to_spare));
   if (kept_rate(cameras) <= (kTooTight - draining) * most_carried()) return false;
   if (speeding_up() && links.behind <= 3 * long_wait && kept_rate(cameras) < kHopeless * most_carried()) return false;
   if (std::exchange(admitted_, false) && now > settled_at_) {

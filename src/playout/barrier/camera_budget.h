@@ -33,9 +33,10 @@ class CameraBudget {
   };
 
   struct Links {
-    size_t arrived = 0;  // bytes since the last review
-    size_t backlog = 0;  // bytes that wait at the stores
-    Duration behind{};   // the longest that a kept camera's frames wait there
+    size_t arrived = 0;   // bytes since the last review
+    size_t backlog = 0;   // bytes that wait at the stores
+    Duration behind{};    // the longest that a kept camera's frames wait there
+    Duration to_spare{};  // the longest that all of them could wait
     Duration round_trip{};
     size_t up = 0;
     bool interrupted = false;  // by an outage, or a pause of this output, so `arrived` says nothing of their size
@@ -57,7 +58,7 @@ class CameraBudget {
   bool is_short() const { return pace_ > 0; }
   double pace() const { return pace_; }  // bytes a second for all links together, while it is short
   bool on_trial() const { return trial_.has_value(); }
-  bool pads() const { return trial_ && pads_; }  // not while a backlog needs the room
+  bool pads() const { return trial_ && pads_; }  // not while a backlog or a queue needs the room
 
  private:
   struct Trial {

@@ -272,8 +272,8 @@ Result<> Feeds::on_received(ReaderLink& store, const Delivery& delivery, Bytes& 
   const bool could_be_live = std::chrono::microseconds(entry.header.age_us) < kMaxLiveAge;
   feed.rate.note_frame(left_out && could_be_live ? delivery.payload_bytes : entry.payload.size(), entry.header.rate);
   feed.age.observe(entry.header);
-  const Duration to_spare = rules_.due_at_age - std::chrono::microseconds(entry.header.age_us);
-  feed.in_a_hurry = store.useful_from() != ClusterTime{} && to_spare > 0ns && to_spare < kAmpleTime;
+  feed.to_spare = rules_.due_at_age - std::chrono::microseconds(entry.header.age_us);
+  feed.in_a_hurry = store.useful_from() != ClusterTime{} && feed.to_spare > 0ns && feed.to_spare < kAmpleTime;
   store.in_a_hurry |= feed.in_a_hurry;
   observer_.on_entry(entry);
   feed.track.accept(std::move(entry), left_out);

@@ -40,6 +40,7 @@ struct Feed {
   int importance = 0;
   GiveUpPolicy patience;
   SteadyAge age;
+  Duration to_spare{};      // of its latest frame, as that left the encoder
   bool in_a_hurry = false;  // its frames leave the encoder soon before they are due
   std::array<GapCount, kGapReasons> gapped{};
   std::optional<MachineTime> wide_until;  // subscribed at every member, not only the likely ones

@@ -7,6 +7,7 @@ constexpr Duration kLongestSilence = 100ms;
 constexpr Duration kLongestSilenceWithPulses = 60ms;  // which a store sends on a lossy link
 constexpr Duration kOutageMemory = 5s;                // for so long, what it lost is still in the store's figure
 constexpr double kOverflowLoss = 0.08;
+constexpr uint64_t kLeastToOverfill = 50'000;       // bytes a second: an idle link only probes for delayed answers
 constexpr Duration kLongestTrickle = 250ms;         // between two payloads
 constexpr Duration kLongestUnacknowledged = 350ms;  // longer than one burst takes to leave a slow link's buffer
 constexpr Duration kLookInterval = 5ms;
@@ -22,6 +23,10 @@ constexpr Duration kUnheardLimit = 2s;
 // An outage of 500 ms, the resend that may have just missed its end, and the time from one credit to the next.
 constexpr Duration kOrdinarySilence = 1150ms;
 constexpr int kRoundTripsToRecover = 4;
+constexpr Duration kTimeToSettle =
+    2s;  // after a start or an overflow, when a longer round trip is the link's own doing
+constexpr int kRoundTripsToRenew = 12;
+constexpr Duration kLongestRenewal = 800ms;
 
 }  // namespace
 
@@ -64,7 +69,8 @@ bool ReaderLink::silent(MachineTime now) const {
   if (!up()) return true;
   // A sender that is held by its window sends in clumps, a round trip apart.
   const Duration least = figures_.lossy() ? kLongestSilenceWithPulses : kLongestSilence;
-  const Duration longest = least + (figures_.lossy() && !figures_.speeding_up ? distance() / 2 : distance() * 3 / 2);
+  const Duration longest =
+      least + common_queue + (figures_.lossy() && !figures_.speeding_up ? distance() / 2 : distance() * 3 / 2);
   if (now - last_message_ < longest || lag_.waiting(now) < distance() + least) return false;
   if (now - last_looked_ > kLookInterval) {
     last_looked_ = now;
@@ -76,6 +82,11 @@ bool ReaderLink::silent(MachineTime now) const {
 bool ReaderLink::out_of_touch_at(ClusterTime instant) const {
   const ClusterTime due_when_asked = answered_until_ - kAnswerSpeaksFor;
   return instant > due_when_asked + kOrdinarySilence + kRoundTripsToRecover * distance();
+}
+
+void ReaderLink::renew(MachineTime now) {
+  if (now > std::max(changed_at(), last_overfilled_) + kTimeToSettle && renew_if_path_has_grown())
+    renewed_by_ = now + std::min(kRoundTripsToRenew * facts().round_trip, kLongestRenewal);
 }
 
 bool ReaderLink::warming_up(MachineTime now) const {
@@ -120,7 +131,9 @@ void ReaderLink::take_figures(const SenderFigures& figures) {
   last_figures_ = last_message_;
   if (figures.queue < kShortQueue) last_room_ = last_message_;
   if (figures.speeding_up) last_speeding_up_ = last_message_;
-  if (figures.loss() > kOverflowLoss && last_message_ > last_outage_ + kOutageMemory) last_overfilled_ = last_message_;
+  if (figures.loss() > kOverflowLoss && figures.carried >= kLeastToOverfill &&
+      last_message_ > last_outage_ + kOutageMemory)
+    last_overfilled_ = last_message_;
   if (figures.lossy() && std::exchange(in_a_hurry, false)) note_lossy_path();
 }
 

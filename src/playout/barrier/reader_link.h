@@ -47,7 +47,9 @@ class ReaderLink : public NodeLink {
   size_t take_received() { return std::exchange(received_bytes_, 0); }  // payloads and padding, since the last call
   uint64_t frame_bytes() const { return frame_bytes_; }                 // in all, without padding
   bool warming_up(MachineTime now) const;  // it is new, and its queue says nothing yet of what the path can carry
-  MachineTime last_overfilled() const { return last_overfilled_; }  // it lost more than an ordinary path does
+  void renew(MachineTime now);             // goes on by a new connection, if its path has grown longer
+  bool renewing(MachineTime now) const { return now < renewed_by_; }  // so that one is still speeding up
+  MachineTime last_overfilled() const { return last_overfilled_; }    // it lost more than an ordinary path does
   // Payloads are coming, and our requests get through, so its lag is a queue and no outage.
   bool flowing(MachineTime now) const;
   bool has_room(MachineTime now) const;
@@ -71,6 +73,7 @@ class ReaderLink : public NodeLink {
   size_t subscriptions = 0;
   bool output_is_short = false;  // so a second copy, by whichever link, takes room from other frames
   bool in_a_hurry = false;       // a frame has just come that could not have waited for a retransmission timer
+  Duration common_queue{};       // that all links wait in, where one's burst holds up every packet of another
   double padding_rate = 0;       // bytes a second to ask for
   double pace = 0;               // as in Advance
 
@@ -100,6 +103,7 @@ class ReaderLink : public NodeLink {
   MachineTime last_room_;
   MachineTime last_speeding_up_ = MachineTime::min();
   MachineTime last_overfilled_ = MachineTime::min();
+  MachineTime renewed_by_ = MachineTime::min();
   MachineTime last_outage_ = MachineTime::min();
   MachineTime camera_moved_at_ = MachineTime::min();
   SenderFigures figures_;

@@ -16,6 +16,7 @@ constexpr int kRoundTripsToRepair = 2;
 constexpr int kRoundTripsOfBadLuck = 8;   // for a packet that is lost again and again
 constexpr int kRoundTripsToRecover = 12;  // from an outage
 constexpr double kCatchingUp = 1.1;       // of what the cameras need
+constexpr double kStarved = 0.8;
 constexpr double kAtPace = 0.85;
 constexpr Duration kCrowded = 60ms;
 constexpr double kClearSurplus = 0.4;  // more than cameras vary by
@@ -28,6 +29,8 @@ constexpr double kHeaderBytes = 128;  // that each frame costs, even a shed one
 constexpr double kLeastShare = 0.4;  // of an even one
 constexpr double kLeastPace = 250e3;
 constexpr Duration kStoppedCamera = 1s;
+constexpr Duration kLongestCommonQueue = 400ms;  // that a failover is put off for
+constexpr Duration kFartherStore = 100ms;
 
 Position first_undecodable(const CameraRelease& track) {
   const Progress& progress = track.state().progress;
@@ -57,6 +60,38 @@ bool all_links_lag(Feeds& feeds, MachineTime now) {
   return std::ranges::all_of(feeds.links(), [&](const auto& link) {
     return link->subscriptions == 0 || link->wait(now) > (1 + kRoundTripsToRepair) * link->distance() + kCrowded;
   });
+}
+
+Duration queue_on_other_links(Feeds& feeds, const ReaderLink& link, MachineTime now) {
+  std::optional<Duration> least;
+  for (const auto& other : feeds.links()) {
+    if (other.get() != &link && other->subscriptions > 0 && other->flowing(now))
+      least = std::min(least.value_or(kLongestCommonQueue), other->extra_lag(now));
+  }
+  return least.value_or(0ns);
+}
+
+// Where a node's wire is full, a new connection would only take a larger share of its queue.
+void renew_starved_links(Feeds& feeds, const CameraBudget::Links& links, MachineTime now) {
+  if (!links.lossy || links.contended || links.behind < CameraBudget::kFull) return;
+  for (const auto& link : feeds.links()) {
+    if (link->subscriptions > 0) link->renew(now);
+  }
+}
+
+// A link that was opened behind our own queue takes that for distance, so the nearest has the last word.
+void allow_for_distance(Feeds& feeds, CameraBudget::Links& links, MachineTime now) {
+  Duration nearest = kMaxLiveAge;
+  bool warming_up = false;
+  for (const auto& link : feeds.links()) {
+    links.interrupted |= link->renewing(now);
+    if (link->subscriptions == 0 || link->silent(now)) continue;
+    warming_up |= link->warming_up(now);
+    nearest = std::min(nearest, link->distance());
+    links.round_trip = std::max(links.round_trip, link->distance());
+  }
+  links.interrupted |= warming_up && nearest > kFarPath;
+  links.round_trip = std::min(links.round_trip, 2 * nearest + kFartherStore);
 }
 
 // A slow node is no shortage if other holders could stand in, so they are asked to show that they could.
@@ -102,19 +137,22 @@ void Shedding::review(Host& host, Feeds& feeds, Duration delay, MachineTime now)
   for (const auto& link : feeds.links()) frame_bytes += link->frame_bytes();
   frames_.note(frame_bytes, now);
   arrivals_.note(arrived_ += links.arrived, now);
+  // A queue of our own lengthens the round trip too, but a link with room then brings more than the cameras need.
+  if (arrivals_.per_second() < kStarved * CameraBudget::whole_rate(cameras_)) renew_starved_links(feeds, links, now);
   const bool can_wait = links.behind >= CameraBudget::kFull && std::ranges::none_of(ranked_, &Feed::in_a_hurry);
   const double ample = kCatchingUp * CameraBudget::whole_rate(cameras_);
   const bool catching_up = can_wait && frames_.per_second() > ample;  // so second copies would only take their room
   const bool room_is_proven = can_wait && arrivals_.per_second() > ample;
   for (const auto& link : feeds.links()) {
     link->padding_rate = link->pace = 0;
+    link->common_queue = links.crowded ? queue_on_other_links(feeds, *link, now) : 0ns;
     link->output_is_short = budget_.is_short() || links.crowded || catching_up;
   }
   if (budget_.is_short()) {
     share_pace(feeds, now);
   } else if (!doubling_.on()) {
     set_pace_and_padding(feeds, now);
-    if (budget_.on_trial() && !room_is_proven) pad_stand_ins(feeds, frames_.per_second(), now);
+    if (budget_.on_trial() && !room_is_proven && !links.crowded) pad_stand_ins(feeds, frames_.per_second(), now);
   }
 }
 
@@ -140,22 +178,24 @@ CameraBudget::Links Shedding::measure_links(Feeds& feeds, MachineTime now) {
     links.up += link->up() ? 1 : 0;
     if (link->subscriptions == 0 || link->silent(now)) continue;
     flowing |= link->flowing(now);
-    links.interrupted |= link->warming_up(now);
     links.interrupted |= !budget_.is_short() && is_held_by_pace(*link, now);
     links.has_idle |= wait_on(*link, now) == 0ns;
     links.lossy |= link->figures().lossy();
     links.backlog += link->figures().backlog;
-    links.round_trip = std::max(links.round_trip, link->distance());
     // An output that is alone on a node makes its wire look full, wherever the shortage is.
     links.contended |= link->figures().wire_full && static_cast<double>(link->load()) > kOthersLoad * need;
   }
   links.crowded = all_links_lag(feeds, now);
+  allow_for_distance(feeds, links, now);
   if (!flowing) stood_still_at_ = now;
   links.interrupted |= now > std::exchange(reviewed_at_, now) + kOwnPause || doubling_.lately(now) ||
                        now <= stood_still_at_ + kRoundTripsToRecover * links.round_trip;
+  links.to_spare = kMaxLiveAge;
   for (const Feed* feed : ranked_) {
+    if (feed->supply.shed()) continue;
+    if (feed->to_spare > 0ns) links.to_spare = std::min(links.to_spare, feed->to_spare);
     const ReaderLink* source = feed->supply.source();
-    if (source != nullptr && !feed->supply.shed() && wait_on(*source, now) > links.behind && source->flowing(now))
+    if (source != nullptr && wait_on(*source, now) > links.behind && source->flowing(now))
       links.behind = wait_on(*source, now);
   }
   return links;
