@@ -17,6 +17,7 @@ The old PID goes on with silence, and the new one is added as late sound is.
 
 ## What was tried
 The router's way, a stream for each generation of readers, needs to know who reads, which UDP does not.
+At first the table listed both tracks, and a model that tested it found that new readers chose the silent one. ffmpeg finds even an unlisted track, and takes it if it has more channels, so then none is kept.
 
 ## Cost
-A new reader finds a silent track after the real one. A third codec still needs a new version.
+A change to fewer channels, or to a third codec, still needs a new version, and that is open.

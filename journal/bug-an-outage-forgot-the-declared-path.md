@@ -19,4 +19,4 @@ Silence keeps the line, unless the stamps jump or the stream states another rate
 Adding the doubt to the usual tolerance let a step of 20 ms pass for a dropped frame at 60 fps, so the larger of the two counts.
 
 ## Cost
-[A restart](bug-a-restart-kept-the-slower-path.md) must now be told from an outage. The doubt grows by at least 3 ms for each minute of an outage. A new SRT connection still starts afresh.
+[A restart](bug-a-restart-kept-the-slower-path.md) must now be told from an outage. The doubt [grows with the outage](bug-wander-was-carried-over-an-outage.md). A new SRT connection still starts afresh.

@@ -95,6 +95,7 @@ struct KeptLogs final : CameraLogs {
   struct Log final : CameraLog {
     Log(KeptLogs& logs, std::string name) : logs(logs), name(std::move(name)) {}
     ~Log() override { logs.observers.erase(name); }
+    RunId last_run() const override { return logs.last_run; }
     RunId begin_run() override { return ++logs.last_run; }
     void append(Entry entry, MachineTime /*arrived*/, std::optional<RunId> /*drafted_as*/) override {
       logs.entries.push_back(entry.header);

@@ -331,6 +331,23 @@ TEST_F(IntakeTest, DoubtedFirstFramesThatComeLongAfterTheirCaptureCostNoLaterFra
   EXPECT_LT(logs.entries.at(0).capture, ScriptedClock::truth(captured(1)));
 }
 
+TEST_F(IntakeTest, AStillDoesNotGoOnFromAnotherEncodersRun) {
+  start_granted();
+  play(kGop + 5);
+  encoder->send(CloseCamera{0});
+  ScriptedEncoder& spare = connect();
+  spare.send(camera);
+  spare.send(CloseCamera{0});
+  host.run_until(host.now() + 10ms);
+  camera.continues = true;
+  encoder->send(camera);
+  next_anchor = 0;
+  play(2 * kGop - 5);
+  const auto first = std::ranges::find(logs.entries, RunId{3}, &EntryHeader::run);
+  ASSERT_NE(first, logs.entries.end());
+  EXPECT_TRUE(first->key);
+}
+
 TEST_F(IntakeTest, PhasesAndStateNeedOnlyAnchors) {
   start_granted();
   encoder->send(Anchor{0, 7, host.now()});

@@ -1,5 +1,8 @@
 #include <gmock/gmock.h>
 
+#include <random>
+#include <ranges>
+
 #include "io/harness.h"
 #include "made_streams.h"
 #include "media/out/record_state.h"
@@ -169,6 +172,25 @@ TEST(DecodeOrder, ALeadInLeadsToARunWithNoKeyframeAndToNoOther) {
   EXPECT_EQ(decodable_with({.run = 2}), 2);
   EXPECT_EQ(decodable_with({.run = 2, .key = true}), 1);
   EXPECT_EQ(decodable_with({.run = 2, .index = 5, .seq = 5}), 0);
+}
+
+// Guessed times can put several frames of a bundle in one slot, with hardly any lead of the DTS.
+TEST(TrackClock, ABundleKeepsItsOrderWhateverItsSlots) {
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    std::mt19937_64 random(seed);
+    TrackClock clock;
+    int64_t slot = 0;
+    std::map<uint64_t, int64_t> pts_by_seq;
+    for (uint64_t first = 0; first < 40; first += 4) {
+      std::array<int64_t, 4> slots{};
+      for (int64_t& each : slots) each = slot += static_cast<int64_t>(random() % 2);
+      for (uint8_t offset = 0; const uint64_t rank : {3, 1, 0, 2}) {
+        EntryHeader header{.index = first + offset, .seq = first + rank, .bundle_offset = offset++, .bundle_size = 4};
+        pts_by_seq[header.seq] = clock.next(header, {}, slots[rank] * 1500, 1500).pts;
+      }
+    }
+    ASSERT_TRUE(std::ranges::is_sorted(pts_by_seq | std::views::values)) << seed;
+  }
 }
 
 TEST(Feed, ThousandsOfCamerasFitOneOutput) {

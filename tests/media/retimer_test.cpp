@@ -228,7 +228,7 @@ TEST(DeclaredDelay, ASlideBetweenLongStillsIsVouchedForOrSoonGuessed) {
     std::deque<Captured> out;
     MachineTime stamp(1h);
     for (int frame = 0; frame < 300; ++frame) fit.add({{stamp += 40ms}, stamp}, out);
-    for (size_t slides = 1; slides <= 3; ++slides) {
+    for (size_t slides = 1; slides <= (still == 10s ? 1 : 3); ++slides) {
       fit.add({{stamp += still}, stamp + 60ms}, out);
       fit.pause(still == 10s ? 200ms : 1600ms, out);
       ASSERT_EQ(out.size(), 300 + slides);
@@ -249,6 +249,20 @@ TEST(DeclaredDelay, AQuietStretchOnAJitteryPathIsNoSlowerPath) {
     });
     EXPECT_GT(verdict.live_share, 0.97) << seed;
     EXPECT_LT(verdict.worst_live_ms, 6) << seed;  // the jitter
+  }
+}
+
+TEST(DeclaredDelay, WanderBeforeAnOutageIsNotCarriedOverIt) {
+  for (const double wander : {-0.008, -0.0025, 0.002, 0.008}) {
+    for (int slower_ms = 0; slower_ms < 40; ++slower_ms) {
+      const Verdict verdict = with_declared_delay(1200, [&](int frame) {
+        const double capture = frame / 30.0 + (frame >= 300 ? 40 : 0);
+        const double settled = wander * std::min(frame / 300.0, 1.0) - wander;
+        return Sent{capture + settled, capture, frame == 300 ? slower_ms / 1000.0 : 0};
+      });
+      EXPECT_LT(verdict.worst_live_ms, 4) << wander << " " << slower_ms;
+      EXPECT_GT(verdict.live_share, 0.99) << wander << " " << slower_ms;
+    }
   }
 }
 

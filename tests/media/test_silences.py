@@ -15,6 +15,7 @@ from small_show import groups_in
 from studio import FFMPEG, TS_MUXER, Studio, free_port
 
 SOURCE = f"{shlex.join(FFMPEG)} -v error -f lavfi -i testsrc2=s=64x36:r=30"
+RTSP_DESCRIPTION = "v=0\nm=video 0 RTP/AVP 96\na=rtpmap:96 H264/90000\n"
 X264 = "-fps_mode passthrough -c:v libx264 -threads 1 -sc_threshold 0"
 
 
@@ -128,8 +129,7 @@ class SilencesTest(unittest.TestCase):
 
     def rtsp_camera(self, seconds: int, keep: str = "1") -> "tuple[RtspCamera, subprocess.Popen[bytes], str]":
         port = free_port()
-        camera = self.enterContext(closing(RtspCamera([port], "v=0\nm=video 0 RTP/AVP 96\na=rtpmap:96 H264/90000\n",
-                                                      "a:b")))
+        camera = self.enterContext(closing(RtspCamera([port], RTSP_DESCRIPTION, "a:b")))
         ingest = self.ingest("door", f"rtsp://a:b@127.0.0.1:{camera.port}/")
         wait_until(lambda: camera.sessions, "it has called")
         return camera, ingest, (f"exec {SOURCE}:d={seconds},realtime -vf \"select='{keep}'\" {X264} -tune zerolatency "
@@ -142,6 +142,12 @@ class SilencesTest(unittest.TestCase):
         ingest.terminate()
         ingest.wait(PATIENCE)
         self.assertIn("150 of 150 frames are saved", self.log_of("door"))
+
+    def test_an_rtsp_camera_may_be_slow_over_each_answer(self) -> None:
+        camera = self.enterContext(closing(RtspCamera([free_port()], RTSP_DESCRIPTION, "a:b")))
+        camera.answers_after = 1.5
+        self.studio.shell(f"exec framealign ingest door --from rtsp://a:b@127.0.0.1:{camera.port}/")
+        wait_until(lambda: camera.sessions, "it plays")
 
     def test_an_rtsp_session_that_hangs_is_soon_replaced(self) -> None:
         camera, _, encoder = self.rtsp_camera(600)

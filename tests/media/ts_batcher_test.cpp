@@ -172,5 +172,19 @@ TEST(TsBatcher, MonoAndStereoOpusShareAPidAndSurroundHasAnother) {
   }
 }
 
+TEST(TsBatcher, NoSilentTrackHasMoreChannelsThanTheSoundThatANewReaderShouldChoose) {
+  const Camera camera{"camera"};
+  sim::World world;
+  TsTimeline timeline;
+  TsBatcher batcher(
+      {camera.name}, [](const Camera& /*camera*/) { return Selection::Place{}; }, timeline,
+      world.add_computer("output").start_process(), TsBatcher::Opening::kept);
+  for (const int channels : {2, 6, 1}) {
+    const Frame frame{&camera, {.run = 1, .format = opus_format(channels)}, Bytes::copy_of(bytes_of("\xf8\xff\xfe"))};
+    batcher.take({.to_decode = {frame}}, {});
+    EXPECT_EQ(batcher.take_kept({}).value_or(TsBatch()).programs->front().tracks[1].former.has_value(), channels == 6);
+  }
+}
+
 }  // namespace
 }  // namespace framealign::media

@@ -5,6 +5,7 @@ import re
 import select
 import socket
 import threading
+import time
 from collections.abc import Container
 from contextlib import suppress
 
@@ -15,6 +16,7 @@ class RtspCamera:
     def __init__(self, ports: list[int], description: str, login: str) -> None:
         self.description, self.login = description, base64.b64encode(login.encode()).decode()
         self.loses: Container[int] = ()  # which packets of its first track, from 0
+        self.answers_after = 0.0  # seconds
         self.sessions = 0  # that have begun
         self.abandoned: list[socket.socket] = []
         self.abandons = threading.Event()
@@ -37,7 +39,7 @@ class RtspCamera:
     def serve(self) -> None:
         with suppress(OSError, ValueError):
             while True:
-                with self.listener.accept()[0] as client:
+                with self.listener.accept()[0] as client, suppress(ConnectionError):
                     client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                     while request := client.recv(4096).decode():
                         client.sendall(self.answer(request).encode())
@@ -49,6 +51,7 @@ class RtspCamera:
                             break
 
     def answer(self, request: str) -> str:
+        time.sleep(self.answers_after)
         headers = dict(re.findall(r"(\S+): (.*)\r", request))
         status, extra, body = "200 OK", "Session: 1\r\n", ""
         if headers.get("Authorization") != f"Basic {self.login}":

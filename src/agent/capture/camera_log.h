@@ -25,6 +25,7 @@ class CameraLog {
   // Only while granted; it needs no network. Call it as soon as a timeline opens, so that recorders wait for it, and
   // close each run with an `end` entry, even one with no frames.
   virtual RunId begin_run() = 0;
+  virtual RunId last_run() const = 0;  // of this name, by any agent, as far as the stores have said
   // In `index` order, a whole bundle in one turn. `arrived`: from the encoder. `drafted_as`: its take, if it was a
   // draft.
   virtual void append(Entry entry, MachineTime arrived, std::optional<RunId> drafted_as) = 0;

@@ -140,6 +140,8 @@ bool EncoderLink::attach(Slot& slot) {
     slot.feed = feed;
     return feed->open_take(slot.camera, *link_);
   });
+  const auto last_run = last_runs_.extract(slot.camera.name);
+  if (take && last_run && slot.camera.continues) (*take)->go_on_only_from(last_run.mapped());
   slot.camera.continues = false;  // a later try would have missed frames
   if (take) {
     slot.take = *take;
@@ -154,6 +156,7 @@ bool EncoderLink::attach(Slot& slot) {
 void EncoderLink::detach(Slot& slot, bool on_purpose) {
   if (slot.take == nullptr) return;
   parted_(slot.camera.name, on_purpose);
+  if (slot.take->run() != 0 && last_runs_.size() < kMaxCamerasPerAgent) last_runs_[slot.camera.name] = slot.take->run();
   std::exchange(slot.take, nullptr)->close();
   slot.feed->pump(host_.now());
 }

@@ -56,6 +56,7 @@ class EncoderLink final : public Link::Handler {
   MachineTime connected_;
   bool greeted_ = false;
   std::map<uint32_t, Slot> slots_;
+  std::map<std::string, RunId> last_runs_;  // of the cameras that it has closed
 };
 
 }  // namespace framealign

@@ -112,11 +112,14 @@ void EncoderSession::forget(const Link& link) {
 void EncoderSession::write(CameraLog& log, Stamper& stamper, MachineTime now) {
   if (finished()) return;
   if (!run_open_) {
+    run_before_ = log.last_run();
     run_ = log.begin_run();
     run_open_ = true;
     written_ = saved_ = 0;
     stamper.start_run();
   }
+  if (const auto own = std::exchange(goes_on_from_, std::nullopt)) lacks_references_ = run_before_ > *own;
+  drop_until_keyframe(log);
   shed_until_keyframe(log);
   if (const uint64_t frames = std::exchange(overflowed_, 0); frames > 0) {
     log.note_overflow({run_, written_, written_ + frames});
@@ -250,6 +253,15 @@ void EncoderSession::shed_overflow(CameraLog& log, MachineTime now) {
     shed_until_keyframe(log);
     context_.host.count("intake_overflow");
   }
+}
+
+void EncoderSession::drop_until_keyframe(CameraLog& log) {
+  while (lacks_references_ && !ready_.empty() && !ready_.front().key) {
+    for (size_t left = ready_.front().bundle_size; left > 0; --left) {
+      if (pop_ready()) log.note_dropped(take_, CameraLog::Cause::refused);
+    }
+  }
+  lacks_references_ &= ready_.empty();
 }
 
 void EncoderSession::shed_until_keyframe(CameraLog& log) {

@@ -24,6 +24,8 @@ class EncoderSession {
 
   // From the encoder.
   void follow(const Timeline& restarted) { timeline_.follow(restarted); }
+  // If another has come since, the frames up to its first keyframe are dropped.
+  void go_on_only_from(RunId run) { goes_on_from_ = run; }
   void add_anchor(const Anchor& anchor);
   void add_frame(const EncodedFrame& frame, Bytes payload, MachineTime now);
   void set_doubt(std::string reason) { doubt_ = std::move(reason); }
@@ -63,6 +65,7 @@ class EncoderSession {
   CaptureTime capture_of(const RawFrame& frame) const;
   std::optional<MachineTime> latest_capture(MachineTime hint) const;
   void write_bundle(CameraLog& log, Stamper& stamper, MachineTime now);
+  void drop_until_keyframe(CameraLog& log);
   void shed_until_keyframe(CameraLog& log);
   void shed_bundle(CameraLog& log);
   void count_waiting(size_t from);
@@ -83,6 +86,9 @@ class EncoderSession {
   uint64_t overflowed_ = 0;  // frames that were shed, and have yet to be numbered
   MachineTime last_shed_ = MachineTime::min();
   bool gop_is_shed_ = false;
+  std::optional<RunId> goes_on_from_;
+  RunId run_before_ = 0;
+  bool lacks_references_ = false;
 
   bool open_ = true;
   MachineTime opened_;

@@ -135,6 +135,7 @@ bool CameraNameLease::update(MachineTime now, std::optional<ClusterTime> cluster
     // It is odd, which keeps the one below for earlier runs.
     const uint64_t tenure = (moment << kRandomBits) | (host_.random() % (1U << kRandomBits)) | 1;
     run_ = first_run_of(tenure) - 1;
+    newest_at_grant_ = newest_known_;
     next_earlier_run_ = first_run_of(tenure - 1);
     state_ = ClaimState::granted;
     ever_granted_ = true;

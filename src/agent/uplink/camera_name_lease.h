@@ -38,6 +38,7 @@ class CameraNameLease {
   ClaimState state() const { return state_; }
   const std::string& reason() const { return reason_; }
   RunId run() const { return run_; }
+  RunId last_run() const { return is_begun(run_) ? run_ : newest_at_grant_; }
   bool has_earlier_runs() const { return is_begun(run_) && is_begun(next_earlier_run_); }
   ClusterTime earlier_frames_until() const { return earlier_frames_until_; }  // of other tenures
   const RangeSet& saved_drafts() const { return saved_drafts_; }              // by earlier agents, as the stores say
@@ -69,6 +70,7 @@ class CameraNameLease {
   bool changed_ = false;
   RunId run_ = 0;  // as in Claim
   RunId newest_known_ = 0;
+  RunId newest_at_grant_ = 0;
   RunId rival_run_ = 0;
   RunId inherited_run_ = 0;
   RunId next_earlier_run_ = 0;

@@ -43,6 +43,7 @@ class Uplink::Log : public CameraLog {
     camera_.run_is_open = true;
     return camera_.lease.begin_run();
   }
+  RunId last_run() const override { return camera_.lease.last_run(); }
   void append(Entry entry, MachineTime arrived, std::optional<RunId> drafted_as) override {
     uplink_.append(camera_, std::move(entry), arrived, drafted_as);
   }

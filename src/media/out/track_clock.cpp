@@ -29,7 +29,9 @@ ClusterTime SlotPicker::pick(const EntryHeader& header) {
 }
 
 int64_t TrackClock::fit_among_neighbours(int64_t pts, int64_t rank) const {
-  pts = std::max(pts, earlier_bundles_pts + 1 + rank);
+  // The frames to come need room for their DTSs too.
+  const auto to_come = static_cast<int64_t>(std::ranges::count(bundle_pts, kNever));
+  pts = std::max(pts, std::max(earlier_bundles_pts + 1, last_dts + to_come) + rank);
   for (int64_t other = 0; other < std::ssize(bundle_pts); ++other) {
     const int64_t placed = bundle_pts[static_cast<size_t>(other)];
     if (placed == kNever) continue;
@@ -44,7 +46,11 @@ Sample TrackClock::next(const EntryHeader& header, Bytes payload, int64_t pts, i
     bundle_pts.assign(header.bundle_size, kNever);
   }
   const uint64_t rank = header.seq - header.bundle_first();
-  const int64_t dts = pts - duration * nearest_multiple(header.decode_lead_us * 1us, header.rate.period());
+  // Between guessed times, the stated lead can be too short for the frames that follow this one and are shown before
+  // it.
+  const int64_t least_lead = header.bundle_size > 1 ? static_cast<int64_t>(rank) + 1 - header.bundle_offset : 0;
+  const int64_t lead = std::max(nearest_multiple(header.decode_lead_us * 1us, header.rate.period()), least_lead);
+  const int64_t dts = pts - duration * lead;
   pts = fit_among_neighbours(pts, static_cast<int64_t>(rank));
   last_dts = std::max(std::min(dts, pts), last_dts + 1);
   bundle_pts[rank] = pts = std::max(pts, last_dts);

@@ -114,7 +114,8 @@ void TsMuxer::add_program(Muxer& muxer, size_t index, bool named) {
     AVStream& stream = muxer.add_track(*format, kTsTick);
     stream.id = pid_of(index, track % kMaxTracks, both.other_pid != is_former);
     streams_[index].indexes[track] = stream.index;
-    av_program_add_stream_index(&muxer.context(), entry->id, static_cast<unsigned>(stream.index));
+    // New readers must not choose it, and running ones do not look at the table again.
+    if (!is_former) av_program_add_stream_index(&muxer.context(), entry->id, static_cast<unsigned>(stream.index));
   }
 }
 

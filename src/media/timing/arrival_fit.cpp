@@ -34,6 +34,7 @@ constexpr Duration kLatenessPassesWithin = 10s;
 constexpr Duration kLongestPath = 1500ms;  // a longer step is a pause of the camera's
 constexpr Duration kShortestStill = 1s;
 constexpr Duration kLongSilence = 8s;
+constexpr Duration kUsualWander = 2ms;
 constexpr Duration kLeastWobble = 500us;  // of the quickest frames, which tilts a line through them
 constexpr size_t kMaxFrames = 4096;
 
@@ -56,8 +57,9 @@ MachineTime ArrivalFit::Line::at(MachineTime stamp) const {
   return through.arrival + span + from_seconds(to_seconds(span) * drift);
 }
 
-Duration ArrivalFit::Line::doubt_at(MachineTime stamp) const {
-  return from_seconds(to_seconds(std::max(stamp - last_stamp, 0ns)) * drift_doubt);
+Duration ArrivalFit::doubt_of(const Line& line, MachineTime stamp) const {
+  const Duration span = std::max(stamp - line.last_stamp, 0ns);
+  return from_seconds(to_seconds(span) * line.drift_doubt + to_seconds(std::min(silence_, span)) * line.wander);
 }
 
 void ArrivalFit::add(const Frame& frame, std::deque<Captured>& out) {
@@ -65,6 +67,7 @@ void ArrivalFit::add(const Frame& frame, std::deque<Captured>& out) {
   if (held_.size() > kMaxFrames) release(guess(), kMeasuring, out);
   if (!frame.arrival) return;
   const Point point{frame.stamp.time, *frame.arrival};
+  if (line_ && point.arrival - last_.arrival > kShortestStill) silence_ += point.arrival - last_.arrival;
   // Stamps that show a still do not merely count frames.
   if (following_ && held_.size() == 1 && point.stamp - last_.stamp > kShortestStill &&
       point.stamp - last_.stamp > 2 * period()) {
@@ -80,14 +83,14 @@ void ArrivalFit::add(const Frame& frame, std::deque<Captured>& out) {
 // In a long silence the clocks may have drifted apart, or the camera may have paused while its stamps did not.
 bool ArrivalFit::is_outdated(const Line& line, const Point& point) const {
   return point.arrival - last_.arrival > kLongSilence &&
-         (line.doubt_at(point.stamp) > kTooEarly || line.lateness(point) > kLongestPath);
+         (doubt_of(line, point.stamp) > kTooEarly || line.lateness(point) > kLongestPath);
 }
 
 // A new slide is large, and so comes a little late. Less than a period cannot be a dropped frame.
 void ArrivalFit::pause(Duration so_far, std::deque<Captured>& out) {
   while (following_ && line_ && !held_.empty()) {
     const Frame& frame = held_.front();
-    if (!frame.arrival || frame.stamps_jumped || line_->doubt_at(frame.stamp.time) > kTooEarly) break;
+    if (!frame.arrival || frame.stamps_jumped || doubt_of(*line_, frame.stamp.time) > kTooEarly) break;
     const bool may_follow_a_drop = frame.may_hide_drops && !frame.ends_a_still &&
                                    line_->lateness({frame.stamp.time, *frame.arrival}) > period() - kTooEarly;
     if (may_follow_a_drop || !late_since_ || *frame.arrival > *late_since_ + kHoldWhileFollowing) break;
@@ -115,7 +118,8 @@ void ArrivalFit::follow(const Line& line, const Point& point, std::deque<Capture
   const Line fitted = refits ? fit() : line;
   if (refits) adopt(fitted, point);
   // A queue drains in steps that are too small to be measured afresh, and those would tilt the line.
-  if (slower_by_ > 0ns && quick_line_ && quick_line_->lateness(point) < kOnLine) return measure_as_quick_again();
+  if (slower_by_ > 0ns && quick_line_ && quick_line_->lateness(point) < kOnLine + quick_doubt_)
+    return measure_as_quick_again();
   late_since_.reset();
   while (!held_.empty()) release(fitted.at(held_.front().stamp.time), "", out);
 }
@@ -125,7 +129,7 @@ void ArrivalFit::hold_late_frame(const Line& line, const Point& point, std::dequ
   const bool has_lasted = point.arrival - *late_since_ > kLatenessPassesWithin;
   if (!has_lasted && !has_waited(kHoldWhileFollowing, point.arrival)) return;
   if (std::ranges::any_of(held_, &Frame::stamps_jumped)) return measure_afresh(false);
-  const Duration doubt = line.doubt_at(point.stamp);
+  const Duration doubt = doubt_of(line, point.stamp);
   if (has_lasted || line.lateness(point) < std::min(2 * doubt, doubt + kOnLine)) return measure_afresh(true);
   const std::string_view cause = catching_up(line) ? "" : kLater;
   while (has_waited(kHoldWhileFollowing, point.arrival)) release(line.at(held_.front().stamp.time), cause, out);
@@ -162,7 +166,7 @@ void ArrivalFit::measure(const Point& point, std::deque<Captured>& out) {
   late_since_.reset();
   points_.erase(points_.begin(), first_near);
   if (compares_lines_ && line_)
-    judge_step(line.at(point.stamp) - line_->at(point.stamp), line_->doubt_at(point.stamp),
+    judge_step(line.at(point.stamp) - line_->at(point.stamp), doubt_of(*line_, point.stamp),
                held_.back().may_hide_drops);
   adopt(line, point);
   // A drop among the frames held would have made those before it early, and not late.
@@ -178,8 +182,9 @@ void ArrivalFit::judge_step(Duration step, Duration doubt, bool may_hide_drops) 
   const bool is_whole = std::chrono::abs((step + period() / 2) % period() - period() / 2) < std::max(kNear, doubt);
   if (step > 0ns && may_hide_drops && (is_whole || step > kLongestPath)) return;
   if (slower_by_ == 0ns) quick_line_ = line_;
+  quick_doubt_ = slower_by_ == 0ns ? doubt : quick_doubt_ + doubt;
   slower_by_ += step;
-  if (slower_by_ < std::max(kTooEarly, doubt)) slower_by_ = {};
+  if (slower_by_ < std::max(kTooEarly, quick_doubt_)) slower_by_ = {};
 }
 
 // Stills and dropped frames are left out.
@@ -194,9 +199,10 @@ Duration ArrivalFit::period() const {
 }
 
 void ArrivalFit::adopt(const Line& line, const Point& point) {
-  if (line_ && line.at(point.stamp) < line_->at(point.stamp) - kTooEarly - line_->doubt_at(point.stamp))
+  if (line_ && line.at(point.stamp) < line_->at(point.stamp) - kTooEarly - doubt_of(*line_, point.stamp))
     moved_earlier_ = true;
   line_ = line;
+  silence_ = {};
   fitted_at_ = point.arrival;
   const auto count = std::ssize(points_);
   usual_lateness_ = nth_lateness(line, points_.begin(), count * 3 / 4);
@@ -239,6 +245,8 @@ ArrivalFit::Line ArrivalFit::fit() const {
   line.through.arrival -= std::min(line.spread, kMostSpread);
   const double tilt = to_seconds(std::max(line.spread, kLeastWobble)) / to_seconds(line.last_stamp - hull[0].stamp);
   line.drift_doubt = std::min(line.drift_doubt, tilt);
+  line.wander = std::abs(line.drift) +
+                std::min(to_seconds(kUsualWander) / to_seconds(line.last_stamp - hull[0].stamp), kMaxDrift);
   return line;
 }
 

@@ -39,9 +39,9 @@ class ArrivalFit {
     Duration spread{};  // of the few quickest frames
     MachineTime last_stamp{};
     double drift_doubt = 0;
+    double wander = 0;  // how much of its drift may be that of the encoder's delay, which does not last
 
     MachineTime at(MachineTime stamp) const;
-    Duration doubt_at(MachineTime stamp) const;  // beyond the frames that it was fitted to
     Duration lateness(const Point& point) const { return point.arrival - at(point.stamp); }
   };
 
@@ -52,6 +52,7 @@ class ArrivalFit {
   void measure(const Point& point, std::deque<Captured>& out);
   void measure_afresh(bool same_stamps);
   void judge_step(Duration step, Duration doubt, bool may_hide_drops);
+  Duration doubt_of(const Line& line, MachineTime stamp) const;  // beyond the frames that it was fitted to
   Duration period() const;
   void adopt(const Line& line, const Point& point);
   void remember(const Point& point);
@@ -74,6 +75,8 @@ class ArrivalFit {
   Duration usual_lateness_{};       // three frames in four are quicker
   Duration tolerance_{};
   Point last_;
+  Duration silence_{};      // since the last line was fitted
+  Duration quick_doubt_{};  // of the quick line, when it was last compared
   std::optional<MachineTime> late_since_;
   MachineTime fitted_at_{};
 };

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kCallAgainAfter = 1s;
 // libavformat keeps a session alive only as packets come, and this is how long RTSP's servers then keep it.
 constexpr Duration kLongestStill = 60s;
+constexpr Duration kLongestCall = 20s;
 
 // A camera that we call. Silence may be a still picture or a dead session, so a second call is made beside the first,
 // on another thread. It takes over only if it brings packets that the first does not.
@@ -43,19 +44,19 @@ class RtspInput final : public Input {
   };
 
   // Even over TCP, a camera or a relay may leave packets out. Only the queue for reordering notices.
-  std::unique_ptr<Call> call_camera() const {
+  std::unique_ptr<Call> call_camera(Duration patience) const {
     auto call = std::make_unique<Call>();
     const auto wait_anew = [&] {
-      call->keep_waiting = [this, until = std::chrono::steady_clock::now() + kSessionSilentAfter] {
+      call->keep_waiting = [this, until = std::chrono::steady_clock::now() + patience] {
         return !stopping_ && std::chrono::steady_clock::now() < until;
       };
     };
-    const std::string patience = std::to_string(kLongestStill / 1us);
+    const std::string timeout = std::to_string(kLongestStill / 1us);
     const std::string login = from_.login.empty() ? "" : from_.login + '@';
     wait_anew();
     call->code = call->demuxer.open_url(
         "rtsp", "rtsp://" + login + from_.address.text() + from_.path,
-        {{"rtsp_transport", "tcp"}, {"reorder_queue_size", "8"}, {"timeout", patience}, {"protocol_whitelist", "tcp"}},
+        {{"rtsp_transport", "tcp"}, {"reorder_queue_size", "8"}, {"timeout", timeout}, {"protocol_whitelist", "tcp"}},
         call->keep_waiting);
     if (call->code < 0 && !call->keep_waiting()) call->code = AVERROR(ETIMEDOUT);
     wait_anew();
@@ -70,11 +71,13 @@ class RtspInput final : public Input {
       std::this_thread::sleep_for(wait);
       return 0;
     }
-    if (!calling_.valid()) calling_ = std::async(std::launch::async, &RtspInput::call_camera, this);
+    if (!calling_.valid()) calling_ = std::async(std::launch::async, &RtspInput::call_camera, this, patience_);
     if (calling_.wait_for(wait) != std::future_status::ready) return 0;
     std::unique_ptr<Call> call = calling_.get();
     next_call_ = host_.now() + kCallAgainAfter;
     const int code = call->code;
+    // A relay may be slow to start its source, but a short call finds a camera that has restarted sooner.
+    if (code == AVERROR(ETIMEDOUT)) patience_ = patience_ < kLongestCall ? 2 * patience_ : kSessionSilentAfter;
     if (call->has_packet) answered_ = std::move(call);
     return code;
   }
@@ -97,6 +100,7 @@ class RtspInput final : public Input {
   Host& host_;
   std::atomic<bool> stopping_ = false;
   MachineTime next_call_{};
+  Duration patience_ = kSessionSilentAfter;  // for all of a call's answers
   std::unique_ptr<Call> answered_;
   std::future<std::unique_ptr<Call>> calling_;
 };
