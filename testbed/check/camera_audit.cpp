@@ -351,10 +351,14 @@ std::string_view CameraAudit::objection_to(GapReason reason, const Fact& fact, c
       return unless(findings_.now - fact.captured > findings_.run.history, "it was still within the history");
     case GapReason::closed:
       return unless(!output_.live(), "it is no recorder");
-    case GapReason::lost:
-      return unless(!saved_whole || fact.saved_at > due || output_was_out || nodes_were_out ||
+    case GapReason::lost: {
+      // An output that comes back can ask the stores, for as long as they have the frame.
+      const bool found_no_store =
+          output_.faults.stoppages.overlaps({kNever, kNever}) || until_named.longer_than(findings_.run.history);
+      return unless(!saved_whole || fact.saved_at > due || (output_was_out && found_no_store) || nodes_were_out ||
                         faults_.cluster().copies_lost.overlaps(until_named),
                     "a node that could be reached had it");
+    }
   }
   return {};
 }
@@ -419,15 +423,11 @@ bool CameraAudit::beyond_reach(const Fact& fact, TrueTime until, Duration outage
 }
 
 bool CameraAudit::recorder_excused(const Fact& fact, const Debt& debt, const FrameRanges::Range* gap) const {
-  const CameraInfo& camera = ledger_.info();
   const Duration replays_limit = output_.info.rewind > 0s ? kSilenceLimit - kMachineRecovery : Duration::max();
   const Duration patience = std::min(replays_limit, findings_.run.history);
   const Span at_source{fact.captured, fact.handed + kTimeToSave};
-  const bool crept = camera.slow_link && fact.saved_at - fact.captured > patience - kMachineRecovery;
-  if (beyond_reach(fact, debt.passed, findings_.run.history) || crept || fact.worst_lag > patience ||
-      faults_.cut_off_too_long(ledger_.camera(), at_source, patience)) {
-    return true;
-  }
+  const bool saved_too_late = fact.saved_at - fact.captured > patience - kMachineRecovery;
+  if (beyond_reach(fact, debt.passed, findings_.run.history) || saved_too_late) return true;
   if (ledger_.bundle_may_be_broken(debt.place)) return true;
   if (gap == nullptr) return false;
   if (gap->reason == GapReason::expired) {

@@ -16,6 +16,9 @@ constexpr size_t kMostCommitsAtOnce = 8;
 constexpr uint64_t kMaxRepairBatchBytes = uint64_t{8} << 20;  // agents' entries may have to wait for one
 constexpr size_t kRiskyShare = 8;                             // the oldest eighth of a full ring
 constexpr int kWatchedShare = 4;  // it grows by what is in the oldest quarter, so before any of that is at risk
+constexpr uint64_t kCrowdingShare = 2;
+constexpr Duration kBacklogAge = 10s;  // no encoder buffers for longer
+constexpr Duration kPromptCommit = 100ms;
 constexpr uint64_t kGrowthBytes = 16 * kSegmentBytes;
 constexpr uint64_t kMostDigestBytes = uint64_t{1} << 20;  // in one batch
 static_assert(kMaxFrameBytes + kMostDigestBytes + Disk::kBlockBytes <= kSegmentBytes);
@@ -244,8 +247,21 @@ void Ring::on_scanned(Result<> result) {
   observer_.on_recovered(std::move(result));
 }
 
+// A backlog that went on to fill the ring would overwrite the newer frames that came beside its start, before a
+// recorder could get to them. So the rest of it is kept apart like copies, and overwrites itself.
+bool Ring::note_if_it_crowds(const Write& write) {
+  const ClusterTime time = write.entry.header.bundle_time;
+  if (time >= newest_ - kBacklogAge) return false;
+  if (write.queued_at > std::exchange(last_backlog_at_, write.queued_at) + kBacklogAge) backlog_bytes_ = 0;
+  backlog_bytes_ += cost_of(write.entry);
+  // Copies wait for agents' entries, and the oldest are declined.
+  const bool goes_promptly = from_repair_.queued_bytes < kSegmentBytes && time > at_risk_ &&
+                             oldest_wait(write.queued_at, Origin::agent) < kPromptCommit;
+  return backlog_bytes_ > capacity() / kCrowdingShare && goes_promptly;
+}
+
 void Ring::append(Write write, Origin origin) {
-  WriteQueue& lane = lane_of(origin);
+  WriteQueue& lane = origin == Origin::agent && note_if_it_crowds(write) ? from_repair_ : lane_of(origin);
   lane.queued_bytes += cost_of(write.entry);
   lane.waiting_bytes += cost_of(write.entry);
   lane.queue.push_back(std::move(write));

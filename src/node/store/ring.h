@@ -144,6 +144,7 @@ class Ring : private RingScan::Observer {
   bool is_ours() const { return accepted_ || !has_foreign_label_; }
   void begin_writing();
   void note_entry(Segment& segment, uint32_t camera_id, Position position, ClusterTime time);
+  bool note_if_it_crowds(const Write& write);
   void write_next();
   bool write_batch(WriteQueue& lane);
   bool knows_next_segment() const;
@@ -173,6 +174,8 @@ class Ring : private RingScan::Observer {
   WriteQueue from_repair_;
   std::list<Commit> commits_;  // under way
   bool failing_ = false;
+  uint64_t backlog_bytes_ = 0;  // that agents have sent without a pause
+  MachineTime last_backlog_at_{};
   uint64_t last_sequence_ = 0;
   uint64_t written_ = 0;
   Duration commit_time_{};

@@ -443,7 +443,7 @@ class Barrier final : public Output, private Feeds::Observer {
   }
 
   Advance credit(const Now& now) {
-    rules_.oldest_in_time = live() ? oldest_in_time(delay_) : kEncoderAllowance;
+    rules_.oldest_in_time = live() ? oldest_in_time(delay_) : kMaxLiveAge;
     const auto [since, until] = schedule_->credit(now);
     return {.since = since,
             .until = until,
@@ -561,7 +561,7 @@ class Barrier final : public Output, private Feeds::Observer {
     }
     for (const auto& [camera, frames] : holes_) report.holes.push_back({camera, frames});
     report.priority = options_.priority;
-    report.replay = schedule_->is_replay();
+    report.replay = schedule_->is_replay() && !options_.knows_its_end;
     const MachineTime machine = host_.now();
     report.process = {machine - began_, said_goodbye_, host_.kernel_lacks()};
     const auto time = live() ? now() : std::nullopt;

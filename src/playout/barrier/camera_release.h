@@ -115,6 +115,7 @@ class CameraRelease {
   // A frame that is missed is late, unless a store says that it came in time, or the stores could not be heard.
   void note_arrival(const EntryHeader& header, ArrivalAge age);
   void note_in_time(Range range) { in_time_.add(range); }
+  void note_unsaved(Range range) { unpromised_.add(range); }  // by its agent, so one copy in time was not enough
   void begin_lapse(ClusterTime from);
   void end_lapse(ClusterTime horizon);  // the stores have now spoken of all that they have not overwritten
   void note_store_began(Duration ago);

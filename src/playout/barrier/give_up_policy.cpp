@@ -211,6 +211,10 @@ bool GiveUpPolicy::keeps_hole(CameraRelease& track, const CameraFetcher& supply)
 void GiveUpPolicy::forfeit_through(ClusterTime time, bool expired, CameraRelease& track,
                                    const CameraFetcher& supply) const {
   track.note_forfeited_through(time, expired);
+  for (const CameraFetcher::Holder& holder : supply.holders()) {
+    if (!holder.presence) continue;
+    for (const Range& range : holder.presence->outstanding.ranges) track.note_unsaved(range);
+  }
   move_on_through(time, expired, track, supply);
 }
 
@@ -236,9 +240,10 @@ void GiveUpPolicy::watch_agent(CameraRelease& track, const CameraFetcher& supply
   }
   if (newest_run_ || supply.heard_enough()) newest_run_ = supply.newest_run();
   const AgentState agent = supply.agent();
-  // We may have missed the machine's silence, and it asks for the name before it can tell of its run.
+  // We may have missed the machine's silence, and it asks for the name before it can tell of its run. If it was the
+  // stores that stood still, they have yet to hear it ask.
   if (newest_run_ && out_of_touch_for(supply, now) > kWidenAfter) out_of_touch_at_ = now;
-  if (agent == AgentState::alive) back_at_ = std::max(back_at_, out_of_touch_at_);
+  back_at_ = std::max(back_at_, out_of_touch_at_);
   watch_asking(supply, now);
   if (agent == AgentState::unknown) return;
   const AgentState before = std::exchange(last_known_agent_, agent);
