@@ -105,6 +105,21 @@ class SilencesTest(unittest.TestCase):
         reasons = [gap["reason"] for group in self.groups_of("screen") for gap in group.get("gaps", ())]
         self.assertNotEqual(reasons[:1], ["awaiting_keyframe"])
 
+    def test_a_clip_just_after_a_still_decodes_through_the_pictures_that_the_encoder_held(self) -> None:
+        port = free_port()
+        self.studio.shell(f"exec framealign ingest screen --from udp://127.0.0.1:{port} 2>screen.log")
+        wait_until(lambda: "waiting for a keyframe" in self.log_of("screen"), "it listens")
+        self.studio.shell(
+            f"exec {SOURCE},realtime,select=\"'not(between(n,126,449))'\",settb=AVTB,setpts=RTCTIME -copyts {X264} "
+            f"-enc_time_base 1:90000 -x264-params fps=30:force-cfr=1:rc-lookahead=0 -g 900 {TS_MUXER} "
+            f"udp://127.0.0.1:{port}")
+        wait_until(lambda: self.log_of("screen").count("waiting for a keyframe") > 1, "its run has ended")
+        wait_until(lambda: any(camera["mbps"] for camera in self.cluster.status()["cameras"]), "it moves again")
+        start, end = (datetime.fromtimestamp(time.time() + seconds).strftime("%H:%M:%S.%f") for seconds in (0, 2))
+        clipped = self.cluster.run("clip", "screen", "--start", start, "--end", end, "--to", str(self.folder / "clip"))
+        self.assertEqual(clipped.returncode, 0, clipped.stderr)
+        self.assertNotIn("undecodable", (self.folder / "clip/gaps.csv").read_text())
+
     def test_a_path_that_returns_slower_after_an_outage_is_not_aligned(self) -> None:
         port = free_port()
         self.ingest("crane", f"udp://127.0.0.1:{port}")

@@ -23,6 +23,16 @@ ClusterTime latest_time_of(const EntryHeader& frame) {
   return std::max(frame.instant, frame.capture + std::chrono::microseconds(frame.bound_us));
 }
 
+// It was also captured before any later frame of its run.
+ClusterTime latest_time_among(auto in_hand, const EntryHeader& frame) {
+  for (const auto& item : in_hand | std::views::take(kPileOfEntries)) {
+    const EntryHeader& later = item.entry.header;
+    if (later.kind == EntryKind::aligned && later.run == frame.run && later.era == frame.era && later.seq > frame.seq)
+      return std::min(latest_time_of(frame), later.instant);
+  }
+  return latest_time_of(frame);
+}
+
 }  // namespace
 
 CameraRelease::CameraRelease(TrackState state, uint32_t number, const ReleaseRules& rules)
@@ -347,7 +357,12 @@ CameraRelease::Verdict CameraRelease::judge_outside_windows(const Walk& walk, co
 CameraRelease::Verdict CameraRelease::judge(const Walk& walk, const InHand& item) const {
   const EntryHeader& header = item.entry.header;
   if (header.kind == EntryKind::end) return {Fate::ignore};
-  const Window* window = first_window_in(header.instant - 1ns, latest_time_of(header) + 1ns);
+  // A gap for a frame that only may be owed would end the lead-in of an output that has a use for it.
+  const bool may_lead_in = rules_.instant_picture && rules_.keep_unaligned && header.kind == EntryKind::unsynced &&
+                           subscribed() && header.instant < state_.windows.back().from;
+  const ClusterTime latest =
+      may_lead_in ? latest_time_among(hand_ | std::views::drop(walk.at), header) : latest_time_of(header);
+  const Window* window = first_window_in(header.instant - 1ns, latest + 1ns);
   if (window == nullptr) return judge_outside_windows(walk, item);
   if (header.kind == EntryKind::unsynced) return {Fate::gap, GapReason::unsynced};
   // By this era's clock, the frames of an earlier one look late even when they are not.
