@@ -35,6 +35,16 @@ TEST(TimeOfDay, ATimeToComeIsNotLookedForInASkip) {
   EXPECT_EQ(cluster_time_of(view, wall + 65s, start + 72s), start + 75s);
 }
 
+TEST(TimeOfDay, AFrameThatCoastedIntoTheSkippedTimeKeepsItsOwnErasLine) {
+  const WallTime wall(500'000h);
+  const View view{.day = {{kStart, wall}, {kStart + 71s, wall + 61s}},
+                  .day_lines = {{{kStart, kStart, kStart, 1, true}, {kStart + 71s, kStart + 65s, kStart, 1016}}}};
+  EXPECT_EQ(time_of_day(view, kStart + 68s, 1), wall + 68s);
+  EXPECT_EQ(time_of_day(view, kStart + 68s, 2), wall + 68s);  // a branch of it
+  EXPECT_EQ(time_of_day(view, kStart + 68s, 1016), wall + 58s);
+  EXPECT_EQ(time_of_day(view, kStart + 68s), wall + 58s);
+}
+
 TEST(TimeOfDay, ARewindCountsASkipOnceThoughALaterMeasurementSpansIt) {
   View view{.skips = {{{kStart + 28s, 10s, 2, true}, {kStart + 44s, 10s, 3, true}}}};
   EXPECT_EQ(rewound(view, kStart + 47s, 12s), kStart + 15s);

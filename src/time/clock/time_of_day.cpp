@@ -37,7 +37,11 @@ ClusterTime place_on_its_line(const std::vector<DayLine>& lines, ClusterTime tim
   for (auto line = next; may_reach_back && line != lines.end() && !line->is_fresh_start; ++line) {
     if (line->era == era) return line->start;
   }
-  return next != lines.end() && next->reaches_back_to <= time ? next->start : time;
+  if (next == lines.end() || time < next->reaches_back_to) return time;
+  // A machine that has not heard of the jump goes on into the time that was skipped.
+  const bool coasted = next != lines.begin() && !next->is_fresh_start && era < next->era &&
+                       (era == std::prev(next)->era || (era > std::prev(next)->era && !is_begun_afresh(era)));
+  return coasted && era != 0 ? time : next->start;
 }
 
 }  // namespace
