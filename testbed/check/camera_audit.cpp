@@ -436,7 +436,10 @@ bool CameraAudit::recorder_excused(const Fact& fact, const Debt& debt, const Fra
                              faults_.cluster().cannot_save.overlaps(waiting);
     return fell_behind && debt.passed - fact.captured > findings_.run.history;
   }
-  return blames_clock(gap->reason) && ledger_.clock_in_doubt(at_source) &&
+  // Its instant may lie far ahead of its capture, so a recorder can pass later frames before it comes to read this one.
+  const bool lost_unread =
+      gap->reason == GapReason::lost && faults_.cluster().copies_lost.overlaps({fact.captured, output_.received});
+  return (blames_clock(gap->reason) || lost_unread) && ledger_.clock_in_doubt(at_source) &&
          !faults_.must_coast(ledger_.camera(), fact.captured, at_source.until);
 }
 
