@@ -12,14 +12,15 @@ A seat was only a name, and so was a member. Heirs were only in memory.
 
 ## Fix
 A seat votes only from the address that the view lists, or that the settings give until a view moves away from it. A new address counts once there has been a conductor for 2 s after the move, which takes a majority without it.
-Each node keeps the seats' holders on disk, unless its settings have since been changed to other seats. A node that is listed at another address is not ready, and its log says why.
+Each node keeps the seats' holders on disk, unless its settings have since been changed to other seats. It also keeps the address that each seat last moved away from, and gives that no vote. Before that, a plain restart of one seat did as much harm as wiping it. A node that is listed at another address is not ready, and its log says why.
 
 ## Test
-`Members.ASeatAndItsNamesakeDoNotVote…`, `Members.ARetiredNodeAndOneSeatAreNoMajority…`, `Heirs` and `Readiness.ANodeIsNotReadyBecause…`.
+`Members.ASeatAndItsNamesakeDoNotVote…`, `Members.ARetiredNodeAndOneSeatAreNoMajority…`, `Members.ASeatThatRestartsStillGivesAReplacedNodeNoVote`, `Heirs` and `Readiness.ANodeIsNotReadyBecause…`.
 
 ## What was tried
 Counting the new address at once was weighed on paper. The conductor can miss the old node in the last moments of its own lease, and would then carry on with the namesake alone.
 
 ## Cost
 A replacement at a new address votes 2 s later, and not at all until a majority has admitted it, unless the settings name that address.
-Nodes that have all forgotten still cannot know better. That takes a wiped seat beside the namesake, or beside a retired node that was wiped too.
+Nodes that have all forgotten still cannot know better. That takes a wiped seat beside the namesake, or beside a retired node that was wiped too. To those two it looks just like one seat wiped and one down, so the only cure would make that case need `promote`.
+A seat that goes back to an address which it has left votes only once a majority has admitted it again.

@@ -32,6 +32,7 @@ void TestNode::start(const std::vector<Member>& seats, Identity identity) {
   options.declared_asymmetry = declared_asymmetry;
   options.succession = succession;
   options.members = members;
+  options.replaced_seats = replaced_seats;
   conductor = Conductor::start(*process, options, [this](const View&) { ++views_seen; }).value();
   conductor->note_stored(stored_era, stored_time);
   listener_ =
@@ -55,7 +56,10 @@ void TestNode::lose_power() {
 }
 
 void TestNode::forget() {
-  if (conductor) succession = conductor->succession();
+  if (conductor) {
+    succession = conductor->succession();
+    replaced_seats = conductor->replaced_seats();
+  }
   listener_.reset();
   conductor.reset();
   greeters_.clear();

@@ -30,6 +30,7 @@ class TestNode {
   std::optional<Duration> declared_asymmetry;
   std::optional<Address> advertise;  // instead of its own
   conductor::Succession succession;
+  std::vector<Member> replaced_seats;
   std::vector<Member> members;  // as its disk remembers them
   int views_seen = 0;
   bool refuses_links = false;  // so that it is heard, but gives nobody its view

@@ -182,6 +182,34 @@ TEST_P(Members, ASeatAndItsNamesakeDoNotVoteOnTwoSidesOfAPartition) {
   EXPECT_TRUE(leader() == &original || leader() == &other);
 }
 
+TEST_P(Members, ASeatThatRestartsStillGivesAReplacedNodeNoVote) {
+  TestNode& conductor = *leader();
+  TestNode& replaced = follower();
+  TestNode& restarting = follower(1);
+  replaced.kill();
+  TestNode& replacement = add_node(replaced.name);
+  replacement.start(seats);
+  run_for(6s);
+  for (TestNode* near : {&restarting, &replaced}) {
+    for (const TestNode* far : {&conductor, &replacement}) near->computer.cut_off_from(far->computer);
+  }
+  restarting.members = restarting->view().members;
+  restarting.kill();
+  restarting.start(seats);
+  replaced.start(seats);
+  run_for(10s);
+  EXPECT_EQ(leader(), &conductor);
+}
+
+TEST_P(Members, SeatsThatAllMovedCanAllMoveBack) {
+  for (TestNode& node : nodes) {
+    node.kill();
+    node.replaced_seats = seats;
+    node.start(seats);
+  }
+  EXPECT_TRUE(await_leader(10s));
+}
+
 TEST_P(Members, ANodeTellsWhoseVotesItCanCount) {
   TestNode& one = follower();
   TestNode& other = follower(1);

@@ -75,7 +75,8 @@ class NodeConductor final : public Conductor {
         view_{.version = static_cast<uint64_t>(options.members_as_of.time_since_epoch() / 1ns),
               .members = members_at_start(options)},
         peers_(host, options.name),
-        election_(host, peers_, options.name, options.seats, options.succession),
+        election_(host, peers_, options.name, options.seats, options.succession,
+                  {options.seats, {options.name, options.advertise}, {options.members, options.replaced_seats}}),
         time_(host, std::move(clock)),
         links_(host, {.purpose = Purpose::conduct, .name = options.name, .instance = peers_.instance()}, view_,
                {.on_view = [this](View view) { adopt_view(std::move(view)); },
@@ -158,6 +159,7 @@ class NodeConductor final : public Conductor {
   }
   std::vector<Member> namesakes() const override { return peers_.namesakes(); }
   Succession succession() const override { return election_.seats().succession(); }
+  const std::vector<Member>& replaced_seats() const override { return election_.admissions().replaced(); }
   bool could_take_over() const override {
     if (view_.era == 0 || member_index() == view_.members.size() || !now()) return false;
     return misfit().empty() && (!election_.is_seat() || (election_.counts_vote_of(status()) && time_.grade() > 0));

@@ -23,7 +23,8 @@ struct ConductorOptions {
   DayMap day;                                  // from this node's disk
   std::vector<Member> members;                 // as its disk remembers them
   ClusterTime members_as_of{};
-  conductor::Succession succession;  // from this node's disk
+  conductor::Succession succession;    // from this node's disk
+  std::vector<Member> replaced_seats;  // the same
 };
 
 // Every node's part in the lease, the timebase, the member list and the beats. It also answers clock probes.
@@ -53,6 +54,7 @@ class Conductor {
   virtual Votes votes() const = 0;
   virtual std::vector<Member> namesakes() const = 0;  // nodes that run under the name of another
   virtual conductor::Succession succession() const = 0;
+  virtual const std::vector<Member>& replaced_seats() const = 0;  // at the addresses that they have moved from
   // It is a member, with the view and the time, and agrees on the seats. If it has a seat, it can also vote, and
   // continue that time.
   virtual bool could_take_over() const = 0;

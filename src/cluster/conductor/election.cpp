@@ -18,12 +18,12 @@ bool is_current(const Status& caller, const Status& own) {
 }  // namespace
 
 Election::Election(Host& host, Peers& peers, std::string own_name, const std::vector<Member>& seats,
-                   const Succession& remembered)
+                   const Succession& remembered, Admissions admissions)
     : host_(host),
       peers_(peers),
       own_name_(std::move(own_name)),
       seats_(seats, remembered),
-      admissions_(seats),
+      admissions_(std::move(admissions)),
       own_seat_(seats_.seat_of(own_name_)),
       vote_(host.now()) {}
 
@@ -98,7 +98,8 @@ bool Election::should_stand(const Status& own) {
 
 void Election::campaign(const Status& own) {
   const MachineTime now = host_.now();
-  if (won() || live_leader() != nullptr) admissions_.confirm(now);
+  const Peer* leader = live_leader();
+  if (leader != nullptr ? own.edition >= leader->status.edition.first_of_epoch() : won()) admissions_.confirm(now);
   if (office_ == Office::standing && now - claim_->started() > kLongestCandidacy) {
     host_.count("conductor_candidacy_failed");
     give_up();

@@ -18,9 +18,10 @@ namespace framealign::conductor {
 class Election {
  public:
   Election(Host& host, Peers& peers, std::string own_name, const std::vector<Member>& seats,
-           const Succession& remembered);
+           const Succession& remembered, Admissions admissions);
 
   const Seats& seats() const { return seats_; }
+  const Admissions& admissions() const { return admissions_; }
   bool is_seat() const { return own_seat_.has_value(); }
   bool waited_out_a_lease() const { return vote_.usable(host_.now()); }
   std::vector<std::string> voters(const Status& own) const;  // the seats whose votes it could count now
