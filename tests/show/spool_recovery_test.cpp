@@ -318,19 +318,42 @@ TEST_F(NamelessAgent, NumbersThatTheDiskRefusedAreWrittenOnceItTakesThem) {
 }
 
 // The parameter: milliseconds from the numbering of its frames to the crash.
-class CrashWhileTheDiskRefuses : public NamelessAgent, public testing::WithParamInterface<int> {};
+class CrashWhileTheDiskRefuses : public NamelessAgent, public testing::WithParamInterface<int> {
+ protected:
+  Machine& crash() {
+    Machine& machine = start_cut_off();
+    machine.spool.full = true;
+    machine.computer.heal();
+    EXPECT_TRUE(rig.world.run_until([&] { return machine.taken.rbegin()->first.run > first_waiting.run; }, 10s));
+    rig.world.run_for(GetParam() * 1ms);
+    machine.kill_agent();
+    machine.spool.full = false;
+    return machine;
+  }
+
+  void expect_each_once_after_a_restart_of_the_nodes(Duration read_latency) {
+    Machine& machine = crash();
+    rig.world.run_for(1s);
+    for (Rig::Seat& seat : rig.seats) seat.drive->read_latency = read_latency;
+    restart_nodes({});
+    come_back(machine);
+    for (Rig::Seat& seat : rig.seats) seat.drive->read_latency = {};
+    rig.world.run_for(90s);
+    expect_each_once(machine, end - kLastSecond);
+  }
+};
 
 TEST_P(CrashWhileTheDiskRefuses, EachFrameIsSavedOnce) {
-  Machine& machine = start_cut_off();
-  machine.spool.full = true;
-  machine.computer.heal();
-  ASSERT_TRUE(rig.world.run_until([&] { return machine.taken.rbegin()->first.run > first_waiting.run; }, 10s));
-  rig.world.run_for(GetParam() * 1ms);
-  machine.kill_agent();
-  machine.spool.full = false;
+  Machine& machine = crash();
   come_back(machine);
   rig.world.run_for(90s);
   expect_each_once(machine, end - kLastSecond);
+}
+
+TEST_P(CrashWhileTheDiskRefuses, AndTheNodesRestart) { expect_each_once_after_a_restart_of_the_nodes(200us); }
+
+TEST_P(CrashWhileTheDiskRefuses, AndTheNodesAreStillReadingTheirRings) {
+  expect_each_once_after_a_restart_of_the_nodes(300ms);
 }
 
 INSTANTIATE_TEST_SUITE_P(At, CrashWhileTheDiskRefuses, testing::Values(0, 700, 2000, 20000));

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/core/lifetime.h"
+#include "base/wire/store_messages.h"
 #include "base/wire/tenant.h"
 #include "base/wire/view.h"
 #include "cluster/conductor/messages.h"
@@ -19,6 +20,13 @@ struct MemberDisk {
   ClusterTime saved_until{};
   FRAMEALIGN_FIELDS(name, identity, saved_until)
   bool operator==(const MemberDisk&) const = default;
+};
+
+struct CameraNumberings {
+  std::string camera;
+  std::vector<Numbering> numberings;
+  std::vector<Range> saved;  // of those drafts
+  FRAMEALIGN_FIELDS(camera, numberings, saved)
 };
 
 // What a node must not forget in a restart. A new field goes at the end, after kMayEnd, and its default is "unknown".
@@ -47,10 +55,14 @@ struct Facts {
   bool knows_no_past = false;
 
   std::vector<Tenant> tenants;
+
+  std::vector<Member> replaced_seats;
+  std::vector<CameraNumberings> numbered_drafts;
   FRAMEALIGN_FIELDS(day, wire::kMayEnd, cluster, former_clusters, wire::kMayEnd, day_lines, skips, wire::kMayEnd,
                     is_keyless, members, members_as_of, member_disks, has_lost_history, found_until, wire::kMayEnd,
                     agents, wire::kMayEnd, succession, wire::kMayEnd, agent_instances, departed_agents, wire::kMayEnd,
-                    knows_no_past, wire::kMayEnd, tenants, wire::kMayEnd)
+                    knows_no_past, wire::kMayEnd, tenants, wire::kMayEnd, replaced_seats, numbered_drafts,
+                    wire::kMayEnd)
 };
 
 // Keeps the facts in the disk's side file. Each change is written in the background, and again until that succeeds.

@@ -32,6 +32,14 @@ Result<> NumberedDrafts::add(const Numbering& numbering) {
   return {};
 }
 
+std::vector<Numbering> NumberedDrafts::numberings_from(RunId run) const {
+  std::vector<Numbering> numberings;
+  for (const Known& known : known_) {
+    if (known.numbering.first.run >= run) numberings.push_back(known.numbering);
+  }
+  return numberings;
+}
+
 void NumberedDrafts::note_overwriting(Range entries) {
   for (auto& [numbering, overwritten] : known_) {
     if (entries.run == numbering.first.run) overwritten.add(set_of(entries).shared_with(set_of(numbering.entries())));
@@ -39,7 +47,7 @@ void NumberedDrafts::note_overwriting(Range entries) {
 }
 
 std::vector<Range> NumberedDrafts::ever_saved(const RangeSet& saved_entries) const {
-  std::vector<Range> drafts;
+  std::vector<Range> drafts = assumed_;
   for (const auto& [numbering, overwritten] : known_) {
     RangeSet saved = set_of(numbering.entries()).shared_with(saved_entries);
     saved.add(overwritten);

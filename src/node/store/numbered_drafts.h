@@ -1,5 +1,6 @@
 #pragma once
 
+#include <utility>
 #include <vector>
 
 #include "base/wire/store_messages.h"
@@ -11,6 +12,8 @@ namespace framealign {
 class NumberedDrafts {
  public:
   Result<> add(const Numbering& numbering);
+  std::vector<Numbering> numberings_from(RunId run) const;
+  void assume_saved(std::vector<Range> drafts) { assumed_ = std::move(drafts); }  // until the ring has been read
   void note_overwriting(Range entries);
   std::vector<Range> ever_saved(const RangeSet& saved_entries) const;
 
@@ -21,6 +24,7 @@ class NumberedDrafts {
   };
 
   std::vector<Known> known_;
+  std::vector<Range> assumed_;
 };
 
 }  // namespace framealign
