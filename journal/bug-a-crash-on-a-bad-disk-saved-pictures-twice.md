@@ -29,4 +29,6 @@ Only on paper: telling the stores once frames are acknowledged leaves a window o
 
 ## Cost
 
-Account and ClaimAnswer each have an appended list. So has `ring.facts`, which is rewritten up to four times a second while such a backlog is being saved. Pictures still repeat if both of their holders are of an earlier release, or lose power within about 250 ms of first hearing of them.
+Account and ClaimAnswer each have an appended list. So has `ring.facts`, which is rewritten up to four times a second while such a backlog is being saved.
+
+Pictures still repeat if a third node grants the next agent the name before either holder has answered, as `DISABLED_AndNeitherHolderAnswersAtFirst` shows. Holding them back until two stores have answered was weighed on paper: recorders might then pass them, which is worse. They also repeat if both holders lose power within about 250 ms of first hearing of them.
