@@ -17,6 +17,7 @@ A guess is no later than the first believed frame that waits behind it. A run's 
 
 ## What was tried
 Believing every hint would put a camera with no usable stamps 8 s early, which is where `ingest` places those. Allowing for the agent's own pause would miss one of `ingest`.
+Counting back from the believed frame by the camera's period still placed frames seconds late, since a starved start can pass for over 120 fps (`DoubtedFirstFramesKeepTheirTimesThoughTheRateIsTooHigh`).
 
 ## Cost
 None.

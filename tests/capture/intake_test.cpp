@@ -331,6 +331,19 @@ TEST_F(IntakeTest, DoubtedFirstFramesThatComeLongAfterTheirCaptureCostNoLaterFra
   EXPECT_LT(logs.entries.at(0).capture, ScriptedClock::truth(captured(1)));
 }
 
+// A starved encoder's first bursts can pass for a high rate.
+TEST_F(IntakeTest, DoubtedFirstFramesKeepTheirTimesThoughTheRateIsTooHigh) {
+  buffering = 10s;
+  camera.rate = {240, 1};
+  start();
+  encoder->send(Doubt{0, "the encoder is starting"});
+  play(4 * kGop);
+  encoder->send(Doubt{0, ""});
+  play(kGop);
+  claim(ClaimState::granted);
+  EXPECT_LT(logs.entries.at(0).capture, ScriptedClock::truth(captured(1)));
+}
+
 TEST_F(IntakeTest, AStillDoesNotGoOnFromAnotherEncodersRun) {
   start_granted();
   play(kGop + 5);

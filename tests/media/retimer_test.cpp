@@ -228,12 +228,13 @@ TEST(DeclaredDelay, ASlideBetweenLongStillsIsVouchedForOrSoonGuessed) {
     std::deque<Captured> out;
     MachineTime stamp(1h);
     for (int frame = 0; frame < 300; ++frame) fit.add({{stamp += 40ms}, stamp}, out);
-    for (size_t slides = 1; slides <= (still == 10s ? 1 : 3); ++slides) {
+    for (size_t slides = 1; slides <= 3; ++slides) {
       fit.add({{stamp += still}, stamp + 60ms}, out);
-      fit.pause(still == 10s ? 200ms : 1600ms, out);
+      const bool is_soon = still == 10s && slides == 1;
+      fit.pause(is_soon ? 200ms : 1600ms, out);
       ASSERT_EQ(out.size(), 300 + slides);
-      EXPECT_EQ(out.back().doubt.empty(), still == 10s);
-      EXPECT_EQ(out.back().time, still == 10s ? stamp : stamp + 60ms);
+      EXPECT_EQ(out.back().doubt.empty(), is_soon);
+      EXPECT_EQ(out.back().time, is_soon ? stamp : stamp + 60ms);
     }
   }
 }

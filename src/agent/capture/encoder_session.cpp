@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kLongestWait = kDefaultDelay - 200ms;  // for a first anchor, or for the clock to lock
 constexpr Duration kFirstAnchorWithin = 3s;
 constexpr Duration kBurstComesWithin = 200ms;
+constexpr Duration kLongestUsualPeriod = 42ms;
 constexpr Duration kMaxDecodeLead = 10s;
 constexpr std::string_view kNearJump = "the timestamps have jumped or stopped";
 constexpr std::string_view kDoubted = "a frame's stamps are not to be believed";
@@ -167,7 +168,9 @@ std::optional<MachineTime> EncoderSession::latest_capture(MachineTime hint) cons
   if (believed == ready_.end()) return std::nullopt;
   const CaptureTime later = timeline_.capture_of(believed->pts, believed->arrival);
   if (!later.known() || later.moment.time <= hint) return std::nullopt;
-  return std::max(hint, later.moment.time - period_ * (believed - ready_.begin() + believed->bundle_size));
+  // A starved encoder's rate may have been taken too high, and its own guess is then the better one.
+  const Duration period = std::max(period_, kLongestUsualPeriod);
+  return std::max(hint, later.moment.time - period * (believed - ready_.begin() + believed->bundle_size));
 }
 
 EntryHeader EncoderSession::untimed_header(const RawFrame& frame, RunId run, uint64_t bundle_first,
