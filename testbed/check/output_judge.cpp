@@ -1,5 +1,7 @@
 #include "testbed/check/output_judge.h"
 
+#include <ranges>
+
 #include "base/core/limits.h"
 
 namespace framealign::checking {
@@ -332,15 +334,16 @@ TrueTime OutputJudge::trickles_from(TrueTime lately) const {
 }
 
 // An output says nothing while it is stopped, as overnight.
-Duration OutputJudge::time_stopped() const {
-  Duration stopped{};
-  for (const Span& span : state_.faults.restarts.all())
-    stopped += std::max(std::min(span.until, findings_.now) - span.from, 0ns);
-  return stopped;
+TrueTime OutputJudge::before_stops(TrueTime overdue) const {
+  for (const Span& span : state_.faults.restarts.all() | std::views::reverse) {
+    const TrueTime until = std::min(span.until, findings_.now);
+    if (until > overdue) overdue -= std::max(until - span.from, 0ns);
+  }
+  return overdue;
 }
 
 void OutputJudge::settle(TrueTime overdue, TrueTime lately, std::vector<uint64_t>& first_needed) {
-  overdue -= time_stopped();
+  overdue = before_stops(overdue);
   if (!state_.live() && overdue > findings_.run.start) overdue = std::min(overdue, trickles_from(lately));
   if (long_dead()) overdue = std::max(overdue, findings_.now - kSurvivableCut);
   for (auto& [camera, track] : tracks_) {
@@ -386,7 +389,9 @@ TrueTime OutputJudge::may_subscribe_from() const {
 
 bool OutputJudge::is_catching_up() const {
   constexpr Duration kLongestPause = 10s;
-  return !state_.live() && landmark_ && findings_.now - landmark_->received < kLongestPause;
+  const Span now{findings_.now, findings_.now};
+  const bool is_hindered = state_.faults.trouble.overlaps(now) || state_.faults.link.slowed(now);
+  return !state_.live() && is_hindered && landmark_ && findings_.now - landmark_->received < kLongestPause;
 }
 
 bool OutputJudge::drained() {

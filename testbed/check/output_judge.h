@@ -23,7 +23,7 @@ class OutputJudge {
 
   TrueTime may_subscribe_from() const;  // the earliest capture time that a new subscription could cover
   bool drained();
-  bool is_catching_up() const;  // a recorder that is still being given frames
+  bool is_catching_up() const;  // a recorder that is still being given frames over a bad link
 
  private:
   struct Landmark {  // a released frame, which ties cluster time to true time
@@ -49,7 +49,7 @@ class OutputJudge {
   Duration unavoidably_early(TrueTime time) const;
   bool troubled(Span span) const;
   bool long_dead() const;
-  Duration time_stopped() const;
+  TrueTime before_stops(TrueTime overdue) const;
   TrueTime trickles_from(TrueTime lately) const;
 
   Findings& findings_;

@@ -51,8 +51,9 @@ TEST(Draw, AShowOfEdgesIsValidAndSurvivesBeingPrinted) {
 TEST(Draw, EveryEventMeetsEveryKindOfTargetThatItCan) {
   std::set<std::pair<EventKind, TargetKind>> drawn;
   for (uint64_t seed = 1; seed <= kSeeds; ++seed) {
-    for (const Scenario& scenario : {draw_scenario(seed), with_edges(seed)}) {
-      for (const Event& event : scenario.events) drawn.emplace(event.kind, event.target.kind);
+    for (const Event& event : draw_scenario(seed).events) drawn.emplace(event.kind, event.target.kind);
+    for (const Event& event : with_edges(seed).events) {
+      if (event.kind == EventKind::unreadable_disk) drawn.emplace(event.kind, event.target.kind);
     }
   }
   for (size_t event = 0; event < kEventKindNames.size(); ++event) {
