@@ -27,7 +27,7 @@ A camera that fits is shed for a backlog only if that is longer than the kept fr
 
 The output now ends a shortage with a lower and truer idea of its link, so cameras returned later. It therefore raises its pace more boldly while there is no sign of a queue.
 
-Of the 40 seeds, 10 still withhold frames and 1 freezes.
+Of the 40 seeds, 10 still withheld frames and 1 froze. With [cameras that stay at their source](bug-a-joining-output-moved-its-backlog.md), 2 of 30 withhold frames, for a second.
 
 ## Test
 
@@ -52,4 +52,4 @@ A small window that goes by the smoothed round trip comes too late.
 
 A node's death is noticed up to 400 ms later at an output whose links all wait in a queue.
 
-`throttled-output-has-one-silent-link`, where an output starts on a twentieth of the link that it needs, fails 21 of 60 other seeds. It failed about one in five before the simulator was mended, and three in ten after that alone.
+`throttled-output-has-one-silent-link`, where an output starts on a twentieth of the link that it needs, fails 22 of 60 other seeds, which is a known issue. It failed about one in five before the simulator was mended, and three in ten after that alone. Either its best camera breaks as the shortage begins, or the last return over 2 s after its end. Without the bolder pace 26 fail. Discounting a camera's first keyframe in its rate gained nothing, nor did a shorter rest between trials.

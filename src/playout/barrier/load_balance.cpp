@@ -9,10 +9,17 @@ constexpr Duration kAveragingTime = 1s;
 constexpr Duration kEveningTime = 800ms;  // several times the age of a store's figure, or outputs would overshoot
 constexpr double kEvenEnough = 0.05;
 constexpr double kAtPace = 0.8;
-constexpr Duration kLongQueue = 100ms;     // more than a burst of keyframes makes
+constexpr Duration kLongQueue = 100ms;  // more than a burst of keyframes makes
+constexpr Duration kOwnQueue = 40ms;
 constexpr Duration kQueueToLeave = 750ms;  // within the evening time
 
 double chance(Host& host) { return static_cast<double>(host.random() >> 11) * 0x1p-53; }
+
+// Even the quietest link waits in it, and no others fill the source's wire. A move would only send frames twice.
+bool queue_is_our_own(const ReaderLink& source, const ReaderLink& quietest, MachineTime now) {
+  const bool contended = source.figures().wire_full && source.load() > 2 * source.figures().carried;
+  return quietest.extra_lag(now) > kOwnQueue && !contended;
+}
 
 // Each gives the part of the source's cameras that should go to `other`.
 double share_for_queue(const ReaderLink& source, const ReaderLink& other) {
@@ -46,8 +53,8 @@ void LoadBalance::review(CameraFetcher& supply, Host& host, MachineTime now) {
       quietest = holder.store;
     }
   }
-  if (quietest == nullptr) return;
   const ReaderLink& source = *supply.source();
+  if (quietest == nullptr || queue_is_our_own(source, *quietest, now)) return;
   const double share = std::max(share_for_queue(source, *quietest), share_for_load(source, *quietest, rate_));
   if (share == 0 || chance(host) >= share * to_seconds(elapsed) / to_seconds(kEveningTime)) return;
   host.count("source_moved_for_load");
