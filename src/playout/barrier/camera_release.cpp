@@ -371,7 +371,7 @@ CameraRelease::Verdict CameraRelease::judge(const Walk& walk, const InHand& item
   // Two machines had the camera at once, and the other's frames have already gone past this one.
   if (!live() && header.instant <= walk.progress.last_time) return {Fate::gap, GapReason::unsynced};
   if (item.shed) return {Fate::gap, reason_for_shed(header, item.came_late)};
-  if (!window->open() && !admits_era(walk, header)) return {Fate::gap, GapReason::unsynced};
+  if ((!window->open() || !live()) && !admits_era(walk, header)) return {Fate::gap, GapReason::unsynced};
   if (item.came_late || !window->open()) return {Fate::gap, reason_for_missing(header)};
   if (!admits_era(walk, header)) return {Fate::gap, GapReason::unsynced};
   if (header.instant <= rules_.sealed) return {Fate::gap, reason_for_missing(header)};
