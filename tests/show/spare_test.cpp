@@ -167,7 +167,9 @@ TEST_F(Successor, NorDoesOneThatRestartedInACutJustAfterATake) {
   rig.world.run_for(500ms);
   machine.computer.cut_off();
   rig.world.run_for(10s);
-  machine.kill_agent();
+  machine.computer.lose_power();  // or its kernel would still deliver the Release
+  machine.agent.reset();
+  machine.computer.restore_power();
   come_back();
   expect_both_to_keep_up();
 }
