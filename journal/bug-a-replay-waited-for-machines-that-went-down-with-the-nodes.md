@@ -23,6 +23,7 @@ If a camera was running when the rings end, and its agent has not called in the 
 ## What was tried
 
 The stores' word of a silence could not serve, since they drop it after 75 s. Passing a fixed second beyond the rings' end was dropped on paper: every camera would lose that second of a backlog.
+Moving on as far as the other cameras reach, as a recorder of an ended show did, also passed saved frames behind a hole. Both now stop at the hole, which `recorder-is-closed-behind-full-disks.toml` showed.
 
 ## Cost
 

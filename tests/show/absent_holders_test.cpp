@@ -77,5 +77,28 @@ TEST_F(AbsentHolders, AReplayWaitsForATakeThatTheOthersWereCutOffFrom) {
   EXPECT_EQ(Fates(replay.groups, encoder->taken).released, encoder->taken.size());
 }
 
+TEST(SplitCluster, ARecorderWaitsForAMachineThatStartsOnTheOtherSide) {
+  Rig rig(uint64_t{4} << 30);
+  rig.add_node("d");
+  rig.world.run_for(8s);
+  const Viewer& recorder = rig.add_viewer({.mode = OutputMode::complete});
+  rig.world.run_for(15s);
+  const auto is_on_this_side = [&](const sim::Computer& other) {
+    return other.name() < "c" || &other == &recorder.computer;
+  };
+  for (const size_t seat : {2, 3}) rig.seats[seat].computer->cut_off({is_on_this_side});
+  rig.world.run_for(3s);
+  Machine& machine = rig.add_machine();
+  machine.computer.cut_off({is_on_this_side});
+  rig.world.run_for(17s);
+  const std::vector<Position> frames = machine.saved;
+  for (sim::Computer* each : {&machine.computer, rig.seats[2].computer, rig.seats[3].computer}) each->heal();
+  rig.world.run_for(20s);
+  ASSERT_GT(frames.size(), 500);
+  const Fates fates(recorder.groups, frames);
+  EXPECT_FALSE(fates.reasons.contains(GapReason::slow_output));
+  EXPECT_GT(fates.released, 500);
+}
+
 }  // namespace
 }  // namespace framealign::rig

@@ -202,6 +202,27 @@ TEST_F(Successor, ARecorderThatIsToEndGoesOnToTheSpareAndCallsTheBacklogLate) {
   EXPECT_FALSE(keeper->output->has_passed_silent_machine());
 }
 
+TEST_F(Successor, ACameraThatIsToBeDroppedHoldsUpNoOther) {
+  crash();
+  keeper->output->stop_waiting_for_machine_of("stage");
+  rig.world.run_for(10s);
+  EXPECT_TRUE(keeps_up(*keeper));
+  keeper->output->drop_camera("stage");
+  rig.world.run_for(1s);
+  EXPECT_FALSE(keeper->output->has_passed_silent_machine());
+}
+
+TEST_F(Successor, ARecordingThatEndsAsAMachineIsSilentNamesNoTrackThatNeverExisted) {
+  Viewer& recording = rig.add_viewer({.cameras = {"healthy", "healthy.audio"},
+                                      .mode = OutputMode::complete,
+                                      .keep_unaligned = true,
+                                      .knows_its_end = true});
+  rig.world.run_for(8s);
+  crash();
+  rig.world.run_for(10s);
+  EXPECT_TRUE(recording.output->close()->gaps.empty());
+}
+
 TEST_F(Successor, WithNoSpareItPassesTheMachineAndCanStillGetItsBacklog) {
   die_with_a_backlog();
   keeper->output->stop_waiting_for_machines();

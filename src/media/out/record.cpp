@@ -154,6 +154,9 @@ class Recorder {
   void drop_the_unselected() {
     if (const auto now = changed_at_ == ClusterTime::max() ? feed_.output().now() : std::nullopt) {
       changed_at_ = now->estimate;
+      for (size_t place = 0; place < state_.files.size(); ++place) {
+        if (!selection_.selects(state_.files[place].reel.camera)) feed_.stop_waiting_for_machine_of(place);
+      }
     }
     if (!changed_at_ || recording_.instant() < *changed_at_) return;
     changed_at_.reset();

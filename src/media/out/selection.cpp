@@ -117,6 +117,12 @@ void Feed::drop_camera(size_t camera) {
   }
 }
 
+void Feed::stop_waiting_for_machine_of(size_t camera) {
+  for (const auto& [name, place] : places_) {
+    if (place.camera == camera) output().stop_waiting_for_machine_of(name);
+  }
+}
+
 void Feed::drop_absent_sound() {
   for (const std::string& name : unheard_) output().drop_camera(name);
   absent_.merge(unheard_);

@@ -126,6 +126,8 @@ class Barrier final : public Output, private Feeds::Observer {
       if (const auto silence = feed->supply.silence(host_.now()); silence && is_cut_short)
         track.note_unheard_from(rules_.sealed, silence->of_its_own);
       if (records && feed->supply.may_be_on_a_missing_machine()) track.note_unheard_from(rules_.sealed, false);
+      // That one asks for tracks that may not exist, and finds out for itself whether it may lack a camera.
+      if (options_.knows_its_end && feed->supply.newest_run() == 0) track.note_unheard_from(ClusterTime::max(), false);
       // A running camera is bound to have later frames, but a take that is over is meant to be whole.
       if ((is_behind && has_more_to_give(*feed)) || (records && lacks_end_of_take(*feed))) {
         track.close_short(group_, feed->supply.newest_run());
@@ -178,6 +180,7 @@ class Barrier final : public Output, private Feeds::Observer {
       feed = &feeds_.add({.camera = name});
       schedule_->prepare(feed->track);
     }
+    feed->patience.wait_for_machines();
     if (std::ranges::find(to_add_, feed, &Addition::feed) == to_add_.end())
       to_add_.push_back({feed, live() ? ClusterTime::max() : since});
     tick_.set_no_later_than(host_.now());
@@ -226,8 +229,14 @@ class Barrier final : public Output, private Feeds::Observer {
     for (Feed* feed : feeds_.active()) feed->patience.stop_waiting_for_machines();
   }
 
+  void stop_waiting_for_machine_of(const std::string& camera) override {
+    if (Feed* feed = feeds_.find(camera)) feed->patience.stop_waiting_for_machines();
+  }
+
   bool has_passed_silent_machine() const override {
-    return std::ranges::any_of(feeds_.active(), [](Feed* feed) { return feed->patience.has_passed_silent_machine(); });
+    return std::ranges::any_of(feeds_.active(), [](Feed* feed) {
+      return feed->track.subscribed() && feed->patience.has_passed_silent_machine();
+    });
   }
 
   std::optional<ClockReading> now() const override {

@@ -128,6 +128,14 @@ Duration out_of_touch_for(const CameraFetcher& supply, MachineTime now) {
   return std::max(now - heard - 4 * kAdvanceInterval, 0ns);
 }
 
+// A still picture, or a hung encoder. The frames that were held back at its start come during it, so it counts from
+// their capture.
+bool is_paused(CameraRelease& track, const CameraFetcher& supply, Duration quiet, Duration age) {
+  return !track.outlook().hole && !track.missing_end() && supply.agent() == AgentState::alive &&
+         quiet > (age > kLongestPause ? kWidenAfter : kLongestPause) &&
+         !next_is_in_backlog(supply, track.outlook().stop.next());
+}
+
 bool is_between_runs(const Progress& stop) { return stop.run == 0 || stop.ended; }
 
 ClusterTime unknown_from(CameraRelease& track, const GiveUpPolicy::Moment& moment) {
@@ -143,11 +151,14 @@ size_t absent_members(const CameraFetcher& supply, const View& view) {
 
 // An agent claims each run at three stores, so two that have listened all along know of it though two others do not
 // answer. But unless the conductor misses one of those too, it may be we who are cut off from the agent.
+// And two that a recorder has seen go may be saving a machine that began on their side of a partition.
 bool no_run_was_claimed(CameraRelease& track, const CameraFetcher& supply, const StorePoll::Answers& answers,
                         const GiveUpPolicy::Moment& moment) {
+  const auto was_reached = [](const CameraFetcher::Holder& holder) { return holder.store->connection() > 0; };
+  const bool may_be_split = moment.waits_for_history && std::ranges::all_of(supply.holders(), was_reached);
   return !track.outlook().hole && supply.newest_run() <= track.outlook().stop.run && answers.given >= kCopies &&
          absent_members(supply, *moment.view) > 0 && answers.catching_up == 0 && answers.missing < kCandidates &&
-         answers.missing_for > kWidenAfter &&
+         answers.missing_for > (may_be_split ? kLeastHistory : kWidenAfter) &&
          answers.shortest_uptime > moment.cluster_now - unknown_from(track, moment);
 }
 
@@ -472,12 +483,8 @@ GiveUpPolicy::Outcome GiveUpPolicy::judge_loss(CameraRelease& track, const Camer
     track.give_up_end(overwritten ? GapReason::expired : GapReason::lost, supply.agent() == AgentState::released);
     return Outcome::gave_up;
   }
-  // A still picture, or a hung encoder. An output that keeps unaligned frames gets whatever comes later anyway.
-  // The frames that were held back at its start come during it, so it counts from their capture.
-  const bool is_paused = !hole && !track.missing_end() && supply.agent() == AgentState::alive &&
-                         quiet > (age > kLongestPause ? kWidenAfter : kLongestPause) &&
-                         !next_is_in_backlog(supply, outlook.stop.next());
-  if (is_paused && track.keeps_unaligned()) {
+  // An output that keeps unaligned frames gets whatever comes later anyway.
+  if (track.keeps_unaligned() && is_paused(track, supply, quiet, age)) {
     abandoned_ = true;
     return Outcome::gave_up;
   }

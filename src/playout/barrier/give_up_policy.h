@@ -31,6 +31,7 @@ class GiveUpPolicy {
   // Its run was open when every node stopped, and its machine has not called since. So a replay does not wait for it.
   bool went_down_with_stores() const { return went_down_with_stores_; }
   void stop_waiting_for_machines() { waits_for_machines_ = false; }  // as in Output
+  void wait_for_machines() { std::tie(waits_for_machines_, has_passed_silent_machine_) = std::pair(true, false); }
   bool has_passed_silent_machine() const { return has_passed_silent_machine_; }
   // A machine that was only cut off has gone on capturing beside its spare, whose frames those instants belong to.
   bool would_displace_spare(const EntryHeader& header);  // if so, it is to be left out

@@ -86,7 +86,8 @@ class Output {
   // For a recorder that is about to end. It goes on to a spare's frames, and names what the machine before may have.
   // With `keep_unaligned`, it also passes a silent machine, whose frames its cursor can still get.
   virtual void stop_waiting_for_machines() {}
-  virtual bool has_passed_silent_machine() const { return false; }  // for that reason
+  virtual void stop_waiting_for_machine_of(const std::string& /*camera*/) {}  // one that it is about to drop
+  virtual bool has_passed_silent_machine() const { return false; }  // for that reason, of a camera that it still has
 
   virtual std::optional<ClockReading> now() const = 0;
   virtual const View& view() const = 0;
