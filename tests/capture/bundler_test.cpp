@@ -58,5 +58,15 @@ TEST(Bundler, NoBundleOutgrowsTheLimit) {
   EXPECT_EQ(endless.released_after_each.back(), pts.size());
 }
 
+TEST(Bundler, DoubtedStampsThatCrowdTogetherDoNotSplitABundle) {
+  Bundler bundler(16ms);
+  std::deque<RawFrame> out;
+  for (int dts = -2; const int pts : {0, 4, 2, 1, 3, 8, 6})
+    bundler.add({.pts = TimelineTime(pts * 1ms), .dts = TimelineTime(dts++ * 1ms), .doubted = true}, out);
+  ASSERT_EQ(out.size(), 5);
+  EXPECT_EQ(out[1].bundle_size, 4);
+  EXPECT_EQ(out[1].rank, 3);
+}
+
 }  // namespace
 }  // namespace framealign

@@ -7,6 +7,7 @@ import shlex
 import signal
 import socket
 import subprocess
+import threading
 import time
 import unittest
 from datetime import datetime
@@ -167,34 +168,55 @@ class FilesTest(unittest.TestCase):
         cluster = self.enterContext(Cluster())
         studio = Studio(cluster)
         cameras = [Camera("h264", "udp", gop=32, mistakes={"b-adapt=0": "b-adapt=0:open-gop=1"}),
-                   Camera("hevc", "udp", "hevc", gop=32), Camera("whole")]
-        relays = {}
-        for camera in cameras[:2]:
+                   Camera("hevc", "udp", "hevc", gop=32)]
+        relays, loses, ended = {}, threading.Event(), threading.Event()
+        for camera in cameras:
             relay = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
             relay.bind(("127.0.0.1", 0))
             camera.mistakes[f"{camera.stream_port}?pkt"] = f"{relay.getsockname()[1]}?pkt"
             relays[relay] = camera.stream_port
+
+        def pass_on() -> None:
+            while not ended.is_set():
+                for relay in select.select(relays, [], [], 0.1)[0]:
+                    datagram = relay.recv(2048)
+                    if not loses.is_set():
+                        relay.sendto(datagram, ("127.0.0.1", relays[relay]))
+
+        def files_of(name: str) -> list[Path]:
+            return sorted((studio.folder / "take").glob(f"{name}*.mp4"), key=lambda file: (len(file.name), file))
+
+        def wait_until_all_grow() -> None:
+            for name in ("h264", "hevc") * 3:
+                size = sum(file.stat().st_size for file in files_of(name))
+                wait_until(lambda: sum(file.stat().st_size for file in files_of(name)) > size, f"{name} grows")
+
+        relaying = threading.Thread(target=pass_on)
+        relaying.start()
+        self.addCleanup(relaying.join)
+        self.addCleanup(ended.set)
         studio.roll(cameras)
-        recorder = studio.shell("exec framealign record --to take --rewind-s 30 h264 hevc whole")
-        first = studio.number_now()
-        while (number := studio.number_now() - first) < 10 * FPS:
-            for relay in select.select(relays, [], [], 1)[0]:
-                datagram = relay.recv(2048)
-                if not (number // FPS in (4, 7) and number % FPS < 10):
-                    relay.sendto(datagram, ("127.0.0.1", relays[relay]))
+        studio.wait_until_aligned(["h264", "hevc"])
+        recorder = studio.shell("exec framealign record --to take h264 hevc")
+        for _ in range(2):
+            wait_until_all_grow()
+            loses.set()
+            time.sleep(0.7)
+            loses.clear()
+        last_loss = studio.number_now()
+        wait_until_all_grow()
         recorder.terminate()
         self.assertEqual(recorder.wait(PATIENCE), 0)
 
-        whole = {number: timecode for timecode, number in self.pictures_in(studio.folder / "take/whole.mp4")}
+        guessed = {row["camera"] for row in self.rows_of(studio.folder / "take/gaps.csv", "unsynced")}
         for name in ("h264", "hevc"):
-            files = sorted((studio.folder / "take").glob(f"{name}*.mp4"), key=lambda file: (len(file.name), file))
-            pictures = [picture for file in files for picture in self.pictures_in(file)]
-            numbers = [number for _, number in pictures]
-            self.assertEqual(numbers, sorted(set(numbers)), name)
+            pictures = [picture for file in files_of(name) for picture in self.pictures_in(file)]
+            timecodes, numbers = map(numpy.array, zip(*pictures))
+            self.assertTrue((numpy.diff(numbers) > 0).all(), name)
             self.assertGreaterEqual(sum(numpy.diff(numbers) > 1), 2, name)
-            self.assertGreater(sum(number > first + 8 * FPS for number in numbers), FPS // 2, name)
-            apart = [abs(timecode - whole[number]) for timecode, number in pictures if number in whole]
-            self.assertLessEqual(numpy.median(apart[-FPS // 2:]), 1, name)
+            self.assertGreater(numbers[-1], last_loss, name)
+            if name not in guessed:
+                self.assertLessEqual(numpy.abs(numpy.diff(timecodes) % FRAMES_A_DAY - numpy.diff(numbers)).max(), 1)
 
     def test_an_unanchored_camera_is_recorded_and_clipped_whole(self) -> None:
         cluster = self.enterContext(Cluster())

@@ -45,6 +45,7 @@ bool Bundler::settled(size_t size, TimelineTime dts) const {
     const auto just_before = [&](const RawFrame& other) {
       return other.pts < frame.pts && frame.pts - other.pts < no_room;
     };
+    if (frame.doubted) return frame.pts <= dts;  // such stamps can be closer than a period
     const bool follows_released = released_until_ && frame.pts - *released_until_ < no_room;
     return frame.pts <= dts || follows_released || std::ranges::any_of(bundle, just_before);
   });
