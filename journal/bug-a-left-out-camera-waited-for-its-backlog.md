@@ -14,7 +14,7 @@ A trace of the agent's sockets showed that it judged the uplink while TCP was st
 
 ## Fix
 
-The margin between leaving and returning is there for a measurement that was right. Once the uplink has carried plainly more than it seemed to, cameras return by the share at which they left, 90%.
+The margin between leaving and returning is there for a measurement that was right. Once the uplink has carried plainly more than it seemed to, cameras return by the share at which they left, 90%. In one run on a busy machine the longest freeze was then 3.3 s, so that part still fails.
 
 ## Test
 

@@ -30,7 +30,7 @@ A queue of our own lengthens the round trip too, which is why [an earlier attemp
 | Dialing for any queue with loss | None froze, but 30 of 800 shows on hard paths failed, against 23 with no change. On a tight, lossy link the new connection took the queue for the path and kept it standing, and clocks went unsynced. |
 | Only while less is carried than the cameras need | Seven of the eleven shows that had begun to fail hold again |
 
-Of 20 seeds, 4 still withhold frames of the first show, for under a second. A step to 100 ms with 5% loss still freezes pictures: the output learns of the loss too late, and has already shed.
+Of 20 seeds, 4 still withhold frames of the first show, for under a second. Over real packets, an output of 64 Mbps froze for 6.4 s before and 1.7 s after, in one run each. A step to 100 ms with 5% loss still freezes pictures: the output learns of the loss too late, and has already shed.
 
 ## Cost
 

@@ -1,5 +1,7 @@
 # A lossy LAN waited for TCP's timer
 
+This bug is rarer, and still open. With the usual timer, the show below holds in 5 of 8 runs on a busy machine, where it held in none.
+
 ## Found by
 
 A model that tested outputs over real packet loss.
@@ -24,7 +26,7 @@ The trace showed a second mistake. A link's totals fall when one of its connecti
 
 ## Test
 
-`Repairs.*` covers the filter, `Steering.TheTimerIsShortOnlyWhileAQueueWaitsForRepairsOnANearPath` the timer, and `LinkMeter.TotalsThatFallWithAResetConnectionAreNoLoss` the totals. The simulator does not stall like this, so only real packets show the cure.
+`Repairs.*` covers the filter, `Steering.TheTimerIsShortOnlyWhileAQueueWaitsForRepairsOnANearPath` the timer, and `LinkMeter.TotalsThatFallWithAResetConnectionAreNoLoss` the totals. The simulator does not stall like this, so only real packets show the cure: `tests/known_issues/lan_loss_on_an_older_kernel.py`.
 
 ## What was tried
 
