@@ -18,9 +18,11 @@ The reason `closed`. A recorder gives it for the rest of a take that is over, an
 
 ## Test
 
-`RecorderWait.OneThatIsClosedAsItWaitsNamesWhatItHadNotReached` and the three after it, and the scenario `recorder-is-closed-behind-full-disks`.
+`RecorderWait.OneThatIsClosedAsItWaitsNamesWhatItHadNotReached` and the five after it, and the scenario `recorder-is-closed-behind-full-disks`.
 
 ## What was tried
+
+The first version took a take for over once its name was released. A model that tested it found that this comes 1.5 s after the last frame is saved, so stores now say which run has ended.
 
 Naming the rest of every camera at every close was considered. A running camera always has later frames, so that would say no more than `dropped` does, and no calm recording would end without gaps.
 

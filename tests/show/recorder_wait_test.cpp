@@ -158,6 +158,31 @@ TEST_F(RecorderWait, OneThatKeepsUpNamesTheEndOfATakeThatIsOver) {
   EXPECT_EQ(fates.reasons, std::set{GapReason::closed});
 }
 
+TEST_F(RecorderWait, SoDoesOneThatIsClosedAsSoonAsTheTakeIsSaved) {
+  Encoder stage(healthy, "stage");
+  Viewer& viewer = rig.add_viewer({.cameras = {"stage"}, .mode = OutputMode::complete});
+  rig.world.run_for(3s);
+  stage.begin_take();
+  rig.world.run_for(8s);
+  stage.end_take();
+  rig.world.run_for(200ms);
+  ASSERT_EQ(stage.saved, stage.taken.size());
+  viewer.groups.push_back(*viewer.output->close());
+  const Fates fates(viewer.groups, stage.taken);
+  EXPECT_EQ(fates.unmentioned + fates.repeated, 0);
+  EXPECT_EQ(fates.reasons, std::set{GapReason::closed});
+}
+
+TEST_F(RecorderWait, AnEarlierRunGivesNoGapAtTheCloseOfOneThatKeepsUp) {
+  Encoder stage(healthy, "stage");
+  Viewer& viewer = rig.add_viewer({.cameras = {"healthy", "stage"}, .mode = OutputMode::complete});
+  stage.begin_take();
+  rig.world.run_for(5s);
+  stage.begin_run();
+  rig.world.run_for(5s);
+  EXPECT_TRUE(viewer.output->close()->gaps.empty());
+}
+
 TEST_F(RecorderWait, OneThatKeepsUpWithASlowEncoderOrHasAWholeTakeClosesWithNoGap) {
   Encoder slow(healthy, "slow", {.buffering = 2s});
   Encoder stage(healthy, "stage");

@@ -319,8 +319,9 @@ struct Presence {
   wire::Appended lacks_a_machine;  // 1 if the state is `unknown` and some agent is silent, for however long
   wire::Appended of_another;       // 1 if `unheard_ns` is of any agent, though the state is `released`
   wire::Appended asking;           // 1 while its agent has asked for the name, and has no tenure yet
+  wire::Appended ended_run;        // for complete readers: the newest run whose end an agent has sent here
   FRAMEALIGN_FIELDS(slot, agent, newest_run, spread, sole, listening_ns, catching_up, outstanding, unheard_ns,
-                    found_until_ns, wire::kMayEnd, displaced, lacks_a_machine, of_another, asking)
+                    found_until_ns, wire::kMayEnd, displaced, lacks_a_machine, of_another, asking, ended_run)
   bool operator==(const Presence&) const = default;
 };
 

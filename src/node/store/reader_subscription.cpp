@@ -316,6 +316,7 @@ void ReaderSession::Subscription::on_presence() {
       presence.agent == AgentState::unknown && session_.store_.agents().any_silent() ? 1 : 0;
   if (session_.credit_.since == ClusterTime{}) {
     presence.outstanding = camera.outstanding;
+    presence.ended_run.value = camera.ended_run;
     presence.asking.value = camera.claim.is_only_asked_for() ? 1 : 0;
     presence.displaced = camera.claim.displaced_runs();
   }

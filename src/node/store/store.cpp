@@ -165,7 +165,11 @@ void Store::tell_forgotten(const StoredCamera& camera, const RangeSet& entries) 
 void Store::put(StoredCamera& camera, Entry entry, bool live, uint64_t writer, uint32_t slot, Duration age) {
   save(camera, entry, Ring::Origin::agent, writer, slot);
   if (live && camera.mirror) camera.mirror(entry);
+  const RunId ended_run = entry.header.kind == EntryKind::end ? entry.header.run : 0;
   hold(camera, std::move(entry), live, age);
+  if (ended_run <= camera.ended_run) return;
+  camera.ended_run = ended_run;
+  camera.tell_presence();
 }
 
 void Store::put_copy(StoredCamera& camera, Entry entry, uint64_t writer, uint32_t slot, ArrivalAge age) {

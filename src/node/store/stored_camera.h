@@ -43,6 +43,7 @@ struct StoredCamera {
   NumberedDrafts drafts;
   Outstanding outstanding;                // the word of the latest agent
   std::map<RunId, ClusterTime> run_ends;  // the last time of each of the latest runs, even once they are overwritten
+  RunId ended_run = 0;                    // as in Presence
   RunId last_forgotten_run = 0;           // of those before them
   ClusterTime forgotten_runs_end{};
   NameClaim claim;

@@ -115,7 +115,7 @@ class Barrier final : public Output, private Feeds::Observer {
     const auto now = read_time();
     const bool is_cut_short = now && schedule_->is_cut_short(*now);
     const auto is_awaited = [&](const Feed* feed) { return feed->patience.has_long_waited(host_.now()); };
-    const bool records = !live() && !schedule_->is_replay() && !options_.knows_its_end;
+    const bool records = is_meant_to_reach_the_present();
     const bool is_behind = is_cut_short || (records && now && !keeps_up(*now));
     if (is_behind || std::ranges::any_of(feeds_.active(), is_awaited)) rules_.sealed += 1ns;
     begin_group(rules_.sealed + 1ns, rules_.sealed + 1ns + delay_, era_);
@@ -283,6 +283,8 @@ class Barrier final : public Output, private Feeds::Observer {
     return std::min(usual, std::max(since, earliest));
   }
 
+  bool is_meant_to_reach_the_present() const { return !live() && !schedule_->is_replay() && !options_.knows_its_end; }
+
   // As near the present as its slowest encoder lets a recorder be.
   bool keeps_up(const Now& now) const {
     Duration lag{};
@@ -292,7 +294,11 @@ class Barrier final : public Output, private Feeds::Observer {
   }
 
   bool lacks_end_of_take(Feed& feed) const {
-    if (feed.supply.agent() != AgentState::released) return false;
+    const auto has_its_end = [&](const CameraFetcher::Holder& holder) {
+      return holder.presence && holder.presence->ended_run.value >= std::max<RunId>(feed.track.state().progress.run, 1);
+    };
+    if (feed.supply.agent() != AgentState::released && std::ranges::none_of(feed.supply.holders(), has_its_end))
+      return false;
     const Progress& stop = feed.track.outlook().stop;
     return (stop.run != 0 && !stop.ended) || has_more_to_give(feed);
   }
