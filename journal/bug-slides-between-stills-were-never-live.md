@@ -17,6 +17,7 @@ Both decide in the pause too. The fit keeps its line through a still, for as lon
 
 ## What was tried
 Giving up on every frame that is held in a pause would cost a stalled encoder the frames that catch up afterwards.
+Putting a late last frame on its period gave wrong times after a step of the phase, and for good to a camera so slow that it pauses between any two frames. A model that tested it found that. The rule is gone, and a pause now takes two periods (`Retimer.ThePausesOfASlowCameraHideNoStepOfItsPhase`).
 
 ## Cost
 One picture alone cannot show whether it is late, once the clocks have drifted apart. It is `unsynced`, and that is open (`tests/known_issues/lone_slide_after_a_long_still.py`).

@@ -398,6 +398,31 @@ TEST(Retimer, FramesThatAStarvedEncoderStampsInBurstsKeepTheirTimes) {
   EXPECT_GT(live_share, 0.99);
 }
 
+TEST(Retimer, ThePausesOfASlowCameraHideNoStepOfItsPhase) {
+  for (const Duration period : {250ms, 2000ms}) {
+    const auto host = must(RealHost::create());
+    StampReader stamps(*host, true);
+    Retimer retimer(stamps, {});
+    retimer.start_run(0);
+    const MachineTime origin = host->now();
+    const Duration time_of_day = read_clock(SenderClock::wall);
+    int vouched_after_the_step = 0;
+    for (int frame = 0; frame < 150; ++frame) {
+      const Duration stamp = frame * period + (frame >= 50 ? period / 3 : 0ns) + frame * frame % 7 * 30us;
+      retimer.add({.timing = {.pts = TimelineTime(stamp), .stamp = {.reading = time_of_day + stamp}},
+                   .arrival = {origin + stamp + 20ms}});
+      retimer.pause(period - 10ms);
+      while (const std::optional<TimedBundle> bundle = retimer.take()) {
+        const Duration captured = bundle->frames.front().timing.pts.time_since_epoch();
+        if (!bundle->times.front().doubt.empty()) continue;
+        ASSERT_LT(std::chrono::abs(bundle->times.front().time - origin - captured), 4ms) << frame;
+        vouched_after_the_step += captured > 50 * period ? 1 : 0;
+      }
+    }
+    EXPECT_GT(vouched_after_the_step, 90);
+  }
+}
+
 TEST(Cadence, ABusyMachineIsNoVariableRate) {
   std::mt19937_64 random(1);
   const Duration period = FrameRate().period();
@@ -446,7 +471,6 @@ TEST(StampSmoother, AShortChangeLeavesInTheStillAfterItUnlessItsStampsAreLate) {
     EXPECT_EQ(out.size(), stamps.size());
     return std::ranges::count_if(out, [](const Captured& time) { return !time.doubt.empty(); });
   };
-  EXPECT_EQ(doubted_of({45ms}), 0);  // the last before the still
   EXPECT_EQ(doubted_of({3000ms}), 0);
   EXPECT_EQ(doubted_of({3010ms, 3050ms, 3096ms, 3130ms}), 0);
   EXPECT_EQ(doubted_of({3010ms}), 1);

@@ -93,6 +93,7 @@ void Retimer::add(Packet picture) {
 }
 
 void Retimer::pause(Duration so_far) {
+  if (so_far < 2 * reading_.period) return;  // a slow camera's next frame is not overdue
   if (smoother_) smoother_->pause(so_far, smoothed_);
   pass_smoothed();
   fit_.pause(so_far, fitted_);

@@ -45,13 +45,6 @@ void StampSmoother::add(Captured frame, std::deque<Captured>& out) {
 // A short change between two stills has too few frames for any other proof. But frames that had waited for the encoder
 // would not keep to the camera's periods.
 void StampSmoother::pause(Duration so_far, std::deque<Captured>& out) {
-  // The last frame before a still can be a little late, but not by a dropped frame.
-  if (held_.size() == 1 && last_ && held_.front() < *last_ + period_ * 3 / 2) {
-    last_ = *last_ + period_;
-    out.push_back({*last_});
-    held_.clear();
-    measure_period();
-  }
   const bool ends_a_still = !held_.empty() && held_.front() > last_.value_or(MachineTime{}) + kShortestStill;
   if (!ends_a_still && held_.size() < kProofAmongBursts) return;
   const auto slot_of = [&](MachineTime stamp) { return period_ * nearest_periods(stamp - held_.front(), period_); };
