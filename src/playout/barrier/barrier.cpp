@@ -122,12 +122,7 @@ class Barrier final : public Output, private Feeds::Observer {
     for (Feed* feed : feeds_.active()) {
       CameraRelease& track = feed->track;
       follow_lapse(*feed, false, host_.now());
-      // It has stopped just short of where a silent machine may have begun a run.
-      if (const auto silence = feed->supply.silence(host_.now()); silence && is_cut_short)
-        track.note_unheard_from(rules_.sealed, silence->of_its_own);
-      if (records && feed->supply.may_be_on_a_missing_machine()) track.note_unheard_from(rules_.sealed, false);
-      // That one asks for tracks that may not exist, and finds out for itself whether it may lack a camera.
-      if (options_.knows_its_end && feed->supply.newest_run() == 0) track.note_unheard_from(ClusterTime::max(), false);
+      note_unheard_at_close(*feed, is_cut_short, records);
       // A running camera is bound to have later frames, but a take that is over is meant to be whole.
       if ((is_behind && has_more_to_give(*feed)) || (records && lacks_end_of_take(*feed))) {
         track.close_short(group_, feed->supply.newest_run());
@@ -301,6 +296,16 @@ class Barrier final : public Output, private Feeds::Observer {
       return false;
     const Progress& stop = feed.track.outlook().stop;
     return (stop.run != 0 && !stop.ended) || has_more_to_give(feed);
+  }
+
+  void note_unheard_at_close(Feed& feed, bool is_cut_short, bool records) const {
+    CameraRelease& track = feed.track;
+    // It has stopped just short of where a silent machine may have begun a run.
+    if (const auto silence = feed.supply.silence(host_.now()); silence && is_cut_short)
+      track.note_unheard_from(rules_.sealed, silence->of_its_own);
+    if (records && feed.supply.may_be_on_a_missing_machine()) track.note_unheard_from(rules_.sealed, false);
+    // That one asks for tracks that may not exist, and finds out for itself whether it may lack a camera.
+    if (options_.knows_its_end && feed.supply.newest_run() == 0) track.note_unheard_from(ClusterTime::max(), false);
   }
 
   bool has_more_to_give(Feed& feed) const {
