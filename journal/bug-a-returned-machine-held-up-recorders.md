@@ -23,6 +23,7 @@ Once nothing that earlier agents left is unsaved, an agent says so on each conne
 ## What was tried
 
 These were dropped on paper. The name alone is not enough: a cloned host, or a second agent on one machine, would give away another's backlog. Writing each instance into the spool is exact, but fails where the disk refuses.
+The first version also spoke for a clone behind the same NAT that was still heard, and a model that tested it lost frames in that clone's next cut. A clone that calls while the other is cut off still does so.
 A new type of message would make older nodes close the link, so it is a Release of slot 0, which they ignore.
 
 ## Cost

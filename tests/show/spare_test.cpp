@@ -134,6 +134,21 @@ TEST_F(Successor, DISABLED_ABacklogThatComesAfterTheWaitIsStillGiven) {
   EXPECT_EQ(fates.released + fates.unaligned, stage.taken.size());
 }
 
+TEST_F(Successor, ACloneAtItsAddressDoesNotSayGoodbyeForAnAgentThatIsHeard) {
+  sim::Process& process = machine.computer.start_process();
+  AgentOptions options{machine.agent_name, {rig.seats[0].computer->address()}, {"clone.sock"}};
+  options.spools = {SpoolSource::of(process.open(machine.computer.add_drive(Disk::kBlockBytes)))};
+  const std::unique_ptr<Agent> clone = Agent::start(process, options).value();
+  rig.world.run_for(5s);
+  machine.computer.cut_off({[&](const sim::Computer& other) { return &other != &machine.computer; }});
+  rig.world.run_for(15s);
+  machine.computer.heal();
+  rig.world.run_for(10s);
+  stage.end_take();
+  rig.world.run_for(10s);
+  expect_the_backlog_recorded();
+}
+
 TEST_F(Successor, ADisplacedMachineThatIsBackWithNothingHoldsUpNobody) {
   crash();
   move_to_spare();

@@ -13,6 +13,7 @@ constexpr size_t kKeptGoodbyes = 4096;
 
 // Earlier releases kept a silence in the facts under the bare name.
 void AgentRoll::note_heard(const AgentIdentity& agent) {
+  std::erase(departed_, agent.instance);  // a clone may have said goodbye for it
   forget_silence_of(agent.instance);
   for (const std::string& key : {agent.machine(), agent.name}) {
     if (const auto silence = silent_.find(key); silence != silent_.end()) forget_silence(silence);

@@ -105,7 +105,9 @@ void WriterSession::settle_earlier_agents() {
   std::set<uint64_t> barred;
   for (const Tenant& tenant : store_.tenants()) {
     if (!tenant.agent.shares_spool_with(claimant_)) continue;
-    if (!link_.peer().may(Action::publish, tenant.camera)) {
+    // One that is still heard is a clone behind the same address.
+    const bool is_heard = !tenant.displaced && store_.find_camera(tenant.camera)->claim.state() == AgentState::alive;
+    if (is_heard || !link_.peer().may(Action::publish, tenant.camera)) {
       barred.insert(tenant.agent.instance);
     } else if (tenant.agent.instance != claimant_.instance) {
       settled.insert(tenant.agent.instance);
