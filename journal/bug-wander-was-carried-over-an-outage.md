@@ -17,6 +17,7 @@ Across a silence, all of a line's drift is in doubt, and 2 ms for each length of
 
 ## What was tried
 Using that doubt while frames keep coming would hide steps of 6 ms.
+A model that tested this found that the backlog of a long stall tilts the new line, and was aligned up to 28 ms wrong. Frames that the tilt could move by over 4 ms are now doubted (`DeclaredDelay.ABacklogAfterALongStallIsNotAlignedWithWrongTimes`).
 
 ## Cost
 A path that returns slower by less than about 15 ms for each minute of its outage passes as aligned. A lone slide is vouched for only through about 15 s of stills.

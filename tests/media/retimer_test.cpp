@@ -267,6 +267,16 @@ TEST(DeclaredDelay, WanderBeforeAnOutageIsNotCarriedOverIt) {
   }
 }
 
+TEST(DeclaredDelay, ABacklogAfterALongStallIsNotAlignedWithWrongTimes) {
+  for (const double stall : {9.0, 20.0}) {
+    const Verdict verdict = with_declared_delay(1800, [&](int frame) {
+      return Sent{frame / 30.0, frame / 30.0, frame < 300 ? 0 : std::max(10 + stall - frame / 30.0, 0.0)};
+    });
+    EXPECT_LT(verdict.worst_live_ms, 4) << stall;
+    EXPECT_GT(verdict.live_share, 0.65) << stall;
+  }
+}
+
 TEST(DeclaredDelay, AQueueThatDrainsSlowlyEndsTheGap) {
   for (const double step : {0.02, 0.11}) {
     for (const double frames_to_drain : {60.0, 240.0}) {

@@ -173,7 +173,9 @@ void ArrivalFit::measure(const Point& point, std::deque<Captured>& out) {
   while (!held_.empty()) {
     const Frame& frame = held_.front();
     const bool early = frame.arrival && line.lateness({frame.stamp.time, *frame.arrival}) < -kTooEarly;
-    release(line.at(frame.stamp.time), early ? kMeasuring : "", out);
+    // A backlog tilts the line, which then misplaces the far end of it.
+    const bool is_far = to_seconds(point.stamp - frame.stamp.time) * std::abs(line.drift) > to_seconds(kTooEarly);
+    release(line.at(frame.stamp.time), early || is_far ? kMeasuring : "", out);
   }
 }
 
