@@ -27,6 +27,7 @@ known_issue(crash_on_a_failing_disk_repeats_pictures 5 tests/show/show_tests --g
 known_issue(dead_machine_holds_up_recorder 50)
 known_issue(failover_on_full_links 5 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/failover_on_full_links.toml --explore 12 --seed 1 --no-shrink --stop-at-first --jobs 1)
 known_issue(far_narrow_link_withholds_frames 10 framealign sim tests/scenarios/far-narrow-link-through-other-faults.toml --explore 15 --seed 1 --no-shrink --stop-at-first --jobs 1)
+known_issue(finish_forgets_a_failing_recording 50)
 known_issue(finish_takes_spare_for_stopped_gateway 60)
 known_issue(first_exposures_split 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/first_exposures_split.toml)
 known_issue(forgotten_era_gets_wrong_day 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/forgotten_era_gets_wrong_day.toml)

@@ -1,4 +1,5 @@
 """A show file's recordings go on, and are finished, whatever is reloaded or restarted."""
+import os
 import signal
 import time
 import unittest
@@ -71,6 +72,17 @@ class ShowRecordingsTest(unittest.TestCase):
         self.roll(Camera("cam"))
         self.begin_recording()
         self.write_show("take", 'format = "mov"\n')
+        self.gateway.send_signal(signal.SIGHUP)
+        self.wait_for_problem("give it a new `to`")
+        self.wait_until_it_has(self.file, self.studio.number_now())
+
+    def test_so_it_is_while_the_recorder_is_being_restarted(self) -> None:
+        self.roll(Camera("cam"))
+        self.begin_recording()
+        os.kill(next(each for each, words in processes_under(self.gateway.pid).items() if "record" in words),
+                signal.SIGKILL)
+        self.write_show("take", 'format = "mov"\n')
+        time.sleep(0.5)
         self.gateway.send_signal(signal.SIGHUP)
         self.wait_for_problem("give it a new `to`")
         self.wait_until_it_has(self.file, self.studio.number_now())

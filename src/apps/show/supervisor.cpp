@@ -69,8 +69,8 @@ Result<> Supervisor::check_recordings_go_on(const std::vector<Task>& tasks) {
   for (const Task& task : tasks) {
     const auto found = running_.find(key_of(task));
     if (found == running_.end() || !changes_its_files(found->second.last_task, task)) continue;
-    const bool works = found->second.is_unfinished && found->second.command.failure().empty();
-    if (std::error_code error; works && fs::exists(options_.folder / task.place / "record.state", error))
+    if (std::error_code error;
+        found->second.is_unfinished && fs::exists(options_.folder / task.place / "record.state", error))
       return failure("output {}: a recording keeps its format and no_audio; to change them, give it a new `to`",
                      task.name);
   }
