@@ -1,6 +1,5 @@
 #include "apps/cli/reload.h"
 
-#include <poll.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -41,6 +40,14 @@ std::optional<std::vector<std::string>> receive(int flags) {
   return words;
 }
 
+// Its supervisor may have died before the signal was asked for. A hang-up would tell of that too late.
+bool is_orphan() {
+  ucred supervisor{};
+  socklen_t size = sizeof supervisor;
+  ::getsockopt(STDIN_FILENO, SOL_SOCKET, SO_PEERCRED, &supervisor, &size);
+  return supervisor.pid != ::getppid();
+}
+
 }  // namespace
 
 CLI::Option* reloadable(CLI::Option* option) { return option->group(kReloadableGroup); }
@@ -59,9 +66,7 @@ std::vector<std::string> become_supervised() {
   supervision().active = true;
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   std::optional<std::vector<std::string>> words = receive(0);
-  pollfd parent{.fd = STDIN_FILENO};
-  const bool is_orphan = ::poll(&parent, 1, 0) != 0;  // its parent died before the signal was asked for
-  if (!words || is_orphan) throw CLI::ValidationError(std::string(kSupervisedFlag), "no agent or gateway runs this");
+  if (!words || is_orphan()) throw CLI::ValidationError(std::string(kSupervisedFlag), "no agent or gateway runs this");
   return *words;
 }
 
