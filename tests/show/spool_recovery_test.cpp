@@ -401,6 +401,22 @@ TEST_F(SpoolTest, WhatOverflowsBeforeTheCameraHasItsNameIsNamedAndCounted) {
   EXPECT_EQ(viewer.gapped(GapReason::agent_overflow), dropped);
 }
 
+TEST_F(SpoolTest, SoIsWhatTheSpoolKeptForAWhileThoughItsTimeIsGuessedEarly) {
+  const Viewer& viewer = rig.add_viewer({.mode = OutputMode::complete});
+  rig.world.run_for(2s);
+  Machine& machine = rig.add_machine("camera", {.most = size_t{5} << 20, .with_spool = size_t{5} << 20});
+  machine.spool.size_limit = kRoom;
+  machine.computer.cut_off();
+  rig.world.run_for(20s);
+  machine.computer.heal();
+  rig.world.run_for(20s);
+  const uint64_t dropped = machine.agent->uplink_report().dropped_frames;
+  ASSERT_GT(dropped, 10 * kFramesPerSecond);
+  const RunId first_run = machine.taken.begin()->first.run - 1;
+  for (uint64_t seq = 0; seq < 10 * kFramesPerSecond; ++seq) ASSERT_EQ(viewer.mentions({first_run, seq}), 1) << seq;
+  EXPECT_EQ(viewer.gapped(GapReason::late), 0);
+}
+
 TEST_F(SpoolTest, ACameraThatSendsFarMoreThanItDeclaredStillSavesItsBacklog) {
   Machine& machine = rig.add_machine();
   machine.declared_rate = {1, 1};

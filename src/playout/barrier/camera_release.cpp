@@ -23,6 +23,9 @@ ClusterTime latest_time_of(const EntryHeader& frame) {
   return std::max(frame.instant, frame.capture + std::chrono::microseconds(frame.bound_us));
 }
 
+// An agent that never had the camera's name dates its frames as if the slowest encoder had buffered them.
+bool is_of_orphans(const EntryHeader& entry) { return entry.age_us == UINT32_MAX; }
+
 // It was also captured before any later frame of its run.
 ClusterTime latest_time_among(auto in_hand, const EntryHeader& frame) {
   for (const auto& item : in_hand | std::views::take(kPileOfEntries)) {
@@ -263,11 +266,12 @@ CameraRelease::Hole CameraRelease::hole_at(const EntryHeader& head, Position res
                                            ClusterTime reach) const {
   return {.resume = resume,
           .due = due,
-          .reach = reach,
+          .reach = reach + (is_of_orphans(head) ? kEncoderAllowance : 0ns),
           .rate = head.rate,
           .first_in_hand = head.bundle_first(),
           .era = head.era,
           .ends_run = head.kind == EntryKind::end,
+          .of_orphans = is_of_orphans(head),
           .vouched_for = rules_.vouch_for(head),
           .sent_late = sent_late(head),
           .doubt = latest_time_of(head) - head.instant,

@@ -55,6 +55,7 @@ class CameraRelease {
     uint64_t first_in_hand = 0;  // where the bundle of that entry starts
     uint32_t era = 0;            // of that entry
     bool ends_run = false;
+    bool of_orphans = false;
     bool vouched_for = true;
     bool sent_late = false;  // that entry left its encoder after it was due
     Duration doubt{};        // how much later than `due` it may have been captured

@@ -357,7 +357,7 @@ void CameraRelease::name_hole(const Progress& progress, const Hole& hole, Group&
   if (is_below) return name_unseen(group, hole.resume.run, first, end - 1, GapReason::unsynced);
   if (reason != GapReason::late) return name_unseen(group, hole.resume.run, first, end - 1, reason);
   // Guessed instants err early, so a frame between two of them is given up before it is due.
-  const bool guessed = last_was_unsynced_ && !hole.vouched_for && !hole.ends_run;
+  const bool guessed = hole.of_orphans || (last_was_unsynced_ && !hole.vouched_for && !hole.ends_run);
   if (guessed || rules_.outlived_its_era(hole.era, hole.due)) {
     return name_unseen(group, hole.resume.run, first, end - 1, GapReason::unsynced);
   }
