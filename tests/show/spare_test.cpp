@@ -171,6 +171,39 @@ TEST_F(Successor, NorDoesItAtANodeThatWasDownWhileItCalled) {
   expect_both_to_keep_up();
 }
 
+// Its next take may have begun unheard, so they wait for that as long as its clock could coast, and no longer.
+class MissedRelease : public Successor {
+ protected:
+  void end_take_and_switch_off() {
+    rig.world.run_for(2s);
+    stage.end_take();
+    rig.world.run_for(3s);
+    machine.computer.lose_power();
+  }
+
+  void expect_the_next_take_recorded() {
+    rig.world.run_for(5s);
+    move_to_spare();
+    const std::vector<Position> next_take = stand_in.taken;
+    rig.world.run_for(kLeastHistory + 10s);
+    for (const Viewer* each : {recorder, keeper}) EXPECT_EQ(Fates(each->groups, next_take).released, next_take.size());
+  }
+};
+
+TEST_F(MissedRelease, ANodeThatWasDownLearnsOfItFromTheOthers) {
+  rig.seats[2].computer->lose_power();
+  end_take_and_switch_off();
+  rig.start_node(2);
+  expect_the_next_take_recorded();
+}
+
+TEST_F(MissedRelease, SoDoesOneThatWasCutOff) {
+  rig.seats[2].computer->cut_off();
+  end_take_and_switch_off();
+  rig.seats[2].computer->heal();
+  expect_the_next_take_recorded();
+}
+
 TEST_F(Successor, AnAgentThatIsBackWithoutItsCameraHoldsUpNobody) {
   crash();
   come_back();
@@ -214,7 +247,7 @@ TEST_F(Successor, ARecorderThatIsToEndGoesOnToTheSpareAndCallsTheBacklogLate) {
   rig.world.run_for(3s);
   EXPECT_EQ(Fates(keeper->groups, spares).released, spares.size());
   EXPECT_EQ(Fates(keeper->groups, stage.taken).reasons, std::set{GapReason::late});
-  EXPECT_FALSE(keeper->output->has_passed_silent_machine());
+  EXPECT_FALSE(keeper->output->has_passed_silent_machine(ClusterTime::max()));
 }
 
 TEST_F(Successor, ACameraThatIsToBeDroppedHoldsUpNoOther) {
@@ -224,7 +257,7 @@ TEST_F(Successor, ACameraThatIsToBeDroppedHoldsUpNoOther) {
   EXPECT_TRUE(keeps_up(*keeper));
   keeper->output->drop_camera("stage");
   rig.world.run_for(1s);
-  EXPECT_FALSE(keeper->output->has_passed_silent_machine());
+  EXPECT_FALSE(keeper->output->has_passed_silent_machine(ClusterTime::max()));
 }
 
 TEST_F(Successor, ARecordingThatEndsAsAMachineIsSilentNamesNoTrackThatNeverExisted) {
@@ -238,12 +271,61 @@ TEST_F(Successor, ARecordingThatEndsAsAMachineIsSilentNamesNoTrackThatNeverExist
   EXPECT_TRUE(recording.output->close()->gaps.empty());
 }
 
+class PassedMachine : public Successor {
+ protected:
+  // Returns the moment at which the recording is to end.
+  ClusterTime end_in_a_cut() {
+    machine.computer.cut_off();
+    rig.world.run_for(4s);
+    return keeper->output->now()->estimate;
+  }
+
+  void expect_it_lacking_only_until_it_returns(ClusterTime end) {
+    rig.world.run_for(10s);
+    keeper->output->stop_waiting_for_machines();
+    rig.world.run_for(3s);
+    ASSERT_TRUE(keeper->output->has_passed_silent_machine(end));
+    machine.computer.heal();
+    ASSERT_TRUE(rig.world.run_until([&] { return !keeper->output->has_passed_silent_machine(end); }, 10s));
+  }
+
+  size_t given(const std::vector<Position>& frames) const {
+    const Fates fates(keeper->groups, frames);
+    return fates.released + fates.unaligned;
+  }
+};
+
+TEST_F(PassedMachine, IsNoLongerLackingOnceItsFramesHaveCome) {
+  const ClusterTime end = end_in_a_cut();
+  const std::vector<Position> before_the_end = stage.taken;
+  expect_it_lacking_only_until_it_returns(end);
+  EXPECT_EQ(given(before_the_end), before_the_end.size());
+}
+
+TEST_F(PassedMachine, NorIfItsTakeEndedInTheCut) {
+  end_in_a_cut();
+  stage.end_take();
+  expect_it_lacking_only_until_it_returns(end_in_a_cut());
+  EXPECT_EQ(given(stage.taken), stage.taken.size());
+}
+
+TEST_F(PassedMachine, ButItIsUntilATakeThatBeganInTheCutHasComeToo) {
+  end_in_a_cut();
+  stage.end_take();
+  end_in_a_cut();
+  stage.begin_take();
+  const ClusterTime end = end_in_a_cut();
+  const std::vector<Position> before_the_end = stage.taken;
+  expect_it_lacking_only_until_it_returns(end);
+  EXPECT_EQ(given(before_the_end), before_the_end.size());
+}
+
 TEST_F(Successor, WithNoSpareItPassesTheMachineAndCanStillGetItsBacklog) {
   die_with_a_backlog();
   keeper->output->stop_waiting_for_machines();
   rig.world.run_for(3s);
   EXPECT_TRUE(keeps_up(*keeper));
-  EXPECT_TRUE(keeper->output->has_passed_silent_machine());
+  EXPECT_TRUE(keeper->output->has_passed_silent_machine(ClusterTime::max()));
   keeper->computer.lose_power();
   come_back();
   const Viewer& resumed =

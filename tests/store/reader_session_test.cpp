@@ -29,6 +29,7 @@ struct HeldLink : Link {
     const auto take = [&]<class T>(const T& sent) -> Result<> {
       if constexpr (std::is_same_v<T, Delivery>) (sent.with_payload ? frames : headers).push_back(sent);
       if constexpr (std::is_same_v<T, Notices>) notices.push_back(sent);
+      if constexpr (std::is_same_v<T, Presence>) presence = sent;
       if constexpr (std::is_same_v<T, Padding>) padding += message.payload.size();
       return {};
     };
@@ -44,6 +45,7 @@ struct HeldLink : Link {
   std::vector<Delivery> frames;
   std::vector<Delivery> headers;
   std::vector<Notices> notices;
+  Presence presence;  // the last
 };
 
 class ReaderSessionTest : public testing::Test {
@@ -111,6 +113,19 @@ TEST_F(ReaderSessionTest, AFullLinkIsGivenNoMoreAndThenGetsFramesByDeadline) {
   drain();
   EXPECT_THAT(link_.frames, SizeIs(2 * kFrames));
   EXPECT_TRUE(sent_oldest_first());
+}
+
+// Earlier releases take `unheard_ns` of a released camera for its own machine's, and wait 5 minutes.
+TEST_F(ReaderSessionTest, AnotherMachinesSilenceIsNotToldAsThatOfACamerasOwn) {
+  StoredCamera& camera = *store_.find_camera("0");
+  camera.claim.note_all_saved({{1, "own", "here"}}, kRun);
+  const AgentIdentity other{2, "other", "there"};
+  store_.agents().note_heard(other);
+  store_.agents().note_silent(other.machine(), other.instance, process_.now() - 1s);
+  camera.tell_presence();
+  EXPECT_EQ(link_.presence.agent, AgentState::released);
+  EXPECT_EQ(link_.presence.unheard_ns.value, 0);
+  EXPECT_EQ(Duration(link_.presence.silence_ns()), 1s);
 }
 
 TEST_F(ReaderSessionTest, FramesThatFallDueInTheQueueGoWithoutTheirPayloads) {

@@ -92,10 +92,12 @@ bool is_of_an_earlier_release(const std::vector<std::byte>& encoded, size_t size
   }
   if constexpr (std::is_same_v<T, Holdings>) {
     const Holdings holdings = *wire::decode<Holdings>(encoded);
-    const size_t through_tenants = encoded.size() - wire::encoded_size(holdings.silences);
+    const size_t through_silences = encoded.size() - wire::encoded_size(holdings.saved_tenures);
+    const size_t through_tenants = through_silences - wire::encoded_size(holdings.silences);
     const size_t through_departed = through_tenants - wire::encoded_size(holdings.tenants);
     const size_t through_state = through_departed - wire::encoded_size(holdings.departed_agents);
-    of_an_earlier_release = size == through_tenants || size == through_departed || size == through_state ||
+    of_an_earlier_release = size == through_silences || size == through_tenants || size == through_departed ||
+                            size == through_state ||
                             size + sizeof(RingState) + sizeof(Duration) + sizeof(bool) == through_state;
   }
   if constexpr (std::is_same_v<T, OpenCamera>) of_an_earlier_release = size + 2 >= encoded.size();

@@ -143,9 +143,10 @@ struct Receipt {
 struct Survey {
   static constexpr auto kType = MessageType::survey;
   std::vector<std::string> cameras;
-  wire::AppendedList<uint64_t> silent_agents;  // by instance
-  wire::Appended wants_tenants;                // 1 from a store that has just started
-  FRAMEALIGN_FIELDS(cameras, silent_agents, wants_tenants)
+  wire::AppendedList<uint64_t> silent_agents;     // by instance
+  wire::Appended wants_tenants;                   // 1 from a store that has just started
+  wire::AppendedList<CameraTenure> open_tenures;  // of agents that it does not hear
+  FRAMEALIGN_FIELDS(cameras, silent_agents, wants_tenants, open_tenures)
 };
 
 struct CameraHoldings {
@@ -165,11 +166,12 @@ struct Holdings {
   RingState ring = RingState::checked;
   Duration read_ago{};  // since its disk was last seen to work
   bool caught_up = true;
-  wire::AppendedList<uint64_t> departed_agents;  // those of the Survey's that said goodbye
-  wire::AppendedList<Tenant> tenants;            // if they are wanted: those that are displaced, or not heard
-  wire::AppendedList<SilentAgent> silences;      // likewise: the recent ones
+  wire::AppendedList<uint64_t> departed_agents;    // those of the Survey's that said goodbye
+  wire::AppendedList<Tenant> tenants;              // if they are wanted: those that are displaced, or not heard
+  wire::AppendedList<SilentAgent> silences;        // likewise: the recent ones
+  wire::AppendedList<CameraTenure> saved_tenures;  // those of the Survey's that were released
   FRAMEALIGN_FIELDS(horizon, cameras, saved_until, wire::kMayEnd, ring, read_ago, caught_up, departed_agents, tenants,
-                    silences)
+                    silences, saved_tenures)
 };
 
 // From a node that has started to each other member, on a link opened with Purpose::control.
@@ -317,12 +319,13 @@ struct Presence {
   wire::Appended found_until_ns;   // the newest frame, of any camera, that was on its disk when it started
   std::vector<RunId> displaced;    // of silent machines that lost the name to another, and may have more to save
   wire::Appended lacks_a_machine;  // 1 if the state is `unknown` and some agent is silent, for however long
-  wire::Appended of_another;       // 1 if `unheard_ns` is of any agent, though the state is `released`
+  wire::Appended any_unheard_ns;   // if the state is `released`, and another's silence matters more than its own
   wire::Appended asking;           // 1 while its agent has asked for the name, and has no tenure yet
   wire::Appended ended_run;        // for complete readers: the newest run whose end an agent has sent here
   FRAMEALIGN_FIELDS(slot, agent, newest_run, spread, sole, listening_ns, catching_up, outstanding, unheard_ns,
-                    found_until_ns, wire::kMayEnd, displaced, lacks_a_machine, of_another, asking, ended_run)
+                    found_until_ns, wire::kMayEnd, displaced, lacks_a_machine, any_unheard_ns, asking, ended_run)
   bool operator==(const Presence&) const = default;
+  uint64_t silence_ns() const { return any_unheard_ns.value != 0 ? any_unheard_ns.value : unheard_ns.value; }
 };
 
 inline constexpr size_t kMaxOpenLookups = 16;

@@ -35,6 +35,12 @@ struct SilentAgent {
   FRAMEALIGN_FIELDS(machine, instance, silent_for)
 };
 
+struct CameraTenure {
+  std::string camera;
+  uint64_t tenure = 0;
+  FRAMEALIGN_FIELDS(camera, tenure)
+};
+
 // An agent that has had a camera's name, and has not said that all of its frames are saved.
 struct Tenant {
   std::string camera;

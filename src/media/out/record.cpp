@@ -227,7 +227,7 @@ class Recorder {
     return has_passed_the_end() && !may_lack_cameras() && !feed_.output().owes_frames_before(state_.end);
   }
   bool has_all() const {
-    return has_all_known_cameras() && !feed_.output().has_passed_silent_machine() &&
+    return has_all_known_cameras() && !feed_.output().has_passed_silent_machine(state_.end) &&
            (!awaits_cameras() || scout_.has_seen_past(silent_until_));
   }
 

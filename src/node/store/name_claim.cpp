@@ -7,6 +7,7 @@ namespace framealign {
 namespace {
 
 constexpr size_t kMostDisplaced = 8;
+constexpr size_t kMostSavedTenures = 64;
 
 }  // namespace
 
@@ -53,6 +54,7 @@ void NameClaim::note_all_saved(const Claimant& agent, RunId run) {
     return each.is_answered_for_by(agent, run) && each.tenure <= tenure_of(run);
   });
   note_run(run);
+  remember_saved(tenure_of(run));
   const bool is_its_own = state_ == AgentState::unknown || owner_.instance == agent.instance;
   if (!is_its_own || tenure_of(run) != tenure_of(newest_)) return;
   owner_ = agent;
@@ -70,12 +72,30 @@ bool NameClaim::note_account(const Claimant& agent, const Outstanding& outstandi
 
 bool NameClaim::note_goodbye(uint64_t instance) {
   const bool is_silent_owner = state_ == AgentState::silent && owner_.instance == instance;
-  if (is_silent_owner) {
-    // Repair may have brought the runs of a later agent, which never called this store.
-    const bool was_the_last = owners_tenure_ == 0 || owners_tenure_ == tenure_of(newest_);
-    set_state(owner_.writer, was_the_last ? AgentState::released : AgentState::unknown);
-  }
+  if (is_silent_owner) dismiss_owner();
   return forget(instance) || is_silent_owner;
+}
+
+// Repair may have brought the runs of a later agent, which never called this store.
+void NameClaim::dismiss_owner() {
+  const bool was_the_last = owners_tenure_ == 0 || owners_tenure_ == tenure_of(newest_);
+  set_state(owner_.writer, was_the_last ? AgentState::released : AgentState::unknown);
+}
+
+bool NameClaim::has_saved(uint64_t tenure) const { return std::ranges::count(saved_tenures_, tenure) > 0; }
+
+void NameClaim::remember_saved(uint64_t tenure) {
+  if (has_saved(tenure)) return;
+  if (saved_tenures_.size() == kMostSavedTenures) saved_tenures_.erase(saved_tenures_.begin());
+  saved_tenures_.push_back(tenure);
+}
+
+void NameClaim::note_saved(uint64_t tenure) {
+  remember_saved(tenure);
+  std::erase_if(displaced_, [&](const Displaced& each) { return each.tenure == tenure; });
+  if (owners_tenure_ != tenure || state_ == AgentState::alive) return;
+  if (state_ == AgentState::silent && !owner_only_asks_) dismiss_owner();
+  owners_tenure_ = 0;
 }
 
 bool NameClaim::forget(uint64_t instance) {

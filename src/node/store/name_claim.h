@@ -25,6 +25,8 @@ class NameClaim {
   bool note_account(const Claimant& agent, const Outstanding& outstanding);  // whether a displaced one is done
   bool note_goodbye(uint64_t instance);                                      // whether that concerns this camera
   bool forget(uint64_t instance);  // likewise; it is heard, and other stores know better whether it has the camera
+  bool has_saved(uint64_t tenure) const;  // if its release is still remembered
+  void note_saved(uint64_t tenure);       // by another store's word
 
   void add_displaced_to(std::vector<Tenant>& tenants, const std::string& camera) const;
   void add_owner_to(std::vector<Tenant>& tenants, const std::string& camera) const;
@@ -50,10 +52,13 @@ class NameClaim {
 
   void hand_to(const Claimant& claimant, RunId run);
   void displace(const AgentIdentity& agent, uint64_t tenure);
+  void remember_saved(uint64_t tenure);
+  void dismiss_owner();
 
   Claimant owner_;
   uint64_t owners_tenure_ = 0;  // or that of the agent before it on its machine, while it only asks
   std::vector<Displaced> displaced_;
+  std::vector<uint64_t> saved_tenures_;  // the latest
   std::string released_by_;
   AgentState state_ = AgentState::unknown;
   bool owner_only_asks_ = false;

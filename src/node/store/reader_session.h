@@ -57,7 +57,13 @@ class ReaderSession : public Session {
     void tell_of_run(RunId run);
     void tell_of_earlier_runs();
     void tell_of_lost_end();
-    std::optional<MachineTime> silence_while_idle(Presence& presence) const;
+    struct Silences {  // when each began, as in Presence
+      std::optional<MachineTime> unheard;
+      std::optional<MachineTime> any_unheard;
+      bool operator==(const Silences&) const = default;
+    };
+
+    Silences silences_while_idle() const;
     void tell_of_arrivals(Range range);
     ClusterTime limit(MachineTime now) const;
     bool undecodable(Position position);
@@ -75,7 +81,7 @@ class ReaderSession : public Session {
     Position next_;
     ClusterTime last_time_{};  // of the entry before `next_`
     std::optional<Presence> told_;
-    std::optional<MachineTime> told_silence_;
+    Silences told_silences_;
     RunId told_run_ = 0;
     Position told_lost_;
     bool shed_ = false;

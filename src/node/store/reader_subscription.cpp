@@ -294,15 +294,13 @@ void ReaderSession::Subscription::on_dropped(Range range) {
 }
 
 // Its next take may be on any machine, but is most likely where the last one was.
-std::optional<MachineTime> ReaderSession::Subscription::silence_while_idle(Presence& presence) const {
+ReaderSession::Subscription::Silences ReaderSession::Subscription::silences_while_idle() const {
   const AgentRoll& agents = session_.store_.agents();
   const std::optional<MachineTime> any = agents.any_silent_since();
-  if (presence.agent == AgentState::unknown) return any;
-  if (presence.agent != AgentState::released) return std::nullopt;
+  if (camera.claim.state() == AgentState::unknown) return {any};
+  if (camera.claim.state() != AgentState::released) return {};
   const std::optional<MachineTime> own = agents.silent_since(camera.claim.released_by());
-  if (!any || (own && *any - *own < kOwnMachineFirst)) return own;
-  presence.of_another.value = 1;
-  return any;
+  return {own, any && own && *any - *own < kOwnMachineFirst ? std::nullopt : any};
 }
 
 void ReaderSession::Subscription::on_presence() {
@@ -320,12 +318,15 @@ void ReaderSession::Subscription::on_presence() {
     presence.asking.value = camera.claim.is_only_asked_for() ? 1 : 0;
     presence.displaced = camera.claim.displaced_runs();
   }
-  const std::optional<MachineTime> silence = silence_while_idle(presence);
-  if (told_ && *told_ == presence && told_silence_ == silence) return;
+  const Silences silences = silences_while_idle();
+  if (told_ && *told_ == presence && told_silences_ == silences) return;
   told_ = presence;
-  told_silence_ = silence;
-  if (silence)
-    presence.unheard_ns.value = static_cast<uint64_t>(std::max(session_.host_.now() - *silence, 1ns).count());
+  told_silences_ = silences;
+  const auto length_of = [now = session_.host_.now()](std::optional<MachineTime> since) {
+    return since ? static_cast<uint64_t>(std::max(now - *since, 1ns).count()) : 0;
+  };
+  presence.unheard_ns.value = length_of(silences.unheard);
+  presence.any_unheard_ns.value = length_of(silences.any_unheard);
   presence.found_until_ns.value = static_cast<uint64_t>(session_.store_.found_until().time_since_epoch() / 1ns);
   presence.listening_ns.value = static_cast<uint64_t>(std::max(session_.store_.listening_for(), 1ns).count());
   session_.send(presence, session_.host_.now());

@@ -24,7 +24,8 @@ RepairLink::RepairLink(Host& host, Store& store, PeerMemory& memory, const Addre
       jobs_(store.ring()),
       window_(kLeastWindow),
       pace_timer_(host.make_timer([this] { send_more(); })),
-      flow_(store.scheduler(), [this] { return facts(); }, [this] { send_more(); }) {}
+      flow_(
+          store.scheduler(), [this] { return facts(); }, [this] { send_more(); }) {}
 
 void RepairLink::on_up() {
   start_afresh();
@@ -52,12 +53,16 @@ void RepairLink::on_down() {
 
 void RepairLink::survey(std::vector<std::string> cameras) {
   if (up()) open_surveys_.push_back(host().now());
-  // It may have missed their goodbyes.
+  // It may have missed their goodbyes and releases.
   std::vector<uint64_t> unheard = store_.agents().silent_instances();
-  for (const Tenant& tenant : store_.unheard_tenants()) unheard.push_back(tenant.agent.instance);
+  std::vector<CameraTenure> tenures;
+  for (const Tenant& tenant : store_.unheard_tenants()) {
+    unheard.push_back(tenant.agent.instance);
+    tenures.push_back({tenant.camera, tenant.tenure});
+  }
   std::ranges::sort(unheard);
   unheard.erase(std::ranges::unique(unheard).begin(), unheard.end());
-  send(Survey{std::move(cameras), {std::move(unheard)}, {has_had_tenants_ ? 0U : 1U}});
+  send(Survey{std::move(cameras), {std::move(unheard)}, {has_had_tenants_ ? 0U : 1U}, {std::move(tenures)}});
 }
 
 bool RepairLink::answering(MachineTime now) const { return up() && now - last_answer_ < kAbsenceGrace; }
@@ -84,6 +89,7 @@ Result<> RepairLink::handle(Message& message) {
 void RepairLink::take(const Holdings& holdings) {
   if (open_surveys_.empty()) return;
   for (const uint64_t agent : holdings.departed_agents.items) store_.note_goodbye(agent);
+  for (const CameraTenure& tenure : holdings.saved_tenures.items) store_.note_saved(tenure);
   if (!std::exchange(has_had_tenants_, true)) store_.learn_of_unheard_agents(holdings);
   confirmed_as_of_ = open_surveys_.front() - std::clamp<Duration>(holdings.read_ago, 0ns, kAbsenceGrace);
   open_surveys_.pop_front();

@@ -117,6 +117,22 @@ void Store::note_goodbye(uint64_t agent_instance) {
   note_tenants_changed();
 }
 
+std::vector<CameraTenure> Store::saved_among(std::vector<CameraTenure> tenures) {
+  std::erase_if(tenures, [this](const CameraTenure& each) {
+    const StoredCamera* camera = find_camera(each.camera);
+    return camera == nullptr || !camera->claim.has_saved(each.tenure);
+  });
+  return tenures;
+}
+
+void Store::note_saved(const CameraTenure& tenure) {
+  StoredCamera* camera = find_camera(tenure.camera);
+  if (camera == nullptr) return;
+  camera->claim.note_saved(tenure.tenure);
+  camera->tell_presence();
+  note_tenants_changed();
+}
+
 std::vector<Tenant> Store::tenants() const {
   std::vector<Tenant> tenants;
   for (const StoredCamera& camera : cameras_) {

@@ -65,6 +65,8 @@ class Store : private Ring::Observer {
   Chapters& chapters() { return chapters_; }
   AgentRoll& agents() { return agents_; }
   void note_goodbye(uint64_t agent_instance);  // all of its frames are saved
+  std::vector<CameraTenure> saved_among(std::vector<CameraTenure> tenures);
+  void note_saved(const CameraTenure& tenure);  // by another store's word
   // For the facts. `tenants_edition()` rises whenever they may have changed.
   std::vector<Tenant> tenants() const;
   void recall(const std::vector<Tenant>& tenants);

@@ -204,6 +204,7 @@ Result<> WriterSession::handle(const Survey& survey, Bytes& /*payload*/) {
   if (auto read = store_.require_history(); !read) return read;
   Holdings holdings = store_.holdings(survey.cameras);
   holdings.departed_agents.items = store_.agents().departed_among(survey.silent_agents.items);
+  holdings.saved_tenures.items = store_.saved_among(survey.open_tenures.items);
   if (survey.wants_tenants.value != 0) {
     holdings.tenants.items = store_.unheard_tenants();
     holdings.silences.items = store_.agents().recent_silences(host_.now());

@@ -24,6 +24,13 @@ constexpr size_t kMaxReportedGaps = 4096;
 constexpr uint64_t kTicksPerSecond = 1s / kAdvanceInterval;
 
 // A timer that only ever moves earlier until it fires.
+// Its machine has been heard for a while, and the camera's last run has been given to its end.
+bool has_all_of_idle_camera(const Feed& feed, MachineTime now) {
+  const Progress& given = feed.track.state().progress;
+  return !feed.supply.silence(now) && feed.supply.agent() > AgentState::silent && given.ended &&
+         given.run >= feed.supply.newest_run();
+}
+
 class Alarm {
  public:
   Alarm(Host& host, std::function<void()> ring)
@@ -228,9 +235,10 @@ class Barrier final : public Output, private Feeds::Observer {
     if (Feed* feed = feeds_.find(camera)) feed->patience.stop_waiting_for_machines();
   }
 
-  bool has_passed_silent_machine() const override {
-    return std::ranges::any_of(feeds_.active(), [](Feed* feed) {
-      return feed->track.subscribed() && feed->patience.has_passed_silent_machine();
+  bool has_passed_silent_machine(ClusterTime time) const override {
+    return std::ranges::any_of(feeds_.active(), [&](Feed* feed) {
+      return feed->track.subscribed() && feed->patience.has_passed_silent_machine() &&
+             feed->track.state().progress.last_time < time && !has_all_of_idle_camera(*feed, host_.now());
     });
   }
 

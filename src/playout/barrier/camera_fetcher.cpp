@@ -189,7 +189,7 @@ void CameraFetcher::on_presence(const ReaderLink& store, const Presence& presenc
     holder->presence = presence;
     if (const Duration listening(presence.listening_ns.value); listening > 0ns && listening < kLongAgo)
       holder->listening_since = host_.now() - listening;
-    const Duration unheard(std::min<uint64_t>(presence.unheard_ns.value, kLongAgo.count()));
+    const Duration unheard(std::min<uint64_t>(presence.silence_ns(), kLongAgo.count()));
     holder->unheard_since = unheard > 0ns ? std::optional(host_.now() - unheard) : std::nullopt;
   }
   merge_presence();
@@ -251,7 +251,7 @@ std::optional<CameraFetcher::Silence> CameraFetcher::present_silence() const {
   };
   if (silences.size() < kCopies && std::ranges::any_of(holders_, hears_it)) return std::nullopt;
   const auto misses_its_own = [&](const Holder& holder) {
-    return is_witness(holder) && holder.unheard_since && holder.presence->of_another.value == 0;
+    return is_witness(holder) && holder.unheard_since && holder.presence->any_unheard_ns.value == 0;
   };
   return Silence{since, agent_ == AgentState::released && std::ranges::any_of(holders_, misses_its_own)};
 }

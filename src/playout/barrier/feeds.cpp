@@ -306,7 +306,7 @@ Result<> Feeds::on_received(ReaderLink& store, const Presence& presence, Bytes& 
   const ClusterTime found_until(Duration(static_cast<int64_t>(presence.found_until_ns.value)));
   if (presence.slot >= feeds_.size() || presence.newest_run >= uint64_t{1} << 63 || !plausible_time(found_until))
     return failure("its news is malformed");
-  if (presence.unheard_ns.value != 0) saved_before_restart_ = std::max(saved_before_restart_, found_until);
+  if (presence.silence_ns() != 0) saved_before_restart_ = std::max(saved_before_restart_, found_until);
   Feed& feed = feeds_[presence.slot];
   const size_t newcomers = newcomers_for(feed);
   // A run that is open while we watch is owed a gap, even if we get none of it before a later one takes its place.

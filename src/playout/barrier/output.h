@@ -87,7 +87,8 @@ class Output {
   // With `keep_unaligned`, it also passes a silent machine, whose frames its cursor can still get.
   virtual void stop_waiting_for_machines() {}
   virtual void stop_waiting_for_machine_of(const std::string& /*camera*/) {}  // one that it is about to drop
-  virtual bool has_passed_silent_machine() const { return false; }  // for that reason, of a camera that it still has
+  // For that reason, a camera that it still has may lack frames from before `time`.
+  virtual bool has_passed_silent_machine(ClusterTime /*time*/) const { return false; }
 
   virtual std::optional<ClockReading> now() const = 0;
   virtual const View& view() const = 0;
