@@ -135,6 +135,69 @@ TEST(Finish, WaitsForAGatewayThatWasStoppedBeforeTheCameras) {
   }
 }
 
+struct StoppedGateway : testing::Test {
+  StoppedGateway() {
+    show.runners.push_back({.name = "truck", .instance = 1, .runner = Runner::gateway, .tasks = {{.name = "iso"}}});
+    show.nodes[0].roll = {show.time_of_day(), {{"truck", Runner::gateway}}};
+    show.step(2);
+  }
+
+  void stop_gateway() {
+    show.runners[0].process.goodbye = true;
+    show.step();
+    show.runners[0].silence = 1s;
+    show.step(10);
+  }
+
+  void stop_cameras() {
+    AgentReport& agent = show.agents[0];
+    for (const CameraReport& camera : std::exchange(agent.cameras, {})) agent.closed.push_back({camera.name});
+    show.step(10);
+  }
+
+  void restart_nodes() {
+    show.runners.clear();
+    show.nodes[0].roll = {};
+  }
+
+  std::vector<std::string> awaited() { return WindDown().awaited(show.first_look()); }
+
+  MadeUpShow show{1};
+};
+
+TEST_F(StoppedGateway, IsAwaitedThoughTheNodesHaveRestartedSince) {
+  stop_gateway();
+  stop_cameras();
+  restart_nodes();
+  show.step(2);
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("the show file expects truck;")));
+}
+
+TEST_F(StoppedGateway, IsNotOnceAnAgentHasBegunAShowWithNoFile) {
+  stop_gateway();
+  stop_cameras();
+  restart_nodes();
+  show.agents.push_back({.name = "booth", .instance = 9});
+  show.step(2);
+  EXPECT_THAT(awaited(), awaits_nobody());
+}
+
+TEST_F(StoppedGateway, NorIfItOutlastedTheCameras) {
+  stop_cameras();
+  stop_gateway();
+  EXPECT_THAT(awaited(), awaits_nobody());
+  restart_nodes();
+  EXPECT_THAT(awaited(), awaits_nobody());
+}
+
+TEST_F(StoppedGateway, ButARecordingThatWasFailingThenIs) {
+  stop_cameras();
+  show.runners[0].tasks[0].failure = "no space left";
+  stop_gateway();
+  restart_nodes();
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("the show file expects iso;")));
+}
+
 TEST(Finish, WaitsForAGatewayThatRunsAnOlderShowFile) {
   MadeUpShow show(0);
   show.runners.push_back({.name = "truck", .instance = 1, .runner = Runner::gateway, .digest = 7});

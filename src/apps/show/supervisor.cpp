@@ -98,14 +98,21 @@ void Supervisor::follow(const std::vector<Task>& tasks) {
   }
 }
 
-void Supervisor::stop() {
+std::vector<TaskReport> Supervisor::stop() {
   is_stopping_ = true;
+  std::vector<TaskReport> cut_short;
   for (auto& [key, running] : running_) {
+    if (running.records && (running.task || running.is_unfinished)) {
+      TaskReport& report = cut_short.emplace_back(report_of(running));
+      report.retired = false;
+      if (report.failure.empty() && !running.is_unfinished) report.failure = "it had not begun";
+    }
     if (!running.pipe_keeper) continue;
     running.pipe_keeper->let_go();
     last_pipe_keepers_.push_back(std::move(running.pipe_keeper));
   }
   follow({});
+  return cut_short;
 }
 
 // The show file may have changed while this was not running, or just before it stopped.
@@ -240,22 +247,25 @@ bool Supervisor::is_idle() const {
       running_, [](const auto& entry) { return entry.second.command.is_idle() && entry.second.encoder.is_idle(); });
 }
 
-std::vector<TaskReport> Supervisor::report() const {
+TaskReport Supervisor::report_of(const Running& running) const {
   const MachineTime now = host_.now();
-  std::vector<TaskReport> reports;
-  for (const auto& [key, running] : running_) {
-    // Status passes over a retired task, and must tell of a recording that cannot be finished.
-    const bool is_retired = !running.task && (!running.is_unfinished || running.command.failure().empty());
-    TaskReport& report =
-        reports.emplace_back(TaskReport{running.name, now - running.since, is_retired, running.pipe_problem});
-    if (!running.command.failure().empty()) {
-      report.failure = running.command.failure();
-      report.failing_for = now - running.command.failing_since();
-    } else if (!running.encoder.failure().empty()) {
-      report.failure = "its encoder: " + running.encoder.failure();
-      report.failing_for = now - running.encoder.failing_since();
-    }
+  // Status passes over a retired task, and must tell of a recording that cannot be finished.
+  const bool is_retired = !running.task && (!running.is_unfinished || running.command.failure().empty());
+  TaskReport report{running.name, now - running.since, is_retired, running.pipe_problem};
+  if (!running.command.failure().empty()) {
+    report.failure = running.command.failure();
+    report.failing_for = now - running.command.failing_since();
+  } else if (!running.encoder.failure().empty()) {
+    report.failure = "its encoder: " + running.encoder.failure();
+    report.failing_for = now - running.encoder.failing_since();
   }
+  return report;
+}
+
+std::vector<TaskReport> Supervisor::report() const {
+  std::vector<TaskReport> reports;
+  reports.reserve(running_.size());
+  for (const auto& [key, running] : running_) reports.push_back(report_of(running));
   return reports;
 }
 

@@ -25,7 +25,8 @@ class Supervisor {
 
   Result<> check_recordings_go_on(const std::vector<Task>& tasks);  // if it were to follow these
   void follow(const std::vector<Task>& tasks);                      // touches only what has changed
-  void stop();  // all, within seconds; recordings are finished after the next start
+  // All, within seconds. Returns the recordings that this cuts short, which are finished after the next start.
+  std::vector<TaskReport> stop();
   void tend();
   bool is_idle() const;
   std::vector<TaskReport> report() const;
@@ -49,6 +50,7 @@ class Supervisor {
     Job encoder;
   };
 
+  TaskReport report_of(const Running& running) const;
   void set_up(Running& running);
   void keep_pipe(Running& running);
   void wind_down(Running& running);

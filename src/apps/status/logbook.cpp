@@ -24,12 +24,14 @@ ProcessReport outline_of(const ProcessReport& process) {
 }  // namespace
 
 std::string Logbook::encode() && {
-  constexpr size_t kShare = KeepLogbook::kMaxBytes / 9;
+  constexpr size_t kShare = KeepLogbook::kMaxBytes / 10;
   fit(incidents, 2 * kShare);
   fit(dismissals, kShare);
   fit(agents, 2 * kShare);
   fit(outputs, kShare);
   fit(shortfalls, kShare);
+  fit(runners, kShare * 3 / 4);
+  fit(roll.parts, kShare / 4);
   for (Incident& incident : incidents) incident_names.push_back(std::move(incident.names));
   fit(incident_names, kShare);
   fit(cameras, kShare - wire::encoded_size(Logbook{}));
@@ -67,6 +69,17 @@ OutputReport outline_of(const OutputReport& report, Duration silence) {
           .last_instant = report.last_instant,
           .cameras = report.cameras,
           .frames = report.frames,
+          .silence = silence,
+          .process = outline_of(report.process)};
+}
+
+ShowReport outline_of(const ShowReport& report, Duration silence) {
+  return {.name = report.name,
+          .instance = report.instance,
+          .number = report.number,
+          .runner = report.runner,
+          .digest = report.digest,
+          .tasks = report.runner == Runner::gateway ? report.tasks : std::vector<TaskReport>(),
           .silence = silence,
           .process = outline_of(report.process)};
 }

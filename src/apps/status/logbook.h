@@ -48,8 +48,10 @@ struct Logbook {
   std::vector<Shortfall> shortfalls;
   std::vector<std::vector<std::string>> incident_names;  // encoded only: those of the first incidents
   BlindSpell blind;
+  std::vector<ShowReport> runners;  // in outline, of those that no longer run
+  ShowRoll roll;
   FRAMEALIGN_FIELDS(written, incidents, dismissals, agents, outputs, cameras, wire::kMayEnd, shortfalls, incident_names,
-                    blind)
+                    blind, wire::kMayEnd, runners, roll)
 
   std::string encode() &&;  // as much as a node takes
   static std::optional<Logbook> decode(const std::string& bytes);
@@ -57,5 +59,6 @@ struct Logbook {
 
 AgentReport outline_of(const AgentReport& report, Duration silence);
 OutputReport outline_of(const OutputReport& report, Duration silence);
+ShowReport outline_of(const ShowReport& report, Duration silence);
 
 }  // namespace framealign

@@ -57,9 +57,37 @@ void miss_recordings_of(const ShowReport& gateway, Overview& overview) {
 
 }  // namespace
 
-void ShowBook::hear(const ShowReport& report, MachineTime at) {
+void ShowBook::hear(const ShowReport& report, MachineTime at, bool from_logbook) {
   Roster<ShowReport>& roster = report.runner == Runner::agent ? agents_ : gateways_;
-  if (roster.is_news(report, false)) roster.hear(report, at, false);
+  if (roster.is_news(report, from_logbook)) roster.hear(report, at, from_logbook);
+}
+
+void ShowBook::hear(const Logbook& logbook, MachineTime written) {
+  for (const ShowReport& runner : logbook.runners) hear(runner, written - runner.silence, true);
+  if (logbook.roll.modified > roll_.modified) roll_ = logbook.roll;
+}
+
+void ShowBook::write_to(Logbook& logbook, MachineTime now) const {
+  for (const Roster<ShowReport>* roster : {&gateways_, &agents_}) {
+    for (const auto* known : roster->all()) {
+      if (!known->online(now)) logbook.runners.push_back(outline_of(known->report, now - known->at));
+    }
+  }
+  logbook.roll = roll_;
+}
+
+// As at a node, it outlasts its show until an agent begins one that has no file.
+void ShowBook::keep_roll(Overview& overview) {
+  Duration unheard_for = Duration::max();
+  for (const RunnerStatus& runner : overview.runners) unheard_for = std::min(unheard_for, runner.silence);
+  const auto began_since = [&](const MachineStatus& machine) {
+    return machine.silence + machine.latest.uptime < unheard_for;
+  };
+  const bool has_lapsed = overview.runners.empty() || std::ranges::any_of(overview.machines, began_since);
+  const bool is_told =
+      overview.roll.modified != WallTime{} || std::ranges::any_of(overview.runners, &RunnerStatus::online);
+  if (is_told || has_lapsed) roll_ = overview.roll;
+  overview.roll = roll_;
 }
 
 void ShowBook::add_to(Overview& overview, const std::vector<NodeAnswer>& answers, MachineTime now) {
@@ -84,6 +112,7 @@ void ShowBook::add_to(Overview& overview, const std::vector<NodeAnswer>& answers
       if (!known->replaced) overview.runners.push_back({roster->status_of(*known, overview, now, uses), known->report});
     }
   }
+  keep_roll(overview);
   if (!overview.runners.empty()) add_expected_cameras(overview);
   std::erase_if(overview.blips, [&](const Problem& restart) { return has_its_cause_named(restart, overview); });
 }

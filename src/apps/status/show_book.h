@@ -1,5 +1,6 @@
 #pragma once
 
+#include "apps/status/logbook.h"
 #include "apps/status/roster.h"
 #include "apps/status/survey.h"
 
@@ -10,11 +11,16 @@ class ShowBook {
  public:
   static constexpr Duration kTimeToStart = 15s;  // for a camera or an output, before it is missed
 
-  void hear(const ShowReport& report, MachineTime at);
+  void hear(const ShowReport& report, MachineTime at, bool from_logbook = false);
+  void hear(const Logbook& logbook, MachineTime written);
+  void write_to(Logbook& logbook, MachineTime now) const;
   // Call it once the overview has its cameras and restarts. It adds those that are expected and have never come.
   void add_to(Overview& overview, const std::vector<NodeAnswer>& answers, MachineTime now);
 
  private:
+  void keep_roll(Overview& overview);
+
+  ShowRoll roll_;  // nodes forget theirs when they restart
   // A machine's agent and gateway share its name.
   Roster<ShowReport> agents_{kRememberAgents};
   Roster<ShowReport> gateways_{kRememberAgents};

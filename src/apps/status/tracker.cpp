@@ -57,7 +57,7 @@ std::vector<GapTotal> gaps_added(const OutputReport& earlier, const OutputReport
 
 // A node that a process has left still has an old report of it, which must not be heard after the newest.
 template <class Report>
-auto newest_of(const std::vector<NodeAnswer>& answers, std::vector<Report> NodeReport::* list) {
+auto newest_of(const std::vector<NodeAnswer>& answers, std::vector<Report> NodeReport::*list) {
   std::map<uint64_t, std::pair<const Report*, MachineTime>> newest;
   for (const NodeAnswer& answer : answers) {
     if (!answer.report) continue;
@@ -142,6 +142,7 @@ Logbook Tracker::logbook(MachineTime now) const {
                   .cameras = cameras_.gone(now),
                   .shortfalls = shortfalls_.for_logbook(now),
                   .blind = blind_};
+  show_.write_to(logbook, now);
   for (const auto& [name, at] : dismissals_) logbook.dismissals.push_back({name, at});
   std::ranges::sort(logbook.dismissals, std::greater(), &Dismissal::at);
   return logbook;
@@ -177,6 +178,8 @@ void Tracker::hear_stored(MachineTime now) {
       stored.agents.clear();
       stored.outputs.clear();
       stored.cameras.clear();
+      stored.runners.clear();
+      stored.roll = {};
     }
     stored.blind = blind_;
     hear(stored, now);
@@ -251,7 +254,7 @@ void Tracker::measure_rates(const NodeAnswer& answer, NodeStatus& node) {
   const auto [place, is_new] = nodes_.try_emplace(answer.report->name, NodeMemory{node.store, answer.received});
   NodeMemory& memory = place->second;
   if (const Duration span = answer.received - memory.received; span >= kLeastRateSpan) {
-    const auto rate = [&](uint64_t StoreReport::* total) {
+    const auto rate = [&](uint64_t StoreReport::*total) {
       const uint64_t before = std::min(memory.store.*total, node.store.*total);  // a restart starts them again
       return static_cast<double>(node.store.*total - before) / to_seconds(span);
     };
@@ -301,6 +304,7 @@ void Tracker::hear(const Logbook& logbook, MachineTime now) {
   for (const GoneCamera& camera : logbook.cameras) cameras_.hear(camera, written);
   for (const Dismissal& dismissal : logbook.dismissals) hear(dismissal);
   for (const Shortfall& shortfall : logbook.shortfalls) shortfalls_.hear(shortfall, written - shortfall.silence);
+  show_.hear(logbook, written);
   history_.merge(logbook.incidents, logbook.written);
   blind_.narrow(logbook.blind);
 }

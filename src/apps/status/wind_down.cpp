@@ -79,7 +79,8 @@ std::vector<std::string> WindDown::awaited_by_the_show_file(const Overview& over
   for (const RunnerStatus& runner : overview.runners) {
     if (runner.report.runner != Runner::gateway) continue;
     for (const TaskReport& task : runner.report.tasks) {
-      if (may_lack_frames(task, overview)) unheard.insert(task.name);
+      const bool ran_until_the_stop = runner.latest.goodbye && task.failure.empty();
+      if (!ran_until_the_stop && may_lack_frames(task, overview)) unheard.insert(task.name);
     }
   }
   std::erase_if(unheard, [this](const std::string& name) { return given_up_.contains(name); });
