@@ -299,8 +299,10 @@ bool GiveUpPolicy::passes_silent_machine(CameraRelease& track, const CameraFetch
   return true;
 }
 
+// An output that has heard of the machine has outlived that stop, and the machine may have too.
 bool GiveUpPolicy::passes_stop_of_stores(CameraRelease& track, const CameraFetcher& supply, const Moment& moment) {
-  const std::optional<ClusterTime> stopped_at = moment.is_replay ? stop_of_all_stores(track, supply) : std::nullopt;
+  const bool came_afterwards = moment.is_replay && last_known_agent_ == AgentState::unknown;
+  const std::optional<ClusterTime> stopped_at = came_afterwards ? stop_of_all_stores(track, supply) : std::nullopt;
   went_down_with_stores_ = stopped_at.has_value();
   if (!stopped_at) return false;
   const ClusterTime saved_then = std::min(moment.hands_reach, *stopped_at + kHorizonSlack);
