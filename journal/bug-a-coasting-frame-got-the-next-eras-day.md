@@ -13,7 +13,7 @@ A line of the time of day reaches back over half of the time that was skipped be
 In that stretch, a frame of the earlier line's era, or of a branch of it, keeps that line.
 
 ## Test
-`TimeOfDay.AFrameThatCoastedIntoTheSkippedTimeKeepsItsOwnErasLine`.
+`TimeOfDay.AFrameThatCoastedIntoTheSkippedTimeKeepsItsOwnErasLine`, and the scenario `machines-coast-past-an-old-conductor`, which was first taken for another bug.
 
 ## What was tried
 Only on paper: going by the era past the next line's start too. A recorder's empty groups keep the era of its last frame, and would be misdated.

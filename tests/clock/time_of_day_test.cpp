@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "time/clock/era_change.h"
+
 namespace framealign {
 namespace {
 
@@ -43,6 +45,23 @@ TEST(TimeOfDay, AFrameThatCoastedIntoTheSkippedTimeKeepsItsOwnErasLine) {
   EXPECT_EQ(time_of_day(view, kStart + 68s, 2), wall + 68s);  // a branch of it
   EXPECT_EQ(time_of_day(view, kStart + 68s, 1016), wall + 58s);
   EXPECT_EQ(time_of_day(view, kStart + 68s), wall + 58s);
+}
+
+TEST(TimeOfDay, AnEraWhoseLineIsLostIsDatedFromTheJumpThatEndedIt) {
+  const WallTime wall(500'000h);
+  View view{.day = {{kStart, wall}, {kStart + 91s, wall + 71s}},
+            .skips = {{stand_in_skip(1016, kStart + 60s, kStart + 80s), {kStart + 90s, 10s, 1032, true}}},
+            .day_lines = {{{kStart, kStart, kStart, 1, true}, {kStart + 91s, kStart + 85s, kStart, 1032}}}};
+  EXPECT_EQ(time_of_day(view, kStart + 80s, 1016), wall + 70s);
+  EXPECT_EQ(time_of_day(view, kStart + 80s, 1017), wall + 70s);  // a branch of it
+  EXPECT_EQ(time_of_day(view, kStart + 50s, 1), wall + 50s);
+  EXPECT_EQ(time_of_day(view, kStart + 88s, 1032), wall + 68s);
+
+  // After a night that no clock measured, the next line says nothing.
+  view.skips.items.back().measured = false;
+  EXPECT_EQ(time_of_day(view, kStart + 80s, 1016), wall + 70s);
+  view.day.back().wall += 8h;
+  EXPECT_LE(time_of_day(view, kStart + 80s, 1016), wall + 80s);
 }
 
 TEST(TimeOfDay, ARewindCountsASkipOnceThoughALaterMeasurementSpansIt) {

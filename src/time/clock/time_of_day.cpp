@@ -44,6 +44,18 @@ ClusterTime place_on_its_line(const std::vector<DayLine>& lines, ClusterTime tim
   return coasted && era != 0 ? time : next->start;
 }
 
+// The jump that ended `era`'s time, if no node has kept that time's line.
+const Skip* end_of_forgotten_line(const View& view, ClusterTime time, uint32_t era) {
+  const std::vector<Skip>& skips = view.skips.items;
+  const std::vector<DayLine>& lines = view.day_lines.items;
+  const auto end = std::ranges::upper_bound(skips, era, {}, &Skip::era);
+  if (end == skips.begin() || end == skips.end() || time >= takes_over_at(*end)) return nullptr;
+  const bool is_kept = std::ranges::any_of(lines, [&](const DayLine& line) {
+    return (line.era >= std::prev(end)->era && line.era < end->era) || (line.is_fresh_start && line.start > time);
+  });
+  return is_kept ? nullptr : &*end;
+}
+
 }  // namespace
 
 std::optional<WallTime> time_of_day(const View& view, ClusterTime time, uint32_t era) {
@@ -51,7 +63,13 @@ std::optional<WallTime> time_of_day(const View& view, ClusterTime time, uint32_t
   const ClusterTime place = place_on_its_line(view.day_lines.items, time, era);
   const auto segment =
       std::prev(std::ranges::upper_bound(view.day.begin() + 1, view.day.end(), place, {}, &DaySegment::start));
-  return time_of_day_by(*segment, time);
+  const WallTime by_its_place = time_of_day_by(*segment, time);
+  const Skip* end = end_of_forgotten_line(view, time, era);
+  const auto after = end ? std::ranges::find(view.day, takes_over_at(*end), &DaySegment::start) : view.day.end();
+  if (after == view.day.end()) return by_its_place;
+  // A guessed length takes no outage into account, so it tells only the latest that the time of day can be.
+  const WallTime by_the_next = time_of_day_by(*after, time + end->length);
+  return end->measured ? by_the_next : std::min(by_its_place, by_the_next);
 }
 
 std::optional<ClusterTime> cluster_time_of(const View& view, WallTime time_of_day, ClusterTime now) {
