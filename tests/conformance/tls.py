@@ -39,7 +39,7 @@ class Key(NamedTuple):
         path = folder / "keys" / f"{role}.key"
         if not path.exists():
             return None
-        lines = [line.split(" ", 1) for line in path.read_text().splitlines() if not line.startswith("#")]
+        lines = [line.partition(" ")[::2] for line in path.read_text().splitlines()]
         fields = {field: value for field, value in lines}
         return cls(ROLES.index(fields["role"]) + 1, bytes.fromhex(fields["serial"]), fields["name"],
                    [value for field, value in lines if field == "camera"], bytes.fromhex(fields["secret"]))
