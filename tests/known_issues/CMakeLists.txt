@@ -16,7 +16,6 @@ function(known_issue name seconds)
 endfunction()
 
 known_issue(any_key_claims_priority 20)
-known_issue(away_output_calls_frames_lost 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/away_output_calls_frames_lost.toml)
 known_issue(backlog_after_the_wait_for_a_spare 5 tests/show/show_tests --gtest_also_run_disabled_tests --gtest_filter=Successor.DISABLED_ABacklog*)
 known_issue(backlog_that_fits_costs_a_recorder 80)
 known_issue(blackouts_give_false_reasons 3 framealign sim --explore 1 --seed 5001272 --blackouts --no-shrink --jobs 1)

@@ -407,6 +407,11 @@ void ReaderSession::send_notices_soon() {
 void ReaderSession::send_notices() {
   if (std::exchange(notices_scheduled_, false)) notice_timer_->cancel();
   if (loading_.empty() && unread_.empty()) notices_.answered = credit_.number;
+  send_notices_so_far();
+}
+
+void ReaderSession::send_notices_so_far() {
+  notices_go_first_ = false;
   notices_.horizon = store_.ring().horizon();
   notices_.at_risk = store_.ring().at_risk();
   // Other readers give way to live ones, which would otherwise crowd onto the store that those have had to leave.

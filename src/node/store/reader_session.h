@@ -148,6 +148,7 @@ class ReaderSession : public Session {
   void look_up(const Lookup& request);
   void look_through(const Lookup& request, std::vector<Position> places);
   void send_notices();
+  void send_notices_so_far();  // without answering the credit
   void send_notices_soon();
 
   Host& host_;
@@ -164,6 +165,7 @@ class ReaderSession : public Session {
   LookupLine lookups_{host_, link_, [this](const Lookup& request) { look_up(request); }};
   uint64_t roll_edition_ = 0;
   bool notices_scheduled_ = false;
+  bool notices_go_first_ = false;  // before the next delivery
   std::unique_ptr<Timer> notice_timer_;
   std::unique_ptr<Timer> fetch_timer_;
   std::unique_ptr<Timer> catch_up_timer_;

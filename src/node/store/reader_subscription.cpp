@@ -201,6 +201,9 @@ void ReaderSession::Subscription::notice_cold_stretch(Position start) {
   last_time_ = camera.first_from({next_.run, next_.index - 1}).value_or(StoredCamera::Item{}).held.time;
   append_range(session_.notices_.held, slot_, {next_.run, start.index, next_.index});
   tell_of_arrivals({next_.run, start.index, next_.index});
+  // A live reader names this whole run once it has a later one's frame, and must know by then which came in time.
+  const bool missed_whole_run = from_ <= Position{start.run, 0} && start.run < camera.newest.run;
+  if (session_.live() && missed_whole_run) session_.notices_go_first_ = true;
 }
 
 void ReaderSession::Subscription::tell_of_arrivals(Range range) {
@@ -254,6 +257,7 @@ std::optional<LeftOut> ReaderSession::Subscription::reason_to_leave_out(const En
 void ReaderSession::Subscription::deliver(const Entry& entry, ArrivalAge age, std::optional<LeftOut> left_out,
                                           MachineTime now) {
   const auto bytes = static_cast<uint32_t>(entry.payload.size());
+  if (session_.notices_go_first_) session_.send_notices_so_far();
   if (!left_out) session_.store_.note_sent(bytes);
   session_.send(Delivery{slot_, !left_out, entry.header, age, left_out.value_or(LeftOut::too_late), bytes}, now,
                 left_out ? Bytes() : entry.payload);

@@ -84,8 +84,9 @@ class CameraRelease {
   void accept(Entry entry, std::optional<LeftOut> left_out);
   // Some store holds entries of it. It is `owed` if they are known to reach into the subscription.
   void note_run(RunId run, bool owed = false);
-  void note_forgotten_runs();   // there may have been some that no store can tell of
-  void note_gone(Range range);  // a store had these entries
+  void note_held(Range range, ClusterTime listening_by);  // by a store that has run without a break since then
+  void note_forgotten_runs();                             // there may have been some that no store can tell of
+  void note_gone(Range range);                            // a store had these entries
   void note_agent(AgentState agent, RunId newest_run);
   void note_displaced(std::vector<RunId> runs) { displaced_ = std::move(runs); }  // as in Presence
   void note_overlap(Position from) { overlap_ = from; }  // the rest of that tenure is left out for a spare's frames
@@ -196,6 +197,7 @@ class CameraRelease {
   void name_late_part(const Hole& hole, uint64_t first, uint64_t end, Group& group) const;
   void name_rest_of_run(const Progress& progress, GapReason reason, Group& group) const;
   void name_runs_before(RunId end, RunId after, GapReason reason, Group& group);
+  void name_whole_run(RunId run, GapReason reason, Group& group) const;
   uint64_t references_end(const Walk& walk) const;
   void offer_pending_references(Walk& walk, Group& group) const;
   bool is_useful_lead_in(const EntryHeader& header) const;
@@ -239,6 +241,7 @@ class CameraRelease {
   std::deque<InHand> hand_;        // by position, from the current bundle on
   std::vector<RunId> runs_ahead_;  // that some store holds entries of, in order
   RangeSet dropped_;
+  RangeSet held_ahead_;    // of `runs_ahead_`, by stores that know when they came
   RangeSet in_time_;       // seqs, by some store's word
   RangeSet unpromised_;    // came with less than the promised margin, while this output kept up
   Position lead_in_from_;  // the last keyframe before the subscription, for an instant picture

@@ -97,6 +97,26 @@ GapReason CameraRelease::reason_for_later_runs() const {
   return kept_up ? GapReason::slow_output : GapReason::lost;
 }
 
+void CameraRelease::note_held(Range range, ClusterTime listening_by) {
+  note_run(range.run);
+  if (!live() || range.run <= state_.progress.run || owes_nothing()) return;
+  const ClusterTime unseen_from = std::max(state_.progress.last_time, state_.windows.front().from);
+  if (listening_by <= unseen_from) held_ahead_.add(range);
+}
+
+// What a store offers is not lost. It was late, unless a store has said that it came in time.
+void CameraRelease::name_whole_run(RunId run, GapReason reason, Group& group) const {
+  uint64_t first = 0;
+  while (reason == GapReason::lost) {
+    const auto held = held_ahead_.first_from({run, first});
+    if (!held || held->run != run) break;
+    if (held->first > first) name_unseen(group, run, first, held->first - 1, reason);
+    name_unseen(group, run, held->first, held->end - 1, GapReason::late);
+    first = held->end;
+  }
+  name_unseen(group, run, first, Gap::kToEndOfRun, reason);
+}
+
 void CameraRelease::name_by_arrival(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const {
   while (reason == GapReason::late || reason == GapReason::source_ended || (reason == GapReason::lost && live())) {
     const auto in_time = in_time_.first_from({run, first});

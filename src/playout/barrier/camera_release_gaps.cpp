@@ -199,6 +199,7 @@ void CameraRelease::retire_windows(Group& group, RunId newest_run, bool blind) {
   if (owes_nothing()) {
     name_unheard_runs(group);
     hand_.clear();
+    held_ahead_.clear();
     in_time_.clear();
     unpromised_.clear();
     runs_ahead_.clear();
@@ -262,6 +263,7 @@ void CameraRelease::account_through(ClusterTime time, Group& group) {
   }
   if (walk.progress.run != state_.progress.run) {
     std::erase_if(runs_ahead_, [&](RunId run) { return run <= walk.progress.run; });
+    held_ahead_.remove_before({walk.progress.run + 1, 0});
   }
   invariant(walk.progress.next() >= state_.progress.next() && walk.at <= hand_.size());
   state_.progress = walk.progress;
@@ -480,7 +482,7 @@ void CameraRelease::name_runs_before(RunId end, RunId after, GapReason reason, G
     // Runs before the first that we saw were over before the subscription began, unless its start has expired.
     const bool first_seen = after == 0 && reason != GapReason::expired;
     for (RunId run = first_seen ? known : std::max(after + 1, first_run_of(tenure_of(known))); run < known_end; ++run) {
-      name_unseen(group, run, 0, Gap::kToEndOfRun, reason);
+      name_whole_run(run, reason, group);
       remember_run(run);
       after = run;
     }
