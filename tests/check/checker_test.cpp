@@ -282,6 +282,30 @@ TEST(Checker, AGapsReasonMustBeTrue) {
   }
 }
 
+TEST(Checker, AnOutputsOwnOutageMakesLostTrueOnlyIfItNeverEnds) {
+  const auto accepts_lost = [](const std::string& events) {
+    IdealShow show = show_with(events, ", buffer_jitter_ms = 0, buffer_ms = 1300");
+    show.replace_with_gap(kLive, 0, 600, 659, GapReason::lost);
+    return show.judge().count(Breach::mismarked) == 0;
+  };
+  EXPECT_TRUE(accepts_lost(R"({do = "partition", target = "output:0", at_s = 11})"));
+  EXPECT_FALSE(accepts_lost(event("partition", "output:0", 11)));
+}
+
+TEST(Checker, ACameraThatIsAddedAgainAwaitsOnlyItsNextKeyframe) {
+  const auto accepts_wait = [](bool is_added_again, uint64_t last) {
+    IdealShow show = show_with("", ", buffer_jitter_ms = 0, buffer_ms = 1300");
+    for (const RowKind kind : {RowKind::drop, RowKind::add}) {
+      if (is_added_again) show.group(kLive, 609).rows.push_back({.kind = kind, .camera = 0});
+    }
+    show.replace_with_gap(kLive, 0, 610, last, GapReason::awaiting_keyframe);
+    return show.judge().count(Breach::mismarked) == 0;
+  };
+  EXPECT_TRUE(accepts_wait(true, 659));
+  EXPECT_FALSE(accepts_wait(true, 719));
+  EXPECT_FALSE(accepts_wait(false, 659));
+}
+
 TEST(Checker, OnlyARecordersLastGroupMaySayThatItIsClosed) {
   IdealShow show = show_with("");
   show.replace_with_gap(kRecorder, 0, 600, 659, GapReason::closed);
@@ -318,6 +342,27 @@ TEST(Checker, ALateCameraMustBeMarked) {
     for (uint32_t camera = 0; camera < 4; ++camera) group.rows.push_back({.kind = RowKind::late, .camera = camera});
   }
   EXPECT_THAT(breaches_of(show), IsEmpty());
+}
+
+TEST(Checker, ALateCameraMayGoUnmarkedOnlyInTheFirstSecondOfItsOwnNewTake) {
+  const auto may_go_unmarked = [](const std::string& events, double due_from_s) {
+    IdealShow show = show_with(events, ", buffer_ms = 2000");
+    const auto first = static_cast<uint64_t>((due_from_s - 1.4) * 60);
+    for (uint32_t camera = 0; camera < 4; ++camera) {
+      show.replace_with_gap(kLive, camera, 0, 1199, GapReason::late);
+      for (uint64_t seq = 0; seq < 1200; ++seq) {
+        if (camera == 0 && seq >= first && seq < first + 48) continue;
+        show.group(kLive, seq).rows.push_back({.kind = RowKind::late, .camera = camera});
+      }
+    }
+    return show.judge().count(Breach::mismarked) == 0;
+  };
+  const std::string new_take = event("restart_encoder", "camera:0", 10, "for_s = 1, closes = true");
+  EXPECT_TRUE(may_go_unmarked(new_take, 11.1));
+  EXPECT_FALSE(may_go_unmarked(new_take, 10.9));
+  EXPECT_FALSE(may_go_unmarked(new_take, 11.4));
+  EXPECT_FALSE(may_go_unmarked(event("restart_encoder", "camera:0", 10), 11.1));
+  EXPECT_FALSE(may_go_unmarked(event("restart_encoder", "camera:1", 10, "for_s = 1, closes = true"), 11.1));
 }
 
 TEST(Checker, CatchesAFrameReleasedWithoutItsReference) {
@@ -452,6 +497,38 @@ TEST(Checker, ARecorderMustGetEverySavedFrame) {
   EXPECT_TRUE(incomplete(GapReason::unsynced, event("partition", "machine:0", 9)));
   EXPECT_FALSE(incomplete(GapReason::unsynced, event("partition", "machine:0", 2, "for_s = 8")));
   EXPECT_FALSE(incomplete(GapReason::lost, event("kill", "node:0-1", 11, wiped)));
+}
+
+TEST(Checker, AWipeAfterARecorderPassedAFrameExcusesOnlyALostGapForOneOfDoubtfulTime) {
+  const auto is_excused = [](const std::string& events, GapReason reason) {
+    IdealShow show = show_with(events);
+    show.remove_frames(kRecorder, 0, 600, 659);
+    show.group(kRecorder, 1190).rows.push_back({RowKind::gap, reason, 0, IdealShow::kRun, 600, 659});
+    return show.judge().count(Breach::incomplete) == 0;
+  };
+  const std::string doubt = event("partition", "machine:0", 2, "for_s = 8");
+  const std::string wiped = R"(for_s = 1, disk = "empty")";
+  const std::string wipe = event("kill", "node:0-1", 19, wiped);
+  EXPECT_TRUE(is_excused(doubt + wipe, GapReason::lost));
+  EXPECT_FALSE(is_excused(doubt + wipe, GapReason::slow_output));
+  EXPECT_FALSE(is_excused(doubt + event("kill", "node:0", 19, wiped), GapReason::lost));
+  EXPECT_FALSE(is_excused(doubt, GapReason::lost));
+  EXPECT_FALSE(is_excused(wipe, GapReason::lost));
+}
+
+TEST(Checker, ARecorderIsOwedABacklogThatIsSavedFiveSecondsWithinTheHistory) {
+  const auto is_owed = [](Duration time_to_save) {
+    IdealShow show(R"(duration_s = 20
+      cluster = {history_s = 90}
+      machines = [{cameras = 1, buffer_ms = 100, buffer_jitter_ms = 0}]
+      outputs = [{mode = "complete"}]
+      events = [{do = "partition", target = "machine:0", at_s = 10, for_s = 100}])");
+    for (uint64_t seq = 600; seq < 660; ++seq) show.captured(0, seq).time_to_save = time_to_save;
+    show.replace_with_gap(0, 0, 600, 659, GapReason::late);
+    return show.judge().count(Breach::incomplete) > 0;
+  };
+  EXPECT_TRUE(is_owed(84500ms));
+  EXPECT_FALSE(is_owed(85500ms));
 }
 
 TEST(Checker, ARecorderMustResumeWithinTwoSeconds) {

@@ -8,7 +8,6 @@ namespace framealign {
 namespace {
 
 constexpr Duration kTimebaseOffset = 5h;
-constexpr Duration kTimeToSave = 10ms;
 constexpr Duration kRecorderLag = 2100ms;
 constexpr Duration kStep = 100ms;
 constexpr Duration kLongestDrain = 200s;
@@ -48,7 +47,7 @@ void IdealShow::capture(const CameraPlan& camera) {
 void IdealShow::release(const OutputPlan& output) {
   std::vector<OutputBatch>& batches = groups.emplace_back();
   const Duration delay = output.mode == OutputMode::live ? output.delay : kRecorderLag;
-  for (const auto& [row, saved] : frames) {
+  for (const auto& [row, saved, time_to_save] : frames) {
     if (batches.size() <= row.seq) batches.resize(row.seq + 1);
     OutputBatch& batch = batches[row.seq];
     if (batch.rows.empty()) {
@@ -104,7 +103,8 @@ Verdict IdealShow::judge(const std::optional<std::filesystem::path>& record) {
     for (; frame != frames.end() && frame->row.handed <= now; ++frame) {
       const TakenRow& row = frame->row;
       CaptureBatch batch{plan.cameras[row.camera].machine, {row}};
-      if (frame->saved) batch.saved = {{row.camera, row.run, row.index, row.index + 1, row.handed + kTimeToSave}};
+      const TrueTime saved_at = row.handed + frame->time_to_save;
+      if (frame->saved) batch.saved = {{row.camera, row.run, row.index, row.index + 1, saved_at}};
       audit->take(std::move(batch));
     }
     for (uint32_t machine = 0; frame == frames.end() && machine < plan.machines.size(); ++machine) {

@@ -18,6 +18,7 @@ class IdealShow {
   struct Captured {
     TakenRow row;
     bool saved = true;
+    Duration time_to_save = 10ms;
   };
 
   explicit IdealShow(const std::string& scenario);
