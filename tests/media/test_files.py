@@ -6,15 +6,18 @@ import select
 import shlex
 import signal
 import socket
+import statistics
 import subprocess
 import threading
 import time
 import unittest
+from collections import Counter
 from datetime import datetime
 from pathlib import Path
 
 import numpy
 
+import framealign
 from cluster import PATIENCE, Cluster, wait_until
 from studio import FFMPEG, FPS, Camera, Studio, number_reader, preloading, read_numbers
 
@@ -168,9 +171,10 @@ class FilesTest(unittest.TestCase):
         cluster = self.enterContext(Cluster())
         studio = Studio(cluster)
         cameras = [Camera("h264", "udp", gop=32, mistakes={"b-adapt=0": "b-adapt=0:open-gop=1"}),
-                   Camera("hevc", "udp", "hevc", gop=32)]
+                   Camera("hevc", "udp", "hevc", gop=32), Camera("whole")]
+        names = [camera.name for camera in cameras]
         relays, loses, ended = {}, threading.Event(), threading.Event()
-        for camera in cameras:
+        for camera in cameras[:2]:
             relay = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
             relay.bind(("127.0.0.1", 0))
             camera.mistakes[f"{camera.stream_port}?pkt"] = f"{relay.getsockname()[1]}?pkt"
@@ -191,32 +195,45 @@ class FilesTest(unittest.TestCase):
                 size = sum(file.stat().st_size for file in files_of(name))
                 wait_until(lambda: sum(file.stat().st_size for file in files_of(name)) > size, f"{name} grows")
 
+        def wait_for_a_second_of_aligned_frames() -> None:
+            counts: Counter[str] = Counter()
+            deadline = time.monotonic() + PATIENCE
+            with framealign.Subscriber(names, settings=cluster.settings, complete=True) as subscriber:
+                while min(counts[name] for name in names) < FPS:
+                    self.assertLess(time.monotonic(), deadline, counts)
+                    if group := subscriber.next(1):
+                        counts.update(frame.camera for frame in group.frames)
+
         relaying = threading.Thread(target=pass_on)
         relaying.start()
         self.addCleanup(relaying.join)
         self.addCleanup(ended.set)
         studio.roll(cameras)
-        studio.wait_until_aligned(["h264", "hevc"])
-        recorder = studio.shell("exec framealign record --to take h264 hevc")
+        studio.wait_until_aligned(names)
+        recorder = studio.shell("exec framealign record --to take h264 hevc whole")
         for _ in range(2):
             wait_until_all_grow()
             loses.set()
             time.sleep(0.7)
             loses.clear()
         last_loss = studio.number_now()
+        wait_for_a_second_of_aligned_frames()
         wait_until_all_grow()
         recorder.terminate()
         self.assertEqual(recorder.wait(PATIENCE), 0)
 
-        guessed = {row["camera"] for row in self.rows_of(studio.folder / "take/gaps.csv", "unsynced")}
+        whole = [picture for file in files_of("whole") for picture in self.pictures_in(file)]
+        offset = statistics.median_low((timecode - number) % FRAMES_A_DAY for timecode, number in whole)
+        unsynced = self.rows_of(studio.folder / "take/gaps.csv", "unsynced")
         for name in ("h264", "hevc"):
             pictures = [picture for file in files_of(name) for picture in self.pictures_in(file)]
             timecodes, numbers = map(numpy.array, zip(*pictures))
             self.assertTrue((numpy.diff(numbers) > 0).all(), name)
             self.assertGreaterEqual(sum(numpy.diff(numbers) > 1), 2, name)
-            self.assertGreater(numbers[-1], last_loss, name)
-            if name not in guessed:
-                self.assertLessEqual(numpy.abs(numpy.diff(timecodes) % FRAMES_A_DAY - numpy.diff(numbers)).max(), 1)
+            in_place = (timecodes - numbers - offset + 1) % FRAMES_A_DAY <= 2
+            self.assertGreater(sum(in_place & (numbers > last_loss)), FPS // 2, name)
+            guessed = sum(int(row["frames"] or 0) for row in unsynced if row["camera"] == name)
+            self.assertLessEqual(sum(~in_place), guessed, name)
 
     def test_an_unanchored_camera_is_recorded_and_clipped_whole(self) -> None:
         cluster = self.enterContext(Cluster())
