@@ -13,3 +13,6 @@ frame when their thread runs, so their stamps had no steady rate, and `ingest` r
 
 It takes root, as CI has. Without it the tests run as before. The tests of `ingest` keep their ordinary priority, since late stamps are their subject. A test now claims each port
 with an abstract socket, which other tests see too.
+
+The test of a camera that skips frames was an exception. Beside a skipped frame a late stamp is rightly doubted, which costs the rest of its GOP, and the test had room for about half a GOP.
+On two cores with six spinning processes it failed 5 of 10 runs. With its encoders in real time, and no check changed, it passed all 12 beside them.

@@ -179,6 +179,8 @@ class InputTest(unittest.TestCase):
         self.studio.wait_until_aligned(list(cases))
 
     def test_a_called_encoder_sound_alone_and_a_camera_that_skips_frames_are_aligned(self) -> None:
+        # A late stamp beside a skipped frame is rightly doubted, which costs the rest of its GOP.
+        self.studio.punctual = True
         sources = {name: f"{scheme}://127.0.0.1:{free_port()}"
                    for name, scheme in (("called", "srt"), ("commentary", "udp"), ("skips", "udp"), ("ntsc", "rtp"))}
         for name, source in sources.items():
@@ -191,7 +193,7 @@ class InputTest(unittest.TestCase):
                 command = f"ffmpeg {BEEPS} -copyts {TS_MUXER} {source}"
             if name == "skips":
                 command = command.replace(",realtime", r",select='gt(random(0)\,0.3)',realtime")
-            self.studio.shell(f"exec &>/dev/null; {command.replace('640x360', '128x72')}")
+            self.studio.shell(f"exec &>/dev/null; {self.studio.in_real_time(command.replace('640x360', '128x72'))}")
         self.studio.wait_until_aligned(list(sources))
         self.assertIn("aligned at 25 fps", self.studio.log_of("skips"))
         self.assertIn("aligned at 59.94 fps", self.studio.log_of("ntsc"))
