@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "base/core/limits.h"
 #include "io/harness.h"
 
 namespace framealign::media {
@@ -249,7 +250,7 @@ TEST(DeclaredDelay, AQuietStretchOnAJitteryPathIsNoSlowerPath) {
       return Sent{capture, capture, jitter(random)};
     });
     EXPECT_GT(verdict.live_share, 0.97) << seed;
-    EXPECT_LT(verdict.worst_live_ms, 6) << seed;  // the jitter
+    EXPECT_LT(verdict.worst_live_ms, to_ms(kHalfWindow)) << seed;
   }
 }
 
@@ -408,29 +409,37 @@ TEST(Retimer, FramesThatAStarvedEncoderStampsInBurstsKeepTheirTimes) {
   EXPECT_GT(live_share, 0.99);
 }
 
-TEST(Retimer, ThePausesOfASlowCameraHideNoStepOfItsPhase) {
-  for (const Duration period : {250ms, 2000ms}) {
-    const auto host = must(RealHost::create());
-    StampReader stamps(*host, true);
-    Retimer retimer(stamps, {});
-    retimer.start_run(0);
-    const MachineTime origin = host->now();
-    const Duration time_of_day = read_clock(SenderClock::wall);
-    int vouched_after_the_step = 0;
-    for (int frame = 0; frame < 150; ++frame) {
-      const Duration stamp = frame * period + (frame >= 50 ? period / 3 : 0ns) + frame * frame % 7 * 30us;
-      retimer.add({.timing = {.pts = TimelineTime(stamp), .stamp = {.reading = time_of_day + stamp}},
-                   .arrival = {origin + stamp + 20ms}});
-      retimer.pause(period - 10ms);
-      while (const std::optional<TimedBundle> bundle = retimer.take()) {
-        const Duration captured = bundle->frames.front().timing.pts.time_since_epoch();
-        if (!bundle->times.front().doubt.empty()) continue;
-        ASSERT_LT(std::chrono::abs(bundle->times.front().time - origin - captured), 4ms) << frame;
-        vouched_after_the_step += captured > 50 * period ? 1 : 0;
-      }
+void expect_a_step_of_phase_to_be_followed(Duration period, Duration step) {
+  const auto host = must(RealHost::create());
+  StampReader stamps(*host, true);
+  Retimer retimer(stamps, {});
+  retimer.start_run(0);
+  const MachineTime origin = host->now();
+  const Duration time_of_day = read_clock(SenderClock::wall);
+  int vouched_after_the_step = 0;
+  for (int frame = 0; frame < 150; ++frame) {
+    const Duration stamp = frame * period + (frame >= 50 ? step : 0ns) + frame * frame % 7 * 30us;
+    retimer.add({.timing = {.pts = TimelineTime(stamp), .stamp = {.reading = time_of_day + stamp}},
+                 .arrival = {origin + stamp + 20ms}});
+    retimer.pause(period - 10ms);
+    while (const std::optional<TimedBundle> bundle = retimer.take()) {
+      const Duration captured = bundle->frames.front().timing.pts.time_since_epoch();
+      if (!bundle->times.front().doubt.empty()) continue;
+      ASSERT_LT(std::chrono::abs(bundle->times.front().time - origin - captured), 4ms) << frame;
+      vouched_after_the_step += captured > 50 * period ? 1 : 0;
     }
-    EXPECT_GT(vouched_after_the_step, 90);
   }
+  EXPECT_GT(vouched_after_the_step, 90);
+}
+
+TEST(Retimer, ThePausesOfASlowCameraHideNoStepOfItsPhase) {
+  for (const Duration period : {250ms, 2000ms}) expect_a_step_of_phase_to_be_followed(period, period / 3);
+}
+
+// A known issue: the slack in a long period catches up with the step, which then passes for late stamps.
+TEST(Retimer, DISABLED_NorDoesTheSlackOfItsPeriod) {
+  expect_a_step_of_phase_to_be_followed(250ms, 10ms);
+  expect_a_step_of_phase_to_be_followed(2000ms, 50ms);
 }
 
 TEST(Cadence, ABusyMachineIsNoVariableRate) {

@@ -30,6 +30,30 @@ class AbsentHolders : public testing::Test {
     rig.world.run_for(30s);
   }
 
+  size_t withheld_after_a_long_absence(const OutputOptions& options) {
+    encoder->begin_take();
+    rig.world.run_for(2s);
+    Viewer& recorder = rig.add_viewer(options);
+    rig.world.run_for(3s);
+    encoder->taken.clear();
+    recorder.computer.cut_off();
+    rig.world.run_for(10s);
+    const std::vector<Position> frames = encoder->taken;
+    rig.world.run_for(3s);
+    switch_holders_off();
+    machine.kill_agent();
+    machine.start_agent();
+    rig.world.run_for(3s);
+    encoder->begin_take();
+    rig.world.run_for(3s);
+    recorder.computer.heal();
+    rig.world.run_for(kSilenceLimit + 1min);
+    switch_holders_on();
+    EXPECT_GT(frames.size(), 400);
+    const Fates fates(recorder.groups, frames);
+    return frames.size() - fates.released - (options.keep_unaligned ? fates.unaligned : 0);
+  }
+
   Rig rig{uint64_t{4} << 30};
   Machine& machine = rig.on_air(rig.add_machine("neighbour"));
   std::string camera;
@@ -37,26 +61,13 @@ class AbsentHolders : public testing::Test {
 };
 
 TEST_F(AbsentHolders, ARecorderWaitsForThemThoughTheAgentHasBeenReplaced) {
-  encoder->begin_take();
-  rig.world.run_for(2s);
-  Viewer& recorder = rig.add_viewer({.cameras = {camera}, .mode = OutputMode::complete});
-  rig.world.run_for(3s);
-  encoder->taken.clear();
-  recorder.computer.cut_off();
-  rig.world.run_for(10s);
-  const std::vector<Position> frames = encoder->taken;
-  rig.world.run_for(3s);
-  switch_holders_off();
-  machine.kill_agent();
-  machine.start_agent();
-  rig.world.run_for(3s);
-  encoder->begin_take();
-  rig.world.run_for(3s);
-  recorder.computer.heal();
-  rig.world.run_for(kSilenceLimit + 1min);
-  switch_holders_on();
-  ASSERT_GT(frames.size(), 400);
-  EXPECT_EQ(Fates(recorder.groups, frames).released, frames.size());
+  EXPECT_EQ(withheld_after_a_long_absence({.cameras = {camera}, .mode = OutputMode::complete}), 0);
+}
+
+// A known issue. These are the options of `record`.
+TEST_F(AbsentHolders, DISABLED_SoDoesOneThatKeepsUnalignedFrames) {
+  EXPECT_EQ(withheld_after_a_long_absence({.cameras = {camera}, .mode = OutputMode::complete, .keep_unaligned = true}),
+            0);
 }
 
 TEST_F(AbsentHolders, AReplayWaitsForATakeThatTheOthersWereCutOffFrom) {
@@ -87,6 +98,30 @@ TEST(SplitCluster, ARecorderWaitsForAMachineThatStartsOnTheOtherSide) {
     return other.name() < "c" || &other == &recorder.computer;
   };
   for (const size_t seat : {2, 3}) rig.seats[seat].computer->cut_off({is_on_this_side});
+  rig.world.run_for(3s);
+  Machine& machine = rig.add_machine();
+  machine.computer.cut_off({is_on_this_side});
+  rig.world.run_for(17s);
+  const std::vector<Position> frames = machine.saved;
+  for (sim::Computer* each : {&machine.computer, rig.seats[2].computer, rig.seats[3].computer}) each->heal();
+  rig.world.run_for(20s);
+  ASSERT_GT(frames.size(), 500);
+  const Fates fates(recorder.groups, frames);
+  EXPECT_FALSE(fates.reasons.contains(GapReason::slow_output));
+  EXPECT_GT(fates.released, 500);
+}
+
+// A known issue.
+TEST(SplitCluster, DISABLED_SoDoesOneThatIsOpenedInsideTheSplit) {
+  Rig rig(uint64_t{4} << 30);
+  rig.add_node("d");
+  rig.world.run_for(23s);
+  const auto is_on_this_side = [](const sim::Computer& other) {
+    return other.name() < "c" || other.name().starts_with("viewer");
+  };
+  for (const size_t seat : {2, 3}) rig.seats[seat].computer->cut_off({is_on_this_side});
+  rig.world.run_for(3s);
+  const Viewer& recorder = rig.add_viewer({.mode = OutputMode::complete});
   rig.world.run_for(3s);
   Machine& machine = rig.add_machine();
   machine.computer.cut_off({is_on_this_side});
