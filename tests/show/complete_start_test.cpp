@@ -49,6 +49,17 @@ TEST_F(CompleteOutput, StartsDeepInsideALongGop) {
   expect_whole_start(replay, "long");
 }
 
+// A known issue: a store looks back 1,200 frames for the keyframe.
+TEST_F(CompleteOutput, DISABLED_StartsOver1200FramesInsideAGop) {
+  Encoder encoder(machine, "long", {.gop = 2000});
+  encoder.begin_take();
+  rig.world.run_for(30s);
+  const Viewer& replay =
+      rig.add_viewer({.cameras = {"long"}, .mode = kComplete, .rewind = 3s, .instant_picture = true});
+  rig.world.run_for(3s);
+  expect_whole_start(replay, "long");
+}
+
 TEST_F(CompleteOutput, AddsACameraDeepInsideALongGop) {
   Encoder encoder(machine, "long", {.gop = 1000});
   encoder.begin_take();

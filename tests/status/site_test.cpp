@@ -57,6 +57,15 @@ TEST_F(SiteTest, NamesStayTextInJsonAndMetrics) {
   EXPECT_THAT(metrics, HasSubstr("camera=\"broken\uFFFD\""));
 }
 
+// A known issue: each such byte becomes U+FFFD before the cameras are told apart.
+TEST(Printable, DISABLED_NamesThatDifferOnlyInBytesThatAreNotUtf8KeepARowEach) {
+  MadeUpShow show(1);
+  show.agents[0].cameras[0].name = "caf\xe8";
+  show.agents[0].cameras[1].name = "caf\xe9";
+  for (CameraReport& camera : show.agents[0].cameras) make_printable(camera.name);
+  EXPECT_EQ(show.step(2).cameras.size(), MadeUpShow::kCamerasPerMachine);
+}
+
 TEST(Printable, WhatPeersSayCannotSteerATerminal) {
   NodeReport report{.agents = {MadeUpShow::made_up_agent(0)}, .outputs = {{.name = "é\u009b2J\xff"}}};
   report.agents[0].cameras[0].reason = "a\033[2J\nNo problems.";
