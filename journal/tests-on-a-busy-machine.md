@@ -16,3 +16,5 @@ with an abstract socket, which other tests see too.
 
 The test of a camera that skips frames was an exception. Beside a skipped frame a late stamp is rightly doubted, which costs the rest of its GOP, and the test had room for about half a GOP.
 On two cores with six spinning processes it failed 5 of 10 runs. With its encoders in real time, and no check changed, it passed all 12 beside them.
+
+The test of printed commands made its pictures smaller by replacing `640` and `360`, and so now and then changed a port: 24360 became 2472, and no sender report came. It now replaces the size alone.

@@ -174,7 +174,7 @@ class InputTest(unittest.TestCase):
             self.studio.shell(f"exec framealign ingest {tool} {shlex.join(options)} 2>{self.studio.log_file(tool)}")
             wait_until(lambda: self.studio.log_of(tool), "it listens")
             command = self.cluster.run("ingest", tool, *options, "--print-command", tool).stdout
-            small = command.replace("640", "128").replace("360", "72")
+            small = command.replace("640x360", "128x72").replace("width=640,height=360", "width=128,height=72")
             self.studio.shell(f"exec &>/dev/null; {small}", {"PASSPHRASE": "a long passphrase"})
         self.studio.wait_until_aligned(list(cases))
 
