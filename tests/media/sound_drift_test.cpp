@@ -30,9 +30,9 @@ std::vector<Muxed> mux(const Lateness& sound_lateness, const Lateness& picture_l
   return stream;
 }
 
-bool falls_behind(const Lateness& sound_lateness, const Lateness& picture_lateness) {
+bool falls_behind(const std::vector<Muxed>& stream) {
   SoundDrift drift;
-  for (const auto& [is_picture, stamp, now] : mux(sound_lateness, picture_lateness)) {
+  for (const auto& [is_picture, stamp, now] : stream) {
     const TimelineTime pts(from_seconds(stamp));
     if (is_picture) {
       drift.note_picture(pts, now);
@@ -44,6 +44,10 @@ bool falls_behind(const Lateness& sound_lateness, const Lateness& picture_latene
   return drift.has_fallen_behind();
 }
 
+bool falls_behind(const Lateness& sound_lateness, const Lateness& picture_lateness) {
+  return falls_behind(mux(sound_lateness, picture_lateness));
+}
+
 double steady(double /*stamp*/) { return 0.04; }
 double rising(double stamp) { return 0.04 + stamp * 0.002; }
 
@@ -53,6 +57,17 @@ TEST(SoundDrift, SoundThatFallsBehindIsFoundBesideAPicture) {
 }
 
 TEST(SoundDrift, SoundThatWaitsForEverSlowerPicturesIsNotBlamed) { EXPECT_FALSE(falls_behind(steady, rising)); }
+
+// A known issue: sound that is read apart from its picture seems to come by itself, and that verdict then stands.
+TEST(SoundDrift, DISABLED_NorIsItForGoodAfterABusySpell) {
+  std::vector<Muxed> stream = mux(steady, [](double stamp) { return stamp < 5 ? 0.05 : 0.09; });
+  ASSERT_FALSE(falls_behind(stream));
+  for (MachineTime last{}; Muxed& packet : stream) {
+    const bool is_busy = packet.stamp > 10 && packet.stamp < 12;
+    last = packet.arrival = std::max(packet.arrival, last + (is_busy ? 3ms : 0ms));
+  }
+  EXPECT_FALSE(falls_behind(stream));
+}
 
 // The drifting sound ends 60 ms wrong.
 TEST(Twins, SoundThatDriftsAndSoundThatKeepsTimeBehindASlowerPicture) {
