@@ -1,6 +1,7 @@
 """Pictures that stand still with no sound, and streams that fall silent for other reasons."""
 import re
 import shlex
+import signal
 import socket
 import subprocess
 import time
@@ -104,6 +105,44 @@ class SilencesTest(unittest.TestCase):
         # Only an earlier gap, as on a busy machine, may make a live output wait for a keyframe.
         reasons = [gap["reason"] for group in self.groups_of("screen") for gap in group.get("gaps", ())]
         self.assertNotEqual(reasons[:1], ["awaiting_keyframe"])
+
+    def record_through_a_crash_in_a_still(self, hangs_first: bool) -> tuple[list[str], list[str]]:
+        """The pictures that were sent, and those of a take. If the agent hangs, the take begins in the still."""
+        port = free_port()
+        self.ingest("screen", f"udp://127.0.0.1:{port}")
+        tape = self.tape("screen", "-frames:v 270 -vf \"select='not(between(n,90,569))'\" -tune zerolatency -g 180")
+        pictures = [((index + (480 if index >= 90 else 0)) / 30, port, packets) for index, packets in enumerate(tape)]
+        record = "exec framealign record screen --to take"
+        if not hangs_first:
+            recorder = self.studio.shell(record)
+            wait_until(lambda: self.cluster.status()["outputs"], "the recorder has the time")
+        began = time.time()
+        self.play(began, pictures[:80])
+        if hangs_first:
+            self.cluster.agent.send_signal(signal.SIGSTOP)
+        self.play(began, pictures[80:90])
+        time.sleep(5)
+        self.cluster.agent.kill()
+        self.cluster.agent.wait()
+        self.cluster.start(self.cluster.program, "agent", "--name", "stage")
+        if hangs_first:
+            time.sleep(5)
+            recorder = self.studio.shell(record)
+        self.play(began, pictures[90:])
+        time.sleep(3)
+        recorder.terminate()
+        self.assertEqual(recorder.wait(PATIENCE), 0)
+        parts = sorted((self.folder / "take").glob("screen*.mp4"))
+        return decoded(self.folder / "screen.ts"), [picture for part in parts for picture in decoded(part)]
+
+    def test_a_crash_in_a_still_costs_no_picture_if_all_were_saved(self) -> None:
+        sent, recorded = self.record_through_a_crash_in_a_still(hangs_first=False)
+        self.assertEqual(set(sent[90:240]) - set(recorded), set())
+
+    def test_a_still_does_not_go_on_from_pictures_that_died_with_the_agent(self) -> None:
+        sent, recorded = self.record_through_a_crash_in_a_still(hangs_first=True)
+        self.assertEqual(set(recorded) - set(sent), set())
+        self.assertEqual(set(sent[180:240]) - set(recorded), set())
 
     def test_a_clip_just_after_a_still_decodes_through_the_pictures_that_the_encoder_held(self) -> None:
         port = free_port()

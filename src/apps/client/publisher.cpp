@@ -185,6 +185,7 @@ void Publisher::on_message(Message& message) {
 
 void Publisher::on_closed(const std::string& reason) {
   frames_lost_ |= !all_answered();
+  counts_.breaks += all_answered() ? 0 : 1;
   problem_ = fmt::format("no agent at {}: {}", options_.agent.text(), reason);
   in_flight_ = 0;
   for (auto& [slot, source] : sources_) {

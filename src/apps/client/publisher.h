@@ -27,6 +27,7 @@ struct PublisherCounts {
   uint64_t offered = 0;  // given to send()
   uint64_t taken = 0;    // numbered by the agent
   uint64_t saved = 0;    // on two nodes' disks
+  uint64_t breaks = 0;   // of links with frames that the agent had not confirmed
 };
 
 // An encoder's end of the agent's socket. It reconnects by itself, and each camera then resumes at its next keyframe.

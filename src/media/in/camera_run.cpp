@@ -73,7 +73,7 @@ Result<> CameraRun::send(TimedBundle bundle, const CameraRun* picture) {
     const Result<bool> sent = told.and_then(
         [&] { return publisher_.send(slot_, {ticks_of(pts), ticks_of(dts), packet.key}, std::move(packet.payload)); });
     if (!sent) return tl::unexpected(sent.error());
-    is_whole_ = *sent;
+    whole_as_of_ = *sent ? std::optional(publisher_.counts().breaks) : std::nullopt;
   }
   return {};
 }

@@ -24,8 +24,11 @@ class CameraRun {
   Result<> send(TimedBundle bundle, const CameraRun* picture);
   Result<> refuse(std::string_view cause) { return publisher_.doubt(slot_, cause); }  // for a run with no frames
 
-  // The agent has taken every frame since the last keyframe.
-  bool is_whole() const { return is_whole_ && state().condition != CameraCondition::refused; }
+  // The agent has been given every frame since the last keyframe. They are saved unless the publisher's count of
+  // `breaks` goes past this.
+  std::optional<uint64_t> whole_as_of() const {
+    return state().condition == CameraCondition::refused ? std::nullopt : whole_as_of_;
+  }
   const OpenCamera& camera() const { return camera_; }
   CameraState state() const { return publisher_.state(slot_).value(); }
   std::string_view doubt() const { return doubt_; }  // of the last frame
@@ -43,7 +46,7 @@ class CameraRun {
   MachineTime next_anchor_{};
   std::string_view doubt_;
   Duration delay_{};
-  bool is_whole_ = false;
+  std::optional<uint64_t> whole_as_of_;
 };
 
 }  // namespace framealign::media

@@ -21,6 +21,7 @@ constexpr Duration kKeyframeWithin = 15s;
 
 PictureTrack::PictureTrack(Publisher& publisher, const IngestOptions& options, StampReader& stamps, Remark remark)
     : options_(options),
+      counts_(publisher.counts()),
       host_(publisher.host()),
       stamps_(stamps),
       remark_(std::move(remark)),
@@ -75,7 +76,8 @@ Result<> PictureTrack::end_of_stream() {
 Result<> PictureTrack::note_silence() {
   if (framer_) framer_->pause(framed_);
   if (auto sent = take_framed().and_then([this] { return flush(); }); !sent || !has_started()) return sent;
-  may_continue_ = !broken_ && outlet_.run() != nullptr && outlet_.run()->is_whole();
+  may_continue_ = !broken_;
+  whole_as_of_ = outlet_.run() != nullptr ? outlet_.run()->whole_as_of() : std::nullopt;
   broken_ = is_silent_ = true;
   outlet_.end_run();
   return {};
@@ -111,7 +113,7 @@ Result<> PictureTrack::add_frame(Packet picture) {
   // A keyframe is shown after every frame before it. Any other may step back only as far as frames are reordered.
   const bool jumped = stamps_jumped(last_, picture, has_dts ? kDtsMayStepBack : kReorderSpan) ||
                       (picture.key && picture.timing.pts <= greatest_pts_);
-  const bool continues = std::exchange(may_continue_, false) && !jumped;
+  const bool continues = std::exchange(may_continue_, false) && whole_as_of_ == counts_.breaks && !jumped;
   if (starts_timeline(picture, jumped, continues)) {
     if (auto ended = end_timeline(); !ended) return ended;
   }

@@ -38,6 +38,7 @@ class PictureTrack {
   Result<> end_timeline();
 
   const IngestOptions& options_;
+  const PublisherCounts& counts_;
   Host& host_;
   StampReader& stamps_;
   Remark remark_;
@@ -51,10 +52,11 @@ class PictureTrack {
   Packet last_;  // without its payload
   TimelineTime greatest_pts_{};
   TimelineTime last_key_{};
-  bool broken_ = true;         // since the last keyframe
-  bool is_silent_ = false;     // the run has ended, but its timeline may go on
-  bool may_continue_ = false;  // only silence has broken it
-  int depth_ = 0;              // of reordering
+  bool broken_ = true;                   // since the last keyframe
+  bool is_silent_ = false;               // the run has ended, but its timeline may go on
+  bool may_continue_ = false;            // only silence has broken it
+  std::optional<uint64_t> whole_as_of_;  // of the run that silence ended
+  int depth_ = 0;                        // of reordering
   MachineTime last_piece_{};
   MachineTime last_heard_{};  // on any track
   MachineTime last_usable_{};

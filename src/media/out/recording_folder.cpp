@@ -90,7 +90,10 @@ void RecordingFolder::note(Gap gap, const Group& group) {
     if (gap.run == written.run) gap.first_seq = std::max(gap.first_seq, written.index);
   }
   std::vector<uint64_t> kept = group.kept_of(gap);
-  if (kept.empty() || kept.back() < gap.last_seq) reel.note_missing({gap.run, gap.last_seq}, place.track);
+  // A crashed agent's run has no end. But an encoder continues one only if all of it was saved.
+  const bool names_missing_frames =
+      gap.reason != GapReason::source_ended && (kept.empty() || kept.back() < gap.last_seq);
+  if (names_missing_frames) reel.note_missing({gap.run, gap.last_seq}, place.track);
   std::vector<const Frame*> of_its_run;
   for (const Frame& frame : group.unaligned) {
     if (frame.camera == gap.camera && frame.header.run == gap.run) of_its_run.push_back(&frame);
