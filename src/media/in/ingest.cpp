@@ -92,7 +92,8 @@ void Ingest::add_sound(const Piece& piece, SoundTrack& track) {
   const bool none_comes = piece.arrival.time - *sound_since_ > kPictureShowsWithin;
   const bool none_expected = pictures_.outlet().refused() || (!piece.with_pictures && !may_be_unannounced);
   sound_is_alone_ = none_comes || ((none_expected || sound_is_alone_) && !pictures_.has_started());
-  if (!sound_is_alone_ && !pictures_.has_started()) return;
+  // A muxer may hold the sound of a still until the next picture.
+  if (!sound_is_alone_ && !pictures_.may_go_on()) return;
   if (!sound_timer_) sound_timer_.emplace(stamps_, options_.timing);
   for (Packet& frame : frames) sound_timer_->add(piece.track, std::move(frame), sound_is_alone_);
 }

@@ -63,7 +63,9 @@ class SrtInput final : public Input {
     int messages = 0;
     for (; messages < kMessagesAtOnce; ++messages) {
       const Result<SrtSocket::Received> message = connection.receive(buffer);
-      if (!message) return false;
+      // What a peer sent before it closed is still given only at its time.
+      if (!message && (buffered == 0 || host_.now() - last_heard_ > latency + kSilentAfter)) return false;
+      if (!message) break;
       if (message->size == 0) break;
       last_heard_ = host_.now();
       // SRT gives up on what is too late, and the stream's own counters may not show that.
