@@ -436,8 +436,7 @@ TEST(Retimer, ThePausesOfASlowCameraHideNoStepOfItsPhase) {
   for (const Duration period : {250ms, 2000ms}) expect_a_step_of_phase_to_be_followed(period, period / 3);
 }
 
-// A known issue: the slack in a long period catches up with the step, which then passes for late stamps.
-TEST(Retimer, DISABLED_NorDoesTheSlackOfItsPeriod) {
+TEST(Retimer, NorDoesTheSlackOfItsPeriod) {
   expect_a_step_of_phase_to_be_followed(250ms, 10ms);
   expect_a_step_of_phase_to_be_followed(2000ms, 50ms);
 }

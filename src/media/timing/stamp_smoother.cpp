@@ -1,6 +1,7 @@
 #include "media/timing/stamp_smoother.h"
 
 #include <algorithm>
+#include <vector>
 
 #include "media/timing/cadence.h"
 
@@ -11,6 +12,7 @@ constexpr Duration kOnTime = 2ms;
 // One part in this many: how much longer than declared the period may be, and how much longer than measured.
 constexpr int kSlackOfDeclared = 700;
 constexpr int kSlackOfMeasured = 3500;
+constexpr Duration kLeastStep = 3ms;
 constexpr int64_t kFramesToMeasure = 180;
 // How many frames must keep a new distance. A busy machine can stamp many in a row a little late, but hardly all of
 // them late by whole periods.
@@ -29,7 +31,8 @@ constexpr std::string_view kStampedLate =
 
 }  // namespace
 
-StampSmoother::StampSmoother(Duration period) : period_(period), longest_period_(period + period / kSlackOfDeclared) {}
+StampSmoother::StampSmoother(Duration period)
+    : period_(period), likely_period_(period), longest_period_(period + period / kSlackOfDeclared) {}
 
 void StampSmoother::add(Captured frame, std::deque<Captured>& out) {
   if (!frame.doubt.empty()) {
@@ -81,9 +84,19 @@ bool StampSmoother::release_caught_up(std::deque<Captured>& out) {
     return stamp <= expected + kOnTime;
   });
   if (on_time == held_.end()) return false;
-  for (auto count = on_time - held_.begin(); count >= 0; --count) {
-    last_ = std::min(held_.front(), *last_ + longest_period_);
-    out.push_back({*last_});
+  // The slack of a slow camera's periods can add up to a step of its phase. The stamps then keep their distances, as
+  // late ones do not.
+  std::vector<MachineTime> latest(held_.begin(), std::next(on_time));
+  size_t steady = 0;
+  for (size_t frame = latest.size() - 1; frame-- > 0;) {
+    latest[frame] = std::min(latest[frame], latest[frame + 1] - likely_period_);
+    steady += held_[frame] < latest[frame] + kOnTime / 2 ? 1 : 0;
+  }
+  const bool may_have_stepped = latest.front() > *last_ + longest_period_ + kLeastStep;
+  const bool has_stepped = may_have_stepped && 2 * steady >= latest.size();
+  for (const MachineTime bound : latest) {
+    last_ = has_stepped ? bound : std::min(held_.front(), *last_ + longest_period_);
+    out.push_back({*last_, bound > *last_ + kLeastStep ? kStampedLate : ""});
     held_.pop_front();
     measure_period();
   }
@@ -93,9 +106,9 @@ bool StampSmoother::release_caught_up(std::deque<Captured>& out) {
 void StampSmoother::measure_period() {
   if (++measured_frames_ < kFramesToMeasure) return;
   const Duration slack = period_ / kSlackOfDeclared;
-  const Duration measured =
+  likely_period_ =
       std::clamp((*last_ - measured_from_) / measured_frames_, period_ - period_ / kSlackOfMeasured, period_ + slack);
-  longest_period_ = measured + measured / kSlackOfMeasured;
+  longest_period_ = likely_period_ + likely_period_ / kSlackOfMeasured;
   measured_from_ = *last_;
   measured_frames_ = 0;
 }

@@ -39,6 +39,7 @@ class StampSmoother {
   void measure_period();
 
   Duration period_;
+  Duration likely_period_;   // as measured, or else as declared
   Duration longest_period_;  // a little more than the camera's own, so that the times keep up with it
   std::optional<MachineTime> last_;
   MachineTime measured_from_{};
