@@ -26,4 +26,4 @@ The first HEVC check missed a lost IDR, since the new GOP's order counts matched
 We suspected that RTSP blames a picture's loss on the sound. With ten losses beside 200 packets of sound a second, marking every track changed nothing, so that was left alone.
 
 ## Cost
-Where only the tables show a loss, pictures pass until the next table comes, within 100 ms from ffmpeg. Without PES lengths, a loss of a multiple of 16 packets stays hidden if it lies within one picture, or ends in the last before a keyframe.
+Where only the tables show a loss, pictures passed until the next table came, [until that was fixed](bug-pictures-passed-until-the-next-tables.md). Without PES lengths, a loss of a multiple of 16 packets stays hidden if it lies within one picture, or ends in the last before a keyframe.

@@ -105,6 +105,38 @@ TEST(HiddenLoss, NoPictureIsPassedWithoutItsReferences) {
   }
 }
 
+// The pictures' counter goes on as if nothing were missing, and the tables' shows it only when they next come.
+std::deque<Packet> received_through_an_outage(ByteView stream, int first, int count) {
+  static const std::unique_ptr<RealHost> host = must(RealHost::create());
+  const MachineTime origin = host->now() + 1h;  // so that the reader sees no pause
+  Collector out;
+  TsReader reader({}, out, *host);
+  std::vector<Buffer> packets = packets_of(stream);
+  auto next = packets.begin();
+  int picture = -1;
+  unsigned counter = 0;
+  reader.run([&] {
+    if (next == packets.end()) return false;
+    Buffer& packet = *next++;
+    picture += byte_at(packet, 1) == 0x41 ? 1 : 0;
+    if (picture >= first && picture < first + count) return true;
+    if ((byte_at(packet, 1) & 0x1f) == 1) packet[3] = (packet[3] & std::byte{0xf0}) | std::byte(counter++ & 0xf);
+    reader.add_datagram(packet, {origin + picture * 20ms});
+    return true;
+  });
+  return std::move(out.pictures);
+}
+
+TEST(HiddenLoss, NoPictureIsPassedBeforeTheNextTablesCanShowAnOutage) {
+  const std::vector<Frame> frames = video(Codec::h264, 100, "keyint=40:bframes=0");
+  const Buffer stream = stream_without_lengths(Codec::h264, frames);
+  for (int first = 42; first < 50; ++first) {
+    const std::deque<Packet> got = received_through_an_outage(stream, first, 16);
+    EXPECT_EQ(decoding_errors(Codec::h264, frames, got), 0) << first;
+    EXPECT_EQ(got.size(), frames.size() - 16) << first;
+  }
+}
+
 TEST(HiddenLoss, APictureThatWasGivenAnothersEndIsNotPassed) {
   for (const Codec codec : {Codec::h264, Codec::hevc}) {
     std::vector<Frame> frames = video(codec, 30, "keyint=30:bframes=0");

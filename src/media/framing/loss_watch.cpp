@@ -27,9 +27,9 @@ bool LossWatch::follows_a_loss(ByteView picture, const std::optional<Timing>& ti
   // The numbers come round by themselves, and also with each GOP.
   const int64_t round = std::min(references_->numbers_wrap_after(), gop_.value_or(INT64_MAX));
   const bool is_keyframe = read_picture_head(codec_, picture).instant_refresh;
-  has_paused_ =
-      !is_keyframe &&
-      (has_paused_ || skipped >= std::max(static_cast<double>(round) * (1 - kCountingError) - kUsualBundle, 1.0));
+  has_just_paused_ =
+      !is_keyframe && skipped >= std::max(static_cast<double>(round) * (1 - kCountingError) - kUsualBundle, 1.0);
+  has_paused_ = !is_keyframe && (has_paused_ || has_just_paused_);
   const bool is_lost = verdict == ReferenceCheck::Verdict::broken ||
                        (verdict == ReferenceCheck::Verdict::odd && skipped >= 1) ||
                        (has_paused_ && loss_is_near_for_ > 0);

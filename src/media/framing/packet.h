@@ -60,6 +60,7 @@ struct Piece {
   bool after_loss = false;     // something is missing between the track's last piece and this one
   bool may_hide_loss = false;  // its transport cannot always tell
   bool near_loss = false;      // something else of its stream was lost just before
+  MachineTime tables_came{};   // last, before it; their counters would have shown a loss
   bool with_pictures = false;  // of sound: its program has a picture that can be carried
 };
 

@@ -99,6 +99,7 @@ void PictureCutter::cut(ptrdiff_t end, std::vector<CutPicture>& out) {
     if (lost_) losses_.forget();
     const bool follows_a_loss = may_hide_loss_ && losses_.follows_a_loss(picture.bytes, picture.timing);
     picture.after_loss = std::exchange(lost_, false) || follows_a_loss;
+    picture.may_follow_loss = may_hide_loss_ && !picture.after_loss && losses_.has_just_paused();
     // A loss that began within this picture has given it the end of another.
     if (may_hide_loss_ && losses_.will_follow_a_loss(ByteView(held_).subspan(end))) {
       out.pop_back();

@@ -14,6 +14,7 @@ struct CutPicture {
   std::optional<Timing> timing;  // MPEG-TS need not stamp every one
   Arrival arrival;
   bool after_loss = false;
+  bool may_follow_loss = false;  // of whole pictures, which only the next tables can tell
 };
 
 // Finds where pictures end, with libavcodec's parser, and which stamp is whose. Only the start of the next picture

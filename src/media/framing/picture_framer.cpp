@@ -1,5 +1,7 @@
 #include "media/framing/picture_framer.h"
 
+#include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include "base/core/limits.h"
@@ -10,6 +12,8 @@ namespace {
 // An encoder that marks its keyframes leaves an I-frame unmarked when later frames refer back past it, which happens
 // soon after a keyframe. One that has marked none for this many frames just does not mark them.
 constexpr int64_t kMarksKeysWithin = 120;
+constexpr Duration kTablesWithin = 500ms;  // by the standard
+constexpr size_t kMostUnproved = 256;
 
 Bytes joined(ByteView first, ByteView second) {
   std::vector<std::byte> both(first.begin(), first.end());
@@ -31,17 +35,33 @@ void PictureFramer::add(const Piece& piece, std::deque<Packet>& out) {
   if (!piece.parameter_sets.empty()) sets_.learn(read_picture_head(codec_, piece.parameter_sets));
   std::vector<CutPicture> pictures;
   cutter_.add(piece, pictures);
+  await_tables(piece, pictures);
   take(std::move(pictures), out);
 }
 
+// After a skip of the encoder's, its tables come at once. After an outage, they come in their turn and show the loss.
+void PictureFramer::await_tables(const Piece& piece, std::vector<CutPicture>& pictures) {
+  for (CutPicture& picture : std::exchange(pictures, {})) {
+    if (picture.may_follow_loss) middle_of_pause_ = last_arrival_ + (picture.arrival.time - last_arrival_) / 2;
+    last_arrival_ = picture.arrival.time;
+    (picture.may_follow_loss || !unproved_.empty() ? unproved_ : pictures).push_back(std::move(picture));
+  }
+  if (unproved_.empty()) return;
+  unproved_.front().after_loss = piece.near_loss;
+  const bool is_overdue =
+      piece.arrival.time > unproved_.front().arrival.time + kTablesWithin || unproved_.size() >= kMostUnproved;
+  if (!piece.near_loss && piece.tables_came <= middle_of_pause_ && !is_overdue) return;
+  std::ranges::move(std::exchange(unproved_, {}), std::back_inserter(pictures));
+}
+
 void PictureFramer::pause(std::deque<Packet>& out) {
-  std::vector<CutPicture> pictures;
+  std::vector<CutPicture> pictures = std::exchange(unproved_, {});
   cutter_.pause(pictures);
   take(std::move(pictures), out);
 }
 
 void PictureFramer::finish(std::deque<Packet>& out) {
-  std::vector<CutPicture> pictures;
+  std::vector<CutPicture> pictures = std::exchange(unproved_, {});
   cutter_.finish(pictures);
   take(std::move(pictures), out);
   first_field_.reset();

@@ -22,6 +22,7 @@ class PictureFramer {
   bool has_parameter_sets() const { return sets_.usable(); }
 
  private:
+  void await_tables(const Piece& piece, std::vector<CutPicture>& pictures);
   void take(std::vector<CutPicture> pictures, std::deque<Packet>& out);
   bool is_key(const PictureHead& head, ByteView picture);
   void release_first_field(std::deque<Packet>& out);
@@ -31,6 +32,9 @@ class PictureFramer {
   PictureParser parser_;
   ParameterSets sets_;
   StampFiller filler_;
+  std::vector<CutPicture> unproved_;  // since a pause that may have been an outage
+  MachineTime middle_of_pause_{};
+  MachineTime last_arrival_{};
   std::optional<StampFiller::Frame> first_field_;
   int64_t since_marked_key_ = 0;
   bool lost_ = false;

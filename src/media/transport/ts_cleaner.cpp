@@ -171,14 +171,15 @@ void TsCleaner::add_packet(ByteView packet, Arrival arrival) {
   if (found == streams_.end() || (header.starts && !is_start)) {
     if (found != streams_.end()) streams_.erase(found);
     if (header.starts) add_table(packet, header.payload);
-    if (!header.payload.empty()) follow_table_counter(header);
+    if (!header.payload.empty()) follow_table_counter(header, arrival.time);
     if (!header.payload.empty()) clean_.insert(clean_.end(), packet.begin(), packet.end());
     return;
   }
   add_to_stream(found->second, header, packet, arrival);
 }
 
-void TsCleaner::follow_table_counter(const TsHeader& header) {
+void TsCleaner::follow_table_counter(const TsHeader& header, MachineTime now) {
+  tables_came_ = now;
   unsigned& last = table_counters_.try_emplace(header.pid, header.counter).first->second;
   if ((header.counter - std::exchange(last, header.counter)) % 16 > 1) ++losses_;
 }
@@ -211,6 +212,7 @@ void TsCleaner::add_to_stream(Stream& stream, const TsHeader& header, ByteView p
     stream.notes.push_back({.position = end_position(),
                             .after_loss = std::exchange(stream.lost, false),
                             .near_loss = std::exchange(stream.losses_before, losses_) != losses_,
+                            .tables_came = tables_came_,
                             .after_restart = after_restart,
                             .has_length = BitReader(header.payload).skip(32).bits(16) != 0});
     stream.skipping = false;

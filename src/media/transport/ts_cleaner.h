@@ -25,7 +25,8 @@ class TsCleaner {
     Arrival arrival;              // of its last packet
     std::optional<uint64_t> pcr;  // at 90 kHz
     bool after_loss = false;
-    bool near_loss = false;      // of another PID's packets
+    bool near_loss = false;  // of another PID's packets
+    MachineTime tables_came{};
     bool after_restart = false;  // of its muxer
     bool has_length = false;
     bool padded = false;     // so its sender ended it there
@@ -69,7 +70,7 @@ class TsCleaner {
   void add_packet(ByteView packet, Arrival arrival);
   void add_to_stream(Stream& stream, const TsHeader& header, ByteView packet, Arrival arrival);
   bool shows_a_restart(const Stream& stream, const TsHeader& header, MachineTime now) const;
-  void follow_table_counter(const TsHeader& header);
+  void follow_table_counter(const TsHeader& header, MachineTime now);
   void add_table(ByteView packet, ByteView payload);
   std::optional<size_t> place_in_its_stream(ByteView packet) const;
   int64_t end_position() const { return read_position_ + static_cast<int64_t>(clean_.size() - read_); }
@@ -83,6 +84,7 @@ class TsCleaner {
   std::map<int, Stream> streams_;           // those of PES packets
   std::map<int, uint64_t> kinds_;           // by PID
   std::map<int, unsigned> table_counters_;  // the last, by PID
+  MachineTime tables_came_{};
   uint64_t losses_ = 0;
   bool is_stuffed_ = false;
   std::vector<std::byte> association_table_;

@@ -179,6 +179,7 @@ void TsReader::pass(const AVFormatContext& demuxer, const AVPacket& packet) {
               .after_loss = std::exchange(track.lost, false) || notes->after_loss,
               .may_hide_loss = is_bare_udp_,
               .near_loss = notes->near_loss,
+              .tables_came = notes->tables_came,
               .with_pictures = picture != nullptr && can_carry_picture(*picture)};
   if (packet.pts != AV_NOPTS_VALUE) piece.timing = timing_of(packet, *notes);
   if (track.reader) track.reader->pass(stream, packet, piece, sink_);
