@@ -21,3 +21,9 @@ The first guess was that no process knew the spool's times, and that outputs wou
 
 ## Cost
 Such a restart jumps twice, and the camera is on air about 2 s later than after one jump.
+
+## Still open
+A tester on a busy machine saw a recorder and a replay lack 17 frames from after the return. Held back until the nodes were up, the machine lost its first 1.5 s in four runs of four: 1 s as `unsynced`, and the rest up to a keyframe. `keep_unaligned` gets them all. The test is `LateSpool.DISABLED_*`.
+
+Those frames are captured before the second era takes over. By the first era they would lie below the spool, where their log cannot put them. By the second they lie among the first's last instants, which other machines are still using, so they cannot be put in true order.
+No fix was built. Only on paper: outputs could merge two eras' frames by the measured skip, but a frame has one instant, and instants must increase.
