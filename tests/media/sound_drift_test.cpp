@@ -58,16 +58,21 @@ TEST(SoundDrift, SoundThatFallsBehindIsFoundBesideAPicture) {
 
 TEST(SoundDrift, SoundThatWaitsForEverSlowerPicturesIsNotBlamed) { EXPECT_FALSE(falls_behind(steady, rising)); }
 
-// A known issue: sound that is read apart from its picture seems to come by itself, and that verdict then stands.
-TEST(SoundDrift, DISABLED_NorIsItForGoodAfterABusySpell) {
+// Sound that is read apart from its picture seems to come by itself.
+TEST(SoundDrift, NorIsItForGoodAfterABusySpell) {
   std::vector<Muxed> stream = mux(steady, [](double stamp) { return stamp < 5 ? 0.05 : 0.09; });
   ASSERT_FALSE(falls_behind(stream));
-  MachineTime last{};
-  for (Muxed& packet : stream) {
+  for (MachineTime last{}; Muxed & packet : stream) {
     const bool is_busy = packet.stamp > 10 && packet.stamp < 12;
     last = packet.arrival = std::max(packet.arrival, last + (is_busy ? 3ms : 0ms));
   }
   EXPECT_FALSE(falls_behind(stream));
+}
+
+TEST(SoundDrift, AStillPictureDoesNotClearSoundThatHasFallenBehind) {
+  std::vector<Muxed> stream = mux(rising, steady);
+  std::erase_if(stream, [](const Muxed& packet) { return packet.is_picture && packet.stamp > 25; });
+  EXPECT_TRUE(falls_behind(stream));
 }
 
 // The drifting sound ends 60 ms wrong.

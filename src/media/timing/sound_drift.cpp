@@ -22,7 +22,7 @@ void SoundDrift::add(const Packet& frame, MachineTime capture, Holding held, boo
   ages_.add(capture, arrival, held);
   lately_.push_back({frame.timing.pts, arrival});
   while (lately_.front().arrival < arrival - kLately) lately_.pop_front();
-  behind_ = ages_.falling_behind() && (behind_ || alone || comes_by_itself());
+  behind_ = ages_.falling_behind() && (alone || (behind_ ? !waits_for_pictures() : comes_by_itself()));
 }
 
 void SoundDrift::note_picture(TimelineTime dts, MachineTime arrival) {
@@ -37,6 +37,10 @@ bool SoundDrift::comes_by_itself() const {
   const ptrdiff_t free = std::ranges::count_if(
       lately_, [this](const Seen& frame) { return !frame.was_held && frame.arrival < last_picture_; });
   return free >= std::max(kLeastFrames, std::ssize(lately_) / 2);
+}
+
+bool SoundDrift::waits_for_pictures() const {
+  return std::ranges::count_if(lately_, &Seen::was_held) >= std::max(kLeastFrames, std::ssize(lately_) * 3 / 4);
 }
 
 }  // namespace framealign::media

@@ -22,6 +22,7 @@ class SoundDrift {
   };
 
   bool comes_by_itself() const;
+  bool waits_for_pictures() const;  // during a still, neither holds
 
   AgeWatch ages_;
   std::deque<Seen> lately_;
