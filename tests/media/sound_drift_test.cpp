@@ -62,7 +62,8 @@ TEST(SoundDrift, SoundThatWaitsForEverSlowerPicturesIsNotBlamed) { EXPECT_FALSE(
 TEST(SoundDrift, NorIsItForGoodAfterABusySpell) {
   std::vector<Muxed> stream = mux(steady, [](double stamp) { return stamp < 5 ? 0.05 : 0.09; });
   ASSERT_FALSE(falls_behind(stream));
-  for (MachineTime last{}; Muxed & packet : stream) {
+  MachineTime last{};
+  for (Muxed& packet : stream) {
     const bool is_busy = packet.stamp > 10 && packet.stamp < 12;
     last = packet.arrival = std::max(packet.arrival, last + (is_busy ? 3ms : 0ms));
   }
