@@ -1,12 +1,13 @@
 #!/usr/bin/python3
-"""When: A capture machine crashes, and is back 2 s later under another address, with its name, its disk and its camera.
+"""When: A capture machine reboots, and is back under another address, with its name, its disk and its camera.
 Then: Recorders stand still for 5 minutes, with all their cameras.
 
 Control: it keeps its address.
 
-Cause: stores take it for a spare, and only a spooled frame would prove otherwise.
+Cause: nothing tells it from a spare that was made from its image, unless it has a spooled frame.
 """
 import time
+from pathlib import Path
 
 from faultlib import Cluster, Network, kill, main, need, note
 from storelib import Encoder, problems
@@ -22,6 +23,11 @@ def check(control):
     time.sleep(3)
     kill(show.agent)
     first.stop()
+    notes = list(Path(show.folder).rglob('*.agent'))
+    need(notes, 'the agent left no note')
+    boot = Path('/proc/sys/kernel/random/boot_id').read_text().strip()
+    for each in notes:
+        each.write_text(each.read_text().replace(boot, 'earlier'))
     time.sleep(2)
     show.start('agent', '--name', 'capture', on='capture' if control else 'readdressed')
     second = Encoder(show.path('agent.sock'), ['stage']).wait_aligned()

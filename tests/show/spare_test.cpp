@@ -171,6 +171,59 @@ TEST_F(Successor, NorDoesItAtANodeThatWasDownWhileItCalled) {
   expect_both_to_keep_up();
 }
 
+// The spare stands for the same disk, or a snapshot of the machine, at another address.
+class NotedAgent : public Successor {
+ protected:
+  NotedAgent() {
+    stage.end_take();
+    rig.world.run_for(2s);
+    machine.kill_agent();
+    machine.last_agent = spare.last_agent = &note;
+    machine.start_agent();
+    rig.world.run_for(5s);
+    stage.begin_take();
+    rig.world.run_for(8s);
+    stage.taken.clear();
+  }
+
+  void start_there() {
+    spare.kill_agent();
+    spare.agent_name = machine.agent_name;
+    spare.start_agent();
+    rig.world.run_for(3s);
+  }
+
+  uint64_t note = 0;
+};
+
+TEST_F(NotedAgent, AMachineThatIsBackUnderANewAddressWithNothingHoldsUpNobody) {
+  crash();
+  start_there();
+  move_to_spare();
+  rig.world.run_for(12s);
+  expect_both_to_keep_up();
+}
+
+TEST_F(NotedAgent, NorDoesOneThatIsBackBeforeItsOldLinksHaveEnded) {
+  machine.computer.cut_off();
+  machine.kill_agent();
+  stage.hang();
+  rig.world.run_for(900ms);
+  come_back();
+  expect_both_to_keep_up();
+}
+
+TEST_F(NotedAgent, ASnapshotOfItDoesNotAnswerForItEvenAfterACutOfBoth) {
+  start_there();
+  spare.computer.cut_off();
+  die_with_a_backlog();
+  spare.computer.heal();
+  rig.world.run_for(5s);
+  move_to_spare();
+  come_back();
+  expect_the_backlog_recorded();
+}
+
 // Its next take may have begun unheard, so they wait for that as long as its clock could coast, and no longer.
 class MissedRelease : public Successor {
  protected:

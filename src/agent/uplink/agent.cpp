@@ -13,11 +13,11 @@ constexpr uint64_t kTicksPerPhaseReport = 2;
 constexpr uint64_t kTicksPerReport = 4;
 constexpr uint64_t kTicksBeforeComplaining = 16;
 
-std::unique_ptr<Spool> open_spool(Host& host, const AgentOptions& options) {
+std::unique_ptr<Spool> open_spool(Host& host, const AgentOptions& options, uint64_t instance) {
   if (options.spools.empty()) return nullptr;
   uint64_t destination = 0;
   for (const Address& node : options.nodes) destination += hash_of(wire::encode(node));
-  return std::make_unique<Spool>(host, options.spools, SpoolOwner{destination, options.key});
+  return std::make_unique<Spool>(host, options.spools, SpoolOwner{destination, options.key}, instance);
 }
 
 uint64_t spool_path_of(const AgentOptions& options) {
@@ -31,7 +31,7 @@ class CaptureAgent final : public Agent {
         hello_{.name = options.name, .instance = agent_instance(spool_path_of(options), host.random())},
         clock_(std::move(clock)),
         follower_(host, options.nodes, hello_, [this] { on_view(); }),
-        spool_(open_spool(host, options)),
+        spool_(open_spool(host, options, hello_.instance)),
         uplink_(host, hello_, follower_.view(), *clock_, options.backlog, spool_.get()),
         upkeep_(host, kAgentTick, [this] { maintain(); }) {}
 

@@ -14,8 +14,8 @@ constexpr Duration kStrayAfter = 5s;
 
 }  // namespace
 
-Spool::Spool(Host& host, const std::vector<std::shared_ptr<SpoolSource>>& sources, SpoolOwner owner)
-    : host_(host), owner_(owner) {
+Spool::Spool(Host& host, const std::vector<std::shared_ptr<SpoolSource>>& sources, SpoolOwner owner, uint64_t instance)
+    : host_(host), owner_(owner), instance_(instance) {
   for (const auto& source : sources) parts_.push_back({.source = source, .open_at = host.now() + kStrayAfter});
   open(parts_.front());
 }
@@ -27,6 +27,7 @@ void Spool::open(Part& part) {
   part.unread = !disk && part.source->may_hold_frames();
   part.done = disk && *disk == nullptr;
   if (disk && !part.done) part.file = std::make_unique<SpoolFile>(host_, **disk, part.source->name(), owner_);
+  if (part.file && &part == &parts_.front()) predecessor_ = part.source->pass_to(instance_);
 }
 
 void Spool::maintain(const std::optional<Cluster>& cluster) {

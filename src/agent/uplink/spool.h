@@ -25,7 +25,7 @@ class Spool {
   };
 
   // The first of `sources` is its own.
-  Spool(Host& host, const std::vector<std::shared_ptr<SpoolSource>>& sources, SpoolOwner owner);
+  Spool(Host& host, const std::vector<std::shared_ptr<SpoolSource>>& sources, SpoolOwner owner, uint64_t instance = 0);
 
   // Call it every tick, with the cluster if a store is in reach. Other clusters' entries stay where they are.
   void maintain(const std::optional<Cluster>& cluster);
@@ -36,6 +36,8 @@ class Spool {
   const std::map<std::string, Entries>& left_behind() const { return left_behind_; }  // by camera, until it is taken
   Entries take(const std::string& camera) { return std::move(left_behind_.extract(camera).mapped()); }
   uint64_t untaken_frames() const;  // another cluster's too, and at least one while a file is unread
+
+  uint64_t predecessor() const { return predecessor_; }  // the instance that last had its own file, or 0
 
   // These are as in SpoolFile.
   bool can_write() const { return own() != nullptr && own()->can_write(); }
@@ -73,6 +75,8 @@ class Spool {
 
   Host& host_;
   SpoolOwner owner_;
+  uint64_t instance_;
+  uint64_t predecessor_ = 0;
   std::vector<Part> parts_;
   std::optional<Cluster> cluster_;
   MachineTime joined_at_;

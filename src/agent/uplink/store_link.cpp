@@ -77,10 +77,11 @@ void StoreLink::release(const Release& release) {
   open_releases_.push_back({release, sent()});
 }
 
-void StoreLink::release_earlier_agents() {
+void StoreLink::release_earlier_agents(uint64_t predecessor) {
   if (!awaits_word_on_earlier_agents()) return;
   told_of_earlier_agents_ = true;
-  send(Release{kEarlierAgents});
+  // Only once: if this machine is a snapshot, that agent is still running, and may be silent by the next connection.
+  send(Release{.slot = kEarlierAgents, .predecessor = {std::exchange(named_predecessor_, true) ? 0 : predecessor}});
 }
 
 void StoreLink::note_queued(size_t bytes) {

@@ -394,7 +394,7 @@ bool Uplink::holds_earlier_frames() const {
 void Uplink::answer_for_earlier_agents() {
   const auto is_untold = [](const auto& item) { return item.second->awaits_word_on_earlier_agents(); };
   if (std::ranges::none_of(stores_, is_untold) || holds_earlier_frames()) return;
-  for (const auto& [name, store] : stores_) store->release_earlier_agents();
+  for (const auto& [name, store] : stores_) store->release_earlier_agents(spool_ ? spool_->predecessor() : 0);
 }
 
 template <class T>

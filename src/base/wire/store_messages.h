@@ -65,9 +65,10 @@ struct ClaimAnswer {
 struct Release {
   static constexpr auto kType = MessageType::release;
   uint32_t slot = 0;
-  std::string camera;  // with `run`, if it repeats one that an earlier connection may have lost
-  RunId run = 0;       // as in the last Claim
-  FRAMEALIGN_FIELDS(slot, wire::kMayEnd, camera, run)
+  std::string camera;          // with `run`, if it repeats one that an earlier connection may have lost
+  RunId run = 0;               // as in the last Claim
+  wire::Appended predecessor;  // with kEarlierAgents: the instance that last had this spool, at whatever address
+  FRAMEALIGN_FIELDS(slot, wire::kMayEnd, camera, run, predecessor)
 };
 
 // With the frame as its payload.

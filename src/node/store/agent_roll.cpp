@@ -25,8 +25,16 @@ void AgentRoll::note_heard(const AgentIdentity& agent) {
 
 void AgentRoll::note_left(const std::string& agent) {
   heard_.erase(heard_.find(agent));
-  if (!heard_.contains(agent)) instances_.erase(agent);
+  if (!heard_.contains(agent)) {
+    instances_.erase(agent);
+    succeeded_.erase(agent);
+  }
   ++edition_;
+}
+
+bool AgentRoll::is_succeeded(const AgentIdentity& agent) const {
+  const auto last = succeeded_.find(agent.machine());
+  return last != succeeded_.end() && last->second == agent.instance;
 }
 
 void AgentRoll::note_silent(const std::string& agent, uint64_t instance, MachineTime now) {
@@ -87,12 +95,15 @@ void AgentRoll::write_to(Facts& facts) const {
   facts.departed_agents = departed_;
 }
 
-std::vector<SilentAgent> AgentRoll::recent_silences(MachineTime now) const {
-  std::vector<SilentAgent> recent;
+std::vector<SilentAgent> AgentRoll::recent_silences(MachineTime now) const { return silences(now, true); }
+std::vector<SilentAgent> AgentRoll::older_silences(MachineTime now) const { return silences(now, false); }
+
+std::vector<SilentAgent> AgentRoll::silences(MachineTime now, bool recent) const {
+  std::vector<SilentAgent> found;
   for (const auto& [agent, since] : silent_) {
-    if (recent_silences_.contains(since)) recent.push_back({agent, instances_.at(agent), now - since});
+    if (recent_silences_.contains(since) == recent) found.push_back({agent, instances_.at(agent), now - since});
   }
-  return recent;
+  return found;
 }
 
 void AgentRoll::read_from(const Facts& facts, MachineTime now) {

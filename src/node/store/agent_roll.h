@@ -22,6 +22,9 @@ class AgentRoll {
   void note_left(const std::string& agent);
   // Here or at another store. A store that was down or cut off then asks the others about its silent ones.
   void note_goodbye(uint64_t instance);
+  // The next agent has answered for this one. If its link lingers, the goodbye must be repeated when that ends.
+  void note_succeeded(const std::string& agent, uint64_t instance) { succeeded_[agent] = instance; }
+  bool is_succeeded(const AgentIdentity& agent) const;
   std::vector<uint64_t> silent_instances() const;
   std::vector<uint64_t> departed_among(std::vector<uint64_t> instances) const;
   // What a store keeps through a restart, after which those agents are silent until they call.
@@ -34,10 +37,12 @@ class AgentRoll {
   // The earliest, of machines whose clocks can still align a frame.
   std::optional<MachineTime> any_silent_since() const;
   std::vector<SilentAgent> recent_silences(MachineTime now) const;  // all of those
+  std::vector<SilentAgent> older_silences(MachineTime now) const;
   const std::multiset<std::string>& heard() const { return heard_; }
   uint64_t edition(MachineTime now);  // rises whenever one of those answers may have changed
 
  private:
+  std::vector<SilentAgent> silences(MachineTime now, bool recent) const;
   void add_silence(const std::string& agent, uint64_t instance, MachineTime since);
   void forget_silence_of(uint64_t instance);
   void forget_silence(std::map<std::string, MachineTime>::iterator silence);
@@ -47,6 +52,7 @@ class AgentRoll {
   std::multiset<MachineTime> recent_silences_;
   std::map<std::string, uint64_t> instances_;  // of those that are heard or silent
   std::vector<uint64_t> departed_;             // the latest instances to say goodbye
+  std::map<std::string, uint64_t> succeeded_;  // on the machines that are heard
   uint64_t edition_ = 0;
 };
 

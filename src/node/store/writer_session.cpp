@@ -83,7 +83,7 @@ Result<> WriterSession::handle(const Claim& claim, Bytes& /*payload*/) {
 }
 
 Result<> WriterSession::handle(const Release& release, Bytes& /*payload*/) {
-  if (from_agent_ && release.slot == kEarlierAgents) settle_earlier_agents();
+  if (from_agent_ && release.slot == kEarlierAgents) settle_earlier_agents(release.predecessor.value);
   store_.note_tenants_changed();
   if (const Result<Slot*> bound = find_slot(release.slot)) {
     set_state(*(*bound)->camera, AgentState::released);
@@ -100,14 +100,15 @@ Result<> WriterSession::handle(const Release& release, Bytes& /*payload*/) {
 }
 
 // That is a goodbye on their behalf, which other stores can then learn of.
-void WriterSession::settle_earlier_agents() {
+void WriterSession::settle_earlier_agents(uint64_t predecessor) {
   std::set<uint64_t> settled;
   std::set<uint64_t> barred;
+  if (predecessor != 0 && !store_.agents().is_heard_or_gone(predecessor)) settled.insert(predecessor);
   for (const Tenant& tenant : store_.tenants()) {
-    if (!tenant.agent.shares_spool_with(claimant_)) continue;
-    // One that is still heard is a clone behind the same address.
+    if (!tenant.agent.shares_spool_with(claimant_) && !settled.contains(tenant.agent.instance)) continue;
+    // One that is still heard is a clone behind the same address, unless its link has outlived it.
     const bool is_heard = !tenant.displaced && store_.find_camera(tenant.camera)->claim.state() == AgentState::alive;
-    if (is_heard || !link_.peer().may(Action::publish, tenant.camera)) {
+    if ((is_heard && tenant.agent.instance != predecessor) || !link_.peer().may(Action::publish, tenant.camera)) {
       barred.insert(tenant.agent.instance);
     } else if (tenant.agent.instance != claimant_.instance) {
       settled.insert(tenant.agent.instance);
@@ -117,7 +118,9 @@ void WriterSession::settle_earlier_agents() {
     }
   }
   for (const uint64_t instance : settled) {
-    if (!barred.contains(instance)) store_.note_goodbye(instance);
+    if (barred.contains(instance)) continue;
+    store_.note_goodbye(instance);
+    if (instance == predecessor) store_.agents().note_succeeded(claimant_.machine(), instance);
   }
 }
 
@@ -240,6 +243,7 @@ void WriterSession::set_silent(bool silent) {
            : store_.agents().note_heard(claimant_);
   }
   for (const Slot& slot : slots_) set_state(*slot.camera, silent ? AgentState::silent : AgentState::alive);
+  if (silent && store_.agents().is_succeeded(claimant_)) store_.note_goodbye(claimant_.instance);
 }
 
 void WriterSession::on_outcome(uint32_t slot, Position position, bool saved) {

@@ -53,7 +53,7 @@ class WriterSession : public Session, private Store::Writer {
   static Result<> handle(const Padding& /*padding*/, Bytes& /*payload*/) { return {}; }
 
   Result<> take(const Put& put, Bytes& payload, const Relay* relay);
-  void settle_earlier_agents();
+  void settle_earlier_agents(uint64_t predecessor);
   void confirm_expected();
   Result<Slot*> find_slot(uint32_t number);
   bool can_wait_for_commit(MachineTime now) const;
