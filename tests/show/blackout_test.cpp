@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "show/rig.h"
+#include "show/encoder.h"
 #include "time/clock/time_of_day.h"
 
 namespace framealign::rig {
@@ -151,6 +151,31 @@ TEST_F(Blackout, ARewindCountsOnlyTheTimeThatPassedInAnOutageThatNobodyMeasured)
   rig.world.run_for(5s);
   ASSERT_GT(replay.frames(), 0U);
   EXPECT_LT(std::chrono::abs(timecodes_at(replay).begin()->second - start), 600ms);
+}
+
+TEST_F(Blackout, AReplayThatStartsAfterAJumpIsGivenTheFramesOfAMachineThatHadNotHeardOfIt) {
+  Machine& machine = add_camera();
+  Encoder stage(machine, "stage");
+  stage.begin_take();
+  rig.world.run_for(10s);
+  machine.computer.cut_off();
+  restart_nodes();
+  stage.taken.clear();
+  rig.world.run_for(13s);
+  machine.computer.heal();
+  rig.world.run_for(7s);
+  stage.end_take();
+  rig.world.run_for(2s);
+  ASSERT_GT(stage.taken.size(), 19 * kFramesPerSecond);
+  const Viewer& replay =
+      rig.add_viewer({.cameras = {"stage"}, .mode = OutputMode::complete, .rewind = 22'500ms, .keep_unaligned = true});
+  rig.world.run_for(10s);
+  const Fates fates(replay.groups, stage.taken);
+  EXPECT_EQ(fates.released + fates.unaligned, stage.taken.size());
+  EXPECT_EQ(fates.repeated, 0U);
+  size_t given = 0;
+  for (const Group& group : replay.groups) given += group.frames.size() + group.unaligned.size();
+  EXPECT_LT(given, stage.taken.size() + kFramesPerSecond);
 }
 
 TEST_F(Blackout, ARecorderThatIdledAfterTheShowHasAllOfTheNextDay) {

@@ -143,7 +143,9 @@ void ReaderSession::Subscription::catch_up(MachineTime now) {
 
 // A live reader never waits for the disk. It is told of some frames that are too old for it.
 bool ReaderSession::Subscription::find_start() {
-  const auto [start, shelved_in] = camera.last_before(from_time_, from_keyframe_, next_);
+  const ClusterTime time =
+      session_.live() ? from_time_ : camera.own_time_of(from_time_, session_.store_.ring().skips());
+  const auto [start, shelved_in] = camera.last_before(time, from_keyframe_, next_);
   if (shelved_in && !session_.live()) {
     session_.catch_up_after_loading(*shelved_in);
     return false;

@@ -255,6 +255,7 @@ void Store::hold(StoredCamera& camera, Entry entry, bool live, Duration age) {
   if (is_new) {
     held = &camera.index.insert(position, describe(entry));
     camera.index.note_arrival(entry.header, age);
+    camera.note_era(entry.header);
   }
   if (is_new && live) camera.demand.note_frame(entry.payload.size());
   if (held->in_memory != nullptr) return;

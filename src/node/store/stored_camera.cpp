@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/core/limits.h"
+#include "time/clock/era_change.h"
 
 namespace framealign {
 namespace {
@@ -29,6 +30,12 @@ void StoredCamera::note_entry(Position position, ClusterTime time) {
   claim.note_run(position.run);
   if (claim.newest_run() != newest_run) tell_presence();
   newest = std::max(newest, position);
+}
+
+void StoredCamera::note_era(const EntryHeader& header) {
+  ClusterTime& era_end = era_ends[header.era];
+  era_end = std::max(era_end, header.bundle_time);
+  if (era_ends.size() > kMaxSkips) era_ends.erase(era_ends.begin());
 }
 
 void StoredCamera::announce(Position position, ClusterTime time) {
@@ -150,6 +157,19 @@ std::optional<ClusterTime> StoredCamera::last_time() const {
   const Shelf::Piece* piece = shelf.last_before(kEndOfLog);
   if (piece != nullptr && !index.first_from(piece->entries.limit())) return piece->newest;
   return index.empty() ? std::nullopt : std::optional(index.last_time());
+}
+
+ClusterTime StoredCamera::own_time_of(ClusterTime time, const std::vector<Skip>& skips) const {
+  const std::vector<Skip> jumps = without_overlaps(skips);
+  for (const auto& [era, end] : era_ends) {
+    if (era == 0) continue;  // its machine had no clock
+    ClusterTime own = time;
+    for (const Skip& skip : jumps) {
+      if (skip.measured && skip.era > era && skip.to <= time) own -= std::max(skip.length, 0ns);
+    }
+    if (own <= end) return own;
+  }
+  return time;
 }
 
 void StoredCamera::prefetch_ends() const {

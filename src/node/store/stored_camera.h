@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/wire/store_messages.h"
+#include "base/wire/view.h"
 #include "node/store/demand.h"
 #include "node/store/log_index.h"
 #include "node/store/name_claim.h"
@@ -46,6 +47,7 @@ struct StoredCamera {
   RunId ended_run = 0;                    // as in Presence
   RunId last_forgotten_run = 0;           // of those before them
   ClusterTime forgotten_runs_end{};
+  std::map<uint32_t, ClusterTime> era_ends;  // the last time of each of the latest eras, among entries that came
   NameClaim claim;
   Demand demand;
   std::function<void(const Entry&)> mirror;  // set while it is hot
@@ -54,7 +56,8 @@ struct StoredCamera {
   Position newest;               // of all that it ever held
   bool written = false;          // otherwise only readers have named it
 
-  void note_entry(Position position, ClusterTime time);            // without telling watchers of it
+  void note_entry(Position position, ClusterTime time);  // without telling watchers of it
+  void note_era(const EntryHeader& header);
   void announce(Position position, ClusterTime time);              // of an entry that is new in the index
   void add_copies(Position first, std::span<const Held> entries);  // that were found on the disk
   void forget_copy(Position position, Held& held);
@@ -70,6 +73,8 @@ struct StoredCamera {
   Start first_reaching(ClusterTime time) const;
   Start last_before(ClusterTime time, bool keyframe, Position from) const;  // never before `from`
   std::optional<ClusterTime> last_time() const;
+  // What its frames call that moment. It is earlier if their machine had yet to hear of a jump.
+  ClusterTime own_time_of(ClusterTime time, const std::vector<Skip>& skips) const;
   bool awaited() const;
   // Starts loading what a new entry touches, so that the cache misses of many cameras overlap.
   void prefetch_ends() const;
