@@ -48,6 +48,20 @@ class TakesTest(unittest.TestCase):
     def assert_has_each_once(self, file: Path, first: int, last: int) -> None:
         self.assertEqual([number for number in numbers_in(file) if first <= number <= last], [*range(first, last + 1)])
 
+    def test_a_pattern_fails_if_a_machine_fell_silent_in_its_recording_however_long_ago(self) -> None:
+        self.roll(Camera("cam"))
+        recorder = self.record("'player-*'")
+        wait_until(lambda: self.cluster.status()["outputs"], "it has the cluster's time")
+        time.sleep(3)
+        self.cluster.agent.kill()
+        time.sleep(80)
+        recorder.terminate()
+        self.assertEqual(recorder.wait(PATIENCE), 2)
+        recorder = self.studio.shell("exec framealign record --to later 'player-*'")
+        wait_until((self.cluster.folder / "later" / "record.state").exists, "the next one has begun")
+        time.sleep(3)
+        self.stop(recorder)
+
     def test_a_recorder_that_dies_before_its_first_group_keeps_its_start(self) -> None:
         self.roll(Camera("cam"))
         recorder = self.record("cam")

@@ -30,5 +30,18 @@ TEST_F(Directory, AMachineIsSilentOnlyWhileNoNodeHearsIt) {
   EXPECT_FALSE(directory.silent_since());
 }
 
+TEST_F(Directory, ItKnowsWhenAMachineWasLostHoweverLongAgo) {
+  rig.world.run_for(6s);
+  EXPECT_FALSE(directory.last_lost_machine_at());
+  const MachineTime cut = host.now();
+  machine.computer.cut_off();
+  rig.world.run_for(100s);
+  EXPECT_FALSE(directory.silent_since());
+  EXPECT_LT(std::chrono::abs(directory.last_lost_machine_at().value_or(MachineTime{}) - cut), 3s);
+  machine.computer.heal();
+  rig.world.run_for(6s);
+  EXPECT_FALSE(directory.last_lost_machine_at());
+}
+
 }  // namespace
 }  // namespace framealign::rig

@@ -28,7 +28,8 @@ struct CameraList {
   wire::Appended unheard_ns;           // the longest of `silent`, which earlier releases do not send
   std::vector<MachineSilence> silent;  // they may have other cameras, unless another node hears them
   std::vector<uint64_t> heard;
-  FRAMEALIGN_FIELDS(names, unheard_ns, wire::kMayEnd, silent, heard)
+  wire::AppendedList<MachineSilence> long_silent;  // the others, for as long as the node runs
+  FRAMEALIGN_FIELDS(names, unheard_ns, wire::kMayEnd, silent, heard, long_silent)
 };
 
 enum class Runner : uint8_t { agent = 0, gateway = 1 };

@@ -1,7 +1,6 @@
 #include "cluster/links/camera_directory.h"
 
 #include <algorithm>
-#include <map>
 #include <ranges>
 #include <utility>
 
@@ -10,7 +9,7 @@
 namespace framealign {
 namespace {
 constexpr Duration kTimeToConnect = 2s;
-constexpr Duration kLongestSilence = 24h;
+constexpr Duration kLongestSilence = 365 * 24h;
 }  // namespace
 
 void CameraDirectory::Source::ask(ClusterTime since, MachineTime now) {
@@ -24,6 +23,7 @@ Result<> CameraDirectory::Source::handle(Message& message) {
     if (!asked_at_) return failure("it sent a list of cameras unasked");
     names = std::move(list.names);
     silent = std::move(list.silent);
+    long_silent = std::move(list.long_silent.items);
     heard = std::move(list.heard);
     if (silent.empty() && list.unheard_ns.value > 0) silent = {{.silent_for = Duration(list.unheard_ns.value)}};
     names_asked_at = std::exchange(asked_at_, std::nullopt);
@@ -62,11 +62,13 @@ std::optional<MachineTime> CameraDirectory::complete_at() const {
   return oldest;
 }
 
-std::optional<MachineTime> CameraDirectory::silent_since() const {
+std::map<uint64_t, MachineTime> CameraDirectory::unheard_machines(bool however_long) const {
   std::map<uint64_t, MachineTime> last_heard;
   for (const auto& [member, source] : sources_) {
     if (!source->up() || !source->names_asked_at) continue;
-    for (const auto& [machine, silent_for] : source->silent) {
+    std::vector<MachineSilence> silent = source->silent;
+    if (however_long) silent.insert(silent.end(), source->long_silent.begin(), source->long_silent.end());
+    for (const auto& [machine, silent_for] : silent) {
       const MachineTime since = *source->names_asked_at - std::clamp(silent_for, 0ns, kLongestSilence);
       MachineTime& earliest = last_heard.try_emplace(machine, since).first->second;
       earliest = std::min(earliest, since);
@@ -76,8 +78,19 @@ std::optional<MachineTime> CameraDirectory::silent_since() const {
     if (!source->up()) continue;
     for (const uint64_t machine : source->heard) last_heard.erase(machine);
   }
+  return last_heard;
+}
+
+std::optional<MachineTime> CameraDirectory::silent_since() const {
+  const std::map<uint64_t, MachineTime> last_heard = unheard_machines(false);
   if (last_heard.empty()) return std::nullopt;
   return std::ranges::min(last_heard | std::views::values);
+}
+
+std::optional<MachineTime> CameraDirectory::last_lost_machine_at() const {
+  const std::map<uint64_t, MachineTime> last_heard = unheard_machines(true);
+  if (last_heard.empty()) return std::nullopt;
+  return std::ranges::max(last_heard | std::views::values);
 }
 
 bool CameraDirectory::may_have_missed_cameras() const {

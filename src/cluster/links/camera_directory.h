@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 
@@ -26,6 +27,8 @@ class CameraDirectory {
   bool may_have_missed_cameras() const;
   // No node has heard a machine since then, so it may have cameras that none knows of.
   std::optional<MachineTime> silent_since() const;
+  // That counts a silence only while the machine's clock could coast. This is the start of the latest, however old.
+  std::optional<MachineTime> last_lost_machine_at() const;
 
  private:
   class Source : public NodeLink {
@@ -36,6 +39,7 @@ class CameraDirectory {
     std::vector<std::string> names;
     std::optional<MachineTime> names_asked_at;
     std::vector<MachineSilence> silent;  // by that answer
+    std::vector<MachineSilence> long_silent;
     std::vector<uint64_t> heard;
 
    private:
@@ -43,6 +47,8 @@ class CameraDirectory {
     Result<> handle(Message& message) override;
     std::optional<MachineTime> asked_at_;  // and not yet answered
   };
+
+  std::map<uint64_t, MachineTime> unheard_machines(bool however_long) const;
 
   Host& host_;
   Hello hello_;

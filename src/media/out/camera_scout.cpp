@@ -1,5 +1,7 @@
 #include "media/out/camera_scout.h"
 
+#include "time/clock/time_of_day.h"
+
 namespace framealign::media {
 namespace {
 
@@ -20,6 +22,9 @@ std::vector<std::string> CameraScout::look(ClusterTime since) {
   const std::optional<MachineTime> silent_since = directory_.silent_since();
   silent_from_ =
       silent_since ? std::optional(now->estimate - (machine - *silent_since) - kEncoderAllowance) : std::nullopt;
+  const std::optional<MachineTime> lost_at = directory_.last_lost_machine_at();
+  lost_machine_at_ =
+      lost_at ? std::optional(rewound(feed_.output().view(), now->estimate, machine - *lost_at)) : std::nullopt;
   std::vector<std::string> cameras;
   for (const std::string& name : directory_.names()) {
     if (seen_.insert(name).second) cameras.push_back(name);

@@ -17,6 +17,7 @@ class CameraScout {
   bool may_have_missed_cameras() const { return directory_.may_have_missed_cameras(); }
   // Whether a machine that is silent now may have begun a camera before then.
   bool may_be_owed_cameras_from_before(ClusterTime time) const { return silent_from_ && *silent_from_ < time; }
+  bool has_lost_a_machine_since(ClusterTime time) const { return lost_machine_at_ > time; }  // and not heard it again
   void wait() { feed_.wait_until(next_look_); }
 
  private:
@@ -25,6 +26,7 @@ class CameraScout {
   std::set<std::string> seen_;
   ClusterTime seen_until_{};
   std::optional<ClusterTime> silent_from_;
+  std::optional<ClusterTime> lost_machine_at_;
   MachineTime next_look_{};
 };
 

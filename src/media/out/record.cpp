@@ -218,7 +218,9 @@ class Recorder {
   void watch_silent_machines() {
     if (!must_scout_) scout_.look(state_.end);
     const std::optional<ClockReading> now = feed_.output().now();
-    awaits_machine_ = now && scout_.may_be_owed_cameras_from_before(state_.end);
+    // A retired recording has no time limit, so it would wait for a dead machine for ever.
+    const bool lost_one = feed_.stopping() && scout_.has_lost_a_machine_since(state_.start);
+    awaits_machine_ = now && (lost_one || scout_.may_be_owed_cameras_from_before(state_.end));
     if (awaits_machine_) silent_until_ = now->estimate;
   }
 

@@ -96,6 +96,8 @@ class ClusterNode final : public Node {
     list.unheard_ns.value = (now - store_.agents().any_silent_since().value_or(now)).count();
     for (const SilentAgent& agent : store_.agents().recent_silences(now))
       list.silent.push_back({hash_of(bytes_of(agent.machine)), agent.silent_for});
+    for (const SilentAgent& agent : store_.agents().older_silences(now))
+      list.long_silent.items.push_back({hash_of(bytes_of(agent.machine)), agent.silent_for});
     for (const std::string& agent : store_.agents().heard()) list.heard.push_back(hash_of(bytes_of(agent)));
     return list;
   }
