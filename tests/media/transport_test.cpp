@@ -7,6 +7,7 @@
 #include "made_streams.h"
 #include "media/transport/rtp_stream.h"
 #include "media/transport/srt_arrivals.h"
+#include "testbed/world/world.h"
 
 namespace framealign::media {
 namespace {
@@ -169,6 +170,63 @@ std::deque<Packet> mangled(const Source& source, uint64_t seed, bool with_loss) 
   Rig rig;
   rig.play(datagrams, as_rtp);
   return std::move(rig.out.pictures);
+}
+
+// Pictures at 30 fps with no length, and a still before the 20th, in virtual time.
+struct Still : ::testing::Test {
+  void play(size_t sent_before_it, ByteView filler) {
+    const Buffer stream = transport_stream(Codec::h264, packets);
+    std::deque<ByteView> steps{ByteView(stream).first(sent_before_it)};
+    steps.insert(steps.end(), 120, filler);
+    steps.push_back(ByteView(stream).subspan(sent_before_it));
+    reader.run([&] {
+      if (steps.empty()) return false;
+      world.run_for(100ms);
+      if (!steps.front().empty()) reader.add(steps.front(), {process.now()});
+      steps.pop_front();
+      return true;
+    });
+  }
+
+  size_t size_of_first_20() const {
+    return transport_stream(Codec::h264, {packets.begin(), packets.begin() + 20}).size();
+  }
+
+  void expect_all_whole() const {
+    ASSERT_EQ(out.pictures.size(), frames.size());
+    for (size_t place = 0; place < frames.size(); ++place)
+      EXPECT_EQ(with_plain_start_codes(out.pictures[place].payload.view()),
+                with_plain_start_codes(frames[place].bytes));
+  }
+
+  static std::vector<Pes> without_lengths(std::vector<Pes> packets) {
+    for (Pes& each : packets) each.has_length = false;
+    return packets;
+  }
+
+  const std::vector<Frame> frames = video(Codec::h264, 40, "keyint=60:bframes=0:qp=1");
+  const std::vector<Pes> packets = without_lengths(one_pes_each(frames));
+  sim::World world;
+  sim::Process& process = world.add_computer("capture").start_process();
+  Collector out;
+  TsReader reader{{}, out, process};
+};
+
+TEST_F(Still, APictureWhoseEndWaitsInItsSenderComesWhole) {
+  ASSERT_GT(frames[19].bytes.size(), kTsPacketBytes);
+  play(size_of_first_20() - kTsPacketBytes, {});
+  expect_all_whole();
+}
+
+TEST_F(Still, TablesThatGoOnAreNoReasonToRefuseTheStream) {
+  play(size_of_first_20(), ByteView(transport_stream(Codec::h264, packets)).first(kTsPacketBytes));
+  EXPECT_EQ(out.refusal, "");
+  expect_all_whole();
+}
+
+TEST_F(Still, ButBytesOfAnotherKindAre) {
+  play(size_of_first_20(), Buffer(1000, std::byte{'x'}));
+  EXPECT_NE(out.refusal, "");
 }
 
 TEST(Transport, RepacketisedReorderedAndDoubledStreamsComeThroughWhole) {

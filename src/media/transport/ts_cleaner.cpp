@@ -106,6 +106,12 @@ void TsCleaner::push_out_packets(MachineTime ended_by) {
   }
 }
 
+bool TsCleaner::may_be_inside_pes(int pid) const {
+  const auto stream = streams_.find(pid);
+  if (stream == streams_.end() || stream->second.skipping || stream->second.notes.empty()) return false;
+  return !stream->second.notes.back().padded;
+}
+
 // Within its PES packet, told by the count and by the bytes just before it. Empty unless its counter follows on.
 std::optional<size_t> TsCleaner::place_in_its_stream(ByteView packet) const {
   const TsHeader header(packet);

@@ -44,6 +44,7 @@ class TsCleaner {
   // had ended by this time.
   void push_out_packets(MachineTime ended_by);
   bool between_packets() const { return unread_.empty(); }
+  bool may_be_inside_pes(int pid) const;  // whose end waits in a sender that fills its datagrams
 
   size_t read(std::span<std::byte> into);  // up to any break
   // The demuxer does not notice when a PID changes its codec, so a new one must take over here.

@@ -12,7 +12,6 @@ constexpr Duration kTablesWithin = 1s;  // the standard has them at least twice 
 constexpr Duration kProgramWithin = 3s;
 constexpr size_t kBytesToRecognise = 2048;
 constexpr Duration kPausedAfter = 100ms;
-// The demuxer holds a last PES packet that has neither length nor padding until it is told that the stream has ended.
 constexpr Duration kStreamEndsAfter = kEncoderGoneAfter - 2s;
 // A muxer that runs each DTS ahead of the PCR may have added twice as much to every stamp, as ffmpeg does by default.
 constexpr Duration kHarmlessMuxDelay = 250us;
@@ -67,6 +66,7 @@ void TsReader::run(const Pump& pump) {
       continue;
     }
     for (Track& track : tracks_) track.pid = 0;
+    has_program_ = false;
     if (std::exchange(has_begun, false)) sink_.end_of_stream();
   }
   cleaner_ = {};
@@ -74,13 +74,19 @@ void TsReader::run(const Pump& pump) {
 
 int TsReader::read(std::span<std::byte> into, const Pump& pump) {
   while (true) {
-    if (const size_t size = cleaner_.read(into); size > 0) return static_cast<int>(size);
+    if (const size_t size = cleaner_.read(into); size > 0) {
+      if (has_program_) puzzled_since_.reset();  // a still may leave only tables and other programs
+      return static_cast<int>(size);
+    }
     if (ended_ || fell_silent_ || cleaner_.at_break()) return AVERROR_EOF;
     const MachineTime heard = last_heard_;
     ended_ = !pump();
     cleaner_.push_out_packets(host_.now() - kPausedAfter);
     const Duration silence = host_.now() - std::max(heard, last_connected_);
-    fell_silent_ = first_heard_ && last_heard_ == heard && silence > kStreamEndsAfter;
+    const bool is_silent = first_heard_ && last_heard_ == heard && silence > kStreamEndsAfter;
+    // The demuxer would hand over the start of that picture as a whole one.
+    fell_silent_ = is_silent && !cleaner_.may_be_inside_pes(tracks_[0].pid);
+    if (!std::exchange(is_silent_, is_silent) && is_silent && !fell_silent_) sink_.note_silence();
   }
 }
 
@@ -147,6 +153,7 @@ void TsReader::pass(const AVFormatContext& demuxer, const AVPacket& packet) {
   const AVStream& stream = *demuxer.streams[packet.stream_index];
   const std::optional<TsCleaner::PesNotes> notes = cleaner_.take(stream.id, packet.pos);
   const AVProgram* program = choose_program(demuxer);
+  has_program_ &= program != nullptr && program->nb_stream_indexes > 0;
   if (program == nullptr) return;
 
   std::optional<size_t> number;
@@ -162,6 +169,7 @@ void TsReader::pass(const AVFormatContext& demuxer, const AVPacket& packet) {
   if (!number) return;
   if (*number >= kMaxTracks) return sink_.remark(fmt::format("only {} tracks of sound are carried", kMaxSoundTracks));
   puzzled_since_.reset();
+  has_program_ = true;
 
   if (*number == 0 && notes && notes->after_restart) sink_.end_of_stream();
   Track& track = tracks_[*number];

@@ -53,7 +53,9 @@ class TsReader {
   std::optional<MachineTime> puzzled_since_;  // bytes have come since then, and no program
   std::vector<std::byte> first_bytes_;
   bool is_bare_udp_ = false;
-  bool fell_silent_ = false;
+  bool has_program_ = false;
+  bool is_silent_ = false;
+  bool fell_silent_ = false;  // so the demuxer ends
   bool ended_ = false;
 };
 
