@@ -142,8 +142,9 @@ struct StoppedGateway : testing::Test {
     show.step(2);
   }
 
-  void stop_gateway() {
+  void stop_gateway(Duration took = 1s) {
     show.runners[0].process.goodbye = true;
+    show.runners[0].tasks[0].since = took;
     show.step();
     show.runners[0].silence = 1s;
     show.step(10);
@@ -173,6 +174,21 @@ TEST_F(StoppedGateway, IsAwaitedThoughTheNodesHaveRestartedSince) {
   EXPECT_THAT(awaited(), ElementsAre(HasSubstr("the show file expects truck;")));
 }
 
+TEST_F(StoppedGateway, EvenIfTheOnlyCameraThatIsStillListedHadDiedBefore) {
+  stop_gateway();
+  stop_cameras();
+  show.agents.clear();
+  Overview overview = show.first_look();
+  overview.cameras = {{.name = "dead", .silence = 1h}};
+  EXPECT_THAT(WindDown().awaited(overview), ElementsAre(HasSubstr("the show file expects truck;")));
+}
+
+TEST_F(StoppedGateway, OrIfItWasStillStoppingWhenTheCamerasEnded) {
+  stop_cameras();
+  stop_gateway(15s);
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("the show file expects truck;")));
+}
+
 TEST_F(StoppedGateway, IsNotOnceAnAgentHasBegunAShowWithNoFile) {
   stop_gateway();
   stop_cameras();
@@ -196,6 +212,24 @@ TEST_F(StoppedGateway, ButARecordingThatWasFailingThenIs) {
   stop_gateway();
   restart_nodes();
   EXPECT_THAT(awaited(), ElementsAre(HasSubstr("the show file expects iso;")));
+}
+
+TEST(Finish, WaitsForARecorderOfTheShowFileThatWasStoppedBeforeTheCameras) {
+  for (const bool is_stopped_first : {true, false}) {
+    MadeUpShow show(1);
+    show.runners.push_back({.name = "truck", .instance = 1, .runner = Runner::gateway, .tasks = {{.name = "iso"}}});
+    show.outputs.push_back({.name = "iso", .instance = 2, .complete = true});
+    show.step(2);
+    if (!is_stopped_first) show.agents[0].cameras.clear();
+    show.step(10);
+    show.outputs[0].process.goodbye = true;
+    show.step();
+    show.outputs[0].silence = 1s;
+    show.step(10);
+    show.agents[0].cameras.clear();
+    EXPECT_THAT(WindDown().awaited(show.step(10)),
+                ElementsAre(HasSubstr(is_stopped_first ? "the show file expects iso;" : WindDown::kCounting)));
+  }
 }
 
 TEST(Finish, WaitsForAGatewayThatRunsAnOlderShowFile) {

@@ -52,16 +52,16 @@ def processes_under(ancestor: int) -> dict[int, str]:
 
 
 class Cluster:
-    """Three seats, with keys. Whatever is started through it is ended with it."""
+    """Three seats unless told otherwise, with keys. Whatever is started through it is ended with it."""
 
-    def __init__(self, program: Path = BUILD / "framealign", ring_gb: float = 0.3) -> None:
+    def __init__(self, program: Path = BUILD / "framealign", ring_gb: float = 0.3, seats: int = 3) -> None:
         self.program = program
         self.ring_gb = ring_gb
         self.cleanup = ExitStack()
         self.folder = Path(self.cleanup.enter_context(tempfile.TemporaryDirectory()))
         self.settings = self.folder / "framealign.toml"
         self.environment = {**os.environ, "FRAMEALIGN_SETTINGS": str(self.settings)}
-        self.ports = {f"node{number}": free_node_port() for number in (1, 2, 3)}
+        self.ports = {f"node{number}": free_node_port() for number in range(1, seats + 1)}
         self.nodes: dict[str, subprocess.Popen[str]] = {}
 
     def __enter__(self) -> Self:

@@ -63,6 +63,19 @@ std::optional<std::string> absent_witness(const Overview& overview, const std::s
   return std::nullopt;
 }
 
+// Its seat passes to a node that has none, and otherwise still counts.
+bool leaves_a_majority(const Overview& overview, const std::string& name) {
+  size_t votes = 0;
+  bool has_heir = false;
+  for (const NodeStatus& node : overview.nodes) {
+    if (node.name == name && !node.seat) return true;
+    if (node.name == name || node.state == NodeState::down) continue;
+    votes += node.seat ? 1 : 0;
+    has_heir |= !node.seat;
+  }
+  return 2 * (votes + (has_heir ? 1 : 0)) > overview.seats();
+}
+
 // Draining could never end, for want of a place for the second copies.
 Result<> check_can_leave(const Overview& overview, const std::string& name) {
   if (const auto absent = absent_witness(overview, name))
@@ -71,6 +84,13 @@ Result<> check_can_leave(const Overview& overview, const std::string& name) {
       overview.nodes, [&](const NodeStatus& node) { return node.name != name && node.state == NodeState::up; });
   if (others >= 2) return {};
   return failure("two other nodes must be up to take over its copies; to stop it for a while, send it SIGTERM");
+}
+
+Result<> check_may_drain(const Overview& overview, const std::string& name) {
+  return check_can_leave(overview, name).and_then([&]() -> Result<> {
+    if (leaves_a_majority(overview, name)) return {};
+    return failure("no majority of the seats would be left, and the show would go dark; add a node to take its seat");
+  });
 }
 
 // Off the member list, it still counts its copies once more, and only then exits.
@@ -130,7 +150,7 @@ Result<int> run_order(const OrderArguments& arguments, CommandKind kind) {
   const auto order_drain = [&] { return give_order(**host, node->address, CommandKind::drain); };
   const auto order_promotion = [&] { return insist_on_promotion(**host, node->address); };
   const Result<> advisable =
-      drains ? check_can_leave(overview, node->name) : check_needs_promotion(overview, node->name);
+      drains ? check_may_drain(overview, node->name) : check_needs_promotion(overview, node->name);
   const Result<> allowed = arguments.force ? Result<>() : advisable;
   const Result<> accepted = drains ? allowed.and_then(order_drain) : allowed.and_then(order_promotion);
   if (!accepted) return failure("{}: {}", node->name, accepted.error());

@@ -69,13 +69,15 @@ void ShowRunner::run() {
     if (std::exchange(must_load_, false)) load();
     tend();
   }
-  const std::vector<TaskReport> cut_short = supervisor_->stop();
+  const MachineTime stopped_at = host_->now();
+  std::vector<TaskReport> cut_short = supervisor_->stop();
   while (phase_ == Phase::finishing && !supervisor_->is_idle()) tend();
   report_.process.goodbye = supervisor_->is_idle();
   report_.tasks = supervisor_->report();
   std::erase_if(report_.tasks, [&](const TaskReport& task) {
     return std::ranges::count(cut_short, task.name, &TaskReport::name) > 0;
   });
+  for (TaskReport& recording : cut_short) recording.since = host_->now() - stopped_at;
   std::ranges::copy(cut_short, std::back_inserter(report_.tasks));
   report_.roll = {};
   supervisor_.reset();

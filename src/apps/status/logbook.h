@@ -50,8 +50,9 @@ struct Logbook {
   BlindSpell blind;
   std::vector<ShowReport> runners;  // in outline, of those that no longer run
   ShowRoll roll;
+  WallTime last_frame{};  // of any camera
   FRAMEALIGN_FIELDS(written, incidents, dismissals, agents, outputs, cameras, wire::kMayEnd, shortfalls, incident_names,
-                    blind, wire::kMayEnd, runners, roll)
+                    blind, wire::kMayEnd, runners, roll, last_frame)
 
   std::string encode() &&;  // as much as a node takes
   static std::optional<Logbook> decode(const std::string& bytes);

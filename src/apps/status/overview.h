@@ -179,6 +179,7 @@ struct Overview {
   std::vector<OutputStatus> earlier_outputs;  // no longer listed, and only with what they lack
   std::vector<RunnerStatus> runners;
   ShowRoll roll;
+  WallTime last_frame{};            // of any camera, also one that is no longer listed
   std::vector<Problem> problems;    // errors first
   std::vector<Problem> blips;       // since the last overview: what was over before it could be a problem
   std::vector<Incident> incidents;  // the latest first

@@ -123,6 +123,11 @@ Overview Tracker::update(const std::vector<NodeAnswer>& answers, MachineTime now
   add_outputs(now, overview);
   shortfalls_.add_unlisted_to(overview, now);
   if (overview.bytes_per_second > 0) last_capture_ = overview.now;
+  if (overview.time_of_day != WallTime{})
+    last_frame_ = std::min(last_frame_, overview.time_of_day);  // it may step back
+  for (const CameraStatus& camera : overview.cameras)
+    last_frame_ = std::max(last_frame_, overview.time_of_day - camera.silence);
+  overview.last_frame = last_frame_;
   show_.add_to(overview, answers, now);
   for (const Dismissal& dismissal : dismissals_by_retiring(overview)) hear(dismissal);
   add_watchers(overview);
@@ -141,7 +146,8 @@ Logbook Tracker::logbook(MachineTime now) const {
                   .outputs = outlines_of_the_gone(outputs_, now),
                   .cameras = cameras_.gone(now),
                   .shortfalls = shortfalls_.for_logbook(now),
-                  .blind = blind_};
+                  .blind = blind_,
+                  .last_frame = last_frame_};
   show_.write_to(logbook, now);
   for (const auto& [name, at] : dismissals_) logbook.dismissals.push_back({name, at});
   std::ranges::sort(logbook.dismissals, std::greater(), &Dismissal::at);
@@ -305,6 +311,7 @@ void Tracker::hear(const Logbook& logbook, MachineTime now) {
   for (const Dismissal& dismissal : logbook.dismissals) hear(dismissal);
   for (const Shortfall& shortfall : logbook.shortfalls) shortfalls_.hear(shortfall, written - shortfall.silence);
   show_.hear(logbook, written);
+  last_frame_ = std::max(last_frame_, logbook.last_frame);
   history_.merge(logbook.incidents, logbook.written);
   blind_.narrow(logbook.blind);
 }

@@ -10,11 +10,21 @@
 namespace framealign {
 namespace {
 
+bool ended_before_the_cameras(const ProcessStatus& process, const Overview& overview, Duration took = 0ns) {
+  return process.latest.goodbye && overview.time_of_day - process.silence - took < overview.last_frame;
+}
+
+// In its last report, each task counts from when it was told to stop, or was retired before that.
+Duration time_to_stop(const ShowReport& last) {
+  return last.tasks.empty() ? 0ns : std::ranges::min(last.tasks, {}, &TaskReport::since).since;
+}
+
 // One that has failed may have read more than it wrote, and its name may be that of a later recording.
 bool may_lack_frames(const TaskReport& task, const Overview& overview) {
   if (task.retired || overview.silent_recorders.contains(task.name)) return false;
   return std::ranges::none_of(overview.outputs, [&](const OutputStatus& output) {
-    return output.report.name == task.name && (task.failure.empty() || !output.report.complete);
+    return output.report.name == task.name &&
+           (!output.report.complete || (task.failure.empty() && !ended_before_the_cameras(output, overview)));
   });
 }
 
@@ -23,7 +33,8 @@ bool has_run(const ShowPart& part, const RunnerStatus& runner, const Overview& o
   if (runner.report.runner != part.runner || runner.report.name != part.machine) return false;
   const auto outlasted_it = [&](const CameraStatus& camera) { return camera.silence < runner.silence; };
   const bool was_stopped =
-      runner.latest.goodbye && (overview.cameras.empty() || std::ranges::any_of(overview.cameras, outlasted_it));
+      ended_before_the_cameras(runner, overview, time_to_stop(runner.report)) ||
+      (runner.latest.goodbye && (overview.cameras.empty() || std::ranges::any_of(overview.cameras, outlasted_it)));
   return part.runner == Runner::agent || (runner.report.digest == part.digest && !was_stopped);
 }
 
