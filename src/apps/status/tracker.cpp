@@ -57,7 +57,7 @@ std::vector<GapTotal> gaps_added(const OutputReport& earlier, const OutputReport
 
 // A node that a process has left still has an old report of it, which must not be heard after the newest.
 template <class Report>
-auto newest_of(const std::vector<NodeAnswer>& answers, std::vector<Report> NodeReport::*list) {
+auto newest_of(const std::vector<NodeAnswer>& answers, std::vector<Report> NodeReport::* list) {
   std::map<uint64_t, std::pair<const Report*, MachineTime>> newest;
   for (const NodeAnswer& answer : answers) {
     if (!answer.report) continue;
@@ -260,7 +260,7 @@ void Tracker::measure_rates(const NodeAnswer& answer, NodeStatus& node) {
   const auto [place, is_new] = nodes_.try_emplace(answer.report->name, NodeMemory{node.store, answer.received});
   NodeMemory& memory = place->second;
   if (const Duration span = answer.received - memory.received; span >= kLeastRateSpan) {
-    const auto rate = [&](uint64_t StoreReport::*total) {
+    const auto rate = [&](uint64_t StoreReport::* total) {
       const uint64_t before = std::min(memory.store.*total, node.store.*total);  // a restart starts them again
       return static_cast<double>(node.store.*total - before) / to_seconds(span);
     };

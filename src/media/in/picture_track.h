@@ -25,7 +25,7 @@ class PictureTrack {
 
   TrackOutlet& outlet() { return outlet_; }
   bool has_started() const { return retimer_ && !is_silent_; }
-  bool may_go_on() const { return retimer_.has_value(); }  // even if it is silent
+  bool may_go_on() const { return retimer_.has_value(); }                      // even if it is silent
   std::optional<Tie> take_tie() { return std::exchange(tie_, std::nullopt); }  // if it is new
 
  private:

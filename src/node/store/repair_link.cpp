@@ -24,8 +24,7 @@ RepairLink::RepairLink(Host& host, Store& store, PeerMemory& memory, const Addre
       jobs_(store.ring()),
       window_(kLeastWindow),
       pace_timer_(host.make_timer([this] { send_more(); })),
-      flow_(
-          store.scheduler(), [this] { return facts(); }, [this] { send_more(); }) {}
+      flow_(store.scheduler(), [this] { return facts(); }, [this] { send_more(); }) {}
 
 void RepairLink::on_up() {
   start_afresh();
