@@ -298,6 +298,29 @@ TEST(CameraRelease, ARunWithNoKeyframeGoesOnFromTheLastOnlyIfTheDecoderHadAllOfT
   EXPECT_TRUE(story_across_a_still(kRun + 2, 4, nothing).ends_with("awaiting_keyframe] "));
 }
 
+TEST(CameraRelease, ALeadInThatBeganInAnEarlierEraIsKeptWhole) {
+  const ReleaseRules rules{.sealed = instant_of(7) - 1ns,
+                           .subscribing_era = 2,
+                           .present_era = 2,
+                           .decode_order = true,
+                           .instant_picture = true,
+                           .keep_unaligned = true};
+  CameraRelease track({.camera = "camera"}, 0, rules);
+  track.subscribe(instant_of(7));
+  for (uint64_t index = 0; index < kGop; ++index) {
+    EntryHeader header = header_at(index);
+    header.era = index < 4 ? 1 : 2;
+    track.accept({header}, std::nullopt);
+  }
+  Group group{.instant = instant_of(7)};
+  track.seal(group, kRun);
+  std::vector<uint64_t> kept;
+  kept.reserve(group.unaligned.size());
+  for (const Frame& frame : group.unaligned) kept.push_back(frame.header.seq);
+  EXPECT_EQ(kept, (std::vector<uint64_t>{0, 1, 2, 3, 4, 5, 6, 7}));
+  EXPECT_TRUE(group.to_decode.empty());
+}
+
 TEST(CameraRelease, ALapseStandsForWhatTheStoresHaveOverwritten) {
   LiveTrack live;
   live.give(0, 4);

@@ -201,6 +201,7 @@ class CameraRelease {
   uint64_t references_end(const Walk& walk) const;
   void offer_pending_references(Walk& walk, Group& group) const;
   bool is_useful_lead_in(const EntryHeader& header) const;
+  bool leads_on_from_kept_frame(const InHand& item, const Group& group) const;
   bool next_frame_is_beyond(ClusterTime time) const;
   void wind_up(Group& group);
   void name_the_rest(Group& group, RunId newest_run);

@@ -144,6 +144,16 @@ bool CameraRelease::is_useful_lead_in(const EntryHeader& header) const {
   return agent_is_alive_ || last.instant + kMaxLiveAge > start;
 }
 
+// A lead-in that began in gaps, as an earlier era's frames are, must go on in them: it is of no use with a hole.
+bool CameraRelease::leads_on_from_kept_frame(const InHand& item, const Group& group) const {
+  if (!rules_.instant_picture || !subscribed() || group.unaligned.empty()) return false;
+  const EntryHeader& header = item.entry.header;
+  const Frame& kept = group.unaligned.back();
+  return kept.camera == &camera_ && kept.header.run == header.run && kept.header.seq + 1 == header.seq &&
+         item.has_payload && header.kind != EntryKind::end && header.position() >= lead_in_from_ &&
+         state_.windows.size() == 1;
+}
+
 bool CameraRelease::next_frame_is_beyond(ClusterTime time) const {
   std::optional<Hole> hole;
   const InHand* next = next_entry({state_.progress}, hole);
@@ -287,6 +297,8 @@ void CameraRelease::carry_out(Walk& walk, const InHand& item, Verdict verdict, G
   if (verdict.fate == Fate::release && !group.frames.empty() && header.era != group.era) {
     verdict = {Fate::gap, GapReason::unsynced};
   }
+  if (verdict.fate == Fate::ignore && leads_on_from_kept_frame(item, group))
+    verdict = {Fate::gap, GapReason::awaiting_keyframe};
   if (verdict.fate == Fate::decode_only && !is_useful_lead_in(header)) verdict = {Fate::ignore};
   if (verdict.fate == Fate::gap && !rules_.decode_order && header.index < references_end(walk))
     offer_pending_references(walk, group);
