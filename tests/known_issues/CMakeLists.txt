@@ -58,7 +58,6 @@ known_issue(queue_through_handovers_unsyncs 3 framealign sim ${CMAKE_CURRENT_SOU
 known_issue(ready_with_every_disk_old 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/ready_with_every_disk_old.toml)
 known_issue(recorder_opened_in_a_split 3 tests/show/show_tests --gtest_also_run_disabled_tests --gtest_filter=SplitCluster.DISABLED_*)
 known_issue(repair_overtakes_recorder_on_tight_link 5 tests/show/show_tests --gtest_also_run_disabled_tests --gtest_filter=TrailingRecorder.DISABLED_*)
-known_issue(repeated_names_stall_gateway 30)
 known_issue(restart_gives_lost_gap 35)
 known_issue(revoked_node_key_makes_keys 15)
 known_issue(shallow_switch_sheds_cameras 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/shallow_switch_sheds_cameras.toml)

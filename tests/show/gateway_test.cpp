@@ -267,6 +267,10 @@ TEST_F(GatewayTest, AClientThatAsksAmissIsToldSoAndHarmsNoOther) {
   ChangeCameras many;
   for (int camera = 0; camera < 4096; ++camera) many.add.push_back(std::to_string(camera));
   EXPECT_THAT(goodbye_to(sound, many), HasSubstr("at most 4096 cameras"));
+  const std::vector<std::string> repeats(kMaxCamerasPerOutput + 1, "camera");
+  EXPECT_THAT(goodbye_to(Watch{.cameras = repeats, .delay = kDefaultDelay}), HasSubstr("at most 16384 names"));
+  EXPECT_THAT(goodbye_to(sound, ChangeCameras{.add = repeats}), HasSubstr("at most 16384 names"));
+  EXPECT_THAT(goodbye_to(sound, ChangeCameras{.drop = repeats}), HasSubstr("at most 16384 names"));
   EXPECT_THAT(goodbye_to(sound, FollowView{}), HasSubstr("unexpected"));
   expect_a_smooth_picture(250);
 }

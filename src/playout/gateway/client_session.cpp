@@ -20,6 +20,12 @@ std::vector<std::string> names_of(const std::vector<const Camera*>& cameras) {
   return names;
 }
 
+// Repeats count toward no other limit, and each takes time from every client.
+Result<> check_length(const std::vector<std::string>& cameras) {
+  if (cameras.size() <= kMaxCamerasPerOutput) return {};
+  return failure("a list of cameras has at most {} names", kMaxCamerasPerOutput);
+}
+
 bool is_wanted(const TrackState& track) {
   return !track.windows.empty() && track.windows.back().open() && !track.drop_wanted;
 }
@@ -138,6 +144,7 @@ Result<> ClientSession::check_access(const std::string& camera) const {
 }
 
 Result<> ClientSession::admit(const std::vector<std::string>& cameras) {
+  if (auto fits = check_length(cameras); !fits) return fits;
   for (const std::string& camera : cameras) {
     if (auto allowed = check_access(camera); !allowed) return allowed;
     admitted_.insert(camera);
@@ -190,6 +197,7 @@ Result<> ClientSession::handle(const Watch& request) {
 }
 
 Result<> ClientSession::handle(const ChangeCameras& request) {
+  if (auto fits = check_length(request.drop); !fits) return fits;
   Result<> result = admitted_.size() > kMaxCameras && drops_ > kMaxCameras / 2 ? forget_dropped_cameras() : Result<>();
   for (const std::string& camera : request.drop) drops_ += wanted_.erase(camera);
   if (result) result = admit(request.add);
