@@ -188,6 +188,7 @@ class CameraRelease {
 
   void account_through(ClusterTime time, Group& group);
   void note_last_entry(const EntryHeader& header);
+  Verdict verdict_in(const Group& group, const InHand& item, Verdict verdict) const;
   void carry_out(Walk& walk, const InHand& item, Verdict verdict, Group& group);
   uint64_t first_owed(const Progress& progress, const Hole& hole, const Window& window);
   void name_hole(const Progress& progress, const Hole& hole, Group& group);

@@ -258,7 +258,7 @@ void CameraRelease::account_through(ClusterTime time, Group& group) {
     if (item != nullptr) {
       if (item->entry.header.instant > time) break;
       note_last_entry(item->entry.header);
-      carry_out(walk, *item, judge(walk, *item), group);
+      carry_out(walk, *item, verdict_in(group, *item, judge(walk, *item)), group);
     } else if (hole && hole->due <= time && may_pass(walk.progress, *hole)) {
       name_hole(walk.progress, *hole, group);
       note_any_new_agent(walk.progress, *hole, group);
@@ -288,9 +288,9 @@ void CameraRelease::note_last_entry(const EntryHeader& header) {
   last_was_unsynced_ = header.kind != EntryKind::end && !rules_.vouch_for(header);
 }
 
-void CameraRelease::carry_out(Walk& walk, const InHand& item, Verdict verdict, Group& group) {
+// What could not be judged before its group was known.
+CameraRelease::Verdict CameraRelease::verdict_in(const Group& group, const InHand& item, Verdict verdict) const {
   const EntryHeader& header = item.entry.header;
-  const size_t bundle_at = walk.at;
   if (verdict.fate == Fate::release && header.instant != group.instant)
     verdict = {Fate::gap, reason_for_missing(header)};
   // Frames stored by 0.1.0 do not carry their era in their instants, and a group never mixes eras.
@@ -300,6 +300,12 @@ void CameraRelease::carry_out(Walk& walk, const InHand& item, Verdict verdict, G
   if (verdict.fate == Fate::ignore && leads_on_from_kept_frame(item, group))
     verdict = {Fate::gap, GapReason::awaiting_keyframe};
   if (verdict.fate == Fate::decode_only && !is_useful_lead_in(header)) verdict = {Fate::ignore};
+  return verdict;
+}
+
+void CameraRelease::carry_out(Walk& walk, const InHand& item, Verdict verdict, Group& group) {
+  const EntryHeader& header = item.entry.header;
+  const size_t bundle_at = walk.at;
   if (verdict.fate == Fate::gap && !rules_.decode_order && header.index < references_end(walk))
     offer_pending_references(walk, group);
   step_over(walk, header, verdict.fate);
