@@ -22,7 +22,7 @@ export class Feed {
     this.request = {id: ++lastId, camera, full, from};
     /** @type {Frame[]} in decode order */
     this.frames = [];
-    /** @type {{time: number, trouble: string, clock?: string}[]} */
+    /** @type {{time: number, trouble: string, clock?: string, framesBefore: number}[]} */
     this.troubles = [];
     this.end = 0; // the next frame's number
     this.bytes = 0;
@@ -35,7 +35,7 @@ export class Feed {
     if (!head) {
       this.through = time;
     } else if ('trouble' in head) {
-      this.troubles.push({time, ...head});
+      this.troubles.push({time, ...head, framesBefore: this.end});
     } else {
       if (this.end === 0) this.start = Math.min(this.start, time);
       this.frames.push({...head, time, data, number: this.end++});
@@ -91,7 +91,10 @@ export class Feed {
   /** @param {number} time */
   absenceAt(time) {
     const last = latest(this.troubles, time);
-    return last && last.time > (this.frameAt(time)?.time ?? -1) ? last : undefined;
+    const frame = this.frameAt(time);
+    if (!last || !frame) return last;
+    // After a long pause a replay is read afresh, and an absence at its start can be dated before frames that are here.
+    return last.time > frame.time || frame.number < last.framesBefore ? last : undefined;
   }
 
   // Why there is no picture then, or ''.
