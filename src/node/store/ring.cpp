@@ -15,8 +15,7 @@ constexpr uint64_t kLargeBatchBytes = uint64_t{4} << 20;
 constexpr size_t kMostCommitsAtOnce = 8;
 constexpr uint64_t kMaxRepairBatchBytes = uint64_t{8} << 20;  // agents' entries may have to wait for one
 constexpr size_t kRiskyShare = 8;                             // the oldest eighth of a full ring
-constexpr int kWatchedShare = 4;  // it grows by what is in the oldest quarter, so before any of that is at risk
-constexpr uint64_t kCrowdingShare = 2;
+constexpr int kWatchedShare = 4;       // it grows by what is in the oldest quarter, so before any of that is at risk
 constexpr Duration kBacklogAge = 10s;  // no encoder buffers for longer
 constexpr Duration kPromptCommit = 100ms;
 constexpr uint64_t kGrowthBytes = 16 * kSegmentBytes;
@@ -251,13 +250,13 @@ void Ring::on_scanned(Result<> result) {
 // recorder could get to them. So the rest of it is kept apart like copies, and overwrites itself.
 bool Ring::note_if_it_crowds(const Write& write) {
   const ClusterTime time = write.entry.header.bundle_time;
+  bytes_since_backlog_ += cost_of(write.entry);  // live frames share its segments, and turn the ring as well
   if (time >= newest_ - kBacklogAge) return false;
-  if (write.queued_at > std::exchange(last_backlog_at_, write.queued_at) + kBacklogAge) backlog_bytes_ = 0;
-  backlog_bytes_ += cost_of(write.entry);
+  if (write.queued_at > std::exchange(last_backlog_at_, write.queued_at) + kBacklogAge) bytes_since_backlog_ = 0;
   // Copies wait for agents' entries, and the oldest are declined.
   const bool goes_promptly = from_repair_.queued_bytes < kSegmentBytes && time > at_risk_ &&
                              oldest_wait(write.queued_at, Origin::agent) < kPromptCommit;
-  return backlog_bytes_ > capacity() / kCrowdingShare && goes_promptly;
+  return bytes_since_backlog_ > capacity() / kRiskyShare && goes_promptly;
 }
 
 void Ring::append(Write write, Origin origin) {

@@ -174,7 +174,7 @@ class Ring : private RingScan::Observer {
   WriteQueue from_repair_;
   std::list<Commit> commits_;  // under way
   bool failing_ = false;
-  uint64_t backlog_bytes_ = 0;  // that agents have sent without a pause
+  uint64_t bytes_since_backlog_ = 0;  // from agents, since one began that has not paused
   MachineTime last_backlog_at_{};
   uint64_t last_sequence_ = 0;
   uint64_t written_ = 0;
