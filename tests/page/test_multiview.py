@@ -182,6 +182,20 @@ class MultiviewTest(unittest.TestCase):
             })""")
         self.assertEqual(places, [800e6, 800e6])
 
+    def test_a_decoder_is_flushed_only_by_an_absence_after_its_newest_frame(self) -> None:
+        flushes = self.browser.execute_async_script("""
+            Promise.all([import('./feed.js'), import('./decoder.js')]).then(([{Feed}, {Decoder}]) => {
+              arguments[0]([150, 250].map((time) => {
+                const feed = new Feed('a', true, 0);
+                for (const its of [100, 200]) feed.take({time: its, head: {}, data: new Uint8Array()});
+                feed.take({time, head: {trouble: 'late'}});
+                let count = 0;
+                Object.assign(new Decoder(feed), {next: feed.end, flush: () => count++}).pump();
+                return count;
+              }));
+            })""")
+        self.assertEqual(flushes, [0, 1])
+
     def test_escape_does_not_close_the_sign_in(self) -> None:
         wait_until(self.browser.find_element(By.ID, "password").is_displayed, "it asks for the password")
         for _ in range(3):

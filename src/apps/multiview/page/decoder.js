@@ -135,7 +135,7 @@ export class Decoder {
       if (!feed.request.full) this.flush();
     }
     // With B-frames, a codec keeps the last pictures until it is told that no more will follow.
-    if (this.next === feed.end && feed.troubleAt(Infinity)) this.flush();
+    if (this.next === feed.end && feed.endsInAbsence) this.flush();
   }
 
   flush() {

@@ -97,6 +97,12 @@ export class Feed {
     return last.time > frame.time || frame.number < last.framesBefore ? last : undefined;
   }
 
+  // One that is dated among its frames may be over, and a decoder that was flushed for it would skip the next.
+  get endsInAbsence() {
+    const last = latest(this.troubles, Infinity);
+    return last !== undefined && last.trouble !== '' && last.time > (this.frameAt(Infinity)?.time ?? -1);
+  }
+
   // Why there is no picture then, or ''.
   /** @param {number} time */
   troubleAt(time) {
