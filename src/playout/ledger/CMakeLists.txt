@@ -1,0 +1,1 @@
+framealign_part(ledger fa_cluster fa_clock)

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/core/host.h"
+#include "base/wire/reports.h"
+#include "playout/ledger/listing.h"
+#include "time/clock/cluster_clock.h"
+
+namespace framealign {
+
+struct LedgerOptions {
+  std::string name = "reader";
+  std::vector<Address> nodes;  // any of them leads to the rest
+  bool replay = false;         // its fetches give way to recorders' as well as to live frames
+  ClockOptions clock{.coarse = true};
+};
+
+// Says what the cluster has, and fetches it by position. It decides nothing from silence, and gives nothing up.
+// Callbacks come from the host's loop, never from inside a call, and must not destroy the reader.
+class LedgerReader {
+ public:
+  using Fetched = std::function<void(std::vector<Entry>)>;
+
+  // `on_change` follows each change of the listing, the view or the problem.
+  static Result<std::unique_ptr<LedgerReader>> open(Host& host, LedgerOptions options, std::function<void()> on_change);
+  virtual ~LedgerReader() = default;
+
+  // Replaces the query. The listing is not ready until the nodes have answered it, and then follows the show.
+  virtual void list(LedgerQuery query) = 0;
+  virtual const Listing& listing() const = 0;
+
+  // `done` is called once, with intact entries in decode order. It lacks those that no node that answers could give,
+  // and the listing then no longer calls them held. Earlier fetches go first. The entries gather in memory, so ask
+  // for a few megabytes in each, and keep some tens of megabytes open to fill a fast link.
+  virtual void fetch(const std::string& camera, Range entries, Fetched done) = 0;
+
+  virtual void set_replay(bool replay) = 0;
+  virtual void report(const OutputReport& report) = 0;  // to status
+
+  virtual std::optional<ClockReading> now() const = 0;
+  virtual const View& view() const = 0;
+  virtual uint64_t cluster() const = 0;  // 0 while no node answers
+  // Whether the cluster is that one, or has adopted its history. Empty until enough nodes have answered.
+  virtual std::optional<bool> continues(uint64_t cluster) const = 0;
+  virtual std::string problem() const = 0;  // empty, or why no node can be used, such as a refused key
+};
+
+}  // namespace framealign

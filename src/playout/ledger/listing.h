@@ -1,0 +1,104 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/wire/range_set.h"
+
+namespace framealign {
+
+// A camera has a set of runs, and only a run is a log.
+struct RunKey {
+  std::string camera;
+  RunId run = 0;
+  FRAMEALIGN_FIELDS(camera, run)
+  auto operator<=>(const RunKey&) const = default;
+};
+
+// Time only picks where each run begins and ends. From there on, what is owed goes by position.
+struct LedgerQuery {
+  std::vector<std::string> cameras;  // names or patterns
+  ClusterTime from{};
+  ClusterTime to = ClusterTime::max();
+  bool from_keyframe = true;  // a run begins at its last keyframe before `from`, or else at its last bundle before it
+  std::map<RunKey, uint64_t> places;  // these runs are listed from these indexes, whatever their times
+};
+
+enum class Standing : uint8_t {
+  held,         // a node that answers has it on disk, so it can be fetched
+  pending,      // its source is open, and has yet to save it
+  unavailable,  // no node that answers has it, and nothing proves that it is gone
+  dropped,      // its agent's spool overflowed
+  expired,      // the rings have overwritten it
+  lost,         // its source will never send it, and every member has said that it lacks it
+};
+// Nothing more is to be waited for. It may still become `held`, if a disk that was given up comes back.
+constexpr bool is_gone(Standing standing) { return standing >= Standing::dropped; }
+
+// Indexes [first, end) of a run.
+struct Stretch {
+  static constexpr uint64_t kToEndOfRun = UINT64_MAX;  // nobody knows how many entries there are, if any
+  uint64_t first = 0;
+  uint64_t end = 0;
+  Standing standing = Standing::held;
+  ClusterTime earliest{};  // its entries' bundle times lie within these, which are loose unless it is held
+  ClusterTime latest = ClusterTime::max();
+  bool operator==(const Stretch&) const = default;
+};
+
+// The part of a run that the query takes in. Its last entry may be of the kind `end`, which is no frame.
+struct ListedRun {
+  uint64_t source = 0;  // 0 if no manifest lists it
+  bool on_air = true;   // live outputs could follow it
+  Position follows;     // unless its run is 0: this run carries on the stream whose last frame is there
+  // They follow each other without holes, and neighbours differ in standing. While more may come, the last is pending
+  // or unavailable to the end of the run. The first index may rise as the entries around `from` turn up. There is at
+  // least one, and they may reach a little past `to`.
+  std::vector<Stretch> stretches;
+  uint32_t usual_entry_bytes = 0;  // for sizing fetches
+  bool operator==(const ListedRun&) const = default;
+
+  uint64_t first() const { return stretches.front().first; }
+  // The one that has this index, or null.
+  const Stretch* stretch_at(uint64_t index) const {
+    for (const Stretch& stretch : stretches) {
+      if (stretch.first <= index && index < stretch.end) return &stretch;
+    }
+    return nullptr;
+  }
+};
+
+// One process of an agent.
+struct ListedSource {
+  std::string machine;
+  bool closed = false;               // it will list and save nothing more
+  bool heard = false;                // by some node that answers
+  ClusterTime through{};             // every frame that it captured before this is listed
+  std::vector<std::string> cameras;  // those of the query's that it has had
+  bool matters = false;              // it has had one of them, or could begin one that no other source has
+  bool operator==(const ListedSource&) const = default;
+};
+
+// What exists, as far as the nodes that answer can tell.
+struct Listing {
+  // Each member has answered this query, or has had its chance. Until then the rest is empty.
+  bool ready = false;
+  std::map<RunKey, ListedRun> runs;
+  std::map<uint64_t, ListedSource> sources;  // by id
+  std::vector<std::string> silent_members;   // they do not answer, or cannot yet say all that they hold
+  std::vector<std::string> forbidden;        // the query's names that this key may not watch
+  // No further run, and no further entry of a listed run, can be from before this. It is zero while so many members
+  // are silent that a whole source could be unknown. A silent source that matters holds it back.
+  ClusterTime through{};
+  ClusterTime heard_through{};  // the same, were the silent sources closed
+
+  // To tell a user what does exist, whatever the query.
+  std::vector<std::string> known_cameras;  // that this key may watch
+  ClusterTime horizon{};                   // frames up to here may have been overwritten
+  ClusterTime oldest{};                    // the oldest frame that is held; zero if there is none
+};
+
+}  // namespace framealign
