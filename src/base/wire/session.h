@@ -80,6 +80,11 @@ enum class MessageType : uint8_t {
   // `route` and a router (route_messages.h).
   route_request = 112,
   route_answer = 113,
+  // A recorder's hold (hold.h).
+  ask_hold = 160,
+  hold_answer = 161,
+  put_hold = 162,
+  hold_receipt = 163,
 };
 
 enum class Purpose : uint8_t {

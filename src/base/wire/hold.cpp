@@ -1,0 +1,56 @@
+#include "base/wire/hold.h"
+
+#include <algorithm>
+
+#include "base/core/limits.h"
+#include "base/core/name_pattern.h"
+
+namespace framealign {
+
+HoldId show_hold_id(std::string_view machine, std::string_view name) {
+  return hash_of(bytes_of(name), hash_of(bytes_of(machine))) | 1;
+}
+
+std::string_view name_of(Loss loss) {
+  return loss == Loss::dropped ? "dropped" : loss == Loss::expired ? "expired" : "lost";
+}
+
+RangeSet HeldCamera::settled() const {
+  RangeSet settled;
+  for (const Range& range : kept) settled.add(range);
+  for (const MissedRange& range : missed) settled.add(range.entries);
+  return settled;
+}
+
+bool Hold::covers(const std::string& camera) const {
+  const auto selects_it = [&](const std::string& each) { return selects(each, camera); };
+  const auto allows_it = [&](const std::string& pattern) { return ::fnmatch(pattern.c_str(), camera.c_str(), 0) == 0; };
+  return std::ranges::any_of(cameras, selects_it) && std::ranges::any_of(key_cameras, allows_it);
+}
+
+const HeldCamera* Hold::progress_of(const std::string& camera) const {
+  const auto found = std::ranges::lower_bound(progress, camera, {}, &HeldCamera::name);
+  return found != progress.end() && found->name == camera ? &*found : nullptr;
+}
+
+Result<> Hold::check() const {
+  if (id == 0 || version == 0 || version >= uint64_t{1} << 63) return failure("a hold needs an id and a version");
+  if (auto valid = check_name(name); !valid) return failure("the hold's name: {}", valid.error());
+  if (state > HoldState::released) return failure("hold {} has an unknown state", name);
+  if (!plausible_time(from) || (to != kOpenEnded && !plausible_time(to)))
+    return failure("hold {} has an impossible time", name);
+  if (std::max({cameras.size(), progress.size(), key_cameras.size()}) > kMaxCamerasPerOutput)
+    return failure("hold {} has over {} cameras", name, kMaxCamerasPerOutput);
+  if (std::ranges::adjacent_find(progress, std::ranges::greater_equal(), &HeldCamera::name) != progress.end())
+    return failure("hold {} lists its cameras out of order", name);
+  for (const HeldCamera& camera : progress) {
+    if (auto valid = check_name(camera.name); !valid) return failure("a camera of hold {}: {}", name, valid.error());
+    const auto is_bad = [](const MissedRange& range) {
+      return range.loss > Loss::lost || range.entries.first > range.entries.end;
+    };
+    if (std::ranges::any_of(camera.missed, is_bad)) return failure("hold {} has an impossible loss", name);
+  }
+  return {};
+}
+
+}  // namespace framealign

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/wire/range_set.h"
+#include "base/wire/session.h"
+
+// A hold tells the nodes what a recording still lacks. Its messages go on a link opened with Purpose::control.
+namespace framealign {
+
+using HoldId = uint64_t;  // 0 is none
+
+// Of the recording that a show file gives that name on that machine. Any other recording picks a random id.
+HoldId show_hold_id(std::string_view machine, std::string_view name);
+
+enum class HoldState : uint8_t {
+  expected = 0,  // a gateway has registered it, and its recorder has yet to speak
+  recording = 1,
+  complete = 2,  // it has an end, and its recorder has all that will ever exist up to there
+  given_up = 3,  // by an operator; its recorder's next word overrules that
+  released = 4,  // its author wants nothing more, as when a library's output closes
+};
+
+enum class Loss : uint8_t { dropped = 0, expired = 1, lost = 2 };
+std::string_view name_of(Loss loss);
+
+struct MissedRange {
+  Range entries;
+  Loss loss = Loss::lost;
+  FRAMEALIGN_FIELDS(entries, loss)
+  bool operator==(const MissedRange&) const = default;
+};
+
+struct HeldCamera {
+  std::string name;
+  std::vector<Range> kept;          // safe on the recorder's disk, or no part of the recording
+  std::vector<MissedRange> missed;  // wanted, and gone for good
+  FRAMEALIGN_FIELDS(name, kept, missed)
+  bool operator==(const HeldCamera&) const = default;
+
+  RangeSet settled() const;  // both
+};
+
+// It has one author at a time, and the highest version wins. An old copy only makes a node keep more.
+struct Hold {
+  static constexpr ClusterTime kOpenEnded = ClusterTime::max();
+
+  HoldId id = 0;
+  uint64_t version = 0;
+  std::string name;                  // the recording's, as status shows it
+  std::vector<std::string> cameras;  // names or patterns, sound included
+  ClusterTime from{};
+  ClusterTime to = kOpenEnded;
+  HoldState state = HoldState::recording;
+  std::vector<HeldCamera> progress;  // by name; a camera that is not here has kept nothing
+  // The node sets these two from the author's key, whatever the author says.
+  std::string key_name;
+  std::vector<std::string> key_cameras{"*"};
+  FRAMEALIGN_FIELDS(id, version, name, cameras, from, to, state, progress, key_name, key_cameras)
+  bool operator==(const Hold&) const = default;
+
+  bool is_open() const { return state == HoldState::expected || state == HoldState::recording; }
+  bool covers(const std::string& camera) const;
+  bool overlaps(ClusterTime earliest, ClusterTime latest) const { return earliest <= to && from <= latest; }
+  const HeldCamera* progress_of(const std::string& camera) const;
+  Result<> check() const;  // that it is well formed
+};
+
+// HoldAnswer answers it.
+struct AskHold {
+  static constexpr auto kType = MessageType::ask_hold;
+  HoldId id = 0;
+  FRAMEALIGN_FIELDS(id)
+};
+
+struct HoldAnswer {
+  static constexpr auto kType = MessageType::hold_answer;
+  Hold hold;  // of version 0 if the node has none
+  FRAMEALIGN_FIELDS(hold)
+};
+
+// HoldReceipt answers it.
+struct PutHold {
+  static constexpr auto kType = MessageType::put_hold;
+  Hold hold;
+  FRAMEALIGN_FIELDS(hold)
+};
+
+struct HoldReceipt {
+  static constexpr auto kType = MessageType::hold_receipt;
+  static constexpr Duration kNoEndInSight = Duration::max();
+  HoldId id = 0;
+  uint64_t version = 0;                // the node's; if it is not the author's, the author must go above it
+  uint64_t version_on_disk = 0;        // a receipt is sent again once this has caught up
+  Duration time_left = kNoEndInSight;  // until this node's disk is full, and it overwrites what the hold lacks
+  std::string refusal;                 // empty if it was taken
+  FRAMEALIGN_FIELDS(id, version, version_on_disk, time_left, refusal)
+};
+
+}  // namespace framealign

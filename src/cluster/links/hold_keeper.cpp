@@ -1,0 +1,129 @@
+#include "cluster/links/hold_keeper.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "cluster/links/placement.h"
+
+namespace framealign {
+namespace {
+
+bool has_same_terms(const Hold& one, const Hold& other) {
+  return std::tie(one.cameras, one.from, one.to, one.state) ==
+         std::tie(other.cameras, other.from, other.to, other.state);
+}
+
+}  // namespace
+
+HoldKeeper::Holder::Holder(HoldKeeper& owner, const Address& address)
+    : NodeLink(owner.host_, address, owner.hello_), owner_(owner) {}
+
+void HoldKeeper::Holder::on_up() {
+  version_sent = 0;
+  receipt.reset();
+  send(AskHold{owner_.id_});
+}
+
+Result<> HoldKeeper::Holder::handle(Message& message) {
+  return wire::dispatch<Heartbeat, HoldAnswer, HoldReceipt>(message, [this]<class T>(T& body) -> Result<> {
+    if constexpr (std::is_same_v<T, HoldAnswer>) {
+      has_answered = true;
+      if (body.hold.version == 0) return {};
+      return body.hold.check().map([&] { owner_.note_earlier(std::move(body.hold)); });
+    } else if constexpr (std::is_same_v<T, HoldReceipt>) {
+      if (body.version > version_sent) owner_.go_above(body.version);
+      receipt = std::move(body);
+    }
+    return {};
+  });
+}
+
+HoldKeeper::HoldKeeper(Host& host, HoldId id, std::string name)
+    : host_(host),
+      id_(id),
+      hello_{.purpose = Purpose::control, .name = std::move(name), .instance = host.random()},
+      holders_([this](const Address& address) { return std::make_unique<Holder>(*this, address); }) {}
+
+void HoldKeeper::maintain(const View& view) {
+  holders_.follow(view);
+  holders_.maintain(host_.now());
+  for (const Member& member : view.members) holders_.to(member);
+  send_latest();
+}
+
+void HoldKeeper::note_earlier(Hold hold) {
+  if (latest_ && hold == *latest_) return;
+  const uint64_t version = hold.version;
+  if (!latest_ && (!earlier_ || version > earlier_->version)) earlier_ = std::move(hold);
+  go_above(version);
+}
+
+// A former process or an operator has used that version.
+void HoldKeeper::go_above(uint64_t version) {
+  highest_version_ = std::max(highest_version_, version);
+  if (latest_ && latest_->version <= version) latest_->version = ++highest_version_;
+}
+
+bool HoldKeeper::knows_earlier_word() const {
+  const auto is_unheard = [this](const Member& member) {
+    const Holder* holder = holders_.find(member.name);
+    return holder == nullptr || !holder->has_answered;
+  };
+  const auto is_awaited = [&](const Member& member) {
+    const Holder* holder = holders_.find(member.name);
+    return is_unheard(member) && (holder == nullptr || holder->up());
+  };
+  const std::vector<Member>& members = holders_.members();
+  return std::cmp_less(std::ranges::count_if(members, is_unheard), std::min(members.size(), size_t{kCopies})) &&
+         std::ranges::none_of(members, is_awaited);
+}
+
+void HoldKeeper::publish(Hold hold) {
+  hold.id = id_;
+  hold.name = hello_.name;
+  hold.version = latest_ ? latest_->version : 0;
+  std::ranges::sort(hold.progress, {}, &HeldCamera::name);
+  waiting_.reset();
+  if (hold != latest_) waiting_ = std::move(hold);
+  send_latest();
+}
+
+void HoldKeeper::send_latest() {
+  if (waiting_ && (!latest_ || !has_same_terms(*waiting_, *latest_) || host_.now() >= next_progress_at_)) {
+    next_progress_at_ = host_.now() + kProgressInterval;
+    latest_ = std::exchange(waiting_, std::nullopt);
+    latest_->version = ++highest_version_;
+  }
+  if (!latest_) return;
+  for (const auto& [member, holder] : holders_) {
+    if (holder->up() && std::exchange(holder->version_sent, latest_->version) != latest_->version)
+      holder->send(PutHold{*latest_});
+  }
+}
+
+bool HoldKeeper::is_stored() const {
+  if (!latest_ || waiting_) return false;
+  const auto has_it = [this](const auto& item) {
+    const std::optional<HoldReceipt>& receipt = item.second->receipt;
+    return receipt && receipt->refusal.empty() && receipt->version_on_disk == latest_->version;
+  };
+  return std::cmp_greater_equal(std::count_if(holders_.begin(), holders_.end(), has_it),
+                                std::clamp(holders_.members().size(), size_t{1}, size_t{kCopies}));
+}
+
+std::optional<Duration> HoldKeeper::time_left() const {
+  Duration least = HoldReceipt::kNoEndInSight;
+  for (const auto& [member, holder] : holders_) {
+    if (holder->up() && holder->receipt) least = std::min(least, holder->receipt->time_left);
+  }
+  return least == HoldReceipt::kNoEndInSight ? std::nullopt : std::optional(least);
+}
+
+std::string HoldKeeper::refusal() const {
+  for (const auto& [member, holder] : holders_) {
+    if (holder->receipt && !holder->receipt->refusal.empty()) return holder->receipt->refusal;
+  }
+  return {};
+}
+
+}  // namespace framealign

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/wire/hold.h"
+#include "cluster/links/member_links.h"
+#include "cluster/links/node_link.h"
+
+namespace framealign {
+
+// The author's side of one hold. It tells every member the latest, again after each failure, and numbers the versions.
+// Destroying it leaves the hold as it is: only a last `publish` of another state ends one.
+class HoldKeeper {
+ public:
+  static constexpr Duration kProgressInterval = 1s;  // the most often that it sends a hold whose terms are unchanged
+
+  HoldKeeper(Host& host, HoldId id, std::string name);
+
+  void maintain(const View& view);  // call it a few times a second
+
+  // All members that answer have said what they had under this id, and they are enough to include one of any two.
+  bool knows_earlier_word() const;
+  // The latest of that, such as the start that a gateway registered.
+  const std::optional<Hold>& earlier_word() const { return earlier_; }
+
+  // Its id, version and name are filled in. Call it as often as you like, but list only what a crash cannot take back.
+  void publish(Hold hold);
+  // Two members have what was last published on their disks, or the only member has.
+  bool is_stored() const;
+  // Until the first node overwrites what the hold lacks. Empty while none expects to.
+  std::optional<Duration> time_left() const;
+  std::string refusal() const;  // empty, or why a node will not take it
+
+ private:
+  class Holder : public NodeLink {
+   public:
+    Holder(HoldKeeper& owner, const Address& address);
+    bool has_answered = false;  // with its earlier word
+    uint64_t version_sent = 0;  // on this connection
+    std::optional<HoldReceipt> receipt;
+
+   private:
+    void on_up() override;
+    Result<> handle(Message& message) override;
+    HoldKeeper& owner_;
+  };
+
+  void note_earlier(Hold hold);
+  void go_above(uint64_t version);
+  void send_latest();
+
+  Host& host_;
+  HoldId id_;
+  Hello hello_;
+  std::optional<Hold> earlier_;
+  std::optional<Hold> latest_;   // with the version under which it is being sent
+  std::optional<Hold> waiting_;  // for kProgressInterval to pass
+  uint64_t highest_version_ = 0;
+  MachineTime next_progress_at_{};
+  MemberLinks<Holder> holders_;
+};
+
+}  // namespace framealign
