@@ -80,6 +80,11 @@ enum class MessageType : uint8_t {
   // `route` and a router (route_messages.h).
   route_request = 112,
   route_answer = 113,
+  // The catalog (manifest.h).
+  catalog_news = 128,
+  follow_catalog = 129,
+  catalog_kept = 130,
+  called_closed = 131,
   // A recorder's hold (hold.h).
   ask_hold = 160,
   hold_answer = 161,

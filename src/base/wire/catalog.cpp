@@ -1,0 +1,259 @@
+#include "base/wire/catalog.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace framealign {
+namespace {
+
+template <class List>
+bool has(const List& list, uint64_t id) {
+  return std::ranges::find(list, id) != list.end();
+}
+
+template <class Map>
+void remove_from(Map& sets, SourceId source, uint64_t id) {
+  const auto found = sets.find(source);
+  if (found == sets.end()) return;
+  found->second.erase(id);
+  if (found->second.empty()) sets.erase(found);
+}
+
+const RunProgress* progress_of(const KnownSource& source, const ManifestRun& run) {
+  const auto found = std::ranges::find_if(source.watermark.progress, [&](const RunProgress& progress) {
+    return progress.run == run.run && progress.camera == run.camera;
+  });
+  return found == source.watermark.progress.end() ? nullptr : &*found;
+}
+
+// A spool's list only grows, so a successor's is longer than that of any source before it.
+auto seniority(const Manifest& manifest) { return std::pair(manifest.predecessors.size(), manifest.source); }
+
+}  // namespace
+
+Result<bool> Catalog::merge(const CatalogRecord& record) {
+  const auto [kind, author] = record.key;
+  if (record.version <= version_of(record.key)) return false;
+  if (record.body.size() > CatalogRecord::kMostBodyBytes) return failure("a record of {:x} is too large", author);
+  if (kind == RecordKind::manifest) {
+    std::optional<Manifest> manifest = body_of<Manifest>(record);
+    if (!manifest || !manifest->well_formed() || manifest->source != author || manifest->version != record.version)
+      return failure("the manifest of source {:x} is malformed", author);
+    KnownSource& source = sources_[author];
+    unindex(source);
+    source.manifest = std::move(*manifest);
+    index(source);
+  } else if (kind == RecordKind::source_closure) {
+    const std::optional<SourceClosure> closure = body_of<SourceClosure>(record);
+    if (!closure || closure->id != author || record.version != 1) return failure("closure {:x} is malformed", author);
+    closures_[closure->source].insert(author);
+  }
+  records_[record.key] = record;
+  ++revision_;
+  return true;
+}
+
+Result<bool> Catalog::merge(const Watermark& watermark, MachineTime now) {
+  if (!watermark.well_formed()) return failure("a watermark of source {:x} is malformed", watermark.source);
+  const auto found = sources_.find(watermark.source);
+  if (found == sources_.end()) return false;
+  KnownSource& source = found->second;
+  if (watermark.version > source.manifest.version || watermark.number <= source.watermark.number) return false;
+  source.watermark = watermark;
+  source.heard_at = now - watermark.age;
+  return true;
+}
+
+Result<bool> Catalog::merge(const CatalogNews& news, MachineTime now) {
+  Result<bool> outcome = false;
+  const auto add = [&](const Result<bool>& part) {
+    if (outcome && (!part || *part)) outcome = part;
+  };
+  for (const CatalogRecord& record : news.records) add(merge(record));
+  for (const Watermark& watermark : news.watermarks) add(merge(watermark, now));
+  return outcome;
+}
+
+void Catalog::forget(RecordKey key) {
+  const auto record = records_.extract(key);
+  if (!record) return;
+  ++revision_;
+  if (key.kind == RecordKind::manifest) {
+    unindex(sources_.at(key.author));
+    sources_.erase(key.author);
+  } else if (key.kind == RecordKind::source_closure) {
+    remove_from(closures_, body_of<SourceClosure>(record.mapped()).value_or(SourceClosure{}).source, key.author);
+  }
+}
+
+void Catalog::index(const KnownSource& source) {
+  for (const ManifestRun& run : source.manifest.runs) listings_[run.camera][run.run].push_back({&source, &run});
+  for (const SourceId earlier : source.manifest.predecessors) heirs_[earlier].insert(source.manifest.source);
+}
+
+void Catalog::unindex(const KnownSource& source) {
+  for (const ManifestRun& run : source.manifest.runs) {
+    ListingsByRun& by_run = listings_.at(run.camera);
+    std::vector<Listing>& listings = by_run.at(run.run);
+    std::erase_if(listings, [&](const Listing& listing) { return listing.run == &run; });
+    if (listings.empty()) by_run.erase(run.run);
+    if (by_run.empty()) listings_.erase(run.camera);
+  }
+  for (const SourceId earlier : source.manifest.predecessors) remove_from(heirs_, earlier, source.manifest.source);
+}
+
+std::vector<const CatalogRecord*> Catalog::records_of(RecordKind kind) const {
+  std::vector<const CatalogRecord*> found;
+  for (auto next = records_.lower_bound({kind, 0}); next != records_.end() && next->first.kind == kind; ++next)
+    found.push_back(&next->second);
+  return found;
+}
+
+uint64_t Catalog::version_of(RecordKey key) const {
+  const auto found = records_.find(key);
+  return found == records_.end() ? 0 : found->second.version;
+}
+
+std::vector<RecordVersion> Catalog::versions() const {
+  std::vector<RecordVersion> versions;
+  versions.reserve(records_.size());
+  for (const auto& [key, record] : records_) versions.push_back({key, record.version});
+  return versions;
+}
+
+std::vector<uint64_t> Catalog::closers_of(SourceId source) const {
+  std::vector<uint64_t> closers;
+  if (const auto heirs = heirs_.find(source); heirs != heirs_.end()) {
+    for (const SourceId heir : heirs->second) {
+      if (heir != source && sources_.at(heir).manifest.predecessors_listed) closers.push_back(heir);
+    }
+  }
+  if (const auto closures = closures_.find(source); closures != closures_.end())
+    closers.insert(closers.end(), closures->second.begin(), closures->second.end());
+  if (const auto known = sources_.find(source); known != sources_.end())
+    std::erase_if(closers, [&](uint64_t closer) { return has(known->second.manifest.outlived, closer); });
+  return closers;
+}
+
+SourceState Catalog::state_of(SourceId source) const {
+  const auto known = sources_.find(source);
+  if (known != sources_.end() && known->second.manifest.said_goodbye) return SourceState::said_goodbye;
+  const std::vector<uint64_t> closers = closers_of(source);
+  if (closers.empty()) return SourceState::open;
+  return sources_.contains(closers.front()) ? SourceState::succeeded : SourceState::closed_by_operator;
+}
+
+ClusterTime Catalog::through(SourceId source) const {
+  if (!is_open(source)) return ClusterTime::max();
+  const auto known = sources_.find(source);
+  if (known == sources_.end()) return {};
+  return known->second.watermark.through;
+}
+
+Duration Catalog::silence(SourceId source, MachineTime now) const {
+  const auto known = sources_.find(source);
+  if (known == sources_.end()) return Duration::max();
+  const std::optional<MachineTime> heard_at = known->second.heard_at;
+  return heard_at ? now - *heard_at : Duration::max();
+}
+
+std::optional<SourceId> Catalog::successor_of(SourceId source) const {
+  const auto heirs = heirs_.find(source);
+  if (heirs == heirs_.end()) return std::nullopt;
+  const auto known = sources_.find(source);
+  const Manifest* last = nullptr;
+  for (const SourceId heir : heirs->second) {
+    if (heir == source || (known != sources_.end() && has(known->second.manifest.outlived, heir))) continue;
+    const Manifest& manifest = sources_.at(heir).manifest;
+    if (last == nullptr || seniority(manifest) > seniority(*last)) last = &manifest;
+  }
+  return last != nullptr ? std::optional(last->source) : std::nullopt;
+}
+
+// For a run that was open when its source was closed.
+void Catalog::cut_short(RunStanding& standing) const {
+  ManifestRun& run = standing.listed;
+  run.end = standing.entries;
+  run.cut_short = true;
+  for (const uint64_t closer : closers_of(standing.source)) {
+    const auto successor = sources_.find(closer);
+    const ClusterTime began = successor != sources_.end() ? successor->second.manifest.began : ClusterTime{};
+    if (began > run.earliest && (run.latest == ClusterTime{} || began < run.latest)) run.latest = began;
+  }
+}
+
+RunStanding Catalog::standing_of(const std::vector<Listing>& listings) const {
+  const auto is_replaced = [&](const Listing& listing) {
+    const Manifest& own = listing.source->manifest;
+    return std::ranges::any_of(listings, [&](const Listing& other) {
+      const Manifest& later = other.source->manifest;
+      return seniority(later) > seniority(own) && has(later.predecessors, own.source) &&
+             !has(own.outlived, later.source);
+    });
+  };
+  RunStanding standing;
+  const Listing* speaker = nullptr;
+  for (const Listing& listing : listings) {
+    const ManifestRun& run = *listing.run;
+    const RunProgress* progress = progress_of(*listing.source, run);
+    const uint64_t counted = progress != nullptr ? progress->entries : 0;
+    const uint64_t entries = run.open() ? counted : run.end;
+    standing.entries = std::max(standing.entries, entries);
+    standing.logs.push_back(log_name(run));
+    if (is_replaced(listing)) continue;
+    // Of a source and its clone, the one that began the run knows more of it.
+    if (speaker == nullptr || seniority(listing.source->manifest) < seniority(speaker->source->manifest))
+      speaker = &listing;
+    if (run.saved || !is_open(listing.source->manifest.source)) continue;
+    standing.may_grow |= run.open();
+    standing.to_come.add({run.run, counted, entries});
+    if (progress == nullptr) continue;
+    for (const Range& unsaved : progress->unsaved) standing.to_come.add(unsaved);
+  }
+  invariant(speaker != nullptr);
+  standing.listed = *speaker->run;
+  standing.source = speaker->source->manifest.source;
+  for (const Listing& listing : listings) {
+    for (const Range& dropped : listing.run->dropped) standing.to_come.remove(dropped);
+    if (&listing == speaker) continue;
+    // A successor knows only the part of the run that was in the spool.
+    const ManifestRun& other = *listing.run;
+    ManifestRun& listed = standing.listed;
+    listed.earliest = std::min(listed.earliest, other.earliest);
+    listed.on_air |= other.on_air;
+    listed.follows = std::max(listed.follows, other.follows);
+    listed.dropped.insert(listed.dropped.end(), other.dropped.begin(), other.dropped.end());
+  }
+  if (standing.listed.open() && !standing.may_grow) cut_short(standing);
+  std::ranges::sort(standing.listed.dropped, {}, &Range::start);
+  std::ranges::sort(standing.logs);
+  standing.logs.erase(std::ranges::unique(standing.logs).begin(), standing.logs.end());
+  return standing;
+}
+
+std::vector<RunStanding> Catalog::runs(const CameraFilter& wanted) const {
+  std::vector<RunStanding> found;
+  for (const auto& [camera, by_run] : listings_) {
+    if (!wanted(camera)) continue;
+    for (const auto& [run, listings] : by_run) found.push_back(standing_of(listings));
+  }
+  return found;
+}
+
+std::vector<RunStanding> Catalog::runs_of(const std::string& camera) const {
+  std::vector<RunStanding> found;
+  if (const auto by_run = listings_.find(camera); by_run != listings_.end()) {
+    for (const auto& [run, listings] : by_run->second) found.push_back(standing_of(listings));
+  }
+  return found;
+}
+
+std::optional<RunStanding> Catalog::run(const std::string& camera, RunId run) const {
+  const auto by_run = listings_.find(camera);
+  if (by_run == listings_.end()) return std::nullopt;
+  const auto listings = by_run->second.find(run);
+  if (listings == by_run->second.end()) return std::nullopt;
+  return standing_of(listings->second);
+}
+
+}  // namespace framealign

@@ -1,0 +1,65 @@
+#include "base/wire/manifest.h"
+
+#include <algorithm>
+
+namespace framealign {
+namespace {
+
+// No camera's name can hold a control character.
+constexpr char kOffAirSeparator = '\x1f';
+constexpr size_t kRunDigits = 16;
+constexpr uint64_t kMostEntries = uint64_t{1} << 48;
+
+bool is_run(RunId run) { return run > 0 && run < uint64_t{1} << 63; }
+
+bool are_ranges_of(RunId run, const std::vector<Range>& ranges, size_t most) {
+  return ranges.size() <= most && std::ranges::all_of(ranges, [&](const Range& range) {
+           return range.run == run && range.first < range.end && range.end <= kMostEntries;
+         });
+}
+
+bool is_well_formed(const ManifestRun& run) {
+  return check_name(run.camera) && is_run(run.run) && plausible_time(run.earliest) && plausible_time(run.latest) &&
+         plausible_time(run.day.instant) && plausible_time(ClusterTime(run.day.wall.time_since_epoch())) &&
+         (run.open() ? !run.saved : run.end <= kMostEntries) && run.follows.index < kMostEntries &&
+         are_ranges_of(run.run, run.dropped, ManifestRun::kMostDropped);
+}
+
+}  // namespace
+
+bool Manifest::well_formed() const {
+  return source != 0 && version != 0 && check_name(machine) && plausible_time(began) &&
+         plausible_time(unlisted_until) && std::ranges::all_of(runs, is_well_formed);
+}
+
+bool Watermark::well_formed() const {
+  return plausible_time(through) && plausible_time(ClusterTime(age)) &&
+         std::ranges::all_of(progress, [](const RunProgress& run) {
+           return run.entries <= kMostEntries && are_ranges_of(run.run, run.unsaved, RunProgress::kMostUnsaved);
+         });
+}
+
+CatalogRecord record_of(const Manifest& manifest) {
+  return make_record({RecordKind::manifest, manifest.source}, manifest.version, manifest);
+}
+
+CatalogRecord record_of(const SourceClosure& closure) {
+  return make_record({RecordKind::source_closure, closure.id}, 1, closure);
+}
+
+std::string log_name(const std::string& camera, RunId run, bool on_air) {
+  return on_air ? camera : fmt::format("{}{}{:0{}x}", camera, kOffAirSeparator, run, kRunDigits);
+}
+
+std::string_view camera_of_log(std::string_view log) { return log.substr(0, log.find(kOffAirSeparator)); }
+
+Result<> check_log_name(std::string_view log) {
+  const std::string_view camera = camera_of_log(log);
+  if (camera.size() == log.size()) return check_name(log);
+  const std::string_view run = log.substr(camera.size() + 1);
+  if (run.size() != kRunDigits || run.find_first_not_of("0123456789abcdef") != std::string_view::npos)
+    return failure("a name cannot hold control characters");
+  return check_name(camera);
+}
+
+}  // namespace framealign

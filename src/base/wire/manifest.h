@@ -1,0 +1,186 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/wire/range_set.h"
+#include "base/wire/session.h"
+
+// What agents say exists, and how it travels. Each record has one author and a version, so the highest version wins,
+// and an old copy is less useful but never false. `Catalog` applies the rules.
+namespace framealign {
+
+// A source is one process of an agent. Its id is random, and is never 0.
+using SourceId = uint64_t;
+
+// The time of day at one instant of a run's headers, so that a run can be dated when its era has been forgotten.
+struct DayAnchor {
+  ClusterTime instant{};
+  WallTime wall{};  // zero if it is not known
+  FRAMEALIGN_FIELDS(instant, wall)
+  bool operator==(const DayAnchor&) const = default;
+};
+
+struct ManifestRun {
+  static constexpr uint64_t kOpen = UINT64_MAX;
+  static constexpr size_t kMostDropped = 256;
+
+  std::string camera;
+  RunId run = 0;
+  bool on_air = true;  // otherwise live outputs never follow it, and it has a log of its own: see log_name()
+  Position follows;    // the last frame of the run that this one goes on from without a break; run 0 if none
+  // Each frame was captured between these. They are zero while the agent has no cluster time to say that in.
+  ClusterTime earliest{};
+  ClusterTime latest{};  // also zero while the run is open
+  DayAnchor day;
+  uint64_t end = kOpen;        // how many entries it has, its `end` entry included
+  bool cut_short = false;      // its source died, so it has no such entry, and stores may hold some beyond `end`
+  bool saved = false;          // it has ended, and each entry has been acknowledged or dropped
+  std::vector<Range> dropped;  // by the agent, so they will never come; the first kMostDropped ranges
+  FRAMEALIGN_FIELDS(camera, run, on_air, follows, earliest, latest, day, end, cut_short, saved, dropped)
+  bool operator==(const ManifestRun&) const = default;
+
+  bool open() const { return end == kOpen; }
+  bool may_overlap(ClusterTime from, ClusterTime to) const {
+    return earliest <= to && (latest == ClusterTime{} || from <= latest);
+  }
+};
+
+// Changes when a run begins, ends or is saved, and not as frames flow.
+struct Manifest {
+  static constexpr size_t kMostSavedRuns = 1024;
+
+  SourceId source = 0;
+  uint64_t version = 0;  // from 1
+  std::string machine;   // the agent's name, for people
+  // The sources that had its spool before it, oldest first. It lists the runs of theirs that it finds there.
+  std::vector<SourceId> predecessors;
+  bool predecessors_listed = false;  // it has listed all that they left, and answers for it, which closes them
+  bool said_goodbye = false;         // all of its runs are saved, and it will begin no other
+  std::vector<uint64_t> outlived;    // the successors and closures that it has heard call it closed, while it ran
+  ClusterTime began{};               // no frame of a predecessor is later; zero while it has no cluster time
+  ClusterTime unlisted_until{};      // saved runs that ended by then may have been left out, to bound its size
+  std::vector<ManifestRun> runs;
+  FRAMEALIGN_FIELDS(source, version, machine, predecessors, predecessors_listed, said_goodbye, outlived, began,
+                    unlisted_until, runs)
+  bool operator==(const Manifest&) const = default;
+
+  bool well_formed() const;
+};
+
+// How far a run that is not yet `saved` has come.
+struct RunProgress {
+  static constexpr size_t kMostUnsaved = 16;
+
+  std::string camera;
+  RunId run = 0;
+  uint64_t entries = 0;        // so far
+  std::vector<Range> unsaved;  // of those. The last range may also cover saved ones, to bound their number.
+  FRAMEALIGN_FIELDS(camera, run, entries, unsaved)
+  bool operator==(const RunProgress&) const = default;
+};
+
+// A source sends one each second. Nodes keep the latest, in memory only.
+struct Watermark {
+  SourceId source = 0;
+  uint64_t version = 0;  // of the manifest that it goes with
+  uint64_t number = 0;   // counts the source's watermarks from 1
+  // Each frame that was captured before this is counted in `progress`, or is in a saved run. Zero says nothing.
+  // One that its encoder held for longer than encoders may is saved all the same, and is `late` at ordered outputs.
+  ClusterTime through{};
+  Duration age{};  // since the source sent it, as of when a node passes it on
+  std::vector<RunProgress> progress;
+  FRAMEALIGN_FIELDS(source, version, number, through, age, progress)
+  bool operator==(const Watermark&) const = default;
+
+  bool well_formed() const;
+};
+
+// An operator's word that a source is gone for good.
+struct SourceClosure {
+  uint64_t id = 0;  // random
+  SourceId source = 0;
+  FRAMEALIGN_FIELDS(id, source)
+};
+
+// Nodes keep and pass on the kinds that they do not know as well.
+enum class RecordKind : uint8_t { manifest = 1, source_closure = 2, hold = 3, hold_closure = 4 };
+
+struct RecordKey {
+  RecordKind kind = RecordKind::manifest;
+  uint64_t author = 0;  // a source, a closure's id or a recording's id
+  FRAMEALIGN_FIELDS(kind, author)
+  auto operator<=>(const RecordKey&) const = default;
+};
+
+struct RecordVersion {
+  RecordKey key;
+  uint64_t version = 0;
+  FRAMEALIGN_FIELDS(key, version)
+  bool operator==(const RecordVersion&) const = default;
+};
+
+struct CatalogRecord {
+  static constexpr size_t kMostBodyBytes = size_t{4} << 20;
+
+  RecordKey key;
+  uint64_t version = 0;  // from 1
+  std::string body;      // the encoding of what its kind names
+  FRAMEALIGN_FIELDS(key, version, body)
+  bool operator==(const CatalogRecord&) const = default;
+};
+
+template <class T>
+CatalogRecord make_record(RecordKey key, uint64_t version, const T& body) {
+  return {key, version, std::string(text_of(wire::encode(body)))};
+}
+template <class T>
+std::optional<T> body_of(const CatalogRecord& record) {
+  return wire::decode<T>(bytes_of(record.body));
+}
+CatalogRecord record_of(const Manifest& manifest);
+CatalogRecord record_of(const SourceClosure& closure);
+
+// To a node, from an author. From a node, to whoever follows its catalog. Records are applied before watermarks.
+struct CatalogNews {
+  static constexpr auto kType = MessageType::catalog_news;
+  std::vector<CatalogRecord> records;
+  std::vector<Watermark> watermarks;
+  uint64_t answers = 0;  // unless 0: the FollowCatalog whose answer this completes
+  FRAMEALIGN_FIELDS(records, watermarks, answers)
+};
+
+// Asks a node for all that it has beyond `known`, and then for each change. It may be repeated on one link.
+struct FollowCatalog {
+  static constexpr auto kType = MessageType::follow_catalog;
+  uint64_t number = 1;
+  std::vector<RecordKind> kinds;  // watermarks go with manifests
+  std::vector<RecordVersion> known;
+  FRAMEALIGN_FIELDS(number, kinds, known)
+};
+
+// To an author: these records of its CatalogNews, or later versions of them, are on the node's disk.
+struct CatalogKept {
+  static constexpr auto kType = MessageType::catalog_kept;
+  std::vector<RecordVersion> records;
+  FRAMEALIGN_FIELDS(records)
+};
+
+// To a source that a node hears, though these successors or closures call it closed. It adds them to `outlived`.
+struct CalledClosed {
+  static constexpr auto kType = MessageType::called_closed;
+  std::vector<uint64_t> by;
+  FRAMEALIGN_FIELDS(by)
+};
+
+// The name that stores know a run's log by, for Claim, Subscribe, Lookup and Survey. A store's index needs times that
+// rise with position, so a run that is off air has a log of its own. Placement and keys go by camera_of_log().
+std::string log_name(const std::string& camera, RunId run, bool on_air);
+inline std::string log_name(const ManifestRun& run) { return log_name(run.camera, run.run, run.on_air); }
+std::string_view camera_of_log(std::string_view log);
+inline bool is_off_air_log(std::string_view log) { return camera_of_log(log).size() != log.size(); }
+Result<> check_log_name(std::string_view log);
+
+}  // namespace framealign
