@@ -135,14 +135,30 @@ class ExtentReader {
   uint64_t staged_end_ = 0;
 };
 
+// XFS wants as much free space as a range is long, even where the file already has all of it. So a whole file is left
+// alone, and one that a copy has made sparse is filled in small steps. Returns an errno, or 0.
+int fill_holes(int file, uint64_t from, const struct stat& facts) {
+  constexpr uint64_t kStepBytes = uint64_t{8} << 20;
+  const auto size = static_cast<uint64_t>(facts.st_size);
+  if (facts.st_blocks * S_BLKSIZE >= facts.st_size) return 0;
+  int error = 0;
+  for (; from < size && error == 0; from += kStepBytes)
+    error = posix_fallocate(file, static_cast<off_t>(from), static_cast<off_t>(std::min(kStepBytes, size - from)));
+  return error;
+}
+
 // Where a file system cannot reserve space, the C library rewrites a byte of each block. So `from` must be past all
 // that is in use.
 Result<uint64_t> reserve(int file, const std::filesystem::path& path, uint64_t from, uint64_t wanted) {
-  const off_t old_size = lseek(file, 0, SEEK_END);
-  if (old_size < 0) return failure("cannot measure {}: {}", path.string(), errno_text());
-  const uint64_t size = block_floor(std::max(wanted, static_cast<uint64_t>(old_size)));
-  if (const int error = posix_fallocate(file, static_cast<off_t>(from), static_cast<off_t>(size - from)); error != 0) {
-    std::ignore = ftruncate(file, old_size);  // gives back only what the attempt took
+  struct stat old{};
+  if (fstat(file, &old) != 0) return failure("cannot measure {}: {}", path.string(), errno_text());
+  const uint64_t size = block_floor(std::max(wanted, static_cast<uint64_t>(old.st_size)));
+  const off_t new_from = std::max(old.st_size, static_cast<off_t>(from));
+  int error = fill_holes(file, from, old);
+  if (error == 0 && std::cmp_less(new_from, size))
+    error = posix_fallocate(file, new_from, static_cast<off_t>(size) - new_from);
+  if (error != 0) {
+    std::ignore = ftruncate(file, old.st_size);  // gives back only what the attempt took
     return failure("cannot reserve {} MiB for {}: {}", size >> 20, path.string(),
                    std::generic_category().message(error));
   }
