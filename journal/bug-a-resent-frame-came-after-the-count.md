@@ -15,19 +15,18 @@ That store vouches for what it held when a node first asks, and this node had as
 
 ## Fix
 
-None. It is open.
+A store that has just started vouches only for what it holds after 1.5 s, when no agent has such frames any more.
 
 ## Test
 
-`ready_with_every_disk_old`, which is expected to fail.
+The scenario `every-disk-returns-old-as-an-agent-resends`. Of 300 seeds, 132 had a ready node beside a single copy before the fix, and none after it.
 
 ## What was tried
 
-This was built, and cured it: a store that has just started vouches only for what it holds after 1.5 s, when no agent has such frames any more.
-It was undone, since `recorder-leaves-a-source-that-lacks-the-frame` then withheld frames and `thirty-nodes-on-busy-hosts` split exposures. That was not traced. Most likely the later start only changes their draws, and shows bugs that are open anyway.
+The fix was undone once, since `recorder-leaves-a-source-that-lacks-the-frame` then withheld frames and `thirty-nodes-on-busy-hosts` split exposures. The first of those fails on 10 of 40 other seeds without it too. One random stream drove the whole simulation, so a later start changed every draw. Both passed when the fix went in again.
 
 We first suspected the restored list of members, and then printed each disk's ranges. Having the agent send a second copy was dropped on paper: it would flood the survivors of a double failure, and could still come after the count.
 
 ## Cost
 
-Of the fix that was undone: No node is ready within 1.5 s of reading its ring, and a restart can take one round of repair more, which is a second.
+No node is ready within 1.5 s of reading its ring, and a restart can take one round of repair more, which is a second.

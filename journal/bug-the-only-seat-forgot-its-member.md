@@ -14,19 +14,18 @@ A node that knows no past waits until it has met every member. The seat had forg
 
 ## Fix
 
-None. It is open.
+Such a node must also have met some other node. Until then it is `catching_up`, carries a show, and status says to start or add one.
 
 ## Test
 
-`lone_seat_is_ready_without_its_member`, which is expected to fail.
+The scenario `only-seat-is-wiped-while-its-member-is-away`. About half of 300 seeds failed before the fix, and none after it.
 
 ## What was tried
 
-This was built, and cured it: Such a node must also have met some other node. Until then it is `catching_up`, carries a show, and status says to start or add one.
-It was left out, since a program that waits for `/readyz` of a cluster of one node would then wait for ever.
+The fix was left out at first, since a program that waits for `/readyz` of a new cluster of one node then waits for ever. But one node cannot save a frame, whether it is new or wiped, so "ready" was never true of it. Such a program can wait for `/healthz`.
 
 The rest was only on paper. An agent could tell the seat of the members that it last saw, but between shows none runs. Nothing else tells this seat from a new one.
 
 ## Cost
 
-Of the fix that was left out: A new cluster of one node is not ready until a second has joined. One that is upgraded stays ready. If every seat and every node that answers was wiped, an added node that is away is still forgotten.
+A new cluster of one node is not ready until a second has joined. One that is upgraded stays ready. If every seat and every node that answers was wiped, an added node that is away is still forgotten.

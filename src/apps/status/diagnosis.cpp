@@ -61,9 +61,12 @@ void diagnose_copies(const Overview& overview, ProblemList& problems) {
   }
 }
 
-void diagnose_serving(const NodeStatus& node, ProblemList& problems) {
+void diagnose_serving(const NodeStatus& node, bool is_alone, ProblemList& problems) {
   const std::string name = "node " + node.name;
-  if (node.state == NodeState::catching_up && node.store.catching_up_with == std::vector{node.name}) {
+  if (node.state == NodeState::catching_up && is_alone) {
+    problems.add(Severity::warning, "node_catching_up", name + " is not ready until it has met another node",
+                 "start the nodes that it had, or add one");
+  } else if (node.state == NodeState::catching_up && node.store.catching_up_with == std::vector{node.name}) {
     problems.add(Severity::warning, "node_catching_up",
                  name + " is checking its ring, and that its frames have second copies",
                  "stop no other node meanwhile");
@@ -113,7 +116,7 @@ void diagnose_node(const Overview& overview, const NodeStatus& node, ProblemList
              node.store.recovering ? "it is reading its ring" : "it is waiting for the cluster's time")
         .is_routine = true;
   } else {
-    diagnose_serving(node, problems);
+    diagnose_serving(node, overview.nodes.size() == 1, problems);
   }
 }
 

@@ -48,7 +48,8 @@ void CatchUp::ask() {
   witnesses_.maintain(host_.now());
   own_frames_copied_ = repair_.answer_newcomer(hello_.name, hello_.instance).all_copied;
   bool has_heard_all = view_.era > 0;
-  bool has_met_all = view_.era > 0;
+  // A cluster's only seat forgets its members with its disk, so it has met them all only once it has met another.
+  bool has_met_all = view_.era > 0 && view_.members.size() > 1;
   bool is_told_the_past = false;
   for (const Member& member : view_.members) {
     if (member.name == hello_.name) continue;
@@ -96,6 +97,7 @@ std::vector<std::string> CatchUp::awaited() const {
     const Witness* witness = witnesses_.find(member.name);
     return member.state != MemberState::absent && witness != nullptr && witness->answer.knows_no_past;
   };
+  if (facts_.get().knows_no_past && view_.members.size() == 1) return {hello_.name};
   return awaited(has_lost_history() || facts_.get().knows_no_past ||
                  std::ranges::any_of(view_.members, lacks_its_past));
 }

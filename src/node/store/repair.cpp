@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/core/limits.h"
 #include "cluster/links/placement.h"
 
 namespace framealign {
@@ -32,6 +33,7 @@ Repair::Repair(Host& host, Store& store, LastingFacts& facts, const View& view, 
       store_(store),
       view_(view),
       hello_{.purpose = Purpose::repair, .name = std::move(name), .instance = host.random()},
+      resending_ends_(host.now() + kMaxLiveAge),
       memory_(host, facts),
       links_([this](const Address& address) {
         return std::make_unique<RepairLink>(host_, store_, memory_, address, hello_);
@@ -76,8 +78,9 @@ CatchUpAnswer Repair::answer_newcomer(const std::string& name, uint64_t instance
   RepairLink* link = links_.find(name);
   const auto [place, is_new] = newcomers_.try_emplace(name);
   Newcomer& newcomer = place->second;
-  if (is_new || newcomer.instance != instance) {
-    if (link != nullptr) link->forget_any_process_but(instance);
+  const bool is_first_call = is_new || newcomer.instance != instance;
+  if (is_first_call && link != nullptr) link->forget_any_process_but(instance);
+  if (is_first_call || newcomer.asked_at < resending_ends_) {
     Entries owed;
     for (const StoredCamera& camera : store_.cameras()) {
       if (!camera.saved.empty()) owed[camera.id] = camera.saved;
@@ -85,7 +88,7 @@ CatchUpAnswer Repair::answer_newcomer(const std::string& name, uint64_t instance
     newcomer = {instance, host_.now(), owed.empty() ? std::nullopt : std::optional(std::move(owed))};
   }
   CatchUpAnswer answer = memory_.before(name, instance);
-  answer.all_copied = !newcomer.owed;
+  answer.all_copied = !newcomer.owed && newcomer.asked_at >= resending_ends_;
   answer.knows_no_past = memory_.knows_no_past();
   return answer;
 }

@@ -53,6 +53,8 @@ class Repair {
   Store& store_;
   const View& view_;
   Hello hello_;
+  // Until then an agent may bring it the last copy of a frame that was acknowledged before it started.
+  MachineTime resending_ends_;
   bool leaving_ = false;
   Census census_;
   PeerMemory memory_;
