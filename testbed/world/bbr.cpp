@@ -40,8 +40,9 @@ class RecentMost {
 
 class Bbr final : public CongestionControl {
  public:
-  Bbr(Scheduler& scheduler, TcpState& tcp)
+  Bbr(Scheduler& scheduler, Random& random, TcpState& tcp)
       : scheduler_(scheduler),
+        random_(random),
         tcp_(tcp),
         least_round_trip_(tcp.least_round_trip),
         least_seen_at_(scheduler.now()),
@@ -149,7 +150,7 @@ class Bbr final : public CongestionControl {
   // It begins anywhere in the cycle but at the low gain.
   void cruise() {
     mode_ = Mode::cruising;
-    phase_ = (2 + scheduler_.random() % (kGainCycle.size() - 1)) % kGainCycle.size();
+    phase_ = (2 + random_.below(kGainCycle.size() - 1)) % kGainCycle.size();
     phase_began_ = scheduler_.now();
   }
 
@@ -209,6 +210,7 @@ class Bbr final : public CongestionControl {
   }
 
   Scheduler& scheduler_;
+  Random& random_;
   TcpState& tcp_;
   Mode mode_ = Mode::starting;
   Duration least_round_trip_;
@@ -237,8 +239,8 @@ class Bbr final : public CongestionControl {
 
 }  // namespace
 
-std::unique_ptr<CongestionControl> make_bbr(Scheduler& scheduler, TcpState& tcp) {
-  return std::make_unique<Bbr>(scheduler, tcp);
+std::unique_ptr<CongestionControl> make_bbr(Scheduler& scheduler, Random& random, TcpState& tcp) {
+  return std::make_unique<Bbr>(scheduler, random, tcp);
 }
 
 }  // namespace framealign::sim

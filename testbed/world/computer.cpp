@@ -55,10 +55,14 @@ Address listening_key(const Address& address) {
 
 }  // namespace
 
-Process::Process(Computer& computer, std::string name, Identity identity)
-    : computer_(computer), clock_(computer.clock), name_(std::move(name)), identity_(std::move(identity)) {}
-
-uint64_t Process::random() { return computer_.world().scheduler().random(); }
+Process::Process(Computer& computer, std::string name, Identity identity, const Random& streams)
+    : computer_(computer),
+      clock_(computer.clock),
+      name_(std::move(name)),
+      identity_(std::move(identity)),
+      random_(streams.part("random")),
+      wake_order_(streams.part("wake")),
+      link_streams_(streams.part("links")) {}
 
 std::unique_ptr<Timer> Process::make_timer(std::function<void()> fire) {
   return std::make_unique<ClockTimer>(*this, std::move(fire));
@@ -95,7 +99,7 @@ void Process::pause() {
 void Process::resume() {
   if (state_ != RunState::paused) return;
   state_ = RunState::running;
-  computer_.world().scheduler().wake(state_);
+  computer_.world().scheduler().wake(state_, wake_order_);
 }
 
 void Process::end(bool tell_peers) {
@@ -106,16 +110,21 @@ void Process::end(bool tell_peers) {
 }
 
 Computer::Computer(World& world, std::string name, const ComputerOptions& options)
-    : clock(world.scheduler(), options.clock_reads, options.drift_ppm), world_(world), name_(std::move(name)) {}
+    : clock(world.scheduler(), options.clock_reads, options.drift_ppm),
+      world_(world),
+      name_(std::move(name)),
+      streams_(world.stream_for("computer " + name_)) {}
 
 Process& Computer::start_process(std::string name, Identity identity) {
   invariant(powered_);
   if (name.empty()) name = name_;
-  return *processes_.emplace_back(std::make_unique<Process>(*this, std::move(name), std::move(identity)));
+  const Random streams = streams_.part("process " + name, processes_started_[name]++);
+  return *processes_.emplace_back(std::make_unique<Process>(*this, std::move(name), std::move(identity), streams));
 }
 
 Drive& Computer::add_drive(uint64_t size) {
-  return *drives_.emplace_back(std::make_unique<Drive>(world_.scheduler(), size));
+  return *drives_.emplace_back(
+      std::make_unique<Drive>(world_.scheduler(), size, streams_.part("drive", drives_.size())));
 }
 
 void Computer::lose_power(const Process* spared) {
@@ -146,6 +155,12 @@ bool Computer::is_cut_from(const Computer& other) const {
     return !entry.second.one_way && (!entry.second.from || entry.second.from(*this));
   };
   return std::ranges::any_of(partitions_, stops_sending) || std::ranges::any_of(other.partitions_, stops_receiving);
+}
+
+Random& Computer::stream_for_datagrams(const Computer& to) {
+  const auto found = datagram_streams_.find(&to);
+  if (found != datagram_streams_.end()) return found->second;
+  return datagram_streams_.emplace(&to, streams_.part("datagrams to " + to.name())).first->second;
 }
 
 std::shared_ptr<Computer::Listening> Computer::listener_at(const Address& address) const {

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "base/core/host.h"
@@ -27,12 +28,12 @@ struct Traffic {
 // A running program: hand it to protocol logic as its Host.
 class Process final : public Host {
  public:
-  Process(Computer& computer, std::string name, Identity identity);
+  Process(Computer& computer, std::string name, Identity identity, const Random& streams);
 
   MachineTime now() const override { return clock_.now(); }
   WallTime wall_now() const override { return clock_.wall_now(); }
   Duration time_suspended() const override { return suspended; }
-  uint64_t random() override;
+  uint64_t random() override { return random_.next(); }
   std::unique_ptr<Timer> make_timer(std::function<void()> fire) override;
   std::unique_ptr<Link> connect(const Address& to, Link::Handler& handler) override;
   Result<std::unique_ptr<Listener>> listen(const Address& at, Listener::Accept accept) override;
@@ -58,7 +59,9 @@ class Process final : public Host {
 
  private:
   friend class Computer;
+  friend class Connection;
   void end(bool tell_peers);
+  Random stream_for_next_link(const Address& to) { return link_streams_.part(to.text(), links_opened_[to]++); }
 
   Computer& computer_;
   const Crystal& clock_;
@@ -66,6 +69,10 @@ class Process final : public Host {
   std::string name_;
   Identity identity_;
   std::vector<std::pair<Drive*, std::unique_ptr<Disk>>> disks_;
+  Random random_;
+  Random wake_order_;
+  const Random link_streams_;
+  std::map<Address, uint64_t> links_opened_;
 };
 
 struct ComputerOptions {
@@ -126,9 +133,13 @@ class Computer {
   };
   bool is_cut_from(const Computer& other) const;
   std::shared_ptr<Listening> listener_at(const Address& address) const;
+  Random& stream_for_datagrams(const Computer& to);
 
   World& world_;
   std::string name_;
+  const Random streams_;
+  std::map<std::string, uint64_t> processes_started_;  // by name
+  std::unordered_map<const Computer*, Random> datagram_streams_;
   bool powered_ = true;
   std::map<size_t, Partition> partitions_;
   size_t next_partition_ = 0;

@@ -47,8 +47,8 @@ class CongestionControl {
   virtual double pacing_rate() const = 0;  // packets a second; 0 sends as fast as the window allows
 };
 
-// `tcp` outlives them.
+// Their arguments outlive them.
 std::unique_ptr<CongestionControl> make_cubic(Scheduler& scheduler, TcpState& tcp);
-std::unique_ptr<CongestionControl> make_bbr(Scheduler& scheduler, TcpState& tcp);
+std::unique_ptr<CongestionControl> make_bbr(Scheduler& scheduler, Random& random, TcpState& tcp);
 
 }  // namespace framealign::sim

@@ -36,8 +36,8 @@ class Connection::Handle final : public Link {
   End& end_;
 };
 
-Connection::End::End(Connection& whole, Computer& here, Computer& there)
-    : connection(whole), incoming(there, here, *this), wake(here.world().scheduler(), *this) {}
+Connection::End::End(Connection& whole, Computer& here, Computer& there, const Random& random)
+    : connection(whole), incoming(there, here, *this, random), wake(here.world().scheduler(), *this) {}
 
 void Connection::End::on_readable() {
   if (gone) {
@@ -86,8 +86,9 @@ Connection::Connection(Process& client, Computer* server, Address to, Link::Hand
     : world_(client.computer().world()),
       server_computer_(server),
       to_(std::move(to)),
-      client_(*this, client.computer(), server != nullptr ? *server : client.computer()),
-      server_(*this, server != nullptr ? *server : client.computer(), client.computer()),
+      random_(client.stream_for_next_link(to_)),
+      client_(*this, client.computer(), server != nullptr ? *server : client.computer(), random_.part("to the client")),
+      server_(*this, server != nullptr ? *server : client.computer(), client.computer(), random_.part("to the server")),
       send_handshake_(world_.scheduler(), *this),
       finish_handshake_(world_.scheduler(), *this) {
   client_.peer = &server_;
@@ -111,11 +112,11 @@ void Connection::send_handshake() {
   handshake_wait_ = {};
   if (&here != &there) {
     for (LinkDirection* lane : {&here.up, &there.down, &there.up, &here.down}) {
-      round_trip += lane->draw_delay(scheduler, false);
+      round_trip += lane->draw_delay(random_, false);
       // A computer's own queue lets a new flow go first.
       if (lane->queue_limit || lane == &here.down || lane == &there.down)
         handshake_wait_ += lane->pass(scheduler.now(), 0) - scheduler.now();
-      lost = lost || lane->loses_packet(scheduler) || lane->room(scheduler.now()) == 0;
+      lost = lost || lane->loses_packet(scheduler.now(), random_) || lane->room(scheduler.now()) == 0;
     }
   }
   if (lost) {

@@ -24,7 +24,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
  private:
   class Handle;
   struct End final : Stream::Reader {
-    End(Connection& whole, Computer& here, Computer& there);
+    End(Connection& whole, Computer& here, Computer& there, const Random& random);
     void on_readable() override;
     void deliver();
     void shut();
@@ -48,6 +48,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   World& world_;
   Computer* server_computer_;  // null for an unknown host
   Address to_;
+  Random random_;  // for the handshake
   End client_;
   End server_;
   std::string failure_;

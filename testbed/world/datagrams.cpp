@@ -57,9 +57,10 @@ void DatagramPort::launch(Process& sender, uint16_t from_port, Computer& to, uin
     from.sent.bytes += bytes.size();
     if (from.up.room(scheduler.now()) == 0) return;
     arrives = from.up.pass(scheduler.now(), bytes.size() + kHeaderBytes);
-    if (from.up.loses_packet(scheduler) || to.down.loses_packet(scheduler)) return;
-    arrives += from.up.draw_delay(scheduler, true);
-    arrives += to.down.draw_delay(scheduler, true);
+    Random& random = from.stream_for_datagrams(to);
+    if (from.up.loses_packet(scheduler.now(), random) || to.down.loses_packet(scheduler.now(), random)) return;
+    arrives += from.up.draw_delay(random, true);
+    arrives += to.down.draw_delay(random, true);
   }
   Packet& packet = from.world().new_packet();
   packet.sender = &sender;

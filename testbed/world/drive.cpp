@@ -72,17 +72,17 @@ Bytes Platter::read(Disk::Extent extent) const {
   return Bytes::adopt(std::move(composed));
 }
 
-void Platter::corrupt(Scheduler& scheduler, size_t places) {
+void Platter::corrupt(Random& random, size_t places) {
   for (size_t i = 0; i < places && !spans_.empty(); ++i) {
-    const auto& [start, span] = *std::next(spans_.begin(), static_cast<ptrdiff_t>(scheduler.random() % spans_.size()));
+    const auto& [start, span] = *std::next(spans_.begin(), static_cast<ptrdiff_t>(random.next() % spans_.size()));
     // Most of a write is payload, so half of the damage is aimed at its start, where any index is.
-    const uint64_t reach = scheduler.chance(0.5) ? std::min<uint64_t>(span.end - start, 256) : span.end - start;
-    const uint64_t from = start + scheduler.random() % reach;
-    const uint64_t to = std::min(span.end, from + (scheduler.chance(0.5) ? 1 : 2 * kBlock));
+    const uint64_t reach = random.chance(0.5) ? std::min<uint64_t>(span.end - start, 256) : span.end - start;
+    const uint64_t from = start + random.next() % reach;
+    const uint64_t to = std::min(span.end, from + (random.chance(0.5) ? 1 : 2 * kBlock));
     const Bytes before = read({from, static_cast<uint32_t>(to - from)});
     std::vector<std::byte> damaged(before.view().begin(), before.view().end());
     damaged.resize(to - from);
-    for (std::byte& byte : damaged) byte ^= static_cast<std::byte>(scheduler.random() | 1);
+    for (std::byte& byte : damaged) byte ^= static_cast<std::byte>(random.next() | 1);
     apply(std::make_shared<const Writing>(from, std::vector{Bytes::adopt(std::move(damaged))}), from, to);
   }
 }
@@ -226,7 +226,7 @@ void Drive::tear_pending_writes() {
   for (const PendingWrite& write : pending_) {
     const uint64_t blocks = (write.writing->end - write.writing->offset) / kBlock;
     for (size_t part = 0; part < kTornParts; ++part) {
-      if (full || scheduler_.chance(0.5)) continue;
+      if (full || random_.chance(0.5)) continue;
       const auto boundary = [&](size_t n) { return write.writing->offset + blocks * n / kTornParts * kBlock; };
       contents_.apply(write.writing, boundary(part), boundary(part + 1));
     }

@@ -27,7 +27,7 @@ class Platter {
   // An extent that is exactly one piece gives that piece back, a stand-in too. Any other is composed of real bytes.
   Bytes read(Disk::Extent extent) const;
   // Overwrites a few bytes or blocks at each of `places` places that hold data.
-  void corrupt(Scheduler& scheduler, size_t places);
+  void corrupt(Random& random, size_t places);
 
   Bytes side_file;
 
@@ -42,7 +42,8 @@ class Platter {
 // A disk, which outlives the processes that use it.
 class Drive {
  public:
-  Drive(Scheduler& scheduler, uint64_t size) : scheduler_(scheduler), size_(size), write_done_(scheduler, *this) {}
+  Drive(Scheduler& scheduler, uint64_t size, const Random& random)
+      : scheduler_(scheduler), random_(random), size_(size), write_done_(scheduler, *this) {}
 
   Duration write_latency = 1ms;  // with its sync
   Duration read_latency = 200us;
@@ -58,7 +59,7 @@ class Drive {
   uint64_t size() const { return size_; }
   // Copy it, and assign the copy back later, for an old disk. Assign {} for an empty one.
   Platter& contents() { return contents_; }
-  void corrupt(size_t places = 16) { contents_.corrupt(scheduler_, places); }
+  void corrupt(size_t places = 16) { contents_.corrupt(random_, places); }
 
   // For the process that has the drive open.
   std::unique_ptr<Disk> open(const RunState& owner);
@@ -77,6 +78,7 @@ class Drive {
   void finish_write();
 
   Scheduler& scheduler_;
+  Random random_;
   uint64_t size_;
   double write_mbps_ = kDefaultMbps;
   Platter contents_;

@@ -6,8 +6,8 @@
 #include <utility>
 
 #include "base/core/time.h"
+#include "testbed/scenario/random.h"
 #include "testbed/world/loss_bursts.h"
-#include "testbed/world/scheduler.h"
 
 namespace framealign::sim {
 
@@ -51,8 +51,8 @@ class LinkDirection {
   bool in_burst(TrueTime now) const {
     return in_loss_burst(bursts_seed, now.time_since_epoch(), congestion.burst, congestion.burst_loss);
   }
-  bool loses_packet(Scheduler& scheduler) const {
-    return in_burst(scheduler.now()) || scheduler.chance(congestion.loss);
+  bool loses_packet(TrueTime now, Random& random) const {
+    return in_burst(now) || (congestion.loss > 0 && random.chance(congestion.loss));
   }
 
   // How many bytes could still join the queue. A packet joins whole if its first byte does.
@@ -78,10 +78,10 @@ class LinkDirection {
     return change;
   }
 
-  Duration draw_delay(Scheduler& scheduler, bool datagram) const {
-    const Duration idle = delay + scheduler.up_to(jitter);
-    if (datagram && scheduler.chance(congestion.clean_share)) return idle;
-    return idle + congestion.floor + scheduler.up_to(congestion.queue);
+  Duration draw_delay(Random& random, bool datagram) const {
+    const Duration idle = delay + random.up_to(jitter);
+    if (datagram && random.chance(congestion.clean_share)) return idle;
+    return idle + congestion.floor + random.up_to(congestion.queue);
   }
 
  private:

@@ -27,12 +27,12 @@ bool Scheduler::step(TrueTime limit) {
   return true;
 }
 
-void Scheduler::wake(const RunState& owner) {
+void Scheduler::wake(const RunState& owner, Random& order) {
   std::vector<Event*> waiting;
   for (const Slot& slot : heap_) {
     if (slot.when == kParked && slot.event->owner_ == &owner) waiting.push_back(slot.event);
   }
-  for (Event* event : waiting) insert(*event, now_ + up_to(kWakeSpread));
+  for (Event* event : waiting) insert(*event, now_ + order.up_to(kWakeSpread));
 }
 
 void Scheduler::insert(Event& event, TrueTime when) {

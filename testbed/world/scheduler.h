@@ -1,10 +1,10 @@
 #pragma once
 
 #include <cstdint>
-#include <random>
 #include <vector>
 
 #include "base/core/time.h"
+#include "testbed/scenario/random.h"
 
 namespace framealign::sim {
 
@@ -49,24 +49,15 @@ class MethodEvent final : public Event {
   Holder& holder_;
 };
 
-// True time, the queue of events, and the one source of chance. Events at the same time fire in the order scheduled.
+// True time, and the queue of events. Events at the same time fire in the order scheduled.
 class Scheduler {
  public:
-  explicit Scheduler(uint64_t seed) : random_(seed) {}
-
   TrueTime now() const { return now_; }
   // Fires the next event. If there is none by `limit`, moves time there and returns false.
   bool step(TrueTime limit);
   // Lets the events that waited for `owner` fire, in any order, as a process finds them when it wakes.
-  void wake(const RunState& owner);
+  void wake(const RunState& owner, Random& order);
   uint64_t events_fired() const { return fired_; }
-
-  uint64_t random() { return random_(); }
-  double fraction() { return static_cast<double>(random_() >> 11) * 0x1p-53; }
-  bool chance(double share) { return share > 0 && fraction() < share; }
-  Duration up_to(Duration most) {
-    return most > 0ns ? Duration(static_cast<int64_t>(fraction() * static_cast<double>(most.count()))) : 0ns;
-  }
 
  private:
   friend class Event;
@@ -86,7 +77,6 @@ class Scheduler {
   TrueTime now_{};
   uint64_t next_order_ = 0;
   uint64_t fired_ = 0;
-  std::mt19937_64 random_;
 };
 
 inline void Event::schedule(TrueTime when) { scheduler_.insert(*this, when); }

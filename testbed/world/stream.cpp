@@ -17,11 +17,12 @@ constexpr Duration kLongestCleanRoundTrip = 3ms;
 
 }  // namespace
 
-Stream::Stream(Computer& from, Computer& to, Reader& reader)
+Stream::Stream(Computer& from, Computer& to, Reader& reader, const Random& random)
     : scheduler_(from.world().scheduler()),
       from_(from),
       to_(to),
       reader_(reader),
+      random_(random),
       local_(&from == &to),
       transmit_(scheduler_, *this),
       arrive_(scheduler_, *this) {}
@@ -137,7 +138,8 @@ void Stream::transmit() {
     drop_flow();
   } else if (!flow_ && !clean) {
     if (!in_flight_.empty()) return transmit_.schedule(last_arrival_);
-    flow_ = std::make_unique<TcpFlow>(from_, to_, static_cast<TcpFlow::Ends&>(*this), transmitted_, least_round_trip_);
+    flow_ = std::make_unique<TcpFlow>(from_, to_, static_cast<TcpFlow::Ends&>(*this), random_, transmitted_,
+                                      least_round_trip_);
   }
   if (flow_) {
     flow_->send();
@@ -168,7 +170,7 @@ void Stream::transmit_cleanly() {
   if (end == transmitted_) return;
   Duration delay = kLocalDelay;
   if (!local_) {
-    delay = from_.up.draw_delay(scheduler_, false) + to_.down.draw_delay(scheduler_, false);
+    delay = from_.up.draw_delay(random_, false) + to_.down.draw_delay(random_, false);
     from_.sent.bytes += end - transmitted_;
     packets_sent_ += (end - transmitted_ + kPacketBytes - 1) / kPacketBytes;
   }

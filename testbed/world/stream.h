@@ -44,7 +44,7 @@ class Stream : private TcpFlow::Ends {
     virtual void on_readable() = 0;
   };
 
-  Stream(Computer& from, Computer& to, Reader& reader);
+  Stream(Computer& from, Computer& to, Reader& reader, const Random& random);
 
   void pair_with(Stream& reverse);
 
@@ -100,6 +100,7 @@ class Stream : private TcpFlow::Ends {
   Computer& from_;
   Computer& to_;
   Reader& reader_;
+  Random random_;
   const bool local_;
   Stream* reverse_ = nullptr;
   std::unique_ptr<TcpFlow> flow_;

@@ -26,11 +26,12 @@ double packets_in(ByteRange range) { return static_cast<double>(packets_for(rang
 
 }  // namespace
 
-TcpFlow::TcpFlow(Computer& from, Computer& to, Ends& ends, uint64_t position, Duration least_round_trip)
+TcpFlow::TcpFlow(Computer& from, Computer& to, Ends& ends, Random& random, uint64_t position, Duration least_round_trip)
     : scheduler_(from.world().scheduler()),
       from_(from),
       to_(to),
       ends_(ends),
+      random_(random),
       state_{.window = std::clamp(packets_in({0, position}), TcpState().window, kWarmWindowPackets),
              .round_trip = least_round_trip,
              .least_round_trip = least_round_trip},
@@ -55,7 +56,7 @@ Duration TcpFlow::idle_round_trip(const Computer& one, const Computer& other) {
 }
 
 void TcpFlow::restart_congestion_control(bool bbr) {
-  control_ = bbr ? make_bbr(scheduler_, state_) : make_cubic(scheduler_, state_);
+  control_ = bbr ? make_bbr(scheduler_, random_, state_) : make_cubic(scheduler_, state_);
 }
 
 void TcpFlow::add_to(LinkFacts& facts) const {
@@ -157,7 +158,7 @@ void TcpFlow::cross_path(Burst& burst) {
   if (spared == 0 || !from_.reaches(to_) || from_.up.in_burst(now) || to_.down.in_burst(now)) return;
   uint64_t kept = packets_for(std::min({bytes.size(), from_.up.room(now), to_.down.room(now)}));
   if (spared < 1) {
-    const double until_loss = std::floor(std::log1p(-scheduler_.fraction()) / std::log(spared));
+    const double until_loss = std::floor(std::log1p(-random_.fraction()) / std::log(spared));
     if (until_loss < static_cast<double>(kept)) {
       kept = static_cast<uint64_t>(until_loss);
       bytes.end = std::min(bytes.end, bytes.begin + ((kept + 1) * kPacketBytes));
@@ -169,7 +170,7 @@ void TcpFlow::cross_path(Burst& burst) {
   const TrueTime departs = from_.up.pass(now, size);
   // The kernel keeps two bursts in its own card's queue.
   if (!from_.up.queue_limit) next_send_ = std::max(next_send_, std::exchange(last_departure_, departs));
-  const Duration delay = from_.up.draw_delay(scheduler_, false) + to_.down.draw_delay(scheduler_, false);
+  const Duration delay = from_.up.draw_delay(random_, false) + to_.down.draw_delay(random_, false);
   burst.passage = {departs, to_.down.pass(now, size), delay};
   burst.arrives = last_arrival_ = std::max(last_arrival_, burst.passage.end());
 }
@@ -247,11 +248,11 @@ void TcpFlow::acknowledge() {
   if (!to_.reaches(from_) || to_.up.room(now) == 0 || from_.down.room(now) == 0) return;
   // It stands for one acknowledgement of every second packet, and is lost only if they all are.
   for (uint64_t left = std::max<uint64_t>(packets_for(bytes) / 2, 1);
-       to_.up.loses_packet(scheduler_) || from_.down.loses_packet(scheduler_);) {
+       to_.up.loses_packet(now, random_) || from_.down.loses_packet(now, random_);) {
     if (--left == 0) return;
   }
   const Passage passage{to_.up.pass(now, 0), from_.down.pass(now, 0),
-                        to_.up.draw_delay(scheduler_, false) + from_.down.draw_delay(scheduler_, false)};
+                        to_.up.draw_delay(random_, false) + from_.down.draw_delay(random_, false)};
   acks_.push_back({last_arrived_, in_order_end_, past_holes_.bytes(), passage});
   if (!take_ack_.scheduled()) take_ack_.schedule(acks_.front().passage.end());
 }

@@ -24,7 +24,7 @@ class TcpFlow {
   };
 
   // The stream is whole up to `position`, and the kernel still believes in the round trip that it has seen so far.
-  TcpFlow(Computer& from, Computer& to, Ends& ends, uint64_t position, Duration least_round_trip);
+  TcpFlow(Computer& from, Computer& to, Ends& ends, Random& random, uint64_t position, Duration least_round_trip);
 
   static Duration idle_round_trip(const Computer& one, const Computer& other);
 
@@ -84,6 +84,7 @@ class TcpFlow {
   Computer& from_;
   Computer& to_;
   Ends& ends_;
+  Random& random_;
 
   // The sender.
   TcpState state_;

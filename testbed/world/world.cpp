@@ -5,7 +5,7 @@
 
 namespace framealign::sim {
 
-World::World(uint64_t seed) : scheduler_(seed), next_action_(scheduler_, *this) {}
+World::World(uint64_t seed) : streams_(seed), next_action_(scheduler_, *this) {}
 
 // Callbacks may hold timers and links, which must go while their computers still exist.
 World::~World() {

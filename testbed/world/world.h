@@ -12,7 +12,8 @@
 #include "testbed/world/computer.h"
 #include "testbed/world/scheduler.h"
 
-// Computers, a network and disks in virtual time. One seed gives one history.
+// Computers, a network and disks in virtual time. One seed gives one history. Each process, disk and direction of a
+// link draws from a stream of its own, so one more message changes no draw elsewhere.
 //
 //   sim::World world;  // declare it before anything that uses it
 //   sim::Computer& a = world.add_computer("a", {.drift_ppm = 120});
@@ -64,6 +65,7 @@ class World {
 
   // The rest is for the parts of the world.
   Scheduler& scheduler() { return scheduler_; }
+  Random stream_for(std::string_view purpose) const { return streams_.part(purpose); }
   Computer* resolve(Computer& asker, const Address& address) const;
   void flush_after_turn(Stream& stream) { unflushed_.push_back(&stream); }
   void release_after_turn(std::shared_ptr<void> object) { released_.push_back(std::move(object)); }
@@ -77,6 +79,7 @@ class World {
   void run_actions();
   void end_turn();
 
+  const Random streams_;
   Scheduler scheduler_;
   Counts counts_;
   std::vector<Stream*> unflushed_;
