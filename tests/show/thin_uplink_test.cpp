@@ -1,7 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "show/rig.h"
+#include "agent/uplink/timing.h"
+#include "show/encoder.h"
 
 namespace framealign::rig {
 namespace {
@@ -66,6 +67,30 @@ TEST_F(ThinUplink, WithRoomForOneCopyNoFrameIsLostAndTwoAreSentAgainLater) {
   rig.world.run_for(65s);
   EXPECT_NEAR(copies_sent_in(5s), 2, 0.1);
 }
+
+// The bursts keep step with the agent's ticks, so at some phase every tick finds one in the sockets.
+class BurstyUplink : public ThinUplink, public testing::WithParamInterface<int> {};
+
+TEST_P(BurstyUplink, BurstsThatDrainAreNoShortage) {
+  give_room_for(1.2);
+  ASSERT_TRUE(rig.world.run_until([&] { return machine.agent->uplink_report().one_copy; }, 2s));
+  give_room_for(9);  // three times all its cameras
+  Encoder encoder(machine, "bursty", {.frame_bytes = 160'000});
+  encoder.begin_take();
+  rig.world.run_for(500ms + GetParam() * uplink::kTick / 5);
+  int ticks_with_one_copy = 0;
+  for (Duration done{}; done < 10s; done += uplink::kTick) {
+    encoder.hang();
+    rig.world.run_for(uplink::kTick - 1ms);
+    encoder.recover();
+    rig.world.run_for(1ms);
+    ticks_with_one_copy += done > 5s && machine.agent->uplink_report().one_copy ? 1 : 0;
+  }
+  EXPECT_GT(encoder.saved, 450);
+  EXPECT_EQ(ticks_with_one_copy, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Phases, BurstyUplink, testing::Range(0, 5));
 
 TEST_F(ThinUplink, AnAcknowledgementStillNeedsTwoDisks) {
   give_room_for(1.5);

@@ -170,18 +170,18 @@ Shortage::Sample Sender::sample(MachineTime now) {
   Shortage::Sample sample{.live_waits = live_waits_};
   size_t in_use = 0;
   size_t queued = 0;
-  size_t unsent = 0;
-  size_t most_unsent = 0;
+  size_t standing = 0;
+  size_t most_standing = 0;
   for (const auto& [name, store] : stores_) {
     const StoreLink::Flow flow = store->take_flow(now);
     sample.carried += flow.carried;
     if (!store->answers() || !store->carries_frames(now)) continue;
     sample.path_queue = in_use++ == 0 ? store->path_queue() : std::min(sample.path_queue, store->path_queue());
     queued += flow.queued ? 1 : 0;
-    unsent += flow.unsent;
-    most_unsent = std::max(most_unsent, flow.unsent);
+    standing += flow.standing;
+    most_standing = std::max(most_standing, flow.standing);
   }
-  sample.brimming = unsent - most_unsent > bytes_in(kBacklogQueue);
+  sample.brimming = standing - most_standing > bytes_in(kBacklogQueue);
   sample.full = !std::exchange(had_room_, false) || (queued > 0 && queued >= std::min(in_use, kCopies));
   input_rate_ = 0;
   for (const Outbox* outbox : outboxes_) {

@@ -26,7 +26,7 @@ void Shortage::choose_copies(const Sample& sample, MachineTime now) {
   // Until two copies have shown that they fit, the first sign of a queue ends them.
   const Duration trial = hold_ > 0ns ? kLeastOneCopyHold : kFirstTrial;
   const bool on_trial = !one_copy_ && two_copies_since_ && now - *two_copies_since_ < trial;
-  const bool queues = std::exchange(was_brimming_, sample.brimming) && sample.brimming && sample.carried > 0;
+  const bool queues = sample.brimming && sample.carried > 0;
   // The round trip also grows when the nodes' links are full, so it counts only on an uplink that has been short.
   const bool queues_on_path = hold_ > 0ns && sample.path_queue > usual_path_queue_ + kPathQueue;
   const bool failed = on_trial && (queues || queues_on_path || full_for_ > kTick);

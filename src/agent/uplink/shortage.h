@@ -12,7 +12,7 @@ class Shortage {
  public:
   struct Sample {
     bool full = false;        // the sockets in use have had a queue since the last sample
-    bool brimming = false;    // they have one just now
+    bool brimming = false;    // it has never been short since then
     Duration path_queue{};    // what their round trips have grown by
     bool live_waits = false;  // live frames are waiting for room in them
     bool behind = false;      // there is a backlog to send
@@ -39,7 +39,6 @@ class Shortage {
 
   bool one_copy_ = false;
   Duration full_for_{};
-  bool was_brimming_ = false;
   MachineTime last_short_;
   std::optional<MachineTime> two_copies_since_;
   Duration usual_path_queue_{};  // as two copies began

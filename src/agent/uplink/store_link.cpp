@@ -61,11 +61,13 @@ bool StoreLink::is_dark(MachineTime now, Duration least_silence) const {
 }
 
 void StoreLink::put(uint32_t slot, const Entry& entry, bool live, MachineTime now) {
+  note_standing_queue(now);
   WriterLink::put(slot, entry, live, now);
   note_queued(entry.payload.size());
 }
 
 void StoreLink::relay(uint32_t slot, const Entry& entry, bool live, StoreLink& other, MachineTime now) {
+  note_standing_queue(now);
   send_frame(Relay{{slot, live, entry.header}, other.member()}, entry.payload, now);
   note_queued(entry.payload.size());
   other.send(Expect{slot, entry.header.position()});
@@ -82,6 +84,13 @@ void StoreLink::release_earlier_agents(uint64_t predecessor) {
   told_of_earlier_agents_ = true;
   // Only once: if this machine is a snapshot, that agent is still running, and may be silent by the next connection.
   send(Release{.slot = kEarlierAgents, .predecessor = {std::exchange(named_predecessor_, true) ? 0 : predecessor}});
+}
+
+// The queue is at its shortest just before more joins it.
+void StoreLink::note_standing_queue(MachineTime now) {
+  if (standing_ == 0) return;
+  measure_unsent(now);
+  standing_ = std::min(standing_, unsent_);
 }
 
 void StoreLink::note_queued(size_t bytes) {
@@ -129,7 +138,8 @@ StoreLink::Flow StoreLink::take_flow(MachineTime now) {
   if (uncarried_ > 0) measure_unsent(now);
   const size_t carried = uncarried_ - std::min(uncarried_, unsent_);
   uncarried_ -= carried;
-  return {carried, std::exchange(left_over_, uncarried_) > carried || overflows_, uncarried_};
+  const size_t standing = std::min(std::exchange(standing_, uncarried_), uncarried_);
+  return {carried, std::exchange(left_over_, uncarried_) > carried || overflows_, standing};
 }
 
 LinkReport StoreLink::take_report(MachineTime now) {
@@ -158,7 +168,7 @@ void StoreLink::on_up() {
 
 void StoreLink::on_down() {
   health_ = StoreHealth::down;
-  unsent_ = uncarried_ = left_over_ = 0;
+  unsent_ = uncarried_ = left_over_ = standing_ = 0;
   at_risk_ = saves_until_ = {};
   observer_.on_connection_change(*this);
 }

@@ -28,7 +28,7 @@ class StoreLink : public WriterLink {
   struct Flow {
     size_t carried = 0;   // bytes of frames that have left the socket
     bool queued = false;  // some have been in it all the while, or the path drops them
-    size_t unsent = 0;
+    size_t standing = 0;  // the least that has been unsent. A burst that drains adds nothing to it.
   };
 
   StoreLink(Host& host, const Address& address, const Hello& hello, Observer& observer)
@@ -78,6 +78,7 @@ class StoreLink : public WriterLink {
   void on_down() override;
   Result<> handle(Message& message) override;
   bool is_dark(MachineTime now, Duration least_silence) const;
+  void note_standing_queue(MachineTime now);
   void note_queued(size_t bytes);
   void measure_unsent(MachineTime now);
   bool has_less_unsent_than(size_t bytes, MachineTime now);
@@ -108,6 +109,7 @@ class StoreLink : public WriterLink {
   size_t stretched_bytes_ = 0;  // until the next tick
   size_t uncarried_ = 0;
   size_t left_over_ = 0;    // of those, at the last take_flow()
+  size_t standing_ = 0;     // as in Flow
   Duration worst_queue_{};  // these three: since, or as of, the last report
   uint64_t reported_bytes_ = 0;
   MachineTime reported_at_ = host().now();
