@@ -52,6 +52,24 @@ TEST_F(WireEstimateTest, ABurstShowsTheWiresRateAndNotTheAverage) {
   EXPECT_LT(wire_.rate(), kWire);
 }
 
+TEST_F(WireEstimateTest, FarLinksThatQueueBesideClearNearOnesAreNoFullWire) {
+  review({.links = all_queued(kWire), .latest_rate = kWire, .near = WireEstimate::NearLinks::clear});
+  EXPECT_TRUE(std::isinf(wire_.rate()));
+  EXPECT_FALSE(wire_.full_lately(now_));
+}
+
+TEST_F(WireEstimateTest, WhatFarLinksAloneShowedDoesNotHoldBackANearOne) {
+  ASSERT_LT(saturate(kWire / 100, 2s).second, kWire);
+  review({.links = all_queued(kWire / 100), .limited = true, .near = WireEstimate::NearLinks::clear});
+  EXPECT_TRUE(std::isinf(wire_.rate()));
+}
+
+TEST_F(WireEstimateTest, AnAllowanceThatNothingReachesIsForgotten) {
+  ASSERT_LT(saturate(kWire / 100, 2s).second, kWire);
+  for (const MachineTime end = now_ + 1100ms; now_ < end;) review({});
+  EXPECT_TRUE(std::isinf(wire_.rate()));
+}
+
 TEST_F(WireEstimateTest, FollowsAWireThatShrinksAndGrowsAgain) {
   saturate(kWire, 2s);
   saturate(kWire / 4, 400ms);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "base/core/limits.h"
+
 namespace framealign {
 namespace {
 
@@ -31,12 +33,23 @@ constexpr double kLittleToGiveWay = 0.1;
 
 constexpr Duration kLongestWaitForTurn = 150ms;  // well under the wait for which an output sheds
 
+bool is_far(const LinkMeter& meter) { return meter.facts().least_round_trip >= kFarPath; }
+
+// A far link that is still speeding up waits for its own round trips.
+bool is_warming_up(const LinkMeter& meter) { return is_far(meter) && meter.facts().speeding_up; }
+
+WireEstimate::NearLinks as_near_link(const LinkMeter& meter) {
+  using enum WireEstimate::NearLinks;
+  if (is_far(meter)) return none;
+  return meter.whole_wait() > WireEstimate::kCommonQueue || meter.queue_time() > kQueued ? queued : clear;
+}
+
 void add_link(WireEstimate::Share& share, const LinkMeter& meter, bool outranked) {
   share.all += meter.rate();
   // A paced link queues for many reasons, and one that gives way could gain nothing from a lower allowance.
   const bool tells_of_wire =
       meter.pace() == 0 || (!outranked && !meter.held_by_pace() && meter.queue_time() > kPacedWindow);
-  if (meter.queue_time() > kQueued && tells_of_wire) share.queued += meter.rate();
+  if (meter.queue_time() > kQueued && tells_of_wire && !is_warming_up(meter)) share.queued += meter.rate();
 }
 
 bool may_trickle(Precedence precedence) { return precedence >= Precedence::replay && !is_live(precedence); }
@@ -247,7 +260,9 @@ void SendScheduler::review() {
   for (const Flow* flow : flows_) {
     if (now > flow->meter_.measured_at() + kMeasuredLately) continue;
     add_link(traffic.links, flow->meter_, flow->precedence_ < highest);
-    if (flow->meter_.rate() > 0 && !flow->meter_.held_by_pace()) waits.push_back(flow->meter_.whole_wait());
+    traffic.near = std::max(traffic.near, as_near_link(flow->meter_));
+    if (flow->meter_.rate() > 0 && !flow->meter_.held_by_pace() && !is_warming_up(flow->meter_))
+      waits.push_back(flow->meter_.whole_wait());
     if (!is_live(flow->precedence_)) continue;
     add_link(traffic.live, flow->meter_, flow->precedence_ < highest);
     never_limited_ = std::max(never_limited_, flow->precedence_);

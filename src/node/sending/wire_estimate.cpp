@@ -1,6 +1,7 @@
 #include "node/sending/wire_estimate.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/core/recent_rate.h"
 
@@ -22,7 +23,6 @@ constexpr double kSlowOpening = 1.01;
 constexpr double kQuickOpening = 2;
 constexpr Duration kWidestWindow = 1s;
 
-constexpr Duration kCommonQueue = 15ms;
 constexpr Duration kStandingQueue = 70ms;       // outlasts the burst that answers a round of credits
 constexpr double kQueuedShareOfLive = 0.25;     // a fair wire squeezes only its widest links
 constexpr double kQueuedShareNearLimit = 0.03;  // and at first just one
@@ -31,19 +31,28 @@ constexpr double kQueuedShareOfAll = 0.5;
 }  // namespace
 
 bool WireEstimate::Traffic::live_is_behind() const {
-  return common_wait > kCommonQueue && live.queued > kQueuedShareNearLimit * live.all;
+  return near != NearLinks::clear && common_wait > kCommonQueue && live.queued > kQueuedShareNearLimit * live.all;
 }
 
 // On so many links that their common wire may be the cause.
 bool WireEstimate::is_queued(const Traffic& traffic, MachineTime now) {
   // Behind a switch or a shaper the queue is not in the sockets, but then nearly every link waits in it.
   if (!clear_at_ || traffic.common_wait <= kCommonQueue) clear_at_ = now;
+  if (traffic.near == NearLinks::clear) return false;
   const double share_of_live = traffic.limited ? kQueuedShareNearLimit : kQueuedShareOfLive;
   return traffic.live.queued > share_of_live * traffic.live.all ||
          traffic.links.queued > kQueuedShareOfAll * traffic.links.all || now > *clear_at_ + kStandingQueue;
 }
 
+// What it measured may have been the path of a reader that has left, or of far readers alone.
+bool WireEstimate::is_outdated(const Traffic& traffic, MachineTime now) const {
+  if (lowered_for_far_links_ && traffic.near != NearLinks::none) return true;
+  return std::isfinite(rate_) && now > std::max(queued_at_, limited_at_) + kCarefulTime;
+}
+
 void WireEstimate::review(const Traffic& traffic, MachineTime now) {
+  if (traffic.limited) limited_at_ = now;
+  if (is_outdated(traffic, now)) *this = {};
   const bool queued = is_queued(traffic, now);
   const bool measured_afresh = now > lowered_at_ + RecentRate::kWindow;
   const bool draining = queued && now < lowered_at_ + kTimeToDrain;
@@ -58,6 +67,7 @@ void WireEstimate::review(const Traffic& traffic, MachineTime now) {
   if (busy_rate_ > 0 && measured_afresh && when_busy < kShortfall * rate_) {
     rate_ = std::max(kAfterQueue * when_busy, kLeastRate);
     lowered_at_ = now;
+    lowered_for_far_links_ = traffic.near == NearLinks::none;
   } else if (traffic.limited && !draining) {
     rate_ *= now < lowered_at_ + kCarefulTime ? kCarefulGrowth : kQuickGrowth;
   }

@@ -12,12 +12,16 @@ namespace framealign {
 class WireEstimate {
  public:
   static constexpr Duration kReviewInterval = 25ms;
+  static constexpr Duration kCommonQueue = 15ms;  // a wait for acknowledgements that shows a queue
 
   // Bytes a second that some links deliver.
   struct Share {
     double all = 0;
     double queued = 0;  // those among them that have bytes waiting unsent
   };
+
+  // A far link queues for its own path too. If the wire is full, the near links, which share little else, show it.
+  enum class NearLinks : uint8_t { none, clear, queued };
 
   struct Traffic {
     Share links;
@@ -26,6 +30,7 @@ class WireEstimate {
     Duration common_wait{};   // for an acknowledgement, beyond a round trip
     bool limited = false;     // something has waited for this estimate since the last review
     bool took_turns = false;  // or for the window
+    NearLinks near = NearLinks::none;
 
     // Links that have lost packets in the wire's queue leave some of the allowance unused, and need it back.
     bool live_is_behind() const;
@@ -43,6 +48,7 @@ class WireEstimate {
   static constexpr Duration kFirstWindow = 30ms;
 
   bool is_queued(const Traffic& traffic, MachineTime now);
+  bool is_outdated(const Traffic& traffic, MachineTime now) const;
   void review_window(const Traffic& traffic, MachineTime now);
 
   Duration window_ = kFirstWindow;
@@ -52,6 +58,8 @@ class WireEstimate {
   std::optional<MachineTime> clear_at_;
   MachineTime queued_at_ = MachineTime::min();
   MachineTime lowered_at_ = MachineTime::min();
+  MachineTime limited_at_ = MachineTime::min();
+  bool lowered_for_far_links_ = false;  // with no near one to confirm it
 };
 
 }  // namespace framealign

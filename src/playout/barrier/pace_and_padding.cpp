@@ -24,16 +24,21 @@ void set_pace_and_padding(Feeds& feeds, MachineTime now) {
   struct Load {
     double frames = 0;
     double awaited = 0;
+    double coming = 0;  // of the awaited, those that an agent has
     bool urgent = false;
   };
   std::map<const ReaderLink*, Load> loads;
   double demand = 0;
+  double sure_demand = 0;  // a name that no agent has may never be a camera, and is not worth padding
   for (const Feed* feed : feeds.active()) {
     Load& load = loads[feed->supply.source()];
     const bool awaited = feed->supply.deliveries() == 0 && now < feed->added_at + kTimeToBegin;
     const double rate = now < feed->last_delivery + kStoppedCamera ? feed->rate.value() : 0;
     (awaited ? load.awaited : load.frames) += awaited ? kOrdinaryCamera : rate;
     demand += awaited ? kOrdinaryCamera : rate;
+    const double coming = awaited && feed->supply.agent() == AgentState::alive ? kOrdinaryCamera : 0;
+    load.coming += coming;
+    sure_demand += awaited ? coming : rate;
     load.urgent |= feed->in_a_hurry;
     // From nearby, a camera begins with a backlog that is nearly due.
     load.urgent |=
@@ -41,10 +46,11 @@ void set_pace_and_padding(Feeds& feeds, MachineTime now) {
   }
   const auto links = std::ranges::count_if(feeds.links(), [](const auto& link) { return link->subscriptions > 0; });
   const double even_share = demand / static_cast<double>(links);
+  const double sure_share = sure_demand / static_cast<double>(links);
   for (const auto& link : feeds.links() | std::views::filter(needs_care)) {
     const Load& load = loads[link.get()];
     // One that carries half an even share can take on a failed store's within a few round trips.
-    if (link->far()) link->padding_rate = std::max(std::max(even_share / 2, load.awaited) - load.frames, 0.0);
+    if (link->far()) link->padding_rate = std::max(std::max(sure_share / 2, load.coming) - load.frames, 0.0);
     // BBR would send a backlog at many times the path's rate, and what is lost of it would take seconds to repair.
     if (now < link->last_overfilled() + kLossMemory && !load.urgent) {
       const SenderFigures& figures = link->figures();
