@@ -124,7 +124,8 @@ class PlainClient final : public Output, private Link::Handler {
     if (link_ || closed_) return;
     link_ = host_.connect(gateways_[turn_], *this);
     silent_ticks_ = 0;
-    send(Hello{.purpose = Purpose::watch, .name = options_.name, .instance = host_.random()});
+    send(
+        Hello{.version = kPublicVersion, .purpose = Purpose::watch, .name = options_.name, .instance = host_.random()});
     watch();
     for (size_t open = 0; open < std::min(searches_.size(), kMaxOpenLookups); ++open) send(searches_[open].request);
   }
@@ -161,16 +162,18 @@ class PlainClient final : public Output, private Link::Handler {
 
   void on_message(Message& message) override {
     silent_ticks_ = 0;
-    const Result<> taken = wire::dispatch<GroupFrame, GroupSeal, Heartbeat, View, Found, Trouble, Welcome, Goodbye>(
-        message, [&]<class T>(T& body) -> Result<> {
-          if constexpr (std::is_same_v<T, GroupFrame> || std::is_same_v<T, Found>) return take(body, message.payload);
-          if constexpr (std::is_same_v<T, GroupSeal>) return take(body);
-          if constexpr (std::is_same_v<T, View>) view_ = std::move(body);
-          if constexpr (std::is_same_v<T, Trouble>) problem_ = body.text;
-          if constexpr (std::is_same_v<T, Welcome>) on_welcome();
-          if constexpr (std::is_same_v<T, Goodbye>) return failure("{}", body.reason);
-          return {};
-        });
+    const Result<> taken =
+        wire::dispatch<GroupFrame, GroupSeal, Heartbeat, PublicView, Found, Trouble, Welcome, Goodbye>(
+            message, [&]<class T>(T& body) -> Result<> {
+              if constexpr (std::is_same_v<T, GroupFrame> || std::is_same_v<T, Found>)
+                return take(body, message.payload);
+              if constexpr (std::is_same_v<T, GroupSeal>) return take(body);
+              if constexpr (std::is_same_v<T, PublicView>) view_ = std::move(body);
+              if constexpr (std::is_same_v<T, Trouble>) problem_ = body.text;
+              if constexpr (std::is_same_v<T, Welcome>) on_welcome();
+              if constexpr (std::is_same_v<T, Goodbye>) return failure("{}", body.reason);
+              return {};
+            });
     if (!taken) on_closed(taken.error());
   }
 

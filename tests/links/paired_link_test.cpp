@@ -65,7 +65,7 @@ struct PairedLinks : testing::Test, Link::Handler {
   void connect(bool with_spare, bool resumable = true) {
     link = std::make_unique<PairedLink>(dialer, *this);
     link->connect(b.address());
-    wire::send(*link, ResumableHello{{.name = "client"}, resumable});
+    wire::send(*link, Hello{.name = "client", .resumable = resumable});
     world.run_for(1s);
     keeps_a_spare = with_spare;
     if (with_spare) link->ask_for_spare();
@@ -82,7 +82,9 @@ struct PairedLinks : testing::Test, Link::Handler {
   }
   std::unique_ptr<Link> dial_bare(Process& from, Listener& listener, const Hello& hello) {
     std::unique_ptr<Link> bare = from.connect(b.address(), listener);
-    wire::send(*bare, ResumableHello{hello});
+    Hello resumable = hello;
+    resumable.resumable = true;
+    wire::send(*bare, resumable);
     world.run_for(100ms);
     return bare;
   }

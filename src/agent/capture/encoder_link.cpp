@@ -68,7 +68,7 @@ Result<> EncoderLink::greet(const Message& message) {
   if (!hello) return tl::unexpected(hello.error());
   if (hello->purpose != Purpose::encode) return failure("this is an agent's socket, for encoders only");
   greeted_ = true;
-  wire::send(*link_, Welcome{"agent"});
+  wire::send(*link_, Welcome{.name = "agent", .version = hello->agreed_version()});
   return {};
 }
 

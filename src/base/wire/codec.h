@@ -28,25 +28,57 @@ concept Scalar = std::is_arithmetic_v<T> || std::is_enum_v<T> || std::is_same_v<
 template <class T>
 concept List = requires(T list) { list.emplace_back(); };
 
-// A number at a message's end that earlier releases do not send. It is zero in their messages.
+enum class Layout : uint8_t {
+  packed,    // of files, and of messages that other programs speak: only the outermost struct can grow, at its end
+  growable,  // between our own processes: each nested struct has a 32-bit length, so any of them can grow
+};
+
+// A struct is packed unless it has a `kLayout`, or a `kType` whose `layout_for` says otherwise.
+template <class T>
+constexpr Layout layout_of() {
+  if constexpr (requires { T::kLayout; }) {
+    return T::kLayout;
+  } else if constexpr (requires { layout_for(T::kType); }) {
+    return layout_for(T::kType);
+  } else {
+    return Layout::packed;
+  }
+}
+
+// A number at a packed struct's end that earlier releases did not write. It is zero in what they wrote.
 struct Appended {
+  static constexpr bool kNeverGrows = true;
   uint64_t value = 0;
   FRAMEALIGN_FIELDS(value)
   bool operator==(const Appended&) const = default;
 };
 
-// The same for a list, which is empty in their messages.
+// The same for a list, which is then empty.
 template <class T>
 struct AppendedList {
+  static constexpr bool kNeverGrows = true;
   std::vector<T> items;
   FRAMEALIGN_FIELDS(items)
 };
 
-// Stands in a list of fields where a message may end. The fields after it then keep their defaults.
+// Stands in a list of fields where a struct may end. The fields after it then keep their defaults.
 struct MayEnd {
   static std::tuple<> fields() { return {}; }
 };
 inline constexpr MayEnd kMayEnd;
+
+// Stands where a struct's packed layout ends. So one that files or other programs hold can still grow between peers.
+struct PeersOnly {
+  static std::tuple<> fields() { return {}; }
+};
+inline constexpr PeersOnly kPeersOnly;
+
+template <class T>
+concept Marker = std::is_same_v<T, const MayEnd> || std::is_same_v<T, const PeersOnly>;
+
+// Small values go without a length in either layout.
+template <class T>
+concept NeverGrows = std::is_same_v<T, FrameRate> || std::is_same_v<T, Address> || T::kNeverGrows;
 
 template <class T>
 auto fields_of(T& value) {
@@ -59,37 +91,92 @@ auto fields_of(T& value) {
   }
 }
 
+template <class T>
+concept Struct = !Scalar<T> && !List<T> && !std::is_same_v<T, std::string>;
+
+template <Layout kLayout, class T, class Emit>
+inline void visit_nested(const T& value, Emit& emit);
+
 // Calls `emit(pointer, size)` for each piece of the encoding.
-template <class T, class Emit>
+template <Layout kLayout, class T, class Emit>
 [[gnu::always_inline]] inline void visit_encoding(const T& value, Emit& emit) {
   if constexpr (Scalar<T>) {
     emit(&value, sizeof value);
   } else if constexpr (std::is_same_v<T, std::string>) {
-    visit_encoding(static_cast<uint32_t>(value.size()), emit);
+    visit_encoding<kLayout>(static_cast<uint32_t>(value.size()), emit);
     emit(value.data(), value.size());
   } else if constexpr (List<T>) {
-    visit_encoding(static_cast<uint32_t>(value.size()), emit);
-    for (const auto& item : value) visit_encoding(item, emit);
+    visit_encoding<kLayout>(static_cast<uint32_t>(value.size()), emit);
+    for (const auto& item : value) visit_nested<kLayout>(item, emit);
   } else {
-    std::apply([&](const auto&... field) { (visit_encoding(field, emit), ...); }, fields_of(value));
+    bool ended = false;
+    auto visit_field = [&]<class Field>(const Field& field) {
+      if constexpr (Marker<const Field>) {
+        ended = ended || (kLayout == Layout::packed && std::is_same_v<Field, PeersOnly>);
+      } else if (!ended) {
+        visit_nested<kLayout>(field, emit);
+      }
+    };
+    std::apply([&](const auto&... field) { (visit_field(field), ...); }, fields_of(value));
+  }
+}
+
+struct ByteCounter {
+  size_t total = 0;
+  void operator()(const void* /*piece*/, size_t size) { total += size; }
+  template <class Contents>
+  void with_length(const Contents& contents) {
+    total += sizeof(uint32_t);
+    contents();
+  }
+};
+
+struct ByteCopier {
+  std::byte* out = nullptr;
+  void operator()(const void* piece, size_t size) {
+    std::memcpy(out, piece, size);
+    out += size;
+  }
+  template <class Contents>
+  void with_length(const Contents& contents) {
+    std::byte* const start = out += sizeof(uint32_t);
+    contents();
+    const auto length = static_cast<uint32_t>(out - start);
+    std::memcpy(start - sizeof length, &length, sizeof length);
+  }
+};
+
+template <Layout kLayout, class T>
+inline constexpr bool kHasLength = kLayout == Layout::growable && Struct<T> && !NeverGrows<T>;
+
+template <Layout kLayout, class T, class Emit>
+inline void visit_nested(const T& value, Emit& emit) {
+  if constexpr (kHasLength<kLayout, T>) {
+    emit.with_length([&] { visit_encoding<kLayout>(value, emit); });
+  } else {
+    visit_encoding<kLayout>(value, emit);
   }
 }
 
 template <class T>
 size_t encoded_size(const T& value) {
-  size_t total = 0;
-  auto add = [&](const void* /*piece*/, size_t size) { total += size; };
-  visit_encoding(value, add);
-  return total;
+  ByteCounter counter;
+  visit_encoding<layout_of<T>()>(value, counter);
+  return counter.total;
+}
+
+// What `value` adds to the size of a message between our own processes.
+template <class T>
+size_t nested_size(const T& value) {
+  ByteCounter counter;
+  visit_nested<Layout::growable>(value, counter);
+  return counter.total;
 }
 
 template <class T>
 void encode_into(const T& value, std::byte* out) {
-  auto copy = [&](const void* piece, size_t size) {
-    std::memcpy(out, piece, size);
-    out += size;
-  };
-  visit_encoding(value, copy);
+  ByteCopier copier{out};
+  visit_encoding<layout_of<T>()>(value, copier);
 }
 
 template <class T>
@@ -106,21 +193,32 @@ std::vector<std::byte> encode(const T& value) {
   return out;
 }
 
-template <class T>
-[[nodiscard]] bool take_fields(ByteView& in, T& value);
+template <Layout kLayout, class T>
+[[nodiscard]] bool take_nested(ByteView& in, T& value);
 
-// Takes one value off the front of `in`.
-template <class T>
-[[nodiscard]] inline bool take(ByteView& in, T& value) {
+template <Layout kLayout, class T>
+[[nodiscard]] inline bool take_fields(ByteView& in, T& value) {
+  bool ended = false;
+  auto take_field = [&]<class Field>(Field& field) {
+    if constexpr (Marker<Field>) {
+      ended = ended || (std::is_same_v<Field, const MayEnd> ? in.empty() : kLayout == Layout::packed);
+      return true;
+    } else {
+      return ended || take_nested<kLayout>(in, field);
+    }
+  };
+  return std::apply([&](auto&... field) { return (take_field(field) && ...); }, fields_of(value));
+}
+
+template <Layout kLayout, class T>
+[[nodiscard]] inline bool take_as(ByteView& in, T& value) {
   if constexpr (std::is_same_v<T, bool>) {
     uint8_t byte = 0;
-    if (!take(in, byte) || byte > 1) return false;
+    if (!take_as<kLayout>(in, byte) || byte > 1) return false;
     value = byte == 1;
     return true;
-  } else if constexpr (std::is_same_v<T, Appended>) {
-    return in.empty() || take(in, value.value);
-  } else if constexpr (requires { []<class Item>(AppendedList<Item>&) {}(value); }) {
-    return in.empty() || take(in, value.items);
+  } else if constexpr (std::is_same_v<T, Appended> || requires { []<class Item>(AppendedList<Item>&) {}(value); }) {
+    return (kLayout == Layout::packed && in.empty()) || take_fields<kLayout>(in, value);
   } else if constexpr (Scalar<T>) {
     if (in.size() < sizeof value) return false;
     std::memcpy(static_cast<void*>(&value), in.data(), sizeof value);
@@ -128,39 +226,44 @@ template <class T>
     return true;
   } else if constexpr (std::is_same_v<T, std::string>) {
     uint32_t size = 0;
-    if (!take(in, size) || size > in.size()) return false;
+    if (!take_as<kLayout>(in, size) || size > in.size()) return false;
     value.assign(reinterpret_cast<const char*>(in.data()), size);
     in = in.subspan(size);
     return true;
   } else if constexpr (List<T>) {
     uint32_t count = 0;
-    if (!take(in, count) || count > in.size()) return false;
+    if (!take_as<kLayout>(in, count) || count > in.size()) return false;
     value.clear();
     value.reserve(std::min<size_t>(count, 256));
     while (count-- > 0) {
-      if (!take(in, value.emplace_back())) return false;
+      if (!take_nested<kLayout>(in, value.emplace_back())) return false;
     }
     return true;
   } else {
-    return take_fields(in, value);
+    return take_fields<kLayout>(in, value);
   }
 }
 
-template <class T>
-inline bool take_fields(ByteView& in, T& value) {
-  bool ended = false;
-  auto take_field = [&]<class Field>(Field& field) {
-    if constexpr (std::is_same_v<Field, const MayEnd>) {
-      ended = in.empty();
-      return true;
-    } else {
-      return ended || take(in, field);
-    }
-  };
-  return std::apply([&](auto&... field) { return (take_field(field) && ...); }, fields_of(value));
+template <Layout kLayout, class T>
+inline bool take_nested(ByteView& in, T& value) {
+  if constexpr (kHasLength<kLayout, T>) {
+    uint32_t length = 0;
+    if (!take_as<kLayout>(in, length) || length > in.size()) return false;
+    ByteView contents = in.first(length);
+    in = in.subspan(length);
+    return take_as<kLayout>(contents, value);
+  } else {
+    return take_as<kLayout>(in, value);
+  }
 }
 
-// Bytes left over are ignored, so that a later release can add fields at a message's end.
+// Takes one value off the front of `in`.
+template <class T>
+[[nodiscard]] inline bool take(ByteView& in, T& value) {
+  return take_as<layout_of<T>()>(in, value);
+}
+
+// Bytes left over are ignored, so that a later release can add fields at a struct's end.
 template <class T>
 std::optional<T> decode(ByteView in) {
   T value{};
@@ -181,6 +284,9 @@ void send(Link& link, const T& message, Bytes payload = {}) {
   }
 }
 
+// A process that does not know a message of these types skips it. So a later release can send them to any peer.
+constexpr bool may_be_ignored(uint8_t type) { return type >= 192 && type < 240; }
+
 // Decodes `message` as whichever of `Types` it is, and returns `handle(decoded)`, a Result<>.
 template <class... Types, class Handle>
 Result<> dispatch(const Message& message, Handle&& handle) {
@@ -194,8 +300,8 @@ Result<> dispatch(const Message& message, Handle&& handle) {
     }
     return true;
   };
-  if (!(attempt(std::type_identity<Types>()) || ...)) return failure("unexpected message of type {}", message.type);
-  return result;
+  if ((attempt(std::type_identity<Types>()) || ...) || may_be_ignored(message.type)) return result;
+  return failure("unexpected message of type {}", message.type);
 }
 
 }  // namespace framealign::wire

@@ -22,6 +22,7 @@ constexpr bool plausible_rate(FrameRate rate) { return rate.valid() && rate.peri
 
 // A place in a camera's log.
 struct Position {
+  static constexpr bool kNeverGrows = true;
   RunId run = 0;
   uint64_t index = 0;
   FRAMEALIGN_FIELDS(run, index)

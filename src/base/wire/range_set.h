@@ -9,6 +9,7 @@ namespace framealign {
 
 // Indexes [first, end) of one run.
 struct Range {
+  static constexpr bool kNeverGrows = true;
   RunId run = 0;
   uint64_t first = 0;
   uint64_t end = 0;

@@ -219,7 +219,7 @@ struct Capacity {
 struct StatusRequest {
   static constexpr auto kType = MessageType::status_request;
   bool with_logbook = false;
-  FRAMEALIGN_FIELDS(wire::kMayEnd, with_logbook)
+  FRAMEALIGN_FIELDS(with_logbook)
 };
 
 // From a node's status page to that node, which hands it out unread: what the page has seen happen.
@@ -279,8 +279,7 @@ struct NodeReport {
   // Nothing can be appended in the middle of a message, so the view goes without its appended lists.
   FRAMEALIGN_FIELDS(name, ready, draining, now, view.era, view.epoch, view.version, view.conductor, view.members,
                     view.beats, view.allowance, view.day, clock, store, agents, outputs, seats, capacity, ring_limit,
-                    time_of_day, kernel_lacks, page, dismissals, logbook, shows, roll, wire::kMayEnd, votes,
-                    wire::kMayEnd, namesakes, wire::kMayEnd, unreached)
+                    time_of_day, kernel_lacks, page, dismissals, logbook, shows, roll, votes, namesakes, unreached)
 };
 
 enum class CommandKind : uint8_t { drain = 0, promote = 1 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <string>
 
 #include "base/wire/codec.h"
@@ -7,7 +8,15 @@
 namespace framealign {
 
 inline constexpr uint32_t kWireMagic = 0x4e4c4146;  // "FALN"
-inline constexpr uint16_t kWireVersion = 1;
+// What docs/protocol.md describes, for encoders and plain clients. It has only the public messages.
+inline constexpr uint16_t kPublicVersion = 1;
+// What framealign's own processes speak. Two of them can work together if their ranges overlap.
+inline constexpr uint16_t kOldestVersion = 2;
+inline constexpr uint16_t kNewestVersion = 2;
+
+constexpr bool speaks_any_of(uint16_t oldest, uint16_t newest) {
+  return std::max(oldest, kOldestVersion) <= std::min(newest, kNewestVersion);
+}
 
 enum class MessageType : uint8_t {
   // Any link (this file).
@@ -90,7 +99,20 @@ enum class MessageType : uint8_t {
   hold_answer = 161,
   put_hold = 162,
   hold_receipt = 163,
+  // 192 to 239 may be ignored (codec.h), and those from 240 are about keys (platform/access/revocations.h).
 };
+
+// Programs that were written from docs/protocol.md speak these, so they keep the packed layout for good.
+constexpr bool is_public(MessageType type) {
+  using enum MessageType;
+  const auto within = [type](MessageType first, MessageType last) { return type >= first && type <= last; };
+  return within(hello, heartbeat) || within(lookup, found) || within(watch, rank) || within(open_camera, doubt) ||
+         within(list_cameras, camera_list) || within(route_request, route_answer);
+}
+
+constexpr wire::Layout layout_for(MessageType type) {
+  return is_public(type) ? wire::Layout::packed : wire::Layout::growable;
+}
 
 enum class Purpose : uint8_t {
   publish = 1,
@@ -107,11 +129,17 @@ enum class Purpose : uint8_t {
 struct Hello {
   static constexpr auto kType = MessageType::hello;
   uint32_t magic = kWireMagic;
-  uint16_t version = kWireVersion;
+  uint16_t version = kOldestVersion;  // the oldest that the sender speaks
   Purpose purpose = Purpose::control;
   std::string name;       // the agent's, output's or node's, for people
   uint64_t instance = 0;  // random; the same on all links of one process
-  FRAMEALIGN_FIELDS(magic, version, purpose, name, instance)
+  // The public version ends here.
+  uint16_t newest_version = kNewestVersion;
+  bool resumable = false;  // asks for a Spare before the Welcome
+  FRAMEALIGN_FIELDS(magic, version, purpose, name, instance, newest_version, resumable)
+
+  uint16_t agreed_version() const { return std::min(newest_version, kNewestVersion); }
+  Result<> allows(const Message& message) const;  // on the link that this opened
 };
 
 struct Welcome {
@@ -123,7 +151,8 @@ struct Welcome {
   // Those whose history it has adopted. While it is still reading a ring to adopt, that may be any.
   static constexpr uint64_t kAnyCluster = 0;
   wire::AppendedList<uint64_t> former_clusters;
-  FRAMEALIGN_FIELDS(name, instance, disk, cluster, former_clusters)
+  uint16_t version = kNewestVersion;  // that the link speaks
+  FRAMEALIGN_FIELDS(name, instance, disk, cluster, former_clusters, version)
 };
 
 // The last message before a refusal closes the link.

@@ -12,6 +12,7 @@
 namespace framealign {
 
 struct SlotRange {
+  static constexpr bool kNeverGrows = true;
   uint32_t slot = 0;
   Range range;
   FRAMEALIGN_FIELDS(slot, range)
@@ -68,7 +69,7 @@ struct Release {
   std::string camera;          // with `run`, if it repeats one that an earlier connection may have lost
   RunId run = 0;               // as in the last Claim
   wire::Appended predecessor;  // with kEarlierAgents: the instance that last had this spool, at whatever address
-  FRAMEALIGN_FIELDS(slot, wire::kMayEnd, camera, run, predecessor)
+  FRAMEALIGN_FIELDS(slot, camera, run, predecessor)
 };
 
 // With the frame as its payload.
@@ -137,8 +138,8 @@ struct Receipt {
   bool knows_its_past = false;            // it has read its ring, so the next is complete
   std::vector<uint64_t> former_clusters;  // those that its ring was adopted from
   std::vector<SlotRange> forgotten;       // saved before, and since overwritten or lost
-  FRAMEALIGN_FIELDS(received, saving, draining, saved, unsaved, problem, at_risk, room_to_spare, wire::kMayEnd,
-                    saves_until, wire::kMayEnd, knows_its_past, former_clusters, wire::kMayEnd, forgotten)
+  FRAMEALIGN_FIELDS(received, saving, draining, saved, unsaved, problem, at_risk, room_to_spare, saves_until,
+                    knows_its_past, former_clusters, forgotten)
 };
 
 struct Survey {
@@ -171,8 +172,8 @@ struct Holdings {
   wire::AppendedList<Tenant> tenants;              // if they are wanted: those that are displaced, or not heard
   wire::AppendedList<SilentAgent> silences;        // likewise: the recent ones
   wire::AppendedList<CameraTenure> saved_tenures;  // those of the Survey's that were released
-  FRAMEALIGN_FIELDS(horizon, cameras, saved_until, wire::kMayEnd, ring, read_ago, caught_up, departed_agents, tenants,
-                    silences, saved_tenures)
+  FRAMEALIGN_FIELDS(horizon, cameras, saved_until, ring, read_ago, caught_up, departed_agents, tenants, silences,
+                    saved_tenures)
 };
 
 // From a node that has started to each other member, on a link opened with Purpose::control.
@@ -190,8 +191,7 @@ struct CatchUpAnswer {
   bool has_read_its_ring = true;      // otherwise the rest says nothing yet
   std::vector<std::string> outlived;  // members that are gone, and had nothing that is still within the history
   bool knows_no_past = false;         // it began with an empty disk too, so it cannot tell what any member had
-  FRAMEALIGN_FIELDS(all_copied, had_saved_until, wire::kMayEnd, had_disk, had_horizon, has_read_its_ring, wire::kMayEnd,
-                    outlived, wire::kMayEnd, knows_no_past)
+  FRAMEALIGN_FIELDS(all_copied, had_saved_until, had_disk, had_horizon, has_read_its_ring, outlived, knows_no_past)
 };
 
 // Reading: barriers (Purpose::read). A store goes through each subscribed log in order, as far as the link's `until`
@@ -233,7 +233,7 @@ struct Advance {
   bool replay = false;   // of history, so it gives way to recorders
   uint32_t padding = 0;  // bytes to send if there is room, in place of any asked for before
   uint64_t pace = 0;     // bytes a second: this link's part of a path that is too small, or 0 for no limit
-  FRAMEALIGN_FIELDS(number, since, until, wire::kMayEnd, in_time_below, priority, replay, padding, pace)
+  FRAMEALIGN_FIELDS(number, since, until, in_time_below, priority, replay, padding, pace)
 };
 
 // With a payload of no meaning.
@@ -268,7 +268,7 @@ struct Delivery {
   ArrivalAge age = kNoAge;
   LeftOut left_out = LeftOut::too_late;  // why it comes without its payload
   uint32_t payload_bytes = 0;            // even then
-  FRAMEALIGN_FIELDS(slot, with_payload, header, wire::kMayEnd, age, left_out, payload_bytes)
+  FRAMEALIGN_FIELDS(slot, with_payload, header, age, left_out, payload_bytes)
 };
 
 // What only the sending side of a link can know.
@@ -298,7 +298,7 @@ struct Notices {
   std::vector<SlotRange> in_time;  // of those held or queued, the seqs that arrived in time for this reader
   wire::Appended load;             // bytes a second that readers have it send; a live reader is told of live ones only
   SenderFigures link;
-  FRAMEALIGN_FIELDS(answered, horizon, at_risk, draining, held, gone, dropped, load, wire::kMayEnd, in_time, link)
+  FRAMEALIGN_FIELDS(answered, horizon, at_risk, draining, held, gone, dropped, load, in_time, link)
 };
 
 // In the order in which one store's word outweighs another's.
@@ -324,7 +324,7 @@ struct Presence {
   wire::Appended asking;           // 1 while its agent has asked for the name, and has no tenure yet
   wire::Appended ended_run;        // for complete readers: the newest run whose end an agent has sent here
   FRAMEALIGN_FIELDS(slot, agent, newest_run, spread, sole, listening_ns, catching_up, outstanding, unheard_ns,
-                    found_until_ns, wire::kMayEnd, displaced, lacks_a_machine, any_unheard_ns, asking, ended_run)
+                    found_until_ns, displaced, lacks_a_machine, any_unheard_ns, asking, ended_run)
   bool operator==(const Presence&) const = default;
   uint64_t silence_ns() const { return any_unheard_ns.value != 0 ? any_unheard_ns.value : unheard_ns.value; }
 };

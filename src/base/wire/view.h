@@ -139,6 +139,11 @@ struct View {
   }
 };
 
+// As a gateway sends it to a plain client.
+struct PublicView : View {
+  static constexpr auto kLayout = wire::Layout::packed;
+};
+
 struct CameraPhase {
   FrameRate rate;
   ClusterTime exposure{};  // a recent capture time

@@ -83,8 +83,8 @@ struct Status {
   uint64_t holders_hash = 0;                                // of the names that hold the seats now
   std::vector<uint64_t> ignores;                            // instances that claim another node's name and address
   FRAMEALIGN_FIELDS(name, address, seats_hash, edition, high_water, office, fitness, intent, disk_read, may_vote,
-                    time_grade, heirs, skip, has_clear_link, jumped_era, wire::kMayEnd, highest_era_used_until, horizon,
-                    knows_day_error, day_error, holders_hash, wire::kMayEnd, ignores)
+                    time_grade, heirs, skip, has_clear_link, jumped_era, highest_era_used_until, horizon,
+                    knows_day_error, day_error, holders_hash, ignores)
 
   bool has_time() const { return time_grade > 0; }
 };
@@ -94,13 +94,15 @@ enum class BeaconType : uint8_t { call = 16, answer = 17 };
 // A beacon is believed only if it echoes a recent stamp of its receiver. That defeats replays, and shows that the path
 // works both ways.
 struct Beacon {
+  static constexpr auto kLayout = wire::Layout::growable;
   BeaconType type = BeaconType::call;
-  uint16_t version = kWireVersion;
+  uint16_t version = kOldestVersion;  // the oldest that the sender speaks
+  uint16_t newest_version = kNewestVersion;
   Stamp stamp;
   Stamp echo;            // in an answer, the call's stamp; in a call, the last one heard
   bool granted = false;  // in an answer: the caller has this seat's vote for one lease
   Status status;
-  FRAMEALIGN_FIELDS(type, version, stamp, echo, granted, status)
+  FRAMEALIGN_FIELDS(type, version, newest_version, stamp, echo, granted, status)
 };
 
 // From a node toward the conductor.
@@ -110,7 +112,7 @@ struct PhaseRelay {
   beat::PhaseBatch batch;
   std::vector<Skip> skips;  // from the follower's disk, if the view lacks any of them
   DayMap day;               // the same
-  FRAMEALIGN_FIELDS(era, batch, skips, wire::kMayEnd, day)
+  FRAMEALIGN_FIELDS(era, batch, skips, day)
 };
 
 }  // namespace framealign::conductor

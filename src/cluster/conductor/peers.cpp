@@ -11,8 +11,9 @@ constexpr size_t kMaxHostBytes = 255;
 
 bool well_formed(const Beacon& beacon) {
   const Status& status = beacon.status;
-  return (beacon.type == BeaconType::call || beacon.type == BeaconType::answer) && beacon.version == kWireVersion &&
-         status.office <= Office::leading && status.fitness <= Fitness::fit && status.intent <= Intent::leave &&
+  return (beacon.type == BeaconType::call || beacon.type == BeaconType::answer) &&
+         speaks_any_of(beacon.version, beacon.newest_version) && status.office <= Office::leading &&
+         status.fitness <= Fitness::fit && status.intent <= Intent::leave &&
          status.address.host.size() <= kMaxHostBytes && !status.address.is_local_socket() && check_name(status.name);
 }
 

@@ -23,13 +23,14 @@ NodeLink::NodeLink(Host& host, Address address, Hello hello)
       hello_(std::move(hello)),
       changed_at_(host.now()),
       last_heard_(changed_at_) {
+  hello_.resumable = hello_.purpose == Purpose::publish || hello_.purpose == Purpose::read;
   dial();
 }
 
 void NodeLink::dial() {
   link_ = std::make_unique<PairedLink>(host_, static_cast<Link::Handler&>(*this));
   link_->connect(address_);
-  wire::send(*link_, ResumableHello{hello_, hello_.purpose == Purpose::publish || hello_.purpose == Purpose::read});
+  wire::send(*link_, hello_);
 }
 
 void NodeLink::note_lossy_path() {
@@ -93,6 +94,9 @@ Result<> NodeLink::greet(const Message& message) {
       if (!expected_name_.empty() && answer.name != expected_name_) {
         host_.count("link_reached_another_node");
         return failure("it is not {}, but {}; check their --name and --advertise", expected_name_, answer.name);
+      }
+      if (!speaks_any_of(answer.version, answer.version)) {
+        return failure("it chose protocol version {}, which this program does not speak", answer.version);
       }
       welcome_ = answer;
       up_ = true;

@@ -13,14 +13,6 @@
 
 namespace framealign {
 
-// Asks for a Spare before the Welcome. Earlier releases take it for a plain Hello.
-struct ResumableHello {
-  static constexpr auto kType = MessageType::hello;
-  Hello hello;
-  bool resumable = true;
-  FRAMEALIGN_FIELDS(hello, resumable)
-};
-
 // A link that can go on by a spare TCP connection. Its messages still arrive once each, and in order.
 //
 // After a lost resend or an outage, TCP waits for a timer of 200 ms or more, which stock kernels let no program
@@ -31,7 +23,7 @@ class PairedLink final : public Link {
   PairedLink(Host& host, Handler& handler);
   ~PairedLink() override;
 
-  // The side that dials. After a ResumableHello, it opens a spare whenever it is stuck.
+  // The side that dials. After a resumable Hello, it opens a spare whenever it is stuck.
   void connect(const Address& to);
   void ask_for_spare();  // to have one ready; it does nothing where that would not help
   // BBR starves on a path that has grown longer, and Reno on one that loses packets. A new connection suits both, so

@@ -52,20 +52,21 @@ void Sessions::check() {
 void Sessions::Accepted::on_message(Message& message) {
   silent_checks = 0;
   if (!session) return greet(message);
-  Result<> result = session->on_message(message);
+  Result<> result = hello.allows(message).and_then([&] { return session->on_message(message); });
   if (result && link.queued_bytes() > kMaxQueuedBytes) result = failure("the peer asks for more than it reads");
   if (!result) refuse(result.error());
 }
 
 void Sessions::Accepted::greet(const Message& message) {
-  const Result<Hello> hello = read_hello(message);
-  if (hello && hello->purpose == Purpose::spare) return join_as_spare(hello->instance);
-  if (const auto more = wire::decode<ResumableHello>(message.body); hello && more && more->resumable)
-    link.offer_spares();
-  auto opened = hello.and_then([this](const Hello& valid) { return owner.open_(link, valid); });
+  const Result<Hello> read = read_hello(message);
+  if (!read) return refuse(read.error());
+  hello = *read;
+  if (hello.purpose == Purpose::spare) return join_as_spare(hello.instance);
+  if (hello.resumable) link.offer_spares();
+  auto opened = owner.open_(link, hello);
   if (!opened) return refuse(opened.error());
   session = std::move(*opened);
-  link.limit_messages(largest_message_for(hello->purpose));
+  link.limit_messages(largest_message_for(hello.purpose));
 }
 
 void Sessions::Accepted::join_as_spare(uint64_t ticket) {

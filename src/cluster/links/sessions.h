@@ -42,6 +42,7 @@ class Sessions {
     Sessions& owner;
     std::list<Accepted>::iterator place;
     PairedLink link;
+    Hello hello;
     std::unique_ptr<Session> session;
     int silent_checks = 0;  // counted in checks, so that a pause of our own is not blamed on the peer
   };

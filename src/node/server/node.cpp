@@ -191,19 +191,20 @@ class ClusterNode final : public Node {
     return purpose == Purpose::conduct || store_.ring().writable() ? Result<>() : store_.require_history();
   }
 
-  Welcome welcome() const {
+  Welcome welcome(const Hello& hello) const {
     const bool has_yet_to_adopt = options_.ring_owner.adopts && !repair_;
     return {options_.name,
             {instance_},
             {store_.ring().identity(options_.name)},
             {options_.ring_owner.cluster},
-            {has_yet_to_adopt ? std::vector{Welcome::kAnyCluster} : facts_.get().former_clusters}};
+            {has_yet_to_adopt ? std::vector{Welcome::kAnyCluster} : facts_.get().former_clusters},
+            hello.agreed_version()};
   }
 
   Result<std::unique_ptr<Session>> open_session(Link& link, const Hello& hello) {
     return admit(link.peer(), hello.purpose).map([&]() -> std::unique_ptr<Session> {
       if (hello.purpose == Purpose::conduct) return std::make_unique<ConductSession>(*conductor_, link, hello);
-      wire::send(link, welcome());
+      wire::send(link, welcome(hello));
       if (hello.purpose == Purpose::read) return std::make_unique<ReaderSession>(host_, store_, link);
       if (hello.purpose == Purpose::control) {
         return std::make_unique<ControlSession>(*this, *conductor_, repair_, board_, link, hello);

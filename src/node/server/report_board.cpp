@@ -45,7 +45,7 @@ void put(Posts& posts, Report report, MachineTime now) {
   const auto last = posts.find(instance);
   if (last != posts.end() && report.number < last->second.report.number) return;
   const MachineTime at = last != posts.end() ? date_after(last->second, report.process.uptime, now) : now;
-  const size_t bytes = wire::encoded_size(report);
+  const size_t bytes = wire::nested_size(report);
   posts[instance] = {std::move(report), at, bytes, now};
 }
 

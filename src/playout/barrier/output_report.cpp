@@ -20,11 +20,11 @@ std::vector<WatchedCamera> watched_by(const Feeds& feeds) {
   for (const Feed* feed : feeds.active()) {
     if (feed->track.subscribed()) watched.push_back({feed->track.camera().name, supply_of(feed->supply)});
   }
-  if (wire::encoded_size(watched) <= kMostWatchedBytes) return watched;
+  if (wire::nested_size(watched) <= kMostWatchedBytes) return watched;
   std::ranges::stable_partition(watched, [](const WatchedCamera& camera) { return camera.supply != Supply::wanted; });
   size_t bytes = 0;
   std::erase_if(watched,
-                [&](const WatchedCamera& camera) { return (bytes += wire::encoded_size(camera)) > kMostWatchedBytes; });
+                [&](const WatchedCamera& camera) { return (bytes += wire::nested_size(camera)) > kMostWatchedBytes; });
   return watched;
 }
 

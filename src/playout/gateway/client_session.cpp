@@ -280,7 +280,7 @@ void ClientSession::send_groups() {
     const auto now = output_->now();
     const Group* group = now ? output_->next() : nullptr;
     if (!now || group == nullptr) return;
-    if (output_->view().newer_than(passed_on_)) wire::send(link_, passed_on_ = output_->view());
+    if (output_->view().newer_than(passed_on_)) wire::send(link_, PublicView{passed_on_ = output_->view()});
     send(*group, output_->now().value_or(*now));
   }
 }
