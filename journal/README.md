@@ -114,3 +114,9 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | [Figures from before the deadline scheduler](figures-before-the-deadline-scheduler.md) | Failover, size and CPU with CUBIC and a lead of 750 ms |
 | [Moving a plain client](moving-a-plain-client.md) | Trunks, standbys and referrals between nodes, which the gateway replaced |
 | [Sending frames ahead](sending-frames-ahead.md) | Early frames for plain clients, which it replaced too |
+
+## Protocol and keys
+
+| Decision | What was chosen |
+| --- | --- |
+| [Protocol 2](protocol-2.md) | A length on every nested struct between peers, and the old layout for files and other programs |
