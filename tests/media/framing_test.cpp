@@ -158,6 +158,34 @@ TEST(Framing, WithNoHoldAFrameLeavesAtOnceUntilItsSenderChangesHabit) {
   }
 }
 
+TEST(Framing, SlicesInMessagesOfTheirOwnAreJoinedAndAStillLeavesOnlyOnceItIsWhole) {
+  for (const Codec codec : {Codec::h264, Codec::hevc}) {
+    const std::vector<Frame> frames = video(codec, 20, "keyint=10:bframes=0:slices=2");
+    PictureFramer framer(codec, false);
+    std::deque<Packet> out;
+    std::vector<Buffer> sent;
+    for (const Frame& frame : frames) {
+      Buffer& whole = sent.emplace_back();
+      for (const ByteView unit : units_of(frame.bytes)) {
+        if (sent.size() > 1) framer.pause(out);
+        Buffer message;
+        append_unit(message, unit);
+        append_unit(whole, unit);
+        Piece piece = piece_of(message, frame.pts, codec);
+        piece.end = Piece::End::of_frame;
+        framer.add(piece, out);
+      }
+    }
+    framer.pause(out);
+    ASSERT_EQ(out.size(), frames.size());
+    for (size_t at = 0; at < frames.size(); ++at) {
+      EXPECT_TRUE(std::ranges::equal(out[at].payload.view(), sent[at])) << at;
+      EXPECT_EQ(out[at].timing.pts, piece_of({}, frames[at].pts).timing->pts);
+      EXPECT_FALSE(out[at].after_loss) << at;
+    }
+  }
+}
+
 Buffer adts_frame(size_t size, unsigned fill) {
   Buffer frame(size, std::byte(fill));
   const auto length = static_cast<unsigned>(size);

@@ -47,7 +47,7 @@ struct Piece {
   enum class End : uint8_t {
     unknown,
     of_sending,  // the sender paused here, as most do only after a frame
-    of_frame,
+    of_frame,    // as its transport demands, though some relays send each slice so
   };
 
   size_t track = 0;

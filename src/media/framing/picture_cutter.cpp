@@ -47,10 +47,8 @@ void PictureCutter::add(const Piece& piece, std::vector<CutPicture>& out) {
   if (piece.bytes.empty()) return;
   const size_t start = held_.size();
   held_.insert(held_.end(), piece.bytes.begin(), piece.bytes.end());
-  marks_.push_back({static_cast<ptrdiff_t>(start), std::ssize(held_), piece.timing, piece.arrival,
-                    piece.end != Piece::End::unknown});
+  marks_.push_back({static_cast<ptrdiff_t>(start), std::ssize(held_), piece.timing, piece.arrival, piece.end});
   parse_from(start, out);
-  if (piece.end == Piece::End::of_frame) return cut_rest(out);
   // A muxer that has never split a picture may yet split a larger one.
   if (trust_habit_ && pictures_ == kHabit && splits_ == 0 && std::ssize(held_) < largest_picture_) pause(out);
 }
@@ -119,18 +117,34 @@ void PictureCutter::cut(ptrdiff_t end, std::vector<CutPicture>& out) {
 void PictureCutter::learn_habit(ptrdiff_t slice, ptrdiff_t end) {
   for (const Mark& mark : marks_) {
     untidy_ = untidy_ || (mark.start < end && end < mark.end);
-    if (!mark.ends_sending || mark.end <= slice || mark.end >= end) continue;
+    if (!mark.ends_sending() || mark.end <= slice || mark.end >= end) continue;
     splits_ = std::min(splits_ + 1, kHabitOfSplitting);
     least_split_ = std::min(least_split_, mark.end - mark.start);
     greatest_split_ = std::max(greatest_split_, mark.end - mark.start);
   }
+  const int slices = slices_sent_apart(slice, end);
+  slices_apart_ = pictures_ == 0 || slices == slices_apart_ ? slices : 0;
   largest_picture_ = std::max(largest_picture_, end);
   pictures_ = std::min(pictures_ + 1, kHabit);
 }
 
+// None, unless each piece from the first slice on is a whole message.
+int PictureCutter::slices_sent_apart(ptrdiff_t slice, ptrdiff_t end) const {
+  int slices = 0;
+  for (const Mark& mark : marks_) {
+    if (mark.end <= slice || mark.start >= end) continue;
+    if (mark.how_it_ends != Piece::End::of_frame) return 0;
+    const ByteView bytes = ByteView(held_).first(mark.end).subspan(std::max<ptrdiff_t>(mark.start, 0));
+    if (read_picture_head(codec_, bytes).slice_at) ++slices;
+  }
+  return slices;
+}
+
 // A muxer that splits pictures at one size has ended a picture with a packet of any other.
 bool PictureCutter::seems_whole() const {
-  if (pictures_ == 0 || untidy_ || marks_.empty() || !marks_.back().ends_sending) return false;
+  if (untidy_ || marks_.empty() || !marks_.back().ends_sending()) return false;
+  if (pictures_ == 0) return marks_.back().how_it_ends == Piece::End::of_frame;
+  if (slices_apart_ > 0) return slices_sent_apart(0, std::ssize(held_)) == slices_apart_;
   const ptrdiff_t size = marks_.back().end - marks_.back().start;
   return splits_ == 0 || (splits_ == kHabitOfSplitting && greatest_split_ - least_split_ <= kHeadersDiffer &&
                           std::abs(size - greatest_split_) > 2 * kHeadersDiffer);

@@ -36,7 +36,9 @@ class PictureCutter {
     ptrdiff_t end = 0;
     std::optional<Timing> timing;
     Arrival arrival;
-    bool ends_sending = false;
+    Piece::End how_it_ends = Piece::End::unknown;
+
+    bool ends_sending() const { return how_it_ends != Piece::End::unknown; }
   };
 
   void parse_from(size_t start, std::vector<CutPicture>& out);
@@ -44,6 +46,7 @@ class PictureCutter {
   void cut(ptrdiff_t end, std::vector<CutPicture>& out);
   void take_stamp(ptrdiff_t first, ptrdiff_t slice, ptrdiff_t end, CutPicture& picture);
   void learn_habit(ptrdiff_t slice, ptrdiff_t end);
+  int slices_sent_apart(ptrdiff_t slice, ptrdiff_t end) const;
   bool seems_whole() const;
   void cut_rest(std::vector<CutPicture>& out);
   void start_afresh();
@@ -62,6 +65,7 @@ class PictureCutter {
   ptrdiff_t least_split_ = PTRDIFF_MAX;  // the pieces before those
   ptrdiff_t greatest_split_ = 0;
   ptrdiff_t largest_picture_ = 0;
+  int slices_apart_ = 0;  // if every picture has had as many
   LossWatch losses_;
   bool may_hide_loss_ = false;
   bool lost_ = false;

@@ -32,7 +32,10 @@ PictureFramer::PictureFramer(Codec codec, bool trust_habit)
       since_marked_key_(kMarksKeysWithin) {}
 
 void PictureFramer::add(const Piece& piece, std::deque<Packet>& out) {
-  if (!piece.parameter_sets.empty()) sets_.learn(read_picture_head(codec_, piece.parameter_sets));
+  if (!piece.parameter_sets.empty()) {
+    pause(out);  // the picture that is held needs the old ones
+    sets_.learn(read_picture_head(codec_, piece.parameter_sets));
+  }
   std::vector<CutPicture> pictures;
   cutter_.add(piece, pictures);
   await_tables(piece, pictures);

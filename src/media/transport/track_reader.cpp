@@ -1,12 +1,30 @@
 #include "media/transport/track_reader.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "media/common/bit_reader.h"
 #include "media/common/sound_syntax.h"
+#include "media/common/video_syntax.h"
 
 namespace framealign::media {
 namespace {
+
+constexpr size_t kH264LengthSizeAt = 4;
+constexpr size_t kHevcLengthSizeAt = 21;
+
+// libavcodec's filters would also put parameter sets before each slice that comes alone, and so split its picture.
+std::optional<std::vector<std::byte>> with_start_codes(ByteView units, size_t length_bytes) {
+  std::vector<std::byte> converted;
+  converted.reserve(units.size());
+  while (!units.empty()) {
+    const size_t size = BitReader(units).bits(static_cast<int>(8 * length_bytes));
+    if (length_bytes + size > units.size()) return std::nullopt;
+    if (size > 0) append_unit(converted, units.subspan(length_bytes, size));
+    units = units.subspan(length_bytes + size);
+  }
+  return converted;
+}
 
 std::string refusal_of(const AVCodecParameters& parameters) {
   if (parameters.codec_id == AV_CODEC_ID_OPUS)
@@ -81,7 +99,7 @@ void TrackReader::set_up(const AVCodecParameters& parameters, ByteView setup) {
   set_extradata(*own, setup);
   codec_ = parameters.codec_id;
   format_.reset();
-  to_annex_b_.reset();
+  length_bytes_ = 0;
   to_adts_.reset();
   const std::optional<Codec> codec = codec_of(codec_);
   if (!codec) return;
@@ -92,10 +110,14 @@ void TrackReader::set_up(const AVCodecParameters& parameters, ByteView setup) {
   }
   if (!is_video(*codec)) return;
   // A setup that is not Annex B means that each unit follows its length, as in MP4.
-  if (byte_at(setup, 0) != 0)
-    to_annex_b_ = open_filter(codec == Codec::hevc ? "hevc_mp4toannexb" : "h264_mp4toannexb", *own);
-  const ByteView sets = to_annex_b_ ? extradata_of(*to_annex_b_->par_out) : setup;
-  new_parameter_sets_.assign(sets.begin(), sets.end());
+  const bool is_hevc = codec == Codec::hevc;
+  const Owned<AVBSFContext> to_annex_b =
+      byte_at(setup, 0) != 0 ? open_filter(is_hevc ? "hevc_mp4toannexb" : "h264_mp4toannexb", *own) : nullptr;
+  if (to_annex_b) length_bytes_ = (byte_at(setup, is_hevc ? kHevcLengthSizeAt : kH264LengthSizeAt) & 3) + 1;
+  const ByteView sets = to_annex_b ? extradata_of(*to_annex_b->par_out) : setup;
+  if (std::ranges::equal(sets, parameter_sets_)) return;
+  parameter_sets_.assign(sets.begin(), sets.end());
+  has_new_sets_ = true;
 }
 
 void TrackReader::pass(const AVStream& stream, const AVPacket& packet, Piece piece, PieceSink& sink) {
@@ -116,15 +138,15 @@ void TrackReader::pass(const AVStream& stream, const AVPacket& packet, Piece pie
 }
 
 void TrackReader::pass_picture(Piece piece, PieceSink& sink) {
-  const Owned<AVPacket> converted = to_annex_b_ ? run_filter(*to_annex_b_, piece.bytes) : nullptr;
-  lost_ = to_annex_b_ && !converted;
-  if (lost_) return;
-  if (converted) {
-    piece.bytes = view_of(*converted);
+  std::optional<std::vector<std::byte>> converted;
+  if (length_bytes_ > 0) {
+    converted = with_start_codes(piece.bytes, length_bytes_);
+    lost_ = !converted;
+    if (!converted) return;
+    piece.bytes = *converted;
     piece.end = Piece::End::of_frame;
   }
-  const std::vector<std::byte> sets = std::exchange(new_parameter_sets_, {});
-  piece.parameter_sets = sets;
+  if (std::exchange(has_new_sets_, false)) piece.parameter_sets = parameter_sets_;
   sink.add(piece);
 }
 

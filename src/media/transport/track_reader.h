@@ -27,9 +27,10 @@ class TrackReader {
 
   AVCodecID codec_ = AV_CODEC_ID_NONE;
   std::optional<uint32_t> format_;
-  Owned<AVBSFContext> to_annex_b_;
+  size_t length_bytes_ = 0;  // before each unit; none in Annex B
   std::unique_ptr<AdtsWrapper> to_adts_;
-  std::vector<std::byte> new_parameter_sets_;
+  std::vector<std::byte> parameter_sets_;
+  bool has_new_sets_ = false;
   bool lost_ = false;
 };
 
