@@ -74,7 +74,6 @@ known_issue(small_link_freezes_kept_camera 10 framealign sim ${CMAKE_CURRENT_SOU
 known_issue(sound_drift_is_called_aligned 60)
 known_issue(sound_of_a_still_is_misplaced 70)
 known_issue(spool_ahead_costs_a_first_second 3 tests/show/show_tests --gtest_also_run_disabled_tests --gtest_filter=LateSpool.DISABLED_*)
-known_issue(srt_drops_what_ends_a_still 70)
 known_issue(start_on_a_tiny_link 5 framealign sim tests/scenarios/throttled-output-has-one-silent-link.toml --explore 20 --seed 1 --no-shrink --stop-at-first --jobs 1)
 known_issue(status_blames_absent_live_outputs 80)
 known_issue(status_hides_expiry_at_resume 70)

@@ -17,7 +17,10 @@ namespace {
 constexpr int kWaitingCallers = 8;
 constexpr int kWaitingReaders = 256;
 constexpr int kLongestStreamId = 512;
-constexpr int kReaderInputBytes = 64 << 10;  // nothing reads what a reader sends
+constexpr int kReaderInputMessages = 44;    // nothing reads what a reader sends
+constexpr int kBufferBytesAMessage = 1472;  // as libsrt counts them, however short the messages are
+// The older handshake ends before any keys are shown, so libsrt would admit a peer that has none.
+constexpr int kFirstVersionWithKeysInHandshake = SRT_MAKE_VERSION_VALUE(1, 3, 0);
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kTimeToRead = 500ms;
 
@@ -51,8 +54,9 @@ int ask_admit(void* admit, SRTSOCKET caller, int /*version*/, const sockaddr* /*
   return -1;
 }
 
-// The first lets others share its port only once it has it, so that a port in use is still an error.
-Result<std::vector<Descriptor>> share_port(const Endpoint& at, size_t count) try {
+// Sockets that share one port. The first lets others share its port only once it has it, so that a port in use is still
+// an error.
+Result<std::vector<Descriptor>> open_port(const Endpoint& at, size_t count) try {
   using SharePort = asio::detail::socket_option::boolean<SOL_SOCKET, SO_REUSEPORT>;
   const asio::ip::udp::endpoint address = address_of(at);
   asio::io_context context;
@@ -62,12 +66,20 @@ Result<std::vector<Descriptor>> share_port(const Endpoint& at, size_t count) try
     if (address.address().is_v6()) socket.set_option(asio::ip::v6_only(false));
     socket.set_option(SharePort(!sockets.empty()));
     socket.bind(address);
-    socket.set_option(SharePort(true));
+    socket.set_option(SharePort(count > 1));
     sockets.emplace_back(socket.release());
   }
   return sockets;
 } catch (const std::system_error& error) {
   return failure("cannot listen at {}: {}", at.url(), error.code().message());
+}
+
+Result<Descriptor> port_to_call_from(const Endpoint& to) try {
+  asio::io_context context;
+  asio::ip::udp::socket socket(context, asio::ip::udp::endpoint(address_of(to).protocol(), 0));
+  return Descriptor(socket.release());
+} catch (const std::system_error& error) {
+  return failure("cannot call {}: {}", to.url(), error.code().message());
 }
 
 }  // namespace
@@ -95,38 +107,49 @@ SrtSocket::~SrtSocket() {
   if (handle_ != kNone) srt_close(handle_);
 }
 
-Result<SrtSocket> SrtSocket::create(const Endpoint::Srt& options) {
+Result<SrtSocket> SrtSocket::create(const Endpoint::Srt& options, int messages_held) {
   static const Library library;
   SrtSocket socket(srt_create_socket());
   const bool ready = socket && socket.set(SRTO_RCVSYN, false) && socket.set(SRTO_SNDSYN, false) &&
                      socket.set(SRTO_IPV6ONLY, 0) &&
                      socket.set(SRTO_LATENCY, static_cast<int>(options.latency / 1ms)) &&
+                     socket.set(SRTO_FC, std::max(messages_held, socket.get(SRTO_FC))) &&  // it caps the buffer
+                     socket.set(SRTO_RCVBUF, messages_held * kBufferBytesAMessage) &&
                      set_passphrase(socket.handle_, options.passphrase);
   if (!ready) return failure("cannot make an SRT socket: {}", srt_getlasterror_str());
   return socket;
 }
 
-Result<SrtSocket> SrtSocket::listen(const Endpoint& at) {
-  Result<SrtSocket> socket = create(at.srt);
-  const asio::ip::udp::endpoint address = address_of(at);
-  if (socket && (srt_bind(socket->handle_, address.data(), static_cast<int>(address.size())) != 0 ||
-                 srt_listen(socket->handle_, kWaitingCallers) != 0)) {
-    return failure("cannot listen at {}: {}", at.url(), srt_getlasterror_str());
+Result<> SrtSocket::bind(const Descriptor& port, SrtSide side, bool needs_passphrase) const {
+  if (needs_passphrase) {
+    if (auto filtered = admit_only_encrypted_srt(port, side); !filtered) return filtered;
   }
-  return socket;
+  const bool is_strict = !needs_passphrase || set(SRTO_MINVERSION, kFirstVersionWithKeysInHandshake);
+  if (is_strict && srt_bind_acquire(handle_, dup(port.get())) == 0) return {};
+  return failure("cannot give SRT its port: {}", srt_getlasterror_str());
+}
+
+Result<SrtSocket> SrtSocket::listen(const Endpoint& at, int messages_held) {
+  const Result<std::vector<Descriptor>> port = open_port(at, 1);
+  if (!port) return tl::unexpected(port.error());
+  Result<SrtSocket> socket = create(at.srt, messages_held);
+  if (!socket) return socket;
+  if (auto bound = socket->bind(port->front(), SrtSide::listener, !at.srt.passphrase.empty()); !bound)
+    return tl::unexpected(bound.error());
+  if (srt_listen(socket->handle_, kWaitingCallers) == 0) return socket;
+  return failure("cannot listen at {}: {}", at.url(), srt_getlasterror_str());
 }
 
 Result<std::vector<SrtSocket>> SrtSocket::listen_for_readers(const Endpoint& at, size_t count, const Admit& admit) {
-  Result<std::vector<Descriptor>> ports = share_port(at, count);
+  const Result<std::vector<Descriptor>> ports = open_port(at, count);
   if (!ports) return tl::unexpected(ports.error());
   std::vector<SrtSocket> listeners;
-  for (Descriptor& port : *ports) {
-    Result<SrtSocket> socket = create(at.srt);
+  for (const Descriptor& port : *ports) {
+    Result<SrtSocket> socket = create(at.srt, kReaderInputMessages);
     if (!socket) return tl::unexpected(socket.error());
-    const int handle = socket->handle_;
-    const bool listens = socket->set(SRTO_RCVBUF, kReaderInputBytes) &&
-                         srt_listen_callback(handle, ask_admit, const_cast<Admit*>(&admit)) == 0 &&
-                         srt_bind_acquire(handle, dup(port.get())) == 0 && srt_listen(handle, kWaitingReaders) == 0;
+    if (auto bound = socket->bind(port, SrtSide::listener, true); !bound) return tl::unexpected(bound.error());
+    const bool listens = srt_listen_callback(socket->handle_, ask_admit, const_cast<Admit*>(&admit)) == 0 &&
+                         srt_listen(socket->handle_, kWaitingReaders) == 0;
     if (!listens) return failure("cannot listen at {}: {}", at.url(), srt_getlasterror_str());
     listeners.push_back(std::move(*socket));
   }
@@ -135,9 +158,12 @@ Result<std::vector<SrtSocket>> SrtSocket::listen_for_readers(const Endpoint& at,
 
 int64_t SrtSocket::now() { return srt_time_now(); }
 
-Result<SrtSocket> SrtSocket::call(const Endpoint& to, const KeepWaiting& keep_waiting) {
-  Result<SrtSocket> socket = create(to.srt);
+Result<SrtSocket> SrtSocket::call(const Endpoint& to, const KeepWaiting& keep_waiting, int messages_held) {
+  Result<SrtSocket> socket = create(to.srt, messages_held);
   if (!socket) return socket;
+  const Result<> bound = port_to_call_from(to).and_then(
+      [&](const Descriptor& port) { return socket->bind(port, SrtSide::caller, !to.srt.passphrase.empty()); });
+  if (!bound) return tl::unexpected(bound.error());
   const asio::ip::udp::endpoint address = address_of(to);
   if (srt_connect(socket->handle_, address.data(), static_cast<int>(address.size())) == SRT_ERROR) {
     return failure("cannot call {}: {}", to.url(), srt_getlasterror_str());

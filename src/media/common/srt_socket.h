@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "media/common/endpoint.h"
+#include "media/common/srt_filter.h"
 
 namespace framealign::media {
 
@@ -14,6 +15,7 @@ namespace framealign::media {
 class SrtSocket {
  public:
   static constexpr size_t kLargestMessage = 1456;
+  static constexpr int kUsualMessagesHeld = 8192;
 
   // Gives the passphrase that a caller with this stream id must have, or nothing to refuse it. It runs on libsrt's
   // threads.
@@ -29,13 +31,15 @@ class SrtSocket {
     }
   };
 
-  static Result<SrtSocket> listen(const Endpoint& at);
+  // With a passphrase, no peer is connected that lacks it. `messages_held` must cover all that comes in one latency.
+  static Result<SrtSocket> listen(const Endpoint& at, int messages_held = kUsualMessagesHeld);
   // Listeners on one port, for callers who only read. libsrt gives each its own threads, and the kernel deals callers
   // out among them. `admit` must outlive them.
   static Result<std::vector<SrtSocket>> listen_for_readers(const Endpoint& at, size_t count, const Admit& admit);
   static int64_t now();  // for `sent_at`
   // Waits for the answer. A failure says why the other end refused.
-  static Result<SrtSocket> call(const Endpoint& to, const KeepWaiting& keep_waiting);
+  static Result<SrtSocket> call(const Endpoint& to, const KeepWaiting& keep_waiting,
+                                int messages_held = kUsualMessagesHeld);
 
   SrtSocket() = default;
   SrtSocket(SrtSocket&& other) noexcept;
@@ -66,7 +70,8 @@ class SrtSocket {
   static constexpr int kNone = -1;
 
   explicit SrtSocket(int handle) : handle_(handle) {}
-  static Result<SrtSocket> create(const Endpoint::Srt& options);
+  static Result<SrtSocket> create(const Endpoint::Srt& options, int messages_held);
+  Result<> bind(const Descriptor& port, SrtSide side, bool needs_passphrase) const;
   template <class T>
   bool set(int option, T value) const;
   int get(int option) const;

@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kSilentAfter = 250ms;
 constexpr Duration kCallerWaits = 2s;
 constexpr int kMessagesAtOnce = 64;
+// libsrt needs this before it knows the encoder's latency. It is 11 s at 250 Mbps, and takes 8 MB while it is empty.
+constexpr int kMessagesHeld = 1 << 18;
 
 class SrtInput final : public Input {
  public:
@@ -33,6 +35,7 @@ class SrtInput final : public Input {
       const Duration latency = connection.receive_latency();
       last_heard_ = host_.now() + latency;
       last_message_.reset();
+      closed_at_.reset();
       SrtArrivals arrivals(latency);
       reader_.run([&] { return receive(connection, latency, arrivals) && keep_waiting(); });
     }
@@ -47,7 +50,7 @@ class SrtInput final : public Input {
   }
 
   SrtSocket call(const KeepWaiting& keep_waiting) {
-    Result<SrtSocket> connection = SrtSocket::call(from_, keep_waiting);
+    Result<SrtSocket> connection = SrtSocket::call(from_, keep_waiting, kMessagesHeld);
     if (connection) return std::move(*connection);
     if (keep_waiting()) sink_.refuse(0, connection.error());
     std::this_thread::sleep_for(kReconnectInterval);
@@ -56,16 +59,18 @@ class SrtInput final : public Input {
 
   // False once this connection is over.
   bool receive(const SrtSocket& connection, Duration latency, SrtArrivals& arrivals) {
-    if (drained_ && !await_more(latency, arrivals.pause())) return false;
+    if (drained_ && !await_more(connection, latency, arrivals.pause())) return false;
     const size_t buffered = connection.messages_buffered();
     arrivals.look(buffered, host_.now());
+    if (buffered > kMessagesHeld - kMessagesHeld / 8) {
+      sink_.remark(fmt::format("more comes in SRT's latency of {:.0f} ms than its buffer holds; lower that latency",
+                               to_ms(latency)));
+    }
     std::array<std::byte, SrtSocket::kLargestMessage> buffer{};
     int messages = 0;
     for (; messages < kMessagesAtOnce; ++messages) {
       const Result<SrtSocket::Received> message = connection.receive(buffer);
-      // What a peer sent before it closed is still given only at its time.
-      if (!message && (buffered == 0 || host_.now() - last_heard_ > latency + kSilentAfter)) return false;
-      if (!message) break;
+      if (!message) return awaits_rest(connection, latency);
       if (message->size == 0) break;
       last_heard_ = host_.now();
       // SRT gives up on what is too late, and the stream's own counters may not show that.
@@ -78,11 +83,21 @@ class SrtInput final : public Input {
     return true;
   }
 
-  bool await_more(Duration latency, Duration pause) {
-    if (caller_ && host_.now() - last_heard_ > kSilentAfter) return false;
+  // What a peer sent before it closed is still given only at its time.
+  bool awaits_rest(const SrtSocket& connection, Duration latency) {
+    drained_ = true;
+    if (!closed_at_) closed_at_ = host_.now();
+    if (connection.messages_buffered() == 0) return false;
+    if (host_.now() - *closed_at_ <= latency + kCallerWaits) return true;
+    sink_.remark("an encoder hung up, and its last packets are lost, because their times were far ahead");
+    return false;
+  }
+
+  bool await_more(const SrtSocket& connection, Duration latency, Duration pause) {
+    if (caller_ && host_.now() - last_heard_ > kSilentAfter && connection.messages_buffered() == 0) return false;
     std::this_thread::sleep_for(pause);
-    if (listener_) answer();
-    if (caller_ && host_.now() - called_at_ > kCallerWaits + latency) {
+    if (listener_ && !caller_) answer();
+    if (caller_ && !closed_at_ && host_.now() - called_at_ > kCallerWaits + latency) {
       sink_.remark("a second encoder called while the first was sending, and was turned away");
       caller_ = {};
     }
@@ -90,9 +105,7 @@ class SrtInput final : public Input {
   }
 
   void answer() {
-    SrtSocket caller = listener_.accept();
-    if (!caller) return;
-    caller_ = std::move(caller);
+    caller_ = listener_.accept();
     called_at_ = host_.now();
   }
 
@@ -105,6 +118,7 @@ class SrtInput final : public Input {
   SrtSocket caller_;
   MachineTime called_at_{};
   MachineTime last_heard_{};
+  std::optional<MachineTime> closed_at_;
   std::optional<SrtSocket::Received> last_message_;
   bool drained_ = false;
 };
@@ -112,7 +126,8 @@ class SrtInput final : public Input {
 }  // namespace
 
 Result<std::unique_ptr<Input>> open_srt(const InputOptions& options, PieceSink& sink, Host& host) {
-  Result<SrtSocket> listener = options.from.srt.call ? Result<SrtSocket>() : SrtSocket::listen(options.from);
+  Result<SrtSocket> listener =
+      options.from.srt.call ? Result<SrtSocket>() : SrtSocket::listen(options.from, kMessagesHeld);
   if (!listener) return tl::unexpected(listener.error());
   return std::make_unique<SrtInput>(std::move(*listener), options, sink, host);
 }
