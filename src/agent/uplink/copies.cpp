@@ -6,9 +6,9 @@
 
 namespace framealign {
 
-Route::Route(std::vector<StoreLink*> ranked)
-    : stores(std::move(ranked)),
-      watched(stores.begin(), stores.begin() + static_cast<ptrdiff_t>(std::min(stores.size(), kCandidates))) {
+Route::Route(std::vector<StoreLink*> ranked, std::vector<StoreLink*> staying)
+    : stores(std::move(ranked)), watched(std::move(staying)) {
+  watched.resize(std::min(watched.size(), kCandidates));
   const auto silent = [](const StoreLink* store) { return !store->answers(); };
   std::erase_if(watched, silent);
   std::erase_if(stores, silent);

@@ -13,12 +13,13 @@ class Copies;
 // The stores that answer for one camera.
 struct Route {
   Route() = default;
-  explicit Route(std::vector<StoreLink*> ranked);  // in the camera's order of preference
+  // Both are in the camera's order of preference. `staying` lacks those that the view lists as draining.
+  Route(std::vector<StoreLink*> ranked, std::vector<StoreLink*> staying);
 
   void defer_if_missing(Position position, const Copies& copies, bool live);
 
   std::vector<StoreLink*> stores;   // best first
-  std::vector<StoreLink*> watched;  // those that outputs subscribe at
+  std::vector<StoreLink*> watched;  // those that outputs subscribe at, and that are not draining
   // What each store whose disk is behind the show is to be sent once it is ready.
   std::vector<std::pair<const StoreLink*, RangeSet>> deferred;
 };

@@ -192,17 +192,21 @@ void Uplink::route_all() {
 // Goes down the ranking until it has a spare for the two that it will use, however many stores are out.
 void Uplink::route(CameraUplink& camera, MachineTime now) {
   std::vector<StoreLink*> route;
+  std::vector<StoreLink*> staying;
   size_t promising = 0;
   for (const Member* member : rank_members(view_, camera.name)) {
     if (promising == kCandidates) break;
     StoreLink& store = stores_.to(*member);
     if (camera.lease.introduce_to(store)) bring_up_to_date(camera, store);
-    if (camera.lease.may_write_to(store)) route.push_back(&store);
+    if (camera.lease.may_write_to(store)) {
+      route.push_back(&store);
+      if (member->state != MemberState::draining) staying.push_back(&store);
+    }
     const bool connecting = store.connection() == 0 && now - store.changed_at() < 1s;
     promising += connecting || store.health() == StoreHealth::good ? 1 : 0;
   }
   camera.lease.note_route(route);
-  camera.outbox.route_to(Route(std::move(route)), now);
+  camera.outbox.route_to(Route(std::move(route), std::move(staying)), now);
 }
 
 void Uplink::bring_up_to_date(CameraUplink& camera, StoreLink& store) {
