@@ -125,6 +125,16 @@ TEST(Paths, ASpikeStaysInTheMetricsForAScrape) {
   EXPECT_THAT(render_metrics(show.step(15), {}), HasSubstr(series + "0\n"));
 }
 
+TEST(Paths, AHolderWhoseLinkIsTooGoodToBeReportedKeepsItsCameraOnAir) {
+  MadeUpShow show(1);
+  std::vector<LinkReport>& links = show.agents[0].process.links;
+  links = {{"node1", 1ms, 3s}, {"node2", 1ms}};
+  for (int number = 3; number <= 12; ++number) links.push_back({fmt::format("node{}", number), 2ms});
+  keep_worst_links(links);
+  ASSERT_THAT(show.agents[0].cameras[0].holders, testing::ElementsAre("node1", "node2"));
+  EXPECT_EQ(show.step(2).count(CameraAirState::on_air), 4);
+}
+
 TEST(Paths, ALargeClusterHasOneSeriesForEachPeerAndEachNode) {
   MadeUpShow show(600);
   std::vector<LinkReport> links;

@@ -44,6 +44,44 @@ TEST_F(HistoryTest, AFreezeIsLaidAtTheNodeThatIsFoundDeadOnlyAfterwards) {
   EXPECT_NEAR(to_ms(incident.hits[0].freeze), 1000, 1);
 }
 
+bool tells_of_no_conductor(const Overview& overview) {
+  return std::ranges::count(overview.incidents, "no_majority", &Incident::cause) > 0;
+}
+
+// A second page, at node1, which hears only its own node for 6 s. The first hears what `others_see` leaves it.
+Overview after_a_page_was_alone(MadeUpShow& show, const std::string& others_see) {
+  Tracker alone;
+  for (int second = 0; second < 16; ++second) {
+    const bool cut = second >= 4 && second < 10;
+    show.now += 1s;
+    std::vector<NodeAnswer> own = show.answers();
+    std::vector<NodeAnswer> others = own;
+    for (size_t place = 0; cut && place < own.size(); ++place) {
+      if (place > 0) own[place] = {own[place].address, {}, show.now, "timed out"};
+      if (place == 0 || (place == 1 && others_see == "a minority"))
+        others[place] = {others[place].address, {}, show.now, "timed out"};
+    }
+    if (cut) own[0].report->view.conductor.clear();
+    alone.update(own, show.now);
+    show.tracker.update(others, show.now);
+  }
+  EXPECT_EQ(std::ranges::count(alone.logbook(show.now).incidents, "no_majority", &Incident::cause), 1);
+  std::vector<NodeAnswer> answers = show.answers();
+  answers.front().report->logbook = alone.logbook(show.now).encode();
+  answers.back().report->logbook = show.tracker.logbook(show.now).encode();
+  const Overview newcomers = Tracker().update(answers, show.now);
+  EXPECT_EQ(tells_of_no_conductor(alone.update(answers, show.now)), tells_of_no_conductor(newcomers));
+  return newcomers;
+}
+
+TEST_F(HistoryTest, APageThatWasCutOffInventsNoLossOfTheMajority) {
+  EXPECT_FALSE(tells_of_no_conductor(after_a_page_was_alone(show, "a majority")));
+}
+
+TEST_F(HistoryTest, ALossOfTheMajorityThatNobodyRefutesIsKept) {
+  EXPECT_TRUE(tells_of_no_conductor(after_a_page_was_alone(show, "a minority")));
+}
+
 TEST_F(HistoryTest, ADeadMachineHitsThoseWhoWatchItsCameras) {
   show.agents[0].silence = 1ms;
   show.step(8);

@@ -4,6 +4,7 @@
 
 #include "apps/status/render.h"
 #include "apps/status/wind_down.h"
+#include "cluster/links/placement.h"
 #include "status/made_up_show.h"
 
 namespace framealign {
@@ -55,6 +56,29 @@ TEST(Preshow, ARingThatGrowsCountsForTwoMinutesIfItsDiskHasTheRoom) {
   EXPECT_THAT(reasons_against(show, {.history = 10min}), ElementsAre(HasSubstr("set ring_gb to 146 or more")));
   show.nodes[2].ring_limit.value = 15'000'000'000;
   EXPECT_THAT(reasons_against(show), Contains(HasSubstr("give each node 30 GB of disk")));
+}
+
+TEST(Preshow, TheHoldersOfAHotCameraAreJudgedByWhatTheySend) {
+  MadeUpShow show(1);
+  for (int number = 4; number <= 9; ++number) {
+    const std::string name = fmt::format("node{}", number);
+    show.nodes.push_back(show.nodes.front());
+    show.nodes.back().name = name;
+    for (NodeReport& node : show.nodes) node.view.members.push_back({name, {name, 7400}});
+  }
+  for (NodeReport& node : show.nodes) node.capacity.link = 50'000'000;
+  show.agents[0].cameras.resize(1);
+  Overview overview = show.step(2);
+  const auto ranked = rank_members(show.nodes[0].view, "stage-0");
+  for (NodeStatus& node : overview.nodes)
+    node.traffic.out = node.name == ranked[0]->name || node.name == ranked[1]->name ? 45e6 : 0;
+  const std::vector<Finding> findings = check_preshow(overview, {});
+  const auto links = std::ranges::find(findings, "link headroom", &Finding::topic);
+  ASSERT_NE(links, findings.end());
+  const auto needs_it = [&](size_t rank) {
+    return HasSubstr(ranked[rank]->name + " needs 360 Mbps of its link's 400");
+  };
+  EXPECT_THAT(links->reasons, testing::UnorderedElementsAre(needs_it(0), needs_it(1), needs_it(2)));
 }
 
 TEST(Preshow, TheHistoryIsThatOfTheBusiestNode) {

@@ -26,9 +26,15 @@ CameraAirState state_of(const CameraReport& report, bool sending, Duration age) 
 
 // A frame is live once either holder has it, so one that dies or stalls adds nothing to its age.
 Duration time_to_a_node(const CameraReport& camera, const AgentReport& agent) {
+  const std::vector<LinkReport>& links = agent.process.links;
+  const auto is_listed = [&](const std::string& node) {
+    return std::ranges::count(links, node, &LinkReport::node) > 0;
+  };
+  // A report keeps its worst links, so one that it leaves out is as good as the best of those.
+  const bool one_is_left_out = links.size() == kMostLinksReported && !std::ranges::all_of(camera.holders, is_listed);
   std::optional<Duration> least;
-  for (const LinkReport& link : agent.process.links) {
-    if (std::ranges::count(camera.holders, link.node) == 0) continue;
+  for (const LinkReport& link : links) {
+    if (one_is_left_out ? link.down_for > 0ns : std::ranges::count(camera.holders, link.node) == 0) continue;
     least = std::min(least.value_or(Duration::max()), link.queue + link.round_trip / 2);
   }
   return least.value_or(agent.uplink.lag);

@@ -13,6 +13,7 @@ constexpr Duration kExplainsFor = 10s;
 constexpr Duration kWaitForACause = kOfflineAfter + 1s;
 constexpr Duration kCountIsFinal = kWaitForACause + 3s;  // and in a logbook
 constexpr size_t kMostHitsListed = 24;
+constexpr size_t kMostMajoritySpells = 32;
 constexpr size_t kMostNames = 20'000;  // over all incidents
 
 // As a node that was away shows for a moment when it returns. What lasts is recorded afterwards.
@@ -36,6 +37,9 @@ void add_names(Incident& incident, std::vector<std::string> names) {
 
 void History::record(const Overview& overview) {
   if (overview.nodes_answering() > 0) counting_since_ = std::min(counting_since_, overview.time_of_day);
+  const auto before =
+      std::exchange(majority_at_, overview.majority_answers() ? std::optional(overview.time_of_day) : std::nullopt);
+  if (before && majority_at_ && *majority_at_ - *before < kOfflineAfter) note_majority({*before, *majority_at_});
   show_began_ |= overview.now != ClusterTime{};
   if (!show_began_ || overview.nodes_answering() == 0) return;
   std::map<std::string_view, const CameraStatus*> cameras;
@@ -193,8 +197,10 @@ void History::forget_old(WallTime now) {
 }
 
 // Our own count goes on from one that was made before it began. Any other is kept apart, since it has the same frames.
-void History::merge(const std::vector<Incident>& incidents, WallTime written) {
-  for (const Incident& other : incidents) {
+void History::merge(const Logbook& logbook) {
+  const WallTime written = logbook.written;
+  for (const MajoritySpell& spell : logbook.majority_spells) note_majority(spell);
+  for (const Incident& other : logbook.incidents) {
     Entry& entry = entry_for(other.key, other.began, other.until);
     Incident& incident = entry.incident;
     entry.joined_late |= other.began < counting_since_ && written - other.until < kOfflineAfter;
@@ -209,6 +215,29 @@ void History::merge(const std::vector<Incident>& incidents, WallTime written) {
       if (written <= counting_since_) keep_worst(entry.hits[hit.output], hit);
     }
   }
+  drop_refuted_outages();
+}
+
+void History::note_majority(MajoritySpell spell) {
+  if (spell.to < spell.from) return;
+  std::erase_if(majority_spells_, [&](const MajoritySpell& known) {
+    const bool overlap = known.from <= spell.to && spell.from <= known.to;
+    if (overlap) spell = {std::min(spell.from, known.from), std::max(spell.to, known.to)};
+    return overlap;
+  });
+  majority_spells_.insert(std::ranges::upper_bound(majority_spells_, spell.to, std::greater(), &MajoritySpell::to),
+                          spell);
+  if (majority_spells_.size() > kMostMajoritySpells) majority_spells_.pop_back();
+}
+
+// An observer that is cut off cannot tell that from the loss of the majority. One that heard a majority all along can.
+void History::drop_refuted_outages() {
+  std::erase_if(entries_, [this](const Entry& entry) {
+    const Incident& incident = entry.incident;
+    return incident.cause == "no_majority" && std::ranges::any_of(majority_spells_, [&](const MajoritySpell& spell) {
+             return spell.from <= incident.began && incident.until <= spell.to;
+           });
+  });
 }
 
 bool History::take_wish_to_compare(WallTime now) {

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "apps/status/logbook.h"
 #include "apps/status/overview.h"
 
 namespace framealign {
@@ -16,10 +17,11 @@ class History {
   static constexpr size_t kMostIncidents = 300;
 
   void record(const Overview& overview);
-  void merge(const std::vector<Incident>& incidents, WallTime written);  // another observer's
+  void merge(const Logbook& logbook);  // another observer's
   // True once for each incident whose start only others saw, when their count of it has become final.
   bool take_wish_to_compare(WallTime now);
   std::vector<Incident> latest_first() const;
+  const std::vector<MajoritySpell>& majority_spells() const { return majority_spells_; }  // the latest first
 
  private:
   struct Entry {
@@ -43,9 +45,13 @@ class History {
   Entry* cause_of(const Missed& missed, const GapTotal& gap, const std::vector<Entry*>& recent, bool last_chance);
   void blame(WallTime now);
   void forget_old(WallTime now);
+  void note_majority(MajoritySpell spell);
+  void drop_refuted_outages();
 
   bool show_began_ = false;
   WallTime counting_since_ = WallTime::max();
+  std::optional<WallTime> majority_at_;  // if it answered at the last look
+  std::vector<MajoritySpell> majority_spells_;
   std::list<Entry> entries_;
   std::deque<Missed> unexplained_;
 };

@@ -34,7 +34,7 @@ std::string Logbook::encode() && {
   fit(roll.parts, kShare / 4);
   for (Incident& incident : incidents) incident_names.push_back(std::move(incident.names));
   fit(incident_names, kShare);
-  fit(cameras, kShare - wire::encoded_size(Logbook{}));
+  fit(cameras, kShare - wire::encoded_size(Logbook{.majority_spells = majority_spells}));
   return std::string(text_of(wire::encode(*this)));
 }
 

@@ -36,6 +36,13 @@ struct BlindSpell {
   void narrow(const BlindSpell& other) { *this = {std::max(from, other.from), std::min(to, other.to)}; }
 };
 
+// A time throughout which some observer heard a majority of the seats.
+struct MajoritySpell {
+  WallTime from{};
+  WallTime to{};
+  FRAMEALIGN_FIELDS(from, to)
+};
+
 // What one observer remembers and the reports no longer tell. Each node keeps its own page's, in memory and on disk,
 // and whoever connects takes in all of them. Each list has its most important first.
 struct Logbook {
@@ -51,8 +58,9 @@ struct Logbook {
   std::vector<ShowReport> runners;  // in outline, of those that no longer run
   ShowRoll roll;
   WallTime last_frame{};  // of any camera
+  std::vector<MajoritySpell> majority_spells;
   FRAMEALIGN_FIELDS(written, incidents, dismissals, agents, outputs, cameras, wire::kMayEnd, shortfalls, incident_names,
-                    blind, wire::kMayEnd, runners, roll, last_frame)
+                    blind, wire::kMayEnd, runners, roll, last_frame, wire::kMayEnd, majority_spells)
 
   std::string encode() &&;  // as much as a node takes
   static std::optional<Logbook> decode(const std::string& bytes);

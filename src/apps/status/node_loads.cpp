@@ -24,28 +24,58 @@ double record_rate(const CameraStatus& camera) {
   return camera.bytes_per_second + (overhead * camera.rate.frames / camera.rate.seconds);
 }
 
-// A camera goes whole to two nodes, so some carry far more than the mean. Each gets the failure that is worst for it.
-Loads loads_of(const Overview& overview, bool with_one_down, double (*rate_of)(const CameraStatus&)) {
+double watched_rate(const CameraStatus& camera) {
+  return camera.bytes_per_second * static_cast<double>(std::max<size_t>(camera.watchers.size(), 1));
+}
+
+// A camera goes whole to two nodes, so some carry far more than the mean.
+struct Placement {
+  Loads loads;
+  std::map<std::string, Loads> inherited;  // by the heir, and the node that is down
+
+  // Each gets the failure that is worst for it.
+  Loads with_one_down() && {
+    for (const auto& [heir, shares] : inherited) loads[heir] += std::ranges::max(shares | std::views::values);
+    return std::move(loads);
+  }
+};
+
+Placement place(const Overview& overview, double (*rate_of)(const CameraStatus&)) {
   View serving;
   for (const NodeStatus& node : overview.nodes) {
     if (node.serving()) serving.members.push_back({node.name});
   }
-  Loads loads;
-  std::map<std::string, Loads> inherited;  // by the heir, and the node that is down
+  Placement placed;
   for (const CameraStatus& camera : overview.cameras) {
     const std::vector<const Member*> ranked = rank_members(serving, camera.name);
     for (const Member* holder : ranked | std::views::take(kCopies)) {
-      loads[holder->name] += rate_of(camera);
-      if (with_one_down && ranked.size() > kCopies) inherited[ranked[kCopies]->name][holder->name] += rate_of(camera);
+      placed.loads[holder->name] += rate_of(camera);
+      if (ranked.size() > kCopies) placed.inherited[ranked[kCopies]->name][holder->name] += rate_of(camera);
     }
   }
-  for (const auto& [heir, shares] : inherited) loads[heir] += std::ranges::max(shares | std::views::values);
-  return loads;
+  return placed;
+}
+
+Loads loads_of(const Overview& overview, bool with_one_down, double (*rate_of)(const CameraStatus&)) {
+  Placement placed = place(overview, rate_of);
+  return with_one_down ? std::move(placed).with_one_down() : std::move(placed.loads);
 }
 
 }  // namespace
 
 std::map<std::string, double> Overview::shares_with_one_down() const { return loads_of(*this, true, payload_rate); }
+
+// What a node is measured to send passes to its heirs, in proportion to the cameras that each would take.
+std::map<std::string, double> Overview::sent_with_one_down() const {
+  Placement placed = place(*this, watched_rate);
+  Loads sent;
+  for (const NodeStatus& node : nodes) sent[node.name] = node.traffic.out;
+  for (auto& [heir, shares] : placed.inherited) {
+    for (auto& [down, share] : shares) share = share > 0 ? sent[down] * share / placed.loads[down] : 0;
+  }
+  placed.loads = std::move(sent);
+  return std::move(placed).with_one_down();
+}
 
 double Overview::ring_bytes_for(Duration history) const {
   double busiest = 0;

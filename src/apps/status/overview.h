@@ -198,6 +198,7 @@ struct Overview {
   size_t count(CameraAirState state) const;
   uint64_t single_copy_frames() const;
   std::map<std::string, double> shares_with_one_down() const;  // bytes a second that each serving node then stores
+  std::map<std::string, double> sent_with_one_down() const;    // and sends
   double ring_bytes_for(Duration history) const;               // that the busiest of them needs
   // How much of this show the shortest ring holds once it has grown, with no node down or one. Empty without a show.
   std::optional<Duration> history_capacity(size_t nodes_down) const;

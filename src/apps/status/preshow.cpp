@@ -102,15 +102,15 @@ struct Resource {
   double bytes_per_unit;
 };
 
-// A node needs its share of the cameras, or `least_need` bytes a second.
-Finding check_headroom(const Overview& overview, const Resource& resource, double least_need) {
+// A node needs its share of the cameras, or its `least_needs` in bytes a second.
+Finding check_headroom(const Overview& overview, const Resource& resource, std::map<std::string, double> least_needs) {
   Finding finding{fmt::format("{} headroom", resource.name)};
   std::map<std::string, double> shares = overview.shares_with_one_down();
   double worst = 0;
   double most_needed = 0;
   for (const NodeStatus& node : overview.nodes) {
     if (node.state != NodeState::up) continue;
-    const double need = std::max(shares[node.name], least_need);
+    const double need = std::max(shares[node.name], least_needs[node.name]);
     most_needed = std::max(most_needed, need);
     const auto capacity = static_cast<double>(node.capacity.*resource.capacity);
     if (capacity == 0) {
@@ -134,11 +134,13 @@ Finding check_links(const Overview& overview) {
   double out = 0;
   for (const NodeStatus& node : overview.nodes) out += node.traffic.out;
   out /= static_cast<double>(std::max<size_t>(nodes_up(overview), 2) - 1);
-  return check_headroom(overview, {"link", &Capacity::link, "link_mbps", "Mbps", 1e6 / 8}, out);
+  std::map<std::string, double> sent = overview.sent_with_one_down();
+  for (auto& [node, rate] : sent) rate = std::max(rate, out);
+  return check_headroom(overview, {"link", &Capacity::link, "link_mbps", "Mbps", 1e6 / 8}, std::move(sent));
 }
 
 Finding check_disks(const Overview& overview) {
-  return check_headroom(overview, {"disk", &Capacity::disk, "disk_mb_per_s", "MB/s", 1e6}, 0);
+  return check_headroom(overview, {"disk", &Capacity::disk, "disk_mb_per_s", "MB/s", 1e6}, {});
 }
 
 Finding check_history(const Overview& overview, Duration wanted) {

@@ -147,7 +147,8 @@ Logbook Tracker::logbook(MachineTime now) const {
                   .cameras = cameras_.gone(now),
                   .shortfalls = shortfalls_.for_logbook(now),
                   .blind = blind_,
-                  .last_frame = last_frame_};
+                  .last_frame = last_frame_,
+                  .majority_spells = history_.majority_spells()};
   show_.write_to(logbook, now);
   for (const auto& [name, at] : dismissals_) logbook.dismissals.push_back({name, at});
   std::ranges::sort(logbook.dismissals, std::greater(), &Dismissal::at);
@@ -312,7 +313,7 @@ void Tracker::hear(const Logbook& logbook, MachineTime now) {
   for (const Shortfall& shortfall : logbook.shortfalls) shortfalls_.hear(shortfall, written - shortfall.silence);
   show_.hear(logbook, written);
   last_frame_ = std::max(last_frame_, logbook.last_frame);
-  history_.merge(logbook.incidents, logbook.written);
+  history_.merge(logbook);
   blind_.narrow(logbook.blind);
 }
 
